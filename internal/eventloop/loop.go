@@ -1,0 +1,43 @@
+// Package eventloop is the execution model of all protocol code: callbacks that run one at a time
+// on a loop, which also supplies time and randomness. Production loops are goroutines. The
+// simulation implements the same interfaces on one seeded scheduler.
+package eventloop
+
+import "time"
+
+// Loop runs tasks one at a time. All methods are safe for concurrent use and never block.
+type Loop interface {
+	// Now returns a monotonic time, comparable among the loops of one process. Only differences
+	// between its values have a meaning.
+	Now() time.Time
+	// WallTime returns the machine's calendar time, which may be wrong and may jump.
+	WallTime() time.Time
+	// Random returns a uniformly distributed number.
+	Random() uint64
+	// Post runs task on the loop. Tasks run in the order in which they were posted.
+	Post(task func())
+	// AfterFunc runs task on the loop after delay. Once cancel has been called on the loop, task
+	// does not run.
+	AfterFunc(delay time.Duration, task func()) (cancel func())
+	// Go runs work off the loop, concurrently with other work, and then runs done on the loop.
+	// done may be nil.
+	Go(work, done func())
+	// Fail stops the whole process because of err. It returns, but no further task starts.
+	Fail(err error)
+}
+
+// Runtime creates the loops of one process.
+type Runtime interface {
+	NewLoop(name string) Loop
+}
+
+// Repeat runs task on loop every interval, for as long as task returns true.
+func Repeat(loop Loop, interval time.Duration, task func() bool) {
+	var run func()
+	run = func() {
+		if task() {
+			loop.AfterFunc(interval, run)
+		}
+	}
+	loop.AfterFunc(interval, run)
+}

@@ -1,0 +1,37 @@
+// Package wire defines the messages that processes exchange and the network that carries them.
+package wire
+
+import "google.golang.org/protobuf/proto"
+
+// Role is the kind of a process, as its certificate states it.
+type Role string
+
+// The roles of a cluster's processes.
+const (
+	RoleOrderer Role = "orderer"
+	RoleNode    Role = "node"
+	RoleProver  Role = "prover"
+)
+
+// MaxMessageBytes limits one encoded message. Larger data is sent in chunks.
+const MaxMessageBytes = 64 << 20
+
+// Peer is the authenticated sender of a message.
+type Peer struct {
+	Name string
+	Role Role
+}
+
+// Network sends one-way messages to processes by name, the sender's own included. A message may be
+// lost, duplicated, delayed or reordered, but never altered. Both methods are safe for concurrent
+// use and never block. The caller must not modify a message after sending it.
+type Network interface {
+	// Send is for small messages whose delay matters, such as heartbeats and acknowledgements.
+	Send(to string, message proto.Message)
+	// SendBulk uses a separate connection, so that large messages do not delay those of Send.
+	SendBulk(to string, message proto.Message)
+}
+
+// Handler receives messages on any goroutine and must not block. It reports whether the message
+// has a type that it handles.
+type Handler func(from Peer, message proto.Message) bool
