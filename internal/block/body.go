@@ -1,0 +1,116 @@
+package block
+
+import (
+	"crypto/sha256"
+	"fmt"
+
+	"github.com/pollard-pay/pollard/internal/codec"
+)
+
+// Body is everything that a block executed. It is addressed by HashBody of its encoding.
+type Body struct {
+	Shard      ShardID
+	Epoch      Epoch
+	Number     Number
+	Timestamp  Timestamp
+	Operations []Operation
+	// Segments are in inbox order, so their heights ascend and their positions do not descend.
+	Segments []ConsumedSegment
+}
+
+// ConsumedSegment is an inbox segment that a block credited after its first Position operations.
+type ConsumedSegment struct {
+	InboxSegment
+	Position int
+}
+
+// Weight returns the proof capacity that the block uses.
+func (b *Body) Weight() int {
+	weight := 0
+	for index := range b.Operations {
+		weight += b.Operations[index].Weight()
+	}
+	for index := range b.Segments {
+		weight += len(b.Segments[index].Credits)
+	}
+	return weight
+}
+
+// VisitKeys calls visit for each key under which the ID index lists a record of the body: an
+// operation's own identity, the Target of a successful operation, and a credit's source. position
+// counts the operations and then the credits.
+func (b *Body) VisitKeys(visit func(key Key, position int)) {
+	for position := range b.Operations {
+		operation := &b.Operations[position]
+		if operation.Kind != KindExpireHold {
+			visit(operation.Key(), position)
+		}
+		if details := operation.Details; details != nil && details.Target.From != 0 && operation.Result == ResultOK {
+			visit(details.Target, position)
+		}
+	}
+	position := len(b.Operations)
+	for _, segment := range b.Segments {
+		for index := range segment.Credits {
+			visit(segment.Credits[index].Key(), position)
+			position++
+		}
+	}
+}
+
+// Encode returns the body's canonical encoding.
+func (b *Body) Encode() []byte {
+	buffer := append(make([]byte, 0, 64+b.Weight()*typicalOperationBytes), FormatVersion)
+	buffer = appendUvarints(buffer, uint64(b.Shard), uint64(b.Epoch), uint64(b.Number), uint64(b.Timestamp))
+	buffer = appendOperations(buffer, b.Operations)
+	buffer = appendUvarints(buffer, uint64(len(b.Segments)))
+	for _, segment := range b.Segments {
+		buffer = appendUvarints(buffer, uint64(segment.Position), uint64(segment.Height))
+		buffer = AppendCredits(buffer, segment.Credits)
+	}
+	return buffer
+}
+
+// HashBody returns the value of Header.BodyHash for an encoded body.
+func HashBody(encoded []byte) Hash { return sha256.Sum256(encoded) }
+
+// PeekBody decodes only Shard, Epoch, Number and Timestamp.
+func PeekBody(encoded []byte) (*Body, error) {
+	reader := codec.NewReader(encoded)
+	body := readBodyPrefix(reader)
+	if err := reader.Err(); err != nil {
+		return nil, fmt.Errorf("decode block body: %w", err)
+	}
+	return body, nil
+}
+
+// DecodeBody is the inverse of Body.Encode. The result keeps no reference to encoded.
+func DecodeBody(encoded []byte) (*Body, error) {
+	reader := codec.NewReader(encoded)
+	body := readBodyPrefix(reader)
+	body.Operations = readOperations(reader)
+	body.Segments = make([]ConsumedSegment, reader.ReadCount("segment count", MaxWeight))
+	for index := range body.Segments {
+		segment := &body.Segments[index]
+		segment.Position = reader.ReadBounded("segment position", len(body.Operations))
+		segment.Height = Height(reader.ReadUvarint())
+		segment.Credits = ReadCredits(reader)
+		if segment.Credits == nil || index > 0 && segment.Position < body.Segments[index-1].Position {
+			reader.Failf("segment %d is empty or its position %d is out of order", index, segment.Position)
+		}
+	}
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("decode block body: %w", err)
+	}
+	return body, nil
+}
+
+func readBodyPrefix(reader *codec.Reader) *Body {
+	reader.ReadVersion(FormatVersion)
+	return &Body{
+		Shard:     readShard(reader),
+		Epoch:     Epoch(reader.ReadUvarint()),
+		Number:    Number(reader.ReadUvarint()),
+		Timestamp: Timestamp(reader.ReadUvarint()),
+	}
+}

@@ -1,0 +1,124 @@
+package block
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/pollard-pay/pollard/internal/codec"
+)
+
+// The sizes of the fixed-width encodings.
+const (
+	HeaderBytes = 1 + 8*32 + 8*8
+	EntryBytes  = HeaderBytes + 2*8 + 32
+)
+
+// Header is what a proof covers and the orderers check. Counts and totals are those after the block.
+type Header struct {
+	ChainID        Hash
+	ParentHash     Hash // zero in block 1
+	OldRoot        Hash
+	NewRoot        Hash
+	BodyHash       Hash
+	OperationsRoot Hash
+	InboxHash      Hash // see ExtendInboxHash
+	OutboxRoot     Hash
+
+	Shard        ShardID
+	Epoch        Epoch
+	Number       Number
+	Timestamp    Timestamp // the ledger time at which every operation of the block ran
+	AccountCount uint64
+	TotalMoney   uint64
+	InboxCursor  uint64 // the number of credits that the shard has ever consumed
+	Weight       int    // see Body.Weight
+}
+
+func (h *Header) listHashes() [8]*Hash {
+	return [...]*Hash{
+		&h.ChainID, &h.ParentHash, &h.OldRoot, &h.NewRoot, &h.BodyHash, &h.OperationsRoot, &h.InboxHash, &h.OutboxRoot,
+	}
+}
+
+// AppendEncoding appends the header's canonical encoding of HeaderBytes bytes.
+func (h *Header) AppendEncoding(buffer []byte) []byte {
+	buffer = append(buffer, FormatVersion)
+	for _, hash := range h.listHashes() {
+		buffer = append(buffer, hash[:]...)
+	}
+	return appendUint64s(buffer, uint64(h.Shard), uint64(h.Weight), uint64(h.Epoch), uint64(h.Number),
+		uint64(h.Timestamp), h.AccountCount, h.TotalMoney, h.InboxCursor)
+}
+
+// Decode overwrites the header with the next one of reader.
+func (h *Header) Decode(reader *codec.Reader) {
+	reader.ReadVersion(FormatVersion)
+	for _, hash := range h.listHashes() {
+		reader.ReadFixed(hash[:])
+	}
+	shard, weight := readUint64(reader), readUint64(reader)
+	if shard >= MaxShardCount || weight > MaxWeight {
+		reader.Failf("header has shard %d and weight %d, limits are %d and %d", shard, weight, MaxShardCount-1, MaxWeight)
+	}
+	h.Shard, h.Weight = ShardID(shard), int(weight)
+	h.Epoch, h.Number, h.Timestamp = Epoch(readUint64(reader)), Number(readUint64(reader)), Timestamp(readUint64(reader))
+	h.AccountCount, h.TotalMoney, h.InboxCursor = readUint64(reader), readUint64(reader), readUint64(reader)
+}
+
+// Hash returns the block's hash.
+func (h *Header) Hash() Hash {
+	var scratch [1 + HeaderBytes]byte
+	return sha256.Sum256(h.AppendEncoding(append(scratch[:0], domainHeader)))
+}
+
+// Entry is an ordered header.
+type Entry struct {
+	Header Header
+	Height Height
+	// Timestamp is the time of ordering. It never decreases with Height.
+	Timestamp Timestamp
+	ChainHash Hash
+}
+
+// ExtendChainHash returns the chain hash at height. The chain hash at height 0 is the chain ID.
+func ExtendChainHash(previous Hash, height Height, timestamp Timestamp, headerHash Hash) Hash {
+	return extendHash(domainChain, previous, headerHash, uint64(height), uint64(timestamp))
+}
+
+// AppendEncoding appends the entry's encoding of EntryBytes bytes.
+func (e *Entry) AppendEncoding(buffer []byte) []byte {
+	buffer = appendUint64s(e.Header.AppendEncoding(buffer), uint64(e.Height), uint64(e.Timestamp))
+	return append(buffer, e.ChainHash[:]...)
+}
+
+// Decode overwrites the entry with the next one of reader.
+func (e *Entry) Decode(reader *codec.Reader) {
+	e.Header.Decode(reader)
+	e.Height, e.Timestamp = Height(readUint64(reader)), Timestamp(readUint64(reader))
+	reader.ReadFixed(e.ChainHash[:])
+}
+
+// DecodeEntry decodes a buffer that holds exactly one entry.
+func DecodeEntry(data []byte) (Entry, error) {
+	var entry Entry
+	reader := codec.NewReader(data)
+	entry.Decode(reader)
+	if err := reader.Finish(); err != nil {
+		return Entry{}, fmt.Errorf("decode chain entry: %w", err)
+	}
+	return entry, nil
+}
+
+func appendUint64s(buffer []byte, values ...uint64) []byte {
+	for _, value := range values {
+		buffer = binary.LittleEndian.AppendUint64(buffer, value)
+	}
+	return buffer
+}
+
+func readUint64(reader *codec.Reader) uint64 {
+	var encoded [8]byte
+	reader.ReadFixed(encoded[:])
+	return binary.LittleEndian.Uint64(encoded[:])
+}

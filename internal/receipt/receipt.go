@@ -1,0 +1,125 @@
+// Package receipt defines what a node answers about an operation.
+package receipt
+
+import (
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/block"
+)
+
+// Status is the state of an operation. docs/api.md gives the meaning of each.
+type Status uint8
+
+// The values are part of the peer protocol.
+const (
+	StatusUnknown Status = iota
+	StatusAccepted
+	StatusRejectionPending
+	StatusFinal
+	StatusRejected
+	StatusDropped
+	StatusRefused
+	StatusNotFound
+	statusCount
+)
+
+var statusNames = [statusCount]string{
+	"unknown", "accepted", "rejection_pending", "final", "rejected", "dropped", "refused", "not_found",
+}
+
+func (s Status) String() string { return statusNames[s] }
+
+// IsPending reports whether the operation was executed and is not yet ordered.
+func (s Status) IsPending() bool { return s == StatusAccepted || s == StatusRejectionPending }
+
+// IsOrdered reports whether the operation's outcome is permanent.
+func (s Status) IsOrdered() bool { return s == StatusFinal || s == StatusRejected }
+
+// Refusal is the reason for StatusRefused.
+type Refusal uint8
+
+// The values are part of the peer protocol.
+const (
+	RefusalNone Refusal = iota
+	// RefusalInvalid means that the operation fails block.Operation.Validate.
+	RefusalInvalid
+	// RefusalConflict means that another request has used the operation's key.
+	RefusalConflict
+	// RefusalUnknownAccount means that Receipt.Account does not exist.
+	RefusalUnknownAccount
+	// RefusalTreasury means that the payer is a treasury account and Options.Admin is not set.
+	RefusalTreasury
+	// RefusalOverloaded means that the shard's backlog is at its limit.
+	RefusalOverloaded
+	// RefusalInboxFull means that the inbox of the shard of Receipt.Account is at its limit.
+	RefusalInboxFull
+	// RefusalDiskFull means that the shard's replicas are short of disk space.
+	RefusalDiskFull
+	// RefusalUnavailable means that the shard has no leader or the chain has no majority.
+	RefusalUnavailable
+	refusalCount
+)
+
+var refusalNames = [refusalCount]string{
+	"", "invalid", "conflict", "unknown_account", "treasury_requires_admin", "overloaded", "inbox_full",
+	"disk_full", "unavailable",
+}
+
+func (r Refusal) String() string { return refusalNames[r] }
+
+// IsTemporary reports whether the same request may succeed later. Such a receipt has a RetryAfter.
+func (r Refusal) IsTemporary() bool { return r >= RefusalOverloaded }
+
+// Receipt is the answer about one operation.
+type Receipt struct {
+	Status Status
+	// Result is the outcome of execution, for a pending or ordered status.
+	Result  block.Result
+	Refusal Refusal
+	// HoldEnding is set in a lookup of a hold that has ended for good: KindCapture, KindVoid or
+	// KindExpireHold. It is 0 otherwise.
+	HoldEnding block.Kind
+	Shard      block.ShardID
+	// Epoch and Number identify the block, for a pending or ordered status.
+	Epoch  block.Epoch
+	Number block.Number
+	// Height is set for an ordered status.
+	Height block.Height
+	// Account is the new account of a final creation, or the account that a refusal is about.
+	Account    block.AccountID
+	RetryAfter time.Duration
+}
+
+// Wait selects the receipt with which a submission ends.
+type Wait uint8
+
+const (
+	// WaitFinal ends with the ordered outcome, and resends an operation that was dropped.
+	WaitFinal Wait = iota
+	// WaitAccepted ends with the first answer.
+	WaitAccepted
+	// WaitOutcome reports the pending receipt, and ends with the ordered outcome or StatusDropped.
+	WaitOutcome
+)
+
+// Options control one submission.
+type Options struct {
+	Wait    Wait
+	Timeout time.Duration
+	// Admin permits operations on treasury accounts.
+	Admin bool
+}
+
+// Update is a receipt for the operation at Index of a submission. Only WaitOutcome produces updates
+// without Last.
+type Update struct {
+	Index int
+	Last  bool
+	Receipt
+}
+
+// Lookup asks about one key. Epoch, if not 0, is that of a pending receipt for the key.
+type Lookup struct {
+	Key   block.Key
+	Epoch block.Epoch
+}
