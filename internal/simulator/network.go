@@ -1,0 +1,134 @@
+package simulator
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pollard-pay/pollard/internal/wire"
+)
+
+// Network connects simulated processes. Each receiver gets its own copy of a message, decoded from the
+// wire format. A new Network loses nothing and keeps the order of each connection.
+type Network struct {
+	// MinLatency and MaxLatency bound the one-way time of a message that is not delayed.
+	MinLatency, MaxLatency time.Duration
+	// The probabilities that a message is lost, duplicated, or delayed by up to MaxDelay. Later messages
+	// overtake a delayed one, and a duplicate is always delayed.
+	LossProbability, DuplicateProbability, DelayProbability float64
+	MaxDelay                                                time.Duration
+	// Filter, if set, sees every message that is sent, and drops it by returning false.
+	Filter func(from wire.Peer, to string, message proto.Message) bool
+
+	scheduler    *Scheduler
+	endpoints    map[string]*Endpoint
+	blockCounts  map[link]int
+	lastArrivals map[connection]time.Duration
+	traceHash    uint32
+}
+
+type link struct{ from, to string }
+
+type connection struct {
+	link
+	isBulk bool
+}
+
+// Endpoint is one process's attachment to a Network. It implements wire.Network.
+type Endpoint struct {
+	// Handler receives the process's messages. They are lost while it is nil.
+	Handler wire.Handler
+
+	network *Network
+	process *Process
+	peer    wire.Peer
+}
+
+// NewNetwork returns a network without faults.
+func (s *Scheduler) NewNetwork() *Network {
+	return &Network{
+		MinLatency: 100 * time.Microsecond, MaxLatency: 500 * time.Microsecond, MaxDelay: time.Second, scheduler: s,
+		endpoints: map[string]*Endpoint{}, blockCounts: map[link]int{}, lastArrivals: map[connection]time.Duration{},
+	}
+}
+
+// Attach makes process the owner of peer.Name. Messages in flight to an earlier owner reach the new one.
+func (n *Network) Attach(process *Process, peer wire.Peer) *Endpoint {
+	endpoint := &Endpoint{network: n, process: process, peer: peer}
+	n.endpoints[peer.Name] = endpoint
+	return endpoint
+}
+
+// Block drops the messages in one direction until a matching Unblock. Calls nest.
+func (n *Network) Block(from, to string) { n.blockCounts[link{from, to}]++ }
+
+// Unblock undoes one Block.
+func (n *Network) Unblock(from, to string) {
+	n.blockCounts[link{from, to}] = max(n.blockCounts[link{from, to}]-1, 0)
+}
+
+// Isolate blocks both directions between name and every other attached process.
+func (n *Network) Isolate(name string) {
+	for other := range n.endpoints {
+		if other != name {
+			n.Block(name, other)
+			n.Block(other, name)
+		}
+	}
+}
+
+// Heal undoes every Block and Isolate.
+func (n *Network) Heal() { clear(n.blockCounts) }
+
+// TraceHash returns a checksum of the time, receiver and content of every message sent so far.
+func (n *Network) TraceHash() uint32 { return n.traceHash }
+
+// Send implements wire.Network.
+func (e *Endpoint) Send(to string, message proto.Message) { e.send(to, message, false) }
+
+// SendBulk implements wire.Network.
+func (e *Endpoint) SendBulk(to string, message proto.Message) { e.send(to, message, true) }
+
+func (e *Endpoint) send(to string, message proto.Message, isBulk bool) {
+	if e.process.isStopped {
+		return
+	}
+	network, scheduler := e.network, e.network.scheduler
+	encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(message)
+	if err != nil || len(encoded) > wire.MaxMessageBytes {
+		panic(fmt.Sprintf("%s cannot send a %T of %d bytes: %v", e.peer.Name, message, len(encoded), err))
+	}
+	prefix := append(binary.LittleEndian.AppendUint64(make([]byte, 0, 32), uint64(scheduler.now)), to...)
+	network.traceHash = crc32.Update(crc32.Update(network.traceHash, crc32.IEEETable, prefix), crc32.IEEETable, encoded)
+
+	route := connection{link{e.peer.Name, to}, isBulk}
+	if network.Filter != nil && !network.Filter(e.peer, to, message) ||
+		network.blockCounts[route.link] > 0 || scheduler.DrawBool(network.LossProbability) {
+		return
+	}
+	arrival := max(scheduler.now+scheduler.DrawDuration(network.MinLatency, network.MaxLatency), network.lastArrivals[route])
+	network.lastArrivals[route] = arrival
+	delay := arrival - scheduler.now
+	deliver := func() { network.deliver(e.peer, to, message.ProtoReflect().New().Interface(), encoded) }
+	if scheduler.DrawBool(network.DuplicateProbability) {
+		scheduler.AfterFunc(delay+scheduler.DrawDuration(0, network.MaxDelay), deliver)
+	}
+	if scheduler.DrawBool(network.DelayProbability) {
+		delay += scheduler.DrawDuration(0, network.MaxDelay)
+	}
+	scheduler.AfterFunc(delay, deliver)
+}
+
+func (n *Network) deliver(from wire.Peer, to string, message proto.Message, encoded []byte) {
+	receiver := n.endpoints[to]
+	if receiver == nil || receiver.Handler == nil {
+		return
+	}
+	if err := proto.Unmarshal(encoded, message); err != nil {
+		panic(fmt.Sprintf("%s cannot decode a %T from %s: %v", to, message, from.Name, err))
+	}
+	receiver.process.runTask(func() { receiver.Handler(from, message) })
+}
