@@ -1,0 +1,49 @@
+// Command pollard runs, operates and queries a Pollard ledger.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// releaseVersion is set by the release script with -ldflags "-X main.releaseVersion=...".
+var releaseVersion string
+
+// rootCommand is the parent of every command. Each command's file registers it in an init function.
+// A command's context is cancelled by the first SIGINT or SIGTERM.
+var rootCommand = &cobra.Command{
+	Use:           "pollard",
+	Short:         "A sharded payment ledger with proven blocks and one global order",
+	Version:       getVersion(),
+	SilenceUsage:  true,
+	SilenceErrors: true,
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// Restoring the default disposition lets a second signal end a slow shutdown.
+	context.AfterFunc(ctx, stop)
+	rootCommand.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		return fmt.Errorf("%w (see '%s --help')", err, command.CommandPath())
+	})
+	if err := rootCommand.ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "pollard:", err)
+		os.Exit(1)
+	}
+}
+
+func getVersion() string {
+	if releaseVersion != "" {
+		return releaseVersion
+	}
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "(devel)"
+}
