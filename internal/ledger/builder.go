@@ -1,0 +1,243 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/pollard-pay/pollard/internal/block"
+)
+
+// SealedBlock is a complete block. The Builder never changes it.
+type SealedBlock struct {
+	Header      block.Header
+	Outbox      block.Outbox
+	Body        *block.Body
+	EncodedBody []byte
+	// Witness is the part of the previous state that VerifyBlock needs.
+	Witness []byte
+}
+
+// Builder is a shard leader's tentative state with its trees. It executes operations as they arrive
+// and seals them into blocks. It is not safe for concurrent use, and panics if a precondition of a
+// method is broken.
+type Builder struct {
+	state       *State
+	accountTree recordedTree
+	holdTree    recordedTree
+
+	chainID   block.Hash
+	epoch     block.Epoch
+	tipNumber block.Number
+	tipHash   block.Hash
+	// tipSummary and tipRoot describe the state after the last sealed block.
+	tipSummary summary
+	tipRoot    block.Hash
+
+	isOpen     bool
+	operations []block.Operation // reused from block to block
+	segments   []block.ConsumedSegment
+	weight     int
+	// paymentCounts has the open block's number of payments to each shard.
+	paymentCounts []int
+}
+
+// NewBuilder takes ownership of state, which is the state after the block tipNumber with hash
+// tipHash. It hashes the whole state.
+func NewBuilder(state *State, chainID block.Hash, epoch block.Epoch, tipNumber block.Number, tipHash block.Hash) *Builder {
+	b := &Builder{
+		state: state, accountTree: newRecordedTree(&state.accounts), holdTree: newRecordedTree(&state.holds),
+		chainID: chainID, epoch: epoch, tipNumber: tipNumber, tipHash: tipHash,
+		paymentCounts: make([]int, state.shardCount),
+	}
+	b.recordTipState()
+	state.expiries = &expiryQueue{positions: make(map[uint64]int)}
+	state.visitOpenHolds(state.expiries.addHold)
+	return b
+}
+
+func (b *Builder) recordTipState() {
+	b.tipSummary = b.state.summary
+	b.tipRoot = b.state.combineRoots(b.accountTree.tree.Root(), b.holdTree.tree.Root())
+}
+
+// Root returns the state root after the last sealed block.
+func (b *Builder) Root() block.Hash { return b.tipRoot }
+
+// State returns the tentative state, with the open block's effects. The caller only reads it.
+func (b *Builder) State() *State { return b.state }
+
+// GetAccount returns a tentative account.
+func (b *Builder) GetAccount(index uint64) Account { return b.state.GetAccount(index) }
+
+// OpenBlock starts a block whose timestamp is now, or the previous block's if that is later. No
+// block may be open.
+func (b *Builder) OpenBlock(now block.Timestamp) {
+	b.requireOpen(false)
+	b.isOpen = true
+	b.state.timestamp = max(now, b.state.timestamp)
+}
+
+// IsOpen reports whether a block is open.
+func (b *Builder) IsOpen() bool { return b.isOpen }
+
+// Timestamp returns the timestamp of the open block, or else of the last one.
+func (b *Builder) Timestamp() block.Timestamp { return b.state.timestamp }
+
+// Weight returns the proof capacity that the open block uses, or 0.
+func (b *Builder) Weight() int { return b.weight }
+
+// Operations returns the open block's operations. The slice is valid until the Builder next changes.
+func (b *Builder) Operations() []block.Operation { return b.operations }
+
+// HasRoom reports whether the open block stays within block.MaxWeight and block.MaxSegmentCredits
+// with the operation, whatever its result. An empty block has room for any valid operation.
+func (b *Builder) HasRoom(operation *block.Operation) bool {
+	weight := operation.Weight()
+	if b.weight+weight <= block.MaxSegmentCredits {
+		return true
+	}
+	isFull := func(to block.AccountID) bool {
+		destination := to.Shard(b.state.shardCount)
+		return to != 0 && destination != b.state.shard && b.paymentCounts[destination]+weight > block.MaxSegmentCredits
+	}
+	details, payee := operation.GetDetails(), operation.To
+	if operation.Kind == block.KindCapture {
+		if slot := b.state.findHoldSlot(details.Target); slot != 0 {
+			payee = decodeHold(b.state.getHoldLeaf(slot)).to
+		}
+	}
+	return b.weight+weight <= block.MaxWeight && !isFull(payee) &&
+		!slices.ContainsFunc(details.Legs, func(leg block.Leg) bool { return isFull(leg.To) })
+}
+
+// Execute runs a request and appends a copy of it, with Result and Resolved set, to the open block.
+// The copy is valid until the Builder next changes.
+//
+// The caller has checked HasRoom, Validate, that the key is unused and that the accounts exist, and
+// has set a refund's PaidAmount and RefundedAmount.
+func (b *Builder) Execute(request *block.Operation) *block.Operation {
+	b.addWeight(request.Weight())
+	b.operations = append(b.operations, *request)
+	operation := &b.operations[len(b.operations)-1]
+	if request.Details != nil {
+		details := *request.Details
+		details.Legs = slices.Clone(details.Legs)
+		if details.Target.From != 0 && operation.Kind != block.KindRefund {
+			details.Resolved.HoldSlot = b.state.findHoldSlot(details.Target)
+		}
+		operation.Details = &details
+	}
+	var resolved block.Resolved
+	result, err := b.state.executeOperation(operation, &resolved)
+	if err != nil {
+		panic(fmt.Sprintf("execute %s %s from %d: %v", operation.Kind, operation.ID, operation.From, err))
+	}
+	operation.Result = result
+	if operation.Details != nil {
+		operation.Details.Resolved = resolved
+	} else if resolved != (block.Resolved{}) {
+		operation.Details = &block.Details{Resolved: resolved}
+	}
+	operation.VisitPayments(func(to block.AccountID, _ uint64) { b.paymentCounts[to.Shard(b.state.shardCount)]++ })
+	return operation
+}
+
+// ConsumeSegment credits the shard's next inbox segment in the open block, which must have room for
+// its credits. The block shares segment.Credits.
+func (b *Builder) ConsumeSegment(segment block.InboxSegment) {
+	b.addWeight(len(segment.Credits))
+	if err := b.state.consumeSegment(segment); err != nil {
+		panic(fmt.Sprintf("consume a segment on shard %d: %v", b.state.shard, err))
+	}
+	b.segments = append(b.segments, block.ConsumedSegment{InboxSegment: segment, Position: len(b.operations)})
+}
+
+// NextHoldExpiry returns the earliest expiry of an open hold, and false if none has an expiry.
+func (b *Builder) NextHoldExpiry() (block.Timestamp, bool) {
+	if b.state.expiries.Len() == 0 {
+		return 0, false
+	}
+	return b.state.expiries.entries[0].at, true
+}
+
+// ExpireNextHold appends a KindExpireHold for the hold of NextHoldExpiry. It does nothing and returns
+// false if that expiry is after the open block's Timestamp, or the block is full.
+func (b *Builder) ExpireNextHold() bool {
+	if expiresAt, _ := b.NextHoldExpiry(); !b.state.hasExpired(expiresAt) || b.weight == block.MaxWeight {
+		return false
+	}
+	key := b.state.expiries.entries[0].key
+	b.Execute(&block.Operation{Kind: block.KindExpireHold, From: key.From, Details: &block.Details{Target: key}})
+	return true
+}
+
+// Seal closes the open block.
+func (b *Builder) Seal() *SealedBlock {
+	b.requireOpen(true)
+	body := &block.Body{
+		Shard: b.state.shard, Epoch: b.epoch, Number: b.tipNumber + 1, Timestamp: b.state.timestamp,
+		Operations: slices.Clone(b.operations), Segments: b.segments,
+	}
+	b.isOpen, b.operations, b.segments, b.weight = false, b.operations[:0], nil, 0
+	clear(b.paymentCounts)
+
+	proof := witness{
+		chainID: b.chainID, parentHash: b.tipHash, summary: b.tipSummary,
+		accounts: b.accountTree.commitChanges(), holds: b.holdTree.commitChanges(),
+	}
+	sealed, err := b.extendTip(body, body.Encode())
+	if err != nil {
+		panic(fmt.Sprintf("seal block %d of shard %d: %v", body.Number, body.Shard, err))
+	}
+	sealed.Witness = proof.encode()
+	return sealed
+}
+
+// ReplayBlock re-executes the shard's next block, of any epoch, and checks every field of its header.
+// The result has no Witness. No block may be open. After an error the Builder is undefined.
+func (b *Builder) ReplayBlock(header *block.Header, encodedBody []byte) (*SealedBlock, error) {
+	b.requireOpen(false)
+	body, err := block.DecodeBody(encodedBody)
+	if err != nil {
+		return nil, err
+	}
+	if body.Number != b.tipNumber+1 {
+		return nil, fmt.Errorf("body of shard %d has number %d, expected %d", b.state.shard, body.Number, b.tipNumber+1)
+	}
+	if err := b.state.ApplyBody(body, nil); err != nil {
+		return nil, err
+	}
+	b.accountTree.commitChanges()
+	b.holdTree.commitChanges()
+	sealed, err := b.extendTip(body, encodedBody)
+	if err != nil {
+		return nil, err
+	}
+	return sealed, compareHeaders(header, &sealed.Header)
+}
+
+// extendTip makes an executed body, whose changes are in the trees, the last sealed block.
+func (b *Builder) extendTip(body *block.Body, encodedBody []byte) (*SealedBlock, error) {
+	header := block.Header{ChainID: b.chainID, ParentHash: b.tipHash, OldRoot: b.tipRoot}
+	outbox, err := b.state.completeHeader(&header, body, encodedBody)
+	if err != nil {
+		return nil, err
+	}
+	b.recordTipState()
+	header.NewRoot = b.tipRoot
+	b.tipNumber, b.tipHash = header.Number, header.Hash()
+	return &SealedBlock{Header: header, Outbox: outbox, Body: body, EncodedBody: encodedBody}, nil
+}
+
+func (b *Builder) addWeight(weight int) {
+	b.requireOpen(true)
+	if b.weight += weight; b.weight > block.MaxWeight {
+		panic(fmt.Sprintf("block of shard %d has weight %d, above the limit of %d", b.state.shard, b.weight, block.MaxWeight))
+	}
+}
+
+func (b *Builder) requireOpen(expected bool) {
+	if b.isOpen != expected {
+		panic(fmt.Sprintf("builder of shard %d has IsOpen %t, expected %t", b.state.shard, b.isOpen, expected))
+	}
+}

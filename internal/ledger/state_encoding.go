@@ -1,0 +1,67 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"io"
+
+	"github.com/pollard-pay/pollard/internal/codec"
+	"github.com/pollard-pay/pollard/internal/merkle"
+)
+
+// An encoded state has three sections, each followed by its CRC-32C: the version and the summary,
+// the account leaves, and the hold leaves. The first gives the sizes of the others, and is verified
+// before they are allocated.
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+// WriteTo writes the state's encoding.
+func (s *State) WriteTo(writer io.Writer) (int64, error) {
+	var total int64
+	for _, section := range [][]byte{s.appendEncoding([]byte{formatVersion}), s.accounts.leaves, s.holds.leaves} {
+		checksum := binary.LittleEndian.AppendUint32(nil, crc32.Checksum(section, checksumTable))
+		for _, data := range [][]byte{section, checksum} {
+			count, err := writer.Write(data)
+			total += int64(count)
+			if err != nil {
+				return total, fmt.Errorf("write state of shard %d: %w", s.shard, err)
+			}
+		}
+	}
+	return total, nil
+}
+
+// ReadState is the inverse of WriteTo. It reads nothing past the end of the encoding.
+func ReadState(reader io.Reader) (*State, error) {
+	prefix, err := readSection(reader, "summary", 1+summaryBytes)
+	if err != nil {
+		return nil, err
+	}
+	s := new(State)
+	decoder := codec.NewReader(prefix)
+	decoder.ReadVersion(formatVersion)
+	s.decode(decoder)
+	if err := decoder.Finish(); err != nil {
+		return nil, fmt.Errorf("read state summary: %w", err)
+	}
+	if s.accounts.leaves, err = readSection(reader, "accounts", s.countAccountLeaves()*merkle.LeafBytes); err != nil {
+		return nil, err
+	}
+	if s.holds.leaves, err = readSection(reader, "holds", int(s.holdSlotCount)*merkle.LeafBytes); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+func readSection(reader io.Reader, name string, size int) ([]byte, error) {
+	data := make([]byte, size+crc32.Size)
+	if _, err := io.ReadFull(reader, data); err != nil {
+		return nil, fmt.Errorf("read state %s: %w", name, err)
+	}
+	actual, expected := crc32.Checksum(data[:size], checksumTable), binary.LittleEndian.Uint32(data[size:])
+	if actual != expected {
+		return nil, fmt.Errorf("read state %s: checksum is %08x, expected %08x", name, actual, expected)
+	}
+	return data[:size], nil
+}

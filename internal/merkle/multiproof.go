@@ -1,0 +1,61 @@
+package merkle
+
+import (
+	"fmt"
+	"sync"
+)
+
+// Multiproof holds some leaves of a tree and the hashes that link them to its root. The siblings
+// cover only other leaves, so changing Leaves yields the root of the updated tree.
+type Multiproof struct {
+	// LeafCount is the length of the array before the update.
+	LeafCount int
+	// Indexes ascend strictly. Those from LeafCount on are leaves that the update appends.
+	Indexes []uint32
+	// Leaves has LeafBytes bytes per index.
+	Leaves []byte
+	// Siblings is what Tree.Update appended for Indexes.
+	Siblings []byte
+}
+
+var reducerPool = sync.Pool{New: func() any { return new(reducer) }}
+
+// ComputeRoot returns the root that the proof implies, or an error if the proof is malformed.
+func (p *Multiproof) ComputeRoot() (Hash, error) {
+	if err := p.validate(); err != nil {
+		return Hash{}, err
+	}
+	if len(p.Indexes) == 0 {
+		return Hash(p.Siblings), nil
+	}
+	r := reducerPool.Get().(*reducer)
+	defer reducerPool.Put(r)
+	r.reset(p.Indexes)
+	hashLeaves(r.hashes, p.Leaves)
+	siblings, nodeCount := p.Siblings, p.LeafCount
+	for level := range depth {
+		size := len(r.pairNodes(level, nodeCount)) * hashBytes
+		if size > len(siblings) {
+			return Hash{}, fmt.Errorf("multiproof has %d sibling bytes for level %d, expected %d", len(siblings), level, size)
+		}
+		r.hashLevel(siblings)
+		siblings, nodeCount = siblings[size:], (nodeCount+1)/2
+	}
+	if len(siblings) != 0 {
+		return Hash{}, fmt.Errorf("multiproof has %d unused sibling bytes", len(siblings))
+	}
+	return Hash(r.hashes), nil
+}
+
+func (p *Multiproof) validate() error {
+	if len(p.Leaves) != len(p.Indexes)*LeafBytes || len(p.Indexes) == 0 && len(p.Siblings) != hashBytes {
+		return fmt.Errorf("multiproof has %d leaf bytes and %d sibling bytes for %d indexes",
+			len(p.Leaves), len(p.Siblings), len(p.Indexes))
+	}
+	for position, index := range p.Indexes {
+		if index >= MaxLeafCount || position > 0 && index <= p.Indexes[position-1] {
+			return fmt.Errorf("multiproof index %d at position %d is out of order or range", index, position)
+		}
+	}
+	return nil
+}
