@@ -476,10 +476,11 @@ func (x *TransferKey) GetEpoch() uint64 {
 
 // Receipt is the answer about one operation.
 type Receipt struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Id     string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	From   uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
-	Status Status                 `protobuf:"varint,3,opt,name=status,proto3,enum=pollard.v1.Status" json:"status,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the canonical form: lower case, with hyphens.
+	Id     string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	From   uint64 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	Status Status `protobuf:"varint,3,opt,name=status,proto3,enum=pollard.v1.Status" json:"status,omitempty"`
 	// The machine-readable cause of a rejection or refusal, and empty otherwise.
 	// Rejections: insufficient_funds, account_frozen, expired, cancelled, hold_not_open, exceeds_hold,
 	// payment_not_found, exceeds_payment.
@@ -803,15 +804,10 @@ func (x *SubmitTransfersRequest) GetOmitKeys() bool {
 	return false
 }
 
-// SubmitTransfersResponse holds receipts of one batch. The three lists have equal lengths.
 type SubmitTransfersResponse struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Receipts []*Receipt             `protobuf:"bytes,1,rep,name=receipts,proto3" json:"receipts,omitempty"`
-	BatchId  uint64                 `protobuf:"varint,2,opt,name=batch_id,json=batchId,proto3" json:"batch_id,omitempty"`
-	// receipts[i] is about transfers[indexes[i]] of the batch.
-	Indexes []uint32 `protobuf:"varint,3,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
-	// last[i] is true if no further receipt follows for that transfer. Each transfer gets exactly one such.
-	Last          []bool `protobuf:"varint,4,rep,packed,name=last,proto3" json:"last,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One ordered block completes parts of many batches, so a response reports on several.
+	Batches       []*BatchReceipts `protobuf:"bytes,1,rep,name=batches,proto3" json:"batches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -846,28 +842,78 @@ func (*SubmitTransfersResponse) Descriptor() ([]byte, []int) {
 	return file_pollard_v1_transfer_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *SubmitTransfersResponse) GetReceipts() []*Receipt {
+func (x *SubmitTransfersResponse) GetBatches() []*BatchReceipts {
+	if x != nil {
+		return x.Batches
+	}
+	return nil
+}
+
+// BatchReceipts holds some receipts of one batch. The three lists have equal lengths.
+type BatchReceipts struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Receipts []*Receipt             `protobuf:"bytes,1,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	BatchId  uint64                 `protobuf:"varint,2,opt,name=batch_id,json=batchId,proto3" json:"batch_id,omitempty"`
+	// receipts[i] is about transfers[indexes[i]] of the batch.
+	Indexes []uint32 `protobuf:"varint,3,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	// last[i] is true if no further receipt follows for that transfer. Each transfer gets exactly one such.
+	Last          []bool `protobuf:"varint,4,rep,packed,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchReceipts) Reset() {
+	*x = BatchReceipts{}
+	mi := &file_pollard_v1_transfer_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchReceipts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchReceipts) ProtoMessage() {}
+
+func (x *BatchReceipts) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_transfer_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchReceipts.ProtoReflect.Descriptor instead.
+func (*BatchReceipts) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_transfer_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *BatchReceipts) GetReceipts() []*Receipt {
 	if x != nil {
 		return x.Receipts
 	}
 	return nil
 }
 
-func (x *SubmitTransfersResponse) GetBatchId() uint64 {
+func (x *BatchReceipts) GetBatchId() uint64 {
 	if x != nil {
 		return x.BatchId
 	}
 	return 0
 }
 
-func (x *SubmitTransfersResponse) GetIndexes() []uint32 {
+func (x *BatchReceipts) GetIndexes() []uint32 {
 	if x != nil {
 		return x.Indexes
 	}
 	return nil
 }
 
-func (x *SubmitTransfersResponse) GetLast() []bool {
+func (x *BatchReceipts) GetLast() []bool {
 	if x != nil {
 		return x.Last
 	}
@@ -885,7 +931,7 @@ type CancelTransfersRequest struct {
 
 func (x *CancelTransfersRequest) Reset() {
 	*x = CancelTransfersRequest{}
-	mi := &file_pollard_v1_transfer_proto_msgTypes[8]
+	mi := &file_pollard_v1_transfer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +943,7 @@ func (x *CancelTransfersRequest) String() string {
 func (*CancelTransfersRequest) ProtoMessage() {}
 
 func (x *CancelTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_transfer_proto_msgTypes[8]
+	mi := &file_pollard_v1_transfer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +956,7 @@ func (x *CancelTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelTransfersRequest.ProtoReflect.Descriptor instead.
 func (*CancelTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_transfer_proto_rawDescGZIP(), []int{8}
+	return file_pollard_v1_transfer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CancelTransfersRequest) GetKeys() []*TransferKey {
@@ -937,7 +983,7 @@ type CancelTransfersResponse struct {
 
 func (x *CancelTransfersResponse) Reset() {
 	*x = CancelTransfersResponse{}
-	mi := &file_pollard_v1_transfer_proto_msgTypes[9]
+	mi := &file_pollard_v1_transfer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +995,7 @@ func (x *CancelTransfersResponse) String() string {
 func (*CancelTransfersResponse) ProtoMessage() {}
 
 func (x *CancelTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_transfer_proto_msgTypes[9]
+	mi := &file_pollard_v1_transfer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1008,7 @@ func (x *CancelTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelTransfersResponse.ProtoReflect.Descriptor instead.
 func (*CancelTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_transfer_proto_rawDescGZIP(), []int{9}
+	return file_pollard_v1_transfer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CancelTransfersResponse) GetReceipts() []*Receipt {
@@ -982,7 +1028,7 @@ type GetTransfersRequest struct {
 
 func (x *GetTransfersRequest) Reset() {
 	*x = GetTransfersRequest{}
-	mi := &file_pollard_v1_transfer_proto_msgTypes[10]
+	mi := &file_pollard_v1_transfer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1040,7 @@ func (x *GetTransfersRequest) String() string {
 func (*GetTransfersRequest) ProtoMessage() {}
 
 func (x *GetTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_transfer_proto_msgTypes[10]
+	mi := &file_pollard_v1_transfer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1053,7 @@ func (x *GetTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransfersRequest.ProtoReflect.Descriptor instead.
 func (*GetTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_transfer_proto_rawDescGZIP(), []int{10}
+	return file_pollard_v1_transfer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetTransfersRequest) GetKeys() []*TransferKey {
@@ -1027,7 +1073,7 @@ type GetTransfersResponse struct {
 
 func (x *GetTransfersResponse) Reset() {
 	*x = GetTransfersResponse{}
-	mi := &file_pollard_v1_transfer_proto_msgTypes[11]
+	mi := &file_pollard_v1_transfer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1085,7 @@ func (x *GetTransfersResponse) String() string {
 func (*GetTransfersResponse) ProtoMessage() {}
 
 func (x *GetTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_transfer_proto_msgTypes[11]
+	mi := &file_pollard_v1_transfer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1098,7 @@ func (x *GetTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransfersResponse.ProtoReflect.Descriptor instead.
 func (*GetTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_transfer_proto_rawDescGZIP(), []int{11}
+	return file_pollard_v1_transfer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetTransfersResponse) GetReceipts() []*Receipt {
@@ -1119,8 +1165,10 @@ const file_pollard_v1_transfer_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMs\x12\x1b\n" +
 	"\tomit_keys\x18\x05 \x01(\bR\bomitKeysB\a\n" +
-	"\x05_wait\"\x93\x01\n" +
-	"\x17SubmitTransfersResponse\x12/\n" +
+	"\x05_wait\"N\n" +
+	"\x17SubmitTransfersResponse\x123\n" +
+	"\abatches\x18\x01 \x03(\v2\x19.pollard.v1.BatchReceiptsR\abatches\"\x89\x01\n" +
+	"\rBatchReceipts\x12/\n" +
 	"\breceipts\x18\x01 \x03(\v2\x13.pollard.v1.ReceiptR\breceipts\x12\x19\n" +
 	"\bbatch_id\x18\x02 \x01(\x04R\abatchId\x12\x18\n" +
 	"\aindexes\x18\x03 \x03(\rR\aindexes\x12\x12\n" +
@@ -1175,7 +1223,7 @@ func file_pollard_v1_transfer_proto_rawDescGZIP() []byte {
 }
 
 var file_pollard_v1_transfer_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_pollard_v1_transfer_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_pollard_v1_transfer_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_pollard_v1_transfer_proto_goTypes = []any{
 	(Kind)(0),                       // 0: pollard.v1.Kind
 	(Status)(0),                     // 1: pollard.v1.Status
@@ -1188,15 +1236,16 @@ var file_pollard_v1_transfer_proto_goTypes = []any{
 	(*CreateTransfersResponse)(nil), // 8: pollard.v1.CreateTransfersResponse
 	(*SubmitTransfersRequest)(nil),  // 9: pollard.v1.SubmitTransfersRequest
 	(*SubmitTransfersResponse)(nil), // 10: pollard.v1.SubmitTransfersResponse
-	(*CancelTransfersRequest)(nil),  // 11: pollard.v1.CancelTransfersRequest
-	(*CancelTransfersResponse)(nil), // 12: pollard.v1.CancelTransfersResponse
-	(*GetTransfersRequest)(nil),     // 13: pollard.v1.GetTransfersRequest
-	(*GetTransfersResponse)(nil),    // 14: pollard.v1.GetTransfersResponse
-	(*timestamppb.Timestamp)(nil),   // 15: google.protobuf.Timestamp
+	(*BatchReceipts)(nil),           // 11: pollard.v1.BatchReceipts
+	(*CancelTransfersRequest)(nil),  // 12: pollard.v1.CancelTransfersRequest
+	(*CancelTransfersResponse)(nil), // 13: pollard.v1.CancelTransfersResponse
+	(*GetTransfersRequest)(nil),     // 14: pollard.v1.GetTransfersRequest
+	(*GetTransfersResponse)(nil),    // 15: pollard.v1.GetTransfersResponse
+	(*timestamppb.Timestamp)(nil),   // 16: google.protobuf.Timestamp
 }
 var file_pollard_v1_transfer_proto_depIdxs = []int32{
 	0,  // 0: pollard.v1.Transfer.kind:type_name -> pollard.v1.Kind
-	15, // 1: pollard.v1.Transfer.expires_at:type_name -> google.protobuf.Timestamp
+	16, // 1: pollard.v1.Transfer.expires_at:type_name -> google.protobuf.Timestamp
 	4,  // 2: pollard.v1.Transfer.credits:type_name -> pollard.v1.Credit
 	1,  // 3: pollard.v1.Receipt.status:type_name -> pollard.v1.Status
 	0,  // 4: pollard.v1.Receipt.hold_ending:type_name -> pollard.v1.Kind
@@ -1205,17 +1254,18 @@ var file_pollard_v1_transfer_proto_depIdxs = []int32{
 	6,  // 7: pollard.v1.CreateTransfersResponse.receipts:type_name -> pollard.v1.Receipt
 	3,  // 8: pollard.v1.SubmitTransfersRequest.transfers:type_name -> pollard.v1.Transfer
 	2,  // 9: pollard.v1.SubmitTransfersRequest.wait:type_name -> pollard.v1.Wait
-	6,  // 10: pollard.v1.SubmitTransfersResponse.receipts:type_name -> pollard.v1.Receipt
-	5,  // 11: pollard.v1.CancelTransfersRequest.keys:type_name -> pollard.v1.TransferKey
-	2,  // 12: pollard.v1.CancelTransfersRequest.wait:type_name -> pollard.v1.Wait
-	6,  // 13: pollard.v1.CancelTransfersResponse.receipts:type_name -> pollard.v1.Receipt
-	5,  // 14: pollard.v1.GetTransfersRequest.keys:type_name -> pollard.v1.TransferKey
-	6,  // 15: pollard.v1.GetTransfersResponse.receipts:type_name -> pollard.v1.Receipt
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	11, // 10: pollard.v1.SubmitTransfersResponse.batches:type_name -> pollard.v1.BatchReceipts
+	6,  // 11: pollard.v1.BatchReceipts.receipts:type_name -> pollard.v1.Receipt
+	5,  // 12: pollard.v1.CancelTransfersRequest.keys:type_name -> pollard.v1.TransferKey
+	2,  // 13: pollard.v1.CancelTransfersRequest.wait:type_name -> pollard.v1.Wait
+	6,  // 14: pollard.v1.CancelTransfersResponse.receipts:type_name -> pollard.v1.Receipt
+	5,  // 15: pollard.v1.GetTransfersRequest.keys:type_name -> pollard.v1.TransferKey
+	6,  // 16: pollard.v1.GetTransfersResponse.receipts:type_name -> pollard.v1.Receipt
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_pollard_v1_transfer_proto_init() }
@@ -1231,7 +1281,7 @@ func file_pollard_v1_transfer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pollard_v1_transfer_proto_rawDesc), len(file_pollard_v1_transfer_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

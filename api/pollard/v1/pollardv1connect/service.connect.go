@@ -222,7 +222,7 @@ type LedgerServiceClient interface {
 	// Ends each ID as STATUS_REJECTED with reason "cancelled", unless an operation has already run under
 	// it; the receipt is then that operation's. Scope: transfer.
 	CancelTransfers(context.Context, *v1.CancelTransfersRequest) (*v1.CancelTransfersResponse, error)
-	// Looks up receipts. Scope: read.
+	// Looks up receipts. Scope: read or transfer.
 	GetTransfers(context.Context, *v1.GetTransfersRequest) (*v1.GetTransfersResponse, error)
 	// Creates empty accounts and waits until they are final. Scope: transfer, or admin for a treasury account.
 	CreateAccounts(context.Context, *v1.CreateAccountsRequest) (*v1.CreateAccountsResponse, error)
@@ -353,7 +353,7 @@ type LedgerServiceHandler interface {
 	// Ends each ID as STATUS_REJECTED with reason "cancelled", unless an operation has already run under
 	// it; the receipt is then that operation's. Scope: transfer.
 	CancelTransfers(context.Context, *v1.CancelTransfersRequest) (*v1.CancelTransfersResponse, error)
-	// Looks up receipts. Scope: read.
+	// Looks up receipts. Scope: read or transfer.
 	GetTransfers(context.Context, *v1.GetTransfersRequest) (*v1.GetTransfersResponse, error)
 	// Creates empty accounts and waits until they are final. Scope: transfer, or admin for a treasury account.
 	CreateAccounts(context.Context, *v1.CreateAccountsRequest) (*v1.CreateAccountsResponse, error)

@@ -1,0 +1,159 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"path"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
+)
+
+// policy says who may call one procedure, and what the call counts against.
+type policy struct {
+	method string
+	// scopes has the scopes of which the caller needs one.
+	scopes   scopeSet
+	capacity *capacity
+	// isRateLimited charges the call to the caller's read rate. Submissions are charged by the batch.
+	isRateLimited bool
+	// duration is nil for a stream.
+	duration prometheus.Observer
+}
+
+// ledgerScopes has the scopes of the methods of LedgerService. Any other method needs the admin scope.
+var ledgerScopes = map[string]scopeSet{
+	"CreateTransfers": scopeTransfer, "SubmitTransfers": scopeTransfer, "CancelTransfers": scopeTransfer,
+	"CreateAccounts": scopeTransfer,
+
+	"GetTransfers": scopeRead | scopeTransfer, "GetRouting": scopeRead | scopeTransfer,
+
+	"GetAccounts": scopeRead, "GetStatus": scopeRead, "ListBlocks": scopeRead, "ListEntries": scopeRead,
+	"WatchTransfers": scopeRead, "FindHeight": scopeRead, "ExportAccounts": scopeRead, "GetChain": scopeRead,
+	"ListRawBlocks": scopeRead, "GetTransferEvidence": scopeRead, "GetBalanceEvidence": scopeRead,
+}
+
+func (g *Gateway) newPolicy(spec connect.Spec) *policy {
+	service, method := path.Split(spec.Procedure)
+	p := &policy{method: method, scopes: scopeAdmin, capacity: g.adminCalls}
+	if scopes, exists := ledgerScopes[method]; exists && service == "/"+pollardv1connect.LedgerServiceName+"/" {
+		p.scopes = scopes
+	} else if strings.HasPrefix(service, "/grpc.reflection.") {
+		p.scopes = scopeRead | scopeTransfer
+	}
+	submissions, reads := g.submitStreams, g.readStreams
+	if spec.StreamType == connect.StreamTypeUnary {
+		submissions, reads = g.submissions, g.reads
+		p.duration = g.metrics.durations.WithLabelValues(method)
+	}
+	switch {
+	// A client needs routing in order to pay, so polling must not starve it either.
+	case p.scopes == scopeTransfer, spec.Procedure == pollardv1connect.LedgerServiceGetRoutingProcedure:
+		p.capacity = submissions
+	case p.scopes != scopeAdmin:
+		p.capacity, p.isRateLimited = reads, true
+	}
+	return p
+}
+
+// interceptCall surrounds every call, before its request is read.
+func (g *Gateway) interceptCall(next connect.ServerFunc) connect.ServerFunc {
+	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
+		p, start := g.policies[spec.Procedure], time.Now()
+		holder, err := g.admitCall(ctx, p)
+		if err == nil {
+			defer p.capacity.release(callWeight)
+			ctx = context.WithValue(ctx, callerKey{}, holder)
+			if spec.StreamType == connect.StreamTypeUnary {
+				err = next(ctx, spec, stream)
+				p.duration.Observe(time.Since(start).Seconds())
+			} else {
+				err = g.serveStream(ctx, spec, stream, next)
+			}
+		}
+		if err != nil {
+			g.recordError(p, err)
+		}
+		return err
+	}
+}
+
+// admitCall returns the caller after acquiring callWeight of the policy's capacity.
+func (g *Gateway) admitCall(ctx context.Context, p *policy) (*caller, error) {
+	if err := g.checkServing(); err != nil {
+		return nil, err
+	}
+	holder, err := g.authenticateCaller(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if holder.scopes&p.scopes == 0 {
+		return nil, connect.Errorf(connect.CodePermissionDenied, "%s needs the scope %s, which token %q does not have",
+			p.method, scopeNames[p.scopes], holder.name)
+	}
+	if p.isRateLimited {
+		if retryAfter := holder.reads.admit(1); retryAfter > 0 {
+			return nil, connect.Errorf(connect.CodeResourceExhausted, "token %q is above its rate limit of %d reads a second: retry in %s",
+				holder.name, holder.rateLimit, retryAfter)
+		}
+	}
+	if !p.capacity.tryAcquire(callWeight) {
+		return nil, connect.Errorf(connect.CodeResourceExhausted, "this node is at its limit of open %s: retry later", p.capacity.name)
+	}
+	return holder, nil
+}
+
+func (g *Gateway) serveStream(ctx context.Context, spec connect.Spec, stream connect.ServerStream, next connect.ServerFunc) error {
+	stream = &revocableStream{ServerStream: stream, gateway: g, hash: getCaller(ctx).hash}
+	if spec.Procedure == pollardv1connect.LedgerServiceSubmitTransfersProcedure {
+		return next(ctx, spec, stream)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(g.draining, cancel)()
+	err := next(ctx, spec, stream)
+	if g.draining.Err() != nil {
+		return errDraining
+	}
+	return err
+}
+
+func (g *Gateway) recordError(p *policy, err error) {
+	code := connect.CodeOf(err)
+	switch {
+	case errors.Is(err, context.Canceled):
+		code = connect.CodeCanceled
+	case errors.Is(err, context.DeadlineExceeded):
+		code = connect.CodeDeadlineExceeded
+	case code == connect.CodeUnknown:
+		// The caller gets no text for such an error.
+		g.logger.Warn("call failed", "method", p.method, "error", err)
+	}
+	g.metrics.errors.WithLabelValues(p.method, code.String()).Inc()
+}
+
+// revocableStream passes no message once its token is revoked.
+type revocableStream struct {
+	connect.ServerStream
+	gateway *Gateway
+	hash    tokenHash
+}
+
+func (s *revocableStream) Receive(message any) error {
+	err := s.ServerStream.Receive(message)
+	if err == nil && s.gateway.findCaller(s.hash) == nil {
+		return errUnknownToken
+	}
+	return err
+}
+
+func (s *revocableStream) Send(message any) error {
+	if s.gateway.findCaller(s.hash) == nil {
+		return errUnknownToken
+	}
+	return s.ServerStream.Send(message)
+}

@@ -1,0 +1,97 @@
+// Package gateway serves the public API of a node. It authenticates callers, bounds their work,
+// translates between the public messages and the ledger's types, and holds no ledger state.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+	"connectrpc.com/connect/v2/connectproto"
+	"connectrpc.com/grpcreflect/v2"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
+)
+
+// Options configure a Gateway.
+type Options struct {
+	Node  Node
+	Chain Chain
+	// Services register further services. All their methods need the admin scope.
+	Services []func(*connect.Server)
+	Logger   *slog.Logger
+	Metrics  prometheus.Registerer
+}
+
+// Gateway is the http.Handler of the public services, /healthz and /readyz. Streams need HTTP/2.
+type Gateway struct {
+	pollardv1connect.UnimplementedLedgerServiceHandler
+
+	node       Node
+	chain      Chain
+	shardCount int
+	logger     *slog.Logger
+	metrics    *metrics
+	mux        *http.ServeMux
+	tokens     tokenCache
+	// policies has an element for each procedure, and is not modified after New.
+	policies map[string]*policy
+
+	// Each class of work has its own capacity, so that none can starve another.
+	submissions, reads, submitStreams, readStreams, adminCalls, tokenRefreshes *capacity
+
+	// draining ends when Drain is called.
+	draining      context.Context
+	startDraining context.CancelFunc
+}
+
+// New returns a gateway. It refuses calls until the node has learned the chain's configuration.
+func New(options Options) *Gateway {
+	m := newMetrics(options.Metrics)
+	g := &Gateway{
+		node: options.Node, chain: options.Chain, shardCount: int(options.Node.Genesis().GetShardCount()),
+		logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)), metrics: m,
+		mux: http.NewServeMux(), policies: make(map[string]*policy),
+
+		submissions:    m.newCapacity("submissions", maxSubmitWeight),
+		reads:          m.newCapacity("reads", maxOpenReads*callWeight),
+		submitStreams:  m.newCapacity("submit_streams", maxOpenStreams*callWeight),
+		readStreams:    m.newCapacity("read_streams", maxOpenStreams*callWeight),
+		adminCalls:     m.newCapacity("admin_calls", maxOpenAdminCalls*callWeight),
+		tokenRefreshes: m.newCapacity("token_refreshes", maxTokenRefreshes),
+	}
+	g.draining, g.startDraining = context.WithCancel(context.Background())
+
+	server := connect.NewServer(g.interceptCall)
+	pollardv1connect.RegisterLedgerServiceHandler(server, g)
+	for _, register := range options.Services {
+		register(server)
+	}
+	grpcreflect.Register(server)
+	for spec := range server.Specs() {
+		g.policies[spec.Procedure] = g.newPolicy(spec)
+	}
+	jsonCodec := connectproto.NewJSONCodec()
+	jsonCodec.UnmarshalOptions.DiscardUnknown = false
+	jsonCodec.MarshalOptions.EmitDefaultValues = true
+	connecthttp.Mount(g.mux, server,
+		connecthttp.WithCodecs(connectproto.NewBinaryCodec(), jsonCodec),
+		connecthttp.WithCompressors(),
+		connecthttp.WithReadMaxBytes(MaxRequestBytes))
+	g.mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
+	g.mux.HandleFunc("GET /readyz", g.serveReadiness)
+	return g
+}
+
+func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	g.mux.ServeHTTP(writer, request)
+}
+
+// Drain refuses new calls, fails /readyz, ends read streams, and ends each submit stream once its open
+// batches are answered. It returns at once; http.Server.Shutdown waits for the calls.
+func (g *Gateway) Drain() { g.startDraining() }

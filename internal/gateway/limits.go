@@ -1,0 +1,67 @@
+package gateway
+
+import (
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect/v2"
+)
+
+// The limits of the public API, which docs/api.md states.
+const (
+	// MaxBatchSize limits the elements of one request. It equals the capacity of one proof.
+	MaxBatchSize = 8192
+	// MaxRequestBytes holds MaxBatchSize transfers as indented JSON, each with the longest reference.
+	MaxRequestBytes = 4 << 20
+
+	// defaultSubmitTimeout applies without a deadline. It covers a failover and several 3 s proofs.
+	defaultSubmitTimeout = 30 * time.Second
+	maxSubmitTimeout     = 2 * time.Minute
+	// maxReadTimeout covers a failover of either kind.
+	maxReadTimeout = 5 * time.Second
+	// refusalRetryAfter is one block interval, after which some open operations have completed.
+	refusalRetryAfter = 250 * time.Millisecond
+
+	// Work in flight is measured in operations, which hold about 250 bytes each. A call's goroutine and
+	// buffers hold as much as callWeight operations.
+	callWeight = 32
+	// maxSubmitWeight covers 1,000,000 transfers/s, or 30,000 single calls a second, on one node for the
+	// 4 s that a 3 s proof can take end to end.
+	maxSubmitWeight = 4 << 20
+	// maxOpenReads covers 120,000 reads/s on one node at 30 ms each.
+	maxOpenReads = 4096
+	// maxOpenStreams limits the submit streams, and separately the read streams.
+	maxOpenStreams = 1024
+	// maxOpenAdminCalls is separate, so that an operator can act on an overloaded node.
+	maxOpenAdminCalls = 256
+	// maxTokenRefreshes limits the calls with an unknown token that wait for the newest configuration.
+	maxTokenRefreshes = 64
+	// maxUnsentReceipts is the number of unread receipts from which a stream reads no further batch.
+	maxUnsentReceipts = 8 * MaxBatchSize
+	// maxQuotedBytes limits a caller's text in an error message.
+	maxQuotedBytes = 64
+)
+
+// capacity bounds work in flight. It refuses instead of queueing.
+type capacity struct {
+	name  string
+	limit int64
+	used  atomic.Int64
+}
+
+func (c *capacity) tryAcquire(weight int) bool {
+	if c.used.Add(int64(weight)) > c.limit {
+		c.release(weight)
+		return false
+	}
+	return true
+}
+
+func (c *capacity) release(weight int) { c.used.Add(-int64(weight)) }
+
+func checkBatchSize(field string, size int) error {
+	if size == 0 || size > MaxBatchSize {
+		return connect.Errorf(connect.CodeInvalidArgument, "%s has %d elements, expected 1 to %d", field, size, MaxBatchSize)
+	}
+	return nil
+}

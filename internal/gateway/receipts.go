@@ -1,0 +1,89 @@
+package gateway
+
+import (
+	"encoding/hex"
+	"fmt"
+	"strings"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/receipt"
+)
+
+const uuidTextBytes = 36
+
+// receiptBuilder converts a known number of receipts with two allocations in all.
+type receiptBuilder struct {
+	unused []pollardv1.Receipt
+	ids    strings.Builder
+}
+
+func (b *receiptBuilder) reserve(receiptCount, keyCount int) {
+	b.unused = make([]pollardv1.Receipt, receiptCount)
+	b.ids.Grow(keyCount * uuidTextBytes)
+}
+
+// buildReceipt returns the public form of the answer about key.
+func (b *receiptBuilder) buildReceipt(key *block.Key, answer *receipt.Receipt, omitKey bool) *pollardv1.Receipt {
+	public := &b.unused[0]
+	b.unused = b.unused[1:]
+	if !omitKey {
+		public.Id, public.From = b.formatID(&key.ID), uint64(key.From)
+	}
+	public.Status, public.Shard = pollardv1.Status(answer.Status), uint32(answer.Shard)
+	public.Epoch, public.Height, public.Number = uint64(answer.Epoch), uint64(answer.Height), uint64(answer.Number)
+	if answer.Status == receipt.StatusRefused {
+		public.Reason, public.Message = answer.Refusal.String(), describeRefusal(key, answer)
+		public.RetryAfterMs = uint32(answer.RetryAfter.Milliseconds())
+	} else if answer.Result != block.ResultOK && (answer.Status.IsPending() || answer.Status.IsOrdered()) {
+		public.Reason = answer.Result.String()
+	}
+	if answer.Account != 0 {
+		public.Account = new(uint64(answer.Account))
+	}
+	if answer.HoldEnding != 0 {
+		public.HoldEnding = new(pollardv1.Kind(answer.HoldEnding))
+	}
+	return public
+}
+
+// formatID equals id.String, without an allocation for each ID.
+func (b *receiptBuilder) formatID(id *block.OperationID) string {
+	text := [uuidTextBytes]byte{8: '-', 13: '-', 18: '-', 23: '-'}
+	hex.Encode(text[:], id[:4])
+	hex.Encode(text[9:], id[4:6])
+	hex.Encode(text[14:], id[6:8])
+	hex.Encode(text[19:], id[8:10])
+	hex.Encode(text[24:], id[10:])
+	b.ids.Write(text[:])
+	return b.ids.String()[b.ids.Len()-uuidTextBytes:]
+}
+
+// describeRefusal returns constant text for a temporary refusal, so that shedding load is cheap.
+func describeRefusal(key *block.Key, answer *receipt.Receipt) string {
+	switch answer.Refusal {
+	case receipt.RefusalConflict:
+		return fmt.Sprintf("id %s was already used by a request with other fields", key.ID)
+	case receipt.RefusalUnknownAccount:
+		if answer.Account == key.From {
+			return describeUnknownAccount("from", answer.Account)
+		}
+		return describeUnknownAccount("to", answer.Account)
+	case receipt.RefusalTreasury:
+		return fmt.Sprintf("from %d is a treasury account, which needs a token with the admin scope", key.From)
+	case receipt.RefusalOverloaded:
+		return "the shard's backlog is at its limit"
+	case receipt.RefusalInboxFull:
+		return "the inbox of the payee's shard is at its limit"
+	case receipt.RefusalDiskFull:
+		return "the shard's disks are nearly full"
+	case receipt.RefusalUnavailable:
+		return "the shard has no leader, or the orderers have no majority"
+	default:
+		return fmt.Sprintf("shard %d refused the operation as %s", answer.Shard, answer.Refusal)
+	}
+}
+
+func describeUnknownAccount(field string, account block.AccountID) string {
+	return fmt.Sprintf("%s %d is not an existing account", field, account)
+}
