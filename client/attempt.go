@@ -1,0 +1,155 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
+	"github.com/pollard-pay/pollard/internal/nodepool"
+)
+
+// answeredIndex replaces an element of attempt.indexes after its last receipt of that attempt.
+const answeredIndex = -1
+
+// attempt is one transmission of some of a submission's operations to one node.
+type attempt struct {
+	submission *Submission
+	target     nodepool.Target
+	// indexes maps a position in the request to an operation. It and sent are guarded by the
+	// submission's mutex.
+	indexes []int32
+	sent    bool
+}
+
+// markSent runs encode under the submission's mutex. It returns false, and nothing may be sent, if the
+// submission has ended: the caller may already have been told that the operations had no effect.
+func (a *attempt) markSent(encode func()) bool {
+	s := a.submission
+	if !s.lockIfOpen() {
+		return false
+	}
+	defer s.unlock()
+	a.sent = true
+	for _, index := range a.indexes {
+		// A refusal or drop no longer describes an operation that is in transit again.
+		if receipt := &s.receipts[index]; receipt.Status == StatusRefused || receipt.Status == StatusDropped {
+			*receipt = Receipt{ID: receipt.ID, From: receipt.From, Shard: receipt.Shard, Message: describeEarlier(receipt)}
+		}
+	}
+	encode()
+	return true
+}
+
+func describeEarlier(receipt *Receipt) string {
+	if receipt.Status == StatusDropped {
+		return "resent after a failover dropped it"
+	}
+	return "resent after a refusal: " + receipt.Reason
+}
+
+// applyReceipt handles the receipt for a position of the request. The submission is locked.
+func (a *attempt) applyReceipt(position int, message *pollardv1.Receipt, last bool) {
+	s, index := a.submission, a.indexes[position]
+	if index == answeredIndex || s.states[index].ended {
+		return
+	}
+	if last {
+		a.indexes[position] = answeredIndex
+	}
+	state, receipt := &s.states[index], &s.receipts[index]
+	retryAfter := time.Duration(message.RetryAfterMs) * time.Millisecond
+	switch message.Status {
+	case StatusFinal, StatusRejected:
+		receipt.setOutcome(message)
+		s.client.observeHeight(message.Height)
+		s.reportReceipt(index, true)
+	case StatusAccepted, StatusRejectionPending:
+		receipt.setOutcome(message)
+		state.inDoubt = state.inDoubt || last
+		s.reportReceipt(index, s.options.WaitAccepted)
+	case StatusDropped:
+		receipt.setOutcome(message)
+		s.reportReceipt(index, false)
+	case StatusRefused:
+		// Validation is stateless, so every attempt of an invalid operation was refused.
+		if !state.inDoubt || message.Reason == reasonInvalid {
+			receipt.setOutcome(message)
+			s.reportReceipt(index, retryAfter == 0 || s.options.ReturnRefusals)
+			break
+		}
+		receipt.Message = fmt.Sprintf("an attempt got no outcome, and a later one was refused (%s): %s",
+			message.Reason, message.Message)
+		if retryAfter == 0 {
+			receipt.Status = StatusUnknown
+			s.reportReceipt(index, true)
+		}
+	default:
+		state.inDoubt = true
+	}
+	if last && !state.ended {
+		s.scheduleResend(index, retryAfter)
+	}
+}
+
+// handleError resends the operations that the attempt left without a last receipt.
+func (a *attempt) handleError(err error) {
+	s := a.submission
+	if nodepool.IsPermanent(err) {
+		s.abort(err)
+		return
+	}
+	if !s.lockIfOpen() {
+		return
+	}
+	defer s.unlock()
+	s.lastFailure, s.failedNode = err, a.target.Node
+	for position, index := range a.indexes {
+		if index != answeredIndex && !s.states[index].ended {
+			a.indexes[position] = answeredIndex
+			s.states[index].inDoubt = s.states[index].inDoubt || a.sent
+			s.scheduleResend(index, 0)
+		}
+	}
+}
+
+// unaryRequest sends an encoded request and returns its receipts in request order.
+type unaryRequest func(context.Context, *connect.Client) ([]*pollardv1.Receipt, error)
+
+func newUnaryRequest[Request any, Response interface{ GetReceipts() []*pollardv1.Receipt }](
+	method func(service, context.Context, Request) (Response, error), request Request,
+) unaryRequest {
+	return func(ctx context.Context, connection *connect.Client) ([]*pollardv1.Receipt, error) {
+		response, err := method(pollardv1connect.NewLedgerServiceClient(connection), ctx, request)
+		return response.GetReceipts(), err
+	}
+}
+
+func (a *attempt) sendUnary() {
+	s := a.submission
+	var request unaryRequest
+	if !a.markSent(func() { request = s.buildRequest(a.indexes) }) {
+		return
+	}
+	ctx, cancel := context.WithDeadline(context.Background(), s.deadline)
+	defer cancel()
+	var receipts []*pollardv1.Receipt
+	err := a.target.Call(ctx, func(ctx context.Context, connection *connect.Client) (err error) {
+		if receipts, err = request(ctx, connection); err != nil {
+			return err
+		}
+		return checkResponseLength(len(receipts), len(a.indexes))
+	})
+	if err != nil {
+		s.client.pool.ReportFailure(a.target.Node)
+		a.handleError(err)
+	} else if s.lockIfOpen() {
+		defer s.unlock()
+		for position, receipt := range receipts {
+			a.applyReceipt(position, receipt, true)
+		}
+	}
+}

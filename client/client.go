@@ -1,0 +1,189 @@
+// Package client is the Go SDK of the Pollard ledger. A Client sends each operation to the leader of
+// its shard, merges concurrent calls into batches, and resends across failures under the same ID.
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
+	"github.com/pollard-pay/pollard/internal/nodepool"
+)
+
+const (
+	// DefaultTimeout bounds a call whose context has no deadline.
+	DefaultTimeout = time.Minute
+	// MaxBatchSize is the most elements that one call takes.
+	MaxBatchSize = 8192
+)
+
+// ErrClosed is the error of every call after Close.
+var ErrClosed = nodepool.ErrClosed
+
+// Config is the content of client.json.
+type Config struct {
+	// Endpoints lists the URLs of some or all nodes. Only a loopback host may use http://.
+	Endpoints []string `json:"endpoints"`
+	Token     string   `json:"token"`
+	// CACertificate is the PEM text of the authority that signed the nodes' HTTPS certificates. If it is
+	// empty, the system's roots apply.
+	CACertificate string `json:"ca_certificate,omitempty"`
+}
+
+// LoadConfig reads a client.json file.
+func LoadConfig(path string) (Config, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return Config{}, fmt.Errorf("client config: %w", err)
+	}
+	defer file.Close()
+	decoder := json.NewDecoder(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
+	decoder.DisallowUnknownFields()
+	var config Config
+	if err := decoder.Decode(&config); err != nil {
+		return Config{}, fmt.Errorf("client config %s: %w", path, err)
+	}
+	return config, nil
+}
+
+// Protocol selects how transfers are sent. All protocols use HTTP/2.
+type Protocol int
+
+const (
+	// ProtocolStream merges concurrent calls into batches on one stream per node. It is the fastest.
+	ProtocolStream Protocol = iota
+	// ProtocolGRPC sends one unary gRPC request per call and node. It reports no interim receipts.
+	ProtocolGRPC
+	// ProtocolJSON is like ProtocolGRPC, with JSON requests.
+	ProtocolJSON
+)
+
+// Options tune a Client. The zero value is right for most callers.
+type Options struct {
+	// Timeout replaces DefaultTimeout.
+	Timeout  time.Duration
+	Protocol Protocol
+	// MaxMergedTransfers limits the batches that are merged from several calls. The default is MaxBatchSize.
+	MaxMergedTransfers int
+	// DisableDiscovery restricts the client to Config.Endpoints, which forward to the other nodes.
+	DisableDiscovery bool
+}
+
+// Client is safe for concurrent use. A process needs only one.
+type Client struct {
+	options Options
+	pool    *nodepool.Pool
+	// streams maps each *nodepool.Node to its open *submitStream.
+	streams sync.Map
+	// observedHeight is the greatest height of any receipt or read.
+	observedHeight atomic.Uint64
+	accountReads   readBatcher[uint64, Account]
+	receiptReads   readBatcher[Key, Receipt]
+}
+
+// Open returns a client with default options for the cluster that a client.json file describes.
+func Open(configPath string) (*Client, error) {
+	config, err := LoadConfig(configPath)
+	if err != nil {
+		return nil, err
+	}
+	return New(config, Options{})
+}
+
+// New returns a client, which connects in the background.
+func New(config Config, options Options) (*Client, error) {
+	if config.Token == "" {
+		return nil, errors.New("client config: token is empty")
+	}
+	poolOptions := nodepool.Options{Endpoints: config.Endpoints, Token: config.Token, Discover: !options.DisableDiscovery}
+	if config.CACertificate != "" {
+		poolOptions.RootCAs = x509.NewCertPool()
+		if !poolOptions.RootCAs.AppendCertsFromPEM([]byte(config.CACertificate)) {
+			return nil, errors.New("client config: ca_certificate is not the PEM text of a certificate")
+		}
+	}
+	switch options.Protocol {
+	case ProtocolStream:
+	case ProtocolGRPC:
+		poolOptions.Transport = []connecthttp.Option{connecthttp.WithGRPC()}
+	case ProtocolJSON:
+		poolOptions.Transport = []connecthttp.Option{connecthttp.WithProtoJSON()}
+	default:
+		return nil, fmt.Errorf("protocol %d is unknown", options.Protocol)
+	}
+	pool, err := nodepool.New(poolOptions)
+	if err != nil {
+		return nil, fmt.Errorf("client config: %w", err)
+	}
+	options.Timeout = cmp.Or(options.Timeout, DefaultTimeout)
+	options.MaxMergedTransfers = min(cmp.Or(options.MaxMergedTransfers, MaxBatchSize), MaxBatchSize)
+	c := &Client{options: options, pool: pool}
+	c.accountReads.pool, c.accountReads.readAll = pool, c.GetAccounts
+	c.receiptReads.pool, c.receiptReads.readAll = pool, c.GetTransfers
+	return c, nil
+}
+
+// Close releases the connections. Calls in progress end with ErrClosed and their newest known receipts.
+func (c *Client) Close() { c.pool.Close() }
+
+// Call runs an RPC that the SDK does not wrap; pass connection to a generated client's constructor.
+// After a temporary error, request runs again on another node, so it must be idempotent or resume
+// where it stopped. The client's timeout bounds the retries, but not a request that is running. An
+// error that is not a *connect.Error ends the call.
+func (c *Client) Call(ctx context.Context, request func(ctx context.Context, connection *connect.Client) error) error {
+	return c.pool.Call(ctx, rand.Uint64(), c.options.Timeout, request)
+}
+
+// service is the generated client. Its method expressions are the arguments of callUnary.
+type service = pollardv1connect.LedgerServiceClient
+
+// callUnary runs an idempotent RPC with retries, first on the leader of the shard of account.
+func callUnary[Request, Response any](ctx context.Context, c *Client, account uint64,
+	method func(service, context.Context, *Request) (*Response, error), request *Request,
+) (response *Response, err error) {
+	deadline := c.computeDeadline(ctx, time.Now())
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	err = c.pool.Call(ctx, account, time.Until(deadline), func(ctx context.Context, connection *connect.Client) (err error) {
+		response, err = method(pollardv1connect.NewLedgerServiceClient(connection), ctx, request)
+		return err
+	})
+	return response, err
+}
+
+func (c *Client) computeDeadline(ctx context.Context, now time.Time) time.Time {
+	if deadline, ok := ctx.Deadline(); ok {
+		return deadline
+	}
+	return now.Add(c.options.Timeout)
+}
+
+func (c *Client) observeHeight(height uint64) {
+	for {
+		observed := c.observedHeight.Load()
+		if height <= observed || c.observedHeight.CompareAndSwap(observed, height) {
+			return
+		}
+	}
+}
+
+func checkResponseLength(actual, expected int) error {
+	if actual != expected {
+		return fmt.Errorf("the response has %d elements, expected %d", actual, expected)
+	}
+	return nil
+}

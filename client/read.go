@@ -1,0 +1,135 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+)
+
+// outcomePollInterval is the interval of WaitForOutcome's lookups.
+const outcomePollInterval = 50 * time.Millisecond
+
+// Account is an account's state at Height.
+type Account struct {
+	ID, Height uint64
+	// Balance counts every transfer that is ordered at or below Height. It includes Incoming and Held.
+	Balance uint64
+	// Incoming is final, spendable money from other shards that the account's shard has not yet consumed.
+	Incoming uint64
+	// Held is the sum of the open holds, and Available is Balance less Held.
+	Held, Available  uint64
+	Frozen, Treasury bool
+}
+
+// GetAccount is GetAccounts for one account. Concurrent calls share requests.
+func (c *Client) GetAccount(ctx context.Context, id uint64) (Account, error) {
+	return c.accountReads.read(ctx, id, id)
+}
+
+// GetAccounts reads accounts at one height. The read is linearizable: it includes every transfer that was
+// final, for any caller, when the call started. It needs an ordering majority. An unknown account fails
+// the call with connect.CodeNotFound.
+func (c *Client) GetAccounts(ctx context.Context, ids ...uint64) ([]Account, error) {
+	return c.readAccounts(ctx, &pollardv1.GetAccountsRequest{Ids: ids})
+}
+
+// GetAccountsAt reads accounts at a past height.
+func (c *Client) GetAccountsAt(ctx context.Context, height uint64, ids ...uint64) ([]Account, error) {
+	return c.readAccounts(ctx, &pollardv1.GetAccountsRequest{Ids: ids, Height: &height})
+}
+
+// GetRecentAccounts reads accounts without asking the orderers. The read includes every final receipt and
+// read of this Client, but may lack other callers' newest transfers.
+func (c *Client) GetRecentAccounts(ctx context.Context, ids ...uint64) ([]Account, error) {
+	return c.readAccounts(ctx, &pollardv1.GetAccountsRequest{Ids: ids, MinHeight: new(c.observedHeight.Load())})
+}
+
+func (c *Client) readAccounts(ctx context.Context, request *pollardv1.GetAccountsRequest) ([]Account, error) {
+	if len(request.Ids) == 0 {
+		return nil, nil
+	}
+	response, err := callUnary(ctx, c, request.Ids[0], service.GetAccounts, request)
+	if err != nil {
+		return nil, err
+	}
+	c.observeHeight(response.Height)
+	accounts := make([]Account, len(response.Accounts))
+	for index, account := range response.Accounts {
+		accounts[index] = Account{
+			ID: account.Id, Height: response.Height, Balance: account.Balance, Incoming: account.Incoming,
+			Held: account.Held, Available: account.Available, Frozen: account.Frozen, Treasury: account.Treasury,
+		}
+	}
+	return accounts, checkResponseLength(len(accounts), len(request.Ids))
+}
+
+// GetTransfer is GetTransfers for one key. Concurrent calls share requests.
+func (c *Client) GetTransfer(ctx context.Context, key Key) (Receipt, error) {
+	return c.receiptReads.read(ctx, key.From, key)
+}
+
+// GetTransfers looks up the current receipts of operations. Get each key from Receipt.Key if possible.
+func (c *Client) GetTransfers(ctx context.Context, keys ...Key) ([]Receipt, error) {
+	if len(keys) == 0 {
+		return nil, nil
+	}
+	request := &pollardv1.GetTransfersRequest{Keys: make([]*pollardv1.TransferKey, len(keys))}
+	for index, key := range keys {
+		request.Keys[index] = key.encode()
+	}
+	response, err := callUnary(ctx, c, keys[0].From, service.GetTransfers, request)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkResponseLength(len(response.Receipts), len(keys)); err != nil {
+		return nil, err
+	}
+	receipts := make([]Receipt, len(keys))
+	for index, message := range response.Receipts {
+		receipts[index] = Receipt{ID: keys[index].ID, From: keys[index].From}
+		receipts[index].setOutcome(message)
+		c.observeHeight(message.Height)
+	}
+	return receipts, nil
+}
+
+// WaitForOutcome looks an operation up until its status is final, rejected, dropped or not found. After
+// the last two, resend the transfer with the same ID.
+func (c *Client) WaitForOutcome(ctx context.Context, key Key) (Receipt, error) {
+	ctx, cancel := context.WithDeadline(ctx, c.computeDeadline(ctx, time.Now()))
+	defer cancel()
+	newest := Receipt{ID: key.ID, From: key.From}
+	for {
+		receipt, err := c.GetTransfer(ctx, key)
+		switch {
+		case err != nil:
+			return newest, err
+		case receipt.IsPending():
+			newest, key = receipt, receipt.Key()
+		case receipt.Status != StatusUnknown:
+			return receipt, nil
+		}
+		select {
+		case <-time.After(outcomePollInterval):
+		case <-ctx.Done():
+			return newest, ctx.Err()
+		}
+	}
+}
+
+// GetRouting returns the shards, their leaders and their account counts, as one node knows them.
+func (c *Client) GetRouting(ctx context.Context) (*pollardv1.GetRoutingResponse, error) {
+	return callUnary(ctx, c, rand.Uint64(), service.GetRouting, &pollardv1.GetRoutingRequest{})
+}
+
+// GetStatus returns the state of every process and shard.
+func (c *Client) GetStatus(ctx context.Context) (*pollardv1.GetStatusResponse, error) {
+	return callUnary(ctx, c, rand.Uint64(), service.GetStatus, &pollardv1.GetStatusRequest{})
+}
+
+// ListBlocks returns up to limit consecutive ordered blocks.
+func (c *Client) ListBlocks(ctx context.Context, fromHeight uint64, limit uint32) (*pollardv1.ListBlocksResponse, error) {
+	return callUnary(ctx, c, rand.Uint64(), service.ListBlocks, &pollardv1.ListBlocksRequest{FromHeight: fromHeight, Limit: limit})
+}

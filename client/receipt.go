@@ -1,0 +1,162 @@
+package client
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/google/uuid"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+)
+
+// Status is the state of an operation. Only StatusFinal and StatusRejected end an ID. After any other
+// status, paying again under a new ID can pay twice.
+type Status = pollardv1.Status
+
+// See pollardv1.Status for the meaning of each.
+const (
+	StatusUnknown          = pollardv1.Status_STATUS_UNKNOWN
+	StatusAccepted         = pollardv1.Status_STATUS_ACCEPTED
+	StatusRejectionPending = pollardv1.Status_STATUS_REJECTION_PENDING
+	StatusFinal            = pollardv1.Status_STATUS_FINAL
+	StatusRejected         = pollardv1.Status_STATUS_REJECTED
+	StatusDropped          = pollardv1.Status_STATUS_DROPPED
+	StatusRefused          = pollardv1.Status_STATUS_REFUSED
+	StatusNotFound         = pollardv1.Status_STATUS_NOT_FOUND
+)
+
+// NewID returns a time-ordered UUID (version 7), the cheapest kind for the ledger to index.
+func NewID() uuid.UUID { return uuid.Must(uuid.NewV7()) }
+
+// Key identifies an operation.
+type Key struct {
+	ID   uuid.UUID
+	From uint64
+	// Epoch is that of a pending receipt, or 0. With it, a lookup reports an operation that a failover
+	// discarded as StatusDropped instead of StatusNotFound.
+	Epoch uint64
+}
+
+func (k Key) encode() *pollardv1.TransferKey {
+	return &pollardv1.TransferKey{Id: k.ID.String(), From: k.From, Epoch: k.Epoch}
+}
+
+// Receipt is the answer about one operation.
+type Receipt struct {
+	ID     uuid.UUID
+	From   uint64
+	Status Status
+	Shard  uint32
+	// Reason is the machine-readable cause of a rejection or refusal, such as "insufficient_funds".
+	Reason string
+	// Message explains a refusal, or why the outcome is still open.
+	Message string
+	// Epoch and Number identify the operation's block in its shard.
+	Epoch, Number uint64
+	// Height is the block's global height, once it is ordered.
+	Height uint64
+	// RetryAfter is positive exactly for a temporary refusal.
+	RetryAfter time.Duration
+	// Account is the new account of a final creation, or the account that a refusal is about.
+	Account uint64
+	// HoldEnding is KindCapture, KindVoid or KindExpireHold in a lookup of a hold that has ended, and
+	// otherwise 0.
+	HoldEnding Kind
+}
+
+// Key returns the key with which to look the operation up. It has the epoch of a pending receipt.
+func (r Receipt) Key() Key {
+	key := Key{ID: r.ID, From: r.From}
+	if r.IsPending() || r.Status == StatusDropped {
+		key.Epoch = r.Epoch
+	}
+	return key
+}
+
+// IsPending reports whether the operation was executed and is not yet ordered.
+func (r Receipt) IsPending() bool {
+	return r.Status == StatusAccepted || r.Status == StatusRejectionPending
+}
+
+// IsOrdered reports whether the outcome is permanent: StatusFinal or StatusRejected.
+func (r Receipt) IsOrdered() bool { return r.Status == StatusFinal || r.Status == StatusRejected }
+
+// String describes the receipt in one line.
+func (r Receipt) String() string {
+	text := strings.ToLower(strings.TrimPrefix(r.Status.String(), "STATUS_"))
+	if r.Reason != "" {
+		text += " (" + r.Reason + ")"
+	}
+	text += " id=" + r.ID.String()
+	if r.From != 0 {
+		text += fmt.Sprintf(" from=%d", r.From)
+	}
+	if r.Account != 0 {
+		text += fmt.Sprintf(" account=%d", r.Account)
+	}
+	if r.Epoch != 0 {
+		text += fmt.Sprintf(" shard=%d epoch=%d", r.Shard, r.Epoch)
+	}
+	if r.Height != 0 {
+		text += fmt.Sprintf(" height=%d", r.Height)
+	}
+	if r.HoldEnding != 0 {
+		text += " hold_ending=" + strings.ToLower(strings.TrimPrefix(r.HoldEnding.String(), "KIND_"))
+	}
+	if r.Message != "" {
+		text += ": " + r.Message
+	}
+	return text
+}
+
+// ToProto returns the receipt as the API's message.
+func (r Receipt) ToProto() *pollardv1.Receipt {
+	message := &pollardv1.Receipt{
+		Id: r.ID.String(), From: r.From, Status: r.Status, Shard: r.Shard, Reason: r.Reason, Message: r.Message,
+		Epoch: r.Epoch, Number: r.Number, Height: r.Height, RetryAfterMs: uint32(r.RetryAfter.Milliseconds()),
+	}
+	if r.Account != 0 {
+		message.Account = &r.Account
+	}
+	if r.HoldEnding != 0 {
+		message.HoldEnding = &r.HoldEnding
+	}
+	return message
+}
+
+// setOutcome replaces every field but the identity.
+func (r *Receipt) setOutcome(message *pollardv1.Receipt) {
+	if r.ID == uuid.Nil { // The node derives an account creation's ID from its reference.
+		r.ID, _ = uuid.Parse(message.Id)
+	}
+	r.Status, r.Shard, r.Reason, r.Message = message.Status, message.Shard, message.Reason, message.Message
+	r.Epoch, r.Number, r.Height = message.Epoch, message.Number, message.Height
+	r.RetryAfter = time.Duration(message.RetryAfterMs) * time.Millisecond
+	r.Account, r.HoldEnding = message.GetAccount(), message.GetHoldEnding()
+}
+
+// ReceiptError is the error of a single operation that did not succeed, or is not known to have.
+type ReceiptError struct {
+	Receipt Receipt
+	// Cause is the error that ended the call, such as context.DeadlineExceeded, or nil.
+	Cause error
+}
+
+func (e *ReceiptError) Error() string {
+	if e.Receipt.IsOrdered() || e.Receipt.Status == StatusRefused {
+		return e.Receipt.String()
+	}
+	return e.Receipt.String() + "; the operation may still take effect: resend the same id, or look it up"
+}
+
+func (e *ReceiptError) Unwrap() error { return e.Cause }
+
+// requireFinal returns the only receipt, with an error unless it is final.
+func requireFinal(receipts []Receipt, err error) (Receipt, error) {
+	receipt := receipts[0]
+	if err != nil || receipt.Status != StatusFinal {
+		return receipt, &ReceiptError{Receipt: receipt, Cause: err}
+	}
+	return receipt, nil
+}

@@ -1,0 +1,167 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+	"unicode/utf8"
+
+	"github.com/google/uuid"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/block"
+)
+
+// Kind selects what a Transfer does.
+type Kind = pollardv1.Kind
+
+// See pollardv1.Kind for the meaning of each.
+const (
+	KindTransfer   = pollardv1.Kind_KIND_TRANSFER
+	KindSplit      = pollardv1.Kind_KIND_SPLIT
+	KindHold       = pollardv1.Kind_KIND_HOLD
+	KindCapture    = pollardv1.Kind_KIND_CAPTURE
+	KindVoid       = pollardv1.Kind_KIND_VOID
+	KindExpireHold = pollardv1.Kind_KIND_EXPIRE_HOLD
+	KindRefund     = pollardv1.Kind_KIND_REFUND
+)
+
+// Transfer is a request to move or reserve money. With only From, To and Amount it is a plain payment;
+// NewSplit, NewHold, NewCapture, NewVoid and NewRefund build the other kinds.
+type Transfer struct {
+	// ID and From are the transfer's permanent identity. A zero ID is replaced by NewID. A caller that
+	// must survive its own crash stores the ID before it submits the transfer.
+	ID        uuid.UUID
+	From, To  uint64
+	Amount    uint64
+	Reference string
+	Kind      Kind
+	// ExpiresAt, if set, is the ledger time from which the transfer is rejected and a hold is released.
+	ExpiresAt time.Time
+	Credits   []Credit
+	// HoldID names the hold of a capture or void, and PaymentID the payment of a refund.
+	HoldID, PaymentID uuid.UUID
+}
+
+// Credit is one payee's part of a split.
+type Credit struct{ To, Amount uint64 }
+
+// NewSplit returns a payment to up to 64 payees, all of which are paid or none.
+func NewSplit(from uint64, credits ...Credit) Transfer {
+	return Transfer{ID: NewID(), Kind: KindSplit, From: from, Credits: credits}
+}
+
+// NewHold returns a reservation of amount for the payee. With a zero expiresAt it does not expire.
+func NewHold(from, to, amount uint64, expiresAt time.Time) Transfer {
+	return Transfer{ID: NewID(), Kind: KindHold, From: from, To: to, Amount: amount, ExpiresAt: expiresAt}
+}
+
+// NewCapture returns a transfer that pays amount (0 for all) of a hold and releases the rest.
+func NewCapture(hold Key, amount uint64) Transfer {
+	return Transfer{ID: NewID(), Kind: KindCapture, From: hold.From, HoldID: hold.ID, Amount: amount}
+}
+
+// NewVoid returns a transfer that releases a hold.
+func NewVoid(hold Key) Transfer {
+	return Transfer{ID: NewID(), Kind: KindVoid, From: hold.From, HoldID: hold.ID}
+}
+
+// NewRefund returns a transfer by which payee returns amount of a payment, split or capture.
+func NewRefund(payment Key, payee, amount uint64) Transfer {
+	return Transfer{ID: NewID(), Kind: KindRefund, From: payee, To: payment.From, PaymentID: payment.ID, Amount: amount}
+}
+
+// Transfer submits one transfer of any kind and waits until it is final. The error is nil only for
+// StatusFinal; otherwise it is a *ReceiptError. The receipt always has the transfer's ID.
+func (c *Client) Transfer(ctx context.Context, transfer Transfer) (Receipt, error) {
+	return requireFinal(c.CreateTransfers(ctx, []Transfer{transfer}, SubmitOptions{}))
+}
+
+// CreateTransfers submits a batch and waits for it: see Submit and Submission.Wait.
+func (c *Client) CreateTransfers(ctx context.Context, transfers []Transfer, options SubmitOptions) ([]Receipt, error) {
+	return c.Submit(ctx, transfers, options).Wait()
+}
+
+// Submit starts up to MaxBatchSize transfers and does not block. It writes a new ID into each element
+// that has none, so submitting the same slice again is safe. The caller must not change the slice until
+// the submission ends. The batch is not atomic. One payer's transfers run in order, except that one which
+// is resent after a temporary refusal runs after those that were admitted.
+func (c *Client) Submit(ctx context.Context, transfers []Transfer, options SubmitOptions) *Submission {
+	s := c.newSubmission(len(transfers), options)
+	for index := range transfers {
+		transfer := &transfers[index]
+		if transfer.ID == uuid.Nil {
+			transfer.ID = NewID()
+		}
+		s.initializeOperation(index, Key{ID: transfer.ID, From: transfer.From}, transfer.checkEncodable())
+	}
+	if c.options.Protocol == ProtocolStream {
+		s.transfers = transfers
+	} else {
+		s.buildRequest = func(indexes []int32) unaryRequest {
+			request := &pollardv1.CreateTransfersRequest{Wait: options.getWait()}
+			for _, index := range indexes {
+				request.Transfers = append(request.Transfers, transfers[index].encode(&pollardv1.Transfer{}))
+			}
+			return newUnaryRequest(service.CreateTransfers, request)
+		}
+	}
+	return s.start(ctx)
+}
+
+// CancelTransfers ends each ID as StatusRejected with reason "cancelled", unless an operation has already
+// run under it: StatusFinal means that the money has moved. See Submission.Wait for the results.
+func (c *Client) CancelTransfers(ctx context.Context, keys ...Key) ([]Receipt, error) {
+	s := c.newSubmission(len(keys), SubmitOptions{})
+	for index, key := range keys {
+		s.initializeOperation(index, key, nil)
+	}
+	s.buildRequest = func(indexes []int32) unaryRequest {
+		request := &pollardv1.CancelTransfersRequest{}
+		for _, index := range indexes {
+			request.Keys = append(request.Keys, Key{ID: keys[index].ID, From: keys[index].From}.encode())
+		}
+		return newUnaryRequest(service.CancelTransfers, request)
+	}
+	return s.start(ctx).Wait()
+}
+
+// checkEncodable finds the faults that would fail a whole request, and with it other callers'
+// transfers. The node validates everything else.
+func (t *Transfer) checkEncodable() error {
+	if len(t.Credits) > block.MaxLegs {
+		return fmt.Errorf("a split has %d credits, expected 1 to %d", len(t.Credits), block.MaxLegs)
+	}
+	return checkReference(t.Reference)
+}
+
+func checkReference(reference string) error {
+	if len(reference) > block.MaxReferenceBytes || !utf8.ValidString(reference) {
+		return fmt.Errorf("reference %.40q of %d bytes is not UTF-8 text of at most %d bytes",
+			reference, len(reference), block.MaxReferenceBytes)
+	}
+	return nil
+}
+
+// encode overwrites every field of message and returns it.
+func (t *Transfer) encode(message *pollardv1.Transfer) *pollardv1.Transfer {
+	message.Id, message.From, message.To, message.Amount = t.ID.String(), t.From, t.To, t.Amount
+	message.Reference, message.Kind = t.Reference, t.Kind
+	message.HoldId, message.PaymentId = formatOptionalID(t.HoldID), formatOptionalID(t.PaymentID)
+	message.ExpiresAt, message.Credits = nil, nil
+	if !t.ExpiresAt.IsZero() {
+		message.ExpiresAt = timestamppb.New(t.ExpiresAt)
+	}
+	for _, credit := range t.Credits {
+		message.Credits = append(message.Credits, &pollardv1.Credit{To: credit.To, Amount: credit.Amount})
+	}
+	return message
+}
+
+func formatOptionalID(id uuid.UUID) string {
+	if id == uuid.Nil {
+		return ""
+	}
+	return id.String()
+}

@@ -1,0 +1,98 @@
+package nodepool
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"connectrpc.com/connect/v2"
+)
+
+const (
+	minBackoff = time.Millisecond
+	// maxBackoffDoublings limits the delay between attempts to about 128 ms.
+	maxBackoffDoublings = 7
+)
+
+// ErrNoNode means that no node is available at present.
+var ErrNoNode = errors.New("no node is available")
+
+// IsPermanent reports whether every node would fail the same request in the same way. An error that
+// does not come from an RPC is permanent.
+func IsPermanent(err error) bool {
+	rpcError, ok := errors.AsType[*connect.Error](err)
+	if !ok {
+		return !errors.Is(err, context.Canceled) && !errors.Is(err, context.DeadlineExceeded)
+	}
+	switch rpcError.Code() {
+	case connect.CodeUnavailable, connect.CodeInternal, connect.CodeUnknown, connect.CodeCanceled,
+		connect.CodeDeadlineExceeded, connect.CodeResourceExhausted, connect.CodeAborted:
+		return false
+	default:
+		return true
+	}
+}
+
+// ComputeBackoff returns the delay after failureCount earlier failures.
+func ComputeBackoff(failureCount int) time.Duration {
+	return AddJitter(minBackoff << min(failureCount, maxBackoffDoublings))
+}
+
+// AddJitter lengthens delay by up to a quarter.
+func AddJitter(delay time.Duration) time.Duration { return delay + rand.N(delay/4+1) }
+
+// Call runs request once. Its context is cancelled if the node stops being available.
+func (t Target) Call(ctx context.Context, request func(context.Context, *connect.Client) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(t.Available, cancel)()
+	t.AddRequests(1)
+	defer t.AddRequests(-1)
+	err := request(ctx, t.Calls)
+	if err == nil {
+		t.RecordAnswer()
+	}
+	return err
+}
+
+// Call runs request on the node for account, and after a temporary error on other nodes, until it
+// succeeds, ctx ends, or the attempts have failed for retryTimeout. An attempt that itself lasts longer
+// than retryTimeout, such as a stream, restarts that timeout.
+func (p *Pool) Call(ctx context.Context, account uint64, retryTimeout time.Duration,
+	request func(context.Context, *connect.Client) error,
+) error {
+	var failedNode *Node
+	lastError, startedAt := ErrNoNode, time.Now()
+	for failureCount := 0; ; failureCount++ {
+		routes, err := p.GetRoutes(startedAt)
+		if err != nil {
+			return err
+		}
+		if routes != nil {
+			target, attemptedAt := routes.Targets[routes.SelectTarget(account, failedNode)], time.Now()
+			if err = target.Call(ctx, request); err == nil || IsPermanent(err) {
+				return err
+			}
+			if ctx.Err() == nil {
+				p.ReportFailure(target.Node)
+			}
+			if ctx.Err() == nil || failedNode == nil {
+				lastError = fmt.Errorf("%s: %w", target.Endpoint, err)
+			}
+			if time.Since(attemptedAt) > retryTimeout {
+				startedAt = time.Now()
+			}
+			failedNode, account = target.Node, rand.Uint64()
+		}
+		if time.Since(startedAt) > retryTimeout {
+			return lastError
+		}
+		select {
+		case <-time.After(ComputeBackoff(failureCount)):
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w", ctx.Err(), lastError)
+		}
+	}
+}

@@ -1,0 +1,204 @@
+// Package nodepool holds a client's connections to the nodes of a cluster. It tracks which nodes
+// answer and which node leads each shard.
+package nodepool
+
+import (
+	"context"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect/v2/connecthttp"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+)
+
+// maxDiscoveredNodes limits the nodes that a pool adds over its lifetime.
+const maxDiscoveredNodes = 4096
+
+// ErrClosed is the error of every request after Close.
+var ErrClosed = errors.New("the client is closed")
+
+// Options configure a Pool.
+type Options struct {
+	Endpoints []string
+	Token     string
+	// RootCAs is nil for the system's roots.
+	RootCAs *x509.CertPool
+	// Discover permits connections to the endpoints that the cluster advertises.
+	Discover  bool
+	Transport []connecthttp.Option
+}
+
+// Pool is safe for concurrent use.
+type Pool struct {
+	options Options
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	// routes is nil while no node is available.
+	routes atomic.Pointer[Routes]
+	// used is set by each request and cleared by each tick. An unused pool sends no probes.
+	used atomic.Bool
+
+	mutex      sync.Mutex
+	nodes      []*Node
+	byEndpoint map[string]*Node
+	// chainID is that of the first answer. A node of another chain never becomes available.
+	chainID string
+	// height and shards are the newest that any node has reported.
+	height uint64
+	shards []*pollardv1.ShardRoute
+	monitor
+}
+
+// Target is an available node.
+type Target struct {
+	*Node
+	// Available is cancelled, with the cause, when the node stops being available.
+	Available context.Context
+}
+
+// Routes is an immutable routing table with at least one target.
+type Routes struct {
+	Targets []Target
+	// leaders has an index into Targets for each shard: its leader or, failing that, a node that forwards.
+	leaders []int
+}
+
+// ShardCount returns the number of shards.
+func (r *Routes) ShardCount() int { return len(r.leaders) }
+
+// SelectTarget returns the index in Targets of the node for an account. It returns the node excluded,
+// which may be nil, only if there is no other.
+func (r *Routes) SelectTarget(account uint64, excluded *Node) int {
+	index := r.leaders[account%uint64(len(r.leaders))]
+	if r.Targets[index].Node == excluded {
+		return (index + 1) % len(r.Targets)
+	}
+	return index
+}
+
+// New starts to connect in the background.
+func New(options Options) (*Pool, error) {
+	if len(options.Endpoints) == 0 {
+		return nil, errors.New("endpoints is empty")
+	}
+	p := &Pool{options: options, byEndpoint: map[string]*Node{}}
+	// The random order spreads many clients' first requests over the nodes.
+	for _, index := range rand.Perm(len(options.Endpoints)) {
+		if err := p.addNode(options.Endpoints[index]); err != nil {
+			return nil, err
+		}
+	}
+	p.ctx, p.cancel = context.WithCancelCause(context.Background())
+	p.used.Store(true)
+	go p.runMonitor()
+	return p, nil
+}
+
+func (p *Pool) addNode(endpoint string) error {
+	normalized, err := normalizeEndpoint(endpoint)
+	if err != nil {
+		return err
+	}
+	if p.byEndpoint[normalized] == nil {
+		p.byEndpoint[normalized] = newNode(normalized, &p.options)
+		p.nodes = append(p.nodes, p.byEndpoint[normalized])
+	}
+	p.byEndpoint[endpoint] = p.byEndpoint[normalized]
+	return nil
+}
+
+// Close ends all requests and connections.
+func (p *Pool) Close() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.routes.Store(nil)
+	p.cancel(ErrClosed)
+	for _, node := range p.nodes {
+		for _, transport := range node.transports {
+			transport.CloseIdleConnections()
+		}
+	}
+}
+
+// GetRoutes returns the routing table, or nil if no node is available. The error is set if a request
+// that started at the given time should fail instead of waiting for a node: since then every node has
+// refused the token, or has been unreachable in a pool that never reached one.
+func (p *Pool) GetRoutes(startedAt time.Time) (*Routes, error) {
+	if !p.used.Load() {
+		p.used.Store(true)
+	}
+	if routes := p.routes.Load(); routes != nil {
+		return routes, nil
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.ctx.Err() != nil {
+		return nil, ErrClosed
+	}
+	var err error
+	for _, node := range p.nodes {
+		switch {
+		case node.failure == nil || node.failedAt.Before(startedAt):
+			return nil, nil
+		case IsPermanent(node.failure):
+			err = node.failure
+		case p.chainID == "" && err == nil:
+			err = fmt.Errorf("no node is reachable: %w", node.failure)
+		}
+	}
+	return nil, err
+}
+
+// mergeRouting keeps, for each shard, the route with the highest epoch.
+func (p *Pool) mergeRouting(routing *pollardv1.GetRoutingResponse) error {
+	if len(routing.Shards) == 0 {
+		return errors.New("the node reports no shards")
+	}
+	if p.shards == nil {
+		p.chainID, p.shards = routing.ChainId, routing.Shards
+	}
+	if routing.ChainId != p.chainID || len(routing.Shards) != len(p.shards) {
+		return fmt.Errorf("the node belongs to chain %s, expected %s", routing.ChainId, p.chainID)
+	}
+	for shard, route := range routing.Shards {
+		if route.Epoch >= p.shards[shard].Epoch {
+			p.shards[shard] = route
+		}
+	}
+	p.height = max(p.height, routing.Height)
+	for _, endpoint := range routing.Endpoints {
+		if p.options.Discover && p.byEndpoint[endpoint] == nil && len(p.nodes) < maxDiscoveredNodes {
+			_ = p.addNode(endpoint) // The shards of an unusable endpoint are reached through other nodes.
+		}
+	}
+	return nil
+}
+
+func (p *Pool) publishRoutes() {
+	routes := &Routes{leaders: make([]int, len(p.shards))}
+	indexes := map[*Node]int{}
+	for _, node := range p.nodes {
+		if node.isAvailable() {
+			indexes[node] = len(routes.Targets)
+			routes.Targets = append(routes.Targets, Target{Node: node, Available: node.available})
+		}
+	}
+	if len(routes.Targets) == 0 {
+		p.routes.Store(nil)
+		return
+	}
+	for shard, route := range p.shards {
+		index, ok := indexes[p.byEndpoint[route.Endpoint]]
+		if !ok {
+			index = shard % len(routes.Targets)
+		}
+		routes.leaders[shard] = index
+	}
+	p.routes.Store(routes)
+}
