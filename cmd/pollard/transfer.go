@@ -1,0 +1,115 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pollard-pay/pollard/client"
+)
+
+func init() {
+	const payer, payee, amount = "the payer's account", "the payee's account", "the amount in minor units"
+
+	command := newTransferCommand(client.KindTransfer, "transfer --from ACCOUNT --to ACCOUNT --amount AMOUNT",
+		"Pay from one account to another", payer)
+	command.addPayeeAndAmount(payee, amount)
+	requireFlagsOrArguments(command.Command, "from", "to", "amount")
+
+	command = newTransferCommand(client.KindSplit, "split --from ACCOUNT --credit ACCOUNT=AMOUNT...",
+		"Pay up to 64 accounts, all or none", payer)
+	command.Flags().Var((*creditsValue)(&command.transfer.Credits), "credit", "one payee and its amount; repeat it for each")
+	requireFlagsOrArguments(command.Command, "from", "credit")
+
+	command = newTransferCommand(client.KindHold, "hold --from ACCOUNT --to ACCOUNT --amount AMOUNT",
+		"Reserve money for a later capture", payer)
+	command.addPayeeAndAmount(payee, amount)
+	requireFlagsOrArguments(command.Command, "from", "to", "amount")
+
+	command = newTransferCommand(client.KindCapture, "capture --from ACCOUNT --hold ID", "Pay all or part of a hold and release the rest", payer)
+	command.Flags().Var((*uuidValue)(&command.transfer.HoldID), "hold", "the hold's ID")
+	command.Flags().Var((*decimalValue)(&command.transfer.Amount), "amount", amount+" (default: the whole hold)")
+	requireFlagsOrArguments(command.Command, "from", "hold")
+
+	command = newTransferCommand(client.KindVoid, "void --from ACCOUNT --hold ID", "Release a hold", payer)
+	command.Flags().Var((*uuidValue)(&command.transfer.HoldID), "hold", "the hold's ID")
+	requireFlagsOrArguments(command.Command, "from", "hold")
+
+	command = newTransferCommand(client.KindRefund, "refund --from ACCOUNT --to ACCOUNT --amount AMOUNT --payment ID",
+		"Return all or part of a payment", "the account that received the payment")
+	command.addPayeeAndAmount("the account that made the payment", amount)
+	command.Flags().Var((*uuidValue)(&command.transfer.PaymentID), "payment", "the ID of the payment, split or capture")
+	requireFlagsOrArguments(command.Command, "from", "to", "amount", "payment")
+}
+
+// transferCommand submits one transfer, whose fields its flags set.
+type transferCommand struct {
+	*cobra.Command
+	clientFlags *clientFlags
+	transfer    client.Transfer
+	wait        string
+}
+
+func newTransferCommand(kind client.Kind, use, short, fromUsage string) *transferCommand {
+	c := &transferCommand{transfer: client.Transfer{Kind: kind}, Command: &cobra.Command{
+		Use: use, Short: short,
+		Long: short + ".\n\nThe command prints the receipt and fails unless the operation succeeded. Repeating it with the\n" +
+			"same --id returns the first outcome and changes nothing.",
+	}}
+	c.clientFlags = addClientFlags(c.Command)
+	c.Flags().Var((*decimalValue)(&c.transfer.From), "from", fromUsage)
+	c.Flags().Var((*uuidValue)(&c.transfer.ID), "id", "the operation's ID (default: a new one)")
+	c.Flags().StringVar(&c.transfer.Reference, "reference", "", "text for the statements, at most 128 bytes")
+	c.Flags().StringVar(&c.wait, "wait", "final", "the receipt to wait for: final or accepted")
+	if kind != client.KindVoid {
+		c.Flags().Var((*futureTimeValue)(&c.transfer.ExpiresAt), "expires-at",
+			"RFC 3339 time, or duration from now, at which the operation expires")
+	}
+	c.RunE = c.clientFlags.withClient(c.submitTransfer)
+	rootCommand.AddCommand(c.Command)
+	return c
+}
+
+func (c *transferCommand) addPayeeAndAmount(toUsage, amountUsage string) {
+	c.Flags().Var((*decimalValue)(&c.transfer.To), "to", toUsage)
+	c.Flags().Var((*decimalValue)(&c.transfer.Amount), "amount", amountUsage)
+}
+
+func (c *transferCommand) submitTransfer(command *cobra.Command, ledger *client.Client, _ []string) error {
+	if c.wait != "final" && c.wait != "accepted" {
+		return fmt.Errorf("--wait %q is not final or accepted", c.wait)
+	}
+	// The API reads a capture's amount 0 as the whole hold.
+	if command.Flags().Changed("amount") && c.transfer.Amount == 0 {
+		return errors.New("--amount 0 is not positive")
+	}
+	receipts, err := ledger.CreateTransfers(command.Context(), []client.Transfer{c.transfer},
+		client.SubmitOptions{WaitAccepted: c.wait == "accepted"})
+	receipt := receipts[0]
+	if err != nil && !c.transfer.ExpiresAt.IsZero() {
+		command.PrintErrf("A resend needs the same expiry: --expires-at %s\n", c.transfer.ExpiresAt.UTC().Format(time.RFC3339Nano))
+	}
+	if err != nil || receipt.Status != client.StatusFinal && receipt.Status != client.StatusAccepted {
+		err = &client.ReceiptError{Receipt: receipt, Cause: err}
+	}
+	return errors.Join(err, c.clientFlags.printReceipt(command, receipt))
+}
+
+// creditsValue is a repeatable flag of the form ACCOUNT=AMOUNT.
+type creditsValue []client.Credit
+
+func (v *creditsValue) Type() string   { return "account=amount" }
+func (v *creditsValue) String() string { return "" }
+
+func (v *creditsValue) Set(text string) error {
+	var credit client.Credit
+	account, amount, _ := strings.Cut(text, "=")
+	if (*decimalValue)(&credit.To).Set(account) != nil || (*decimalValue)(&credit.Amount).Set(amount) != nil {
+		return errors.New("expected two non-negative integers, such as 7=250")
+	}
+	*v = append(*v, credit)
+	return nil
+}
