@@ -2,7 +2,6 @@
 package placement
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -37,7 +36,7 @@ func Rebalance(nodes []*wire.NodeConfig, current []*wire.Placement, replicaCount
 	}
 	for p.moveOneReplica() {
 	}
-	for p.moveOneLeader() {
+	for p.moveOneFront(p.shards) {
 	}
 	p.spreadSuccessors()
 
@@ -166,28 +165,28 @@ func (p *planner) moveOneReplica() bool {
 	return bestShard >= 0
 }
 
-// moveOneLeader passes one leadership from a node to another that leads at least two shards fewer.
-// The two may have no shard in common, so it searches breadth first for a chain of handovers.
-func (p *planner) moveOneLeader() bool {
-	ledShards := make([][]int, len(p.nodes))
-	for shard, replicas := range p.shards {
-		ledShards[replicas[0]] = append(ledShards[replicas[0]], shard)
+// moveOneFront reorders lists so that a node passes one first position to a node that has at least
+// two fewer. The two may have no list in common, so it searches breadth first for a chain of swaps.
+func (p *planner) moveOneFront(lists [][]int) bool {
+	listsByFront := make([][][]int, len(p.nodes))
+	for _, list := range lists {
+		listsByFront[list[0]] = append(listsByFront[list[0]], list)
 	}
 	for source := range p.nodes {
-		receivedShard := map[int]int{source: -1}
+		receivedLists := map[int][]int{source: nil}
 		for queue := []int{source}; len(queue) > 0; queue = queue[1:] {
 			node := queue[0]
-			if len(ledShards[source])-len(ledShards[node]) >= 2 {
+			if len(listsByFront[source])-len(listsByFront[node]) >= 2 {
 				for node != source {
-					node = swapToFront(p.shards[receivedShard[node]], node)
+					node = swapToFront(receivedLists[node], node)
 				}
 				return true
 			}
-			for _, shard := range ledShards[node] {
-				for _, replica := range p.shards[shard] {
-					if _, isVisited := receivedShard[replica]; !isVisited {
-						receivedShard[replica] = shard
-						queue = append(queue, replica)
+			for _, list := range listsByFront[node] {
+				for _, other := range list {
+					if _, isVisited := receivedLists[other]; !isVisited {
+						receivedLists[other] = list
+						queue = append(queue, other)
 					}
 				}
 			}
@@ -198,14 +197,14 @@ func (p *planner) moveOneLeader() bool {
 
 // spreadSuccessors varies the second replica, which takes over first, among the shards of each leader.
 func (p *planner) spreadSuccessors() {
-	successions := map[[2]int]int{}
+	followersByLeader := make([][][]int, len(p.nodes))
 	for _, replicas := range p.shards {
-		if leader, followers := replicas[0], replicas[1:]; len(followers) > 0 {
-			successor := slices.MinFunc(followers, func(a, b int) int {
-				return cmp.Compare(successions[[2]int{leader, a}], successions[[2]int{leader, b}])
-			})
-			swapToFront(followers, successor)
-			successions[[2]int{leader, successor}]++
+		if len(replicas) > 1 {
+			followersByLeader[replicas[0]] = append(followersByLeader[replicas[0]], replicas[1:])
+		}
+	}
+	for _, followers := range followersByLeader {
+		for p.moveOneFront(followers) {
 		}
 	}
 }
