@@ -1,0 +1,62 @@
+package disk
+
+import (
+	"errors"
+	"runtime"
+	"runtime/debug"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+// Mapping is the content of an immutable file. It holds no file descriptor, and its memory belongs to
+// the kernel's page cache. It is unmapped once it is unreachable, so Data must be read inside GuardReads.
+type Mapping struct {
+	Data []byte
+}
+
+// MapFile maps the file at path, which must have expectedSize bytes. A file of an in-memory file system
+// is copied instead.
+func MapFile(fs vfs.FS, path string, expectedSize int64) (_ *Mapping, err error) {
+	file, err := fs.Open(path)
+	if err != nil {
+		return nil, WrapReadError(path, err)
+	}
+	defer func() { err = WrapReadError(path, errors.Join(err, file.Close())) }()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	if info.Size() != expectedSize {
+		return nil, NewCorruptionError("file has %d bytes, expected %d", info.Size(), expectedSize)
+	}
+	if file.Fd() == vfs.InvalidFd {
+		data := make([]byte, expectedSize)
+		_, err = file.ReadAt(data, 0)
+		return &Mapping{Data: data}, err
+	}
+	data, err := unix.Mmap(int(file.Fd()), 0, int(expectedSize), unix.PROT_READ, unix.MAP_SHARED)
+	if err != nil {
+		return nil, err
+	}
+	mapping := &Mapping{Data: data}
+	runtime.AddCleanup(mapping, func(data []byte) { _ = unix.Munmap(data) }, data)
+	return mapping, nil
+}
+
+// GuardReads runs read, and keeps the mappings that owner references valid meanwhile. The memory fault
+// that an unreadable sector or a truncated file causes becomes an error that wraps ErrCorrupt.
+func GuardReads[T any](owner T, read func() error) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		runtime.KeepAlive(owner)
+		switch cause := recover().(type) {
+		case nil:
+		case interface{ Addr() uintptr }:
+			err = NewCorruptionError("mapped file is unreadable at address %#x", cause.Addr())
+		default:
+			panic(cause)
+		}
+	}()
+	return read()
+}

@@ -1,0 +1,216 @@
+package index
+
+import (
+	"encoding/binary"
+	"fmt"
+	"runtime"
+	"sort"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pollard-pay/pollard/internal/store/disk"
+)
+
+// A run file holds its pages, one fence per page, and then its filter blocks. Each of these units ends
+// with a checksum, which is verified on every use.
+//
+//	fence: the page's first Key (8) and Number (8) | page offset (8) | page size (4) | checksum (4)
+const (
+	fenceBytes    = 32
+	checksumBytes = 4
+)
+
+// RunInfo describes an immutable sorted file. The caller persists it.
+type RunInfo struct {
+	Name string
+	Size int64
+	// Level is 0 for a flushed memtable and one more than its inputs' for a merged run.
+	Level            int
+	EntryCount       int
+	FilterBlockCount int
+	FirstNumber      uint64
+	LastNumber       uint64
+	// KeyRanges bound the keys without and with HashedKeyBit.
+	KeyRanges [2]KeyRange
+}
+
+// KeyRange is an inclusive range. It is empty if First exceeds Last.
+type KeyRange struct{ First, Last uint64 }
+
+type run struct {
+	RunInfo
+	path                      string
+	mapping                   *disk.Mapping
+	seed                      uint64
+	pageCount                 int
+	fenceOffset, filterOffset int
+}
+
+func formatRunName(treeName string, firstNumber, lastNumber uint64) string {
+	return fmt.Sprintf("%s-%d-%d.run", treeName, firstNumber, lastNumber)
+}
+
+func computeRunSeed(treeSeed uint64, name string) uint64 { return treeSeed ^ xxhash.Sum64String(name) }
+
+func openRun(fs vfs.FS, directory string, seed uint64, info RunInfo) (*run, error) {
+	r := &run{RunInfo: info, path: fs.PathJoin(directory, info.Name), seed: computeRunSeed(seed, info.Name)}
+	r.pageCount = (info.EntryCount + pageEntries - 1) / pageEntries
+	r.filterOffset = int(info.Size) - info.FilterBlockCount*filterBlockBytes
+	r.fenceOffset = r.filterOffset - r.pageCount*fenceBytes
+	if r.fenceOffset <= 0 || r.filterOffset <= r.fenceOffset || r.filterOffset > int(info.Size) {
+		return nil, disk.NewCorruptionError("%s: %d entries and %d filter blocks do not fit in %d bytes",
+			r.path, info.EntryCount, info.FilterBlockCount, info.Size)
+	}
+	var err error
+	r.mapping, err = disk.MapFile(fs, r.path, info.Size)
+	return r, err
+}
+
+// VerifyRun checks every checksum of a run file. seed is its tree's Options.Seed.
+func VerifyRun(fs vfs.FS, directory string, seed uint64, info RunInfo) error {
+	r, err := openRun(fs, directory, seed, info)
+	if err != nil {
+		return err
+	}
+	return disk.GuardReads(r, func() (err error) {
+		for index := 0; index < r.pageCount && err == nil; index++ {
+			err = r.readPage(index, new(page))
+		}
+		for index := 0; index < r.FilterBlockCount && err == nil; index++ {
+			_, err = r.readUnit(r.filterOffset+index*filterBlockBytes, filterBlockBytes)
+		}
+		return err
+	})
+}
+
+// readUnit returns size bytes at offset after verifying the checksum at their end.
+func (r *run) readUnit(offset, size int) ([]byte, error) {
+	if data := r.mapping.Data; offset >= 0 && size >= checksumBytes && size <= len(data)-offset {
+		unit, end := data[offset:offset+size], size-checksumBytes
+		if disk.ComputeChecksum(r.seed+uint64(offset), unit[:end]) == binary.LittleEndian.Uint32(unit[end:]) {
+			return unit, nil
+		}
+	}
+	return nil, disk.NewCorruptionError("%s: checksum mismatch in %d bytes at offset %d", r.path, size, offset)
+}
+
+func (r *run) readFence(index int) ([]byte, error) {
+	return r.readUnit(r.fenceOffset+index*fenceBytes, fenceBytes)
+}
+
+func (r *run) readPage(index int, result *page) error {
+	fence, err := r.readFence(index)
+	if err != nil {
+		return err
+	}
+	data, err := r.readUnit(int(binary.LittleEndian.Uint64(fence[16:])), int(binary.LittleEndian.Uint32(fence[24:])))
+	if err == nil && !result.parse(data) {
+		return disk.NewCorruptionError("%s: page %d is malformed", r.path, index)
+	}
+	return err
+}
+
+func (r *run) isInKeyRange(key uint64) bool {
+	keyRange := &r.KeyRanges[key/HashedKeyBit]
+	return keyRange.First <= key && key <= keyRange.Last
+}
+
+// scanEntries visits the run's entries that match query. It returns false once visit has.
+func (r *run) scanEntries(query Query, visit func(Entry) bool) (bool, error) {
+	if query.First > r.LastNumber || query.Last < r.FirstNumber || !r.isInKeyRange(query.Key) {
+		return true, nil
+	}
+	// The search reads fences unverified. Its result is right if the two fences around it are intact:
+	// the upper one is verified here, and the lower one by readPage.
+	pageIndex := sort.Search(r.pageCount, func(index int) bool {
+		fence := r.mapping.Data[r.fenceOffset+index*fenceBytes:]
+		return query.isAboveStart(binary.LittleEndian.Uint64(fence), binary.LittleEndian.Uint64(fence[8:]))
+	})
+	if _, err := r.readFence(min(pageIndex, r.pageCount-1)); err != nil {
+		return false, err
+	}
+	pageIndex = max(pageIndex-1, 0)
+	var current page
+	if err := r.readPage(pageIndex, &current); err != nil {
+		return false, err
+	}
+	position, step := sort.Search(current.count, func(index int) bool {
+		return query.isAboveStart(current.columns[keyColumn].getValue(index), current.columns[numberColumn].getValue(index))
+	}), 1
+	if query.IsDescending {
+		position, step = position-1, -1
+	}
+	for {
+		for ; position >= 0 && position < current.count; position += step {
+			entry := current.getEntry(position)
+			if entry.Key != query.Key || entry.Number < query.First || entry.Number > query.Last {
+				return true, nil
+			}
+			if !visit(entry) {
+				return false, nil
+			}
+		}
+		if pageIndex += step; pageIndex < 0 || pageIndex == r.pageCount {
+			return true, nil
+		}
+		if err := r.readPage(pageIndex, &current); err != nil {
+			return false, err
+		}
+		if position = 0; query.IsDescending {
+			position = current.count - 1
+		}
+	}
+}
+
+// prefetchFilter loads the filter blocks of keys in a loop without dependencies, so that the cache
+// misses overlap. It reports whether any key is in the run's range.
+func (r *run) prefetchFilter(keys []uint64) (hasCandidate bool) {
+	var sum byte
+	for _, key := range keys {
+		if r.isInKeyRange(key) {
+			sum += r.mapping.Data[r.filterOffset+getFilterOffset(key, r.FilterBlockCount)]
+			hasCandidate = true
+		}
+	}
+	runtime.KeepAlive(sum)
+	return hasCandidate
+}
+
+func (r *run) appendMatches(matches []Match, keys []uint64) ([]Match, error) {
+	if !r.prefetchFilter(keys) {
+		return matches, nil
+	}
+	for keyIndex, key := range keys {
+		if !r.isInKeyRange(key) {
+			continue
+		}
+		block, err := r.readUnit(r.filterOffset+getFilterOffset(key, r.FilterBlockCount), filterBlockBytes)
+		if err == nil && isInFilterBlock((*[filterBlockBytes]byte)(block), key) {
+			_, err = r.scanEntries(Query{Key: key, Last: r.LastNumber}, func(entry Entry) bool {
+				matches = append(matches, Match{KeyIndex: keyIndex, Entry: entry})
+				return true
+			})
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return matches, nil
+}
+
+// visitSince visits the entries with a Number of at least first, in descending order.
+func (r *run) visitSince(first uint64, visit func(Entry)) error {
+	var current page
+	for pageIndex := r.pageCount - 1; pageIndex >= 0 && r.LastNumber >= first; pageIndex-- {
+		if err := r.readPage(pageIndex, &current); err != nil {
+			return err
+		}
+		for position := current.count - 1; position >= 0; position-- {
+			if entry := current.getEntry(position); entry.Number >= first {
+				visit(entry)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,97 @@
+package index
+
+import (
+	"encoding/binary"
+	"io"
+	"math"
+	"slices"
+
+	"github.com/pollard-pay/pollard/internal/store/disk"
+)
+
+// runWriter encodes sorted entries as a run file.
+type runWriter struct {
+	output io.Writer
+	info   RunInfo
+	seed   uint64
+	page   pageValues
+	buffer [maxPageBytes]byte
+	fences []byte
+	filter []byte
+	err    error // the first write error
+}
+
+// writeRun writes, syncs and opens a run. info gives Level, EntryCount and the range of numbers, and
+// produce adds exactly EntryCount entries in order.
+func (t *Tree) writeRun(info RunInfo, produce func(*runWriter) error) (*run, error) {
+	options := &t.options
+	info.Name = formatRunName(options.Name, info.FirstNumber, info.LastNumber)
+	info.KeyRanges = [2]KeyRange{{First: math.MaxUint64}, {First: math.MaxUint64}}
+	if options.HasFilter {
+		info.FilterBlockCount = info.EntryCount/filterBlockKeys + 1
+	}
+	writer := &runWriter{
+		info:   info,
+		seed:   computeRunSeed(options.Seed, info.Name),
+		fences: make([]byte, 0, (info.EntryCount/pageEntries+1)*fenceBytes),
+		filter: make([]byte, info.FilterBlockCount*filterBlockBytes),
+	}
+	err := disk.WriteFile(options.FS, options.FS.PathJoin(options.Directory, info.Name), func(output io.Writer) error {
+		writer.output = output
+		if err := produce(writer); err != nil {
+			return err
+		}
+		writer.flushPage()
+		writer.writeUnits(writer.fences, fenceBytes)
+		writer.writeUnits(writer.filter, filterBlockBytes)
+		return writer.err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return openRun(options.FS, options.Directory, options.Seed, writer.info)
+}
+
+func (w *runWriter) addEntry(key, number, firstValue, secondValue uint64) {
+	columns, index := &w.page.columns, uint(w.page.count)%pageEntries
+	columns[0][index], columns[1][index], columns[2][index], columns[3][index] = key, number, firstValue, secondValue
+	if w.page.count++; w.page.count == pageEntries {
+		w.flushPage()
+	}
+}
+
+func (w *runWriter) flushPage() {
+	keys := w.page.columns[keyColumn][:w.page.count]
+	if len(keys) == 0 {
+		return
+	}
+	hashedStart, _ := slices.BinarySearch(keys, HashedKeyBit)
+	for class, part := range [2][]uint64{keys[:hashedStart], keys[hashedStart:]} {
+		if keyRange := &w.info.KeyRanges[class]; len(part) > 0 {
+			keyRange.First, keyRange.Last = min(keyRange.First, part[0]), part[len(part)-1]
+		}
+	}
+	if blockCount := w.info.FilterBlockCount; blockCount > 0 {
+		for _, key := range keys {
+			addToFilterBlock((*[filterBlockBytes]byte)(w.filter[getFilterOffset(key, blockCount):]), key)
+		}
+	}
+	encoded := w.page.encode(&w.buffer)
+	for _, value := range [...]uint64{keys[0], w.page.columns[numberColumn][0], uint64(w.info.Size), uint64(len(encoded))} {
+		w.fences = binary.LittleEndian.AppendUint64(w.fences, value)
+	}
+	w.writeUnits(encoded, len(encoded))
+	w.page.count = 0
+}
+
+// writeUnits sets the checksum at the end of each unitBytes of data, and writes data.
+func (w *runWriter) writeUnits(data []byte, unitBytes int) {
+	end := unitBytes - checksumBytes
+	for unit := range slices.Chunk(data, unitBytes) {
+		binary.LittleEndian.PutUint32(unit[end:], disk.ComputeChecksum(w.seed+uint64(w.info.Size), unit[:end]))
+		w.info.Size += int64(unitBytes)
+	}
+	if w.err == nil {
+		_, w.err = w.output.Write(data)
+	}
+}

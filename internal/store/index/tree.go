@@ -1,0 +1,224 @@
+// Package index is a log-structured multimap for data that is derived from a block log. Entries are
+// fixed-size, arrive in block order and are never updated or deleted, so a tree needs no write-ahead log,
+// tombstones or sequence numbers. It starts no goroutine: the caller schedules flushes and merges, and
+// persists the list of runs.
+package index
+
+import (
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pollard-pay/pollard/internal/store/disk"
+)
+
+// HashedKeyBit is set in keys whose other bits are uniformly distributed. A run keeps a separate range
+// for the remaining keys, so hashed keys do not stop time-ordered ones from skipping it.
+const HashedKeyBit uint64 = 1 << 63
+
+// Entry is one element of a tree. Entries are ordered by Key, and then by insertion.
+type Entry struct {
+	Key uint64
+	// Number is the block that added the entry.
+	Number uint64
+	Values [2]uint64
+}
+
+// Match is an entry for the key at KeyIndex of a FindEntries call.
+type Match struct {
+	KeyIndex int
+	Entry
+}
+
+// Query selects the entries of Key whose Number is from First to Last.
+type Query struct {
+	Key, First, Last uint64
+	IsDescending     bool
+}
+
+// isAboveStart reports whether an entry sorts after the boundary at which the scan starts.
+func (q *Query) isAboveStart(key, number uint64) bool {
+	if key != q.Key {
+		return key > q.Key
+	}
+	if q.IsDescending {
+		return number > q.Last
+	}
+	return number >= q.First
+}
+
+// Options configures a Tree.
+type Options struct {
+	FS        vfs.FS
+	Directory string
+	// Name is the prefix of the tree's file names.
+	Name string
+	// Seed is part of every checksum, so that another store's file fails verification.
+	Seed uint64
+	// HasFilter gives each run a Bloom filter. FindEntries requires it.
+	HasFilter bool
+}
+
+// Tree is a memtable and a list of immutable sorted runs. It is safe for concurrent use.
+type Tree struct {
+	options Options
+
+	// mutex guards the fields below and the content of active. It is never held during I/O.
+	mutex  sync.RWMutex
+	active *memtable
+	frozen *memtable // immutable; empty unless a flush is in progress
+	runs   []*run    // oldest first; replaced, never modified
+}
+
+// Edit is the result of a flush or a merge, which takes effect in ApplyEdit.
+type Edit struct {
+	added   *run
+	removed []*run
+}
+
+// Open opens a tree that consists of runs. It reads none of their data.
+func Open(options Options, runs []RunInfo) (*Tree, error) {
+	tree := &Tree{options: options, active: newMemtable(0), frozen: newMemtable(0)}
+	for _, info := range runs {
+		r, err := openRun(options.FS, options.Directory, options.Seed, info)
+		if err != nil {
+			return nil, err
+		}
+		tree.runs = append(tree.runs, r)
+	}
+	return tree, nil
+}
+
+// AddEntries copies the entries of one block, whose Number exceeds all earlier ones, to the memtable.
+func (t *Tree) AddEntries(entries []Entry) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.active.addEntries(entries)
+}
+
+// FindEntries returns all entries of keys. The entries of one key are in insertion order.
+func (t *Tree) FindEntries(keys []uint64) ([]Match, error) {
+	var recent, matches []Match
+	var entries []Entry
+	t.mutex.RLock()
+	runs := t.runs
+	for _, table := range [...]*memtable{t.frozen, t.active} {
+		if len(table.entries) == 0 {
+			continue
+		}
+		for keyIndex, key := range keys {
+			entries = table.appendEntries(entries[:0], key, 0, math.MaxUint64)
+			for _, entry := range entries {
+				recent = append(recent, Match{KeyIndex: keyIndex, Entry: entry})
+			}
+		}
+	}
+	t.mutex.RUnlock()
+	err := disk.GuardReads(runs, func() (err error) {
+		for index := 0; index < len(runs) && err == nil; index++ {
+			matches, err = runs[index].appendMatches(matches, keys)
+		}
+		return err
+	})
+	return append(matches, recent...), err
+}
+
+// ScanEntries visits the entries that match query, in its order, until visit returns false.
+func (t *Tree) ScanEntries(query Query, visit func(Entry) bool) error {
+	recent := make([]Entry, 0, 4)
+	t.mutex.RLock()
+	runs := t.runs
+	recent = t.frozen.appendEntries(recent, query.Key, query.First, query.Last)
+	recent = t.active.appendEntries(recent, query.Key, query.First, query.Last)
+	t.mutex.RUnlock()
+	return disk.GuardReads(runs, func() (err error) {
+		// In ascending order, the sources are the runs and then the recent entries.
+		sourceCount, shouldContinue := len(runs)+len(recent), true
+		for step := 0; step < sourceCount && shouldContinue; step++ {
+			source := step
+			if query.IsDescending {
+				source = sourceCount - 1 - step
+			}
+			if source < len(runs) {
+				shouldContinue, err = runs[source].scanEntries(query, visit)
+			} else {
+				shouldContinue = visit(recent[source-len(runs)])
+			}
+		}
+		return err
+	})
+}
+
+// VisitSince visits every entry whose Number is at least first. The entries of one key come newest first.
+func (t *Tree) VisitSince(first uint64, visit func(Entry)) error {
+	t.mutex.RLock()
+	runs, tables := t.runs, [...][]Entry{t.active.entries, t.frozen.entries}
+	t.mutex.RUnlock()
+	for _, entries := range tables {
+		for index := len(entries) - 1; index >= 0 && entries[index].Number >= first; index-- {
+			visit(entries[index])
+		}
+	}
+	return disk.GuardReads(runs, func() (err error) {
+		for index := len(runs) - 1; index >= 0 && err == nil; index-- {
+			err = runs[index].visitSince(first, visit)
+		}
+		return err
+	})
+}
+
+// FreezeMemtable starts a new memtable, which is expected to reach sizeRatio times the size of the current
+// one. The previous flush's Edit must have been applied.
+func (t *Tree) FreezeMemtable(sizeRatio float64) {
+	const margin = 1.25 // for the block that crosses the caller's threshold
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.frozen, t.active = t.active, newMemtable(int(float64(len(t.active.entries))*sizeRatio*margin))
+}
+
+// sortBuffers is shared by all trees, few of which flush at one time.
+var sortBuffers = sync.Pool{New: func() any { return new([]Entry) }}
+
+// FlushMemtable writes the frozen memtable to a new, synced file. It blocks.
+func (t *Tree) FlushMemtable() (Edit, error) {
+	t.mutex.RLock()
+	entries := t.frozen.entries
+	t.mutex.RUnlock()
+	count := len(entries)
+	if count == 0 {
+		return Edit{}, nil
+	}
+	buffer := sortBuffers.Get().(*[]Entry)
+	defer sortBuffers.Put(buffer)
+	*buffer = slices.Grow((*buffer)[:0], 2*count)
+	sorted := (*buffer)[:count]
+	sortEntries(entries, sorted, (*buffer)[count:2*count])
+	info := RunInfo{EntryCount: count, FirstNumber: entries[0].Number, LastNumber: entries[count-1].Number}
+	output, err := t.writeRun(info, func(writer *runWriter) error {
+		for index := range sorted {
+			entry := &sorted[index]
+			writer.addEntry(entry.Key, entry.Number, entry.Values[0], entry.Values[1])
+		}
+		return nil
+	})
+	return Edit{added: output}, err
+}
+
+// ApplyEdit replaces the frozen memtable or a merge's inputs with the new run, and returns all runs.
+func (t *Tree) ApplyEdit(edit Edit) []RunInfo {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(edit.removed) > 0 {
+		start := slices.Index(t.runs, edit.removed[0])
+		t.runs = slices.Concat(t.runs[:start], []*run{edit.added}, t.runs[start+len(edit.removed):])
+	} else if edit.added != nil {
+		t.runs, t.frozen = append(slices.Clip(t.runs), edit.added), newMemtable(0)
+	}
+	infos := make([]RunInfo, len(t.runs))
+	for index, r := range t.runs {
+		infos[index] = r.RunInfo
+	}
+	return infos
+}

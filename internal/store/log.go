@@ -1,0 +1,201 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/store/disk"
+)
+
+// blockLog is the segmented append-only log. The loop appends records to a batch in memory. One batch at a
+// time is written and synced off the loop, so the records that arrive meanwhile share the next fsync.
+type blockLog struct {
+	catalog *catalog
+	jobs    *jobGroup
+	// firstSegment is the oldest segment that DropBodies has not removed.
+	firstSegment atomic.Uint32
+	// writtenEnd is the location after the last completed batch.
+	writtenEnd atomic.Uint64
+
+	// batchMutex guards the start and data of both batches. Only the loop writes them.
+	batchMutex sync.RWMutex
+	open       logBatch
+	writing    logBatch // has no data while no write is in progress
+
+	// fileMutex keeps file open during a read. Only the job that writes a batch changes these fields.
+	fileMutex   sync.RWMutex
+	file        vfs.File
+	fileSegment uint32
+}
+
+type logBatch struct {
+	start   location
+	data    []byte
+	waiters []func()
+	// maxNumber is an upper bound of the block numbers in this batch and all earlier ones.
+	maxNumber block.Number
+}
+
+// appendRecord buffers a record about block number. It is durable after the next sync.
+func (l *blockLog) appendRecord(kind recordKind, number block.Number, payloadParts ...[]byte) location {
+	start := l.getEnd()
+	l.batchMutex.Lock()
+	defer l.batchMutex.Unlock()
+	l.open.data = appendRecord(l.open.data, l.catalog.seed, start, kind, payloadParts...)
+	l.open.maxNumber = max(l.open.maxNumber, number)
+	return start
+}
+
+func (l *blockLog) getEnd() location { return l.open.start.add(len(l.open.data)) }
+
+// isDurable reports whether the record at start has been synced.
+func (l *blockLog) isDurable(start location) bool {
+	return start < l.open.start && (l.writing.data == nil || start < l.writing.start)
+}
+
+// sync calls done in a later task of the loop, once all records appended so far are durable.
+func (l *blockLog) sync(done func()) {
+	switch {
+	case l.open.data != nil:
+		l.open.waiters = append(l.open.waiters, done)
+		l.maybeStartWrite()
+	case l.writing.data != nil:
+		l.writing.waiters = append(l.writing.waiters, done)
+	default:
+		l.jobs.options.Loop.Post(done)
+	}
+}
+
+func (l *blockLog) maybeStartWrite() {
+	if l.writing.data != nil || l.open.waiters == nil {
+		return
+	}
+	batch := l.open
+	next := logBatch{start: l.getEnd().add(recordHeaderBytes), maxNumber: batch.maxNumber}
+	var sealed *segmentInfo
+	if end := next.start; end.getOffset() >= int64(l.jobs.options.Tuning.SegmentBytes) {
+		sealed = &segmentInfo{ID: end.getSegment(), Size: end.getOffset(), MaxNumber: batch.maxNumber}
+		next.start = newLocation(end.getSegment()+1, 0)
+	}
+	l.batchMutex.Lock()
+	l.writing, l.open = batch, next
+	l.batchMutex.Unlock()
+	l.jobs.run(func() error { return l.writeBatch(batch.start, batch.data, sealed) }, func() {
+		waiters := l.writing.waiters
+		l.batchMutex.Lock()
+		l.writing = logBatch{}
+		l.batchMutex.Unlock()
+		l.maybeStartWrite()
+		for _, done := range waiters {
+			done()
+		}
+	})
+}
+
+// writeBatch writes and syncs data, and then writes a sync marker. If sealed is set, it ends the segment.
+func (l *blockLog) writeBatch(start location, data []byte, sealed *segmentInfo) error {
+	markerStart := start.add(len(data))
+	_, err := l.file.WriteAt(data, start.getOffset())
+	if err == nil {
+		err = l.file.SyncData()
+	}
+	if err == nil {
+		_, err = l.file.WriteAt(appendRecord(nil, l.catalog.seed, markerStart, kindSyncMarker), markerStart.getOffset())
+	}
+	if err == nil && sealed != nil {
+		err = l.file.SyncData()
+	}
+	if err != nil {
+		return fmt.Errorf("write block log at %v in %s: %w", start, l.catalog.directory, err)
+	}
+	l.writtenEnd.Store(uint64(markerStart.add(recordHeaderBytes)))
+	if sealed != nil {
+		return l.sealSegment(*sealed)
+	}
+	return nil
+}
+
+// sealSegment records the end of the active segment, which must be synced, and starts the next one.
+func (l *blockLog) sealSegment(sealed segmentInfo) error {
+	if err := l.openSegment(sealed.ID + 1); err != nil {
+		return err
+	}
+	return l.catalog.updateManifest(func(next *manifest) {
+		next.SealedSegments, next.ActiveSegment = append(next.SealedSegments, sealed), sealed.ID+1
+	})
+}
+
+// openSegment makes segment, which is empty or does not exist, the one that batches are written to.
+func (l *blockLog) openSegment(segment uint32) error {
+	file, err := l.catalog.fs.OpenReadWrite(l.getPath(segment), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		l.replaceFile(file, segment)
+	}
+	return err
+}
+
+func (l *blockLog) replaceFile(file vfs.File, segment uint32) {
+	l.fileMutex.Lock()
+	defer l.fileMutex.Unlock()
+	if l.file != nil {
+		_ = l.file.Close() // Every record that matters was synced, with its error checked.
+	}
+	l.file, l.fileSegment = file, segment
+}
+
+func (l *blockLog) getPath(segment uint32) string {
+	return l.catalog.getPath(formatSegmentName(segment))
+}
+
+// readAt fills buffer from within one record. The caller verifies the data.
+func (l *blockLog) readAt(buffer []byte, start location) error {
+	if l.readBuffered(buffer, start) {
+		return nil
+	}
+	segment := start.getSegment()
+	l.fileMutex.RLock()
+	if segment == l.fileSegment {
+		defer l.fileMutex.RUnlock()
+		if _, err := l.file.ReadAt(buffer, start.getOffset()); err != nil {
+			return disk.WrapReadError(l.getPath(segment), err)
+		}
+		return nil
+	}
+	l.fileMutex.RUnlock()
+	// A sealed segment is opened for each read, so a store holds one file descriptor whatever its history.
+	err := disk.ReadAt(l.catalog.fs, l.getPath(segment), buffer, start.getOffset())
+	if errors.Is(err, ErrCorrupt) && segment < l.firstSegment.Load() {
+		return ErrArchived
+	}
+	return err
+}
+
+func (l *blockLog) readBuffered(buffer []byte, start location) bool {
+	l.batchMutex.RLock()
+	defer l.batchMutex.RUnlock()
+	for _, batch := range [...]*logBatch{&l.writing, &l.open} {
+		if start >= batch.start && start < batch.start.add(len(batch.data)) {
+			copy(buffer, batch.data[start-batch.start:])
+			return true
+		}
+	}
+	return false
+}
+
+// readRecord returns the verified payload of the record at start.
+func (l *blockLog) readRecord(start location, expectedKind recordKind, payloadSize int) ([]byte, error) {
+	data := make([]byte, recordHeaderBytes+payloadSize)
+	if err := l.readAt(data, start); err != nil {
+		return nil, err
+	}
+	kind, payload := parseRecord(data, l.catalog.seed, start)
+	if kind != expectedKind || len(payload) != payloadSize {
+		return nil, disk.NewCorruptionError("log record at %v in %s is invalid", start, l.catalog.directory)
+	}
+	return payload, nil
+}

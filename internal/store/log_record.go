@@ -1,0 +1,96 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/pollard-pay/pollard/internal/store/disk"
+)
+
+// A log segment is a sequence of records:
+//
+//	checksum of the rest (4) | payload size (4) | kind (1) | payload
+const recordHeaderBytes = 9
+
+type recordKind uint8
+
+const (
+	// kindBody holds a body's hash and its encoding.
+	kindBody recordKind = iota + 1
+	// kindCommit holds the block.Entry of a body that precedes it.
+	kindCommit
+	// kindSyncMarker is empty. It is written only after an fsync of all that precedes it, so an invalid
+	// record before a valid marker is damage and not a torn write.
+	kindSyncMarker
+)
+
+// location is a position in the log: the segment ID in the upper 32 bits and the offset in the lower.
+type location uint64
+
+func newLocation(segment uint32, offset int64) location {
+	return location(segment)<<32 | location(offset)
+}
+func (l location) getSegment() uint32    { return uint32(l >> 32) }
+func (l location) getOffset() int64      { return int64(uint32(l)) }
+func (l location) add(size int) location { return l + location(size) }
+func (l location) String() string {
+	return fmt.Sprintf("offset %d of %s", l.getOffset(), formatSegmentName(l.getSegment()))
+}
+
+func formatSegmentName(segment uint32) string { return fmt.Sprintf("%08d.log", segment) }
+
+// appendRecord appends the record that will be written at start.
+func appendRecord(buffer []byte, seed uint64, start location, kind recordKind, payloadParts ...[]byte) []byte {
+	offset := len(buffer)
+	buffer = append(binary.LittleEndian.AppendUint64(buffer, 0), byte(kind))
+	for _, part := range payloadParts {
+		buffer = append(buffer, part...)
+	}
+	record := buffer[offset:]
+	binary.LittleEndian.PutUint32(record[4:], uint32(len(record)-recordHeaderBytes))
+	binary.LittleEndian.PutUint32(record, disk.ComputeChecksum(seed+uint64(start), record[4:]))
+	return buffer
+}
+
+// parseRecord parses the first record of data, which was read at start. kind is 0 if it is invalid.
+func parseRecord(data []byte, seed uint64, start location) (kind recordKind, payload []byte) {
+	if len(data) < recordHeaderBytes {
+		return 0, nil
+	}
+	end := recordHeaderBytes + int(binary.LittleEndian.Uint32(data[4:]))
+	if end > len(data) || disk.ComputeChecksum(seed+uint64(start), data[4:end]) != binary.LittleEndian.Uint32(data) {
+		return 0, nil
+	}
+	return recordKind(data[recordHeaderBytes-1]), data[recordHeaderBytes:end]
+}
+
+type recordVisitor func(start location, kind recordKind, payload []byte) error
+
+// scanRecords visits the records of data, which was read at start, and returns their total size. The
+// rest of data is a torn write if mayBeTorn is set and no sync marker follows; otherwise it is damage.
+func scanRecords(data []byte, seed uint64, start location, mayBeTorn bool, visit recordVisitor) (int, error) {
+	offset := 0
+	for offset < len(data) {
+		kind, payload := parseRecord(data[offset:], seed, start.add(offset))
+		if kind == 0 {
+			if mayBeTorn && !containsSyncMarker(data[offset:], seed, start.add(offset)) {
+				break
+			}
+			return 0, disk.NewCorruptionError("synced log record at %v is invalid", start.add(offset))
+		}
+		if err := visit(start.add(offset), kind, payload); err != nil {
+			return 0, err
+		}
+		offset += recordHeaderBytes + len(payload)
+	}
+	return offset, nil
+}
+
+func containsSyncMarker(data []byte, seed uint64, start location) bool {
+	for offset := 0; offset+recordHeaderBytes <= len(data); offset++ {
+		if kind, _ := parseRecord(data[offset:offset+recordHeaderBytes], seed, start.add(offset)); kind == kindSyncMarker {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,124 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/store/index"
+)
+
+// drawThreshold returns a random value from half to one and a half times average, so that stores with
+// equal load do their background work at different times.
+func (s *Store) drawThreshold(average int) int {
+	return average/2 + int(s.options.Loop.Random()%uint64(average))
+}
+
+func (s *Store) drawFlushThreshold() int { return s.drawThreshold(s.options.Tuning.MemtableEntries) }
+
+func (s *Store) drawSnapshotThreshold() int {
+	defaultEntries := max(minSnapshotEntries, snapshotEntriesPerAccount*int(s.state.AccountCount()))
+	return s.drawThreshold(cmp.Or(s.options.Tuning.SnapshotEntries, defaultEntries))
+}
+
+// countIndexedEntries returns the size of the runs in the unit of the Tuning thresholds.
+func (m *manifest) countIndexedEntries() int {
+	count := int(m.IndexedNumber) * blockOverheadEntries
+	for _, run := range slices.Concat(m.Runs[:]...) {
+		count += run.EntryCount
+	}
+	return count
+}
+
+// maybeStartFlush writes the memtables as runs, after the commits that they derive from are durable.
+func (s *Store) maybeStartFlush() {
+	if s.isFlushing || s.unflushedEntries < max(s.flushThreshold, 1) || s.jobs.isStopped() {
+		return
+	}
+	// The end of the log would not do for replayFrom: it may follow a sync marker, which is not synced.
+	number, entryCount, replayFrom := s.tip.Header.Number, s.unflushedEntries, s.tipCommitStart
+	for _, saved := range s.saved {
+		replayFrom = min(replayFrom, saved.start)
+	}
+	s.isFlushing, s.unflushedEntries, s.flushThreshold = true, 0, s.drawFlushThreshold()
+	for _, tree := range s.trees {
+		tree.FreezeMemtable(float64(s.flushThreshold) / float64(entryCount))
+	}
+	s.log.sync(func() {
+		if s.jobs.isStopped() {
+			return
+		}
+		s.jobs.run(func() error { return s.flushMemtables(number, replayFrom) }, func() {
+			s.isFlushing = false
+			s.entriesSinceSnapshot += entryCount
+			s.maybeStartFlush()
+			s.maybeStartMerge()
+			s.maybeStartSnapshot()
+		})
+	})
+}
+
+func (s *Store) flushMemtables(number block.Number, replayFrom location) error {
+	return s.editTrees((*index.Tree).FlushMemtable, func(next *manifest) { next.IndexedNumber, next.ReplayFrom = number, replayFrom })
+}
+
+// editTrees runs writeRun on each tree, and then applies the edits and change in one manifest update.
+func (s *Store) editTrees(writeRun func(*index.Tree) (index.Edit, error), change func(*manifest)) (err error) {
+	var edits [treeCount]index.Edit
+	for tree := range s.trees {
+		if edits[tree], err = writeRun(s.trees[tree]); err != nil {
+			return err
+		}
+	}
+	return s.catalog.updateManifest(func(next *manifest) {
+		for tree, edit := range edits {
+			next.Runs[tree] = s.trees[tree].ApplyEdit(edit)
+		}
+		change(next)
+	})
+}
+
+func (s *Store) maybeStartMerge() {
+	if s.isMerging || s.jobs.isStopped() || !slices.ContainsFunc(s.trees[:], (*index.Tree).NeedsMerge) {
+		return
+	}
+	s.isMerging = true
+	s.jobs.run(s.mergeRuns, func() {
+		s.isMerging = false
+		s.maybeStartMerge()
+	})
+}
+
+func (s *Store) mergeRuns() error {
+	return s.editTrees(func(tree *index.Tree) (index.Edit, error) { return tree.MergeRuns(s.jobs.ctx) }, func(*manifest) {})
+}
+
+// DropBodies deletes the log segments that hold only blocks up to number, which the caller has verified to
+// be archived. Segments that the newest snapshot does not cover are deleted after a later snapshot. Until
+// then the request is not durable. The indexes stay, so old balances and IDs remain known.
+func (s *Store) DropBodies(number block.Number) {
+	if number > s.archivedNumber {
+		s.archivedNumber = number
+		s.maybeDropSegments()
+	}
+}
+
+func (s *Store) maybeDropSegments() {
+	number := s.archivedNumber
+	if number == 0 || s.jobs.isStopped() {
+		return
+	}
+	s.jobs.run(func() error {
+		return s.catalog.updateManifest(func(next *manifest) {
+			// Open reads the commit record of the snapshot's block, and the log from ReplayFrom.
+			for len(next.SealedSegments) > 0 {
+				oldest := next.SealedSegments[0]
+				if oldest.MaxNumber > number || oldest.MaxNumber >= next.Snapshot.Number || oldest.ID >= next.ReplayFrom.getSegment() {
+					break
+				}
+				next.SealedSegments = next.SealedSegments[1:]
+			}
+			s.log.firstSegment.Store(next.getFirstSegment())
+		})
+	}, func() {})
+}

@@ -1,0 +1,110 @@
+package store
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/ledger"
+	"github.com/pollard-pay/pollard/internal/store/disk"
+)
+
+// snapshotInfo describes the file with the state after block Number. Number 0 is genesis and has no file.
+type snapshotInfo struct {
+	Number   block.Number
+	Size     int64
+	Checksum uint32
+	// IndexedEntries is manifest.countIndexedEntries at Number.
+	IndexedEntries int
+}
+
+func (i *snapshotInfo) formatName() string { return fmt.Sprintf("state-%d.snapshot", i.Number) }
+
+func (s *Store) maybeStartSnapshot() {
+	if s.isSnapshotting || s.entriesSinceSnapshot < max(s.snapshotThreshold, 1) || s.jobs.isStopped() {
+		return
+	}
+	s.isSnapshotting, s.entriesSinceSnapshot, s.snapshotThreshold = true, 0, s.drawSnapshotThreshold()
+	s.jobs.run(s.writeSnapshot, func() {
+		s.isSnapshotting = false
+		s.maybeDropSegments()
+		s.maybeStartSnapshot()
+	})
+}
+
+// writeSnapshot derives a snapshot from the previous one and the log, as Open would, and checks it against
+// the ordered root. It never touches the live state, so it costs the loop nothing at any state size.
+func (s *Store) writeSnapshot() error {
+	current := s.catalog.getManifest()
+	info := snapshotInfo{Number: current.IndexedNumber, IndexedEntries: current.countIndexedEntries()}
+	if info.Number == current.Snapshot.Number {
+		return nil
+	}
+	state, entry, err := s.rebuildState(current.Snapshot, info.Number)
+	if err != nil {
+		return err
+	}
+	if root := state.ComputeRoot(); root != entry.Header.NewRoot {
+		return disk.NewCorruptionError("state root after block %d is %v, expected %v", info.Number, root, entry.Header.NewRoot)
+	}
+	checksum := crc32.New(disk.ChecksumTable)
+	err = disk.WriteFile(s.options.FS, s.catalog.getPath(info.formatName()), func(writer io.Writer) (err error) {
+		info.Size, err = state.WriteTo(io.MultiWriter(checksum, writer))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	info.Checksum = checksum.Sum32()
+	return s.catalog.updateManifest(func(next *manifest) { next.Snapshot = info })
+}
+
+// rebuildState loads a snapshot and applies the following blocks up to last, whose entry it also returns.
+func (s *Store) rebuildState(snapshot snapshotInfo, last block.Number) (state *ledger.State, entry block.Entry, err error) {
+	if snapshot.Number == 0 {
+		state, err = s.options.LoadGenesis()
+	} else if state, err = readSnapshot(s.options.FS, s.options.Directory, snapshot); err == nil {
+		entry, _, err = s.readEntry(snapshot.Number)
+	}
+	for number := snapshot.Number + 1; number <= last && err == nil; number++ {
+		if err = s.jobs.ctx.Err(); err == nil {
+			entry, err = s.replayBlock(state, number)
+		}
+	}
+	return state, entry, err
+}
+
+func (s *Store) replayBlock(state *ledger.State, number block.Number) (block.Entry, error) {
+	entry, info, err := s.readEntry(number)
+	if err != nil {
+		return entry, err
+	}
+	body, err := s.decodeBodyAt(info.bodyStart, info.bodySize)
+	if err != nil {
+		return entry, err
+	}
+	return entry, applyBody(state, &entry.Header, body, nil)
+}
+
+// readSnapshot verifies the whole file before it decodes any of it.
+func readSnapshot(fs vfs.FS, directory string, info snapshotInfo) (_ *ledger.State, err error) {
+	path := fs.PathJoin(directory, info.formatName())
+	file, err := fs.Open(path)
+	if err != nil {
+		return nil, disk.WrapReadError(path, err)
+	}
+	defer func() { err = disk.WrapReadError(path, errors.Join(err, file.Close())) }()
+	checksum := crc32.New(disk.ChecksumTable)
+	if _, err := io.CopyN(checksum, io.NewSectionReader(file, 0, info.Size), info.Size); err != nil {
+		return nil, err
+	}
+	if checksum.Sum32() != info.Checksum {
+		return nil, disk.NewCorruptionError("checksum is %08x, expected %08x", checksum.Sum32(), info.Checksum)
+	}
+	return ledger.ReadState(bufio.NewReaderSize(io.NewSectionReader(file, 0, info.Size), disk.BufferBytes))
+}
