@@ -1,0 +1,148 @@
+// Package datadir gives one process exclusive use of a data directory that belongs to it.
+package datadir
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/google/renameio/v2"
+)
+
+const (
+	// FormatVersion is the version of a data directory's layout.
+	FormatVersion = 1
+	// OwnerFile names the directory's owner. It needs no checksum, since every field is compared with
+	// its expected value.
+	OwnerFile = "owner.json"
+
+	// lockTimeout covers the exit of a killed process, which holds its lock until its memory is freed.
+	lockTimeout      = 2 * time.Second
+	lockPollInterval = 10 * time.Millisecond
+)
+
+// Owner identifies the process that a data directory belongs to.
+type Owner struct {
+	ChainID string `json:"chain_id"`
+	// ClusterID distinguishes a restored cluster from the original, which has the same ChainID.
+	ClusterID string `json:"cluster_id"`
+	Name      string `json:"name"`
+}
+
+type ownerRecord struct {
+	FormatVersion int `json:"format_version"`
+	Owner
+}
+
+// Lock creates directory if necessary and locks it until Close or the end of the process. The lock is
+// on the directory itself, so it writes no file.
+func Lock(directory string) (io.Closer, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	file, err := os.Open(directory)
+	if err != nil {
+		return nil, err
+	}
+	for deadline := time.Now().Add(lockTimeout); time.Now().Before(deadline); time.Sleep(lockPollInterval) {
+		if err = syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err == nil {
+			return file, nil
+		}
+	}
+	file.Close()
+	if errors.Is(err, syscall.EWOULDBLOCK) {
+		return nil, fmt.Errorf("data directory %s is in use by another process", directory)
+	}
+	return nil, fmt.Errorf("lock data directory %s: %w", directory, err)
+}
+
+// Open locks directory and checks that it belongs to owner. An empty directory becomes owner's.
+// The caller must keep the result reachable for as long as it uses the directory.
+func Open(directory string, owner Owner) (io.Closer, error) {
+	lock, err := Lock(directory)
+	if err != nil {
+		return nil, err
+	}
+	content, err := os.ReadFile(filepath.Join(directory, OwnerFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = claimEmptyDirectory(directory, owner)
+	} else if err == nil {
+		err = checkOwner(content, owner)
+	}
+	if err != nil {
+		lock.Close()
+		return nil, fmt.Errorf("data directory %s: %w", directory, err)
+	}
+	return lock, nil
+}
+
+func checkOwner(content []byte, expected Owner) error {
+	var record ownerRecord
+	switch err := json.Unmarshal(content, &record); {
+	case err != nil:
+		return fmt.Errorf("%s is damaged (%w); empty the directory to copy the data from peers", OwnerFile, err)
+	case record.FormatVersion != FormatVersion:
+		return fmt.Errorf("format version %d is unknown to this release, which reads version %d", record.FormatVersion, FormatVersion)
+	case record.ChainID != expected.ChainID:
+		return fmt.Errorf("belongs to another chain: its chain ID is %s, expected %s", record.ChainID, expected.ChainID)
+	case record.ClusterID != expected.ClusterID:
+		return fmt.Errorf("belongs to another cluster of this chain: its cluster ID is %s, expected %s", record.ClusterID, expected.ClusterID)
+	case record.Name != expected.Name:
+		return fmt.Errorf("belongs to another process: %s, expected %s", record.Name, expected.Name)
+	}
+	return nil
+}
+
+func claimEmptyDirectory(directory string, owner Owner) error {
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		// A mount point has lost+found, and an interrupted claim leaves a temporary file.
+		if name := entry.Name(); name != "lost+found" && !strings.HasPrefix(name, "."+OwnerFile) {
+			return fmt.Errorf("holds %q but no %s, expected an empty directory or the data of %s", name, OwnerFile, owner.Name)
+		}
+	}
+	if err := WriteJSON(filepath.Join(directory, OwnerFile), ownerRecord{FormatVersion, owner}); err != nil {
+		return err
+	}
+	return SyncDirectory(filepath.Join(directory, ".."))
+}
+
+// WriteFile replaces a file atomically and durably. Only its owner may read it.
+func WriteFile(path string, content []byte) error {
+	directory := filepath.Dir(path)
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	if err := renameio.WriteFile(path, content, 0o600, renameio.WithTempDir(directory)); err != nil {
+		return err
+	}
+	return SyncDirectory(directory)
+}
+
+// WriteJSON is WriteFile for the JSON encoding of value.
+func WriteJSON(path string, value any) error {
+	content, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	return WriteFile(path, append(content, '\n'))
+}
+
+// SyncDirectory makes the entries of a directory durable.
+func SyncDirectory(directory string) error {
+	file, err := os.Open(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}

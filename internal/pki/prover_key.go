@@ -1,0 +1,34 @@
+package pki
+
+import (
+	"crypto/ed25519"
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+	"os"
+)
+
+// GenerateProverKey returns a new public key for signing proofs, and the PEM text of its private key.
+func GenerateProverKey() (ed25519.PublicKey, []byte, error) {
+	publicKey, privateKey, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, nil, err
+	}
+	encoded, err := encodePrivateKey(privateKey)
+	return publicKey, encoded, err
+}
+
+// LoadProverKey reads a private key that GenerateProverKey returned.
+func LoadProverKey(path string) (ed25519.PrivateKey, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	if encoded, _ := pem.Decode(content); encoded != nil {
+		parsed, err := x509.ParsePKCS8PrivateKey(encoded.Bytes)
+		if key, ok := parsed.(ed25519.PrivateKey); ok && err == nil {
+			return key, nil
+		}
+	}
+	return nil, fmt.Errorf("%s does not hold a PEM-encoded Ed25519 private key", path)
+}
