@@ -1,0 +1,157 @@
+package main
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"runtime/pprof"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pollard-pay/pollard/internal/loadgen"
+)
+
+func init() {
+	command := &cobra.Command{
+		Use:   "bench",
+		Short: "Offer open-loop load, measure it and check every answer",
+		Long: "Offer open-loop load, measure it and check every answer.\n\n" +
+			"The transfers move the money of the cluster's accounts, so use a test cluster. The checks assume\n" +
+			"that no other client uses the same accounts. The command fails if any answer is wrong.",
+		Args: cobra.NoArgs,
+	}
+	bench := &benchCommand{flags: addClientFlags(command), options: loadgen.NewOptions()}
+	bench.addTrafficFlags(command)
+	bench.addRunFlags(command)
+	command.RunE = bench.runLoad
+	command.AddCommand(&cobra.Command{
+		Use: "merge FILE...", Short: "Combine the --output files of several generators into one report",
+		Args: cobra.MinimumNArgs(1), RunE: bench.mergeResults,
+	})
+	rootCommand.AddCommand(command)
+}
+
+type benchCommand struct {
+	flags                              *clientFlags
+	options                            loadgen.Options
+	tracePath, outputPath, profilePath string
+}
+
+func (b *benchCommand) addTrafficFlags(command *cobra.Command) {
+	flags, o := command.Flags(), &b.options
+	flags.Float64Var(&o.Rate, "rate", o.Rate, "transfers per second")
+	flags.DurationVar(&o.Duration, "duration", o.Duration, "length of the measured load")
+	flags.Float64Var(&o.CrossShard, "cross-shard", o.CrossShard, "share of transfers between two shards")
+	flags.Float64Var(&o.Skew, "skew", 0, "Zipf exponent of the payees, such as 0.99; 0 is uniform")
+	flags.BoolVar(&o.SkewPerShard, "skew-per-shard", false, "apply --skew within each shard, so that the shards' loads are equal")
+	flags.Float64Var(&o.HotPayee, "hot-payee", 0, "share of transfers that one account receives")
+	flags.Float64Var(&o.HotPayer, "hot-payer", 0, "share of transfers that one account pays")
+	flags.IntVar(&o.HotShards, "hot-shards", 0, "number of shards that get --hot-shard-share of the transfers")
+	flags.Float64Var(&o.HotShardShare, "hot-shard-share", o.HotShardShare, "share of transfers that are directed to the hot shards")
+	flags.Uint64Var(&o.MaxAmount, "max-amount", o.MaxAmount, "amounts are uniform from 1 to this value")
+	flags.BoolVar(&o.RandomIDs, "random-ids", false, "use random UUIDs instead of time-ordered ones")
+	flags.Uint64Var(&o.Seed, "seed", 0, "seed of the accounts and amounts (default: random)")
+	flags.StringVar(&b.tracePath, "trace", "", "replay a CSV `file` with the columns offset_ms, id, from, to, amount")
+	for _, name := range []string{"rate", "duration", "cross-shard", "skew", "hot-payee", "hot-payer", "hot-shards", "random-ids"} {
+		command.MarkFlagsMutuallyExclusive("trace", name)
+	}
+}
+
+func (b *benchCommand) addRunFlags(command *cobra.Command) {
+	flags, o := command.Flags(), &b.options
+	flags.DurationVar(&o.Warmup, "warmup", 0, "length of the load before the measurement")
+	flags.StringVar(&o.Interface, "interface", "", "stream, sdk, grpc or json (default: stream, or grpc with --batch-size 1)")
+	flags.IntVar(&o.BatchSize, "batch-size", o.BatchSize, "most transfers in one request")
+	flags.DurationVar(&o.BatchInterval, "batch-interval", o.BatchInterval, "interval at which due transfers are sent")
+	flags.BoolVar(&o.RetryRefusals, "retry-refusals", false, "resend temporary refusals after their hint, until --timeout")
+	flags.Float64Var(&o.ReadRate, "read-rate", 0, "concurrent reads per second, half balances and half receipts")
+	flags.Uint64Var(&o.CheckedAccounts, "checked-accounts", o.CheckedAccounts, "most accounts whose balances are checked, at 17 bytes each")
+	flags.DurationVar(&o.TimelineInterval, "timeline-interval", o.TimelineInterval, "resolution of the timeline in --json")
+	flags.Uint64Var(&o.PartitionCount, "partition-count", o.PartitionCount, "number of generators that share the accounts")
+	flags.Uint64Var(&o.Partition, "partition", 0, "this generator's part of the accounts, from 0")
+	flags.Var((*futureTimeValue)(&o.StartAt), "start-at", "RFC 3339 time at which all generators start")
+	flags.StringVar(&b.outputPath, "output", "", "write the raw results to a `file`, for 'pollard bench merge'")
+	flags.StringVar(&b.profilePath, "cpu-profile", "", "write the generator's CPU profile to a `file`")
+}
+
+func (b *benchCommand) runLoad(command *cobra.Command, _ []string) (err error) {
+	options := b.options
+	options.Timeout, options.Progress = b.flags.timeout, command.ErrOrStderr()
+	if options.Config, err = b.flags.loadConfig(); err != nil {
+		return err
+	}
+	if !command.Flags().Changed("seed") {
+		options.Seed = rand.Uint64()
+	}
+	if options.Interface == "" && options.BatchSize == 1 {
+		options.Interface = loadgen.InterfaceGRPC
+	} else if options.Interface == "" {
+		options.Interface = loadgen.InterfaceStream
+	}
+	if command.Flags().Changed("trace") {
+		trace, err := os.Open(b.tracePath)
+		if err != nil {
+			return err
+		}
+		defer trace.Close()
+		options.Trace = trace
+	}
+	if b.profilePath != "" {
+		profile, err := os.Create(b.profilePath)
+		if err != nil {
+			return err
+		}
+		defer profile.Close()
+		if err := pprof.StartCPUProfile(profile); err != nil {
+			return err
+		}
+		defer pprof.StopCPUProfile()
+	}
+	results, err := loadgen.Run(command.Context(), options)
+	if results == nil {
+		return err
+	}
+	if b.outputPath != "" {
+		var encoded bytes.Buffer
+		err = errors.Join(err, results.Encode(&encoded), os.WriteFile(b.outputPath, encoded.Bytes(), 0o644))
+	}
+	return errors.Join(err, b.printReport(command, results))
+}
+
+func (b *benchCommand) mergeResults(command *cobra.Command, paths []string) error {
+	var merged *loadgen.Measurements
+	for _, path := range paths {
+		encoded, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		results, err := loadgen.DecodeMeasurements(bytes.NewReader(encoded))
+		if merged == nil {
+			merged = results
+		} else if err == nil {
+			err = merged.Merge(results)
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	return b.printReport(command, merged)
+}
+
+func (b *benchCommand) printReport(command *cobra.Command, results *loadgen.Measurements) error {
+	report, err := results.CreateReport()
+	if err != nil {
+		return err
+	}
+	if b.flags.json {
+		err = printJSON(command, report)
+	} else {
+		_, err = fmt.Fprint(command.OutOrStdout(), report)
+	}
+	if report.WrongCount > 0 {
+		return fmt.Errorf("%d answers were wrong", report.WrongCount)
+	}
+	return err
+}

@@ -1,0 +1,162 @@
+package loadgen
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pollard-pay/pollard/client"
+)
+
+// maxConcurrentScans limits the GetAccounts calls of a scan of the balances.
+const maxConcurrentScans = 8
+
+// model holds the balances that the receipts imply. It assumes that no other client uses its accounts.
+// During a run, the recorder's mutex guards it.
+type model struct {
+	space *accountSpace
+	// accounts and tracked are indexed by row x shard count + shard.
+	accounts []modelAccount
+	tracked  []bool
+	// headroomLimits has, for some accounts, the greatest headroom at the end of the run that is
+	// consistent with an answer. A rejection or a low balance can result from a debit whose receipt
+	// arrives later, so it can be judged only then.
+	headroomLimits map[uint64]headroomLimit
+}
+
+type modelAccount struct {
+	balance int64
+	// headroom is the opening available balance less all final debits. Once every receipt has arrived, it
+	// is a lower bound of the available balance throughout the run.
+	headroom int64
+}
+
+type headroomLimit struct {
+	limit  int64
+	answer string
+}
+
+// newModel tracks the accounts that the schedules use, among the first maxAccountCount.
+func newModel(space *accountSpace, schedules []schedule, maxAccountCount uint64) *model {
+	size := min(slices.Max(space.rowCounts)*uint64(len(space.rowCounts)), maxAccountCount)
+	m := &model{
+		space: space, accounts: make([]modelAccount, size), tracked: make([]bool, size),
+		headroomLimits: map[uint64]headroomLimit{},
+	}
+	// With more payments than accounts, tracking all accounts is cheaper than enumerating the payments.
+	remainingCount := max(size, 1<<20)
+	for _, payments := range schedules {
+		for next := range payments {
+			if remainingCount--; remainingCount == 0 {
+				m.trackAllAccounts()
+				return m
+			}
+			for _, account := range [...]uint64{next.from, next.to} {
+				if index := m.getIndex(account); index < size {
+					m.tracked[index] = true
+				}
+			}
+		}
+	}
+	return m
+}
+
+func (m *model) trackAllAccounts() {
+	shardCount := len(m.space.rowCounts)
+	for index := range m.tracked {
+		m.tracked[index] = uint64(index/shardCount) < m.space.rowCounts[index%shardCount]
+	}
+}
+
+func (m *model) getIndex(account uint64) uint64 {
+	shard, row := m.space.locateAccount(account)
+	return row*uint64(len(m.space.rowCounts)) + uint64(shard)
+}
+
+// findAccount returns nil for an account beyond the model's limit. The account must be in a schedule.
+func (m *model) findAccount(account uint64) *modelAccount {
+	if index := m.getIndex(account); index < uint64(len(m.accounts)) {
+		return &m.accounts[index]
+	}
+	return nil
+}
+
+func (m *model) applyTransfer(transfer *client.Transfer) {
+	if payer := m.findAccount(transfer.From); payer != nil {
+		payer.balance -= int64(transfer.Amount)
+		payer.headroom -= int64(transfer.Amount)
+	}
+	if payee := m.findAccount(transfer.To); payee != nil {
+		payee.balance += int64(transfer.Amount)
+	}
+}
+
+func (m *model) limitHeadroom(account uint64, limit int64, answer string) {
+	if previous, exists := m.headroomLimits[account]; m.findAccount(account) != nil && (!exists || limit < previous.limit) {
+		m.headroomLimits[account] = headroomLimit{limit: limit, answer: answer}
+	}
+}
+
+func (m *model) loadOpeningBalances(ctx context.Context, ledger *client.Client, progress io.Writer) error {
+	_, err := m.scanAccounts(ctx, ledger, progress, func(actual *client.Account, expected *modelAccount) {
+		expected.balance = int64(actual.Balance)
+		if !actual.Frozen {
+			expected.headroom = int64(actual.Available)
+		}
+	})
+	return err
+}
+
+// checkClosingBalances needs the outcome of every transfer. It returns the number of accounts compared.
+func (m *model) checkClosingBalances(ctx context.Context, ledger *client.Client, progress io.Writer,
+	reportWrong func(format string, arguments ...any),
+) (int64, error) {
+	for account, bound := range m.headroomLimits {
+		if m.findAccount(account).headroom > bound.limit {
+			reportWrong("account %d: its debits do not explain %s", account, bound.answer)
+		}
+	}
+	return m.scanAccounts(ctx, ledger, progress, func(actual *client.Account, expected *modelAccount) {
+		if int64(actual.Balance) != expected.balance || expected.balance < 0 {
+			reportWrong("account %d has balance %d at height %d, expected %d", actual.ID, actual.Balance, actual.Height, expected.balance)
+		}
+	})
+}
+
+// scanAccounts reads every tracked account, one shard per request, and calls visit concurrently.
+func (m *model) scanAccounts(ctx context.Context, ledger *client.Client, progress io.Writer,
+	visit func(*client.Account, *modelAccount),
+) (accountCount int64, err error) {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentScans)
+	shardCount, reportedAt := len(m.space.rowCounts), time.Now()
+	for shard := range shardCount {
+		var shardIDs []uint64
+		for index := shard; index < len(m.tracked); index += shardCount {
+			if m.tracked[index] {
+				shardIDs = append(shardIDs, m.space.getAccount(shard, uint64(index/shardCount)))
+			}
+		}
+		for ids := range slices.Chunk(shardIDs, client.MaxBatchSize) {
+			group.Go(func() error {
+				accounts, err := ledger.GetAccounts(ctx, ids...)
+				if err != nil {
+					return fmt.Errorf("read balances: %w", err)
+				}
+				for index, id := range ids {
+					visit(&accounts[index], m.findAccount(id))
+				}
+				return nil
+			})
+		}
+		if accountCount += int64(len(shardIDs)); time.Since(reportedAt) >= time.Second {
+			fmt.Fprintf(progress, "read %d balances of %d of %d shards\n", accountCount, shard+1, shardCount)
+			reportedAt = time.Now()
+		}
+	}
+	return accountCount, group.Wait()
+}

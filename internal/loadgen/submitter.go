@@ -1,0 +1,121 @@
+package loadgen
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/pollard-pay/pollard/client"
+)
+
+// pacer releases scheduled work in ticks that are at least interval apart.
+type pacer struct {
+	ctx       context.Context
+	startedAt time.Time
+	interval  time.Duration
+	// tick is the offset of the current tick. Work up to it is due.
+	tick time.Duration
+}
+
+// waitUntil returns once offset is due, or false if the context ends first.
+func (p *pacer) waitUntil(offset time.Duration) bool {
+	if offset <= p.tick {
+		return true
+	}
+	select {
+	case <-time.After(max(offset, p.tick+p.interval) - time.Since(p.startedAt)):
+		p.tick = time.Since(p.startedAt)
+	case <-p.ctx.Done():
+	}
+	return p.ctx.Err() == nil
+}
+
+// submitter sends scheduled payments without waiting for earlier answers.
+type submitter struct {
+	options  *Options
+	ledger   *client.Client
+	recorder *recorder
+	calls    sync.WaitGroup
+	// stop ends the run after an error that every call would get, such as a token without the scope.
+	stop context.CancelCauseFunc
+}
+
+func (s *submitter) runSchedule(pacer *pacer, payments schedule) {
+	var due []payment
+	isFirst := true
+	flush := func() {
+		for chunk := range slices.Chunk(due, s.getCallSize()) {
+			s.submitPayments(chunk, isFirst)
+			isFirst = false
+		}
+		due = due[:0]
+	}
+	defer flush()
+	for next := range payments {
+		if next.offset > pacer.tick || len(due) == client.MaxBatchSize {
+			flush()
+			if !pacer.waitUntil(next.offset) {
+				return
+			}
+		}
+		due = append(due, next)
+	}
+}
+
+func (s *submitter) getCallSize() int {
+	if s.options.Interface == InterfaceSDK {
+		return 1
+	}
+	return s.options.BatchSize
+}
+
+func (s *submitter) submitPayments(payments []payment, watchError bool) {
+	b := &batch{transfers: make([]client.Transfer, len(payments)), states: make([]transferState, len(payments))}
+	now := time.Now()
+	for index := range payments {
+		next, transfer := &payments[index], &b.transfers[index]
+		transfer.ID, transfer.From, transfer.To, transfer.Amount = next.id, next.from, next.to, next.amount
+		if next.id == uuid.Nil {
+			transfer.ID = generateID(now, s.options.RandomIDs)
+		}
+		b.states[index] = transferState{offset: next.offset, hot: next.hot}
+	}
+	if !s.recorder.recordSubmission(b) {
+		return
+	}
+	s.calls.Add(1)
+	options := client.SubmitOptions{ReturnRefusals: !s.options.RetryRefusals, OnUpdates: func(updates []client.Update) {
+		if s.recorder.recordUpdates(b, updates); b.openCount == 0 {
+			s.calls.Done()
+		}
+	}}
+	if s.options.Interface == InterfaceSDK {
+		go func() { s.waitForSubmission(s.ledger.Submit(context.Background(), b.transfers, options)) }()
+	} else if submission := s.ledger.Submit(context.Background(), b.transfers, options); watchError {
+		go s.waitForSubmission(submission)
+	}
+}
+
+func (s *submitter) waitForSubmission(submission *client.Submission) {
+	if _, err := submission.Wait(); err != nil && !errors.Is(err, context.DeadlineExceeded) {
+		s.stop(err)
+	}
+}
+
+// generateID returns a UUID of version 7 or, if isRandom, 4. Unlike client.NewID, it takes no lock and
+// reads no clock.
+func generateID(now time.Time, isRandom bool) (id uuid.UUID) {
+	high := uint64(now.UnixMilli())<<16 | 0x7000 | rand.Uint64()&0xfff
+	if isRandom {
+		high = rand.Uint64()&^0xf000 | 0x4000
+	}
+	binary.BigEndian.PutUint64(id[:8], high)
+	binary.BigEndian.PutUint64(id[8:], rand.Uint64()>>2|1<<63)
+	return id
+}
