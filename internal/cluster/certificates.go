@@ -22,14 +22,19 @@ const (
 	previousAuthorityFile = "previous.pem"
 )
 
-// RenewCertificates gives every config directory a new certificate and key, and the trusted authorities.
+// RenewCertificates renews the credentials of the processes and of Prometheus, and updates ClientFile.
 func (c *Cluster) RenewCertificates() error {
+	return cmp.Or(c.RenewProcessCertificates(), c.writeMonitoringCredentials(), c.WriteClientConfig())
+}
+
+// RenewProcessCertificates gives every config directory a new certificate and key, and the trusted authorities.
+func (c *Cluster) RenewProcessCertificates() error {
 	for _, process := range c.Processes {
 		if err := c.writeProcessCredentials(process); err != nil {
 			return err
 		}
 	}
-	return cmp.Or(c.writeMonitoringCredentials(), c.WriteClientConfig())
+	return nil
 }
 
 // AddAuthority is the first step of a rotation: it creates the next authority and makes it trusted.

@@ -1,0 +1,83 @@
+package launcher
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/client"
+)
+
+const (
+	readinessPollInterval = 50 * time.Millisecond
+	progressInterval      = 3 * time.Second
+	statusTimeout         = 10 * time.Second
+)
+
+// WaitUntilReady returns once each endpoint of config reports that every shard has a leader and all its
+// replicas, that every orderer votes and that a prover answers. It calls reportProgress every few seconds until then.
+func WaitUntilReady(ctx context.Context, config client.Config, reportProgress func(reason error)) error {
+	nextReport := time.Now().Add(progressInterval)
+	for remaining := config.Endpoints; len(remaining) > 0; {
+		config.Endpoints = remaining[:1]
+		switch reason := checkEndpoint(ctx, config); {
+		case reason == nil:
+			remaining = remaining[1:]
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
+		case connect.CodeOf(reason) == connect.CodeUnauthenticated:
+			return fmt.Errorf("the token of client.json is not valid: %w", reason)
+		case time.Now().After(nextReport):
+			reportProgress(reason)
+			nextReport = time.Now().Add(progressInterval)
+		default:
+			time.Sleep(readinessPollInterval)
+		}
+	}
+	return nil
+}
+
+func checkEndpoint(ctx context.Context, config client.Config) error {
+	ledger, err := client.New(config, client.Options{DisableDiscovery: true, Timeout: statusTimeout})
+	if err != nil {
+		return err
+	}
+	defer ledger.Close()
+	status, err := ledger.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(status.GetNodes(), func(node *pollardv1.NodeStatus) bool {
+		return node.GetName() == status.GetNode() && node.GetEndpoint() != config.Endpoints[0]
+	}) {
+		return fmt.Errorf("the chain does not have the endpoint %s of %s", config.Endpoints[0], status.GetNode())
+	}
+	return checkStatus(status)
+}
+
+func checkStatus(status *pollardv1.GetStatusResponse) error {
+	for _, orderer := range status.GetOrderers() {
+		if orderer.GetWaitingFor() != "" {
+			return fmt.Errorf("%s waits for %s", orderer.GetName(), orderer.GetWaitingFor())
+		}
+	}
+	readyCount := 0
+	for _, shard := range status.GetShards() {
+		if slices.ContainsFunc(shard.GetReplicas(), (*pollardv1.ReplicaStatus).GetLeading) &&
+			!slices.ContainsFunc(shard.GetReplicas(), func(replica *pollardv1.ReplicaStatus) bool { return replica.GetState() != "ready" }) {
+			readyCount++
+		}
+	}
+	if readyCount < len(status.GetShards()) {
+		return fmt.Errorf("%d of %d shards are ready", readyCount, len(status.GetShards()))
+	}
+	if !slices.ContainsFunc(status.GetProvers(), (*pollardv1.ProverStatus).GetReachable) {
+		return errors.New("no prover is reachable")
+	}
+	return nil
+}

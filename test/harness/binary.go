@@ -1,0 +1,151 @@
+// Package harness runs real Pollard clusters for tests: the real binary, as separate processes, on free
+// loopback ports. A test package calls Main from its TestMain.
+package harness
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+)
+
+const (
+	// Timeout bounds every wait. It only detects a hang, so it is generous enough for 2 busy cores.
+	Timeout = 3 * time.Minute
+	// BinaryVariable names an environment variable with the path of a binary to use instead of building one.
+	BinaryVariable = "POLLARD_TEST_BINARY"
+
+	pollInterval = 50 * time.Millisecond
+)
+
+// temporaryDirectory holds the binary and the shared cluster while Main runs.
+var temporaryDirectory string
+
+// Main runs the tests, then stops the shared cluster, deletes the binary and exits.
+func Main(m *testing.M) {
+	var err error
+	if temporaryDirectory, err = os.MkdirTemp("", "pollard-test-"); err != nil {
+		panic(err)
+	}
+	exitCode := m.Run()
+	if sharedCluster != nil {
+		if err = sharedCluster.destroy(); err != nil || exitCode != 0 {
+			fmt.Print(sharedCluster.formatLogs())
+		}
+	}
+	if err := errors.Join(err, os.RemoveAll(temporaryDirectory)); err != nil {
+		fmt.Println("FAIL:", err)
+		exitCode = 1
+	}
+	os.Exit(exitCode)
+}
+
+// GetBinary returns the path of the pollard binary. It is built once, with the race detector if the test has it.
+func GetBinary(t testing.TB) string {
+	t.Helper()
+	path, err := buildBinary()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+var buildBinary = sync.OnceValues(func() (string, error) {
+	if temporaryDirectory == "" {
+		return "", errors.New("TestMain must call harness.Main")
+	}
+	if path := os.Getenv(BinaryVariable); path != "" {
+		return filepath.Abs(path)
+	}
+	moduleFile, err := exec.Command("go", "env", "GOMOD").Output()
+	if err != nil {
+		return "", fmt.Errorf("go env GOMOD: %w", err)
+	}
+	root := filepath.Dir(strings.TrimSpace(string(moduleFile)))
+	// go test invalidates a cached result when a directory that the test has read changes.
+	for _, directory := range []string{"cmd", "internal"} {
+		if err := filepath.WalkDir(filepath.Join(root, directory), func(_ string, _ fs.DirEntry, err error) error { return err }); err != nil {
+			return "", err
+		}
+	}
+	info, ok := debug.ReadBuildInfo()
+	hasRaceDetector := ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+	path := filepath.Join(temporaryDirectory, "pollard")
+	output, err := exec.Command("go", "build", "-C", root, "-buildvcs=false", fmt.Sprint("-race=", hasRaceDetector), "-o", path, "./cmd/pollard").CombinedOutput()
+	if err != nil {
+		return "", fmt.Errorf("go build: %w\n%s", err, output)
+	}
+	return path, nil
+})
+
+// Result is the outcome of one command.
+type Result struct {
+	Stdout, Stderr string
+	ExitCode       int
+}
+
+// RunCommand runs the pollard binary to its end. A non-zero exit code does not fail the test.
+func RunCommand(t testing.TB, arguments ...string) Result {
+	t.Helper()
+	binary := GetBinary(t)
+	ctx, cancel := context.WithTimeout(context.Background(), Timeout)
+	defer cancel()
+	var stdout, stderr bytes.Buffer
+	command := exec.CommandContext(ctx, binary, arguments...)
+	command.Stdout, command.Stderr, command.SysProcAttr = &stdout, &stderr, newProcessAttributes()
+	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
+	if err := command.Run(); command.ProcessState == nil || ctx.Err() != nil {
+		t.Fatalf("pollard %q: %v\n%s%s", arguments, errors.Join(err, ctx.Err()), &stdout, &stderr)
+	}
+	return Result{stdout.String(), stderr.String(), command.ProcessState.ExitCode()}
+}
+
+// RequireSuccess fails the test unless the command succeeded, and returns its standard output.
+func (r Result) RequireSuccess(t testing.TB) string {
+	t.Helper()
+	if r.ExitCode != 0 {
+		t.Fatalf("exit code %d, expected 0\n%s%s", r.ExitCode, r.Stdout, r.Stderr)
+	}
+	return r.Stdout
+}
+
+// RequireFailure fails the test unless the command failed and its output contains every expected text.
+func (r Result) RequireFailure(t testing.TB, expected ...string) {
+	t.Helper()
+	if r.ExitCode == 0 || slices.ContainsFunc(expected, func(text string) bool { return !strings.Contains(r.Stdout+r.Stderr, text) }) {
+		t.Fatalf("exit code %d, expected a failure with %q\n%s%s", r.ExitCode, expected, r.Stdout, r.Stderr)
+	}
+}
+
+// WaitUntil polls check until it returns nil. After Timeout, the test fails with its last error.
+func WaitUntil(t testing.TB, check func() error) {
+	t.Helper()
+	for deadline := time.Now().Add(Timeout); ; time.Sleep(pollInterval) {
+		err := check()
+		if err == nil {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout after %s: %v", Timeout, err)
+		}
+	}
+}
+
+// RequireNoError fails the test if err is not nil.
+func RequireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
