@@ -77,6 +77,15 @@ func (b *Builder) OpenBlock(now block.Timestamp) {
 	b.state.timestamp = max(now, b.state.timestamp)
 }
 
+// AbandonEmptyBlock undoes OpenBlock. The open block must have weight 0.
+func (b *Builder) AbandonEmptyBlock() {
+	b.requireOpen(true)
+	if b.weight != 0 {
+		panic(fmt.Sprintf("abandoned block of shard %d has weight %d, expected 0", b.state.shard, b.weight))
+	}
+	b.isOpen, b.state.timestamp = false, b.tipSummary.timestamp
+}
+
 // IsOpen reports whether a block is open.
 func (b *Builder) IsOpen() bool { return b.isOpen }
 
