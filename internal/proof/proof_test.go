@@ -1,0 +1,137 @@
+package proof
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"math/big"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/block"
+)
+
+var (
+	testKey    = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	testHashes = []block.Hash{{1}, {2}}
+)
+
+func TestModulusIsCompositeWithoutSmallFactors(t *testing.T) {
+	factor := new(big.Int).GCD(nil, nil, modulus, new(big.Int).MulRange(2, 20000))
+	if len(rsa1024) != 309 || modulus.BitLen() != 1024 || modulus.ProbablyPrime(4) || factor.Cmp(one) != 0 {
+		t.Fatalf("modulus has %d digits, %d bits and the small factor %s", len(rsa1024), modulus.BitLen(), factor)
+	}
+}
+
+func TestOutputEqualsRepeatedSquaring(t *testing.T) {
+	for _, iterations := range []uint64{1, 127, 129, stepIterations - 1, stepIterations, stepIterations + 1, 3*stepIterations + 77} {
+		encoded := Prove(testKey, testHashes, iterations)
+		claim, err := NewVerifier().Verify(testHashes, encoded)
+		if err != nil || claim.Iterations != iterations || !claim.PublicKey.Equal(testKey.Public()) {
+			t.Fatalf("%d iterations: claim %v, error %v", iterations, claim, err)
+		}
+		decoded, _ := decodeProof(encoded)
+		expected := decoded.computeSeed().deriveInput()
+		for range iterations {
+			expected.Mod(expected.Mul(expected, expected), modulus)
+		}
+		if decoded.output != newElement(expected) {
+			t.Errorf("%d iterations: output differs from repeated squaring", iterations)
+		}
+	}
+}
+
+func TestVerifyRefusesChangedProofOrHeaders(t *testing.T) {
+	encoded := Prove(testKey, testHashes, 300)
+	for index := range encoded {
+		changed := bytes.Clone(encoded)
+		changed[index] ^= 1 << (index % 8)
+		for _, candidate := range [][]byte{changed, encoded[:index]} {
+			if _, err := NewVerifier().Verify(testHashes, candidate); err == nil {
+				t.Fatalf("proof changed or truncated at byte %d verifies", index)
+			}
+		}
+	}
+	for _, hashes := range [][]block.Hash{nil, {{1}}, {{2}, {1}}, {{1}, {2}, {3}}} {
+		if _, err := NewVerifier().Verify(hashes, encoded); err == nil {
+			t.Errorf("proof verifies for headers %v", hashes)
+		}
+	}
+}
+
+func TestKeyHolderCannotSkipTheWork(t *testing.T) {
+	for name, change := range map[string]func(*signedProof){
+		"more iterations": func(p *signedProof) { p.Iterations++ },
+		"other headers":   func(p *signedProof) { p.HeaderHashes[0][5]++ },
+		"other nonce":     func(p *signedProof) { p.challengeNonce++ },
+		"zero elements":   func(p *signedProof) { p.output, p.certificate = element{}, element{} },
+		"other output":    func(p *signedProof) { p.output[100]++ },
+		"negated certificate": func(p *signedProof) {
+			new(big.Int).Sub(modulus, new(big.Int).SetBytes(p.certificate[:])).FillBytes(p.certificate[:])
+		},
+	} {
+		forged, _ := decodeProof(Prove(testKey, testHashes, 300))
+		change(forged)
+		for forged.computeSeed().deriveChallenge(&forged.delayResult) == nil {
+			forged.challengeNonce++
+		}
+		if _, err := NewVerifier().Verify(forged.HeaderHashes, encodeProof(testKey, &forged.Description, &forged.delayResult)); err == nil {
+			t.Errorf("%s: proof verifies", name)
+		}
+	}
+}
+
+func TestLargestProofFitsAndRecordsDuration(t *testing.T) {
+	hashes := make([]block.Hash, block.MaxRunBlocks)
+	evaluation := NewProver(testKey).Begin(hashes, 1)
+	for evaluation.Step() < 1 {
+	}
+	encoded := evaluation.Finish(time.Second)
+	description, err := Describe(encoded)
+	if err != nil || description.Duration != time.Second || !slices.Equal(description.HeaderHashes, hashes) || len(encoded) > block.MaxProofBytes {
+		t.Fatalf("proof has %d bytes and duration %s, error %v", len(encoded), description.Duration, err)
+	}
+}
+
+func TestCalibrationIgnoresPreemptedSteps(t *testing.T) {
+	stepTimes := slices.Repeat([]time.Duration{2 * time.Millisecond, 9 * time.Millisecond}, 50)
+	if iterations := scaleIterations(stepTimes, time.Second); iterations != 5*calibrationIterations+1 {
+		t.Errorf("iterations is %d, expected %d", iterations, 5*calibrationIterations+1)
+	}
+}
+
+func TestCalibrateRefusesProofTimeOutOfRange(t *testing.T) {
+	for _, proofTime := range []time.Duration{-1, 0, MinProofTime - 1, MaxProofTime + 1} {
+		if _, err := Calibrate(proofTime); err == nil {
+			t.Errorf("proof time %s is accepted", proofTime)
+		}
+	}
+}
+
+func FuzzVerify(f *testing.F) {
+	valid := Prove(testKey, testHashes, 300)
+	f.Add(valid)
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if _, err := NewVerifier().Verify(testHashes, encoded); (err == nil) != bytes.Equal(encoded, valid) {
+			t.Fatalf("error is %v for proof %x", err, encoded)
+		}
+	})
+}
+
+func BenchmarkVerify(b *testing.B) {
+	encoded := Prove(testKey, testHashes, 100_000)
+	for b.Loop() {
+		if _, err := NewVerifier().Verify(testHashes, encoded); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
+
+// BenchmarkCalibratedProof should report about MinProofTime per operation.
+func BenchmarkCalibratedProof(b *testing.B) {
+	iterations, _ := Calibrate(MinProofTime)
+	for b.Loop() {
+		Prove(testKey, testHashes, iterations)
+	}
+	b.ReportMetric(float64(iterations), "iterations")
+}
