@@ -6,3 +6,12 @@ plugins:
   - local: [go, tool, protoc-gen-connect-go]
     out: .
     opt: paths=source_relative
+  # Only the messages of the hot path; internal/apicodec uses the generated methods.
+  - local: [go, tool, protoc-gen-go-vtproto]
+    out: .
+    opt: paths=source_relative,features=marshal+unmarshal+size
+    types:
+      - pollard.v1.CreateTransfersRequest
+      - pollard.v1.CreateTransfersResponse
+      - pollard.v1.SubmitTransfersRequest
+      - pollard.v1.SubmitTransfersResponse

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -79,6 +80,9 @@ func (g *Gateway) buildRefusal(id string, operation *block.Operation, err error)
 	}
 	if operation.ID != (block.OperationID{}) {
 		id = operation.ID.String()
+	} else {
+		// One string that is not UTF-8 would make the whole response undecodable.
+		id = strings.ToValidUTF8(id[:min(len(id), maxQuotedBytes)], "")
 	}
 	return &pollardv1.Receipt{
 		Id: id, From: uint64(operation.From), Shard: uint32(operation.Shard(g.shardCount)), Status: pollardv1.Status_STATUS_REFUSED,

@@ -11,11 +11,11 @@ import (
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
-	"connectrpc.com/connect/v2/connectproto"
 	"connectrpc.com/grpcreflect/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
+	"github.com/pollard-pay/pollard/internal/apicodec"
 )
 
 // Options configure a Gateway.
@@ -76,11 +76,8 @@ func New(options Options) *Gateway {
 	for spec := range server.Specs() {
 		g.policies[spec.Procedure] = g.newPolicy(spec)
 	}
-	jsonCodec := connectproto.NewJSONCodec()
-	jsonCodec.UnmarshalOptions.DiscardUnknown = false
-	jsonCodec.MarshalOptions.EmitDefaultValues = true
 	connecthttp.Mount(g.mux, server,
-		connecthttp.WithCodecs(connectproto.NewBinaryCodec(), jsonCodec),
+		connecthttp.WithCodecs(apicodec.Binary, apicodec.JSON),
 		connecthttp.WithCompressors(),
 		connecthttp.WithReadMaxBytes(MaxRequestBytes))
 	g.mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
