@@ -70,6 +70,9 @@ func (r Refusal) String() string { return refusalNames[r] }
 // IsTemporary reports whether the same request may succeed later. Such a receipt has a RetryAfter.
 func (r Refusal) IsTemporary() bool { return r >= RefusalOverloaded }
 
+// retryAfter is two block intervals: a backlog that drains at all has room again by then.
+const retryAfter = 500 * time.Millisecond
+
 // Receipt is the answer about one operation.
 type Receipt struct {
 	Status Status
@@ -88,6 +91,36 @@ type Receipt struct {
 	// Account is the new account of a final creation, or the account that a refusal is about.
 	Account    block.AccountID
 	RetryAfter time.Duration
+}
+
+// NewPending returns the receipt of an operation that was executed in the given block. It includes a new
+// account's ID, which the router withholds from the caller until the block is ordered.
+func NewPending(executed *block.Operation, shard block.ShardID, epoch block.Epoch, number block.Number) Receipt {
+	pending := Receipt{Status: StatusAccepted, Result: executed.Result, Shard: shard, Epoch: epoch, Number: number}
+	if executed.Result != block.ResultOK {
+		pending.Status = StatusRejectionPending
+	}
+	if executed.Kind == block.KindCreateAccount {
+		pending.Account = executed.GetDetails().Resolved.Account
+	}
+	return pending
+}
+
+// NewRefused returns a refusal, with a retry hint if it is temporary.
+func NewRefused(shard block.ShardID, refusal Refusal) Receipt {
+	refused := Receipt{Status: StatusRefused, Refusal: refusal, Shard: shard}
+	if refusal.IsTemporary() {
+		refused.RetryAfter = retryAfter
+	}
+	return refused
+}
+
+// MarkOrdered turns a pending receipt into the outcome of its block, which was ordered at height.
+func (r *Receipt) MarkOrdered(height block.Height) {
+	r.Status, r.Height = StatusFinal, height
+	if r.Result != block.ResultOK {
+		r.Status = StatusRejected
+	}
 }
 
 // Wait selects the receipt with which a submission ends.

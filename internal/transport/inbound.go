@@ -1,0 +1,123 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/pollard-pay/pollard/internal/wire"
+)
+
+func (t *Transport) acceptConnections(handler wire.Handler) {
+	handshakes := make(chan struct{}, maxPendingHandshakes)
+	warnings := rate.Sometimes{First: 10, Interval: warningInterval}
+	for t.ctx.Err() == nil {
+		socket, err := t.options.Listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil {
+			warnings.Do(func() { t.options.Logger.Warn("cannot accept a peer's connection", "error", err) })
+			time.Sleep(redialDelay)
+			continue
+		}
+		handshakes <- struct{}{}
+		t.goroutines.Go(func() {
+			ctx, cancel := context.WithCancel(t.ctx)
+			defer cancel()
+			context.AfterFunc(ctx, func() { _ = socket.Close() })
+			sender, frames, err := t.authenticate(ctx, socket)
+			<-handshakes
+			if err == nil {
+				err = deliverMessages(sender, frames, handler)
+			}
+			if err != nil && ctx.Err() == nil {
+				warnings.Do(func() {
+					t.options.Logger.Warn("refused a peer's connection", "address", socket.RemoteAddr(), "peer", sender.Name, "error", err)
+				})
+			}
+		})
+	}
+}
+
+func performHandshake(ctx context.Context, connection *tls.Conn) error {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	if err := connection.HandshakeContext(ctx); err != nil {
+		return err
+	}
+	if name := connection.ConnectionState().NegotiatedProtocol; name != protocolName {
+		return fmt.Errorf("protocol is %q, expected %q", name, protocolName)
+	}
+	return nil
+}
+
+// authenticate completes the handshake and checks the sender's first message.
+func (t *Transport) authenticate(ctx context.Context, socket net.Conn) (wire.Peer, *frameReader, error) {
+	connection := tls.Server(socket, t.newTLSConfig())
+	if err := performHandshake(ctx, connection); err != nil {
+		return wire.Peer{}, nil, fmt.Errorf("TLS handshake: %w", err)
+	}
+	subject := connection.ConnectionState().PeerCertificates[0].Subject
+	if len(subject.OrganizationalUnit) != 1 {
+		return wire.Peer{}, nil, fmt.Errorf("certificate %q names no single role", subject)
+	}
+	sender := wire.Peer{Name: subject.CommonName, Role: wire.Role(subject.OrganizationalUnit[0])}
+	frames := &frameReader{source: &acknowledgingReader{connection: connection, transport: t}}
+	message, err := frames.readMessage()
+	if err != nil {
+		return sender, nil, fmt.Errorf("read the first message: %w", err)
+	}
+	hello, _ := message.(*wire.Hello)
+	if !bytes.Equal(hello.GetChainId(), t.options.ChainID[:]) {
+		return sender, nil, fmt.Errorf("it belongs to chain %x, but this process to chain %s", hello.GetChainId(), t.options.ChainID)
+	}
+	known := t.getPeer(sender.Name)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	known.advertisedAddress = hello.GetAdvertiseAddress()
+	return sender, frames, nil
+}
+
+// deliverMessages returns an error only for a malformed frame. The sender reports a broken connection.
+func deliverMessages(sender wire.Peer, frames *frameReader, handler wire.Handler) error {
+	for {
+		message, err := frames.readMessage()
+		if errors.Is(err, errMalformedFrame) {
+			return err
+		} else if message == nil {
+			return nil
+		}
+		handler(sender, message)
+	}
+}
+
+// acknowledgingReader tells the sender that its bytes are being read.
+type acknowledgingReader struct {
+	connection net.Conn
+	transport  *Transport
+	// byteCount bytes were read since the acknowledgement at lastTime.
+	byteCount int
+	lastTime  time.Time
+}
+
+func (r *acknowledgingReader) Read(buffer []byte) (int, error) {
+	if time.Since(r.lastTime) >= acknowledgementInterval {
+		r.transport.receivedBytes.Add(float64(r.byteCount))
+		r.byteCount, r.lastTime = 0, time.Now()
+		if err := r.connection.SetDeadline(r.lastTime.Add(idleTimeout)); err != nil {
+			return 0, err
+		}
+		if _, err := r.connection.Write([]byte{0}); err != nil {
+			return 0, err
+		}
+	}
+	count, err := r.connection.Read(buffer)
+	r.byteCount += count
+	return count, err
+}

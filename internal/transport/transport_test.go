@@ -1,0 +1,162 @@
+package transport
+
+import (
+	"bytes"
+	"crypto/tls"
+	"crypto/x509"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/pki"
+	"github.com/pollard-pay/pollard/internal/wire"
+)
+
+const testTimeout = time.Minute
+
+func mustSucceed[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func newAuthority(t *testing.T) *pki.Authority {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "authority.pem")
+	if err := os.WriteFile(path, mustSucceed(pki.GenerateAuthority()), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return mustSucceed(pki.LoadAuthority(path))
+}
+
+type delivery struct {
+	from    wire.Peer
+	message proto.Message
+}
+
+type endpoint struct {
+	*Transport
+	deliveries chan delivery
+	logLines   chan string
+}
+
+func (e *endpoint) Write(line []byte) (int, error) {
+	e.logLines <- string(line)
+	return len(line), nil
+}
+
+type endpointOptions struct {
+	name, address   string
+	issuer, trusted *pki.Authority
+	chainID         block.Hash
+}
+
+func startEndpoint(t *testing.T, options endpointOptions) *endpoint {
+	t.Helper()
+	identity := mustSucceed(options.issuer.IssueIdentity(options.name, string(wire.RoleNode)))
+	certificate, roots := mustSucceed(tls.X509KeyPair(identity, identity)), x509.NewCertPool()
+	roots.AppendCertsFromPEM(options.trusted.EncodeCertificate())
+	if options.address == "" {
+		options.address = "127.0.0.1:0"
+	}
+	listener := mustSucceed(new(net.ListenConfig).Listen(t.Context(), "tcp", options.address))
+	e := &endpoint{deliveries: make(chan delivery, 10_000), logLines: make(chan string, 1000)}
+	e.Transport = New(Options{
+		Name: options.name, Role: wire.RoleNode, Listener: listener, AdvertiseAddress: listener.Addr().String(), ChainID: options.chainID,
+		GetCredentials: func() (*tls.Certificate, *x509.CertPool) { return &certificate, roots },
+		Logger:         slog.New(slog.NewTextHandler(e, nil)),
+	})
+	e.Serve(func(from wire.Peer, message proto.Message) bool {
+		e.deliveries <- delivery{from, message}
+		return true
+	})
+	t.Cleanup(e.Close)
+	return e
+}
+
+// sendUntilDelivered repeats message as a protocol would, and returns its sender as the receiver saw it.
+func sendUntilDelivered(t *testing.T, from, to *endpoint, message proto.Message) wire.Peer {
+	t.Helper()
+	for deadline := time.Now().Add(testTimeout); time.Now().Before(deadline); {
+		from.SendBulk(to.options.Name, message)
+		select {
+		case received := <-to.deliveries:
+			if proto.Equal(received.message, message) {
+				return received.from
+			}
+		case <-time.After(200 * time.Millisecond):
+		}
+	}
+	t.Fatalf("%s received no message from %s", to.options.Name, from.options.Name)
+	return wire.Peer{}
+}
+
+func TestMessagesArriveBothWaysAndAfterRestart(t *testing.T) {
+	authority := newAuthority(t)
+	first := startEndpoint(t, endpointOptions{name: "node-1", issuer: authority, trusted: authority})
+	second := startEndpoint(t, endpointOptions{name: "node-2", issuer: authority, trusted: authority})
+	first.SetAddress("node-2", second.options.AdvertiseAddress)
+	large := &wire.Genesis{Nonce: bytes.Repeat([]byte("0123456789"), 600_000)}
+	if sender := sendUntilDelivered(t, first, second, large); sender != (wire.Peer{Name: "node-1", Role: wire.RoleNode}) {
+		t.Errorf("sender is %+v", sender)
+	}
+	sendUntilDelivered(t, second, first, &wire.Genesis{Supply: 1})
+	sendUntilDelivered(t, first, first, &wire.Genesis{Supply: 2})
+
+	second.Close()
+	second = startEndpoint(t, endpointOptions{name: "node-2", address: second.options.AdvertiseAddress, issuer: authority, trusted: authority})
+	sendUntilDelivered(t, first, second, &wire.Genesis{Supply: 3})
+}
+
+func TestForeignPeersAreRefused(t *testing.T) {
+	ours, theirs := newAuthority(t), newAuthority(t)
+	for expected, test := range map[string]struct {
+		sender       endpointOptions
+		receiverName string
+	}{
+		"certificate required": {endpointOptions{name: "node-1", issuer: theirs, trusted: ours}, "node-2"},
+		"belongs to chain 01":  {endpointOptions{name: "node-1", issuer: ours, trusted: ours, chainID: block.Hash{1}}, "node-2"},
+		"not node-2":           {endpointOptions{name: "node-1", issuer: ours, trusted: ours}, "node-3"},
+	} {
+		t.Run(expected, func(t *testing.T) {
+			sender := startEndpoint(t, test.sender)
+			receiver := startEndpoint(t, endpointOptions{name: test.receiverName, issuer: ours, trusted: ours})
+			sender.SetAddress("node-2", receiver.options.AdvertiseAddress)
+			sender.Send("node-2", &wire.Genesis{})
+			for line := ""; !strings.Contains(line, expected) && !strings.Contains(line, "provide a certificate"); {
+				select {
+				case line = <-sender.logLines:
+				case line = <-receiver.logLines:
+				case <-time.After(testTimeout):
+					t.Fatalf("no log line has %q; the last is %q", expected, line)
+				}
+			}
+			receiver.Close()
+			if len(receiver.deliveries) > 0 {
+				t.Error("the message was delivered")
+			}
+		})
+	}
+}
+
+func FuzzReadMessage(f *testing.F) {
+	f.Add(mustSucceed(appendFrame(make([]byte, frameHeaderBytes), &wire.Genesis{Supply: 7})))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		message, err := (&frameReader{source: bytes.NewReader(data)}).readMessage()
+		if err != nil {
+			return
+		}
+		again, err := (&frameReader{source: bytes.NewReader(mustSucceed(appendFrame(nil, message)))}).readMessage()
+		if err != nil || !proto.Equal(message, again) {
+			t.Errorf("message does not round-trip: %v", err)
+		}
+	})
+}
