@@ -29,6 +29,8 @@ const (
 	DefaultTimeout = time.Minute
 	// MaxBatchSize is the most elements that one call takes.
 	MaxBatchSize = 8192
+	// MaxBatchCredits is the most credits that the splits of one call have in total.
+	MaxBatchCredits = 16384
 )
 
 // ErrClosed is the error of every call after Close.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -88,10 +89,14 @@ func (s *Submission) Wait() ([]Receipt, error) {
 }
 
 func (c *Client) newSubmission(count int, options SubmitOptions) *Submission {
-	return &Submission{
+	s := &Submission{
 		client: c, options: options, openCount: count,
 		receipts: make([]Receipt, count), states: make([]operationState, count),
 	}
+	if count > MaxBatchSize {
+		s.err = fmt.Errorf("the batch has %d elements, above the limit of %d", count, MaxBatchSize)
+	}
+	return s
 }
 
 // initializeOperation sets an operation's identity. With a validation error, it is refused unsent.
@@ -125,13 +130,11 @@ func (s *Submission) start(ctx context.Context) *Submission {
 		}
 	}
 	s.resendIndexes = indexes
+	err := cmp.Or(s.err, ctx.Err())
 	s.unlock()
-	switch {
-	case len(s.states) > MaxBatchSize:
-		s.abort(fmt.Errorf("the batch has %d elements, above the limit of %d", len(s.states), MaxBatchSize))
-	case ctx.Err() != nil:
-		s.abort(ctx.Err())
-	default:
+	if err != nil {
+		s.abort(err)
+	} else {
 		s.dispatch()
 	}
 	return s

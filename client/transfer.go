@@ -88,13 +88,17 @@ func (c *Client) CreateTransfers(ctx context.Context, transfers []Transfer, opti
 // the submission ends. The batch is not atomic. One payer's transfers run in order, except that one which
 // is resent after a temporary refusal runs after those that were admitted.
 func (c *Client) Submit(ctx context.Context, transfers []Transfer, options SubmitOptions) *Submission {
-	s := c.newSubmission(len(transfers), options)
+	s, creditCount := c.newSubmission(len(transfers), options), 0
 	for index := range transfers {
 		transfer := &transfers[index]
 		if transfer.ID == uuid.Nil {
 			transfer.ID = NewID()
 		}
 		s.initializeOperation(index, Key{ID: transfer.ID, From: transfer.From}, transfer.checkEncodable())
+		creditCount += len(transfer.Credits)
+	}
+	if creditCount > MaxBatchCredits {
+		s.err = fmt.Errorf("the batch has %d credits, above the limit of %d", creditCount, MaxBatchCredits)
 	}
 	if c.options.Protocol == ProtocolStream {
 		s.transfers = transfers
