@@ -540,7 +540,9 @@ type Placement struct {
 	// A body is durable once a majority of these has it. The first is the preferred leader.
 	Replicas []string `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// Learners copy the shard in order to become replicas. They neither lead nor count in a majority.
-	Learners      []string `protobuf:"bytes,2,rep,name=learners,proto3" json:"learners,omitempty"`
+	Learners []string `protobuf:"bytes,2,rep,name=learners,proto3" json:"learners,omitempty"`
+	// The node that a move in progress removes: a replica until the learner takes its position, then a learner.
+	Outgoing      string `protobuf:"bytes,3,opt,name=outgoing,proto3" json:"outgoing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -587,6 +589,13 @@ func (x *Placement) GetLearners() []string {
 		return x.Learners
 	}
 	return nil
+}
+
+func (x *Placement) GetOutgoing() string {
+	if x != nil {
+		return x.Outgoing
+	}
+	return ""
 }
 
 // TokenConfig describes one API token.
@@ -938,10 +947,11 @@ const file_chain_proto_rawDesc = "" +
 	"\n" +
 	"public_key\x18\x03 \x01(\fR\tpublicKey\x12\x16\n" +
 	"\x06shards\x18\x04 \x03(\rR\x06shards\x12\x18\n" +
-	"\arevoked\x18\x05 \x01(\bR\arevoked\"C\n" +
+	"\arevoked\x18\x05 \x01(\bR\arevoked\"_\n" +
 	"\tPlacement\x12\x1a\n" +
 	"\breplicas\x18\x01 \x03(\tR\breplicas\x12\x1a\n" +
-	"\blearners\x18\x02 \x03(\tR\blearners\"l\n" +
+	"\blearners\x18\x02 \x03(\tR\blearners\x12\x1a\n" +
+	"\boutgoing\x18\x03 \x01(\tR\boutgoing\"l\n" +
 	"\vTokenConfig\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x16\n" +
