@@ -196,6 +196,9 @@ func (f *Follower) handleRecoveryRequest(sender *orderer, request *wire.Recovery
 		Incarnation: request.GetIncarnation(), Round: request.GetRound(), SenderIncarnation: f.options.Incarnation,
 		Term: record.fenceTerm, ReservedTerm: record.reservedTerm, Position: record.position, IsConfirmed: f.stream.view != nil,
 	}
+	if view := f.stream.view; request != nil && view != nil && view.Config.GetVersion() > request.GetConfigVersion() {
+		reply.Config = view.Config
+	}
 	f.witness.runWhenDurable(func() { f.network.Send(sender.name, reply) })
 }
 

@@ -222,7 +222,7 @@ func (f *Follower) maybeStartDownload() {
 			s.source, s.download = cmp.Or(f.findMostAdvanced(source), source), nil
 			return
 		}
-		if s.snapshot = &result; s.view == nil {
+		if s.snapshot = &result; s.view == nil || result.Message.GetPosition().GetIndex() == s.index {
 			f.installSnapshot()
 		}
 		f.openStream(source)

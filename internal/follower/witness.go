@@ -13,6 +13,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/block"
 	"github.com/pollard-pay/pollard/internal/codec"
 	"github.com/pollard-pay/pollard/internal/eventloop"
+	"github.com/pollard-pay/pollard/internal/store/disk"
 	"github.com/pollard-pay/pollard/internal/wire"
 )
 
@@ -87,7 +88,7 @@ type witness struct {
 }
 
 func openWitness(loop eventloop.Loop, fs vfs.FS, directory string, chainID block.Hash, writeSeconds prometheus.Observer) (*witness, error) {
-	if err := fs.MkdirAll(directory, 0o700); err != nil {
+	if err := disk.CreateDirectory(fs, directory); err != nil {
 		return nil, fmt.Errorf("create directory %s: %w", directory, err)
 	}
 	path := fs.PathJoin(directory, witnessFileName)
@@ -96,18 +97,10 @@ func openWitness(loop eventloop.Loop, fs vfs.FS, directory string, chainID block
 		return nil, fmt.Errorf("open %s: %w", path, err)
 	}
 	w := &witness{loop: loop, file: file, chainID: chainID, writeSeconds: writeSeconds}
-	if err := errors.Join(w.loadRecord(), syncDirectory(fs, directory), syncDirectory(fs, fs.PathDir(directory))); err != nil {
+	if err := errors.Join(w.loadRecord(), disk.SyncDirectory(fs, directory)); err != nil {
 		return nil, fmt.Errorf("open %s: %w", path, errors.Join(err, file.Close()))
 	}
 	return w, nil
-}
-
-func syncDirectory(fs vfs.FS, path string) error {
-	directory, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
 
 func (w *witness) loadRecord() error {

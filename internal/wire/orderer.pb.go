@@ -1365,7 +1365,9 @@ type RecoveryRequest struct {
 	// The recipient stops accepting anything from terms below this one.
 	FenceTerm uint64 `protobuf:"varint,3,opt,name=fence_term,json=fenceTerm,proto3" json:"fence_term,omitempty"`
 	// A node records that this term may become a fence_term.
-	ReservedTerm  uint64 `protobuf:"varint,4,opt,name=reserved_term,json=reservedTerm,proto3" json:"reserved_term,omitempty"`
+	ReservedTerm uint64 `protobuf:"varint,4,opt,name=reserved_term,json=reservedTerm,proto3" json:"reserved_term,omitempty"`
+	// The newest configuration whose nodes the sender knows.
+	ConfigVersion uint64 `protobuf:"varint,5,opt,name=config_version,json=configVersion,proto3" json:"config_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1428,6 +1430,13 @@ func (x *RecoveryRequest) GetReservedTerm() uint64 {
 	return 0
 }
 
+func (x *RecoveryRequest) GetConfigVersion() uint64 {
+	if x != nil {
+		return x.ConfigVersion
+	}
+	return 0
+}
+
 // RecoveryReply answers a RecoveryRequest. With incarnation 0, it is a node's report that an orderer is
 // behind the node's record.
 type RecoveryReply struct {
@@ -1445,9 +1454,11 @@ type RecoveryReply struct {
 	Floor *LogPosition `protobuf:"bytes,7,opt,name=floor,proto3" json:"floor,omitempty"`
 	// The reply is valid even if the sender started on an old disk: an orderer has its floor, and a node has
 	// caught up with a leader since it started.
-	IsConfirmed   bool `protobuf:"varint,8,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
-	IsLeader      bool `protobuf:"varint,9,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
-	HasLeader     bool `protobuf:"varint,10,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
+	IsConfirmed bool `protobuf:"varint,8,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	IsLeader    bool `protobuf:"varint,9,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
+	HasLeader   bool `protobuf:"varint,10,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
+	// The sender's configuration, if it is newer than the request's config_version.
+	Config        *Config `protobuf:"bytes,11,opt,name=config,proto3" json:"config,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1550,6 +1561,13 @@ func (x *RecoveryReply) GetHasLeader() bool {
 		return x.HasLeader
 	}
 	return false
+}
+
+func (x *RecoveryReply) GetConfig() *Config {
+	if x != nil {
+		return x.Config
+	}
+	return nil
 }
 
 var File_orderer_proto protoreflect.FileDescriptor
@@ -1672,13 +1690,14 @@ const file_orderer_proto_rawDesc = "" +
 	"\x15recipient_incarnation\x18\x03 \x01(\x04R\x14recipientIncarnation\x120\n" +
 	"\x14recipient_vote_nonce\x18\x04 \x01(\x04R\x12recipientVoteNonce\x12\x1b\n" +
 	"\twall_time\x18\x05 \x01(\x04R\bwallTime\x12!\n" +
-	"\fraft_message\x18\x06 \x01(\fR\vraftMessage\"\x8d\x01\n" +
+	"\fraft_message\x18\x06 \x01(\fR\vraftMessage\"\xb4\x01\n" +
 	"\x0fRecoveryRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1d\n" +
 	"\n" +
 	"fence_term\x18\x03 \x01(\x04R\tfenceTerm\x12#\n" +
-	"\rreserved_term\x18\x04 \x01(\x04R\freservedTerm\"\xf6\x02\n" +
+	"\rreserved_term\x18\x04 \x01(\x04R\freservedTerm\x12%\n" +
+	"\x0econfig_version\x18\x05 \x01(\x04R\rconfigVersion\"\xa4\x03\n" +
 	"\rRecoveryReply\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12-\n" +
@@ -1691,7 +1710,8 @@ const file_orderer_proto_rawDesc = "" +
 	"\tis_leader\x18\t \x01(\bR\bisLeader\x12\x1d\n" +
 	"\n" +
 	"has_leader\x18\n" +
-	" \x01(\bR\thasLeaderB.Z,github.com/pollard-pay/pollard/internal/wireb\x06proto3"
+	" \x01(\bR\thasLeader\x12,\n" +
+	"\x06config\x18\v \x01(\v2\x14.pollard.wire.ConfigR\x06configB.Z,github.com/pollard-pay/pollard/internal/wireb\x06proto3"
 
 var (
 	file_orderer_proto_rawDescOnce sync.Once
@@ -1746,11 +1766,12 @@ var file_orderer_proto_depIdxs = []int32{
 	14, // 9: pollard.wire.ChainReply.records:type_name -> pollard.wire.ChainRecord
 	2,  // 10: pollard.wire.RecoveryReply.position:type_name -> pollard.wire.LogPosition
 	2,  // 11: pollard.wire.RecoveryReply.floor:type_name -> pollard.wire.LogPosition
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	23, // 12: pollard.wire.RecoveryReply.config:type_name -> pollard.wire.Config
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_orderer_proto_init() }

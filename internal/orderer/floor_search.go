@@ -1,0 +1,252 @@
+package orderer
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/pollard-pay/pollard/internal/ordering"
+	"github.com/pollard-pay/pollard/internal/wire"
+)
+
+// maxNamesInStatus limits a list of processes in a status line.
+const maxNamesInStatus = 5
+
+// floorSearch finds a recovery floor. It is pure; model/recovery.pml checks its rules.
+//
+// It asks in numbered rounds. A reply counts only if the same incarnation of its sender also qualified in
+// the previous round. All counted replies then held at one instant, between the rounds, so no sender can
+// have lost a fence before the last one was set. There are three sources:
+//
+//   - All orderers: the longest log. An entry was committed on a majority, and only a minority of disks fails.
+//   - A quorum of the other orderers, which intersects every majority that this one was part of. They
+//     must have floors of their own. Their terms bound the terms in which this orderer acknowledged
+//     entries, and either the leader of the last such term answers, or they all leave those terms.
+//   - Every node and a majority of the orderers, all fenced in a new era: the newest exposed position.
+type floorSearch struct {
+	// mayUseNodes enables the third source.
+	mayUseNodes bool
+
+	peers []string
+	// nodes are those of the newest configuration that anyone has reported.
+	nodes         []string
+	configVersion uint64
+	// isRepeated disables the second source, which would return the same unreachable floor.
+	isRepeated bool
+
+	round             uint64
+	current, previous map[string]*wire.RecoveryReply
+
+	// peerFence, once set, is above every term in which an earlier incarnation followed a leader.
+	peerFence uint64
+	// eraTerm, once set, starts an era that no node has heard of. It becomes a fence only after every node has
+	// reserved it, so that a later search cannot choose the same era.
+	eraTerm       uint64
+	isEraReserved bool
+}
+
+type floorResult struct {
+	source string
+	floor  *wire.LogPosition
+	// term is the term to enter. The orderer votes only in later ones.
+	term uint64
+}
+
+func newFloorSearch(peers []string, firstRound uint64, isRepeated bool) *floorSearch {
+	return &floorSearch{peers: peers, round: firstRound, isRepeated: isRepeated, current: map[string]*wire.RecoveryReply{}}
+}
+
+// countTolerated returns how many orderers a majority can lack.
+func (s *floorSearch) countTolerated() int {
+	return len(s.peers) + 1 - ordering.ComputeMajority(len(s.peers)+1)
+}
+
+// adoptNodes takes the nodes of config if it is the newest so far, and reports whether it is.
+func (s *floorSearch) adoptNodes(config *wire.Config) bool {
+	if s.nodes != nil && config.GetVersion() <= s.configVersion {
+		return false
+	}
+	s.configVersion, s.nodes = config.GetVersion(), nil
+	for _, node := range config.GetNodes() {
+		s.nodes = append(s.nodes, node.GetName())
+	}
+	return true
+}
+
+// visitRequests yields the requests of the current round.
+func (s *floorSearch) visitRequests(visit func(recipient string, request *wire.RecoveryRequest)) {
+	var eraFence uint64
+	if s.isEraReserved {
+		eraFence = s.eraTerm
+	}
+	for _, name := range s.peers {
+		visit(name, &wire.RecoveryRequest{Round: s.round, ConfigVersion: s.configVersion, FenceTerm: max(s.peerFence, eraFence)})
+	}
+	for _, name := range s.nodes {
+		visit(name, &wire.RecoveryRequest{Round: s.round, ConfigVersion: s.configVersion, FenceTerm: eraFence, ReservedTerm: s.eraTerm})
+	}
+}
+
+// addReply reports whether reply belongs to the current round.
+func (s *floorSearch) addReply(sender string, reply *wire.RecoveryReply) bool {
+	if reply.GetRound() != s.round {
+		return false
+	}
+	s.current[sender] = reply
+	return true
+}
+
+// replySet holds the qualifying replies of the current round. Those in stable also qualified in the previous one.
+type replySet struct{ current, stable []*wire.RecoveryReply }
+
+func (s *floorSearch) selectReplies(senders []string, qualifies func(*wire.RecoveryReply) bool) replySet {
+	var set replySet
+	for _, name := range senders {
+		reply, earlier := s.current[name], s.previous[name]
+		if reply == nil || !qualifies(reply) {
+			continue
+		}
+		set.current = append(set.current, reply)
+		if earlier != nil && earlier.GetSenderIncarnation() == reply.GetSenderIncarnation() && qualifies(earlier) {
+			set.stable = append(set.stable, reply)
+		}
+	}
+	return set
+}
+
+func acceptAny(*wire.RecoveryReply) bool { return true }
+
+func mergeReplies(source string, replies []*wire.RecoveryReply) *floorResult {
+	result := &floorResult{source: source}
+	for _, reply := range replies {
+		result.floor, result.term = wire.MaxPosition(result.floor, reply.GetPosition()), max(result.term, reply.GetTerm())
+	}
+	return result
+}
+
+// evaluateRound returns the floor, or else reports whether another round has begun. own describes this orderer.
+// A round ends only when it has enough replies for some source, so slow replies are never lost.
+func (s *floorSearch) evaluateRound(own *wire.RecoveryReply, mayRepeatRound bool) (result *floorResult, isNewRound bool) {
+	for _, trySource := range []func(*wire.RecoveryReply) (*floorResult, bool){s.tryAllOrderers, s.tryPeerQuorum, s.tryNodes} {
+		result, isRoundComplete := trySource(own)
+		if result != nil {
+			result.term = max(result.term, own.GetTerm())
+			return result, false
+		}
+		isNewRound = isNewRound || isRoundComplete
+	}
+	if !isNewRound || !mayRepeatRound && s.previous != nil {
+		return nil, false
+	}
+	s.round, s.previous, s.current = s.round+1, s.current, map[string]*wire.RecoveryReply{}
+	return nil, true
+}
+
+func (s *floorSearch) tryAllOrderers(own *wire.RecoveryReply) (result *floorResult, isRoundComplete bool) {
+	replies := s.selectReplies(s.peers, acceptAny)
+	if len(replies.stable) == len(s.peers) {
+		return mergeReplies("all orderers", append(replies.stable, own)), true
+	}
+	return nil, len(replies.current) == len(s.peers)
+}
+
+func (s *floorSearch) tryPeerQuorum(own *wire.RecoveryReply) (result *floorResult, isRoundComplete bool) {
+	quorum := s.countTolerated() + 1
+	confirmed := s.selectReplies(s.peers, (*wire.RecoveryReply).GetIsConfirmed)
+	if s.isRepeated || len(confirmed.current) < quorum {
+		return nil, false
+	}
+	if len(confirmed.stable) < quorum {
+		return nil, true
+	}
+	result = mergeReplies("a quorum of the other orderers", confirmed.stable)
+	for _, reply := range confirmed.stable {
+		result.floor = wire.MaxPosition(result.floor, reply.GetFloor())
+	}
+	for _, reply := range confirmed.stable {
+		if reply.GetIsLeader() && reply.GetTerm() == result.term {
+			return mergeReplies("the leader", []*wire.RecoveryReply{reply}), true
+		}
+	}
+	if s.peerFence == 0 && !slices.ContainsFunc(confirmed.current, (*wire.RecoveryReply).GetHasLeader) {
+		s.peerFence = max(result.term, own.GetTerm()) + 1
+	}
+	fenced := s.selectReplies(s.peers, func(reply *wire.RecoveryReply) bool { return reply.GetIsConfirmed() && reply.GetTerm() >= s.peerFence })
+	if s.peerFence == 0 || len(fenced.stable) < quorum {
+		// While the peers follow a leader, the round stays open for that leader's reply.
+		return nil, s.peerFence != 0 && len(fenced.current) >= quorum || slices.ContainsFunc(confirmed.current, (*wire.RecoveryReply).GetIsLeader)
+	}
+	return result, true
+}
+
+// trustsRestartedNodes reports whether a node counts although it has not reached a leader since it started,
+// and may therefore have an old disk. That is so if losing an entry would take more failed disks, the
+// node's included, than the group tolerates.
+func (s *floorSearch) trustsRestartedNodes(own *wire.RecoveryReply) bool {
+	missingCount := len(s.peers) + 1
+	for _, reply := range append(s.selectReplies(s.peers, acceptAny).current, own) {
+		if reply.GetPosition().GetIndex() != 0 {
+			missingCount--
+		}
+	}
+	return missingCount <= 1
+}
+
+func (s *floorSearch) tryNodes(own *wire.RecoveryReply) (result *floorResult, isRoundComplete bool) {
+	peerCount, isTrusting := len(s.peers)-s.countTolerated(), s.trustsRestartedNodes(own)
+	isWitness := func(reply *wire.RecoveryReply) bool { return isTrusting || reply.GetIsConfirmed() }
+	peers, nodes := s.selectReplies(s.peers, acceptAny).current, s.selectReplies(s.nodes, isWitness).current
+	if !s.mayUseNodes || len(peers) < peerCount || len(nodes) < len(s.nodes) {
+		return nil, false
+	}
+	if !s.isEraReserved {
+		if !slices.ContainsFunc(peers, (*wire.RecoveryReply).GetHasLeader) {
+			s.reserveEra(append(peers, own), nodes)
+		}
+		return nil, false
+	}
+	isFenced := func(reply *wire.RecoveryReply) bool { return reply.GetTerm() >= s.eraTerm }
+	fencedPeers := s.selectReplies(s.peers, isFenced)
+	fencedNodes := s.selectReplies(s.nodes, func(reply *wire.RecoveryReply) bool { return isWitness(reply) && isFenced(reply) })
+	if len(fencedPeers.stable) < peerCount || len(fencedNodes.stable) < len(s.nodes) {
+		return nil, len(fencedPeers.current) >= peerCount && len(fencedNodes.current) == len(s.nodes)
+	}
+	return mergeReplies("every node", fencedNodes.stable), true
+}
+
+func (s *floorSearch) reserveEra(orderers, nodes []*wire.RecoveryReply) {
+	if s.eraTerm == 0 {
+		for _, reply := range slices.Concat(orderers, nodes) {
+			s.eraTerm = max(s.eraTerm, (getEra(max(reply.GetTerm(), reply.GetReservedTerm()))+1)*termsPerEra)
+		}
+	}
+	s.isEraReserved = !slices.ContainsFunc(nodes, func(reply *wire.RecoveryReply) bool { return reply.GetReservedTerm() < s.eraTerm })
+}
+
+// describeWait says in one line which replies are missing.
+func (s *floorSearch) describeWait() string {
+	var silent, recovering, restarted []string
+	for _, name := range slices.Concat(s.peers, s.nodes) {
+		switch reply := s.current[name]; {
+		case reply == nil:
+			silent = append(silent, name)
+		case reply.GetIsConfirmed():
+		case slices.Contains(s.peers, name):
+			recovering = append(recovering, name)
+		default:
+			restarted = append(restarted, name)
+		}
+	}
+	return fmt.Sprintf("a recovery floor from all orderers, from %d recovered ones, or from a majority and every node", s.countTolerated()+1) +
+		formatNames("no reply from", silent) + formatNames("also recovering:", recovering) + formatNames("restarted since the last leader:", restarted)
+}
+
+func formatNames(label string, names []string) string {
+	if len(names) == 0 {
+		return ""
+	}
+	if len(names) > maxNamesInStatus {
+		names = append(names[:maxNamesInStatus], fmt.Sprintf("%d more", len(names)-maxNamesInStatus))
+	}
+	return fmt.Sprintf("; %s %s", label, strings.Join(names, ", "))
+}

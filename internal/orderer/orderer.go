@@ -1,0 +1,213 @@
+// Package orderer is one member of the ordering group. It replicates commands with raft, applies them
+// with package ordering, stores the chain and streams it to the nodes. docs/ordering.md describes the
+// protocol.
+package orderer
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pollard-pay/pollard/internal/eventloop"
+	"github.com/pollard-pay/pollard/internal/orderer/storage"
+	"github.com/pollard-pay/pollard/internal/ordering"
+	"github.com/pollard-pay/pollard/internal/proof"
+	"github.com/pollard-pay/pollard/internal/wire"
+)
+
+// Options configures an Orderer.
+type Options struct {
+	Name      string
+	Loop      eventloop.Loop
+	Network   wire.Network
+	FS        vfs.FS
+	Directory string
+	Genesis   *wire.Genesis
+	Verifier  proof.Verifier
+	// OnConfig, if set, receives the chain's configuration on the loop, at the start and after each change.
+	OnConfig func(*wire.Config)
+	Logger   *slog.Logger
+	Metrics  prometheus.Registerer
+	Tuning   Tuning
+}
+
+// Tuning holds size thresholds. A zero field takes its default.
+type Tuning struct {
+	// CheckpointEntries and CheckpointBytes bound the log that a restart replays.
+	CheckpointEntries, CheckpointBytes int
+	// RetainedEntries and RetainedBytes bound the applied log that stays available to lagging orderers and
+	// nodes. Beyond it they need a snapshot.
+	RetainedEntries, RetainedBytes int
+	SnapshotChunkBytes             int
+	// DisableBackgroundWork keeps the databases off the disk between calls, which a simulation needs.
+	DisableBackgroundWork bool
+}
+
+func (t Tuning) applyDefaults() Tuning {
+	// 64 shards make 256 entries a second: a checkpoint every 4 s, and 32 s of retained log.
+	t.CheckpointEntries, t.CheckpointBytes = cmp.Or(t.CheckpointEntries, 1024), cmp.Or(t.CheckpointBytes, 64<<20)
+	t.RetainedEntries, t.RetainedBytes = cmp.Or(t.RetainedEntries, 8192), cmp.Or(t.RetainedBytes, 64<<20)
+	t.SnapshotChunkBytes = cmp.Or(t.SnapshotChunkBytes, 4<<20)
+	return t
+}
+
+// Orderer runs a member, and replaces it with an empty one if its data turns out to be damaged. Its
+// methods are safe for concurrent use.
+type Orderer struct {
+	options Options
+	metrics *metrics
+	member  atomic.Pointer[member]
+}
+
+// New opens the orderer's data. It blocks on the disk. With an empty directory the orderer copies the
+// chain from its peers; only Bootstrap and Restore start a chain.
+func New(options Options) (*Orderer, error) {
+	if !slices.ContainsFunc(options.Genesis.GetConfig().GetOrderers(), func(config *wire.OrdererConfig) bool { return config.GetName() == options.Name }) {
+		return nil, fmt.Errorf("name %q is not among the orderers of the genesis configuration", options.Name)
+	}
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	options.Tuning = options.Tuning.applyDefaults()
+	o := &Orderer{options: options, metrics: newMetrics(options.Metrics)}
+	opened, err := o.openMember()
+	if errors.Is(err, storage.ErrCorrupt) {
+		opened, err = o.openEmptyMember(err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	o.member.Store(opened)
+	return o, nil
+}
+
+// Start begins the orderer's recovery. Messages that arrive earlier are dropped.
+func (o *Orderer) Start() { o.options.Loop.Post(o.member.Load().start) }
+
+// Status returns the orderer's status as of its last tick.
+func (o *Orderer) Status() *wire.OrdererStatusReply { return o.member.Load().status.Load() }
+
+// Close releases the databases. Call it after the loop has stopped.
+func (o *Orderer) Close() error { return o.member.Load().storage.Close() }
+
+// HandleMessage implements wire.Handler.
+func (o *Orderer) HandleMessage(from wire.Peer, message proto.Message) bool {
+	m := o.member.Load()
+	sender := m.findPeer(from)
+	isOrderer, isNode := sender != nil, from.Role == wire.RoleNode
+	var isAllowed bool
+	var handle func()
+	switch message := message.(type) {
+	case *wire.OrdererEnvelope:
+		isAllowed, handle = isOrderer, func() { m.handleEnvelope(sender, message) }
+	case *wire.RecoveryRequest:
+		isAllowed, handle = isOrderer, func() { m.handleRecoveryRequest(sender, message) }
+	case *wire.ChainSnapshotChunk:
+		isAllowed, handle = isOrderer, func() { m.handleSnapshotChunk(message) }
+	case *wire.ChainReply:
+		isAllowed, handle = isOrderer, func() { m.handleBackfillReply(message) }
+	case *wire.StreamRequest:
+		isAllowed, handle = isNode, func() { m.handleStreamRequest(from.Name, message) }
+	case *wire.ReadIndexRequest:
+		isAllowed, handle = isNode, func() { m.handleReadIndexRequest(from.Name, message) }
+	case *wire.OrdererStatusRequest:
+		isAllowed, handle = isNode, func() { m.network.Send(from.Name, m.buildStatus(message.GetRequestId())) }
+	case *wire.Proposal:
+		isAllowed, handle = isOrderer || isNode, func() { m.handleProposal(from, message) }
+	case *wire.RecoveryReply:
+		isAllowed, handle = isOrderer || isNode, func() { m.handleRecoveryReply(from, message) }
+	case *wire.ChainSnapshotRequest:
+		isAllowed, handle = isOrderer || isNode, func() { m.handleSnapshotRequest(from, message) }
+	case *wire.ChainQuery:
+		isAllowed, handle = isOrderer || isNode, func() { m.handleChainQuery(from, message) }
+	default:
+		return false
+	}
+	if isAllowed {
+		m.loop.Post(func() {
+			if m.isStarted {
+				handle()
+				m.scheduleReady()
+			}
+		})
+	}
+	return true
+}
+
+func (o *Orderer) openMember() (*member, error) {
+	loop := &stoppableLoop{Loop: o.options.Loop}
+	data, err := storage.Open(storage.Options{
+		FS: o.options.FS, Directory: o.options.Directory, ChainID: ordering.ComputeChainID(o.options.Genesis), Name: o.options.Name,
+		OnError:               func(err error) { loop.Post(func() { o.handleError(err) }) },
+		DisableBackgroundWork: o.options.Tuning.DisableBackgroundWork,
+	})
+	if err != nil {
+		return nil, err
+	}
+	opened, err := newMember(o.options, o.metrics, loop, data, o.handleError)
+	if err != nil {
+		return nil, errors.Join(err, data.Close())
+	}
+	return opened, nil
+}
+
+func (o *Orderer) openEmptyMember(cause error) (*member, error) {
+	o.options.Logger.Error("moving the orderer's data to the subdirectory \"damaged\" and recovering from its peers", "cause", cause)
+	o.metrics.resets.Inc()
+	if err := storage.Quarantine(o.options.FS, o.options.Directory); err != nil {
+		return nil, errors.Join(cause, err)
+	}
+	return o.openMember()
+}
+
+// handleError replaces the member if its data is unusable, and stops the process after any other error.
+func (o *Orderer) handleError(cause error) {
+	old := o.member.Load()
+	if old.loop.isStopped {
+		return
+	}
+	old.loop.isStopped = true
+	if !errors.Is(cause, storage.ErrCorrupt) && !errors.Is(cause, errSuperseded) {
+		o.options.Loop.Fail(cause)
+		return
+	}
+	var replacement *member
+	var err error
+	o.options.Loop.Go(func() {
+		replacement, err = o.openEmptyMember(errors.Join(cause, old.storage.Close()))
+	}, func() {
+		if err != nil {
+			o.options.Loop.Fail(err)
+			return
+		}
+		o.member.Store(replacement)
+		replacement.start()
+	})
+}
+
+// stoppableLoop drops the callbacks of a member that has been replaced.
+type stoppableLoop struct {
+	eventloop.Loop
+	// isStopped belongs to the loop.
+	isStopped bool
+}
+
+func (l *stoppableLoop) guardTask(task func()) func() {
+	return func() {
+		if !l.isStopped {
+			task()
+		}
+	}
+}
+
+func (l *stoppableLoop) Post(task func())     { l.Loop.Post(l.guardTask(task)) }
+func (l *stoppableLoop) Go(work, done func()) { l.Loop.Go(work, l.guardTask(done)) }
+func (l *stoppableLoop) AfterFunc(delay time.Duration, task func()) func() {
+	return l.Loop.AfterFunc(delay, l.guardTask(task))
+}

@@ -1,0 +1,105 @@
+package storage
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/pollard-pay/pollard/internal/wire"
+)
+
+// The key prefixes of the log database.
+const (
+	prefixCheckpoint byte = 'c'
+	prefixEntry      byte = 'e' // followed by the index
+	prefixHardState  byte = 'h'
+)
+
+// Log stores the raft log, the hard state and the newest checkpoint. Call Load first, and then Write from
+// one goroutine at a time.
+type Log struct {
+	*database
+	firstIndex, lastIndex uint64
+}
+
+// LogChange is a change of the log. Its fields take effect in their order, and each may be unset.
+type LogChange struct {
+	Checkpoint *wire.ChainSnapshot
+	// CompactIndex deletes the entries up to this index.
+	CompactIndex uint64
+	// TruncateIndex deletes the entries from this index on.
+	TruncateIndex uint64
+	// Entries replace the entries from their first index on.
+	Entries   []*raftpb.Entry
+	HardState *raftpb.HardState
+}
+
+// LogContent is everything in a log.
+type LogContent struct {
+	// Checkpoint is nil in an empty log.
+	Checkpoint *wire.ChainSnapshot
+	// Entries are consecutive. They may start before the checkpoint.
+	Entries   []*raftpb.Entry
+	HardState *raftpb.HardState
+}
+
+// Load reads and checks the whole log.
+func (l *Log) Load() (LogContent, error) {
+	content := LogContent{Checkpoint: &wire.ChainSnapshot{}, HardState: &raftpb.HardState{}}
+	err := l.readSnapshot(func(r *reader) {
+		if !r.getMessage(encodeKey(prefixCheckpoint), content.Checkpoint) {
+			content.Checkpoint = nil
+		}
+		r.getMessage(encodeKey(prefixHardState), content.HardState)
+		checkpointIndex := content.Checkpoint.GetPosition().GetIndex()
+		l.lastIndex = checkpointIndex
+		r.scanRange(encodeKey(prefixEntry), encodeKey(prefixEntry+1), func(value []byte) bool {
+			entry := &raftpb.Entry{}
+			if !r.decodeMessage(value, entry) {
+				return false
+			}
+			if index := entry.GetIndex(); index > l.lastIndex+1 {
+				r.err = fmt.Errorf("log entry %d follows entry %d", index, l.lastIndex)
+			}
+			content.Entries, l.lastIndex = append(content.Entries, entry), entry.GetIndex()
+			return true
+		})
+		if expected := max(checkpointIndex, content.HardState.GetCommit()); r.err == nil && l.lastIndex < expected {
+			r.err = fmt.Errorf("log ends at entry %d, expected at least %d", l.lastIndex, expected)
+		}
+	})
+	return content, err
+}
+
+// Write makes changes durable, atomically.
+func (l *Log) Write(changes []LogChange) error {
+	return l.writeBatch(true, func(w *writer) {
+		for _, change := range changes {
+			if change.Checkpoint != nil {
+				w.setMessage(encodeKey(prefixCheckpoint), change.Checkpoint)
+			}
+			if change.CompactIndex != 0 && change.CompactIndex >= l.firstIndex {
+				w.deleteRange(encodeKey(prefixEntry, l.firstIndex), encodeKey(prefixEntry, change.CompactIndex+1))
+				l.firstIndex = change.CompactIndex + 1
+			}
+			if change.TruncateIndex != 0 {
+				l.truncateEntries(w, change.TruncateIndex)
+			}
+			for _, entry := range change.Entries {
+				l.truncateEntries(w, entry.GetIndex())
+				w.setMessage(encodeKey(prefixEntry, entry.GetIndex()), entry)
+				l.lastIndex = entry.GetIndex()
+			}
+			if change.HardState != nil {
+				w.setMessage(encodeKey(prefixHardState), change.HardState)
+			}
+		}
+	})
+}
+
+func (l *Log) truncateEntries(w *writer, fromIndex uint64) {
+	if fromIndex <= l.lastIndex {
+		w.deleteRange(encodeKey(prefixEntry, fromIndex), encodeKey(prefixEntry, l.lastIndex+1))
+		l.lastIndex = fromIndex - 1
+	}
+}
