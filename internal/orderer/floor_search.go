@@ -179,39 +179,41 @@ func (s *floorSearch) tryPeerQuorum(own *wire.RecoveryReply) (result *floorResul
 	return result, true
 }
 
-// trustsRestartedNodes reports whether a node counts although it has not reached a leader since it started,
-// and may therefore have an old disk. That is so if losing an entry would take more failed disks, the
-// node's included, than the group tolerates.
-func (s *floorSearch) trustsRestartedNodes(own *wire.RecoveryReply) bool {
-	missingCount := len(s.peers) + 1
-	for _, reply := range append(s.selectReplies(s.peers, acceptAny).current, own) {
+func isUnconfirmed(reply *wire.RecoveryReply) bool { return !reply.GetIsConfirmed() }
+
+// areWitnessesComplete reports whether the replies of orderers, this one included, and of nodes suffice for the
+// third source. A node that has not reached a leader since it started may have an old disk. It counts only
+// together with the logs of all orderers but one: losing an entry then takes more failed disks than tolerated.
+func (s *floorSearch) areWitnessesComplete(orderers, nodes []*wire.RecoveryReply) bool {
+	logCount := 0
+	for _, reply := range orderers {
 		if reply.GetPosition().GetIndex() != 0 {
-			missingCount--
+			logCount++
 		}
 	}
-	return missingCount <= 1
+	return len(nodes) == len(s.nodes) && len(orderers) >= ordering.ComputeMajority(len(s.peers)+1) &&
+		(logCount >= len(s.peers) || !slices.ContainsFunc(nodes, isUnconfirmed))
 }
 
 func (s *floorSearch) tryNodes(own *wire.RecoveryReply) (result *floorResult, isRoundComplete bool) {
-	peerCount, isTrusting := len(s.peers)-s.countTolerated(), s.trustsRestartedNodes(own)
-	isWitness := func(reply *wire.RecoveryReply) bool { return isTrusting || reply.GetIsConfirmed() }
-	peers, nodes := s.selectReplies(s.peers, acceptAny).current, s.selectReplies(s.nodes, isWitness).current
-	if !s.mayUseNodes || len(peers) < peerCount || len(nodes) < len(s.nodes) {
-		return nil, false
-	}
 	if !s.isEraReserved {
-		if !slices.ContainsFunc(peers, (*wire.RecoveryReply).GetHasLeader) {
-			s.reserveEra(append(peers, own), nodes)
+		orderers, nodes := append(s.selectReplies(s.peers, acceptAny).current, own), s.selectReplies(s.nodes, acceptAny).current
+		if s.mayUseNodes && s.areWitnessesComplete(orderers, nodes) && !slices.ContainsFunc(orderers, (*wire.RecoveryReply).GetHasLeader) {
+			s.reserveEra(orderers, nodes)
 		}
 		return nil, false
 	}
 	isFenced := func(reply *wire.RecoveryReply) bool { return reply.GetTerm() >= s.eraTerm }
-	fencedPeers := s.selectReplies(s.peers, isFenced)
-	fencedNodes := s.selectReplies(s.nodes, func(reply *wire.RecoveryReply) bool { return isWitness(reply) && isFenced(reply) })
-	if len(fencedPeers.stable) < peerCount || len(fencedNodes.stable) < len(s.nodes) {
-		return nil, len(fencedPeers.current) >= peerCount && len(fencedNodes.current) == len(s.nodes)
+	peers, nodes := s.selectReplies(s.peers, isFenced), s.selectReplies(s.nodes, isFenced)
+	orderers := append(peers.stable, own)
+	switch {
+	case !s.areWitnessesComplete(orderers, nodes.stable):
+		return nil, s.areWitnessesComplete(append(peers.current, own), nodes.current)
+	case slices.ContainsFunc(nodes.stable, isUnconfirmed):
+		return mergeReplies("every node and all orderers but one", append(orderers, nodes.stable...)), true
+	default:
+		return mergeReplies("every node", nodes.stable), true
 	}
-	return mergeReplies("every node", fencedNodes.stable), true
 }
 
 func (s *floorSearch) reserveEra(orderers, nodes []*wire.RecoveryReply) {
