@@ -4,9 +4,13 @@ import (
 	"context"
 	"sync"
 
+	"connectrpc.com/connect/v2"
+
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/query"
 	"github.com/pollard-pay/pollard/internal/receipt"
+	"github.com/pollard-pay/pollard/internal/rpc"
 )
 
 // CreateAccounts implements pollard.v1.LedgerService.
@@ -47,6 +51,54 @@ func (g *Gateway) checkNeighbor(neighbor block.AccountID, catchUp func() (block.
 		return newRefusalError(receipt.RefusalUnknownAccount, describeUnknownAccount("neighbor", neighbor))
 	}
 	return nil
+}
+
+// GetAccounts implements pollard.v1.LedgerService.
+func (g *Gateway) GetAccounts(ctx context.Context, request *pollardv1.GetAccountsRequest) (*pollardv1.GetAccountsResponse, error) {
+	if err := checkBatchSize("ids", len(request.GetIds())); err != nil {
+		return nil, err
+	}
+	chargeRead(ctx, len(request.GetIds()))
+	height, err := g.resolveAccountsHeight(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	ids := make([]block.AccountID, len(request.GetIds()))
+	for index, id := range request.GetIds() {
+		ids[index] = block.AccountID(id)
+	}
+	results, err := rpc.Await(ctx, func(done func([]query.AccountResult, error)) {
+		query.ReadAccounts(g.node, g.shardCount, ids, height, rpc.ComputeTimeout(ctx, maxReadTimeout), done)
+	})
+	if err != nil {
+		return nil, err
+	}
+	response := &pollardv1.GetAccountsResponse{Height: uint64(height), Accounts: make([]*pollardv1.Account, len(results))}
+	for index, result := range results {
+		if !result.Exists {
+			return nil, connect.Errorf(connect.CodeNotFound, "ids[%d]: account %d does not exist at height %d", index, ids[index], height)
+		}
+		response.Accounts[index] = buildAccount(result)
+	}
+	return response, nil
+}
+
+func (g *Gateway) resolveAccountsHeight(ctx context.Context, request *pollardv1.GetAccountsRequest) (block.Height, error) {
+	switch {
+	case request.MinHeight == nil:
+		return g.resolveHeight(ctx, request.Height)
+	case request.Height != nil:
+		return 0, connect.Errorf(connect.CodeInvalidArgument, "height %d and minHeight %d are both set, expected at most one",
+			request.GetHeight(), request.GetMinHeight())
+	}
+	return g.reachHeight(ctx, "minHeight", request.GetMinHeight())
+}
+
+func buildAccount(result query.AccountResult) *pollardv1.Account {
+	return &pollardv1.Account{
+		Id: uint64(result.ID), Balance: result.Balance, Incoming: result.Incoming, Held: result.Held,
+		Available: result.Balance - result.Held, Frozen: result.Frozen, Treasury: result.Treasury,
+	}
 }
 
 // FreezeAccounts implements pollard.v1.LedgerService.

@@ -21,6 +21,7 @@ import (
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
 	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/follower"
 	"github.com/pollard-pay/pollard/internal/ordering"
 	"github.com/pollard-pay/pollard/internal/receipt"
 	"github.com/pollard-pay/pollard/internal/wire"
@@ -115,6 +116,8 @@ type fakeChain struct {
 }
 
 func (c *fakeChain) View() *ordering.View { return c.view.Load() }
+
+func (c *fakeChain) Health() follower.Health { return follower.Health{Healthy: !c.lacksMajority.Load()} }
 
 func (c *fakeChain) ReadIndex(done func(block.Height, error)) {
 	if c.lacksMajority.Load() {

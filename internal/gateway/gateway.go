@@ -22,6 +22,8 @@ import (
 type Options struct {
 	Node  Node
 	Chain Chain
+	// GetProverWorkers returns the worker count of each reachable prover, by name.
+	GetProverWorkers func() map[string]int
 	// Services register further services. All their methods need the admin scope.
 	Services []func(*connect.Server)
 	Logger   *slog.Logger
@@ -32,13 +34,14 @@ type Options struct {
 type Gateway struct {
 	pollardv1connect.UnimplementedLedgerServiceHandler
 
-	node       Node
-	chain      Chain
-	shardCount int
-	logger     *slog.Logger
-	metrics    *metrics
-	mux        *http.ServeMux
-	tokens     tokenCache
+	node             Node
+	chain            Chain
+	getProverWorkers func() map[string]int
+	shardCount       int
+	logger           *slog.Logger
+	metrics          *metrics
+	mux              *http.ServeMux
+	tokens           tokenCache
 	// policies has an element for each procedure, and is not modified after New.
 	policies map[string]*policy
 
@@ -56,7 +59,7 @@ func New(options Options) *Gateway {
 	g := &Gateway{
 		node: options.Node, chain: options.Chain, shardCount: int(options.Node.Genesis().GetShardCount()),
 		logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)), metrics: m,
-		mux: http.NewServeMux(), policies: make(map[string]*policy),
+		mux: http.NewServeMux(), policies: make(map[string]*policy), getProverWorkers: options.GetProverWorkers,
 
 		submissions:    m.newCapacity("submissions", maxSubmitWeight),
 		reads:          m.newCapacity("reads", maxOpenReads*callWeight),

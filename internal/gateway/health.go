@@ -5,26 +5,36 @@ import (
 	"net/http"
 
 	"connectrpc.com/connect/v2"
+
+	"github.com/pollard-pay/pollard/internal/ordering"
 )
 
 var (
-	errDraining = connect.NewError(connect.CodeUnavailable, "this node is shutting down: use another endpoint")
-	errStarting = connect.NewError(connect.CodeUnavailable, "this node has not reached the orderers since it started")
+	errDraining   = connect.NewError(connect.CodeUnavailable, "this node is shutting down: use another endpoint")
+	errStarting   = connect.NewError(connect.CodeUnavailable, "this node has not reached the orderers since it started")
+	errNotMember  = connect.NewError(connect.CodeUnavailable, "this node is not in the cluster's configuration")
+	errNoMajority = connect.NewError(connect.CodeUnavailable, "this node cannot reach an ordering majority")
 )
 
 func (g *Gateway) checkServing() error {
-	switch {
+	switch view := g.chain.View(); {
 	case g.draining.Err() != nil:
 		return errDraining
-	case g.chain.View() == nil:
+	case view == nil:
 		return errStarting
+	case ordering.FindNode(view.Config, g.node.Name()) == nil:
+		return errNotMember
 	}
 	return nil
 }
 
 // serveReadiness tells a load balancer whether to send calls to this node.
 func (g *Gateway) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
-	if err := g.checkServing(); err != nil {
+	err := g.checkServing()
+	if err == nil && !g.chain.Health().Healthy {
+		err = errNoMajority
+	}
+	if err != nil {
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		return
 	}

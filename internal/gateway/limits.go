@@ -13,12 +13,17 @@ const (
 	MaxBatchSize = 8192
 	// MaxRequestBytes holds MaxBatchSize transfers as indented JSON, each with the longest reference.
 	MaxRequestBytes = 4 << 20
+	// defaultListedBlocks and maxListedBlocks size a page of ListBlocks.
+	defaultListedBlocks = 100
+	maxListedBlocks     = 1000
 
 	// defaultSubmitTimeout applies without a deadline. It covers a failover and several 3 s proofs.
 	defaultSubmitTimeout = 30 * time.Second
 	maxSubmitTimeout     = 2 * time.Minute
 	// maxReadTimeout covers a failover of either kind.
 	maxReadTimeout = 5 * time.Second
+	// reportTimeout is the time after which GetStatus calls a node unreachable.
+	reportTimeout = time.Second
 	// refusalRetryAfter is one block interval, after which some open operations have completed.
 	refusalRetryAfter = 250 * time.Millisecond
 

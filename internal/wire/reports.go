@@ -1,0 +1,18 @@
+package wire
+
+// ShardReports holds the reports about one shard, by node name.
+type ShardReports map[string]*ReplicaReport
+
+// IndexReports groups reports by shard.
+func IndexReports(reports []*ReplicaReport, shardCount int) []ShardReports {
+	shards := make([]ShardReports, shardCount)
+	for shard := range shards {
+		shards[shard] = ShardReports{}
+	}
+	for _, report := range reports {
+		if int(report.GetShard()) < shardCount {
+			shards[report.GetShard()][report.GetNode()] = report
+		}
+	}
+	return shards
+}
