@@ -1,0 +1,84 @@
+package admin
+
+import (
+	"context"
+	"net"
+	"net/url"
+	"slices"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/ordering"
+	"github.com/pollard-pay/pollard/internal/wire"
+)
+
+// RegisterProcess implements pollard.v1.AdminService.
+func (s *Service) RegisterProcess(ctx context.Context, request *pollardv1.RegisterProcessRequest) (*pollardv1.ChangeResponse, error) {
+	name, address, zone := request.GetName(), request.GetAddress(), request.GetZone()
+	if host, port, err := net.SplitHostPort(address); err != nil || host == "" || port == "" {
+		return nil, connect.Errorf(connect.CodeInvalidArgument, "address %q is not HOST:PORT", address)
+	}
+	return s.changeConfig(ctx, "register "+name, func(config *wire.Config) error {
+		switch wire.Role(request.GetRole()) {
+		case wire.RoleOrderer:
+			return putMember(&config.Orderers, request, &wire.OrdererConfig{Name: name, Zone: zone, Address: address})
+		case wire.RoleNode:
+			if endpoint, err := url.Parse(request.GetEndpoint()); err != nil || endpoint.Host == "" {
+				return connect.Errorf(connect.CodeInvalidArgument, "endpoint %q is not a URL", request.GetEndpoint())
+			}
+			return putMember(&config.Nodes, request, &wire.NodeConfig{
+				Name: name, Zone: zone, Address: address, Endpoint: request.GetEndpoint(), Draining: isDraining(config, name),
+			})
+		case wire.RoleProver:
+			return putMember(&config.Provers, request, &wire.ProverConfig{
+				Name: name, Address: address, PublicKey: request.GetPublicKey(), Shards: request.GetShards(),
+			})
+		}
+		return connect.Errorf(connect.CodeInvalidArgument, `role %q is unknown, expected "orderer", "node" or "prover"`, request.GetRole())
+	})
+}
+
+type member interface {
+	comparable
+	proto.Message
+	GetName() string
+}
+
+func putMember[T member](members *[]T, request *pollardv1.RegisterProcessRequest, next T) error {
+	switch existing, err := findMember(*members, request.GetRole(), next.GetName()); {
+	case request.GetReplace() && err != nil:
+		return err
+	case request.GetReplace():
+		(*members)[slices.Index(*members, existing)] = next
+	case err != nil:
+		*members = append(*members, next)
+	case !proto.Equal(existing, next):
+		return connect.Errorf(connect.CodeAlreadyExists, "%s %q already exists with other settings: replace it, or choose another name",
+			request.GetRole(), next.GetName())
+	}
+	return nil
+}
+
+// SetDraining implements pollard.v1.AdminService.
+func (s *Service) SetDraining(ctx context.Context, request *pollardv1.SetDrainingRequest) (*pollardv1.ChangeResponse, error) {
+	return s.changeConfig(ctx, "set draining of "+request.GetNode(), func(config *wire.Config) error {
+		node, err := findMember(config.GetNodes(), "node", request.GetNode())
+		if err != nil {
+			return err
+		}
+		node.Draining = request.GetDraining()
+		for shard, placement := range config.GetPlacements() {
+			if node.GetDraining() && !slices.ContainsFunc(placement.GetReplicas(), func(name string) bool { return !isDraining(config, name) }) {
+				return connect.Errorf(connect.CodeFailedPrecondition, "all replicas of shard %d, %v, would be draining, so none could take over",
+					shard, placement.GetReplicas())
+			}
+		}
+		return nil
+	})
+}
+
+func isDraining(config *wire.Config, node string) bool {
+	return ordering.FindNode(config, node).GetDraining()
+}
