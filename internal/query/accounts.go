@@ -86,16 +86,8 @@ func (d *AccountDecoder) Finish() error {
 	return nil
 }
 
-func (r *reader) countAccounts() (uint64, error) {
-	if tip := r.view.Store.Tip(); tip.Header.Number == r.number && r.number != 0 {
-		return tip.Header.AccountCount, nil
-	}
-	accounts, err := r.view.Store.GetStateAt(r.number)
-	return uint64(len(accounts)), err
-}
-
 func (r *reader) encodeAccounts(indexes []uint64) ([]byte, error) {
-	accountCount, err := r.countAccounts()
+	accountCount, err := r.view.Store.CountAccountsAt(r.number)
 	if err != nil {
 		return nil, err
 	}
@@ -127,12 +119,10 @@ func (r *reader) encodeAccountRange(query *wire.AccountRangeQuery) ([]byte, erro
 	if query.GetCount() > MaxRangeAccounts {
 		return nil, fmt.Errorf("range of %d accounts is above the limit of %d", query.GetCount(), MaxRangeAccounts)
 	}
-	accounts, err := r.view.Store.GetStateAt(r.number)
+	accounts, err := r.view.Store.GetStateAt(r.number, query.GetFirstIndex(), uint64(query.GetCount()))
 	if err != nil {
 		return nil, err
 	}
-	accounts = accounts[min(query.GetFirstIndex(), uint64(len(accounts))):]
-	accounts = accounts[:min(int(query.GetCount()), len(accounts))]
 	incoming, err := r.sumIncoming(nil)
 	if err != nil {
 		return nil, err

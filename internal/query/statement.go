@@ -43,7 +43,7 @@ func (r *reader) readStatement(query *wire.StatementQuery) (*wire.StatementPage,
 	if account == 0 || account.Shard(r.view.ShardCount) != r.view.Shard || limit < 1 || limit > MaxStatementEntries {
 		return nil, fmt.Errorf("statement query has account %d and limit %d", account, limit)
 	}
-	accountCount, err := r.countAccounts()
+	accountCount, err := r.view.Store.CountAccountsAt(r.number)
 	if err != nil {
 		return nil, err
 	}

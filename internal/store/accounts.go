@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"github.com/pollard-pay/pollard/internal/block"
 	"github.com/pollard-pay/pollard/internal/ledger"
@@ -79,31 +80,32 @@ func (s *Store) GetAccountsAt(indexes []uint64, number block.Number) ([]ledger.A
 	return accounts, nil
 }
 
-// GetStateAt returns all accounts that existed after block number, as they were then.
-func (s *Store) GetStateAt(number block.Number) ([]ledger.Account, error) {
-	accountCount, err := s.countAccountsAt(number)
-	if err != nil {
+// GetStateAt returns up to count accounts from firstIndex that existed after block number, as they were then.
+func (s *Store) GetStateAt(number block.Number, firstIndex, count uint64) ([]ledger.Account, error) {
+	accountCount, err := s.CountAccountsAt(number)
+	if err != nil || firstIndex >= accountCount || count == 0 {
 		return nil, err
 	}
-	accounts := make([]ledger.Account, accountCount)
-	for first := uint64(0); first < accountCount; first += copyChunkAccounts {
+	accounts, nextIndex := make([]ledger.Account, min(count, accountCount-firstIndex)), firstIndex
+	for chunk := range slices.Chunk(accounts, copyChunkAccounts) {
 		err := s.readState(number, func(state *ledger.State) {
-			for accountIndex := first; accountIndex < min(first+copyChunkAccounts, accountCount); accountIndex++ {
-				accounts[accountIndex] = state.GetAccount(accountIndex)
+			for position := range chunk {
+				chunk[position] = state.GetAccount(nextIndex)
+				nextIndex++
 			}
 		})
 		if err != nil {
 			return nil, err
 		}
 	}
-	return accounts, s.trees[historyTree].VisitSince(uint64(number)+1, func(entry index.Entry) {
-		if entry.Key < accountCount {
-			accounts[entry.Key] = decodeAccount(entry.Values)
-		}
+	keys := index.KeyRange{First: firstIndex, Last: nextIndex - 1}
+	return accounts, s.trees[historyTree].VisitSince(keys, uint64(number)+1, func(entry index.Entry) {
+		accounts[entry.Key-firstIndex] = decodeAccount(entry.Values)
 	})
 }
 
-func (s *Store) countAccountsAt(number block.Number) (count uint64, err error) {
+// CountAccountsAt returns the number of accounts after block number.
+func (s *Store) CountAccountsAt(number block.Number) (count uint64, err error) {
 	isTip := false
 	err = s.readState(number, func(state *ledger.State) { count, isTip = state.AccountCount(), number == s.tip.Header.Number })
 	if err != nil || isTip {

@@ -159,7 +159,7 @@ func (r *replicaBenchmark) measureReads() {
 
 func (r *replicaBenchmark) measureFiles() {
 	var size int64
-	requireNoError(r.b, filepath.Walk(r.options.Directory, func(_ string, info os.FileInfo, err error) error {
+	requireNoError(r.b, filepath.Walk(filepath.Dir(r.options.Directory), func(_ string, info os.FileInfo, err error) error {
 		if err == nil {
 			size += info.Size()
 		}

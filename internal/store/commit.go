@@ -96,6 +96,7 @@ func (s *Store) checkSuccessor(entry *block.Entry) error {
 
 // applyBody re-executes an ordered block. The block is proven, so a mismatch means that state is wrong.
 func applyBody(state *ledger.State, header *block.Header, body *block.Body, visit func(uint64, ledger.Account)) error {
+	state.PrefetchAccounts(body)
 	if err := state.ApplyBody(body, visit); err != nil {
 		return disk.NewCorruptionError("apply block %d: %w", header.Number, err)
 	}

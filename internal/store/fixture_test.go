@@ -151,8 +151,10 @@ func (h *history) verifyStore(t *testing.T, s *Store) error {
 
 func (h *history) verifyNumber(v *verifier, s *Store, number block.Number) {
 	expected := h.states[number]
-	accounts, err := s.GetStateAt(number)
+	accounts, err := s.GetStateAt(number, 0, math.MaxUint64)
 	v.compare("GetStateAt", number, accounts, expected, err)
+	accounts, err = s.GetStateAt(number, uint64(number%30), 7)
+	v.compare("GetStateAt of a range", number, accounts, expected[number%30:][:7], err)
 	indexes := make([]uint64, len(expected)+1)
 	for index := range indexes {
 		indexes[index] = uint64(index)

@@ -164,7 +164,7 @@ func TestDropBodiesKeepsIDsAndBalances(t *testing.T) {
 	if err := f.verifyStore(t, f.store); errors.Is(err, ErrCorrupt) {
 		t.Fatal(err)
 	}
-	_, err := f.store.GetStateAt(1)
+	_, err := f.store.GetStateAt(1, 0, math.MaxUint64)
 	requireNoError(t, err)
 	_, _, err = f.store.ReadBlock(archivedNumber - 10)
 	requireError(t, err, ErrArchived)

@@ -1,14 +1,17 @@
 package index
 
-import "math/bits"
+import (
+	"encoding/binary"
+	"math/bits"
+)
 
 // A filter is a blocked Bloom filter. A block is one cache line that ends with its own checksum, so a
 // probe costs one cache miss and verifies every bit that it relies on.
 const (
 	filterBlockBytes = 64
-	filterBlockBits  = (filterBlockBytes - checksumBytes) * 8
-	filterBlockKeys  = 30 // 16 bits per key
-	filterProbeCount = 5
+	filterBlockKeys  = 28
+	// A key sets one bit in each of a block's first filterWordCount 64-bit words.
+	filterWordCount = 6
 
 	// hashMultiplier is 2^64 divided by the golden ratio.
 	hashMultiplier = 0x9e3779b97f4a7c15
@@ -27,24 +30,20 @@ func getFilterOffset(key uint64, blockCount int) int {
 
 func hashFilterKey(key uint64) uint64 { return (key ^ key>>29) * 0xbf58476d1ce4e5b9 }
 
-// getFilterBit maps the top 12 bits of hash to a bit of a block.
-func getFilterBit(hash uint64) uint64 { return hash >> 52 * filterBlockBits >> 12 }
-
 func addToFilterBlock(block *[filterBlockBytes]byte, key uint64) {
 	hash := hashFilterKey(key)
-	for range filterProbeCount {
-		bit := getFilterBit(hash)
-		block[bit/8%filterBlockBytes] |= 1 << (bit % 8)
-		hash <<= 12
+	for offset := 0; offset < filterWordCount*8; offset += 8 {
+		word := block[offset : offset+8]
+		binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)|1<<(hash>>58))
+		hash <<= 6
 	}
 }
 
 func isInFilterBlock(block *[filterBlockBytes]byte, key uint64) bool {
-	hash, isSet := hashFilterKey(key), byte(1)
-	for range filterProbeCount {
-		bit := getFilterBit(hash)
-		isSet &= block[bit/8%filterBlockBytes] >> (bit % 8)
-		hash <<= 12
+	hash, isSet := hashFilterKey(key), uint64(1)
+	for offset := 0; offset < filterWordCount*8; offset += 8 {
+		isSet &= binary.LittleEndian.Uint64(block[offset:offset+8]) >> (hash >> 58)
+		hash <<= 6
 	}
 	return isSet != 0
 }

@@ -10,22 +10,28 @@ import (
 )
 
 const (
-	// mergeWidth is the number of runs of one level that merge into one run of the next.
-	mergeWidth = 4
+	// A merge turns this many runs of one level into one run of the next. A wide merge rewrites entries less
+	// often, but leaves more runs, and a lookup of a hashed key probes every run.
+	mergeWidth          = 8
+	hashedKeyMergeWidth = 4
 	// maxRunEntries bounds a merge's duration, its temporary disk space (about 1 GB) and the memory for
 	// its filter and fences (about 160 MB).
 	maxRunEntries = 64 << 20
 )
 
-// selectMergeInputs returns the oldest mergeWidth runs of the lowest level that has as many, or nil.
+// selectMergeInputs returns the oldest runs of the lowest level that has enough for a merge, or nil.
 func (t *Tree) selectMergeInputs() []*run {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	var selected []*run
-	for start := 0; start+mergeWidth <= len(t.runs); start++ {
-		inputs := t.runs[start : start+mergeWidth]
+	width := mergeWidth
+	if slices.ContainsFunc(t.runs, func(r *run) bool { return r.KeyRanges[1].First <= r.KeyRanges[1].Last }) {
+		width = hashedKeyMergeWidth
+	}
+	for start := 0; start+width <= len(t.runs); start++ {
+		inputs := t.runs[start : start+width]
 		level := inputs[0].Level
-		if level == inputs[mergeWidth-1].Level && countEntries(inputs) <= maxRunEntries && (selected == nil || level < selected[0].Level) {
+		if level == inputs[width-1].Level && countEntries(inputs) <= maxRunEntries && (selected == nil || level < selected[0].Level) {
 			selected = inputs
 		}
 	}

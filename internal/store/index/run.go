@@ -13,7 +13,7 @@ import (
 )
 
 // A run file holds its pages, one fence per page, and then its filter blocks. Each of these units ends
-// with a checksum, which is verified on every use.
+// with a checksum, which is verified on every use. Padding before the fences aligns the filter blocks.
 //
 //	fence: the page's first Key (8) and Number (8) | page offset (8) | page size (4) | checksum (4)
 const (
@@ -37,6 +37,8 @@ type RunInfo struct {
 
 // KeyRange is an inclusive range. It is empty if First exceeds Last.
 type KeyRange struct{ First, Last uint64 }
+
+func (r KeyRange) contains(key uint64) bool { return r.First <= key && key <= r.Last }
 
 type run struct {
 	RunInfo
@@ -111,9 +113,17 @@ func (r *run) readPage(index int, result *page) error {
 	return err
 }
 
-func (r *run) isInKeyRange(key uint64) bool {
-	keyRange := &r.KeyRanges[key/HashedKeyBit]
-	return keyRange.First <= key && key <= keyRange.Last
+func (r *run) isInKeyRange(key uint64) bool { return r.KeyRanges[key/HashedKeyBit].contains(key) }
+
+// findPage returns the page in which query starts. The search reads fences unverified. Its result is right
+// if the two fences around it are intact: the upper one is verified here, and the lower one by readPage.
+func (r *run) findPage(query Query) (int, error) {
+	upper := sort.Search(r.pageCount, func(index int) bool {
+		fence := r.mapping.Data[r.fenceOffset+index*fenceBytes:]
+		return query.isAboveStart(binary.LittleEndian.Uint64(fence), binary.LittleEndian.Uint64(fence[8:]))
+	})
+	_, err := r.readFence(min(upper, r.pageCount-1))
+	return max(upper-1, 0), err
 }
 
 // scanEntries visits the run's entries that match query. It returns false once visit has.
@@ -121,16 +131,10 @@ func (r *run) scanEntries(query Query, visit func(Entry) bool) (bool, error) {
 	if query.First > r.LastNumber || query.Last < r.FirstNumber || !r.isInKeyRange(query.Key) {
 		return true, nil
 	}
-	// The search reads fences unverified. Its result is right if the two fences around it are intact:
-	// the upper one is verified here, and the lower one by readPage.
-	pageIndex := sort.Search(r.pageCount, func(index int) bool {
-		fence := r.mapping.Data[r.fenceOffset+index*fenceBytes:]
-		return query.isAboveStart(binary.LittleEndian.Uint64(fence), binary.LittleEndian.Uint64(fence[8:]))
-	})
-	if _, err := r.readFence(min(pageIndex, r.pageCount-1)); err != nil {
+	pageIndex, err := r.findPage(query)
+	if err != nil {
 		return false, err
 	}
-	pageIndex = max(pageIndex-1, 0)
 	var current page
 	if err := r.readPage(pageIndex, &current); err != nil {
 		return false, err
@@ -199,15 +203,23 @@ func (r *run) appendMatches(matches []Match, keys []uint64) ([]Match, error) {
 	return matches, nil
 }
 
-// visitSince visits the entries with a Number of at least first, in descending order.
-func (r *run) visitSince(first uint64, visit func(Entry)) error {
-	var current page
-	for pageIndex := r.pageCount - 1; pageIndex >= 0 && r.LastNumber >= first; pageIndex-- {
-		if err := r.readPage(pageIndex, &current); err != nil {
+// visitSince visits the entries in keys with a Number of at least first, in descending order.
+func (r *run) visitSince(keys KeyRange, first uint64, visit func(Entry)) error {
+	if r.LastNumber < first {
+		return nil
+	}
+	pageIndex, err := r.findPage(Query{Key: keys.Last, Last: r.LastNumber, IsDescending: true})
+	if err != nil {
+		return err
+	}
+	for current := new(page); pageIndex >= 0; pageIndex-- {
+		if err := r.readPage(pageIndex, current); err != nil {
 			return err
 		}
 		for position := current.count - 1; position >= 0; position-- {
-			if entry := current.getEntry(position); entry.Number >= first {
+			if entry := current.getEntry(position); entry.Key < keys.First {
+				return nil
+			} else if entry.Key <= keys.Last && entry.Number >= first {
 				visit(entry)
 			}
 		}

@@ -42,6 +42,7 @@ func (t *Tree) writeRun(info RunInfo, produce func(*runWriter) error) (*run, err
 			return err
 		}
 		writer.flushPage()
+		writer.write(make([]byte, -(int(writer.info.Size)+len(writer.fences))&(filterBlockBytes-1)))
 		writer.writeUnits(writer.fences, fenceBytes)
 		writer.writeUnits(writer.filter, filterBlockBytes)
 		return writer.err
@@ -87,11 +88,15 @@ func (w *runWriter) flushPage() {
 // writeUnits sets the checksum at the end of each unitBytes of data, and writes data.
 func (w *runWriter) writeUnits(data []byte, unitBytes int) {
 	end := unitBytes - checksumBytes
-	for unit := range slices.Chunk(data, unitBytes) {
-		binary.LittleEndian.PutUint32(unit[end:], disk.ComputeChecksum(w.seed+uint64(w.info.Size), unit[:end]))
-		w.info.Size += int64(unitBytes)
+	for offset := 0; offset < len(data); offset += unitBytes {
+		unit, seed := data[offset:], w.seed+uint64(w.info.Size)+uint64(offset)
+		binary.LittleEndian.PutUint32(unit[end:], disk.ComputeChecksum(seed, unit[:end]))
 	}
-	if w.err == nil {
+	w.write(data)
+}
+
+func (w *runWriter) write(data []byte) {
+	if w.info.Size += int64(len(data)); w.err == nil {
 		_, w.err = w.output.Write(data)
 	}
 }

@@ -151,19 +151,21 @@ func (t *Tree) ScanEntries(query Query, visit func(Entry) bool) error {
 	})
 }
 
-// VisitSince visits every entry whose Number is at least first. The entries of one key come newest first.
-func (t *Tree) VisitSince(first uint64, visit func(Entry)) error {
+// VisitSince visits every entry in keys whose Number is at least first. One key's entries come newest first.
+func (t *Tree) VisitSince(keys KeyRange, first uint64, visit func(Entry)) error {
 	t.mutex.RLock()
 	runs, tables := t.runs, [...][]Entry{t.active.entries, t.frozen.entries}
 	t.mutex.RUnlock()
 	for _, entries := range tables {
 		for index := len(entries) - 1; index >= 0 && entries[index].Number >= first; index-- {
-			visit(entries[index])
+			if keys.contains(entries[index].Key) {
+				visit(entries[index])
+			}
 		}
 	}
 	return disk.GuardReads(runs, func() (err error) {
 		for index := len(runs) - 1; index >= 0 && err == nil; index-- {
-			err = runs[index].visitSince(first, visit)
+			err = runs[index].visitSince(keys, first, visit)
 		}
 		return err
 	})

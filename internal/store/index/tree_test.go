@@ -2,6 +2,7 @@ package index
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"maps"
 	"math"
@@ -92,7 +93,12 @@ func TestEveryByteOfRunIsVerified(t *testing.T) {
 	if tree.runs[1].pageCount < 2 {
 		t.Fatal("the run must have several pages")
 	}
+	lastFence := data[tree.runs[1].filterOffset-fenceBytes:]
+	paddingOffset := int(binary.LittleEndian.Uint32(lastFence[16:]) + binary.LittleEndian.Uint32(lastFence[24:]))
 	for offset := range data {
+		if offset >= paddingOffset && offset < tree.runs[1].fenceOffset {
+			continue
+		}
 		data[offset] ^= 1 << (offset % 8)
 		var err error
 		for _, key := range keys {
