@@ -98,7 +98,7 @@ func (r *replicaBenchmark) measureWrites(blockTransfers int) {
 // storeBlocks looks for duplicates of each block's operations, saves it and commits it. It lets each flush
 // finish, as it does at any real block rate, and ends when no background job is left.
 func (r *replicaBenchmark) storeBlocks(blocks []testBlock, keys []block.Key, done func()) {
-	if r.store.isFlushing || len(blocks) == 0 && (r.store.jobs.runningCount > 0 || slices.ContainsFunc(r.store.trees[:], isCompacting)) {
+	if r.store.isFlushing || len(blocks) == 0 && r.store.jobs.runningCount > 0 {
 		r.options.Loop.AfterFunc(5*time.Millisecond, func() { r.storeBlocks(blocks, keys, done) })
 		return
 	}

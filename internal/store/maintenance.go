@@ -59,11 +59,11 @@ func (s *Store) maybeStartFlush() {
 }
 
 func (s *Store) flushMemtables(number block.Number, replayFrom location) error {
-	return s.editTrees((*indexTree).FlushMemtable, func(next *manifest) { next.IndexedNumber, next.ReplayFrom = number, replayFrom })
+	return s.editTrees((*index.Tree).FlushMemtable, func(next *manifest) { next.IndexedNumber, next.ReplayFrom = number, replayFrom })
 }
 
 // editTrees runs writeRun on each tree, and then applies the edits and change in one manifest update.
-func (s *Store) editTrees(writeRun func(*indexTree) (index.Edit, error), change func(*manifest)) (err error) {
+func (s *Store) editTrees(writeRun func(*index.Tree) (index.Edit, error), change func(*manifest)) (err error) {
 	var edits [treeCount]index.Edit
 	for tree := range s.trees {
 		if edits[tree], err = writeRun(s.trees[tree]); err != nil {
@@ -79,7 +79,7 @@ func (s *Store) editTrees(writeRun func(*indexTree) (index.Edit, error), change 
 }
 
 func (s *Store) maybeStartMerge() {
-	if s.isMerging || s.jobs.isStopped() || !slices.ContainsFunc(s.trees[:], (*indexTree).NeedsMerge) {
+	if s.isMerging || s.jobs.isStopped() || !slices.ContainsFunc(s.trees[:], (*index.Tree).NeedsMerge) {
 		return
 	}
 	s.isMerging = true
@@ -90,7 +90,7 @@ func (s *Store) maybeStartMerge() {
 }
 
 func (s *Store) mergeRuns() error {
-	return s.editTrees(func(tree *indexTree) (index.Edit, error) { return tree.MergeRuns(s.jobs.ctx) }, func(*manifest) {})
+	return s.editTrees(func(tree *index.Tree) (index.Edit, error) { return tree.MergeRuns(s.jobs.ctx) }, func(*manifest) {})
 }
 
 // DropBodies deletes the log segments that hold only blocks up to number, which the caller has verified to

@@ -92,7 +92,7 @@ func (s *Store) openTrees() (err error) {
 		options := index.Options{
 			FS: s.options.FS, Directory: s.options.Directory, Name: name, Seed: s.catalog.seed, HasFilter: tree == idTree,
 		}
-		if s.trees[tree], err = openIndexTree(options, s.catalog.current.Runs[tree]); err != nil {
+		if s.trees[tree], err = index.Open(options, s.catalog.current.Runs[tree]); err != nil {
 			return err
 		}
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/eventloop"
 	"github.com/pollard-pay/pollard/internal/ledger"
 	"github.com/pollard-pay/pollard/internal/store/disk"
+	"github.com/pollard-pay/pollard/internal/store/index"
 )
 
 var (
@@ -78,7 +79,7 @@ type Store struct {
 	options Options
 	catalog *catalog
 	log     *blockLog
-	trees   [treeCount]*indexTree
+	trees   [treeCount]*index.Tree
 	jobs    *jobGroup
 
 	// mutex guards the fields below. Only the loop writes them, so it reads them without the mutex.
