@@ -60,11 +60,28 @@ func NewLocalTopology(options LocalOptions) (*Topology, error) {
 	return topology, topology.resolve()
 }
 
+// CheckDataDirectories returns an error if a process's data directory is in use or is not its own.
+func (c *Cluster) CheckDataDirectories() error {
+	for _, process := range c.Processes {
+		release, err := process.OpenDataDirectory(c.GetDataDirectory(process.Name))
+		if err != nil {
+			return err
+		}
+		if err := release(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // MoveToPorts moves every process of a stopped local cluster to the ports from basePort on. 0 selects free
 // ports. The nodes put the new addresses on the chain when they start.
 func (c *Cluster) MoveToPorts(basePort int) error {
 	if c.BasePort == 0 {
 		return fmt.Errorf("base-port does not apply to %s, whose addresses come from a topology file", c.Directory)
+	}
+	if err := c.CheckDataDirectories(); err != nil {
+		return err
 	}
 	var members []*Member
 	for _, process := range c.Processes {

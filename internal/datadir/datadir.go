@@ -63,6 +63,21 @@ func Lock(directory string) (io.Closer, error) {
 	return nil, fmt.Errorf("lock data directory %s: %w", directory, err)
 }
 
+// RunLocked calls use while it holds the lock of directory. If it created directory and use fails
+// without writing to it, it removes directory again.
+func RunLocked(directory string, use func() error) error {
+	_, statErr := os.Stat(directory)
+	lock, err := Lock(directory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if err = use(); err != nil && errors.Is(statErr, fs.ErrNotExist) {
+		_ = os.Remove(directory) // It fails, as intended, unless the directory is empty.
+	}
+	return err
+}
+
 // Open locks directory and checks that it belongs to owner. An empty directory becomes owner's.
 // The caller must keep the result reachable for as long as it uses the directory.
 func Open(directory string, owner Owner) (io.Closer, error) {

@@ -127,16 +127,13 @@ func (l *Launcher) Stop() {
 
 // checkResources finds an unusable data directory or port before any process has started.
 func checkResources(c *cluster.Cluster) error {
-	for _, process := range c.Processes {
-		release, err := process.OpenDataDirectory(c.GetDataDirectory(process.Name))
-		if err != nil {
-			return err
-		}
-		if err := release(); err != nil {
-			return err
-		}
+	if err := c.CheckDataDirectories(); err != nil {
+		return err
 	}
 	for _, process := range c.Processes {
+		if !cluster.IsLoopback(process.Advertise) {
+			return fmt.Errorf("%s is not a local cluster: %s has the address %s", c.Directory, process.Name, process.Advertise)
+		}
 		if err := process.CheckPortsFree(); err != nil {
 			return fmt.Errorf("%w; choose other ports with --base-port", err)
 		}

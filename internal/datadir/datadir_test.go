@@ -1,0 +1,70 @@
+package datadir
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+)
+
+var testOwner = Owner{ChainID: "chain", ClusterID: "cluster", Name: "node-1"}
+
+func requireRefusal(t *testing.T, directory string, owner Owner, expected string) {
+	t.Helper()
+	if _, err := Open(directory, owner); err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("got error %v, expected %q", err, expected)
+	}
+}
+
+func TestDirectoryBelongsToOneProcess(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "data")
+	for range 2 {
+		lock, err := Open(directory, testOwner)
+		if err != nil {
+			t.Fatal(err)
+		}
+		synctest.Test(t, func(t *testing.T) { requireRefusal(t, directory, testOwner, "in use") })
+		lock.Close()
+		requireRefusal(t, directory, Owner{"other", "cluster", "node-1"}, "another chain")
+		requireRefusal(t, directory, Owner{"chain", "other", "node-1"}, "another cluster")
+		requireRefusal(t, directory, Owner{"chain", "cluster", "node-2"}, "another process")
+	}
+}
+
+func TestUnknownContentIsRefusedUnchanged(t *testing.T) {
+	for _, test := range []struct{ name, content, expected string }{
+		{OwnerFile, `{"format_version": 2}`, "format version 2"},
+		{OwnerFile, `{"format_v`, "damaged"},
+		{"notes.txt", "text", "notes.txt"},
+	} {
+		directory := t.TempDir()
+		if err := WriteFile(filepath.Join(directory, test.name), []byte(test.content)); err != nil {
+			t.Fatal(err)
+		}
+		requireRefusal(t, directory, testOwner, test.expected)
+		entries, _ := os.ReadDir(directory)
+		if content, _ := os.ReadFile(filepath.Join(directory, test.name)); len(entries) != 1 || string(content) != test.content {
+			t.Errorf("the refusal changed the directory to %v with content %q", entries, content)
+		}
+	}
+}
+
+func TestMountPointCountsAsEmpty(t *testing.T) {
+	directory := t.TempDir()
+	if err := os.Mkdir(filepath.Join(directory, "lost+found"), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Open(directory, testOwner); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestFailedUseRemovesNewDirectory(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "new")
+	err := RunLocked(directory, func() error { return os.ErrInvalid })
+	if _, statErr := os.Stat(directory); !errors.Is(err, os.ErrInvalid) || statErr == nil {
+		t.Fatalf("got error %v and stat error %v, expected the failure and no directory", err, statErr)
+	}
+}

@@ -1,0 +1,109 @@
+package genesis
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/ledger"
+	"github.com/pollard-pay/pollard/internal/wire"
+)
+
+const testShardCount = 4
+
+func importText(t *testing.T, text string, options ImportOptions) (*wire.Genesis, string, error) {
+	options.ShardCount, options.OutputDirectory, options.Progress = testShardCount, t.TempDir(), io.Discard
+	genesis, err := Import(t.Context(), strings.NewReader(text), options)
+	return genesis, options.OutputDirectory, err
+}
+
+func TestUniformGenesis(t *testing.T) {
+	genesis, err := BuildUniform(t.Context(), testShardCount, 10, 7)
+	if err != nil || genesis.GetSupply() != 70 || CountAccounts(genesis) != 10 {
+		t.Fatalf("got %v, %v, expected 10 accounts with a supply of 70", genesis, err)
+	}
+	for shard, expected := range []uint64{2, 3, 3, 2} {
+		if state, err := LoadState(genesis, "", block.ShardID(shard)); err != nil || state.AccountCount() != expected {
+			t.Errorf("shard %d has error %v or not %d accounts", shard, err, expected)
+		}
+	}
+	if _, err := BuildUniform(t.Context(), testShardCount, 4, 1<<61); err == nil {
+		t.Error("a supply of 2^63 was accepted")
+	}
+}
+
+func TestSpreadsheetFilesImportLikeCleanOnes(t *testing.T) {
+	const expectedMap = "reference,id\nbank,4\nalice,1\n'=1+1,2\n\"bob, jr\",5\n"
+	expectedAccounts := map[block.AccountID]ledger.Account{4: {Balance: 1_000_000, Treasury: true}, 1: {Balance: 5}, 2: {}, 5: {Balance: 7}}
+	for _, text := range []string{
+		"reference,shard,region,balance,treasury\nbank,0,,1000000,true\nalice,,north,5,\n=1+1,,south,0,\n\"bob, jr\",,north,7,false\n",
+		"\ufeffOpening balances\r\n\r\nBalance;Treasury;Region;Reference;Shard\r\n1 000 000;TRUE;;bank;0\r\n;;;;\r\n5;;North; alice ;\r\n0;;south;=1+1;\r\n7;no;NORTH;bob, jr;",
+	} {
+		genesis, directory, err := importText(t, text, ImportOptions{ExpectedAccounts: new(uint64(4)), ExpectedSupply: new(uint64(1_000_012))})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if actual, _ := os.ReadFile(filepath.Join(directory, AccountMapFile)); string(actual) != expectedMap {
+			t.Errorf("the account map is %q, expected %q", actual, expectedMap)
+		}
+		for id, expected := range expectedAccounts {
+			state, err := LoadState(genesis, directory, id.Shard(testShardCount))
+			if err != nil || state.GetAccount(id.Index(testShardCount)) != expected {
+				t.Errorf("account %d has error %v or is not %+v", id, err, expected)
+			}
+		}
+		if err := os.Rename(GetStatePath(directory, 1), GetStatePath(directory, 0)); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := LoadState(genesis, directory, 0); err == nil {
+			t.Error("the balances of another shard were accepted")
+		}
+	}
+}
+
+func TestInvalidFileNamesItsLineAndCreatesNothing(t *testing.T) {
+	const header = "reference,shard,balance\na,0,1\n"
+	var manyRows strings.Builder
+	for index := range 2 * chunkRows {
+		fmt.Fprintf(&manyRows, "user-%d,1,1\n", index)
+	}
+	for _, test := range []struct {
+		text, expected string
+		options        ImportOptions
+	}{
+		{text: header + "b,1,1\n\nb,2,1\na,0,1\n", expected: `line 5: reference "b" is a duplicate of line 3`},
+		{text: header + manyRows.String() + "user-70000,2,1\n", expected: `line 131075: reference "user-70000" is a duplicate of line 70003`},
+		{text: header + "b,1,-5\n", expected: `line 3: balance "-5"`},
+		{text: header + "b,1,1.5\n", expected: `line 3: balance "1.5"`},
+		{text: header + "b,1,\n", expected: `line 3: balance`},
+		{text: header + "b,1,9223372036854775807\n", expected: `line 3: balance "9223372036854775807" overflows`},
+		{text: header + "b,4,1\n", expected: `line 3: shard "4"`},
+		{text: header + ",1,1\n", expected: `line 3: reference`},
+		{text: header + "Total,,1\n", expected: `line 3: shard`},
+		{text: "reference,balance\na,1\n", expected: "neither a shard nor a region"},
+		{text: "reference,shard,balance\n", expected: "0 accounts"},
+		{text: header, expected: "1 accounts, expected 2", options: ImportOptions{ExpectedAccounts: new(uint64(2))}},
+		{text: header, expected: "sum to 1, expected 2", options: ImportOptions{ExpectedSupply: new(uint64(2))}},
+	} {
+		_, directory, err := importText(t, test.text, test.options)
+		if entries, _ := os.ReadDir(directory); err == nil || !strings.Contains(err.Error(), test.expected) || len(entries) > 0 {
+			t.Errorf("got error %v and files %v, expected %q and none", err, entries, test.expected)
+		}
+	}
+}
+
+func FuzzImport(f *testing.F) {
+	f.Add("reference,shard,region,balance,treasury\na,0,,1,yes\nb,,north,2,\n")
+	f.Fuzz(func(t *testing.T, text string) {
+		genesis, directory, err := importText(t, text, ImportOptions{})
+		for shard := block.ShardID(0); err == nil && shard < testShardCount; shard++ {
+			if _, err := LoadState(genesis, directory, shard); err != nil || genesis.GetSupply() > block.MaxAmount {
+				t.Fatalf("an accepted file has supply %d and error %v", genesis.GetSupply(), err)
+			}
+		}
+	})
+}
