@@ -24,6 +24,9 @@ import (
 )
 
 const (
+	// InitialBalance is the default opening balance of each account.
+	InitialBalance = 1_000_000
+
 	maxLogTailBytes = 6000
 	destroyTimeout  = 10 * time.Second
 )
@@ -101,7 +104,7 @@ func newCluster(directory string) *Cluster {
 }
 
 func (o Options) listArguments() []string {
-	arguments := []string{fmt.Sprint("--accounts=", cmp.Or(o.Accounts, 8000)), fmt.Sprint("--initial-balance=", cmp.Or(o.InitialBalance, 1_000_000))}
+	arguments := []string{fmt.Sprint("--accounts=", cmp.Or(o.Accounts, 8000)), fmt.Sprint("--initial-balance=", cmp.Or(o.InitialBalance, InitialBalance))}
 	if o.GenesisFile != "" {
 		arguments = []string{"--genesis=" + o.GenesisFile}
 	}

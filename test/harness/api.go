@@ -1,0 +1,54 @@
+package harness
+
+import (
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/pollard-pay/pollard/client"
+)
+
+// ServicePath is the URL path that precedes a method's name.
+const ServicePath = "/pollard.v1.LedgerService/"
+
+// PostJSON calls a method with JSON over HTTP/1.1, and returns the HTTP status and the body. An empty
+// token sends no Authorization header.
+func PostJSON(t testing.TB, endpoint, token, method, body string) (int, string) {
+	t.Helper()
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, endpoint+ServicePath+method, strings.NewReader(body))
+	RequireNoError(t, err)
+	request.Header.Set("Content-Type", "application/json")
+	if token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	response, err := (&http.Client{Timeout: Timeout}).Do(request)
+	RequireNoError(t, err)
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	RequireNoError(t, err)
+	return response.StatusCode, string(content)
+}
+
+// RequireFinal submits a transfer and fails the test unless it becomes final.
+func RequireFinal(t testing.TB, ledger *client.Client, transfer client.Transfer) client.Receipt {
+	t.Helper()
+	receipt, err := ledger.Transfer(t.Context(), transfer)
+	RequireNoError(t, err)
+	return receipt
+}
+
+// RequireBalances fails the test unless one linearizable read returns the expected balance of each account.
+func RequireBalances(t testing.TB, ledger *client.Client, expected map[uint64]uint64) {
+	t.Helper()
+	ids := slices.Sorted(maps.Keys(expected))
+	accounts, err := ledger.GetAccounts(t.Context(), ids...)
+	RequireNoError(t, err)
+	for index, id := range ids {
+		if account := accounts[index]; account.Balance != expected[id] {
+			t.Fatalf("account %d has balance %d at height %d, expected %d", id, account.Balance, account.Height, expected[id])
+		}
+	}
+}
