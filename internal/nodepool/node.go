@@ -12,6 +12,9 @@ import (
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
+	"connectrpc.com/connect/v2/connectproto"
+
+	"github.com/pollard-pay/pollard/internal/apicodec"
 )
 
 const (
@@ -77,6 +80,7 @@ func (n *Node) newClient(options *Options) *connect.Client {
 	n.transports = append(n.transports, transport)
 	httpClient := &authorizingClient{transport: transport, authorization: "Bearer " + options.Token}
 	return connect.NewClient(connecthttp.NewTransport(httpClient, n.Endpoint, append([]connecthttp.Option{
+		connecthttp.WithCodecs(apicodec.Binary, connectproto.NewJSONCodec()),
 		connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(maxResponseBytes),
 	}, options.Transport...)...))
 }
