@@ -31,12 +31,12 @@ func (c *checker) reportWrong(format string, arguments ...any) {
 
 // checkOutcome handles a final or rejected receipt. It returns false for the recorded outcome of an
 // earlier transfer. heightBefore was known to be ordered when the transfer was submitted.
-func (c *checker) checkOutcome(transfer *client.Transfer, state *transferState, answer *client.Receipt, heightBefore uint64) bool {
-	if shard, _ := c.model.space.locateAccount(transfer.From); int(answer.Shard) != shard || answer.Height == 0 || answer.Epoch == 0 {
+func (c *checker) checkOutcome(transfer *transferState, answer *client.Receipt, heightBefore uint64) bool {
+	if shard, _ := c.model.space.locateAccount(transfer.from); int(answer.Shard) != shard || answer.Height == 0 || answer.Epoch == 0 {
 		c.reportWrong("%s: expected shard %d, an epoch and a height", answer.String(), shard)
 	}
-	if answer.Epoch == state.epoch && (answer.Number != state.number || state.succeeded != (answer.Status == client.StatusFinal)) {
-		c.reportWrong("%s in block %d contradicts its pending receipt in block %d", answer.String(), answer.Number, state.number)
+	if answer.Epoch == transfer.epoch && (answer.Number != transfer.number || transfer.succeeded != (answer.Status == client.StatusFinal)) {
+		c.reportWrong("%s in block %d contradicts its pending receipt in block %d", answer.String(), answer.Number, transfer.number)
 	}
 	if c.outcomes == nil && answer.Height <= heightBefore {
 		c.reportWrong("%s: height %d was ordered before the transfer was submitted", answer.String(), heightBefore)
@@ -47,9 +47,9 @@ func (c *checker) checkOutcome(transfer *client.Transfer, state *transferState, 
 	}
 	switch {
 	case answer.Status == client.StatusFinal:
-		c.model.applyTransfer(transfer)
+		c.model.queueTransfer(&transfer.payment)
 	case answer.Reason == block.ResultInsufficientFunds.String(), answer.Reason == block.ResultFrozen.String():
-		c.model.limitHeadroom(transfer.From, int64(transfer.Amount)-1, "the rejection of a transfer")
+		c.model.limitHeadroom(transfer.from, int64(transfer.amount)-1, "the rejection of a transfer")
 	default:
 		c.reportWrong("%s: the reason does not apply to a plain transfer", answer.String())
 	}
@@ -57,8 +57,8 @@ func (c *checker) checkOutcome(transfer *client.Transfer, state *transferState, 
 }
 
 // recordTraceOutcome returns true for the first outcome of an ID that was unused before the run.
-func (c *checker) recordTraceOutcome(transfer *client.Transfer, answer *client.Receipt) bool {
-	current := outcome{to: transfer.To, amount: transfer.Amount, height: answer.Height, status: answer.Status}
+func (c *checker) recordTraceOutcome(transfer *transferState, answer *client.Receipt) bool {
+	current := outcome{to: transfer.to, amount: transfer.amount, height: answer.Height, status: answer.Status}
 	first, exists := c.outcomes[answer.Key()]
 	if !exists {
 		c.outcomes[answer.Key()] = current
@@ -69,10 +69,10 @@ func (c *checker) recordTraceOutcome(transfer *client.Transfer, answer *client.R
 }
 
 // checkRefusal handles a refusal. The closing balances show whether it really had no effect.
-func (c *checker) checkRefusal(state *transferState, answer *client.Receipt) {
+func (c *checker) checkRefusal(transfer *transferState, answer *client.Receipt) {
 	switch {
-	case state.epoch != 0:
-		c.reportWrong("%s: the transfer was accepted in epoch %d and not dropped", answer.String(), state.epoch)
+	case transfer.epoch != 0:
+		c.reportWrong("%s: the transfer was accepted in epoch %d and not dropped", answer.String(), transfer.epoch)
 	case answer.RetryAfter > 0, answer.Reason == receipt.RefusalTreasury.String():
 	case answer.Reason == receipt.RefusalConflict.String() && c.outcomes != nil:
 	default:
@@ -87,6 +87,7 @@ type balanceExpectation struct {
 }
 
 func (c *checker) getExpectation(account uint64) balanceExpectation {
+	c.model.applyQueuedTransfers()
 	expected := balanceExpectation{height: c.knownHeight}
 	if modelled := c.model.findAccount(account); modelled != nil {
 		expected.modelAccount = *modelled

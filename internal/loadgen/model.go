@@ -12,8 +12,11 @@ import (
 	"github.com/pollard-pay/pollard/client"
 )
 
-// maxConcurrentScans limits the GetAccounts calls of a scan of the balances.
-const maxConcurrentScans = 8
+const (
+	// maxConcurrentScans limits the GetAccounts calls of a scan of the balances.
+	maxConcurrentScans = 12
+	maxQueuedTransfers = 512
+)
 
 // model holds the balances that the receipts imply. It assumes that no other client uses its accounts.
 // During a run, the recorder's mutex guards it.
@@ -22,6 +25,7 @@ type model struct {
 	// accounts and tracked are indexed by row x shard count + shard.
 	accounts []modelAccount
 	tracked  []bool
+	queued   []queuedTransfer
 	// headroomLimits has, for some accounts, the greatest headroom at the end of the run that is
 	// consistent with an answer. A rejection or a low balance can result from a debit whose receipt
 	// arrives later, so it can be judged only then.
@@ -33,6 +37,11 @@ type modelAccount struct {
 	// headroom is the opening available balance less all final debits. Once every receipt has arrived, it
 	// is a lower bound of the available balance throughout the run.
 	headroom int64
+}
+
+type queuedTransfer struct {
+	fromIndex, toIndex uint64
+	amount             int64
 }
 
 type headroomLimit struct {
@@ -85,14 +94,27 @@ func (m *model) findAccount(account uint64) *modelAccount {
 	return nil
 }
 
-func (m *model) applyTransfer(transfer *client.Transfer) {
-	if payer := m.findAccount(transfer.From); payer != nil {
-		payer.balance -= int64(transfer.Amount)
-		payer.headroom -= int64(transfer.Amount)
+func (m *model) queueTransfer(transfer *payment) {
+	m.queued = append(m.queued, queuedTransfer{m.getIndex(transfer.from), m.getIndex(transfer.to), int64(transfer.amount)})
+	if len(m.queued) == maxQueuedTransfers {
+		m.applyQueuedTransfers()
 	}
-	if payee := m.findAccount(transfer.To); payee != nil {
-		payee.balance += int64(transfer.Amount)
+}
+
+// applyQueuedTransfers must precede any read of the accounts. Nearly every access misses the cache, and
+// the processor overlaps the misses only in a loop this short: see journal/load-generator.md.
+func (m *model) applyQueuedTransfers() {
+	accounts := m.accounts
+	for _, transfer := range m.queued {
+		if transfer.fromIndex < uint64(len(accounts)) {
+			accounts[transfer.fromIndex].balance -= transfer.amount
+			accounts[transfer.fromIndex].headroom -= transfer.amount
+		}
+		if transfer.toIndex < uint64(len(accounts)) {
+			accounts[transfer.toIndex].balance += transfer.amount
+		}
 	}
+	m.queued = m.queued[:0]
 }
 
 func (m *model) limitHeadroom(account uint64, limit int64, answer string) {
@@ -115,6 +137,7 @@ func (m *model) loadOpeningBalances(ctx context.Context, ledger *client.Client, 
 func (m *model) checkClosingBalances(ctx context.Context, ledger *client.Client, progress io.Writer,
 	reportWrong func(format string, arguments ...any),
 ) (int64, error) {
+	m.applyQueuedTransfers()
 	for account, bound := range m.headroomLimits {
 		if m.findAccount(account).headroom > bound.limit {
 			reportWrong("account %d: its debits do not explain %s", account, bound.answer)

@@ -33,6 +33,9 @@ const (
 	maxOpenTransfers = 6 << 20
 	maxOpenCalls     = 300_000
 	maxRate          = 100_000_000
+	// The default batch interval is 1 ms for each ratePerIntervalMillisecond. Receipts return in one group
+	// per batch and shard, and the cost of the groups limits the rate: see journal/load-generator.md.
+	ratePerIntervalMillisecond = 150_000
 	// maxTimelineIntervals limits the length of the timeline.
 	maxTimelineIntervals = 200_000
 )
@@ -49,6 +52,7 @@ type Options struct {
 	Traffic
 	Interface string
 	// BatchSize limits the transfers of one request, and BatchInterval is the least time between batches.
+	// If it is 0, it is at least 1 ms and grows with Rate.
 	BatchSize     int
 	BatchInterval time.Duration
 	RandomIDs     bool
@@ -87,7 +91,7 @@ type Traffic struct {
 func NewOptions() Options {
 	return Options{
 		Rate: 1000, Duration: 10 * time.Second, Interface: InterfaceStream, BatchSize: client.MaxBatchSize,
-		BatchInterval: time.Millisecond, CheckedAccounts: 50_000_000, Timeout: 30 * time.Second,
+		CheckedAccounts: 50_000_000, Timeout: 30 * time.Second,
 		TimelineInterval: time.Second, Progress: io.Discard,
 		Traffic: Traffic{CrossShard: 0.3, HotShardShare: 0.8, MaxAmount: 100, PartitionCount: 1},
 	}

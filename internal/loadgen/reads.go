@@ -60,13 +60,13 @@ func readSingly[Query, Result any](readAll func(context.Context, ...Query) ([]Re
 }
 
 // handleFinal is the recorder's onFinal.
-func (r *reader) handleFinal(transfer *client.Transfer, height uint64, offset time.Duration) {
+func (r *reader) handleFinal(transfer *payment, height uint64) {
 	r.recent[r.finalCount%recentFinalCount] = finalTransfer{
-		key: client.Key{ID: transfer.ID, From: transfer.From}, to: transfer.To, height: height,
+		key: client.Key{ID: transfer.id, From: transfer.from}, to: transfer.to, height: height,
 	}
 	r.finalCount++
 	if rand.Float64() < r.sampleShare {
-		r.startBalanceRead(transfer.To, offset, &r.recorder.VisibleLatency)
+		r.startBalanceRead(transfer.to, transfer.offset, &r.recorder.VisibleLatency)
 	}
 }
 

@@ -10,15 +10,14 @@ import (
 
 // batch is the transfers of one SDK call.
 type batch struct {
-	transfers []client.Transfer
-	states    []transferState
+	transfers []transferState
 	openCount int
 	// knownHeight had been reported as ordered before the batch was submitted.
 	knownHeight uint64
 }
 
 type transferState struct {
-	offset time.Duration
+	payment
 	// epoch, number and succeeded are from the pending receipt. epoch is 0 if there is none.
 	epoch, number           uint64
 	succeeded               bool
@@ -42,9 +41,9 @@ type recorder struct {
 	lastOutcome     time.Duration
 	lastAcceptances []time.Duration
 	// unresolved holds the transfers that timed out.
-	unresolved []client.Transfer
+	unresolved []payment
 	// onFinal is called under mutex for each transfer that became final.
-	onFinal func(transfer *client.Transfer, height uint64, offset time.Duration)
+	onFinal func(transfer *payment, height uint64)
 }
 
 // lock returns the current offset, which never decreases from one call to the next.
@@ -94,16 +93,19 @@ func (r *recorder) recordSubmission(b *batch) bool {
 		r.openTransferCount += b.openCount
 		r.openCallCount++
 	}
+	firstOffset := now
 	for index := range b.transfers {
-		shard := r.getShard(b.transfers[index].From)
-		r.addCounts(&events, shard, &b.states[index])
-		if admitted && b.states[index].offset >= r.Warmup && shard != r.getShard(b.transfers[index].To) {
+		state := &b.transfers[index]
+		shard := r.getShard(state.from)
+		r.addCounts(&events, shard, state)
+		firstOffset = min(firstOffset, state.offset)
+		if admitted && state.offset >= r.Warmup && shard != r.getShard(state.to) {
 			r.CrossShardCount++
 		}
 	}
-	if offset := b.states[0].offset; admitted && offset >= r.Warmup {
+	if admitted && firstOffset >= r.Warmup {
 		r.CallCount++
-		r.ScheduleLag.record(now - offset)
+		r.ScheduleLag.record(now - firstOffset)
 	}
 	return admitted
 }
@@ -124,8 +126,8 @@ func (r *recorder) recordUpdates(b *batch, updates []client.Update) {
 }
 
 func (r *recorder) recordUpdate(b *batch, update *client.Update, now time.Duration) {
-	transfer, state := &b.transfers[update.Index], &b.states[update.Index]
-	shard, latency, isMeasured := r.getShard(transfer.From), now-state.offset, state.offset >= r.Warmup
+	state := &b.transfers[update.Index]
+	shard, latency, isMeasured := r.getShard(state.from), now-state.offset, state.offset >= r.Warmup
 	isOrdered := update.IsOrdered()
 	isExecuted := isOrdered || update.IsPending()
 	var events Counts
@@ -144,14 +146,14 @@ func (r *recorder) recordUpdate(b *batch, update *client.Update, now time.Durati
 	switch {
 	case isOrdered:
 		r.recordPause(&r.LongestFinalityPause, &r.lastOutcome, now)
-		if isNew := r.checkOutcome(transfer, state, &update.Receipt, b.knownHeight); !isNew {
+		if isNew := r.checkOutcome(state, &update.Receipt, b.knownHeight); !isNew {
 			events.Duplicate = 1
 		} else if update.Status == client.StatusRejected {
 			events.Rejected = 1
 		} else {
 			events.Final = 1
 			r.recordFinalLatency(shard, state, now)
-			r.onFinal(transfer, update.Height, state.offset)
+			r.onFinal(&state.payment, update.Height)
 		}
 	case update.Status == client.StatusRefused:
 		// With retries, the last receipt after a timeout repeats a refusal that was already counted.
@@ -169,7 +171,7 @@ func (r *recorder) recordUpdate(b *batch, update *client.Update, now time.Durati
 		state.wasRefused = true
 	case update.Last:
 		events.Unknown = 1
-		r.unresolved = append(r.unresolved, *transfer)
+		r.unresolved = append(r.unresolved, state.payment)
 	case isExecuted:
 		state.epoch, state.number, state.succeeded = update.Epoch, update.Number, update.Status == client.StatusAccepted
 	}

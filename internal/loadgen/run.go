@@ -1,6 +1,7 @@
 package loadgen
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -119,8 +120,9 @@ func (r *run) offerLoad(ctx context.Context) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	defer context.AfterFunc(ctx, r.ledger.Close)()
+	interval := cmp.Or(r.BatchInterval, time.Duration(min(max(r.Rate/ratePerIntervalMillisecond, 1), 10)*float64(time.Millisecond)))
 	newPacer := func() *pacer {
-		return &pacer{ctx: ctx, startedAt: startedAt, interval: r.BatchInterval, tick: -r.BatchInterval - 1}
+		return &pacer{ctx: ctx, startedAt: startedAt, interval: interval, tick: -interval}
 	}
 	reader := newReader(ctx, r.ledger, r.recorder, r.Rate)
 	r.recorder.onFinal = reader.handleFinal
@@ -183,8 +185,8 @@ func (r *run) resolveTimeouts(ctx context.Context) error {
 		fmt.Fprintf(r.Progress, "resending %d transfers that timed out\n", count)
 	}
 	var submissions []*client.Submission
-	for transfers := range slices.Chunk(r.recorder.unresolved, client.MaxBatchSize) {
-		submissions = append(submissions, r.ledger.Submit(ctx, transfers, client.SubmitOptions{}))
+	for payments := range slices.Chunk(r.recorder.unresolved, client.MaxBatchSize) {
+		submissions = append(submissions, r.ledger.Submit(ctx, createTransfers(payments), client.SubmitOptions{}))
 	}
 	for chunkIndex, submission := range submissions {
 		receipts, err := submission.Wait()
@@ -193,8 +195,8 @@ func (r *run) resolveTimeouts(ctx context.Context) error {
 		}
 		for index := range receipts {
 			if receipts[index].IsOrdered() {
-				transfer := &r.recorder.unresolved[chunkIndex*client.MaxBatchSize+index]
-				r.recorder.checkOutcome(transfer, &transferState{}, &receipts[index], r.recorder.openingHeight)
+				transfer := &transferState{payment: r.recorder.unresolved[chunkIndex*client.MaxBatchSize+index]}
+				r.recorder.checkOutcome(transfer, &receipts[index], r.recorder.openingHeight)
 			}
 		}
 	}

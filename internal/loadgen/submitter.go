@@ -47,10 +47,11 @@ type submitter struct {
 }
 
 func (s *submitter) runSchedule(pacer *pacer, payments schedule) {
-	var due []payment
+	var due, sorted []payment
 	isFirst := true
 	flush := func() {
-		for chunk := range slices.Chunk(due, s.getCallSize()) {
+		sorted = sortByShard(sorted, due, len(s.recorder.Shards))
+		for chunk := range slices.Chunk(sorted, s.getCallSize()) {
 			s.submitPayments(chunk, isFirst)
 			isFirst = false
 		}
@@ -68,6 +69,28 @@ func (s *submitter) runSchedule(pacer *pacer, payments schedule) {
 	}
 }
 
+// sortByShard copies payments into buffer, with a stable counting sort by the payer's shard. Receipts
+// arrive shard by shard, so that each group then touches adjacent memory.
+func sortByShard(buffer, payments []payment, shardCount int) []payment {
+	sorted := append(buffer[:0], payments...)
+	if len(payments) < shardCount {
+		return sorted
+	}
+	starts := make([]int, shardCount+1)
+	for index := range payments {
+		starts[payments[index].from%uint64(shardCount)+1]++
+	}
+	for shard := range shardCount {
+		starts[shard+1] += starts[shard]
+	}
+	for _, next := range payments {
+		start := &starts[next.from%uint64(shardCount)]
+		sorted[*start] = next
+		*start++
+	}
+	return sorted
+}
+
 func (s *submitter) getCallSize() int {
 	if s.options.Interface == InterfaceSDK {
 		return 1
@@ -76,30 +99,37 @@ func (s *submitter) getCallSize() int {
 }
 
 func (s *submitter) submitPayments(payments []payment, watchError bool) {
-	b := &batch{transfers: make([]client.Transfer, len(payments)), states: make([]transferState, len(payments))}
-	now := time.Now()
+	b, now := &batch{transfers: make([]transferState, len(payments))}, time.Now()
 	for index := range payments {
-		next, transfer := &payments[index], &b.transfers[index]
-		transfer.ID, transfer.From, transfer.To, transfer.Amount = next.id, next.from, next.to, next.amount
-		if next.id == uuid.Nil {
-			transfer.ID = generateID(now, s.options.RandomIDs)
+		if payments[index].id == uuid.Nil {
+			payments[index].id = generateID(now, s.options.RandomIDs)
 		}
-		b.states[index] = transferState{offset: next.offset, hot: next.hot}
+		b.transfers[index].payment = payments[index]
 	}
 	if !s.recorder.recordSubmission(b) {
 		return
 	}
 	s.calls.Add(1)
+	transfers := createTransfers(payments)
 	options := client.SubmitOptions{ReturnRefusals: !s.options.RetryRefusals, OnUpdates: func(updates []client.Update) {
 		if s.recorder.recordUpdates(b, updates); b.openCount == 0 {
 			s.calls.Done()
 		}
 	}}
 	if s.options.Interface == InterfaceSDK {
-		go func() { s.waitForSubmission(s.ledger.Submit(context.Background(), b.transfers, options)) }()
-	} else if submission := s.ledger.Submit(context.Background(), b.transfers, options); watchError {
+		go func() { s.waitForSubmission(s.ledger.Submit(context.Background(), transfers, options)) }()
+	} else if submission := s.ledger.Submit(context.Background(), transfers, options); watchError {
 		go s.waitForSubmission(submission)
 	}
+}
+
+func createTransfers(payments []payment) []client.Transfer {
+	transfers := make([]client.Transfer, len(payments))
+	for index := range payments {
+		next, transfer := &payments[index], &transfers[index]
+		transfer.ID, transfer.From, transfer.To, transfer.Amount = next.id, next.from, next.to, next.amount
+	}
+	return transfers
 }
 
 func (s *submitter) waitForSubmission(submission *client.Submission) {
