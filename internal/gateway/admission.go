@@ -136,7 +136,7 @@ func (g *Gateway) recordError(p *policy, err error) {
 	g.metrics.errors.WithLabelValues(p.method, code.String()).Inc()
 }
 
-// revocableStream passes no message once its token is revoked.
+// revocableStream passes no message once its token is revoked, and no request once the node stops serving.
 type revocableStream struct {
 	connect.ServerStream
 	gateway *Gateway
@@ -144,11 +144,13 @@ type revocableStream struct {
 }
 
 func (s *revocableStream) Receive(message any) error {
-	err := s.ServerStream.Receive(message)
-	if err == nil && s.gateway.findCaller(s.hash) == nil {
+	if err := s.ServerStream.Receive(message); err != nil {
+		return err
+	}
+	if s.gateway.findCaller(s.hash) == nil {
 		return errUnknownToken
 	}
-	return err
+	return s.gateway.checkServing()
 }
 
 func (s *revocableStream) Send(message any) error {

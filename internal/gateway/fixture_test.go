@@ -117,7 +117,9 @@ type fakeChain struct {
 
 func (c *fakeChain) View() *ordering.View { return c.view.Load() }
 
-func (c *fakeChain) Health() follower.Health { return follower.Health{Healthy: !c.lacksMajority.Load()} }
+func (c *fakeChain) Health() follower.Health {
+	return follower.Health{Healthy: !c.lacksMajority.Load()}
+}
 
 func (c *fakeChain) ReadIndex(done func(block.Height, error)) {
 	if c.lacksMajority.Load() {

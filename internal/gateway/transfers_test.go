@@ -42,7 +42,7 @@ func TestMalformedRequestFailsAndNamesTheCause(t *testing.T) {
 		wrapTransfer(keyJSON + `"to": 2, "amount": -5`):                   "amount: -5",
 		wrapTransfer(keyJSON + `"to": 2, "amount": 2.5`):                  "amount: 2.5",
 		wrapTransfer(keyJSON + `"to": 2, "amount": 18446744073709551616`): "amount: 18446744073709551616",
-		wrapTransfer(keyJSON + `"to": 2, "amout": 5`):                     `unknown field \"amout\"`, //nolint:misspell // The subject of the test.
+		wrapTransfer(keyJSON + `"to": 2, "amout": 5`):                     `unknown field \"amout\"`,
 		wrapTransfer(keyJSON + `"to": 2, "amount": 5, "amount": 6`):       `duplicate field \"amount\"`,
 		wrapTransfer(keyJSON + `"expiresAt": "tomorrow"`):                 "tomorrow",
 		`{"transfers": [{}], "wait": "SOON"}`:                             `wait: \"SOON\"`,
