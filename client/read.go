@@ -23,6 +23,13 @@ type Account struct {
 	Frozen, Treasury bool
 }
 
+func newAccount(account *pollardv1.Account, height uint64) Account {
+	return Account{
+		ID: account.Id, Height: height, Balance: account.Balance, Incoming: account.Incoming,
+		Held: account.Held, Available: account.Available, Frozen: account.Frozen, Treasury: account.Treasury,
+	}
+}
+
 // GetAccount is GetAccounts for one account. Concurrent calls share requests.
 func (c *Client) GetAccount(ctx context.Context, id uint64) (Account, error) {
 	return c.accountReads.read(ctx, id, id)
@@ -57,10 +64,7 @@ func (c *Client) readAccounts(ctx context.Context, request *pollardv1.GetAccount
 	c.observeHeight(response.Height)
 	accounts := make([]Account, len(response.Accounts))
 	for index, account := range response.Accounts {
-		accounts[index] = Account{
-			ID: account.Id, Height: response.Height, Balance: account.Balance, Incoming: account.Incoming,
-			Held: account.Held, Available: account.Available, Frozen: account.Frozen, Treasury: account.Treasury,
-		}
+		accounts[index] = newAccount(account, response.Height)
 	}
 	return accounts, checkResponseLength(len(accounts), len(request.Ids))
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"connectrpc.com/connect/v2"
@@ -70,6 +71,9 @@ func (g *Gateway) GetAccounts(ctx context.Context, request *pollardv1.GetAccount
 	results, err := rpc.Await(ctx, func(done func([]query.AccountResult, error)) {
 		query.ReadAccounts(g.node, g.shardCount, ids, height, rpc.ComputeTimeout(ctx, maxReadTimeout), done)
 	})
+	if errors.Is(err, query.ErrArchived) {
+		return nil, g.newArchivedError()
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -26,5 +26,6 @@ type Chain interface {
 	ReadIndex(done func(block.Height, error))
 	Health() follower.Health
 	ListEntries(from block.Height, limit int, withProofs bool, done func([]follower.ChainRecord, error))
+	FindHeight(at block.Timestamp, done func(block.Height, error))
 	GetOrdererStatuses(done func([]follower.OrdererStatus))
 }

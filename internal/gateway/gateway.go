@@ -46,7 +46,7 @@ type Gateway struct {
 	policies map[string]*policy
 
 	// Each class of work has its own capacity, so that none can starve another.
-	submissions, reads, submitStreams, readStreams, adminCalls, tokenRefreshes *capacity
+	submissions, reads, submitStreams, readStreams, exports, adminCalls, tokenRefreshes *capacity
 
 	// draining ends when Drain is called.
 	draining      context.Context
@@ -65,6 +65,7 @@ func New(options Options) *Gateway {
 		reads:          m.newCapacity("reads", maxOpenReads*callWeight),
 		submitStreams:  m.newCapacity("submit_streams", maxOpenStreams*callWeight),
 		readStreams:    m.newCapacity("read_streams", maxOpenStreams*callWeight),
+		exports:        m.newCapacity("exports", maxOpenExports),
 		adminCalls:     m.newCapacity("admin_calls", maxOpenAdminCalls*callWeight),
 		tokenRefreshes: m.newCapacity("token_refreshes", maxTokenRefreshes),
 	}

@@ -19,6 +19,7 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/block"
 	"github.com/pollard-pay/pollard/internal/csvinput"
+	"github.com/pollard-pay/pollard/internal/csvoutput"
 	"github.com/pollard-pay/pollard/internal/ledger"
 	"github.com/pollard-pay/pollard/internal/wire"
 )
@@ -225,17 +226,9 @@ func (m *importer) writeAccountMap(ctx context.Context, groupShards []block.Shar
 		shard := groupShards[m.getRow(index).group]
 		id := block.NewAccountID(shard, uint64(len(shardRows[shard])), m.ShardCount)
 		shardRows[shard] = append(shardRows[shard], index)
-		record[0], record[1] = escapeFormula(string(m.getReference(index))), strconv.FormatUint(uint64(id), 10)
+		record[0], record[1] = csvoutput.EscapeFormula(string(m.getReference(index))), strconv.FormatUint(uint64(id), 10)
 		err = cmp.Or(writer.Write(record), m.reportProgress(ctx, "Assigned %d account IDs\n", index+1))
 	}
 	writer.Flush()
 	return shardRows, cmp.Or(err, writer.Error(), file.Sync())
-}
-
-// escapeFormula keeps a spreadsheet from evaluating text. Removing one leading apostrophe reverses it.
-func escapeFormula(text string) string {
-	if strings.IndexByte("=+-@'", text[0]) >= 0 {
-		return "'" + text
-	}
-	return text
 }

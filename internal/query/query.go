@@ -6,6 +6,7 @@
 package query
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/pollard-pay/pollard/internal/block"
@@ -15,6 +16,9 @@ import (
 
 // maxCheapWork limits the accounts and inbox credits that a query visits on the shard's loop.
 const maxCheapWork = 8192
+
+// ErrArchived is the meaning of wire.ShardAnswer.IsArchived.
+var ErrArchived = errors.New("the read needs block bodies that have moved to the archive")
 
 // View is an immutable description of a replica that has applied the chain up to Height. The store
 // may have advanced since.
@@ -38,9 +42,12 @@ type reader struct {
 }
 
 // Answer runs request at height. An error means that another replica may be able to answer; that an
-// account or operation does not exist is part of the answer.
+// account or operation does not exist, or that history is archived, is part of the answer.
 func Answer(view View, height block.Height, request *wire.ShardQuery) (*wire.ShardAnswer, error) {
 	answer, err := dispatchQuery(view, height, request)
+	if errors.Is(err, store.ErrArchived) {
+		return &wire.ShardAnswer{IsArchived: true}, nil
+	}
 	if err != nil {
 		return nil, fmt.Errorf("query shard %d at height %d: %w", view.Shard, height, err)
 	}
@@ -65,6 +72,10 @@ func dispatchQuery(view View, height block.Height, request *wire.ShardQuery) (*w
 		answer.Bodies, err = r.readBodies(query.Bodies)
 	case *wire.ShardQuery_Statement:
 		answer.Statement, err = r.readStatement(query.Statement)
+	case *wire.ShardQuery_OperationPath:
+		answer.Path, err = r.proveOperation(query.OperationPath)
+	case *wire.ShardQuery_AccountPath:
+		answer.Path, err = r.proveAccount(block.AccountID(query.AccountPath.GetAccount()))
 	default:
 		err = fmt.Errorf("query type %T is unknown", query)
 	}

@@ -29,9 +29,11 @@ type ListEntriesRequest struct {
 	Height *uint64 `protobuf:"varint,2,opt,name=height,proto3,oneof" json:"height,omitempty"`
 	// The oldest height to include.
 	FromHeight uint64 `protobuf:"varint,3,opt,name=from_height,json=fromHeight,proto3" json:"from_height,omitempty"`
-	Descending bool   `protobuf:"varint,4,opt,name=descending,proto3" json:"descending,omitempty"`
-	Limit      uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
-	// The next_page_token of the previous page.
+	// Lists the newest entry first.
+	Descending bool `protobuf:"varint,4,opt,name=descending,proto3" json:"descending,omitempty"`
+	// The most entries of the page, up to 8,192. The default is 100.
+	Limit uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The next_page_token of the previous page. All other fields but limit must be as they were then.
 	PageToken     string `protobuf:"bytes,6,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -114,7 +116,7 @@ type ListEntriesResponse struct {
 	// The height that all pages are pinned to.
 	Height  uint64   `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	Entries []*Entry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
-	// It is empty on the last page.
+	// It is empty exactly on the last page. Any other page may be short too. It is valid on every node.
 	NextPageToken string `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -171,12 +173,14 @@ func (x *ListEntriesResponse) GetNextPageToken() string {
 	return ""
 }
 
-// Entry is one change of an account's balance.
+// Entry is one change of an account's balance. A split has one entry per credit on each side.
 type Entry struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	Time   *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
-	// The identity of the operation.
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The height of the payer's block, also for the payee.
+	Height uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// The time at which height was ordered.
+	Time *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
+	// The identity of the operation is (from, id).
 	Id           string `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
 	From         uint64 `protobuf:"varint,4,opt,name=from,proto3" json:"from,omitempty"`
 	Kind         Kind   `protobuf:"varint,5,opt,name=kind,proto3,enum=pollard.v1.Kind" json:"kind,omitempty"`
@@ -285,14 +289,18 @@ func (x *Entry) GetReference() string {
 
 type WatchTransfersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The cursor of the last response that the caller has processed.
+	// The cursor of the last response that the caller has processed. It is valid on every node.
 	Cursor string `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Without a cursor, the first height to report. The default is the next height to be ordered.
-	FromHeight    *uint64  `protobuf:"varint,2,opt,name=from_height,json=fromHeight,proto3,oneof" json:"from_height,omitempty"`
-	Accounts      []uint64 `protobuf:"varint,3,rep,packed,name=accounts,proto3" json:"accounts,omitempty"`
-	Shards        []uint32 `protobuf:"varint,4,rep,packed,name=shards,proto3" json:"shards,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FromHeight *uint64 `protobuf:"varint,2,opt,name=from_height,json=fromHeight,proto3,oneof" json:"from_height,omitempty"`
+	// If either list has elements, an event is reported only if its payer, a payee or its new account
+	// is one of accounts or is on one of shards. Each list has at most 8,192 elements.
+	Accounts []uint64 `protobuf:"varint,3,rep,packed,name=accounts,proto3" json:"accounts,omitempty"`
+	Shards   []uint32 `protobuf:"varint,4,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	// Also reports operations with STATUS_REJECTED.
+	IncludeRejected bool `protobuf:"varint,5,opt,name=include_rejected,json=includeRejected,proto3" json:"include_rejected,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *WatchTransfersRequest) Reset() {
@@ -353,6 +361,15 @@ func (x *WatchTransfersRequest) GetShards() []uint32 {
 	return nil
 }
 
+func (x *WatchTransfersRequest) GetIncludeRejected() bool {
+	if x != nil {
+		return x.IncludeRejected
+	}
+	return false
+}
+
+// WatchTransfersResponse holds the events of whole blocks. The first response has only a cursor, and
+// so has one response a second while there are no events.
 type WatchTransfersResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Events        []*TransferEvent       `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
@@ -405,14 +422,22 @@ func (x *WatchTransfersResponse) GetCursor() string {
 	return ""
 }
 
-// TransferEvent is an ordered operation.
+// TransferEvent is an ordered operation of any kind.
 type TransferEvent struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	Time          *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
-	Transfer      *Transfer              `protobuf:"bytes,3,opt,name=transfer,proto3" json:"transfer,omitempty"`
-	Status        Status                 `protobuf:"varint,4,opt,name=status,proto3,enum=pollard.v1.Status" json:"status,omitempty"`
-	Reason        string                 `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// The time at which height was ordered.
+	Time *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
+	// The request. If it ended a hold, to is the hold's payee and amount is what was captured, or for a
+	// void or expiry released. Only KIND_TRANSFER, KIND_SPLIT, KIND_CAPTURE and KIND_REFUND move money.
+	Transfer *Transfer `protobuf:"bytes,3,opt,name=transfer,proto3" json:"transfer,omitempty"`
+	Status   Status    `protobuf:"varint,4,opt,name=status,proto3,enum=pollard.v1.Status" json:"status,omitempty"`
+	// The cause of a rejection.
+	Reason string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The operation's index in its block. (height, position) identifies the event.
+	Position uint32 `protobuf:"varint,6,opt,name=position,proto3" json:"position,omitempty"`
+	// The new account of KIND_CREATE_ACCOUNT.
+	Account       uint64 `protobuf:"varint,7,opt,name=account,proto3" json:"account,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -482,6 +507,20 @@ func (x *TransferEvent) GetReason() string {
 	return ""
 }
 
+func (x *TransferEvent) GetPosition() uint32 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *TransferEvent) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
 type FindHeightRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Time          *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=time,proto3" json:"time,omitempty"`
@@ -527,8 +566,10 @@ func (x *FindHeightRequest) GetTime() *timestamppb.Timestamp {
 }
 
 type FindHeightResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// True once a block with a later time is ordered. Until then the same request may give a greater height.
+	Final         bool `protobuf:"varint,2,opt,name=final,proto3" json:"final,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -570,10 +611,19 @@ func (x *FindHeightResponse) GetHeight() uint64 {
 	return 0
 }
 
+func (x *FindHeightResponse) GetFinal() bool {
+	if x != nil {
+		return x.Final
+	}
+	return false
+}
+
 type ExportAccountsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The default is the chain's current height.
-	Height        *uint64 `protobuf:"varint,1,opt,name=height,proto3,oneof" json:"height,omitempty"`
+	Height *uint64 `protobuf:"varint,1,opt,name=height,proto3,oneof" json:"height,omitempty"`
+	// The lowest account ID to include, with which a broken stream is resumed.
+	FromId        uint64 `protobuf:"varint,2,opt,name=from_id,json=fromId,proto3" json:"from_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -615,6 +665,15 @@ func (x *ExportAccountsRequest) GetHeight() uint64 {
 	return 0
 }
 
+func (x *ExportAccountsRequest) GetFromId() uint64 {
+	if x != nil {
+		return x.FromId
+	}
+	return 0
+}
+
+// ExportAccountsResponse continues the accounts in ascending order of ID. The first response has only
+// the height.
 type ExportAccountsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
@@ -668,7 +727,9 @@ func (x *ExportAccountsResponse) GetAccounts() []*Account {
 }
 
 type GetChainRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The default is the chain's current height.
+	Height        *uint64 `protobuf:"varint,1,opt,name=height,proto3,oneof" json:"height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -703,12 +764,24 @@ func (*GetChainRequest) Descriptor() ([]byte, []int) {
 	return file_pollard_v1_history_proto_rawDescGZIP(), []int{10}
 }
 
+func (x *GetChainRequest) GetHeight() uint64 {
+	if x != nil && x.Height != nil {
+		return *x.Height
+	}
+	return 0
+}
+
 type GetChainResponse struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	ChainId string                 `protobuf:"bytes,1,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
-	Height  uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
-	// The encoded genesis, without API tokens.
-	Genesis       []byte `protobuf:"bytes,3,opt,name=genesis,proto3" json:"genesis,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In hexadecimal. It is the chain hash at height 0.
+	ChainId string `protobuf:"bytes,1,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
+	Height  uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	// The encoded genesis, without the cluster's configuration.
+	Genesis []byte `protobuf:"bytes,3,opt,name=genesis,proto3" json:"genesis,omitempty"`
+	// The chain hash at height, in hexadecimal.
+	ChainHash string `protobuf:"bytes,4,opt,name=chain_hash,json=chainHash,proto3" json:"chain_hash,omitempty"`
+	// The sum of all balances, at every height.
+	Supply        uint64 `protobuf:"varint,5,opt,name=supply,proto3" json:"supply,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -764,10 +837,25 @@ func (x *GetChainResponse) GetGenesis() []byte {
 	return nil
 }
 
+func (x *GetChainResponse) GetChainHash() string {
+	if x != nil {
+		return x.ChainHash
+	}
+	return ""
+}
+
+func (x *GetChainResponse) GetSupply() uint64 {
+	if x != nil {
+		return x.Supply
+	}
+	return 0
+}
+
 type ListRawBlocksRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FromHeight    uint64                 `protobuf:"varint,1,opt,name=from_height,json=fromHeight,proto3" json:"from_height,omitempty"`
-	Limit         uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	FromHeight uint64                 `protobuf:"varint,1,opt,name=from_height,json=fromHeight,proto3" json:"from_height,omitempty"`
+	// The most blocks to list, up to 1,024, which is the default. Large blocks make the list shorter.
+	Limit         uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -862,10 +950,13 @@ func (x *ListRawBlocksResponse) GetBlocks() []*RawBlock {
 
 // RawBlock holds the canonical encodings of an ordered block.
 type RawBlock struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Entry         []byte                 `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
-	Proof         []byte                 `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
-	Body          []byte                 `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Entry []byte                 `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
+	Proof []byte                 `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
+	Body  []byte                 `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
+	// The cluster's configuration, without tokens, if it differs from the previous block's. It has the
+	// prover keys and the proof cost that apply from this block on.
+	Config        []byte `protobuf:"bytes,4,opt,name=config,proto3" json:"config,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -921,10 +1012,20 @@ func (x *RawBlock) GetBody() []byte {
 	return nil
 }
 
+func (x *RawBlock) GetConfig() []byte {
+	if x != nil {
+		return x.Config
+	}
+	return nil
+}
+
 type GetTransferEvidenceRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	From          uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	From  uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	// The height whose chain hash the evidence leads to, at most 65,536 above the operation's. The
+	// default is the operation's height.
+	AnchorHeight  *uint64 `protobuf:"varint,3,opt,name=anchor_height,json=anchorHeight,proto3,oneof" json:"anchor_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -973,9 +1074,16 @@ func (x *GetTransferEvidenceRequest) GetFrom() uint64 {
 	return 0
 }
 
+func (x *GetTransferEvidenceRequest) GetAnchorHeight() uint64 {
+	if x != nil && x.AnchorHeight != nil {
+		return *x.AnchorHeight
+	}
+	return 0
+}
+
 type GetTransferEvidenceResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Evidence      []byte                 `protobuf:"bytes,1,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	Evidence      *Evidence              `protobuf:"bytes,1,opt,name=evidence,proto3" json:"evidence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1010,17 +1118,17 @@ func (*GetTransferEvidenceResponse) Descriptor() ([]byte, []int) {
 	return file_pollard_v1_history_proto_rawDescGZIP(), []int{16}
 }
 
-func (x *GetTransferEvidenceResponse) GetEvidence() []byte {
+func (x *GetTransferEvidenceResponse) GetEvidence() *Evidence {
 	if x != nil {
 		return x.Evidence
 	}
 	return nil
 }
 
+// The evidence shows the account in the newest block of its shard, so it leaves out incoming.
 type GetBalanceEvidenceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Account       uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
-	Height        *uint64                `protobuf:"varint,2,opt,name=height,proto3,oneof" json:"height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1062,16 +1170,9 @@ func (x *GetBalanceEvidenceRequest) GetAccount() uint64 {
 	return 0
 }
 
-func (x *GetBalanceEvidenceRequest) GetHeight() uint64 {
-	if x != nil && x.Height != nil {
-		return *x.Height
-	}
-	return 0
-}
-
 type GetBalanceEvidenceResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Evidence      []byte                 `protobuf:"bytes,1,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	Evidence      *Evidence              `protobuf:"bytes,1,opt,name=evidence,proto3" json:"evidence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1106,11 +1207,66 @@ func (*GetBalanceEvidenceResponse) Descriptor() ([]byte, []int) {
 	return file_pollard_v1_history_proto_rawDescGZIP(), []int{18}
 }
 
-func (x *GetBalanceEvidenceResponse) GetEvidence() []byte {
+func (x *GetBalanceEvidenceResponse) GetEvidence() *Evidence {
 	if x != nil {
 		return x.Evidence
 	}
 	return nil
+}
+
+// Evidence links an operation or an account to a chain hash. `pollard verify` checks it offline.
+type Evidence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The Merkle path, the header, its proof and the links of the chain.
+	Data []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	// The height whose chain hash the verifier needs.
+	AnchorHeight  uint64 `protobuf:"varint,2,opt,name=anchor_height,json=anchorHeight,proto3" json:"anchor_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Evidence) Reset() {
+	*x = Evidence{}
+	mi := &file_pollard_v1_history_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Evidence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Evidence) ProtoMessage() {}
+
+func (x *Evidence) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_history_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
+func (*Evidence) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_history_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Evidence) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *Evidence) GetAnchorHeight() uint64 {
+	if x != nil {
+		return x.AnchorHeight
+	}
+	return 0
 }
 
 var File_pollard_v1_history_proto protoreflect.FileDescriptor
@@ -1144,59 +1300,73 @@ const file_pollard_v1_history_proto_rawDesc = "" +
 	"\fcounterparty\x18\x06 \x01(\x04R\fcounterparty\x12\x16\n" +
 	"\x06amount\x18\a \x01(\x03R\x06amount\x12\x18\n" +
 	"\abalance\x18\b \x01(\x04R\abalance\x12\x1c\n" +
-	"\treference\x18\t \x01(\tR\treference\"\x99\x01\n" +
+	"\treference\x18\t \x01(\tR\treference\"\xc4\x01\n" +
 	"\x15WatchTransfersRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12$\n" +
 	"\vfrom_height\x18\x02 \x01(\x04H\x00R\n" +
 	"fromHeight\x88\x01\x01\x12\x1a\n" +
 	"\baccounts\x18\x03 \x03(\x04R\baccounts\x12\x16\n" +
-	"\x06shards\x18\x04 \x03(\rR\x06shardsB\x0e\n" +
+	"\x06shards\x18\x04 \x03(\rR\x06shards\x12)\n" +
+	"\x10include_rejected\x18\x05 \x01(\bR\x0fincludeRejectedB\x0e\n" +
 	"\f_from_height\"c\n" +
 	"\x16WatchTransfersResponse\x121\n" +
 	"\x06events\x18\x01 \x03(\v2\x19.pollard.v1.TransferEventR\x06events\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"\xcd\x01\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"\x83\x02\n" +
 	"\rTransferEvent\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x120\n" +
 	"\btransfer\x18\x03 \x01(\v2\x14.pollard.v1.TransferR\btransfer\x12*\n" +
 	"\x06status\x18\x04 \x01(\x0e2\x12.pollard.v1.StatusR\x06status\x12\x16\n" +
-	"\x06reason\x18\x05 \x01(\tR\x06reason\"C\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\x12\x1a\n" +
+	"\bposition\x18\x06 \x01(\rR\bposition\x12\x18\n" +
+	"\aaccount\x18\a \x01(\x04R\aaccount\"C\n" +
 	"\x11FindHeightRequest\x12.\n" +
-	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\",\n" +
+	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"B\n" +
 	"\x12FindHeightResponse\x12\x16\n" +
-	"\x06height\x18\x01 \x01(\x04R\x06height\"?\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
+	"\x05final\x18\x02 \x01(\bR\x05final\"X\n" +
 	"\x15ExportAccountsRequest\x12\x1b\n" +
-	"\x06height\x18\x01 \x01(\x04H\x00R\x06height\x88\x01\x01B\t\n" +
+	"\x06height\x18\x01 \x01(\x04H\x00R\x06height\x88\x01\x01\x12\x17\n" +
+	"\afrom_id\x18\x02 \x01(\x04R\x06fromIdB\t\n" +
 	"\a_height\"a\n" +
 	"\x16ExportAccountsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12/\n" +
-	"\baccounts\x18\x02 \x03(\v2\x13.pollard.v1.AccountR\baccounts\"\x11\n" +
-	"\x0fGetChainRequest\"_\n" +
+	"\baccounts\x18\x02 \x03(\v2\x13.pollard.v1.AccountR\baccounts\"9\n" +
+	"\x0fGetChainRequest\x12\x1b\n" +
+	"\x06height\x18\x01 \x01(\x04H\x00R\x06height\x88\x01\x01B\t\n" +
+	"\a_height\"\x96\x01\n" +
 	"\x10GetChainResponse\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\tR\achainId\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x18\n" +
-	"\agenesis\x18\x03 \x01(\fR\agenesis\"M\n" +
+	"\agenesis\x18\x03 \x01(\fR\agenesis\x12\x1d\n" +
+	"\n" +
+	"chain_hash\x18\x04 \x01(\tR\tchainHash\x12\x16\n" +
+	"\x06supply\x18\x05 \x01(\x04R\x06supply\"M\n" +
 	"\x14ListRawBlocksRequest\x12\x1f\n" +
 	"\vfrom_height\x18\x01 \x01(\x04R\n" +
 	"fromHeight\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"E\n" +
 	"\x15ListRawBlocksResponse\x12,\n" +
-	"\x06blocks\x18\x01 \x03(\v2\x14.pollard.v1.RawBlockR\x06blocks\"J\n" +
+	"\x06blocks\x18\x01 \x03(\v2\x14.pollard.v1.RawBlockR\x06blocks\"b\n" +
 	"\bRawBlock\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12\x14\n" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\x12\x12\n" +
-	"\x04body\x18\x03 \x01(\fR\x04body\"@\n" +
+	"\x04body\x18\x03 \x01(\fR\x04body\x12\x16\n" +
+	"\x06config\x18\x04 \x01(\fR\x06config\"|\n" +
 	"\x1aGetTransferEvidenceRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
-	"\x04from\x18\x02 \x01(\x04R\x04from\"9\n" +
-	"\x1bGetTransferEvidenceResponse\x12\x1a\n" +
-	"\bevidence\x18\x01 \x01(\fR\bevidence\"]\n" +
+	"\x04from\x18\x02 \x01(\x04R\x04from\x12(\n" +
+	"\ranchor_height\x18\x03 \x01(\x04H\x00R\fanchorHeight\x88\x01\x01B\x10\n" +
+	"\x0e_anchor_height\"O\n" +
+	"\x1bGetTransferEvidenceResponse\x120\n" +
+	"\bevidence\x18\x01 \x01(\v2\x14.pollard.v1.EvidenceR\bevidence\"5\n" +
 	"\x19GetBalanceEvidenceRequest\x12\x18\n" +
-	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x1b\n" +
-	"\x06height\x18\x02 \x01(\x04H\x00R\x06height\x88\x01\x01B\t\n" +
-	"\a_height\"8\n" +
-	"\x1aGetBalanceEvidenceResponse\x12\x1a\n" +
-	"\bevidence\x18\x01 \x01(\fR\bevidenceB9Z7github.com/pollard-pay/pollard/api/pollard/v1;pollardv1b\x06proto3"
+	"\aaccount\x18\x01 \x01(\x04R\aaccount\"N\n" +
+	"\x1aGetBalanceEvidenceResponse\x120\n" +
+	"\bevidence\x18\x01 \x01(\v2\x14.pollard.v1.EvidenceR\bevidence\"C\n" +
+	"\bEvidence\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12#\n" +
+	"\ranchor_height\x18\x02 \x01(\x04R\fanchorHeightB9Z7github.com/pollard-pay/pollard/api/pollard/v1;pollardv1b\x06proto3"
 
 var (
 	file_pollard_v1_history_proto_rawDescOnce sync.Once
@@ -1210,7 +1380,7 @@ func file_pollard_v1_history_proto_rawDescGZIP() []byte {
 	return file_pollard_v1_history_proto_rawDescData
 }
 
-var file_pollard_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_pollard_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_pollard_v1_history_proto_goTypes = []any{
 	(*ListEntriesRequest)(nil),          // 0: pollard.v1.ListEntriesRequest
 	(*ListEntriesResponse)(nil),         // 1: pollard.v1.ListEntriesResponse
@@ -1231,28 +1401,31 @@ var file_pollard_v1_history_proto_goTypes = []any{
 	(*GetTransferEvidenceResponse)(nil), // 16: pollard.v1.GetTransferEvidenceResponse
 	(*GetBalanceEvidenceRequest)(nil),   // 17: pollard.v1.GetBalanceEvidenceRequest
 	(*GetBalanceEvidenceResponse)(nil),  // 18: pollard.v1.GetBalanceEvidenceResponse
-	(*timestamppb.Timestamp)(nil),       // 19: google.protobuf.Timestamp
-	(Kind)(0),                           // 20: pollard.v1.Kind
-	(*Transfer)(nil),                    // 21: pollard.v1.Transfer
-	(Status)(0),                         // 22: pollard.v1.Status
-	(*Account)(nil),                     // 23: pollard.v1.Account
+	(*Evidence)(nil),                    // 19: pollard.v1.Evidence
+	(*timestamppb.Timestamp)(nil),       // 20: google.protobuf.Timestamp
+	(Kind)(0),                           // 21: pollard.v1.Kind
+	(*Transfer)(nil),                    // 22: pollard.v1.Transfer
+	(Status)(0),                         // 23: pollard.v1.Status
+	(*Account)(nil),                     // 24: pollard.v1.Account
 }
 var file_pollard_v1_history_proto_depIdxs = []int32{
 	2,  // 0: pollard.v1.ListEntriesResponse.entries:type_name -> pollard.v1.Entry
-	19, // 1: pollard.v1.Entry.time:type_name -> google.protobuf.Timestamp
-	20, // 2: pollard.v1.Entry.kind:type_name -> pollard.v1.Kind
+	20, // 1: pollard.v1.Entry.time:type_name -> google.protobuf.Timestamp
+	21, // 2: pollard.v1.Entry.kind:type_name -> pollard.v1.Kind
 	5,  // 3: pollard.v1.WatchTransfersResponse.events:type_name -> pollard.v1.TransferEvent
-	19, // 4: pollard.v1.TransferEvent.time:type_name -> google.protobuf.Timestamp
-	21, // 5: pollard.v1.TransferEvent.transfer:type_name -> pollard.v1.Transfer
-	22, // 6: pollard.v1.TransferEvent.status:type_name -> pollard.v1.Status
-	19, // 7: pollard.v1.FindHeightRequest.time:type_name -> google.protobuf.Timestamp
-	23, // 8: pollard.v1.ExportAccountsResponse.accounts:type_name -> pollard.v1.Account
+	20, // 4: pollard.v1.TransferEvent.time:type_name -> google.protobuf.Timestamp
+	22, // 5: pollard.v1.TransferEvent.transfer:type_name -> pollard.v1.Transfer
+	23, // 6: pollard.v1.TransferEvent.status:type_name -> pollard.v1.Status
+	20, // 7: pollard.v1.FindHeightRequest.time:type_name -> google.protobuf.Timestamp
+	24, // 8: pollard.v1.ExportAccountsResponse.accounts:type_name -> pollard.v1.Account
 	14, // 9: pollard.v1.ListRawBlocksResponse.blocks:type_name -> pollard.v1.RawBlock
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	19, // 10: pollard.v1.GetTransferEvidenceResponse.evidence:type_name -> pollard.v1.Evidence
+	19, // 11: pollard.v1.GetBalanceEvidenceResponse.evidence:type_name -> pollard.v1.Evidence
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_pollard_v1_history_proto_init() }
@@ -1265,14 +1438,15 @@ func file_pollard_v1_history_proto_init() {
 	file_pollard_v1_history_proto_msgTypes[0].OneofWrappers = []any{}
 	file_pollard_v1_history_proto_msgTypes[3].OneofWrappers = []any{}
 	file_pollard_v1_history_proto_msgTypes[8].OneofWrappers = []any{}
-	file_pollard_v1_history_proto_msgTypes[17].OneofWrappers = []any{}
+	file_pollard_v1_history_proto_msgTypes[10].OneofWrappers = []any{}
+	file_pollard_v1_history_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pollard_v1_history_proto_rawDesc), len(file_pollard_v1_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,132 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"iter"
+	"math/rand/v2"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
+)
+
+// ListEntries returns one page of an account's statement.
+func (c *Client) ListEntries(ctx context.Context, request *pollardv1.ListEntriesRequest) (*pollardv1.ListEntriesResponse, error) {
+	return callUnary(ctx, c, request.GetAccount(), service.ListEntries, request)
+}
+
+// IterateEntries yields the entries of every page of a statement, all pinned to one height. An error
+// is the last element.
+func (c *Client) IterateEntries(ctx context.Context, request *pollardv1.ListEntriesRequest) iter.Seq2[*pollardv1.Entry, error] {
+	return func(yield func(*pollardv1.Entry, error) bool) {
+		for request := proto.CloneOf(request); ; {
+			page, err := c.ListEntries(ctx, request)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, entry := range page.GetEntries() {
+				if !yield(entry, nil) {
+					return
+				}
+			}
+			if request.PageToken = page.GetNextPageToken(); request.PageToken == "" {
+				return
+			}
+		}
+	}
+}
+
+// FindHeight returns the newest height that was ordered at or before at, or 0.
+func (c *Client) FindHeight(ctx context.Context, at time.Time) (uint64, error) {
+	response, err := callUnary(ctx, c, rand.Uint64(), service.FindHeight, &pollardv1.FindHeightRequest{Time: timestamppb.New(at)})
+	return response.GetHeight(), err
+}
+
+// GetChain returns the genesis and the chain hash at height. A nil height is the current one.
+func (c *Client) GetChain(ctx context.Context, height *uint64) (*pollardv1.GetChainResponse, error) {
+	return callUnary(ctx, c, rand.Uint64(), service.GetChain, &pollardv1.GetChainRequest{Height: height})
+}
+
+// ListRawBlocks returns from 1 to limit consecutive blocks in their canonical encodings.
+func (c *Client) ListRawBlocks(ctx context.Context, fromHeight uint64, limit uint32) ([]*pollardv1.RawBlock, error) {
+	response, err := callUnary(ctx, c, rand.Uint64(), service.ListRawBlocks, &pollardv1.ListRawBlocksRequest{FromHeight: fromHeight, Limit: limit})
+	return response.GetBlocks(), err
+}
+
+// WatchTransfers calls handle for each response of the change feed, until ctx ends or handle returns
+// an error. After a node's failure it resumes on another, with no gap or repeat. To resume after its
+// own restart, the caller stores a response's Cursor atomically with the effects of its Events.
+func (c *Client) WatchTransfers(ctx context.Context, request *pollardv1.WatchTransfersRequest, handle func(*pollardv1.WatchTransfersResponse) error) error {
+	request = proto.CloneOf(request)
+	return receiveStream(ctx, c, service.WatchTransfers, request, func(response *pollardv1.WatchTransfersResponse) error {
+		request.Cursor = response.GetCursor()
+		return handle(response)
+	})
+}
+
+// ExportAccounts calls handle with batches of all accounts at height, in ascending order of ID, and
+// returns that height. A nil height is the current one. handle must not keep the slice. After a
+// node's failure the export resumes on another.
+func (c *Client) ExportAccounts(ctx context.Context, height *uint64, handle func([]Account) error) (uint64, error) {
+	request := &pollardv1.ExportAccountsRequest{Height: height}
+	var accounts []Account
+	err := receiveStream(ctx, c, service.ExportAccounts, request, func(response *pollardv1.ExportAccountsResponse) error {
+		request.Height, accounts = proto.Uint64(response.GetHeight()), accounts[:0]
+		for _, account := range response.GetAccounts() {
+			accounts = append(accounts, newAccount(account, response.GetHeight()))
+			request.FromId = account.GetId() + 1
+		}
+		return handle(accounts)
+	})
+	return request.GetHeight(), err
+}
+
+type responseStream[Response any] interface {
+	Receive() (*Response, error)
+	Close() error
+}
+
+// receiveStream runs a server stream with retries. handle updates request so that a new stream resumes
+// after the response. Each stream that gets past its first response restarts the retry timeout.
+func receiveStream[Request, Response any, Stream responseStream[Response]](ctx context.Context, c *Client,
+	open func(service, context.Context, *Request) (Stream, error), request *Request, handle func(*Response) error,
+) error {
+	for {
+		var responseCount int
+		var handlerError error
+		var isInterrupted bool
+		err := c.Call(ctx, func(ctx context.Context, connection *connect.Client) error {
+			stream, err := open(pollardv1connect.NewLedgerServiceClient(connection), ctx, request)
+			if err != nil {
+				return err
+			}
+			defer stream.Close()
+			for responseCount = 0; handlerError == nil; responseCount++ {
+				response, err := stream.Receive()
+				switch {
+				case err == nil:
+					handlerError = handle(response)
+				case errors.Is(err, io.EOF):
+					return nil
+				case responseCount > 1:
+					isInterrupted = true
+					return nil
+				default:
+					return err
+				}
+			}
+			return nil
+		})
+		if err != nil || !isInterrupted {
+			return cmp.Or(handlerError, err)
+		}
+	}
+}

@@ -1,0 +1,12 @@
+// Package csvoutput prepares users' text for CSV files that spreadsheets open.
+package csvoutput
+
+import "strings"
+
+// EscapeFormula keeps a spreadsheet from evaluating text. Removing one leading apostrophe reverses it.
+func EscapeFormula(text string) string {
+	if strings.IndexAny(text, "'\t\r\n") == 0 || strings.IndexAny(strings.TrimSpace(text), "=+-@＝＋－＠") == 0 {
+		return "'" + text
+	}
+	return text
+}

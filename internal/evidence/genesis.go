@@ -1,0 +1,34 @@
+package evidence
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/wire"
+)
+
+// EncodeGenesis encodes the fields that the chain ID covers. It leaves out Config, which has the tokens.
+func EncodeGenesis(genesis *wire.Genesis) ([]byte, error) {
+	public := proto.CloneOf(genesis)
+	public.Config = nil
+	return proto.Marshal(public)
+}
+
+// DecodeGenesis is the inverse of EncodeGenesis.
+func DecodeGenesis(encoded []byte) (*wire.Genesis, error) {
+	genesis := new(wire.Genesis)
+	if err := proto.Unmarshal(encoded, genesis); err != nil {
+		return nil, fmt.Errorf("decode genesis: %w", err)
+	}
+	if count := len(genesis.GetShards()); count == 0 || count > block.MaxShardCount || count != int(genesis.GetShardCount()) {
+		return nil, fmt.Errorf("genesis lists %d shards and has shard count %d", count, genesis.GetShardCount())
+	}
+	for index, shard := range genesis.GetShards() {
+		if len(shard.GetStateRoot()) != len(block.Hash{}) {
+			return nil, fmt.Errorf("genesis root of shard %d has %d bytes", index, len(shard.GetStateRoot()))
+		}
+	}
+	return genesis, nil
+}

@@ -1,0 +1,108 @@
+package gateway
+
+import (
+	"context"
+
+	"connectrpc.com/connect/v2"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/evidence"
+	"github.com/pollard-pay/pollard/internal/wire"
+)
+
+// balanceEvidenceReads is the charge for hashing a shard's whole state, in reads.
+const balanceEvidenceReads = 1000
+
+// GetTransferEvidence implements LedgerService.
+func (g *Gateway) GetTransferEvidence(ctx context.Context, request *pollardv1.GetTransferEvidenceRequest) (*pollardv1.GetTransferEvidenceResponse, error) {
+	id, err := parseID("id", request.GetId())
+	if err != nil {
+		return nil, connect.Errorf(connect.CodeInvalidArgument, "%v", err)
+	}
+	from, err := parseAccountID("from", request.GetFrom())
+	if err != nil {
+		return nil, err
+	}
+	anchor, err := g.resolveHeight(ctx, request.AnchorHeight)
+	if err != nil {
+		return nil, err
+	}
+	answer, err := g.queryShard(ctx, from.Shard(g.shardCount), anchor, &wire.ShardQuery{Query: &wire.ShardQuery_OperationPath{
+		OperationPath: &wire.OperationPathQuery{From: request.GetFrom(), Id: id[:]},
+	}})
+	if err != nil {
+		return nil, err
+	}
+	if answer.GetPath() == nil {
+		return nil, connect.Errorf(connect.CodeNotFound, "operation %s from %d is not ordered at or below height %d", id, from, anchor)
+	}
+	if request.AnchorHeight == nil {
+		anchor = block.Height(answer.GetPath().GetHeight())
+	}
+	result, err := g.buildEvidence(ctx, 0, answer.GetPath(), anchor)
+	return &pollardv1.GetTransferEvidenceResponse{Evidence: result}, err
+}
+
+// GetBalanceEvidence implements LedgerService.
+func (g *Gateway) GetBalanceEvidence(ctx context.Context, request *pollardv1.GetBalanceEvidenceRequest) (*pollardv1.GetBalanceEvidenceResponse, error) {
+	account, err := parseAccountID("account", request.GetAccount())
+	if err != nil {
+		return nil, err
+	}
+	height, err := g.readCurrentHeight(ctx)
+	if err != nil {
+		return nil, err
+	}
+	chargeRead(ctx, balanceEvidenceReads)
+	answer, err := g.queryShard(ctx, account.Shard(g.shardCount), height, &wire.ShardQuery{Query: &wire.ShardQuery_AccountPath{
+		AccountPath: &wire.AccountPathQuery{Account: request.GetAccount()},
+	}})
+	if err != nil {
+		return nil, err
+	}
+	if answer.GetPath() == nil {
+		return nil, connect.Errorf(connect.CodeNotFound, "account %d does not exist at height %d", account, height)
+	}
+	result, err := g.buildEvidence(ctx, account, answer.GetPath(), block.Height(answer.GetPath().GetHeight()))
+	return &pollardv1.GetBalanceEvidenceResponse{Evidence: result}, err
+}
+
+// buildEvidence links a shard's Merkle path to the chain hash at anchor. account is 0 for an operation.
+func (g *Gateway) buildEvidence(ctx context.Context, account block.AccountID, path *wire.MerklePath, anchor block.Height) (*pollardv1.Evidence, error) {
+	height := block.Height(path.GetHeight())
+	if anchor-height > evidence.MaxLinks {
+		return nil, connect.Errorf(connect.CodeInvalidArgument, "anchorHeight %d is more than %d above the operation's height, %d",
+			anchor, evidence.MaxLinks, height)
+	}
+	// The replica that answered may be ahead of this node.
+	_, err := g.reachHeight(ctx, "height", uint64(anchor))
+	if err != nil {
+		return nil, err
+	}
+	result := &evidence.Evidence{Account: account, Path: path.GetPath()}
+	if height == 0 {
+		result.Genesis, err = evidence.EncodeGenesis(g.node.Genesis())
+	} else {
+		err = g.addChainEvidence(ctx, result, height, anchor)
+	}
+	return &pollardv1.Evidence{Data: result.Encode(), AnchorHeight: uint64(anchor)}, err
+}
+
+func (g *Gateway) addChainEvidence(ctx context.Context, result *evidence.Evidence, height, anchor block.Height) (err error) {
+	if result.PreviousChainHash, err = g.readChainHash(ctx, height-1); err != nil {
+		return err
+	}
+	records, err := g.readRecords(ctx, height, height, true)
+	if err != nil {
+		return err
+	}
+	result.Entry, result.Proof = records[0].Entry, records[0].Proof
+	records, err = g.readRecords(ctx, height+1, anchor, false)
+	for index := range records {
+		entry := &records[index].Entry
+		result.Links = append(result.Links, evidence.Link{Timestamp: entry.Timestamp, HeaderHash: entry.Header.Hash()})
+	}
+	chargeRead(ctx, 1+len(records))
+	return err
+}

@@ -1,0 +1,43 @@
+package query
+
+import (
+	"fmt"
+
+	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/evidence"
+	"github.com/pollard-pay/pollard/internal/store"
+	"github.com/pollard-pay/pollard/internal/wire"
+)
+
+// proveOperation returns nil if no operation with the query's key is ordered at the reader's height.
+func (r *reader) proveOperation(query *wire.OperationPathQuery) (*wire.MerklePath, error) {
+	if len(query.GetId()) != len(block.OperationID{}) {
+		return nil, fmt.Errorf("operation ID has %d bytes", len(query.GetId()))
+	}
+	key := block.Key{From: block.AccountID(query.GetFrom()), ID: block.OperationID(query.GetId())}
+	var found *store.Record
+	err := r.view.Store.FindRecords([]block.Key{key}, func(_ int, record store.Record) {
+		if record.Operation != nil && record.Operation.Key() == key && record.Number <= r.number {
+			found = &record
+		}
+	})
+	if err != nil || found == nil {
+		return nil, err
+	}
+	_, body, err := r.view.decodeBlock(found.Number)
+	if err != nil {
+		return nil, err
+	}
+	return &wire.MerklePath{Height: uint64(found.Height), Path: evidence.ProveOperation(body.Operations, found.Position)}, nil
+}
+
+// proveAccount uses the store's newest state, the only one whose holds are kept. It returns nil if the
+// account does not exist there.
+func (r *reader) proveAccount(id block.AccountID) (*wire.MerklePath, error) {
+	state, tip := r.view.Store.CloneState()
+	if id.Index(r.view.ShardCount) >= state.AccountCount() {
+		return nil, nil
+	}
+	path, err := state.ProveAccount(id)
+	return &wire.MerklePath{Height: uint64(tip.Height), Path: path}, err
+}
