@@ -26,6 +26,9 @@ var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // readMessage calls decode with all of source. decode must not keep its argument.
 func readMessage(source io.Reader, decode func([]byte) error) error {
+	if buffer, isBuffer := source.(*bytes.Buffer); isBuffer {
+		return decode(buffer.Next(buffer.Len()))
+	}
 	buffer := buffers.Get().(*bytes.Buffer)
 	defer buffers.Put(buffer)
 	buffer.Reset()

@@ -44,6 +44,10 @@ func FuzzJSONRequestMatchesProtojson(f *testing.F) {
 		if (err == nil) != (expectedErr == nil) || (err == nil && !proto.Equal(&actual, &expected)) {
 			t.Errorf("decoded %v with error %v, expected %v with error %v", &actual, err, &expected, expectedErr)
 		}
+		encoded, _ := proto.Marshal(&expected)
+		if count := len(expected.GetTransfers()); err == nil && (countObjects([]byte(text)) != count || countFields(encoded) != count) {
+			t.Errorf("counted %d objects and %d fields, expected %d", countObjects([]byte(text)), countFields(encoded), count)
+		}
 	})
 }
 

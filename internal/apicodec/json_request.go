@@ -1,6 +1,7 @@
 package apicodec
 
 import (
+	"iter"
 	"strings"
 	"unicode/utf8"
 
@@ -87,22 +88,33 @@ func (s *scanner) scanTransfer(transfer *pollardv1.Transfer) bool {
 
 // measureObject returns the length of the object that text starts with, if that is valid JSON.
 func measureObject(text string) int {
-	depth, isInString := 0, false
-	for index := 0; index < len(text); index++ {
-		switch next := text[index]; {
-		case next == '\\':
-			index++
-		case next == '"':
-			isInString = !isInString
-		case next == '{' && !isInString:
-			depth++
-		case next == '}' && !isInString:
-			if depth--; depth == 0 {
-				return index + 1
-			}
+	for end, depth := range findObjectEnds(text) {
+		if depth == 0 {
+			return end
 		}
 	}
 	return 0
+}
+
+// findObjectEnds yields the offset after each object in text, and the number of objects that enclose it.
+func findObjectEnds(text string) iter.Seq2[int, int] {
+	return func(yield func(end, depth int) bool) {
+		depth, isInString := 0, false
+		for index := 0; index < len(text); index++ {
+			switch next := text[index]; {
+			case next == '\\':
+				index++
+			case next == '"':
+				isInString = !isInString
+			case next == '{' && !isInString:
+				depth++
+			case next == '}' && !isInString:
+				if depth--; !yield(index+1, depth) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // scanObject reads an object with at least one field. scanValue reads the value of the named field.

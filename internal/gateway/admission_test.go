@@ -85,6 +85,14 @@ func TestNewTokenWorksOnALaggingNode(t *testing.T) {
 	}
 }
 
+func TestNodeThatCannotSeeRevocationsRefusesSubmissions(t *testing.T) {
+	f := newFixture(t)
+	f.chain.lacksMajority.Store(true)
+	response, err := f.newClient("transfer").CreateTransfers(t.Context(), &pollardv1.CreateTransfersRequest{Transfers: newTransfers(1)})
+	requireNoError(t, err)
+	requireOutcomes(t, response.GetReceipts(), "REFUSED:unavailable")
+}
+
 func TestPollingDoesNotStarvePayments(t *testing.T) {
 	f := newFixture(t)
 	client := f.newClient("limited")

@@ -104,6 +104,9 @@ func (g *Gateway) countRefusals(refusals []*pollardv1.Receipt) {
 // admitBatch is parseBatch under the caller's rate limit and the node's capacity. Each operation that it
 // returns holds one unit of g.submissions, and must be passed to submitOperations.
 func admitBatch[T element](g *Gateway, holder *caller, elements []T, parse func(T, *block.Operation) error) (batch, []block.Operation) {
+	if health := g.chain.Health(); !health.Healthy && time.Since(health.Since) > maxTokenStaleness {
+		return parseBatch(g, elements, parse, newRefusalError(receipt.RefusalUnavailable, errNoMajority.Message()))
+	}
 	if retryAfter := holder.submissions.admit(len(elements)); retryAfter > 0 {
 		return parseBatch(g, elements, parse, &refusalError{
 			reason: reasonRateLimited, retryAfter: retryAfter,

@@ -81,7 +81,7 @@ func New(options Options) *Gateway {
 		g.policies[spec.Procedure] = g.newPolicy(spec)
 	}
 	connecthttp.Mount(g.mux, server,
-		connecthttp.WithCodecs(apicodec.Binary, apicodec.JSON),
+		connecthttp.WithCodecs(apicodec.LimitElements(apicodec.Binary, MaxBatchSize), apicodec.LimitElements(apicodec.JSON, MaxBatchSize)),
 		connecthttp.WithCompressors(),
 		connecthttp.WithReadMaxBytes(MaxRequestBytes))
 	g.mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })

@@ -22,6 +22,9 @@ const (
 	maxSubmitTimeout     = 2 * time.Minute
 	// maxReadTimeout covers a failover of either kind.
 	maxReadTimeout = 5 * time.Second
+	// maxTokenStaleness is how long a node that is cut off from the orderers goes on submitting. It could still
+	// reach the shards' leaders, and would not see a token's revocation.
+	maxTokenStaleness = 10 * time.Second
 	// reportTimeout is the time after which GetStatus calls a node unreachable.
 	reportTimeout = time.Second
 	// refusalRetryAfter is one block interval, after which some open operations have completed.
@@ -40,7 +43,7 @@ const (
 	// maxOpenAdminCalls is separate, so that an operator can act on an overloaded node.
 	maxOpenAdminCalls = 256
 	// maxTokenRefreshes limits the calls with an unknown token that wait for the newest configuration.
-	maxTokenRefreshes = 64
+	maxTokenRefreshes = 256
 	// maxUnsentReceipts is the number of unread receipts from which a stream reads no further batch.
 	maxUnsentReceipts = 8 * MaxBatchSize
 	// maxQuotedBytes limits a caller's text in an error message.

@@ -155,7 +155,10 @@ func (g *Gateway) authenticateCaller(ctx context.Context) (*caller, error) {
 	hash := sha256.Sum256([]byte(token))
 	holder := g.findCaller(hash)
 	// The token may have been created through another node a moment ago.
-	if holder == nil && g.tokenRefreshes.tryAcquire(1) {
+	if holder == nil {
+		if !g.tokenRefreshes.tryAcquire(1) {
+			return nil, connect.NewError(connect.CodeResourceExhausted, "this node is at its limit of calls with an unknown token: retry later")
+		}
 		defer g.tokenRefreshes.release(1)
 		if _, err := g.readCurrentHeight(ctx); err != nil {
 			return nil, connect.Errorf(connect.CodeUnavailable,
