@@ -70,7 +70,9 @@ func (m *member) maybeStartCheckpoint() {
 func (m *member) writeCheckpoint(checkpoint *wire.ChainSnapshot) {
 	// A newer snapshot may have been installed meanwhile.
 	if index := checkpoint.GetPosition().GetIndex(); index > m.log.getCompactedIndex() {
-		compactIndex, err := m.log.compactEntries(index, m.options.Tuning)
+		// Raft learns of applied entries by whole batches, and may read those that it considers unapplied.
+		limit := max(min(index, m.raft.BasicStatus().Applied), m.log.getCompactedIndex())
+		compactIndex, err := m.log.compactEntries(limit, m.options.Tuning)
 		if err != nil {
 			m.fail(fmt.Errorf("compact the raft log before index %d: %w", index, err))
 			return
