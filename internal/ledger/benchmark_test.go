@@ -1,0 +1,82 @@
+package ledger_test
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/ledger"
+)
+
+// benchmarkAccountCount is spread over several builders that take turns, as a node's shards do, so that
+// their trees do not stay in the processor's cache.
+const benchmarkAccountCount = 25_000_000
+
+// BenchmarkBlock reports each role's time per transfer. Accounts are uniformly random, 30% of the
+// transfers leave the shard, and as many credits arrive. weight counts both.
+func BenchmarkBlock(b *testing.B) {
+	for _, accountCount := range []uint64{625_000, 6_250_000} {
+		for _, weight := range []int{300, block.MaxWeight} {
+			b.Run(fmt.Sprintf("accounts=%d/weight=%d", accountCount, weight), func(b *testing.B) { benchmarkBlocks(b, accountCount, weight) })
+		}
+	}
+}
+
+func benchmarkBlocks(b *testing.B, accountCount uint64, weight int) {
+	var builders []*ledger.Builder
+	var replicas []*ledger.State
+	for range benchmarkAccountCount / accountCount {
+		builder := newRichBuilder(accountCount)
+		builders, replicas = append(builders, builder), append(replicas, builder.State().Clone())
+	}
+	durations := map[string]time.Duration{}
+	measure := func(name string, run func()) {
+		start := time.Now()
+		run()
+		durations[name] += time.Since(start)
+	}
+	random, witnessBytes := rand.New(rand.NewPCG(1, 2)), 0
+	transfers := make([]block.Operation, weight*10/13)
+	segment := block.InboxSegment{Credits: make([]block.Credit, weight-len(transfers))}
+	for ; b.Loop(); segment.Height++ {
+		builder, replica := builders[int(segment.Height)%len(builders)], replicas[int(segment.Height)%len(builders)]
+		generateTraffic(random, accountCount, transfers, segment.Credits)
+		var sealed *ledger.SealedBlock
+		measure("execute", func() {
+			builder.OpenBlock(1)
+			builder.ConsumeSegment(block.InboxSegment{Height: segment.Height + 1, Credits: segment.Credits})
+			for index := range transfers {
+				builder.Execute(&transfers[index])
+			}
+		})
+		measure("seal", func() { sealed = builder.Seal() })
+		measure("verify", func() { requireNoError(b, ledger.VerifyBlock(&sealed.Header, sealed.EncodedBody, sealed.Witness)) })
+		measure("apply", func() { requireNoError(b, replica.ApplyBody(sealed.Body, func(uint64, ledger.Account) {})) })
+		witnessBytes += len(sealed.Witness)
+	}
+	transferCount := float64(b.N * len(transfers))
+	for name, duration := range durations {
+		b.ReportMetric(float64(duration)/transferCount, name+"-ns")
+	}
+	b.ReportMetric(float64(witnessBytes)/transferCount, "witness-B")
+}
+
+func generateTraffic(random *rand.Rand, accountCount uint64, transfers []block.Operation, credits []block.Credit) {
+	drawAccount := func(shard block.ShardID) block.AccountID {
+		return block.NewAccountID(shard, random.Uint64N(accountCount), 64)
+	}
+	for index := range transfers {
+		transfer := &transfers[index]
+		binary.BigEndian.PutUint64(transfer.ID[:], random.Uint64())
+		transfer.From, transfer.To, transfer.Amount = drawAccount(1), drawAccount(1), 1+random.Uint64N(5000)
+		if random.IntN(10) < 3 || transfer.To == transfer.From {
+			transfer.To = drawAccount(2 + block.ShardID(random.IntN(62)))
+		}
+	}
+	for index := range credits {
+		credits[index] = block.Credit{From: drawAccount(2), To: drawAccount(1), Amount: 1 + random.Uint64N(5000)}
+	}
+}

@@ -1,0 +1,194 @@
+package ledger_test
+
+import (
+	"bytes"
+	"flag"
+	"math/rand/v2"
+	"os"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/ledger"
+	"github.com/pollard-pay/pollard/internal/ledger/ledgertest"
+)
+
+// TestMain gives rapid a fixed seed, which -rapid.seed overrides.
+func TestMain(m *testing.M) {
+	if err := flag.Set("rapid.seed", "1"); err != nil {
+		panic(err)
+	}
+	os.Exit(m.Run())
+}
+
+func requireNoError(t ledgertest.Failer, err error) {
+	if err != nil {
+		t.Fatalf("unexpected error: %v", err)
+	}
+}
+
+func newRandomChain(t testing.TB, blockCount int) *ledgertest.Chain {
+	chain := ledgertest.NewChain(t, rand.New(rand.NewPCG(1, 1)).IntN)
+	chain.AppendRandomBlocks(blockCount)
+	return chain
+}
+
+// checkAllRoles requires a prover, a replica that restarts from snapshots and an auditor to agree with the leader.
+func checkAllRoles(t ledgertest.Failer, chain *ledgertest.Chain) {
+	var replicas [ledgertest.ShardCount]*ledger.State
+	var auditors [ledgertest.ShardCount]*ledger.Builder
+	for shard := range block.ShardID(ledgertest.ShardCount) {
+		replicas[shard] = ledgertest.NewGenesisState(shard)
+		auditors[shard] = ledger.NewBuilder(replicas[shard].Clone(), chain.ChainID, 0, 0, block.Hash{})
+	}
+	for _, ordered := range chain.Blocks {
+		header := &ordered.Header
+		requireNoError(t, ledger.VerifyBlock(header, ordered.EncodedBody, ordered.Witness))
+		_, err := auditors[header.Shard].ReplayBlock(header, ordered.EncodedBody)
+		requireNoError(t, err)
+
+		state := replicas[header.Shard]
+		previous, visited := state.Clone(), map[uint64]bool{}
+		requireNoError(t, state.ApplyBody(ordered.Body, func(index uint64, before ledger.Account) {
+			if visited[index] || before != previous.GetAccount(index) {
+				t.Fatalf("visit of account %d has %+v (repeated: %t), expected %+v", index, before, visited[index], previous.GetAccount(index))
+			}
+			visited[index] = true
+		}))
+		var sum uint64
+		for index := range state.AccountCount() {
+			if sum += state.GetAccount(index).Balance; !visited[index] && state.GetAccount(index) != previous.GetAccount(index) {
+				t.Fatalf("account %d changed without a visit", index)
+			}
+		}
+		if root := state.ComputeRoot(); root != header.NewRoot || sum != header.TotalMoney {
+			t.Fatalf("replica has root %s and sum %d, expected %s and %d", root, sum, header.NewRoot, header.TotalMoney)
+		}
+		if header.Number%4 == 0 {
+			var snapshot bytes.Buffer
+			_, err = state.WriteTo(&snapshot)
+			requireNoError(t, err)
+			replicas[header.Shard], err = ledger.ReadState(&snapshot)
+			requireNoError(t, err)
+		}
+	}
+}
+
+func TestAllRolesAgreeWithTheModel(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		chain := ledgertest.NewChain(t, func(limit int) int { return rapid.IntRange(0, limit-1).Draw(t, "choice") })
+		chain.AppendRandomBlocks(rapid.IntRange(1, 60).Draw(t, "blockCount"))
+		checkAllRoles(t, chain)
+	})
+}
+
+func TestLongChainCoversEveryKindAndResult(t *testing.T) {
+	chain := newRandomChain(t, 600)
+	checkAllRoles(t, chain)
+	kinds, results := map[block.Kind]bool{block.KindCancel: true}, map[block.Result]bool{}
+	for _, ordered := range chain.Blocks {
+		for _, operation := range ordered.Body.Operations {
+			if results[operation.Result] = true; operation.Result == block.ResultOK {
+				kinds[operation.Kind] = true
+			}
+		}
+	}
+	if len(kinds) != int(block.KindCreateAccount)+1 || len(results) != int(block.ResultExceedsPayment)+1 {
+		t.Fatalf("the chain has only the successful kinds %v and the results %v", kinds, results)
+	}
+}
+
+func newRichBuilder(accountCount uint64) *ledger.Builder {
+	state := ledger.NewState(1, 64, accountCount, func(uint64) ledger.Account { return ledger.Account{Balance: richBalance} })
+	return ledger.NewBuilder(state, block.Hash{1}, 1, 0, block.Hash{})
+}
+
+func TestHasRoomKeepsBlocksWithinTheirLimits(t *testing.T) {
+	builder := newRichBuilder(10)
+	builder.OpenBlock(1)
+	hold := builder.Execute(&block.Operation{ID: block.OperationID{9}, Kind: block.KindHold, From: 1, To: 2, Amount: 1}).Key()
+	fillBlock := func(to block.AccountID) (count int) {
+		for transfer := (&block.Operation{ID: block.OperationID{1}, From: 1, To: to, Amount: 1}); builder.HasRoom(transfer); count++ {
+			builder.Execute(transfer)
+		}
+		return count
+	}
+	if count := fillBlock(2); count != block.MaxSegmentCredits {
+		t.Fatalf("the block took %d transfers to one shard, expected %d", count, block.MaxSegmentCredits)
+	}
+	for _, operation := range []*block.Operation{
+		{Kind: block.KindCapture, From: 1, Details: &block.Details{Target: hold}},
+		{Kind: block.KindSplit, From: 1, Details: &block.Details{Legs: []block.Leg{{To: 3}, {To: 66}}}},
+	} {
+		if builder.HasRoom(operation) {
+			t.Errorf("a %s fits although it pays a full segment", operation.Kind)
+		}
+	}
+	if fillBlock(65); builder.Weight() != block.MaxWeight {
+		t.Fatalf("the full block has weight %d", builder.Weight())
+	}
+	sealed := builder.Seal()
+	requireNoError(t, ledger.VerifyBlock(&sealed.Header, sealed.EncodedBody, sealed.Witness))
+}
+
+func TestTimestampNeverDecreases(t *testing.T) {
+	builder := newRichBuilder(10)
+	builder.OpenBlock(50)
+	builder.Seal()
+	builder.OpenBlock(90)
+	builder.AbandonEmptyBlock()
+	if builder.State().ComputeRoot() != builder.Root() {
+		t.Fatal("an abandoned block changed the state")
+	}
+	builder.OpenBlock(20)
+	if timestamp := builder.Seal().Header.Timestamp; timestamp != 50 {
+		t.Fatalf("timestamp is %d, expected 50", timestamp)
+	}
+}
+
+func TestEmptyShardGetsItsFirstAccount(t *testing.T) {
+	builder := newRichBuilder(0)
+	builder.OpenBlock(1)
+	created := builder.Execute(&block.Operation{ID: block.OperationID{1}, Kind: block.KindCreateAccount, Details: &block.Details{Shard: 1}})
+	if id := created.Details.Resolved.Account; id != 1 {
+		t.Fatalf("the new account has ID %d, expected 1", id)
+	}
+	sealed := builder.Seal()
+	requireNoError(t, ledger.VerifyBlock(&sealed.Header, sealed.EncodedBody, sealed.Witness))
+}
+
+func encodeSmallState(t testing.TB) []byte {
+	builder := newRichBuilder(5)
+	builder.OpenBlock(1)
+	builder.Execute(&block.Operation{ID: block.OperationID{1}, Kind: block.KindHold, From: 1, To: 2, Amount: 1})
+	var encoded bytes.Buffer
+	_, err := builder.State().WriteTo(&encoded)
+	requireNoError(t, err)
+	return encoded.Bytes()
+}
+
+func TestReadStateDetectsDamage(t *testing.T) {
+	encoded := encodeSmallState(t)
+	for offset := range encoded {
+		damaged := bytes.Clone(encoded)
+		damaged[offset] ^= 4
+		for _, input := range [][]byte{damaged, encoded[:offset]} {
+			if _, err := ledger.ReadState(bytes.NewReader(input)); err == nil {
+				t.Fatalf("damage or truncation at byte %d is not detected", offset)
+			}
+		}
+	}
+}
+
+func FuzzReadState(f *testing.F) {
+	f.Add(encodeSmallState(f))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if state, err := ledger.ReadState(bytes.NewReader(data)); err == nil {
+			var encoded bytes.Buffer
+			if _, err := state.WriteTo(&encoded); err != nil || !bytes.HasPrefix(data, encoded.Bytes()) {
+				t.Fatalf("the state encodes differently (%v)", err)
+			}
+		}
+	})
+}
