@@ -2,7 +2,6 @@ package csvinput
 
 import (
 	"encoding/csv"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -31,9 +30,6 @@ func findHeader(preamble string, columns []Column) (header, error) {
 	line, offset := 0, 0
 	for text := range strings.Lines(preamble) {
 		line, offset = line+1, offset+len(text)
-		if strings.Contains(strings.TrimSpace(text), "\r") {
-			return header{}, errors.New("lines end with a carriage return only: save the file as CSV UTF-8")
-		}
 		for _, separator := range separators {
 			candidate := matchHeader(text, separator, columns)
 			if len(candidate.missing) < len(closest.missing) ||

@@ -46,6 +46,9 @@ func (r *Reader) ParseFloat(column int) (float64, error) {
 	if value, err := strconv.ParseUint(text, 10, 64); err == nil {
 		return float64(value), nil
 	}
+	if value, err := strconv.ParseFloat(text, 64); err == nil && exponentPattern.MatchString(text) {
+		return value, nil
+	}
 	integer, fraction, err := splitNumber(text, r.header.separator == ',')
 	if err != nil {
 		return 0, r.Errorf(column, "%w", err)

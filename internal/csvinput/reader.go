@@ -4,6 +4,7 @@ package csvinput
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -36,7 +37,7 @@ type Column struct {
 type Reader struct {
 	columns []Column
 	header  header
-	source  *rowLimiter
+	source  *rowSource
 	records *csv.Reader
 	row     []string
 	line    int
@@ -50,14 +51,18 @@ func NewReader(source io.Reader, columns ...Column) (*Reader, error) {
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	found, err := findHeader(string(preamble), columns)
+	rows, headerText := &rowSource{source: text}, string(preamble)
+	if !strings.Contains(headerText, "\n") {
+		rows.usesCarriageReturns, headerText = true, strings.ReplaceAll(headerText, "\r", "\n")
+	}
+	found, err := findHeader(headerText, columns)
 	if err != nil {
 		return nil, err
 	}
 	if _, err := text.Discard(found.endOffset); err != nil {
 		return nil, err
 	}
-	r := &Reader{columns: columns, header: found, source: &rowLimiter{source: text}, line: found.line}
+	r := &Reader{columns: columns, header: found, source: rows, line: found.line}
 	r.records = csv.NewReader(r.source)
 	r.records.Comma = found.separator
 	r.records.FieldsPerRecord = -1
@@ -143,17 +148,22 @@ func (r *Reader) Errorf(column int, format string, arguments ...any) error {
 		fmt.Errorf(format, arguments...))
 }
 
-// rowLimiter fails once byteCount, which Reader resets for each row, exceeds maxRowBytes.
-type rowLimiter struct {
+// rowSource fails once byteCount, which Reader resets for each row, exceeds maxRowBytes.
+type rowSource struct {
 	source    io.Reader
 	byteCount int
+	// usesCarriageReturns is set for the line ends of "CSV (Macintosh)", which encoding/csv does not read.
+	usesCarriageReturns bool
 }
 
-func (l *rowLimiter) Read(buffer []byte) (int, error) {
-	if l.byteCount > maxRowBytes {
+func (s *rowSource) Read(buffer []byte) (int, error) {
+	if s.byteCount > maxRowBytes {
 		return 0, fmt.Errorf("a row exceeds %d bytes: check for an unclosed quote", maxRowBytes)
 	}
-	count, err := l.source.Read(buffer)
-	l.byteCount += count
+	count, err := s.source.Read(buffer)
+	s.byteCount += count
+	if s.usesCarriageReturns {
+		copy(buffer, bytes.ReplaceAll(buffer[:count], []byte("\r"), []byte("\n")))
+	}
 	return count, err
 }

@@ -44,6 +44,7 @@ func TestSavedFormsReadLikeCleanFile(t *testing.T) {
 	for name, text := range map[string]string{
 		"clean":           "reference,balance,treasury\né,1234000,true\nb,5,false\n",
 		"byte order mark": "\ufeffreference,balance,treasury\r\né,1234000,1\r\nb,5,0",
+		"Macintosh":       "reference,balance,treasury\ré,1234000,1\rb,5,0\r",
 		"UTF-16":          utf16,
 		"semicolons":      "sep=;\nReference;Opening Balance;TREASURY\né;1.234.000,00;yes\nb;5,0;no\n",
 		"title rows":      "Balances, \"final\nbalance,,\n,,\nreference,balance,treasury\n\né,1234000,y\n,,\nb,5\n ,,\n",
@@ -64,7 +65,6 @@ func TestErrorsNameLineAndValue(t *testing.T) {
 		"":                              "no header row with the columns reference, balance",
 		"x\nreference,amount\n":         "line 2: the header lacks the required columns: balance",
 		"reference,balance,Balance\n":   "more than one column for balance",
-		"reference,balance\ra,1\r":      "carriage return",
 		"reference,balance,\na,1,000\n": "line 2 has 3 fields",
 		"reference,balance,treasury\na,1,perhaps": `line 2: treasury "perhaps"`,
 		commas + "a,1.000":                        `line 4: balance "1.000" is ambiguous`,
@@ -89,6 +89,7 @@ func TestErrorsNameLineAndValue(t *testing.T) {
 func TestParseFloat(t *testing.T) {
 	for text, expected := range map[string]float64{
 		"a,b\n1.125,": 1.125, "a,b\n\"1,125\",": 1125, "a;b\n0,125;": 0.125, "a;b\n1.125,5;": 1125.5, "a;b\n7;": 7,
+		"a,b\n5e-01,": 0.5,
 	} {
 		reader, err := NewReader(strings.NewReader(text), Column{Name: "a"}, Column{Name: "b"})
 		if err != nil || !reader.Next() {
