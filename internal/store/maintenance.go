@@ -92,33 +92,3 @@ func (s *Store) maybeStartMerge() {
 func (s *Store) mergeRuns() error {
 	return s.editTrees(func(tree *index.Tree) (index.Edit, error) { return tree.MergeRuns(s.jobs.ctx) }, func(*manifest) {})
 }
-
-// DropBodies deletes the log segments that hold only blocks up to number, which the caller has verified to
-// be archived. Segments that the newest snapshot does not cover are deleted after a later snapshot. Until
-// then the request is not durable. The indexes stay, so old balances and IDs remain known.
-func (s *Store) DropBodies(number block.Number) {
-	if number > s.archivedNumber {
-		s.archivedNumber = number
-		s.maybeDropSegments()
-	}
-}
-
-func (s *Store) maybeDropSegments() {
-	number := s.archivedNumber
-	if number == 0 || s.jobs.isStopped() {
-		return
-	}
-	s.jobs.run(func() error {
-		return s.catalog.updateManifest(func(next *manifest) {
-			// Open reads the commit record of the snapshot's block, and the log from ReplayFrom.
-			for len(next.SealedSegments) > 0 {
-				oldest := next.SealedSegments[0]
-				if oldest.MaxNumber > number || oldest.MaxNumber >= next.Snapshot.Number || oldest.ID >= next.ReplayFrom.getSegment() {
-					break
-				}
-				next.SealedSegments = next.SealedSegments[1:]
-			}
-			s.log.firstSegment.Store(next.getFirstSegment())
-		})
-	}, func() {})
-}

@@ -32,7 +32,7 @@ func (s *Store) maybeStartSnapshot() {
 	s.isSnapshotting, s.entriesSinceSnapshot, s.snapshotThreshold = true, 0, s.drawSnapshotThreshold()
 	s.jobs.run(s.writeSnapshot, func() {
 		s.isSnapshotting = false
-		s.maybeDropSegments()
+		s.maybeDropSegments(func() {})
 		s.maybeStartSnapshot()
 	})
 }

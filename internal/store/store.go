@@ -92,7 +92,7 @@ type Store struct {
 
 	// The fields below belong to the loop.
 	tipCommitStart                          location
-	archivedNumber                          block.Number
+	archivedHeight                          block.Height
 	unflushedEntries, flushThreshold        int
 	entriesSinceSnapshot, snapshotThreshold int
 	isFlushing, isMerging, isSnapshotting   bool

@@ -156,7 +156,7 @@ func TestDropBodiesKeepsIDsAndBalances(t *testing.T) {
 	f := newFixture(t, newHistory(t, 1, 60, 10), 1)
 	requireNoError(t, f.openStore())
 	f.commitThrough(archivedNumber)
-	f.store.DropBodies(archivedNumber)
+	f.store.DropBodies(f.store.Tip().Height)
 	f.commitThrough(len(f.blocks))
 	f.scheduler.RunFor(time.Second)
 	f.waitFor(f.store.Close)

@@ -207,8 +207,10 @@ type Config struct {
 	Tokens            []*TokenConfig `protobuf:"bytes,9,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	// Where old block bodies are archived. Empty if they stay on the nodes.
 	ArchiveLocation string `protobuf:"bytes,10,opt,name=archive_location,json=archiveLocation,proto3" json:"archive_location,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The bodies up to this height are verified to be at archive_location, so nodes may delete them.
+	ArchivedHeight uint64 `protobuf:"varint,11,opt,name=archived_height,json=archivedHeight,proto3" json:"archived_height,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Config) Reset() {
@@ -309,6 +311,13 @@ func (x *Config) GetArchiveLocation() string {
 		return x.ArchiveLocation
 	}
 	return ""
+}
+
+func (x *Config) GetArchivedHeight() uint64 {
+	if x != nil {
+		return x.ArchivedHeight
+	}
+	return 0
 }
 
 // OrdererConfig describes one member of the ordering group.
@@ -915,7 +924,7 @@ const file_chain_proto_rawDesc = "" +
 	"\vtotal_money\x18\x02 \x01(\x04R\n" +
 	"totalMoney\x12\x1d\n" +
 	"\n" +
-	"state_root\x18\x03 \x01(\fR\tstateRoot\"\xe0\x03\n" +
+	"state_root\x18\x03 \x01(\fR\tstateRoot\"\x89\x04\n" +
 	"\x06Config\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x127\n" +
 	"\borderers\x18\x02 \x03(\v2\x1b.pollard.wire.OrdererConfigR\borderers\x12.\n" +
@@ -929,7 +938,8 @@ const file_chain_proto_rawDesc = "" +
 	"\x14max_blocks_per_proof\x18\b \x01(\rR\x11maxBlocksPerProof\x121\n" +
 	"\x06tokens\x18\t \x03(\v2\x19.pollard.wire.TokenConfigR\x06tokens\x12)\n" +
 	"\x10archive_location\x18\n" +
-	" \x01(\tR\x0farchiveLocation\"Q\n" +
+	" \x01(\tR\x0farchiveLocation\x12'\n" +
+	"\x0farchived_height\x18\v \x01(\x04R\x0earchivedHeight\"Q\n" +
 	"\rOrdererConfig\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x18\n" +

@@ -1,0 +1,55 @@
+package main
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pollard-pay/pollard/client"
+	"github.com/pollard-pay/pollard/internal/backup"
+	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/objectstore"
+)
+
+func init() {
+	command := &cobra.Command{
+		Use:   "archive --to LOCATION (--older-than DURATION | --height HEIGHT)",
+		Short: "Move old block bodies from the nodes to a backup",
+		Long: `Bring the backup at the location up to date, read it back, and then let the nodes delete old block
+bodies for good. Balances at old heights stay readable, and an archived ID is never executed again.
+Receipts, statements and refunds of archived transfers are no longer available from the cluster.` + locationHelp,
+		Example: "  pollard archive --to s3://ledger/production --older-than 2160h",
+		Args:    cobra.NoArgs,
+	}
+	flags := addClientFlags(command)
+	var heightFlag decimalValue
+	location := command.Flags().String("to", "", "the `location` of the backup")
+	age := command.Flags().Duration("older-than", 0, "archive the blocks that were ordered at least this long ago")
+	command.Flags().Var(&heightFlag, "height", "archive the blocks up to this height")
+	requireFlagsOrArguments(command, "to")
+	command.MarkFlagsOneRequired("older-than", "height")
+	command.MarkFlagsMutuallyExclusive("older-than", "height")
+	command.RunE = flags.withClient(func(command *cobra.Command, ledger *client.Client, _ []string) error {
+		if *age < 0 {
+			return fmt.Errorf("--older-than %s is negative", *age)
+		}
+		height := block.Height(heightFlag)
+		objects, err := objectstore.Open(*location)
+		if err == nil && command.Flags().Changed("older-than") {
+			height, err = backup.FindHeight(command.Context(), ledger, time.Now().Add(-*age))
+		}
+		if err == nil {
+			height, err = backup.Archive(command.Context(), ledger, objects, height, newBlockProgress(command))
+		}
+		if err != nil {
+			return err
+		}
+		if flags.json {
+			return printJSON(command, map[string]any{"archived_height": height})
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), "The blocks up to height %d are archived in %s\n", height, objects)
+		return err
+	})
+	rootCommand.AddCommand(command)
+}
