@@ -56,10 +56,10 @@ func (g *Gateway) checkNeighbor(neighbor block.AccountID, catchUp func() (block.
 
 // GetAccounts implements pollard.v1.LedgerService.
 func (g *Gateway) GetAccounts(ctx context.Context, request *pollardv1.GetAccountsRequest) (*pollardv1.GetAccountsResponse, error) {
-	if err := checkBatchSize("ids", len(request.GetIds())); err != nil {
+	if err := g.admitRead(ctx, "ids", len(request.GetIds())); err != nil {
 		return nil, err
 	}
-	chargeRead(ctx, len(request.GetIds()))
+	defer g.reads.release(len(request.GetIds()))
 	height, err := g.resolveAccountsHeight(ctx, request)
 	if err != nil {
 		return nil, err

@@ -47,13 +47,15 @@ func (g *Gateway) newPolicy(spec connect.Spec) *policy {
 	}
 	submissions, reads := g.submitStreams, g.readStreams
 	if spec.StreamType == connect.StreamTypeUnary {
-		submissions, reads = g.submissions, g.reads
+		submissions, reads = g.submissions, g.queries
 		p.duration = g.metrics.durations.WithLabelValues(method)
 	}
 	switch {
 	// A client needs routing in order to pay, so polling must not starve it either.
 	case p.scopes == scopeTransfer, spec.Procedure == pollardv1connect.LedgerServiceGetRoutingProcedure:
 		p.capacity = submissions
+	case spec.Procedure == pollardv1connect.LedgerServiceGetAccountsProcedure, spec.Procedure == pollardv1connect.LedgerServiceGetTransfersProcedure:
+		p.capacity, p.isRateLimited = g.reads, true
 	case p.scopes != scopeAdmin:
 		p.capacity, p.isRateLimited = reads, true
 	}
@@ -102,9 +104,22 @@ func (g *Gateway) admitCall(ctx context.Context, p *policy) (*caller, error) {
 		}
 	}
 	if !p.capacity.tryAcquire(callWeight) {
-		return nil, connect.Errorf(connect.CodeResourceExhausted, "this node is at its limit of open %s: retry later", p.capacity.name)
+		return nil, p.capacity.newError()
 	}
 	return holder, nil
+}
+
+// admitRead checks and charges the elements of a batched read. Unless it fails, the caller releases
+// elementCount of g.reads.
+func (g *Gateway) admitRead(ctx context.Context, field string, elementCount int) error {
+	if err := checkBatchSize(field, elementCount); err != nil {
+		return err
+	}
+	if !g.reads.tryAcquire(elementCount) {
+		return g.reads.newError()
+	}
+	chargeRead(ctx, elementCount)
+	return nil
 }
 
 func (g *Gateway) serveStream(ctx context.Context, spec connect.Spec, stream connect.ServerStream, next connect.ServerFunc) error {

@@ -32,8 +32,6 @@ type Options struct {
 
 // Gateway is the http.Handler of the public services, /healthz and /readyz. Streams need HTTP/2.
 type Gateway struct {
-	pollardv1connect.UnimplementedLedgerServiceHandler
-
 	node             Node
 	chain            Chain
 	getProverWorkers func() map[string]int
@@ -46,7 +44,7 @@ type Gateway struct {
 	policies map[string]*policy
 
 	// Each class of work has its own capacity, so that none can starve another.
-	submissions, reads, submitStreams, readStreams, exports, adminCalls, tokenRefreshes *capacity
+	submissions, reads, queries, submitStreams, readStreams, exports, adminCalls, tokenRefreshes *capacity
 
 	// draining ends when Drain is called.
 	draining      context.Context
@@ -62,7 +60,8 @@ func New(options Options) *Gateway {
 		mux: http.NewServeMux(), policies: make(map[string]*policy), getProverWorkers: options.GetProverWorkers,
 
 		submissions:    m.newCapacity("submissions", maxSubmitWeight),
-		reads:          m.newCapacity("reads", maxOpenReads*callWeight),
+		reads:          m.newCapacity("reads", maxReadWeight),
+		queries:        m.newCapacity("queries", maxOpenQueries*callWeight),
 		submitStreams:  m.newCapacity("submit_streams", maxOpenStreams*callWeight),
 		readStreams:    m.newCapacity("read_streams", maxOpenStreams*callWeight),
 		exports:        m.newCapacity("exports", maxOpenExports),
@@ -90,7 +89,17 @@ func New(options Options) *Gateway {
 }
 
 func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	growStack(0)
 	g.mux.ServeHTTP(writer, request)
+}
+
+// growStack enlarges the goroutine's stack in one step, while it has few frames to copy. HTTP/2 starts a
+// goroutine for each call, and this saves a tenth of a small call's CPU time (journal/api-hot-path.md).
+//
+//go:noinline
+func growStack(index int) byte {
+	var frame [6000]byte
+	return frame[index]
 }
 
 // Drain refuses new calls, fails /readyz, ends read streams, and ends each submit stream once its open

@@ -36,8 +36,11 @@ const (
 	// maxSubmitWeight covers 1,000,000 transfers/s, or 30,000 single calls a second, on one node for the
 	// 4 s that a 3 s proof can take end to end.
 	maxSubmitWeight = 4 << 20
-	// maxOpenReads covers 120,000 reads/s on one node at 30 ms each.
-	maxOpenReads = 4096
+	// maxReadWeight limits balance reads and lookups. At 120,000 single reads a second, those that wait
+	// maxReadTimeout for one unavailable shard of 64 take less than a third of it.
+	maxReadWeight = 1 << 20
+	// maxOpenQueries limits all other unary reads, which may hold whole blocks.
+	maxOpenQueries = 512
 	// maxOpenStreams limits the submit streams, and separately the read streams.
 	maxOpenStreams = 1024
 	// maxOpenAdminCalls is separate, so that an operator can act on an overloaded node.
@@ -66,6 +69,10 @@ func (c *capacity) tryAcquire(weight int) bool {
 }
 
 func (c *capacity) release(weight int) { c.used.Add(-int64(weight)) }
+
+func (c *capacity) newError() error {
+	return connect.Errorf(connect.CodeResourceExhausted, "this node is at its limit of open %s: retry later", c.name)
+}
 
 func checkBatchSize(field string, size int) error {
 	if size == 0 || size > MaxBatchSize {

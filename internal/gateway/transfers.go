@@ -24,10 +24,10 @@ func (g *Gateway) CancelTransfers(ctx context.Context, request *pollardv1.Cancel
 // GetTransfers implements pollard.v1.LedgerService.
 func (g *Gateway) GetTransfers(ctx context.Context, request *pollardv1.GetTransfersRequest) (*pollardv1.GetTransfersResponse, error) {
 	keys := request.GetKeys()
-	if err := checkBatchSize("keys", len(keys)); err != nil {
+	if err := g.admitRead(ctx, "keys", len(keys)); err != nil {
 		return nil, err
 	}
-	chargeRead(ctx, len(keys))
+	defer g.reads.release(len(keys))
 	// A key is valid exactly if its cancellation is.
 	b, _ := parseBatch(g, keys, parseCancellation, nil)
 	lookups := make([]receipt.Lookup, len(b.keys))
