@@ -146,7 +146,7 @@ func (c *Cluster) BuildClientConfig() (client.Config, error) {
 	config, needsTLS := client.Config{Token: string(token)}, false
 	for _, node := range c.ListProcesses(wire.RoleNode) {
 		config.Endpoints = append(config.Endpoints, node.Endpoint)
-		needsTLS = needsTLS || !IsLoopback(node.APIListen)
+		needsTLS = needsTLS || node.HasTLSEndpoint()
 	}
 	if err != nil || !needsTLS {
 		return config, err

@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"regexp"
 	"strconv"
+	"strings"
 
 	"github.com/pollard-pay/pollard/internal/wire"
 )
@@ -70,6 +71,11 @@ func (m *Member) Resolve() error {
 		return fmt.Errorf("%s: %w", m.Name, err)
 	}
 	return nil
+}
+
+// HasTLSEndpoint reports whether a node serves its API with TLS. Otherwise it listens on loopback.
+func (m *Member) HasTLSEndpoint() bool {
+	return strings.HasPrefix(strings.ToLower(m.Endpoint), "https:")
 }
 
 // GetMonitoringURL returns the base URL of /metrics, /healthz and /readyz.

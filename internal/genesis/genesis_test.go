@@ -84,6 +84,7 @@ func TestInvalidFileNamesItsLineAndCreatesNothing(t *testing.T) {
 		{text: header + "b,4,1\n", expected: `line 3: shard "4"`},
 		{text: header + ",1,1\n", expected: `line 3: reference`},
 		{text: header + "Total,,1\n", expected: `line 3: shard`},
+		{text: header + "Total,0,1\n", expected: "delete the total row"},
 		{text: "reference,balance\na,1\n", expected: "neither a shard nor a region"},
 		{text: "reference,shard,balance\n", expected: "0 accounts"},
 		{text: header, expected: "1 accounts, expected 2", options: ImportOptions{ExpectedAccounts: new(uint64(2))}},

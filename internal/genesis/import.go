@@ -11,6 +11,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -48,6 +49,9 @@ var importColumns = []csvinput.Column{
 	regionColumn:    {Name: "region", Optional: true},
 	treasuryColumn:  {Name: "treasury", Aliases: []string{"is_treasury"}, Optional: true},
 }
+
+// totalPattern matches the label of a spreadsheet's total row, which would double the supply.
+var totalPattern = regexp.MustCompile(`(?i)\b(totals?|sum)\b`)
 
 // ImportOptions configure Import.
 type ImportOptions struct {
@@ -135,6 +139,8 @@ func (m *importer) readRow() error {
 		return err
 	case reference == "" || len(reference) > block.MaxReferenceBytes:
 		return m.reader.Errorf(referenceColumn, "has %d bytes, expected 1 to %d", len(reference), block.MaxReferenceBytes)
+	case balance == m.supply && m.rowCount > 0 && totalPattern.MatchString(reference):
+		return m.reader.Errorf(referenceColumn, "has the sum of the rows above it as its balance: delete the total row")
 	case balance > block.MaxAmount-m.supply:
 		return m.reader.Errorf(balanceColumn, "overflows the sum of the balances, whose limit is %d", uint64(block.MaxAmount))
 	case m.rowCount == MaxAccounts:

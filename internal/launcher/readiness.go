@@ -62,6 +62,9 @@ func checkEndpoint(ctx context.Context, config client.Config) error {
 
 func checkStatus(status *pollardv1.GetStatusResponse) error {
 	for _, orderer := range status.GetOrderers() {
+		if !orderer.GetReachable() {
+			return fmt.Errorf("%s is not reachable", orderer.GetName())
+		}
 		if orderer.GetWaitingFor() != "" {
 			return fmt.Errorf("%s waits for %s", orderer.GetName(), orderer.GetWaitingFor())
 		}

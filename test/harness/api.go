@@ -4,11 +4,14 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/pollard-pay/pollard/client"
+	"github.com/pollard-pay/pollard/internal/wire"
 )
 
 // ServicePath is the URL path that precedes a method's name.
@@ -51,4 +54,30 @@ func RequireBalances(t testing.TB, ledger *client.Client, expected map[uint64]ui
 			t.Fatalf("account %d has balance %d at height %d, expected %d", id, account.Balance, account.Height, expected[id])
 		}
 	}
+}
+
+// GetMetric returns the sum of a metric over its labels. A missing metric fails the test.
+func (p *Process) GetMetric(t testing.TB, name string) (sum float64) {
+	t.Helper()
+	page, err := p.FetchMonitoringPage("/metrics")
+	RequireNoError(t, err)
+	samples := regexp.MustCompile(`(?m)^`+regexp.QuoteMeta(name)+`(?:\{.*\})? (\S+)$`).FindAllStringSubmatch(page, -1)
+	if len(samples) == 0 {
+		t.Fatalf("%s has no metric %s", p.Name, name)
+	}
+	for _, sample := range samples {
+		value, err := strconv.ParseFloat(sample[1], 64)
+		RequireNoError(t, err)
+		sum += value
+	}
+	return sum
+}
+
+// SumMetric adds up GetMetric over the processes of one role.
+func (c *Cluster) SumMetric(t testing.TB, role wire.Role, name string) (sum float64) {
+	t.Helper()
+	for _, process := range c.ListProcesses(role) {
+		sum += process.GetMetric(t, name)
+	}
+	return sum
 }

@@ -69,9 +69,32 @@ func Start(t testing.TB, options Options) *Cluster {
 	return Open(t, t.TempDir(), options.listArguments()...)
 }
 
+// Deploy is like Start for a directory from `pollard init`. It starts each process by itself.
+func Deploy(t testing.TB, directory string) *Cluster {
+	t.Helper()
+	c := newTestCluster(t, directory)
+	loaded := c.LoadDirectory(t)
+	config, err := client.LoadConfig(c.GetClientConfigPath())
+	RequireNoError(t, err)
+	c.Genesis, c.ClientConfig = loaded.Genesis, config
+	for _, member := range loaded.Processes {
+		process := &Process{ProcessRecord: launcher.NewProcessRecord(loaded, member, launcher.Options{Executable: GetBinary(t)})}
+		c.Processes = append(c.Processes, process)
+		process.Start(t)
+	}
+	c.WaitUntilReady(t)
+	return c
+}
+
 // Open is like Start, but runs `pollard up` on directory with only the given flags, on free ports.
 func Open(t testing.TB, directory string, arguments ...string) *Cluster {
 	t.Helper()
+	c := newTestCluster(t, directory)
+	c.Reopen(t, append([]string{"--base-port=0"}, arguments...)...)
+	return c
+}
+
+func newTestCluster(t testing.TB, directory string) *Cluster {
 	c := newCluster(directory)
 	t.Cleanup(func() {
 		if err := c.destroy(); err != nil {
@@ -81,7 +104,6 @@ func Open(t testing.TB, directory string, arguments ...string) *Cluster {
 			t.Log(c.formatLogs())
 		}
 	})
-	c.Reopen(t, append([]string{"--base-port=0"}, arguments...)...)
 	return c
 }
 
