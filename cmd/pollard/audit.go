@@ -22,12 +22,17 @@ and the balances that the cluster serves. The command fails on the first mismatc
 	var options audit.Options
 	command.Flags().Var((*hashValue)(&options.ChainHash), "chain-hash", "the chain hash that the height must have, such as one recorded earlier")
 	command.Flags().StringVar(&options.TemporaryDirectory, "temp-dir", "", "the `directory` for about 50 bytes per transfer (default $TMPDIR)")
+	archive := command.Flags().String("archive", "", "read blocks from the backup at this `location`, as far as it reaches")
 	command.RunE = flags.withClient(func(command *cobra.Command, ledger *client.Client, _ []string) (err error) {
 		if options.Height, err = heights.resolveHeight(command.Context(), ledger); err != nil {
 			return err
 		}
 		options.Progress = command.ErrOrStderr()
-		report, err := audit.Run(command.Context(), ledger, options)
+		source, err := openAuditSource(command, ledger, *archive)
+		if err != nil {
+			return err
+		}
+		report, err := audit.Run(command.Context(), source, options)
 		if err != nil {
 			return fmt.Errorf("audit failed: %w", err)
 		}
@@ -38,4 +43,15 @@ and the balances that the cluster serves. The command fails on the first mismatc
 		return err
 	})
 	rootCommand.AddCommand(command)
+}
+
+func openAuditSource(command *cobra.Command, ledger *client.Client, archiveLocation string) (audit.Source, error) {
+	if archiveLocation == "" {
+		return ledger, nil
+	}
+	archive, err := openBackup(command, archiveLocation)
+	if err != nil {
+		return nil, err
+	}
+	return archive.WrapSource(command.Context(), ledger)
 }

@@ -45,11 +45,11 @@ the location lacks are copied.` + locationHelp,
 		}
 		if flags.json {
 			return printJSON(command, map[string]any{
-				"height": result.Height, "chain_hash": result.ChainHash, "new_block_count": result.NewBlockCount, "written_bytes": result.WrittenBytes,
+				"height": result.Height, "chain_hash": result.ChainHash, "new_block_count": result.NewBlockCount, "written_bytes": result.WrittenBytes.Load(),
 			})
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "%s holds height %d with chain hash %s\nCopied %d new blocks, %.1f MB in all\n",
-			objects, result.Height, result.ChainHash, result.NewBlockCount, float64(result.WrittenBytes)/1e6)
+			objects, result.Height, result.ChainHash, result.NewBlockCount, float64(result.WrittenBytes.Load())/1e6)
 		return err
 	})
 	rootCommand.AddCommand(command)

@@ -13,9 +13,8 @@ import (
 	"strings"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/evidence"
 	"github.com/pollard-pay/pollard/internal/objectstore"
 	"github.com/pollard-pay/pollard/internal/wire"
 )
@@ -65,8 +64,7 @@ type Chunk struct {
 
 // DecodeGenesis returns the chain's genesis, without Config.
 func (m *Manifest) DecodeGenesis() (*wire.Genesis, error) {
-	genesis := new(wire.Genesis)
-	return genesis, proto.Unmarshal(m.Genesis, genesis)
+	return evidence.DecodeGenesis(m.Genesis)
 }
 
 func formatDigest(data []byte) string {

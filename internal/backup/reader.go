@@ -3,23 +3,14 @@ package backup
 import (
 	"bytes"
 	"context"
-	"encoding/hex"
 	"fmt"
-	"iter"
 	"slices"
-	"sync"
 
-	"google.golang.org/protobuf/proto"
-
-	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/block"
 	"github.com/pollard-pay/pollard/internal/ledger"
 	"github.com/pollard-pay/pollard/internal/objectstore"
 	"github.com/pollard-pay/pollard/internal/wire"
 )
-
-// readAheadChunks is the number of chunks that are read and verified ahead of their use.
-const readAheadChunks = 8
 
 // Backup is the newest complete backup at a location.
 type Backup struct {
@@ -64,76 +55,6 @@ func (b *Backup) listChunks(ctx context.Context, first, last block.Height) (chun
 		}
 		if manifest, err = readManifest(ctx, b.objects, manifest.Previous); err != nil {
 			return nil, err
-		}
-	}
-}
-
-// verifyBlocks checks that blocks are the ones that lead from the chunk's PreviousHash to its ChainHash.
-func (c *Chunk) verifyBlocks(blocks []*pollardv1.RawBlock) error {
-	previous, err := hex.DecodeString(c.PreviousHash)
-	if err != nil || len(previous) != len(block.Hash{}) {
-		return fmt.Errorf("chain hash %q is malformed", c.PreviousHash)
-	}
-	height, chainHash := c.First-1, block.Hash(previous)
-	for _, raw := range blocks {
-		entry, err := block.DecodeEntry(raw.GetEntry())
-		if err != nil {
-			return err
-		}
-		height++
-		chainHash = block.ExtendChainHash(chainHash, height, entry.Timestamp, entry.Header.Hash())
-		if entry.Height != height || entry.ChainHash != chainHash || block.HashBody(raw.GetBody()) != entry.Header.BodyHash {
-			return fmt.Errorf("the block at height %d does not match its hashes", height)
-		}
-	}
-	if height != c.Last || chainHash.String() != c.ChainHash {
-		return fmt.Errorf("the blocks end at height %d with chain hash %s, expected %d and %s", height, chainHash, c.Last, c.ChainHash)
-	}
-	return nil
-}
-
-func (b *Backup) readChunk(ctx context.Context, chunk Chunk) ([]*pollardv1.RawBlock, error) {
-	data, err := readObject(ctx, b.objects, chunk.Name)
-	if err != nil {
-		return nil, err
-	}
-	var content pollardv1.ListRawBlocksResponse
-	if err = proto.Unmarshal(data, &content); err == nil {
-		err = chunk.verifyBlocks(content.GetBlocks())
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%s/%s is damaged: %w", b.objects, chunk.Name, err)
-	}
-	return content.GetBlocks(), ctx.Err()
-}
-
-// ReadBlocks yields the verified blocks from height first to last. An error ends the sequence.
-func (b *Backup) ReadBlocks(ctx context.Context, first, last block.Height) iter.Seq2[*pollardv1.RawBlock, error] {
-	return func(yield func(*pollardv1.RawBlock, error) bool) {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		chunks, err := b.listChunks(ctx, first, last)
-		if err != nil {
-			yield(nil, err)
-			return
-		}
-		var pending []func() ([]*pollardv1.RawBlock, error)
-		for index, chunk := range chunks {
-			for _, next := range chunks[index+len(pending) : min(index+readAheadChunks, len(chunks))] {
-				read := sync.OnceValues(func() ([]*pollardv1.RawBlock, error) { return b.readChunk(ctx, next) })
-				go func() { _, _ = read() }()
-				pending = append(pending, read)
-			}
-			blocks, err := pending[0]()
-			if pending = slices.Delete(pending, 0, 1); err != nil {
-				yield(nil, err)
-				return
-			}
-			for height := max(first, chunk.First); height <= min(last, chunk.Last); height++ {
-				if !yield(blocks[height-chunk.First], nil) {
-					return
-				}
-			}
 		}
 	}
 }

@@ -9,11 +9,13 @@ import (
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
+	"github.com/pollard-pay/pollard/internal/audit"
 	"github.com/pollard-pay/pollard/internal/block"
 )
 
 // Cluster is the part of *client.Client that a backup uses.
 type Cluster interface {
+	audit.BlockSource
 	Call(ctx context.Context, request func(context.Context, *connect.Client) error) error
 }
 
