@@ -64,24 +64,50 @@ type cluster struct {
 	exposedHeight   block.Height
 }
 
-func buildGenesis() *wire.Genesis {
+// buildGenesis places shard i on the nodes whose index is i modulo shardCount.
+func buildGenesis(shardCount, nodeCount int) *wire.Genesis {
 	config := &wire.Config{ProofIterations: 1, Provers: []*wire.ProverConfig{{Name: "prover-1", PublicKey: make([]byte, ed25519.PublicKeySize)}}}
-	genesis := &wire.Genesis{FormatVersion: ordering.FormatVersion, ShardCount: nodeCount, Supply: nodeCount << 30, Config: config}
+	genesis := &wire.Genesis{FormatVersion: ordering.FormatVersion, ShardCount: uint32(shardCount), Supply: uint64(shardCount) << 30, Config: config}
 	for index := range ordererCount {
 		config.Orderers = append(config.Orderers, &wire.OrdererConfig{Name: fmt.Sprint("orderer-", index+1)})
 	}
-	for index := range nodeCount {
-		name := fmt.Sprint("node-", index+1)
-		config.Nodes = append(config.Nodes, &wire.NodeConfig{Name: name})
-		config.Placements = append(config.Placements, &wire.Placement{Replicas: []string{name}})
+	for range shardCount {
+		config.Placements = append(config.Placements, &wire.Placement{})
 		genesis.Shards = append(genesis.Shards, &wire.GenesisShard{AccountCount: 1, TotalMoney: 1 << 30, StateRoot: bytes.Repeat([]byte{1}, 32)})
+	}
+	for index := range nodeCount {
+		name, placement := fmt.Sprint("node-", index+1), config.Placements[index%shardCount]
+		config.Nodes, placement.Replicas = append(config.Nodes, &wire.NodeConfig{Name: name}), append(placement.Replicas, name)
 	}
 	return genesis
 }
 
+func buildClaimCommand(shard int, incarnation uint64) *wire.Command {
+	claim := &wire.EpochClaim{Shard: uint32(shard), Leader: fmt.Sprint("node-", shard+1), Incarnation: incarnation}
+	return &wire.Command{Command: &wire.Command_EpochClaim{EpochClaim: claim}}
+}
+
+// buildHeader returns the shard's next header. Each credit of outbox must have amount 1.
+func buildHeader(view *ordering.View, shard block.ShardID, outbox block.Outbox) block.Header {
+	tip := view.Shards[shard]
+	for _, segment := range outbox {
+		tip.TotalMoney -= uint64(segment.Count)
+	}
+	return block.Header{
+		ChainID: view.ChainID, ParentHash: tip.Hash, OldRoot: tip.Root, NewRoot: tip.Root, OutboxRoot: outbox.ComputeRoot(),
+		Shard: shard, Epoch: tip.Epoch, Number: tip.Number + 1, InboxCursor: tip.InboxCursor, InboxHash: tip.InboxHash,
+		AccountCount: tip.AccountCount, TotalMoney: tip.TotalMoney, Weight: 1,
+	}
+}
+
+func buildRunCommand(header block.Header, outbox block.Outbox, encodedProof string) *wire.Command {
+	run := block.Run{Blocks: []block.RunBlock{{Header: header, Outbox: outbox}}, Proof: []byte(encodedProof)}
+	return &wire.Command{Command: &wire.Command_Run{Run: run.Encode()}}
+}
+
 // newCluster returns a cluster with empty disks and no running process.
 func newCluster(t *testing.T, seed uint64) *cluster {
-	c := &cluster{Scheduler: simulator.NewScheduler(seed), t: t, genesis: buildGenesis(), chainHashes: map[block.Height]block.Hash{}}
+	c := &cluster{Scheduler: simulator.NewScheduler(seed), t: t, genesis: buildGenesis(nodeCount, nodeCount), chainHashes: map[block.Height]block.Hash{}}
 	c.network = c.NewNetwork()
 	for _, config := range c.genesis.GetConfig().GetOrderers() {
 		c.orderers = append(c.orderers, &machine{name: config.GetName(), disk: c.NewDisk()})
@@ -101,8 +127,7 @@ func startCluster(t *testing.T, seed uint64) *cluster {
 	}
 	c.startMachines(c.listMachines()...)
 	for shard, node := range c.nodes {
-		claim := &wire.EpochClaim{Shard: uint32(shard), Leader: node.name, Incarnation: 1}
-		c.requireNoError(c.proposeCommand(node, &wire.Command{Command: &wire.Command_EpochClaim{EpochClaim: claim}}))
+		c.requireNoError(c.proposeCommand(node, buildClaimCommand(shard, 1)))
 	}
 	return c
 }
@@ -274,17 +299,13 @@ func (c *cluster) proposeCommand(node *machine, command *wire.Command) error {
 // buildBlock returns a unique next block of the node's shard, which sends one credit to the next shard.
 func (c *cluster) buildBlock(node *machine, encodedProof string) *wire.Command {
 	view, shard := node.follower.View(), block.ShardID(slices.Index(c.nodes, node))
-	tip, destination := view.Shards[shard], (shard+1)%nodeCount
+	destination := (shard + 1) % nodeCount
 	outbox := block.Outbox{block.NewSegment(destination, []block.Credit{
 		{From: block.NewAccountID(shard, 0, nodeCount), To: block.NewAccountID(destination, 0, nodeCount), Amount: 1},
 	})}
-	header := block.Header{
-		ChainID: view.ChainID, ParentHash: tip.Hash, OldRoot: tip.Root, NewRoot: tip.Root, OutboxRoot: outbox.ComputeRoot(),
-		Shard: shard, Epoch: tip.Epoch, Number: tip.Number + 1, Timestamp: block.Timestamp(c.Now()),
-		AccountCount: tip.AccountCount, TotalMoney: tip.TotalMoney - 1, Weight: 1,
-	}
-	run := block.Run{Blocks: []block.RunBlock{{Header: header, Outbox: outbox}}, Proof: []byte(encodedProof)}
-	return &wire.Command{Command: &wire.Command_Run{Run: run.Encode()}}
+	header := buildHeader(view, shard, outbox)
+	header.Timestamp = block.Timestamp(c.Now())
+	return buildRunCommand(header, outbox, encodedProof)
 }
 
 // orderBlocks orders count blocks of the first node's shard, and returns the time that this took.

@@ -52,9 +52,8 @@ func (l *raftLog) getLastPosition() *wire.LogPosition {
 	return l.getPosition(index)
 }
 
-// compactEntries drops the entries up to checkpointIndex that exceed the retention limits, and returns the
-// index of the last dropped entry.
-func (l *raftLog) compactEntries(checkpointIndex uint64, tuning Tuning) (uint64, error) {
+// compactEntries drops from memory the entries up to checkpointIndex that exceed the retention limits.
+func (l *raftLog) compactEntries(checkpointIndex uint64, tuning Tuning) error {
 	entries, err := l.Entries(l.getCompactedIndex()+1, checkpointIndex+1, math.MaxUint64)
 	retainedCount, retainedBytes := 0, 0
 	for ; len(entries) > 0 && retainedCount < tuning.RetainedEntries && retainedBytes < tuning.RetainedBytes; retainedCount++ {
@@ -64,7 +63,7 @@ func (l *raftLog) compactEntries(checkpointIndex uint64, tuning Tuning) (uint64,
 	if len(entries) > 0 {
 		err = l.Compact(entries[len(entries)-1].GetIndex())
 	}
-	return l.getCompactedIndex(), err
+	return err
 }
 
 func (m *member) loadLog(content storage.LogContent) error {
@@ -74,14 +73,10 @@ func (m *member) loadLog(content storage.LogContent) error {
 		l.voters.Voters = append(l.voters.Voters, voter.id)
 	}
 	checkpoint := content.Checkpoint.GetPosition()
-	start := checkpoint
-	if len(content.Entries) > 0 && content.Entries[0].GetIndex() < checkpoint.GetIndex() {
-		start = &wire.LogPosition{Term: content.Entries[0].GetTerm(), Index: content.Entries[0].GetIndex()}
-	}
 	// A change of the commit index alone is not written, so the checkpoint can be ahead of it.
 	hardState := content.HardState
 	hardState.Term, hardState.Commit = new(max(hardState.GetTerm(), checkpoint.GetTerm())), new(max(hardState.GetCommit(), checkpoint.GetIndex()))
-	return errors.Join(l.ApplySnapshot(l.buildSnapshot(start)), l.Append(content.Entries), l.SetHardState(hardState))
+	return errors.Join(l.ApplySnapshot(l.buildSnapshot(checkpoint)), l.Append(content.Entries), l.SetHardState(hardState))
 }
 
 // appendToLog handles a MsgStorageAppend.
@@ -89,8 +84,7 @@ func (m *member) appendToLog(message *raftpb.Message, mustSync bool) {
 	change := storage.LogChange{Entries: message.GetEntries(), HardState: m.raft.BasicStatus().HardState}
 	var err error
 	if snapshot := message.GetSnapshot(); snapshot != nil {
-		index := snapshot.GetMetadata().GetIndex()
-		change.Checkpoint, change.CompactIndex, change.TruncateIndex = m.installSnapshot(), index, index+1
+		change.Checkpoint, change.TruncateIndex = m.installSnapshot(), snapshot.GetMetadata().GetIndex()+1
 		err = m.log.ApplySnapshot(snapshot)
 	}
 	if err = errors.Join(err, m.log.Append(change.Entries)); err != nil {

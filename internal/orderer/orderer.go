@@ -53,7 +53,7 @@ type Tuning struct {
 
 func (t Tuning) applyDefaults() Tuning {
 	// 64 shards make 256 entries a second: a checkpoint every 4 s, and 32 s of retained log.
-	t.CheckpointEntries, t.CheckpointBytes = cmp.Or(t.CheckpointEntries, 1024), cmp.Or(t.CheckpointBytes, 64<<20)
+	t.CheckpointEntries, t.CheckpointBytes = cmp.Or(t.CheckpointEntries, 1024), cmp.Or(t.CheckpointBytes, 32<<20)
 	t.RetainedEntries, t.RetainedBytes = cmp.Or(t.RetainedEntries, 8192), cmp.Or(t.RetainedBytes, 64<<20)
 	t.SnapshotChunkBytes = cmp.Or(t.SnapshotChunkBytes, 4<<20)
 	return t

@@ -43,8 +43,8 @@ func (m *member) findPeer(from wire.Peer) *peer {
 	return nil
 }
 
-// computeLedgerTime returns the median of the orderers' clocks, or 0 without a majority of them. Of two
-// middle values it takes the earlier, because the chain's time can never go back.
+// computeLedgerTime returns the median of the orderers' clocks, or 0 without a majority of them. An unknown
+// clock counts as early, because a jump of the chain's time into the future could never be undone.
 func (m *member) computeLedgerTime() block.Timestamp {
 	now := m.loop.Now()
 	times := append(make([]block.Timestamp, 0, ordering.MaxOrderers), block.NewTimestamp(m.loop.WallTime()))
@@ -57,7 +57,6 @@ func (m *member) computeLedgerTime() block.Timestamp {
 	if len(times) < majority {
 		return 0
 	}
-	// A majority of all clocks is at or after the result, so an unknown clock counts as early.
 	slices.Sort(times)
 	return times[len(times)-majority]
 }

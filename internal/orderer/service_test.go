@@ -30,7 +30,7 @@ func TestRefusalsKeepTheirKind(t *testing.T) {
 	for expected, command := range map[error]*wire.Command{
 		ordering.ErrInvalidProof: c.buildBlock(node, "forged"),
 		ordering.ErrInvalid:      {},
-		ordering.ErrConflict:     {Command: &wire.Command_EpochClaim{EpochClaim: &wire.EpochClaim{Leader: node.name, Incarnation: 2}}},
+		ordering.ErrConflict:     buildClaimCommand(0, 2),
 	} {
 		if err := c.proposeCommand(node, command); !errors.Is(err, expected) {
 			t.Errorf("error is %v, expected %v", err, expected)

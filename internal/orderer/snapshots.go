@@ -72,12 +72,11 @@ func (m *member) writeCheckpoint(checkpoint *wire.ChainSnapshot) {
 	if index := checkpoint.GetPosition().GetIndex(); index > m.log.getCompactedIndex() {
 		// Raft learns of applied entries by whole batches, and may read those that it considers unapplied.
 		limit := max(min(index, m.raft.BasicStatus().Applied), m.log.getCompactedIndex())
-		compactIndex, err := m.log.compactEntries(limit, m.options.Tuning)
-		if err != nil {
+		if err := m.log.compactEntries(limit, m.options.Tuning); err != nil {
 			m.fail(fmt.Errorf("compact the raft log before index %d: %w", index, err))
 			return
 		}
-		m.log.writer.items = append(m.log.writer.items, storage.LogChange{Checkpoint: checkpoint, CompactIndex: compactIndex})
+		m.log.writer.items = append(m.log.writer.items, storage.LogChange{Checkpoint: checkpoint})
 	}
 	m.runWhenLogDurable(func() { m.snapshots.isCheckpointing = false })
 }

@@ -15,11 +15,13 @@ import (
 )
 
 const (
-	memtableBytes = 16 << 20
-	// maxMemtables lets a flush fall behind by 4 s of a log that grows by 12 MB/s before writes stall.
-	maxMemtables = 4
-	// cacheBytes includes the memtables.
-	cacheBytes = 48 << 20
+	// logMemtableBytes spans two checkpoint intervals at high load.
+	logMemtableBytes   = 64 << 20
+	chainMemtableBytes = 8 << 20
+	// maxMemtables lets a flush fall behind by 10 s of a log that grows by 12 MB/s before writes stall.
+	maxMemtables = 3
+	// cacheBytes includes the memtables. Only the chain is read after the start.
+	cacheBytes = 32 << 20
 	// maxLevel0Sublevels is far above Pebble's default, since a write stall costs more than a slow read.
 	maxLevel0Sublevels = 200
 )
@@ -41,7 +43,7 @@ type database struct {
 	failure  error
 }
 
-func openDatabase(options Options, path string) (*database, error) {
+func openDatabase(options Options, path string, memtableBytes uint64) (*database, error) {
 	d := &database{path: path, onError: options.OnError, failed: make(chan struct{})}
 	if d.onError == nil || options.DisableBackgroundWork {
 		d.onError = func(error) {}

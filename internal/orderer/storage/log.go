@@ -24,9 +24,9 @@ type Log struct {
 
 // LogChange is a change of the log. Its fields take effect in their order, and each may be unset.
 type LogChange struct {
+	// Checkpoint also deletes the entries that it covers. Most are then still in the memtable, so Pebble
+	// neither flushes nor compacts them.
 	Checkpoint *wire.ChainSnapshot
-	// CompactIndex deletes the entries up to this index.
-	CompactIndex uint64
 	// TruncateIndex deletes the entries from this index on.
 	TruncateIndex uint64
 	// Entries replace the entries from their first index on.
@@ -38,7 +38,7 @@ type LogChange struct {
 type LogContent struct {
 	// Checkpoint is nil in an empty log.
 	Checkpoint *wire.ChainSnapshot
-	// Entries are consecutive. They may start before the checkpoint.
+	// Entries follow the checkpoint without a gap.
 	Entries   []*raftpb.Entry
 	HardState *raftpb.HardState
 }
@@ -58,13 +58,13 @@ func (l *Log) Load() (LogContent, error) {
 			if !r.decodeMessage(value, entry) {
 				return false
 			}
-			if index := entry.GetIndex(); index > l.lastIndex+1 {
+			if index := entry.GetIndex(); index != l.lastIndex+1 {
 				r.err = fmt.Errorf("log entry %d follows entry %d", index, l.lastIndex)
 			}
 			content.Entries, l.lastIndex = append(content.Entries, entry), entry.GetIndex()
 			return true
 		})
-		if expected := max(checkpointIndex, content.HardState.GetCommit()); r.err == nil && l.lastIndex < expected {
+		if expected := content.HardState.GetCommit(); r.err == nil && l.lastIndex < expected {
 			r.err = fmt.Errorf("log ends at entry %d, expected at least %d", l.lastIndex, expected)
 		}
 	})
@@ -77,10 +77,9 @@ func (l *Log) Write(changes []LogChange) error {
 		for _, change := range changes {
 			if change.Checkpoint != nil {
 				w.setMessage(encodeKey(prefixCheckpoint), change.Checkpoint)
-			}
-			if change.CompactIndex != 0 && change.CompactIndex >= l.firstIndex {
-				w.deleteRange(encodeKey(prefixEntry, l.firstIndex), encodeKey(prefixEntry, change.CompactIndex+1))
-				l.firstIndex = change.CompactIndex + 1
+				firstIndex := change.Checkpoint.GetPosition().GetIndex() + 1
+				w.deleteRange(encodeKey(prefixEntry, l.firstIndex), encodeKey(prefixEntry, firstIndex))
+				l.firstIndex = firstIndex
 			}
 			if change.TruncateIndex != 0 {
 				l.truncateEntries(w, change.TruncateIndex)

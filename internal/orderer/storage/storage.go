@@ -70,11 +70,11 @@ func Open(options Options) (*Storage, error) {
 	if err := checkIdentity(identity, options); err != nil {
 		return nil, fmt.Errorf("open %s: %w", directory, err)
 	}
-	log, err := openDatabase(options, fs.PathJoin(directory, "log"))
+	log, err := openDatabase(options, fs.PathJoin(directory, "log"), logMemtableBytes)
 	if err != nil {
 		return nil, err
 	}
-	chain, err := openDatabase(options, fs.PathJoin(directory, "chain"))
+	chain, err := openDatabase(options, fs.PathJoin(directory, "chain"), chainMemtableBytes)
 	if err != nil {
 		return nil, errors.Join(err, log.close())
 	}

@@ -1,0 +1,70 @@
+package follower
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/simulator"
+	"github.com/pollard-pay/pollard/internal/wire"
+)
+
+// The tests of package orderer cover the rest of this package, against real orderers.
+
+func openTestWitness(scheduler *simulator.Scheduler, disk *simulator.Disk, chainID block.Hash) (*witness, *simulator.Process, error) {
+	process := scheduler.NewProcess()
+	w, err := openWitness(process.NewLoop(""), disk.Mount(process), "/node/follower", chainID, newMetrics(nil).witnessSeconds)
+	return w, process, err
+}
+
+func TestWitnessRecordSurvivesPowerLossOnceItsCallbackRan(t *testing.T) {
+	scheduler := simulator.NewScheduler(1)
+	disk := scheduler.NewDisk()
+	var next, durable uint64
+	for range 50 {
+		w, process, err := openTestWitness(scheduler, disk, block.Hash{1})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if least := min(w.record.position.GetIndex(), w.record.fenceTerm, w.record.reservedTerm); least < durable {
+			t.Fatalf("record is %+v, expected each field to be at least %d", w.record, durable)
+		}
+		for range scheduler.Random.IntN(8) {
+			next++
+			value := next
+			w.raiseRecord(witnessRecord{position: &wire.LogPosition{Term: 1, Index: value}, fenceTerm: value, reservedTerm: value})
+			w.runWhenDurable(func() { durable = value })
+			scheduler.RunFor(scheduler.DrawDuration(0, time.Millisecond))
+		}
+		process.Kill()
+		disk.LosePower()
+	}
+	if _, _, err := openTestWitness(scheduler, disk, block.Hash{2}); err == nil || !strings.Contains(err.Error(), "belongs to chain") {
+		t.Errorf("error is %v, expected a refusal of another chain's file", err)
+	}
+}
+
+func FuzzDecodeWitnessSlot(f *testing.F) {
+	f.Add(encodeWitnessSlot(block.Hash{}, witnessRecord{position: &wire.LogPosition{Term: 2, Index: 300}, fenceTerm: 2})[:64])
+	f.Add([]byte{witnessFormatVersion + 1})
+	f.Fuzz(func(t *testing.T, content []byte) {
+		var slot [witnessSlotBytes]byte
+		const size = witnessSlotBytes - crc32.Size
+		copy(slot[:size], content)
+		binary.LittleEndian.PutUint32(slot[size:], crc32.ChecksumIEEE(slot[:size]))
+		record, err := decodeWitnessSlot(block.Hash{}, &slot)
+		if err != nil {
+			return
+		}
+		again, err := decodeWitnessSlot(block.Hash{}, (*[witnessSlotBytes]byte)(encodeWitnessSlot(block.Hash{}, record)))
+		if slot[0] != witnessFormatVersion || err != nil || !proto.Equal(again.position, record.position) ||
+			again.fenceTerm != record.fenceTerm || again.reservedTerm != record.reservedTerm {
+			t.Errorf("record %+v of version %d became %+v with error %v", record, slot[0], again, err)
+		}
+	})
+}
