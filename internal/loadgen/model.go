@@ -16,6 +16,9 @@ const (
 	// maxConcurrentScans limits the GetAccounts calls of a scan of the balances.
 	maxConcurrentScans = 12
 	maxQueuedTransfers = 512
+	// maxEnumeratedPayments is the size of a run beyond which the model tracks every account. Reading
+	// them all then takes about as long as finding those in use.
+	maxEnumeratedPayments = 20_000_000
 )
 
 // model holds the balances that the receipts imply. It assumes that no other client uses its accounts.
@@ -50,20 +53,18 @@ type headroomLimit struct {
 }
 
 // newModel tracks the accounts that the schedules use, among the first maxAccountCount.
-func newModel(space *accountSpace, schedules []schedule, maxAccountCount uint64) *model {
+func newModel(space *accountSpace, schedules []schedule, paymentCount float64, maxAccountCount uint64) *model {
 	size := min(slices.Max(space.rowCounts)*uint64(len(space.rowCounts)), maxAccountCount)
 	m := &model{
 		space: space, accounts: make([]modelAccount, size), tracked: make([]bool, size),
 		headroomLimits: map[uint64]headroomLimit{},
 	}
-	// With more payments than accounts, tracking all accounts is cheaper than enumerating the payments.
-	remainingCount := max(size, 1<<20)
+	if paymentCount > maxEnumeratedPayments {
+		m.trackAllAccounts()
+		return m
+	}
 	for _, payments := range schedules {
 		for next := range payments {
-			if remainingCount--; remainingCount == 0 {
-				m.trackAllAccounts()
-				return m
-			}
 			for _, account := range [...]uint64{next.from, next.to} {
 				if index := m.getIndex(account); index < size {
 					m.tracked[index] = true

@@ -73,7 +73,7 @@ func (r *run) prepareModel(ctx context.Context) error {
 	}
 	r.recorder = &recorder{
 		Measurements: results, lastAcceptances: make([]time.Duration, len(routing.Shards)),
-		checker: checker{results: results, model: newModel(space, r.schedules, r.CheckedAccounts)},
+		checker: checker{results: results, model: newModel(space, r.schedules, r.Rate*(r.Warmup+r.Duration).Seconds(), r.CheckedAccounts)},
 	}
 	if r.Trace != nil {
 		r.recorder.outcomes = map[client.Key]outcome{}
