@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -16,12 +17,17 @@ import (
 	"github.com/pollard-pay/pollard/internal/nodepool"
 )
 
-// maxMergedCredits stops the merging of calls once a batch has this many credits of splits, which
-// bounds the size of the message.
-const maxMergedCredits = 8192
+const (
+	// maxMergedCredits stops the merging of calls once a batch has this many credits of splits, which
+	// bounds the size of the message.
+	maxMergedCredits = 8192
+	// mergeInterval is the pause after a batch that emptied the queue. Without it, a busy client pays for
+	// system calls and wakeups on both sides for nearly every transfer: see journal/sdk.md.
+	mergeInterval = 250 * time.Microsecond
+)
 
-// submitStream is one SubmitTransfers stream. Its sender has no timer: it sends whatever was queued
-// while it sent the previous batch, so batches grow with the load and a lone call is not delayed.
+// submitStream is one SubmitTransfers stream. A call on an idle stream is sent at once, and each later
+// batch holds whatever was queued since the previous one, so batches grow with the load.
 type submitStream struct {
 	client *Client
 	target nodepool.Target
@@ -150,9 +156,13 @@ func (s *submitStream) sendBatches(ctx context.Context, stream pollardv1connect.
 		s.target.AddRequests(1)
 		s.mutex.Lock()
 		s.batches[request.BatchId] = batch
+		isDrained := len(s.queue) == 0
 		s.mutex.Unlock()
 		if err := stream.Send(request); err != nil {
 			return err
+		}
+		if isDrained {
+			time.Sleep(mergeInterval)
 		}
 	}
 }
