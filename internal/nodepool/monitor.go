@@ -155,7 +155,7 @@ func (p *Pool) startProbe(node *Node) bool {
 		ctx, cancel := context.WithTimeout(p.ctx, probeTimeout)
 		defer cancel()
 		startedAt := time.Now()
-		routing, err := pollardv1connect.NewLedgerServiceClient(node.Calls).GetRouting(ctx, &pollardv1.GetRoutingRequest{})
+		routing, err := pollardv1connect.NewLedgerServiceClient(node.probes).GetRouting(ctx, &pollardv1.GetRoutingRequest{})
 		p.finishProbe(node, routing, time.Since(startedAt), err)
 	}()
 	return true

@@ -1,14 +1,12 @@
 package nodepool
 
 import (
-	"crypto/tls"
+	"context"
 	"fmt"
 	"net"
-	"net/http"
 	"net/url"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
@@ -17,21 +15,16 @@ import (
 	"github.com/pollard-pay/pollard/internal/apicodec"
 )
 
-const (
-	// connectionTimeout bounds a dial, a TLS handshake and the answer to an HTTP/2 ping.
-	connectionTimeout = 5 * time.Second
-	// maxResponseBytes limits one response message.
-	maxResponseBytes = 64 << 20
-)
+// maxResponseBytes limits one response message.
+const maxResponseBytes = 64 << 20
 
 // Node is the connection to one endpoint.
 type Node struct {
 	Endpoint string
-	// Calls and Streams use separate TCP connections, so that the flow control of a saturated stream
-	// delays no read and no probe.
-	Calls, Streams *connect.Client
+	// These use separate TCP connections, so that a saturated stream delays no read, and no backlog delays
+	// a probe.
+	Calls, Streams, probes *connect.Client
 
-	transports []*http.Transport
 	// requestCount counts the requests that await an answer.
 	requestCount atomic.Int64
 	// answered is set by each answer and cleared by each tick of the monitor.
@@ -58,40 +51,13 @@ func normalizeEndpoint(endpoint string) (string, error) {
 	return strings.TrimRight(parsed.String(), "/"), nil
 }
 
-func newNode(endpoint string, options *Options) *Node {
-	node := &Node{Endpoint: endpoint}
-	node.Calls = node.newClient(options)
-	node.Streams = node.newClient(options)
-	return node
-}
-
-func (n *Node) newClient(options *Options) *connect.Client {
-	var protocols http.Protocols
-	protocols.SetHTTP2(true)
-	protocols.SetUnencryptedHTTP2(true)
-	transport := &http.Transport{
-		Protocols:           &protocols,
-		DialContext:         (&net.Dialer{Timeout: connectionTimeout}).DialContext,
-		TLSClientConfig:     &tls.Config{RootCAs: options.RootCAs, MinVersion: tls.VersionTLS12},
-		TLSHandshakeTimeout: connectionTimeout,
-		DisableCompression:  true,
-		HTTP2:               &http.HTTP2Config{SendPingTimeout: connectionTimeout, PingTimeout: connectionTimeout},
-	}
-	n.transports = append(n.transports, transport)
-	httpClient := &authorizingClient{transport: transport, authorization: "Bearer " + options.Token}
-	return connect.NewClient(connecthttp.NewTransport(httpClient, n.Endpoint, append([]connecthttp.Option{
+func newNode(ctx context.Context, endpoint string, options *Options) *Node {
+	transportOptions := append([]connecthttp.Option{
 		connecthttp.WithCodecs(apicodec.Binary, connectproto.NewJSONCodec()),
 		connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(maxResponseBytes),
-	}, options.Transport...)...))
-}
-
-// authorizingClient adds the token to each request. It follows no redirect.
-type authorizingClient struct {
-	transport     http.RoundTripper
-	authorization string
-}
-
-func (c *authorizingClient) Do(request *http.Request) (*http.Response, error) {
-	request.Header.Set("Authorization", c.authorization)
-	return c.transport.RoundTrip(request)
+	}, options.Transport...)
+	newClient := func() *connect.Client {
+		return connect.NewClient(connecthttp.NewTransport(newConnectionSet(ctx, options), endpoint, transportOptions...))
+	}
+	return &Node{Endpoint: endpoint, Calls: newClient(), Streams: newClient(), probes: newClient()}
 }

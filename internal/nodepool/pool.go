@@ -88,13 +88,14 @@ func New(options Options) (*Pool, error) {
 		return nil, errors.New("endpoints is empty")
 	}
 	p := &Pool{options: options, byEndpoint: map[string]*Node{}}
+	p.ctx, p.cancel = context.WithCancelCause(context.Background())
 	// The random order spreads many clients' first requests over the nodes.
 	for _, index := range rand.Perm(len(options.Endpoints)) {
 		if err := p.addNode(options.Endpoints[index]); err != nil {
+			p.Close()
 			return nil, err
 		}
 	}
-	p.ctx, p.cancel = context.WithCancelCause(context.Background())
 	p.used.Store(true)
 	go p.runMonitor()
 	return p, nil
@@ -106,7 +107,7 @@ func (p *Pool) addNode(endpoint string) error {
 		return err
 	}
 	if p.byEndpoint[normalized] == nil {
-		p.byEndpoint[normalized] = newNode(normalized, &p.options)
+		p.byEndpoint[normalized] = newNode(p.ctx, normalized, &p.options)
 		p.nodes = append(p.nodes, p.byEndpoint[normalized])
 	}
 	p.byEndpoint[endpoint] = p.byEndpoint[normalized]
@@ -119,11 +120,6 @@ func (p *Pool) Close() {
 	defer p.mutex.Unlock()
 	p.routes.Store(nil)
 	p.cancel(ErrClosed)
-	for _, node := range p.nodes {
-		for _, transport := range node.transports {
-			transport.CloseIdleConnections()
-		}
-	}
 }
 
 // GetRoutes returns the routing table, or nil if no node is available. The error is set if a request

@@ -1,0 +1,119 @@
+package nodepool
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// connectionTimeout bounds the opening of a connection and the answer to an HTTP/2 ping.
+	connectionTimeout = 5 * time.Second
+	// maxConnectionRequests is the load from which another connection is opened, since one goroutine on each
+	// side handles all frames of a connection.
+	maxConnectionRequests = 2000
+	maxConnections        = 256
+)
+
+var defaultPorts = map[string]string{"http": "80", "https": "443"}
+
+// connectionSet sends requests to one endpoint over HTTP/2, with the token. It opens one connection at a
+// time. http.Transport opens one for every request that finds the others full, which under load
+// saturates both sides with handshakes: see journal/sdk.md.
+type connectionSet struct {
+	// ctx ends when the pool is closed.
+	ctx           context.Context
+	transport     *http.Transport
+	authorization string
+
+	// dialPermit is a mutex whose waiters can be cancelled. Only its holder replaces connections.
+	dialPermit  chan struct{}
+	connections atomic.Pointer[[]*http.ClientConn]
+}
+
+func newConnectionSet(ctx context.Context, options *Options) *connectionSet {
+	var protocols http.Protocols
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
+	s := &connectionSet{ctx: ctx, authorization: "Bearer " + options.Token, transport: &http.Transport{
+		Protocols:          &protocols,
+		TLSClientConfig:    &tls.Config{RootCAs: options.RootCAs, MinVersion: tls.VersionTLS12},
+		DisableCompression: true,
+		HTTP2:              &http.HTTP2Config{SendPingTimeout: connectionTimeout, PingTimeout: connectionTimeout},
+	}}
+	s.dialPermit = make(chan struct{}, 1)
+	s.connections.Store(new([]*http.ClientConn))
+	context.AfterFunc(ctx, s.closeConnections)
+	return s
+}
+
+// Do implements connecthttp.HTTPClient. It follows no redirect.
+func (s *connectionSet) Do(request *http.Request) (*http.Response, error) {
+	connection, err := s.reserveConnection(request)
+	if err != nil {
+		if request.Body != nil {
+			_ = request.Body.Close()
+		}
+		return nil, err
+	}
+	request.Header.Set("Authorization", s.authorization)
+	return connection.RoundTrip(request)
+}
+
+func (s *connectionSet) reserveConnection(request *http.Request) (*http.ClientConn, error) {
+	if connections := *s.connections.Load(); len(connections) > 0 {
+		if connection := connections[rand.IntN(len(connections))]; tryReserve(connection) {
+			return connection, nil
+		}
+	}
+	select {
+	case s.dialPermit <- struct{}{}:
+		defer func() { <-s.dialPermit }()
+	case <-request.Context().Done():
+		return nil, request.Context().Err()
+	}
+	for _, connection := range slices.Backward(*s.connections.Load()) {
+		if tryReserve(connection) {
+			return connection, nil
+		}
+	}
+	return s.openConnection(request.Context(), request.URL)
+}
+
+func tryReserve(connection *http.ClientConn) bool {
+	return connection.InFlight() < maxConnectionRequests && connection.Reserve() == nil
+}
+
+// openConnection returns a new connection with one reservation. The caller holds dialPermit.
+func (s *connectionSet) openConnection(ctx context.Context, target *url.URL) (*http.ClientConn, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectionTimeout)
+	defer cancel()
+	connections := slices.DeleteFunc(slices.Clone(*s.connections.Load()), func(c *http.ClientConn) bool { return c.Err() != nil })
+	address := net.JoinHostPort(target.Hostname(), cmp.Or(target.Port(), defaultPorts[target.Scheme]))
+	if len(connections) >= maxConnections {
+		return nil, fmt.Errorf("all %d connections to %s are full", maxConnections, address)
+	}
+	connection, err := s.transport.NewClientConn(ctx, target.Scheme, address)
+	if err != nil {
+		return nil, err
+	}
+	s.connections.Store(new(append(connections, connection)))
+	if s.ctx.Err() != nil {
+		s.closeConnections()
+	}
+	return connection, connection.Reserve()
+}
+
+func (s *connectionSet) closeConnections() {
+	for _, connection := range *s.connections.Load() {
+		_ = connection.Close()
+	}
+}
