@@ -1,0 +1,163 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/eventloop"
+	"github.com/pollard-pay/pollard/internal/follower"
+	"github.com/pollard-pay/pollard/internal/ledger"
+	"github.com/pollard-pay/pollard/internal/ordering"
+	"github.com/pollard-pay/pollard/internal/router"
+	"github.com/pollard-pay/pollard/internal/shard"
+	"github.com/pollard-pay/pollard/internal/wire"
+)
+
+// idleInterval bounds how long an idle host keeps old updates from being freed.
+const idleInterval = 500 * time.Millisecond
+
+// linkedUpdate is an element of the list of chain updates that all hosts of a node share.
+type linkedUpdate struct {
+	follower.Update
+	next atomic.Pointer[linkedUpdate]
+}
+
+// host is the loop of one shard on one node. It applies all new chain updates before each task, so every
+// task sees the newest chain, while a block wakes only the host of its own shard instead of all.
+type host struct {
+	eventloop.Loop
+	node  *Node
+	shard block.ShardID
+	// wantsEveryUpdate is set while a read waits for a height.
+	wantsEveryUpdate atomic.Bool
+
+	appliedUpdate *linkedUpdate
+	router        *router.Router
+	replica       *shard.Replica
+	// isRemoving is set while a replica's directory is being deleted.
+	isRemoving bool
+	takenEpoch block.Epoch
+}
+
+func newHost(node *Node, id block.ShardID) *host {
+	options := &node.options
+	h := &host{Loop: options.Runtime.NewLoop("shard"), node: node, shard: id, appliedUpdate: node.newestUpdate}
+	h.router = router.New(router.Options{
+		Name: options.Name, Incarnation: node.incarnation, Shard: id, Loop: h, Network: options.Network,
+		Chain: node.follower, Logger: options.Logger,
+	})
+	eventloop.Repeat(h, idleInterval, func() bool { return true })
+	return h
+}
+
+func (h *host) Post(task func()) { h.Loop.Post(h.wrapTask(task)) }
+
+func (h *host) AfterFunc(delay time.Duration, task func()) func() {
+	return h.Loop.AfterFunc(delay, h.wrapTask(task))
+}
+
+func (h *host) Go(work, done func()) {
+	if done != nil {
+		done = h.wrapTask(done)
+	}
+	h.Loop.Go(work, done)
+}
+
+func (h *host) wake() { h.Post(func() {}) }
+
+func (h *host) wrapTask(task func()) func() {
+	return func() {
+		h.applyUpdates()
+		task()
+		if hasWaiters := h.replica != nil && h.replica.HasHeightWaiters(); hasWaiters != h.wantsEveryUpdate.Load() {
+			h.wantsEveryUpdate.Store(hasWaiters)
+			// An update that was published before the store did not wake this host.
+			h.applyUpdates()
+		}
+	}
+}
+
+func (h *host) applyUpdates() {
+	for next := h.appliedUpdate.next.Load(); next != nil; next = h.appliedUpdate.next.Load() {
+		update := &next.Update
+		switch {
+		case h.replica != nil && h.isUnplacedBy(update):
+			h.removeReplica()
+		case h.replica != nil:
+			h.replica.ApplyUpdate(update)
+		case update.Snapshot != nil && h.isPlacedHere(update.View.Config):
+			if h.isRemoving {
+				return
+			}
+			h.createReplica(update.Snapshot)
+		}
+		h.appliedUpdate, h.router.Local = next, h.replica
+		h.router.ApplyUpdate(update)
+	}
+}
+
+func (h *host) isPlacedHere(config *wire.Config) bool {
+	placement, name := config.GetPlacements()[h.shard], h.node.options.Name
+	return slices.Contains(placement.GetReplicas(), name) || slices.Contains(placement.GetLearners(), name)
+}
+
+func (h *host) isUnplacedBy(update *follower.Update) bool {
+	return update.Snapshot != nil && !h.isPlacedHere(update.View.Config) ||
+		slices.ContainsFunc(update.Events, func(event ordering.Event) bool { return event.Config != nil && !h.isPlacedHere(event.Config) })
+}
+
+func (h *host) createReplica(snapshot *ordering.Snapshot) {
+	node, options := h.node, &h.node.options
+	h.replica = shard.NewReplica(shard.Options{
+		Name: options.Name, Incarnation: node.incarnation, Shard: h.shard, Loop: h, Network: options.Network,
+		Chain: node.follower, Dispatcher: node.dispatcher,
+		FS: options.FS, Directory: GetShardDirectory(options.FS, options.Directory, h.shard),
+		LoadGenesis: func() (*ledger.State, error) { return options.LoadGenesis(h.shard) },
+		TakeEpoch:   h.takeEpoch, GetCondition: node.getCondition,
+		Logger: options.Logger, Metrics: node.shardMetrics, Tuning: options.Tuning,
+	}, snapshot)
+}
+
+func (h *host) removeReplica() {
+	h.node.options.Logger.Info("removing a replica that the chain no longer places here", "shard", h.shard)
+	removed := h.replica
+	h.replica, h.router.Local, h.isRemoving = nil, nil, true
+	removed.Remove(func() {
+		h.isRemoving = false
+		h.wake()
+	})
+}
+
+func (h *host) takeEpoch(epoch block.Epoch) bool {
+	isNew := epoch > h.takenEpoch
+	h.takenEpoch = max(h.takenEpoch, epoch)
+	return isNew
+}
+
+// postToReplica runs task if the node hosts the shard.
+func (h *host) postToReplica(task func(*shard.Replica)) {
+	h.Post(func() {
+		if h.replica != nil {
+			task(h.replica)
+		}
+	})
+}
+
+func (h *host) postMessage(from string, message proto.Message) {
+	h.Post(func() {
+		if !h.router.HandleMessage(from, message) && h.replica != nil {
+			h.replica.HandleMessage(from, message)
+		}
+	})
+}
+
+// GetShardDirectory returns the directory of a shard's store within a node's data directory.
+func GetShardDirectory(fs vfs.FS, dataDirectory string, id block.ShardID) string {
+	return fs.PathJoin(dataDirectory, fmt.Sprintf("shard-%04d", id))
+}

@@ -1,0 +1,82 @@
+package node
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/shard"
+	"github.com/pollard-pay/pollard/internal/wire"
+)
+
+// survey collects the reports of all nodes.
+type survey struct {
+	awaitedNodes  []string
+	reports       []*wire.ReplicaReport
+	cancelTimeout func()
+	done          func([]*wire.ReplicaReport)
+}
+
+// GetReplicaReports calls done with the reports of every node that answers within timeout.
+func (n *Node) GetReplicaReports(timeout time.Duration, done func([]*wire.ReplicaReport)) {
+	n.loop.Post(func() {
+		id := n.loop.Random()
+		current := &survey{done: done, awaitedNodes: []string{n.options.Name}}
+		current.cancelTimeout = n.loop.AfterFunc(timeout, func() { n.finishSurvey(id) })
+		n.surveys[id] = current
+		n.collectLocalReports(func(reports []*wire.ReplicaReport) {
+			n.loop.Post(func() { n.handleReportReply(n.options.Name, &wire.ReportReply{Id: id, Reports: reports}) })
+		})
+		config := n.options.Genesis.GetConfig()
+		if view := n.follower.View(); view != nil {
+			config = view.Config
+		}
+		for _, member := range config.GetNodes() {
+			if member.GetName() != n.options.Name {
+				current.awaitedNodes = append(current.awaitedNodes, member.GetName())
+				n.options.Network.Send(member.GetName(), &wire.ReportRequest{Id: id})
+			}
+		}
+	})
+}
+
+func (n *Node) handleReportReply(from string, reply *wire.ReportReply) {
+	current := n.surveys[reply.GetId()]
+	if current == nil || !slices.Contains(current.awaitedNodes, from) {
+		return
+	}
+	current.reports = append(current.reports, reply.GetReports()...)
+	current.awaitedNodes = slices.DeleteFunc(current.awaitedNodes, func(name string) bool { return name == from })
+	if len(current.awaitedNodes) == 0 {
+		current.cancelTimeout()
+		n.finishSurvey(reply.GetId())
+	}
+}
+
+func (n *Node) finishSurvey(id uint64) {
+	finished := n.surveys[id]
+	delete(n.surveys, id)
+	finished.done(finished.reports)
+}
+
+func (n *Node) collectLocalReports(done func([]*wire.ReplicaReport)) {
+	mapReplicas(n, (*shard.Replica).CreateReport, func(reports []*wire.ReplicaReport) {
+		done(slices.DeleteFunc(reports, func(report *wire.ReplicaReport) bool { return report == nil }))
+	})
+}
+
+// mapReplicas calls done with get's result for each shard, or the zero value where the node has no replica.
+func mapReplicas[T any](n *Node, get func(*shard.Replica) T, done func([]T)) {
+	results := make([]T, len(n.hosts))
+	var resultCount atomic.Int64
+	for index, current := range n.hosts {
+		current.Post(func() {
+			if current.replica != nil {
+				results[index] = get(current.replica)
+			}
+			if resultCount.Add(1) == int64(len(results)) {
+				done(results)
+			}
+		})
+	}
+}

@@ -1,0 +1,86 @@
+package node
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/receipt"
+	"github.com/pollard-pay/pollard/internal/router"
+	"github.com/pollard-pay/pollard/internal/wire"
+)
+
+// Submit routes operations of any kinds to their shards, which must exist. The caller must not modify
+// them afterwards. deliver is called concurrently and must not keep its argument. Each operation gets
+// exactly one update with Last set, within options.Timeout.
+func (n *Node) Submit(operations []block.Operation, options receipt.Options, deliver func([]receipt.Update)) {
+	getShard := func(operation *block.Operation) block.ShardID { return operation.Shard(len(n.hosts)) }
+	groupByShard(operations, len(n.hosts), getShard, func(shard block.ShardID, group []block.Operation, indexes []int32) {
+		target := n.hosts[shard]
+		target.Post(func() { target.router.Submit(group, indexes, options, deliver) })
+	})
+}
+
+// Lookup calls done with one receipt for each lookup, in order.
+func (n *Node) Lookup(lookups []receipt.Lookup, timeout time.Duration, done func([]receipt.Receipt)) {
+	if len(lookups) == 0 {
+		done(nil)
+		return
+	}
+	receipts := make([]receipt.Receipt, len(lookups))
+	var answeredCount atomic.Int64
+	getShard := func(lookup *receipt.Lookup) block.ShardID { return lookup.Key.From.Shard(len(n.hosts)) }
+	groupByShard(lookups, len(n.hosts), getShard, func(shard block.ShardID, group []receipt.Lookup, indexes []int32) {
+		target := n.hosts[shard]
+		target.Post(func() {
+			target.router.Lookup(group, timeout, func(answers []receipt.Receipt) {
+				for position, index := range indexes {
+					receipts[index] = answers[position]
+				}
+				if answeredCount.Add(int64(len(answers))) == int64(len(receipts)) {
+					done(receipts)
+				}
+			})
+		})
+	})
+}
+
+// Query has request answered by a replica of shard that has applied height, a local one if possible.
+func (n *Node) Query(shard block.ShardID, height block.Height, request *wire.ShardQuery, timeout time.Duration, done func(*wire.ShardAnswer, error)) {
+	target := n.hosts[shard]
+	target.Post(func() { target.router.Query(height, request, timeout, done) })
+}
+
+// firstIndex is the list of indexes of every call with a single item.
+var firstIndex = []int32{0}
+
+// groupByShard calls visit with each shard's items in their original order, and with their indexes in
+// items. It splits groups that exceed router.MaxBatchSize.
+func groupByShard[T any](items []T, shardCount int, getShard func(*T) block.ShardID, visit func(block.ShardID, []T, []int32)) {
+	if len(items) == 1 {
+		visit(getShard(&items[0]), items, firstIndex)
+		return
+	}
+	// This is a counting sort. After it, offsets[shard] is the end of that shard's group.
+	offsets := make([]int32, shardCount+1)
+	for index := range items {
+		offsets[getShard(&items[index])+1]++
+	}
+	for shard := range shardCount {
+		offsets[shard+1] += offsets[shard]
+	}
+	sorted, indexes := make([]T, len(items)), make([]int32, len(items))
+	for index := range items {
+		offset := &offsets[getShard(&items[index])]
+		sorted[*offset], indexes[*offset] = items[index], int32(index)
+		*offset++
+	}
+	var start int32
+	for shard, groupEnd := range offsets[:shardCount] {
+		for start < groupEnd {
+			end := min(groupEnd, start+router.MaxBatchSize)
+			visit(block.ShardID(shard), sorted[start:end], indexes[start:end])
+			start = end
+		}
+	}
+}

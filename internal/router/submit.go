@@ -1,0 +1,226 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/receipt"
+	"github.com/pollard-pay/pollard/internal/shard"
+	"github.com/pollard-pay/pollard/internal/wire"
+)
+
+type slotState uint8
+
+const (
+	// slotUnanswered needs a leader's answer.
+	slotUnanswered slotState = iota
+	// slotPending has a pending receipt and waits for the chain.
+	slotPending
+	slotFinished
+)
+
+// slot is the progress of one operation.
+type slot struct {
+	pending receipt.Receipt
+	state   slotState
+	// wasForwarded and wasResent record the first and any later forward. After a resend, a temporary
+	// refusal says nothing about the earlier forward, so it is not passed on.
+	wasForwarded, wasResent bool
+}
+
+// submission is the part of one call that belongs to this shard.
+type submission struct {
+	operations []block.Operation
+	// indexes has each operation's index in the call.
+	indexes  []int32
+	slots    []slot
+	options  receipt.Options
+	deadline time.Time
+	deliver  func([]receipt.Update)
+
+	unansweredCount, unfinishedCount int
+
+	// The newest forward has forwardID and holds the operations at forwardedPositions, or all if that is
+	// nil. It is repeated at retryTime.
+	forwardID          uint64
+	forwardedPositions []int
+	retryTime          time.Time
+	attemptCount       int
+}
+
+// Submit routes operations to the leader. deliver gets their receipts under the given indexes, and must
+// neither keep the slice nor call the router.
+func (r *Router) Submit(operations []block.Operation, indexes []int32, options receipt.Options, deliver func([]receipt.Update)) {
+	now := r.Loop.Now()
+	current := &submission{
+		operations: operations, indexes: indexes, slots: make([]slot, len(operations)), options: options,
+		deadline: computeDeadline(now, options.Timeout), deliver: deliver,
+		unansweredCount: len(operations), unfinishedCount: len(operations),
+	}
+	if r.unansweredCount += len(operations); r.unansweredCount > maxUnansweredOperations {
+		r.abandonSubmission(current, receipt.RefusalOverloaded)
+		return
+	}
+	r.forwardSubmission(current, now)
+	if current.unfinishedCount > 0 {
+		r.submissions = append(r.submissions, current)
+		r.startTicking()
+	}
+}
+
+// forwardSubmission sends the unanswered operations to the leader of the current epoch.
+func (r *Router) forwardSubmission(current *submission, now time.Time) {
+	if current.unansweredCount == 0 || r.status.Epoch == 0 {
+		return
+	}
+	// An operation that is pending in an ended epoch may yet need a resend, ahead of its payer's later ones.
+	if current.unansweredCount < current.unfinishedCount && slices.ContainsFunc(current.slots, func(other slot) bool {
+		return other.state == slotPending && other.pending.Epoch < r.status.Epoch
+	}) {
+		return
+	}
+	operations := current.operations
+	current.forwardedPositions = nil
+	isPartial := current.unansweredCount < len(operations)
+	if isPartial {
+		operations = make([]block.Operation, 0, current.unansweredCount)
+	}
+	for position := range current.slots {
+		if slot := &current.slots[position]; slot.state == slotUnanswered {
+			slot.wasForwarded, slot.wasResent = true, slot.wasForwarded
+			if isPartial {
+				operations = append(operations, current.operations[position])
+				current.forwardedPositions = append(current.forwardedPositions, position)
+			}
+		}
+	}
+	delete(r.forwards, current.forwardID)
+	id := r.allocateID()
+	current.forwardID, current.retryTime = id, now.Add(computeRetryDelay(current.attemptCount))
+	current.attemptCount++
+	r.forwards[id] = current
+
+	if r.status.Leader != r.Name {
+		r.Network.Send(r.status.Leader, &wire.ForwardRequest{
+			Shard: uint32(r.Shard), Incarnation: r.Incarnation, Id: id, Epoch: uint64(r.status.Epoch),
+			Admin: current.options.Admin, Operations: block.EncodeOperations(operations),
+		})
+	} else if r.Local != nil {
+		r.Local.Execute(&shard.Forward{
+			Incarnation: r.Incarnation, ID: id, Epoch: r.status.Epoch, Admin: current.options.Admin, Operations: operations,
+			Reply: func(updates []receipt.Update) { r.handleForwardReply(id, updates) },
+		})
+	}
+}
+
+func (r *Router) handleForwardReply(id uint64, updates []receipt.Update) {
+	current := r.forwards[id]
+	if current == nil {
+		return
+	}
+	for index := range updates {
+		position, answer := updates[index].Index, &updates[index].Receipt
+		if positions := current.forwardedPositions; position < len(positions) {
+			position = positions[position]
+		} else if positions != nil || position >= len(current.slots) {
+			continue
+		}
+		slot := &current.slots[position]
+		switch {
+		case slot.state != slotUnanswered, slot.wasResent && answer.Refusal.IsTemporary():
+		case answer.Status.IsPending() && current.options.Wait != receipt.WaitAccepted:
+			r.setState(current, position, slotPending)
+			slot.pending = *answer
+			r.watchBlock(current, answer.Epoch, answer.Number)
+			if current.options.Wait == receipt.WaitOutcome {
+				r.queueUpdate(current, position, answer)
+			}
+		default:
+			r.finishOperation(current, position, answer)
+		}
+	}
+	r.flushUpdates(current)
+}
+
+func (r *Router) setState(current *submission, position int, state slotState) {
+	change := 0
+	if current.slots[position].state == slotUnanswered {
+		change--
+	}
+	switch state {
+	case slotUnanswered:
+		change++
+	case slotFinished:
+		current.unfinishedCount--
+	case slotPending:
+	}
+	current.slots[position].state = state
+	current.unansweredCount += change
+	r.unansweredCount += change
+}
+
+func (r *Router) finishOperation(current *submission, position int, answer *receipt.Receipt) {
+	r.setState(current, position, slotFinished)
+	r.queueUpdate(current, position, answer)
+}
+
+func (r *Router) queueUpdate(current *submission, position int, answer *receipt.Receipt) {
+	update := receipt.Update{Index: int(current.indexes[position]), Last: current.slots[position].state == slotFinished, Receipt: *answer}
+	if answer.Status.IsPending() {
+		// If the block is dropped, the next creation gets the same account ID.
+		update.Account = 0
+	}
+	r.updateBuffer = append(r.updateBuffer, update)
+}
+
+func (r *Router) flushUpdates(current *submission) {
+	if current.unansweredCount == 0 {
+		delete(r.forwards, current.forwardID)
+	}
+	if len(r.updateBuffer) > 0 {
+		current.deliver(r.updateBuffer)
+		r.updateBuffer = r.updateBuffer[:0]
+	}
+	if current.unfinishedCount == 0 {
+		*current = submission{}
+	}
+}
+
+// abandonSubmission ends every unfinished operation with what is known about it. Only an operation that
+// never left this node can be refused.
+func (r *Router) abandonSubmission(current *submission, refusal receipt.Refusal) {
+	refused, unknown := receipt.NewRefused(r.Shard, refusal), receipt.Receipt{Status: receipt.StatusUnknown, Shard: r.Shard}
+	for position := range current.slots {
+		switch slot := &current.slots[position]; {
+		case slot.state == slotFinished:
+		case slot.state == slotPending:
+			r.finishOperation(current, position, &slot.pending)
+		case slot.wasForwarded:
+			r.finishOperation(current, position, &unknown)
+		default:
+			r.finishOperation(current, position, &refused)
+		}
+	}
+	r.flushUpdates(current)
+}
+
+func (s *submission) isFinished() bool { return s.unfinishedCount == 0 }
+
+func (r *Router) tickSubmissions(now time.Time) {
+	hasAbandoned := false
+	for _, current := range r.submissions {
+		switch {
+		case current.isFinished():
+		case !now.Before(current.deadline):
+			r.abandonSubmission(current, receipt.RefusalUnavailable)
+			hasAbandoned = true
+		case current.unansweredCount > 0 && !now.Before(current.retryTime):
+			r.forwardSubmission(current, now)
+		}
+	}
+	r.submissions = slices.DeleteFunc(r.submissions, (*submission).isFinished)
+	if hasAbandoned {
+		r.pruneWatches()
+	}
+}

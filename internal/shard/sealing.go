@@ -1,0 +1,144 @@
+package shard
+
+import (
+	"sort"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/block"
+)
+
+// prepareBlock makes sure that an open block can take the operation. It returns false at the backlog cap.
+func (l *leader) prepareBlock(operation *block.Operation) bool {
+	if l.builder.IsOpen() {
+		// An operation that has just expired needs a block whose timestamp shows that.
+		expiresAt := operation.GetDetails().ExpiresAt
+		if l.builder.HasRoom(operation) && (expiresAt <= l.openTimestamp || expiresAt > l.Chain.LedgerTime()) {
+			return true
+		}
+		l.sealBlock()
+	}
+	return l.openBlock(l.limits.weight)
+}
+
+// openBlock opens a block unless the backlog has reached weightLimit or the cap on blocks. The inbox
+// gets the first half of the block, so neither credits nor operations can starve the other.
+func (l *leader) openBlock(weightLimit int) bool {
+	if len(l.blocks) >= l.limits.blockCount || l.backlogWeight >= weightLimit {
+		return false
+	}
+	l.openTime, l.openTimestamp = l.Loop.Now(), l.Chain.LedgerTime()
+	l.builder.OpenBlock(l.openTimestamp)
+	l.consumeInbox(block.MaxSegmentCredits)
+	l.expireHolds(l.builder.Weight() + block.MaxWeight/8)
+	l.scheduleSeal()
+	return true
+}
+
+// scheduleSeal sets a timer for the shard's next turn. Turns are spread evenly over BlockInterval in
+// ledger time, which all nodes share, so provers get a steady flow of blocks.
+func (l *leader) scheduleSeal() {
+	if l.sealScheduled {
+		return
+	}
+	l.sealScheduled = true
+	offset := BlockInterval * time.Duration(l.Shard) / time.Duration(len(l.view.Shards))
+	phase := (time.Duration(l.openTimestamp%block.Timestamp(BlockInterval.Microseconds()))*time.Microsecond + offset) % BlockInterval
+	delay := BlockInterval - phase
+	// Ledger time is an estimate that can step back by a little, which must not repeat the last turn.
+	if l.openTime.Add(delay).Sub(l.lastTurnTime) < BlockInterval/4 {
+		delay = BlockInterval - l.openTime.Sub(l.lastTurnTime)
+	}
+	turnTime := l.openTime.Add(delay)
+	l.Loop.AfterFunc(delay, l.guard(func() {
+		l.sealScheduled, l.lastTurnTime = false, turnTime
+		l.sealBlock()
+	}))
+}
+
+// sealBlock fills the open block, if any, from the inbox and sends it on its way. It abandons an empty one.
+func (l *leader) sealBlock() {
+	if !l.builder.IsOpen() {
+		return
+	}
+	l.consumeInbox(block.MaxWeight)
+	if l.builder.Weight() == 0 {
+		l.builder.AbandonEmptyBlock()
+		return
+	}
+	sealed := &sealedBlock{
+		SealedBlock: l.builder.Seal(), configVersion: l.view.Config.GetVersion(), openTime: l.openTime, sealTime: l.Loop.Now(),
+	}
+	l.blocks = append(l.blocks, sealed)
+	l.backlogWeight += sealed.Header.Weight
+	l.nextNumber++
+	clear(l.openSegments)
+	l.openSegments = l.openSegments[:0]
+	l.Dispatcher.Enqueue(sealed.SealedBlock)
+	l.replicateBody(sealed)
+}
+
+// listUnconsumedSegments returns the inbox segments that are in no block yet.
+func (l *leader) listUnconsumedSegments() []block.InboxSegment {
+	return l.inbox[sort.Search(len(l.inbox), func(index int) bool { return l.inbox[index].Height > l.consumedHeight }):]
+}
+
+// consumeInbox credits segments until the open block would weigh more than weightLimit.
+func (l *leader) consumeInbox(weightLimit int) {
+	for _, segment := range l.listUnconsumedSegments() {
+		if l.builder.Weight()+len(segment.Credits) > weightLimit {
+			return
+		}
+		l.builder.ConsumeSegment(segment)
+		l.consumedHeight = segment.Height
+		l.openSegments = append(l.openSegments, block.ConsumedSegment{InboxSegment: segment})
+		l.refunds.recordCredits(segment.Credits)
+	}
+}
+
+// consumeInboxThrough credits every segment up to height. It returns false at the backlog cap.
+func (l *leader) consumeInboxThrough(height block.Height) bool {
+	return l.fillBlocks(l.limits.weight, func() bool {
+		segments := l.listUnconsumedSegments()
+		return len(segments) > 0 && segments[0].Height <= height
+	}, l.consumeInbox)
+}
+
+func (l *leader) hasExpiredHold(now block.Timestamp) bool {
+	expiry, exists := l.builder.NextHoldExpiry()
+	return exists && expiry <= now
+}
+
+// expireHolds ends the holds that are past their expiry, until the open block weighs weightLimit.
+func (l *leader) expireHolds(weightLimit int) {
+	for l.builder.Weight() < weightLimit && l.hasExpiredHold(l.openTimestamp) {
+		l.builder.ExpireNextHold()
+	}
+}
+
+// runBackgroundWork consumes credits and expires holds without waiting for a request. It uses at most
+// three quarters of the backlog, so that it never causes the refusal of the shard's own operations.
+func (l *leader) runBackgroundWork() {
+	weightLimit := l.limits.weight * 3 / 4
+	l.fillBlocks(weightLimit, func() bool { return len(l.listUnconsumedSegments()) > 0 }, l.consumeInbox)
+	now := l.Chain.LedgerTime()
+	l.fillBlocks(weightLimit, func() bool {
+		if l.builder.IsOpen() {
+			return l.hasExpiredHold(l.openTimestamp)
+		}
+		return l.hasExpiredHold(now)
+	}, l.expireHolds)
+}
+
+// fillBlocks calls fill on as many blocks as it takes for hasWork to become false. The last one stays
+// open. It returns false if the backlog reaches weightLimit first.
+func (l *leader) fillBlocks(weightLimit int, hasWork func() bool, fill func(weightLimit int)) bool {
+	for hasWork() {
+		if !l.builder.IsOpen() && !l.openBlock(weightLimit) {
+			return false
+		}
+		if fill(block.MaxWeight); hasWork() {
+			l.sealBlock()
+		}
+	}
+	return true
+}
