@@ -123,7 +123,9 @@ func (m *member) noteIncarnation(sender *peer, incarnation uint64) {
 // below end in the configuration that they start from, so they need no log entry. The placeholder, which
 // acknowledges nothing, keeps each intermediate quorum from being smaller than a majority.
 func (m *member) resetProgress(voter *peer) {
-	applyChange := func(kind raftpb.ConfChangeType, id uint64) { m.raft.ApplyConfChange(&raftpb.ConfChange{Type: &kind, NodeId: &id}) }
+	applyChange := func(kind raftpb.ConfChangeType, id uint64) {
+		m.raft.ApplyConfChange(&raftpb.ConfChange{Type: &kind, NodeId: &id})
+	}
 	applyChange(raftpb.ConfChangeAddNode, placeholderID)
 	applyChange(raftpb.ConfChangeRemoveNode, voter.id)
 	applyChange(raftpb.ConfChangeAddNode, voter.id)

@@ -49,6 +49,10 @@ const (
 	RefusalUnknownAccount
 	// RefusalTreasury means that the payer is a treasury account and Options.Admin is not set.
 	RefusalTreasury
+	// RefusalArchived means that a refund's payment is in an archived block. With StatusUnknown it means
+	// that the key itself has a record there: the operation is not executed again, and its outcome is
+	// in the archive.
+	RefusalArchived
 	// RefusalOverloaded means that the shard's backlog is at its limit.
 	RefusalOverloaded
 	// RefusalInboxFull means that the inbox of the shard of Receipt.Account is at its limit.
@@ -61,8 +65,8 @@ const (
 )
 
 var refusalNames = [refusalCount]string{
-	"", "invalid", "conflict", "unknown_account", "treasury_requires_admin", "overloaded", "inbox_full",
-	"disk_full", "unavailable",
+	"", "invalid", "conflict", "unknown_account", "treasury_requires_admin", "archived", "overloaded",
+	"inbox_full", "disk_full", "unavailable",
 }
 
 func (r Refusal) String() string { return refusalNames[r] }

@@ -91,7 +91,9 @@ func (r *Router) Lookup(lookups []receipt.Lookup, timeout time.Duration, done fu
 					receipts[update.Index] = update.Receipt
 				}
 			}
-			return !slices.ContainsFunc(receipts, func(answer receipt.Receipt) bool { return answer.Status == receipt.StatusUnknown })
+			return !slices.ContainsFunc(receipts, func(answer receipt.Receipt) bool {
+				return answer.Status == receipt.StatusUnknown && answer.Refusal != receipt.RefusalArchived
+			})
 		},
 		finish: func() { done(receipts) },
 	})

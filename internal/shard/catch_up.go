@@ -94,6 +94,7 @@ func (r *Replica) publishAppliedState() {
 		r.bodies.discardedEpoch = status.Epoch
 		r.store.DiscardBodies(status.Epoch)
 	}
+	r.store.DropBodies(block.Height(r.view.Config.GetArchivedHeight()))
 	r.applied = query.View{
 		Store: r.store, Shard: r.Shard, ShardCount: len(r.view.Shards),
 		Height: r.view.Height, Number: status.Number, Inbox: r.inbox,

@@ -53,7 +53,7 @@ func (l *leader) findRecordedOutcomes(operations []block.Operation) ([]receipt.U
 			updates[index].Receipt = l.answerDuplicate(&operations[index], record.Operation, l.newOrderedReceipt(record))
 		}
 	}, func(index int) {
-		updates[index].Receipt = receipt.Receipt{Status: receipt.StatusUnknown, Shard: l.Shard}
+		updates[index].Receipt = l.newArchivedReceipt()
 	})
 	return updates, ok
 }
@@ -111,7 +111,7 @@ func (l *leader) decideOperation(operation *block.Operation, isAdmin bool, admis
 	}
 	if operation.Kind == block.KindRefund {
 		if operation = l.resolveRefund(operation); operation == nil {
-			return receipt.Receipt{Status: receipt.StatusUnknown, Shard: l.Shard}, true
+			return receipt.NewRefused(l.Shard, receipt.RefusalArchived), true
 		}
 	}
 	if !admission.isConfirmed && l.dependsOnNewCredits(operation) {
@@ -144,4 +144,8 @@ func (r *Replica) newOrderedReceipt(record store.Record) receipt.Receipt {
 	answer := receipt.NewPending(record.Operation, r.Shard, record.Epoch, record.Number)
 	answer.MarkOrdered(record.Height)
 	return answer
+}
+
+func (r *Replica) newArchivedReceipt() receipt.Receipt {
+	return receipt.Receipt{Status: receipt.StatusUnknown, Refusal: receipt.RefusalArchived, Shard: r.Shard}
 }

@@ -59,12 +59,12 @@ func (r *Replica) answerLookups(lookups []receipt.Lookup, confirmed *leader) []r
 		} else if record.Operation != nil && record.Operation.Kind != block.KindRefund {
 			answer.HoldEnding = record.Operation.Kind
 		}
-	}, func(index int) { updates[index].Receipt = receipt.Receipt{} }) {
+	}, func(index int) { updates[index].Receipt = r.newArchivedReceipt() }) {
 		return nil
 	}
 	return slices.DeleteFunc(updates, func(update receipt.Update) bool {
 		mayHaveEnded := isHold[update.Index] && update.HoldEnding == 0 && confirmed == nil
-		return update.Status == receipt.StatusUnknown || mayHaveEnded
+		return update.Receipt == receipt.Receipt{} || mayHaveEnded
 	})
 }
 
