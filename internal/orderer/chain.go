@@ -105,7 +105,8 @@ func (m *member) runQuery(query *wire.ChainQuery, done func(*wire.ChainReply)) {
 // handleChainQuery answers a node only from a complete chain. An orderer gets whatever records are stored,
 // since it verifies them.
 func (m *member) handleChainQuery(from wire.Peer, query *wire.ChainQuery) {
-	refusal, isNode := "", from.Role == wire.RoleNode
+	var refusal string
+	isNode := from.Role == wire.RoleNode
 	switch height := uint64(m.machine.state.Height); {
 	case m.chain.runningQueries >= maxRunningQueries:
 		refusal = fmt.Sprintf("%d queries are running", maxRunningQueries)

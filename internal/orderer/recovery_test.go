@@ -241,3 +241,28 @@ func TestNodeStopsOnAnotherChain(t *testing.T) {
 		t.Errorf("error is %v, expected one that says the chain differs", err)
 	}
 }
+
+func TestFencedNodeIgnoresADelayedUpdate(t *testing.T) {
+	c := startCluster(t, 1)
+	holders, oldDisk := c.commitOnBareMajority(0)
+	node := c.nodes[0]
+	var deliver func()
+	c.network.Filter = func(from wire.Peer, to string, message proto.Message) bool {
+		update, isUpdate := message.(*wire.StreamUpdate)
+		if isUpdate && to == node.name && deliver == nil {
+			deliver = func() { node.follower.HandleMessage(from, update) }
+		}
+		return !isUpdate
+	}
+	if err := c.proposeCommand(node, c.buildBlock(node, validProof)); !errors.Is(err, follower.ErrUnavailable) {
+		t.Fatalf("error is %v, expected ErrUnavailable", err)
+	}
+	c.cutPower(holders...)
+	c.network.Heal()
+	c.restartWithDisk(holders[0], oldDisk)
+	c.waitForLeader()
+	deliver()
+	if c.RunFor(time.Second); c.exposedHeight != 2 {
+		t.Errorf("%s exposed height %d, which the new leader lacks", node.name, c.exposedHeight)
+	}
+}
