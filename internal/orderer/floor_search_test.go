@@ -33,6 +33,7 @@ func (f *searchFixture) exchangeMessages(count int) (result *floorResult) {
 	for ; count > 0 && result == nil; count-- {
 		f.search.visitRequests(func(name string, request *wire.RecoveryRequest) {
 			if state := f.processes[name]; state != nil {
+				state.IsLeader = state.GetIsLeader() && state.GetTerm() >= request.GetFenceTerm()
 				state.Round, state.Term = request.GetRound(), max(state.GetTerm(), request.GetFenceTerm())
 				state.ReservedTerm = max(state.GetReservedTerm(), request.GetReservedTerm())
 				f.search.addReply(name, proto.CloneOf(state))
