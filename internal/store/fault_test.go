@@ -58,6 +58,7 @@ func (f *fixture) requireSavedBodies() {
 }
 
 func TestFaultAtEveryWrite(t *testing.T) {
+	t.Parallel()
 	h := newHistory(t, 1, 24, 6)
 	for _, shouldKill := range []bool{true, false} {
 		for faultIndex := 0; ; faultIndex++ {
@@ -90,6 +91,7 @@ func TestFaultAtEveryWrite(t *testing.T) {
 
 // TestCrashKeepsRandomUnsyncedData keeps any subset of the unsynced blocks and directory entries.
 func TestCrashKeepsRandomUnsyncedData(t *testing.T) {
+	t.Parallel()
 	h := newHistory(t, 1, 12, 150)
 	f, memory, random := newFixture(t, h, 1), vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
 	f.tuning = Tuning{SegmentBytes: 20_000, MemtableEntries: 200, SnapshotEntries: 800}
@@ -121,6 +123,7 @@ func (f *fixture) writeFile(path string, data []byte) {
 
 // TestDamageIsDetectedOrHarmless flips bits in, zeroes parts of, truncates and deletes each file.
 func TestDamageIsDetectedOrHarmless(t *testing.T) {
+	t.Parallel()
 	source := newFixture(t, newHistory(t, 1, 14, 30), 1)
 	requireNoError(t, source.openStore())
 	source.finishAndVerify()
@@ -202,6 +205,7 @@ func (f *fixture) installCheckpoint(checkpoint *Checkpoint, damagedName string) 
 }
 
 func TestCheckpointInstallsAtomically(t *testing.T) {
+	t.Parallel()
 	source := newFixture(t, newHistory(t, 1, 40, 6), 1)
 	requireNoError(t, source.openStore())
 	source.commitThrough(20)
@@ -233,6 +237,7 @@ func TestCheckpointInstallsAtomically(t *testing.T) {
 }
 
 func TestCheckpointDoesNotSpreadDamage(t *testing.T) {
+	t.Parallel()
 	source := newFixture(t, newHistory(t, 1, 20, 6), 1)
 	requireNoError(t, source.openStore())
 	source.finishAndVerify()

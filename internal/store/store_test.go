@@ -20,6 +20,7 @@ import (
 )
 
 func TestQueriesMatchHistoryAcrossRestarts(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(3) {
 		f := newFixture(t, newHistory(t, seed, 150, 30), seed)
 		for number := 0; number <= len(f.blocks); number += 25 {
@@ -46,6 +47,7 @@ func TestQueriesMatchHistoryAcrossRestarts(t *testing.T) {
 }
 
 func TestSavedBodyLifecycle(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, newHistory(t, 1, 40, 10), 1)
 	requireNoError(t, f.openStore())
 	future, superseded := (&block.Body{Epoch: 1, Number: 100}).Encode(), (&block.Body{Epoch: 1, Number: 2}).Encode()
@@ -87,6 +89,7 @@ func TestSavedBodyLifecycle(t *testing.T) {
 }
 
 func TestConcurrentSavesShareOneSync(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, newHistory(t, 1, 20, 1), 1)
 	f.tuning = Tuning{}
 	requireNoError(t, f.openStore())
@@ -107,6 +110,7 @@ func TestConcurrentSavesShareOneSync(t *testing.T) {
 }
 
 func TestFingerprintCollisionIsNotAMatch(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, newHistory(t, 1, 1, 10), 1)
 	requireNoError(t, f.openStore())
 	f.commitThrough(1)
@@ -119,6 +123,7 @@ func TestFingerprintCollisionIsNotAMatch(t *testing.T) {
 }
 
 func TestLargestOperationFitsRecordBuffer(t *testing.T) {
+	t.Parallel()
 	const largest = math.MaxUint64
 	operation := block.Operation{
 		From: largest, To: largest, Amount: largest, Reference: strings.Repeat("x", block.MaxReferenceBytes),
@@ -134,6 +139,7 @@ func TestLargestOperationFitsRecordBuffer(t *testing.T) {
 }
 
 func TestOpenRefusesForeignDirectory(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, newHistory(t, 1, 1, 1), 1)
 	requireNoError(t, f.openStore())
 	f.commitThrough(1)
@@ -152,6 +158,7 @@ func TestOpenRefusesForeignDirectory(t *testing.T) {
 }
 
 func TestDropBodiesKeepsIDsAndBalances(t *testing.T) {
+	t.Parallel()
 	const archivedNumber = 30
 	f := newFixture(t, newHistory(t, 1, 60, 10), 1)
 	requireNoError(t, f.openStore())
@@ -179,6 +186,7 @@ func TestDropBodiesKeepsIDsAndBalances(t *testing.T) {
 }
 
 func TestSnapshotChecksOrderedRoot(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, newHistory(t, 1, 1, 10), 1)
 	f.tuning.MemtableEntries, f.tuning.SnapshotEntries = 1, 1
 	f.blocks[0].entry.Header.NewRoot[0]++
@@ -190,6 +198,7 @@ func TestSnapshotChecksOrderedRoot(t *testing.T) {
 
 // TestReadsDuringCommitsOnRealDisk covers goroutines and memory-mapped files, which the simulator lacks.
 func TestReadsDuringCommitsOnRealDisk(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, newHistory(t, 1, 100, 30), 1)
 	options, process := f.getOptions(), eventloop.NewProcess(t.Context())
 	options.FS, options.Directory, options.Loop = vfs.Default, filepath.Join(t.TempDir(), "shard"), process.NewLoop("shard")

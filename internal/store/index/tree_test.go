@@ -69,6 +69,7 @@ func verifyKey(t *testing.T, tree *Tree, query Query, entries []Entry) error {
 }
 
 func TestTreeMatchesModel(t *testing.T) {
+	t.Parallel()
 	const blockCount = 400
 	random := rand.New(rand.NewPCG(1, 1))
 	tree, model := buildTree(t, random, blockCount)
@@ -88,6 +89,7 @@ func TestTreeMatchesModel(t *testing.T) {
 
 // TestEveryByteOfRunIsVerified flips a bit in each byte of the pages, fences and filter.
 func TestEveryByteOfRunIsVerified(t *testing.T) {
+	t.Parallel()
 	tree, model := buildTree(t, rand.New(rand.NewPCG(1, 1)), 25)
 	keys, data := slices.Sorted(maps.Keys(model)), tree.runs[1].mapping.Data
 	if tree.runs[1].pageCount < 2 {
