@@ -41,7 +41,7 @@ func TestSpreadsheetFilesImportLikeCleanOnes(t *testing.T) {
 	expectedAccounts := map[block.AccountID]ledger.Account{4: {Balance: 1_000_000, Treasury: true}, 1: {Balance: 5}, 2: {}, 5: {Balance: 7}}
 	for _, text := range []string{
 		"reference,shard,region,balance,treasury\nbank,0,,1000000,true\nalice,,north,5,\n=1+1,,south,0,\n\"bob, jr\",,north,7,false\n",
-		"\ufeffOpening balances\r\n\r\nBalance;Treasury;Region;Reference;Shard\r\n1 000 000;TRUE;;bank;0\r\n;;;;\r\n5;;North; alice ;\r\n0;;south;=1+1;\r\n7;no;NORTH;bob, jr;",
+		"\ufeffOpening balances\r\n\r\nBalance;Treasury;Region;Reference;Shard\r\n1 000 000;TRUE;;bank;0\r\n;;;;\r\n5;;North; alice ;\r\n0;;south;=1+1;\r\n7;no;NORTH.;bob, jr;",
 	} {
 		genesis, directory, err := importText(t, text, ImportOptions{ExpectedAccounts: new(uint64(4)), ExpectedSupply: new(uint64(1_000_012))})
 		if err != nil {

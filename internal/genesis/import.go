@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -173,7 +174,8 @@ func (m *importer) readGroup() (uint32, error) {
 	if len(m.regionGroups) >= 2*maxRegions {
 		return 0, m.reader.Errorf(regionColumn, "exceeds the limit of %d regions", maxRegions)
 	}
-	normalized := norm.NFKC.String(strings.ToLower(strings.Join(strings.Fields(region), " ")))
+	words := strings.FieldsFunc(norm.NFKC.String(region), func(r rune) bool { return unicode.IsSpace(r) || unicode.IsPunct(r) })
+	normalized := strings.ToLower(strings.Join(words, " "))
 	group, exists := m.regionGroups[normalized]
 	if !exists {
 		group = uint32(len(m.groupSizes))

@@ -1,0 +1,148 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/pollard-pay/pollard/internal/cluster"
+	"github.com/pollard-pay/pollard/internal/genesis"
+	"github.com/pollard-pay/pollard/internal/orderer"
+	"github.com/pollard-pay/pollard/internal/proof"
+	"github.com/pollard-pay/pollard/internal/wire"
+)
+
+// chainFlags holds the flags that define a new chain.
+type chainFlags struct {
+	command                          *cobra.Command
+	accounts, initialBalance         decimalValue
+	expectedAccounts, expectedSupply decimalValue
+	genesisPath                      string
+	shardCount                       int
+	proofTime                        time.Duration
+	maxBlocksPerProof                uint32
+}
+
+func newChainFlags(command *cobra.Command) *chainFlags {
+	return &chainFlags{command: command, accounts: 100_000, initialBalance: 1_000_000, shardCount: 64, proofTime: 200 * time.Millisecond}
+}
+
+func addChainFlags(command *cobra.Command) *chainFlags {
+	f, flags := newChainFlags(command), command.Flags()
+	flags.Var(&f.accounts, "accounts", "create the accounts 1 to this number")
+	flags.Var(&f.initialBalance, "initial-balance", "the opening balance of each account, in minor units")
+	flags.StringVar(&f.genesisPath, "genesis", "", "CSV `file` of opening balances: reference, shard or region, balance, and optionally treasury")
+	flags.Var(&f.expectedAccounts, "expect-accounts", "fail unless the genesis file has this many accounts")
+	flags.Var(&f.expectedSupply, "expect-supply", "fail unless the genesis file's balances have this sum")
+	flags.IntVar(&f.shardCount, "shards", f.shardCount, "the number of shards, which is permanent")
+	flags.DurationVar(&f.proofTime, "proof-time", f.proofTime, "the duration of one proof on this machine, from 200ms to 3s")
+	flags.Uint32Var(&f.maxBlocksPerProof, "max-blocks-per-proof", 0, "the most blocks under one proof (default: as many as fit)")
+	command.MarkFlagsMutuallyExclusive("genesis", "accounts")
+	command.MarkFlagsMutuallyExclusive("genesis", "initial-balance")
+	return f
+}
+
+// createCluster creates a cluster with a new chain in directory, which the caller has locked.
+func (f *chainFlags) createCluster(directory string, topology *cluster.Topology) (*cluster.Cluster, error) {
+	iterations, err := proof.Calibrate(f.proofTime)
+	if err != nil {
+		return nil, fmt.Errorf("--proof-time: %w", err)
+	}
+	return cluster.Create(directory, cluster.CreateOptions{
+		Topology: topology, ShardCount: f.shardCount,
+		ProofTime: f.proofTime, ProofIterations: iterations, MaxBlocksPerProof: f.maxBlocksPerProof,
+		BuildGenesis: func(staged *cluster.Cluster, config *wire.Config) (*wire.Genesis, error) {
+			built, err := f.buildGenesis(f.command.Context(), staged)
+			if err == nil {
+				built.Config = config
+			}
+			return built, err
+		},
+		InitializeData: func(process *cluster.Process, dataDirectory string) error {
+			if process.Role != wire.RoleOrderer {
+				return nil
+			}
+			return orderer.Bootstrap(vfs.Default, dataDirectory, process.Name, process.Genesis)
+		},
+	})
+}
+
+func (f *chainFlags) buildGenesis(ctx context.Context, staged *cluster.Cluster) (*wire.Genesis, error) {
+	options := genesis.ImportOptions{
+		ShardCount: f.shardCount, OutputDirectory: staged.Directory, Progress: f.command.OutOrStdout(),
+		ExpectedAccounts: f.getIfSet("expect-accounts", &f.expectedAccounts), ExpectedSupply: f.getIfSet("expect-supply", &f.expectedSupply),
+	}
+	if f.genesisPath == "" {
+		if options.ExpectedAccounts != nil || options.ExpectedSupply != nil {
+			return nil, errors.New("--expect-accounts and --expect-supply need --genesis")
+		}
+		fmt.Fprintf(options.Progress, "Creating %d accounts on %d shards\n", f.accounts, f.shardCount)
+		return genesis.BuildUniform(ctx, f.shardCount, uint64(f.accounts), uint64(f.initialBalance))
+	}
+	fmt.Fprintf(options.Progress, "Importing %s\n", f.genesisPath)
+	var built *wire.Genesis
+	var err error
+	staged.ImportHash, err = f.readGenesisFile(func(source io.Reader) (err error) {
+		built, err = genesis.Import(ctx, source, options)
+		return err
+	})
+	return built, err
+}
+
+// readGenesisFile passes the file to read, and returns the SHA-256 hash of the whole file.
+func (f *chainFlags) readGenesisFile(read func(io.Reader) error) (string, error) {
+	file, err := os.Open(f.genesisPath)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	hash := sha256.New()
+	if err := read(io.TeeReader(file, hash)); err != nil {
+		return "", fmt.Errorf("%s: %w", f.genesisPath, err)
+	}
+	_, err = io.Copy(hash, file)
+	return hex.EncodeToString(hash.Sum(nil)), err
+}
+
+func (f *chainFlags) getIfSet(name string, value *decimalValue) *uint64 {
+	if !f.command.Flags().Changed(name) {
+		return nil
+	}
+	return (*uint64)(value)
+}
+
+// checkCluster returns an error if a flag contradicts the way in which an existing cluster was created.
+func (f *chainFlags) checkCluster(c *cluster.Cluster) error {
+	if f.genesisPath != "" {
+		if hash, err := f.readGenesisFile(func(io.Reader) error { return nil }); err != nil || hash != c.ImportHash {
+			return cmp.Or(err, fmt.Errorf("--genesis %s contradicts the cluster in %s, which was not created from that file", f.genesisPath, c.Directory))
+		}
+	}
+	accountCount, config := genesis.CountAccounts(c.Genesis), c.Genesis.GetConfig()
+	return checkFlagValues(f.command, c, map[string]any{
+		"accounts": accountCount, "initial-balance": c.Genesis.GetUniformBalance(), "shards": c.Genesis.GetShardCount(),
+		"expect-accounts": accountCount, "expect-supply": c.Genesis.GetSupply(),
+		"proof-time": time.Duration(config.GetProofTimeMicros()) * time.Microsecond, "max-blocks-per-proof": config.GetMaxBlocksPerProof(),
+	})
+}
+
+// checkFlagValues compares each flag that was given with the cluster's value for it.
+func checkFlagValues(command *cobra.Command, c *cluster.Cluster, actualValues map[string]any) (err error) {
+	command.Flags().Visit(func(flag *pflag.Flag) {
+		if actual, exists := actualValues[flag.Name]; exists && fmt.Sprint(actual) != flag.Value.String() {
+			err = errors.Join(err, fmt.Errorf("--%s %s contradicts the cluster in %s, which was created with %v: omit the flag or use another directory",
+				flag.Name, flag.Value, c.Directory, actual))
+		}
+	})
+	return err
+}

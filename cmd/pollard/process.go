@@ -1,0 +1,76 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pollard-pay/pollard/internal/cluster"
+	"github.com/pollard-pay/pollard/internal/daemon"
+	"github.com/pollard-pay/pollard/internal/wire"
+)
+
+func init() {
+	rootCommand.AddCommand(
+		newProcessCommand(wire.RoleOrderer, "Run one orderer, which checks proofs and orders blocks"),
+		newProcessCommand(wire.RoleNode, "Run one node, which hosts shards and serves the API"),
+		newProcessCommand(wire.RoleProver, "Run one prover, which re-executes blocks and proves them"),
+	)
+}
+
+func newProcessCommand(role wire.Role, summary string) *cobra.Command {
+	command := &cobra.Command{
+		Use: string(role), Short: summary, Args: cobra.NoArgs,
+		Long: summary + ".\n\nSIGTERM stops the process after it has handed over what it leads. SIGINT stops it at once, which is also safe.",
+	}
+	configDirectory := command.Flags().String("config", "", "the process's config `directory` from 'pollard init'")
+	dataDirectory := command.Flags().String("data-dir", "", "the process's data `directory`; a prover needs none")
+	logLevel := command.Flags().String("log-level", cmp.Or(os.Getenv("POLLARD_LOG_LEVEL"), "info"), "debug, info, warn or error; also $POLLARD_LOG_LEVEL")
+	var workerCount int
+	if role == wire.RoleProver {
+		command.Flags().IntVar(&workerCount, "workers", 0, "concurrent proofs (default: as in the config, or one per core)")
+		requireFlagsOrArguments(command, "config")
+	} else {
+		requireFlagsOrArguments(command, "config", "data-dir")
+	}
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		ctx := newStopContext(command.Context())
+		process, err := cluster.LoadProcess(*configDirectory)
+		if err != nil {
+			return err
+		}
+		if process.Role != role {
+			return fmt.Errorf("--config %s belongs to %s, whose role is %s, expected %s", *configDirectory, process.Name, process.Role, role)
+		}
+		process.Workers = cmp.Or(workerCount, process.Workers)
+		var level slog.Level
+		if err := cmp.Or(process.Resolve(), level.UnmarshalText([]byte(*logLevel))); err != nil {
+			return err
+		}
+		logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
+		logger.Info("starting", "name", process.Name, "version", getVersion())
+		return daemon.Run(ctx, daemon.Options{Process: process, DataDirectory: *dataDirectory, Logger: logger})
+	}
+	return command
+}
+
+// newStopContext returns a context that ends with parent, with the cause daemon.ErrHandOver after SIGTERM.
+func newStopContext(parent context.Context) context.Context {
+	terminations := make(chan os.Signal, 1)
+	signal.Notify(terminations, syscall.SIGTERM)
+	ctx, cancel := context.WithCancelCause(context.WithoutCancel(parent))
+	context.AfterFunc(parent, func() {
+		// Stop waits for a signal that is being delivered.
+		if signal.Stop(terminations); len(terminations) > 0 {
+			cancel(daemon.ErrHandOver)
+		}
+		cancel(context.Cause(parent))
+	})
+	return ctx
+}

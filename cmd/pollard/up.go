@@ -1,0 +1,124 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/cluster"
+	"github.com/pollard-pay/pollard/internal/datadir"
+	"github.com/pollard-pay/pollard/internal/launcher"
+	"github.com/pollard-pay/pollard/internal/wire"
+)
+
+// upFlags holds the settings of a local cluster.
+type upFlags struct {
+	*chainFlags
+	directory     string
+	local         cluster.LocalOptions
+	proverWorkers int
+	pinProvers    bool
+}
+
+func newUpFlags(chain *chainFlags) *upFlags {
+	return &upFlags{chainFlags: chain, local: cluster.LocalOptions{ProverCount: launcher.GetDefaultProverCount(), ReplicaCount: cluster.DefaultReplicaCount}}
+}
+
+func init() {
+	command := &cobra.Command{
+		Use:   "up --data-dir DIRECTORY",
+		Short: "Create or reopen a cluster on this machine, and run it",
+		Long: `Create a cluster in the data directory or reopen it, and run its processes on loopback until
+SIGINT or SIGTERM. When the cluster is ready, the directory has client.json and processes.json.
+A process that exits is reported and not restarted.`,
+		Example: "  pollard up --data-dir ./ledger --accounts 1000000",
+	}
+	f, flags := newUpFlags(addChainFlags(command)), command.Flags()
+	flags.StringVar(&f.directory, "data-dir", "", "the `directory` of the whole cluster")
+	flags.IntVar(&f.local.NodeCount, "nodes", 0, "the number of nodes (default: one per replica)")
+	flags.IntVar(&f.local.ReplicaCount, "replicas", f.local.ReplicaCount, "the replicas of each shard: 3 or 5")
+	flags.IntVar(&f.local.ProverCount, "provers", f.local.ProverCount, "the number of prover processes")
+	flags.IntVar(&f.proverWorkers, "prover-workers", 0, "the concurrent proofs of each prover (default: half of the cores, divided among the provers)")
+	flags.BoolVar(&f.pinProvers, "pin-provers", false, "pin each shard to one prover instead of sharing the provers")
+	flags.IntVar(&f.local.BasePort, "base-port", cluster.DefaultBasePort, "the first port; a cluster uses 2 per process and 1 more per node; 0 selects free ports")
+	requireFlagsOrArguments(command, "data-dir")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		startTime := time.Now()
+		return f.runCluster(func(c *cluster.Cluster) error {
+			var endpoints []string
+			for _, node := range c.ListProcesses(wire.RoleNode) {
+				endpoints = append(endpoints, node.Endpoint)
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Ready after %.1f s at %s\n\n  export %s=%s\n  pollard transfer --from 1 --to 2 --amount 250\n\n",
+				time.Since(startTime).Seconds(), strings.Join(endpoints, " "), clientConfigVariable, c.GetPath(cluster.ClientFile))
+			<-command.Context().Done()
+			return nil
+		})
+	}
+	rootCommand.AddCommand(command)
+}
+
+// runCluster starts the cluster, calls use when it is ready, and then stops it.
+func (f *upFlags) runCluster(use func(*cluster.Cluster) error) error {
+	if f.proverWorkers < 0 || f.proverWorkers > cluster.MaxWorkers {
+		return fmt.Errorf("--prover-workers is %d, expected 1 to %d", f.proverWorkers, cluster.MaxWorkers)
+	}
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	return datadir.RunLocked(f.directory, func() error {
+		c, err := f.openOrCreateCluster()
+		if err != nil {
+			return err
+		}
+		children, err := launcher.Start(f.command.Context(), c, launcher.Options{
+			Executable: executable, ProverWorkers: f.proverWorkers, Output: f.command.OutOrStdout(),
+		})
+		if err != nil {
+			return err
+		}
+		defer children.Stop()
+		return use(c)
+	})
+}
+
+func (f *upFlags) openOrCreateCluster() (*cluster.Cluster, error) {
+	c, err := cluster.Open(f.directory)
+	if errors.Is(err, cluster.ErrNoCluster) {
+		return f.createLocalCluster()
+	}
+	if err != nil {
+		return nil, err
+	}
+	config := c.Genesis.GetConfig()
+	err = cmp.Or(f.checkCluster(c), checkFlagValues(f.command, c, map[string]any{
+		"nodes": len(config.GetNodes()), "replicas": len(config.GetPlacements()[0].GetReplicas()), "provers": len(config.GetProvers()),
+		"pin-provers": slices.ContainsFunc(config.GetProvers(), func(prover *wire.ProverConfig) bool { return len(prover.GetShards()) > 0 }),
+	}))
+	if err == nil && f.command.Flags().Changed("base-port") && (f.local.BasePort != c.BasePort || c.BasePort == 0) {
+		err = c.MoveToPorts(f.local.BasePort)
+	}
+	return c, err
+}
+
+func (f *upFlags) createLocalCluster() (*cluster.Cluster, error) {
+	if !f.command.Flags().Changed("nodes") {
+		f.local.NodeCount = f.local.ReplicaCount
+	}
+	if f.pinProvers {
+		f.local.PinnedShardCount = min(f.shardCount, block.MaxShardCount)
+	}
+	topology, err := cluster.NewLocalTopology(f.local)
+	if err != nil {
+		return nil, err
+	}
+	return f.createCluster(f.directory, topology)
+}

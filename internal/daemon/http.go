@@ -1,0 +1,58 @@
+package daemon
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/cluster"
+)
+
+const (
+	readHeaderTimeout = 10 * time.Second
+	idleTimeout       = 5 * time.Minute
+	maxHeaderBytes    = 64 << 10
+	// clientPingTimeout bounds the time for which a dead client holds its streams.
+	clientPingTimeout = 30 * time.Second
+	// maxConcurrentStreams lets one connection carry single-transfer calls at a high rate, since each
+	// stays open until its transfer is final.
+	maxConcurrentStreams         = 16384
+	streamReceiveBufferBytes     = 2 << 20
+	connectionReceiveBufferBytes = 4<<20 - 1
+)
+
+// serveHTTP serves HTTP/1.1 and HTTP/2: with tlsConfig, unless address is on loopback and requiresTLS is false.
+func (d *daemon) serveHTTP(address string, requiresTLS bool, handler http.Handler, tlsConfig *tls.Config) (*http.Server, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	server := &http.Server{
+		Handler: handler, Protocols: new(http.Protocols),
+		ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog: slog.NewLogLogger(d.Logger.Handler(), slog.LevelWarn),
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: maxConcurrentStreams, SendPingTimeout: clientPingTimeout, WriteByteTimeout: clientPingTimeout,
+			MaxReceiveBufferPerStream: streamReceiveBufferBytes, MaxReceiveBufferPerConnection: connectionReceiveBufferBytes,
+		},
+	}
+	server.Protocols.SetHTTP1(true)
+	serve := server.Serve
+	if !requiresTLS && cluster.IsLoopback(listener.Addr().String()) {
+		server.Protocols.SetUnencryptedHTTP2(true)
+	} else {
+		server.Protocols.SetHTTP2(true)
+		server.TLSConfig = tlsConfig
+		serve = func(listener net.Listener) error { return server.ServeTLS(listener, "", "") }
+	}
+	go func() {
+		if err := serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			d.loop.Fail(fmt.Errorf("serve %s: %w", address, err))
+		}
+	}()
+	return server, nil
+}

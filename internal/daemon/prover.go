@@ -1,0 +1,27 @@
+package daemon
+
+import (
+	"cmp"
+	"runtime"
+
+	"github.com/pollard-pay/pollard/internal/ordering"
+	"github.com/pollard-pay/pollard/internal/proof"
+	"github.com/pollard-pay/pollard/internal/prover"
+)
+
+// spareProverThreads run the loop and the network, so that progress reports never wait for a worker's time slice.
+const spareProverThreads = 2
+
+func (d *daemon) startProver() (*service, error) {
+	key, err := d.Process.LoadProverKey()
+	if err != nil {
+		return nil, err
+	}
+	workerCount := cmp.Or(d.Process.Workers, runtime.GOMAXPROCS(0))
+	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), workerCount+spareProverThreads))
+	server := prover.NewServer(prover.ServerOptions{
+		Name: d.Process.Name, Loop: d.runtime.NewLoop("prover"), Network: d.transport, ChainID: ordering.ComputeChainID(d.Process.Genesis),
+		Prover: proof.NewProver(key), Workers: workerCount, Logger: d.Logger, Metrics: d.metrics,
+	})
+	return &service{handleMessage: server.HandleMessage, readiness: newCheckHandler(func() error { return nil })}, nil
+}
