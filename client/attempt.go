@@ -89,6 +89,10 @@ func (a *attempt) applyReceipt(position int, message *pollardv1.Receipt, last bo
 		}
 	default:
 		state.inDoubt = true
+		if message.Reason == reasonArchived {
+			receipt.setOutcome(message)
+			s.reportReceipt(index, true)
+		}
 	}
 	if last && !state.ended {
 		s.scheduleResend(index, retryAfter)

@@ -32,7 +32,7 @@ func (b *receiptBuilder) buildReceipt(key *block.Key, answer *receipt.Receipt, o
 	}
 	public.Status, public.Shard = pollardv1.Status(answer.Status), uint32(answer.Shard)
 	public.Epoch, public.Height, public.Number = uint64(answer.Epoch), uint64(answer.Height), uint64(answer.Number)
-	if answer.Status == receipt.StatusRefused {
+	if answer.Status == receipt.StatusRefused || answer.Refusal == receipt.RefusalArchived {
 		public.Reason, public.Message = answer.Refusal.String(), describeRefusal(key, answer)
 		public.RetryAfterMs = uint32(answer.RetryAfter.Milliseconds())
 	} else if answer.Result != block.ResultOK && (answer.Status.IsPending() || answer.Status.IsOrdered()) {
@@ -71,6 +71,11 @@ func describeRefusal(key *block.Key, answer *receipt.Receipt) string {
 		return describeUnknownAccount("to", answer.Account)
 	case receipt.RefusalTreasury:
 		return fmt.Sprintf("from %d is a treasury account, which needs a token with the admin scope", key.From)
+	case receipt.RefusalArchived:
+		if answer.Status == receipt.StatusRefused {
+			return "the payment to refund has moved to the archive"
+		}
+		return fmt.Sprintf("id %s is not executed again, and its outcome has moved to the archive", key.ID)
 	case receipt.RefusalOverloaded:
 		return "the shard's backlog is at its limit"
 	case receipt.RefusalInboxFull:

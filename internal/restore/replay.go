@@ -1,0 +1,128 @@
+package restore
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/proto"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/eventloop"
+	"github.com/pollard-pay/pollard/internal/ledger"
+	"github.com/pollard-pay/pollard/internal/node"
+	"github.com/pollard-pay/pollard/internal/store"
+	"github.com/pollard-pay/pollard/internal/store/disk"
+	"github.com/pollard-pay/pollard/internal/wire"
+)
+
+// maxPendingBlocks limits the blocks that wait for their store's fsync: about 400 MB if all are full.
+const maxPendingBlocks = 512
+
+// shardStore is a shard's store on its own loop, as in a node, so shards are rebuilt in parallel.
+type shardStore struct {
+	*store.Store
+	loop eventloop.Loop
+}
+
+// replayBlocks applies each block of the backup to the ordering state and to its shard's store.
+func (r *restorer) replayBlocks(ctx context.Context, loadGenesis func(block.ShardID) (*ledger.State, error)) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	process := eventloop.NewProcess(ctx)
+	ctx = process.Context()
+	stores := make([]shardStore, len(r.state.Shards))
+	err := r.runForShards(ctx, func(shard block.ShardID) (err error) {
+		stores[shard].loop = process.NewLoop("store")
+		stores[shard].Store, err = store.Open(store.Options{
+			FS: vfs.Default, Directory: node.GetShardDirectory(vfs.Default, r.workDirectory, shard), Loop: stores[shard].loop,
+			ChainID: r.state.ChainID, Shard: shard, ShardCount: len(stores),
+			LoadGenesis: func() (*ledger.State, error) { return loadGenesis(shard) },
+		})
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	err = disk.WriteFile(vfs.Default, filepath.Join(r.workDirectory, recordsFileName), func(records io.Writer) error {
+		return r.commitBlocks(ctx, stores, records)
+	})
+	if err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return r.runForShards(ctx, func(shard block.ShardID) error { return stores[shard].verifyAndClose(ctx, r.state.Shards[shard].Root) })
+}
+
+func (r *restorer) commitBlocks(ctx context.Context, stores []shardStore, records io.Writer) error {
+	pending := semaphore.NewWeighted(maxPendingBlocks)
+	for raw, err := range r.Backup.ReadBlocks(ctx, 1, r.Height) {
+		if err != nil {
+			return err
+		}
+		entry, body, err := r.orderBlock(raw)
+		if err != nil {
+			return fmt.Errorf("block at height %d: %w", entry.Height, err)
+		}
+		if err := cmp.Or(writeRecord(records, raw), pending.Acquire(ctx, 1)); err != nil {
+			return err
+		}
+		target := stores[entry.Header.Shard]
+		target.loop.Post(func() {
+			target.SaveBody(entry.Header.BodyHash, raw.GetBody(), func() {
+				if err := target.Commit(&entry, body); err != nil {
+					target.loop.Fail(err)
+				}
+				pending.Release(1)
+			})
+		})
+		r.Progress("Re-executed", entry.Height, r.Height)
+	}
+	return pending.Acquire(ctx, maxPendingBlocks)
+}
+
+// orderBlock decodes a block and applies it to the ordering state.
+func (r *restorer) orderBlock(raw *pollardv1.RawBlock) (entry block.Entry, body *block.Body, err error) {
+	if entry, err = block.DecodeEntry(raw.GetEntry()); err != nil {
+		return entry, nil, err
+	}
+	if body, err = block.DecodeBody(raw.GetBody()); err != nil {
+		return entry, nil, err
+	}
+	outbox, err := ledger.BuildOutbox(body, len(r.state.Shards))
+	if err != nil {
+		return entry, nil, err
+	}
+	return entry, body, r.state.ReplayBlock(&entry, outbox)
+}
+
+func writeRecord(records io.Writer, raw *pollardv1.RawBlock) error {
+	record := &wire.ChainRecord{Entry: raw.GetEntry(), Proof: raw.GetProof()}
+	if encoded := raw.GetConfig(); len(encoded) > 0 {
+		record.Config = new(wire.Config)
+		if err := proto.Unmarshal(encoded, record.Config); err != nil {
+			return err
+		}
+	}
+	_, err := protodelim.MarshalTo(records, record)
+	return err
+}
+
+func (s shardStore) verifyAndClose(ctx context.Context, expectedRoot block.Hash) error {
+	state, _ := s.CloneState()
+	if root := state.ComputeRoot(); root != expectedRoot {
+		return fmt.Errorf("shard %d has state root %s, expected %s", state.Shard(), root, expectedRoot)
+	}
+	closed := make(chan struct{})
+	s.loop.Post(func() { s.Close(func() { close(closed) }) })
+	select {
+	case <-closed:
+	case <-ctx.Done():
+	}
+	return context.Cause(ctx)
+}
