@@ -1,0 +1,45 @@
+package e2e
+
+import (
+	"io"
+	"net/http"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/pollard-pay/pollard/test/harness"
+)
+
+// TestAPIExamples runs the curl examples of docs/api.md in order.
+func TestAPIExamples(t *testing.T) {
+	c := harness.Start(t, harness.Options{Shards: 4})
+	page, err := os.ReadFile("../../docs/api.md")
+	harness.RequireNoError(t, err)
+	var reasons []string
+	for _, example := range regexp.MustCompile(`(?m)^call (\w+) '(.*)'$`).FindAllStringSubmatch(string(page), -1) {
+		method, body := example[1], example[2]
+		request, err := http.NewRequest(http.MethodPost, c.ClientConfig.Endpoints[0]+"/pollard.v1.LedgerService/"+method, strings.NewReader(body))
+		harness.RequireNoError(t, err)
+		request.Header = http.Header{"Authorization": {"Bearer " + c.ClientConfig.Token}, "Content-Type": {"application/json"}}
+		response, err := http.DefaultClient.Do(request)
+		harness.RequireNoError(t, err)
+		answer, err := io.ReadAll(response.Body)
+		harness.RequireNoError(t, err)
+		harness.RequireNoError(t, response.Body.Close())
+		if response.StatusCode != http.StatusOK {
+			t.Errorf("%s %s returned %d %s, expected 200", method, body, response.StatusCode, answer)
+		}
+		for _, reason := range regexp.MustCompile(`"reason": ?"(\w+)"`).FindAllSubmatch(answer, -1) {
+			reasons = append(reasons, string(reason[1]))
+		}
+	}
+	if actual, expected := strings.Join(reasons, " "), "hold_not_open cancelled"; actual != expected {
+		t.Errorf("the examples' reasons are %q, expected %q", actual, expected)
+	}
+	payer, err := c.NewClient(t).GetAccount(t.Context(), 1)
+	harness.RequireNoError(t, err)
+	if expected := c.Genesis.GetUniformBalance() - 250 - 1000 - 420 + 100; payer.Balance != expected || payer.Held != 0 {
+		t.Errorf("account 1 is %+v, expected balance %d and nothing held", payer, expected)
+	}
+}
