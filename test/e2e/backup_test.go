@@ -1,0 +1,165 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/pollard-pay/pollard/client"
+	"github.com/pollard-pay/pollard/test/harness"
+)
+
+// backedUpLedger is a cluster with a record of the payments that it made.
+type backedUpLedger struct {
+	*harness.Cluster
+	transfers []client.Transfer
+	receipts  []client.Receipt
+}
+
+// makePayments pays across shards from the accounts 1 to 4, and adds one rejection.
+func (l *backedUpLedger) makePayments(t *testing.T) {
+	t.Helper()
+	transfers := []client.Transfer{{ID: client.NewID(), From: 1, To: 3, Amount: 1 << 60}}
+	for from := uint64(1); from <= 4; from++ {
+		transfers = append(transfers, client.Transfer{ID: client.NewID(), From: from, To: from + 1, Amount: 10 * from, Reference: "order"})
+	}
+	receipts, err := l.NewClient(t).CreateTransfers(t.Context(), transfers, client.SubmitOptions{})
+	if err != nil || receipts[0].Status != client.StatusRejected ||
+		slices.ContainsFunc(receipts[1:], func(receipt client.Receipt) bool { return receipt.Status != client.StatusFinal }) {
+		t.Fatalf("receipts are %v, with error %v", receipts, err)
+	}
+	l.transfers, l.receipts = append(l.transfers, transfers...), append(l.receipts, receipts...)
+}
+
+type backupSummary struct {
+	Height        uint64 `json:"height"`
+	NewBlockCount uint64 `json:"new_block_count"`
+}
+
+func (l *backedUpLedger) writeBackup(t *testing.T, location string) (summary backupSummary) {
+	t.Helper()
+	output := l.RunCommand(t, "backup", "--to", location, "--verify", "--json").RequireSuccess(t)
+	harness.RequireNoError(t, json.Unmarshal([]byte(output), &summary))
+	return summary
+}
+
+func (l *backedUpLedger) exportAccounts(t *testing.T, height uint64) string {
+	t.Helper()
+	return l.RunCommand(t, "export", "--height", fmt.Sprint(height)).RequireSuccess(t)
+}
+
+// requireFirstOutcomes resends every recorded payment and requires its first outcome.
+func (l *backedUpLedger) requireFirstOutcomes(t *testing.T) {
+	t.Helper()
+	receipts, err := l.NewClient(t).CreateTransfers(t.Context(), l.transfers, client.SubmitOptions{})
+	if err != nil || !slices.Equal(receipts, l.receipts) {
+		t.Fatalf("resent payments have receipts %v and error %v, expected %v", receipts, err, l.receipts)
+	}
+}
+
+// restoreAndContinue replaces the cluster with one that is restored from a backup of its current height.
+func (l *backedUpLedger) restoreAndContinue(t *testing.T, location string) {
+	t.Helper()
+	height := l.writeBackup(t, location).Height
+	expectedAccounts, old := l.exportAccounts(t, height), l.Cluster
+	l.Stop(t)
+	directory := filepath.Join(t.TempDir(), "restored")
+	arguments := []string{"restore", "--from", location, "--data-dir", directory, "--base-port", "0"}
+	harness.RunCommand(t, append(arguments, "--height", fmt.Sprint(height+1))...).RequireFailure(t, "above the backup's height")
+	harness.RunCommand(t, arguments...).RequireSuccess(t)
+	harness.RunCommand(t, arguments...).RequireFailure(t, "already exists")
+	harness.RunCommand(t, "node", "--config", filepath.Join(directory, "config", "node-1"),
+		"--data-dir", old.LoadDirectory(t).GetDataDirectory("node-1")).RequireFailure(t, "cluster")
+
+	l.Cluster = harness.Open(t, directory)
+	if accounts := l.exportAccounts(t, height); accounts != expectedAccounts {
+		t.Fatalf("restored accounts are\n%s\nexpected\n%s", accounts, expectedAccounts)
+	}
+	l.requireFirstOutcomes(t)
+	l.makePayments(t)
+	l.RunCommand(t, "audit").RequireSuccess(t)
+	if summary := l.writeBackup(t, location); summary.NewBlockCount == 0 || summary.NewBlockCount != summary.Height-height {
+		t.Fatalf("the restored cluster's backup is %+v, expected only the blocks above height %d", summary, height)
+	}
+}
+
+func TestRestoreFromDirectoryWithImportedGenesis(t *testing.T) {
+	genesisFile, location := filepath.Join(t.TempDir(), "accounts.csv"), t.TempDir()
+	harness.RequireNoError(t, os.WriteFile(genesisFile, []byte("reference,shard,balance\na,1,900\nb,0,800\nc,1,700\nd,0,600\ne,1,0\n"), 0o600))
+	harness.RunCommand(t, "restore", "--from", location, "--data-dir", t.TempDir()).RequireFailure(t, "holds no backup")
+	l := &backedUpLedger{Cluster: harness.Start(t, harness.Options{Shards: 2, GenesisFile: genesisFile})}
+	l.writeBackup(t, location)
+	l.makePayments(t)
+	l.writeBackup(t, location)
+	l.makePayments(t)
+	l.restoreAndContinue(t, location)
+}
+
+// TestRestoreWithCreditsInFlight restores the first block alone, whose credits no shard has consumed.
+func TestRestoreWithCreditsInFlight(t *testing.T) {
+	l := &backedUpLedger{Cluster: harness.Start(t, harness.Options{Shards: 2, Accounts: 10, InitialBalance: 1000})}
+	location, directory := t.TempDir(), filepath.Join(t.TempDir(), "restored")
+	_, err := l.NewClient(t).Transfer(t.Context(), client.Transfer{From: 7, To: 8, Amount: 250})
+	harness.RequireNoError(t, err)
+	l.makePayments(t)
+	l.writeBackup(t, location)
+	l.Stop(t)
+	harness.RunCommand(t, "restore", "--from", location, "--data-dir", directory, "--height", "1", "--nodes", "4", "--base-port", "0").RequireSuccess(t)
+	restored := harness.Open(t, directory)
+	ledger := restored.NewClient(t)
+	harness.WaitUntil(t, func() error {
+		accounts, err := ledger.GetAccounts(t.Context(), 8, 5)
+		if err == nil && (accounts[0].Balance != 1250 || accounts[0].Incoming != 0 || accounts[1].Balance != 1000) {
+			return fmt.Errorf("accounts are %+v, expected the first payment consumed and no other", accounts)
+		}
+		return err
+	})
+	restored.RunCommand(t, "audit").RequireSuccess(t)
+	restored.RunCommand(t, "backup", "--to", location).RequireFailure(t, "diverged")
+}
+
+func TestArchiveFreesNodesAndKeepsIDs(t *testing.T) {
+	l, location := &backedUpLedger{Cluster: harness.Start(t, harness.Options{Shards: 2, Accounts: 10, InitialBalance: 1000})}, t.TempDir()
+	l.makePayments(t)
+	archived := slices.Clone(l.transfers)
+	l.Stop(t)
+	l.Reopen(t) // A restart seals the first log segment.
+	l.makePayments(t)
+	height := l.writeBackup(t, location).Height
+	l.makePayments(t)
+	oldAccounts := l.exportAccounts(t, height)
+	l.RunCommand(t, "archive", "--to", location, "--height", fmt.Sprint(height)).RequireSuccess(t)
+	harness.WaitUntil(t, func() error {
+		segments, err := filepath.Glob(filepath.Join(l.Directory, "data", "node-*", "shard-*", "*.log"))
+		if len(segments) == 0 || slices.ContainsFunc(segments, func(path string) bool { return filepath.Base(path) == "00000001.log" }) {
+			return fmt.Errorf("segments are %v, expected all but the first", segments)
+		}
+		return err
+	})
+
+	// An empty node can no longer replay the history, so it copies a checkpoint.
+	emptied := l.GetProcess("node-1")
+	emptied.Kill(t)
+	emptied.EraseData(t)
+	emptied.Start(t)
+	l.WaitUntilReady(t)
+
+	ledger := l.NewClient(t)
+	receipts, err := ledger.CreateTransfers(t.Context(), archived, client.SubmitOptions{})
+	if err != nil || slices.ContainsFunc(receipts, func(receipt client.Receipt) bool { return receipt.Reason != "archived" }) {
+		t.Fatalf("resent archived payments have receipts %v and error %v, expected the reason archived", receipts, err)
+	}
+	if payee, err := ledger.GetAccount(t.Context(), 5); err != nil || payee.Balance != 1000+3*40 {
+		t.Fatalf("the payee is %+v with error %v, expected exactly 3 payments of 40", payee, err)
+	}
+	if accounts := l.exportAccounts(t, height); accounts != oldAccounts {
+		t.Fatalf("accounts at the archived height are\n%s\nexpected\n%s", accounts, oldAccounts)
+	}
+	l.RunCommand(t, "audit").RequireFailure(t, location)
+	l.RunCommand(t, "audit", "--archive", location).RequireSuccess(t)
+	l.RunCommand(t, "backup", "--to", t.TempDir()).RequireFailure(t, location)
+	l.restoreAndContinue(t, location)
+}
