@@ -132,6 +132,12 @@ func newUnaryRequest[Request any, Response interface{ GetReceipts() []*pollardv1
 	}
 }
 
+// localDeadlineContext does not send its deadline to the node, which needs one only to answer part of a
+// batch in time. A timeout header differs on each call and so defeats header compression: see journal/sdk.md.
+type localDeadlineContext struct{ context.Context }
+
+func (localDeadlineContext) Deadline() (time.Time, bool) { return time.Time{}, false }
+
 func (a *attempt) sendUnary() {
 	s := a.submission
 	var request unaryRequest
@@ -140,6 +146,9 @@ func (a *attempt) sendUnary() {
 	}
 	ctx, cancel := context.WithDeadline(context.Background(), s.deadline)
 	defer cancel()
+	if len(a.indexes) == 1 {
+		ctx = localDeadlineContext{ctx}
+	}
 	var receipts []*pollardv1.Receipt
 	err := a.target.Call(ctx, func(ctx context.Context, connection *connect.Client) (err error) {
 		if receipts, err = request(ctx, connection); err != nil {
