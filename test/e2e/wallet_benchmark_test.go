@@ -1,0 +1,85 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/pollard-pay/pollard/client"
+	"github.com/pollard-pay/pollard/test/harness"
+)
+
+// BenchmarkWalletOperations times one batch of each kind until its last acceptance and its last outcome.
+func BenchmarkWalletOperations(b *testing.B) {
+	const largeBatchSize = client.MaxBatchSize
+	ledger := harness.Start(b, harness.Options{Accounts: 4 * largeBatchSize}).NewClient(b)
+	newPayment := func(payer client.Key) client.Transfer {
+		return client.Transfer{From: payer.From, To: payer.From + largeBatchSize + 1, Amount: 10}
+	}
+	newHold := func(payer client.Key) client.Transfer {
+		return client.NewHold(payer.From, newPayment(payer).To, 10, time.Now().Add(time.Hour))
+	}
+	newSplit := func(payer client.Key) client.Transfer {
+		split := client.NewSplit(payer.From)
+		for offset := range uint64(64) {
+			split.Credits = append(split.Credits, client.Credit{To: newPayment(payer).To + offset, Amount: 1})
+		}
+		return split
+	}
+	// Each step builds a transfer from the key of the previous step's. Only the last step is timed.
+	type steps = []func(client.Key) client.Transfer
+	for _, operation := range []struct {
+		name      string
+		batchSize int
+		steps     steps
+	}{
+		{"transfer", largeBatchSize, steps{newPayment}},
+		{"split64", largeBatchSize / 64, steps{newSplit}},
+		{"hold", largeBatchSize, steps{newHold}},
+		{"capture", largeBatchSize, steps{newHold, func(hold client.Key) client.Transfer { return client.NewCapture(hold, 5) }}},
+		{"void", largeBatchSize, steps{newHold, client.NewVoid}},
+		{"refund", largeBatchSize, steps{newPayment, func(payment client.Key) client.Transfer {
+			return client.NewRefund(payment, newPayment(payment).To, 5)
+		}}},
+	} {
+		for _, batchSize := range []int{1, operation.batchSize} {
+			b.Run(fmt.Sprintf("%s/%d", operation.name, batchSize), func(b *testing.B) {
+				var totalAcceptance time.Duration
+				for range b.N {
+					receipts := make([]client.Receipt, batchSize)
+					for index := range receipts {
+						receipts[index].From = uint64(index + 1)
+					}
+					b.StopTimer()
+					for _, step := range operation.steps[:len(operation.steps)-1] {
+						receipts, _ = submitBenchmarkStep(b, ledger, receipts, step)
+					}
+					b.StartTimer()
+					_, acceptance := submitBenchmarkStep(b, ledger, receipts, operation.steps[len(operation.steps)-1])
+					totalAcceptance += acceptance
+				}
+				b.ReportMetric(1000*totalAcceptance.Seconds()/float64(b.N), "accepted-ms/op")
+			})
+		}
+	}
+}
+
+func submitBenchmarkStep(b *testing.B, ledger *client.Client, previous []client.Receipt, build func(client.Key) client.Transfer,
+) (receipts []client.Receipt, acceptance time.Duration) {
+	transfers := make([]client.Transfer, len(previous))
+	for index := range previous {
+		transfers[index] = build(previous[index].Key())
+	}
+	startedAt := time.Now()
+	receipts, err := ledger.CreateTransfers(b.Context(), transfers, client.SubmitOptions{OnUpdates: func(updates []client.Update) {
+		if updates[0].IsPending() {
+			acceptance = time.Since(startedAt)
+		}
+	}})
+	for _, receipt := range receipts {
+		if receipt.Status != client.StatusFinal {
+			b.Fatalf("got %s, %v, expected a final receipt", receipt, err)
+		}
+	}
+	return receipts, acceptance
+}
