@@ -27,6 +27,8 @@ const (
 	MaxBatchSize = receipt.MaxEncodedCount
 	// tickInterval is the resolution of timeouts and retries. A router without requests does not tick.
 	tickInterval = 25 * time.Millisecond
+	// maxScanInterval bounds how long a finished submission stays listed behind an unfinished one.
+	maxScanInterval = 2 * time.Second
 	// firstRetryDelay is the wait for a reply. It doubles up to maxRetryShift times, so that an overloaded
 	// replica is not sent more work.
 	firstRetryDelay = 200 * time.Millisecond
@@ -60,9 +62,11 @@ type Router struct {
 	lastID    uint64
 	isTicking bool
 
-	// submissions are in the order of their arrival, and include finished ones until the next tick.
+	// submissions are in the order of their arrival, and include finished ones for a while.
 	submissions     []*submission
 	unansweredCount int
+	// scanTime is at or before the next deadline or retry of any submission.
+	scanTime time.Time
 	// forwards has the submissions that wait for a reply, by the ID of their newest forward.
 	forwards map[uint64]*submission
 	// watches are the blocks that pending receipts name.

@@ -65,6 +65,7 @@ func (r *Router) Submit(operations []block.Operation, indexes []int32, options r
 	r.forwardSubmission(current, now)
 	if current.unfinishedCount > 0 {
 		r.submissions = append(r.submissions, current)
+		r.scheduleScan(current)
 		r.startTicking()
 	}
 }
@@ -207,7 +208,25 @@ func (r *Router) abandonSubmission(current *submission, refusal receipt.Refusal)
 
 func (s *submission) isFinished() bool { return s.unfinishedCount == 0 }
 
+// scheduleScan makes sure that a scan comes in time for the submission's deadline and retry.
+func (r *Router) scheduleScan(current *submission) {
+	if !current.isFinished() && current.deadline.Before(r.scanTime) {
+		r.scanTime = current.deadline
+	}
+	if current.unansweredCount > 0 && current.retryTime.Before(r.scanTime) {
+		r.scanTime = current.retryTime
+	}
+}
+
+// tickSubmissions handles timeouts and retries. Most ticks have none, and skip the scan.
 func (r *Router) tickSubmissions(now time.Time) {
+	for len(r.submissions) > 0 && r.submissions[0].isFinished() {
+		r.submissions[0], r.submissions = nil, r.submissions[1:]
+	}
+	if now.Before(r.scanTime) {
+		return
+	}
+	r.scanTime = now.Add(maxScanInterval)
 	hasAbandoned := false
 	for _, current := range r.submissions {
 		switch {
@@ -218,6 +237,7 @@ func (r *Router) tickSubmissions(now time.Time) {
 		case current.unansweredCount > 0 && !now.Before(current.retryTime):
 			r.forwardSubmission(current, now)
 		}
+		r.scheduleScan(current)
 	}
 	r.submissions = slices.DeleteFunc(r.submissions, (*submission).isFinished)
 	if hasAbandoned {

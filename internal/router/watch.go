@@ -87,7 +87,7 @@ func (r *Router) endWatch(ended *watch, height block.Height) {
 				r.finishOperation(current, position, &slot.pending)
 			case current.options.Wait == receipt.WaitFinal:
 				r.setState(current, position, slotUnanswered)
-				current.retryTime = time.Time{}
+				current.retryTime, r.scanTime = time.Time{}, time.Time{}
 			default:
 				r.finishOperation(current, position, &dropped)
 			}
