@@ -1,0 +1,131 @@
+package simulation
+
+import (
+	"fmt"
+
+	"github.com/pollard-pay/pollard/internal/block"
+)
+
+// history is what the clients and the network have seen.
+type history struct {
+	// chainHashes and entries are by height. Any process may have supplied them.
+	chainHashes map[block.Height]block.Hash
+	entries     map[block.Height]*block.Entry
+	// exposedHeight is the greatest height that a node has had in its view.
+	exposedHeight block.Height
+	// bodies has every encoded body that a replica has sent, by hash.
+	bodies map[block.Hash][]byte
+
+	attempts      []*attempt
+	attemptsByKey map[block.Key][]*attempt
+	// checks run once the model has replayed the whole chain.
+	checks []func(*model) error
+}
+
+func newHistory() history {
+	return history{
+		chainHashes: map[block.Height]block.Hash{}, entries: map[block.Height]*block.Entry{},
+		bodies: map[block.Hash][]byte{}, attemptsByKey: map[block.Key][]*attempt{},
+	}
+}
+
+func (h *history) deferCheck(check func(*model) error) { h.checks = append(h.checks, check) }
+
+// deferCheckAt defers a check that needs the model's state at height.
+func (h *history) deferCheckAt(height block.Height, check func(*model) error) {
+	h.deferCheck(func(reference *model) error {
+		if int(height) >= len(reference.states) {
+			return fmt.Errorf("P1: a read was answered at height %d, but the chain ends at %d", height, len(reference.states)-1)
+		}
+		return check(reference)
+	})
+}
+
+func (s *simulation) observeChainHash(source string, height block.Height, hash block.Hash) {
+	if known, exists := s.chainHashes[height]; exists && known != hash {
+		s.failf("P1, P2, P8: %s has chain hash %s at height %d, but %s was seen there", source, hash, height, known)
+	}
+	s.chainHashes[height] = hash
+}
+
+func (s *simulation) observeEntry(source string, entry *block.Entry) {
+	s.observeChainHash(source, entry.Height, entry.ChainHash)
+	if known := s.entries[entry.Height]; known == nil {
+		s.entries[entry.Height] = new(*entry)
+		s.logger.Debug("ordered", "height", entry.Height, "shard", entry.Header.Shard, "epoch", entry.Header.Epoch, "number", entry.Header.Number)
+	} else if *known != *entry {
+		s.failf("P2: %s has entry %+v, but %+v was seen at that height", source, entry, known)
+	}
+}
+
+// observeNodes compares the nodes' views and returns the greatest height that any has ever had.
+func (s *simulation) observeNodes() block.Height {
+	for _, member := range s.nodes {
+		if member.node == nil {
+			continue
+		}
+		if view := member.node.Follower().View(); view != nil {
+			s.observeChainHash(member.name, view.Height, view.ChainHash)
+			s.exposedHeight = max(s.exposedHeight, view.Height)
+			if view.Config.GetVersion() > s.config.GetVersion() {
+				s.config = view.Config
+			}
+		}
+	}
+	return s.exposedHeight
+}
+
+// checkHistory replays the observed chain on the model, and checks every answer against the result.
+func (s *simulation) checkHistory() error {
+	reference, err := s.replayChain()
+	if err != nil {
+		return err
+	}
+	for _, current := range s.attempts {
+		key := current.operation.Key()
+		siblings := s.attemptsByKey[key]
+		if err := reference.checkAttempt(current, siblings); err != nil {
+			return err
+		}
+		if ordered := reference.records[key]; ordered != nil && current == siblings[0] {
+			if err := reference.checkCause(ordered, siblings); err != nil {
+				return err
+			}
+		}
+	}
+	for _, check := range s.checks {
+		if err := check(reference); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *simulation) replayChain() (*model, error) {
+	reference, previous := newModel(s.shardCount, s.listGenesisAccounts()), &block.Entry{ChainHash: s.chainID}
+	for height := block.Height(1); height <= max(s.observeNodes(), block.Height(len(s.entries))); height++ {
+		entry := s.entries[height]
+		if entry == nil {
+			return nil, fmt.Errorf("%w: height %d", errChainIncomplete, height)
+		}
+		if entry.ChainHash != block.ExtendChainHash(previous.ChainHash, height, entry.Timestamp, entry.Header.Hash()) || entry.Timestamp < previous.Timestamp {
+			return nil, fmt.Errorf("P8: entry %+v does not extend %+v", entry, previous)
+		}
+		body, err := block.DecodeBody(s.bodies[entry.Header.BodyHash])
+		if err != nil {
+			return nil, fmt.Errorf("P1: the body at height %d was never replicated: %w", height, err)
+		}
+		if err := reference.applyBlock(entry, body); err != nil {
+			return nil, fmt.Errorf("block %d of shard %d at height %d: %w", body.Number, body.Shard, height, err)
+		}
+		for index := range body.Operations {
+			operation := &body.Operations[index]
+			s.coverage["ordered: "+operation.Kind.String()+" "+operation.Result.String()]++
+			if operation.Kind != block.KindExpireHold && s.attemptsByKey[operation.Key()] == nil {
+				return nil, fmt.Errorf("no client submitted %s at height %d", describeOperation(operation), height)
+			}
+		}
+		previous = entry
+	}
+	return reference, nil
+}

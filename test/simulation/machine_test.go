@@ -1,0 +1,144 @@
+package simulation
+
+import (
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/ledger"
+	"github.com/pollard-pay/pollard/internal/node"
+	"github.com/pollard-pay/pollard/internal/orderer"
+	"github.com/pollard-pay/pollard/internal/simulator"
+	"github.com/pollard-pay/pollard/internal/wire"
+)
+
+const (
+	dataDirectory = "/data"
+	// restartDelay is the supervisor's wait after a process has failed.
+	restartDelay = 500 * time.Millisecond
+)
+
+// machine is what outlives a process: its name, disk and clock.
+type machine struct {
+	name string
+	role wire.Role
+	disk *simulator.Disk
+	// oldDisk is an image from some earlier time.
+	oldDisk    *simulator.Disk
+	clockRate  float64
+	wallOffset time.Duration
+	// diskDelay is added to the disk's latency, and isSlow makes a prover ten times slower.
+	diskDelay time.Duration
+	isSlow    bool
+
+	// process is the newest one, which may have stopped. node or orderer belongs to it.
+	process *simulator.Process
+	node    *node.Node
+	orderer *orderer.Orderer
+	// outageCount is the number of faults that keep the machine down.
+	outageCount int
+	pauseCount  int
+	// mayFail is set if the process has had a disk error. Any other process that fails has found a bug.
+	mayFail bool
+}
+
+func (m *machine) isRunning() bool { return !m.process.IsStopped() }
+
+func (s *simulation) addMachines(role wire.Role, existing []*machine, count int) []*machine {
+	for range count {
+		added := &machine{name: formatName(role, s.machineCounts[role]), role: role, disk: s.NewDisk(), clockRate: drawElement(s.Scheduler, 1, 1, 0.98, 1.02)}
+		s.machineCounts[role]++
+		if role == wire.RoleOrderer {
+			if err := orderer.Bootstrap(added.disk.Mount(s.NewProcess()), dataDirectory, added.name, s.genesis); err != nil {
+				s.failf("bootstrap %s: %v", added.name, err)
+			}
+		}
+		added.oldDisk = added.disk.Clone()
+		s.startProcess(added)
+		existing = append(existing, added)
+	}
+	return existing
+}
+
+// startProcess does nothing if the machine is running or is kept down.
+func (s *simulation) startProcess(m *machine) {
+	if m.outageCount > 0 || m.process != nil && m.isRunning() {
+		return
+	}
+	s.logger.Debug("starting", "process", m.name)
+	m.closeDatabases()
+	m.process, m.node, m.orderer, m.mayFail = s.NewProcess(), nil, nil, m.disk.IsFull
+	m.process.ClockRate = m.clockRate
+	m.applyConditions()
+	m.process.OnFail = func(err error) { s.handleFailure(m, err) }
+	endpoint := s.network.Attach(m.process, wire.Peer{Name: m.name, Role: m.role})
+	var err error
+	switch m.role {
+	case wire.RoleOrderer:
+		err = s.startOrderer(m, endpoint)
+	case wire.RoleNode:
+		err = s.startNode(m, endpoint)
+	case wire.RoleProver:
+		s.startProver(m, endpoint)
+	}
+	if err != nil && m.isRunning() {
+		m.process.Kill()
+		s.handleFailure(m, err)
+	}
+}
+
+// closeDatabases frees the memory of an orderer. Its process has no access to the disk by then.
+func (m *machine) closeDatabases() {
+	if m.orderer != nil {
+		m.process.Kill()
+		_ = m.orderer.Close()
+	}
+}
+
+func (m *machine) applyConditions() {
+	m.process.WallOffset, m.process.MaxWorkDelay = m.wallOffset, simulator.DefaultMaxWorkDelay+m.diskDelay
+}
+
+func (s *simulation) startOrderer(m *machine, endpoint *simulator.Endpoint) (err error) {
+	loop := m.process.NewLoop("orderer")
+	m.orderer, err = orderer.New(orderer.Options{
+		Name: m.name, Loop: loop, Network: endpoint, FS: bufferedFS{m.disk.Mount(m.process), loop.Fail}, Directory: dataDirectory,
+		Genesis: s.genesis, Verifier: s.verifier, Logger: s.logger.With("process", m.name), Tuning: s.ordererTuning,
+	})
+	if err == nil {
+		endpoint.Handler = m.orderer.HandleMessage
+		m.orderer.Start()
+	}
+	return err
+}
+
+func (s *simulation) startNode(m *machine, endpoint *simulator.Endpoint) (err error) {
+	m.node, err = node.New(node.Options{
+		Name: m.name, Runtime: m.process, Network: endpoint, FS: m.disk.Mount(m.process), Directory: dataDirectory,
+		Genesis: s.genesis, Logger: s.logger.With("process", m.name), Tuning: s.shardTuning,
+		LoadGenesis: func(id block.ShardID) (*ledger.State, error) { return s.newGenesisState(id), nil },
+	})
+	if err == nil {
+		endpoint.Handler = m.node.HandleMessage
+	}
+	return err
+}
+
+func (s *simulation) handleFailure(m *machine, err error) {
+	s.logger.Info("process failed", "process", m.name, "error", err)
+	if !m.mayFail {
+		s.failf("%s failed without a disk error: %v", m.name, err)
+	}
+	s.killProcess(m)
+	s.AfterFunc(restartDelay, func() { s.startProcess(m) })
+}
+
+// killProcess ends the machine's process, as SIGKILL or a power loss would.
+func (s *simulation) killProcess(m *machine) {
+	s.observeNodes()
+	m.process.Kill()
+	losesPower := s.DrawBool(0.6)
+	s.logger.Debug("killed", "process", m.name, "power_loss", losesPower)
+	if losesPower {
+		m.disk.LosePower()
+	}
+}

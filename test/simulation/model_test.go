@@ -1,0 +1,283 @@
+package simulation
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/pollard-pay/pollard/internal/block"
+)
+
+// model is the reference ledger: plain maps, written from the documented rules. It shares only data
+// types with the product.
+type model struct {
+	shardCount int
+	supply     uint64
+	accounts   map[block.AccountID]modelAccount
+	// states has the accounts at each height.
+	states  []map[block.AccountID]modelAccount
+	shards  []modelShard
+	records map[block.Key]*record
+	// refundable is the part of each received payment that has not been refunded.
+	refundable map[payment]uint64
+	statements map[block.AccountID][]statementLine
+}
+
+// modelAccount is what a read shows. balance includes incoming and held.
+type modelAccount struct {
+	balance, incoming, held  uint64
+	exists, frozen, treasury bool
+}
+
+type modelShard struct {
+	entries []block.Entry
+	inbox   []block.InboxSegment
+	// nextAccount is the ID that the next creation gets.
+	nextAccount block.AccountID
+}
+
+type payment struct {
+	key   block.Key
+	payee block.AccountID
+}
+
+// record is an ordered operation.
+type record struct {
+	operation *block.Operation
+	entry     *block.Entry
+	// sequence is the operation's index among all ordered operations.
+	sequence int
+	// fundedHeight, for a rejection, is the height by which the chain held unconsumed credits that would
+	// have avoided it, or 0.
+	fundedHeight block.Height
+	// holdEnding and holdEndHeight are set once a hold has ended.
+	holdEnding    block.Kind
+	holdEndHeight block.Height
+}
+
+func newModel(shardCount int, genesis map[block.AccountID]modelAccount) *model {
+	m := &model{
+		shardCount: shardCount, accounts: maps.Clone(genesis), states: []map[block.AccountID]modelAccount{genesis},
+		shards: make([]modelShard, shardCount), records: map[block.Key]*record{}, refundable: map[payment]uint64{},
+		statements: map[block.AccountID][]statementLine{},
+	}
+	for id, account := range genesis {
+		m.supply += account.balance
+		shard := m.getShard(id)
+		shard.nextAccount = max(shard.nextAccount, id+block.AccountID(shardCount))
+	}
+	return m
+}
+
+func (m *model) getShard(id block.AccountID) *modelShard { return &m.shards[int(id)%m.shardCount] }
+
+func (m *model) updateAccount(id block.AccountID, change func(*modelAccount)) {
+	account := m.accounts[id]
+	change(&account)
+	m.accounts[id] = account
+}
+
+// applyBlock executes the next block of the chain and compares each outcome with the recorded one.
+func (m *model) applyBlock(entry *block.Entry, body *block.Body) error {
+	header, shard := &entry.Header, &m.shards[entry.Header.Shard]
+	if expected := len(shard.entries) + 1; int(header.Number) != expected {
+		return fmt.Errorf("P8: number is %d, expected %d", header.Number, expected)
+	}
+	if header.Number > 1 {
+		parent := &shard.entries[header.Number-2].Header
+		if header.ParentHash != parent.Hash() || header.OldRoot != parent.NewRoot || header.Epoch < parent.Epoch || header.Timestamp < parent.Timestamp {
+			return fmt.Errorf("P8: header %+v does not extend %+v", header, parent)
+		}
+	}
+	shard.entries = append(shard.entries, *entry)
+	segments := body.Segments
+	for position := range len(body.Operations) + 1 {
+		for ; len(segments) > 0 && segments[0].Position == position; segments = segments[1:] {
+			if err := m.consumeSegment(shard, segments[0].InboxSegment); err != nil {
+				return err
+			}
+		}
+		if position < len(body.Operations) {
+			if err := m.applyOperation(entry, &body.Operations[position]); err != nil {
+				return fmt.Errorf("%s: %w", describeOperation(&body.Operations[position]), err)
+			}
+		}
+	}
+	m.states = append(m.states, maps.Clone(m.accounts))
+	return m.checkTotals(header)
+}
+
+func (m *model) checkTotals(header *block.Header) error {
+	var supply, money, accountCount uint64
+	for id, account := range m.accounts {
+		supply += account.balance
+		if m.getShard(id) == &m.shards[header.Shard] {
+			money += account.balance - account.incoming
+			accountCount++
+		}
+	}
+	if supply != m.supply || money != header.TotalMoney || accountCount != header.AccountCount {
+		return fmt.Errorf("P3: supply, shard money and account count are %d, %d and %d, expected %d, %d and %d",
+			supply, header.TotalMoney, header.AccountCount, m.supply, money, accountCount)
+	}
+	return nil
+}
+
+func (m *model) consumeSegment(shard *modelShard, segment block.InboxSegment) error {
+	if len(shard.inbox) == 0 || shard.inbox[0].Height != segment.Height || !slices.Equal(shard.inbox[0].Credits, segment.Credits) {
+		return fmt.Errorf("P3, P7: consumed %+v, but the inbox is %+v", segment, shard.inbox)
+	}
+	shard.inbox = shard.inbox[1:]
+	for _, credit := range segment.Credits {
+		m.updateAccount(credit.To, func(payee *modelAccount) { payee.incoming -= credit.Amount })
+		m.refundable[payment{credit.Key(), credit.To}] += credit.Amount
+	}
+	return nil
+}
+
+func (m *model) applyOperation(entry *block.Entry, operation *block.Operation) error {
+	shard := &m.shards[entry.Header.Shard]
+	if operation.Kind != block.KindCreateAccount && (!m.accounts[operation.From].exists || m.getShard(operation.From) != shard) {
+		return fmt.Errorf("payer is not an account of shard %d", entry.Header.Shard)
+	}
+	current := &record{operation: operation, entry: entry, sequence: len(m.records)}
+	if operation.Kind != block.KindExpireHold {
+		if earlier := m.records[operation.Key()]; earlier != nil {
+			return fmt.Errorf("its key was already used at height %d", earlier.entry.Height)
+		}
+		m.records[operation.Key()] = current
+	}
+	reasons := m.listRejections(operation, entry.Header.Timestamp)
+	if operation.Result == block.ResultOK && len(reasons) == 0 {
+		return m.applyEffects(entry, operation)
+	}
+	if !slices.Contains(reasons, operation.Result) {
+		return fmt.Errorf("result is %s, but the reasons to reject it are %v", operation.Result, reasons)
+	}
+	current.fundedHeight = m.findFundedHeight(shard, operation)
+	return nil
+}
+
+// listRejections returns every reason that applies. The documented rules give them no precedence.
+func (m *model) listRejections(operation *block.Operation, now block.Timestamp) []block.Result {
+	var reasons []block.Result
+	rejectIf := func(condition bool, reason block.Result) {
+		if condition {
+			reasons = append(reasons, reason)
+		}
+	}
+	isExpired := func(subject *block.Operation) bool {
+		return subject.GetDetails().ExpiresAt != 0 && now >= subject.GetDetails().ExpiresAt
+	}
+	payer, target := m.accounts[operation.From], operation.GetDetails().Target
+	rejectIf(isExpired(operation), block.ResultExpired)
+	rejectIf(operation.Kind == block.KindCancel, block.ResultCancelled)
+	switch operation.Kind {
+	case block.KindRefund:
+		refundable, wasPaid := m.refundable[payment{target, operation.From}]
+		rejectIf(!wasPaid, block.ResultPaymentNotFound)
+		rejectIf(wasPaid && operation.Amount > refundable, block.ResultExceedsPayment)
+		fallthrough
+	case block.KindTransfer, block.KindSplit, block.KindHold:
+		rejectIf(payer.frozen, block.ResultFrozen)
+		rejectIf(operation.Amount > payer.balance-payer.incoming-payer.held, block.ResultInsufficientFunds)
+	case block.KindCapture, block.KindVoid, block.KindExpireHold:
+		hold := m.records[target]
+		isOpen := hold != nil && hold.isOpenHold() && isExpired(hold.operation) == (operation.Kind == block.KindExpireHold)
+		rejectIf(!isOpen, block.ResultHoldNotOpen)
+		rejectIf(isOpen && operation.Amount > hold.operation.Amount, block.ResultExceedsHold)
+		rejectIf(operation.Kind == block.KindCapture && payer.frozen, block.ResultFrozen)
+	default:
+	}
+	return reasons
+}
+
+func (r *record) isOpenHold() bool {
+	return r.operation.Kind == block.KindHold && r.operation.Result == block.ResultOK && r.holdEndHeight == 0
+}
+
+func (m *model) findFundedHeight(shard *modelShard, rejected *block.Operation) block.Height {
+	payer := m.accounts[rejected.From]
+	available := payer.balance - payer.incoming - payer.held
+	for _, segment := range shard.inbox {
+		for _, credit := range segment.Credits {
+			if credit.To != rejected.From {
+				continue
+			}
+			available += credit.Amount
+			if rejected.Result == block.ResultInsufficientFunds && available >= rejected.Amount ||
+				rejected.Result == block.ResultPaymentNotFound && credit.Key() == rejected.Details.Target {
+				return segment.Height
+			}
+		}
+	}
+	return 0
+}
+
+func (m *model) applyEffects(entry *block.Entry, operation *block.Operation) error {
+	details := operation.GetDetails()
+	var legs []block.Leg
+	switch operation.Kind {
+	case block.KindTransfer, block.KindRefund:
+		legs = []block.Leg{{To: operation.To, Amount: operation.Amount}}
+	case block.KindSplit:
+		legs = details.Legs
+	case block.KindHold:
+		m.updateAccount(operation.From, func(payer *modelAccount) { payer.held += operation.Amount })
+	case block.KindCapture, block.KindVoid, block.KindExpireHold:
+		hold := m.records[details.Target]
+		hold.holdEnding, hold.holdEndHeight = operation.Kind, entry.Height
+		m.updateAccount(operation.From, func(payer *modelAccount) { payer.held -= hold.operation.Amount })
+		if operation.Kind == block.KindCapture {
+			legs = []block.Leg{{To: hold.operation.To, Amount: cmp.Or(operation.Amount, hold.operation.Amount)}}
+		}
+	case block.KindFreeze, block.KindUnfreeze:
+		m.updateAccount(operation.From, func(payer *modelAccount) { payer.frozen = operation.Kind == block.KindFreeze })
+	case block.KindCreateAccount:
+		shard := &m.shards[details.Shard]
+		if details.Shard != entry.Header.Shard || details.Resolved.Account != shard.nextAccount {
+			return fmt.Errorf("created account %d, expected %d", details.Resolved.Account, shard.nextAccount)
+		}
+		m.accounts[shard.nextAccount] = modelAccount{exists: true, treasury: details.Treasury}
+		shard.nextAccount += block.AccountID(m.shardCount)
+	default:
+	}
+	for _, leg := range legs {
+		if !m.states[entry.Height-1][leg.To].exists {
+			return fmt.Errorf("payee %d does not exist", leg.To)
+		}
+		m.moveMoney(entry.Height, operation, leg)
+	}
+	return nil
+}
+
+func (m *model) moveMoney(height block.Height, operation *block.Operation, leg block.Leg) {
+	addLine := func(id, counterparty block.AccountID, amount int64) {
+		m.updateAccount(id, func(account *modelAccount) { account.balance += uint64(amount) })
+		m.statements[id] = append(m.statements[id], statementLine{height, operation.ID, counterparty, amount, m.accounts[id].balance})
+	}
+	addLine(operation.From, leg.To, -int64(leg.Amount))
+	addLine(leg.To, operation.From, int64(leg.Amount))
+	if operation.Kind == block.KindRefund {
+		m.refundable[payment{operation.Details.Target, operation.From}] -= leg.Amount
+	}
+	destination := m.getShard(leg.To)
+	if destination == m.getShard(operation.From) {
+		m.refundable[payment{operation.Key(), leg.To}] += leg.Amount
+		return
+	}
+	m.updateAccount(leg.To, func(payee *modelAccount) { payee.incoming += leg.Amount })
+	if count := len(destination.inbox); count == 0 || destination.inbox[count-1].Height != height {
+		destination.inbox = append(destination.inbox, block.InboxSegment{Height: height})
+	}
+	segment := &destination.inbox[len(destination.inbox)-1]
+	segment.Credits = append(segment.Credits, block.Credit{
+		ID: operation.ID, From: operation.From, To: leg.To, Amount: leg.Amount, Reference: operation.Reference, Kind: operation.Kind,
+	})
+}
+
+func describeOperation(operation *block.Operation) string {
+	return fmt.Sprintf("%s %s from %d to %d of %d %+v", operation.Kind, operation.ID, operation.From, operation.To,
+		operation.Amount, *operation.GetDetails())
+}

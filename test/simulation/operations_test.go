@@ -1,0 +1,160 @@
+package simulation
+
+import (
+	"encoding/binary"
+
+	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/simulator"
+)
+
+// generator draws operations. Few accounts and amounts near their balances make rejections common, and
+// operations prefer recent targets, so that captures, voids, expiry, cancels and resends race.
+type generator struct {
+	*simulation
+	// The operations drawn so far: all, the holds, and those that may pay someone.
+	operations, holds, payments []*block.Operation
+	// createdAccounts were revealed by final receipts.
+	createdAccounts []block.AccountID
+	frozenAccounts  []block.AccountID
+}
+
+func (g *generator) drawAccount() block.AccountID {
+	count := g.shardCount * accountsPerShard
+	switch {
+	case g.DrawBool(0.02):
+		// This account does not exist yet, and may be in the middle of its creation.
+		return block.AccountID(count + 1 + g.Random.IntN(len(g.createdAccounts)+2*g.shardCount))
+	case len(g.createdAccounts) > 0 && g.DrawBool(0.1):
+		return drawRecent(g.Scheduler, g.createdAccounts)
+	}
+	return block.AccountID(1 + g.Random.IntN(count))
+}
+
+func (g *generator) drawPayee(payer block.AccountID) block.AccountID {
+	for {
+		if payee := g.drawAccount(); payee != payer {
+			return payee
+		}
+	}
+}
+
+func (g *generator) drawAmount() uint64 {
+	return 1 + g.Random.Uint64N(drawElement[uint64](g.Scheduler, 20, 200, initialBalance))
+}
+
+// drawID returns a UUID of version 7, which is ordered by time, or of version 4.
+func (g *generator) drawID() block.OperationID {
+	high := g.Random.Uint64()&^0xf000 | 0x4000
+	if g.DrawBool(g.timeOrderedIDShare) {
+		high = uint64(simulator.StartTime.Add(g.Now()).UnixMilli())<<16 | 0x7000 | high&0xfff
+	}
+	var id block.OperationID
+	binary.BigEndian.PutUint64(id[:], high)
+	binary.BigEndian.PutUint64(id[8:], g.Random.Uint64()>>2|1<<63)
+	return id
+}
+
+func (g *generator) drawExpiry() block.Timestamp {
+	return block.NewTimestamp(simulator.StartTime.Add(g.Now() + g.DrawDuration(-maxLifetime/10, maxLifetime)))
+}
+
+// drawOperation returns a new operation, a resend, or another request under a used key.
+func (g *generator) drawOperation() *block.Operation {
+	if len(g.operations) > 0 && g.DrawBool(0.15) {
+		return drawRecent(g.Scheduler, g.operations)
+	}
+	operation := &block.Operation{ID: g.drawID(), From: g.drawAccount(), Reference: drawElement(g.Scheduler, "", "", "order 17")}
+	switch percentile := g.Random.IntN(100); {
+	case percentile < 10:
+		g.fillSplit(operation)
+	case percentile < 20:
+		g.fillPayment(operation, block.KindHold, 0.7)
+		g.holds = append(g.holds, operation)
+	case percentile < 34 && len(g.holds) > 0:
+		g.fillHoldEnding(operation)
+	case percentile < 44 && len(g.payments) > 0:
+		g.fillRefund(operation)
+	case percentile < 52 && len(g.operations) > 0:
+		g.fillCancelOrConflict(operation)
+	case percentile < 55:
+		g.fillFreezeOrUnfreeze(operation)
+	case percentile < 58:
+		operation.Kind, operation.From = block.KindCreateAccount, 0
+		operation.Details = &block.Details{Shard: g.drawShard(), Treasury: g.DrawBool(0.2)}
+	default:
+		g.fillPayment(operation, block.KindTransfer, 0.1)
+		g.payments = append(g.payments, operation)
+	}
+	g.operations = append(g.operations, operation)
+	return operation
+}
+
+func (g *generator) fillPayment(operation *block.Operation, kind block.Kind, expiryProbability float64) {
+	operation.Kind, operation.To, operation.Amount = kind, g.drawPayee(operation.From), g.drawAmount()
+	if g.DrawBool(expiryProbability) {
+		operation.Details = &block.Details{ExpiresAt: g.drawExpiry()}
+	}
+}
+
+func (g *generator) fillSplit(operation *block.Operation) {
+	operation.Kind, operation.Details = block.KindSplit, &block.Details{}
+	for range 1 + g.Random.IntN(4) {
+		leg := block.Leg{To: g.drawPayee(operation.From), Amount: g.drawAmount()}
+		operation.Details.Legs = append(operation.Details.Legs, leg)
+		operation.Amount += leg.Amount
+		g.payments = append(g.payments, &block.Operation{ID: operation.ID, From: operation.From, To: leg.To, Amount: leg.Amount})
+	}
+}
+
+func (g *generator) fillHoldEnding(operation *block.Operation) {
+	hold := drawRecent(g.Scheduler, g.holds)
+	operation.Kind, operation.From, operation.Details = block.KindVoid, hold.From, &block.Details{Target: hold.Key()}
+	if g.DrawBool(0.6) {
+		operation.Kind, operation.Amount = block.KindCapture, drawElement(g.Scheduler, 0, hold.Amount/2, hold.Amount, hold.Amount+1)
+		g.payments = append(g.payments, &block.Operation{ID: operation.ID, From: hold.From, To: hold.To, Amount: hold.Amount})
+	}
+}
+
+func (g *generator) fillRefund(operation *block.Operation) {
+	paid := drawRecent(g.Scheduler, g.payments)
+	operation.Kind, operation.From, operation.To = block.KindRefund, paid.To, paid.From
+	operation.Amount = drawElement(g.Scheduler, paid.Amount, paid.Amount/2+1, paid.Amount/3+1)
+	operation.Details = &block.Details{Target: paid.Key()}
+}
+
+func (g *generator) fillCancelOrConflict(operation *block.Operation) {
+	earlier := drawRecent(g.Scheduler, g.operations)
+	if earlier.From != 0 && g.DrawBool(0.5) {
+		*operation = block.Operation{Kind: block.KindCancel, ID: earlier.ID, From: earlier.From}
+		return
+	}
+	*operation = *earlier
+	operation.Reference += "x"
+}
+
+func (g *generator) fillFreezeOrUnfreeze(operation *block.Operation) {
+	if len(g.frozenAccounts) > 0 && g.DrawBool(0.7) {
+		operation.Kind, operation.From = block.KindUnfreeze, drawRecent(g.Scheduler, g.frozenAccounts)
+		return
+	}
+	operation.Kind, g.frozenAccounts = block.KindFreeze, append(g.frozenAccounts, operation.From)
+}
+
+func drawElement[T any](scheduler *simulator.Scheduler, values ...T) T {
+	return values[scheduler.Random.IntN(len(values))]
+}
+
+// drawRecent usually returns one of the last few values.
+func drawRecent[T any](scheduler *simulator.Scheduler, values []T) T {
+	window := min(drawElement(scheduler, 2, 8, 32, len(values)), len(values))
+	return drawElement(scheduler, values[len(values)-window:]...)
+}
+
+// drawSubset returns count of the values, in random order.
+func drawSubset[T any](scheduler *simulator.Scheduler, count int, values []T) []T {
+	subset := make([]T, count)
+	for position, index := range scheduler.Random.Perm(len(values))[:count] {
+		subset[position] = values[index]
+	}
+	return subset
+}

@@ -1,0 +1,149 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"slices"
+	"time"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/admin"
+	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/node"
+	"github.com/pollard-pay/pollard/internal/ordering"
+	"github.com/pollard-pay/pollard/internal/simulator"
+	"github.com/pollard-pay/pollard/internal/wire"
+)
+
+// unusedAddress satisfies the validation of a new process. The simulated network routes by name.
+const unusedAddress = "simulated.invalid:1"
+
+// operator runs the blocking admin service as a coroutine of the scheduler, so it stays deterministic.
+type operator struct {
+	*simulation
+	// sleep returns false once the simulation has ended.
+	sleep func(time.Duration) bool
+}
+
+// startOperatorTask does nothing while another task runs. A task continues until it has succeeded.
+func (s *simulation) startOperatorTask(name string, task func(operator)) (undo func()) {
+	if s.operatorTask == "" {
+		resume, stop := iter.Pull(func(sleep func(time.Duration) bool) { task(operator{s, sleep}) })
+		var step func()
+		step = func() {
+			if delay, isSleeping := resume(); isSleeping {
+				s.AfterFunc(delay, step)
+			} else {
+				s.operatorTask = ""
+				s.logger.Info("operator finished: " + name)
+			}
+		}
+		s.operatorTask, s.stopOperator = name, stop
+		step()
+	}
+	return func() {}
+}
+
+// retryCall makes a call through random nodes until it succeeds.
+func (o operator) retryCall(call func(context.Context, *admin.Service) error) {
+	for o.sleep(o.DrawDuration(0, 300*time.Millisecond)) {
+		target := o.drawRunningNode()
+		if target == nil {
+			continue
+		}
+		ctx, cancel := context.WithCancel(context.Background())
+		backend := adminBackend{o, target.node, target.process, cancel}
+		err := call(ctx, admin.NewService(backend, backend, o.logger))
+		if cancel(); err == nil {
+			return
+		}
+		o.logger.Debug("operator retries", "error", err)
+	}
+}
+
+func callAdmin[Request, Response any](o operator, method func(*admin.Service, context.Context, Request) (Response, error), request Request) {
+	o.retryCall(func(ctx context.Context, service *admin.Service) error {
+		response, err := method(service, ctx, request)
+		if step, isStep := any(response).(*pollardv1.StepResponse); isStep && err == nil && !step.GetDone() {
+			return errors.New(step.String())
+		}
+		return err
+	})
+}
+
+func (s *simulation) changeProofTime() func() {
+	return s.startOperatorTask("change of the proof time", func(o operator) {
+		callAdmin(o, (*admin.Service).SetProofTime, &pollardv1.SetProofTimeRequest{ProofTimeMicros: uint64(drawProofTime(s.Scheduler).Microseconds())})
+	})
+}
+
+// replaceProver adds a prover and revokes the key of another, which keeps running.
+func (s *simulation) replaceProver() func() {
+	return s.startOperatorTask("replacement of a prover", func(o operator) {
+		s.observeNodes()
+		old := drawElement(s.Scheduler, slices.DeleteFunc(slices.Clone(s.config.GetProvers()), (*wire.ProverConfig).GetRevoked)...)
+		s.provers = s.addMachines(wire.RoleProver, s.provers, 1)
+		added := newProverConfig(s.provers[len(s.provers)-1].name)
+		callAdmin(o, (*admin.Service).RegisterProcess, &pollardv1.RegisterProcessRequest{
+			Role: string(wire.RoleProver), Name: added.GetName(), Address: unusedAddress, PublicKey: added.GetPublicKey(), Shards: old.GetShards(),
+		})
+		callAdmin(o, (*admin.Service).RevokeProver, &pollardv1.RevokeProverRequest{Prover: old.GetName()})
+	})
+}
+
+// moveReplicas adds or removes a node.
+func (s *simulation) moveReplicas() func() {
+	if len(s.nodes) > s.replicaCount && s.DrawBool(0.6) {
+		return s.startOperatorTask("removal of a node", func(o operator) {
+			removed := drawSubset(s.Scheduler, 1, s.nodes)
+			callAdmin(o, (*admin.Service).RemoveNode, &pollardv1.RemoveNodeRequest{Node: removed[0].name})
+			s.crash(removed...)
+			s.nodes = excludeMachines(s.nodes, removed)
+		})
+	}
+	return s.startOperatorTask("addition of a node", func(o operator) {
+		callAdmin(o, (*admin.Service).RegisterProcess, &pollardv1.RegisterProcessRequest{
+			Role: string(wire.RoleNode), Name: formatName(wire.RoleNode, s.machineCounts[wire.RoleNode]),
+			Address: unusedAddress, Endpoint: "http://" + unusedAddress,
+		})
+		s.nodes = s.addMachines(wire.RoleNode, s.nodes, 1)
+		callAdmin(o, (*admin.Service).Rebalance, &pollardv1.RebalanceRequest{})
+	})
+}
+
+// adminBackend returns from each call only once it has completed, so the service never blocks by itself.
+type adminBackend struct {
+	operator
+	node    *node.Node
+	process *simulator.Process
+	cancel  context.CancelFunc
+}
+
+func (b adminBackend) awaitCall(start func(markDone func())) {
+	isDone := false
+	for start(func() { isDone = true }); !isDone; {
+		if b.process.IsStopped() || !b.sleep(2*time.Millisecond) {
+			b.cancel()
+			return
+		}
+	}
+}
+
+func (b adminBackend) View() *ordering.View { return b.node.Follower().View() }
+
+func (b adminBackend) ReadIndex(done func(block.Height, error)) {
+	b.awaitCall(func(markDone func()) {
+		b.node.Follower().ReadIndex(func(height block.Height, err error) { done(height, err); markDone() })
+	})
+}
+
+func (b adminBackend) Propose(command *wire.Command, done func(error)) {
+	b.awaitCall(func(markDone func()) { b.node.Follower().Propose(command, func(err error) { done(err); markDone() }) })
+}
+
+func (b adminBackend) GetReplicaReports(timeout time.Duration, done func([]*wire.ReplicaReport)) {
+	b.awaitCall(func(markDone func()) {
+		b.node.GetReplicaReports(timeout, func(reports []*wire.ReplicaReport) { done(reports); markDone() })
+	})
+}

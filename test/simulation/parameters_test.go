@@ -1,0 +1,131 @@
+package simulation
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/ledger"
+	"github.com/pollard-pay/pollard/internal/orderer"
+	"github.com/pollard-pay/pollard/internal/ordering"
+	"github.com/pollard-pay/pollard/internal/shard"
+	"github.com/pollard-pay/pollard/internal/simulator"
+	"github.com/pollard-pay/pollard/internal/store"
+	"github.com/pollard-pay/pollard/internal/wire"
+)
+
+const (
+	ordererCount     = 5
+	accountsPerShard = 5
+	initialBalance   = 1000
+	treasuryAccount  = 1
+)
+
+// parameters are what a seed decides before the cluster starts.
+type parameters struct {
+	shardCount, nodeCount, replicaCount, proverCount, workerCount int
+	// areProversPinned gives each shard one prover and no spare.
+	areProversPinned  bool
+	proofTime         time.Duration
+	maxBlocksPerProof uint32
+
+	callInterval       time.Duration
+	timeOrderedIDShare float64
+	maxLatency         time.Duration
+
+	shardTuning   shard.Tuning
+	ordererTuning orderer.Tuning
+}
+
+func drawParameters(s *simulator.Scheduler) parameters {
+	p := parameters{
+		shardCount: drawElement(s, 2, 2, 3, 4), nodeCount: drawElement(s, 3, 3, 4, 4, 5, 6), replicaCount: 3,
+		proverCount: drawElement(s, 2, 2, 3), workerCount: drawElement(s, 1, 2, 8), areProversPinned: s.DrawBool(0.2),
+		proofTime: drawProofTime(s), maxBlocksPerProof: drawElement[uint32](s, 0, 0, 1, 3),
+
+		callInterval:       time.Duration(drawElement(s, 15, 40, 40, 200)) * time.Millisecond,
+		timeOrderedIDShare: drawElement(s, 0, 0.5, 1),
+		maxLatency:         time.Duration(drawElement(s, 500, 500, 2000, 8000)) * time.Microsecond,
+
+		// 0 selects a production default.
+		shardTuning: shard.Tuning{
+			CheckpointGap: drawElement(s, 1, 4, 0), ChunkBytes: drawElement(s, 1000, 8000, 0),
+			Store: store.Tuning{
+				SegmentBytes: drawElement(s, 2000, 10000, 0), MemtableEntries: drawElement(s, 100, 400, 0), SnapshotEntries: drawElement(s, 200, 1000, 0),
+			},
+		},
+		ordererTuning: orderer.Tuning{
+			CheckpointEntries: drawElement(s, 4, 30, 0), RetainedEntries: drawElement(s, 8, 40, 0),
+			SnapshotChunkBytes: drawElement(s, 500, 0), DisableBackgroundWork: true,
+		},
+	}
+	if p.nodeCount >= 5 && s.DrawBool(0.3) {
+		p.replicaCount = 5
+	}
+	if p.areProversPinned {
+		p.proverCount = p.shardCount
+	}
+	return p
+}
+
+func drawProofTime(s *simulator.Scheduler) time.Duration {
+	return time.Duration(drawElement(s, 200, 200, 200, 400, 1000)) * time.Millisecond
+}
+
+func (p *parameters) listGenesisAccounts() map[block.AccountID]modelAccount {
+	accounts := map[block.AccountID]modelAccount{}
+	for id := block.AccountID(1); int(id) <= p.shardCount*accountsPerShard; id++ {
+		accounts[id] = modelAccount{exists: true, balance: initialBalance, treasury: id == treasuryAccount}
+	}
+	return accounts
+}
+
+func (p *parameters) newGenesisState(id block.ShardID) *ledger.State {
+	return ledger.NewState(id, p.shardCount, accountsPerShard, func(index uint64) ledger.Account {
+		return ledger.Account{Balance: initialBalance, Treasury: block.NewAccountID(id, index, p.shardCount) == treasuryAccount}
+	})
+}
+
+func (p *parameters) newGenesis() *wire.Genesis {
+	config := &wire.Config{Version: 1, MaxBlocksPerProof: p.maxBlocksPerProof}
+	setProofTime(config, p.proofTime)
+	for index := range ordererCount {
+		config.Orderers = append(config.Orderers, &wire.OrdererConfig{Name: formatName(wire.RoleOrderer, index)})
+	}
+	for index := range p.nodeCount {
+		config.Nodes = append(config.Nodes, &wire.NodeConfig{Name: formatName(wire.RoleNode, index)})
+	}
+	for index := range p.proverCount {
+		config.Provers = append(config.Provers, newProverConfig(formatName(wire.RoleProver, index)))
+		if p.areProversPinned {
+			config.Provers[index].Shards = []uint32{uint32(index)}
+		}
+	}
+	genesis := &wire.Genesis{
+		FormatVersion: ordering.FormatVersion, CreatedAt: simulator.StartTime.UnixMicro(), Config: config,
+		ShardCount: uint32(p.shardCount), Supply: uint64(p.shardCount * accountsPerShard * initialBalance),
+	}
+	for index := range p.shardCount {
+		root, placement := p.newGenesisState(block.ShardID(index)).ComputeRoot(), &wire.Placement{}
+		for rank := range p.replicaCount {
+			placement.Replicas = append(placement.Replicas, formatName(wire.RoleNode, (index*(p.nodeCount/2)+rank)%p.nodeCount))
+		}
+		config.Placements = append(config.Placements, placement)
+		genesis.Shards = append(genesis.Shards,
+			&wire.GenesisShard{AccountCount: accountsPerShard, TotalMoney: accountsPerShard * initialBalance, StateRoot: root[:]})
+	}
+	return genesis
+}
+
+func formatName(role wire.Role, index int) string { return fmt.Sprintf("%s-%d", role, index+1) }
+
+func deriveProverKey(name string) ed25519.PrivateKey {
+	seed := sha256.Sum256([]byte(name))
+	return ed25519.NewKeyFromSeed(seed[:])
+}
+
+func newProverConfig(name string) *wire.ProverConfig {
+	return &wire.ProverConfig{Name: name, PublicKey: deriveProverKey(name).Public().(ed25519.PublicKey)}
+}

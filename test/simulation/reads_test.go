@@ -1,0 +1,109 @@
+package simulation
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/follower"
+	"github.com/pollard-pay/pollard/internal/query"
+	"github.com/pollard-pay/pollard/internal/wire"
+)
+
+// maxUnorderedBlocks is the documented cap on a shard's backlog at the longest proof time.
+const maxUnorderedBlocks = 49
+
+// listAccounts returns every account that can exist, and some that do not.
+func (s *simulation) listAccounts() []block.AccountID {
+	ids := make([]block.AccountID, s.shardCount*(accountsPerShard+2)+2*len(s.generator.createdAccounts))
+	for index := range ids {
+		ids[index] = block.AccountID(index + 1)
+	}
+	return ids
+}
+
+func (s *simulation) drawAccounts() []block.AccountID {
+	if s.DrawBool(0.2) {
+		return s.listAccounts()
+	}
+	return []block.AccountID{s.generator.drawAccount(), s.generator.drawAccount()}
+}
+
+// readLatest makes a linearizable read, as the gateway does. onSuccess may be nil.
+func (s *simulation) readLatest(target *machine, ids []block.AccountID, onSuccess func([]modelAccount)) {
+	call, process := s.beginCall(target), target.process
+	target.node.Follower().ReadIndex(func(height block.Height, err error) {
+		switch {
+		case process.IsStopped():
+		case err != nil:
+			s.coverage["read: no read index"]++
+		case height < call.floor:
+			s.failf("P4: %v got the stale read index %d", call, height)
+		default:
+			s.readAccounts(target, call, ids, height, onSuccess)
+		}
+	})
+}
+
+func (s *simulation) readOldHeight(target *machine) {
+	call := s.beginCall(target)
+	age := s.Random.Uint64N(1 + min(uint64(call.floor), drawElement[uint64](s.Scheduler, 4, 1000)))
+	s.readAccounts(target, call, s.drawAccounts(), call.floor-block.Height(age), nil)
+}
+
+func (s *simulation) readAccounts(target *machine, call invocation, ids []block.AccountID, height block.Height, onSuccess func([]modelAccount)) {
+	process, timeout, isAnswered := target.process, s.drawTimeout(), false
+	s.requireAnswer(target, call, timeout, func() bool { return isAnswered })
+	query.ReadAccounts(target.node, s.shardCount, ids, height, timeout, func(results []query.AccountResult, err error) {
+		if isAnswered = true; process.IsStopped() || err != nil {
+			s.coverage["read: unavailable"]++
+			s.logger.Debug("read failed", "node", target.name, "error", err)
+			return
+		}
+		s.coverage["read: answered"]++
+		accounts := make([]modelAccount, len(ids))
+		for index, result := range results {
+			accounts[index] = modelAccount{
+				balance: result.Balance, incoming: result.Incoming, held: result.Held,
+				exists: result.Exists, frozen: result.Frozen, treasury: result.Treasury,
+			}
+		}
+		s.deferCheckAt(height, func(reference *model) error {
+			for index, id := range ids {
+				if expected := reference.states[height][id]; accounts[index] != expected {
+					return fmt.Errorf("P2: %v read account %d at height %d as %+v, expected %+v", call, id, height, accounts[index], expected)
+				}
+			}
+			return nil
+		})
+		if onSuccess != nil {
+			s.AfterFunc(0, func() { onSuccess(accounts) })
+		}
+	})
+}
+
+func (s *simulation) listEntries(target *machine) {
+	s.fetchEntries(target, 1+block.Height(s.Random.Uint64N(uint64(s.observeNodes())+1)), 1+s.Random.IntN(8))
+}
+
+func (s *simulation) fetchEntries(target *machine, from block.Height, limit int) {
+	target.node.Follower().ListEntries(from, limit, s.DrawBool(0.5), func(records []follower.ChainRecord, _ error) {
+		for index := range records {
+			entry := &records[index].Entry
+			if expected := from + block.Height(index); entry.Height != expected {
+				s.failf("P2: %s listed height %d, expected %d", target.name, entry.Height, expected)
+			}
+			s.observeEntry(target.name, entry)
+		}
+	})
+}
+
+func (s *simulation) checkBacklog(target *machine) {
+	target.node.GetReplicaReports(time.Second, func(reports []*wire.ReplicaReport) {
+		for _, report := range reports {
+			if report.GetUnorderedBlocks() > maxUnorderedBlocks {
+				s.failf("P6: the backlog is above %d blocks: %v", maxUnorderedBlocks, report)
+			}
+		}
+	})
+}

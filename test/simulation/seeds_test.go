@@ -1,0 +1,61 @@
+package simulation
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"testing"
+	"testing/cryptotest"
+)
+
+var (
+	firstSeed     = flag.Uint64("seed", 1, "the first seed")
+	seedCount     = flag.Uint64("seeds", 12, "the number of consecutive seeds")
+	logRecords    = flag.Bool("log", false, "print the log of every process, and each fault, call and receipt")
+	logMessages   = flag.Bool("messages", false, "with -log, also print each message")
+	printCoverage = flag.Bool("paths", false, "print how many seeds reached each rare path")
+)
+
+// runSeed must not run in a parallel test: raft draws its election timeouts from the global crypto/rand.
+func runSeed(t *testing.T, seed uint64) (s *simulation) {
+	t.Run(fmt.Sprint(seed), func(t *testing.T) {
+		cryptotest.SetGlobalRandom(t, seed)
+		var output io.Writer
+		if *logRecords {
+			output = os.Stdout
+		}
+		s = newSimulation(seed, output)
+		if err := s.run(); err != nil {
+			t.Errorf("seed %d: %v\nreplay: go test ./test/simulation -run TestSeeds -seed %d -seeds 1 -log", seed, err, seed)
+		}
+	})
+	return s
+}
+
+func TestSeeds(t *testing.T) {
+	seedCounts := map[string]int{}
+	for offset := range *seedCount {
+		for path := range runSeed(t, *firstSeed+offset).coverage {
+			seedCounts[path]++
+		}
+	}
+	if *printCoverage {
+		for _, path := range slices.Sorted(maps.Keys(seedCounts)) {
+			fmt.Printf("path\t%d\t%s\n", seedCounts[path], path)
+		}
+	}
+}
+
+func TestSameSeedGivesSameTrace(t *testing.T) {
+	for offset := range (*seedCount + 3) / 4 {
+		seed := *firstSeed + offset
+		first, second := runSeed(t, seed), runSeed(t, seed)
+		if first.network.TraceHash() != second.network.TraceHash() || first.EventCount() != second.EventCount() || !maps.Equal(first.coverage, second.coverage) {
+			t.Errorf("seed %d gave trace %08x with %d events, and then %08x with %d", seed,
+				first.network.TraceHash(), first.EventCount(), second.network.TraceHash(), second.EventCount())
+		}
+	}
+}

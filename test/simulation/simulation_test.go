@@ -1,0 +1,163 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/ordering"
+	"github.com/pollard-pay/pollard/internal/simulator"
+	"github.com/pollard-pay/pollard/internal/wire"
+)
+
+// maxEventCount is about a hundred times the events of a typical seed.
+const maxEventCount = 20_000_000
+
+var (
+	errNoProgress      = errors.New("no progress")
+	errChainIncomplete = errors.New("an exposed entry was never observed")
+)
+
+// simulation is the run of one seed.
+type simulation struct {
+	*simulator.Scheduler
+	parameters
+	history
+
+	network  *simulator.Network
+	genesis  *wire.Genesis
+	chainID  block.Hash
+	verifier *cachingVerifier
+	// config is the newest one that a node has exposed.
+	config *wire.Config
+
+	orderers, nodes, provers []*machine
+	budget                   damageBudget
+	generator                *generator
+	areClientsStopped        bool
+	// operatorTask names the configuration change in progress, if any.
+	operatorTask string
+	stopOperator func()
+	// machineCounts includes removed machines, whose names are not used again.
+	machineCounts map[wire.Role]int
+
+	logger *slog.Logger
+	// coverage counts the rare paths that the run has reached.
+	coverage map[string]int
+	failure  error
+}
+
+// newSimulation prints every log record to output, unless that is nil.
+func newSimulation(seed uint64, output io.Writer) *simulation {
+	scheduler := simulator.NewScheduler(seed)
+	s := &simulation{
+		Scheduler: scheduler, parameters: drawParameters(scheduler), history: newHistory(),
+		network: scheduler.NewNetwork(), verifier: newCachingVerifier(), coverage: map[string]int{},
+		machineCounts: map[wire.Role]int{}, stopOperator: func() {},
+	}
+	s.logger, s.generator, s.genesis = s.newLogger(output), &generator{simulation: s}, s.newGenesis()
+	s.chainID, s.config = ordering.ComputeChainID(s.genesis), s.genesis.GetConfig()
+	s.network.MaxLatency, s.network.Filter = s.maxLatency, s.observeMessage
+	return s
+}
+
+func (s *simulation) failf(format string, arguments ...any) {
+	if s.failure == nil {
+		s.failure = fmt.Errorf("at %v: %w", s.Now(), fmt.Errorf(format, arguments...))
+	}
+}
+
+// run returns the first violation of a promise.
+func (s *simulation) run() (err error) {
+	defer func() {
+		if value := recover(); value != nil {
+			err = fmt.Errorf("at %v: panic: %v\n%s", s.Now(), value, debug.Stack())
+		}
+		s.stopOperator()
+		for _, m := range s.orderers {
+			m.closeDatabases()
+		}
+	}()
+	s.logger.Debug(fmt.Sprintf("%+v", s.parameters))
+	s.orderers = s.addMachines(wire.RoleOrderer, nil, ordererCount)
+	s.nodes = s.addMachines(wire.RoleNode, nil, s.nodeCount)
+	s.provers = s.addMachines(wire.RoleProver, nil, s.proverCount)
+	s.startClients()
+	if s.DrawBool(0.8) {
+		s.requireRecovery()
+		if s.DrawBool(0.5) {
+			s.requireTolerance(drawElement(s.Scheduler, toleratedFaults...))
+		}
+	}
+	for remaining := drawElement(s.Scheduler, 1, 1, 2); remaining > 0 && s.failure == nil; remaining-- {
+		s.drawDamageBudget(remaining == 1)
+		s.injectFaults()
+		if s.budget.exceedsFaultModel {
+			s.runFor(5 * time.Second)
+		} else {
+			s.requireRecovery()
+		}
+	}
+	s.areClientsStopped = true
+	if !s.budget.exceedsFaultModel {
+		s.waitUntilResolved(func() string { return s.findUnhealthyProcess(true) })
+		s.requireOutcomes()
+		s.readThroughEveryNode()
+	}
+	if s.fetchMissingEntries(); s.failure != nil {
+		return s.failure
+	}
+	return s.checkHistory()
+}
+
+// injectFaults starts overlapping faults for some seconds and then ends them all. Each round uses only a
+// few kinds, since with all of them at once the cluster would do little but wait.
+func (s *simulation) injectFaults() {
+	enabled := drawSubset(s.Scheduler, drawElement(s.Scheduler, 2, 4, 8, len(faults)), faults)
+	maxInterval := drawElement(s.Scheduler, time.Second, 2*time.Second, 3*time.Second)
+	var undoFunctions []func()
+	for end := s.Now() + s.DrawDuration(4*time.Second, 16*time.Second); s.Now() < end && s.failure == nil; {
+		s.captureOldDisks()
+		current := drawElement(s.Scheduler, enabled...)
+		s.logger.Info("fault: " + current.name)
+		undo := current.start(s)
+		undoOnce := sync.OnceFunc(func() {
+			s.logger.Debug("end of fault: " + current.name)
+			undo()
+		})
+		undoFunctions = append(undoFunctions, undoOnce)
+		s.AfterFunc(s.DrawDuration(0, drawElement(s.Scheduler, 300*time.Millisecond, 2*time.Second, 6*time.Second)), undoOnce)
+		s.runFor(s.DrawDuration(0, maxInterval))
+	}
+	for _, undo := range undoFunctions {
+		undo()
+	}
+	s.logger.Debug("healed")
+}
+
+// observeMessage collects the chain from the orderers' streams, and the bodies from their replication.
+func (s *simulation) observeMessage(from wire.Peer, to string, message proto.Message) bool {
+	s.logMessage(from.Name, to, message)
+	switch message := message.(type) {
+	case *wire.StreamUpdate:
+		for _, entry := range message.GetEntries() {
+			for _, encoded := range entry.GetEvents() {
+				if event, err := ordering.DecodeEvent(encoded); err != nil {
+					s.failf("%s sent an invalid event: %v", from.Name, err)
+				} else if event.Block != nil {
+					s.observeEntry(from.Name, &event.Block.Entry)
+				}
+			}
+		}
+	case *wire.BlockBody:
+		s.bodies[block.HashBody(message.GetBody())] = message.GetBody()
+	}
+	return true
+}

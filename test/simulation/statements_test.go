@@ -1,0 +1,59 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/wire"
+)
+
+// statementLine is one change of an account's balance.
+type statementLine struct {
+	height       block.Height
+	id           block.OperationID
+	counterparty block.AccountID
+	amount       int64
+	balance      uint64
+}
+
+// readStatement reads all pages of an account's statement, each through another node.
+func (s *simulation) readStatement() {
+	account, height, isDescending := s.generator.drawAccount(), s.observeNodes(), s.DrawBool(0.5)
+	var lines []statementLine
+	checkLines := func(reference *model) error {
+		expected := slices.DeleteFunc(slices.Clone(reference.statements[account]), func(line statementLine) bool { return line.height > height })
+		if isDescending {
+			slices.Reverse(expected)
+		}
+		if !slices.Equal(lines, expected) {
+			return fmt.Errorf("P2: the statement of account %d at height %d is %v, expected %v", account, height, lines, expected)
+		}
+		return nil
+	}
+	var readPage func(*wire.StatementCursor)
+	readPage = func(cursor *wire.StatementCursor) {
+		target := s.drawRunningNode()
+		if target == nil {
+			return
+		}
+		request := &wire.ShardQuery{Query: &wire.ShardQuery_Statement{Statement: &wire.StatementQuery{
+			Account: uint64(account), Descending: isDescending, Limit: drawElement[uint32](s.Scheduler, 3, 50), Cursor: cursor,
+		}}}
+		target.node.Query(account.Shard(s.shardCount), height, request, s.drawTimeout(), func(answer *wire.ShardAnswer, err error) {
+			for _, entry := range answer.GetStatement().GetEntries() {
+				lines = append(lines, statementLine{
+					block.Height(entry.GetHeight()), block.OperationID(entry.GetId()), block.AccountID(entry.GetCounterparty()),
+					entry.GetAmount(), entry.GetBalance(),
+				})
+			}
+			if next := answer.GetStatement().GetNext(); next != nil {
+				readPage(next)
+			} else if err == nil {
+				s.coverage["read: statement"]++
+				s.deferCheckAt(height, checkLines)
+			}
+		})
+	}
+	readPage(nil)
+}
