@@ -29,6 +29,11 @@ type stateMachine struct {
 	preparations map[uint64]*preparation
 }
 
+type proposalKey struct {
+	proposer  string
+	requestID uint64
+}
+
 type committedBatch struct {
 	entries    []*raftpb.Entry
 	responses  []*raftpb.Message
@@ -72,17 +77,29 @@ func (m *member) handleProposal(from wire.Peer, received *wire.Proposal) {
 	}
 	switch leader := m.getLeader(); {
 	case leader == m.self:
-		proposal.Timestamp = uint64(m.computeLedgerTime())
-		data, err := proto.Marshal(proposal)
-		if err == nil {
-			err = m.raft.Propose(data)
-		}
-		if err != nil {
-			m.logger.Debug("dropped a proposal", "proposer", proposal.GetProposer(), "error", err)
-		}
+		m.appendProposal(proposal)
 	case leader != nil && from.Role == wire.RoleNode:
 		m.network.SendBulk(leader.name, proposal)
 	}
+}
+
+// appendProposal ignores a resent proposal that is already on its way, so that a stall of the disks does not
+// multiply the log.
+func (m *member) appendProposal(proposal *wire.Proposal) {
+	key := proposalKey{proposal.GetProposer(), proposal.GetRequestId()}
+	if m.unappliedProposals[key] {
+		return
+	}
+	proposal.Timestamp = uint64(m.computeLedgerTime())
+	data, err := proto.Marshal(proposal)
+	if err == nil {
+		err = m.raft.Propose(data)
+	}
+	if err != nil {
+		m.logger.Debug("dropped a proposal", "proposer", proposal.GetProposer(), "error", err)
+		return
+	}
+	m.unappliedProposals[key] = true
 }
 
 // startPreparation returns the entry's preparation, or nil if the entry is too far ahead.
@@ -167,6 +184,7 @@ func (m *member) applyEntry(entry *raftpb.Entry, p *preparation) {
 		panic(fmt.Sprintf("log entry %d follows applied index %d", entry.GetIndex(), machine.applied.GetIndex()))
 	}
 	machine.applied = &wire.LogPosition{Term: entry.GetTerm(), Index: entry.GetIndex()}
+	delete(m.unappliedProposals, proposalKey{p.proposal.GetProposer(), p.proposal.GetRequestId()})
 	var events []ordering.Event
 	err := p.err
 	if p.prepared != nil {

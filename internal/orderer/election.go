@@ -121,6 +121,9 @@ func (m *member) transferLeadership() {
 }
 
 func (m *member) handleRoleChange(state *raft.SoftState) {
+	if state.RaftState != raft.StateLeader {
+		clear(m.unappliedProposals)
+	}
 	if state.RaftState == raft.StateCandidate {
 		m.noteVote()
 	}

@@ -49,6 +49,8 @@ type member struct {
 	isStarted, isReadyScheduled bool
 	publishedConfigVersion      uint64
 	tickCount                   int
+	// unappliedProposals holds what this orderer has appended during its current leadership and not yet applied.
+	unappliedProposals map[proposalKey]bool
 
 	log       raftLog
 	election  election
@@ -62,6 +64,7 @@ type member struct {
 
 func newMember(options Options, metrics *metrics, loop *stoppableLoop, data *storage.Storage, fail func(error)) (*member, error) {
 	m := &member{options: options, loop: loop, network: options.Network, logger: options.Logger, metrics: metrics, storage: data, fail: fail}
+	m.unappliedProposals = map[proposalKey]bool{}
 	for index, config := range options.Genesis.GetConfig().GetOrderers() {
 		m.peers = append(m.peers, &peer{name: config.GetName(), id: uint64(index) + 1})
 		if config.GetName() == options.Name {

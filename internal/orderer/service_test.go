@@ -299,3 +299,19 @@ func TestRestoredGroupContinuesTheChain(t *testing.T) {
 		t.Errorf("height is %d, expected 7", c.exposedHeight)
 	}
 }
+
+func TestResentProposalEntersTheLogOnce(t *testing.T) {
+	c := startCluster(t, 1)
+	c.RunFor(time.Second)
+	leader, _ := c.waitForLeader()
+	lastIndex := leader.orderer.Status().GetLastIndex()
+	for _, host := range c.orderers {
+		host.process.MaxWorkDelay = time.Hour
+	}
+	if err := c.proposeCommand(c.nodes[0], c.buildBlock(c.nodes[0], validProof)); !errors.Is(err, follower.ErrUnavailable) {
+		t.Fatalf("error is %v, expected ErrUnavailable", err)
+	}
+	if count := leader.orderer.Status().GetLastIndex() - lastIndex; count != 1 {
+		t.Errorf("the log grew by %d entries, expected 1", count)
+	}
+}
