@@ -1,0 +1,35 @@
+# Orderer storage: two databases, and a log that rarely leaves the memtable
+
+## Problem
+
+The raft log takes up to 12 MB/s, is on the path of every final receipt, and is useless a few seconds later. The chain takes about
+0.3 MB/s, is not on that path, and is kept for ever. Neither may block the loop that sends heartbeats.
+
+## Decisions
+
+- **Two Pebble databases.** In one, a compaction of the chain or a long audit could stall log writes. The chain is written without
+  fsync and synced before each checkpoint, since a restart rewrites the rest from the log.
+- **Raft reads only memory.** The uncompacted log is a `MemoryStorage`, filled as soon as raft accepts an entry. A change of the commit
+  index alone is not written, which leaves one fsync for each entry instead of two.
+- **Proofs are verified at append time**, at most 32 entries ahead, so verification overlaps the fsync and the replication.
+- **A raft snapshot is only an offer.** The follower pulls the leader's current state in chunks, with the code that nodes use, and then
+  steps a `MsgSnap` for what it got. History is not in the snapshot: it is copied afterwards, so a replacement votes within
+  seconds however long the chain is.
+- **Pebble's fatal errors.** `Logger.Fatalf` must not return, or a failed commit looks successful. Each call runs on its own goroutine,
+  `Fatalf` blocks for ever, and the caller gets the error and stops the process. The same path works in the simulation.
+
+## Keeping applied entries on disk
+
+The first version kept 64 MiB of applied entries on disk for lagging peers, with 16 MiB memtables, so every entry was flushed and
+many were compacted before their deletion. The second deletes everything up to each checkpoint (every 32 MiB) with a 64 MiB memtable,
+and keeps the trailing entries in memory only. The first is in the history up to commit 52cd5bb.
+
+`BenchmarkOrdering` at 12 MB/s for 11 s, alternately, five orderers on one disk. The payload is 675 MB. The machine was shared.
+
+| Version | Written | p50 | p99 | Load average |
+| --- | --- | --- | --- | --- |
+| Retained on disk | 2,148, 2,083, 2,163 MB | 10.3, 6.6, 11.3 ms | 86, 82, 89 ms | 22, 17, 13 |
+| **Deleted at the checkpoint** | 1,620, 1,202, 1,199 MB | 16.8, 3.3, 3.3 ms | 263, 62, 56 ms | 20, 15, 11 |
+
+The first run of the new version was the worst of all six. Its extra 400 MB suggests that a stall passed the 150 ms after which nodes resend
+their proposals, and that the duplicates entered the log. The cost of the change: an orderer that has just restarted can serve a lagging peer only by snapshot.
