@@ -63,7 +63,7 @@ func (b *benchCommand) addRunFlags(command *cobra.Command) {
 	flags, o := command.Flags(), &b.options
 	flags.DurationVar(&o.Warmup, "warmup", 0, "length of the load before the measurement")
 	flags.StringVar(&o.Interface, "interface", "", "stream, sdk, grpc or json (default: stream, or grpc with --batch-size 1)")
-	flags.IntVar(&o.BatchSize, "batch-size", o.BatchSize, "most transfers in one request")
+	flags.IntVar(&o.BatchSize, "batch-size", o.BatchSize, "most transfers or reads in one request")
 	flags.DurationVar(&o.BatchInterval, "batch-interval", o.BatchInterval, "interval at which due transfers are sent (default: 1ms per 150,000 transfers/s)")
 	flags.BoolVar(&o.RetryRefusals, "retry-refusals", false, "resend temporary refusals after their hint, until --timeout")
 	flags.Float64Var(&o.ReadRate, "read-rate", 0, "concurrent reads per second, half balances and half receipts")

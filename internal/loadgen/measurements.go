@@ -60,8 +60,10 @@ type Measurements struct {
 	Counts
 	CrossShardCount, CallCount int64
 	RefusalReasons             map[string]int64
-	FirstFinal, LastFinal      time.Duration
-	LongestFinalityPause       time.Duration
+	// WindowFinalCount counts the final receipts, of any transfer, that arrived within Duration after the
+	// end of the warm-up or, if that is later, after the first of them.
+	WindowFinalCount     int64
+	LongestFinalityPause time.Duration
 
 	AcceptedLatency, FinalLatency, HotLatency, OtherLatency, RefusalLatency histogram
 	BalanceReadLatency, ReceiptReadLatency, VisibleLatency                  histogram
@@ -115,7 +117,7 @@ func (m *Measurements) Merge(other *Measurements) error {
 	for reason, count := range other.RefusalReasons {
 		m.RefusalReasons[reason] += count
 	}
-	m.FirstFinal, m.LastFinal = min(m.FirstFinal, other.FirstFinal), max(m.LastFinal, other.LastFinal)
+	m.WindowFinalCount += other.WindowFinalCount
 	m.LongestFinalityPause = max(m.LongestFinalityPause, other.LongestFinalityPause)
 	for index, source := range other.listHistograms() {
 		m.listHistograms()[index].merge(source)

@@ -51,7 +51,7 @@ type Options struct {
 	Duration, Warmup time.Duration
 	Traffic
 	Interface string
-	// BatchSize limits the transfers of one request, and BatchInterval is the least time between batches.
+	// BatchSize limits the transfers or reads of one request, and BatchInterval is the least time between batches.
 	// If it is 0, it is at least 1 ms and grows with Rate.
 	BatchSize     int
 	BatchInterval time.Duration
@@ -95,6 +95,14 @@ func NewOptions() Options {
 		TimelineInterval: time.Second, Progress: io.Discard,
 		Traffic: Traffic{CrossShard: 0.3, HotShardShare: 0.8, MaxAmount: 100, PartitionCount: 1},
 	}
+}
+
+// getCallSize returns the most transfers or reads of one SDK call.
+func (o *Options) getCallSize() int {
+	if o.Interface == InterfaceSDK {
+		return 1
+	}
+	return o.BatchSize
 }
 
 func (o *Options) validate() error {

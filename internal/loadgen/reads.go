@@ -3,7 +3,9 @@ package loadgen
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pollard-pay/pollard/client"
@@ -12,8 +14,8 @@ import (
 const (
 	// recentFinalCount is the number of final transfers from which reads draw their subjects.
 	recentFinalCount = 1 << 16
-	// maxOpenReads bounds the reads in progress. A read that is due beyond it counts as failed.
-	maxOpenReads = 50_000
+	// maxOpenReadCalls bounds the calls in progress. A read that is due beyond it counts as failed.
+	maxOpenReadCalls = 50_000
 	// visibilitySamplesPerSecond is the rate at which a final receipt is followed by a read of the payee.
 	visibilitySamplesPerSecond = 200
 )
@@ -23,39 +25,39 @@ type finalTransfer struct {
 	to, height uint64
 }
 
-// reader runs the reads beside the transfers. The recorder's mutex guards its fields.
+// reader runs the reads beside the transfers.
 type reader struct {
 	ctx      context.Context
 	recorder *recorder
-	// The unary interfaces send one request per read; otherwise the SDK merges them.
-	getAccount  func(context.Context, uint64) (client.Account, error)
-	getTransfer func(context.Context, client.Key) (client.Receipt, error)
+	// For InterfaceSDK these make the SDK's single calls, which it merges.
+	getAccounts  func(context.Context, ...uint64) ([]client.Account, error)
+	getTransfers func(context.Context, ...client.Key) ([]client.Receipt, error)
+	callSize     int
 	// sampleShare is the probability that a final transfer's visibility is measured.
-	sampleShare float64
-	reads       sync.WaitGroup
-	openCount   int
-	recent      []finalTransfer
-	finalCount  int
+	sampleShare                float64
+	calls                      sync.WaitGroup
+	openCallCount, failedCount atomic.Int64
+	// The recorder's mutex guards recent and finalCount.
+	recent     []finalTransfer
+	finalCount int
 }
 
-func newReader(ctx context.Context, ledger *client.Client, recorder *recorder, transferRate float64) *reader {
+func newReader(ctx context.Context, ledger *client.Client, recorder *recorder, options *Options) *reader {
 	r := &reader{
-		ctx: ctx, recorder: recorder, getAccount: ledger.GetAccount, getTransfer: ledger.GetTransfer,
-		sampleShare: visibilitySamplesPerSecond / transferRate, recent: make([]finalTransfer, recentFinalCount),
+		ctx: ctx, recorder: recorder, getAccounts: ledger.GetAccounts, getTransfers: ledger.GetTransfers,
+		callSize: options.getCallSize(), sampleShare: visibilitySamplesPerSecond / options.Rate,
+		recent: make([]finalTransfer, recentFinalCount),
 	}
-	if interfaceProtocols[recorder.Interface] != client.ProtocolStream {
-		r.getAccount, r.getTransfer = readSingly(ledger.GetAccounts), readSingly(ledger.GetTransfers)
+	if options.Interface == InterfaceSDK {
+		r.getAccounts, r.getTransfers = adaptSingleRead(ledger.GetAccount), adaptSingleRead(ledger.GetTransfer)
 	}
 	return r
 }
 
-func readSingly[Query, Result any](readAll func(context.Context, ...Query) ([]Result, error)) func(context.Context, Query) (Result, error) {
-	return func(ctx context.Context, query Query) (result Result, err error) {
-		results, err := readAll(ctx, query)
-		if err != nil {
-			return result, err
-		}
-		return results[0], nil
+func adaptSingleRead[Query, Result any](read func(context.Context, Query) (Result, error)) func(context.Context, ...Query) ([]Result, error) {
+	return func(ctx context.Context, queries ...Query) ([]Result, error) {
+		result, err := read(ctx, queries[0])
+		return []Result{result}, err
 	}
 }
 
@@ -66,71 +68,106 @@ func (r *reader) handleFinal(transfer *payment, height uint64) {
 	}
 	r.finalCount++
 	if rand.Float64() < r.sampleShare {
-		r.startBalanceRead(transfer.to, transfer.offset, &r.recorder.VisibleLatency)
+		payee := []uint64{transfer.to}
+		r.startCall([]time.Duration{transfer.offset}, func(offsets []time.Duration) {
+			r.readBalances(payee, offsets, &r.recorder.VisibleLatency)
+		})
 	}
 }
 
-// runSchedule reads the payers, payees and receipts of recent transfers at the given rate. It starts
-// with the first final transfer.
-func (r *reader) runSchedule(pacer *pacer, rate float64) {
+// runSchedule calls read with the scheduled times of the reads that are due.
+func (r *reader) runSchedule(pacer *pacer, rate float64, read func(offsets []time.Duration)) {
+	var due []time.Duration
 	for sequence := 0; ; sequence++ {
 		offset := time.Duration(float64(sequence) / rate * float64(time.Second))
-		if offset >= r.recorder.Warmup+r.recorder.Duration || !pacer.waitUntil(offset) {
-			return
-		}
-		r.recorder.mutex.Lock()
-		if r.finalCount > 0 {
-			switch subject := r.recent[rand.IntN(min(r.finalCount, recentFinalCount))]; sequence % 4 {
-			case 0:
-				r.startBalanceRead(subject.key.From, offset, &r.recorder.BalanceReadLatency)
-			case 2:
-				r.startBalanceRead(subject.to, offset, &r.recorder.BalanceReadLatency)
-			default:
-				r.startReceiptRead(subject, offset)
+		if isEnd := offset >= r.recorder.Warmup+r.recorder.Duration; isEnd || offset > pacer.tick {
+			for offsets := range slices.Chunk(due, r.callSize) {
+				r.startCall(offsets, read)
+			}
+			if due = nil; isEnd || !pacer.waitUntil(offset) {
+				return
 			}
 		}
-		r.recorder.mutex.Unlock()
+		due = append(due, offset)
 	}
 }
 
-func (r *reader) startBalanceRead(account uint64, offset time.Duration, latency *histogram) {
-	expected := r.recorder.getExpectation(account)
-	r.startRead(func() {
-		actual, err := r.getAccount(r.ctx, account)
-		r.finishRead(err == nil, offset, latency, func() { r.recorder.checkBalanceRead(&actual, &expected) })
-	})
-}
-
-func (r *reader) startReceiptRead(subject finalTransfer, offset time.Duration) {
-	r.startRead(func() {
-		actual, err := r.getTransfer(r.ctx, subject.key)
-		r.finishRead(err == nil && actual.Status != client.StatusUnknown, offset, &r.recorder.ReceiptReadLatency, func() {
-			if actual.Status != client.StatusFinal || actual.Height != subject.height {
-				r.recorder.reportWrong("a lookup returned %s after a final receipt at height %d", actual.String(), subject.height)
-			}
-		})
-	})
-}
-
-func (r *reader) startRead(read func()) {
-	if r.openCount >= maxOpenReads {
-		r.recorder.FailedReadCount++
+func (r *reader) startCall(offsets []time.Duration, read func([]time.Duration)) {
+	if r.openCallCount.Load() >= maxOpenReadCalls {
+		r.failedCount.Add(int64(len(offsets)))
 		return
 	}
-	r.openCount++
-	r.reads.Go(read)
+	r.openCallCount.Add(1)
+	r.calls.Go(func() {
+		defer r.openCallCount.Add(-1)
+		read(offsets)
+	})
 }
 
-func (r *reader) finishRead(succeeded bool, offset time.Duration, latency *histogram, checkAnswer func()) {
+// drawSubjects returns count recent final transfers, or none before the first.
+func (r *reader) drawSubjects(count int) (subjects []finalTransfer) {
+	r.recorder.mutex.Lock()
+	defer r.recorder.mutex.Unlock()
+	for r.finalCount > 0 && len(subjects) < count {
+		subjects = append(subjects, r.recent[rand.IntN(min(r.finalCount, recentFinalCount))])
+	}
+	return subjects
+}
+
+// readRecentBalances reads payers and payees of recent transfers.
+func (r *reader) readRecentBalances(offsets []time.Duration) {
+	var ids []uint64
+	for _, subject := range r.drawSubjects(len(offsets)) {
+		ids = append(ids, [...]uint64{subject.key.From, subject.to}[rand.IntN(2)])
+	}
+	if len(ids) > 0 {
+		r.readBalances(ids, offsets, &r.recorder.BalanceReadLatency)
+	}
+}
+
+func (r *reader) readBalances(ids []uint64, offsets []time.Duration, latency *histogram) {
+	expected := make([]balanceExpectation, len(ids))
+	r.recorder.mutex.Lock()
+	for index, id := range ids {
+		expected[index] = r.recorder.getExpectation(id)
+	}
+	r.recorder.mutex.Unlock()
+	accounts, err := r.getAccounts(r.ctx, ids...)
+	r.recordAnswers(err, offsets, latency, func(index int) bool {
+		r.recorder.checkBalanceRead(&accounts[index], &expected[index])
+		return true
+	})
+}
+
+func (r *reader) readRecentReceipts(offsets []time.Duration) {
+	subjects := r.drawSubjects(len(offsets))
+	if len(subjects) == 0 {
+		return
+	}
+	keys := make([]client.Key, len(subjects))
+	for index, subject := range subjects {
+		keys[index] = subject.key
+	}
+	receipts, err := r.getTransfers(r.ctx, keys...)
+	r.recordAnswers(err, offsets, &r.recorder.ReceiptReadLatency, func(index int) bool {
+		actual, height := &receipts[index], subjects[index].height
+		if actual.Status != client.StatusUnknown && (actual.Status != client.StatusFinal || actual.Height != height) {
+			r.recorder.reportWrong("a lookup returned %s after a final receipt at height %d", actual, height)
+		}
+		return actual.Status != client.StatusUnknown
+	})
+}
+
+// recordAnswers calls checkAnswer for each read under the recorder's mutex. It returns false if the read
+// got no answer.
+func (r *reader) recordAnswers(err error, offsets []time.Duration, latency *histogram, checkAnswer func(index int) bool) {
 	now := r.recorder.lock()
 	defer r.recorder.mutex.Unlock()
-	r.openCount--
-	if !succeeded {
-		r.recorder.FailedReadCount++
-		return
-	}
-	checkAnswer()
-	if offset >= r.recorder.Warmup {
-		latency.record(now - offset)
+	for index, offset := range offsets {
+		if err != nil || !checkAnswer(index) {
+			r.failedCount.Add(1)
+		} else if offset >= r.recorder.Warmup {
+			latency.record(now - offset)
+		}
 	}
 }

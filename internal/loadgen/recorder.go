@@ -40,6 +40,7 @@ type recorder struct {
 	encoders        sync.WaitGroup
 	lastOutcome     time.Duration
 	lastAcceptances []time.Duration
+	windowStart     time.Duration
 	// unresolved holds the transfers that timed out.
 	unresolved []payment
 	// onFinal is called under mutex for each transfer that became final.
@@ -182,13 +183,15 @@ func (r *recorder) recordFinalLatency(shard int, state *transferState, now time.
 	latency := now - state.offset
 	r.intervalLatency.record(latency)
 	r.recentLatency.record(latency)
+	if r.windowStart == 0 {
+		r.windowStart = max(now, r.Warmup)
+	}
+	if now >= r.windowStart && now < r.windowStart+r.Duration {
+		r.WindowFinalCount++
+	}
 	if state.offset < r.Warmup {
 		return
 	}
-	if r.LastFinal == 0 {
-		r.FirstFinal = now
-	}
-	r.LastFinal = now
 	r.Shards[shard].FinalLatency.record(latency)
 	if state.hot {
 		r.HotLatency.record(latency)

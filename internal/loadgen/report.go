@@ -73,9 +73,8 @@ func (m *Measurements) CreateReport() (*Report, error) {
 	report := &Report{
 		StartedAt: m.StartedAt.UTC(), DurationSeconds: seconds, Interface: m.Interface, Counts: m.Counts,
 		OfferedPerSecond: divide(float64(m.Offered), seconds),
-		// The time in which a backlog drains counts too.
-		FinalPerSecond: divide(float64(m.Final), max(m.Duration, m.LastFinal-m.FirstFinal).Seconds()),
-		RefusalReasons: m.RefusalReasons, WrongCount: m.WrongCount, WrongExamples: m.WrongExamples,
+		FinalPerSecond:   divide(float64(m.WindowFinalCount), seconds),
+		RefusalReasons:   m.RefusalReasons, WrongCount: m.WrongCount, WrongExamples: m.WrongExamples,
 		CheckedAccountCount: m.CheckedAccountCount, FailedReadCount: m.FailedReadCount,
 		CrossShardShare:  divide(float64(m.CrossShardCount), float64(m.Offered)),
 		TransfersPerCall: divide(float64(m.Offered), float64(m.CallCount)),

@@ -124,7 +124,7 @@ func (r *run) offerLoad(ctx context.Context) error {
 	newPacer := func() *pacer {
 		return &pacer{ctx: ctx, startedAt: startedAt, interval: interval, tick: -interval}
 	}
-	reader := newReader(ctx, r.ledger, r.recorder, r.Rate)
+	reader := newReader(ctx, r.ledger, r.recorder, &r.Options)
 	r.recorder.onFinal = reader.handleFinal
 	submitter := &submitter{options: &r.Options, ledger: r.ledger, recorder: r.recorder, stop: stop}
 
@@ -135,7 +135,8 @@ func (r *run) offerLoad(ctx context.Context) error {
 		schedules.Go(func() { submitter.runSchedule(newPacer(), payments) })
 	}
 	if r.ReadRate > 0 {
-		schedules.Go(func() { reader.runSchedule(newPacer(), r.ReadRate) })
+		schedules.Go(func() { reader.runSchedule(newPacer(), r.ReadRate/2, reader.readRecentBalances) })
+		schedules.Go(func() { reader.runSchedule(newPacer(), r.ReadRate/2, reader.readRecentReceipts) })
 	}
 	newPacer().waitUntil(r.Warmup)
 	r.recorder.lock()
@@ -143,7 +144,8 @@ func (r *run) offerLoad(ctx context.Context) error {
 	r.recorder.mutex.Unlock()
 	schedules.Wait()
 	submitter.calls.Wait()
-	reader.reads.Wait()
+	reader.calls.Wait()
+	r.recorder.FailedReadCount = reader.failedCount.Load()
 	stopProgress()
 	r.recorder.finishMeasurements()
 	r.recorder.GeneratorCPU = getProcessCPU() - cpuBefore

@@ -51,7 +51,7 @@ func (s *submitter) runSchedule(pacer *pacer, payments schedule) {
 	isFirst := true
 	flush := func() {
 		sorted = sortByShard(sorted, due, len(s.recorder.Shards))
-		for chunk := range slices.Chunk(sorted, s.getCallSize()) {
+		for chunk := range slices.Chunk(sorted, s.options.getCallSize()) {
 			s.submitPayments(chunk, isFirst)
 			isFirst = false
 		}
@@ -89,13 +89,6 @@ func sortByShard(buffer, payments []payment, shardCount int) []payment {
 		*start++
 	}
 	return sorted
-}
-
-func (s *submitter) getCallSize() int {
-	if s.options.Interface == InterfaceSDK {
-		return 1
-	}
-	return s.options.BatchSize
 }
 
 func (s *submitter) submitPayments(payments []payment, watchError bool) {
