@@ -42,6 +42,10 @@ func computeEmptyHashes() (hashes [depth + 1]Hash) {
 
 // hashPairs writes the hash of each 64 bytes of input to output, which may start where input starts.
 func hashPairs(output, input []byte) {
+	if !isBatched {
+		hashEach(output, input, pairBytes)
+		return
+	}
 	for offset := 0; offset < len(input); offset += maxBatchBytes {
 		end := min(offset+maxBatchBytes, len(input))
 		if err := gohashtree.HashByteSlice(output[offset/2:end/2], input[offset:end]); err != nil {
@@ -51,7 +55,22 @@ func hashPairs(output, input []byte) {
 }
 
 // hashLeaves writes the hash of each leaf to output, which may start where leaves starts.
-func hashLeaves(output, leaves []byte) { hashPairs(output, leaves) }
+func hashLeaves(output, leaves []byte) {
+	if LeafBytes == pairBytes {
+		hashPairs(output, leaves)
+	} else {
+		hashEach(output, leaves, LeafBytes)
+	}
+}
+
+// isBatched selects gohashtree over crypto/sha256. It and LeafBytes are varied in journal/state-tree.md.
+const isBatched = true
+
+func hashEach(output, input []byte, size int) {
+	for index := range len(input) / size {
+		*getHash(output, uint32(index)) = sha256.Sum256(input[index*size:][:size])
+	}
+}
 
 // Tree holds the hashes above an array of leaves. The caller keeps the leaves.
 type Tree struct {
