@@ -4,7 +4,7 @@ import (
 	"crypto/sha256"
 	"math/bits"
 
-	"github.com/prysmaticlabs/gohashtree"
+	"github.com/pollard-pay/pollard/internal/merkle"
 )
 
 // The operations of a block are the leaves of a binary SHA-256 tree, in which a node without a
@@ -19,19 +19,18 @@ func ComputeOperationsRoot(operations []Operation) Hash {
 
 // ProveOperation returns the operations root and the sibling hashes from the leaf at position upwards.
 func ProveOperation(operations []Operation, position int) (root Hash, path []Hash) {
-	level := make([][32]byte, max(len(operations), 1), len(operations)+1)
+	const size = len(Hash{})
+	level := make([]byte, max(len(operations), 1)*size, (len(operations)+1)*size)
 	for index := range operations {
-		level[index] = operations[index].hashLeaf()
+		*(*Hash)(level[index*size:]) = operations[index].hashLeaf()
 	}
-	for ; len(level) > 1; position /= 2 {
-		if len(level)%2 == 1 {
-			level = append(level, Hash{})
-		}
-		path = append(path, level[position^1])
-		gohashtree.HashChunks(level, level)
+	for ; len(level) > size; position /= 2 {
+		level = append(level, make([]byte, len(level)%(2*size))...)
+		path = append(path, Hash(level[(position^1)*size:]))
+		merkle.HashPairs(level, level)
 		level = level[:len(level)/2]
 	}
-	return extendHash(domainOperations, Hash{}, level[0], uint64(len(operations))), path
+	return extendHash(domainOperations, Hash{}, Hash(level), uint64(len(operations))), path
 }
 
 // ComputeRootFromPath returns the operations root that path implies for an operation at position

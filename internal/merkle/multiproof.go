@@ -31,7 +31,7 @@ func (p *Multiproof) ComputeRoot() (Hash, error) {
 	r := reducerPool.Get().(*reducer)
 	defer reducerPool.Put(r)
 	r.reset(p.Indexes)
-	hashLeaves(r.hashes, p.Leaves)
+	HashPairs(r.hashes, p.Leaves)
 	siblings, nodeCount := p.Siblings, p.LeafCount
 	for level := range depth {
 		size := len(r.pairNodes(level, nodeCount)) * hashBytes

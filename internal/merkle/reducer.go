@@ -52,7 +52,7 @@ func (r *reducer) hashLevel(siblings []byte) {
 	for position, gap := range r.gaps {
 		*getHash(r.pairs, gap.slot) = *getHash(siblings, uint32(position))
 	}
-	hashPairs(r.hashes, r.pairs[:len(r.indexes)*pairBytes])
+	HashPairs(r.hashes, r.pairs[:len(r.indexes)*pairBytes])
 }
 
 func resize(buffer []byte, size int) []byte { return slices.Grow(buffer[:0], size)[:size] }

@@ -6,24 +6,15 @@
 // domain prefix. The package is pure.
 package merkle
 
-import (
-	"crypto/sha256"
-	"fmt"
-
-	"github.com/prysmaticlabs/gohashtree"
-)
+import "crypto/sha256"
 
 const (
-	// LeafBytes is the size of a leaf. See journal/state-tree.md.
-	LeafBytes = 64
+	// LeafBytes is the size of a leaf, which is hashed like a pair of nodes. See journal/state-tree.md.
+	LeafBytes = pairBytes
 	// MaxLeafCount limits the leaves of a tree.
 	MaxLeafCount = 1 << depth
 
-	depth     = 30
-	hashBytes = sha256.Size
-	pairBytes = 2 * hashBytes
-	// maxBatchBytes bounds one call into assembly, which the Go scheduler cannot preempt, to about 50 µs.
-	maxBatchBytes = 1024 * pairBytes
+	depth = 30
 )
 
 // Hash is a node of a tree.
@@ -40,38 +31,6 @@ func computeEmptyHashes() (hashes [depth + 1]Hash) {
 	return hashes
 }
 
-// hashPairs writes the hash of each 64 bytes of input to output, which may start where input starts.
-func hashPairs(output, input []byte) {
-	if !isBatched {
-		hashEach(output, input, pairBytes)
-		return
-	}
-	for offset := 0; offset < len(input); offset += maxBatchBytes {
-		end := min(offset+maxBatchBytes, len(input))
-		if err := gohashtree.HashByteSlice(output[offset/2:end/2], input[offset:end]); err != nil {
-			panic(fmt.Sprintf("hash %d bytes: %v", len(input), err))
-		}
-	}
-}
-
-// hashLeaves writes the hash of each leaf to output, which may start where leaves starts.
-func hashLeaves(output, leaves []byte) {
-	if LeafBytes == pairBytes {
-		hashPairs(output, leaves)
-	} else {
-		hashEach(output, leaves, LeafBytes)
-	}
-}
-
-// isBatched selects gohashtree over crypto/sha256. It and LeafBytes are varied in journal/state-tree.md.
-const isBatched = true
-
-func hashEach(output, input []byte, size int) {
-	for index := range len(input) / size {
-		*getHash(output, uint32(index)) = sha256.Sum256(input[index*size:][:size])
-	}
-}
-
 // Tree holds the hashes above an array of leaves. The caller keeps the leaves.
 type Tree struct {
 	// levels[0] holds the hashes of the leaves, and levels[depth] the root. A node past the end of its
@@ -84,12 +43,12 @@ type Tree struct {
 func NewTree(leaves []byte) *Tree {
 	t := new(Tree)
 	t.levels[0] = make([]byte, len(leaves)/LeafBytes*hashBytes)
-	hashLeaves(t.levels[0], leaves)
+	HashPairs(t.levels[0], leaves)
 	for level := range depth {
 		children := t.levels[level]
 		pairedBytes := len(children) / pairBytes * pairBytes
 		parents := make([]byte, pairedBytes/2, pairedBytes/2+hashBytes)
-		hashPairs(parents, children[:pairedBytes])
+		HashPairs(parents, children[:pairedBytes])
 		if pairedBytes < len(children) {
 			last := Hash(children[pairedBytes:])
 			last = sha256.Sum256(append(last[:], emptyHashes[level][:]...))
@@ -124,7 +83,7 @@ func (t *Tree) Update(leaves []byte, indexes []uint32, siblings []byte) []byte {
 	for position, index := range indexes {
 		*(*[LeafBytes]byte)(r.pairs[position*LeafBytes:]) = [LeafBytes]byte(leaves[int(index)*LeafBytes:])
 	}
-	hashLeaves(r.hashes, r.pairs[:len(indexes)*LeafBytes])
+	HashPairs(r.hashes, r.pairs[:len(indexes)*LeafBytes])
 	for level := range depth {
 		nodes := t.levels[level]
 		t.storeLevel(level)
