@@ -19,6 +19,7 @@ type orderedBlock struct {
 	// shardAuditor.checkBlock sets these.
 	consumed []block.ConsumedSegment
 	outbox   block.Outbox
+	err      error
 }
 
 func (a *auditor) replayChain(ctx context.Context) error {
@@ -48,18 +49,26 @@ func (a *auditor) checkBatch(ctx context.Context, rawBlocks []*pollardv1.RawBloc
 	}
 	err := runInParallel(ctx, len(a.shards), nil, func(shard int) error {
 		for _, ordered := range shardBlocks[shard] {
-			if err := a.shards[shard].checkBlock(ordered); err != nil {
-				return fmt.Errorf("height %d: %w", ordered.entry.Height, err)
+			if ordered.err = a.shards[shard].checkBlock(ordered); ordered.err != nil {
+				break
 			}
 		}
 		return nil
 	})
-	for index := 0; err == nil && index < len(blocks); index++ {
-		if err = a.delivery.checkBlock(&blocks[index]); err != nil {
-			err = fmt.Errorf("height %d: %w", blocks[index].entry.Height, err)
+	if err != nil {
+		return err
+	}
+	// Errors are reported from here, so that the lowest height is named whichever shard failed first.
+	for index := range blocks {
+		ordered := &blocks[index]
+		if ordered.err == nil {
+			ordered.err = a.delivery.checkBlock(ordered)
+		}
+		if ordered.err != nil {
+			return fmt.Errorf("height %d: %w", ordered.entry.Height, ordered.err)
 		}
 	}
-	return err
+	return nil
 }
 
 // chainChecker holds the end of the chain that has been checked so far.

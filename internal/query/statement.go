@@ -12,14 +12,15 @@ import (
 const (
 	// MaxStatementEntries limits one page of a statement.
 	MaxStatementEntries = 8192
-	// maxStatementWeight limits the weight of the blocks that one page decodes. A page that reaches it
-	// is short, and has a cursor.
-	maxStatementWeight = 256 * block.MaxWeight
 	// blockReadWeight is the fixed cost of reading a block, in units of weight.
 	blockReadWeight = 256
 	// blockBatchSize is the number of an account's blocks that one index lookup lists.
 	blockBatchSize = 128
 )
+
+// maxStatementWeight limits the weight of the blocks that one page decodes. A page that reaches it is
+// short, and has a cursor. Only a test changes it.
+var maxStatementWeight = 256 * block.MaxWeight
 
 // statementScan builds one page. It collects every entry of the account in a window of heights that
 // starts at the cursor and is just wide enough for the page, and derives the running balances from

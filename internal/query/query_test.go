@@ -1,0 +1,251 @@
+package query
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/evidence"
+	"github.com/pollard-pay/pollard/internal/ledger"
+	"github.com/pollard-pay/pollard/internal/ledger/ledgertest"
+	"github.com/pollard-pay/pollard/internal/simulator"
+	"github.com/pollard-pay/pollard/internal/store"
+	"github.com/pollard-pay/pollard/internal/wire"
+)
+
+const shardCount = ledgertest.ShardCount
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// fixture has a store per shard with a whole chain, and answers from views at viewHeight.
+type fixture struct {
+	*ledgertest.Chain
+	t          *testing.T
+	stores     [shardCount]*store.Store
+	viewHeight block.Height
+}
+
+func newFixture(t *testing.T, blockCount int) *fixture {
+	f := &fixture{Chain: ledgertest.NewChain(t, rand.New(rand.NewPCG(2, 2)).IntN), t: t, viewHeight: block.Height(blockCount)}
+	f.AppendRandomBlocks(blockCount)
+	scheduler := simulator.NewScheduler(1)
+	process := scheduler.NewProcess()
+	for shard := range block.ShardID(shardCount) {
+		var err error
+		f.stores[shard], err = store.Open(store.Options{
+			FS: scheduler.NewDisk().Mount(process), Directory: "shard", Loop: process.NewLoop("shard"), ChainID: f.ChainID,
+			Shard: shard, ShardCount: shardCount, Tuning: store.Tuning{SegmentBytes: 4096, MemtableEntries: 200, SnapshotEntries: 600},
+			LoadGenesis: func() (*ledger.State, error) { return ledgertest.NewGenesisState(shard), nil },
+		})
+		requireNoError(t, err)
+	}
+	for _, ordered := range f.Blocks {
+		shardStore := f.stores[ordered.Header.Shard]
+		shardStore.SaveBody(ordered.Header.BodyHash, ordered.EncodedBody, func() {})
+		scheduler.RunFor(time.Second)
+		requireNoError(t, shardStore.Commit(&ordered.Entry, ordered.Body))
+	}
+	return f
+}
+
+func (f *fixture) getView(shard block.ShardID) View {
+	snapshot := &f.Snapshots[f.viewHeight]
+	return View{Store: f.stores[shard], Shard: shard, ShardCount: shardCount, Height: f.viewHeight, Number: snapshot.Numbers[shard], Inbox: snapshot.Inboxes[shard]}
+}
+
+func (f *fixture) Query(shard block.ShardID, height block.Height, request *wire.ShardQuery, _ time.Duration, done func(*wire.ShardAnswer, error)) {
+	done(Answer(f.getView(shard), height, request))
+}
+
+func (f *fixture) getAnswer(shard block.ShardID, height block.Height, request *wire.ShardQuery) *wire.ShardAnswer {
+	f.t.Helper()
+	answer, err := Answer(f.getView(shard), height, request)
+	requireNoError(f.t, err)
+	return answer
+}
+
+func (f *fixture) readAccounts(ids []block.AccountID, height block.Height) (results []AccountResult, err error) {
+	callCount := 0
+	ReadAccounts(f, shardCount, ids, height, time.Second, func(actual []AccountResult, actualErr error) {
+		results, err = actual, actualErr
+		callCount++
+	})
+	if callCount != 1 {
+		f.t.Fatalf("ReadAccounts called done %d times", callCount)
+	}
+	return results, err
+}
+
+func (f *fixture) getExpectedAccount(id block.AccountID, height block.Height) AccountResult {
+	a, exists := f.Snapshots[height].Accounts[id]
+	return AccountResult{ID: id, Exists: exists, Balance: a.Balance + a.Incoming, Incoming: a.Incoming, Held: a.Held, Frozen: a.Frozen, Treasury: a.Treasury}
+}
+
+func TestAccountsMatchTheModelAtEveryHeight(t *testing.T) {
+	f := newFixture(t, 200)
+	ids := []block.AccountID{7, 7, ^block.AccountID(0)}
+	for id := range block.AccountID(120) {
+		ids = append(ids, id)
+	}
+	for _, f.viewHeight = range []block.Height{0, 1, 77, 200} {
+		for height := range f.viewHeight + 1 {
+			results, err := f.readAccounts(ids, height)
+			requireNoError(t, err)
+			for position, id := range ids {
+				if expected := f.getExpectedAccount(id, height); results[position] != expected {
+					t.Fatalf("at height %d of %d the account is %+v, expected %+v", height, f.viewHeight, results[position], expected)
+				}
+			}
+		}
+		if _, err := f.readAccounts(ids, f.viewHeight+1); err == nil {
+			t.Fatalf("a view at height %d answers for the next height", f.viewHeight)
+		}
+	}
+}
+
+func TestAccountRangesSumToTheSupply(t *testing.T) {
+	const rangeSize = 4
+	f := newFixture(t, 100)
+	for height := range f.Height() + 1 {
+		var sum uint64
+		count := 0
+		for shard := range block.ShardID(shardCount) {
+			for index, end := uint64(0), uint64(0); index == end; end += rangeSize {
+				decoder := NewAccountDecoder(f.getAnswer(shard, height, &wire.ShardQuery{Query: &wire.ShardQuery_AccountRange{
+					AccountRange: &wire.AccountRangeQuery{FirstIndex: index, Count: rangeSize},
+				}}))
+				for ; decoder.HasNext(); index++ {
+					actual := decoder.DecodeAccount(block.NewAccountID(shard, index, shardCount))
+					if expected := f.getExpectedAccount(actual.ID, height); actual != expected {
+						t.Fatalf("at height %d the account is %+v, expected %+v", height, actual, expected)
+					}
+					sum, count = sum+actual.Balance, count+1
+				}
+			}
+		}
+		if sum != f.Genesis.GetSupply() || count != len(f.Snapshots[height].Accounts) {
+			t.Fatalf("at height %d, %d accounts hold %d", height, count, sum)
+		}
+	}
+}
+
+func (f *fixture) listExpectedEntries(query *wire.StatementQuery, height block.Height) (entries []*wire.StatementEntry) {
+	account := block.AccountID(query.GetAccount())
+	balance := f.Snapshots[0].Accounts[account].Balance
+	for _, payment := range f.Payments() {
+		if payment.From != account && payment.To != account || payment.Height > height {
+			continue
+		}
+		entry := &wire.StatementEntry{
+			Height: uint64(payment.Height), Id: payment.ID[:], From: uint64(payment.From), Kind: uint32(payment.Kind),
+			Counterparty: uint64(payment.From + payment.To - account), Amount: int64(payment.Amount), Reference: payment.Reference,
+		}
+		if payment.From == account {
+			entry.Amount = -entry.Amount
+		}
+		if payment.From.Shard(shardCount) == account.Shard(shardCount) {
+			entry.Timestamp = uint64(f.Blocks[payment.Height-1].Entry.Timestamp)
+		}
+		balance += uint64(entry.Amount)
+		if entry.Balance = balance; entry.Height >= query.GetMinHeight() {
+			entries = append(entries, entry)
+		}
+	}
+	if query.GetDescending() {
+		slices.Reverse(entries)
+	}
+	return entries
+}
+
+// readAllPages returns a whole statement and its number of pages.
+func readAllPages(t testing.TB, view View, height block.Height, query *wire.StatementQuery) (entries []*wire.StatementEntry, pageCount int) {
+	for query.Cursor = nil; pageCount == 0 || query.Cursor != nil; pageCount++ {
+		answer, err := Answer(view, height, &wire.ShardQuery{Query: &wire.ShardQuery_Statement{Statement: query}})
+		requireNoError(t, err)
+		page := answer.GetStatement()
+		if len(page.GetEntries()) > int(query.GetLimit()) {
+			t.Fatalf("a page has %d entries, above the limit of %d", len(page.GetEntries()), query.GetLimit())
+		}
+		entries, query.Cursor = append(entries, page.GetEntries()...), page.GetNext()
+	}
+	return entries, pageCount
+}
+
+func TestStatementPagesMatchTheModel(t *testing.T) {
+	f, random := newFixture(t, 900), rand.New(rand.NewPCG(3, 3))
+	for range 200 {
+		f.viewHeight = min(f.Height(), block.Height(random.IntN(1800)))
+		height := min(f.viewHeight, block.Height(random.IntN(1800)))
+		query := &wire.StatementQuery{
+			Account: 1 + random.Uint64N(1+random.Uint64N(60)), MinHeight: random.Uint64N(2) * random.Uint64N(uint64(height)+2),
+			Descending: random.IntN(2) == 0, Limit: []uint32{1, 2, 3, 10, MaxStatementEntries}[random.IntN(5)],
+		}
+		actual, pageCount := readAllPages(t, f.getView(block.AccountID(query.Account).Shard(shardCount)), height, query)
+		expected := f.listExpectedEntries(query, height)
+		if !slices.EqualFunc(actual, expected, func(a, b *wire.StatementEntry) bool { return proto.Equal(a, b) }) {
+			t.Fatalf("%v at height %d of %d gives\n%v\nexpected\n%v", query, height, f.viewHeight, actual, expected)
+		}
+		if expectedCount := 1 + max(len(expected)-1, 0)/int(query.Limit); pageCount != expectedCount {
+			t.Fatalf("%v has %d pages, expected %d", query, pageCount, expectedCount)
+		}
+	}
+}
+
+func TestBodiesAndPaths(t *testing.T) {
+	f := newFixture(t, 60)
+	for _, ordered := range f.Blocks {
+		shard, height := ordered.Header.Shard, ordered.Entry.Height
+		bodies := &wire.ShardQuery{Query: &wire.ShardQuery_Bodies{Bodies: &wire.BodiesQuery{FirstNumber: uint64(ordered.Header.Number), Count: 1}}}
+		if _, err := Answer(f.getView(shard), height-1, bodies); err == nil || !bytes.Equal(f.getAnswer(shard, height, bodies).GetBodies()[0], ordered.EncodedBody) {
+			t.Fatalf("the body of height %d is wrong, or is served at the height before", height)
+		}
+		for position, operation := range ordered.Body.Operations {
+			if operation.Kind == block.KindExpireHold {
+				continue
+			}
+			request := &wire.ShardQuery{Query: &wire.ShardQuery_OperationPath{OperationPath: &wire.OperationPathQuery{From: uint64(operation.From), Id: operation.ID[:]}}}
+			expected := &wire.MerklePath{Height: uint64(height), Path: evidence.ProveOperation(ordered.Body.Operations, position)}
+			if !proto.Equal(f.getAnswer(shard, f.Height(), request).GetPath(), expected) || f.getAnswer(shard, height-1, request).GetPath() != nil {
+				t.Fatalf("the path of operation %d of height %d is wrong, or is served at the height before", position, height)
+			}
+		}
+	}
+}
+
+func TestOnlySmallReadsAtTheTipAreCheap(t *testing.T) {
+	f := newFixture(t, 30)
+	newRequest := func(count int) *wire.ShardQuery {
+		return &wire.ShardQuery{Query: &wire.ShardQuery_Accounts{Accounts: &wire.AccountsQuery{Indexes: make([]uint64, count)}}}
+	}
+	view := f.getView(0)
+	f.viewHeight = 5
+	actual := [...]bool{
+		IsCheap(view, 30, newRequest(1)), IsCheap(view, 5, newRequest(1)), IsCheap(view, 30, newRequest(maxCheapWork+1)),
+		IsCheap(f.getView(0), 5, newRequest(1)), IsCheap(view, 30, &wire.ShardQuery{}),
+	}
+	if expected := [5]bool{true}; actual != expected {
+		t.Fatalf("IsCheap gives %v, expected %v", actual, expected)
+	}
+}
+
+func FuzzAccountDecoder(f *testing.F) {
+	f.Add(appendAccount(nil, ledger.Account{Balance: 900, Held: 3, Frozen: true}, 7))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		decoder := NewAccountDecoder(&wire.ShardAnswer{Accounts: data})
+		for count := 1; decoder.HasNext(); count++ {
+			if decoder.DecodeAccount(1); count > len(data) {
+				t.Fatalf("%d bytes gave %d accounts", len(data), count)
+			}
+		}
+	})
+}
