@@ -21,6 +21,10 @@ type leafArray struct {
 	originals   []byte
 }
 
+func (a *leafArray) clone() leafArray {
+	return leafArray{leaves: append(merkle.AllocateArray(len(a.leaves))[:0], a.leaves...)}
+}
+
 func (a *leafArray) isPartial() bool { return a.positions != nil }
 
 // getLeaf returns the leaf at index for reading or writing, until the next call. The index just past

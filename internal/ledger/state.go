@@ -7,7 +7,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"slices"
 
 	"github.com/pollard-pay/pollard/internal/block"
 	"github.com/pollard-pay/pollard/internal/codec"
@@ -139,7 +138,7 @@ type State struct {
 // panics if an account has Held set or the balances exceed block.MaxAmount.
 func NewState(shard block.ShardID, shardCount int, accountCount uint64, getAccount func(index uint64) Account) *State {
 	s := &State{summary: summary{shard: shard, shardCount: shardCount, accountCount: accountCount}}
-	s.accounts.leaves = make([]byte, s.countAccountLeaves()*merkle.LeafBytes)
+	s.accounts.leaves = merkle.AllocateArray(s.countAccountLeaves() * merkle.LeafBytes)
 	for index := range accountCount {
 		account := getAccount(index)
 		if account.Held != 0 || account.Balance > block.MaxAmount-s.totalMoney {
@@ -155,8 +154,8 @@ func NewState(shard block.ShardID, shardCount int, accountCount uint64, getAccou
 func (s *State) Clone() *State {
 	return &State{
 		summary:  s.summary,
-		accounts: leafArray{leaves: slices.Clone(s.accounts.leaves)},
-		holds:    leafArray{leaves: slices.Clone(s.holds.leaves)},
+		accounts: s.accounts.clone(),
+		holds:    s.holds.clone(),
 	}
 }
 

@@ -55,7 +55,7 @@ func ReadState(reader io.Reader) (*State, error) {
 }
 
 func readSection(reader io.Reader, name string, size int) ([]byte, error) {
-	data := make([]byte, size+crc32.Size)
+	data := merkle.AllocateArray(size + crc32.Size)
 	if _, err := io.ReadFull(reader, data); err != nil {
 		return nil, fmt.Errorf("read state %s: %w", name, err)
 	}

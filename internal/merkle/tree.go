@@ -42,12 +42,12 @@ type Tree struct {
 // NewTree hashes leaves, whose length is a multiple of LeafBytes.
 func NewTree(leaves []byte) *Tree {
 	t := new(Tree)
-	t.levels[0] = make([]byte, len(leaves)/LeafBytes*hashBytes)
+	t.levels[0] = AllocateArray(len(leaves) / LeafBytes * hashBytes)
 	HashPairs(t.levels[0], leaves)
 	for level := range depth {
 		children := t.levels[level]
 		pairedBytes := len(children) / pairBytes * pairBytes
-		parents := make([]byte, pairedBytes/2, pairedBytes/2+hashBytes)
+		parents := AllocateArray(pairedBytes/2 + hashBytes)[:pairedBytes/2]
 		HashPairs(parents, children[:pairedBytes])
 		if pairedBytes < len(children) {
 			last := Hash(children[pairedBytes:])
@@ -104,9 +104,21 @@ func (t *Tree) storeLevel(level int) {
 		nodes = append(nodes, make([]byte, size-len(nodes))...)
 		t.levels[level] = nodes
 	}
+	prefetchNodes(nodes, r.indexes)
 	for position, index := range r.indexes {
 		*getHash(nodes, index) = *getHash(r.hashes, uint32(position))
 	}
+}
+
+// prefetchNodes loads the cache line of each node and its sibling. The misses of loads overlap far more
+// than those of stores. It is not inlined, so the compiler cannot remove the loads.
+//
+//go:noinline
+func prefetchNodes(nodes []byte, indexes []uint32) (sum byte) {
+	for _, index := range indexes {
+		sum += nodes[int(index)*hashBytes]
+	}
+	return sum
 }
 
 func getHash(hashes []byte, index uint32) *Hash { return (*Hash)(hashes[int(index)*hashBytes:]) }
