@@ -41,21 +41,34 @@ func benchmarkBlocks(b *testing.B, accountCount uint64, weight int) {
 	random, witnessBytes := rand.New(rand.NewPCG(1, 2)), 0
 	transfers := make([]block.Operation, weight*10/13)
 	segment := block.InboxSegment{Credits: make([]block.Credit, weight-len(transfers))}
-	for ; b.Loop(); segment.Height++ {
+	runBlock := func() {
+		segment.Height++
 		builder, replica := builders[int(segment.Height)%len(builders)], replicas[int(segment.Height)%len(builders)]
 		generateTraffic(random, accountCount, transfers, segment.Credits)
 		var sealed *ledger.SealedBlock
 		measure("execute", func() {
 			builder.OpenBlock(1)
-			builder.ConsumeSegment(block.InboxSegment{Height: segment.Height + 1, Credits: segment.Credits})
+			builder.ConsumeSegment(segment)
 			for index := range transfers {
 				builder.Execute(&transfers[index])
 			}
 		})
 		measure("seal", func() { sealed = builder.Seal() })
 		measure("verify", func() { requireNoError(b, ledger.VerifyBlock(&sealed.Header, sealed.EncodedBody, sealed.Witness)) })
-		measure("apply", func() { requireNoError(b, replica.ApplyBody(sealed.Body, func(uint64, ledger.Account) {})) })
+		measure("apply", func() {
+			replica.PrefetchAccounts(sealed.Body)
+			requireNoError(b, replica.ApplyBody(sealed.Body, func(uint64, ledger.Account) {}))
+		})
 		witnessBytes += len(sealed.Witness)
+	}
+	// A builder's first block also grows its buffers.
+	for range builders {
+		runBlock()
+	}
+	clear(durations)
+	witnessBytes = 0
+	for b.Loop() {
+		runBlock()
 	}
 	transferCount := float64(b.N * len(transfers))
 	for name, duration := range durations {

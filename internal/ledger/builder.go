@@ -213,6 +213,7 @@ func (b *Builder) ReplayBlock(header *block.Header, encodedBody []byte) (*Sealed
 	if body.Number != b.tipNumber+1 {
 		return nil, fmt.Errorf("body of shard %d has number %d, expected %d", b.state.shard, body.Number, b.tipNumber+1)
 	}
+	b.state.PrefetchAccounts(body)
 	if err := b.state.ApplyBody(body, nil); err != nil {
 		return nil, err
 	}
