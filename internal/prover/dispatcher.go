@@ -97,7 +97,9 @@ func NewDispatcher(options DispatcherOptions) *Dispatcher {
 }
 
 // SetConfig sets the provers and the proof's cost.
-func (d *Dispatcher) SetConfig(config *wire.Config) { d.options.Loop.Post(func() { d.config = config }) }
+func (d *Dispatcher) SetConfig(config *wire.Config) {
+	d.options.Loop.Post(func() { d.config = config })
+}
 
 // Status returns the state at the last poll.
 func (d *Dispatcher) Status() Status { return *d.status.Load() }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pollard-pay/pollard/internal/block"
@@ -43,7 +44,8 @@ type ServerOptions struct {
 type Server struct {
 	options ServerOptions
 	// The first Workers jobs run.
-	jobs []*serverJob
+	jobs       []*serverJob
+	proofCount prometheus.Counter
 }
 
 type serverJob struct {
@@ -58,7 +60,9 @@ func NewServer(options ServerOptions) *Server {
 	if options.RunStep == nil {
 		options.RunStep = options.Loop.Go
 	}
-	return &Server{options: options}
+	return &Server{options: options, proofCount: promauto.With(options.Metrics).NewCounter(prometheus.CounterOpts{
+		Name: "pollard_prover_proofs_total", Help: "Completed proofs.",
+	})}
 }
 
 // HandleMessage implements wire.Handler.
@@ -142,6 +146,7 @@ func (s *Server) runStep(job *serverJob, evaluation proof.Evaluation, startTime 
 	s.options.RunStep(func() { progress = evaluation.Step() }, func() {
 		switch now := s.options.Loop.Now(); {
 		case progress >= 1:
+			s.proofCount.Inc()
 			s.finishJob(job, &wire.ProofJobResult{Id: job.request.GetId(), Proof: evaluation.Finish(now.Sub(startTime))})
 		case now.Sub(job.renewedAt) > jobLease:
 			s.finishJob(job, nil)
