@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"io"
 	"net/http"
 	"os"
 	"regexp"
@@ -19,19 +18,12 @@ func TestAPIExamples(t *testing.T) {
 	var reasons []string
 	for _, example := range regexp.MustCompile(`(?m)^call (\w+) '(.*)'$`).FindAllStringSubmatch(string(page), -1) {
 		method, body := example[1], example[2]
-		request, err := http.NewRequest(http.MethodPost, c.ClientConfig.Endpoints[0]+"/pollard.v1.LedgerService/"+method, strings.NewReader(body))
-		harness.RequireNoError(t, err)
-		request.Header = http.Header{"Authorization": {"Bearer " + c.ClientConfig.Token}, "Content-Type": {"application/json"}}
-		response, err := http.DefaultClient.Do(request)
-		harness.RequireNoError(t, err)
-		answer, err := io.ReadAll(response.Body)
-		harness.RequireNoError(t, err)
-		harness.RequireNoError(t, response.Body.Close())
-		if response.StatusCode != http.StatusOK {
-			t.Errorf("%s %s returned %d %s, expected 200", method, body, response.StatusCode, answer)
+		code, answer := harness.PostJSON(t, c.ClientConfig.Endpoints[0], c.ClientConfig.Token, method, body)
+		if code != http.StatusOK {
+			t.Errorf("%s %s returned %d %s, expected 200", method, body, code, answer)
 		}
-		for _, reason := range regexp.MustCompile(`"reason": ?"(\w+)"`).FindAllSubmatch(answer, -1) {
-			reasons = append(reasons, string(reason[1]))
+		for _, reason := range regexp.MustCompile(`"reason": ?"(\w+)"`).FindAllStringSubmatch(answer, -1) {
+			reasons = append(reasons, reason[1])
 		}
 	}
 	if actual, expected := strings.Join(reasons, " "), "hold_not_open cancelled"; actual != expected {

@@ -1,13 +1,9 @@
 package e2e
 
 import (
-	"context"
 	"fmt"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"testing"
-	"time"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/client"
@@ -15,83 +11,27 @@ import (
 	"github.com/pollard-pay/pollard/test/harness"
 )
 
-// dropFreeLoad keeps accepted transfers open on every shard. It never resends an accepted transfer, so a
-// drop fails the test.
+// dropFreeLoad is a load during which no accepted payment may be dropped.
 type dropFreeLoad struct {
-	ledger *client.Client
-	// In each round every payer sends 1 to payee.
-	payers     []uint64
-	payee      uint64
-	roundCount atomic.Uint64
-	isStopping atomic.Bool
-	workers    sync.WaitGroup
+	*harness.Load
+	ledger   *client.Client
+	accounts []uint64
 }
 
 func startDropFreeLoad(t *testing.T, c *harness.Cluster) *dropFreeLoad {
-	const workerCount, payerCount = 8, 16
-	accounts := c.AllocateAccounts(payerCount + 1)
-	load := &dropFreeLoad{ledger: c.NewClient(t), payers: accounts[1:], payee: accounts[0]}
-	for range workerCount {
-		load.workers.Go(func() {
-			for !load.isStopping.Load() {
-				if err := load.runRound(t.Context()); err != nil {
-					t.Error(err)
-					return
-				}
-				load.roundCount.Add(1)
-			}
-		})
-		time.Sleep(60 * time.Millisecond)
-	}
-	t.Cleanup(load.workers.Wait)
+	ledger, accounts := c.NewClient(t), c.AllocateAccounts(200)
+	load := &dropFreeLoad{Load: harness.StartLoad(t, ledger, accounts), ledger: ledger, accounts: accounts}
+	load.WaitForProgress(t)
 	return load
 }
 
-func (l *dropFreeLoad) runRound(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, harness.Timeout)
-	defer cancel()
-	var transfers []client.Transfer
-	for _, payer := range l.payers {
-		transfers = append(transfers, client.Transfer{From: payer, To: l.payee, Amount: 1})
-	}
-	receipts, err := l.ledger.CreateTransfers(ctx, transfers, client.SubmitOptions{WaitAccepted: true})
-	if err != nil {
-		return err
-	}
-	for _, accepted := range receipts {
-		if outcome, err := l.ledger.WaitForOutcome(ctx, accepted.Key()); err != nil || outcome.Status != client.StatusFinal {
-			return fmt.Errorf("%v ended as %v with error %v, expected it to be final", accepted, outcome, err)
-		}
-	}
-	return nil
-}
-
-// waitForProgress returns once rounds that began after the call have completed.
-func (l *dropFreeLoad) waitForProgress(t *testing.T) {
-	expected := l.roundCount.Load() + 16
-	harness.WaitUntil(t, func() error {
-		if count := l.roundCount.Load(); count < expected && !t.Failed() {
-			return fmt.Errorf("%d rounds are complete, expected %d", count, expected)
-		}
-		return nil
-	})
-}
-
 func (l *dropFreeLoad) stopAndCheck(t *testing.T, c *harness.Cluster) {
-	l.waitForProgress(t)
-	l.isStopping.Store(true)
-	l.workers.Wait()
-	accounts, err := l.ledger.GetAccounts(t.Context(), append([]uint64{l.payee}, l.payers...)...)
-	harness.RequireNoError(t, err)
-	for _, account := range accounts {
-		expected := c.Genesis.GetUniformBalance() - l.roundCount.Load()
-		if account.ID == l.payee {
-			expected = c.Genesis.GetUniformBalance() + l.roundCount.Load()*uint64(len(l.payers))
-		}
-		if account.Balance != expected {
-			t.Errorf("account %d has balance %d, expected %d", account.ID, account.Balance, expected)
-		}
+	l.WaitForProgress(t)
+	harness.RequireBalances(t, l.ledger, harness.ComputeBalances(l.accounts, l.Finish(t)))
+	if count := l.CountDrops(); count != 0 {
+		t.Errorf("%d accepted payments were dropped, expected 0", count)
 	}
+	c.RunCommand(t, "audit").RequireSuccess(t)
 }
 
 // waitForStatus polls the cluster's status until isExpected accepts it.
@@ -127,7 +67,6 @@ func TestAddAndRemoveNodeUnderLoad(t *testing.T) {
 	c.RunCommand(t, "cluster", "remove", "node-1").RequireSuccess(t)
 	c.GetProcess("node-1").Kill(t)
 	load.stopAndCheck(t, c)
-	c.RunCommand(t, "audit").RequireSuccess(t)
 }
 
 func TestReplaceDeadNodeUnderLoad(t *testing.T) {
@@ -141,7 +80,7 @@ func TestReplaceDeadNodeUnderLoad(t *testing.T) {
 	// Every majority now needs the new node.
 	c.RunCommand(t, "cluster", "drain", "node-3").RequireSuccess(t)
 	c.GetProcess("node-3").Kill(t)
-	load.waitForProgress(t)
+	load.WaitForProgress(t)
 	c.GetProcess("node-3").Start(t)
 	c.RunCommand(t, "cluster", "undrain", "node-3").RequireSuccess(t)
 	load.waitForBalance(t, 3)
@@ -159,7 +98,7 @@ func TestChangeOrderersAndProversUnderLoad(t *testing.T) {
 	// Every majority now needs the new orderer.
 	c.GetProcess("orderer-1").Kill(t)
 	c.GetProcess("orderer-3").Kill(t)
-	load.waitForProgress(t)
+	load.WaitForProgress(t)
 
 	c.RunCommand(t, "cluster", "revoke-prover", "prover-1").RequireFailure(t, "has no prover")
 	c.RunCommand(t, "cluster", "add", "--config", c.AddProcess(t, wire.RoleProver, "prover-2").Directory).RequireSuccess(t)
@@ -167,11 +106,10 @@ func TestChangeOrderersAndProversUnderLoad(t *testing.T) {
 		return len(status.GetProvers()) == 2 && status.GetProvers()[1].GetReachable()
 	})
 	c.RunCommand(t, "cluster", "revoke-prover", "prover-1").RequireSuccess(t)
-	load.waitForProgress(t)
+	load.WaitForProgress(t)
 
 	c.RunCommand(t, "cluster", "set-proof-time", "100ms").RequireFailure(t, "200ms to 3s")
 	c.RunCommand(t, "cluster", "set-proof-time", "300ms").RequireSuccess(t)
 	load.waitForStatus(t, "a proof time of 300 ms", func(status *pollardv1.GetStatusResponse) bool { return status.GetProofTimeMicros() == 300_000 })
 	load.stopAndCheck(t, c)
-	c.RunCommand(t, "audit").RequireSuccess(t)
 }
