@@ -62,6 +62,9 @@ func (r *routes) findOrderer(name string) *orderer {
 
 func (f *Follower) handleHeartbeat(sender *orderer, heartbeat *wire.OrdererHeartbeat) {
 	sender.heartbeat, sender.silentTicks = heartbeat, 0
+	if heartbeat.GetIsSubscribed() && sender == f.stream.source {
+		f.stream.unacknowledgedTicks = 0
+	}
 	if heartbeat.GetLedgerTime() != 0 && (sender == f.routes.target || f.clock.Load() == nil) {
 		f.clock.Store(&clockSample{block.Timestamp(heartbeat.GetLedgerTime()), f.loop.Now()})
 	}
@@ -137,7 +140,7 @@ func (f *Follower) updateRoutes() {
 			f.routes.target = leader
 		}
 	}
-	f.publishHealth(source != nil && f.View() != nil, leaderName)
+	f.publishHealth(source != nil && f.View() != nil && !f.stream.isStalled(), leaderName)
 	if f.routes.target != previousTarget || f.routes.term != previousTerm {
 		f.resendProposals(0)
 		f.sendReadRequest(0)

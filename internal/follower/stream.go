@@ -17,6 +17,12 @@ const (
 	lagTicks = 5
 	// maxLagDoublings bounds the backoff of lagTicks while no orderer's stream makes progress.
 	maxLagDoublings = 4
+	// stalledLagDoublings (875 ms of lag in all) make the node unhealthy.
+	stalledLagDoublings = 3
+	// unacknowledgedMoveTicks (250 ms) without an acknowledgement of the subscription move the stream, and
+	// maxUnacknowledgedTicks (750 ms) make the node unhealthy: it may hear orderers that do not hear it.
+	unacknowledgedMoveTicks = 10
+	maxUnacknowledgedTicks  = 30
 	// renewalTicks is the interval of stream acknowledgements.
 	renewalTicks = 2
 	// maxEarlyUpdates limits the updates that wait for a predecessor.
@@ -28,6 +34,8 @@ type stream struct {
 	source         *orderer
 	subscriptionID uint64
 	ageTicks       int
+	// unacknowledgedTicks counts from the last sign that the source hears this node.
+	unacknowledgedTicks int
 
 	// view is the state after the log entry at index. It is nil before the first snapshot.
 	view  *ordering.View
@@ -74,7 +82,13 @@ func (f *Follower) checkStreamProgress() {
 	if s.source == nil {
 		return
 	}
+	if s.unacknowledgedTicks++; s.download == nil && s.unacknowledgedTicks%unacknowledgedMoveTicks == 0 {
+		f.moveStream()
+	}
 	if s.download == nil && s.index >= s.expectedIndex {
+		if s.expectedIndex != 0 {
+			s.lagDoublings = 0
+		}
 		if best := f.findMostAdvanced(nil); best != nil && s.view != nil {
 			s.expectedIndex = best.heartbeat.GetApplied().GetIndex()
 		}
@@ -89,8 +103,18 @@ func (f *Follower) checkStreamProgress() {
 	if isCatchingUp || s.download != nil && s.download.IsAcknowledged {
 		return
 	}
-	s.source.usableTicks, s.lagDoublings = 0, min(s.lagDoublings+1, maxLagDoublings)
-	f.openStream(cmp.Or(f.findMostAdvanced(s.source), s.source))
+	s.lagDoublings = min(s.lagDoublings+1, maxLagDoublings)
+	f.moveStream()
+}
+
+func (f *Follower) moveStream() {
+	source := f.stream.source
+	source.usableTicks = 0
+	f.openStream(cmp.Or(f.findMostAdvanced(source), source))
+}
+
+func (s *stream) isStalled() bool {
+	return s.unacknowledgedTicks >= maxUnacknowledgedTicks || s.lagDoublings >= stalledLagDoublings
 }
 
 func (f *Follower) handleStreamUpdate(sender *orderer, update *wire.StreamUpdate) {
@@ -231,6 +255,7 @@ func (f *Follower) maybeStartDownload() {
 
 func (f *Follower) handleSnapshotChunk(chunk *wire.ChainSnapshotChunk) {
 	if f.stream.download != nil {
+		f.stream.unacknowledgedTicks = 0
 		f.stream.download.HandleChunk(chunk)
 	}
 }

@@ -144,7 +144,8 @@ func (m *member) handleEnvelope(sender *peer, envelope *wire.OrdererEnvelope) {
 	}
 	message := &raftpb.Message{}
 	if err := proto.Unmarshal(envelope.GetRaftMessage(), message); err != nil || message.GetFrom() != sender.id || message.GetTo() != m.self.id {
-		m.logger.Warn("dropped an invalid raft message", "sender", sender.name, "from", message.GetFrom(), "to", message.GetTo(), "error", err)
+		// A former leader forwards a MsgReadIndex under the original sender's ID. The node repeats that read.
+		m.logger.Debug("dropped a raft message", "sender", sender.name, "from", message.GetFrom(), "to", message.GetTo(), "error", err)
 		return
 	}
 	switch message.GetType() {

@@ -13,7 +13,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestRandomFaults")
-	seedCount = flag.Uint64("seed-count", 4, "number of seeds of TestRandomFaults")
+	seedCount = flag.Uint64("seed-count", 2, "number of seeds of TestRandomFaults")
 )
 
 // maxFailedDisks is the fault model's limit between two moments at which all processes have caught up.

@@ -315,3 +315,17 @@ func TestResentProposalEntersTheLogOnce(t *testing.T) {
 		t.Errorf("the log grew by %d entries, expected 1", count)
 	}
 }
+
+func TestNodeThatNoOrdererHearsIsUnhealthy(t *testing.T) {
+	c := startCluster(t, 1)
+	node := c.nodes[0]
+	for _, host := range c.orderers {
+		c.network.Block(node.name, host.name)
+	}
+	if c.RunFor(1100 * time.Millisecond); node.follower.Health().Healthy {
+		t.Error("the node is healthy although no orderer hears it")
+	}
+	c.network.Unblock(node.name, c.orderers[3].name)
+	c.waitForConvergence()
+	c.orderBlocks(1)
+}

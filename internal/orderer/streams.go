@@ -1,7 +1,10 @@
 package orderer
 
 import (
+	"cmp"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/pollard-pay/pollard/internal/block"
 	"github.com/pollard-pay/pollard/internal/ordering"
@@ -9,6 +12,8 @@ import (
 )
 
 const (
+	// acknowledgementTicks (200 ms) is how long heartbeats acknowledge a renewal.
+	acknowledgementTicks = 8
 	// subscriptionTicks (1 s) without a renewal end a subscription.
 	subscriptionTicks = 40
 	maxUpdateBytes    = 256 << 10
@@ -81,8 +86,15 @@ func (m *member) sendNodeHeartbeats() {
 	if m.streams.announcedTerm = m.getServingTerm(); m.streams.announcedTerm != 0 {
 		heartbeat.Leader = m.getLeader().name
 	}
+	acknowledgement, acknowledged := proto.CloneOf(heartbeat), map[string]*wire.OrdererHeartbeat{}
+	acknowledgement.IsSubscribed = true
+	for _, subscriber := range m.streams.subscriptions {
+		if m.tickCount-subscriber.renewalTick <= acknowledgementTicks {
+			acknowledged[subscriber.node] = acknowledgement
+		}
+	}
 	for _, node := range m.machine.state.Config.GetNodes() {
-		m.network.Send(node.GetName(), heartbeat)
+		m.network.Send(node.GetName(), cmp.Or(acknowledged[node.GetName()], heartbeat))
 	}
 }
 

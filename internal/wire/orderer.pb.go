@@ -321,7 +321,9 @@ type OrdererHeartbeat struct {
 	Leader  string       `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
 	Applied *LogPosition `protobuf:"bytes,2,opt,name=applied,proto3" json:"applied,omitempty"`
 	// 0 until the orderer knows the clocks of a majority.
-	LedgerTime    uint64 `protobuf:"varint,3,opt,name=ledger_time,json=ledgerTime,proto3" json:"ledger_time,omitempty"`
+	LedgerTime uint64 `protobuf:"varint,3,opt,name=ledger_time,json=ledgerTime,proto3" json:"ledger_time,omitempty"`
+	// The orderer has recently received a StreamRequest from this node.
+	IsSubscribed  bool `protobuf:"varint,4,opt,name=is_subscribed,json=isSubscribed,proto3" json:"is_subscribed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -375,6 +377,13 @@ func (x *OrdererHeartbeat) GetLedgerTime() uint64 {
 		return x.LedgerTime
 	}
 	return 0
+}
+
+func (x *OrdererHeartbeat) GetIsSubscribed() bool {
+	if x != nil {
+		return x.IsSubscribed
+	}
+	return false
 }
 
 // StreamRequest opens, acknowledges and renews a node's subscription.
@@ -1593,12 +1602,13 @@ const file_orderer_proto_rawDesc = "" +
 	"\fCODE_APPLIED\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x16\n" +
 	"\x12CODE_INVALID_PROOF\x10\x02\x12\x11\n" +
-	"\rCODE_CONFLICT\x10\x03\"\x80\x01\n" +
+	"\rCODE_CONFLICT\x10\x03\"\xa5\x01\n" +
 	"\x10OrdererHeartbeat\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x123\n" +
 	"\aapplied\x18\x02 \x01(\v2\x19.pollard.wire.LogPositionR\aapplied\x12\x1f\n" +
 	"\vledger_time\x18\x03 \x01(\x04R\n" +
-	"ledgerTime\"N\n" +
+	"ledgerTime\x12#\n" +
+	"\ris_subscribed\x18\x04 \x01(\bR\fisSubscribed\"N\n" +
 	"\rStreamRequest\x12'\n" +
 	"\x0fsubscription_id\x18\x01 \x01(\x04R\x0esubscriptionId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\xf5\x01\n" +
