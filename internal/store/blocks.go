@@ -105,9 +105,12 @@ func (s *Store) ReadBlock(number block.Number) (block.Entry, []byte, error) {
 		return block.Entry{}, nil, s.wrapBlockError(number, ErrNotFound)
 	}
 	entry, info, err := s.readEntry(number)
-	var encoded []byte
-	if err == nil {
-		_, encoded, err = s.readBodyAt(info.bodyStart, info.bodySize)
+	if err != nil {
+		return block.Entry{}, nil, s.wrapBlockError(number, err)
+	}
+	hash, encoded, err := s.readBodyAt(info.bodyStart, info.bodySize)
+	if err == nil && hash != entry.Header.BodyHash {
+		err = disk.NewCorruptionError("the body at %v has hash %v, expected %v", info.bodyStart, hash, entry.Header.BodyHash)
 	}
 	return entry, encoded, s.wrapBlockError(number, err)
 }
@@ -122,6 +125,10 @@ func (s *Store) readEntry(number block.Number) (block.Entry, blockInfo, error) {
 		return block.Entry{}, info, err
 	}
 	entry, err := block.DecodeEntry(payload)
+	// A read that outlives Close may see a peer's log, whose records have valid checksums.
+	if err == nil && entry.Header.Number != number {
+		err = disk.NewCorruptionError("the commit at %v has number %d, expected %d", info.commitStart, entry.Header.Number, number)
+	}
 	return entry, info, err
 }
 

@@ -169,6 +169,29 @@ func TestDamageIsDetectedOrHarmless(t *testing.T) {
 	}
 }
 
+// TestReadRefusesValidRecordOfAnotherBlock models a read that overlaps the installation of a peer's log.
+func TestReadRefusesValidRecordOfAnotherBlock(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, newHistory(t, 1, 2, 6), 1)
+	requireNoError(t, f.openStore())
+	f.finishAndVerify()
+	f.waitFor(f.store.Close)
+	info, err := f.store.getBlockInfo(1)
+	requireNoError(t, err)
+	path, seed := f.store.log.getPath(firstSegmentID), f.store.catalog.seed
+	original := f.readFile(path)
+	for start, record := range map[location][]byte{
+		info.commitStart: appendRecord(nil, seed, info.commitStart, kindCommit, f.blocks[1].entry.AppendEncoding(nil)),
+		info.bodyStart:   appendRecord(nil, seed, info.bodyStart, kindBody, make([]byte, hashBytes+info.bodySize)),
+	} {
+		data := slices.Clone(original)
+		copy(data[start.getOffset():], record)
+		f.writeFile(path, data)
+		_, _, err := f.store.ReadBlock(1)
+		requireError(t, err, ErrCorrupt)
+	}
+}
+
 func (f *fixture) createCheckpoint() (checkpoint *Checkpoint) {
 	f.waitFor(func(done func()) {
 		f.store.CreateCheckpoint(func(created *Checkpoint, err error) {
