@@ -40,7 +40,8 @@ type writer struct {
 	report  ProgressFunc
 	// chunkBytes is the size from which another chunk starts.
 	chunkBytes int
-	// manifestChunks is the number of chunks per manifest. An interrupted backup resumes at its last manifest.
+	// manifestChunks is the number of chunks in a full manifest. A run repeats the chunks of one that is not
+	// full, so frequent runs do not lengthen the list of manifests that a restore follows.
 	manifestChunks int
 }
 
@@ -77,7 +78,7 @@ func (w *writer) extendBackup(ctx context.Context, objects objectstore.Store) er
 	if err != nil || w.Height == lastHeight && w.Settings == settings {
 		return err
 	}
-	w.NewBlockCount, w.Settings, w.Previous, w.Chunks = uint64(lastHeight-w.Height), settings, w.manifestName, nil
+	w.NewBlockCount, w.Settings = uint64(lastHeight-w.Height), settings
 	if err := w.copyBlocks(ctx, lastHeight); err != nil {
 		return err
 	}
@@ -162,7 +163,7 @@ func (w *writer) copyBlocks(ctx context.Context, lastHeight block.Height) error 
 }
 
 func (w *writer) appendChunk(ctx context.Context, blocks []*pollardv1.RawBlock) error {
-	if len(w.Chunks) == w.manifestChunks {
+	if len(w.Chunks) >= w.manifestChunks {
 		name, err := writeManifest(ctx, w.objects, w.Manifest)
 		if err != nil {
 			return err

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
@@ -22,7 +23,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/wire"
 )
 
-// maxPendingBlocks limits the blocks that wait for their store's fsync: about 400 MB if all are full.
+// maxPendingBlocks limits the blocks that are read and not yet committed: about 400 MB if all are full.
 const maxPendingBlocks = 512
 
 // shardStore is a shard's store on its own loop, as in a node, so shards are rebuilt in parallel.
@@ -59,46 +60,68 @@ func (r *restorer) replayBlocks(ctx context.Context, loadGenesis func(block.Shar
 	return r.runForShards(ctx, func(shard block.ShardID) error { return stores[shard].verifyAndClose(ctx, r.state.Shards[shard].Root) })
 }
 
-func (r *restorer) commitBlocks(ctx context.Context, stores []shardStore, records io.Writer) error {
-	pending := semaphore.NewWeighted(maxPendingBlocks)
-	for raw, err := range r.Backup.ReadBlocks(ctx, 1, r.Height) {
-		if err != nil {
-			return err
-		}
-		entry, body, err := r.orderBlock(raw)
-		if err != nil {
-			return fmt.Errorf("block at height %d: %w", entry.Height, err)
-		}
-		if err := cmp.Or(writeRecord(records, raw), pending.Acquire(ctx, 1)); err != nil {
-			return err
-		}
-		target := stores[entry.Header.Shard]
-		target.loop.Post(func() {
-			target.SaveBody(entry.Header.BodyHash, raw.GetBody(), func() {
-				if err := target.Commit(&entry, body); err != nil {
-					target.loop.Fail(err)
-				}
-				pending.Release(1)
-			})
-		})
-		r.Progress("Re-executed", entry.Height, r.Height)
-	}
-	return pending.Acquire(ctx, maxPendingBlocks)
+type decodedBlock struct {
+	raw    *pollardv1.RawBlock
+	entry  block.Entry
+	body   *block.Body
+	outbox block.Outbox
+	err    error
+	// done is closed once the fields above are set.
+	done chan struct{}
 }
 
-// orderBlock decodes a block and applies it to the ordering state.
-func (r *restorer) orderBlock(raw *pollardv1.RawBlock) (entry block.Entry, body *block.Body, err error) {
-	if entry, err = block.DecodeEntry(raw.GetEntry()); err != nil {
-		return entry, nil, err
+func (b *decodedBlock) decode(shardCount int) {
+	defer close(b.done)
+	if b.entry, b.err = block.DecodeEntry(b.raw.GetEntry()); b.err != nil {
+		return
 	}
-	if body, err = block.DecodeBody(raw.GetBody()); err != nil {
-		return entry, nil, err
+	if b.body, b.err = block.DecodeBody(b.raw.GetBody()); b.err == nil {
+		b.outbox, b.err = ledger.BuildOutbox(b.body, shardCount)
 	}
-	outbox, err := ledger.BuildOutbox(body, len(r.state.Shards))
-	if err != nil {
-		return entry, nil, err
-	}
-	return entry, body, r.state.ReplayBlock(&entry, outbox)
+}
+
+// commitBlocks decodes blocks in parallel, and commits them in order.
+func (r *restorer) commitBlocks(ctx context.Context, stores []shardStore, records io.Writer) error {
+	group, ctx := errgroup.WithContext(ctx)
+	queue, pending := make(chan *decodedBlock, maxPendingBlocks), semaphore.NewWeighted(maxPendingBlocks)
+	group.Go(func() error {
+		defer close(queue)
+		for raw, err := range r.Backup.ReadBlocks(ctx, 1, r.Height) {
+			if err = cmp.Or(err, pending.Acquire(ctx, 1)); err != nil {
+				return err
+			}
+			next := &decodedBlock{raw: raw, done: make(chan struct{})}
+			go next.decode(len(stores))
+			queue <- next
+		}
+		return pending.Acquire(ctx, maxPendingBlocks)
+	})
+	group.Go(func() error {
+		for next := range queue {
+			height := r.state.Height + 1
+			if <-next.done; next.err == nil {
+				next.err = cmp.Or(r.state.ReplayBlock(&next.entry, next.outbox), writeRecord(records, next.raw))
+			}
+			if next.err != nil {
+				return fmt.Errorf("block at height %d: %w", height, next.err)
+			}
+			stores[next.entry.Header.Shard].commitBlock(next, func() { pending.Release(1) })
+			r.Progress("Re-executed", height, r.Height)
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+func (s shardStore) commitBlock(next *decodedBlock, done func()) {
+	s.loop.Post(func() {
+		s.SaveBody(next.entry.Header.BodyHash, next.raw.GetBody(), func() {
+			if err := s.Commit(&next.entry, next.body); err != nil {
+				s.loop.Fail(err)
+			}
+			done()
+		})
+	})
 }
 
 func writeRecord(records io.Writer, raw *pollardv1.RawBlock) error {

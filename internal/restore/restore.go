@@ -85,7 +85,9 @@ func (r *restorer) rebuildChain(ctx context.Context, chain *wire.Genesis, cluste
 		return err
 	}
 	r.state = ordering.NewState(chain)
-	err = r.replayBlocks(ctx, func(shard block.ShardID) (*ledger.State, error) { return genesis.LoadState(chain, clusterDirectory, shard) })
+	err = r.replayBlocks(ctx, func(shard block.ShardID) (*ledger.State, error) {
+		return genesis.LoadState(chain, clusterDirectory, shard)
+	})
 	// A shard past epoch 0 needs a leader. This one is a start of its preferred leader that never ran.
 	for shard := 0; shard < len(r.state.Shards) && err == nil; shard++ {
 		if epoch := r.state.Shards[shard].Epoch; epoch != 0 {

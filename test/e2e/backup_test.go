@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -8,7 +9,12 @@ import (
 	"slices"
 	"testing"
 
+	"connectrpc.com/connect/v2"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
 	"github.com/pollard-pay/pollard/client"
+	"github.com/pollard-pay/pollard/internal/cluster"
 	"github.com/pollard-pay/pollard/test/harness"
 )
 
@@ -98,8 +104,8 @@ func TestRestoreFromDirectoryWithImportedGenesis(t *testing.T) {
 	l.restoreAndContinue(t, location)
 }
 
-// TestRestoreWithCreditsInFlight restores the first block alone, whose credits no shard has consumed.
-func TestRestoreWithCreditsInFlight(t *testing.T) {
+// TestRestoreToTopologyWithCreditsInFlight restores the first block alone, whose credits no shard has consumed.
+func TestRestoreToTopologyWithCreditsInFlight(t *testing.T) {
 	l := &backedUpLedger{Cluster: harness.Start(t, harness.Options{Shards: 2, Accounts: 10, InitialBalance: 1000})}
 	location, directory := t.TempDir(), filepath.Join(t.TempDir(), "restored")
 	_, err := l.NewClient(t).Transfer(t.Context(), client.Transfer{From: 7, To: 8, Amount: 250})
@@ -107,8 +113,11 @@ func TestRestoreWithCreditsInFlight(t *testing.T) {
 	l.makePayments(t)
 	l.writeBackup(t, location)
 	l.Stop(t)
-	harness.RunCommand(t, "restore", "--from", location, "--data-dir", directory, "--height", "1", "--nodes", "4", "--base-port", "0").RequireSuccess(t)
-	restored := harness.Open(t, directory)
+	basePort, err := cluster.FindFreePorts(30)
+	harness.RequireNoError(t, err)
+	topology := writeDeploymentTopology(t, t.TempDir(), basePort, 1)
+	harness.RunCommand(t, "restore", "--from", location, "--data-dir", directory, "--height", "1", "--topology", topology).RequireSuccess(t)
+	restored := harness.Deploy(t, directory)
 	ledger := restored.NewClient(t)
 	harness.WaitUntil(t, func() error {
 		accounts, err := ledger.GetAccounts(t.Context(), 8, 5)
@@ -131,6 +140,14 @@ func TestArchiveFreesNodesAndKeepsIDs(t *testing.T) {
 	height := l.writeBackup(t, location).Height
 	l.makePayments(t)
 	oldAccounts := l.exportAccounts(t, height)
+	err := l.NewClient(t).Call(t.Context(), func(ctx context.Context, connection *connect.Client) error {
+		request := &pollardv1.SetArchiveRequest{Location: location, Height: height, ChainHash: "00"}
+		_, err := pollardv1connect.NewBackupServiceClient(connection).SetArchive(ctx, request)
+		return err
+	})
+	if connect.CodeOf(err) != connect.CodeFailedPrecondition {
+		t.Fatalf("SetArchive with a wrong chain hash returned %v, expected failed_precondition", err)
+	}
 	l.RunCommand(t, "archive", "--to", location, "--height", fmt.Sprint(height)).RequireSuccess(t)
 	harness.WaitUntil(t, func() error {
 		segments, err := filepath.Glob(filepath.Join(l.Directory, "data", "node-*", "shard-*", "*.log"))
