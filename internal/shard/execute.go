@@ -15,6 +15,7 @@ func (l *leader) executeForward(forward *Forward, admission *admission) {
 	if !ok {
 		return
 	}
+	l.builder.State().PrefetchAccounts(&block.Body{Operations: forward.Operations})
 	answered := updates[:0]
 	for _, update := range updates {
 		operation := &forward.Operations[update.Index]
@@ -118,7 +119,7 @@ func (l *leader) decideOperation(operation *block.Operation, isAdmin bool, admis
 		return receipt.Receipt{}, false
 	}
 	executed := l.builder.Execute(operation)
-	l.pending[operation.Key()] = location{number: l.nextNumber, position: len(l.builder.Operations()) - 1}
+	l.pending.add(operation.Key(), location{number: l.nextNumber, position: int32(len(l.builder.Operations()) - 1)})
 	l.refunds.recordOperation(executed)
 	return l.newPendingReceipt(executed, l.nextNumber), true
 }

@@ -38,7 +38,7 @@ type leader struct {
 	// runs are the proofs of blocks, in the order of their arrival.
 	runs []*provenRun
 	// pending locates every operation of blocks and of the open block.
-	pending map[block.Key]location
+	pending pendingIndex
 
 	// lastForwardIDs has the newest Forward.ID of each router incarnation.
 	lastForwardIDs map[uint64]uint64
@@ -51,16 +51,11 @@ type leader struct {
 	updateBuffer []receipt.Update
 }
 
-type location struct {
-	number   block.Number
-	position int
-}
-
 func newLeader(replica *Replica) *leader {
 	return &leader{
 		Replica:        replica,
 		epoch:          replica.getStatus().Epoch,
-		pending:        make(map[block.Key]location),
+		pending:        newPendingIndex(),
 		lastForwardIDs: make(map[uint64]uint64),
 		deferred:       deferredQueue{payerCounts: make(map[block.AccountID]int)},
 	}
@@ -139,14 +134,16 @@ func (l *leader) findBlock(number block.Number) *sealedBlock {
 
 // findPending returns the executed operation with the key that is not yet in the store, or nil.
 func (l *leader) findPending(key block.Key) (*block.Operation, block.Number) {
-	found, exists := l.pending[key]
-	switch {
-	case !exists:
-		return nil, 0
-	case found.number == l.nextNumber:
-		return &l.builder.Operations()[found.position], found.number
+	for found := range l.pending.listCandidates(key) {
+		operations := l.builder.Operations()
+		if found.number != l.nextNumber {
+			operations = l.findBlock(found.number).Body.Operations
+		}
+		if operation := &operations[found.position]; operation.Key() == key {
+			return operation, found.number
+		}
 	}
-	return &l.findBlock(found.number).Body.Operations[found.position], found.number
+	return nil, 0
 }
 
 // releaseBlock forgets the block of entry, which the caller commits to the store in the same task.
@@ -163,7 +160,9 @@ func (l *leader) releaseBlock(entry *block.Entry) *block.Body {
 	l.blocks[0], l.blocks = nil, l.blocks[1:]
 	l.backlogWeight -= ordered.Header.Weight
 	for index := range ordered.Body.Operations {
-		delete(l.pending, ordered.Body.Operations[index].Key())
+		if ordered.Body.Operations[index].Kind != block.KindExpireHold {
+			l.pending.removeOldest(1)
+		}
 	}
 	l.refunds.releaseBlock(ordered.Body)
 	l.Metrics.recordFinalBlock(ordered, l.Loop.Now())
