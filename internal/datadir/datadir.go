@@ -2,6 +2,8 @@
 package datadir
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,9 +21,12 @@ import (
 const (
 	// FormatVersion is the version of a data directory's layout.
 	FormatVersion = 1
-	// OwnerFile names the directory's owner. It needs no checksum, since every field is compared with
-	// its expected value.
+	// OwnerFile names the directory's owner.
 	OwnerFile = "owner.json"
+
+	// maxDamagedBytes is the most bytes in which a damaged OwnerFile differs from the expected one. That of
+	// any other owner differs in about 60 bytes of its checksum.
+	maxDamagedBytes = 16
 
 	// lockTimeout covers the exit of a killed process, which holds its lock until its memory is freed.
 	lockTimeout      = 2 * time.Second
@@ -39,6 +44,13 @@ type Owner struct {
 type ownerRecord struct {
 	FormatVersion int `json:"format_version"`
 	Owner
+	Checksum string `json:"checksum"`
+}
+
+func encodeOwner(owner Owner) []byte {
+	checksum := sha256.Sum256(fmt.Appendln(nil, FormatVersion, owner.ChainID, owner.ClusterID, owner.Name))
+	content, _ := json.MarshalIndent(ownerRecord{FormatVersion, owner, hex.EncodeToString(checksum[:])}, "", "  ") // These types cannot fail.
+	return append(content, '\n')
 }
 
 // Lock creates directory if necessary and locks it until Close or the end of the process. The lock is
@@ -89,7 +101,7 @@ func Open(directory string, owner Owner) (io.Closer, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		err = claimEmptyDirectory(directory, owner)
 	} else if err == nil {
-		err = checkOwner(content, owner)
+		err = checkOwner(directory, content, owner)
 	}
 	if err != nil {
 		lock.Close()
@@ -98,13 +110,17 @@ func Open(directory string, owner Owner) (io.Closer, error) {
 	return lock, nil
 }
 
-func checkOwner(content []byte, expected Owner) error {
-	var record ownerRecord
-	switch err := json.Unmarshal(content, &record); {
-	case err != nil:
-		return fmt.Errorf("%s is damaged (%w); empty the directory to copy the data from peers", OwnerFile, err)
+// checkOwner rewrites a record that is damaged but recognizably that of expected.
+func checkOwner(directory string, content []byte, expected Owner) error {
+	record, expectedContent := ownerRecord{FormatVersion: FormatVersion}, encodeOwner(expected)
+	err := json.Unmarshal(content, &record)
+	switch damagedBytes := countDifferentBytes(content, expectedContent); {
 	case record.FormatVersion != FormatVersion:
 		return fmt.Errorf("format version %d is unknown to this release, which reads version %d", record.FormatVersion, FormatVersion)
+	case damagedBytes > 0 && damagedBytes <= maxDamagedBytes:
+		return WriteFile(filepath.Join(directory, OwnerFile), expectedContent)
+	case err != nil:
+		return fmt.Errorf("%s is damaged (%w); empty the directory to copy the data from peers", OwnerFile, err)
 	case record.ChainID != expected.ChainID:
 		return fmt.Errorf("belongs to another chain: its chain ID is %s, expected %s", record.ChainID, expected.ChainID)
 	case record.ClusterID != expected.ClusterID:
@@ -113,6 +129,16 @@ func checkOwner(content []byte, expected Owner) error {
 		return fmt.Errorf("belongs to another process: %s, expected %s", record.Name, expected.Name)
 	}
 	return nil
+}
+
+func countDifferentBytes(a, b []byte) int {
+	count := max(len(a), len(b))
+	for index := range min(len(a), len(b)) {
+		if a[index] == b[index] {
+			count--
+		}
+	}
+	return count
 }
 
 func claimEmptyDirectory(directory string, owner Owner) error {
@@ -126,7 +152,7 @@ func claimEmptyDirectory(directory string, owner Owner) error {
 			return fmt.Errorf("holds %q but no %s, expected an empty directory or the data of %s", name, OwnerFile, owner.Name)
 		}
 	}
-	if err := WriteJSON(filepath.Join(directory, OwnerFile), ownerRecord{FormatVersion, owner}); err != nil {
+	if err := WriteFile(filepath.Join(directory, OwnerFile), encodeOwner(owner)); err != nil {
 		return err
 	}
 	return SyncDirectory(filepath.Join(directory, ".."))

@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -66,5 +67,23 @@ func TestFailedUseRemovesNewDirectory(t *testing.T) {
 	err := RunLocked(directory, func() error { return os.ErrInvalid })
 	if _, statErr := os.Stat(directory); !errors.Is(err, os.ErrInvalid) || statErr == nil {
 		t.Fatalf("got error %v and stat error %v, expected the failure and no directory", err, statErr)
+	}
+}
+
+func TestFlippedBitIsRepairedForTheOwnerOnly(t *testing.T) {
+	directory, expected := t.TempDir(), encodeOwner(testOwner)
+	path := filepath.Join(directory, OwnerFile)
+	for offset := 0; offset < len(expected); offset += 5 {
+		damaged := bytes.Clone(expected)
+		damaged[offset] ^= 1 << (offset % 8)
+		if err := os.WriteFile(path, damaged, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		requireRefusal(t, directory, Owner{"chain", "cluster", "node-2"}, directory)
+		lock, err := Open(directory, testOwner)
+		if content, _ := os.ReadFile(path); err != nil || !bytes.Equal(content, expected) {
+			t.Fatalf("damage at offset %d gives error %v and content %s", offset, err, content)
+		}
+		lock.Close()
 	}
 }

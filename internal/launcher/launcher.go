@@ -17,6 +17,8 @@ import (
 	"syscall"
 	"time"
 
+	"connectrpc.com/connect/v2"
+
 	"github.com/pollard-pay/pollard/internal/cluster"
 	"github.com/pollard-pay/pollard/internal/datadir"
 	"github.com/pollard-pay/pollard/internal/wire"
@@ -114,6 +116,9 @@ func Start(ctx context.Context, c *cluster.Cluster, options Options) (*Launcher,
 	l.running, l.stopChildren = context.WithCancel(context.Background())
 	if err := l.startChildren(ctx, options); err != nil {
 		l.Stop()
+		if connect.CodeOf(err) == connect.CodeUnauthenticated {
+			err = errors.Join(err, c.WriteClientConfig())
+		}
 		return nil, err
 	}
 	return l, nil

@@ -21,43 +21,51 @@ const (
 
 // WaitUntilReady returns once each endpoint of config reports that every shard has a leader and all its
 // replicas, that every orderer votes and that a prover answers. It calls reportProgress every few seconds until then.
+// It skips the endpoint of a node that the chain does not list.
 func WaitUntilReady(ctx context.Context, config client.Config, reportProgress func(reason error)) error {
 	nextReport := time.Now().Add(progressInterval)
-	for remaining := config.Endpoints; len(remaining) > 0; {
+	for remaining := slices.Clone(config.Endpoints); len(remaining) > 0; {
 		config.Endpoints = remaining[:1]
-		switch reason := checkEndpoint(ctx, config); {
+		status, reason := checkEndpoint(ctx, config)
+		switch {
 		case reason == nil:
-			remaining = remaining[1:]
+			remaining = slices.DeleteFunc(remaining[1:], func(endpoint string) bool { return !hasEndpoint(status, endpoint) })
+			continue
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
 		case connect.CodeOf(reason) == connect.CodeUnauthenticated:
-			return fmt.Errorf("the token of client.json is not valid: %w", reason)
+			return fmt.Errorf("put a valid token in client.json: %w", reason)
 		case time.Now().After(nextReport):
 			reportProgress(reason)
 			nextReport = time.Now().Add(progressInterval)
-		default:
-			time.Sleep(readinessPollInterval)
 		}
+		remaining = append(remaining[1:], remaining[0])
+		time.Sleep(readinessPollInterval)
 	}
 	return nil
 }
 
-func checkEndpoint(ctx context.Context, config client.Config) error {
+func hasEndpoint(status *pollardv1.GetStatusResponse, endpoint string) bool {
+	return slices.ContainsFunc(status.GetNodes(), func(node *pollardv1.NodeStatus) bool { return node.GetEndpoint() == endpoint })
+}
+
+func checkEndpoint(ctx context.Context, config client.Config) (*pollardv1.GetStatusResponse, error) {
 	ledger, err := client.New(config, client.Options{DisableDiscovery: true, Timeout: statusTimeout})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer ledger.Close()
 	status, err := ledger.GetStatus(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if slices.ContainsFunc(status.GetNodes(), func(node *pollardv1.NodeStatus) bool {
-		return node.GetName() == status.GetNode() && node.GetEndpoint() != config.Endpoints[0]
-	}) {
-		return fmt.Errorf("the chain does not have the endpoint %s of %s", config.Endpoints[0], status.GetNode())
+	if !hasEndpoint(status, config.Endpoints[0]) {
+		return nil, fmt.Errorf("the chain does not have the endpoint %s of %s", config.Endpoints[0], status.GetNode())
 	}
-	return checkStatus(status)
+	if err = checkStatus(status); err != nil && len(status.GetProblems()) > 0 {
+		err = fmt.Errorf("%w; %s", err, status.GetProblems()[0])
+	}
+	return status, err
 }
 
 func checkStatus(status *pollardv1.GetStatusResponse) error {

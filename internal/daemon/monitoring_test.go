@@ -1,0 +1,77 @@
+package daemon
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/pollard-pay/pollard/internal/cluster"
+	"github.com/pollard-pay/pollard/internal/pki"
+)
+
+// issueCredentials returns credentials for each role, from one new authority.
+func issueCredentials(t *testing.T, roles ...string) (issued []*pki.Credentials) {
+	directory := t.TempDir()
+	writeFile := func(name string, content []byte, err error) {
+		if err := errors.Join(err, os.WriteFile(filepath.Join(directory, name), content, 0o600)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	content, err := pki.GenerateAuthority()
+	writeFile(pki.TrustFile, content, err)
+	authority, err := pki.LoadAuthority(filepath.Join(directory, pki.TrustFile))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, role := range roles {
+		identity, err := authority.IssueIdentity(role, role)
+		writeFile(pki.IdentityFile, identity, err)
+		credentials, err := pki.LoadCredentials(directory, role, role)
+		if err != nil {
+			t.Fatal(err)
+		}
+		issued = append(issued, credentials)
+	}
+	return issued
+}
+
+func TestMonitoringAccess(t *testing.T) {
+	issued, foreignMonitor := issueCredentials(t, "node", cluster.MonitorRole), issueCredentials(t, cluster.MonitorRole)[0]
+	node, monitor := issued[0], issued[1]
+	d := &daemon{credentials: node, metrics: prometheus.NewRegistry()}
+	handler := d.newMonitoringHandler(newCheckHandler(func() error { return errors.New("recovering") }))
+	for index, test := range []struct {
+		path     string
+		isLocal  bool
+		caller   *pki.Credentials
+		expected int
+	}{
+		{"/healthz", false, nil, http.StatusOK},
+		{"/readyz", false, nil, http.StatusServiceUnavailable},
+		{"/metrics", true, nil, http.StatusOK},
+		{"/metrics", false, monitor, http.StatusOK},
+		{"/metrics", false, nil, http.StatusForbidden},
+		{"/metrics", false, node, http.StatusForbidden},
+		{"/metrics", false, foreignMonitor, http.StatusForbidden},
+		{"/debug/pprof/heap", true, nil, http.StatusOK},
+		{"/debug/pprof/heap", false, monitor, http.StatusForbidden},
+	} {
+		request, response := httptest.NewRequest(http.MethodGet, test.path, nil), httptest.NewRecorder()
+		if test.isLocal {
+			request.RemoteAddr = "127.0.0.1:1234"
+		}
+		if test.caller != nil {
+			request.TLS = &tls.ConnectionState{PeerCertificates: []*x509.Certificate{test.caller.GetCertificate().Leaf}}
+		}
+		if handler.ServeHTTP(response, request); response.Code != test.expected {
+			t.Errorf("case %d: %s has status %d, expected %d", index, test.path, response.Code, test.expected)
+		}
+	}
+}
