@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -90,4 +91,17 @@ func TestBenchOnEachInterfaceAndTrace(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestStatusCommandNamesStuckShard(t *testing.T) {
+	cluster := harness.Start(t, harness.Options{Shards: 2})
+	cluster.GetProcess("node-2").Kill(t)
+	cluster.GetProcess("node-3").Kill(t)
+	expected := regexp.MustCompile(`(?m)^shard 1: .*no majority.*node-3`)
+	harness.WaitUntil(t, func() error {
+		if output := cluster.RunCommand(t, "status").RequireSuccess(t); !expected.MatchString(output) {
+			return fmt.Errorf("no line matches %s:\n%s", expected, output)
+		}
+		return nil
+	})
 }
