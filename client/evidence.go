@@ -15,7 +15,7 @@ func (c *Client) GetTransferEvidence(ctx context.Context, key Key, anchorHeight 
 }
 
 // GetBalanceEvidence returns evidence of an account in the newest block of its shard. The balance that
-// it shows leaves out Account.Incoming.
+// it shows counts every transfer that was final before the call.
 func (c *Client) GetBalanceEvidence(ctx context.Context, account uint64) (*pollardv1.Evidence, error) {
 	response, err := callUnary(ctx, c, account, service.GetBalanceEvidence, &pollardv1.GetBalanceEvidenceRequest{Account: account})
 	return response.GetEvidence(), err

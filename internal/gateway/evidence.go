@@ -2,17 +2,23 @@ package gateway
 
 import (
 	"context"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/block"
 	"github.com/pollard-pay/pollard/internal/evidence"
+	"github.com/pollard-pay/pollard/internal/rpc"
 	"github.com/pollard-pay/pollard/internal/wire"
 )
 
-// balanceEvidenceReads is the charge for hashing a shard's whole state, in reads.
-const balanceEvidenceReads = 1000
+const (
+	// balanceEvidenceReads is the charge for hashing a shard's whole state, in reads.
+	balanceEvidenceReads = 1000
+	// incomingPollInterval is a fraction of the block interval and proof time that consuming a credit takes.
+	incomingPollInterval = 50 * time.Millisecond
+)
 
 // GetTransferEvidence implements LedgerService.
 func (g *Gateway) GetTransferEvidence(ctx context.Context, request *pollardv1.GetTransferEvidenceRequest) (*pollardv1.GetTransferEvidenceResponse, error) {
@@ -55,9 +61,7 @@ func (g *Gateway) GetBalanceEvidence(ctx context.Context, request *pollardv1.Get
 		return nil, err
 	}
 	chargeRead(ctx, balanceEvidenceReads)
-	answer, err := g.queryShard(ctx, account.Shard(g.shardCount), height, &wire.ShardQuery{Query: &wire.ShardQuery_AccountPath{
-		AccountPath: &wire.AccountPathQuery{Account: request.GetAccount()},
-	}})
+	answer, err := g.waitForAccountPath(ctx, account, height)
 	if err != nil {
 		return nil, err
 	}
@@ -66,6 +70,20 @@ func (g *Gateway) GetBalanceEvidence(ctx context.Context, request *pollardv1.Get
 	}
 	result, err := g.buildEvidence(ctx, account, answer.GetPath(), block.Height(answer.GetPath().GetHeight()))
 	return &pollardv1.GetBalanceEvidenceResponse{Evidence: result}, err
+}
+
+// waitForAccountPath polls until a state root includes the account's credits up to height.
+func (g *Gateway) waitForAccountPath(ctx context.Context, account block.AccountID, height block.Height) (*wire.ShardAnswer, error) {
+	request := &wire.ShardQuery{Query: &wire.ShardQuery_AccountPath{AccountPath: &wire.AccountPathQuery{Account: uint64(account)}}}
+	for deadline := time.Now().Add(rpc.ComputeTimeout(ctx, defaultSubmitTimeout)); ; time.Sleep(incomingPollInterval) {
+		answer, err := g.queryShard(ctx, account.Shard(g.shardCount), height, request)
+		if !answer.GetHasIncoming() {
+			return answer, err
+		}
+		if time.Until(deadline) < incomingPollInterval {
+			return nil, connect.Errorf(connect.CodeUnavailable, "the shard of account %d has not yet consumed its credits up to height %d", account, height)
+		}
+	}
 }
 
 // buildEvidence links a shard's Merkle path to the chain hash at anchor. account is 0 for an operation.

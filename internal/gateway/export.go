@@ -21,7 +21,7 @@ const (
 	// maxOpenExports bounds the windows of one node to about 320 MB.
 	maxOpenExports = 8
 	// maxExportQueries limits the shards that one export reads concurrently.
-	maxExportQueries = 4
+	maxExportQueries = 8
 )
 
 // ExportAccounts implements LedgerService.
@@ -36,8 +36,9 @@ func (g *Gateway) ExportAccounts(ctx context.Context, request *pollardv1.ExportA
 	}
 	firstID := block.AccountID(max(request.GetFromId(), 1))
 	e := exporter{
-		gateway: g, stream: stream, firstID: firstID, response: &pollardv1.ExportAccountsResponse{Height: uint64(height)},
-		index: firstID.Index(g.shardCount), windowSize: uint32(min(exportWindowAccounts/g.shardCount, query.MaxRangeAccounts)),
+		gateway: g, stream: stream, firstID: firstID, isCompact: request.GetCompact(),
+		response: &pollardv1.ExportAccountsResponse{Height: uint64(height)},
+		index:    firstID.Index(g.shardCount), windowSize: uint32(min(exportWindowAccounts/g.shardCount, query.MaxRangeAccounts)),
 	}
 	if err := e.flush(); err != nil {
 		return err
@@ -63,6 +64,7 @@ type exporter struct {
 	gateway    *Gateway
 	stream     pollardv1connect.LedgerServiceExportAccountsServerStream
 	firstID    block.AccountID
+	isCompact  bool
 	response   *pollardv1.ExportAccountsResponse
 	index      uint64
 	windowSize uint32
@@ -104,10 +106,10 @@ func (e *exporter) sendWindow(ranges []*shardRange) error {
 				}
 			}
 			if account.ID >= e.firstID {
-				e.response.Accounts = append(e.response.Accounts, buildAccount(account))
+				e.addAccount(&account)
 			}
 		}
-		if len(e.response.Accounts) >= MaxBatchSize {
+		if max(len(e.response.Accounts), len(e.response.Ids)) >= MaxBatchSize {
 			if err := e.flush(); err != nil {
 				return err
 			}
@@ -115,8 +117,19 @@ func (e *exporter) sendWindow(ranges []*shardRange) error {
 	}
 }
 
+func (e *exporter) addAccount(account *query.AccountResult) {
+	response := e.response
+	if e.isCompact {
+		response.Ids, response.Balances = append(response.Ids, uint64(account.ID)), append(response.Balances, account.Balance)
+	}
+	if !e.isCompact || *account != (query.AccountResult{ID: account.ID, Exists: true, Balance: account.Balance}) {
+		response.Accounts = append(response.Accounts, buildAccount(*account))
+	}
+}
+
 func (e *exporter) flush() error {
-	err := e.stream.Send(e.response)
-	e.response.Accounts = e.response.Accounts[:0]
+	response := e.response
+	err := e.stream.Send(response)
+	response.Accounts, response.Ids, response.Balances = response.Accounts[:0], response.Ids[:0], response.Balances[:0]
 	return err
 }

@@ -36,7 +36,7 @@ func TestUpdatesAndMultiproofsMatchTheReference(t *testing.T) {
 		tree := NewTree(leaves)
 		for range 20 {
 			proof, oldRoot := Multiproof{LeafCount: tree.LeafCount()}, computeReferenceRoot(leaves, depth)
-			leaves = append(leaves, make([]byte, random.IntN(4)*LeafBytes)...)
+			leaves = slices.Concat(leaves, make([]byte, random.IntN(4)*LeafBytes))
 			changedShare := []float64{0, 0.02, 0.5, 1}[random.IntN(4)]
 			for index := range len(leaves) / LeafBytes {
 				if index >= proof.LeafCount || random.Float64() < changedShare {

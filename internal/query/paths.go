@@ -2,6 +2,7 @@ package query
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/pollard-pay/pollard/internal/block"
 	"github.com/pollard-pay/pollard/internal/evidence"
@@ -29,6 +30,14 @@ func (r *reader) proveOperation(query *wire.OperationPathQuery) (*wire.MerklePat
 		return nil, err
 	}
 	return &wire.MerklePath{Height: uint64(found.Height), Path: evidence.ProveOperation(body.Operations, found.Position)}, nil
+}
+
+// hasUnconsumedCredit reports whether the view's inbox still has a credit to account that is ordered at
+// or below the reader's height.
+func (r *reader) hasUnconsumedCredit(account block.AccountID) bool {
+	return slices.ContainsFunc(r.view.Inbox, func(segment block.InboxSegment) bool {
+		return segment.Height <= r.height && slices.ContainsFunc(segment.Credits, func(credit block.Credit) bool { return credit.To == account })
+	})
 }
 
 // proveAccount uses the store's newest state, the only one whose holds are kept. It returns nil if the

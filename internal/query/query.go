@@ -75,7 +75,10 @@ func dispatchQuery(view View, height block.Height, request *wire.ShardQuery) (*w
 	case *wire.ShardQuery_OperationPath:
 		answer.Path, err = r.proveOperation(query.OperationPath)
 	case *wire.ShardQuery_AccountPath:
-		answer.Path, err = r.proveAccount(block.AccountID(query.AccountPath.GetAccount()))
+		account := block.AccountID(query.AccountPath.GetAccount())
+		if answer.HasIncoming = r.hasUnconsumedCredit(account); !answer.HasIncoming {
+			answer.Path, err = r.proveAccount(account)
+		}
 	default:
 		err = fmt.Errorf("query type %T is unknown", query)
 	}

@@ -178,7 +178,9 @@ type ShardAnswer struct {
 	// Unset if the operation or account does not exist.
 	Path *MerklePath `protobuf:"bytes,4,opt,name=path,proto3" json:"path,omitempty"`
 	// Replaces any answer that needs a body which has left the nodes.
-	IsArchived    bool `protobuf:"varint,5,opt,name=is_archived,json=isArchived,proto3" json:"is_archived,omitempty"`
+	IsArchived bool `protobuf:"varint,5,opt,name=is_archived,json=isArchived,proto3" json:"is_archived,omitempty"`
+	// Replaces the path of an account while a credit to it, ordered up to the query's height, is unconsumed.
+	HasIncoming   bool `protobuf:"varint,6,opt,name=has_incoming,json=hasIncoming,proto3" json:"has_incoming,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -244,6 +246,13 @@ func (x *ShardAnswer) GetPath() *MerklePath {
 func (x *ShardAnswer) GetIsArchived() bool {
 	if x != nil {
 		return x.IsArchived
+	}
+	return false
+}
+
+func (x *ShardAnswer) GetHasIncoming() bool {
+	if x != nil {
+		return x.HasIncoming
 	}
 	return false
 }
@@ -867,14 +876,15 @@ const file_query_proto_rawDesc = "" +
 	"\tstatement\x18\x04 \x01(\v2\x1c.pollard.wire.StatementQueryH\x00R\tstatement\x12I\n" +
 	"\x0eoperation_path\x18\x05 \x01(\v2 .pollard.wire.OperationPathQueryH\x00R\roperationPath\x12C\n" +
 	"\faccount_path\x18\x06 \x01(\v2\x1e.pollard.wire.AccountPathQueryH\x00R\vaccountPathB\a\n" +
-	"\x05query\"\xcb\x01\n" +
+	"\x05query\"\xee\x01\n" +
 	"\vShardAnswer\x12\x1a\n" +
 	"\baccounts\x18\x01 \x01(\fR\baccounts\x12\x16\n" +
 	"\x06bodies\x18\x02 \x03(\fR\x06bodies\x129\n" +
 	"\tstatement\x18\x03 \x01(\v2\x1b.pollard.wire.StatementPageR\tstatement\x12,\n" +
 	"\x04path\x18\x04 \x01(\v2\x18.pollard.wire.MerklePathR\x04path\x12\x1f\n" +
 	"\vis_archived\x18\x05 \x01(\bR\n" +
-	"isArchived\")\n" +
+	"isArchived\x12!\n" +
+	"\fhas_incoming\x18\x06 \x01(\bR\vhasIncoming\")\n" +
 	"\rAccountsQuery\x12\x18\n" +
 	"\aindexes\x18\x01 \x03(\x04R\aindexes\"J\n" +
 	"\x11AccountRangeQuery\x12\x1f\n" +

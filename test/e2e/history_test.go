@@ -14,7 +14,10 @@ import (
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect/v2"
+
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
 	"github.com/pollard-pay/pollard/client"
 	"github.com/pollard-pay/pollard/test/harness"
 )
@@ -106,6 +109,39 @@ func TestExportAndAuditUnderLoad(t *testing.T) {
 	load.Finish(t)
 }
 
+// An export reads a shard in windows of 2^20 accounts.
+func TestExportSpansWindowsAndResumes(t *testing.T) {
+	const accountCount = 2<<20 + 1
+	ledger := harness.Start(t, harness.Options{Shards: 2, Accounts: accountCount}).NewClient(t)
+	var lastID uint64
+	_, err := ledger.ExportAccounts(t.Context(), nil, func(accounts []client.Account) error {
+		for _, account := range accounts {
+			if lastID++; account.ID != lastID {
+				return fmt.Errorf("the export has account %d, expected %d", account.ID, lastID)
+			}
+		}
+		return nil
+	})
+	harness.RequireNoError(t, err)
+	var resumed []uint64
+	harness.RequireNoError(t, ledger.Call(t.Context(), func(ctx context.Context, connection *connect.Client) error {
+		stream, err := pollardv1connect.NewLedgerServiceClient(connection).ExportAccounts(ctx, &pollardv1.ExportAccountsRequest{FromId: accountCount - 1})
+		if err != nil {
+			return err
+		}
+		defer stream.Close()
+		for response, err := stream.Receive(); err == nil; response, err = stream.Receive() {
+			for _, account := range response.GetAccounts() {
+				resumed = append(resumed, account.GetId())
+			}
+		}
+		return nil
+	}))
+	if lastID != accountCount || !slices.Equal(resumed, []uint64{accountCount - 1, accountCount}) {
+		t.Fatalf("the export ends at account %d and the resumed one has %v, expected the last two of %d", lastID, resumed, accountCount)
+	}
+}
+
 func TestEvidenceVerifiesOffline(t *testing.T) {
 	cluster := harness.GetShared(t)
 	ledger, accounts := cluster.NewClient(t), cluster.AllocateAccounts(2)
@@ -113,11 +149,13 @@ func TestEvidenceVerifiesOffline(t *testing.T) {
 	harness.RequireFinal(t, ledger, payment)
 	later := harness.RequireFinal(t, ledger, client.Transfer{ID: client.NewID(), From: accounts[0], To: accounts[1], Amount: 1})
 	transferArguments, path := fmt.Sprintf("transfer %d %s", payment.From, payment.ID), filepath.Join(t.TempDir(), "evidence.json")
-	for arguments, expected := range map[string]string{
-		transferArguments: `"amount": 4321`,
-		fmt.Sprintf("%s --anchor-height %d", transferArguments, later.Height): fmt.Sprintf(`"anchor_height": %d`, later.Height),
-		fmt.Sprintf("balance %d", payment.From):                               `"settled_balance": 995678`,
+	for _, test := range [][2]string{
+		// The payee's shard has probably not yet consumed the second payment.
+		{fmt.Sprintf("balance %d", payment.To), `"settled_balance": 1004322`},
+		{transferArguments, `"amount": 4321`},
+		{fmt.Sprintf("%s --anchor-height %d", transferArguments, later.Height), fmt.Sprintf(`"anchor_height": %d`, later.Height)},
 	} {
+		arguments, expected := test[0], test[1]
 		text := []byte(cluster.RunCommand(t, strings.Fields("evidence "+arguments)...).RequireSuccess(t))
 		harness.RequireNoError(t, os.WriteFile(path, text, 0o600))
 		var file pollardv1.GetTransferEvidenceResponse

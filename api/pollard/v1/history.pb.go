@@ -623,7 +623,10 @@ type ExportAccountsRequest struct {
 	// The default is the chain's current height.
 	Height *uint64 `protobuf:"varint,1,opt,name=height,proto3,oneof" json:"height,omitempty"`
 	// The lowest account ID to include, with which a broken stream is resumed.
-	FromId        uint64 `protobuf:"varint,2,opt,name=from_id,json=fromId,proto3" json:"from_id,omitempty"`
+	FromId uint64 `protobuf:"varint,2,opt,name=from_id,json=fromId,proto3" json:"from_id,omitempty"`
+	// Lists every account in ids and balances, which encode several times faster, and in accounts only
+	// if it has incoming or held money, is frozen or is a treasury account.
+	Compact       bool `protobuf:"varint,3,opt,name=compact,proto3" json:"compact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -672,12 +675,22 @@ func (x *ExportAccountsRequest) GetFromId() uint64 {
 	return 0
 }
 
+func (x *ExportAccountsRequest) GetCompact() bool {
+	if x != nil {
+		return x.Compact
+	}
+	return false
+}
+
 // ExportAccountsResponse continues the accounts in ascending order of ID. The first response has only
 // the height.
 type ExportAccountsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	Accounts      []*Account             `protobuf:"bytes,2,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Height   uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Accounts []*Account             `protobuf:"bytes,2,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	// For a compact request: balances[i] belongs to ids[i].
+	Ids           []uint64 `protobuf:"varint,3,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	Balances      []uint64 `protobuf:"varint,4,rep,packed,name=balances,proto3" json:"balances,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -722,6 +735,20 @@ func (x *ExportAccountsResponse) GetHeight() uint64 {
 func (x *ExportAccountsResponse) GetAccounts() []*Account {
 	if x != nil {
 		return x.Accounts
+	}
+	return nil
+}
+
+func (x *ExportAccountsResponse) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *ExportAccountsResponse) GetBalances() []uint64 {
+	if x != nil {
+		return x.Balances
 	}
 	return nil
 }
@@ -1125,7 +1152,8 @@ func (x *GetTransferEvidenceResponse) GetEvidence() *Evidence {
 	return nil
 }
 
-// The evidence shows the account in the newest block of its shard, so it leaves out incoming.
+// The evidence shows the account in the newest block of its shard. The call waits until that block has
+// consumed the account's incoming money, so it counts every transfer that was final before the call.
 type GetBalanceEvidenceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Account       uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -1324,14 +1352,17 @@ const file_pollard_v1_history_proto_rawDesc = "" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"B\n" +
 	"\x12FindHeightResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
-	"\x05final\x18\x02 \x01(\bR\x05final\"X\n" +
+	"\x05final\x18\x02 \x01(\bR\x05final\"r\n" +
 	"\x15ExportAccountsRequest\x12\x1b\n" +
 	"\x06height\x18\x01 \x01(\x04H\x00R\x06height\x88\x01\x01\x12\x17\n" +
-	"\afrom_id\x18\x02 \x01(\x04R\x06fromIdB\t\n" +
-	"\a_height\"a\n" +
+	"\afrom_id\x18\x02 \x01(\x04R\x06fromId\x12\x18\n" +
+	"\acompact\x18\x03 \x01(\bR\acompactB\t\n" +
+	"\a_height\"\x8f\x01\n" +
 	"\x16ExportAccountsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12/\n" +
-	"\baccounts\x18\x02 \x03(\v2\x13.pollard.v1.AccountR\baccounts\"9\n" +
+	"\baccounts\x18\x02 \x03(\v2\x13.pollard.v1.AccountR\baccounts\x12\x10\n" +
+	"\x03ids\x18\x03 \x03(\x04R\x03ids\x12\x1a\n" +
+	"\bbalances\x18\x04 \x03(\x04R\bbalances\"9\n" +
 	"\x0fGetChainRequest\x12\x1b\n" +
 	"\x06height\x18\x01 \x01(\x04H\x00R\x06height\x88\x01\x01B\t\n" +
 	"\a_height\"\x96\x01\n" +
