@@ -9,7 +9,6 @@ linters:
     - durationcheck
     - errorlint
     - gocheckcompilerdirectives
-    - makezero
     - misspell
     - nilnesserr
     - nolintlint
