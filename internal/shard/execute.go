@@ -96,7 +96,13 @@ func (l *leader) answerDuplicate(request, recorded *block.Operation, outcome rec
 // wait behind its payer's earlier ones, or because it would fail on inputs that may be stale.
 func (l *leader) decideOperation(operation *block.Operation, isAdmin bool, admission *admission) (receipt.Receipt, bool) {
 	if recorded, number := l.findPending(operation.Key()); recorded != nil {
-		return l.answerDuplicate(operation, recorded, l.newPendingReceipt(recorded, number)), true
+		answer := l.answerDuplicate(operation, recorded, l.newPendingReceipt(recorded, number))
+		// If this leader is deposed, recorded is dropped and the request may be final in a later epoch.
+		isInDoubt := answer.Refusal == receipt.RefusalConflict && !admission.isConfirmed
+		if isInDoubt && admission.shardRefusal != receipt.RefusalNone {
+			return admission.refuse(operation, admission.shardRefusal, 0), true
+		}
+		return answer, !isInDoubt
 	}
 	if refusal, account := admission.check(operation, isAdmin); refusal != receipt.RefusalNone {
 		if refusal == receipt.RefusalUnknownAccount && !admission.isConfirmed {
