@@ -61,7 +61,7 @@ func (s *Store) getBlockInfo(number block.Number) (blockInfo, error) {
 }
 
 func (s *Store) readBodyAt(start location, size int) (block.Hash, []byte, error) {
-	payload, err := s.log.readRecord(start, kindBody, hashBytes+size)
+	payload, err := s.log.readRecord(new([]byte), start, kindBody, hashBytes+size)
 	if err != nil {
 		return block.Hash{}, nil, err
 	}
@@ -69,11 +69,13 @@ func (s *Store) readBodyAt(start location, size int) (block.Hash, []byte, error)
 }
 
 func (s *Store) decodeBodyAt(start location, size int) (*block.Body, error) {
-	_, encoded, err := s.readBodyAt(start, size)
+	buffer := bufferPool.Get().(*[]byte)
+	defer bufferPool.Put(buffer)
+	payload, err := s.log.readRecord(buffer, start, kindBody, hashBytes+size)
 	if err != nil {
 		return nil, err
 	}
-	return block.DecodeBody(encoded)
+	return block.DecodeBody(payload[hashBytes:])
 }
 
 // ReadBody returns the encoding of a committed or saved body, or ErrNotFound.
@@ -120,7 +122,7 @@ func (s *Store) readEntry(number block.Number) (block.Entry, blockInfo, error) {
 	if err != nil {
 		return block.Entry{}, info, err
 	}
-	payload, err := s.log.readRecord(info.commitStart, kindCommit, block.EntryBytes)
+	payload, err := s.log.readRecord(new([]byte), info.commitStart, kindCommit, block.EntryBytes)
 	if err != nil {
 		return block.Entry{}, info, err
 	}

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -33,6 +34,9 @@ type blockLog struct {
 	fileSegment uint32
 }
 
+// bufferPool holds empty buffers for batches and for bodies that are read only to be decoded.
+var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
 type logBatch struct {
 	start   location
 	data    []byte
@@ -46,6 +50,9 @@ func (l *blockLog) appendRecord(kind recordKind, number block.Number, payloadPar
 	start := l.getEnd()
 	l.batchMutex.Lock()
 	defer l.batchMutex.Unlock()
+	if l.open.data == nil {
+		l.open.data = *bufferPool.Get().(*[]byte)
+	}
 	l.open.data = appendRecord(l.open.data, l.catalog.seed, start, kind, payloadParts...)
 	l.open.maxNumber = max(l.open.maxNumber, number)
 	return start
@@ -90,6 +97,7 @@ func (l *blockLog) maybeStartWrite() {
 		l.batchMutex.Lock()
 		l.writing = logBatch{}
 		l.batchMutex.Unlock()
+		bufferPool.Put(new(batch.data[:0]))
 		l.maybeStartWrite()
 		for _, done := range waiters {
 			done()
@@ -187,9 +195,10 @@ func (l *blockLog) readBuffered(buffer []byte, start location) bool {
 	return false
 }
 
-// readRecord returns the verified payload of the record at start.
-func (l *blockLog) readRecord(start location, expectedKind recordKind, payloadSize int) ([]byte, error) {
-	data := make([]byte, recordHeaderBytes+payloadSize)
+// readRecord returns the verified payload of the record at start, in the capacity of the empty buffer.
+func (l *blockLog) readRecord(buffer *[]byte, start location, expectedKind recordKind, payloadSize int) ([]byte, error) {
+	*buffer = slices.Grow(*buffer, recordHeaderBytes+payloadSize)
+	data := (*buffer)[:recordHeaderBytes+payloadSize]
 	if err := l.readAt(data, start); err != nil {
 		return nil, err
 	}

@@ -42,13 +42,13 @@ func (s *Store) maybeStartFlush() {
 	}
 	s.isFlushing, s.unflushedEntries, s.flushThreshold = true, 0, s.drawFlushThreshold()
 	for _, tree := range s.trees {
-		tree.FreezeMemtable(float64(s.flushThreshold) / float64(entryCount))
+		tree.FreezeMemtable()
 	}
 	s.log.sync(func() {
 		if s.jobs.isStopped() {
 			return
 		}
-		s.jobs.run(func() error { return s.flushMemtables(number, replayFrom) }, func() {
+		s.jobs.runInSlot(flushSlots, func(slot *jobSlot) error { return s.flushMemtables(slot, number, replayFrom) }, func() {
 			s.isFlushing = false
 			s.entriesSinceSnapshot += entryCount
 			s.maybeStartFlush()
@@ -58,8 +58,9 @@ func (s *Store) maybeStartFlush() {
 	})
 }
 
-func (s *Store) flushMemtables(number block.Number, replayFrom location) error {
-	return s.editTrees((*index.Tree).FlushMemtable, func(next *manifest) { next.IndexedNumber, next.ReplayFrom = number, replayFrom })
+func (s *Store) flushMemtables(slot *jobSlot, number block.Number, replayFrom location) error {
+	return s.editTrees(func(tree *index.Tree) (index.Edit, error) { return tree.FlushMemtable(&slot.sortBuffer) },
+		func(next *manifest) { next.IndexedNumber, next.ReplayFrom = number, replayFrom })
 }
 
 // editTrees runs writeRun on each tree, and then applies the edits and change in one manifest update.
@@ -83,12 +84,12 @@ func (s *Store) maybeStartMerge() {
 		return
 	}
 	s.isMerging = true
-	s.jobs.run(s.mergeRuns, func() {
+	s.jobs.runInSlot(longJobSlots, s.mergeRuns, func() {
 		s.isMerging = false
 		s.maybeStartMerge()
 	})
 }
 
-func (s *Store) mergeRuns() error {
+func (s *Store) mergeRuns(*jobSlot) error {
 	return s.editTrees(func(tree *index.Tree) (index.Edit, error) { return tree.MergeRuns(s.jobs.ctx) }, func(*manifest) {})
 }

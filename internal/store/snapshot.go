@@ -30,7 +30,7 @@ func (s *Store) maybeStartSnapshot() {
 		return
 	}
 	s.isSnapshotting, s.entriesSinceSnapshot, s.snapshotThreshold = true, 0, s.drawSnapshotThreshold()
-	s.jobs.run(s.writeSnapshot, func() {
+	s.jobs.runInSlot(longJobSlots, s.writeSnapshot, func() {
 		s.isSnapshotting = false
 		s.maybeDropSegments(func() {})
 		s.maybeStartSnapshot()
@@ -39,7 +39,7 @@ func (s *Store) maybeStartSnapshot() {
 
 // writeSnapshot derives a snapshot from the previous one and the log, as Open would, and checks it against
 // the ordered root. It never touches the live state, so it costs the loop nothing at any state size.
-func (s *Store) writeSnapshot() error {
+func (s *Store) writeSnapshot(*jobSlot) error {
 	current := s.catalog.getManifest()
 	info := snapshotInfo{Number: current.IndexedNumber, IndexedEntries: current.countIndexedEntries()}
 	if info.Number == current.Snapshot.Number {

@@ -9,9 +9,7 @@ package store
 
 import (
 	"cmp"
-	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"sync"
 
@@ -64,8 +62,8 @@ type Tuning struct {
 
 const (
 	defaultSegmentBytes = 32 << 20
-	// defaultMemtableEntries takes about 4 MiB, so 0.8 GiB for 64 shards with 3 replicas.
-	defaultMemtableEntries = 96 << 10
+	// defaultMemtableEntries takes about 5 MiB on average, so 1 GiB for 64 shards with 3 replicas.
+	defaultMemtableEntries = 192 << 10
 	// By default a snapshot follows about as many transfers as the shard has accounts. Its cost per transfer
 	// is then constant, and the replay in Open is proportional to the size of the state.
 	snapshotEntriesPerAccount = 3
@@ -112,63 +110,6 @@ func (s *Store) Close(done func()) {
 	s.jobs.stop(func() {
 		s.options.Loop.Go(func() { s.log.replaceFile(nil, 0) }, done)
 	})
-}
-
-// jobGroup runs a store's blocking work. It is used on the loop only.
-type jobGroup struct {
-	options *Options
-	// ctx ends when the store closes or fails. Long jobs observe it, and no maintenance starts after it.
-	ctx          context.Context
-	cancel       context.CancelFunc
-	runningCount int
-	onIdle       func()
-}
-
-func newJobGroup(options *Options) *jobGroup {
-	ctx, cancel := context.WithCancel(context.Background())
-	return &jobGroup{options: options, ctx: ctx, cancel: cancel}
-}
-
-func (g *jobGroup) isStopped() bool { return g.ctx.Err() != nil }
-
-// run runs work off the loop and, if it succeeds, done on the loop.
-func (g *jobGroup) run(work func() error, done func()) {
-	var err error
-	g.runningCount++
-	g.options.Loop.Go(func() { err = work() }, func() {
-		if err == nil {
-			done()
-		} else {
-			g.reportError(err)
-		}
-		g.runningCount--
-		g.maybeNotifyIdle()
-	})
-}
-
-func (g *jobGroup) reportError(err error) {
-	wasStopped := g.isStopped()
-	g.cancel()
-	switch {
-	case errors.Is(err, context.Canceled):
-	case !errors.Is(err, ErrCorrupt) || g.options.OnError == nil:
-		g.options.Loop.Fail(fmt.Errorf("store of shard %d: %w", g.options.Shard, err))
-	case !wasStopped:
-		g.options.OnError(err)
-	}
-}
-
-func (g *jobGroup) stop(onIdle func()) {
-	g.cancel()
-	g.onIdle = onIdle
-	g.maybeNotifyIdle()
-}
-
-func (g *jobGroup) maybeNotifyIdle() {
-	if onIdle := g.onIdle; onIdle != nil && g.runningCount == 0 {
-		g.onIdle = nil
-		onIdle()
-	}
 }
 
 func (o *Options) setDefaults() {

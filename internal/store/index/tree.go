@@ -6,6 +6,7 @@ package index
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 	"sync"
 
@@ -65,11 +66,11 @@ type Options struct {
 type Tree struct {
 	options Options
 
-	// mutex guards the fields below and the content of active. It is never held during I/O.
+	// mutex guards the fields below. It is never held during I/O.
 	mutex  sync.RWMutex
-	active *memtable
-	frozen *memtable // immutable; empty unless a flush is in progress
-	runs   []*run    // oldest first; replaced, never modified
+	active memtable
+	frozen memtable // constant during a flush, and otherwise empty
+	runs   []*run   // oldest first; replaced, never modified
 }
 
 // Edit is the result of a flush or a merge, which takes effect in ApplyEdit.
@@ -80,7 +81,7 @@ type Edit struct {
 
 // Open opens a tree that consists of runs. It reads none of their data.
 func Open(options Options, runs []RunInfo) (*Tree, error) {
-	tree := &Tree{options: options, active: newMemtable(0), frozen: newMemtable(0)}
+	tree := &Tree{options: options}
 	for _, info := range runs {
 		r, err := openRun(options.FS, options.Directory, options.Seed, info)
 		if err != nil {
@@ -104,8 +105,8 @@ func (t *Tree) FindEntries(keys []uint64) ([]Match, error) {
 	var entries []Entry
 	t.mutex.RLock()
 	runs := t.runs
-	for _, table := range [...]*memtable{t.frozen, t.active} {
-		if len(table.entries) == 0 {
+	for _, table := range [...]*memtable{&t.frozen, &t.active} {
+		if table.count == 0 {
 			continue
 		}
 		for keyIndex, key := range keys {
@@ -152,17 +153,18 @@ func (t *Tree) ScanEntries(query Query, visit func(Entry) bool) error {
 }
 
 // VisitSince visits every entry in keys whose Number is at least first. One key's entries come newest first.
+// visit must not block.
 func (t *Tree) VisitSince(keys KeyRange, first uint64, visit func(Entry)) error {
 	t.mutex.RLock()
-	runs, tables := t.runs, [...][]Entry{t.active.entries, t.frozen.entries}
-	t.mutex.RUnlock()
-	for _, entries := range tables {
-		for index := len(entries) - 1; index >= 0 && entries[index].Number >= first; index-- {
-			if keys.contains(entries[index].Key) {
-				visit(entries[index])
+	runs := t.runs
+	for _, table := range [...]*memtable{&t.active, &t.frozen} {
+		for count := table.count; count > 0 && table.getEntry(count-1).Number >= first; count-- {
+			if entry := table.getEntry(count - 1); keys.contains(entry.Key) {
+				visit(*entry)
 			}
 		}
 	}
+	t.mutex.RUnlock()
 	return disk.GuardReads(runs, func() (err error) {
 		for index := len(runs) - 1; index >= 0 && err == nil; index-- {
 			err = runs[index].visitSince(keys, first, visit)
@@ -171,33 +173,30 @@ func (t *Tree) VisitSince(keys KeyRange, first uint64, visit func(Entry)) error 
 	})
 }
 
-// FreezeMemtable starts a new memtable, which is expected to reach sizeRatio times the size of the current
-// one. The previous flush's Edit must have been applied.
-func (t *Tree) FreezeMemtable(sizeRatio float64) {
-	const margin = 1.25 // for the block that crosses the caller's threshold
+// FreezeMemtable starts a new memtable. The previous flush's Edit must have been applied.
+func (t *Tree) FreezeMemtable() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.frozen, t.active = t.active, newMemtable(int(float64(len(t.active.entries))*sizeRatio*margin))
+	t.frozen, t.active = t.active, t.frozen
 }
 
-// sortBuffers is shared by all trees, few of which flush at one time.
-var sortBuffers = sync.Pool{New: func() any { return new([]Entry) }}
-
-// FlushMemtable writes the frozen memtable to a new, synced file. It blocks.
-func (t *Tree) FlushMemtable() (Edit, error) {
+// FlushMemtable writes the frozen memtable to a new, synced file. It blocks. It sorts in buffer, which it
+// grows if necessary.
+func (t *Tree) FlushMemtable(buffer *[]Entry) (Edit, error) {
 	t.mutex.RLock()
-	entries := t.frozen.entries
+	frozen := t.frozen
 	t.mutex.RUnlock()
-	count := len(entries)
+	count := int(frozen.count)
 	if count == 0 {
 		return Edit{}, nil
 	}
-	buffer := sortBuffers.Get().(*[]Entry)
-	defer sortBuffers.Put(buffer)
-	*buffer = slices.Grow((*buffer)[:0], 2*count)
-	sorted := (*buffer)[:count]
-	sortEntries(entries, sorted, (*buffer)[count:2*count])
-	info := RunInfo{EntryCount: count, FirstNumber: entries[0].Number, LastNumber: entries[count-1].Number}
+	if len(*buffer) < 2*count {
+		*buffer = make([]Entry, 2<<bits.Len32(frozen.count))
+	}
+	sorted, unsorted := (*buffer)[:count], (*buffer)[count:2*count]
+	frozen.copyEntries(unsorted)
+	sortEntries(unsorted, sorted)
+	info := RunInfo{EntryCount: count, FirstNumber: frozen.getEntry(0).Number, LastNumber: frozen.getEntry(frozen.count - 1).Number}
 	output, err := t.writeRun(info, func(writer *runWriter) error {
 		for index := range sorted {
 			entry := &sorted[index]
@@ -216,7 +215,8 @@ func (t *Tree) ApplyEdit(edit Edit) []RunInfo {
 		start := slices.Index(t.runs, edit.removed[0])
 		t.runs = slices.Concat(t.runs[:start], []*run{edit.added}, t.runs[start+len(edit.removed):])
 	} else if edit.added != nil {
-		t.runs, t.frozen = append(slices.Clip(t.runs), edit.added), newMemtable(0)
+		t.runs = append(slices.Clip(t.runs), edit.added)
+		t.frozen.removeEntries()
 	}
 	infos := make([]RunInfo, len(t.runs))
 	for index, r := range t.runs {

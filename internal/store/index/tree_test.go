@@ -39,9 +39,9 @@ func buildTree(t *testing.T, random *rand.Rand, blockCount uint64) (*Tree, map[u
 		}
 		tree.AddEntries(entries)
 		if number%10 == 5 {
-			applyEdit(tree.FlushMemtable())
+			applyEdit(tree.FlushMemtable(new([]Entry)))
 			applyEdit(tree.MergeRuns(t.Context()))
-			tree.FreezeMemtable(1)
+			tree.FreezeMemtable()
 		}
 	}
 	return tree, model
