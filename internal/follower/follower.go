@@ -44,8 +44,6 @@ type Options struct {
 	Metrics     prometheus.Registerer
 	// OnUpdate receives the chain, in order.
 	OnUpdate func(Update)
-	// OnLeaderChange, if set, runs when the orderers have elected a leader.
-	OnLeaderChange func()
 }
 
 // Update is one step of the chain: a Snapshot or Events.

@@ -145,9 +145,6 @@ func (f *Follower) updateRoutes() {
 		f.resendProposals(0)
 		f.sendReadRequest(0)
 	}
-	if f.routes.term != previousTerm && f.options.OnLeaderChange != nil {
-		f.options.OnLeaderChange()
-	}
 }
 
 // chooseTarget returns the recipient of a request that got no reply retryCount times, or nil. Retries

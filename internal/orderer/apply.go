@@ -148,7 +148,6 @@ func (m *member) applyCommitted() {
 	m.announceLeader()
 	m.sendStreamUpdates()
 	m.maybeStartCheckpoint()
-	m.startChainWrite()
 }
 
 func (m *member) prepareCommitted() {
@@ -212,7 +211,7 @@ func (m *member) applyEntry(entry *raftpb.Entry, p *preparation) {
 	m.snapshots.bytesSinceCheckpoint += len(entry.GetData())
 	m.retainEntry(appliedEntry{
 		events: events, config: machine.state.Config, chainHash: machine.state.ChainHash,
-		proposer: p.proposal.GetProposer(), result: result, size: len(entry.GetData()),
+		proposer: p.proposal.GetProposer(), result: result, size: estimateMemory(events) + len(entry.GetData()),
 	})
 }
 

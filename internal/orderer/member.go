@@ -20,10 +20,12 @@ const (
 	tickInterval = 25 * time.Millisecond
 	// heartbeatTicks is the interval of heartbeats to orderers and to nodes.
 	heartbeatTicks = 2
+	// backgroundTicks (200 ms) is the interval of clock samples and chain writes, for which finality does not wait.
+	backgroundTicks = 8
 
-	maxAppendBytes      = 1 << 20
+	maxAppendBytes      = 256 << 10
 	maxInflightAppends  = 1024
-	maxInflightBytes    = 16 << 20
+	maxInflightBytes    = 8 << 20
 	maxUncommittedBytes = 64 << 20
 	maxApplyingBytes    = 32 << 20
 )
@@ -125,8 +127,11 @@ func (m *member) handleTick() bool {
 	m.expireSubscriptions()
 	m.processReady()
 	if m.tickCount%heartbeatTicks == 0 {
-		m.sendPeerHeartbeats()
 		m.sendNodeHeartbeats()
+	}
+	if m.tickCount%backgroundTicks == 0 || m.getLeader() == nil {
+		m.sendPeerHeartbeats()
+		m.startChainWrite()
 	}
 	m.publishStatus()
 	return true

@@ -13,8 +13,14 @@ import (
 	"github.com/pollard-pay/pollard/internal/wire"
 )
 
-// placeholderID is a raft ID that no orderer has.
-const placeholderID = ordering.MaxOrderers + 1
+const (
+	// placeholderID is a raft ID that no orderer has.
+	placeholderID = ordering.MaxOrderers + 1
+	// repeatedAppendTicks (100 ms) is the least interval between appends to one peer at the same index.
+	repeatedAppendTicks = 4
+)
+
+type appendStart struct{ incarnation, term, previousIndex uint64 }
 
 // peer is what this orderer knows about one orderer. name and id are immutable.
 type peer struct {
@@ -31,6 +37,8 @@ type peer struct {
 	heardAt  time.Time
 	// isRecoveryReplyPending limits the replies to the peer that wait for the disk to one.
 	isRecoveryReplyPending bool
+	lastAppend             appendStart
+	lastAppendTick         int
 }
 
 // findPeer returns the other orderer that from names, or nil. It is safe on any goroutine.
@@ -87,8 +95,14 @@ func (m *member) prepareDelivery(message *raftpb.Message) func() {
 	}
 	envelope, send := m.buildEnvelope(recipient), m.network.Send
 	if message.GetType() == raftpb.MsgApp {
-		send = m.network.SendBulk
+		if send = m.network.SendBulk; len(message.GetEntries()) > 0 && !m.admitAppend(recipient, message) {
+			return func() {}
+		}
 	}
+	for _, entry := range message.GetEntries() {
+		envelope.Entries = append(envelope.Entries, &wire.LogEntry{Term: entry.GetTerm(), Index: entry.GetIndex(), Data: entry.GetData()})
+	}
+	message.Entries = nil
 	return func() {
 		var err error
 		if envelope.RaftMessage, err = proto.Marshal(message); err != nil {
@@ -97,6 +111,17 @@ func (m *member) prepareDelivery(message *raftpb.Message) func() {
 		}
 		send(recipient.name, envelope)
 	}
+}
+
+// admitAppend reports whether to send a MsgApp with entries. Raft repeats a probe for every heartbeat response,
+// and a peer that resumes after a pause answers all its queued heartbeats at once.
+func (m *member) admitAppend(recipient *peer, message *raftpb.Message) bool {
+	start := appendStart{recipient.incarnation, message.GetTerm(), message.GetIndex()}
+	if start == recipient.lastAppend && m.tickCount-recipient.lastAppendTick < repeatedAppendTicks {
+		return false
+	}
+	recipient.lastAppend, recipient.lastAppendTick = start, m.tickCount
+	return true
 }
 
 func (m *member) stepRaft(message *raftpb.Message) {
@@ -147,6 +172,9 @@ func (m *member) handleEnvelope(sender *peer, envelope *wire.OrdererEnvelope) {
 		// A former leader forwards a MsgReadIndex under the original sender's ID. The node repeats that read.
 		m.logger.Debug("dropped a raft message", "sender", sender.name, "from", message.GetFrom(), "to", message.GetTo(), "error", err)
 		return
+	}
+	for _, entry := range envelope.GetEntries() {
+		message.Entries = append(message.Entries, &raftpb.Entry{Term: &entry.Term, Index: &entry.Index, Data: entry.GetData()})
 	}
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:

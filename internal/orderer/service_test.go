@@ -329,3 +329,22 @@ func TestNodeThatNoOrdererHearsIsUnhealthy(t *testing.T) {
 	c.waitForConvergence()
 	c.orderBlocks(1)
 }
+
+func TestResumedOrdererGetsEachEntryAboutOnce(t *testing.T) {
+	c := startCluster(t, 1)
+	paused, _ := c.waitForLeader()
+	paused.process.Pause()
+	c.orderBlocks(10)
+	c.RunFor(2 * time.Second)
+	entryCount := 0
+	c.network.Filter = func(_ wire.Peer, to string, message proto.Message) bool {
+		if envelope, _ := message.(*wire.OrdererEnvelope); to == paused.name {
+			entryCount += len(envelope.GetEntries())
+		}
+		return true
+	}
+	paused.process.Resume()
+	if c.waitForConvergence(); entryCount > 3*11 {
+		t.Errorf("the leader sent %d entries, expected at most 3 copies of 11", entryCount)
+	}
+}

@@ -3,6 +3,7 @@ package orderer
 import (
 	"cmp"
 	"slices"
+	"unsafe"
 
 	"google.golang.org/protobuf/proto"
 
@@ -96,6 +97,19 @@ func (m *member) sendNodeHeartbeats() {
 	for _, node := range m.machine.state.Config.GetNodes() {
 		m.network.Send(node.GetName(), cmp.Or(acknowledged[node.GetName()], heartbeat))
 	}
+}
+
+// estimateMemory returns the bytes of the events' decoded outboxes, without their reference texts.
+func estimateMemory(events []ordering.Event) (size int) {
+	for _, event := range events {
+		if event.Block == nil {
+			continue
+		}
+		for _, segment := range event.Block.Outbox {
+			size += int(unsafe.Sizeof(segment)) + segment.Count*int(unsafe.Sizeof(block.Credit{}))
+		}
+	}
+	return size
 }
 
 func (m *member) retainEntry(entry appliedEntry) {

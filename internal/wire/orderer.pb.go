@@ -1288,8 +1288,10 @@ type OrdererEnvelope struct {
 	RecipientVoteNonce   uint64 `protobuf:"varint,4,opt,name=recipient_vote_nonce,json=recipientVoteNonce,proto3" json:"recipient_vote_nonce,omitempty"`
 	// The sender's clock, in Unix microseconds.
 	WallTime uint64 `protobuf:"varint,5,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
-	// An encoded raftpb.Message.
-	RaftMessage   []byte `protobuf:"bytes,6,opt,name=raft_message,json=raftMessage,proto3" json:"raft_message,omitempty"`
+	// An encoded raftpb.Message, without its entries.
+	RaftMessage []byte `protobuf:"bytes,6,opt,name=raft_message,json=raftMessage,proto3" json:"raft_message,omitempty"`
+	// The entries stand apart so that the sender shares their data instead of copying it for each recipient.
+	Entries       []*LogEntry `protobuf:"bytes,7,rep,name=entries,proto3" json:"entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1366,6 +1368,74 @@ func (x *OrdererEnvelope) GetRaftMessage() []byte {
 	return nil
 }
 
+func (x *OrdererEnvelope) GetEntries() []*LogEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+// LogEntry is an entry of a raft message.
+type LogEntry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogEntry) Reset() {
+	*x = LogEntry{}
+	mi := &file_orderer_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogEntry) ProtoMessage() {}
+
+func (x *LogEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_orderer_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
+func (*LogEntry) Descriptor() ([]byte, []int) {
+	return file_orderer_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *LogEntry) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *LogEntry) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *LogEntry) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 // RecoveryRequest goes from an orderer that needs a recovery floor to the other orderers and the nodes.
 type RecoveryRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1383,7 +1453,7 @@ type RecoveryRequest struct {
 
 func (x *RecoveryRequest) Reset() {
 	*x = RecoveryRequest{}
-	mi := &file_orderer_proto_msgTypes[18]
+	mi := &file_orderer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1395,7 +1465,7 @@ func (x *RecoveryRequest) String() string {
 func (*RecoveryRequest) ProtoMessage() {}
 
 func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[18]
+	mi := &file_orderer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1408,7 +1478,7 @@ func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryRequest.ProtoReflect.Descriptor instead.
 func (*RecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{18}
+	return file_orderer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RecoveryRequest) GetIncarnation() uint64 {
@@ -1474,7 +1544,7 @@ type RecoveryReply struct {
 
 func (x *RecoveryReply) Reset() {
 	*x = RecoveryReply{}
-	mi := &file_orderer_proto_msgTypes[19]
+	mi := &file_orderer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1556,7 @@ func (x *RecoveryReply) String() string {
 func (*RecoveryReply) ProtoMessage() {}
 
 func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[19]
+	mi := &file_orderer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1569,7 @@ func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReply.ProtoReflect.Descriptor instead.
 func (*RecoveryReply) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{19}
+	return file_orderer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RecoveryReply) GetIncarnation() uint64 {
@@ -1692,7 +1762,7 @@ const file_orderer_proto_rawDesc = "" +
 	"\rapplied_index\x18\a \x01(\x04R\fappliedIndex\x12\x16\n" +
 	"\x06height\x18\b \x01(\x04R\x06height\x12\x1f\n" +
 	"\vwaiting_for\x18\t \x01(\tR\n" +
-	"waitingFor\"\xf9\x01\n" +
+	"waitingFor\"\xab\x02\n" +
 	"\x0fOrdererEnvelope\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1d\n" +
 	"\n" +
@@ -1700,7 +1770,12 @@ const file_orderer_proto_rawDesc = "" +
 	"\x15recipient_incarnation\x18\x03 \x01(\x04R\x14recipientIncarnation\x120\n" +
 	"\x14recipient_vote_nonce\x18\x04 \x01(\x04R\x12recipientVoteNonce\x12\x1b\n" +
 	"\twall_time\x18\x05 \x01(\x04R\bwallTime\x12!\n" +
-	"\fraft_message\x18\x06 \x01(\fR\vraftMessage\"\xb4\x01\n" +
+	"\fraft_message\x18\x06 \x01(\fR\vraftMessage\x120\n" +
+	"\aentries\x18\a \x03(\v2\x16.pollard.wire.LogEntryR\aentries\"H\n" +
+	"\bLogEntry\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xb4\x01\n" +
 	"\x0fRecoveryRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1d\n" +
@@ -1736,7 +1811,7 @@ func file_orderer_proto_rawDescGZIP() []byte {
 }
 
 var file_orderer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_orderer_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_orderer_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_orderer_proto_goTypes = []any{
 	(ProposalResult_Code)(0),     // 0: pollard.wire.ProposalResult.Code
 	(ChainQuery_Kind)(0),         // 1: pollard.wire.ChainQuery.Kind
@@ -1758,30 +1833,32 @@ var file_orderer_proto_goTypes = []any{
 	(*OrdererStatusRequest)(nil), // 17: pollard.wire.OrdererStatusRequest
 	(*OrdererStatusReply)(nil),   // 18: pollard.wire.OrdererStatusReply
 	(*OrdererEnvelope)(nil),      // 19: pollard.wire.OrdererEnvelope
-	(*RecoveryRequest)(nil),      // 20: pollard.wire.RecoveryRequest
-	(*RecoveryReply)(nil),        // 21: pollard.wire.RecoveryReply
-	(*Command)(nil),              // 22: pollard.wire.Command
-	(*Config)(nil),               // 23: pollard.wire.Config
+	(*LogEntry)(nil),             // 20: pollard.wire.LogEntry
+	(*RecoveryRequest)(nil),      // 21: pollard.wire.RecoveryRequest
+	(*RecoveryReply)(nil),        // 22: pollard.wire.RecoveryReply
+	(*Command)(nil),              // 23: pollard.wire.Command
+	(*Config)(nil),               // 24: pollard.wire.Config
 }
 var file_orderer_proto_depIdxs = []int32{
-	22, // 0: pollard.wire.Proposal.command:type_name -> pollard.wire.Command
+	23, // 0: pollard.wire.Proposal.command:type_name -> pollard.wire.Command
 	0,  // 1: pollard.wire.ProposalResult.code:type_name -> pollard.wire.ProposalResult.Code
 	2,  // 2: pollard.wire.OrdererHeartbeat.applied:type_name -> pollard.wire.LogPosition
 	8,  // 3: pollard.wire.StreamUpdate.entries:type_name -> pollard.wire.StreamEntry
 	2,  // 4: pollard.wire.StreamUpdate.commit:type_name -> pollard.wire.LogPosition
 	4,  // 5: pollard.wire.StreamEntry.result:type_name -> pollard.wire.ProposalResult
 	2,  // 6: pollard.wire.ChainSnapshot.position:type_name -> pollard.wire.LogPosition
-	23, // 7: pollard.wire.ChainRecord.config:type_name -> pollard.wire.Config
+	24, // 7: pollard.wire.ChainRecord.config:type_name -> pollard.wire.Config
 	1,  // 8: pollard.wire.ChainQuery.kind:type_name -> pollard.wire.ChainQuery.Kind
 	14, // 9: pollard.wire.ChainReply.records:type_name -> pollard.wire.ChainRecord
-	2,  // 10: pollard.wire.RecoveryReply.position:type_name -> pollard.wire.LogPosition
-	2,  // 11: pollard.wire.RecoveryReply.floor:type_name -> pollard.wire.LogPosition
-	23, // 12: pollard.wire.RecoveryReply.config:type_name -> pollard.wire.Config
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	20, // 10: pollard.wire.OrdererEnvelope.entries:type_name -> pollard.wire.LogEntry
+	2,  // 11: pollard.wire.RecoveryReply.position:type_name -> pollard.wire.LogPosition
+	2,  // 12: pollard.wire.RecoveryReply.floor:type_name -> pollard.wire.LogPosition
+	24, // 13: pollard.wire.RecoveryReply.config:type_name -> pollard.wire.Config
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_orderer_proto_init() }
@@ -1796,7 +1873,7 @@ func file_orderer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_orderer_proto_rawDesc), len(file_orderer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
