@@ -116,8 +116,12 @@ func (l *leader) expireHolds(weightLimit int) {
 }
 
 // runBackgroundWork consumes credits and expires holds without waiting for a request. It uses at most
-// three quarters of the backlog, so that it never causes the refusal of the shard's own operations.
+// three quarters of the backlog and stops at the cap on its age, so that it cannot keep the shard's own
+// operations refused.
 func (l *leader) runBackgroundWork() {
+	if l.getBacklogAge() > l.limits.age {
+		return
+	}
 	weightLimit := l.limits.weight * 3 / 4
 	l.fillBlocks(weightLimit, func() bool { return len(l.listUnconsumedSegments()) > 0 }, l.consumeInbox)
 	now := l.Chain.LedgerTime()
