@@ -55,8 +55,25 @@ goroutines of `net/http`'s HTTP/2 server, 9% stack growth. Only the last is ours
 | gRPC | 154.0 / 117.9 / 125.1 | 118.0 / 108.5 / 112.9 |
 | HTTP/2, JSON | 104.1 / 92.8 / 95.8 | 83.5 / 83.9 / 79.1 |
 
-So 60,000 unary gRPC calls a second cost about 7 cores over all nodes, and JSON over HTTP/1.1 about 3. The rest is the
-HTTP/2 server itself. The next step would be grpc-go's transport, which means a second server stack; it was not measured. The SDK
+That suggested 7 cores for 60,000 unary gRPC calls a second. It was too low, because a real call stays open until its transfer is
+final. With each call held for 300 to 550 ms and 8,192 open (machine load about 60):
+
+| Connections × streams | µs per call | Calls/s |
+| --- | --- | --- |
+| 1 × 8,192 | 222 / 201 / 193 | 9,340 / 9,624 / 10,297 |
+| 8 × 1,024 | 189 / 181 / 186 | 16,451 / 16,412 / 16,546 |
+| 32 × 256 | 188 / 175 / 177 | 16,332 / 15,840 / 16,317 |
+
+The last two rows are limited by the open calls; the first by its connection. `net/http`'s write scheduler walks all open streams
+of a connection for each frame, which was 19% of a real node's profile. Lowering the SDK's 2,000 calls per connection to 250 changed
+that share from 20% to 15% and the nodes' total CPU not at all (104 s and 106 s for 300,000 calls, one run each), so it stays. The hook
+for another scheduler in `x/net/http2` is deprecated.
+
+**60,000 single calls a second were not reached on one machine.** With the cluster, its provers, the generator and other work on
+32 cores (load 40 to 73), `pollard bench --batch-size 1` finalized 17,700 to 24,700 a second, with no wrong answer. It has not been
+measured on an idle machine.
+
+The remaining cost is the HTTP/2 server itself. The next step would be grpc-go's transport, which means a second server stack; it was not measured. The SDK
 avoids the cost by merging single transfers into batches on one stream.
 
 ## The stream's responses

@@ -30,3 +30,8 @@ minority is exempt.
 `TestMovesKeepAMajorityOfCopiesAndConverge` runs the service against a model in which leaders learn of changes late, each block is
 saved on a bare majority, and hosts apply late. After each change it counts the copies of every block. Of its 15 cases, 15 fail without
 the question to the leader, and 5 without the question to the replicas.
+
+On real processes (64 shards, 4 million accounts, 60,000 transfers/s offered, one run on a machine at load 70), removing one of four
+nodes moved 48 replicas in 16.4 s, with 0 dropped transfers and 0 wrong answers. 5% were refused and one shard accepted nothing for 3.1 s.
+There was no control run, so the move's share of that is unknown. A handover waits for the shard's proof backlog, so it is slowest when
+provers are short.
