@@ -123,15 +123,22 @@ func TestIdleClusterOrdersOnlyThePendingCredit(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{Shards: 64})
 	ledger := cluster.NewClient(t)
+	countProofs := func() float64 { return cluster.SumMetric(t, wire.RoleProver, "pollard_prover_proofs_total") }
 	requireIdle := func(expectedHeight uint64) {
 		t.Helper()
-		proofCount := cluster.SumMetric(t, wire.RoleProver, "pollard_prover_proofs_total")
-		time.Sleep(time.Second)
+		// The duplicate of a slow job may finish after its block is ordered, so each prover may prove a block once.
+		maxProofs := float64(expectedHeight) * float64(len(cluster.ListProcesses(wire.RoleProver)))
+		for previous, current := -1.0, countProofs(); current != previous; previous, current = current, countProofs() {
+			if current > maxProofs {
+				t.Fatalf("there are %v proofs of %d blocks, expected at most %v", current, expectedHeight, maxProofs)
+			}
+			time.Sleep(time.Second)
+		}
 		status, err := ledger.GetStatus(t.Context())
 		harness.RequireNoError(t, err)
 		hasBlocks := slices.ContainsFunc(status.GetShards(), func(shard *pollardv1.ShardStatus) bool { return shard.GetUnorderedBlocks() > 0 })
-		if newProofs := cluster.SumMetric(t, wire.RoleProver, "pollard_prover_proofs_total") - proofCount; status.GetHeight() != expectedHeight || hasBlocks || newProofs > 0 {
-			t.Fatalf("an idle cluster made %v proofs, expected none and height %d: %v", newProofs, expectedHeight, status)
+		if status.GetHeight() != expectedHeight || hasBlocks {
+			t.Fatalf("expected height %d and no unordered block: %v", expectedHeight, status)
 		}
 	}
 	requireIdle(0)
