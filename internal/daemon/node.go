@@ -12,6 +12,7 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/admin"
 	"github.com/pollard-pay/pollard/internal/cluster"
+	"github.com/pollard-pay/pollard/internal/dashboard"
 	"github.com/pollard-pay/pollard/internal/follower"
 	"github.com/pollard-pay/pollard/internal/gateway"
 	"github.com/pollard-pay/pollard/internal/node"
@@ -47,6 +48,7 @@ func (d *daemon) startNode() (*service, error) {
 	})
 	mux := http.NewServeMux()
 	mux.Handle("/", api)
+	dashboard.Mount(mux)
 	if !d.Process.HasTLSEndpoint() && cluster.IsLoopback(d.Process.Advertise) {
 		mux.Handle("GET /metrics", d.newMetricsHandler())
 	}

@@ -34,7 +34,7 @@ var ledgerScopes = map[string]scopeSet{
 
 	"GetAccounts": scopeRead, "GetStatus": scopeRead, "ListBlocks": scopeRead, "ListEntries": scopeRead,
 	"WatchTransfers": scopeRead, "FindHeight": scopeRead, "ExportAccounts": scopeRead, "GetChain": scopeRead,
-	"ListRawBlocks": scopeRead, "GetTransferEvidence": scopeRead, "GetBalanceEvidence": scopeRead,
+	"ListRawBlocks": scopeRead, "GetTransferEvidence": scopeRead, "GetBalanceEvidence": scopeRead, "TraceTransfer": scopeRead,
 }
 
 func (g *Gateway) newPolicy(spec connect.Spec) *policy {

@@ -20,7 +20,7 @@ func TestEachScopeAdmitsOnlyItsOwnMethods(t *testing.T) {
 		server.Register(connect.Method{Spec: connect.Spec{Procedure: "/other.Service/GetAccounts"}})
 	})
 	shared := "GetRouting GetTransfers /grpc.reflection.v1.ServerReflection/ServerReflectionInfo /grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo "
-	read := "GetAccounts GetStatus ListBlocks ListEntries WatchTransfers FindHeight ExportAccounts GetChain ListRawBlocks GetTransferEvidence GetBalanceEvidence "
+	read := "GetAccounts GetStatus ListBlocks ListEntries WatchTransfers FindHeight ExportAccounts GetChain ListRawBlocks GetTransferEvidence GetBalanceEvidence TraceTransfer "
 	transfer := "CreateTransfers SubmitTransfers CancelTransfers CreateAccounts "
 	expectedByToken := map[string]string{
 		"": "", "wrong": "", "read": shared + read, "transfer": shared + transfer,

@@ -35,7 +35,7 @@ func (g *Gateway) GetTransferEvidence(ctx context.Context, request *pollardv1.Ge
 		return nil, err
 	}
 	answer, err := g.queryShard(ctx, from.Shard(g.shardCount), anchor, &wire.ShardQuery{Query: &wire.ShardQuery_OperationPath{
-		OperationPath: &wire.OperationPathQuery{From: request.GetFrom(), Id: id[:]},
+		OperationPath: &wire.OperationQuery{From: request.GetFrom(), Id: id[:]},
 	}})
 	if err != nil {
 		return nil, err

@@ -10,18 +10,23 @@ import (
 	"github.com/pollard-pay/pollard/internal/wire"
 )
 
-// proveOperation returns nil if no operation with the query's key is ordered at the reader's height.
-func (r *reader) proveOperation(query *wire.OperationPathQuery) (*wire.MerklePath, error) {
+// visitOwnRecords visits the operation with the query's key and its credits, up to the reader's height.
+func (r *reader) visitOwnRecords(query *wire.OperationQuery, visit func(store.Record)) error {
 	if len(query.GetId()) != len(block.OperationID{}) {
-		return nil, fmt.Errorf("operation ID has %d bytes", len(query.GetId()))
+		return fmt.Errorf("operation ID has %d bytes", len(query.GetId()))
 	}
 	key := block.Key{From: block.AccountID(query.GetFrom()), ID: block.OperationID(query.GetId())}
-	var found *store.Record
-	err := r.view.Store.FindRecords([]block.Key{key}, func(_ int, record store.Record) {
-		if record.Operation != nil && record.Operation.Key() == key && record.Number <= r.number {
-			found = &record
+	return r.view.Store.FindRecords([]block.Key{key}, func(_ int, record store.Record) {
+		if (record.Credit != nil || record.Operation.Key() == key) && record.Number <= r.number {
+			visit(record)
 		}
 	})
+}
+
+// proveOperation returns nil if no operation with the query's key is ordered at the reader's height.
+func (r *reader) proveOperation(query *wire.OperationQuery) (*wire.MerklePath, error) {
+	var found *store.Record
+	err := r.visitOwnRecords(query, func(record store.Record) { found = &record })
 	if err != nil || found == nil {
 		return nil, err
 	}

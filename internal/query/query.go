@@ -79,6 +79,8 @@ func dispatchQuery(view View, height block.Height, request *wire.ShardQuery) (*w
 		if answer.HasIncoming = r.hasUnconsumedCredit(account); !answer.HasIncoming {
 			answer.Path, err = r.proveAccount(account)
 		}
+	case *wire.ShardQuery_Payments:
+		answer.Payments, err = r.listPayments(query.Payments)
 	default:
 		err = fmt.Errorf("query type %T is unknown", query)
 	}

@@ -36,7 +36,7 @@ func DecodeUpdates(data []byte) ([]Update, error) {
 		updates[index] = Update{Index: reader.ReadBounded("index", MaxEncodedCount-1), Receipt: Receipt{
 			Status:     Status(reader.ReadBounded("status", int(statusCount)-1)),
 			Result:     block.Result(reader.ReadBounded("result", int(block.ResultExceedsPayment))),
-			Refusal:    Refusal(reader.ReadBounded("refusal", int(refusalCount)-1)),
+			Refusal:    Refusal(reader.ReadBounded("refusal", int(RefusalCount)-1)),
 			HoldEnding: block.Kind(reader.ReadBounded("hold ending", int(block.KindExpireHold))),
 			Shard:      block.ShardID(reader.ReadBounded("shard", block.MaxShardCount-1)),
 			Epoch:      block.Epoch(reader.ReadUvarint()),

@@ -61,10 +61,11 @@ const (
 	RefusalDiskFull
 	// RefusalUnavailable means that the shard has no leader or the chain has no majority.
 	RefusalUnavailable
-	refusalCount
+	// RefusalCount is the number of values.
+	RefusalCount
 )
 
-var refusalNames = [refusalCount]string{
+var refusalNames = [RefusalCount]string{
 	"", "invalid", "conflict", "unknown_account", "treasury_requires_admin", "archived", "overloaded",
 	"inbox_full", "disk_full", "unavailable",
 }

@@ -17,7 +17,7 @@ type admission struct {
 	// refusedPayers have had a temporary refusal. Their later operations are refused too, so that a
 	// caller who resends keeps each payer's order.
 	refusedPayers map[block.AccountID]receipt.Receipt
-	refusalCounts [receipt.RefusalUnavailable + 1]int
+	refusalCounts [receipt.RefusalCount]int
 }
 
 func (l *leader) newAdmission() admission {
@@ -111,7 +111,7 @@ func (a *admission) refuse(operation *block.Operation, refusal receipt.Refusal, 
 func (a *admission) recordRefusals() {
 	for refusal, count := range a.refusalCounts {
 		if count > 0 {
-			a.Metrics.refusals.WithLabelValues(receipt.Refusal(refusal).String()).Add(float64(count))
+			a.Metrics.refusals[refusal].Add(float64(count))
 		}
 	}
 }

@@ -8,16 +8,18 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/receipt"
 )
 
 // Metrics are shared by the replicas of one node.
 type Metrics struct {
 	stageSeconds       *prometheus.HistogramVec
-	refusals           *prometheus.CounterVec
+	refusals           [receipt.RefusalCount]prometheus.Counter
 	finalOperations    prometheus.Counter
 	elections          prometheus.Counter
 	refusedBlocks      prometheus.Counter
 	checkpointInstalls prometheus.Counter
+	damagedStores      prometheus.Counter
 	gauges             []*prometheus.GaugeVec
 }
 
@@ -47,13 +49,17 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 			Help:    "Time of a block in each stage: fill, replicate, prove (concurrent with replicate), order, and their total.",
 			Buckets: prometheus.ExponentialBucketsRange(0.0005, 30, 50),
 		}, []string{"stage"}),
-		refusals: factory.NewCounterVec(prometheus.CounterOpts{
-			Name: "pollard_shard_refusals_total", Help: "Operations that admission control refused.",
-		}, []string{"reason"}),
 		finalOperations:    newCounter("final_operations_total", "Operations in the ordered blocks that this node sealed."),
 		elections:          newCounter("elections_total", "Epochs granted to this node."),
 		refusedBlocks:      newCounter("refused_blocks_total", "Blocks that provers or orderers refused as invalid."),
+		damagedStores:      newCounter("damaged_stores_total", "Stores that were closed because a check failed."),
 		checkpointInstalls: newCounter("checkpoint_installs_total", "Stores replaced by a peer's checkpoint."),
+	}
+	refusals := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "pollard_shard_refusals_total", Help: "Operations that admission control refused.",
+	}, []string{"reason"})
+	for refusal := receipt.RefusalNone + 1; refusal < receipt.RefusalCount; refusal++ {
+		metrics.refusals[refusal] = refusals.WithLabelValues(refusal.String())
 	}
 	for _, gauge := range shardGauges {
 		options := prometheus.GaugeOpts{Name: "pollard_shard_" + gauge.name, Help: gauge.help}

@@ -299,6 +299,7 @@ func (r *Replica) handleStoreError(storeID uint64, err error) {
 		return
 	}
 	if errors.Is(err, store.ErrCorrupt) {
+		r.Metrics.damagedStores.Inc()
 		r.Logger.Error("replica is damaged and will be copied from a peer", "error", err)
 	} else {
 		r.Loop.Fail(fmt.Errorf("store of shard %d: %w", r.Shard, err))

@@ -32,6 +32,7 @@ type ShardQuery struct {
 	//	*ShardQuery_Statement
 	//	*ShardQuery_OperationPath
 	//	*ShardQuery_AccountPath
+	//	*ShardQuery_Payments
 	Query         isShardQuery_Query `protobuf_oneof:"query"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -110,7 +111,7 @@ func (x *ShardQuery) GetStatement() *StatementQuery {
 	return nil
 }
 
-func (x *ShardQuery) GetOperationPath() *OperationPathQuery {
+func (x *ShardQuery) GetOperationPath() *OperationQuery {
 	if x != nil {
 		if x, ok := x.Query.(*ShardQuery_OperationPath); ok {
 			return x.OperationPath
@@ -123,6 +124,15 @@ func (x *ShardQuery) GetAccountPath() *AccountPathQuery {
 	if x != nil {
 		if x, ok := x.Query.(*ShardQuery_AccountPath); ok {
 			return x.AccountPath
+		}
+	}
+	return nil
+}
+
+func (x *ShardQuery) GetPayments() *OperationQuery {
+	if x != nil {
+		if x, ok := x.Query.(*ShardQuery_Payments); ok {
+			return x.Payments
 		}
 	}
 	return nil
@@ -149,11 +159,15 @@ type ShardQuery_Statement struct {
 }
 
 type ShardQuery_OperationPath struct {
-	OperationPath *OperationPathQuery `protobuf:"bytes,5,opt,name=operation_path,json=operationPath,proto3,oneof"`
+	OperationPath *OperationQuery `protobuf:"bytes,5,opt,name=operation_path,json=operationPath,proto3,oneof"`
 }
 
 type ShardQuery_AccountPath struct {
 	AccountPath *AccountPathQuery `protobuf:"bytes,6,opt,name=account_path,json=accountPath,proto3,oneof"`
+}
+
+type ShardQuery_Payments struct {
+	Payments *OperationQuery `protobuf:"bytes,7,opt,name=payments,proto3,oneof"`
 }
 
 func (*ShardQuery_Accounts) isShardQuery_Query() {}
@@ -168,6 +182,8 @@ func (*ShardQuery_OperationPath) isShardQuery_Query() {}
 
 func (*ShardQuery_AccountPath) isShardQuery_Query() {}
 
+func (*ShardQuery_Payments) isShardQuery_Query() {}
+
 // ShardAnswer has the field that belongs to the query.
 type ShardAnswer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -178,7 +194,8 @@ type ShardAnswer struct {
 	// Unset if the operation or account does not exist.
 	Path *MerklePath `protobuf:"bytes,4,opt,name=path,proto3" json:"path,omitempty"`
 	// Replaces any answer that needs a body which has left the nodes.
-	IsArchived bool `protobuf:"varint,5,opt,name=is_archived,json=isArchived,proto3" json:"is_archived,omitempty"`
+	IsArchived bool               `protobuf:"varint,5,opt,name=is_archived,json=isArchived,proto3" json:"is_archived,omitempty"`
+	Payments   []*RecordedPayment `protobuf:"bytes,7,rep,name=payments,proto3" json:"payments,omitempty"`
 	// Replaces the path of an account while a credit to it, ordered up to the query's height, is unconsumed.
 	HasIncoming   bool `protobuf:"varint,6,opt,name=has_incoming,json=hasIncoming,proto3" json:"has_incoming,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -248,6 +265,13 @@ func (x *ShardAnswer) GetIsArchived() bool {
 		return x.IsArchived
 	}
 	return false
+}
+
+func (x *ShardAnswer) GetPayments() []*RecordedPayment {
+	if x != nil {
+		return x.Payments
+	}
+	return nil
 }
 
 func (x *ShardAnswer) GetHasIncoming() bool {
@@ -711,7 +735,7 @@ func (x *StatementEntry) GetReference() string {
 	return ""
 }
 
-type OperationPathQuery struct {
+type OperationQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
 	Id            []byte                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
@@ -719,20 +743,20 @@ type OperationPathQuery struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *OperationPathQuery) Reset() {
-	*x = OperationPathQuery{}
+func (x *OperationQuery) Reset() {
+	*x = OperationQuery{}
 	mi := &file_query_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *OperationPathQuery) String() string {
+func (x *OperationQuery) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*OperationPathQuery) ProtoMessage() {}
+func (*OperationQuery) ProtoMessage() {}
 
-func (x *OperationPathQuery) ProtoReflect() protoreflect.Message {
+func (x *OperationQuery) ProtoReflect() protoreflect.Message {
 	mi := &file_query_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -744,19 +768,19 @@ func (x *OperationPathQuery) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use OperationPathQuery.ProtoReflect.Descriptor instead.
-func (*OperationPathQuery) Descriptor() ([]byte, []int) {
+// Deprecated: Use OperationQuery.ProtoReflect.Descriptor instead.
+func (*OperationQuery) Descriptor() ([]byte, []int) {
 	return file_query_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *OperationPathQuery) GetFrom() uint64 {
+func (x *OperationQuery) GetFrom() uint64 {
 	if x != nil {
 		return x.From
 	}
 	return 0
 }
 
-func (x *OperationPathQuery) GetId() []byte {
+func (x *OperationQuery) GetId() []byte {
 	if x != nil {
 		return x.Id
 	}
@@ -863,27 +887,90 @@ func (x *MerklePath) GetPath() []byte {
 	return nil
 }
 
+// RecordedPayment is a payment in the shard's block at height.
+type RecordedPayment struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	To            uint64                 `protobuf:"varint,1,opt,name=to,proto3" json:"to,omitempty"`
+	Amount        uint64                 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	Height        uint64                 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordedPayment) Reset() {
+	*x = RecordedPayment{}
+	mi := &file_query_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordedPayment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordedPayment) ProtoMessage() {}
+
+func (x *RecordedPayment) ProtoReflect() protoreflect.Message {
+	mi := &file_query_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordedPayment.ProtoReflect.Descriptor instead.
+func (*RecordedPayment) Descriptor() ([]byte, []int) {
+	return file_query_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RecordedPayment) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *RecordedPayment) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *RecordedPayment) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
 var File_query_proto protoreflect.FileDescriptor
 
 const file_query_proto_rawDesc = "" +
 	"\n" +
-	"\vquery.proto\x12\fpollard.wire\"\x9b\x03\n" +
+	"\vquery.proto\x12\fpollard.wire\"\xd3\x03\n" +
 	"\n" +
 	"ShardQuery\x129\n" +
 	"\baccounts\x18\x01 \x01(\v2\x1b.pollard.wire.AccountsQueryH\x00R\baccounts\x12F\n" +
 	"\raccount_range\x18\x02 \x01(\v2\x1f.pollard.wire.AccountRangeQueryH\x00R\faccountRange\x123\n" +
 	"\x06bodies\x18\x03 \x01(\v2\x19.pollard.wire.BodiesQueryH\x00R\x06bodies\x12<\n" +
-	"\tstatement\x18\x04 \x01(\v2\x1c.pollard.wire.StatementQueryH\x00R\tstatement\x12I\n" +
-	"\x0eoperation_path\x18\x05 \x01(\v2 .pollard.wire.OperationPathQueryH\x00R\roperationPath\x12C\n" +
-	"\faccount_path\x18\x06 \x01(\v2\x1e.pollard.wire.AccountPathQueryH\x00R\vaccountPathB\a\n" +
-	"\x05query\"\xee\x01\n" +
+	"\tstatement\x18\x04 \x01(\v2\x1c.pollard.wire.StatementQueryH\x00R\tstatement\x12E\n" +
+	"\x0eoperation_path\x18\x05 \x01(\v2\x1c.pollard.wire.OperationQueryH\x00R\roperationPath\x12C\n" +
+	"\faccount_path\x18\x06 \x01(\v2\x1e.pollard.wire.AccountPathQueryH\x00R\vaccountPath\x12:\n" +
+	"\bpayments\x18\a \x01(\v2\x1c.pollard.wire.OperationQueryH\x00R\bpaymentsB\a\n" +
+	"\x05query\"\xa9\x02\n" +
 	"\vShardAnswer\x12\x1a\n" +
 	"\baccounts\x18\x01 \x01(\fR\baccounts\x12\x16\n" +
 	"\x06bodies\x18\x02 \x03(\fR\x06bodies\x129\n" +
 	"\tstatement\x18\x03 \x01(\v2\x1b.pollard.wire.StatementPageR\tstatement\x12,\n" +
 	"\x04path\x18\x04 \x01(\v2\x18.pollard.wire.MerklePathR\x04path\x12\x1f\n" +
 	"\vis_archived\x18\x05 \x01(\bR\n" +
-	"isArchived\x12!\n" +
+	"isArchived\x129\n" +
+	"\bpayments\x18\a \x03(\v2\x1d.pollard.wire.RecordedPaymentR\bpayments\x12!\n" +
 	"\fhas_incoming\x18\x06 \x01(\bR\vhasIncoming\")\n" +
 	"\rAccountsQuery\x12\x18\n" +
 	"\aindexes\x18\x01 \x03(\x04R\aindexes\"J\n" +
@@ -920,8 +1007,8 @@ const file_query_proto_rawDesc = "" +
 	"\fcounterparty\x18\x06 \x01(\x04R\fcounterparty\x12\x16\n" +
 	"\x06amount\x18\a \x01(\x12R\x06amount\x12\x18\n" +
 	"\abalance\x18\b \x01(\x04R\abalance\x12\x1c\n" +
-	"\treference\x18\t \x01(\tR\treference\"8\n" +
-	"\x12OperationPathQuery\x12\x12\n" +
+	"\treference\x18\t \x01(\tR\treference\"4\n" +
+	"\x0eOperationQuery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\",\n" +
 	"\x10AccountPathQuery\x12\x18\n" +
@@ -929,7 +1016,11 @@ const file_query_proto_rawDesc = "" +
 	"\n" +
 	"MerklePath\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
-	"\x04path\x18\x02 \x01(\fR\x04pathB.Z,github.com/pollard-pay/pollard/internal/wireb\x06proto3"
+	"\x04path\x18\x02 \x01(\fR\x04path\"Q\n" +
+	"\x0fRecordedPayment\x12\x0e\n" +
+	"\x02to\x18\x01 \x01(\x04R\x02to\x12\x16\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12\x16\n" +
+	"\x06height\x18\x03 \x01(\x04R\x06heightB.Z,github.com/pollard-pay/pollard/internal/wireb\x06proto3"
 
 var (
 	file_query_proto_rawDescOnce sync.Once
@@ -943,38 +1034,41 @@ func file_query_proto_rawDescGZIP() []byte {
 	return file_query_proto_rawDescData
 }
 
-var file_query_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_query_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_query_proto_goTypes = []any{
-	(*ShardQuery)(nil),         // 0: pollard.wire.ShardQuery
-	(*ShardAnswer)(nil),        // 1: pollard.wire.ShardAnswer
-	(*AccountsQuery)(nil),      // 2: pollard.wire.AccountsQuery
-	(*AccountRangeQuery)(nil),  // 3: pollard.wire.AccountRangeQuery
-	(*BodiesQuery)(nil),        // 4: pollard.wire.BodiesQuery
-	(*StatementQuery)(nil),     // 5: pollard.wire.StatementQuery
-	(*StatementCursor)(nil),    // 6: pollard.wire.StatementCursor
-	(*StatementPage)(nil),      // 7: pollard.wire.StatementPage
-	(*StatementEntry)(nil),     // 8: pollard.wire.StatementEntry
-	(*OperationPathQuery)(nil), // 9: pollard.wire.OperationPathQuery
-	(*AccountPathQuery)(nil),   // 10: pollard.wire.AccountPathQuery
-	(*MerklePath)(nil),         // 11: pollard.wire.MerklePath
+	(*ShardQuery)(nil),        // 0: pollard.wire.ShardQuery
+	(*ShardAnswer)(nil),       // 1: pollard.wire.ShardAnswer
+	(*AccountsQuery)(nil),     // 2: pollard.wire.AccountsQuery
+	(*AccountRangeQuery)(nil), // 3: pollard.wire.AccountRangeQuery
+	(*BodiesQuery)(nil),       // 4: pollard.wire.BodiesQuery
+	(*StatementQuery)(nil),    // 5: pollard.wire.StatementQuery
+	(*StatementCursor)(nil),   // 6: pollard.wire.StatementCursor
+	(*StatementPage)(nil),     // 7: pollard.wire.StatementPage
+	(*StatementEntry)(nil),    // 8: pollard.wire.StatementEntry
+	(*OperationQuery)(nil),    // 9: pollard.wire.OperationQuery
+	(*AccountPathQuery)(nil),  // 10: pollard.wire.AccountPathQuery
+	(*MerklePath)(nil),        // 11: pollard.wire.MerklePath
+	(*RecordedPayment)(nil),   // 12: pollard.wire.RecordedPayment
 }
 var file_query_proto_depIdxs = []int32{
 	2,  // 0: pollard.wire.ShardQuery.accounts:type_name -> pollard.wire.AccountsQuery
 	3,  // 1: pollard.wire.ShardQuery.account_range:type_name -> pollard.wire.AccountRangeQuery
 	4,  // 2: pollard.wire.ShardQuery.bodies:type_name -> pollard.wire.BodiesQuery
 	5,  // 3: pollard.wire.ShardQuery.statement:type_name -> pollard.wire.StatementQuery
-	9,  // 4: pollard.wire.ShardQuery.operation_path:type_name -> pollard.wire.OperationPathQuery
+	9,  // 4: pollard.wire.ShardQuery.operation_path:type_name -> pollard.wire.OperationQuery
 	10, // 5: pollard.wire.ShardQuery.account_path:type_name -> pollard.wire.AccountPathQuery
-	7,  // 6: pollard.wire.ShardAnswer.statement:type_name -> pollard.wire.StatementPage
-	11, // 7: pollard.wire.ShardAnswer.path:type_name -> pollard.wire.MerklePath
-	6,  // 8: pollard.wire.StatementQuery.cursor:type_name -> pollard.wire.StatementCursor
-	8,  // 9: pollard.wire.StatementPage.entries:type_name -> pollard.wire.StatementEntry
-	6,  // 10: pollard.wire.StatementPage.next:type_name -> pollard.wire.StatementCursor
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	9,  // 6: pollard.wire.ShardQuery.payments:type_name -> pollard.wire.OperationQuery
+	7,  // 7: pollard.wire.ShardAnswer.statement:type_name -> pollard.wire.StatementPage
+	11, // 8: pollard.wire.ShardAnswer.path:type_name -> pollard.wire.MerklePath
+	12, // 9: pollard.wire.ShardAnswer.payments:type_name -> pollard.wire.RecordedPayment
+	6,  // 10: pollard.wire.StatementQuery.cursor:type_name -> pollard.wire.StatementCursor
+	8,  // 11: pollard.wire.StatementPage.entries:type_name -> pollard.wire.StatementEntry
+	6,  // 12: pollard.wire.StatementPage.next:type_name -> pollard.wire.StatementCursor
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_query_proto_init() }
@@ -989,6 +1083,7 @@ func file_query_proto_init() {
 		(*ShardQuery_Statement)(nil),
 		(*ShardQuery_OperationPath)(nil),
 		(*ShardQuery_AccountPath)(nil),
+		(*ShardQuery_Payments)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -996,7 +1091,7 @@ func file_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_query_proto_rawDesc), len(file_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

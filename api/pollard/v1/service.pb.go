@@ -25,12 +25,13 @@ var File_pollard_v1_service_proto protoreflect.FileDescriptor
 const file_pollard_v1_service_proto_rawDesc = "" +
 	"\n" +
 	"\x18pollard/v1/service.proto\x12\n" +
-	"pollard.v1\x1a\x18pollard/v1/account.proto\x1a\x18pollard/v1/cluster.proto\x1a\x18pollard/v1/history.proto\x1a\x19pollard/v1/transfer.proto2\xfc\f\n" +
+	"pollard.v1\x1a\x18pollard/v1/account.proto\x1a\x18pollard/v1/cluster.proto\x1a\x18pollard/v1/history.proto\x1a\x16pollard/v1/trace.proto\x1a\x19pollard/v1/transfer.proto2\xd2\r\n" +
 	"\rLedgerService\x12Z\n" +
 	"\x0fCreateTransfers\x12\".pollard.v1.CreateTransfersRequest\x1a#.pollard.v1.CreateTransfersResponse\x12^\n" +
 	"\x0fSubmitTransfers\x12\".pollard.v1.SubmitTransfersRequest\x1a#.pollard.v1.SubmitTransfersResponse(\x010\x01\x12Z\n" +
 	"\x0fCancelTransfers\x12\".pollard.v1.CancelTransfersRequest\x1a#.pollard.v1.CancelTransfersResponse\x12Q\n" +
-	"\fGetTransfers\x12\x1f.pollard.v1.GetTransfersRequest\x1a .pollard.v1.GetTransfersResponse\x12W\n" +
+	"\fGetTransfers\x12\x1f.pollard.v1.GetTransfersRequest\x1a .pollard.v1.GetTransfersResponse\x12T\n" +
+	"\rTraceTransfer\x12 .pollard.v1.TraceTransferRequest\x1a!.pollard.v1.TraceTransferResponse\x12W\n" +
 	"\x0eCreateAccounts\x12!.pollard.v1.CreateAccountsRequest\x1a\".pollard.v1.CreateAccountsResponse\x12N\n" +
 	"\vGetAccounts\x12\x1e.pollard.v1.GetAccountsRequest\x1a\x1f.pollard.v1.GetAccountsResponse\x12W\n" +
 	"\x0eFreezeAccounts\x12!.pollard.v1.FreezeAccountsRequest\x1a\".pollard.v1.FreezeAccountsResponse\x12]\n" +
@@ -55,82 +56,86 @@ var file_pollard_v1_service_proto_goTypes = []any{
 	(*SubmitTransfersRequest)(nil),      // 1: pollard.v1.SubmitTransfersRequest
 	(*CancelTransfersRequest)(nil),      // 2: pollard.v1.CancelTransfersRequest
 	(*GetTransfersRequest)(nil),         // 3: pollard.v1.GetTransfersRequest
-	(*CreateAccountsRequest)(nil),       // 4: pollard.v1.CreateAccountsRequest
-	(*GetAccountsRequest)(nil),          // 5: pollard.v1.GetAccountsRequest
-	(*FreezeAccountsRequest)(nil),       // 6: pollard.v1.FreezeAccountsRequest
-	(*UnfreezeAccountsRequest)(nil),     // 7: pollard.v1.UnfreezeAccountsRequest
-	(*GetRoutingRequest)(nil),           // 8: pollard.v1.GetRoutingRequest
-	(*GetStatusRequest)(nil),            // 9: pollard.v1.GetStatusRequest
-	(*ListBlocksRequest)(nil),           // 10: pollard.v1.ListBlocksRequest
-	(*ListEntriesRequest)(nil),          // 11: pollard.v1.ListEntriesRequest
-	(*WatchTransfersRequest)(nil),       // 12: pollard.v1.WatchTransfersRequest
-	(*FindHeightRequest)(nil),           // 13: pollard.v1.FindHeightRequest
-	(*ExportAccountsRequest)(nil),       // 14: pollard.v1.ExportAccountsRequest
-	(*GetChainRequest)(nil),             // 15: pollard.v1.GetChainRequest
-	(*ListRawBlocksRequest)(nil),        // 16: pollard.v1.ListRawBlocksRequest
-	(*GetTransferEvidenceRequest)(nil),  // 17: pollard.v1.GetTransferEvidenceRequest
-	(*GetBalanceEvidenceRequest)(nil),   // 18: pollard.v1.GetBalanceEvidenceRequest
-	(*CreateTransfersResponse)(nil),     // 19: pollard.v1.CreateTransfersResponse
-	(*SubmitTransfersResponse)(nil),     // 20: pollard.v1.SubmitTransfersResponse
-	(*CancelTransfersResponse)(nil),     // 21: pollard.v1.CancelTransfersResponse
-	(*GetTransfersResponse)(nil),        // 22: pollard.v1.GetTransfersResponse
-	(*CreateAccountsResponse)(nil),      // 23: pollard.v1.CreateAccountsResponse
-	(*GetAccountsResponse)(nil),         // 24: pollard.v1.GetAccountsResponse
-	(*FreezeAccountsResponse)(nil),      // 25: pollard.v1.FreezeAccountsResponse
-	(*UnfreezeAccountsResponse)(nil),    // 26: pollard.v1.UnfreezeAccountsResponse
-	(*GetRoutingResponse)(nil),          // 27: pollard.v1.GetRoutingResponse
-	(*GetStatusResponse)(nil),           // 28: pollard.v1.GetStatusResponse
-	(*ListBlocksResponse)(nil),          // 29: pollard.v1.ListBlocksResponse
-	(*ListEntriesResponse)(nil),         // 30: pollard.v1.ListEntriesResponse
-	(*WatchTransfersResponse)(nil),      // 31: pollard.v1.WatchTransfersResponse
-	(*FindHeightResponse)(nil),          // 32: pollard.v1.FindHeightResponse
-	(*ExportAccountsResponse)(nil),      // 33: pollard.v1.ExportAccountsResponse
-	(*GetChainResponse)(nil),            // 34: pollard.v1.GetChainResponse
-	(*ListRawBlocksResponse)(nil),       // 35: pollard.v1.ListRawBlocksResponse
-	(*GetTransferEvidenceResponse)(nil), // 36: pollard.v1.GetTransferEvidenceResponse
-	(*GetBalanceEvidenceResponse)(nil),  // 37: pollard.v1.GetBalanceEvidenceResponse
+	(*TraceTransferRequest)(nil),        // 4: pollard.v1.TraceTransferRequest
+	(*CreateAccountsRequest)(nil),       // 5: pollard.v1.CreateAccountsRequest
+	(*GetAccountsRequest)(nil),          // 6: pollard.v1.GetAccountsRequest
+	(*FreezeAccountsRequest)(nil),       // 7: pollard.v1.FreezeAccountsRequest
+	(*UnfreezeAccountsRequest)(nil),     // 8: pollard.v1.UnfreezeAccountsRequest
+	(*GetRoutingRequest)(nil),           // 9: pollard.v1.GetRoutingRequest
+	(*GetStatusRequest)(nil),            // 10: pollard.v1.GetStatusRequest
+	(*ListBlocksRequest)(nil),           // 11: pollard.v1.ListBlocksRequest
+	(*ListEntriesRequest)(nil),          // 12: pollard.v1.ListEntriesRequest
+	(*WatchTransfersRequest)(nil),       // 13: pollard.v1.WatchTransfersRequest
+	(*FindHeightRequest)(nil),           // 14: pollard.v1.FindHeightRequest
+	(*ExportAccountsRequest)(nil),       // 15: pollard.v1.ExportAccountsRequest
+	(*GetChainRequest)(nil),             // 16: pollard.v1.GetChainRequest
+	(*ListRawBlocksRequest)(nil),        // 17: pollard.v1.ListRawBlocksRequest
+	(*GetTransferEvidenceRequest)(nil),  // 18: pollard.v1.GetTransferEvidenceRequest
+	(*GetBalanceEvidenceRequest)(nil),   // 19: pollard.v1.GetBalanceEvidenceRequest
+	(*CreateTransfersResponse)(nil),     // 20: pollard.v1.CreateTransfersResponse
+	(*SubmitTransfersResponse)(nil),     // 21: pollard.v1.SubmitTransfersResponse
+	(*CancelTransfersResponse)(nil),     // 22: pollard.v1.CancelTransfersResponse
+	(*GetTransfersResponse)(nil),        // 23: pollard.v1.GetTransfersResponse
+	(*TraceTransferResponse)(nil),       // 24: pollard.v1.TraceTransferResponse
+	(*CreateAccountsResponse)(nil),      // 25: pollard.v1.CreateAccountsResponse
+	(*GetAccountsResponse)(nil),         // 26: pollard.v1.GetAccountsResponse
+	(*FreezeAccountsResponse)(nil),      // 27: pollard.v1.FreezeAccountsResponse
+	(*UnfreezeAccountsResponse)(nil),    // 28: pollard.v1.UnfreezeAccountsResponse
+	(*GetRoutingResponse)(nil),          // 29: pollard.v1.GetRoutingResponse
+	(*GetStatusResponse)(nil),           // 30: pollard.v1.GetStatusResponse
+	(*ListBlocksResponse)(nil),          // 31: pollard.v1.ListBlocksResponse
+	(*ListEntriesResponse)(nil),         // 32: pollard.v1.ListEntriesResponse
+	(*WatchTransfersResponse)(nil),      // 33: pollard.v1.WatchTransfersResponse
+	(*FindHeightResponse)(nil),          // 34: pollard.v1.FindHeightResponse
+	(*ExportAccountsResponse)(nil),      // 35: pollard.v1.ExportAccountsResponse
+	(*GetChainResponse)(nil),            // 36: pollard.v1.GetChainResponse
+	(*ListRawBlocksResponse)(nil),       // 37: pollard.v1.ListRawBlocksResponse
+	(*GetTransferEvidenceResponse)(nil), // 38: pollard.v1.GetTransferEvidenceResponse
+	(*GetBalanceEvidenceResponse)(nil),  // 39: pollard.v1.GetBalanceEvidenceResponse
 }
 var file_pollard_v1_service_proto_depIdxs = []int32{
 	0,  // 0: pollard.v1.LedgerService.CreateTransfers:input_type -> pollard.v1.CreateTransfersRequest
 	1,  // 1: pollard.v1.LedgerService.SubmitTransfers:input_type -> pollard.v1.SubmitTransfersRequest
 	2,  // 2: pollard.v1.LedgerService.CancelTransfers:input_type -> pollard.v1.CancelTransfersRequest
 	3,  // 3: pollard.v1.LedgerService.GetTransfers:input_type -> pollard.v1.GetTransfersRequest
-	4,  // 4: pollard.v1.LedgerService.CreateAccounts:input_type -> pollard.v1.CreateAccountsRequest
-	5,  // 5: pollard.v1.LedgerService.GetAccounts:input_type -> pollard.v1.GetAccountsRequest
-	6,  // 6: pollard.v1.LedgerService.FreezeAccounts:input_type -> pollard.v1.FreezeAccountsRequest
-	7,  // 7: pollard.v1.LedgerService.UnfreezeAccounts:input_type -> pollard.v1.UnfreezeAccountsRequest
-	8,  // 8: pollard.v1.LedgerService.GetRouting:input_type -> pollard.v1.GetRoutingRequest
-	9,  // 9: pollard.v1.LedgerService.GetStatus:input_type -> pollard.v1.GetStatusRequest
-	10, // 10: pollard.v1.LedgerService.ListBlocks:input_type -> pollard.v1.ListBlocksRequest
-	11, // 11: pollard.v1.LedgerService.ListEntries:input_type -> pollard.v1.ListEntriesRequest
-	12, // 12: pollard.v1.LedgerService.WatchTransfers:input_type -> pollard.v1.WatchTransfersRequest
-	13, // 13: pollard.v1.LedgerService.FindHeight:input_type -> pollard.v1.FindHeightRequest
-	14, // 14: pollard.v1.LedgerService.ExportAccounts:input_type -> pollard.v1.ExportAccountsRequest
-	15, // 15: pollard.v1.LedgerService.GetChain:input_type -> pollard.v1.GetChainRequest
-	16, // 16: pollard.v1.LedgerService.ListRawBlocks:input_type -> pollard.v1.ListRawBlocksRequest
-	17, // 17: pollard.v1.LedgerService.GetTransferEvidence:input_type -> pollard.v1.GetTransferEvidenceRequest
-	18, // 18: pollard.v1.LedgerService.GetBalanceEvidence:input_type -> pollard.v1.GetBalanceEvidenceRequest
-	19, // 19: pollard.v1.LedgerService.CreateTransfers:output_type -> pollard.v1.CreateTransfersResponse
-	20, // 20: pollard.v1.LedgerService.SubmitTransfers:output_type -> pollard.v1.SubmitTransfersResponse
-	21, // 21: pollard.v1.LedgerService.CancelTransfers:output_type -> pollard.v1.CancelTransfersResponse
-	22, // 22: pollard.v1.LedgerService.GetTransfers:output_type -> pollard.v1.GetTransfersResponse
-	23, // 23: pollard.v1.LedgerService.CreateAccounts:output_type -> pollard.v1.CreateAccountsResponse
-	24, // 24: pollard.v1.LedgerService.GetAccounts:output_type -> pollard.v1.GetAccountsResponse
-	25, // 25: pollard.v1.LedgerService.FreezeAccounts:output_type -> pollard.v1.FreezeAccountsResponse
-	26, // 26: pollard.v1.LedgerService.UnfreezeAccounts:output_type -> pollard.v1.UnfreezeAccountsResponse
-	27, // 27: pollard.v1.LedgerService.GetRouting:output_type -> pollard.v1.GetRoutingResponse
-	28, // 28: pollard.v1.LedgerService.GetStatus:output_type -> pollard.v1.GetStatusResponse
-	29, // 29: pollard.v1.LedgerService.ListBlocks:output_type -> pollard.v1.ListBlocksResponse
-	30, // 30: pollard.v1.LedgerService.ListEntries:output_type -> pollard.v1.ListEntriesResponse
-	31, // 31: pollard.v1.LedgerService.WatchTransfers:output_type -> pollard.v1.WatchTransfersResponse
-	32, // 32: pollard.v1.LedgerService.FindHeight:output_type -> pollard.v1.FindHeightResponse
-	33, // 33: pollard.v1.LedgerService.ExportAccounts:output_type -> pollard.v1.ExportAccountsResponse
-	34, // 34: pollard.v1.LedgerService.GetChain:output_type -> pollard.v1.GetChainResponse
-	35, // 35: pollard.v1.LedgerService.ListRawBlocks:output_type -> pollard.v1.ListRawBlocksResponse
-	36, // 36: pollard.v1.LedgerService.GetTransferEvidence:output_type -> pollard.v1.GetTransferEvidenceResponse
-	37, // 37: pollard.v1.LedgerService.GetBalanceEvidence:output_type -> pollard.v1.GetBalanceEvidenceResponse
-	19, // [19:38] is the sub-list for method output_type
-	0,  // [0:19] is the sub-list for method input_type
+	4,  // 4: pollard.v1.LedgerService.TraceTransfer:input_type -> pollard.v1.TraceTransferRequest
+	5,  // 5: pollard.v1.LedgerService.CreateAccounts:input_type -> pollard.v1.CreateAccountsRequest
+	6,  // 6: pollard.v1.LedgerService.GetAccounts:input_type -> pollard.v1.GetAccountsRequest
+	7,  // 7: pollard.v1.LedgerService.FreezeAccounts:input_type -> pollard.v1.FreezeAccountsRequest
+	8,  // 8: pollard.v1.LedgerService.UnfreezeAccounts:input_type -> pollard.v1.UnfreezeAccountsRequest
+	9,  // 9: pollard.v1.LedgerService.GetRouting:input_type -> pollard.v1.GetRoutingRequest
+	10, // 10: pollard.v1.LedgerService.GetStatus:input_type -> pollard.v1.GetStatusRequest
+	11, // 11: pollard.v1.LedgerService.ListBlocks:input_type -> pollard.v1.ListBlocksRequest
+	12, // 12: pollard.v1.LedgerService.ListEntries:input_type -> pollard.v1.ListEntriesRequest
+	13, // 13: pollard.v1.LedgerService.WatchTransfers:input_type -> pollard.v1.WatchTransfersRequest
+	14, // 14: pollard.v1.LedgerService.FindHeight:input_type -> pollard.v1.FindHeightRequest
+	15, // 15: pollard.v1.LedgerService.ExportAccounts:input_type -> pollard.v1.ExportAccountsRequest
+	16, // 16: pollard.v1.LedgerService.GetChain:input_type -> pollard.v1.GetChainRequest
+	17, // 17: pollard.v1.LedgerService.ListRawBlocks:input_type -> pollard.v1.ListRawBlocksRequest
+	18, // 18: pollard.v1.LedgerService.GetTransferEvidence:input_type -> pollard.v1.GetTransferEvidenceRequest
+	19, // 19: pollard.v1.LedgerService.GetBalanceEvidence:input_type -> pollard.v1.GetBalanceEvidenceRequest
+	20, // 20: pollard.v1.LedgerService.CreateTransfers:output_type -> pollard.v1.CreateTransfersResponse
+	21, // 21: pollard.v1.LedgerService.SubmitTransfers:output_type -> pollard.v1.SubmitTransfersResponse
+	22, // 22: pollard.v1.LedgerService.CancelTransfers:output_type -> pollard.v1.CancelTransfersResponse
+	23, // 23: pollard.v1.LedgerService.GetTransfers:output_type -> pollard.v1.GetTransfersResponse
+	24, // 24: pollard.v1.LedgerService.TraceTransfer:output_type -> pollard.v1.TraceTransferResponse
+	25, // 25: pollard.v1.LedgerService.CreateAccounts:output_type -> pollard.v1.CreateAccountsResponse
+	26, // 26: pollard.v1.LedgerService.GetAccounts:output_type -> pollard.v1.GetAccountsResponse
+	27, // 27: pollard.v1.LedgerService.FreezeAccounts:output_type -> pollard.v1.FreezeAccountsResponse
+	28, // 28: pollard.v1.LedgerService.UnfreezeAccounts:output_type -> pollard.v1.UnfreezeAccountsResponse
+	29, // 29: pollard.v1.LedgerService.GetRouting:output_type -> pollard.v1.GetRoutingResponse
+	30, // 30: pollard.v1.LedgerService.GetStatus:output_type -> pollard.v1.GetStatusResponse
+	31, // 31: pollard.v1.LedgerService.ListBlocks:output_type -> pollard.v1.ListBlocksResponse
+	32, // 32: pollard.v1.LedgerService.ListEntries:output_type -> pollard.v1.ListEntriesResponse
+	33, // 33: pollard.v1.LedgerService.WatchTransfers:output_type -> pollard.v1.WatchTransfersResponse
+	34, // 34: pollard.v1.LedgerService.FindHeight:output_type -> pollard.v1.FindHeightResponse
+	35, // 35: pollard.v1.LedgerService.ExportAccounts:output_type -> pollard.v1.ExportAccountsResponse
+	36, // 36: pollard.v1.LedgerService.GetChain:output_type -> pollard.v1.GetChainResponse
+	37, // 37: pollard.v1.LedgerService.ListRawBlocks:output_type -> pollard.v1.ListRawBlocksResponse
+	38, // 38: pollard.v1.LedgerService.GetTransferEvidence:output_type -> pollard.v1.GetTransferEvidenceResponse
+	39, // 39: pollard.v1.LedgerService.GetBalanceEvidence:output_type -> pollard.v1.GetBalanceEvidenceResponse
+	20, // [20:40] is the sub-list for method output_type
+	0,  // [0:20] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -144,6 +149,7 @@ func file_pollard_v1_service_proto_init() {
 	file_pollard_v1_account_proto_init()
 	file_pollard_v1_cluster_proto_init()
 	file_pollard_v1_history_proto_init()
+	file_pollard_v1_trace_proto_init()
 	file_pollard_v1_transfer_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

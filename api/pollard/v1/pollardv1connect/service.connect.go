@@ -35,6 +35,9 @@ const (
 	LedgerServiceCancelTransfersProcedure = "/pollard.v1.LedgerService/CancelTransfers"
 	// LedgerServiceGetTransfersProcedure is the procedure name of the LedgerService's GetTransfers RPC.
 	LedgerServiceGetTransfersProcedure = "/pollard.v1.LedgerService/GetTransfers"
+	// LedgerServiceTraceTransferProcedure is the procedure name of the LedgerService's TraceTransfer
+	// RPC.
+	LedgerServiceTraceTransferProcedure = "/pollard.v1.LedgerService/TraceTransfer"
 	// LedgerServiceCreateAccountsProcedure is the procedure name of the LedgerService's CreateAccounts
 	// RPC.
 	LedgerServiceCreateAccountsProcedure = "/pollard.v1.LedgerService/CreateAccounts"
@@ -102,6 +105,13 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     v1.File_pollard_v1_service_proto.Services().ByName("LedgerService").Methods().ByName("GetTransfers"),
 			Procedure:  LedgerServiceGetTransfersProcedure,
+		}
+	})
+	ledgerServiceTraceTransferSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_pollard_v1_service_proto.Services().ByName("LedgerService").Methods().ByName("TraceTransfer"),
+			Procedure:  LedgerServiceTraceTransferProcedure,
 		}
 	})
 	ledgerServiceCreateAccountsSpec = sync.OnceValue(func() connect.Spec {
@@ -224,6 +234,8 @@ type LedgerServiceClient interface {
 	CancelTransfers(context.Context, *v1.CancelTransfersRequest) (*v1.CancelTransfersResponse, error)
 	// Looks up receipts. Scope: read or transfer.
 	GetTransfers(context.Context, *v1.GetTransfersRequest) (*v1.GetTransfersResponse, error)
+	// Follows one operation to its block and to the blocks that consumed its credits. Scope: read.
+	TraceTransfer(context.Context, *v1.TraceTransferRequest) (*v1.TraceTransferResponse, error)
 	// Creates empty accounts and waits until they are final. Scope: transfer, or admin for a treasury account.
 	CreateAccounts(context.Context, *v1.CreateAccountsRequest) (*v1.CreateAccountsResponse, error)
 	// Reads balances, all at one height. Scope: read.
@@ -355,6 +367,8 @@ type LedgerServiceHandler interface {
 	CancelTransfers(context.Context, *v1.CancelTransfersRequest) (*v1.CancelTransfersResponse, error)
 	// Looks up receipts. Scope: read or transfer.
 	GetTransfers(context.Context, *v1.GetTransfersRequest) (*v1.GetTransfersResponse, error)
+	// Follows one operation to its block and to the blocks that consumed its credits. Scope: read.
+	TraceTransfer(context.Context, *v1.TraceTransferRequest) (*v1.TraceTransferResponse, error)
 	// Creates empty accounts and waits until they are final. Scope: transfer, or admin for a treasury account.
 	CreateAccounts(context.Context, *v1.CreateAccountsRequest) (*v1.CreateAccountsResponse, error)
 	// Reads balances, all at one height. Scope: read.
@@ -397,6 +411,7 @@ func RegisterLedgerServiceHandler(server *connect.Server, svc LedgerServiceHandl
 		connect.Method{Spec: ledgerServiceSubmitTransfersSpec(), Handler: adapter.submitTransfers},
 		connect.Method{Spec: ledgerServiceCancelTransfersSpec(), Handler: adapter.cancelTransfers},
 		connect.Method{Spec: ledgerServiceGetTransfersSpec(), Handler: adapter.getTransfers},
+		connect.Method{Spec: ledgerServiceTraceTransferSpec(), Handler: adapter.traceTransfer},
 		connect.Method{Spec: ledgerServiceCreateAccountsSpec(), Handler: adapter.createAccounts},
 		connect.Method{Spec: ledgerServiceGetAccountsSpec(), Handler: adapter.getAccounts},
 		connect.Method{Spec: ledgerServiceFreezeAccountsSpec(), Handler: adapter.freezeAccounts},
@@ -491,6 +506,10 @@ func (UnimplementedLedgerServiceHandler) GetTransfers(context.Context, *v1.GetTr
 	return nil, connect.NewError(connect.CodeUnimplemented, "pollard.v1.LedgerService.GetTransfers is not implemented")
 }
 
+func (UnimplementedLedgerServiceHandler) TraceTransfer(context.Context, *v1.TraceTransferRequest) (*v1.TraceTransferResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "pollard.v1.LedgerService.TraceTransfer is not implemented")
+}
+
 func (UnimplementedLedgerServiceHandler) CreateAccounts(context.Context, *v1.CreateAccountsRequest) (*v1.CreateAccountsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "pollard.v1.LedgerService.CreateAccounts is not implemented")
 }
@@ -582,6 +601,14 @@ func (c *ledgerServiceClient) CancelTransfers(ctx context.Context, req *v1.Cance
 func (c *ledgerServiceClient) GetTransfers(ctx context.Context, req *v1.GetTransfersRequest) (*v1.GetTransfersResponse, error) {
 	var res v1.GetTransfersResponse
 	if err := c.client.CallUnary(ctx, ledgerServiceGetTransfersSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerServiceClient) TraceTransfer(ctx context.Context, req *v1.TraceTransferRequest) (*v1.TraceTransferResponse, error) {
+	var res v1.TraceTransferResponse
+	if err := c.client.CallUnary(ctx, ledgerServiceTraceTransferSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -743,6 +770,18 @@ func (h ledgerServiceHandler) getTransfers(ctx context.Context, _ connect.Spec, 
 		return err
 	}
 	res, err := h.svc.GetTransfers(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerServiceHandler) traceTransfer(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.TraceTransferRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.TraceTransfer(ctx, &req)
 	if err != nil {
 		return err
 	}

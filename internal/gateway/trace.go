@@ -1,0 +1,75 @@
+package gateway
+
+import (
+	"context"
+
+	"connectrpc.com/connect/v2"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/wire"
+)
+
+// TraceTransfer implements LedgerService.
+func (g *Gateway) TraceTransfer(ctx context.Context, request *pollardv1.TraceTransferRequest) (*pollardv1.TraceTransferResponse, error) {
+	id, err := parseID("id", request.GetId())
+	if err != nil {
+		return nil, connect.Errorf(connect.CodeInvalidArgument, "%v", err)
+	}
+	from, err := parseAccountID("from", request.GetFrom())
+	if err != nil {
+		return nil, err
+	}
+	lookup, err := g.GetTransfers(ctx, &pollardv1.GetTransfersRequest{Keys: []*pollardv1.TransferKey{{Id: request.GetId(), From: request.GetFrom()}}})
+	if err != nil {
+		return nil, err
+	}
+	response := &pollardv1.TraceTransferResponse{Receipt: lookup.GetReceipts()[0]}
+	if response.GetReceipt().GetHeight() == 0 {
+		return response, nil
+	}
+	height, err := g.readCurrentHeight(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if response.Block, err = g.readBlock(ctx, response.GetReceipt().GetHeight()); err != nil {
+		return nil, err
+	}
+	query := &wire.ShardQuery{Query: &wire.ShardQuery_Payments{Payments: &wire.OperationQuery{From: uint64(from), Id: id[:]}}}
+	paid, err := g.queryShard(ctx, from.Shard(g.shardCount), height, query)
+	if err != nil {
+		return nil, err
+	}
+	chargeRead(ctx, len(paid.GetPayments()))
+	// A shard consumes all its credits from one block together.
+	consumingBlocks := map[block.ShardID]*pollardv1.Block{from.Shard(g.shardCount): response.GetBlock()}
+	for _, payment := range paid.GetPayments() {
+		shard := block.AccountID(payment.GetTo()).Shard(g.shardCount)
+		if _, isKnown := consumingBlocks[shard]; !isKnown {
+			if consumingBlocks[shard], err = g.findConsumingBlock(ctx, shard, height, query); err != nil {
+				return nil, err
+			}
+		}
+		response.Payments = append(response.Payments, &pollardv1.TracedPayment{
+			To: payment.GetTo(), Amount: payment.GetAmount(), Shard: uint32(shard), ConsumedIn: consumingBlocks[shard],
+		})
+	}
+	return response, nil
+}
+
+// findConsumingBlock returns nil if the shard has not consumed the queried operation's credits by height.
+func (g *Gateway) findConsumingBlock(ctx context.Context, shard block.ShardID, height block.Height, query *wire.ShardQuery) (*pollardv1.Block, error) {
+	consumed, err := g.queryShard(ctx, shard, height, query)
+	if err != nil || len(consumed.GetPayments()) == 0 {
+		return nil, err
+	}
+	return g.readBlock(ctx, consumed.GetPayments()[0].GetHeight())
+}
+
+func (g *Gateway) readBlock(ctx context.Context, height uint64) (*pollardv1.Block, error) {
+	records, err := g.readRecords(ctx, block.Height(height), block.Height(height), true)
+	if err != nil {
+		return nil, err
+	}
+	return buildBlock(&records[0])
+}
