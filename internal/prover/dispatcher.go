@@ -1,9 +1,7 @@
 package prover
 
 import (
-	"bytes"
 	"cmp"
-	"fmt"
 	"log/slog"
 	"slices"
 	"sync/atomic"
@@ -19,274 +17,172 @@ import (
 	"github.com/pollard-pay/pollard/internal/wire"
 )
 
-const (
-	pollInterval = 50 * time.Millisecond
-	// silencePolls without an answer mark a prover as unreachable, or a job as lost.
-	silencePolls = 8
-)
-
 // DispatcherOptions configure a Dispatcher.
 type DispatcherOptions struct {
-	Name     string
-	Loop     eventloop.Loop
-	Network  wire.Network
+	Name    string
+	Loop    eventloop.Loop
+	Network wire.Network
+	// Verifier defaults to proof.NewVerifier.
+	Verifier proof.Verifier
+	// OnResult runs on Loop. Every block that is enqueued and not cancelled is in exactly one result. A
+	// shard's results may come in any order.
+	OnResult func(Result)
 	Logger   *slog.Logger
 	Metrics  prometheus.Registerer
-	OnResult func(Result)
 }
 
-// Result is a verified proof of consecutive blocks, or their refusal.
+// Result is the verified proof of consecutive blocks, or their refusal.
 type Result struct {
 	Shard       block.ShardID
 	Epoch       block.Epoch
 	FirstNumber block.Number
 	BlockCount  int
 	Proof       []byte
-	Duration    time.Duration
-	Refusal     error
+	// Duration is the proof time that the prover measured.
+	Duration time.Duration
+	// Refusal is set once two distinct provers, or all reachable ones, have found the blocks invalid.
+	Refusal error
 }
 
-// Status is a node's view of the provers.
+// Status is a dispatcher's view of the provers that are not revoked.
 type Status struct {
 	ReachableProvers int
 	Provers          []ProverStatus
 }
 
-// ProverStatus describes one prover.
+// ProverStatus is the last known state of one prover.
 type ProverStatus struct {
 	Name                 string
 	Reachable, Slow      bool
 	Workers, BusyWorkers int
 }
 
-// Dispatcher gets one node's blocks proven. Its methods are safe for concurrent use.
+// Dispatcher obtains the proofs for all shards that one node leads.
 type Dispatcher struct {
 	options DispatcherOptions
+	metrics dispatcherMetrics
 	status  atomic.Pointer[Status]
+
 	config  *wire.Config
-	provers map[string]*remoteProver
-	// queue has the blocks that are in no job, oldest first.
-	queue     []*ledger.SealedBlock
+	provers []*remoteProver
+	// poolSlowdown is the median prover's proof time over the configured one, at least 1.
+	poolSlowdown float64
+	// blocks are in the order of Enqueue. Each shard's backlog cap limits them.
+	blocks    []*queuedBlock
 	jobs      []*job
-	pollCount int
+	lastJobID uint64
+	ticks     int
+	// updateCount counts the demand corrections of this tick.
+	updateCount int
 }
 
-type remoteProver struct {
-	load      *wire.ProverLoad
-	replyPoll int
-}
-
-type job struct {
-	blocks    []*ledger.SealedBlock
-	attempts  []*attempt
-	refusedBy []string
-}
-
-type attempt struct {
-	id                       uint64
-	prover                   *wire.ProverConfig
-	startPoll, confirmedPoll int
-}
-
-// NewDispatcher returns a running dispatcher.
+// NewDispatcher returns a running dispatcher, which holds blocks until SetConfig names the provers.
 func NewDispatcher(options DispatcherOptions) *Dispatcher {
-	d := &Dispatcher{options: options, provers: make(map[string]*remoteProver)}
-	d.status.Store(new(Status))
-	eventloop.Repeat(options.Loop, pollInterval, d.pollProvers)
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	if options.Verifier == nil {
+		options.Verifier = proof.NewVerifier()
+	}
+	// The random first ID keeps the jobs of a restarted node apart from its earlier ones.
+	d := &Dispatcher{options: options, metrics: newDispatcherMetrics(options.Metrics), poolSlowdown: 1, lastJobID: options.Loop.Random()}
+	d.status.Store(&Status{})
+	eventloop.Repeat(options.Loop, tickInterval, func() bool {
+		d.ticks++
+		d.updateCount = 0
+		d.assessProvers()
+		d.assessJobs()
+		d.dispatchRuns()
+		d.pollProvers()
+		d.publishStatus()
+		return true
+	})
 	return d
 }
 
-// SetConfig sets the provers and the proof's cost.
+// SetConfig sets the provers and the proof policy. Jobs that the new policy would refuse start again.
 func (d *Dispatcher) SetConfig(config *wire.Config) {
-	d.options.Loop.Post(func() { d.config = config })
+	d.postChange(func() {
+		d.config = config
+		d.replaceProvers()
+		for _, job := range slices.Clone(d.jobs) {
+			if job.iterations < config.GetProofIterations() || len(job.blocks) > d.getMaxRunBlocks() {
+				d.removeJob(job)
+			}
+		}
+		d.pollProvers()
+	})
 }
 
-// Status returns the state at the last poll.
-func (d *Dispatcher) Status() Status { return *d.status.Load() }
-
-// Enqueue adds a shard's next block.
+// Enqueue requests a proof of sealed. A shard's blocks must be enqueued in order.
 func (d *Dispatcher) Enqueue(sealed *ledger.SealedBlock) {
-	d.options.Loop.Post(func() {
-		d.queue = append(d.queue, sealed)
-		d.assignJobs()
+	queued := &queuedBlock{
+		header: sealed.Header, hash: sealed.Header.Hash(), sealTime: d.options.Loop.Now(),
+		encoded: &wire.ProofJobBlock{Header: sealed.Header.AppendEncoding(nil), Body: sealed.EncodedBody, Witness: sealed.Witness},
+	}
+	d.postChange(func() { d.blocks = append(d.blocks, queued) })
+}
+
+// CancelShard forgets the shard's enqueued blocks and stops their jobs.
+func (d *Dispatcher) CancelShard(shard block.ShardID) {
+	d.postChange(func() {
+		d.blocks = slices.DeleteFunc(d.blocks, func(queued *queuedBlock) bool {
+			if queued.header.Shard == shard && queued.job != nil {
+				d.removeJob(queued.job)
+			}
+			return queued.header.Shard == shard
+		})
 	})
 }
 
-// CancelShard forgets the shard's blocks.
-func (d *Dispatcher) CancelShard(shard block.ShardID) {
-	d.options.Loop.Post(func() {
-		d.queue = slices.DeleteFunc(d.queue, func(sealed *ledger.SealedBlock) bool { return sealed.Header.Shard == shard })
-		d.jobs = slices.DeleteFunc(d.jobs, func(current *job) bool { return current.blocks[0].Header.Shard == shard })
-	})
-}
+// Status returns the state at the last tick. The caller must not modify it.
+func (d *Dispatcher) Status() Status { return *d.status.Load() }
 
 // HandleMessage implements wire.Handler.
 func (d *Dispatcher) HandleMessage(from wire.Peer, message proto.Message) bool {
-	if from.Role != wire.RoleProver {
-		return false
-	}
+	var handle func(*remoteProver)
 	switch message := message.(type) {
-	case *wire.ProverLoad:
-		d.options.Loop.Post(func() {
-			d.provers[from.Name] = &remoteProver{load: message, replyPoll: d.pollCount}
-			for _, current := range d.listAttempts(from.Name) {
-				if slices.Contains(message.GetJobIds(), current.id) {
-					current.confirmedPoll = d.pollCount
-				}
-			}
-		})
-	case *wire.ProofJobResult:
-		d.options.Loop.Post(func() { d.handleResult(message) })
+	case *wire.ProverReport:
+		handle = func(sender *remoteProver) { d.handleReport(sender, message) }
+	case *wire.ProofResult:
+		handle = func(sender *remoteProver) { d.handleResult(sender, message) }
+	case *wire.WorkerOffer:
+		handle = d.handleOffer
 	default:
 		return false
 	}
+	if from.Role == wire.RoleProver {
+		d.postChange(func() {
+			if sender := d.findProver(from.Name); sender != nil {
+				handle(sender)
+			}
+		})
+	}
 	return true
 }
 
-func (d *Dispatcher) listAttempts(name string) []*attempt {
-	var attempts []*attempt
-	for _, current := range d.jobs {
-		for _, candidate := range current.attempts {
-			if candidate.prover.GetName() == name {
-				attempts = append(attempts, candidate)
-			}
-		}
-	}
-	return attempts
+// postChange runs change on the loop and then starts whatever it has made possible.
+func (d *Dispatcher) postChange(change func()) {
+	d.options.Loop.Post(func() {
+		change()
+		d.dispatchRuns()
+	})
 }
 
-func (d *Dispatcher) describeProver(config *wire.ProverConfig) ProverStatus {
-	status := ProverStatus{Name: config.GetName()}
-	if remote := d.provers[status.Name]; remote != nil && !config.GetRevoked() {
-		status.Reachable, status.Workers = d.pollCount-remote.replyPoll < silencePolls, int(remote.load.GetWorkerCount())
-		status.BusyWorkers = int(remote.load.GetOtherJobCount()) + len(d.listAttempts(status.Name))
-	}
-	return status
-}
-
-func (d *Dispatcher) pollProvers() bool {
-	d.pollCount++
-	for _, current := range d.jobs {
-		current.attempts = slices.DeleteFunc(current.attempts, func(lost *attempt) bool { return d.pollCount-lost.confirmedPoll > silencePolls })
-	}
-	status := new(Status)
-	for _, config := range d.config.GetProvers() {
-		poll := new(wire.ProverPoll)
-		for _, current := range d.listAttempts(config.GetName()) {
-			poll.JobIds = append(poll.JobIds, current.id)
+func (d *Dispatcher) publishStatus() {
+	status, slowCount := &Status{Provers: make([]ProverStatus, len(d.provers))}, 0
+	for index, prover := range d.provers {
+		status.Provers[index] = ProverStatus{
+			Name: prover.config.GetName(), Reachable: prover.isReachable, Slow: prover.isSlow,
+			Workers: prover.workerCount, BusyWorkers: prover.workerCount - prover.freeWorkerCount,
 		}
-		d.options.Network.Send(config.GetName(), poll)
-		described := d.describeProver(config)
-		if status.Provers = append(status.Provers, described); described.Reachable {
+		if prover.isReachable {
 			status.ReachableProvers++
+			if prover.isSlow {
+				slowCount++
+			}
 		}
 	}
 	d.status.Store(status)
-	d.assignJobs()
-	return true
-}
-
-func (j *job) allowsProver(config *wire.ProverConfig) bool {
-	servesShard := len(config.GetShards()) == 0 || slices.Contains(config.GetShards(), uint32(j.blocks[0].Header.Shard))
-	return servesShard && !config.GetRevoked() && !slices.Contains(j.refusedBy, config.GetName())
-}
-
-// chooseProver returns the prover that seems to have the most free workers, or nil.
-func (d *Dispatcher) chooseProver(current *job) *wire.ProverConfig {
-	var best *wire.ProverConfig
-	provers, mostFree, start := d.config.GetProvers(), 0, int(d.options.Loop.Random()>>33)
-	for offset := range provers {
-		config := provers[(start+offset)%len(provers)]
-		status := d.describeProver(config)
-		hasJob := slices.ContainsFunc(current.attempts, func(other *attempt) bool { return other.prover.GetName() == status.Name })
-		if free := status.Workers - status.BusyWorkers; status.Reachable && free > mostFree && !hasJob && current.allowsProver(config) {
-			best, mostFree = config, free
-		}
-	}
-	return best
-}
-
-func (d *Dispatcher) assignJobs() {
-	slowPolls := 2*int(d.config.GetProofTimeMicros())/int(pollInterval.Microseconds()) + silencePolls
-	for _, current := range d.jobs {
-		if len(current.attempts) == 0 || len(current.attempts) == 1 && d.pollCount-current.attempts[0].startPoll > slowPolls {
-			if target := d.chooseProver(current); target != nil {
-				d.pushJob(current, target)
-			}
-		}
-	}
-	blocked := make(map[block.ShardID]bool)
-	for index := 0; index < len(d.queue); index++ {
-		if shard := d.queue[index].Header.Shard; !blocked[shard] {
-			target := d.chooseProver(&job{blocks: d.queue[index : index+1]})
-			if blocked[shard] = target == nil; target != nil {
-				d.pushJob(d.createJob(shard), target)
-				index--
-			}
-		}
-	}
-}
-
-// createJob takes as many of the shard's queued blocks as one proof holds.
-func (d *Dispatcher) createJob(shard block.ShardID) *job {
-	created, weight := new(job), 0
-	limit := cmp.Or(int(d.config.GetMaxBlocksPerProof()), block.MaxRunBlocks)
-	d.queue = slices.DeleteFunc(d.queue, func(sealed *ledger.SealedBlock) bool {
-		if sealed.Header.Shard != shard {
-			return false
-		}
-		if weight += sealed.Header.Weight; weight > block.MaxWeight || len(created.blocks) == limit {
-			return false
-		}
-		created.blocks = append(created.blocks, sealed)
-		return true
-	})
-	d.jobs = append(d.jobs, created)
-	return created
-}
-
-func (d *Dispatcher) pushJob(current *job, target *wire.ProverConfig) {
-	request := &wire.ProofJob{Id: d.options.Loop.Random(), Iterations: d.config.GetProofIterations()}
-	for _, sealed := range current.blocks {
-		request.Blocks = append(request.Blocks, &wire.ProofJobBlock{Header: sealed.Header.AppendEncoding(nil), Body: sealed.EncodedBody, Witness: sealed.Witness})
-	}
-	current.attempts = append(current.attempts, &attempt{id: request.GetId(), prover: target, startPoll: d.pollCount, confirmedPoll: d.pollCount})
-	d.options.Network.SendBulk(target.GetName(), request)
-}
-
-func (d *Dispatcher) handleResult(message *wire.ProofJobResult) {
-	defer d.assignJobs()
-	for jobIndex, current := range d.jobs {
-		index := slices.IndexFunc(current.attempts, func(candidate *attempt) bool { return candidate.id == message.GetId() })
-		if index < 0 {
-			continue
-		}
-		finished, first := current.attempts[index], &current.blocks[0].Header
-		current.attempts = slices.Delete(current.attempts, index, index+1)
-		result := Result{
-			Shard: first.Shard, Epoch: first.Epoch, FirstNumber: first.Number, BlockCount: len(current.blocks),
-			Proof: message.GetProof(), Duration: time.Duration(d.pollCount-finished.startPoll) * pollInterval,
-		}
-		if message.GetRefusal() != "" {
-			current.refusedBy = append(current.refusedBy, finished.prover.GetName())
-			if len(current.refusedBy) < 2 && slices.ContainsFunc(d.config.GetProvers(), current.allowsProver) {
-				return
-			}
-			result.Refusal = fmt.Errorf("provers %v refused block %d: %s", current.refusedBy, first.Number, message.GetRefusal())
-		} else if !current.isProvenBy(message.GetProof(), finished.prover) {
-			return
-		}
-		d.jobs = slices.Delete(d.jobs, jobIndex, jobIndex+1)
-		d.options.OnResult(result)
-		return
-	}
-}
-
-func (j *job) isProvenBy(encoded []byte, config *wire.ProverConfig) bool {
-	hashes := make([]block.Hash, len(j.blocks))
-	for index, sealed := range j.blocks {
-		hashes[index] = sealed.Header.Hash()
-	}
-	claim, err := proof.NewVerifier().Verify(hashes, encoded)
-	return err == nil && bytes.Equal(claim.PublicKey[:], config.GetPublicKey())
+	d.metrics.reachableProvers.Set(float64(status.ReachableProvers))
+	d.metrics.slowProvers.Set(float64(slowCount))
+	d.metrics.queuedBlocks.Set(float64(len(d.blocks)))
 }

@@ -1,29 +1,18 @@
-// Package prover has the prover's server and a node's dispatcher, which pushes jobs to the least loaded prover.
 package prover
 
 import (
-	"fmt"
+	"cmp"
 	"log/slog"
+	"runtime"
 	"slices"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pollard-pay/pollard/internal/block"
-	"github.com/pollard-pay/pollard/internal/codec"
 	"github.com/pollard-pay/pollard/internal/eventloop"
-	"github.com/pollard-pay/pollard/internal/ledger"
 	"github.com/pollard-pay/pollard/internal/proof"
 	"github.com/pollard-pay/pollard/internal/wire"
-)
-
-const (
-	// jobLease ends a job that its node no longer lists.
-	jobLease = time.Second
-	// maxQueuedJobs limits the jobs that wait for a worker.
-	maxQueuedJobs = 256
 )
 
 // ServerOptions configure a Server.
@@ -33,133 +22,158 @@ type ServerOptions struct {
 	Network wire.Network
 	ChainID block.Hash
 	Prover  proof.Prover
+	// Workers is the number of concurrent proofs. The default is the number of cores.
 	Workers int
+	// RunStep, if set, runs each step of an evaluation and then done on Loop, so that a simulation can let
+	// time pass in between. By default all steps of a job run in one Loop.Go.
+	RunStep func(work, done func())
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
-	// RunStep runs one step of the delay function. The default is Loop.Go.
-	RunStep func(work, done func())
 }
 
-// Server proves the jobs that nodes push to it, in the order of their arrival.
+// Server proves the jobs that nodes send. It keeps no ledger state and queues no blocks.
 type Server struct {
 	options ServerOptions
-	// The first Workers jobs run.
-	jobs       []*serverJob
-	proofCount prometheus.Counter
+	metrics serverMetrics
+	// jobs has one element per busy worker.
+	jobs  []*runningJob
+	queue demandQueue
+	// speed is the moving average of one worker's iterations per second, or 0 before the first sample.
+	speed     float64
+	isTicking bool
 }
 
-type serverJob struct {
-	node      string
-	request   *wire.ProofJob
-	renewedAt time.Time
-	isRunning bool
-}
-
-// NewServer returns a running server.
+// NewServer returns a server that is ready for HandleMessage.
 func NewServer(options ServerOptions) *Server {
-	if options.RunStep == nil {
-		options.RunStep = options.Loop.Go
-	}
-	return &Server{options: options, proofCount: promauto.With(options.Metrics).NewCounter(prometheus.CounterOpts{
-		Name: "pollard_prover_proofs_total", Help: "Completed proofs.",
-	})}
+	options.Workers = cmp.Or(options.Workers, runtime.NumCPU())
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	return &Server{options: options, metrics: newServerMetrics(options.Metrics, options.Workers)}
 }
 
 // HandleMessage implements wire.Handler.
 func (s *Server) HandleMessage(from wire.Peer, message proto.Message) bool {
-	if from.Role != wire.RoleNode {
-		return false
-	}
+	var handle func()
 	switch message := message.(type) {
-	case *wire.ProverPoll:
-		s.options.Loop.Post(func() { s.handlePoll(from.Name, message) })
 	case *wire.ProofJob:
-		s.options.Loop.Post(func() {
-			if len(s.jobs) < s.options.Workers+maxQueuedJobs {
-				s.jobs = append(s.jobs, &serverJob{node: from.Name, request: message, renewedAt: s.options.Loop.Now()})
-				s.startJobs()
+		handle = func() { s.handleJob(from.Name, message) }
+	case *wire.WorkerDemand:
+		handle = func() { s.handleDemand(from.Name, message) }
+	case *wire.ProofCancellation:
+		handle = func() {
+			if job := s.findJob(from.Name, message.GetJobId()); job != nil {
+				job.isStopped.Store(true)
 			}
-		})
+		}
 	default:
 		return false
+	}
+	if from.Role == wire.RoleNode {
+		s.options.Loop.Post(func() {
+			handle()
+			s.scheduleTick()
+		})
 	}
 	return true
 }
 
-func (s *Server) handlePoll(node string, poll *wire.ProverPoll) {
-	load := &wire.ProverLoad{WorkerCount: uint32(s.options.Workers)}
+func (s *Server) handleDemand(node string, demand *wire.WorkerDemand) {
+	if demand.GetDeclinesOffer() {
+		s.queue.releaseOffer(node)
+	}
+	s.queue.setDemand(node, demand.GetAgeMicros(), s.options.Loop.Now())
+	s.offerWorkers()
+	s.options.Network.Send(node, s.buildReport(node))
+}
+
+func (s *Server) handleJob(node string, request *wire.ProofJob) {
+	hasWorker := s.countFreeWorkers() > 0
+	if request.GetAcceptsOffer() {
+		// A job whose offer has expired may take a worker that is reserved for another. Otherwise no job
+		// would ever start on a network where every transfer outlasts offerTimeout.
+		s.queue.releaseOffer(node)
+		hasWorker = len(s.jobs) < s.options.Workers
+	}
+	if s.findJob(node, request.GetId()) == nil {
+		if !hasWorker {
+			s.sendResult(node, "busy", &wire.ProofResult{JobId: request.GetId(), Outcome: &wire.ProofResult_Busy{Busy: true}})
+			return
+		}
+		if err := s.startJob(node, request); err != nil {
+			s.refuseJob(node, request.GetId(), err)
+			return
+		}
+	}
+	s.options.Network.Send(node, s.buildReport(node))
+}
+
+func (s *Server) findJob(node string, id uint64) *runningJob {
+	if index := slices.IndexFunc(s.jobs, func(job *runningJob) bool { return job.id == id && job.node == node }); index >= 0 {
+		return s.jobs[index]
+	}
+	return nil
+}
+
+func (s *Server) countFreeWorkers() int {
+	return max(s.options.Workers-len(s.jobs)-s.queue.countOffers(), 0)
+}
+
+func (s *Server) offerWorkers() {
+	for range s.countFreeWorkers() {
+		node, exists := s.queue.addOffer(s.options.Loop.Now())
+		if !exists {
+			return
+		}
+		s.options.Network.Send(node, &wire.WorkerOffer{})
+	}
+}
+
+func (s *Server) refuseJob(node string, id uint64, err error) {
+	s.options.Logger.Error("refused to prove an invalid block", "node", node, "error", err)
+	s.sendResult(node, "refused", &wire.ProofResult{JobId: id, Outcome: &wire.ProofResult_Refusal{Refusal: err.Error()}})
+}
+
+// sendResult first offers the job's worker to the queue, so that the report invites no push ahead of it.
+func (s *Server) sendResult(node, outcome string, result *wire.ProofResult) {
+	s.metrics.jobs.WithLabelValues(outcome).Inc()
+	s.offerWorkers()
+	result.Report = s.buildReport(node)
+	s.options.Network.Send(node, result)
+}
+
+// buildReport returns the report for node and records that node's jobs as reported.
+func (s *Server) buildReport(node string) *wire.ProverReport {
+	report := &wire.ProverReport{
+		PublicKey: s.options.Prover.PublicKey(), IterationsPerSecond: uint64(s.speed),
+		WorkerCount: uint32(s.options.Workers), FreeWorkerCount: uint32(s.countFreeWorkers()),
+	}
 	for _, job := range s.jobs {
-		if job.node == node && slices.Contains(poll.GetJobIds(), job.request.GetId()) {
-			job.renewedAt, load.JobIds = s.options.Loop.Now(), append(load.JobIds, job.request.GetId())
-		} else if job.node != node {
-			load.OtherJobCount++
+		if job.node == node && !job.isStopped.Load() {
+			job.unreportedTicks = 0
+			report.Jobs = append(report.Jobs, &wire.ProofProgress{JobId: job.id, Fraction: job.getProgress()})
 		}
 	}
-	s.options.Network.Send(node, load)
+	return report
 }
 
-func (s *Server) startJobs() {
-	for _, job := range s.jobs[:min(len(s.jobs), s.options.Workers)] {
-		if job.isRunning {
-			continue
+// scheduleTick keeps a timer running while there are jobs or demands.
+func (s *Server) scheduleTick() {
+	if s.isTicking || len(s.jobs) == 0 && len(s.queue) == 0 {
+		return
+	}
+	s.isTicking = true
+	s.options.Loop.AfterFunc(tickInterval, func() {
+		s.isTicking = false
+		s.queue.removeExpired(s.options.Loop.Now())
+		s.offerWorkers()
+		for _, job := range s.jobs {
+			s.sampleSpeed(job)
+			job.unreportedTicks++
 		}
-		job.isRunning = true
-		var hashes []block.Hash
-		var err error
-		startTime := s.options.Loop.Now()
-		s.options.Loop.Go(func() { hashes, err = s.verifyBlocks(job.request) }, func() {
-			if err != nil {
-				s.finishJob(job, &wire.ProofJobResult{Id: job.request.GetId(), Refusal: err.Error()})
-			} else {
-				s.runStep(job, s.options.Prover.Begin(hashes, job.request.GetIterations()), startTime)
+		for _, job := range s.jobs {
+			if job.unreportedTicks >= job.reportTicks {
+				s.options.Network.Send(job.node, s.buildReport(job.node))
 			}
-		})
-	}
-}
-
-func (s *Server) verifyBlocks(request *wire.ProofJob) ([]block.Hash, error) {
-	var hashes []block.Hash
-	weight := 0
-	for _, encoded := range request.GetBlocks() {
-		var header block.Header
-		reader := codec.NewReader(encoded.GetHeader())
-		header.Decode(reader)
-		if err := reader.Finish(); err != nil {
-			return nil, fmt.Errorf("decode header: %w", err)
 		}
-		if weight += header.Weight; weight > block.MaxWeight || header.ChainID != s.options.ChainID {
-			return nil, fmt.Errorf("weight %d is above %d, or chain %s is foreign", weight, block.MaxWeight, header.ChainID)
-		}
-		if err := ledger.VerifyBlock(&header, encoded.GetBody(), encoded.GetWitness()); err != nil {
-			return nil, err
-		}
-		hashes = append(hashes, header.Hash())
-	}
-	if len(hashes) == 0 || len(hashes) > block.MaxRunBlocks {
-		return nil, fmt.Errorf("block count is %d, expected 1 to %d", len(hashes), block.MaxRunBlocks)
-	}
-	return hashes, nil
-}
-
-func (s *Server) runStep(job *serverJob, evaluation proof.Evaluation, startTime time.Time) {
-	var progress float64
-	s.options.RunStep(func() { progress = evaluation.Step() }, func() {
-		switch now := s.options.Loop.Now(); {
-		case progress >= 1:
-			s.proofCount.Inc()
-			s.finishJob(job, &wire.ProofJobResult{Id: job.request.GetId(), Proof: evaluation.Finish(now.Sub(startTime))})
-		case now.Sub(job.renewedAt) > jobLease:
-			s.finishJob(job, nil)
-		default:
-			s.runStep(job, evaluation, startTime)
-		}
+		s.scheduleTick()
 	})
-}
-
-func (s *Server) finishJob(job *serverJob, result *wire.ProofJobResult) {
-	if result != nil {
-		s.options.Network.Send(job.node, result)
-	}
-	s.jobs = slices.DeleteFunc(s.jobs, func(other *serverJob) bool { return other == job })
-	s.startJobs()
 }

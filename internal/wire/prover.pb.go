@@ -21,127 +21,25 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// ProverPoll asks a prover for its load, and lists the sender's jobs that are still needed.
-type ProverPoll struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	JobIds        []uint64               `protobuf:"varint,1,rep,packed,name=job_ids,json=jobIds,proto3" json:"job_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ProverPoll) Reset() {
-	*x = ProverPoll{}
-	mi := &file_prover_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ProverPoll) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ProverPoll) ProtoMessage() {}
-
-func (x *ProverPoll) ProtoReflect() protoreflect.Message {
-	mi := &file_prover_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ProverPoll.ProtoReflect.Descriptor instead.
-func (*ProverPoll) Descriptor() ([]byte, []int) {
-	return file_prover_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *ProverPoll) GetJobIds() []uint64 {
-	if x != nil {
-		return x.JobIds
-	}
-	return nil
-}
-
-// ProverLoad answers a ProverPoll.
-type ProverLoad struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	WorkerCount uint32                 `protobuf:"varint,1,opt,name=worker_count,json=workerCount,proto3" json:"worker_count,omitempty"`
-	// The running and queued jobs of other nodes.
-	OtherJobCount uint32 `protobuf:"varint,2,opt,name=other_job_count,json=otherJobCount,proto3" json:"other_job_count,omitempty"`
-	// The polled jobs that the prover holds.
-	JobIds        []uint64 `protobuf:"varint,3,rep,packed,name=job_ids,json=jobIds,proto3" json:"job_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ProverLoad) Reset() {
-	*x = ProverLoad{}
-	mi := &file_prover_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ProverLoad) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ProverLoad) ProtoMessage() {}
-
-func (x *ProverLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_prover_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ProverLoad.ProtoReflect.Descriptor instead.
-func (*ProverLoad) Descriptor() ([]byte, []int) {
-	return file_prover_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *ProverLoad) GetWorkerCount() uint32 {
-	if x != nil {
-		return x.WorkerCount
-	}
-	return 0
-}
-
-func (x *ProverLoad) GetOtherJobCount() uint32 {
-	if x != nil {
-		return x.OtherJobCount
-	}
-	return 0
-}
-
-func (x *ProverLoad) GetJobIds() []uint64 {
-	if x != nil {
-		return x.JobIds
-	}
-	return nil
-}
-
-// ProofJob pushes consecutive blocks of one shard to a prover, which queues them if it is busy.
+// ProofJob asks a prover for one proof of consecutive blocks. The prover answers with a ProverReport if
+// it starts the job, and with a ProofResult when the job ends or cannot start.
 type ProofJob struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Iterations    uint64                 `protobuf:"varint,2,opt,name=iterations,proto3" json:"iterations,omitempty"`
-	Blocks        []*ProofJobBlock       `protobuf:"bytes,3,rep,name=blocks,proto3" json:"blocks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unique among the sender's jobs. Copies of one job have the same ID.
+	Id         uint64           `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Iterations uint64           `protobuf:"varint,2,opt,name=iterations,proto3" json:"iterations,omitempty"`
+	Blocks     []*ProofJobBlock `protobuf:"bytes,3,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	// Whether the job answers a WorkerOffer.
+	AcceptsOffer bool `protobuf:"varint,4,opt,name=accepts_offer,json=acceptsOffer,proto3" json:"accepts_offer,omitempty"`
+	// The time between the reports of this job's progress.
+	ReportIntervalMicros uint64 `protobuf:"varint,5,opt,name=report_interval_micros,json=reportIntervalMicros,proto3" json:"report_interval_micros,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ProofJob) Reset() {
 	*x = ProofJob{}
-	mi := &file_prover_proto_msgTypes[2]
+	mi := &file_prover_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -153,7 +51,7 @@ func (x *ProofJob) String() string {
 func (*ProofJob) ProtoMessage() {}
 
 func (x *ProofJob) ProtoReflect() protoreflect.Message {
-	mi := &file_prover_proto_msgTypes[2]
+	mi := &file_prover_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -166,7 +64,7 @@ func (x *ProofJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofJob.ProtoReflect.Descriptor instead.
 func (*ProofJob) Descriptor() ([]byte, []int) {
-	return file_prover_proto_rawDescGZIP(), []int{2}
+	return file_prover_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *ProofJob) GetId() uint64 {
@@ -190,7 +88,21 @@ func (x *ProofJob) GetBlocks() []*ProofJobBlock {
 	return nil
 }
 
-// ProofJobBlock holds one block's encodings.
+func (x *ProofJob) GetAcceptsOffer() bool {
+	if x != nil {
+		return x.AcceptsOffer
+	}
+	return false
+}
+
+func (x *ProofJob) GetReportIntervalMicros() uint64 {
+	if x != nil {
+		return x.ReportIntervalMicros
+	}
+	return 0
+}
+
+// ProofJobBlock holds the encodings that re-executing one block needs.
 type ProofJobBlock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Header        []byte                 `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
@@ -202,7 +114,7 @@ type ProofJobBlock struct {
 
 func (x *ProofJobBlock) Reset() {
 	*x = ProofJobBlock{}
-	mi := &file_prover_proto_msgTypes[3]
+	mi := &file_prover_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -214,7 +126,7 @@ func (x *ProofJobBlock) String() string {
 func (*ProofJobBlock) ProtoMessage() {}
 
 func (x *ProofJobBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_prover_proto_msgTypes[3]
+	mi := &file_prover_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -227,7 +139,7 @@ func (x *ProofJobBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofJobBlock.ProtoReflect.Descriptor instead.
 func (*ProofJobBlock) Descriptor() ([]byte, []int) {
-	return file_prover_proto_rawDescGZIP(), []int{3}
+	return file_prover_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *ProofJobBlock) GetHeader() []byte {
@@ -251,30 +163,194 @@ func (x *ProofJobBlock) GetWitness() []byte {
 	return nil
 }
 
-// ProofJobResult has a proof or the reason for a refusal.
-type ProofJobResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Proof         []byte                 `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
-	Refusal       string                 `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
+// ProofResult ends a job on one prover.
+type ProofResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	JobId uint64                 `protobuf:"varint,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	// Types that are valid to be assigned to Outcome:
+	//
+	//	*ProofResult_Proof
+	//	*ProofResult_Refusal
+	//	*ProofResult_Busy
+	Outcome isProofResult_Outcome `protobuf_oneof:"outcome"`
+	// The prover's state after the job.
+	Report        *ProverReport `protobuf:"bytes,5,opt,name=report,proto3" json:"report,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ProofJobResult) Reset() {
-	*x = ProofJobResult{}
+func (x *ProofResult) Reset() {
+	*x = ProofResult{}
+	mi := &file_prover_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProofResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProofResult) ProtoMessage() {}
+
+func (x *ProofResult) ProtoReflect() protoreflect.Message {
+	mi := &file_prover_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProofResult.ProtoReflect.Descriptor instead.
+func (*ProofResult) Descriptor() ([]byte, []int) {
+	return file_prover_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ProofResult) GetJobId() uint64 {
+	if x != nil {
+		return x.JobId
+	}
+	return 0
+}
+
+func (x *ProofResult) GetOutcome() isProofResult_Outcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return nil
+}
+
+func (x *ProofResult) GetProof() []byte {
+	if x != nil {
+		if x, ok := x.Outcome.(*ProofResult_Proof); ok {
+			return x.Proof
+		}
+	}
+	return nil
+}
+
+func (x *ProofResult) GetRefusal() string {
+	if x != nil {
+		if x, ok := x.Outcome.(*ProofResult_Refusal); ok {
+			return x.Refusal
+		}
+	}
+	return ""
+}
+
+func (x *ProofResult) GetBusy() bool {
+	if x != nil {
+		if x, ok := x.Outcome.(*ProofResult_Busy); ok {
+			return x.Busy
+		}
+	}
+	return false
+}
+
+func (x *ProofResult) GetReport() *ProverReport {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
+type isProofResult_Outcome interface {
+	isProofResult_Outcome()
+}
+
+type ProofResult_Proof struct {
+	Proof []byte `protobuf:"bytes,2,opt,name=proof,proto3,oneof"`
+}
+
+type ProofResult_Refusal struct {
+	// Why the blocks are invalid.
+	Refusal string `protobuf:"bytes,3,opt,name=refusal,proto3,oneof"`
+}
+
+type ProofResult_Busy struct {
+	// No worker was free.
+	Busy bool `protobuf:"varint,4,opt,name=busy,proto3,oneof"`
+}
+
+func (*ProofResult_Proof) isProofResult_Outcome() {}
+
+func (*ProofResult_Refusal) isProofResult_Outcome() {}
+
+func (*ProofResult_Busy) isProofResult_Outcome() {}
+
+// ProofCancellation stops a job.
+type ProofCancellation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	JobId         uint64                 `protobuf:"varint,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProofCancellation) Reset() {
+	*x = ProofCancellation{}
+	mi := &file_prover_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProofCancellation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProofCancellation) ProtoMessage() {}
+
+func (x *ProofCancellation) ProtoReflect() protoreflect.Message {
+	mi := &file_prover_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProofCancellation.ProtoReflect.Descriptor instead.
+func (*ProofCancellation) Descriptor() ([]byte, []int) {
+	return file_prover_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ProofCancellation) GetJobId() uint64 {
+	if x != nil {
+		return x.JobId
+	}
+	return 0
+}
+
+// WorkerDemand replaces the sender's requests in a prover's queue. The prover answers with a ProverReport.
+type WorkerDemand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each run that waits for a worker, the age of its first block, oldest first.
+	AgeMicros []uint64 `protobuf:"varint,1,rep,packed,name=age_micros,json=ageMicros,proto3" json:"age_micros,omitempty"`
+	// Whether the sender has no use for a WorkerOffer.
+	DeclinesOffer bool `protobuf:"varint,2,opt,name=declines_offer,json=declinesOffer,proto3" json:"declines_offer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WorkerDemand) Reset() {
+	*x = WorkerDemand{}
 	mi := &file_prover_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ProofJobResult) String() string {
+func (x *WorkerDemand) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ProofJobResult) ProtoMessage() {}
+func (*WorkerDemand) ProtoMessage() {}
 
-func (x *ProofJobResult) ProtoReflect() protoreflect.Message {
+func (x *WorkerDemand) ProtoReflect() protoreflect.Message {
 	mi := &file_prover_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -286,59 +362,236 @@ func (x *ProofJobResult) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ProofJobResult.ProtoReflect.Descriptor instead.
-func (*ProofJobResult) Descriptor() ([]byte, []int) {
+// Deprecated: Use WorkerDemand.ProtoReflect.Descriptor instead.
+func (*WorkerDemand) Descriptor() ([]byte, []int) {
 	return file_prover_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *ProofJobResult) GetId() uint64 {
+func (x *WorkerDemand) GetAgeMicros() []uint64 {
 	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *ProofJobResult) GetProof() []byte {
-	if x != nil {
-		return x.Proof
+		return x.AgeMicros
 	}
 	return nil
 }
 
-func (x *ProofJobResult) GetRefusal() string {
+func (x *WorkerDemand) GetDeclinesOffer() bool {
 	if x != nil {
-		return x.Refusal
+		return x.DeclinesOffer
 	}
-	return ""
+	return false
+}
+
+// WorkerOffer tells a node that one worker is reserved for it for a short time.
+type WorkerOffer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WorkerOffer) Reset() {
+	*x = WorkerOffer{}
+	mi := &file_prover_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WorkerOffer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WorkerOffer) ProtoMessage() {}
+
+func (x *WorkerOffer) ProtoReflect() protoreflect.Message {
+	mi := &file_prover_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WorkerOffer.ProtoReflect.Descriptor instead.
+func (*WorkerOffer) Descriptor() ([]byte, []int) {
+	return file_prover_proto_rawDescGZIP(), []int{5}
+}
+
+// ProverReport is a prover's state, with the receiver's jobs only.
+type ProverReport struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	PublicKey   []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	WorkerCount uint32                 `protobuf:"varint,2,opt,name=worker_count,json=workerCount,proto3" json:"worker_count,omitempty"`
+	// The workers that are neither running nor reserved.
+	FreeWorkerCount uint32 `protobuf:"varint,3,opt,name=free_worker_count,json=freeWorkerCount,proto3" json:"free_worker_count,omitempty"`
+	// The most recent speed of one worker, or 0 before the first job.
+	IterationsPerSecond uint64           `protobuf:"varint,4,opt,name=iterations_per_second,json=iterationsPerSecond,proto3" json:"iterations_per_second,omitempty"`
+	Jobs                []*ProofProgress `protobuf:"bytes,5,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *ProverReport) Reset() {
+	*x = ProverReport{}
+	mi := &file_prover_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProverReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProverReport) ProtoMessage() {}
+
+func (x *ProverReport) ProtoReflect() protoreflect.Message {
+	mi := &file_prover_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProverReport.ProtoReflect.Descriptor instead.
+func (*ProverReport) Descriptor() ([]byte, []int) {
+	return file_prover_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ProverReport) GetPublicKey() []byte {
+	if x != nil {
+		return x.PublicKey
+	}
+	return nil
+}
+
+func (x *ProverReport) GetWorkerCount() uint32 {
+	if x != nil {
+		return x.WorkerCount
+	}
+	return 0
+}
+
+func (x *ProverReport) GetFreeWorkerCount() uint32 {
+	if x != nil {
+		return x.FreeWorkerCount
+	}
+	return 0
+}
+
+func (x *ProverReport) GetIterationsPerSecond() uint64 {
+	if x != nil {
+		return x.IterationsPerSecond
+	}
+	return 0
+}
+
+func (x *ProverReport) GetJobs() []*ProofProgress {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
+// ProofProgress is the state of one running job.
+type ProofProgress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	JobId uint64                 `protobuf:"varint,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	// From 0 to 1.
+	Fraction      float64 `protobuf:"fixed64,2,opt,name=fraction,proto3" json:"fraction,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProofProgress) Reset() {
+	*x = ProofProgress{}
+	mi := &file_prover_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProofProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProofProgress) ProtoMessage() {}
+
+func (x *ProofProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_prover_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProofProgress.ProtoReflect.Descriptor instead.
+func (*ProofProgress) Descriptor() ([]byte, []int) {
+	return file_prover_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ProofProgress) GetJobId() uint64 {
+	if x != nil {
+		return x.JobId
+	}
+	return 0
+}
+
+func (x *ProofProgress) GetFraction() float64 {
+	if x != nil {
+		return x.Fraction
+	}
+	return 0
 }
 
 var File_prover_proto protoreflect.FileDescriptor
 
 const file_prover_proto_rawDesc = "" +
 	"\n" +
-	"\fprover.proto\x12\fpollard.wire\"%\n" +
-	"\n" +
-	"ProverPoll\x12\x17\n" +
-	"\ajob_ids\x18\x01 \x03(\x04R\x06jobIds\"p\n" +
-	"\n" +
-	"ProverLoad\x12!\n" +
-	"\fworker_count\x18\x01 \x01(\rR\vworkerCount\x12&\n" +
-	"\x0fother_job_count\x18\x02 \x01(\rR\rotherJobCount\x12\x17\n" +
-	"\ajob_ids\x18\x03 \x03(\x04R\x06jobIds\"o\n" +
+	"\fprover.proto\x12\fpollard.wire\"\xca\x01\n" +
 	"\bProofJob\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
 	"iterations\x18\x02 \x01(\x04R\n" +
 	"iterations\x123\n" +
-	"\x06blocks\x18\x03 \x03(\v2\x1b.pollard.wire.ProofJobBlockR\x06blocks\"U\n" +
+	"\x06blocks\x18\x03 \x03(\v2\x1b.pollard.wire.ProofJobBlockR\x06blocks\x12#\n" +
+	"\raccepts_offer\x18\x04 \x01(\bR\facceptsOffer\x124\n" +
+	"\x16report_interval_micros\x18\x05 \x01(\x04R\x14reportIntervalMicros\"U\n" +
 	"\rProofJobBlock\x12\x16\n" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x18\n" +
-	"\awitness\x18\x03 \x01(\fR\awitness\"P\n" +
-	"\x0eProofJobResult\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05proof\x18\x02 \x01(\fR\x05proof\x12\x18\n" +
-	"\arefusal\x18\x03 \x01(\tR\arefusalB.Z,github.com/pollard-pay/pollard/internal/wireb\x06proto3"
+	"\awitness\x18\x03 \x01(\fR\awitness\"\xad\x01\n" +
+	"\vProofResult\x12\x15\n" +
+	"\x06job_id\x18\x01 \x01(\x04R\x05jobId\x12\x16\n" +
+	"\x05proof\x18\x02 \x01(\fH\x00R\x05proof\x12\x1a\n" +
+	"\arefusal\x18\x03 \x01(\tH\x00R\arefusal\x12\x14\n" +
+	"\x04busy\x18\x04 \x01(\bH\x00R\x04busy\x122\n" +
+	"\x06report\x18\x05 \x01(\v2\x1a.pollard.wire.ProverReportR\x06reportB\t\n" +
+	"\aoutcome\"*\n" +
+	"\x11ProofCancellation\x12\x15\n" +
+	"\x06job_id\x18\x01 \x01(\x04R\x05jobId\"T\n" +
+	"\fWorkerDemand\x12\x1d\n" +
+	"\n" +
+	"age_micros\x18\x01 \x03(\x04R\tageMicros\x12%\n" +
+	"\x0edeclines_offer\x18\x02 \x01(\bR\rdeclinesOffer\"\r\n" +
+	"\vWorkerOffer\"\xe1\x01\n" +
+	"\fProverReport\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x01 \x01(\fR\tpublicKey\x12!\n" +
+	"\fworker_count\x18\x02 \x01(\rR\vworkerCount\x12*\n" +
+	"\x11free_worker_count\x18\x03 \x01(\rR\x0ffreeWorkerCount\x122\n" +
+	"\x15iterations_per_second\x18\x04 \x01(\x04R\x13iterationsPerSecond\x12/\n" +
+	"\x04jobs\x18\x05 \x03(\v2\x1b.pollard.wire.ProofProgressR\x04jobs\"B\n" +
+	"\rProofProgress\x12\x15\n" +
+	"\x06job_id\x18\x01 \x01(\x04R\x05jobId\x12\x1a\n" +
+	"\bfraction\x18\x02 \x01(\x01R\bfractionB.Z,github.com/pollard-pay/pollard/internal/wireb\x06proto3"
 
 var (
 	file_prover_proto_rawDescOnce sync.Once
@@ -352,21 +605,26 @@ func file_prover_proto_rawDescGZIP() []byte {
 	return file_prover_proto_rawDescData
 }
 
-var file_prover_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_prover_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_prover_proto_goTypes = []any{
-	(*ProverPoll)(nil),     // 0: pollard.wire.ProverPoll
-	(*ProverLoad)(nil),     // 1: pollard.wire.ProverLoad
-	(*ProofJob)(nil),       // 2: pollard.wire.ProofJob
-	(*ProofJobBlock)(nil),  // 3: pollard.wire.ProofJobBlock
-	(*ProofJobResult)(nil), // 4: pollard.wire.ProofJobResult
+	(*ProofJob)(nil),          // 0: pollard.wire.ProofJob
+	(*ProofJobBlock)(nil),     // 1: pollard.wire.ProofJobBlock
+	(*ProofResult)(nil),       // 2: pollard.wire.ProofResult
+	(*ProofCancellation)(nil), // 3: pollard.wire.ProofCancellation
+	(*WorkerDemand)(nil),      // 4: pollard.wire.WorkerDemand
+	(*WorkerOffer)(nil),       // 5: pollard.wire.WorkerOffer
+	(*ProverReport)(nil),      // 6: pollard.wire.ProverReport
+	(*ProofProgress)(nil),     // 7: pollard.wire.ProofProgress
 }
 var file_prover_proto_depIdxs = []int32{
-	3, // 0: pollard.wire.ProofJob.blocks:type_name -> pollard.wire.ProofJobBlock
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	1, // 0: pollard.wire.ProofJob.blocks:type_name -> pollard.wire.ProofJobBlock
+	6, // 1: pollard.wire.ProofResult.report:type_name -> pollard.wire.ProverReport
+	7, // 2: pollard.wire.ProverReport.jobs:type_name -> pollard.wire.ProofProgress
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_prover_proto_init() }
@@ -374,13 +632,18 @@ func file_prover_proto_init() {
 	if File_prover_proto != nil {
 		return
 	}
+	file_prover_proto_msgTypes[2].OneofWrappers = []any{
+		(*ProofResult_Proof)(nil),
+		(*ProofResult_Refusal)(nil),
+		(*ProofResult_Busy)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_prover_proto_rawDesc), len(file_prover_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

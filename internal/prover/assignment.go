@@ -1,0 +1,149 @@
+package prover
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/wire"
+)
+
+// dispatchRuns pushes each waiting run to a free worker, and queues demand for the others.
+func (d *Dispatcher) dispatchRuns() {
+	d.updateDemands(slices.DeleteFunc(d.listWaitingRuns(), d.pushRun))
+}
+
+// pushRun sends blocks to a worker that is believed free, and reports whether there was one. The worker
+// is drawn at random, because nodes with the same stale reports would all choose the same best prover.
+func (d *Dispatcher) pushRun(blocks run) bool {
+	if blocks[0].pushCount >= maxPushes {
+		return false
+	}
+	var chosen *remoteProver
+	var freeTotal uint64
+	for _, prover := range d.provers {
+		isSilent := prover.isReplyPending && d.ticks-prover.requestTick >= replyTicks
+		if prover.freeWorkerCount > 0 && !isSilent && d.shouldUse(prover, blocks) {
+			if freeTotal += uint64(prover.freeWorkerCount); d.options.Loop.Random()%freeTotal < uint64(prover.freeWorkerCount) {
+				chosen = prover
+			}
+		}
+	}
+	if chosen == nil {
+		return false
+	}
+	blocks[0].pushCount++
+	chosen.freeWorkerCount--
+	d.assignRun(chosen, blocks, false)
+	return true
+}
+
+// handleOffer gives the reserved worker the oldest run that suits it, or declines.
+func (d *Dispatcher) handleOffer(prover *remoteProver) {
+	runs := d.listWaitingRuns()
+	index := slices.IndexFunc(runs, func(blocks run) bool { return d.shouldUse(prover, blocks) })
+	d.sendDemand(prover, d.computeDemand(prover, runs[index+1:]), index < 0)
+	if index >= 0 {
+		d.assignRun(prover, runs[index], true)
+	}
+}
+
+func (d *Dispatcher) assignRun(prover *remoteProver, blocks run, acceptsOffer bool) {
+	if job := blocks[0].job; job != nil {
+		d.sendAttempt(job, prover, "duplicate", acceptsOffer)
+		return
+	}
+	job, kind := d.addJob(blocks), "pushed"
+	if acceptsOffer {
+		kind = "pulled"
+	}
+	d.sendAttempt(job, prover, kind, acceptsOffer)
+	d.probeSlowProver(job)
+}
+
+// probeSlowProver gives a redundant copy of job to a slow prover that is idle. That renews its measured
+// speed, and no block waits for it.
+func (d *Dispatcher) probeSlowProver(job *job) {
+	for _, prover := range d.provers {
+		if prover.isSlow && prover.freeWorkerCount == prover.workerCount && d.ticks >= prover.nextProbeTick && canProve(prover, job.blocks) {
+			prover.nextProbeTick = d.ticks + probeTicks
+			d.sendAttempt(job, prover, "probe", false)
+			return
+		}
+	}
+}
+
+// canProve reports whether prover is reachable, serves the shard, and has neither started nor refused the run.
+func canProve(prover *remoteProver, blocks run) bool {
+	job := blocks[0].job
+	return prover.isReachable && prover.servesShard(blocks[0].header.Shard) &&
+		(job == nil || job.findAttempt(prover) == nil && !slices.Contains(job.refusers, prover))
+}
+
+// shouldUse admits an unhealthy prover only for a run that no healthy one can take.
+func (d *Dispatcher) shouldUse(prover *remoteProver, blocks run) bool {
+	if !canProve(prover, blocks) {
+		return false
+	}
+	if d.isHealthy(prover) {
+		return true
+	}
+	if job := blocks[0].job; job != nil && slices.ContainsFunc(job.attempts, func(a *attempt) bool { return !a.isOverdue }) {
+		return false
+	}
+	return !slices.ContainsFunc(d.provers, func(other *remoteProver) bool { return d.isHealthy(other) && canProve(other, blocks) })
+}
+
+func (d *Dispatcher) computeDemand(prover *remoteProver, runs []run) (demand []time.Time) {
+	for _, blocks := range runs {
+		if len(demand) < maxDemandRuns && d.shouldUse(prover, blocks) {
+			demand = append(demand, blocks[0].sealTime)
+		}
+	}
+	return demand
+}
+
+// updateDemands tells some provers of changed demand, within demandFanOut and maxUpdatesPerTick. An
+// outdated demand costs only a declined offer or a turn out of order.
+func (d *Dispatcher) updateDemands(runs []run) {
+	if len(d.provers) == 0 {
+		return
+	}
+	newCount, offset := 0, int(d.options.Loop.Random()%uint64(len(d.provers)))
+	for index := range d.provers {
+		prover := d.provers[(index+offset)%len(d.provers)]
+		count, limit := &d.updateCount, maxUpdatesPerTick
+		if len(prover.demand) == 0 {
+			count, limit = &newCount, demandFanOut
+		}
+		if *count >= limit {
+			continue
+		}
+		if demand := d.computeDemand(prover, runs); !slices.EqualFunc(demand, prover.demand, time.Time.Equal) {
+			*count++
+			d.sendDemand(prover, demand, false)
+		}
+	}
+}
+
+// pollProvers renews demands before they expire. An empty one serves as a health check.
+func (d *Dispatcher) pollProvers() {
+	runs := d.listWaitingRuns()
+	for _, prover := range d.provers {
+		if d.ticks >= prover.nextPollTick {
+			d.sendDemand(prover, d.computeDemand(prover, runs), false)
+		}
+	}
+}
+
+func (d *Dispatcher) sendDemand(prover *remoteProver, demand []time.Time, declinesOffer bool) {
+	message, now := &wire.WorkerDemand{DeclinesOffer: declinesOffer}, d.options.Loop.Now()
+	for _, sealTime := range demand {
+		message.AgeMicros = append(message.AgeMicros, uint64(now.Sub(sealTime).Microseconds()))
+	}
+	prover.demand, prover.nextPollTick = demand, d.ticks+idlePollTicks
+	if len(demand) > 0 || !prover.isReachable {
+		prover.nextPollTick = d.ticks + demandPollTicks
+	}
+	prover.expectReply(d.ticks)
+	d.options.Network.Send(prover.config.GetName(), message)
+}

@@ -1,0 +1,127 @@
+package prover
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/proof"
+	"github.com/pollard-pay/pollard/internal/wire"
+)
+
+// remoteProver is what a dispatcher knows of one prover. Fields named after ticks hold values of Dispatcher.ticks.
+type remoteProver struct {
+	config                           *wire.ProverConfig
+	isReachable, isSlow, hasWrongKey bool
+	// freeWorkerCount is an estimate, since other nodes take workers too.
+	workerCount, freeWorkerCount int
+	iterationsPerSecond          uint64
+	reportTick                   int
+	// requestTick is the time of the oldest message that has no answer, if isReplyPending.
+	requestTick    int
+	isReplyPending bool
+
+	nextPollTick, nextProbeTick, avoidUntilTick int
+	// demand has the first block of each run in the last WorkerDemand, as a seal time.
+	demand []time.Time
+}
+
+func (p *remoteProver) servesShard(shard block.ShardID) bool {
+	return len(p.config.GetShards()) == 0 || slices.Contains(p.config.GetShards(), uint32(shard))
+}
+
+func (p *remoteProver) expectReply(tick int) {
+	if !p.isReplyPending {
+		p.isReplyPending, p.requestTick = true, tick
+	}
+}
+
+func (d *Dispatcher) findProver(name string) *remoteProver {
+	for _, prover := range d.provers {
+		if prover.config.GetName() == name {
+			return prover
+		}
+	}
+	return nil
+}
+
+// replaceProvers follows the config. A prover that is removed, revoked or given another key becomes
+// unreachable for good, which ends its attempts.
+func (d *Dispatcher) replaceProvers() {
+	var provers []*remoteProver
+	for _, config := range d.config.GetProvers() {
+		if config.GetRevoked() {
+			continue
+		}
+		prover := d.findProver(config.GetName())
+		if prover == nil || !bytes.Equal(prover.config.GetPublicKey(), config.GetPublicKey()) {
+			prover = &remoteProver{}
+		}
+		prover.config = config
+		provers = append(provers, prover)
+	}
+	for _, prover := range d.provers {
+		prover.isReachable = prover.isReachable && slices.Contains(provers, prover)
+	}
+	d.provers = provers
+}
+
+func (d *Dispatcher) handleReport(prover *remoteProver, report *wire.ProverReport) {
+	if !bytes.Equal(report.GetPublicKey(), prover.config.GetPublicKey()) {
+		if !prover.hasWrongKey {
+			d.options.Logger.Error("prover does not have its registered key", "prover", prover.config.GetName())
+		}
+		prover.hasWrongKey, prover.isReachable = true, false
+		return
+	}
+	prover.hasWrongKey, prover.isReachable, prover.isReplyPending, prover.reportTick = false, true, false, d.ticks
+	prover.workerCount, prover.freeWorkerCount = int(report.GetWorkerCount()), int(report.GetFreeWorkerCount())
+	prover.iterationsPerSecond = report.GetIterationsPerSecond()
+	for _, progress := range report.GetJobs() {
+		d.recordProgress(prover, progress)
+	}
+}
+
+// assessProvers updates which provers are unreachable or slow. Slowness is relative to the pool, so
+// provers that are all equally slow cause no duplicates.
+func (d *Dispatcher) assessProvers() {
+	slowdowns := make([]float64, 0, len(d.provers))
+	for _, prover := range d.provers {
+		if prover.isReachable && d.ticks-prover.reportTick > unreachableTicks {
+			prover.isReachable = false
+			d.options.Logger.Warn("prover is unreachable", "prover", prover.config.GetName())
+		}
+		if prover.isReachable {
+			slowdowns = append(slowdowns, d.computeSlowdown(prover))
+		}
+	}
+	if len(slowdowns) == 0 {
+		return
+	}
+	slices.Sort(slowdowns)
+	d.poolSlowdown = slowdowns[(len(slowdowns)-1)/2]
+	for _, prover := range d.provers {
+		prover.isSlow = d.computeSlowdown(prover) > slowRatio*d.poolSlowdown
+	}
+}
+
+// computeSlowdown returns the prover's proof time over the configured one, at least 1.
+func (d *Dispatcher) computeSlowdown(prover *remoteProver) float64 {
+	if prover.iterationsPerSecond == 0 {
+		return 1
+	}
+	return max(float64(d.config.GetProofIterations())/float64(prover.iterationsPerSecond)/d.getProofTime().Seconds(), 1)
+}
+
+func (d *Dispatcher) isHealthy(prover *remoteProver) bool {
+	return !prover.isSlow && d.ticks >= prover.avoidUntilTick
+}
+
+func (d *Dispatcher) getProofTime() time.Duration {
+	return max(time.Duration(d.config.GetProofTimeMicros())*time.Microsecond, proof.MinProofTime)
+}
+
+func (d *Dispatcher) getReportTicks() int {
+	return min(max(int(d.getProofTime()/reportsPerProof/tickInterval), 1), maxReportTicks)
+}
