@@ -43,6 +43,9 @@ X is the recovering orderer and L the leader. Holes 1 to 4 were found by reasoni
 - I let restarted nodes count when four orderers answer, arguing that a loss then takes three failed disks. The code took the floor
   from the nodes alone, and the argument needs the four logs too. The scenario with an old disk on both an orderer and a node went
   from height 5 back to 2 on its first run.
+- The source "all five" took the longest log even when three of the five were visibly empty. That is beyond the fault model, but there
+  the cluster must stop, and the whole-cluster simulation made it fork. Now only the nodes can give a floor in that case. Three *old* disks
+  cannot be detected; any node that is reachable still raises the floor to its own position.
 - A checkpoint in the middle of an apply batch compacted entries that raft still considered unapplied, and a later campaign
   panicked. Two of about 1,000 random seeds found it.
 - The first model "held" for recovery through the nodes in 5,494 states, because a missing transition kept that recovery from ever

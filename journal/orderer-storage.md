@@ -32,4 +32,5 @@ and keeps the trailing entries in memory only. The first is in the history up to
 | **Deleted at the checkpoint** | 1,620, 1,202, 1,199 MB | 16.8, 3.3, 3.3 ms | 263, 62, 56 ms | 20, 15, 11 |
 
 The first run of the new version was the worst of all six. Its extra 400 MB suggests that a stall passed the 150 ms after which nodes resend
-their proposals, and that the duplicates entered the log. The cost of the change: an orderer that has just restarted can serve a lagging peer only by snapshot.
+their proposals, and that the duplicates entered the log. The leader now drops a proposal that it has appended and not yet applied.
+The cost of the change: an orderer that has just restarted can serve a lagging peer only by snapshot.

@@ -144,10 +144,14 @@ func (s *floorSearch) evaluateRound(own *wire.RecoveryReply, mayRepeatRound bool
 
 func (s *floorSearch) tryAllOrderers(own *wire.RecoveryReply) (result *floorResult, isRoundComplete bool) {
 	replies := s.selectReplies(s.peers, acceptAny)
-	if len(replies.stable) == len(s.peers) {
+	// With too many empty logs, a whole majority may have lost an entry, and only the nodes can tell.
+	isComplete := func(peers []*wire.RecoveryReply) bool {
+		return len(peers) == len(s.peers) && len(peers)+1-countLogs(append(peers, own)) <= s.countTolerated()
+	}
+	if isComplete(replies.stable) {
 		return mergeReplies("all orderers", append(replies.stable, own)), true
 	}
-	return nil, len(replies.current) == len(s.peers)
+	return nil, isComplete(replies.current)
 }
 
 func (s *floorSearch) tryPeerQuorum(own *wire.RecoveryReply) (result *floorResult, isRoundComplete bool) {
@@ -179,20 +183,24 @@ func (s *floorSearch) tryPeerQuorum(own *wire.RecoveryReply) (result *floorResul
 	return result, true
 }
 
+// countLogs returns how many of the orderers are not empty.
+func countLogs(orderers []*wire.RecoveryReply) (count int) {
+	for _, reply := range orderers {
+		if reply.GetPosition().GetIndex() != 0 {
+			count++
+		}
+	}
+	return count
+}
+
 func isUnconfirmed(reply *wire.RecoveryReply) bool { return !reply.GetIsConfirmed() }
 
 // areWitnessesComplete reports whether the replies of orderers, this one included, and of nodes suffice for the
 // third source. A node that has not reached a leader since it started may have an old disk. It counts only
 // together with the logs of all orderers but one: losing an entry then takes more failed disks than tolerated.
 func (s *floorSearch) areWitnessesComplete(orderers, nodes []*wire.RecoveryReply) bool {
-	logCount := 0
-	for _, reply := range orderers {
-		if reply.GetPosition().GetIndex() != 0 {
-			logCount++
-		}
-	}
 	return len(nodes) == len(s.nodes) && len(orderers) >= ordering.ComputeMajority(len(s.peers)+1) &&
-		(logCount >= len(s.peers) || !slices.ContainsFunc(nodes, isUnconfirmed))
+		(countLogs(orderers) >= len(s.peers) || !slices.ContainsFunc(nodes, isUnconfirmed))
 }
 
 func (s *floorSearch) tryNodes(own *wire.RecoveryReply) (result *floorResult, isRoundComplete bool) {
@@ -227,11 +235,13 @@ func (s *floorSearch) reserveEra(orderers, nodes []*wire.RecoveryReply) {
 
 // describeWait says in one line which replies are missing.
 func (s *floorSearch) describeWait() string {
-	var silent, recovering, restarted []string
+	var silent, empty, recovering, restarted []string
 	for _, name := range slices.Concat(s.peers, s.nodes) {
 		switch reply := s.current[name]; {
 		case reply == nil:
 			silent = append(silent, name)
+		case slices.Contains(s.peers, name) && reply.GetPosition().GetIndex() == 0:
+			empty = append(empty, name)
 		case reply.GetIsConfirmed():
 		case slices.Contains(s.peers, name):
 			recovering = append(recovering, name)
@@ -240,7 +250,8 @@ func (s *floorSearch) describeWait() string {
 		}
 	}
 	return fmt.Sprintf("a recovery floor from all orderers, from %d recovered ones, or from a majority and every node", s.countTolerated()+1) +
-		formatNames("no reply from", silent) + formatNames("also recovering:", recovering) + formatNames("restarted since the last leader:", restarted)
+		formatNames("no reply from", silent) + formatNames("empty:", empty) +
+		formatNames("also recovering:", recovering) + formatNames("restarted since the last leader:", restarted)
 }
 
 func formatNames(label string, names []string) string {

@@ -72,7 +72,7 @@ func TestEmptyDirectoriesStartNoChain(t *testing.T) {
 	c := newCluster(t, 1)
 	c.startMachines(c.listMachines()...)
 	c.requireNoLeader()
-	c.requireWaitingFor(c.orderers[0], "its disk is empty")
+	c.requireWaitingFor(c.orderers[0], "empty: orderer-2, orderer-3, orderer-4, orderer-5")
 }
 
 func TestWholeClusterRestarts(t *testing.T) {
