@@ -104,21 +104,9 @@ func (t *Tree) storeLevel(level int) {
 		nodes = append(nodes, make([]byte, size-len(nodes))...)
 		t.levels[level] = nodes
 	}
-	prefetchNodes(nodes, r.indexes)
 	for position, index := range r.indexes {
 		*getHash(nodes, index) = *getHash(r.hashes, uint32(position))
 	}
-}
-
-// prefetchNodes loads the cache line of each node and its sibling. The misses of loads overlap far more
-// than those of stores. It is not inlined, so the compiler cannot remove the loads.
-//
-//go:noinline
-func prefetchNodes(nodes []byte, indexes []uint32) (sum byte) {
-	for _, index := range indexes {
-		sum += nodes[int(index)*hashBytes]
-	}
-	return sum
 }
 
 func getHash(hashes []byte, index uint32) *Hash { return (*Hash)(hashes[int(index)*hashBytes:]) }

@@ -35,7 +35,8 @@ func newMerchantView(t testing.TB, fs vfs.FS, accountCount uint64, blockCount, w
 	builder := ledger.NewBuilder(state.Clone(), block.Hash{}, 1, 0, block.Hash{})
 	shardStore, err := store.Open(store.Options{
 		FS: fs, Directory: fs.PathJoin(t.TempDir(), "shard"), Loop: loop, Shard: 1, ShardCount: merchantShardCount,
-		LoadGenesis: func() (*ledger.State, error) { return state, nil },
+		LoadGenesis: func() (*ledger.State, error) { return state.Clone(), nil },
+		OnError:     func(err error) { panic(err) },
 	})
 	requireNoError(t, err)
 	results := make(chan error)
