@@ -62,10 +62,21 @@ func newSimulation(seed uint64, output io.Writer) *simulation {
 		network: scheduler.NewNetwork(), verifier: newCachingVerifier(), coverage: map[string]int{},
 		machineCounts: map[wire.Role]int{}, stopOperator: func() {},
 	}
-	s.logger, s.generator, s.genesis = s.newLogger(output), &generator{simulation: s}, s.newGenesis()
-	s.chainID, s.config = ordering.ComputeChainID(s.genesis), s.genesis.GetConfig()
+	s.logger, s.generator = s.newLogger(output), &generator{simulation: s}
+	s.createGenesis()
 	s.network.MaxLatency, s.network.Filter = s.maxLatency, s.observeMessage
 	return s
+}
+
+func (s *simulation) createGenesis() {
+	s.genesis = s.newGenesis()
+	s.chainID, s.config = ordering.ComputeChainID(s.genesis), s.genesis.GetConfig()
+}
+
+func (s *simulation) startMachines() {
+	s.orderers = s.addMachines(wire.RoleOrderer, nil, ordererCount)
+	s.nodes = s.addMachines(wire.RoleNode, nil, s.nodeCount)
+	s.provers = s.addMachines(wire.RoleProver, nil, s.proverCount)
 }
 
 func (s *simulation) failf(format string, arguments ...any) {
@@ -86,9 +97,7 @@ func (s *simulation) run() (err error) {
 		}
 	}()
 	s.logger.Debug(fmt.Sprintf("%+v", s.parameters))
-	s.orderers = s.addMachines(wire.RoleOrderer, nil, ordererCount)
-	s.nodes = s.addMachines(wire.RoleNode, nil, s.nodeCount)
-	s.provers = s.addMachines(wire.RoleProver, nil, s.proverCount)
+	s.startMachines()
 	s.startClients()
 	if s.DrawBool(0.8) {
 		s.requireRecovery()
