@@ -7,29 +7,37 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/prover"
 	"github.com/pollard-pay/pollard/internal/shard"
+	"github.com/pollard-pay/pollard/internal/wire"
 )
 
 // DefaultMinFreeBytes leaves room for the blocks in flight, and for snapshots and index merges in progress.
 const DefaultMinFreeBytes = 1 << 30
 
 const (
-	conditionInterval = 200 * time.Millisecond
+	diskCheckInterval = 200 * time.Millisecond
 	drainPollInterval = 20 * time.Millisecond
 )
 
-func (n *Node) getCondition() shard.NodeCondition {
-	return shard.NodeCondition{Stopping: n.stopping.Load(), DiskLow: n.diskLow.Load(), HasProver: n.hasProver.Load()}
+func (n *Node) getCondition(id block.ShardID, config *wire.Config) shard.NodeCondition {
+	statuses := n.dispatcher.Status().Provers
+	hasProver := slices.ContainsFunc(config.GetProvers(), func(candidate *wire.ProverConfig) bool {
+		return candidate.ServesShard(uint32(id)) && slices.ContainsFunc(statuses, func(status prover.ProverStatus) bool {
+			return status.Reachable && status.Name == candidate.GetName()
+		})
+	})
+	return shard.NodeCondition{Stopping: n.stopping.Load(), DiskLow: n.diskLow.Load(), HasProver: hasProver}
 }
 
-// monitorCondition keeps the values of getCondition current.
-func (n *Node) monitorCondition() {
+// monitorDisk keeps diskLow current.
+func (n *Node) monitorDisk() {
 	factory := promauto.With(n.options.Metrics)
 	freeBytes := factory.NewGauge(prometheus.GaugeOpts{Name: "pollard_node_disk_free_bytes", Help: "Free space on the data directory's file system."})
 	totalBytes := factory.NewGauge(prometheus.GaugeOpts{Name: "pollard_node_disk_total_bytes", Help: "Size of the data directory's file system."})
 	var measure func()
 	measure = func() {
-		n.hasProver.Store(n.dispatcher.Status().ReachableProvers > 0)
 		n.loop.Go(func() {
 			usage, err := n.options.FS.GetDiskUsage(n.options.Directory)
 			if err != nil {
@@ -42,7 +50,7 @@ func (n *Node) monitorCondition() {
 				n.options.Logger.Error("the disk is nearly full; this node's shards hand over or refuse new operations",
 					"free_bytes", usage.AvailBytes, "min_free_bytes", n.options.MinFreeBytes)
 			}
-		}, func() { n.loop.AfterFunc(conditionInterval, measure) })
+		}, func() { n.loop.AfterFunc(diskCheckInterval, measure) })
 	}
 	n.loop.Post(measure)
 }

@@ -57,7 +57,7 @@ type Node struct {
 	newestUpdate *linkedUpdate
 	surveys      map[uint64]*survey
 
-	stopping, diskLow, hasProver atomic.Bool
+	stopping, diskLow atomic.Bool
 }
 
 // New starts a node. Its replicas open in the background once the node has reached an orderer.
@@ -88,7 +88,7 @@ func New(options Options) (*Node, error) {
 	for index := range options.Genesis.GetShardCount() {
 		n.hosts = append(n.hosts, newHost(n, block.ShardID(index)))
 	}
-	n.monitorCondition()
+	n.monitorDisk()
 	n.follower.Start()
 	return n, nil
 }

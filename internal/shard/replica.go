@@ -43,8 +43,9 @@ type Tuning struct {
 // NodeCondition is what a replica needs to know about the node that hosts it.
 type NodeCondition struct {
 	// Stopping is set once the process has been asked to exit.
-	Stopping  bool
-	DiskLow   bool
+	Stopping bool
+	DiskLow  bool
+	// HasProver means that the node reaches a prover that serves the shard.
 	HasProver bool
 }
 
@@ -64,7 +65,7 @@ type Options struct {
 	// even if the replica was removed and created again in between.
 	TakeEpoch func(block.Epoch) bool
 	// GetCondition is called on every tick.
-	GetCondition func() NodeCondition
+	GetCondition func(block.ShardID, *wire.Config) NodeCondition
 	Logger       *slog.Logger
 	Metrics      *Metrics
 	Tuning       Tuning
@@ -197,7 +198,7 @@ func (r *Replica) tick() {
 		return
 	}
 	r.ticks++
-	r.condition = r.GetCondition()
+	r.condition = r.GetCondition(r.Shard, r.view.Config)
 	r.measureHealth()
 	r.advanceStore()
 	r.tickCheckpoints()
