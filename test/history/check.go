@@ -1,0 +1,164 @@
+package history
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sort"
+	"strings"
+	"time"
+
+	api "github.com/pollard-pay/pollard/api/pollard/v1"
+)
+
+// Rule names a guarantee that a record can violate.
+type Rule string
+
+// The rules. docs/guarantees.md maps the promises to them.
+const (
+	RuleFinality        Rule = "finality"        // An outcome is in the chain, at its receipt's height, permanently.
+	RuleChain           Rule = "chain"           // All readers see one sequence of blocks, each extending its shard.
+	RuleBalance         Rule = "balance"         // A read at a height equals the model at that height.
+	RuleSupply          Rule = "supply"          // All balances sum to the supply.
+	RuleRealTime        Rule = "real-time"       // A call reflects all that any client knew before it started.
+	RuleLinearizability Rule = "linearizability" // Porcupine finds an order, without using heights or the feed.
+	RuleAcceptance      Rule = "acceptance"      // A pending receipt is ordered as given, or reported dropped and never ordered.
+	RuleIdentity        Rule = "identity"        // An ID runs once, with the fields of a request that was sent.
+	RuleRefusal         Rule = "refusal"         // A refusal or an error has a cause, and a refusal has no effect.
+	RuleExecution       Rule = "execution"       // Each success and each rejection follows from the model's state.
+	RuleBatchOrder      Rule = "batch-order"     // One payer's operations in a batch run in request order.
+	RuleProtocol        Rule = "protocol"        // A response has the elements of its request.
+	RuleAccountCreation Rule = "account-creation"
+	RuleStatement       Rule = "statement"
+	RuleFeed            Rule = "feed"
+)
+
+const maxPrintedViolations = 3
+
+// Verdict is the result of Check.
+type Verdict struct {
+	Violations map[Rule][]string
+	// Counts shows what the record exercised: by group, the number of each kind of call, receipt and event.
+	Counts map[string]map[string]int
+}
+
+func (v *Verdict) String() string {
+	var text strings.Builder
+	for _, group := range slices.Sorted(maps.Keys(v.Counts)) {
+		fmt.Fprintf(&text, "%s: %s\n", group, strings.TrimPrefix(fmt.Sprint(v.Counts[group]), "map"))
+	}
+	for _, rule := range slices.Sorted(maps.Keys(v.Violations)) {
+		examples := v.Violations[rule]
+		fmt.Fprintf(&text, "FAIL: %d violations of rule %s\n  %s\n", len(examples), rule, strings.Join(examples[:min(len(examples), maxPrintedViolations)], "\n  "))
+	}
+	if len(v.Violations) == 0 {
+		text.WriteString("PASS: 0 violations\n")
+	}
+	return text.String()
+}
+
+func (v *Verdict) reportViolation(rule Rule, format string, arguments ...any) {
+	v.Violations[rule] = append(v.Violations[rule], fmt.Sprintf(format, arguments...))
+}
+
+func (v *Verdict) incrementCount(group, name string) {
+	if v.Counts[group] == nil {
+		v.Counts[group] = map[string]int{}
+	}
+	v.Counts[group][name]++
+}
+
+// checker takes the reference blocks and feed as the cluster's claim of what happened. It verifies the claim
+// against the requests and the model, and then every response against the claim.
+type checker struct {
+	*Verdict
+	record *Record
+	// knownHeights[i] is the greatest height in the responses of record.Calls[:i].
+	knownHeights []uint64
+	blocks       map[uint64]*api.Block
+	events       []*api.TransferEvent
+	outcomes     map[operationKey]*api.TransferEvent
+	batches      [][]*submission
+	submissions  map[operationKey][]*submission
+	model        *model
+}
+
+// Check verifies a complete record.
+func Check(record *Record) *Verdict {
+	c := &checker{
+		Verdict:     &Verdict{Violations: map[Rule][]string{}, Counts: map[string]map[string]int{}},
+		record:      record,
+		blocks:      map[uint64]*api.Block{},
+		outcomes:    map[operationKey]*api.TransferEvent{},
+		submissions: map[operationKey][]*submission{},
+		model:       newModel(record),
+	}
+	c.indexCalls()
+	c.indexSubmissions()
+	c.checkBlocks()
+	c.checkFeed()
+	if len(c.events) == 0 || c.events[len(c.events)-1].Height < record.ClosingHeight {
+		c.reportViolation(RuleFeed, "the record is incomplete: its reference feed does not reach the closing transfer")
+		return c.Verdict
+	}
+	c.replayEvents()
+	c.checkSubmissions()
+	c.checkLookups()
+	c.checkCreations()
+	c.checkBalances()
+	c.checkSupply()
+	c.checkStatements()
+	c.checkLinearizability()
+	return c.Verdict
+}
+
+func (c *checker) indexCalls() {
+	height := c.record.OpeningHeight
+	c.knownHeights = []uint64{height}
+	for _, call := range c.record.Calls {
+		height = max(height, getResponseHeight(call))
+		c.knownHeights = append(c.knownHeights, height)
+		switch call.ErrorCode {
+		case "":
+			c.incrementCount("responses", strings.TrimSuffix(string(call.Request.ProtoReflect().Descriptor().Name()), "Request"))
+		case "invalid_argument", "out_of_range", "not_found", "unauthenticated", "permission_denied", "failed_precondition":
+			// The workload's requests are valid, and name only accounts, heights and cursors that a response has shown.
+			c.reportViolation(RuleRefusal, "%v: a valid request failed permanently: %s", call, call.Error)
+		default:
+			c.incrementCount("errors", call.ErrorCode)
+		}
+	}
+}
+
+// getResponseHeight returns the greatest height that a response shows to be ordered.
+func getResponseHeight(call *Call) (height uint64) {
+	switch response := call.Response.Message.(type) {
+	case *api.ListBlocksResponse:
+		return max(response.Height, getMaxHeight(response.Blocks))
+	case *api.WatchTransfersResponse:
+		return getMaxHeight(response.Events)
+	case *api.SubmitTransfersResponse:
+		for _, batch := range response.Batches {
+			height = max(height, getMaxHeight(batch.Receipts))
+		}
+	case receiptList:
+		return getMaxHeight(response.GetReceipts())
+	case heightGetter:
+		return response.GetHeight()
+	}
+	return height
+}
+
+type heightGetter interface{ GetHeight() uint64 }
+
+func getMaxHeight[T heightGetter](elements []T) (height uint64) {
+	for _, element := range elements {
+		height = max(height, element.GetHeight())
+	}
+	return height
+}
+
+// getKnownHeight returns the greatest height that any client had received before start.
+func (c *checker) getKnownHeight(start time.Duration) uint64 {
+	return c.knownHeights[sort.Search(len(c.record.Calls), func(index int) bool { return c.record.Calls[index].End >= start })]
+}

@@ -1,0 +1,87 @@
+package history
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	api "github.com/pollard-pay/pollard/api/pollard/v1"
+)
+
+func (c *checker) checkBalances() {
+	type accountAtHeight struct{ account, height uint64 }
+	firstIncoming := map[accountAtHeight]uint64{}
+	for call, response := range selectResponses[*api.GetAccountsResponse](c.record) {
+		request := call.Request.Message.(*api.GetAccountsRequest)
+		if request.Height == nil && request.MinHeight == nil {
+			c.checkFreshness(call, response.Height)
+		} else if response.Height < request.GetMinHeight() || request.Height != nil && response.Height != *request.Height {
+			c.reportViolation(RuleProtocol, "%v: request {%v} is answered at height %d", call, request, response.Height)
+		}
+		if response.Height > c.record.ClosingHeight {
+			c.reportViolation(RuleChain, "%v: height %d exceeds the closing height %d", call, response.Height, c.record.ClosingHeight)
+		}
+		if !c.checkLength(call, len(response.Accounts), len(request.Ids)) {
+			continue
+		}
+		for index, account := range response.Accounts {
+			key := accountAtHeight{request.Ids[index], response.Height}
+			if _, ok := firstIncoming[key]; !ok {
+				firstIncoming[key] = account.Incoming
+			}
+			version := c.model.getVersion(key.account, key.height)
+			expected := &api.Account{
+				Id: key.account, Balance: uint64(version.balance), Held: uint64(version.held), Available: uint64(version.balance - version.held),
+				Frozen: version.isFrozen, Incoming: firstIncoming[key],
+			}
+			if !proto.Equal(account, expected) {
+				c.reportViolation(RuleBalance, "%v: account {%v} at height %d, expected {%v}", call, account, key.height, expected)
+			} else if !c.model.isValidIncoming(key.account, key.height, int64(account.Incoming)) {
+				c.reportViolation(RuleBalance, "%v: incoming of account {%v} at height %d is no sum of its newest cross-shard credits", call, account, key.height)
+			}
+		}
+	}
+}
+
+func (c *checker) checkFreshness(call *Call, height uint64) {
+	if knownHeight := c.getKnownHeight(call.Start); height < knownHeight {
+		c.reportViolation(RuleRealTime, "%v: the read is at height %d, but height %d was known before it started", call, height, knownHeight)
+	}
+}
+
+func (c *checker) checkSupply() {
+	for call, response := range selectResponses[*api.ExportAccountsResponse](c.record) {
+		if call.BalanceSum != c.record.Supply {
+			c.reportViolation(RuleSupply, "%v: the balances at height %d sum to %d, expected %d", call, response.Height, call.BalanceSum, c.record.Supply)
+		}
+	}
+}
+
+func (c *checker) checkStatements() {
+	type pageKey struct {
+		account, fromHeight uint64
+		isDescending        bool
+		token               string
+	}
+	remainders := map[pageKey][]*api.Entry{}
+	for call, response := range selectResponses[*api.ListEntriesResponse](c.record) {
+		request := call.Request.Message.(*api.ListEntriesRequest)
+		key := pageKey{request.Account, request.FromHeight, request.Descending, request.PageToken}
+		expected := remainders[key]
+		if request.PageToken == "" {
+			c.checkFreshness(call, response.Height)
+			expected = slices.Clone(c.model.listEntries(request.Account, request.FromHeight, response.Height))
+			if request.Descending {
+				slices.Reverse(expected)
+			}
+		}
+		count := min(len(response.Entries), len(expected))
+		if !slices.EqualFunc(response.Entries, expected[:count], func(first, second *api.Entry) bool { return proto.Equal(first, second) }) {
+			c.reportViolation(RuleStatement, "%v: request {%v} has the entries %v, expected %v", call, request, response.Entries, expected[:count])
+		} else if response.NextPageToken == "" && count < len(expected) {
+			c.reportViolation(RuleStatement, "%v: the last page of request {%v} omits {%v}", call, request, expected[count])
+		}
+		key.token = response.NextPageToken
+		remainders[key] = expected[count:]
+	}
+}

@@ -1,0 +1,205 @@
+package history
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	api "github.com/pollard-pay/pollard/api/pollard/v1"
+)
+
+// accountVersion is an account's state after an event at height. Amounts are signed, so an overdraft shows.
+type accountVersion struct {
+	height        uint64
+	balance, held int64
+	isFrozen      bool
+}
+
+// paymentKey identifies what one payment paid to one account.
+type paymentKey struct {
+	payment operationKey
+	payee   uint64
+}
+
+// model implements the rules of docs/api.md for the workload's accounts.
+type model struct {
+	shardCount  uint64
+	versions    map[uint64][]accountVersion
+	entries     map[uint64][]*api.Entry
+	openHolds   map[operationKey]*api.Transfer
+	holdEndings map[operationKey]*api.TransferEvent
+	refundable  map[paymentKey]int64
+}
+
+func newModel(record *Record) *model {
+	m := &model{
+		shardCount: record.ShardCount, versions: map[uint64][]accountVersion{}, entries: map[uint64][]*api.Entry{},
+		openHolds: map[operationKey]*api.Transfer{}, holdEndings: map[operationKey]*api.TransferEvent{}, refundable: map[paymentKey]int64{},
+	}
+	for _, account := range record.Accounts {
+		m.addVersion(account, record.OpeningHeight).balance = openingBalance
+	}
+	return m
+}
+
+// getVersion returns an account's state at height. An account without events is empty.
+func (m *model) getVersion(account, height uint64) accountVersion {
+	versions := m.versions[account]
+	if count := sort.Search(len(versions), func(index int) bool { return versions[index].height > height }); count > 0 {
+		return versions[count-1]
+	}
+	return accountVersion{}
+}
+
+func (m *model) addVersion(account, height uint64) *accountVersion {
+	version := m.getVersion(account, height)
+	version.height = height
+	m.versions[account] = append(m.versions[account], version)
+	return &m.versions[account][len(m.versions[account])-1]
+}
+
+// listEntries returns an account's entries from fromHeight to toHeight, inclusive.
+func (m *model) listEntries(account, fromHeight, toHeight uint64) []*api.Entry {
+	entries := m.entries[account]
+	entries = entries[:sort.Search(len(entries), func(index int) bool { return entries[index].Height > toHeight })]
+	return entries[sort.Search(len(entries), func(index int) bool { return entries[index].Height >= fromHeight }):]
+}
+
+// getIncomingAmount returns the amount of an entry that another shard sent, and 0 for any other entry.
+func (m *model) getIncomingAmount(account uint64, entry *api.Entry) int64 {
+	if entry.From%m.shardCount == account%m.shardCount {
+		return 0
+	}
+	return entry.Amount
+}
+
+// isValidIncoming reports whether incoming is the sum of the account's newest cross-shard credits at height.
+func (m *model) isValidIncoming(account, height uint64, incoming int64) bool {
+	for _, entry := range slices.Backward(m.listEntries(account, 0, height)) {
+		if incoming <= 0 {
+			break
+		}
+		incoming -= m.getIncomingAmount(account, entry)
+	}
+	return incoming == 0
+}
+
+func listCredits(transfer *api.Transfer) []*api.Credit {
+	if transfer.Kind == api.Kind_KIND_SPLIT {
+		return transfer.Credits
+	}
+	return []*api.Credit{{To: transfer.To, Amount: transfer.Amount}}
+}
+
+func isExpired(transfer *api.Transfer, executedAt time.Time) bool {
+	return transfer.ExpiresAt != nil && !executedAt.Before(transfer.ExpiresAt.AsTime())
+}
+
+// listRejections returns every reason that applies to request. The API defines no precedence among them.
+func (m *model) listRejections(request *api.Transfer, payer accountVersion, executedAt time.Time) (reasons []string) {
+	addReason := func(reason string, applies bool) {
+		if applies {
+			reasons = append(reasons, reason)
+		}
+	}
+	needsFunds := slices.Contains([]api.Kind{api.Kind_KIND_TRANSFER, api.Kind_KIND_SPLIT, api.Kind_KIND_HOLD, api.Kind_KIND_REFUND}, request.Kind)
+	addReason("cancelled", request.Kind == api.Kind_KIND_CANCEL)
+	addReason("expired", isExpired(request, executedAt))
+	addReason("account_frozen", payer.isFrozen && (needsFunds || request.Kind == api.Kind_KIND_CAPTURE))
+	addReason("insufficient_funds", needsFunds && int64(request.Amount) > payer.balance-payer.held)
+	if request.HoldId != "" {
+		hold := m.openHolds[operationKey{request.From, request.HoldId}]
+		addReason("hold_not_open", hold == nil || isExpired(hold, executedAt))
+		addReason("exceeds_hold", hold != nil && request.Amount > hold.Amount)
+	}
+	if request.Kind == api.Kind_KIND_REFUND {
+		refundable, exists := m.refundable[getRefundedPayment(request)]
+		addReason("payment_not_found", !exists)
+		addReason("exceeds_payment", exists && int64(request.Amount) > refundable)
+	}
+	return reasons
+}
+
+func getRefundedPayment(refund *api.Transfer) paymentKey {
+	return paymentKey{operationKey{refund.To, refund.PaymentId}, refund.From}
+}
+
+// applyEvent verifies the outcome of request and applies it even if it is wrong, so that one fault is one
+// violation. knownHeight was known to be ordered before the request was sent: a rejection must count every
+// credit up to that height, and may miss later ones from other shards.
+func (m *model) applyEvent(event *api.TransferEvent, request *api.Transfer, executedAt time.Time, knownHeight uint64) (err error) {
+	payer := m.getVersion(request.From, event.Height)
+	if event.Status != api.Status_STATUS_FINAL {
+		for _, entry := range m.listEntries(request.From, knownHeight+1, event.Height) {
+			payer.balance -= m.getIncomingAmount(request.From, entry)
+		}
+		if reasons := m.listRejections(request, payer, executedAt); !slices.Contains(reasons, event.Reason) {
+			return fmt.Errorf("the valid rejections are %v; with the credits up to height %d the payer is %+v", reasons, knownHeight, payer)
+		}
+		return nil
+	}
+	if reasons := m.listRejections(request, payer, executedAt); len(reasons) > 0 {
+		err = fmt.Errorf("expected a rejection with one of %v; the payer is %+v", reasons, payer)
+	}
+	switch request.Kind {
+	case api.Kind_KIND_FREEZE, api.Kind_KIND_UNFREEZE:
+		m.addVersion(request.From, event.Height).isFrozen = request.Kind == api.Kind_KIND_FREEZE
+	case api.Kind_KIND_HOLD:
+		m.openHolds[getKey(request)] = request
+		m.addVersion(request.From, event.Height).held += int64(request.Amount)
+	case api.Kind_KIND_VOID:
+		return cmp.Or(err, m.endHold(event, 0))
+	case api.Kind_KIND_CAPTURE:
+		m.moveMoney(event)
+		return cmp.Or(err, m.endHold(event, request.Amount))
+	default:
+		m.moveMoney(event)
+	}
+	return err
+}
+
+func (m *model) expireHold(event *api.TransferEvent, executedAt time.Time) (err error) {
+	if hold := m.openHolds[operationKey{event.Transfer.From, event.Transfer.HoldId}]; hold != nil && !isExpired(hold, executedAt) {
+		err = fmt.Errorf("hold {%v} has not expired at %v", hold, executedAt)
+	}
+	return cmp.Or(err, m.endHold(event, 0))
+}
+
+// endHold releases a hold. requestedAmount is 0 for the whole hold.
+func (m *model) endHold(event *api.TransferEvent, requestedAmount uint64) error {
+	key := operationKey{event.Transfer.From, event.Transfer.HoldId}
+	hold := m.openHolds[key]
+	if hold == nil {
+		return fmt.Errorf("the hold is not open; its ending is {%v}", m.holdEndings[key])
+	}
+	delete(m.openHolds, key)
+	m.holdEndings[key] = event
+	m.addVersion(hold.From, event.Height).held -= int64(hold.Amount)
+	if event.Transfer.To != hold.To || event.Transfer.Amount != cmp.Or(requestedAmount, hold.Amount) {
+		return fmt.Errorf("the payee or the amount does not follow from hold {%v}", hold)
+	}
+	return nil
+}
+
+func (m *model) moveMoney(event *api.TransferEvent) {
+	transfer := event.Transfer
+	addEntry := func(account, counterparty uint64, amount int64) {
+		version := m.addVersion(account, event.Height)
+		version.balance += amount
+		m.entries[account] = append(m.entries[account], &api.Entry{
+			Height: event.Height, Time: event.Time, Id: transfer.Id, From: transfer.From, Kind: transfer.Kind,
+			Counterparty: counterparty, Amount: amount, Balance: uint64(version.balance), Reference: transfer.Reference,
+		})
+	}
+	for _, credit := range listCredits(transfer) {
+		addEntry(transfer.From, credit.To, -int64(credit.Amount))
+		addEntry(credit.To, transfer.From, int64(credit.Amount))
+		if transfer.Kind == api.Kind_KIND_REFUND {
+			m.refundable[getRefundedPayment(transfer)] -= int64(credit.Amount)
+		} else {
+			m.refundable[paymentKey{getKey(transfer), credit.To}] += int64(credit.Amount)
+		}
+	}
+}

@@ -1,0 +1,148 @@
+package history
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
+)
+
+const (
+	// connectionTimeout bounds a dial and a ping, so that a connection to a host without power is replaced.
+	connectionTimeout = 5 * time.Second
+	// attemptTimeout bounds one attempt of a call that is retried.
+	attemptTimeout = 6 * time.Second
+	retryInterval  = 100 * time.Millisecond
+	maxMessageSize = 64 << 20
+)
+
+type service = pollardv1connect.LedgerServiceClient
+
+// Config is the content of client.json. The token needs the admin scope.
+type Config struct {
+	Endpoints     []string `json:"endpoints"`
+	Token         string   `json:"token"`
+	CACertificate string   `json:"ca_certificate"`
+}
+
+// LoadConfig reads a client.json.
+func LoadConfig(path string) (config Config, err error) {
+	content, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(content, &config)
+	}
+	if err != nil {
+		return config, fmt.Errorf("client config %q: %w", path, err)
+	}
+	return config, nil
+}
+
+type tokenClient struct {
+	*http.Client
+	token string
+}
+
+func (c tokenClient) Do(request *http.Request) (*http.Response, error) {
+	request.Header.Set("Authorization", "Bearer "+c.token)
+	return c.Client.Do(request)
+}
+
+// recorder has one generated client per node, and appends their calls to a Record.
+type recorder struct {
+	httpClient *http.Client
+	nodes      []service
+	callsMutex sync.Mutex
+	record     *Record
+}
+
+func newRecorder(config Config) (*recorder, error) {
+	if len(config.Endpoints) == 0 {
+		return nil, errors.New("client config: endpoints is empty")
+	}
+	transport := &http.Transport{
+		Protocols:           new(http.Protocols),
+		DialContext:         (&net.Dialer{Timeout: connectionTimeout}).DialContext,
+		TLSHandshakeTimeout: connectionTimeout,
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: connectionTimeout, PingTimeout: connectionTimeout},
+	}
+	transport.Protocols.SetHTTP2(true)
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	if config.CACertificate != "" {
+		transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool()}
+		if !transport.TLSClientConfig.RootCAs.AppendCertsFromPEM([]byte(config.CACertificate)) {
+			return nil, errors.New("client config: ca_certificate has no PEM certificate")
+		}
+	}
+	r := &recorder{httpClient: &http.Client{Transport: transport}, record: &Record{FormatVersion: recordFormatVersion, StartedAt: time.Now()}}
+	for _, endpoint := range config.Endpoints {
+		connection := connecthttp.NewTransport(tokenClient{r.httpClient, config.Token}, endpoint, connecthttp.WithGRPC(), connecthttp.WithReadMaxBytes(maxMessageSize))
+		r.nodes = append(r.nodes, pollardv1connect.NewLedgerServiceClient(connect.NewClient(connection)))
+	}
+	return r, nil
+}
+
+// GetTime returns the current time on the scale of Call.Start.
+func (r *recorder) GetTime() time.Duration { return time.Since(r.record.StartedAt) }
+
+// GetClient returns the client of an endpoint. Calls through it are not recorded.
+func (r *recorder) GetClient(node int) pollardv1connect.LedgerServiceClient { return r.nodes[node] }
+
+func (r *recorder) drawNode() int { return rand.IntN(len(r.nodes)) }
+
+func (r *recorder) beginCall(node int, request proto.Message) Call {
+	return Call{Node: node, Start: r.GetTime(), Request: Message{request}}
+}
+
+func (r *recorder) endCall(call Call, response proto.Message, err error) {
+	if err != nil {
+		call.ErrorCode, call.Error = connect.CodeOf(err).String(), err.Error()
+	} else {
+		call.Response = Message{response}
+	}
+	r.callsMutex.Lock()
+	defer r.callsMutex.Unlock()
+	call.End = r.GetTime()
+	r.record.Calls = append(r.record.Calls, &call)
+}
+
+// callUnary makes one attempt and records it.
+func callUnary[Request, Response proto.Message](ctx context.Context, r *recorder, node int,
+	method func(service, context.Context, Request) (Response, error), request Request,
+) (Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	call := r.beginCall(node, request)
+	response, err := method(r.nodes[node], ctx, request)
+	r.endCall(call, response, err)
+	return response, err
+}
+
+// retryOnAnyNode calls attempt with random nodes until it succeeds or ctx ends.
+func (r *recorder) retryOnAnyNode(ctx context.Context, attempt func(node int) error) error {
+	var lastError error
+	for ctx.Err() == nil {
+		err := attempt(r.drawNode())
+		if err == nil {
+			return nil
+		}
+		if lastError == nil || ctx.Err() == nil {
+			lastError = err
+		}
+		time.Sleep(retryInterval)
+	}
+	return errors.Join(ctx.Err(), lastError)
+}

@@ -1,0 +1,204 @@
+package history
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	api "github.com/pollard-pay/pollard/api/pollard/v1"
+)
+
+const (
+	// openingBalance and maxAmount keep the balances near zero, so that debits race for the same money.
+	openingBalance = 100
+	maxAmount      = 70
+	// maxShards bounds the shards that have accounts of the workload.
+	maxShards        = 16
+	accountsPerShard = 3
+	// minClientCount is the least number of writers, and of readers. Each calls one node only, so that an
+	// unresponsive node neither stalls the others nor loses its clients.
+	minClientCount = 12
+	// Porcupine's search is exponential in the number of concurrent calls on a pair.
+	writersPerPair = 3
+	readersPerPair = 2
+	// recentCount is the number of newest operations that are resent, looked up, refunded or captured.
+	recentCount = 96
+	// maxSampledExportAccounts is the size above which the supply is summed only once, at the end.
+	maxSampledExportAccounts = 100_000
+	maxCallInterval          = 80 * time.Millisecond
+	maxExportInterval        = time.Second
+)
+
+// callTimeouts has values below and above the time to finality, so that calls end with every status.
+var callTimeouts = []time.Duration{400 * time.Millisecond, time.Second, 3 * time.Second}
+
+// Workload is a set of concurrent clients. It draws from an unseeded source, because the timing of real
+// processes is not repeatable anyway: the Record is the evidence of a failure.
+type Workload struct {
+	*recorder
+	// accounts is Record.Accounts without Record.Pairs.
+	accounts []uint64
+	clients  sync.WaitGroup
+	cancel   context.CancelFunc
+	// feedCursor belongs to the client that follows the feed.
+	feedCursor string
+
+	mutex sync.Mutex
+	// height is the greatest height in any response.
+	height                uint64
+	sent, payments, holds []*api.Transfer
+	creations             []*api.NewAccount
+	// epochs has every submitted key, with the epoch of its newest pending receipt or 0.
+	epochs map[operationKey]uint64
+	// progress has, by shard, the greatest start time of a new operation that is known to be ordered.
+	progress  map[uint32]time.Duration
+	createdAt map[operationKey]time.Duration
+}
+
+// Start creates the workload's accounts, funds them from fundingAccount and starts the clients. ctx bounds
+// only that preparation.
+func Start(ctx context.Context, config Config, fundingAccount uint64) (*Workload, error) {
+	r, err := newRecorder(config)
+	if err != nil {
+		return nil, err
+	}
+	w := &Workload{recorder: r, epochs: map[operationKey]uint64{}, progress: map[uint32]time.Duration{}, createdAt: map[operationKey]time.Duration{}}
+	var status *api.GetStatusResponse
+	if err := w.retryOnAnyNode(ctx, func(node int) (err error) {
+		status, err = callUnary(ctx, r, node, service.GetStatus, &api.GetStatusRequest{})
+		return err
+	}); err != nil {
+		return nil, fmt.Errorf("read the status: %w", err)
+	}
+	w.record.ShardCount, w.record.Supply = uint64(len(status.Shards)), status.Supply
+	if err := w.openAccounts(ctx); err != nil {
+		return nil, fmt.Errorf("create the accounts: %w", err)
+	}
+	if err := w.fundAccounts(ctx, fundingAccount); err != nil {
+		return nil, fmt.Errorf("pay from funding account %d: %w", fundingAccount, err)
+	}
+	w.record.Calls = nil
+	clear(w.epochs)
+	w.startClients(status.AccountCount <= maxSampledExportAccounts)
+	return w, nil
+}
+
+func (w *Workload) openAccounts(ctx context.Context) error {
+	shardCount := uint32(min(w.record.ShardCount, maxShards))
+	// The first four accounts are a pair on one shard and a pair on two.
+	shards := []uint32{0, 0, 1 % shardCount, 2 % shardCount}
+	for index := range shardCount * accountsPerShard {
+		shards = append(shards, index%shardCount)
+		w.progress[index%shardCount] = 0
+	}
+	request := &api.CreateAccountsRequest{}
+	for _, shard := range shards {
+		request.Accounts = append(request.Accounts, newAccountRequest(shard))
+	}
+	return w.retryOnAnyNode(ctx, func(node int) error {
+		ids, err := w.createAllAccounts(ctx, node, request)
+		if err == nil {
+			w.record.Accounts, w.record.Pairs, w.accounts = ids, [][2]uint64{{ids[0], ids[1]}, {ids[2], ids[3]}}, ids[4:]
+		}
+		return err
+	})
+}
+
+func (w *Workload) fundAccounts(ctx context.Context, fundingAccount uint64) error {
+	split := &api.Transfer{Id: newID(), From: fundingAccount}
+	for _, account := range w.record.Accounts {
+		split.Credits = append(split.Credits, &api.Credit{To: account, Amount: openingBalance})
+	}
+	receipt, err := w.resendUntilOrdered(ctx, split)
+	if err != nil {
+		return err
+	}
+	if receipt.Status != api.Status_STATUS_FINAL {
+		return fmt.Errorf("the receipt is {%v}, expected STATUS_FINAL", receipt)
+	}
+	err = w.settleAccounts(ctx)
+	w.record.OpeningHeight = w.height
+	return err
+}
+
+func (w *Workload) startClients(samplesSupply bool) {
+	var ctx context.Context
+	ctx, w.cancel = context.WithCancel(context.Background())
+	startClient := func(maxInterval time.Duration, step func(ctx context.Context)) {
+		w.clients.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(rand.N(maxInterval)) {
+				stepContext, cancel := context.WithTimeout(ctx, drawElement(callTimeouts))
+				step(stepContext)
+				cancel()
+			}
+		})
+	}
+	for index := range max(minClientCount, len(w.nodes)) {
+		node := index % len(w.nodes)
+		startClient(maxCallInterval, func(ctx context.Context) { w.runWrite(ctx, node) })
+		startClient(maxCallInterval, func(ctx context.Context) { w.runRead(ctx, node) })
+	}
+	for _, pair := range w.record.Pairs {
+		for range writersPerPair {
+			startClient(maxCallInterval, func(context.Context) {
+				payer := rand.IntN(2)
+				_, _ = w.resendUntilOrdered(ctx, &api.Transfer{Id: newID(), From: pair[payer], To: pair[1-payer], Amount: drawAmount()})
+			})
+		}
+		for range readersPerPair {
+			startClient(maxCallInterval, func(ctx context.Context) {
+				_, _ = w.getAccounts(ctx, w.drawNode(), &api.GetAccountsRequest{Ids: pair[:]})
+			})
+		}
+	}
+	startClient(maxCallInterval, func(ctx context.Context) { _ = w.followFeed(ctx, w.drawNode(), &w.feedCursor, false) })
+	if samplesSupply {
+		startClient(maxExportInterval, func(ctx context.Context) { _ = w.sumBalances(ctx, w.drawNode(), w.drawHeight()) })
+	}
+}
+
+// Stop cancels the open calls and waits for the clients. It may be called repeatedly.
+func (w *Workload) Stop() {
+	w.cancel()
+	w.clients.Wait()
+	w.httpClient.CloseIdleConnections()
+}
+
+// ListStalledShards returns the workload's shards on which no operation that was first sent after since is
+// known to be ordered.
+func (w *Workload) ListStalledShards(since time.Duration) (shards []uint32) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for shard, start := range w.progress {
+		if start <= since {
+			shards = append(shards, shard)
+		}
+	}
+	slices.Sort(shards)
+	return shards
+}
+
+// drawHeight returns a height that is known to be ordered: the newest, a recent one or any.
+func (w *Workload) drawHeight() uint64 {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	span := w.height - w.record.OpeningHeight
+	return w.height - rand.N(1+min(span, drawElement([]uint64{0, 10, span})))
+}
+
+// drawRecent returns one of the newest elements of a list that w.mutex guards, or nil.
+func drawRecent[T any](w *Workload, list *[]*T) *T {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if len(*list) == 0 {
+		return nil
+	}
+	return drawElement((*list)[max(0, len(*list)-1-rand.IntN(recentCount)):])
+}
+
+func drawElement[T any](list []T) T { return list[rand.IntN(len(list))] }
+
+func drawAmount() uint64 { return 1 + rand.Uint64N(maxAmount) }

@@ -1,0 +1,254 @@
+package history
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/google/uuid"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	api "github.com/pollard-pay/pollard/api/pollard/v1"
+)
+
+const (
+	maxBatchSize    = 12
+	maxSplitCredits = 4
+	maxHoldDuration = 3 * time.Second
+)
+
+// runWrite makes one random submission. Failures are in the record, so it returns none.
+func (w *Workload) runWrite(ctx context.Context, node int) {
+	wait := drawElement([]api.Wait{api.Wait_WAIT_FINAL, api.Wait_WAIT_ACCEPTED, api.Wait_WAIT_ACCEPTED})
+	switch percentile := rand.IntN(100); {
+	case percentile < 55:
+		_, _ = w.createTransfers(ctx, node, wait, w.drawBatch()...)
+	case percentile < 75:
+		w.submitOnStream(ctx, node, w.drawBatch())
+	case percentile < 85:
+		w.spendAfterRead(ctx, node, wait)
+	case percentile < 91:
+		w.cancelTransfer(ctx, node, wait)
+	case percentile < 96:
+		w.changeFreeze(ctx, node, wait)
+	default:
+		w.createAccount(ctx, node)
+	}
+}
+
+// newID returns a time-ordered or a random UUID, which the ledger indexes differently.
+func newID() string {
+	if rand.IntN(2) == 0 {
+		return uuid.NewString()
+	}
+	return uuid.Must(uuid.NewV7()).String()
+}
+
+func newAccountRequest(shard uint32) *api.NewAccount {
+	return &api.NewAccount{Id: newID(), Placement: &api.NewAccount_Shard{Shard: shard}}
+}
+
+func newExpiry(delay time.Duration) *timestamppb.Timestamp {
+	return timestamppb.New(time.Now().Add(delay).Truncate(time.Microsecond))
+}
+
+// drawBatch returns new operations, resends and conflicts.
+func (w *Workload) drawBatch() (batch []*api.Transfer) {
+	for range 1 + rand.IntN(maxBatchSize) {
+		transfer := drawRecent(w, &w.sent)
+		switch percentile := rand.IntN(100); {
+		case transfer == nil || percentile < 75:
+			transfer = w.registerTransfer(w.drawTransfer())
+		case percentile < 80:
+			transfer = proto.CloneOf(transfer)
+			transfer.Reference = "conflict"
+		case percentile < 87:
+			w.mutex.Lock()
+			transfer = drawElement(w.sent)
+			w.mutex.Unlock()
+		}
+		batch = append(batch, transfer)
+	}
+	return batch
+}
+
+func (w *Workload) drawPayee(payer uint64) uint64 {
+	for {
+		if payee := drawElement(w.accounts); payee != payer {
+			return payee
+		}
+	}
+}
+
+func (w *Workload) drawTransfer() *api.Transfer {
+	payer := drawElement(w.accounts)
+	transfer := &api.Transfer{From: payer, To: w.drawPayee(payer), Amount: drawAmount()}
+	hold, payment := drawRecent(w, &w.holds), drawRecent(w, &w.payments)
+	switch percentile := rand.IntN(100); {
+	case percentile < 10:
+		transfer = &api.Transfer{Kind: api.Kind_KIND_SPLIT, From: payer}
+		for range 1 + rand.IntN(maxSplitCredits) {
+			credit := &api.Credit{To: w.drawPayee(payer), Amount: 1 + drawAmount()/maxSplitCredits}
+			transfer.Credits = append(transfer.Credits, credit)
+			transfer.Amount += credit.Amount
+		}
+	case percentile < 16:
+		transfer.Kind, transfer.Amount, transfer.ExpiresAt = api.Kind_KIND_HOLD, 1+drawAmount()/5, newExpiry(rand.N(maxHoldDuration))
+	case percentile < 22 && hold != nil:
+		transfer = &api.Transfer{Kind: api.Kind_KIND_CAPTURE, From: hold.From, HoldId: hold.Id, Amount: rand.N(hold.Amount + 3)}
+	case percentile < 25 && hold != nil:
+		transfer = &api.Transfer{Kind: api.Kind_KIND_VOID, From: hold.From, HoldId: hold.Id}
+	case percentile < 35 && payment != nil:
+		credit := drawElement(listCredits(payment))
+		transfer = &api.Transfer{Kind: api.Kind_KIND_REFUND, From: credit.To, To: payment.From, PaymentId: payment.Id, Amount: 1 + rand.N(credit.Amount)}
+	case percentile < 40:
+		transfer.ExpiresAt = newExpiry(rand.N(time.Second) - time.Second/2)
+	}
+	transfer.Id, transfer.Reference = newID(), drawElement([]string{"", "order"})
+	return transfer
+}
+
+// registerTransfer offers a new operation to the other clients before it is sent, so that resends, cancels
+// and lookups race with it.
+func (w *Workload) registerTransfer(transfer *api.Transfer) *api.Transfer {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.sent = append(w.sent, transfer)
+	w.createdAt[getKey(transfer)] = w.GetTime()
+	if transfer.Kind == api.Kind_KIND_HOLD {
+		w.holds = append(w.holds, transfer)
+	}
+	return transfer
+}
+
+// observeReceipts updates the state from which later requests are drawn. receipts is empty after a failed call.
+func (w *Workload) observeReceipts(transfers []*api.Transfer, receipts []*api.Receipt) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for index, transfer := range transfers {
+		key, receipt := getKey(transfer), &api.Receipt{}
+		if index < len(receipts) {
+			receipt = receipts[index]
+		}
+		epoch := w.epochs[key]
+		if isPending(receipt.Status) {
+			epoch = max(epoch, receipt.Epoch)
+		}
+		w.epochs[key] = epoch
+		if isOrdered(receipt.Status) {
+			w.height = max(w.height, receipt.Height)
+			if createdAt, ok := w.createdAt[key]; ok {
+				delete(w.createdAt, key)
+				w.progress[receipt.Shard] = max(w.progress[receipt.Shard], createdAt)
+				if transfer.Kind == api.Kind_KIND_TRANSFER || transfer.Kind == api.Kind_KIND_SPLIT {
+					w.payments = append(w.payments, transfer)
+				}
+			}
+		}
+	}
+}
+
+func (w *Workload) createTransfers(ctx context.Context, node int, wait api.Wait, transfers ...*api.Transfer) ([]*api.Receipt, error) {
+	response, err := callUnary(ctx, w.recorder, node, service.CreateTransfers, &api.CreateTransfersRequest{Transfers: transfers, Wait: wait})
+	w.observeReceipts(transfers, response.GetReceipts())
+	return response.GetReceipts(), err
+}
+
+func (w *Workload) resendUntilOrdered(ctx context.Context, transfer *api.Transfer) (receipt *api.Receipt, err error) {
+	err = w.retryOnAnyNode(ctx, func(node int) error {
+		receipts, err := w.createTransfers(ctx, node, api.Wait_WAIT_FINAL, transfer)
+		if err != nil {
+			return err
+		}
+		if len(receipts) != 1 || !isOrdered(receipts[0].Status) {
+			return fmt.Errorf("the receipts are %v, expected one outcome", receipts)
+		}
+		receipt = receipts[0]
+		return nil
+	})
+	return receipt, err
+}
+
+func (w *Workload) submitOnStream(ctx context.Context, node int, transfers []*api.Transfer) {
+	request := &api.SubmitTransfersRequest{Transfers: transfers, BatchId: rand.Uint64()}
+	call := w.beginCall(node, request)
+	w.observeReceipts(transfers, nil)
+	stream, err := w.nodes[node].SubmitTransfers(ctx)
+	if err != nil {
+		return
+	}
+	defer stream.Close()
+	if err = stream.Send(request); err == nil {
+		err = stream.CloseSend()
+	}
+	for err == nil {
+		var response *api.SubmitTransfersResponse
+		if response, err = stream.Receive(); err != nil {
+			break
+		}
+		w.endCall(call, response, nil)
+		for _, batch := range response.Batches {
+			for position, index := range batch.Indexes {
+				w.observeReceipts(transfers[index:index+1], batch.Receipts[position:])
+			}
+		}
+	}
+	w.endCall(call, &api.SubmitTransfersResponse{}, ignoreEOF(err))
+}
+
+// spendAfterRead spends all the money that a read through any node has just shown.
+func (w *Workload) spendAfterRead(ctx context.Context, node int, wait api.Wait) {
+	payer := drawElement(w.accounts)
+	response, _ := w.getAccounts(ctx, w.drawNode(), &api.GetAccountsRequest{Ids: []uint64{payer}})
+	for _, account := range response.GetAccounts() {
+		_, _ = w.createTransfers(ctx, node, wait, w.registerTransfer(&api.Transfer{Id: newID(), From: payer, To: w.drawPayee(payer), Amount: max(1, account.Available)}))
+	}
+}
+
+func (w *Workload) cancelTransfer(ctx context.Context, node int, wait api.Wait) {
+	transfer := drawRecent(w, &w.sent)
+	if transfer == nil || rand.IntN(2) == 0 {
+		transfer = w.registerTransfer(w.drawTransfer())
+	}
+	request := &api.CancelTransfersRequest{Keys: []*api.TransferKey{{Id: transfer.Id, From: transfer.From}}, Wait: wait}
+	response, _ := callUnary(ctx, w.recorder, node, service.CancelTransfers, request)
+	w.observeReceipts([]*api.Transfer{transfer}, response.GetReceipts())
+}
+
+// changeFreeze freezes or unfreezes the first account only, so that most debits can succeed.
+func (w *Workload) changeFreeze(ctx context.Context, node int, wait api.Wait) {
+	changes := []*api.FreezeChange{{Id: newID(), Account: w.accounts[0]}}
+	var response receiptList
+	if rand.IntN(3) == 0 {
+		response, _ = callUnary(ctx, w.recorder, node, service.FreezeAccounts, &api.FreezeAccountsRequest{Changes: changes, Wait: wait})
+	} else {
+		response, _ = callUnary(ctx, w.recorder, node, service.UnfreezeAccounts, &api.UnfreezeAccountsRequest{Changes: changes, Wait: wait})
+	}
+	w.observeReceipts([]*api.Transfer{{Id: changes[0].Id, From: changes[0].Account}}, response.GetReceipts())
+}
+
+// createAccount sends a new or an earlier request, and reads the account through any node.
+func (w *Workload) createAccount(ctx context.Context, node int) {
+	creation := drawRecent(w, &w.creations)
+	if creation == nil || rand.IntN(2) == 0 {
+		creation = newAccountRequest(uint32(rand.N(w.record.ShardCount)))
+		w.mutex.Lock()
+		w.creations = append(w.creations, creation)
+		w.mutex.Unlock()
+	}
+	if ids, err := w.createAllAccounts(ctx, node, &api.CreateAccountsRequest{Accounts: []*api.NewAccount{creation}}); err == nil {
+		_, _ = w.getAccounts(ctx, w.drawNode(), &api.GetAccountsRequest{Ids: ids})
+	}
+}
+
+// createAllAccounts makes one attempt, and fails unless every account of request is final.
+func (w *Workload) createAllAccounts(ctx context.Context, node int, request *api.CreateAccountsRequest) ([]uint64, error) {
+	response, err := callUnary(ctx, w.recorder, node, service.CreateAccounts, request)
+	if index := slices.Index(response.GetIds(), 0); index >= 0 {
+		err = fmt.Errorf("an account creation has the receipt {%v}, expected STATUS_FINAL", response.Receipts[index])
+	}
+	return response.GetIds(), err
+}
