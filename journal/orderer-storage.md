@@ -32,5 +32,12 @@ and keeps the trailing entries in memory only. The first is in the history up to
 | **Deleted at the checkpoint** | 1,620, 1,202, 1,199 MB | 16.8, 3.3, 3.3 ms | 263, 62, 56 ms | 20, 15, 11 |
 
 The first run of the new version was the worst of all six. Its extra 400 MB suggests that a stall passed the 150 ms after which nodes resend
-their proposals, and that the duplicates entered the log. The leader now drops a proposal that it has appended and not yet applied.
+their proposals, and that the duplicates entered the log. The leader now drops a proposal that it has appended, until 600 ms after applying it.
 The cost of the change: an orderer that has just restarted can serve a lagging peer only by snapshot.
+
+## Memory
+
+The entries kept for lagging nodes are decoded, and were first counted by their encoded size, with a limit of 64 MiB. Now the decoded size
+counts, the limit is 32 MiB, and appends share their data with the transport. In the same benchmark, the peak memory of the whole process
+(5 orderers, 192 followers) fell from 3,348 and 3,450 MB to 1,773, 1,680 and 1,125 MB. The load average was 64 to 94 on 32 cores: four of
+these five runs had a p50 of 0.3 to 1 s, and a third run of the old version gave no result. The fifth had a p50 of 4.4 ms and a p99 of 37 ms.

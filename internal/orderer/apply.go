@@ -3,6 +3,8 @@ package orderer
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"math"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -16,6 +18,10 @@ import (
 // maxPreparedEntries limits how far proof verification runs ahead of the applied index, and so the number
 // of goroutines that compete with the loop during a replay.
 const maxPreparedEntries = 32
+
+// duplicateTicks (600 ms) is how long the leader ignores resends of an applied proposal. A node that missed the
+// result by taking a snapshot gets it from a later resend.
+const duplicateTicks = 24
 
 // stateMachine applies committed entries to the ordering state.
 type stateMachine struct {
@@ -83,11 +89,11 @@ func (m *member) handleProposal(from wire.Peer, received *wire.Proposal) {
 	}
 }
 
-// appendProposal ignores a resent proposal that is already on its way, so that a stall of the disks does not
+// appendProposal ignores a resent proposal that is already on its way, so that a slow disk or node does not
 // multiply the log.
 func (m *member) appendProposal(proposal *wire.Proposal) {
 	key := proposalKey{proposal.GetProposer(), proposal.GetRequestId()}
-	if m.unappliedProposals[key] {
+	if _, isRecent := m.recentProposals[key]; isRecent {
 		return
 	}
 	proposal.Timestamp = uint64(m.computeLedgerTime())
@@ -99,7 +105,11 @@ func (m *member) appendProposal(proposal *wire.Proposal) {
 		m.logger.Debug("dropped a proposal", "proposer", proposal.GetProposer(), "error", err)
 		return
 	}
-	m.unappliedProposals[key] = true
+	m.recentProposals[key] = math.MaxInt
+}
+
+func (m *member) expireProposals() {
+	maps.DeleteFunc(m.recentProposals, func(_ proposalKey, expiryTick int) bool { return expiryTick <= m.tickCount })
 }
 
 // startPreparation returns the entry's preparation, or nil if the entry is too far ahead.
@@ -183,7 +193,9 @@ func (m *member) applyEntry(entry *raftpb.Entry, p *preparation) {
 		panic(fmt.Sprintf("log entry %d follows applied index %d", entry.GetIndex(), machine.applied.GetIndex()))
 	}
 	machine.applied = &wire.LogPosition{Term: entry.GetTerm(), Index: entry.GetIndex()}
-	delete(m.unappliedProposals, proposalKey{p.proposal.GetProposer(), p.proposal.GetRequestId()})
+	if key := (proposalKey{p.proposal.GetProposer(), p.proposal.GetRequestId()}); m.recentProposals[key] != 0 {
+		m.recentProposals[key] = m.tickCount + duplicateTicks
+	}
 	var events []ordering.Event
 	err := p.err
 	if p.prepared != nil {

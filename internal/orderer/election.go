@@ -122,7 +122,7 @@ func (m *member) transferLeadership() {
 
 func (m *member) handleRoleChange(state *raft.SoftState) {
 	if state.RaftState != raft.StateLeader {
-		clear(m.unappliedProposals)
+		clear(m.recentProposals)
 	}
 	if state.RaftState == raft.StateCandidate {
 		m.noteVote()

@@ -51,8 +51,8 @@ type member struct {
 	isStarted, isReadyScheduled bool
 	publishedConfigVersion      uint64
 	tickCount                   int
-	// unappliedProposals holds what this orderer has appended during its current leadership and not yet applied.
-	unappliedProposals map[proposalKey]bool
+	// recentProposals holds what this orderer has appended during its current leadership, with the tick of expiry.
+	recentProposals map[proposalKey]int
 
 	log       raftLog
 	election  election
@@ -66,7 +66,7 @@ type member struct {
 
 func newMember(options Options, metrics *metrics, loop *stoppableLoop, data *storage.Storage, fail func(error)) (*member, error) {
 	m := &member{options: options, loop: loop, network: options.Network, logger: options.Logger, metrics: metrics, storage: data, fail: fail}
-	m.unappliedProposals = map[proposalKey]bool{}
+	m.recentProposals = map[proposalKey]int{}
 	for index, config := range options.Genesis.GetConfig().GetOrderers() {
 		m.peers = append(m.peers, &peer{name: config.GetName(), id: uint64(index) + 1})
 		if config.GetName() == options.Name {
@@ -132,6 +132,7 @@ func (m *member) handleTick() bool {
 	if m.tickCount%backgroundTicks == 0 || m.getLeader() == nil {
 		m.sendPeerHeartbeats()
 		m.startChainWrite()
+		m.expireProposals()
 	}
 	m.publishStatus()
 	return true
