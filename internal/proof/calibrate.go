@@ -2,7 +2,9 @@ package proof
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -12,29 +14,62 @@ const (
 	MaxProofTime = 3 * time.Second
 )
 
-// calibrationIterations takes about a quarter of a second.
-const calibrationIterations = 64 * stepIterations
+const (
+	calibrationTime       = 400 * time.Millisecond
+	maxCalibrationThreads = 8
+	// A probe lasts tens of microseconds, so some find a core undisturbed when no whole step does.
+	probeIterations = 63
+	probesPerSample = 32
+)
+
+// calibrationSample holds the times of one step and of the fastest probe just before it.
+type calibrationSample struct{ probeTime, stepTime time.Duration }
 
 // Calibrate measures this machine and returns the iteration count at which a whole proof, output and
-// certificate, takes proofTime on an otherwise idle core.
+// certificate, takes proofTime on an undisturbed core. Under load a proof therefore takes longer.
 func Calibrate(proofTime time.Duration) (uint64, error) {
 	if proofTime < MinProofTime || proofTime > MaxProofTime {
 		return 0, fmt.Errorf("proof time is %s, expected %s to %s", proofTime, MinProofTime, MaxProofTime)
 	}
-	var stepTimes []time.Duration
-	evaluation := newDelayEvaluation(delaySeed{}, calibrationIterations)
-	for progress := 0.0; progress < 1; {
-		start := time.Now()
-		progress = evaluation.Step()
-		stepTimes = append(stepTimes, time.Since(start))
+	threadSamples := make([][]calibrationSample, min(runtime.GOMAXPROCS(0), maxCalibrationThreads))
+	var group sync.WaitGroup
+	for thread := range threadSamples {
+		group.Go(func() {
+			for start := time.Now(); len(threadSamples[thread]) == 0 || time.Since(start) < calibrationTime; {
+				threadSamples[thread] = append(threadSamples[thread], measureSample())
+			}
+		})
 	}
-	return scaleIterations(stepTimes, proofTime), nil
+	group.Wait()
+	// Each segment of stepIterations takes one step in each of the two phases.
+	segmentTime := 2 * estimateIdleStepTime(slices.Concat(threadSamples...))
+	return min(uint64(stepIterations*proofTime/segmentTime)+1, MaxIterations), nil
 }
 
-// scaleIterations extrapolates from the lower quartile of the step times, because other load on the
-// machine lengthens steps and must not make proofs cheaper.
-func scaleIterations(stepTimes []time.Duration, proofTime time.Duration) uint64 {
-	slices.Sort(stepTimes)
-	idleTime := max(stepTimes[len(stepTimes)/4], 1) * time.Duration(len(stepTimes))
-	return min(uint64(calibrationIterations*proofTime/idleTime)+1, MaxIterations)
+func measureSample() calibrationSample {
+	probeTime := measureStep(probeIterations)
+	for range probesPerSample - 1 {
+		probeTime = min(probeTime, measureStep(probeIterations))
+	}
+	return calibrationSample{probeTime, measureStep(stepIterations)}
+}
+
+func measureStep(iterations uint64) time.Duration {
+	evaluation := newDelayEvaluation(delaySeed{}, iterations)
+	start := time.Now()
+	evaluation.squareSegment(0)
+	return max(time.Since(start), 1)
+}
+
+// estimateIdleStepTime scales the fastest probe by the median ratio of a step to its probe. Other load
+// slows a core even without preempting it, through a shared physical core, and must not make proofs cheaper.
+func estimateIdleStepTime(samples []calibrationSample) time.Duration {
+	fastest := samples[0]
+	ratios := make([]float64, len(samples))
+	for index, sample := range samples {
+		ratios[index] = float64(sample.stepTime) / float64(sample.probeTime)
+		fastest = calibrationSample{min(fastest.probeTime, sample.probeTime), min(fastest.stepTime, sample.stepTime)}
+	}
+	slices.Sort(ratios)
+	return min(time.Duration(float64(fastest.probeTime)*ratios[len(ratios)/2]), fastest.stepTime)
 }

@@ -93,10 +93,12 @@ func TestLargestProofFitsAndRecordsDuration(t *testing.T) {
 	}
 }
 
-func TestCalibrationIgnoresPreemptedSteps(t *testing.T) {
-	stepTimes := slices.Repeat([]time.Duration{2 * time.Millisecond, 9 * time.Millisecond}, 50)
-	if iterations := scaleIterations(stepTimes, time.Second); iterations != 5*calibrationIterations+1 {
-		t.Errorf("iterations is %d, expected %d", iterations, 5*calibrationIterations+1)
+func TestCalibrationUsesFastestSample(t *testing.T) {
+	samples := slices.Repeat([]calibrationSample{{probeTime: 80 * time.Microsecond, stepTime: 2 * time.Millisecond}}, 50)
+	samples[7].probeTime = 40 * time.Microsecond
+	samples[8].stepTime, samples[9].probeTime = time.Second, time.Second
+	if stepTime := estimateIdleStepTime(samples); stepTime != time.Millisecond {
+		t.Errorf("step time is %s, expected 1ms", stepTime)
 	}
 }
 

@@ -6,16 +6,19 @@ import (
 )
 
 type serverMetrics struct {
-	jobs                        *prometheus.CounterVec
-	busyWorkers                 prometheus.Gauge
-	busySeconds, witnessSeconds prometheus.Counter
+	proofs, refusals, cancellations, rejections prometheus.Counter
+	busyWorkers                                 prometheus.Gauge
+	busySeconds, witnessSeconds                 prometheus.Counter
 }
 
 func newServerMetrics(registerer prometheus.Registerer, workerCount int) serverMetrics {
 	factory := metricFactory{promauto.With(registerer), "pollard_prover_"}
 	factory.newGauge("workers", "Proofs that can run concurrently.").Set(float64(workerCount))
 	return serverMetrics{
-		jobs:           factory.newCounters("jobs_total", "Jobs that ended.", "outcome", "proven", "refused", "cancelled", "busy"),
+		proofs:         factory.newCounter("proofs_total", "Completed proofs."),
+		refusals:       factory.newCounter("refusals_total", "Jobs with an invalid block."),
+		cancellations:  factory.newCounter("cancellations_total", "Jobs that a node cancelled."),
+		rejections:     factory.newCounter("busy_rejections_total", "Jobs that found no free worker."),
 		busyWorkers:    factory.newGauge("busy_workers", "Proofs in progress."),
 		busySeconds:    factory.newCounter("busy_seconds_total", "Time that workers spent on jobs."),
 		witnessSeconds: factory.newCounter("witness_seconds_total", "Time spent re-executing blocks."),

@@ -95,7 +95,8 @@ func (s *Server) handleJob(node string, request *wire.ProofJob) {
 	}
 	if s.findJob(node, request.GetId()) == nil {
 		if !hasWorker {
-			s.sendResult(node, "busy", &wire.ProofResult{JobId: request.GetId(), Outcome: &wire.ProofResult_Busy{Busy: true}})
+			s.metrics.rejections.Inc()
+			s.sendResult(node, &wire.ProofResult{JobId: request.GetId(), Outcome: &wire.ProofResult_Busy{Busy: true}})
 			return
 		}
 		if err := s.startJob(node, request); err != nil {
@@ -129,12 +130,12 @@ func (s *Server) offerWorkers() {
 
 func (s *Server) refuseJob(node string, id uint64, err error) {
 	s.options.Logger.Error("refused to prove an invalid block", "node", node, "error", err)
-	s.sendResult(node, "refused", &wire.ProofResult{JobId: id, Outcome: &wire.ProofResult_Refusal{Refusal: err.Error()}})
+	s.metrics.refusals.Inc()
+	s.sendResult(node, &wire.ProofResult{JobId: id, Outcome: &wire.ProofResult_Refusal{Refusal: err.Error()}})
 }
 
 // sendResult first offers the job's worker to the queue, so that the report invites no push ahead of it.
-func (s *Server) sendResult(node, outcome string, result *wire.ProofResult) {
-	s.metrics.jobs.WithLabelValues(outcome).Inc()
+func (s *Server) sendResult(node string, result *wire.ProofResult) {
 	s.offerWorkers()
 	result.Report = s.buildReport(node)
 	s.options.Network.Send(node, result)

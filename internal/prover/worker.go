@@ -89,10 +89,11 @@ func (s *Server) finishJob(job *runningJob, refusal error) {
 	case refusal != nil:
 		s.refuseJob(job.node, job.id, refusal)
 	case job.isStopped.Load():
-		s.metrics.jobs.WithLabelValues("cancelled").Inc()
+		s.metrics.cancellations.Inc()
 		s.offerWorkers()
 	default:
-		s.sendResult(job.node, "proven", &wire.ProofResult{JobId: job.id, Outcome: &wire.ProofResult_Proof{Proof: job.evaluation.Finish(elapsed)}})
+		s.metrics.proofs.Inc()
+		s.sendResult(job.node, &wire.ProofResult{JobId: job.id, Outcome: &wire.ProofResult_Proof{Proof: job.evaluation.Finish(elapsed)}})
 	}
 }
 
