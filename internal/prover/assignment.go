@@ -75,7 +75,7 @@ func (d *Dispatcher) probeSlowProver(job *job) {
 // canProve reports whether prover is reachable, serves the shard, and has neither started nor refused the run.
 func canProve(prover *remoteProver, blocks run) bool {
 	job := blocks[0].job
-	return prover.isReachable && prover.servesShard(blocks[0].header.Shard) &&
+	return prover.isReachable && prover.config.ServesShard(uint32(blocks[0].header.Shard)) &&
 		(job == nil || job.findAttempt(prover) == nil && !slices.Contains(job.refusers, prover))
 }
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pollard-pay/pollard/internal/block"
 	"github.com/pollard-pay/pollard/internal/proof"
 	"github.com/pollard-pay/pollard/internal/wire"
 )
@@ -25,10 +24,6 @@ type remoteProver struct {
 	nextPollTick, nextProbeTick, avoidUntilTick int
 	// demand has the first block of each run in the last WorkerDemand, as a seal time.
 	demand []time.Time
-}
-
-func (p *remoteProver) servesShard(shard block.ShardID) bool {
-	return len(p.config.GetShards()) == 0 || slices.Contains(p.config.GetShards(), uint32(shard))
 }
 
 func (p *remoteProver) expectReply(tick int) {

@@ -1,0 +1,278 @@
+package prover
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/ordering"
+	"github.com/pollard-pay/pollard/internal/wire"
+)
+
+// dispatchTime covers a few round trips.
+const dispatchTime = 15 * time.Millisecond
+
+func TestEveryBlockGetsItsOwnProofWithEnoughWorkers(t *testing.T) {
+	c := newTestCluster(t, clusterOptions{nodeCount: 16, shardCount: 64, proverCount: 130, workerCount: 8, proofTime: 3 * time.Second})
+	c.runLoad(5 * time.Second)
+	c.requireResults(3*time.Second + 2*dispatchTime)
+	if count := slices.Max(c.listBlockCounts()); count != 1 {
+		t.Errorf("a proof covers %d blocks", count)
+	}
+}
+
+func TestRunsFillTheProofCapacity(t *testing.T) {
+	for maxBlocks, expected := range map[uint32][]int{0: {1, 3, 1, 1}, 2: {1, 2, 2, 1}, 1: {1, 1, 1, 1, 1, 1}} {
+		c := newTestCluster(t, clusterOptions{shardCount: 1, proverCount: 1, workerCount: 1, maxBlocksPerProof: maxBlocks})
+		for _, weight := range []int{1, 4000, 4000, 192, 1, block.MaxWeight} {
+			c.enqueueBlock(c.sealBlock(0, weight))
+			c.RunFor(20 * time.Millisecond)
+		}
+		c.requireResults(6 * (proofTime + dispatchTime))
+		if counts := c.listBlockCounts(); !slices.Equal(counts, expected) {
+			t.Errorf("max_blocks_per_proof %d: block counts are %v, expected %v", maxBlocks, counts, expected)
+		}
+	}
+}
+
+func TestShardsGetEqualTurnsWithFewWorkers(t *testing.T) {
+	for _, maxBlocks := range []uint32{0, 1} {
+		// Some nodes lead one shard and others two.
+		c := newTestCluster(t, clusterOptions{nodeCount: 11, shardCount: 16, proverCount: 2, workerCount: 2, maxBlocksPerProof: maxBlocks})
+		c.runLoad(20 * time.Second)
+		for index, shard := range c.shards {
+			// Four workers can complete 25 proofs per shard.
+			if shard.resultCount < 23 {
+				t.Errorf("max_blocks_per_proof %d: shard %d has %d proofs", maxBlocks, index, shard.resultCount)
+			}
+		}
+	}
+}
+
+var proverFaults = map[string]func(*testProver){
+	"killed": func(p *testProver) { p.process.Kill() },
+	"paused": func(p *testProver) { p.process.Pause() },
+	"slow":   func(p *testProver) { p.slowdown = 10 },
+}
+
+func TestFaultyProverDelaysBlocksByAtMostHalfASecond(t *testing.T) {
+	for name, injectFault := range proverFaults {
+		t.Run(name, func(t *testing.T) {
+			for seed := range uint64(5) {
+				c := newTestCluster(t, clusterOptions{seed: seed, nodeCount: 4, shardCount: 16, proverCount: 5, workerCount: 4})
+				c.runLoad(time.Second)
+				injectFault(c.provers["prover-1"])
+				c.runLoad(5 * time.Second)
+				c.requireResults(proofTime + 500*time.Millisecond)
+			}
+		})
+	}
+}
+
+func TestFaultIsDetectedEarlyInALongProof(t *testing.T) {
+	for name, injectFault := range proverFaults {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, clusterOptions{shardCount: 1, proverCount: 2, workerCount: 1, proofTime: 3 * time.Second})
+			c.enqueueBlock(c.sealBlock(0, 1))
+			c.RunFor(100 * time.Millisecond)
+			injectFault(c.provers[c.lastJobProver])
+			c.requireResults(3500 * time.Millisecond)
+		})
+	}
+}
+
+func TestSlowProverIsAvoidedUntilItRecovers(t *testing.T) {
+	c := newTestCluster(t, clusterOptions{nodeCount: 2, shardCount: 8, proverCount: 2, workerCount: 8})
+	slow := c.provers["prover-1"]
+	slow.slowdown = 10
+	c.runLoad(time.Second)
+	c.requireResults(time.Second)
+	c.runLoad(5 * time.Second)
+	c.requireResults(proofTime + dispatchTime)
+	slow.slowdown = 1
+	c.runLoad(2 * time.Second)
+	slow.jobCount, c.jobCount = 0, 0
+	c.runLoad(5 * time.Second)
+	if slow.jobCount < c.jobCount/3 {
+		t.Errorf("the recovered prover got %d of %d jobs", slow.jobCount, c.jobCount)
+	}
+}
+
+func TestEquallySlowProversCauseNoDuplicates(t *testing.T) {
+	c := newTestCluster(t, clusterOptions{shardCount: 2, proverCount: 4, workerCount: 16})
+	for _, prover := range c.provers {
+		prover.slowdown = 10
+	}
+	c.runLoad(5 * time.Second)
+	c.requireResults(3 * time.Second)
+	c.jobCount, c.results = 0, nil
+	c.runLoad(10 * time.Second)
+	c.requireResults(10*proofTime + dispatchTime)
+	if c.jobCount != len(c.results) {
+		t.Errorf("%d jobs were sent for %d proofs", c.jobCount, len(c.results))
+	}
+}
+
+func TestPausedPinnedProverStallsOnlyItsShard(t *testing.T) {
+	c := newTestCluster(t, clusterOptions{shardCount: 2, proverCount: 2, workerCount: 2})
+	c.changeConfig(func(config *wire.Config) {
+		config.Provers[0].Shards, config.Provers[1].Shards = []uint32{0}, []uint32{1}
+	})
+	c.provers["prover-1"].process.Pause()
+	c.runLoad(5 * time.Second)
+	c.RunFor(proofTime)
+	if c.shards[0].resultCount != 0 || c.shards[1].resultCount != 20 || slices.Max(c.latencies) > proofTime+dispatchTime {
+		t.Fatalf("shards have %d and %d proofs, latencies %v", c.shards[0].resultCount, c.shards[1].resultCount, c.latencies)
+	}
+	c.provers["prover-1"].process.Resume()
+	c.requireResults(6 * time.Second)
+}
+
+func TestBacklogClearsAfterAllProversPause(t *testing.T) {
+	c := newTestCluster(t, clusterOptions{nodeCount: 2, shardCount: 8, proverCount: 3, workerCount: 4})
+	c.runLoad(time.Second)
+	for _, prover := range c.provers {
+		prover.process.Pause()
+	}
+	c.runLoad(5 * time.Second)
+	c.jobCount = 0
+	c.RunFor(5 * time.Minute)
+	if status := c.dispatchers[0].Status(); status.ReachableProvers != 0 || c.jobCount != 0 {
+		t.Fatalf("status is %+v and %d jobs were sent during the pause", status, c.jobCount)
+	}
+	for _, config := range c.config.Provers {
+		c.provers[config.Name].process.Resume()
+	}
+	if c.RunFor(time.Second); c.pendingCount != 0 {
+		t.Errorf("%d blocks have no proof", c.pendingCount)
+	}
+}
+
+func TestInvalidBlockIsRefusedByDistinctProvers(t *testing.T) {
+	for proverCount := 1; proverCount <= 3; proverCount++ {
+		c := newTestCluster(t, clusterOptions{shardCount: 1, proverCount: proverCount, workerCount: 4})
+		sealed := c.sealBlock(0, 1)
+		sealed.Header.TotalMoney++
+		c.enqueueBlock(sealed)
+		c.requireResults(proofTime)
+		if result := c.results[0]; result.Refusal == nil || result.Proof != nil || c.jobCount != min(proverCount, 2) || c.provers[c.lastJobProver].jobCount != 1 {
+			t.Errorf("%d provers: result is %+v after %d jobs", proverCount, result, c.jobCount)
+		}
+	}
+}
+
+func TestWrongAnswerOfOneProverIsNotReported(t *testing.T) {
+	for name, corrupt := range map[string]func(*wire.ProofResult){
+		"proof":   func(result *wire.ProofResult) { result.GetProof()[50]++ },
+		"key":     func(result *wire.ProofResult) { result.GetProof()[0]++ },
+		"refusal": func(result *wire.ProofResult) { result.Outcome = &wire.ProofResult_Refusal{Refusal: "faulty memory"} },
+	} {
+		c := newTestCluster(t, clusterOptions{shardCount: 1, proverCount: 2, workerCount: 4})
+		var faultyProver string
+		c.network.Filter = func(from wire.Peer, _ string, message proto.Message) bool {
+			result, isResult := message.(*wire.ProofResult)
+			if !isResult || cmp.Or(faultyProver, from.Name) != from.Name {
+				return true
+			}
+			faultyProver = from.Name
+			corrupt(result)
+			c.dispatchers[0].HandleMessage(from, result)
+			return false
+		}
+		c.enqueueBlock(c.sealBlock(0, 1))
+		c.requireResults(2 * (proofTime + dispatchTime))
+		if result := c.results[0]; result.Refusal != nil || ordering.CheckProofPolicy(c.config, decodeClaim(result.Proof).PublicKey, c.config.ProofIterations, 1) != nil {
+			t.Errorf("wrong %s: result is %+v", name, result)
+		}
+	}
+}
+
+func TestConfigChangeRestartsRunningJobs(t *testing.T) {
+	c := newTestCluster(t, clusterOptions{shardCount: 1, proverCount: 2, workerCount: 1})
+	for index, change := range []func(*wire.Config){
+		func(config *wire.Config) { config.ProofIterations++ },
+		func(config *wire.Config) {
+			for _, prover := range config.Provers {
+				prover.Revoked = prover.Name == c.lastJobProver
+			}
+		},
+	} {
+		c.enqueueBlock(c.sealBlock(0, 1))
+		c.RunFor(proofTime / 4)
+		c.changeConfig(change)
+		c.requireResults(proofTime * 3 / 2)
+		claim := decodeClaim(c.results[index].Proof)
+		if err := ordering.CheckProofPolicy(c.config, claim.PublicKey, claim.Iterations, 1); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestProverWithAnotherKeyIsUnreachable(t *testing.T) {
+	c := newTestCluster(t, clusterOptions{shardCount: 1, proverCount: 1, workerCount: 1})
+	c.changeConfig(func(config *wire.Config) { config.Provers[0].PublicKey = deriveKey("other") })
+	c.runLoad(time.Second)
+	if status := c.dispatchers[0].Status(); status.ReachableProvers != 0 || c.jobCount != 0 {
+		t.Errorf("status is %+v after %d jobs", status, c.jobCount)
+	}
+}
+
+func TestCancelShardFreesTheWorker(t *testing.T) {
+	c := newTestCluster(t, clusterOptions{shardCount: 2, proverCount: 1, workerCount: 1})
+	c.dispatchers[0].Enqueue(c.sealBlock(0, 1))
+	c.dispatchers[0].Enqueue(c.sealBlock(0, 1))
+	c.RunFor(proofTime / 4)
+	c.dispatchers[0].CancelShard(0)
+	c.enqueueBlock(c.sealBlock(1, 1))
+	c.requireResults(proofTime + iterationTime + dispatchTime)
+}
+
+func TestEveryBlockIsProvenOnceOnAFaultyNetwork(t *testing.T) {
+	for seed := range uint64(20) {
+		c := newTestCluster(t, clusterOptions{seed: seed, nodeCount: 3, shardCount: 6, proverCount: 1 + int(seed%3), workerCount: 1 + int(seed%4)})
+		c.network.LossProbability, c.network.DuplicateProbability, c.network.DelayProbability = 0.2, 0.2, 0.2
+		c.runLoad(5 * time.Second)
+		c.provers["prover-1"].process.Kill()
+		c.startProver("prover-1")
+		c.runLoad(5 * time.Second)
+		c.network.LossProbability, c.network.DuplicateProbability, c.network.DelayProbability = 0, 0, 0
+		if c.RunFor(5 * time.Second); c.pendingCount != 0 {
+			t.Errorf("seed %d: %d blocks have no proof", seed, c.pendingCount)
+		}
+	}
+}
+
+// BenchmarkAssignment reports the simulated time from seal to result, less the proof time.
+func BenchmarkAssignment(b *testing.B) {
+	for _, options := range []clusterOptions{
+		{proverCount: 2, proofTime: proofTime}, {proverCount: 7, proofTime: proofTime}, {proverCount: 9, proofTime: proofTime},
+		{proverCount: 48, proofTime: 3 * time.Second}, {proverCount: 130, proofTime: 3 * time.Second},
+	} {
+		options.nodeCount, options.shardCount, options.workerCount = 16, 64, 8
+		b.Run(fmt.Sprintf("provers=%d/time=%s", options.proverCount, options.proofTime), func(b *testing.B) {
+			for b.Loop() {
+				c := newTestCluster(b, options)
+				c.runLoad(30 * time.Second)
+				slices.Sort(c.latencies)
+				for _, percentile := range []int{50, 99} {
+					latency := c.latencies[len(c.latencies)*percentile/100] - options.proofTime
+					b.ReportMetric(latency.Seconds()*1000, fmt.Sprintf("p%d-ms", percentile))
+				}
+				b.ReportMetric(float64(c.jobCount)/float64(len(c.results)+c.countRunningJobs()), "jobs/proof")
+				b.ReportMetric(float64(c.messageCount)/30, "messages/s")
+			}
+		})
+	}
+}
+
+func (c *testCluster) countRunningJobs() (count int) {
+	for _, dispatcher := range c.dispatchers {
+		count += len(dispatcher.jobs)
+	}
+	return count
+}
