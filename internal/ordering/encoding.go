@@ -24,12 +24,15 @@ const (
 	kindConfigEvent
 )
 
+// typicalElementBytes covers a pruned segment, or a credit with a short reference.
+const typicalElementBytes = 40
+
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 // Encode returns the event's encoding, with the outbox segments pruned for which keep returns false.
 // A nil keep prunes none.
 func (e Event) Encode(keep func(destination block.ShardID) bool) []byte {
-	buffer := append(make([]byte, 0, 2*block.EntryBytes), FormatVersion)
+	buffer := append(make([]byte, 0, e.estimateSize(keep)), FormatVersion)
 	switch {
 	case e.Block != nil:
 		buffer = e.Block.Outbox.AppendEncoding(e.Block.Entry.AppendEncoding(append(buffer, kindBlockEvent)), keep)
@@ -39,6 +42,20 @@ func (e Event) Encode(keep func(destination block.ShardID) bool) []byte {
 		buffer = appendMessage(append(buffer, kindConfigEvent), e.Config)
 	}
 	return appendChecksum(buffer)
+}
+
+func (e Event) estimateSize(keep func(destination block.ShardID) bool) int {
+	if e.Block == nil {
+		return 0
+	}
+	// The extra element is for the version, the kind and the checksum.
+	elementCount := len(e.Block.Outbox) + 1
+	for index := range e.Block.Outbox {
+		if segment := &e.Block.Outbox[index]; keep == nil || keep(segment.Destination) {
+			elementCount += len(segment.Credits)
+		}
+	}
+	return block.EntryBytes + elementCount*typicalElementBytes
 }
 
 // DecodeEvent is the inverse of Event.Encode. View.ApplyEvent checks the result against the chain.
@@ -69,7 +86,11 @@ func DecodeEvent(data []byte) (Event, error) {
 // Encode returns the snapshot's encoding. Equal snapshots have equal encodings.
 func (s *Snapshot) Encode() []byte {
 	buffer := appendView([]byte{FormatVersion, kindSnapshot}, s.View)
-	buffer = appendUvarints(buffer, uint64(len(s.Inboxes)))
+	creditCount := 0
+	for shard := range s.Inboxes {
+		creditCount += int(s.View.Shards[shard].InboxEnd - s.View.Shards[shard].InboxCursor)
+	}
+	buffer = appendUvarints(slices.Grow(buffer, creditCount*typicalElementBytes), uint64(len(s.Inboxes)))
 	for _, shard := range slices.Sorted(maps.Keys(s.Inboxes)) {
 		buffer = appendUvarints(buffer, uint64(shard), uint64(len(s.Inboxes[shard])))
 		for _, segment := range s.Inboxes[shard] {
