@@ -22,9 +22,30 @@ func (s *simulation) drawDamageBudget(mayExceedFaultModel bool) {
 		s.budget.orderers, s.budget.nodes = drawSubset(s.Scheduler, ordererCount/2, s.orderers), drawSubset(s.Scheduler, s.replicaCount/2, s.nodes)
 	}
 	if mayExceedFaultModel && s.DrawBool(0.1) {
-		s.logger.Info("any node may lose its disk, which exceeds the fault model")
+		s.logger.Info("beyond the fault model: any node may lose its disk")
 		s.budget.nodes, s.budget.exceedsFaultModel = s.nodes, true
 	}
+}
+
+// eraseOrderingMajority empties the disks of the only three orderers that have the newest entries. The nodes
+// that have exposed those entries are unreachable for a while, and one node has not seen them.
+func (s *simulation) eraseOrderingMajority() {
+	s.logger.Info("beyond the fault model: three orderers lose their disks")
+	s.fetchMissingEntries()
+	s.budget.exceedsFaultModel = true
+	erased := drawSubset(s.Scheduler, 3, s.orderers)
+	heal := s.isolate(append(excludeMachines(s.orderers, erased), s.nodes[0])...)
+	s.runFor(3 * time.Second)
+	restart := s.crash(erased...)
+	for _, m := range erased {
+		m.disk = s.NewDisk()
+	}
+	heal()
+	heal = s.isolate(s.nodes[1+s.Random.IntN(2):]...)
+	restart()
+	s.runFor(3 * time.Second)
+	heal()
+	s.runFor(3 * time.Second)
 }
 
 // captureOldDisks keeps images of the disks, from a moment ago or from the start.

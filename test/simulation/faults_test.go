@@ -33,9 +33,11 @@ var faults = []fault{
 	{"partition", func(s *simulation) func() { return s.partition(s.drawGroup()) }},
 	{"unreliable network", (*simulation).degradeNetwork},
 	{"clock jump", (*simulation).shiftClock},
-	{"slow prover", (*simulation).slowProver},
+	{"slow prover", func(s *simulation) func() { return slowProver(drawElement(s.Scheduler, s.provers...)) }},
 	{"proof time change", (*simulation).changeProofTime},
 	{"key revocation", (*simulation).replaceProver},
+	{"load burst", (*simulation).startBurst},
+	{"archiving", (*simulation).archiveBodies},
 	{"replica move", (*simulation).moveReplicas},
 }
 
@@ -162,8 +164,7 @@ func (s *simulation) shiftClock() func() {
 	}
 }
 
-func (s *simulation) slowProver() func() {
-	m := drawElement(s.Scheduler, s.provers...)
+func slowProver(m *machine) func() {
 	m.isSlow = true
 	return func() { m.isSlow = false }
 }

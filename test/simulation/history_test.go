@@ -13,6 +13,8 @@ type history struct {
 	entries     map[block.Height]*block.Entry
 	// exposedHeight is the greatest height that a node has had in its view.
 	exposedHeight block.Height
+	// archivedHeight is the greatest height up to which nodes may have deleted bodies.
+	archivedHeight block.Height
 	// bodies has every encoded body that a replica has sent, by hash.
 	bodies map[block.Hash][]byte
 
@@ -81,6 +83,7 @@ func (s *simulation) checkHistory() error {
 	if err != nil {
 		return err
 	}
+	reference.archivedHeight = s.archivedHeight
 	for _, current := range s.attempts {
 		key := current.operation.Key()
 		siblings := s.attemptsByKey[key]
@@ -106,7 +109,7 @@ func (s *simulation) replayChain() (*model, error) {
 	for height := block.Height(1); height <= max(s.observeNodes(), block.Height(len(s.entries))); height++ {
 		entry := s.entries[height]
 		if entry == nil {
-			return nil, fmt.Errorf("%w: height %d", errChainIncomplete, height)
+			return nil, fmt.Errorf("P8: the chain has no entry at height %d", height)
 		}
 		if entry.ChainHash != block.ExtendChainHash(previous.ChainHash, height, entry.Timestamp, entry.Header.Hash()) || entry.Timestamp < previous.Timestamp {
 			return nil, fmt.Errorf("P8: entry %+v does not extend %+v", entry, previous)

@@ -101,7 +101,7 @@ func (m *machine) applyConditions() {
 func (s *simulation) startOrderer(m *machine, endpoint *simulator.Endpoint) (err error) {
 	loop := m.process.NewLoop("orderer")
 	m.orderer, err = orderer.New(orderer.Options{
-		Name: m.name, Loop: loop, Network: endpoint, FS: bufferedFS{m.disk.Mount(m.process), loop.Fail}, Directory: dataDirectory,
+		Name: m.name, Loop: loop, Network: endpoint, FS: pebbleFS{m.disk.Mount(m.process), loop.Fail}, Directory: dataDirectory,
 		Genesis: s.genesis, Verifier: s.verifier, Logger: s.logger.With("process", m.name), Tuning: s.ordererTuning,
 	})
 	if err == nil {

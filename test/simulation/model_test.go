@@ -14,7 +14,9 @@ import (
 type model struct {
 	shardCount int
 	supply     uint64
-	accounts   map[block.AccountID]modelAccount
+	// archivedHeight is the height up to which an answer may say that a record has moved.
+	archivedHeight block.Height
+	accounts       map[block.AccountID]modelAccount
 	// states has the accounts at each height.
 	states  []map[block.AccountID]modelAccount
 	shards  []modelShard

@@ -7,6 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/admin"
 	"github.com/pollard-pay/pollard/internal/block"
@@ -46,15 +49,14 @@ func (s *simulation) startOperatorTask(name string, task func(operator)) (undo f
 }
 
 // retryCall makes a call through random nodes until it succeeds.
-func (o operator) retryCall(call func(context.Context, *admin.Service) error) {
+func (o operator) retryCall(call func(context.Context, adminBackend) error) {
 	for o.sleep(o.DrawDuration(0, 300*time.Millisecond)) {
 		target := o.drawRunningNode()
 		if target == nil {
 			continue
 		}
 		ctx, cancel := context.WithCancel(context.Background())
-		backend := adminBackend{o, target.node, target.process, cancel}
-		err := call(ctx, admin.NewService(backend, backend, o.logger))
+		err := call(ctx, adminBackend{o, target.node, target.process, cancel})
 		if cancel(); err == nil {
 			return
 		}
@@ -63,10 +65,13 @@ func (o operator) retryCall(call func(context.Context, *admin.Service) error) {
 }
 
 func callAdmin[Request, Response any](o operator, method func(*admin.Service, context.Context, Request) (Response, error), request Request) {
-	o.retryCall(func(ctx context.Context, service *admin.Service) error {
-		response, err := method(service, ctx, request)
+	o.retryCall(func(ctx context.Context, backend adminBackend) error {
+		response, err := method(admin.NewService(backend, backend, o.logger), ctx, request)
 		if step, isStep := any(response).(*pollardv1.StepResponse); isStep && err == nil && !step.GetDone() {
 			return errors.New(step.String())
+		}
+		if _, isRemoval := any(request).(*pollardv1.RemoveNodeRequest); isRemoval && connect.CodeOf(err) == connect.CodeNotFound {
+			return nil // The reply to the last step was lost.
 		}
 		return err
 	})
@@ -75,6 +80,20 @@ func callAdmin[Request, Response any](o operator, method func(*admin.Service, co
 func (s *simulation) changeProofTime() func() {
 	return s.startOperatorTask("change of the proof time", func(o operator) {
 		callAdmin(o, (*admin.Service).SetProofTime, &pollardv1.SetProofTimeRequest{ProofTimeMicros: uint64(drawProofTime(s.Scheduler).Microseconds())})
+	})
+}
+
+// archiveBodies lets the nodes delete the bodies that have been ordered so far.
+func (s *simulation) archiveBodies() func() {
+	return s.startOperatorTask("archiving", func(o operator) {
+		height := s.observeNodes()
+		s.archivedHeight = height
+		o.retryCall(func(ctx context.Context, backend adminBackend) (err error) {
+			change := &wire.ConfigChange{PreviousVersion: s.config.GetVersion(), Config: proto.CloneOf(s.config)}
+			change.Config.ArchiveLocation, change.Config.ArchivedHeight = "/archive", uint64(height)
+			backend.Propose(&wire.Command{Command: &wire.Command_ConfigChange{ConfigChange: change}}, func(refusal error) { err = refusal })
+			return errors.Join(err, ctx.Err())
+		})
 	})
 }
 

@@ -21,6 +21,7 @@ const (
 	accountsPerShard = 5
 	initialBalance   = 1000
 	treasuryAccount  = 1
+	treasuryBalance  = 1_000_000
 )
 
 // parameters are what a seed decides before the cluster starts.
@@ -77,14 +78,17 @@ func drawProofTime(s *simulator.Scheduler) time.Duration {
 func (p *parameters) listGenesisAccounts() map[block.AccountID]modelAccount {
 	accounts := map[block.AccountID]modelAccount{}
 	for id := block.AccountID(1); int(id) <= p.shardCount*accountsPerShard; id++ {
-		accounts[id] = modelAccount{exists: true, balance: initialBalance, treasury: id == treasuryAccount}
+		accounts[id] = modelAccount{exists: true, balance: initialBalance}
 	}
+	accounts[treasuryAccount] = modelAccount{exists: true, balance: treasuryBalance, treasury: true}
 	return accounts
 }
 
 func (p *parameters) newGenesisState(id block.ShardID) *ledger.State {
+	accounts := p.listGenesisAccounts()
 	return ledger.NewState(id, p.shardCount, accountsPerShard, func(index uint64) ledger.Account {
-		return ledger.Account{Balance: initialBalance, Treasury: block.NewAccountID(id, index, p.shardCount) == treasuryAccount}
+		account := accounts[block.NewAccountID(id, index, p.shardCount)]
+		return ledger.Account{Balance: account.balance, Treasury: account.treasury}
 	})
 }
 
@@ -105,16 +109,18 @@ func (p *parameters) newGenesis() *wire.Genesis {
 	}
 	genesis := &wire.Genesis{
 		FormatVersion: ordering.FormatVersion, CreatedAt: simulator.StartTime.UnixMicro(), Config: config,
-		ShardCount: uint32(p.shardCount), Supply: uint64(p.shardCount * accountsPerShard * initialBalance),
+		ShardCount: uint32(p.shardCount),
 	}
 	for index := range p.shardCount {
-		root, placement := p.newGenesisState(block.ShardID(index)).ComputeRoot(), &wire.Placement{}
+		state := p.newGenesisState(block.ShardID(index))
+		root, placement := state.ComputeRoot(), &wire.Placement{}
+		genesis.Supply += state.TotalMoney()
 		for rank := range p.replicaCount {
 			placement.Replicas = append(placement.Replicas, formatName(wire.RoleNode, (index*(p.nodeCount/2)+rank)%p.nodeCount))
 		}
 		config.Placements = append(config.Placements, placement)
 		genesis.Shards = append(genesis.Shards,
-			&wire.GenesisShard{AccountCount: accountsPerShard, TotalMoney: accountsPerShard * initialBalance, StateRoot: root[:]})
+			&wire.GenesisShard{AccountCount: accountsPerShard, TotalMoney: state.TotalMoney(), StateRoot: root[:]})
 	}
 	return genesis
 }

@@ -42,7 +42,7 @@ func (s *simulation) waitUntilResolved(findProblem func() string) {
 			return
 		}
 		if s.Now() > deadline {
-			s.failf("%w: %s%s", errNoProgress, problem, s.describeCluster())
+			s.failf("no progress: %s%s", problem, s.describeCluster())
 		}
 		s.runFor(pollInterval)
 	}
@@ -152,7 +152,7 @@ func (s *simulation) requireOutcomes() {
 		}
 		s.lookUp(drawElement(s.Scheduler, s.nodes...), unsettled, func(answers []receipt.Receipt) {
 			isSettled = !slices.ContainsFunc(answers, func(answer receipt.Receipt) bool {
-				return answer.Status.IsPending() || answer.Status == receipt.StatusUnknown
+				return answer.Status.IsPending() || answer.Status == receipt.StatusUnknown && answer.Refusal != receipt.RefusalArchived
 			})
 		})
 		return "P4: an accepted operation is neither ordered nor dropped"

@@ -62,6 +62,9 @@ func (m *model) checkReceipt(request *block.Operation, answer receipt.Receipt, i
 	entries := m.shards[shard].entries
 	switch {
 	case answer.Status == receipt.StatusUnknown:
+		if answer.Refusal == receipt.RefusalArchived && !m.isArchived(request.Key()) {
+			return errors.New("no record of the key is archived")
+		}
 		return nil
 	case answer.Shard != shard || answer.Epoch == 0:
 		return fmt.Errorf("expected shard %d and an epoch", shard)
@@ -109,6 +112,8 @@ func (m *model) checkRefusal(current *attempt, answer receipt.Receipt, siblings 
 		isJustified = slices.ContainsFunc(siblings, func(other *attempt) bool { return !other.operation.IsSameRequest(current.operation) })
 	case receipt.RefusalUnknownAccount:
 		isJustified = answer.Account != 0 && !m.states[current.floor][answer.Account].exists
+	case receipt.RefusalArchived:
+		isJustified = m.isArchived(current.operation.GetDetails().Target)
 	case receipt.RefusalTreasury:
 		isJustified = !current.options.Admin && m.needsAdmin(current.operation)
 	default:
@@ -123,6 +128,10 @@ func (m *model) checkRefusal(current *attempt, answer receipt.Receipt, siblings 
 		return fmt.Errorf("the same request was ordered at height %d, so its outcome was expected", ordered.entry.Height)
 	}
 	return nil
+}
+
+func (m *model) isArchived(key block.Key) bool {
+	return m.records[key] != nil && m.records[key].entry.Height <= m.archivedHeight
 }
 
 func (m *model) needsAdmin(operation *block.Operation) bool {
@@ -158,7 +167,6 @@ func (m *model) checkLookup(call invocation, lookup receipt.Lookup, answer recei
 	ordered := m.records[lookup.Key]
 	switch {
 	case answer.Status == receipt.StatusUnknown:
-		return nil
 	case answer.Status == receipt.StatusRefused:
 		return errors.New("a lookup cannot be refused")
 	case ordered != nil && ordered.entry.Height <= call.floor && !answer.Status.IsOrdered():

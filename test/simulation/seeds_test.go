@@ -6,29 +6,39 @@ import (
 	"io"
 	"maps"
 	"os"
+	"runtime/debug"
 	"slices"
 	"testing"
-	"testing/cryptotest"
 )
 
 var (
 	firstSeed     = flag.Uint64("seed", 1, "the first seed")
-	seedCount     = flag.Uint64("seeds", 12, "the number of consecutive seeds")
+	seedCount     = flag.Uint64("seeds", getDefaultSeedCount(), "the number of consecutive seeds")
 	logRecords    = flag.Bool("log", false, "print the log of every process, and each fault, call and receipt")
 	logMessages   = flag.Bool("messages", false, "with -log, also print each message")
 	printCoverage = flag.Bool("paths", false, "print how many seeds reached each rare path")
 )
 
-// runSeed must not run in a parallel test: raft draws its election timeouts from the global crypto/rand.
+// getDefaultSeedCount returns few seeds under the race detector, which makes a seed ten times slower and has
+// little to find in a single-threaded run.
+func getDefaultSeedCount() uint64 {
+	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		return 2
+	}
+	return 12
+}
+
+func getLogOutput() io.Writer {
+	if *logRecords {
+		return os.Stdout
+	}
+	return nil
+}
+
 func runSeed(t *testing.T, seed uint64) (s *simulation) {
 	t.Run(fmt.Sprint(seed), func(t *testing.T) {
-		cryptotest.SetGlobalRandom(t, seed)
-		var output io.Writer
-		if *logRecords {
-			output = os.Stdout
-		}
-		s = newSimulation(seed, output)
-		if err := s.run(); err != nil {
+		s = newSimulation(seed, getLogOutput())
+		if err := s.run(s.runRandomRounds); err != nil {
 			t.Errorf("seed %d: %v\nreplay: go test ./test/simulation -run TestSeeds -seed %d -seeds 1 -log", seed, err, seed)
 		}
 	})

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -19,11 +18,6 @@ import (
 
 // maxEventCount is about a hundred times the events of a typical seed.
 const maxEventCount = 20_000_000
-
-var (
-	errNoProgress      = errors.New("no progress")
-	errChainIncomplete = errors.New("an exposed entry was never observed")
-)
 
 // simulation is the run of one seed.
 type simulation struct {
@@ -55,12 +49,15 @@ type simulation struct {
 }
 
 // newSimulation prints every log record to output, unless that is nil.
-func newSimulation(seed uint64, output io.Writer) *simulation {
+func newSimulation(seed uint64, output io.Writer, overrides ...func(*parameters)) *simulation {
 	scheduler := simulator.NewScheduler(seed)
 	s := &simulation{
 		Scheduler: scheduler, parameters: drawParameters(scheduler), history: newHistory(),
 		network: scheduler.NewNetwork(), verifier: newCachingVerifier(), coverage: map[string]int{},
 		machineCounts: map[wire.Role]int{}, stopOperator: func() {},
+	}
+	for _, override := range overrides {
+		override(&s.parameters)
 	}
 	s.logger, s.generator = s.newLogger(output), &generator{simulation: s}
 	s.createGenesis()
@@ -85,8 +82,8 @@ func (s *simulation) failf(format string, arguments ...any) {
 	}
 }
 
-// run returns the first violation of a promise.
-func (s *simulation) run() (err error) {
+// run starts the cluster, calls script, and returns the first violation of a promise.
+func (s *simulation) run(script func()) (err error) {
 	defer func() {
 		if value := recover(); value != nil {
 			err = fmt.Errorf("at %v: panic: %v\n%s", s.Now(), value, debug.Stack())
@@ -98,6 +95,20 @@ func (s *simulation) run() (err error) {
 	}()
 	s.logger.Debug(fmt.Sprintf("%+v", s.parameters))
 	s.startMachines()
+	script()
+	s.areClientsStopped = true
+	if !s.budget.exceedsFaultModel {
+		s.waitUntilResolved(func() string { return s.findUnhealthyProcess(true) })
+		s.requireOutcomes()
+		s.readThroughEveryNode()
+	}
+	if s.fetchMissingEntries(); s.failure != nil {
+		return s.failure
+	}
+	return s.checkHistory()
+}
+
+func (s *simulation) runRandomRounds() {
 	s.startClients()
 	if s.DrawBool(0.8) {
 		s.requireRecovery()
@@ -114,16 +125,9 @@ func (s *simulation) run() (err error) {
 			s.requireRecovery()
 		}
 	}
-	s.areClientsStopped = true
-	if !s.budget.exceedsFaultModel {
-		s.waitUntilResolved(func() string { return s.findUnhealthyProcess(true) })
-		s.requireOutcomes()
-		s.readThroughEveryNode()
+	if !s.budget.exceedsFaultModel && !s.budget.hasLatentDamage && s.DrawBool(0.03) {
+		s.eraseOrderingMajority()
 	}
-	if s.fetchMissingEntries(); s.failure != nil {
-		return s.failure
-	}
-	return s.checkHistory()
 }
 
 // injectFaults starts overlapping faults for some seconds and then ends them all. Each round uses only a

@@ -8,6 +8,9 @@ import (
 	"github.com/pollard-pay/pollard/internal/wire"
 )
 
+// maxStatementLines ends the paging through a long statement.
+const maxStatementLines = 100
+
 // statementLine is one change of an account's balance.
 type statementLine struct {
 	height       block.Height
@@ -17,7 +20,7 @@ type statementLine struct {
 	balance      uint64
 }
 
-// readStatement reads all pages of an account's statement, each through another node.
+// readStatement reads an account's statement, each page through another node.
 func (s *simulation) readStatement() {
 	account, height, isDescending := s.generator.drawAccount(), s.observeNodes(), s.DrawBool(0.5)
 	var lines []statementLine
@@ -25,6 +28,9 @@ func (s *simulation) readStatement() {
 		expected := slices.DeleteFunc(slices.Clone(reference.statements[account]), func(line statementLine) bool { return line.height > height })
 		if isDescending {
 			slices.Reverse(expected)
+		}
+		if len(lines) >= maxStatementLines {
+			expected = expected[:min(len(lines), len(expected))]
 		}
 		if !slices.Equal(lines, expected) {
 			return fmt.Errorf("P2: the statement of account %d at height %d is %v, expected %v", account, height, lines, expected)
@@ -47,9 +53,12 @@ func (s *simulation) readStatement() {
 					entry.GetAmount(), entry.GetBalance(),
 				})
 			}
-			if next := answer.GetStatement().GetNext(); next != nil {
+			switch next := answer.GetStatement().GetNext(); {
+			case answer.GetIsArchived() && s.archivedHeight > 0:
+				s.coverage["read: archived"]++
+			case next != nil && len(lines) < maxStatementLines:
 				readPage(next)
-			} else if err == nil {
+			case err == nil:
 				s.coverage["read: statement"]++
 				s.deferCheckAt(height, checkLines)
 			}

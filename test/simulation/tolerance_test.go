@@ -23,7 +23,10 @@ type toleratedFault struct {
 var toleratedFaults = []toleratedFault{
 	{"the ordering leader is lost", func(s *simulation) ([]*machine, func()) { return s.disable(s.findOrderingLeader()) }, true},
 	{"a prover is lost", func(s *simulation) ([]*machine, func()) { return s.disable(drawElement(s.Scheduler, s.provers...)) }, true},
-	{"a prover is slow", func(s *simulation) ([]*machine, func()) { return nil, s.slowProver() }, true},
+	{"a prover is slow", func(s *simulation) ([]*machine, func()) {
+		slow := drawSubset(s.Scheduler, 1, s.provers)
+		return slow, slowProver(slow[0])
+	}, true},
 	{"all provers stall and return", func(s *simulation) ([]*machine, func()) {
 		resume := s.pause(s.provers...)
 		s.runFor(drawElement(s.Scheduler, 5*time.Second, 20*time.Second))

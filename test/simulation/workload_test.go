@@ -43,6 +43,29 @@ func (s *simulation) startClients() {
 	}
 }
 
+// startBurst sends more credits to one shard than a block holds. Sometimes it sends enough to reach the
+// caps on the backlog and on the inbox.
+func (s *simulation) startBurst() func() {
+	destination, legs := s.drawShard(), make([]block.Leg, block.MaxLegs)
+	for index := range legs {
+		legs[index] = block.Leg{To: block.NewAccountID(destination, accountsPerShard-1, s.shardCount), Amount: 1}
+	}
+	for index := range drawElement(s.Scheduler, 0, 0, 0, 0, 1, 1, 2, 12) {
+		s.AfterFunc(time.Duration(index)*s.callInterval, func() {
+			splits := make([]*block.Operation, block.MaxWeight/block.MaxLegs+8)
+			for position := range splits {
+				splits[position] = &block.Operation{
+					Kind: block.KindSplit, ID: s.generator.drawID(), From: treasuryAccount, Amount: block.MaxLegs, Details: &block.Details{Legs: legs},
+				}
+			}
+			if target := s.drawRunningNode(); target != nil && !s.areClientsStopped {
+				s.submitBatch(target, splits, s.drawOptions())
+			}
+		})
+	}
+	return func() {}
+}
+
 func (s *simulation) drawTimeout() time.Duration {
 	return drawElement(s.Scheduler, 300*time.Millisecond, 2*time.Second, 10*time.Second)
 }

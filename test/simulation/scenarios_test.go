@@ -1,0 +1,83 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/receipt"
+)
+
+// The tests in this file script rare interleavings that a seed once found, since any change of the code
+// gives that seed another trace.
+
+// runScenario calls script with shard 0's leader and another node, and then makes all the usual checks.
+func runScenario(t *testing.T, script func(s *simulation, leader, other *machine)) {
+	t.Helper()
+	s := newSimulation(*firstSeed, getLogOutput())
+	if err := s.run(func() {
+		s.requireRecovery()
+		name := s.nodes[0].node.Follower().View().Shards[0].Leader
+		index := slices.IndexFunc(s.nodes, func(m *machine) bool { return m.name == name })
+		script(s, s.nodes[index], s.nodes[(index+1)%len(s.nodes)])
+	}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// newTransfer returns a transfer from an account of shard 0.
+func (s *simulation) newTransfer(id byte, amount uint64) []*block.Operation {
+	payer := block.NewAccountID(0, 2, s.shardCount)
+	return []*block.Operation{{ID: block.OperationID{id}, From: payer, To: payer + 1, Amount: amount}}
+}
+
+func TestDeposedLeaderReportsNoConflictForFinalRequest(t *testing.T) {
+	runScenario(t, func(s *simulation, leader, other *machine) {
+		options, heal := receipt.Options{Timeout: 10 * time.Second}, s.isolate(leader)
+		s.submitBatch(leader, s.newTransfer(1, 5), options)
+		s.submitBatch(other, s.newTransfer(1, 6), options)
+		s.requireFinality(other, []block.ShardID{0})
+		s.submitBatch(leader, s.newTransfer(1, 6), options)
+		s.runFor(time.Second)
+		heal()
+	})
+}
+
+func TestLeaderThatCannotSendToOrderersIsReplaced(t *testing.T) {
+	runScenario(t, func(s *simulation, leader, other *machine) {
+		heal := s.blockLinks([]*machine{leader}, s.orderers, 1, 0)
+		s.requireFinality(other, []block.ShardID{0})
+		heal()
+	})
+}
+
+func TestLossOfOrderingMajorityGivesNoWrongAnswer(t *testing.T) {
+	runScenario(t, func(s *simulation, _, _ *machine) {
+		s.startClients()
+		s.eraseOrderingMajority()
+	})
+}
+
+func TestCreditsDoNotStarveOperationsOfShardWithSlowProver(t *testing.T) {
+	s := newSimulation(*firstSeed, getLogOutput(), func(p *parameters) {
+		p.areProversPinned, p.proverCount, p.workerCount, p.maxBlocksPerProof, p.proofTime = true, p.shardCount, 2, 1, 200*time.Millisecond
+	})
+	if err := s.run(func() {
+		s.requireRecovery()
+		var sendCredit func()
+		sendCredit = func() {
+			if !s.areClientsStopped {
+				transfer := &block.Operation{ID: s.generator.drawID(), From: treasuryAccount, To: block.AccountID(s.shardCount), Amount: 1}
+				s.submitBatch(s.nodes[0], []*block.Operation{transfer}, receipt.Options{Timeout: time.Second, Admin: true})
+				s.AfterFunc(100*time.Millisecond, sendCredit)
+			}
+		}
+		sendCredit()
+		defer slowProver(s.provers[0])()
+		s.runFor(10 * time.Second)
+		s.requireFinality(s.nodes[0], []block.ShardID{0})
+	}); err != nil {
+		t.Fatal(err)
+	}
+}
