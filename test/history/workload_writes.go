@@ -181,9 +181,8 @@ func (w *Workload) submitOnStream(ctx context.Context, node int, transfers []*ap
 		return
 	}
 	defer stream.Close()
-	if err = stream.Send(request); err == nil {
-		err = stream.CloseSend()
-	}
+	// After a failed send, Receive returns the cause.
+	_, _ = stream.Send(request), stream.CloseSend()
 	for err == nil {
 		var response *api.SubmitTransfersResponse
 		if response, err = stream.Receive(); err != nil {
