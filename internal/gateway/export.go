@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect/v2"
 	"golang.org/x/sync/errgroup"
@@ -22,6 +23,8 @@ const (
 	maxOpenExports = 8
 	// maxExportQueries limits the shards that one export reads concurrently.
 	maxExportQueries = 8
+	// exportQueryTimeout allows for a scan of billions of later transfers, at 2 s per 100 million.
+	exportQueryTimeout = 2 * time.Minute
 )
 
 // ExportAccounts implements LedgerService.

@@ -168,8 +168,12 @@ func (g *Gateway) readBodies(ctx context.Context, records []follower.ChainRecord
 }
 
 func (g *Gateway) queryShard(ctx context.Context, shard block.ShardID, height block.Height, request *wire.ShardQuery) (*wire.ShardAnswer, error) {
+	timeout := maxReadTimeout
+	if request.GetAccountRange() != nil {
+		timeout = exportQueryTimeout
+	}
 	answer, err := rpc.Await(ctx, func(done func(*wire.ShardAnswer, error)) {
-		g.node.Query(shard, height, request, rpc.ComputeTimeout(ctx, maxReadTimeout), done)
+		g.node.Query(shard, height, request, rpc.ComputeTimeout(ctx, timeout), done)
 	})
 	if answer.GetIsArchived() {
 		return nil, g.newArchivedError()
