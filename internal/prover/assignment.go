@@ -7,56 +7,23 @@ import (
 	"github.com/pollard-pay/pollard/internal/wire"
 )
 
-// dispatchRuns pushes each waiting run to a free worker, and queues demand for the others.
-func (d *Dispatcher) dispatchRuns() {
-	d.updateDemands(slices.DeleteFunc(d.listWaitingRuns(), d.pushRun))
-}
-
-// pushRun sends blocks to a worker that is believed free, and reports whether there was one. The worker
-// is drawn at random, because nodes with the same stale reports would all choose the same best prover.
-func (d *Dispatcher) pushRun(blocks run) bool {
-	if blocks[0].pushCount >= maxPushes {
-		return false
-	}
-	var chosen *remoteProver
-	var freeTotal uint64
-	for _, prover := range d.provers {
-		isSilent := prover.isReplyPending && d.ticks-prover.requestTick >= replyTicks
-		if prover.freeWorkerCount > 0 && !isSilent && d.shouldUse(prover, blocks) {
-			if freeTotal += uint64(prover.freeWorkerCount); d.options.Loop.Random()%freeTotal < uint64(prover.freeWorkerCount) {
-				chosen = prover
-			}
-		}
-	}
-	if chosen == nil {
-		return false
-	}
-	blocks[0].pushCount++
-	chosen.freeWorkerCount--
-	d.assignRun(chosen, blocks, false)
-	return true
-}
-
 // handleOffer gives the reserved worker the oldest run that suits it, or declines.
 func (d *Dispatcher) handleOffer(prover *remoteProver) {
 	runs := d.listWaitingRuns()
 	index := slices.IndexFunc(runs, func(blocks run) bool { return d.shouldUse(prover, blocks) })
 	d.sendDemand(prover, d.computeDemand(prover, runs[index+1:]), index < 0)
 	if index >= 0 {
-		d.assignRun(prover, runs[index], true)
+		d.assignRun(prover, runs[index])
 	}
 }
 
-func (d *Dispatcher) assignRun(prover *remoteProver, blocks run, acceptsOffer bool) {
+func (d *Dispatcher) assignRun(prover *remoteProver, blocks run) {
 	if job := blocks[0].job; job != nil {
-		d.sendAttempt(job, prover, "duplicate", acceptsOffer)
+		d.sendAttempt(job, prover, "duplicate")
 		return
 	}
-	job, kind := d.addJob(blocks), "pushed"
-	if acceptsOffer {
-		kind = "pulled"
-	}
-	d.sendAttempt(job, prover, kind, acceptsOffer)
+	job := d.addJob(blocks)
+	d.sendAttempt(job, prover, "first")
 	d.probeSlowProver(job)
 }
 
@@ -66,7 +33,7 @@ func (d *Dispatcher) probeSlowProver(job *job) {
 	for _, prover := range d.provers {
 		if prover.isSlow && prover.freeWorkerCount == prover.workerCount && d.ticks >= prover.nextProbeTick && canProve(prover, job.blocks) {
 			prover.nextProbeTick = d.ticks + probeTicks
-			d.sendAttempt(job, prover, "probe", false)
+			d.sendAttempt(job, prover, "probe")
 			return
 		}
 	}
@@ -104,10 +71,11 @@ func (d *Dispatcher) computeDemand(prover *remoteProver, runs []run) (demand []t
 
 // updateDemands tells some provers of changed demand, within demandFanOut and maxUpdatesPerTick. An
 // outdated demand costs only a declined offer or a turn out of order.
-func (d *Dispatcher) updateDemands(runs []run) {
+func (d *Dispatcher) updateDemands() {
 	if len(d.provers) == 0 {
 		return
 	}
+	runs := d.listWaitingRuns()
 	newCount, offset := 0, int(d.options.Loop.Random()%uint64(len(d.provers)))
 	for index := range d.provers {
 		prover := d.provers[(index+offset)%len(d.provers)]
@@ -144,6 +112,5 @@ func (d *Dispatcher) sendDemand(prover *remoteProver, demand []time.Time, declin
 	if len(demand) > 0 || !prover.isReachable {
 		prover.nextPollTick = d.ticks + demandPollTicks
 	}
-	prover.expectReply(d.ticks)
 	d.options.Network.Send(prover.config.GetName(), message)
 }

@@ -90,7 +90,7 @@ func NewDispatcher(options DispatcherOptions) *Dispatcher {
 		d.updateCount = 0
 		d.assessProvers()
 		d.assessJobs()
-		d.dispatchRuns()
+		d.updateDemands()
 		d.pollProvers()
 		d.publishStatus()
 		return true
@@ -159,11 +159,11 @@ func (d *Dispatcher) HandleMessage(from wire.Peer, message proto.Message) bool {
 	return true
 }
 
-// postChange runs change on the loop and then starts whatever it has made possible.
+// postChange runs change on the loop and then tells the provers of any new demand.
 func (d *Dispatcher) postChange(change func()) {
 	d.options.Loop.Post(func() {
 		change()
-		d.dispatchRuns()
+		d.updateDemands()
 	})
 }
 

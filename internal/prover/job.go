@@ -85,16 +85,15 @@ func (d *Dispatcher) sendCancellation(prover *remoteProver, jobID uint64) {
 	d.options.Network.Send(prover.config.GetName(), &wire.ProofCancellation{JobId: jobID})
 }
 
-func (d *Dispatcher) sendAttempt(job *job, prover *remoteProver, kind string, acceptsOffer bool) {
+func (d *Dispatcher) sendAttempt(job *job, prover *remoteProver, kind string) {
 	message := &wire.ProofJob{
-		Id: job.id, Iterations: job.iterations, AcceptsOffer: acceptsOffer,
+		Id: job.id, Iterations: job.iterations,
 		ReportIntervalMicros: uint64(d.getReportTicks()) * uint64(tickInterval.Microseconds()),
 	}
 	for _, queued := range job.blocks {
 		message.Blocks = append(message.Blocks, queued.encoded)
 	}
 	job.attempts = append(job.attempts, &attempt{prover: prover, reportTick: d.ticks, isLagging: prover.isSlow})
-	prover.expectReply(d.ticks)
 	d.metrics.attempts.WithLabelValues(kind).Inc()
 	d.options.Network.SendBulk(prover.config.GetName(), message)
 }

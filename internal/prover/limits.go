@@ -1,10 +1,10 @@
 // Package prover assigns sealed blocks to a shared pool of provers. Each node runs a Dispatcher and each
 // prover process a Server; there is no central scheduler.
 //
-// A dispatcher pushes a job straight to a prover that last reported a free worker. If it knows none, it
-// queues a small demand at the provers instead. A prover offers each worker that becomes free to the node
-// with the oldest waiting block, and only then does that node choose the job's blocks, so that the proof
-// covers all that have accumulated. Every message is a hint that expires or is repeated: losing one costs time only.
+// Provers pull their jobs. A dispatcher queues a small demand at a few provers, and at more as they turn
+// out to be busy. A prover offers each free worker to the node with the oldest waiting block. Only then does
+// that node choose the job's blocks, so that the proof covers all that have accumulated. Every message
+// expires or is repeated: losing one costs time only.
 package prover
 
 import "time"
@@ -18,8 +18,6 @@ const (
 	demandPollTicks = 8
 	// unreachableTicks without a report, which is more than two polls, make a prover unreachable.
 	unreachableTicks = 50
-	// replyTicks without an answer stop pushes to a prover until it answers.
-	replyTicks = 2
 	// avoidTicks is how long a prover is avoided after it lost a resent job or returned an invalid proof.
 	avoidTicks = 40
 	// probeTicks separates the redundant jobs that measure a slow, idle prover again.
@@ -39,14 +37,12 @@ const (
 	// slowRatio is how many times slower than the pool's median a prover must be to be avoided. Cores
 	// that share execution units differ by up to 2.
 	slowRatio = 3
-	// maxPushes limits how often a block is sent without an offer, since a busy prover wastes the transfer.
-	maxPushes = 2
 	// maxAttempts limits the provers that work on one job at a time.
 	maxAttempts = 3
 	// refusalQuorum is the number of distinct provers whose refusals are final.
 	refusalQuorum = 2
 	// demandFanOut is the number of provers that learn of new demand at once. Each answer widens the search.
-	demandFanOut = 4
+	demandFanOut = 2
 	// maxUpdatesPerTick limits the corrections of queued demands between polls.
 	maxUpdatesPerTick = 16
 	// maxDemandRuns limits the runs in one demand.

@@ -35,7 +35,7 @@ type dispatcherMetrics struct {
 func newDispatcherMetrics(registerer prometheus.Registerer) dispatcherMetrics {
 	factory := metricFactory{promauto.With(registerer), "pollard_dispatcher_"}
 	return dispatcherMetrics{
-		attempts:         factory.newCounters("attempts_total", "Jobs sent to provers.", "kind", "pushed", "pulled", "duplicate", "probe"),
+		attempts:         factory.newCounters("attempts_total", "Jobs sent to provers.", "kind", "first", "duplicate", "probe"),
 		failures:         factory.newCounters("failures_total", "Attempts that gave no proof.", "cause", "busy", "lost", "unreachable", "refused", "invalid"),
 		provenBlocks:     factory.newCounter("proven_blocks_total", "Blocks under verified proofs."),
 		provenWeight:     factory.newCounter("proven_weight_total", "Proof capacity that verified proofs used."),

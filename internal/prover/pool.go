@@ -13,23 +13,13 @@ import (
 type remoteProver struct {
 	config                           *wire.ProverConfig
 	isReachable, isSlow, hasWrongKey bool
-	// freeWorkerCount is an estimate, since other nodes take workers too.
-	workerCount, freeWorkerCount int
-	iterationsPerSecond          uint64
-	reportTick                   int
-	// requestTick is the time of the oldest message that has no answer, if isReplyPending.
-	requestTick    int
-	isReplyPending bool
+	workerCount, freeWorkerCount     int
+	iterationsPerSecond              uint64
+	reportTick                       int
 
 	nextPollTick, nextProbeTick, avoidUntilTick int
 	// demand has the first block of each run in the last WorkerDemand, as a seal time.
 	demand []time.Time
-}
-
-func (p *remoteProver) expectReply(tick int) {
-	if !p.isReplyPending {
-		p.isReplyPending, p.requestTick = true, tick
-	}
 }
 
 func (d *Dispatcher) findProver(name string) *remoteProver {
@@ -70,7 +60,7 @@ func (d *Dispatcher) handleReport(prover *remoteProver, report *wire.ProverRepor
 		prover.hasWrongKey, prover.isReachable = true, false
 		return
 	}
-	prover.hasWrongKey, prover.isReachable, prover.isReplyPending, prover.reportTick = false, true, false, d.ticks
+	prover.hasWrongKey, prover.isReachable, prover.reportTick = false, true, d.ticks
 	prover.workerCount, prover.freeWorkerCount = int(report.GetWorkerCount()), int(report.GetFreeWorkerCount())
 	prover.iterationsPerSecond = report.GetIterationsPerSecond()
 	for _, progress := range report.GetJobs() {

@@ -73,7 +73,7 @@ func (d *Dispatcher) verifyProof(job *job, prover *remoteProver, encoded []byte)
 		d.metrics.failures.WithLabelValues("invalid").Inc()
 		d.options.Logger.Error("prover returned an invalid proof", "prover", prover.config.GetName(), "error", err)
 		prover.avoidUntilTick = d.ticks + avoidTicks
-		d.dispatchRuns()
+		d.updateDemands()
 	})
 }
 

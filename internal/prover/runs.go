@@ -16,8 +16,6 @@ type queuedBlock struct {
 	sealTime time.Time
 	// job is nil while the block waits for its first worker.
 	job *job
-	// pushCount counts the pushes of runs that started with this block.
-	pushCount int
 }
 
 // run is consecutive blocks of one shard and epoch that fit one proof. All have the same job, or none.

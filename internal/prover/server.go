@@ -86,15 +86,11 @@ func (s *Server) handleDemand(node string, demand *wire.WorkerDemand) {
 }
 
 func (s *Server) handleJob(node string, request *wire.ProofJob) {
-	hasWorker := s.countFreeWorkers() > 0
-	if request.GetAcceptsOffer() {
+	s.queue.releaseOffer(node)
+	if s.findJob(node, request.GetId()) == nil {
 		// A job whose offer has expired may take a worker that is reserved for another. Otherwise no job
 		// would ever start on a network where every transfer outlasts offerTimeout.
-		s.queue.releaseOffer(node)
-		hasWorker = len(s.jobs) < s.options.Workers
-	}
-	if s.findJob(node, request.GetId()) == nil {
-		if !hasWorker {
+		if len(s.jobs) >= s.options.Workers {
 			s.metrics.rejections.Inc()
 			s.sendResult(node, &wire.ProofResult{JobId: request.GetId(), Outcome: &wire.ProofResult_Busy{Busy: true}})
 			return
@@ -134,7 +130,6 @@ func (s *Server) refuseJob(node string, id uint64, err error) {
 	s.sendResult(node, &wire.ProofResult{JobId: id, Outcome: &wire.ProofResult_Refusal{Refusal: err.Error()}})
 }
 
-// sendResult first offers the job's worker to the queue, so that the report invites no push ahead of it.
 func (s *Server) sendResult(node string, result *wire.ProofResult) {
 	s.offerWorkers()
 	result.Report = s.buildReport(node)

@@ -29,10 +29,8 @@ type ProofJob struct {
 	Id         uint64           `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Iterations uint64           `protobuf:"varint,2,opt,name=iterations,proto3" json:"iterations,omitempty"`
 	Blocks     []*ProofJobBlock `protobuf:"bytes,3,rep,name=blocks,proto3" json:"blocks,omitempty"`
-	// Whether the job answers a WorkerOffer.
-	AcceptsOffer bool `protobuf:"varint,4,opt,name=accepts_offer,json=acceptsOffer,proto3" json:"accepts_offer,omitempty"`
 	// The time between the reports of this job's progress.
-	ReportIntervalMicros uint64 `protobuf:"varint,5,opt,name=report_interval_micros,json=reportIntervalMicros,proto3" json:"report_interval_micros,omitempty"`
+	ReportIntervalMicros uint64 `protobuf:"varint,4,opt,name=report_interval_micros,json=reportIntervalMicros,proto3" json:"report_interval_micros,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -86,13 +84,6 @@ func (x *ProofJob) GetBlocks() []*ProofJobBlock {
 		return x.Blocks
 	}
 	return nil
-}
-
-func (x *ProofJob) GetAcceptsOffer() bool {
-	if x != nil {
-		return x.AcceptsOffer
-	}
-	return false
 }
 
 func (x *ProofJob) GetReportIntervalMicros() uint64 {
@@ -555,15 +546,14 @@ var File_prover_proto protoreflect.FileDescriptor
 
 const file_prover_proto_rawDesc = "" +
 	"\n" +
-	"\fprover.proto\x12\fpollard.wire\"\xca\x01\n" +
+	"\fprover.proto\x12\fpollard.wire\"\xa5\x01\n" +
 	"\bProofJob\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
 	"iterations\x18\x02 \x01(\x04R\n" +
 	"iterations\x123\n" +
-	"\x06blocks\x18\x03 \x03(\v2\x1b.pollard.wire.ProofJobBlockR\x06blocks\x12#\n" +
-	"\raccepts_offer\x18\x04 \x01(\bR\facceptsOffer\x124\n" +
-	"\x16report_interval_micros\x18\x05 \x01(\x04R\x14reportIntervalMicros\"U\n" +
+	"\x06blocks\x18\x03 \x03(\v2\x1b.pollard.wire.ProofJobBlockR\x06blocks\x124\n" +
+	"\x16report_interval_micros\x18\x04 \x01(\x04R\x14reportIntervalMicros\"U\n" +
 	"\rProofJobBlock\x12\x16\n" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x18\n" +
