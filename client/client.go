@@ -183,6 +183,15 @@ func (c *Client) observeHeight(height uint64) {
 	}
 }
 
+// checkBatchSize refuses a batch unsent. Connect reports an oversized message with the code of a temporary
+// overload, so it would be resent until the timeout.
+func checkBatchSize(count int) error {
+	if count > MaxBatchSize {
+		return connect.Errorf(connect.CodeInvalidArgument, "the batch has %d elements, above the limit of %d", count, MaxBatchSize)
+	}
+	return nil
+}
+
 func checkResponseLength(actual, expected int) error {
 	if actual != expected {
 		return fmt.Errorf("the response has %d elements, expected %d", actual, expected)

@@ -107,3 +107,14 @@ func TestLookupPassesEpochAndRaisesMinimumHeight(t *testing.T) {
 		t.Errorf("got %+v, %v, expected a read at height %d", accounts, err, final.Height)
 	}
 }
+
+func TestOversizedReadIsNotRetried(t *testing.T) {
+	ledger := openClient(t, fakeledger.Start(t, fakeledger.Hooks{}).Config, client.Options{})
+	_, lookupError := ledger.GetTransfers(t.Context(), make([]client.Key, 16*client.MaxBatchSize)...)
+	_, readError := ledger.GetAccounts(t.Context(), make([]uint64, client.MaxBatchSize+1)...)
+	for _, err := range []error{lookupError, readError} {
+		if connect.CodeOf(err) != connect.CodeInvalidArgument || !strings.Contains(err.Error(), "above the limit of 8192") {
+			t.Errorf("got %v, expected an error that names the limit", err)
+		}
+	}
+}

@@ -54,8 +54,8 @@ func (c *Client) GetRecentAccounts(ctx context.Context, ids ...uint64) ([]Accoun
 }
 
 func (c *Client) readAccounts(ctx context.Context, request *pollardv1.GetAccountsRequest) ([]Account, error) {
-	if len(request.Ids) == 0 {
-		return nil, nil
+	if err := checkBatchSize(len(request.Ids)); err != nil || len(request.Ids) == 0 {
+		return nil, err
 	}
 	response, err := callUnary(ctx, c, request.Ids[0], service.GetAccounts, request)
 	if err != nil {
@@ -76,8 +76,8 @@ func (c *Client) GetTransfer(ctx context.Context, key Key) (Receipt, error) {
 
 // GetTransfers looks up the current receipts of operations. Get each key from Receipt.Key if possible.
 func (c *Client) GetTransfers(ctx context.Context, keys ...Key) ([]Receipt, error) {
-	if len(keys) == 0 {
-		return nil, nil
+	if err := checkBatchSize(len(keys)); err != nil || len(keys) == 0 {
+		return nil, err
 	}
 	request := &pollardv1.GetTransfersRequest{Keys: make([]*pollardv1.TransferKey, len(keys))}
 	for index, key := range keys {

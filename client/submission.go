@@ -89,14 +89,10 @@ func (s *Submission) Wait() ([]Receipt, error) {
 }
 
 func (c *Client) newSubmission(count int, options SubmitOptions) *Submission {
-	s := &Submission{
-		client: c, options: options, openCount: count,
+	return &Submission{
+		client: c, options: options, openCount: count, err: checkBatchSize(count),
 		receipts: make([]Receipt, count), states: make([]operationState, count),
 	}
-	if count > MaxBatchSize {
-		s.err = fmt.Errorf("the batch has %d elements, above the limit of %d", count, MaxBatchSize)
-	}
-	return s
 }
 
 // initializeOperation sets an operation's identity. With a validation error, it is refused unsent.

@@ -14,8 +14,10 @@ import (
 
 const (
 	readHeaderTimeout = 10 * time.Second
-	idleTimeout       = 5 * time.Minute
-	maxHeaderBytes    = 64 << 10
+	// readBodyTimeout lets the largest request arrive at 70 KB/s.
+	readBodyTimeout = time.Minute
+	idleTimeout     = 5 * time.Minute
+	maxHeaderBytes  = 64 << 10
 	// clientPingTimeout bounds the time for which a dead client holds its streams.
 	clientPingTimeout = 30 * time.Second
 	// maxConcurrentStreams lets one connection carry single-transfer calls at a high rate, since each
@@ -32,7 +34,7 @@ func (d *daemon) serveHTTP(address string, requiresTLS bool, handler http.Handle
 		return nil, err
 	}
 	server := &http.Server{
-		Handler: handler, Protocols: new(http.Protocols),
+		Handler: limitBodyTime(handler, readBodyTimeout), Protocols: new(http.Protocols),
 		ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(d.Logger.Handler(), slog.LevelWarn),
 		HTTP2: &http.HTTP2Config{
@@ -55,4 +57,16 @@ func (d *daemon) serveHTTP(address string, requiresTLS bool, handler http.Handle
 		}
 	}()
 	return server, nil
+}
+
+// limitBodyTime bounds the arrival of an HTTP/1.1 body. net/http drains the body of a refused request, so a
+// caller without a token could otherwise hold a connection for ever. Server.ReadTimeout would also end
+// HTTP/2 streams. net/http clears the deadline at the end of the body.
+func limitBodyTime(handler http.Handler, timeout time.Duration) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.ProtoMajor == 1 && request.ContentLength != 0 {
+			_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(timeout)) // It fails only on a closed connection.
+		}
+		handler.ServeHTTP(writer, request)
+	})
 }

@@ -90,6 +90,9 @@ func New(options Options) *Gateway {
 
 func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	growStack(0)
+	if request.URL.Path == pollardv1connect.LedgerServiceSubmitTransfersProcedure {
+		request = request.WithContext(context.WithValue(request.Context(), requestBodyKey{}, request.Body))
+	}
 	g.mux.ServeHTTP(writer, request)
 }
 

@@ -57,6 +57,9 @@ type submitStream struct {
 	ending error
 }
 
+// requestBodyKey is the context key of a submit stream's http.Request.Body.
+type requestBodyKey struct{}
+
 // SubmitTransfers implements pollard.v1.LedgerService.
 func (g *Gateway) SubmitTransfers(ctx context.Context, stream pollardv1connect.LedgerServiceSubmitTransfersServerStream) error {
 	if err := stream.SendHeaders(); err != nil {
@@ -66,8 +69,11 @@ func (g *Gateway) SubmitTransfers(ctx context.Context, stream pollardv1connect.L
 	s.canSend.L, s.canReceive.L = &s.mutex, &s.mutex
 	defer context.AfterFunc(ctx, func() { s.stopIntake(ctx.Err()) })()
 	defer context.AfterFunc(g.draining, func() { s.stopIntake(errDraining) })()
-	// The server closes the request when the handler returns, which ends a blocked Receive.
-	go func() { s.stopIntake(s.receiveBatches(ctx)) }()
+	// net/http forbids a read of the body after the handler returns, and only Close ends a blocked Receive.
+	var receiver sync.WaitGroup
+	receiver.Go(func() { s.stopIntake(s.receiveBatches(ctx)) })
+	defer receiver.Wait()
+	defer ctx.Value(requestBodyKey{}).(io.Closer).Close()
 	defer s.stopIntake(context.Canceled)
 	return s.sendReceipts(ctx)
 }
