@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"time"
 
+	"golang.org/x/net/http2"
+
 	"github.com/pollard-pay/pollard/internal/cluster"
 )
 
@@ -50,6 +52,12 @@ func (d *daemon) serveHTTP(address string, requiresTLS bool, handler http.Handle
 		server.Protocols.SetHTTP2(true)
 		server.TLSConfig = tlsConfig
 		serve = func(listener net.Listener) error { return server.ServeTLS(listener, "", "") }
+	}
+	// The default write scheduler visits every open stream of a connection for each frame, and this one only
+	// those with output. A call stays open until it is final: see journal/single-transfer-calls.md.
+	//nolint:staticcheck // net/http has no setting that replaces the deprecated one.
+	if err := http2.ConfigureServer(server, &http2.Server{NewWriteScheduler: http2.NewRandomWriteScheduler}); err != nil {
+		return nil, errors.Join(err, listener.Close())
 	}
 	go func() {
 		if err := serve(listener); !errors.Is(err, http.ErrServerClosed) {
