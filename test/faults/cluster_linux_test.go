@@ -1,0 +1,241 @@
+package faults
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	api "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
+	"github.com/pollard-pay/pollard/test/harness"
+	"github.com/pollard-pay/pollard/test/history"
+)
+
+const (
+	shardCount   = 4
+	ordererCount = 5
+	proverCount  = 2
+	zoneCount    = 3
+	// faultDuration exceeds the cluster's failure detectors and most timeouts of the workload. It is the
+	// length of a fault that has no other end condition, and never a limit on the cluster.
+	faultDuration = 2500 * time.Millisecond
+	callTimeout   = 10 * time.Second
+)
+
+// testCluster is a deployment behind proxies, with a running workload.
+type testCluster struct {
+	*harness.Cluster
+	*network
+	t        *testing.T
+	workload *history.Workload
+	// isDown has the processes that the scenario has ended. The exit of any other fails the test.
+	isDown map[string]bool
+}
+
+func startCluster(t *testing.T, s scenario) *testCluster {
+	c := &testCluster{t: t, network: newNetwork(t), isDown: map[string]bool{}}
+	topology := map[string][]map[string]any{}
+	for role, count := range map[string]int{"orderer": ordererCount, "node": cmp.Or(s.nodeCount, zoneCount), "prover": proverCount} {
+		for index := range count {
+			fields := c.addProcess(fmt.Sprint(role, "-", index+1), role == "node")
+			if role != "prover" {
+				fields["zone"] = fmt.Sprint("zone-", index%zoneCount)
+			} else if fields["workers"] = 1; s.hasPinnedProvers {
+				fields["shards"] = listPinnedShards(index)
+			}
+			topology[role+"s"] = append(topology[role+"s"], fields)
+		}
+	}
+	content, err := json.Marshal(topology)
+	harness.RequireNoError(t, err)
+	directory, topologyPath := t.TempDir(), filepath.Join(t.TempDir(), "topology.yaml")
+	harness.RequireNoError(t, os.WriteFile(topologyPath, content, 0o600))
+	harness.RunCommand(t, "init", "--topology", topologyPath, "--cluster-dir", directory, "--accounts=100", fmt.Sprint("--shards=", shardCount)).RequireSuccess(t)
+	c.startProxies(directory)
+	c.Cluster = harness.Deploy(t, directory)
+
+	config, err := history.LoadConfig(c.GetClientConfigPath())
+	harness.RequireNoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
+	defer cancel()
+	c.workload, err = history.Start(ctx, config, 1)
+	harness.RequireNoError(t, err)
+	t.Cleanup(func() {
+		c.workload.Stop()
+		if t.Failed() {
+			harness.RequireNoError(t, os.CopyFS(t.ArtifactDir(), os.DirFS(filepath.Join(directory, "logs"))))
+		}
+	})
+	return c
+}
+
+func listPinnedShards(proverIndex int) []uint32 {
+	return []uint32{uint32(proverIndex), uint32(proverIndex + proverCount)}
+}
+
+// logStep prints the time in the format of the processes' logs.
+func logStep(t testing.TB, words ...any) {
+	t.Log(append([]any{time.Now().UTC().Format("15:04:05.000")}, words...)...)
+}
+
+// healCluster ends all faults, and requires every process to serve and every shard to progress.
+func (c *testCluster) healCluster() {
+	c.healLinks()
+	for _, process := range c.Processes {
+		if c.isDown[process.Name] {
+			c.startProcesses(process.Name)
+		} else if process.IsRunning() {
+			process.Resume(c.t)
+		}
+	}
+	c.waitForProgress()
+	c.WaitUntilReady(c.t)
+}
+
+func (c *testCluster) checkHistory() {
+	ctx, cancel := context.WithTimeout(c.t.Context(), harness.Timeout)
+	defer cancel()
+	record, err := c.workload.Finish(ctx)
+	if err != nil {
+		c.t.Error("the cluster did not settle:", err)
+	}
+	verdict := history.Check(record)
+	c.t.Log(verdict)
+	if len(verdict.Violations) > 0 || err != nil {
+		harness.RequireNoError(c.t, record.Save(filepath.Join(c.t.ArtifactDir(), "history.json.gz")))
+		c.t.FailNow()
+	}
+	c.RunCommand(c.t, "audit").RequireSuccess(c.t)
+	c.requireNoUnexpectedExit()
+}
+
+// listNames returns the processes whose name starts with prefix, without the excluded ones.
+func (c *testCluster) listNames(prefix string, excluded ...string) (names []string) {
+	for _, process := range c.Processes {
+		if strings.HasPrefix(process.Name, prefix) && !slices.Contains(excluded, process.Name) {
+			names = append(names, process.Name)
+		}
+	}
+	return names
+}
+
+func (c *testCluster) requireNoUnexpectedExit() {
+	c.t.Helper()
+	for _, process := range c.Processes {
+		if !process.IsRunning() && !c.isDown[process.Name] {
+			c.t.Fatalf("%s has exited by itself", process.Name)
+		}
+	}
+}
+
+func (c *testCluster) waitUntil(check func() error) {
+	c.t.Helper()
+	harness.WaitUntil(c.t, func() error {
+		c.requireNoUnexpectedExit()
+		return check()
+	})
+}
+
+// waitForProgress returns once each shard but the excluded ones has ordered an operation sent after the call.
+func (c *testCluster) waitForProgress(excluded ...uint32) {
+	c.t.Helper()
+	start := c.workload.GetTime()
+	c.waitUntil(func() error {
+		stalled := slices.DeleteFunc(c.workload.ListStalledShards(start), func(shard uint32) bool { return slices.Contains(excluded, shard) })
+		if len(stalled) > 0 {
+			return fmt.Errorf("shards %v have ordered no new operation", stalled)
+		}
+		return nil
+	})
+	logStep(c.t, "progress after", (c.workload.GetTime() - start).Round(time.Millisecond))
+}
+
+// requireStall fails if one of shards, by default all, orders an operation that is sent during faultDuration.
+func (c *testCluster) requireStall(shards ...uint32) {
+	c.t.Helper()
+	start := c.workload.GetTime()
+	if shards == nil {
+		shards = c.workload.ListStalledShards(start)
+	}
+	time.Sleep(faultDuration)
+	for _, shard := range shards {
+		if !slices.Contains(c.workload.ListStalledShards(start), shard) {
+			c.t.Errorf("shard %d has reported a new operation as ordered, expected a stall", shard)
+		}
+	}
+}
+
+// requireProgressDuringFault keeps the current faults for faultDuration, and then until the shards progress.
+func (c *testCluster) requireProgressDuringFault(excluded ...uint32) {
+	c.t.Helper()
+	time.Sleep(faultDuration)
+	c.waitForProgress(excluded...)
+}
+
+// getStatus asks a node until it knows an ordering leader.
+func (c *testCluster) getStatus(node string) (status *api.GetStatusResponse) {
+	c.t.Helper()
+	c.waitUntil(func() (err error) {
+		ctx, cancel := context.WithTimeout(c.t.Context(), callTimeout)
+		defer cancel()
+		status, err = c.getClient(node).GetStatus(ctx, &api.GetStatusRequest{})
+		if err == nil && status.OrderingLeader == "" {
+			err = fmt.Errorf("%s knows no ordering leader: %q", node, status.Problems)
+		}
+		return err
+	})
+	return status
+}
+
+// listOrderers returns the orderers, the leader first.
+func (c *testCluster) listOrderers() []string {
+	leader := c.getStatus("node-1").OrderingLeader
+	return append([]string{leader}, c.listNames("orderer", leader)...)
+}
+
+// listLeaders returns the ordering leader and the leader of shard 0.
+func (c *testCluster) listLeaders() []string {
+	status := c.getStatus("node-1")
+	return []string{status.OrderingLeader, status.Shards[0].Leader}
+}
+
+func (c *testCluster) pauseProcesses(names ...string) {
+	logStep(c.t, "pause", names)
+	for _, name := range names {
+		c.GetProcess(name).Pause(c.t)
+	}
+}
+
+// killProcesses pauses all of names first, so that they stop at the same instant.
+func (c *testCluster) killProcesses(names ...string) {
+	c.pauseProcesses(names...)
+	logStep(c.t, "kill", names)
+	for _, name := range names {
+		c.GetProcess(name).Kill(c.t)
+		c.isDown[name] = true
+	}
+}
+
+func (c *testCluster) startProcesses(names ...string) {
+	logStep(c.t, "start", names)
+	for _, name := range names {
+		c.GetProcess(name).Start(c.t)
+		delete(c.isDown, name)
+	}
+}
+
+// isolateProcesses cuts names off from all other processes. Their clients stay connected.
+func (c *testCluster) isolateProcesses(names ...string) {
+	c.blockBothWays(names, c.listNames("", names...))
+}
+
+func (c *testCluster) getClient(node string) pollardv1connect.LedgerServiceClient {
+	return c.workload.GetClient(slices.Index(c.listNames("node"), node))
+}

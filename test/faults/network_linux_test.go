@@ -1,0 +1,225 @@
+package faults
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/pollard-pay/pollard/test/harness"
+)
+
+const (
+	// clientName is the sender of API requests.
+	clientName       = "client"
+	chunkSize        = 32 << 10
+	maxQueuedChunks  = 1024
+	linkPollInterval = 10 * time.Millisecond
+)
+
+// link is one direction between two processes.
+type link struct{ sender, receiver string }
+
+// network is a TCP proxy in front of every socket of a cluster. As in TCP, a blocked link delivers its data
+// once it heals, unless the connection has been closed.
+type network struct {
+	t testing.TB
+	// identities has the certificate of each process. The proxies terminate TLS with them, because only
+	// the client certificate shows which process has dialed.
+	identities map[string]tls.Certificate
+	proxies    []proxy
+
+	mutex     sync.Mutex
+	isBlocked map[link]bool
+	maxDelay  time.Duration
+	// connections has the function that closes each connection, with the link in the direction of its dial.
+	connections map[*link]context.CancelFunc
+}
+
+type proxy struct {
+	listener         net.Listener
+	process, address string
+	isAPI            bool
+}
+
+func newNetwork(t testing.TB) *network {
+	return &network{t: t, identities: map[string]tls.Certificate{}, isBlocked: map[link]bool{}, connections: map[*link]context.CancelFunc{}}
+}
+
+// addProcess returns a process's element of the topology file. Each process has its own loopback address, so
+// no outgoing connection takes its ports while it is down.
+func (n *network) addProcess(name string, hasAPI bool) map[string]any {
+	host := fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(250), 1+rand.IntN(250), 1+rand.IntN(250))
+	openListener := func() net.Listener {
+		listener, err := net.Listen("tcp", net.JoinHostPort(host, "0"))
+		harness.RequireNoError(n.t, err)
+		n.t.Cleanup(func() { listener.Close() })
+		return listener
+	}
+	fields := map[string]any{"name": name, "host": host}
+	proxyFields := map[string]string{"listen": "advertise", "monitoring_listen": ""}
+	if hasAPI {
+		proxyFields["api_listen"] = "endpoint"
+	}
+	for field, proxyField := range proxyFields {
+		reservation := openListener()
+		defer reservation.Close()
+		fields[field] = reservation.Addr().String()
+		if proxyField != "" {
+			listener := openListener()
+			n.proxies = append(n.proxies, proxy{listener, name, reservation.Addr().String(), field == "api_listen"})
+			fields[proxyField] = listener.Addr().String()
+		}
+	}
+	if hasAPI {
+		fields["endpoint"] = fmt.Sprint("https://", fields["endpoint"])
+	}
+	return fields
+}
+
+func (n *network) startProxies(clusterDirectory string) {
+	for _, p := range n.proxies {
+		path := filepath.Join(clusterDirectory, "config", p.process, "identity.pem")
+		identity, err := tls.LoadX509KeyPair(path, path)
+		harness.RequireNoError(n.t, err)
+		n.identities[p.process] = identity
+	}
+	for _, p := range n.proxies {
+		go func() {
+			for {
+				downstream, err := p.listener.Accept()
+				if err != nil {
+					return
+				}
+				go n.serveConnection(p, downstream)
+			}
+		}()
+	}
+}
+
+func (n *network) serveConnection(p proxy, downstream net.Conn) {
+	defer downstream.Close()
+	upstream, err := net.Dial("tcp", p.address)
+	if err != nil {
+		return
+	}
+	defer upstream.Close()
+	ctx, cancel := context.WithCancel(n.t.Context())
+	defer cancel()
+	dial := link{clientName, p.process}
+	if !p.isAPI {
+		server := tls.Server(downstream, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			return &tls.Config{Certificates: []tls.Certificate{n.identities[p.process]}, ClientAuth: tls.RequireAnyClientCert, NextProtos: hello.SupportedProtos}, nil
+		}})
+		if server.HandshakeContext(ctx) != nil {
+			return
+		}
+		state := server.ConnectionState()
+		// The proxy has dialed the socket that the test assigned to the process, so there is nothing to verify.
+		config := &tls.Config{InsecureSkipVerify: true}
+		if state.NegotiatedProtocol != "" {
+			config.NextProtos = []string{state.NegotiatedProtocol}
+		}
+		for name, identity := range n.identities {
+			if identity.Leaf.Equal(state.PeerCertificates[0]) {
+				dial.sender, config.Certificates = name, []tls.Certificate{identity}
+			}
+		}
+		downstream, upstream = server, tls.Client(upstream, config)
+	}
+	n.updateState(func() { n.connections[&dial] = cancel })
+	defer n.updateState(func() { delete(n.connections, &dial) })
+	go func() { defer cancel(); n.forwardData(ctx, dial, downstream, upstream) }()
+	go func() { defer cancel(); n.forwardData(ctx, link{dial.receiver, dial.sender}, upstream, downstream) }()
+	<-ctx.Done()
+}
+
+func (n *network) forwardData(ctx context.Context, direction link, source, destination net.Conn) {
+	type chunk struct {
+		data   []byte
+		readAt time.Time
+	}
+	chunks := make(chan chunk, maxQueuedChunks)
+	go func() {
+		defer close(chunks)
+		buffer := make([]byte, chunkSize)
+		for {
+			size, err := source.Read(buffer)
+			select {
+			case chunks <- chunk{append([]byte(nil), buffer[:size]...), time.Now()}:
+			case <-ctx.Done():
+			}
+			if err != nil {
+				return
+			}
+		}
+	}()
+	for next := range chunks {
+		isBlocked, maxDelay := n.getConditions(direction)
+		for ; isBlocked && ctx.Err() == nil; isBlocked, maxDelay = n.getConditions(direction) {
+			time.Sleep(linkPollInterval)
+		}
+		time.Sleep(time.Until(next.readAt.Add(rand.N(maxDelay + 1))))
+		if ctx.Err() != nil {
+			return
+		}
+		if _, err := destination.Write(next.data); err != nil {
+			return
+		}
+	}
+}
+
+func (n *network) getConditions(direction link) (isBlocked bool, maxDelay time.Duration) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.isBlocked[direction], n.maxDelay
+}
+
+func (n *network) updateState(update func()) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	update()
+}
+
+// blockOneWay stops all data from senders to receivers.
+func (n *network) blockOneWay(senders, receivers []string) {
+	logStep(n.t, "block", senders, "to", receivers)
+	n.updateState(func() {
+		for _, sender := range senders {
+			for _, receiver := range receivers {
+				n.isBlocked[link{sender, receiver}] = true
+			}
+		}
+	})
+}
+
+func (n *network) blockBothWays(first, second []string) {
+	n.blockOneWay(first, second)
+	n.blockOneWay(second, first)
+}
+
+// setMaxDelay delays each chunk on every link by a random time of at most maxDelay.
+func (n *network) setMaxDelay(maxDelay time.Duration) {
+	n.updateState(func() { n.maxDelay = maxDelay })
+}
+
+// closeConnections discards the undelivered data of the connections that isSelected accepts.
+func (n *network) closeConnections(isSelected func(dial link) bool) {
+	n.updateState(func() {
+		for dial, cancel := range n.connections {
+			if isSelected(*dial) {
+				cancel()
+			}
+		}
+	})
+}
+
+func (n *network) healLinks() {
+	logStep(n.t, "heal the network")
+	n.updateState(func() { clear(n.isBlocked); n.maxDelay = 0 })
+}

@@ -1,0 +1,88 @@
+package faults
+
+import (
+	"flag"
+	"runtime"
+	"testing"
+
+	"github.com/pollard-pay/pollard/test/harness"
+)
+
+// coresPerCluster covers two provers, the other processes and the workload.
+const coresPerCluster = 3
+
+var (
+	runsAll = flag.Bool("all", false, "run all scenarios and the planted bugs, instead of the quick scenarios")
+
+	clusterSemaphore = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerCluster))
+)
+
+type scenario struct {
+	name             string
+	injectFaults     func(*testCluster)
+	isQuick          bool
+	nodeCount        int
+	hasPinnedProvers bool
+}
+
+var scenarios = []scenario{
+	{name: "KillEachRole", injectFaults: killEachRole},
+	{name: "KillDuringRecovery", injectFaults: killDuringRecovery},
+	{name: "KillAll", injectFaults: killAll, isQuick: true},
+	{name: "KillTwoOrderersAndNode", injectFaults: killTwoOrderersAndNode},
+	{name: "KillOrderingMajority", injectFaults: killOrderingMajority},
+	{name: "KillAllReplicasOfShard", injectFaults: killAllReplicasOfShard, nodeCount: 6},
+	{name: "PauseLeaders", injectFaults: pauseLeaders},
+	{name: "PauseAll", injectFaults: pauseAll},
+	{name: "RandomFaults", injectFaults: injectRandomFaults},
+
+	{name: "IsolateLeaders", injectFaults: isolateLeaders, isQuick: true},
+	{name: "IsolateEachOrderer", injectFaults: isolateEachOrderer},
+	{name: "BlockLeadersOneWay", injectFaults: blockLeadersOneWay},
+	{name: "PartitionOrdererPartially", injectFaults: partitionOrdererPartially},
+	{name: "PartitionNodePartially", injectFaults: partitionNodePartially},
+	{name: "DelayAndCloseConnections", injectFaults: delayAndCloseConnections},
+	{name: "LoseReplies", injectFaults: loseReplies},
+
+	{name: "OldDisks", injectFaults: failLeaderDisks(prepareOldDisk)},
+	{name: "EmptyDisks", injectFaults: failLeaderDisks(prepareEmptyDisk), isQuick: true},
+	{name: "CorruptDisks", injectFaults: failLeaderDisks(prepareCorruptDisk)},
+	{name: "OldDiskOfLastOrderer", injectFaults: failDiskOfLastOrderer(prepareOldDisk)},
+	{name: "EmptyDiskOfLastOrderer", injectFaults: failDiskOfLastOrderer(prepareEmptyDisk)},
+	{name: "CorruptDiskOfLastOrderer", injectFaults: failDiskOfLastOrderer(prepareCorruptDisk)},
+	{name: "OldDiskOfLastNode", injectFaults: failDiskOfLastNode(prepareOldDisk)},
+	{name: "EmptyDiskOfLastNode", injectFaults: failDiskOfLastNode(prepareEmptyDisk)},
+	{name: "CorruptDiskOfLastNode", injectFaults: failDiskOfLastNode(prepareCorruptDisk)},
+	{name: "FullDisks", injectFaults: fillLeaderDisks},
+
+	{name: "SlowProver", injectFaults: throttleProver},
+	{name: "SlowPinnedProver", injectFaults: throttleProver, hasPinnedProvers: true},
+	{name: "PauseProvers", injectFaults: pauseSharedProvers},
+	{name: "PausePinnedProvers", injectFaults: pausePinnedProvers, hasPinnedProvers: true},
+}
+
+func TestMain(m *testing.M) { harness.Main(m) }
+
+func TestScenarios(t *testing.T) {
+	t.Parallel()
+	for _, s := range scenarios {
+		t.Run(s.name, func(t *testing.T) {
+			reserveCores(t, s.isQuick)
+			c := startCluster(t, s)
+			c.waitForProgress()
+			s.injectFaults(c)
+			c.healCluster()
+			c.checkHistory()
+		})
+	}
+}
+
+// reserveCores skips a test that is not selected, and otherwise waits until the machine has room for its cluster.
+func reserveCores(t *testing.T, isQuick bool) {
+	if !isQuick && !*runsAll {
+		t.Skip("needs the flag -all")
+	}
+	t.Parallel()
+	clusterSemaphore <- struct{}{}
+	t.Cleanup(func() { <-clusterSemaphore })
+}
