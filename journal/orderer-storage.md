@@ -41,3 +41,9 @@ The entries kept for lagging nodes are decoded, and were first counted by their 
 counts, the limit is 32 MiB, and appends share their data with the transport. In the same benchmark, the peak memory of the whole process
 (5 orderers, 192 followers) fell from 3,348 and 3,450 MB to 1,773, 1,680 and 1,125 MB. The load average was 64 to 94 on 32 cores: four of
 these five runs had a p50 of 0.3 to 1 s, and a third run of the old version gave no result. The fifth had a p50 of 4.4 ms and a p99 of 37 ms.
+
+## Disk
+
+`BenchmarkLogDiskUsage` wrote 3.2 GB through the log in 14 s, the volume of nearly four minutes at a million transfers a second. The directory
+peaked at 432 MB in the first half and 480 MB in the second. Pebble keeps several write-ahead log files of one memtable each for reuse, so the
+large memtable costs disk as well as memory. A longer run was not made.

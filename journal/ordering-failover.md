@@ -54,3 +54,5 @@ Three changes went in together, so their separate gains are unknown: an append t
   announced index with their own, and leave a source that lags by 125 ms.
 - The whole cluster, confined to 2 cores that other work also used, survived one SIGKILL and one SIGSTOP of the leader in 30 s with
   no extra election.
+- Without faults, 14 minutes on 6 cores with the provers saturated (5,000 transfers/s offered, 2,581 final) saw no election and no epoch
+  change, while the machine's load average was 60 to 115. The full 30 minutes at peak were not run here.
