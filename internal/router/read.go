@@ -13,6 +13,10 @@ import (
 	"github.com/pollard-pay/pollard/internal/wire"
 )
 
+// maxRetriesPerTimeout lengthens the retry delay of a read with a long timeout, which may be a scan that
+// should not run on several replicas at once.
+const maxRetriesPerTimeout = 25
+
 // read is a request without effects, so it can be tried on one replica after another. An attempt that
 // is slow stays valid while the next one runs.
 type read struct {
@@ -26,6 +30,7 @@ type read struct {
 	// preferred is the remote replica to try first.
 	preferred string
 
+	timeout    time.Duration
 	deadline   time.Time
 	retryTime  time.Time
 	isFinished bool
@@ -101,7 +106,7 @@ func (r *Router) Lookup(lookups []receipt.Lookup, timeout time.Duration, done fu
 
 func (r *Router) startRead(timeout time.Duration, current *read) {
 	now := r.Loop.Now()
-	current.deadline = computeDeadline(now, timeout)
+	current.timeout, current.deadline = timeout, computeDeadline(now, timeout)
 	r.tryNextReplica(current, now)
 	if !current.isFinished {
 		r.reads = append(r.reads, current)
@@ -139,7 +144,7 @@ func (r *Router) tryNextReplica(current *read, now time.Time) {
 	}
 	target, id := current.targets[0], r.allocateID()
 	current.targets = current.targets[1:]
-	current.retryTime = now.Add(computeRetryDelay(current.roundCount - 1))
+	current.retryTime = now.Add(max(computeRetryDelay(current.roundCount-1), current.timeout/maxRetriesPerTimeout))
 	current.attemptIDs = append(current.attemptIDs, id)
 	r.attempts[id] = current
 	if target != r.Name {
