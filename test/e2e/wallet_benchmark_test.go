@@ -1,10 +1,15 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect/v2"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
 	"github.com/pollard-pay/pollard/client"
 	"github.com/pollard-pay/pollard/test/harness"
 )
@@ -82,4 +87,54 @@ func submitBenchmarkStep(b *testing.B, ledger *client.Client, previous []client.
 		}
 	}
 	return receipts, acceptance
+}
+
+// BenchmarkAccountOperations times one call of each operation that is not a transfer, until its last outcome.
+func BenchmarkAccountOperations(b *testing.B) {
+	ledger := harness.Start(b, harness.Options{Accounts: client.MaxBatchSize}).NewClient(b)
+	type service = pollardv1connect.LedgerServiceClient
+	type response interface{ GetReceipts() []*pollardv1.Receipt }
+	for _, size := range []int{1, client.MaxBatchSize} {
+		runCalls := func(name string, expected pollardv1.Status, call func(context.Context, service) (response, error)) {
+			b.Run(fmt.Sprintf("%s/%d", name, size), func(b *testing.B) {
+				for b.Loop() {
+					var answer response
+					if err := ledger.Call(b.Context(), func(ctx context.Context, connection *connect.Client) (err error) {
+						answer, err = call(ctx, pollardv1connect.NewLedgerServiceClient(connection))
+						return err
+					}); err != nil {
+						b.Fatal(err)
+					}
+					for _, receipt := range answer.GetReceipts() {
+						if receipt.GetStatus() != expected {
+							b.Fatalf("got %s, expected %s", receipt, expected)
+						}
+					}
+				}
+			})
+		}
+		runCalls("cancel", client.StatusRejected, func(ctx context.Context, s service) (response, error) {
+			return s.CancelTransfers(ctx, &pollardv1.CancelTransfersRequest{Keys: buildElements(size, func(id string, account uint64) *pollardv1.TransferKey {
+				return &pollardv1.TransferKey{Id: id, From: account}
+			})})
+		})
+		runCalls("freeze", client.StatusFinal, func(ctx context.Context, s service) (response, error) {
+			return s.FreezeAccounts(ctx, &pollardv1.FreezeAccountsRequest{Changes: buildElements(size, func(id string, account uint64) *pollardv1.FreezeChange {
+				return &pollardv1.FreezeChange{Id: id, Account: account}
+			})})
+		})
+		runCalls("create", client.StatusFinal, func(ctx context.Context, s service) (response, error) {
+			return s.CreateAccounts(ctx, &pollardv1.CreateAccountsRequest{Accounts: buildElements(size, func(id string, _ uint64) *pollardv1.NewAccount {
+				return &pollardv1.NewAccount{Reference: id}
+			})})
+		})
+	}
+}
+
+func buildElements[T any](count int, build func(id string, account uint64) T) []T {
+	elements := make([]T, count)
+	for index := range elements {
+		elements[index] = build(client.NewID().String(), uint64(index+1))
+	}
+	return elements
 }

@@ -80,6 +80,7 @@ func LimitDirtyPages(file vfs.File) vfs.File {
 }
 
 // WriteFile creates the file at path with the output of write, and syncs it but not its directory.
+// A large slice reaches vfs.File.Write uncopied, which may modify it: vfs.MemFS does under the race detector.
 func WriteFile(fs vfs.FS, path string, write func(io.Writer) error) error {
 	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
