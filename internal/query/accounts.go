@@ -95,12 +95,7 @@ func (r *reader) encodeAccounts(indexes []uint64) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Most credits are for other accounts. This one-hash Bloom filter skips them without a map lookup.
-	var filter accountFilter
-	for _, index := range indexes {
-		filter.add(block.NewAccountID(r.view.Shard, index, r.view.ShardCount))
-	}
-	incoming, err := r.sumIncoming(&filter)
+	incoming, err := r.sumIncomingOf(indexes)
 	if err != nil {
 		return nil, err
 	}
@@ -132,6 +127,19 @@ func (r *reader) encodeAccountRange(query *wire.AccountRangeQuery) ([]byte, erro
 		buffer = appendAccount(buffer, account, incoming[query.GetFirstIndex()+uint64(position)])
 	}
 	return buffer, nil
+}
+
+// sumIncomingOf returns the incoming amounts by account index, at least for indexes.
+func (r *reader) sumIncomingOf(indexes []uint64) (map[uint64]uint64, error) {
+	if r.view.Incoming != nil && r.number == r.view.Number {
+		return r.sumIndexedIncoming(indexes), nil
+	}
+	// Most credits are for other accounts. This one-hash Bloom filter skips them without a map lookup.
+	var filter accountFilter
+	for _, index := range indexes {
+		filter.add(block.NewAccountID(r.view.Shard, index, r.view.ShardCount))
+	}
+	return r.sumIncoming(&filter)
 }
 
 // sumIncoming returns the incoming amounts by account index, at least for the accounts in filter.

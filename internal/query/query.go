@@ -31,6 +31,8 @@ type View struct {
 	Number block.Number
 	// Inbox has the segments ordered up to Height that the blocks up to Number have not consumed.
 	Inbox []block.InboxSegment
+	// Incoming is optional. Answer modifies it, so only a query on the shard's loop may have it.
+	Incoming *IncomingIndex
 }
 
 // reader reads a view at one height.

@@ -33,6 +33,7 @@ type fixture struct {
 	t          *testing.T
 	stores     [shardCount]*store.Store
 	viewHeight block.Height
+	incoming   [shardCount]*IncomingIndex
 }
 
 func newFixture(t *testing.T, blockCount int) *fixture {
@@ -60,7 +61,10 @@ func newFixture(t *testing.T, blockCount int) *fixture {
 
 func (f *fixture) getView(shard block.ShardID) View {
 	snapshot := &f.Snapshots[f.viewHeight]
-	return View{Store: f.stores[shard], Shard: shard, ShardCount: shardCount, Height: f.viewHeight, Number: snapshot.Numbers[shard], Inbox: snapshot.Inboxes[shard]}
+	return View{
+		Store: f.stores[shard], Shard: shard, ShardCount: shardCount, Height: f.viewHeight,
+		Number: snapshot.Numbers[shard], Inbox: snapshot.Inboxes[shard], Incoming: f.incoming[shard],
+	}
 }
 
 func (f *fixture) Query(shard block.ShardID, height block.Height, request *wire.ShardQuery, _ time.Duration, done func(*wire.ShardAnswer, error)) {
@@ -97,8 +101,8 @@ func TestAccountsMatchTheModelAtEveryHeight(t *testing.T) {
 	for id := range block.AccountID(120) {
 		ids = append(ids, id)
 	}
-	for _, f.viewHeight = range []block.Height{0, 1, 77, 200} {
-		for height := range f.viewHeight + 1 {
+	checkHeights := func(firstHeight block.Height) {
+		for height := firstHeight; height <= f.viewHeight; height++ {
 			results, err := f.readAccounts(ids, height)
 			requireNoError(t, err)
 			for position, id := range ids {
@@ -109,6 +113,17 @@ func TestAccountsMatchTheModelAtEveryHeight(t *testing.T) {
 		}
 		if _, err := f.readAccounts(ids, f.viewHeight+1); err == nil {
 			t.Fatalf("a view at height %d answers for the next height", f.viewHeight)
+		}
+	}
+	for _, f.viewHeight = range []block.Height{0, 1, 77, 200} {
+		checkHeights(0)
+	}
+	for _, step := range []block.Height{1, 3, 17} {
+		for shard := range f.incoming {
+			f.incoming[shard] = new(IncomingIndex)
+		}
+		for f.viewHeight = 0; f.viewHeight <= f.Height(); f.viewHeight += step {
+			checkHeights(f.viewHeight - min(f.viewHeight, 4))
 		}
 	}
 }

@@ -18,6 +18,7 @@ type pendingReads struct {
 	waiters      []heightWaiter
 	queued       []func()
 	runningCount int
+	incoming     query.IncomingIndex
 }
 
 type heightWaiter struct {
@@ -93,6 +94,7 @@ func (r *Replica) Query(height block.Height, request *wire.ShardQuery, done func
 		}
 		switch {
 		case query.IsCheap(view, height, request):
+			view.Incoming = &r.reads.incoming
 			work()
 			finish()
 		case len(r.reads.queued) >= maxQueuedQueries:
