@@ -10,6 +10,7 @@ import (
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
 	"github.com/pollard-pay/pollard/internal/nodepool"
+	"github.com/pollard-pay/pollard/internal/rpc"
 )
 
 // answeredIndex replaces an element of attempt.indexes after its last receipt of that attempt.
@@ -139,6 +140,7 @@ type localDeadlineContext struct{ context.Context }
 func (localDeadlineContext) Deadline() (time.Time, bool) { return time.Time{}, false }
 
 func (a *attempt) sendUnary() {
+	rpc.GrowStack()
 	s := a.submission
 	var request unaryRequest
 	if !a.markSent(func() { request = s.buildRequest(a.indexes) }) {

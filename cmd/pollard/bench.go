@@ -6,12 +6,17 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"runtime/debug"
 	"runtime/pprof"
 
 	"github.com/spf13/cobra"
 
 	"github.com/pollard-pay/pollard/internal/loadgen"
 )
+
+// singleCallGCPercent makes collections rarer, since each scans two goroutine stacks for every open call:
+// see journal/single-transfer-calls.md.
+const singleCallGCPercent = 250
 
 func init() {
 	command := &cobra.Command{
@@ -89,6 +94,9 @@ func (b *benchCommand) runLoad(command *cobra.Command, _ []string) (err error) {
 		options.Interface = loadgen.InterfaceGRPC
 	} else if options.Interface == "" {
 		options.Interface = loadgen.InterfaceStream
+	}
+	if options.BatchSize == 1 && os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(singleCallGCPercent)
 	}
 	if command.Flags().Changed("trace") {
 		trace, err := os.Open(b.tracePath)

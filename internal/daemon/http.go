@@ -48,6 +48,7 @@ func (d *daemon) serveHTTP(address string, requiresTLS bool, handler http.Handle
 	serve := server.Serve
 	if !requiresTLS && cluster.IsLoopback(listener.Addr().String()) {
 		server.Protocols.SetUnencryptedHTTP2(true)
+		listener = bufferedListener{listener}
 	} else {
 		server.Protocols.SetHTTP2(true)
 		server.TLSConfig = tlsConfig

@@ -16,6 +16,7 @@ import (
 
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
 	"github.com/pollard-pay/pollard/internal/apicodec"
+	"github.com/pollard-pay/pollard/internal/rpc"
 )
 
 // Options configure a Gateway.
@@ -89,20 +90,11 @@ func New(options Options) *Gateway {
 }
 
 func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	growStack(0)
+	rpc.GrowStack()
 	if request.URL.Path == pollardv1connect.LedgerServiceSubmitTransfersProcedure {
 		request = request.WithContext(context.WithValue(request.Context(), requestBodyKey{}, request.Body))
 	}
 	g.mux.ServeHTTP(writer, request)
-}
-
-// growStack enlarges the goroutine's stack in one step, while it has few frames to copy. HTTP/2 starts a
-// goroutine for each call, and this saves a tenth of a small call's CPU time (journal/api-hot-path.md).
-//
-//go:noinline
-func growStack(index int) byte {
-	var frame [6000]byte
-	return frame[index]
 }
 
 // Drain refuses new calls, fails /readyz, ends read streams, and ends each submit stream once its open
