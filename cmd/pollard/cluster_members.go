@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"connectrpc.com/connect/v2"
 	"github.com/spf13/cobra"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
@@ -25,9 +24,13 @@ func loadRegistration(command *cobra.Command) (*pollardv1.RegisterProcessRequest
 	if err != nil {
 		return nil, err
 	}
+	credentials, err := process.LoadCredentials()
+	if err != nil {
+		return nil, err
+	}
 	request := &pollardv1.RegisterProcessRequest{
 		Role: string(process.Role), Name: process.Name, Address: process.Advertise, Zone: process.Zone,
-		Endpoint: process.Endpoint, Shards: process.Shards,
+		Endpoint: process.Endpoint, Shards: process.Shards, CertificateNotBefore: credentials.GetCertificate().Leaf.NotBefore.Unix(),
 	}
 	if process.Role == wire.RoleProver {
 		key, err := process.LoadProverKey()
@@ -66,14 +69,8 @@ func replaceProcess(command *cobra.Command, ledger *client.Client, arguments []s
 }
 
 func removeNode(command *cobra.Command, ledger *client.Client, arguments []string) (string, error) {
-	wasFound := false
 	return arguments[0] + " is removed. It can be stopped, and its data deleted.", repeatStep(command, func() (string, error) {
 		progress, err := callAdmin(command, ledger, adminService.RemoveNode, &pollardv1.RemoveNodeRequest{Node: arguments[0]})
-		if wasFound && connect.CodeOf(err) == connect.CodeNotFound {
-			// The answer to the last step was lost.
-			return "", nil
-		}
-		wasFound = true
 		return describeMoves(progress), err
 	})
 }

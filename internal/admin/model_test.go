@@ -159,7 +159,7 @@ func (m *model) GetReplicaReports(_ time.Duration, done func([]*wire.ReplicaRepo
 		for node, appliedCount := range shard.appliedCounts {
 			if !m.isDead[node] {
 				reports = append(reports, &wire.ReplicaReport{
-					Node: node, Shard: uint32(index), State: stateReady, Number: uint64(appliedCount),
+					Node: node, Shard: uint32(index), State: wire.ReplicaReady, Number: uint64(appliedCount),
 					Leading: node == tip.Leader, Epoch: uint64(tip.Epoch), ConfigVersion: configVersion,
 				})
 			}

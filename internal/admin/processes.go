@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/url"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
@@ -20,7 +21,13 @@ func (s *Service) RegisterProcess(ctx context.Context, request *pollardv1.Regist
 	if host, port, err := net.SplitHostPort(address); err != nil || host == "" || port == "" {
 		return nil, connect.Errorf(connect.CodeInvalidArgument, "address %q is not HOST:PORT", address)
 	}
+	if notBefore := request.GetCertificateNotBefore(); notBefore < 0 || notBefore > time.Now().Unix() {
+		return nil, connect.Errorf(connect.CodeInvalidArgument, "certificateNotBefore is %d, expected a past time in Unix seconds", notBefore)
+	}
 	return s.changeConfig(ctx, "register "+name, func(config *wire.Config) error {
+		if isRemoved(config, name) || request.GetReplace() && request.GetCertificateNotBefore() != 0 {
+			revokeCertificates(config, name, request.GetCertificateNotBefore())
+		}
 		switch wire.Role(request.GetRole()) {
 		case wire.RoleOrderer:
 			return putMember(&config.Orderers, request, &wire.OrdererConfig{Name: name, Zone: zone, Address: address})

@@ -18,8 +18,6 @@ const (
 	// times, surveyInterval apart, to see it reach the tip.
 	maxSurveyCount = 8
 	surveyInterval = 100 * time.Millisecond
-	// stateReady is the wire.ReplicaReport.State of a replica with an open, intact and current store.
-	stateReady = "ready"
 )
 
 // Rebalance implements pollard.v1.AdminService.
@@ -35,8 +33,7 @@ func (s *Service) Rebalance(ctx context.Context, _ *pollardv1.RebalanceRequest) 
 func (s *Service) RemoveNode(ctx context.Context, request *pollardv1.RemoveNodeRequest) (progress *pollardv1.StepResponse, err error) {
 	_, err = s.changeConfig(ctx, "remove "+request.GetNode(), func(config *wire.Config) error {
 		node, err := findMember(config.GetNodes(), "node", request.GetNode())
-		if node == nil && progress != nil {
-			// The node was removed since the previous attempt.
+		if isRemoved(config, request.GetNode()) {
 			progress = &pollardv1.StepResponse{Done: true}
 			return nil
 		} else if err != nil {
@@ -45,6 +42,7 @@ func (s *Service) RemoveNode(ctx context.Context, request *pollardv1.RemoveNodeR
 		node.Draining = true
 		if progress, err = s.stepRebalance(ctx, config); progress.GetDone() {
 			config.Nodes = removeElement(config.GetNodes(), node)
+			revokeCertificates(config, node.GetName(), allCertificates)
 		}
 		return err
 	})
@@ -80,7 +78,7 @@ type observation struct {
 }
 
 func (o *observation) hasReachedTip(node string) bool {
-	return o.reports[node].GetState() == stateReady && o.reports[node].GetNumber() >= uint64(o.tip.Number)
+	return o.reports[node].GetState() == wire.ReplicaReady && o.reports[node].GetNumber() >= uint64(o.tip.Number)
 }
 
 // observeShards asks the leaders, then the chain, then the replicas. That order establishes isSettled.
@@ -119,7 +117,7 @@ func (s *Service) collectReports(ctx context.Context, observations []observation
 func hasLaggingHost(config *wire.Config, observations []observation) bool {
 	for shard, placement := range config.GetPlacements() {
 		for node, report := range observations[shard].reports {
-			if isMoving(placement) && report.GetState() == stateReady && !observations[shard].hasReachedTip(node) {
+			if isMoving(placement) && report.GetState() == wire.ReplicaReady && !observations[shard].hasReachedTip(node) {
 				return true
 			}
 		}

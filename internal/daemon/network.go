@@ -31,13 +31,14 @@ func OpenTransport(process *cluster.Process, credentials *pki.Credentials, logge
 	return network, nil
 }
 
-// applyChainConfig makes the transport follow the addresses on the chain.
+// applyChainConfig makes the transport follow the addresses and the revocations on the chain.
 func (d *daemon) applyChainConfig(config *wire.Config) {
 	// Peers are at least as recent as the genesis, which a process without data starts from.
 	if d.Process.PinPeers || config.GetVersion() == d.Process.Genesis.GetConfig().GetVersion() {
 		config = d.Process.ApplyPeers(config)
 	}
 	setAddresses(d.transport, config)
+	d.transport.SetRevocations(config.GetCertificateRevocations())
 }
 
 func setAddresses(network *transport.Transport, config *wire.Config) {

@@ -8,14 +8,6 @@ import (
 	"github.com/pollard-pay/pollard/internal/wire"
 )
 
-// The values of wire.ReplicaReport.State.
-const (
-	StateOpening    = "opening"
-	StateRepairing  = "repairing"
-	StateCatchingUp = "catching_up"
-	StateReady      = "ready"
-)
-
 // CreateReport describes the replica for the operator.
 func (r *Replica) CreateReport() *wire.ReplicaReport {
 	status := r.getStatus()
@@ -36,13 +28,13 @@ func (r *Replica) CreateReport() *wire.ReplicaReport {
 func (r *Replica) describeState() string {
 	switch {
 	case r.damage != nil || r.download != nil:
-		return StateRepairing
+		return wire.ReplicaRepairing
 	case r.store == nil:
-		return StateOpening
+		return wire.ReplicaOpening
 	case r.applied.Store == nil || r.countMissingBlocks() > maxEligibleLag:
-		return StateCatchingUp
+		return wire.ReplicaCatchingUp
 	}
-	return StateReady
+	return wire.ReplicaReady
 }
 
 func (r *Replica) describeProblem() string {

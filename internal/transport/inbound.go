@@ -34,7 +34,7 @@ func (t *Transport) acceptConnections(handler wire.Handler) {
 			sender, frames, err := t.authenticate(ctx, socket)
 			<-handshakes
 			if err == nil {
-				err = deliverMessages(sender, frames, handler)
+				err = t.deliverMessages(sender, frames, handler)
 			}
 			if err != nil && ctx.Err() == nil {
 				warnings.Do(func() {
@@ -57,17 +57,24 @@ func performHandshake(ctx context.Context, connection *tls.Conn) error {
 	return nil
 }
 
+// identity is what a sender's certificate states. notBefore is in Unix seconds.
+type identity struct {
+	wire.Peer
+	notBefore int64
+}
+
 // authenticate completes the handshake and checks the sender's first message.
-func (t *Transport) authenticate(ctx context.Context, socket net.Conn) (wire.Peer, *frameReader, error) {
+func (t *Transport) authenticate(ctx context.Context, socket net.Conn) (identity, *frameReader, error) {
 	connection := tls.Server(socket, t.newTLSConfig())
 	if err := performHandshake(ctx, connection); err != nil {
-		return wire.Peer{}, nil, fmt.Errorf("TLS handshake: %w", err)
+		return identity{}, nil, fmt.Errorf("TLS handshake: %w", err)
 	}
-	subject := connection.ConnectionState().PeerCertificates[0].Subject
+	certificate := connection.ConnectionState().PeerCertificates[0]
+	subject := certificate.Subject
 	if len(subject.OrganizationalUnit) != 1 {
-		return wire.Peer{}, nil, fmt.Errorf("certificate %q names no single role", subject)
+		return identity{}, nil, fmt.Errorf("certificate %q names no single role", subject)
 	}
-	sender := wire.Peer{Name: subject.CommonName, Role: wire.Role(subject.OrganizationalUnit[0])}
+	sender := identity{wire.Peer{Name: subject.CommonName, Role: wire.Role(subject.OrganizationalUnit[0])}, certificate.NotBefore.Unix()}
 	frames := &frameReader{source: &acknowledgingReader{connection: connection, transport: t}}
 	message, err := frames.readMessage()
 	if err != nil {
@@ -85,7 +92,9 @@ func (t *Transport) authenticate(ctx context.Context, socket net.Conn) (wire.Pee
 }
 
 // deliverMessages returns an error only for a malformed frame. The sender reports a broken connection.
-func deliverMessages(sender wire.Peer, frames *frameReader, handler wire.Handler) error {
+// The connection of a revoked certificate stays open, since its sender would dial again at once.
+func (t *Transport) deliverMessages(sender identity, frames *frameReader, handler wire.Handler) error {
+	warnings := rate.Sometimes{Interval: warningInterval}
 	for {
 		message, err := frames.readMessage()
 		if errors.Is(err, errMalformedFrame) {
@@ -93,7 +102,11 @@ func deliverMessages(sender wire.Peer, frames *frameReader, handler wire.Handler
 		} else if message == nil {
 			return nil
 		}
-		handler(sender, message)
+		if sender.notBefore < (*t.minNotBefore.Load())[sender.Name] {
+			warnings.Do(func() { t.options.Logger.Warn("ignoring a peer whose certificate is revoked", "peer", sender.Name) })
+			continue
+		}
+		handler(sender.Peer, message)
 	}
 }
 

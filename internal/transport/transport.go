@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -68,6 +69,8 @@ type Transport struct {
 	mutex   sync.RWMutex
 	peers   map[string]*peer
 	handler wire.Handler
+	// minNotBefore has the wire.CertificateRevocation of each name that has one.
+	minNotBefore atomic.Pointer[map[string]int64]
 
 	sentBytes, receivedBytes, droppedMessages, connectionFailures prometheus.Counter
 }
@@ -91,6 +94,7 @@ func New(options Options) *Transport {
 		droppedMessages:    newCounter("dropped_messages_total", "Messages dropped because a peer was unreachable or its queue was full."),
 		connectionFailures: newCounter("connection_failures_total", "Outbound connections that failed or could not be made."),
 	}
+	t.SetRevocations(nil)
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	return t
 }
@@ -109,6 +113,15 @@ func (t *Transport) SetAddress(name, address string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	target.configuredAddress = address
+}
+
+// SetRevocations replaces the list of revoked certificates. It also applies to open connections.
+func (t *Transport) SetRevocations(revocations []*wire.CertificateRevocation) {
+	minNotBefore := make(map[string]int64, len(revocations))
+	for _, revocation := range revocations {
+		minNotBefore[revocation.GetName()] = revocation.GetMinNotBefore()
+	}
+	t.minNotBefore.Store(&minNotBefore)
 }
 
 // Send implements wire.Network.

@@ -160,3 +160,33 @@ func FuzzReadMessage(f *testing.F) {
 		}
 	})
 }
+
+func TestRevocationAppliesToAnOpenConnection(t *testing.T) {
+	authority := newAuthority(t)
+	sender := startEndpoint(t, endpointOptions{name: "node-1", issuer: authority, trusted: authority})
+	receiver := startEndpoint(t, endpointOptions{name: "node-2", issuer: authority, trusted: authority})
+	sender.SetAddress("node-2", receiver.options.AdvertiseAddress)
+	certificate, _ := sender.options.GetCredentials()
+	notBefore := certificate.Leaf.NotBefore.Unix()
+
+	receiver.SetRevocations([]*wire.CertificateRevocation{{Name: "node-1", MinNotBefore: notBefore}, {Name: "node-3", MinNotBefore: notBefore + 1}})
+	sendUntilDelivered(t, sender, receiver, &wire.ReportRequest{Id: 1})
+
+	receiver.SetRevocations([]*wire.CertificateRevocation{{Name: "node-1", MinNotBefore: notBefore + 1}})
+	refused := &wire.ReportRequest{Id: 2}
+	for deadline := time.Now().Add(testTimeout); time.Now().Before(deadline); {
+		sender.SendBulk("node-2", refused)
+		select {
+		case received := <-receiver.deliveries:
+			if proto.Equal(received.message, refused) {
+				t.Fatal("a message with a revoked certificate was delivered")
+			}
+		case line := <-receiver.logLines:
+			if strings.Contains(line, "revoked") {
+				return
+			}
+		case <-time.After(200 * time.Millisecond):
+		}
+	}
+	t.Fatal("the receiver logged no revoked certificate")
+}

@@ -209,8 +209,10 @@ type Config struct {
 	ArchiveLocation string `protobuf:"bytes,10,opt,name=archive_location,json=archiveLocation,proto3" json:"archive_location,omitempty"`
 	// The bodies up to this height are verified to be at archive_location, so nodes may delete them.
 	ArchivedHeight uint64 `protobuf:"varint,11,opt,name=archived_height,json=archivedHeight,proto3" json:"archived_height,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// At most one element per name.
+	CertificateRevocations []*CertificateRevocation `protobuf:"bytes,12,rep,name=certificate_revocations,json=certificateRevocations,proto3" json:"certificate_revocations,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Config) Reset() {
@@ -320,6 +322,67 @@ func (x *Config) GetArchivedHeight() uint64 {
 	return 0
 }
 
+func (x *Config) GetCertificateRevocations() []*CertificateRevocation {
+	if x != nil {
+		return x.CertificateRevocations
+	}
+	return nil
+}
+
+// Orderers and nodes ignore a process whose certificate has this name and an earlier start of validity.
+type CertificateRevocation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// In Unix seconds. The largest value revokes every certificate of a removed process.
+	MinNotBefore  int64 `protobuf:"varint,2,opt,name=min_not_before,json=minNotBefore,proto3" json:"min_not_before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CertificateRevocation) Reset() {
+	*x = CertificateRevocation{}
+	mi := &file_chain_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CertificateRevocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CertificateRevocation) ProtoMessage() {}
+
+func (x *CertificateRevocation) ProtoReflect() protoreflect.Message {
+	mi := &file_chain_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CertificateRevocation.ProtoReflect.Descriptor instead.
+func (*CertificateRevocation) Descriptor() ([]byte, []int) {
+	return file_chain_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CertificateRevocation) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *CertificateRevocation) GetMinNotBefore() int64 {
+	if x != nil {
+		return x.MinNotBefore
+	}
+	return 0
+}
+
 // OrdererConfig describes one member of the ordering group.
 type OrdererConfig struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -333,7 +396,7 @@ type OrdererConfig struct {
 
 func (x *OrdererConfig) Reset() {
 	*x = OrdererConfig{}
-	mi := &file_chain_proto_msgTypes[3]
+	mi := &file_chain_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -345,7 +408,7 @@ func (x *OrdererConfig) String() string {
 func (*OrdererConfig) ProtoMessage() {}
 
 func (x *OrdererConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[3]
+	mi := &file_chain_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -358,7 +421,7 @@ func (x *OrdererConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrdererConfig.ProtoReflect.Descriptor instead.
 func (*OrdererConfig) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{3}
+	return file_chain_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *OrdererConfig) GetName() string {
@@ -399,7 +462,7 @@ type NodeConfig struct {
 
 func (x *NodeConfig) Reset() {
 	*x = NodeConfig{}
-	mi := &file_chain_proto_msgTypes[4]
+	mi := &file_chain_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -411,7 +474,7 @@ func (x *NodeConfig) String() string {
 func (*NodeConfig) ProtoMessage() {}
 
 func (x *NodeConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[4]
+	mi := &file_chain_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,7 +487,7 @@ func (x *NodeConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeConfig.ProtoReflect.Descriptor instead.
 func (*NodeConfig) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{4}
+	return file_chain_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeConfig) GetName() string {
@@ -480,7 +543,7 @@ type ProverConfig struct {
 
 func (x *ProverConfig) Reset() {
 	*x = ProverConfig{}
-	mi := &file_chain_proto_msgTypes[5]
+	mi := &file_chain_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -492,7 +555,7 @@ func (x *ProverConfig) String() string {
 func (*ProverConfig) ProtoMessage() {}
 
 func (x *ProverConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[5]
+	mi := &file_chain_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -505,7 +568,7 @@ func (x *ProverConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProverConfig.ProtoReflect.Descriptor instead.
 func (*ProverConfig) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{5}
+	return file_chain_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ProverConfig) GetName() string {
@@ -558,7 +621,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_chain_proto_msgTypes[6]
+	mi := &file_chain_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +633,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[6]
+	mi := &file_chain_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +646,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{6}
+	return file_chain_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Placement) GetReplicas() []string {
@@ -623,7 +686,7 @@ type TokenConfig struct {
 
 func (x *TokenConfig) Reset() {
 	*x = TokenConfig{}
-	mi := &file_chain_proto_msgTypes[7]
+	mi := &file_chain_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +698,7 @@ func (x *TokenConfig) String() string {
 func (*TokenConfig) ProtoMessage() {}
 
 func (x *TokenConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[7]
+	mi := &file_chain_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +711,7 @@ func (x *TokenConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenConfig.ProtoReflect.Descriptor instead.
 func (*TokenConfig) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{7}
+	return file_chain_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TokenConfig) GetName() string {
@@ -694,7 +757,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_chain_proto_msgTypes[8]
+	mi := &file_chain_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +769,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[8]
+	mi := &file_chain_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +782,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{8}
+	return file_chain_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Command) GetCommand() isCommand_Command {
@@ -793,7 +856,7 @@ type EpochClaim struct {
 
 func (x *EpochClaim) Reset() {
 	*x = EpochClaim{}
-	mi := &file_chain_proto_msgTypes[9]
+	mi := &file_chain_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +868,7 @@ func (x *EpochClaim) String() string {
 func (*EpochClaim) ProtoMessage() {}
 
 func (x *EpochClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[9]
+	mi := &file_chain_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +881,7 @@ func (x *EpochClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochClaim.ProtoReflect.Descriptor instead.
 func (*EpochClaim) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{9}
+	return file_chain_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *EpochClaim) GetShard() uint32 {
@@ -861,7 +924,7 @@ type ConfigChange struct {
 
 func (x *ConfigChange) Reset() {
 	*x = ConfigChange{}
-	mi := &file_chain_proto_msgTypes[10]
+	mi := &file_chain_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +936,7 @@ func (x *ConfigChange) String() string {
 func (*ConfigChange) ProtoMessage() {}
 
 func (x *ConfigChange) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[10]
+	mi := &file_chain_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +949,7 @@ func (x *ConfigChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigChange.ProtoReflect.Descriptor instead.
 func (*ConfigChange) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{10}
+	return file_chain_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ConfigChange) GetPreviousVersion() uint64 {
@@ -924,7 +987,7 @@ const file_chain_proto_rawDesc = "" +
 	"\vtotal_money\x18\x02 \x01(\x04R\n" +
 	"totalMoney\x12\x1d\n" +
 	"\n" +
-	"state_root\x18\x03 \x01(\fR\tstateRoot\"\x89\x04\n" +
+	"state_root\x18\x03 \x01(\fR\tstateRoot\"\xe7\x04\n" +
 	"\x06Config\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x127\n" +
 	"\borderers\x18\x02 \x03(\v2\x1b.pollard.wire.OrdererConfigR\borderers\x12.\n" +
@@ -939,7 +1002,11 @@ const file_chain_proto_rawDesc = "" +
 	"\x06tokens\x18\t \x03(\v2\x19.pollard.wire.TokenConfigR\x06tokens\x12)\n" +
 	"\x10archive_location\x18\n" +
 	" \x01(\tR\x0farchiveLocation\x12'\n" +
-	"\x0farchived_height\x18\v \x01(\x04R\x0earchivedHeight\"Q\n" +
+	"\x0farchived_height\x18\v \x01(\x04R\x0earchivedHeight\x12\\\n" +
+	"\x17certificate_revocations\x18\f \x03(\v2#.pollard.wire.CertificateRevocationR\x16certificateRevocations\"Q\n" +
+	"\x15CertificateRevocation\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12$\n" +
+	"\x0emin_not_before\x18\x02 \x01(\x03R\fminNotBefore\"Q\n" +
 	"\rOrdererConfig\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x18\n" +
@@ -996,36 +1063,38 @@ func file_chain_proto_rawDescGZIP() []byte {
 	return file_chain_proto_rawDescData
 }
 
-var file_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_chain_proto_goTypes = []any{
-	(*Genesis)(nil),       // 0: pollard.wire.Genesis
-	(*GenesisShard)(nil),  // 1: pollard.wire.GenesisShard
-	(*Config)(nil),        // 2: pollard.wire.Config
-	(*OrdererConfig)(nil), // 3: pollard.wire.OrdererConfig
-	(*NodeConfig)(nil),    // 4: pollard.wire.NodeConfig
-	(*ProverConfig)(nil),  // 5: pollard.wire.ProverConfig
-	(*Placement)(nil),     // 6: pollard.wire.Placement
-	(*TokenConfig)(nil),   // 7: pollard.wire.TokenConfig
-	(*Command)(nil),       // 8: pollard.wire.Command
-	(*EpochClaim)(nil),    // 9: pollard.wire.EpochClaim
-	(*ConfigChange)(nil),  // 10: pollard.wire.ConfigChange
+	(*Genesis)(nil),               // 0: pollard.wire.Genesis
+	(*GenesisShard)(nil),          // 1: pollard.wire.GenesisShard
+	(*Config)(nil),                // 2: pollard.wire.Config
+	(*CertificateRevocation)(nil), // 3: pollard.wire.CertificateRevocation
+	(*OrdererConfig)(nil),         // 4: pollard.wire.OrdererConfig
+	(*NodeConfig)(nil),            // 5: pollard.wire.NodeConfig
+	(*ProverConfig)(nil),          // 6: pollard.wire.ProverConfig
+	(*Placement)(nil),             // 7: pollard.wire.Placement
+	(*TokenConfig)(nil),           // 8: pollard.wire.TokenConfig
+	(*Command)(nil),               // 9: pollard.wire.Command
+	(*EpochClaim)(nil),            // 10: pollard.wire.EpochClaim
+	(*ConfigChange)(nil),          // 11: pollard.wire.ConfigChange
 }
 var file_chain_proto_depIdxs = []int32{
 	1,  // 0: pollard.wire.Genesis.shards:type_name -> pollard.wire.GenesisShard
 	2,  // 1: pollard.wire.Genesis.config:type_name -> pollard.wire.Config
-	3,  // 2: pollard.wire.Config.orderers:type_name -> pollard.wire.OrdererConfig
-	4,  // 3: pollard.wire.Config.nodes:type_name -> pollard.wire.NodeConfig
-	5,  // 4: pollard.wire.Config.provers:type_name -> pollard.wire.ProverConfig
-	6,  // 5: pollard.wire.Config.placements:type_name -> pollard.wire.Placement
-	7,  // 6: pollard.wire.Config.tokens:type_name -> pollard.wire.TokenConfig
-	9,  // 7: pollard.wire.Command.epoch_claim:type_name -> pollard.wire.EpochClaim
-	10, // 8: pollard.wire.Command.config_change:type_name -> pollard.wire.ConfigChange
-	2,  // 9: pollard.wire.ConfigChange.config:type_name -> pollard.wire.Config
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	4,  // 2: pollard.wire.Config.orderers:type_name -> pollard.wire.OrdererConfig
+	5,  // 3: pollard.wire.Config.nodes:type_name -> pollard.wire.NodeConfig
+	6,  // 4: pollard.wire.Config.provers:type_name -> pollard.wire.ProverConfig
+	7,  // 5: pollard.wire.Config.placements:type_name -> pollard.wire.Placement
+	8,  // 6: pollard.wire.Config.tokens:type_name -> pollard.wire.TokenConfig
+	3,  // 7: pollard.wire.Config.certificate_revocations:type_name -> pollard.wire.CertificateRevocation
+	10, // 8: pollard.wire.Command.epoch_claim:type_name -> pollard.wire.EpochClaim
+	11, // 9: pollard.wire.Command.config_change:type_name -> pollard.wire.ConfigChange
+	2,  // 10: pollard.wire.ConfigChange.config:type_name -> pollard.wire.Config
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_chain_proto_init() }
@@ -1033,7 +1102,7 @@ func file_chain_proto_init() {
 	if File_chain_proto != nil {
 		return
 	}
-	file_chain_proto_msgTypes[8].OneofWrappers = []any{
+	file_chain_proto_msgTypes[9].OneofWrappers = []any{
 		(*Command_Run)(nil),
 		(*Command_EpochClaim)(nil),
 		(*Command_ConfigChange)(nil),
@@ -1044,7 +1113,7 @@ func file_chain_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chain_proto_rawDesc), len(file_chain_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

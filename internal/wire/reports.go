@@ -16,3 +16,12 @@ func IndexReports(reports []*ReplicaReport, shardCount int) []ShardReports {
 	}
 	return shards
 }
+
+// The values of ReplicaReport.State.
+const (
+	ReplicaOpening    = "opening"
+	ReplicaRepairing  = "repairing"
+	ReplicaCatchingUp = "catching_up"
+	// ReplicaReady means that the store is open, intact and current.
+	ReplicaReady = "ready"
+)

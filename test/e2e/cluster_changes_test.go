@@ -1,8 +1,11 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
+	"math"
 	"slices"
+	"strings"
 	"testing"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
@@ -65,6 +68,15 @@ func TestAddAndRemoveNodeUnderLoad(t *testing.T) {
 	c.RunCommand(t, "cluster", "add", "--config", c.AddProcess(t, wire.RoleNode, "node-4").Directory).RequireSuccess(t)
 	load.waitForBalance(t, 4)
 	c.RunCommand(t, "cluster", "remove", "node-1").RequireSuccess(t)
+	c.RunCommand(t, "cluster", "remove", "node-1").RequireSuccess(t)
+	harness.WaitUntil(t, func() error {
+		if !slices.ContainsFunc(c.ListProcesses(wire.RoleOrderer), func(orderer *harness.Process) bool {
+			return strings.Contains(orderer.ReadLogTail(math.MaxInt), "certificate is revoked")
+		}) {
+			return errors.New("no orderer ignores the removed node")
+		}
+		return nil
+	})
 	c.GetProcess("node-1").Kill(t)
 	load.stopAndCheck(t, c)
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/pollard-pay/pollard/internal/block"
 	"github.com/pollard-pay/pollard/internal/ordering"
 	"github.com/pollard-pay/pollard/internal/receipt"
-	"github.com/pollard-pay/pollard/internal/shard"
 	"github.com/pollard-pay/pollard/internal/wire"
 )
 
@@ -107,7 +106,7 @@ func (s *simulation) findUnhealthyProcess(mustBeIdle bool) string {
 		return fmt.Sprintf("%d of %d replicas report to a node at height %d of %d", len(reports), expectedCount, view.Height, height)
 	}
 	for _, report := range reports {
-		if report.GetState() != shard.StateReady || report.GetNumber() < uint64(view.Shards[report.GetShard()].Number) ||
+		if report.GetState() != wire.ReplicaReady || report.GetNumber() < uint64(view.Shards[report.GetShard()].Number) ||
 			mustBeIdle && (report.GetProblem() != "" || report.GetUnorderedBlocks() > 0 || report.GetInboxLag() > 0) {
 			return fmt.Sprintf("a replica has not caught up: %v", report)
 		}

@@ -431,9 +431,12 @@ type RegisterProcessRequest struct {
 	PublicKey []byte   `protobuf:"bytes,6,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	Shards    []uint32 `protobuf:"varint,7,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	// True if the name is already in the configuration and its settings are to be replaced.
-	Replace       bool `protobuf:"varint,8,opt,name=replace,proto3" json:"replace,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Replace bool `protobuf:"varint,8,opt,name=replace,proto3" json:"replace,omitempty"`
+	// The notBefore time of the process's certificate, in Unix seconds. If the name was used before, its
+	// earlier certificates are revoked.
+	CertificateNotBefore int64 `protobuf:"varint,9,opt,name=certificate_not_before,json=certificateNotBefore,proto3" json:"certificate_not_before,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *RegisterProcessRequest) Reset() {
@@ -520,6 +523,13 @@ func (x *RegisterProcessRequest) GetReplace() bool {
 		return x.Replace
 	}
 	return false
+}
+
+func (x *RegisterProcessRequest) GetCertificateNotBefore() int64 {
+	if x != nil {
+		return x.CertificateNotBefore
+	}
+	return 0
 }
 
 type SetDrainingRequest struct {
@@ -780,7 +790,7 @@ const file_pollard_v1_admin_proto_rawDesc = "" +
 	"\x12ListTokensResponse\x12)\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x11.pollard.v1.TokenR\x06tokens\"(\n" +
 	"\x12RevokeTokenRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xdb\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x91\x02\n" +
 	"\x16RegisterProcessRequest\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -790,7 +800,8 @@ const file_pollard_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"public_key\x18\x06 \x01(\fR\tpublicKey\x12\x16\n" +
 	"\x06shards\x18\a \x03(\rR\x06shards\x12\x18\n" +
-	"\areplace\x18\b \x01(\bR\areplace\"D\n" +
+	"\areplace\x18\b \x01(\bR\areplace\x124\n" +
+	"\x16certificate_not_before\x18\t \x01(\x03R\x14certificateNotBefore\"D\n" +
 	"\x12SetDrainingRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\"\x12\n" +
