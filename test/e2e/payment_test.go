@@ -123,16 +123,18 @@ func TestIdleClusterOrdersOnlyThePendingCredit(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{Shards: 64})
 	ledger := cluster.NewClient(t)
-	countProofs := func() float64 { return cluster.SumMetric(t, wire.RoleProver, "pollard_prover_proofs_total") }
+	// The duplicate of a slow job may finish after its block is ordered, so the test counts the jobs that start.
+	countJobs := func() float64 { return cluster.SumMetric(t, wire.RoleNode, "pollard_dispatcher_attempts_total") }
 	requireIdle := func(expectedHeight uint64) {
 		t.Helper()
-		// The duplicate of a slow job may finish after its block is ordered, so each prover may prove a block once.
-		maxProofs := float64(expectedHeight) * float64(len(cluster.ListProcesses(wire.RoleProver)))
-		for previous, current := -1.0, countProofs(); current != previous; previous, current = current, countProofs() {
-			if current > maxProofs {
-				t.Fatalf("there are %v proofs of %d blocks, expected at most %v", current, expectedHeight, maxProofs)
-			}
-			time.Sleep(time.Second)
+		expectedJobs := 0.0
+		if expectedHeight > 0 {
+			expectedJobs = countJobs()
+		}
+		time.Sleep(2 * time.Second)
+		maxProofs := min(expectedJobs, float64(expectedHeight)*float64(len(cluster.ListProcesses(wire.RoleProver))))
+		if jobs, proofs := countJobs(), cluster.SumMetric(t, wire.RoleProver, "pollard_prover_proofs_total"); jobs != expectedJobs || proofs > maxProofs {
+			t.Fatalf("the idle cluster has %v jobs and %v proofs, expected %v and at most %v", jobs, proofs, expectedJobs, maxProofs)
 		}
 		status, err := ledger.GetStatus(t.Context())
 		harness.RequireNoError(t, err)
