@@ -103,8 +103,8 @@ func (r ProcessRecord) ReadLogTail(maxBytes int) string {
 	return string(content[max(len(content)-maxBytes, 0):])
 }
 
-// Start starts the processes and returns once every shard accepts operations. ProcessesFile and then
-// cluster.ClientFile appear at that moment. The caller has locked the cluster directory.
+// Start starts the processes and returns once every shard accepts operations or is stuck. ProcessesFile and
+// then cluster.ClientFile appear at that moment. The caller has locked the cluster directory.
 func Start(ctx context.Context, c *cluster.Cluster, options Options) (*Launcher, error) {
 	if err := checkResources(c); err != nil {
 		return nil, err
@@ -160,7 +160,7 @@ func (l *Launcher) startChildren(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	if err := WaitUntilReady(ctx, config, func(reason error) { l.logger.Print("Waiting: ", reason) }); err != nil {
+	if err := l.waitUntilUsable(ctx, config); err != nil {
 		return err
 	}
 	return cmp.Or(datadir.WriteJSON(l.cluster.GetPath(ProcessesFile), l.records), l.cluster.WriteClientConfig())

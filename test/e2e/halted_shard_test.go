@@ -1,0 +1,26 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/pollard-pay/pollard/client"
+	"github.com/pollard-pay/pollard/internal/wire"
+	"github.com/pollard-pay/pollard/test/harness"
+)
+
+func TestUpServesOtherShardsWhenOneIsLost(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Shards: 2, Accounts: 10})
+	cluster.Stop(t)
+	for _, node := range cluster.ListProcesses(wire.RoleNode) {
+		harness.RequireNoError(t, os.WriteFile(filepath.Join(node.DataDirectory, "shard-0000", "MANIFEST"), []byte("damage"), 0o600))
+	}
+	cluster.Reopen(t, "--base-port=0")
+	harness.RequireFinal(t, cluster.NewClient(t), client.Transfer{From: 1, To: 3, Amount: 5})
+	if status := cluster.RunCommand(t, "status"); !regexp.MustCompile("shard 0: .*damaged").MatchString(status.Stdout) {
+		t.Errorf("the status does not name the damaged shard:\n%s", status.Stdout)
+	}
+}
