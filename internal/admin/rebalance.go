@@ -12,12 +12,12 @@ import (
 )
 
 const (
-	// reportTimeout is the time that a dead node adds to each survey.
+	// reportTimeout is the time that a dead node adds to each poll.
 	reportTimeout = 500 * time.Millisecond
-	// A replica that keeps up is slightly behind the tip at any moment. A step surveys up to maxSurveyCount
-	// times, surveyInterval apart, to see it reach the tip.
-	maxSurveyCount = 8
-	surveyInterval = 100 * time.Millisecond
+	// A replica that keeps up is slightly behind the tip at any moment. A step polls up to maxPollCount
+	// times, pollInterval apart, to see it reach the tip.
+	maxPollCount = 8
+	pollInterval = 100 * time.Millisecond
 )
 
 // Rebalance implements pollard.v1.AdminService.
@@ -97,11 +97,11 @@ func (s *Service) observeShards(ctx context.Context, config *wire.Config) ([]obs
 		observations[shard].tip = tip
 		observations[shard].isSettled = leader.GetLeading() && leader.GetEpoch() == uint64(tip.Epoch) && leader.GetConfigVersion() >= config.GetVersion()
 	}
-	for surveyCount := 1; ; surveyCount++ {
-		if err := s.collectReports(ctx, observations); err != nil || surveyCount == maxSurveyCount || !hasLaggingHost(config, observations) {
+	for pollCount := 1; ; pollCount++ {
+		if err := s.collectReports(ctx, observations); err != nil || pollCount == maxPollCount || !hasLaggingHost(config, observations) {
 			return observations, err
 		}
-		time.Sleep(surveyInterval)
+		time.Sleep(pollInterval)
 	}
 }
 

@@ -34,8 +34,8 @@ type host struct {
 	eventloop.Loop
 	node  *Node
 	shard block.ShardID
-	// wantsEveryUpdate is set while a read waits for a height.
-	wantsEveryUpdate atomic.Bool
+	// needsEveryUpdate is set while a read waits for a height.
+	needsEveryUpdate atomic.Bool
 
 	appliedUpdate *linkedUpdate
 	router        *router.Router
@@ -75,8 +75,8 @@ func (h *host) wrapTask(task func()) func() {
 	return func() {
 		h.applyUpdates()
 		task()
-		if hasWaiters := h.replica != nil && h.replica.HasHeightWaiters(); hasWaiters != h.wantsEveryUpdate.Load() {
-			h.wantsEveryUpdate.Store(hasWaiters)
+		if hasWaiters := h.replica != nil && h.replica.HasHeightWaiters(); hasWaiters != h.needsEveryUpdate.Load() {
+			h.needsEveryUpdate.Store(hasWaiters)
 			// An update that was published before the store did not wake this host.
 			h.applyUpdates()
 		}
@@ -103,8 +103,7 @@ func (h *host) applyUpdates() {
 }
 
 func (h *host) isPlacedHere(config *wire.Config) bool {
-	placement, name := config.GetPlacements()[h.shard], h.node.options.Name
-	return slices.Contains(placement.GetReplicas(), name) || slices.Contains(placement.GetLearners(), name)
+	return ordering.HostsShard(config, h.shard, h.node.options.Name)
 }
 
 func (h *host) isUnplacedBy(update *follower.Update) bool {

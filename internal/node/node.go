@@ -53,9 +53,9 @@ type Node struct {
 	shardMetrics *shard.Metrics
 	hosts        []*host
 
-	// newestUpdate belongs to the follower's loop, and surveys to loop.
+	// newestUpdate belongs to the follower's loop, and reportPolls to loop.
 	newestUpdate *linkedUpdate
-	surveys      map[uint64]*survey
+	reportPolls  map[uint64]*reportPoll
 
 	stopping, diskLow atomic.Bool
 }
@@ -67,7 +67,7 @@ func New(options Options) (*Node, error) {
 	loop := options.Runtime.NewLoop("node")
 	n := &Node{
 		options: options, incarnation: loop.Random() | 1, loop: loop, shardMetrics: shard.NewMetrics(options.Metrics),
-		newestUpdate: new(linkedUpdate), surveys: make(map[uint64]*survey),
+		newestUpdate: new(linkedUpdate), reportPolls: make(map[uint64]*reportPoll),
 	}
 	var err error
 	n.follower, err = follower.New(follower.Options{
@@ -140,7 +140,7 @@ func (n *Node) publishUpdate(update follower.Update) {
 	previous.next.Store(next)
 	n.newestUpdate = next
 	for index, current := range n.hosts {
-		if isNewConfig || update.Snapshot != nil || current.wantsEveryUpdate.Load() ||
+		if isNewConfig || update.Snapshot != nil || current.needsEveryUpdate.Load() ||
 			previous.View.Shards[index].Number != update.View.Shards[index].Number ||
 			previous.View.Shards[index].Epoch != update.View.Shards[index].Epoch {
 			current.wake()

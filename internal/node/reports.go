@@ -9,8 +9,8 @@ import (
 	"github.com/pollard-pay/pollard/internal/wire"
 )
 
-// survey collects the reports of all nodes.
-type survey struct {
+// reportPoll collects the reports of all nodes.
+type reportPoll struct {
 	awaitedNodes  []string
 	reports       []*wire.ReplicaReport
 	cancelTimeout func()
@@ -21,9 +21,9 @@ type survey struct {
 func (n *Node) GetReplicaReports(timeout time.Duration, done func([]*wire.ReplicaReport)) {
 	n.loop.Post(func() {
 		id := n.loop.Random()
-		current := &survey{done: done, awaitedNodes: []string{n.options.Name}}
-		current.cancelTimeout = n.loop.AfterFunc(timeout, func() { n.finishSurvey(id) })
-		n.surveys[id] = current
+		current := &reportPoll{done: done, awaitedNodes: []string{n.options.Name}}
+		current.cancelTimeout = n.loop.AfterFunc(timeout, func() { n.finishReportPoll(id) })
+		n.reportPolls[id] = current
 		n.collectLocalReports(func(reports []*wire.ReplicaReport) {
 			n.loop.Post(func() { n.handleReportReply(n.options.Name, &wire.ReportReply{Id: id, Reports: reports}) })
 		})
@@ -41,7 +41,7 @@ func (n *Node) GetReplicaReports(timeout time.Duration, done func([]*wire.Replic
 }
 
 func (n *Node) handleReportReply(from string, reply *wire.ReportReply) {
-	current := n.surveys[reply.GetId()]
+	current := n.reportPolls[reply.GetId()]
 	if current == nil || !slices.Contains(current.awaitedNodes, from) {
 		return
 	}
@@ -49,13 +49,13 @@ func (n *Node) handleReportReply(from string, reply *wire.ReportReply) {
 	current.awaitedNodes = slices.DeleteFunc(current.awaitedNodes, func(name string) bool { return name == from })
 	if len(current.awaitedNodes) == 0 {
 		current.cancelTimeout()
-		n.finishSurvey(reply.GetId())
+		n.finishReportPoll(reply.GetId())
 	}
 }
 
-func (n *Node) finishSurvey(id uint64) {
-	finished := n.surveys[id]
-	delete(n.surveys, id)
+func (n *Node) finishReportPoll(id uint64) {
+	finished := n.reportPolls[id]
+	delete(n.reportPolls, id)
 	finished.done(finished.reports)
 }
 

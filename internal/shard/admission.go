@@ -26,7 +26,7 @@ func (l *leader) newAdmission() admission {
 
 func (l *leader) findShardRefusal() receipt.Refusal {
 	switch {
-	case l.condition.DiskLow || !l.hasMajority(true, func(member *peer) bool { return !member.heartbeat.GetDiskLow() }):
+	case l.areDisksLow():
 		return receipt.RefusalDiskFull
 	case l.health.chain.falseTicks >= 2*outageTicks:
 		return receipt.RefusalUnavailable
@@ -34,6 +34,10 @@ func (l *leader) findShardRefusal() receipt.Refusal {
 		return receipt.RefusalOverloaded
 	}
 	return receipt.RefusalNone
+}
+
+func (l *leader) areDisksLow() bool {
+	return l.condition.DiskLow || !l.hasMajority(true, func(member *peer) bool { return !member.heartbeat.GetDiskLow() })
 }
 
 func (l *leader) getBacklogAge() time.Duration {

@@ -61,7 +61,7 @@ func (r *Replica) saveBody(hash block.Hash, encoded []byte, done func()) {
 
 func (r *Replica) handleBlockBody(from *peer, message *wire.BlockBody) {
 	// A replica that is about to replace its store takes no responsibility for new bodies.
-	if r.store == nil || r.download != nil || message.GetWantsAcknowledgement() && r.prefersCheckpoint() {
+	if r.store == nil || r.download != nil || message.GetRequiresAcknowledgement() && r.prefersCheckpoint() {
 		return
 	}
 	body, err := block.PeekBody(message.GetBody())
@@ -82,7 +82,7 @@ func (r *Replica) handleBlockBody(from *peer, message *wire.BlockBody) {
 		return
 	}
 	r.saveBody(hash, message.GetBody(), func() {
-		if message.GetWantsAcknowledgement() {
+		if message.GetRequiresAcknowledgement() {
 			r.Network.Send(from.name, &wire.BodySaved{Shard: uint32(r.Shard), Number: uint64(body.Number), Hash: hash[:], StoreId: r.storeID})
 		}
 	})

@@ -35,7 +35,7 @@ func (r *Replica) prefersCheckpoint() bool {
 // store may hold a body that counts towards a majority, and that the checkpoint's source lacks.
 func (r *Replica) isCoveredByCheckpoint(tipNumber block.Number) bool {
 	if r.store == nil {
-		return true
+		return tipNumber >= r.damageNumber
 	}
 	status := r.getStatus()
 	return tipNumber > r.tip.Header.Number && !slices.ContainsFunc(r.store.ListSavedBodies(), func(saved store.SavedBody) bool {

@@ -42,6 +42,7 @@ func (r *Replica) enterEpoch() {
 		r.Metrics.elections.Inc()
 		r.leader = newLeader(r)
 	}
+	r.executeEarlyForwards()
 }
 
 // observeLeader renews the trust in from if it leads and this replica could not do better.

@@ -6,9 +6,6 @@ import (
 	"github.com/pollard-pay/pollard/internal/wire"
 )
 
-// maxEarlyForwards limits the forwards that wait for this replica to start leading.
-const maxEarlyForwards = 4096
-
 // Forward is a batch of operations that a router passes to the leader of one epoch.
 type Forward struct {
 	// ID increases with each forward of the router that Incarnation identifies.
@@ -26,8 +23,9 @@ type Forward struct {
 // and the router sends again when it sees the next epoch.
 func (r *Replica) Execute(forward *Forward) {
 	l := r.leader
-	if forward.Epoch > r.getStatus().Epoch || l != nil && l.builder == nil {
-		if len(r.earlyForwards) < maxEarlyForwards {
+	if forward.Epoch > r.getStatus().Epoch || l != nil && forward.Epoch == l.epoch && l.builder == nil {
+		if r.earlyOperationCount < maxEarlyOperations {
+			r.earlyOperationCount += max(1, len(forward.Operations))
 			r.earlyForwards = append(r.earlyForwards, forward)
 		}
 		return
@@ -40,9 +38,10 @@ func (r *Replica) Execute(forward *Forward) {
 	l.executeForward(forward, &admission)
 }
 
+// executeEarlyForwards also discards those of an epoch that this replica does not lead.
 func (r *Replica) executeEarlyForwards() {
 	forwards := r.earlyForwards
-	r.earlyForwards = nil
+	r.earlyForwards, r.earlyOperationCount = nil, 0
 	for _, forward := range forwards {
 		r.Execute(forward)
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pollard-pay/pollard/internal/ordering"
 	"github.com/pollard-pay/pollard/internal/wire"
 )
 
@@ -47,10 +48,7 @@ func (r *Replica) measureHealth() {
 }
 
 func (r *Replica) avoidsLeading() bool {
-	return r.condition.Stopping || r.condition.DiskLow ||
-		slices.ContainsFunc(r.view.Config.GetNodes(), func(node *wire.NodeConfig) bool {
-			return node.GetDraining() && node.GetName() == r.Name
-		})
+	return r.condition.Stopping || r.condition.DiskLow || ordering.FindNode(r.view.Config, r.Name).GetDraining()
 }
 
 func (r *Replica) findPeer(name string) *peer {
@@ -64,7 +62,7 @@ func (r *Replica) findPeer(name string) *peer {
 
 // updatePeers makes peers match the shard's placement.
 func (r *Replica) updatePeers() {
-	names := slices.Concat(r.getPlacement().GetReplicas(), r.getPlacement().GetLearners())
+	names := ordering.ListHosts(r.view.Config, r.Shard)
 	r.peers = slices.DeleteFunc(r.peers, func(member *peer) bool {
 		if slices.Contains(names, member.name) {
 			return false

@@ -66,6 +66,9 @@ const (
 	maxControlMessageBytes = 32 << 10
 	// maxDeferredOperations limits the operations that wait for their payer's credits.
 	maxDeferredOperations = 2 * block.MaxWeight
+	// maxEarlyOperations limits the operations that wait for the replica to start leading. It exceeds the
+	// backlog that the shortest proof time allows.
+	maxEarlyOperations = 8 * block.MaxWeight
 )
 
 // backlogLimits caps the distance from the ordered tip to the newest block.

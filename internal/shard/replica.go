@@ -12,7 +12,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -91,7 +90,9 @@ type Replica struct {
 	storeID uint64
 	tip     block.Entry
 	// damage is the reason why the store was closed, until a peer's checkpoint has replaced it.
-	damage error
+	// damageNumber is the shard's ordered tip at that time.
+	damage       error
+	damageNumber block.Number
 	// applied is the newest state that the store has fully reached. Its Store is nil before the first.
 	applied query.View
 
@@ -106,7 +107,8 @@ type Replica struct {
 	// leader is non-nil while this process holds the epoch of view and has not resigned.
 	leader *leader
 	// earlyForwards arrived before the replica had started to lead their epoch.
-	earlyForwards []*Forward
+	earlyForwards       []*Forward
+	earlyOperationCount int
 }
 
 // NewReplica starts a replica at the state of snapshot, which must include the shard's inbox.
@@ -226,7 +228,7 @@ func (r *Replica) getStatus() *ordering.ShardStatus { return &r.view.Shards[r.Sh
 func (r *Replica) getPlacement() *wire.Placement { return r.view.Config.GetPlacements()[r.Shard] }
 
 func (r *Replica) isVoter(name string) bool {
-	return slices.Contains(r.getPlacement().GetReplicas(), name)
+	return ordering.IsReplica(r.view.Config, r.Shard, name)
 }
 
 // hasMajority reports whether predicate holds for a majority of the shard's replicas, given that it
@@ -241,7 +243,7 @@ func (r *Replica) hasMajority(ownValue bool, predicate func(*peer) bool) bool {
 			count++
 		}
 	}
-	return count > len(r.getPlacement().GetReplicas())/2
+	return count >= ordering.ComputeMajority(len(r.getPlacement().GetReplicas()))
 }
 
 // openStore runs prepare and then opens the store, both off the loop.
@@ -305,6 +307,6 @@ func (r *Replica) handleStoreError(storeID uint64, err error) {
 	} else {
 		r.Loop.Fail(fmt.Errorf("store of shard %d: %w", r.Shard, err))
 	}
-	r.damage = err
+	r.damage, r.damageNumber = err, r.getStatus().Number
 	r.closeStore(func() {})
 }

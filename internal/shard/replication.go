@@ -42,7 +42,7 @@ func (l *leader) isDurable(sealed *sealedBlock) bool {
 
 // replicateBody saves the body locally and sends it to each peer that has not acknowledged it.
 func (l *leader) replicateBody(sealed *sealedBlock) {
-	message := &wire.BlockBody{Shard: uint32(l.Shard), Body: sealed.EncodedBody, WantsAcknowledgement: true}
+	message := &wire.BlockBody{Shard: uint32(l.Shard), Body: sealed.EncodedBody, RequiresAcknowledgement: true}
 	for _, member := range l.peers {
 		if !sealed.isSavedBy(member) && l.hearsPeer(member) {
 			l.Network.SendBulk(member.name, message)

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/pollard-pay/pollard/internal/receipt"
 	"github.com/pollard-pay/pollard/internal/wire"
 )
 
@@ -56,7 +55,7 @@ func (r *Replica) describeProblem() string {
 }
 
 func (l *leader) describeBacklog() string {
-	if l.findShardRefusal() == receipt.RefusalDiskFull {
+	if l.areDisksLow() {
 		return "the disks of most of the shard's replicas are nearly full"
 	}
 	age := l.getBacklogAge()

@@ -117,9 +117,9 @@ func (l *leader) expireHolds(weightLimit int) {
 
 // runBackgroundWork consumes credits and expires holds without waiting for a request. It uses at most
 // three quarters of the backlog and stops at the cap on its age, so that it cannot keep the shard's own
-// operations refused.
+// operations refused. It also stops while the disks are low, so that the inbox's cap stops the payers.
 func (l *leader) runBackgroundWork() {
-	if l.getBacklogAge() > l.limits.age {
+	if l.getBacklogAge() > l.limits.age || l.areDisksLow() {
 		return
 	}
 	weightLimit := l.limits.weight * 3 / 4

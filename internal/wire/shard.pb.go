@@ -192,12 +192,12 @@ func (x *ReplicaHeartbeat) GetDiskLow() bool {
 
 // BlockBody carries an encoded body, from the leader or in answer to a BodyRequest.
 type BlockBody struct {
-	state                protoimpl.MessageState `protogen:"open.v1"`
-	Shard                uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Body                 []byte                 `protobuf:"bytes,2,opt,name=body,proto3" json:"body,omitempty"`
-	WantsAcknowledgement bool                   `protobuf:"varint,3,opt,name=wants_acknowledgement,json=wantsAcknowledgement,proto3" json:"wants_acknowledgement,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	state                   protoimpl.MessageState `protogen:"open.v1"`
+	Shard                   uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Body                    []byte                 `protobuf:"bytes,2,opt,name=body,proto3" json:"body,omitempty"`
+	RequiresAcknowledgement bool                   `protobuf:"varint,3,opt,name=requires_acknowledgement,json=requiresAcknowledgement,proto3" json:"requires_acknowledgement,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *BlockBody) Reset() {
@@ -244,9 +244,9 @@ func (x *BlockBody) GetBody() []byte {
 	return nil
 }
 
-func (x *BlockBody) GetWantsAcknowledgement() bool {
+func (x *BlockBody) GetRequiresAcknowledgement() bool {
 	if x != nil {
-		return x.WantsAcknowledgement
+		return x.RequiresAcknowledgement
 	}
 	return false
 }
@@ -1283,11 +1283,11 @@ const file_shard_proto_rawDesc = "" +
 	"\x12chain_outage_ticks\x18\f \x01(\rR\x10chainOutageTicks\x12.\n" +
 	"\x13prover_outage_ticks\x18\r \x01(\rR\x11proverOutageTicks\x12.\n" +
 	"\x13disk_latency_micros\x18\x0e \x01(\x04R\x11diskLatencyMicros\x12\x19\n" +
-	"\bdisk_low\x18\x0f \x01(\bR\adiskLow\"j\n" +
+	"\bdisk_low\x18\x0f \x01(\bR\adiskLow\"p\n" +
 	"\tBlockBody\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
-	"\x04body\x18\x02 \x01(\fR\x04body\x123\n" +
-	"\x15wants_acknowledgement\x18\x03 \x01(\bR\x14wantsAcknowledgement\"h\n" +
+	"\x04body\x18\x02 \x01(\fR\x04body\x129\n" +
+	"\x18requires_acknowledgement\x18\x03 \x01(\bR\x17requiresAcknowledgement\"h\n" +
 	"\tBodySaved\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
