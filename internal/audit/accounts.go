@@ -14,6 +14,7 @@ import (
 func (a *auditor) loadGenesis(ctx context.Context) error {
 	shards := a.genesis.GetShards()
 	imported := make([][]ledger.Account, len(shards))
+	saltKey := ledger.SaltKey(a.genesis.GetSaltKey())
 	uniformBalance := a.genesis.GetUniformBalance()
 	if uniformBalance == 0 {
 		err := a.visitAccounts(ctx, "Reading opening balances", 0, func(shard block.ShardID, _ uint64, account *client.Account) error {
@@ -30,7 +31,7 @@ func (a *auditor) loadGenesis(ctx context.Context) error {
 	a.shards = make([]*shardAuditor, len(shards))
 	reportStart := func(shard int) { a.reportProgress("Hashing the genesis of shard", uint64(shard), uint64(len(shards))) }
 	err := runInParallel(ctx, len(shards), reportStart, func(shard int) error {
-		state := ledger.NewState(block.ShardID(shard), len(shards), shards[shard].GetAccountCount(), func(index uint64) ledger.Account {
+		state := ledger.NewState(saltKey, block.ShardID(shard), len(shards), shards[shard].GetAccountCount(), func(index uint64) ledger.Account {
 			if uniformBalance != 0 {
 				return ledger.Account{Balance: uniformBalance}
 			}

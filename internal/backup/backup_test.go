@@ -32,7 +32,7 @@ type fakeCluster struct {
 }
 
 func newFakeCluster(nonce byte) *fakeCluster {
-	genesis := &wire.Genesis{Nonce: []byte{nonce}, ShardCount: 1, UniformBalance: 1, Shards: []*wire.GenesisShard{{StateRoot: make([]byte, 32)}}}
+	genesis := &wire.Genesis{SaltKey: []byte{15: nonce}, ShardCount: 1, UniformBalance: 1, Shards: []*wire.GenesisShard{{StateRoot: make([]byte, 32)}}}
 	return &fakeCluster{genesis: genesis, hashes: []block.Hash{ordering.ComputeChainID(genesis)}}
 }
 

@@ -25,8 +25,8 @@ type Evidence struct {
 	Account block.AccountID
 	// Path is a result of ProveOperation or of ledger.State.ProveAccount.
 	Path []byte
-	// Genesis is an encoded wire.Genesis, for an account whose shard has no block yet. Otherwise it is
-	// empty, and the next three fields describe the block.
+	// Genesis is a result of ordering.EncodeGenesisCommitment, for an account whose shard has no block yet.
+	// Otherwise it is empty, and the next three fields describe the block.
 	Genesis           []byte
 	PreviousChainHash block.Hash
 	Entry             block.Entry

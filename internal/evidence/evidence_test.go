@@ -9,6 +9,7 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/block"
 	"github.com/pollard-pay/pollard/internal/ledger/ledgertest"
+	"github.com/pollard-pay/pollard/internal/ordering"
 	"github.com/pollard-pay/pollard/internal/proof"
 )
 
@@ -62,8 +63,7 @@ func TestOperationEvidence(t *testing.T) {
 
 func TestAccountEvidence(t *testing.T) {
 	chain, blockEvidence := newBlockEvidence(t)
-	genesis, err := EncodeGenesis(chain.Genesis)
-	requireNoError(t, err)
+	genesis := ordering.EncodeGenesisCommitment(chain.Genesis)
 	shard := blockEvidence.Entry.Header.Shard
 	for trusted, e := range map[block.Hash]Evidence{chain.GetChainHash(anchorHeight): blockEvidence, chain.ChainID: {Genesis: genesis}} {
 		state := ledgertest.NewGenesisState(shard)
@@ -74,8 +74,12 @@ func TestAccountEvidence(t *testing.T) {
 		}
 		for index := range state.AccountCount() {
 			e.Account = block.NewAccountID(shard, index, ledgertest.ShardCount)
+			var err error
 			e.Path, err = state.ProveAccount(e.Account)
 			requireNoError(t, err)
+			if bytes.Contains(e.Encode(), chain.Genesis.GetSaltKey()) {
+				t.Fatalf("the evidence of account %d at height %d contains the salt key", e.Account, e.Entry.Height)
+			}
 			fact, err := Verify(e.Encode(), trusted)
 			requireNoError(t, err)
 			if expected := chain.Snapshots[e.Entry.Height].Accounts[e.Account]; fact.Account != expected.Account || fact.AccountID != e.Account {
@@ -98,8 +102,7 @@ func FuzzVerify(f *testing.F) {
 	expected, err := Verify(e.Encode(), chain.GetChainHash(anchorHeight))
 	requireNoError(f, err)
 	f.Add(e.Encode())
-	e.Genesis, err = EncodeGenesis(chain.Genesis)
-	requireNoError(f, err)
+	e.Genesis = ordering.EncodeGenesisCommitment(chain.Genesis)
 	f.Add(e.Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if fact, err := Verify(data, chain.GetChainHash(anchorHeight)); err == nil && !reflect.DeepEqual(fact, expected) {

@@ -6,14 +6,16 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/ledger"
 	"github.com/pollard-pay/pollard/internal/wire"
 )
 
 // EncodeGenesis encodes the fields that the chain ID covers. It leaves out Config, which has the tokens.
+// The result has the salt key: it is for auditors and backups, never for Evidence.
 func EncodeGenesis(genesis *wire.Genesis) ([]byte, error) {
-	public := proto.CloneOf(genesis)
-	public.Config = nil
-	return proto.Marshal(public)
+	covered := proto.CloneOf(genesis)
+	covered.Config = nil
+	return proto.Marshal(covered)
 }
 
 // DecodeGenesis is the inverse of EncodeGenesis.
@@ -24,6 +26,9 @@ func DecodeGenesis(encoded []byte) (*wire.Genesis, error) {
 	}
 	if count := len(genesis.GetShards()); count == 0 || count > block.MaxShardCount || count != int(genesis.GetShardCount()) {
 		return nil, fmt.Errorf("genesis lists %d shards and has shard count %d", count, genesis.GetShardCount())
+	}
+	if _, err := ledger.ParseSaltKey(genesis.GetSaltKey()); err != nil {
+		return nil, err
 	}
 	for index, shard := range genesis.GetShards() {
 		if len(shard.GetStateRoot()) != len(block.Hash{}) {

@@ -70,10 +70,10 @@ func (e *Evidence) verifyEntry() (proverKey []byte, err error) {
 }
 
 func (e *Evidence) readGenesis() (chainID, stateRoot block.Hash, err error) {
-	genesis, err := DecodeGenesis(e.Genesis)
-	if err != nil {
-		return block.Hash{}, block.Hash{}, err
+	const hashBytes = len(block.Hash{})
+	shardCount := len(e.Genesis)/hashBytes - 1
+	if shardCount < 1 || shardCount > block.MaxShardCount {
+		return block.Hash{}, block.Hash{}, fmt.Errorf("genesis commitment has %d state roots, expected 1 to %d", shardCount, block.MaxShardCount)
 	}
-	shard := genesis.GetShards()[e.Account.Shard(len(genesis.GetShards()))]
-	return ordering.ComputeChainID(genesis), block.Hash(shard.GetStateRoot()), nil
+	return ordering.HashGenesisCommitment(e.Genesis), block.Hash(e.Genesis[int(e.Account.Shard(shardCount))*hashBytes:]), nil
 }

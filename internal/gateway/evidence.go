@@ -9,6 +9,7 @@ import (
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/block"
 	"github.com/pollard-pay/pollard/internal/evidence"
+	"github.com/pollard-pay/pollard/internal/ordering"
 	"github.com/pollard-pay/pollard/internal/rpc"
 	"github.com/pollard-pay/pollard/internal/wire"
 )
@@ -100,7 +101,7 @@ func (g *Gateway) buildEvidence(ctx context.Context, account block.AccountID, pa
 	}
 	result := &evidence.Evidence{Account: account, Path: path.GetPath()}
 	if height == 0 {
-		result.Genesis, err = evidence.EncodeGenesis(g.node.Genesis())
+		result.Genesis = ordering.EncodeGenesisCommitment(g.node.Genesis())
 	} else {
 		err = g.addChainEvidence(ctx, result, height, anchor)
 	}

@@ -26,8 +26,6 @@ const (
 	MaxAccounts = 2_000_000_000
 	// BalancesDirectory holds one state file per shard if the opening balances were imported.
 	BalancesDirectory = "balances"
-
-	nonceBytes = 16
 )
 
 // BuildUniform returns a genesis, without Config, in which accounts 1..accountCount each hold balance.
@@ -41,8 +39,8 @@ func BuildUniform(ctx context.Context, shardCount int, accountCount, balance uin
 	case balance > block.MaxAmount/accountCount:
 		return nil, fmt.Errorf("the supply overflows: %d accounts with initial-balance %d exceed %d", accountCount, balance, uint64(block.MaxAmount))
 	}
-	return buildGenesis(ctx, shardCount, balance, func(shard block.ShardID) (*ledger.State, error) {
-		return newUniformState(shard, shardCount, block.CountShardAccounts(accountCount, shard, shardCount), balance), nil
+	return buildGenesis(ctx, shardCount, balance, func(saltKey ledger.SaltKey, shard block.ShardID) (*ledger.State, error) {
+		return newUniformState(saltKey, shard, shardCount, block.CountShardAccounts(accountCount, shard, shardCount), balance), nil
 	})
 }
 
@@ -52,7 +50,11 @@ func LoadState(genesis *wire.Genesis, directory string, shard block.ShardID) (*l
 	expected := genesis.GetShards()[shard]
 	var state *ledger.State
 	if balance := genesis.GetUniformBalance(); balance != 0 {
-		state = newUniformState(shard, int(genesis.GetShardCount()), expected.GetAccountCount(), balance)
+		saltKey, err := ledger.ParseSaltKey(genesis.GetSaltKey())
+		if err != nil {
+			return nil, err
+		}
+		state = newUniformState(saltKey, shard, int(genesis.GetShardCount()), expected.GetAccountCount(), balance)
 	} else {
 		file, err := os.Open(GetStatePath(directory, shard))
 		if err != nil {
@@ -91,21 +93,23 @@ func CheckShardCount(shardCount int) error {
 	return nil
 }
 
-func newUniformState(shard block.ShardID, shardCount int, accountCount, balance uint64) *ledger.State {
-	return ledger.NewState(shard, shardCount, accountCount, func(uint64) ledger.Account { return ledger.Account{Balance: balance} })
+func newUniformState(saltKey ledger.SaltKey, shard block.ShardID, shardCount int, accountCount, balance uint64) *ledger.State {
+	return ledger.NewState(saltKey, shard, shardCount, accountCount, func(uint64) ledger.Account { return ledger.Account{Balance: balance} })
 }
 
 // buildGenesis hashes the shards in parallel, with one state per core in memory.
-func buildGenesis(ctx context.Context, shardCount int, uniformBalance uint64, buildState func(block.ShardID) (*ledger.State, error),
+func buildGenesis(ctx context.Context, shardCount int, uniformBalance uint64,
+	buildState func(ledger.SaltKey, block.ShardID) (*ledger.State, error),
 ) (*wire.Genesis, error) {
 	if err := CheckShardCount(shardCount); err != nil {
 		return nil, err
 	}
+	var saltKey ledger.SaltKey
+	rand.Read(saltKey[:])
 	genesis := &wire.Genesis{
-		FormatVersion: ordering.FormatVersion, Nonce: make([]byte, nonceBytes), CreatedAt: time.Now().UnixMicro(),
+		FormatVersion: ordering.FormatVersion, SaltKey: saltKey[:], CreatedAt: time.Now().UnixMicro(),
 		ShardCount: uint32(shardCount), UniformBalance: uniformBalance, Shards: make([]*wire.GenesisShard, shardCount),
 	}
-	rand.Read(genesis.Nonce)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for shard := range block.ShardID(shardCount) {
@@ -113,7 +117,7 @@ func buildGenesis(ctx context.Context, shardCount int, uniformBalance uint64, bu
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			state, err := buildState(shard)
+			state, err := buildState(saltKey, shard)
 			if err != nil {
 				return err
 			}

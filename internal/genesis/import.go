@@ -91,8 +91,8 @@ func Import(ctx context.Context, source io.Reader, options ImportOptions) (*wire
 	if err != nil {
 		return nil, err
 	}
-	return buildGenesis(ctx, m.ShardCount, 0, func(shard block.ShardID) (*ledger.State, error) {
-		state := ledger.NewState(shard, m.ShardCount, uint64(len(shardRows[shard])), func(index uint64) ledger.Account {
+	return buildGenesis(ctx, m.ShardCount, 0, func(saltKey ledger.SaltKey, shard block.ShardID) (*ledger.State, error) {
+		state := ledger.NewState(saltKey, shard, m.ShardCount, uint64(len(shardRows[shard])), func(index uint64) ledger.Account {
 			account := m.getRow(shardRows[shard][index])
 			return ledger.Account{Balance: account.balance, Treasury: account.isTreasury}
 		})

@@ -93,3 +93,20 @@ func generateTraffic(random *rand.Rand, accountCount uint64, transfers []block.O
 		credits[index] = block.Credit{From: drawAccount(2), To: drawAccount(1), Amount: 1 + random.Uint64N(5000)}
 	}
 }
+
+// BenchmarkTreeBuild measures NewBuilder, for which a failover waits, and ComputeRoot, which a snapshot runs.
+func BenchmarkTreeBuild(b *testing.B) {
+	for _, accountCount := range []uint64{625_000, 6_250_000} {
+		state := newRichBuilder(accountCount).State()
+		b.Run(fmt.Sprintf("NewBuilder/accounts=%d", accountCount), func(b *testing.B) {
+			for b.Loop() {
+				ledger.NewBuilder(state, block.Hash{}, 1, 0, block.Hash{})
+			}
+		})
+		b.Run(fmt.Sprintf("ComputeRoot/accounts=%d", accountCount), func(b *testing.B) {
+			for b.Loop() {
+				state.ComputeRoot()
+			}
+		})
+	}
+}

@@ -42,7 +42,7 @@ type Builder struct {
 }
 
 // NewBuilder takes ownership of state, which is the state after the block tipNumber with hash
-// tipHash. It hashes the whole state.
+// tipHash. It hashes the whole state, in parallel because a failover waits for it.
 func NewBuilder(state *State, chainID block.Hash, epoch block.Epoch, tipNumber block.Number, tipHash block.Hash) *Builder {
 	b := &Builder{
 		state: state, accountTree: newRecordedTree(&state.accounts), holdTree: newRecordedTree(&state.holds),
@@ -112,7 +112,7 @@ func (b *Builder) HasRoom(operation *block.Operation) bool {
 	details, payee := operation.GetDetails(), operation.To
 	if operation.Kind == block.KindCapture {
 		if slot := b.state.findHoldSlot(details.Target); slot != 0 {
-			payee = decodeHold(b.state.getHoldLeaf(slot)).to
+			payee = decodeHold(b.state.getHoldRecord(slot)).to
 		}
 	}
 	return b.weight+weight <= block.MaxWeight && !isFull(payee) &&

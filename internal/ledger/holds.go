@@ -8,6 +8,9 @@ import (
 	"github.com/pollard-pay/pollard/internal/merkle"
 )
 
+// holdRecord is an encoded hold.
+type holdRecord = [holdBytes]byte
+
 // hold is the content of one slot, which is one leaf. Slots count from 1. In a free slot only
 // nextFreeSlot may be set.
 type hold struct {
@@ -18,7 +21,7 @@ type hold struct {
 	nextFreeSlot uint64
 }
 
-func decodeHold(encoded *leaf) hold {
+func decodeHold(encoded *holdRecord) hold {
 	getWord := func(index int) uint64 { return binary.LittleEndian.Uint64(encoded[16+8*index:]) }
 	return hold{
 		key:          block.Key{ID: block.OperationID(encoded[:]), From: block.AccountID(getWord(0))},
@@ -29,19 +32,21 @@ func decodeHold(encoded *leaf) hold {
 	}
 }
 
-func (h hold) encode(encoded *leaf) {
+func (h hold) encode(encoded *holdRecord) {
 	copy(encoded[:], h.key.ID[:])
 	for index, word := range [...]uint64{uint64(h.key.From), uint64(h.to), h.amount, uint64(h.expiresAt), h.nextFreeSlot} {
 		binary.LittleEndian.PutUint64(encoded[16+8*index:], word)
 	}
 }
 
-func (s *State) getHoldLeaf(slot uint64) *leaf { return s.holds.getLeaf(uint32(slot - 1)) }
+func (s *State) getHoldRecord(slot uint64) *holdRecord {
+	return (*holdRecord)(s.holds.accessRecord(uint32(slot - 1)))
+}
 
 // visitOpenHolds needs a complete state. It records no access.
 func (s *State) visitOpenHolds(visit func(slot uint64, open hold)) {
 	for index := range s.holdSlotCount {
-		if content := decodeHold((*leaf)(s.holds.leaves[index*merkle.LeafBytes:])); content.amount != 0 {
+		if content := decodeHold((*holdRecord)(s.holds.getRecordAt(int(index)))); content.amount != 0 {
 			visit(index+1, content)
 		}
 	}
@@ -66,7 +71,7 @@ func (s *State) openHold(operation *block.Operation, resolved *block.Resolved) e
 		s.holdSlotCount++
 		slot = s.holdSlotCount
 	}
-	encoded := s.getHoldLeaf(slot)
+	encoded := s.getHoldRecord(slot)
 	s.freeHoldSlot = decodeHold(encoded).nextFreeSlot
 	opened := hold{key: operation.Key(), to: operation.To, amount: operation.Amount, expiresAt: operation.GetDetails().ExpiresAt}
 	opened.encode(encoded)
@@ -130,7 +135,7 @@ func (s *State) readClaimedHold(key block.Key, slot uint64) (hold, error) {
 		return hold{}, nil
 	}
 	if slot <= s.holdSlotCount {
-		if content := decodeHold(s.getHoldLeaf(slot)); content.key == key {
+		if content := decodeHold(s.getHoldRecord(slot)); content.key == key {
 			return content, nil
 		}
 	}
@@ -138,7 +143,7 @@ func (s *State) readClaimedHold(key block.Key, slot uint64) (hold, error) {
 }
 
 func (s *State) freeSlot(slot uint64, key block.Key) {
-	hold{nextFreeSlot: s.freeHoldSlot}.encode(s.getHoldLeaf(slot))
+	hold{nextFreeSlot: s.freeHoldSlot}.encode(s.getHoldRecord(slot))
 	s.freeHoldSlot = slot
 	delete(s.holdSlots, key)
 	if s.expiries != nil {

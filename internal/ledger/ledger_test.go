@@ -100,7 +100,7 @@ func TestLongChainCoversEveryKindAndResult(t *testing.T) {
 }
 
 func newRichBuilder(accountCount uint64) *ledger.Builder {
-	state := ledger.NewState(1, 64, accountCount, func(uint64) ledger.Account { return ledger.Account{Balance: richBalance} })
+	state := ledger.NewState(ledger.SaltKey{}, 1, 64, accountCount, func(uint64) ledger.Account { return ledger.Account{Balance: richBalance} })
 	return ledger.NewBuilder(state, block.Hash{1}, 1, 0, block.Hash{})
 }
 

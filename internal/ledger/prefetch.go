@@ -11,7 +11,7 @@ func (s *State) PrefetchAccounts(body *block.Body) {
 	addresses := make([]*byte, 0, prefetchBatchSize)
 	addAccount := func(id block.AccountID) {
 		if index := id.Index(s.shardCount); index < s.accountCount && block.NewAccountID(s.shard, index, s.shardCount) == id {
-			if addresses = append(addresses, &s.accounts.leaves[index*accountBytes]); len(addresses) == prefetchBatchSize {
+			if addresses = append(addresses, &s.accounts.records[index*accountBytes]); len(addresses) == prefetchBatchSize {
 				sumBytes(addresses)
 				addresses = addresses[:0]
 			}

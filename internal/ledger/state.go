@@ -4,28 +4,24 @@
 package ledger
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 
 	"github.com/pollard-pay/pollard/internal/block"
-	"github.com/pollard-pay/pollard/internal/codec"
 	"github.com/pollard-pay/pollard/internal/merkle"
 )
 
 const (
-	// formatVersion is the first byte of an encoded state and of a witness.
+	// formatVersion is the first byte of an encoded state, a witness and an account's path.
 	formatVersion = 1
-	// domainState is the first byte of the preimage of a state root. It differs from block's domains.
-	domainState = 0x30
 
 	// An account is two little-endian words: Balance with Frozen in the top bit, and Held with Treasury.
-	accountBytes    = 16
-	accountsPerLeaf = merkle.LeafBytes / accountBytes
-	flagBit         = 1 << 63
+	accountBytes = 16
+	flagBit      = 1 << 63
+	holdBytes    = merkle.LeafBytes
 
 	// MaxAccountCount limits the accounts of one shard.
-	MaxAccountCount = merkle.MaxLeafCount * accountsPerLeaf
+	MaxAccountCount = merkle.MaxLeafCount
 )
 
 // Account is the state of one account.
@@ -51,79 +47,12 @@ func (a Account) encode(encoded *[accountBytes]byte) {
 	binary.LittleEndian.PutUint64(encoded[8:], a.Held)
 }
 
-// summary is the part of a state that lies outside its two trees.
-type summary struct {
-	shard        block.ShardID
-	shardCount   int
-	accountCount uint64
-	// holdSlotCount counts open and free slots. The free ones form a stack whose top is freeHoldSlot
-	// (0 if empty), so a prover can check which slot a new hold gets.
-	holdSlotCount uint64
-	freeHoldSlot  uint64
-	// totalMoney is the sum of all balances. Invariant: totalMoney <= block.MaxAmount.
-	totalMoney  uint64
-	inboxCursor uint64
-	// inboxHeight is the height of the last consumed segment, so a prover can refuse a repeated one.
-	inboxHeight block.Height
-	inboxHash   block.Hash
-	timestamp   block.Timestamp
-}
-
-const summaryBytes = 9*8 + len(block.Hash{})
-
-func (s *summary) appendEncoding(buffer []byte) []byte {
-	for _, value := range [...]uint64{
-		uint64(s.shard), uint64(s.shardCount), s.accountCount, s.holdSlotCount, s.freeHoldSlot, s.totalMoney,
-		s.inboxCursor, uint64(s.inboxHeight), uint64(s.timestamp),
-	} {
-		buffer = binary.LittleEndian.AppendUint64(buffer, value)
-	}
-	return append(buffer, s.inboxHash[:]...)
-}
-
-func (s *summary) decode(reader *codec.Reader) {
-	readField := func(name string, limit uint64) uint64 {
-		var encoded [8]byte
-		reader.ReadFixed(encoded[:])
-		value := binary.LittleEndian.Uint64(encoded[:])
-		if value > limit {
-			reader.Failf("%s is %d, above the limit of %d", name, value, limit)
-			return 0
-		}
-		return value
-	}
-	const unlimited = ^uint64(0)
-	s.shard = block.ShardID(readField("shard", block.MaxShardCount-1))
-	s.shardCount = int(readField("shard count", block.MaxShardCount))
-	s.accountCount = readField("account count", MaxAccountCount)
-	s.holdSlotCount = readField("hold slot count", merkle.MaxLeafCount)
-	s.freeHoldSlot = readField("free hold slot", s.holdSlotCount)
-	s.totalMoney = readField("total money", block.MaxAmount)
-	s.inboxCursor = readField("inbox cursor", unlimited)
-	s.inboxHeight = block.Height(readField("inbox height", unlimited))
-	s.timestamp = block.Timestamp(readField("timestamp", unlimited))
-	reader.ReadFixed(s.inboxHash[:])
-	if int(s.shard) >= s.shardCount {
-		reader.Failf("shard %d is not below the shard count of %d", s.shard, s.shardCount)
-	}
-}
-
-func (s *summary) combineRoots(accountsRoot, holdsRoot merkle.Hash) block.Hash {
-	buffer := append(make([]byte, 0, 256), domainState)
-	buffer = append(append(buffer, accountsRoot[:]...), holdsRoot[:]...)
-	return sha256.Sum256(s.appendEncoding(buffer))
-}
-
-func (s *summary) countAccountLeaves() int {
-	return int((s.accountCount + accountsPerLeaf - 1) / accountsPerLeaf)
-}
-
 // State is the state of one shard, as flat arrays without a tree. Any number of goroutines may use
 // it while none calls ApplyBody.
 type State struct {
 	summary
-	accounts leafArray
-	holds    leafArray
+	accounts recordArray
+	holds    recordArray
 
 	// holdSlots maps each open hold to its slot. It is nil until findHoldSlot derives it from holds.
 	holdSlots map[block.Key]uint64
@@ -136,32 +65,40 @@ type State struct {
 
 // NewState returns a genesis state. It calls getAccount for each index in ascending order, and
 // panics if an account has Held set or the balances exceed block.MaxAmount.
-func NewState(shard block.ShardID, shardCount int, accountCount uint64, getAccount func(index uint64) Account) *State {
-	s := &State{summary: summary{shard: shard, shardCount: shardCount, accountCount: accountCount}}
-	s.accounts.leaves = merkle.AllocateArray(s.countAccountLeaves() * merkle.LeafBytes)
+func NewState(saltKey SaltKey, shard block.ShardID, shardCount int, accountCount uint64, getAccount func(index uint64) Account) *State {
+	initial := summary{dimensions: dimensions{shard: shard, shardCount: shardCount, accountCount: accountCount}, saltKey: saltKey}
+	s := assembleState(initial, merkle.AllocateArray(int(accountCount)*accountBytes), nil)
 	for index := range accountCount {
 		account := getAccount(index)
 		if account.Held != 0 || account.Balance > block.MaxAmount-s.totalMoney {
 			panic(fmt.Sprintf("genesis account %d of shard %d is %+v, after a sum of %d", index, shard, account, s.totalMoney))
 		}
 		s.totalMoney += account.Balance
-		account.encode((*[accountBytes]byte)(s.accounts.leaves[index*accountBytes:]))
+		account.encode((*[accountBytes]byte)(s.accounts.records[index*accountBytes:]))
 	}
 	return s
 }
 
-// Clone returns an independent copy.
-func (s *State) Clone() *State {
+// assembleState takes ownership of the encoded accounts and holds.
+func assembleState(fields summary, accounts, holds []byte) *State {
 	return &State{
-		summary:  s.summary,
-		accounts: s.accounts.clone(),
-		holds:    s.holds.clone(),
+		summary:  fields,
+		accounts: recordArray{records: accounts, recordBytes: accountBytes, salts: newSaltGenerator(fields.saltKey, fields.shard)},
+		holds:    recordArray{records: holds, recordBytes: holdBytes},
 	}
 }
 
+// Clone returns an independent copy.
+func (s *State) Clone() *State {
+	return assembleState(s.summary, s.accounts.cloneRecords(), s.holds.cloneRecords())
+}
+
+// SaltKey returns the argument of NewState.
+func (s *State) SaltKey() SaltKey { return s.saltKey }
+
 // ComputeRoot hashes the whole state.
 func (s *State) ComputeRoot() block.Hash {
-	return s.combineRoots(merkle.NewTree(s.accounts.leaves).Root(), merkle.NewTree(s.holds.leaves).Root())
+	return s.combineRoots(merkle.NewTree(&s.accounts, 1).Root(), merkle.NewTree(&s.holds, 1).Root())
 }
 
 // GetAccount returns the account at index, or the zero Account if index is not below AccountCount.
@@ -169,7 +106,7 @@ func (s *State) GetAccount(index uint64) Account {
 	if index >= s.accountCount {
 		return Account{}
 	}
-	return decodeAccount((*[accountBytes]byte)(s.accounts.leaves[index*accountBytes:]))
+	return decodeAccount((*[accountBytes]byte)(s.accounts.records[index*accountBytes:]))
 }
 
 // Shard returns the shard whose state this is.

@@ -11,7 +11,7 @@ import (
 )
 
 // An encoded state has three sections, each followed by its CRC-32C: the version and the summary,
-// the account leaves, and the hold leaves. The first gives the sizes of the others, and is verified
+// the accounts, and the holds. The first gives the sizes of the others, and is verified
 // before they are allocated.
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
@@ -19,7 +19,7 @@ var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 // WriteTo writes the state's encoding.
 func (s *State) WriteTo(writer io.Writer) (int64, error) {
 	var total int64
-	for _, section := range [][]byte{s.appendEncoding([]byte{formatVersion}), s.accounts.leaves, s.holds.leaves} {
+	for _, section := range [][]byte{s.appendEncoding([]byte{formatVersion}), s.accounts.records, s.holds.records} {
 		checksum := binary.LittleEndian.AppendUint32(nil, crc32.Checksum(section, checksumTable))
 		for _, data := range [][]byte{section, checksum} {
 			count, err := writer.Write(data)
@@ -38,20 +38,22 @@ func ReadState(reader io.Reader) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := new(State)
+	var decoded summary
 	decoder := codec.NewReader(prefix)
 	decoder.ReadVersion(formatVersion)
-	s.decode(decoder)
+	decoded.decode(decoder)
 	if err := decoder.Finish(); err != nil {
 		return nil, fmt.Errorf("read state summary: %w", err)
 	}
-	if s.accounts.leaves, err = readSection(reader, "accounts", s.countAccountLeaves()*merkle.LeafBytes); err != nil {
+	accounts, err := readSection(reader, "accounts", int(decoded.accountCount)*accountBytes)
+	if err != nil {
 		return nil, err
 	}
-	if s.holds.leaves, err = readSection(reader, "holds", int(s.holdSlotCount)*merkle.LeafBytes); err != nil {
+	holds, err := readSection(reader, "holds", int(decoded.holdSlotCount)*holdBytes)
+	if err != nil {
 		return nil, err
 	}
-	return s, nil
+	return assembleState(decoded, accounts, holds), nil
 }
 
 func readSection(reader io.Reader, name string, size int) ([]byte, error) {

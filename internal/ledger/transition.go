@@ -202,18 +202,9 @@ func (s *State) consumeSegment(segment block.InboxSegment) error {
 	return nil
 }
 
-// findAccount returns the index of an account of this shard.
-func (s *State) findAccount(id block.AccountID) (uint64, error) {
-	index := id.Index(s.shardCount)
-	if index >= s.accountCount || block.NewAccountID(s.shard, index, s.shardCount) != id {
-		return 0, fmt.Errorf("account %d does not exist on shard %d", id, s.shard)
-	}
-	return index, nil
-}
-
 // getRecord returns the encoded account at index, which is valid until the next call.
 func (s *State) getRecord(index uint64) *[accountBytes]byte {
-	return (*[accountBytes]byte)(s.accounts.getLeaf(uint32(index / accountsPerLeaf))[index%accountsPerLeaf*accountBytes:])
+	return (*[accountBytes]byte)(s.accounts.accessRecord(uint32(index)))
 }
 
 func (s *State) writeAccount(index uint64, record *[accountBytes]byte, account Account) {

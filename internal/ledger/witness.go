@@ -14,8 +14,10 @@ const (
 	// maxWitnessLeaves limits the leaves of one tree in a witness: a unit of weight accesses at most two.
 	maxWitnessLeaves = 2 * block.MaxWeight
 	// MaxWitnessBytes bounds a witness: a full block of captures accesses 3 * block.MaxWeight leaves,
-	// each with at most 17 siblings of its own in the largest trees.
+	// each with at most 18 siblings of its own in the largest trees.
 	MaxWitnessBytes = 16 << 20
+	// buildWorkerCount limits the goroutines that hash the state of a new Builder.
+	buildWorkerCount = 8
 )
 
 // witness is the part of a state that one block accesses, with the hashes that link it to the root.
@@ -23,14 +25,20 @@ type witness struct {
 	// chainID and parentHash are the inputs of a header that neither the state nor the body holds.
 	chainID, parentHash block.Hash
 	summary             summary
-	accounts, holds     merkle.Multiproof
+	accounts, holds     recordProof
+}
+
+// recordProof is a multiproof with the record of each of its indexes.
+type recordProof struct {
+	merkle.Multiproof
+	records []byte
 }
 
 func (w *witness) encode() []byte {
-	proofs := [...]*merkle.Multiproof{&w.accounts, &w.holds}
+	proofs := [...]*recordProof{&w.accounts, &w.holds}
 	size := 256
 	for _, proof := range proofs {
-		size += len(proof.Indexes)*binary.MaxVarintLen32 + len(proof.Leaves) + len(proof.Siblings)
+		size += len(proof.Indexes)*binary.MaxVarintLen32 + len(proof.records) + len(proof.Siblings)
 	}
 	buffer := append(make([]byte, 0, size), formatVersion)
 	buffer = w.summary.appendEncoding(append(append(buffer, w.chainID[:]...), w.parentHash[:]...))
@@ -41,12 +49,12 @@ func (w *witness) encode() []byte {
 			buffer = binary.AppendUvarint(buffer, uint64(index-previous))
 			previous = index
 		}
-		buffer = codec.AppendString(codec.AppendString(buffer, proof.Leaves), proof.Siblings)
+		buffer = codec.AppendString(codec.AppendString(buffer, proof.records), proof.Siblings)
 	}
 	return buffer
 }
 
-// decodeWitness returns a witness that owns its leaves. Its siblings alias encoded.
+// decodeWitness returns a witness that owns its records. Its siblings alias encoded.
 func decodeWitness(encoded []byte) (*witness, error) {
 	w := new(witness)
 	reader := codec.NewReader(encoded)
@@ -54,91 +62,97 @@ func decodeWitness(encoded []byte) (*witness, error) {
 	reader.ReadFixed(w.chainID[:])
 	reader.ReadFixed(w.parentHash[:])
 	w.summary.decode(reader)
-	w.accounts = readMultiproof(reader, w.summary.countAccountLeaves())
-	w.holds = readMultiproof(reader, int(w.summary.holdSlotCount))
+	w.accounts = readRecordProof(reader, int(w.summary.accountCount), accountBytes)
+	w.holds = readRecordProof(reader, int(w.summary.holdSlotCount), holdBytes)
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("decode witness: %w", err)
 	}
 	return w, nil
 }
 
-func readMultiproof(reader *codec.Reader, leafCount int) merkle.Multiproof {
+func readRecordProof(reader *codec.Reader, leafCount, recordBytes int) recordProof {
 	indexes := make([]uint32, reader.ReadCount("leaf count", maxWitnessLeaves))
 	var previous uint32
 	for position := range indexes {
 		previous += uint32(reader.ReadBounded("leaf index difference", merkle.MaxLeafCount))
 		indexes[position] = previous
 	}
-	return merkle.Multiproof{
-		LeafCount: leafCount,
-		Indexes:   indexes,
-		Leaves:    slices.Clone(reader.ReadBytes("leaf bytes", MaxWitnessBytes)),
-		Siblings:  reader.ReadBytes("sibling bytes", MaxWitnessBytes),
+	records := slices.Clone(reader.ReadBytes("record bytes", MaxWitnessBytes))
+	if len(records) != len(indexes)*recordBytes {
+		reader.Failf("%d indexes have %d record bytes, expected %d", len(indexes), len(records), len(indexes)*recordBytes)
 	}
+	siblings := reader.ReadBytes("sibling bytes", MaxWitnessBytes)
+	return recordProof{Multiproof: merkle.Multiproof{LeafCount: leafCount, Indexes: indexes, Siblings: siblings}, records: records}
 }
 
-// openState checks the witness against root and returns a partial state that shares its leaves.
+// openState checks the witness against root and returns a partial state that shares its records.
 func (w *witness) openState(root block.Hash) (*State, error) {
-	actual, err := w.computeRoot(&w.summary)
+	state := assembleState(w.summary, w.accounts.records, w.holds.records)
+	state.accounts.positions, state.holds.positions = w.accounts.mapPositions(), w.holds.mapPositions()
+	actual, err := w.computeRoot(state)
 	if err != nil {
 		return nil, err
 	}
 	if actual != root {
 		return nil, fmt.Errorf("witness has state root %s, expected %s", actual, root)
 	}
-	return &State{summary: w.summary, accounts: newPartialArray(&w.accounts), holds: newPartialArray(&w.holds)}, nil
+	return state, nil
 }
 
-// computeRoot returns the root of the state that has current and the present values of the leaves.
-func (w *witness) computeRoot(current *summary) (block.Hash, error) {
-	accountsRoot, err := w.accounts.ComputeRoot()
+// computeRoot returns the present root of state, which is the result of openState.
+func (w *witness) computeRoot(state *State) (block.Hash, error) {
+	accountsRoot, err := w.accounts.computeArrayRoot(&state.accounts, state.accountCount)
 	if err != nil {
 		return block.Hash{}, fmt.Errorf("witness of accounts: %w", err)
 	}
-	holdsRoot, err := w.holds.ComputeRoot()
+	holdsRoot, err := w.holds.computeArrayRoot(&state.holds, state.holdSlotCount)
 	if err != nil {
 		return block.Hash{}, fmt.Errorf("witness of holds: %w", err)
 	}
-	return current.combineRoots(accountsRoot, holdsRoot), nil
+	return state.combineRoots(accountsRoot, holdsRoot), nil
 }
 
-func newPartialArray(proof *merkle.Multiproof) leafArray {
-	positions := make(map[uint32]uint32, len(proof.Indexes))
-	for position, index := range proof.Indexes {
+func (p *recordProof) computeArrayRoot(array *recordArray, leafCount uint64) (merkle.Hash, error) {
+	return p.ComputeRoot(func(output []byte) { array.buildLeaves(output, p.Indexes, int(leafCount)) })
+}
+
+func (p *recordProof) mapPositions() map[uint32]uint32 {
+	positions := make(map[uint32]uint32, len(p.Indexes))
+	for position, index := range p.Indexes {
 		positions[index] = uint32(position)
 	}
-	return leafArray{leaves: proof.Leaves, positions: positions}
+	return positions
 }
 
-// recordedTree is the tree over a complete leafArray that records its accesses.
+// recordedTree is the tree over a complete recordArray that records its accesses.
 type recordedTree struct {
-	array *leafArray
+	array *recordArray
 	tree  *merkle.Tree
 	// sortKeys and proof are buffers that commitChanges reuses.
 	sortKeys []uint64
-	proof    merkle.Multiproof
+	proof    recordProof
 }
 
-func newRecordedTree(array *leafArray) recordedTree {
+func newRecordedTree(array *recordArray) recordedTree {
 	array.isRecording = true
-	return recordedTree{array: array, tree: merkle.NewTree(array.leaves)}
+	return recordedTree{array: array, tree: merkle.NewTree(array, buildWorkerCount)}
 }
 
-// commitChanges updates the tree, and returns the multiproof of the previous values of the leaves
+// commitChanges updates the tree, and returns the multiproof of the previous values of the records
 // accessed since the last call. The result is valid until the next call.
-func (t *recordedTree) commitChanges() merkle.Multiproof {
+func (t *recordedTree) commitChanges() recordProof {
 	array, proof := t.array, &t.proof
 	t.sortKeys = t.sortKeys[:0]
 	for position, index := range array.accessed.members {
 		t.sortKeys = append(t.sortKeys, uint64(index)<<32|uint64(position))
 	}
 	slices.Sort(t.sortKeys)
-	proof.LeafCount, proof.Indexes, proof.Leaves = t.tree.LeafCount(), proof.Indexes[:0], proof.Leaves[:0]
+	proof.LeafCount, proof.Indexes, proof.records = t.tree.LeafCount(), proof.Indexes[:0], proof.records[:0]
 	for _, key := range t.sortKeys {
 		proof.Indexes = append(proof.Indexes, uint32(key>>32))
-		proof.Leaves = append(proof.Leaves, array.originals[int(uint32(key))*merkle.LeafBytes:][:merkle.LeafBytes]...)
+		proof.records = append(proof.records, array.originals[int(uint32(key))*array.recordBytes:][:array.recordBytes]...)
 	}
-	proof.Siblings = t.tree.Update(array.leaves, proof.Indexes, proof.Siblings[:0])
+	proof.Siblings = t.tree.Update(proof.Indexes, proof.Siblings[:0])
 	array.accessed.clear()
 	array.originals = array.originals[:0]
 	return *proof

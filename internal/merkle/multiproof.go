@@ -5,15 +5,13 @@ import (
 	"sync"
 )
 
-// Multiproof holds some leaves of a tree and the hashes that link them to its root. The siblings
-// cover only other leaves, so changing Leaves yields the root of the updated tree.
+// Multiproof holds the hashes that link some leaves of a tree to its root. The siblings cover only
+// other leaves, so the same proof with changed leaves yields the root of the updated tree.
 type Multiproof struct {
 	// LeafCount is the length of the array before the update.
 	LeafCount int
 	// Indexes ascend strictly. Those from LeafCount on are leaves that the update appends.
 	Indexes []uint32
-	// Leaves has LeafBytes bytes per index.
-	Leaves []byte
 	// Siblings is what Tree.Update appended for Indexes.
 	Siblings []byte
 }
@@ -21,7 +19,8 @@ type Multiproof struct {
 var reducerPool = sync.Pool{New: func() any { return new(reducer) }}
 
 // ComputeRoot returns the root that the proof implies, or an error if the proof is malformed.
-func (p *Multiproof) ComputeRoot() (Hash, error) {
+// readLeaves fills output with LeafBytes bytes per index.
+func (p *Multiproof) ComputeRoot(readLeaves func(output []byte)) (Hash, error) {
 	if err := p.validate(); err != nil {
 		return Hash{}, err
 	}
@@ -31,7 +30,9 @@ func (p *Multiproof) ComputeRoot() (Hash, error) {
 	r := reducerPool.Get().(*reducer)
 	defer reducerPool.Put(r)
 	r.reset(p.Indexes)
-	HashPairs(r.hashes, p.Leaves)
+	leaves := r.pairs[:len(p.Indexes)*LeafBytes]
+	readLeaves(leaves)
+	HashPairs(r.hashes, leaves)
 	siblings, nodeCount := p.Siblings, p.LeafCount
 	for level := range depth {
 		size := len(r.pairNodes(level, nodeCount)) * hashBytes
@@ -48,9 +49,8 @@ func (p *Multiproof) ComputeRoot() (Hash, error) {
 }
 
 func (p *Multiproof) validate() error {
-	if len(p.Leaves) != len(p.Indexes)*LeafBytes || len(p.Indexes) == 0 && len(p.Siblings) != hashBytes {
-		return fmt.Errorf("multiproof has %d leaf bytes and %d sibling bytes for %d indexes",
-			len(p.Leaves), len(p.Siblings), len(p.Indexes))
+	if len(p.Indexes) == 0 && len(p.Siblings) != hashBytes {
+		return fmt.Errorf("multiproof without indexes has %d sibling bytes, expected %d", len(p.Siblings), hashBytes)
 	}
 	for position, index := range p.Indexes {
 		if index >= MaxLeafCount || position > 0 && index <= p.Indexes[position-1] {

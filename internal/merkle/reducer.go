@@ -15,7 +15,7 @@ type reducer struct {
 // gap is a sibling that the reducer needs: node index of the current level belongs at slot of pairs.
 type gap struct{ index, slot uint32 }
 
-// reset starts at level 0. The caller fills hashes.
+// reset starts at the nodes with indexes. The caller fills hashes.
 func (r *reducer) reset(indexes []uint32) {
 	r.indexes = append(r.indexes[:0], indexes...)
 	r.hashes = resize(r.hashes, len(indexes)*hashBytes)

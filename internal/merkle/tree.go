@@ -6,7 +6,11 @@
 // domain prefix. The package is pure.
 package merkle
 
-import "crypto/sha256"
+import (
+	"crypto/sha256"
+	"sync"
+	"sync/atomic"
+)
 
 const (
 	// LeafBytes is the size of a leaf, which is hashed like a pair of nodes. See journal/state-tree.md.
@@ -14,7 +18,11 @@ const (
 	// MaxLeafCount limits the leaves of a tree.
 	MaxLeafCount = 1 << depth
 
-	depth = 30
+	depth = 31
+	// chunkLevel is the level of the subtrees that NewTree hashes one at a time, within the processor's cache.
+	chunkLevel = 12
+	// chunkTopLevel is the highest level at which a chunk still fills a vector of HashPairs.
+	chunkTopLevel = chunkLevel - 4
 )
 
 // Hash is a node of a tree.
@@ -31,36 +39,80 @@ func computeEmptyHashes() (hashes [depth + 1]Hash) {
 	return hashes
 }
 
-// Tree holds the hashes above an array of leaves. The caller keeps the leaves.
+// LeafSource is an array of leaves, which it may compute on demand. Concurrent reads must be safe.
+type LeafSource interface {
+	LeafCount() int
+	// ReadLeaves writes LeafBytes bytes to output for each of indexes, which ascend. A leaf past the end is zero.
+	ReadLeaves(output []byte, indexes []uint32)
+}
+
+// Tree holds the hashes above a LeafSource.
 type Tree struct {
-	// levels[0] holds the hashes of the leaves, and levels[depth] the root. A node past the end of its
-	// level is empty.
+	source LeafSource
+	// leafCount is that of source at the last update.
+	leafCount int
+	// levels[depth] holds the root. Those below groupLevel are nil. A node past the end of its level is empty.
 	levels  [depth + 1][]byte
+	groups  groupHasher
 	scratch reducer
 }
 
-// NewTree hashes leaves, whose length is a multiple of LeafBytes.
-func NewTree(leaves []byte) *Tree {
-	t := new(Tree)
-	t.levels[0] = AllocateArray(len(leaves) / LeafBytes * hashBytes)
-	HashPairs(t.levels[0], leaves)
-	for level := range depth {
-		children := t.levels[level]
-		pairedBytes := len(children) / pairBytes * pairBytes
-		parents := AllocateArray(pairedBytes/2 + hashBytes)[:pairedBytes/2]
-		HashPairs(parents, children[:pairedBytes])
-		if pairedBytes < len(children) {
-			last := Hash(children[pairedBytes:])
-			last = sha256.Sum256(append(last[:], emptyHashes[level][:]...))
-			parents = append(parents, last[:]...)
-		}
-		t.levels[level+1] = parents
+// NewTree hashes every leaf of source, on up to workerCount goroutines that end before it returns.
+func NewTree(source LeafSource, workerCount int) *Tree {
+	t := &Tree{source: source, leafCount: source.LeafCount()}
+	for level := groupLevel; level <= depth; level++ {
+		t.levels[level] = AllocateArray(countNodes(t.leafCount, level) * hashBytes)
 	}
+	var nextChunk atomic.Int64
+	hashChunks := func() {
+		var groups groupHasher
+		for {
+			start := int(nextChunk.Add(1)-1) << chunkLevel
+			if start >= t.leafCount {
+				return
+			}
+			t.hashChunk(&groups, start, min(start+1<<chunkLevel, t.leafCount))
+		}
+	}
+	var workers sync.WaitGroup
+	for range min(workerCount, countNodes(t.leafCount, chunkLevel)) - 1 {
+		workers.Go(hashChunks)
+	}
+	hashChunks()
+	workers.Wait()
+	t.hashLevels(chunkTopLevel, depth, 0, t.leafCount)
 	return t
 }
 
-// LeafCount returns the length of the array.
-func (t *Tree) LeafCount() int { return len(t.levels[0]) / hashBytes }
+// countNodes returns the number of nodes of level that cover leafCount leaves.
+func countNodes(leafCount, level int) int { return (leafCount + 1<<level - 1) >> level }
+
+// hashChunk computes the nodes up to chunkTopLevel that cover the leaves from start to before end.
+func (t *Tree) hashChunk(groups *groupHasher, start, end int) {
+	groups.indexes = groups.indexes[:0]
+	for index := start; index < end; index += groupSize {
+		groups.addGroup(uint32(index))
+	}
+	groups.hashGroups(t.levels[groupLevel][start/groupSize*hashBytes:], t.source)
+	t.hashLevels(groupLevel, chunkTopLevel, start, end)
+}
+
+// hashLevels computes the nodes above fromLevel, up to toLevel, that cover the leaves from start to before end.
+func (t *Tree) hashLevels(fromLevel, toLevel, start, end int) {
+	for level := fromLevel; level < toLevel; level++ {
+		children := t.levels[level][start>>level*hashBytes : countNodes(end, level)*hashBytes]
+		parents := t.levels[level+1][start>>(level+1)*hashBytes:]
+		pairedBytes := len(children) / pairBytes * pairBytes
+		HashPairs(parents, children[:pairedBytes])
+		if pairedBytes < len(children) {
+			last := Hash(children[pairedBytes:])
+			*(*Hash)(parents[pairedBytes/2:]) = sha256.Sum256(append(last[:], emptyHashes[level][:]...))
+		}
+	}
+}
+
+// LeafCount returns the number of leaves at the last update.
+func (t *Tree) LeafCount() int { return t.leafCount }
 
 // Root returns the root hash.
 func (t *Tree) Root() Hash {
@@ -71,20 +123,26 @@ func (t *Tree) Root() Hash {
 }
 
 // Update rehashes the leaves at indexes, and appends the sibling hashes of their multiproof to
-// siblings. leaves is the whole array after the change. indexes ascend strictly and include every
-// leaf that changed or was appended. With no indexes, the only sibling is the root.
-func (t *Tree) Update(leaves []byte, indexes []uint32, siblings []byte) []byte {
+// siblings. indexes ascend strictly and include every leaf of the source that changed or was
+// appended. With no indexes, the only sibling is the root.
+func (t *Tree) Update(indexes []uint32, siblings []byte) []byte {
 	if len(indexes) == 0 {
 		root := t.Root()
 		return append(siblings, root[:]...)
 	}
-	r := &t.scratch
-	r.reset(indexes)
-	for position, index := range indexes {
-		*(*[LeafBytes]byte)(r.pairs[position*LeafBytes:]) = [LeafBytes]byte(leaves[int(index)*LeafBytes:])
+	r, groups := &t.scratch, &t.groups
+	groups.indexes, r.indexes = groups.indexes[:0], r.indexes[:0]
+	for _, index := range indexes {
+		groups.addGroup(index)
 	}
-	HashPairs(r.hashes, r.pairs[:len(indexes)*LeafBytes])
-	for level := range depth {
+	for position := 0; position < len(groups.indexes); position += groupSize {
+		r.indexes = append(r.indexes, groups.indexes[position]/groupSize)
+	}
+	r.reset(r.indexes)
+	groups.hashGroups(r.hashes, t.source)
+	siblings = groups.appendSiblings(siblings, indexes, t.leafCount)
+	t.leafCount = t.source.LeafCount()
+	for level := groupLevel; level < depth; level++ {
 		nodes := t.levels[level]
 		t.storeLevel(level)
 		start := len(siblings)

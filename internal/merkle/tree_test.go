@@ -20,20 +20,31 @@ func computeReferenceRoot(leaves []byte, level int) Hash {
 	return sha256.Sum256(append(left[:], right[:]...))
 }
 
-func gatherLeaves(leaves []byte, indexes []uint32) (gathered []byte) {
-	for _, index := range indexes {
-		gathered = append(gathered, leaves[index*LeafBytes:][:LeafBytes]...)
+// sliceSource is a LeafSource over a slice that the test changes.
+type sliceSource struct{ leaves *[]byte }
+
+func (s sliceSource) LeafCount() int { return len(*s.leaves) / LeafBytes }
+
+func (s sliceSource) ReadLeaves(output []byte, indexes []uint32) {
+	clear(output)
+	for position, index := range indexes {
+		if int(index) < s.LeafCount() {
+			copy(output[position*LeafBytes:], (*s.leaves)[index*LeafBytes:][:LeafBytes])
+		}
 	}
-	return gathered
+}
+
+func computeProofRoot(proof Multiproof, leaves []byte, indexes []uint32) (Hash, error) {
+	return proof.ComputeRoot(func(output []byte) { sliceSource{&leaves}.ReadLeaves(output, indexes) })
 }
 
 func TestUpdatesAndMultiproofsMatchTheReference(t *testing.T) {
 	source := rand.NewChaCha8([32]byte{})
 	random := rand.New(source)
-	for _, leafCount := range []int{0, 1, 2, 3, 7, 8, 31, 64, 2047, 2500} {
+	for _, leafCount := range []int{0, 1, 2, 3, 7, 8, 31, 64, 2047, 4096, 8709} {
 		leaves := make([]byte, leafCount*LeafBytes)
 		_, _ = source.Read(leaves)
-		tree := NewTree(leaves)
+		tree := NewTree(sliceSource{&leaves}, 3)
 		for range 20 {
 			proof, oldRoot := Multiproof{LeafCount: tree.LeafCount()}, computeReferenceRoot(leaves, depth)
 			leaves = slices.Concat(leaves, make([]byte, random.IntN(4)*LeafBytes))
@@ -43,17 +54,16 @@ func TestUpdatesAndMultiproofsMatchTheReference(t *testing.T) {
 					proof.Indexes = append(proof.Indexes, uint32(index))
 				}
 			}
-			proof.Leaves = gatherLeaves(leaves, proof.Indexes)
+			oldLeaves := slices.Clone(leaves)
 			for _, index := range proof.Indexes {
 				_, _ = source.Read(leaves[index*LeafBytes:][:LeafBytes])
 			}
-			proof.Siblings = tree.Update(leaves, proof.Indexes, nil)
-			if root, err := proof.ComputeRoot(); err != nil || root != oldRoot {
+			proof.Siblings = tree.Update(proof.Indexes, nil)
+			if root, err := computeProofRoot(proof, oldLeaves, proof.Indexes); err != nil || root != oldRoot {
 				t.Fatalf("%d leaves: old root is %x (%v), expected %x", proof.LeafCount, root, err, oldRoot)
 			}
-			proof.Leaves = gatherLeaves(leaves, proof.Indexes)
 			newRoot := computeReferenceRoot(leaves, depth)
-			if root, err := proof.ComputeRoot(); err != nil || root != newRoot || tree.Root() != newRoot {
+			if root, err := computeProofRoot(proof, leaves, proof.Indexes); err != nil || root != newRoot || tree.Root() != newRoot {
 				t.Fatalf("%d leaves: new roots are %x (%v) and %x, expected %x", proof.LeafCount, root, err, tree.Root(), newRoot)
 			}
 		}
@@ -63,21 +73,20 @@ func TestUpdatesAndMultiproofsMatchTheReference(t *testing.T) {
 func TestAlteredMultiproofMissesTheRoot(t *testing.T) {
 	leaves := make([]byte, 21*LeafBytes)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(leaves)
-	tree, indexes := NewTree(leaves), []uint32{2, 3, 9}
+	tree, indexes := NewTree(sliceSource{&leaves}, 1), []uint32{2, 3, 9}
 	for name, alter := range map[string]func(*Multiproof){
-		"leaf":            func(p *Multiproof) { p.Leaves[70]++ },
 		"sibling":         func(p *Multiproof) { p.Siblings[40]++ },
 		"missing sibling": func(p *Multiproof) { p.Siblings = p.Siblings[hashBytes:] },
 		"extra sibling":   func(p *Multiproof) { p.Siblings = append(p.Siblings, make([]byte, hashBytes)...) },
 		"index":           func(p *Multiproof) { p.Indexes[2] = 8 },
 		"aliased index":   func(p *Multiproof) { p.Indexes[2] += MaxLeafCount },
 		"repeated index":  func(p *Multiproof) { p.Indexes[1] = 2 },
-		"missing leaf":    func(p *Multiproof) { p.Leaves = p.Leaves[LeafBytes:] },
+		"no indexes":      func(p *Multiproof) { p.Indexes = nil },
 		"leaf count":      func(p *Multiproof) { p.LeafCount = 10 },
 	} {
-		proof := Multiproof{LeafCount: 21, Indexes: slices.Clone(indexes), Leaves: gatherLeaves(leaves, indexes), Siblings: tree.Update(leaves, indexes, nil)}
+		proof := Multiproof{LeafCount: 21, Indexes: slices.Clone(indexes), Siblings: tree.Update(indexes, nil)}
 		alter(&proof)
-		if root, err := proof.ComputeRoot(); err == nil && root == tree.Root() {
+		if root, err := computeProofRoot(proof, leaves, indexes); err == nil && root == tree.Root() {
 			t.Errorf("%s: the altered proof gives the tree's root", name)
 		}
 	}

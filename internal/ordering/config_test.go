@@ -43,7 +43,7 @@ func TestChainIDCoversAllButConfig(t *testing.T) {
 	original := ComputeChainID(newTestGenesis())
 	for name, change := range map[string]func(*wire.Genesis){
 		"config":          func(g *wire.Genesis) { g.Config = nil },
-		"nonce":           func(g *wire.Genesis) { g.Nonce = []byte{1} },
+		"salt_key":        func(g *wire.Genesis) { g.SaltKey = []byte{1} },
 		"created_at":      func(g *wire.Genesis) { g.CreatedAt++ },
 		"supply":          func(g *wire.Genesis) { g.Supply++ },
 		"uniform_balance": func(g *wire.Genesis) { g.UniformBalance++ },

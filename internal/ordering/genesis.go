@@ -16,14 +16,27 @@ const FormatVersion = 1
 // ComputeChainID hashes every field of genesis except Config, so a cluster that is restored on other
 // machines keeps its chain ID.
 func ComputeChainID(genesis *wire.Genesis) block.Hash {
-	buffer := codec.AppendString([]byte("pollard chain ID"), genesis.GetNonce())
-	buffer = appendUvarints(buffer, uint64(genesis.GetFormatVersion()), uint64(genesis.GetCreatedAt()),
+	return HashGenesisCommitment(EncodeGenesisCommitment(genesis))
+}
+
+// EncodeGenesisCommitment returns the state root of each shard, followed by one hash of the other fields
+// that the chain ID covers. It reveals neither the salt key nor any amount, so evidence may contain it.
+func EncodeGenesisCommitment(genesis *wire.Genesis) []byte {
+	private := codec.AppendString([]byte("pollard genesis"), genesis.GetSaltKey())
+	private = appendUvarints(private, uint64(genesis.GetFormatVersion()), uint64(genesis.GetCreatedAt()),
 		uint64(genesis.GetShardCount()), genesis.GetSupply(), genesis.GetUniformBalance())
+	var roots []byte
 	for _, shard := range genesis.GetShards() {
-		buffer = appendUvarints(buffer, shard.GetAccountCount(), shard.GetTotalMoney())
-		buffer = codec.AppendString(buffer, shard.GetStateRoot())
+		private = appendUvarints(private, shard.GetAccountCount(), shard.GetTotalMoney(), uint64(len(shard.GetStateRoot())))
+		roots = append(roots, shard.GetStateRoot()...)
 	}
-	return sha256.Sum256(buffer)
+	privateHash := sha256.Sum256(private)
+	return append(roots, privateHash[:]...)
+}
+
+// HashGenesisCommitment returns the chain ID for a result of EncodeGenesisCommitment.
+func HashGenesisCommitment(commitment []byte) block.Hash {
+	return sha256.Sum256(append([]byte("pollard chain ID"), commitment...))
 }
 
 // ValidateGenesis checks the format version, the shards against the supply, and the configuration.

@@ -121,7 +121,7 @@ func newTestCluster(t testing.TB, options clusterOptions) *testCluster {
 		c.dispatchers = append(c.dispatchers, dispatcher)
 	}
 	for shard := range options.shardCount {
-		state := ledger.NewState(block.ShardID(shard), options.shardCount, 2, func(uint64) ledger.Account { return ledger.Account{Balance: 1 << 40} })
+		state := ledger.NewState(ledger.SaltKey{}, block.ShardID(shard), options.shardCount, 2, func(uint64) ledger.Account { return ledger.Account{Balance: 1 << 40} })
 		c.shards = append(c.shards, &testShard{builder: ledger.NewBuilder(state, testChainID, 1, 0, block.Hash{}), sealTimes: map[block.Number]time.Duration{}})
 	}
 	c.changeConfig(func(*wire.Config) {})

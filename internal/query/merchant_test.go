@@ -31,7 +31,7 @@ const (
 func newMerchantView(t testing.TB, fs vfs.FS, accountCount uint64, blockCount, weight int) View {
 	ctx, cancel := context.WithCancel(context.Background())
 	loop := eventloop.NewProcess(ctx).NewLoop("shard")
-	state := ledger.NewState(1, merchantShardCount, accountCount, func(index uint64) ledger.Account { return ledger.Account{Balance: min(index, 1) << 30} })
+	state := ledger.NewState(ledger.SaltKey{}, 1, merchantShardCount, accountCount, func(index uint64) ledger.Account { return ledger.Account{Balance: min(index, 1) << 30} })
 	builder := ledger.NewBuilder(state.Clone(), block.Hash{}, 1, 0, block.Hash{})
 	shardStore, err := store.Open(store.Options{
 		FS: fs, Directory: fs.PathJoin(t.TempDir(), "shard"), Loop: loop, Shard: 1, ShardCount: merchantShardCount,

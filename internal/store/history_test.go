@@ -48,7 +48,7 @@ func newGenerator(seed, accountCount uint64, randomIDPercent int) *generator {
 }
 
 func (g *generator) loadGenesis() (*ledger.State, error) {
-	return ledger.NewState(testShard, testShardCount, g.accountCount, func(index uint64) ledger.Account {
+	return ledger.NewState(ledger.SaltKey{}, testShard, testShardCount, g.accountCount, func(index uint64) ledger.Account {
 		return ledger.Account{Balance: 1_000_000, Treasury: index == 2}
 	}), nil
 }

@@ -104,7 +104,7 @@ func TestMessagesArriveBothWaysAndAfterRestart(t *testing.T) {
 	first := startEndpoint(t, endpointOptions{name: "node-1", issuer: authority, trusted: authority})
 	second := startEndpoint(t, endpointOptions{name: "node-2", issuer: authority, trusted: authority})
 	first.SetAddress("node-2", second.options.AdvertiseAddress)
-	large := &wire.Genesis{Nonce: bytes.Repeat([]byte("0123456789"), 600_000)}
+	large := &wire.Genesis{SaltKey: bytes.Repeat([]byte("0123456789"), 600_000)}
 	if sender := sendUntilDelivered(t, first, second, large); sender != (wire.Peer{Name: "node-1", Role: wire.RoleNode}) {
 		t.Errorf("sender is %+v", sender)
 	}

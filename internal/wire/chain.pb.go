@@ -25,8 +25,9 @@ const (
 type Genesis struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	// Random bytes that distinguish chains with equal opening balances.
-	Nonce []byte `protobuf:"bytes,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// 16 random bytes from which the accounts' salts are derived. They also distinguish chains with equal opening
+	// balances. Only those who may read every balance may know them.
+	SaltKey []byte `protobuf:"bytes,2,opt,name=salt_key,json=saltKey,proto3" json:"salt_key,omitempty"`
 	// Unix time in microseconds.
 	CreatedAt  int64  `protobuf:"varint,3,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
 	ShardCount uint32 `protobuf:"varint,4,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
@@ -78,9 +79,9 @@ func (x *Genesis) GetFormatVersion() uint32 {
 	return 0
 }
 
-func (x *Genesis) GetNonce() []byte {
+func (x *Genesis) GetSaltKey() []byte {
 	if x != nil {
-		return x.Nonce
+		return x.SaltKey
 	}
 	return nil
 }
@@ -970,10 +971,10 @@ var File_chain_proto protoreflect.FileDescriptor
 
 const file_chain_proto_rawDesc = "" +
 	"\n" +
-	"\vchain.proto\x12\fpollard.wire\"\xa9\x02\n" +
+	"\vchain.proto\x12\fpollard.wire\"\xae\x02\n" +
 	"\aGenesis\x12%\n" +
-	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x1d\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
+	"\bsalt_key\x18\x02 \x01(\fR\asaltKey\x12\x1d\n" +
 	"\n" +
 	"created_at\x18\x03 \x01(\x03R\tcreatedAt\x12\x1f\n" +
 	"\vshard_count\x18\x04 \x01(\rR\n" +

@@ -61,7 +61,7 @@ func buildIncorrectBlocks(e *executor, inbox []block.InboxSegment) map[string]*l
 	// executeWithExtraMoney claims the true old root for an execution in which account 1 has 1 more.
 	executeWithExtraMoney := func(operation block.Operation) *ledger.SealedBlock {
 		honest := e.buildBlock(e.states[1], nil, honestPayment)
-		sealed := e.buildBlock(ledger.NewState(1, 2, e.states[1].AccountCount(), func(index uint64) ledger.Account {
+		sealed := e.buildBlock(ledger.NewState(e.states[1].SaltKey(), 1, 2, e.states[1].AccountCount(), func(index uint64) ledger.Account {
 			account := e.states[1].GetAccount(index)
 			if index == 0 {
 				account.Balance++

@@ -86,7 +86,7 @@ func (p *parameters) listGenesisAccounts() map[block.AccountID]modelAccount {
 
 func (p *parameters) newGenesisState(id block.ShardID) *ledger.State {
 	accounts := p.listGenesisAccounts()
-	return ledger.NewState(id, p.shardCount, accountsPerShard, func(index uint64) ledger.Account {
+	return ledger.NewState(ledger.SaltKey{}, id, p.shardCount, accountsPerShard, func(index uint64) ledger.Account {
 		account := accounts[block.NewAccountID(id, index, p.shardCount)]
 		return ledger.Account{Balance: account.balance, Treasury: account.treasury}
 	})
@@ -108,6 +108,7 @@ func (p *parameters) newGenesis() *wire.Genesis {
 		}
 	}
 	genesis := &wire.Genesis{
+		SaltKey:       make([]byte, len(ledger.SaltKey{})),
 		FormatVersion: ordering.FormatVersion, CreatedAt: simulator.StartTime.UnixMicro(), Config: config,
 		ShardCount: uint32(p.shardCount),
 	}

@@ -53,9 +53,12 @@ type Chain struct {
 	failer   Failer
 }
 
+// SaltKey is the salt key of every Chain.
+var SaltKey = ledger.SaltKey([]byte("ledgertest salts"))
+
 // NewGenesisState returns a shard's state at height 0.
 func NewGenesisState(shard block.ShardID) *ledger.State {
-	return ledger.NewState(shard, ShardCount, block.CountShardAccounts(AccountCount, shard, ShardCount), func(index uint64) ledger.Account {
+	return ledger.NewState(SaltKey, shard, ShardCount, block.CountShardAccounts(AccountCount, shard, ShardCount), func(index uint64) ledger.Account {
 		return ledger.Account{Balance: OpeningBalance, Treasury: block.NewAccountID(shard, index, ShardCount) == 1}
 	})
 }
@@ -63,7 +66,7 @@ func NewGenesisState(shard block.ShardID) *ledger.State {
 // NewChain returns a chain at height 0. draw returns a random number below its argument.
 func NewChain(failer Failer, draw func(limit int) int) *Chain {
 	c := &Chain{
-		Genesis: &wire.Genesis{FormatVersion: ordering.FormatVersion, ShardCount: ShardCount, Supply: AccountCount * OpeningBalance},
+		Genesis: &wire.Genesis{FormatVersion: ordering.FormatVersion, SaltKey: SaltKey[:], ShardCount: ShardCount, Supply: AccountCount * OpeningBalance},
 		failer:  failer,
 		model: model{
 			shardCount: ShardCount, accounts: map[block.AccountID]Account{}, holds: map[block.Key]block.Operation{},

@@ -1,0 +1,59 @@
+package merkle
+
+const (
+	// groupLevel is the lowest level that a Tree stores. Each of its nodes covers one group of leaves.
+	groupLevel = 2
+	groupSize  = 1 << groupLevel
+)
+
+// groupHasher recomputes the levels below groupLevel for a batch of groups.
+type groupHasher struct {
+	// indexes lists every leaf of the batch's groups, ascending.
+	indexes []uint32
+	leaves  []byte
+	levels  [groupLevel][]byte
+}
+
+// addGroup adds the group of the leaf at index, unless it was the last one added.
+func (g *groupHasher) addGroup(index uint32) {
+	if len(g.indexes) > 0 && index <= g.indexes[len(g.indexes)-1] {
+		return
+	}
+	for offset := range uint32(groupSize) {
+		g.indexes = append(g.indexes, index&^(groupSize-1)+offset)
+	}
+}
+
+// hashGroups writes one hash per group to output.
+func (g *groupHasher) hashGroups(output []byte, source LeafSource) {
+	g.leaves = resize(g.leaves, len(g.indexes)*LeafBytes)
+	source.ReadLeaves(g.leaves, g.indexes)
+	input := g.leaves
+	for level := range g.levels {
+		g.levels[level] = resize(g.levels[level], len(input)/2)
+		HashPairs(g.levels[level], input)
+		input = g.levels[level]
+	}
+	HashPairs(output, input)
+}
+
+// appendSiblings appends the siblings below groupLevel of the multiproof for indexes, whose groups were
+// just hashed. leafCount is Multiproof.LeafCount.
+func (g *groupHasher) appendSiblings(siblings []byte, indexes []uint32, leafCount int) []byte {
+	for level, hashes := range g.levels {
+		var groupStart uint32 // position in g.indexes
+		for position := 0; position < len(indexes); {
+			first, last := indexes[position], indexes[position]
+			for ; position < len(indexes) && indexes[position]>>(level+1) == first>>(level+1); position++ {
+				last = indexes[position]
+			}
+			if first >= g.indexes[groupStart]+groupSize {
+				groupStart += groupSize
+			}
+			if sibling := first>>level ^ 1; sibling != last>>level && int(sibling)<<level < leafCount {
+				siblings = append(siblings, getHash(hashes, (groupStart+first%groupSize)>>level^1)[:]...)
+			}
+		}
+	}
+	return siblings
+}
