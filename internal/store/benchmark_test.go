@@ -20,19 +20,14 @@ import (
 // BenchmarkReplica runs b.N transfers through one replica on a real disk, and then measures reads and Open.
 // For one shard's share of a billion transfers:
 //
-//	go test ./internal/store -run '^$' -bench Replica -benchtime 16000000x
+//	go test ./internal/store -run '^$' -bench BenchmarkReplica -benchtime 16000000x
 func BenchmarkReplica(b *testing.B) {
 	for _, setting := range []struct{ accountCount, blockTransfers, randomIDPercent int }{
 		{625_000, 4000, 0}, {625_000, 4000, 100}, {625_000, 250, 0}, {6_250_000, 4000, 0},
 	} {
 		b.Run(fmt.Sprintf("accounts=%d,block=%d,random=%d", setting.accountCount, setting.blockTransfers, setting.randomIDPercent), func(b *testing.B) {
-			r := &replicaBenchmark{b: b, generator: newGenerator(1, uint64(setting.accountCount), setting.randomIDPercent)}
-			r.options = Options{
-				FS: vfs.Default, Directory: filepath.Join(b.TempDir(), "shard"), Loop: eventloop.NewProcess(b.Context()).NewLoop("shard"),
-				ChainID: testChainID, Shard: testShard, ShardCount: testShardCount, LoadGenesis: r.loadGenesis,
-			}
-			r.openStore()
-			r.measureWrites(setting.blockTransfers)
+			r := newReplicaBenchmark(b, uint64(setting.accountCount), setting.randomIDPercent)
+			r.measureWrites("", b.N, setting.blockTransfers)
 			r.measureReads()
 			r.runOnLoop(r.store.Close)
 			r.measureFiles()
@@ -53,6 +48,16 @@ type replicaBenchmark struct {
 	lookupTime  time.Duration
 }
 
+func newReplicaBenchmark(b *testing.B, accountCount uint64, randomIDPercent int) *replicaBenchmark {
+	r := &replicaBenchmark{b: b, generator: newGenerator(1, accountCount, randomIDPercent)}
+	r.options = Options{
+		FS: vfs.Default, Directory: filepath.Join(b.TempDir(), "shard"), Loop: eventloop.NewProcess(b.Context()).NewLoop("shard"),
+		ChainID: testChainID, Shard: testShard, ShardCount: testShardCount, LoadGenesis: r.loadGenesis,
+	}
+	r.openStore()
+	return r
+}
+
 func (r *replicaBenchmark) openStore() time.Duration {
 	start := time.Now()
 	opened, err := Open(r.options)
@@ -67,32 +72,41 @@ func (r *replicaBenchmark) runOnLoop(task func(done func())) {
 	<-finished
 }
 
-func (r *replicaBenchmark) readCPUTime() time.Duration {
-	var usage syscall.Rusage
+func (r *replicaBenchmark) readUsage() (usage syscall.Rusage) {
 	requireNoError(r.b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return usage
+}
+
+func (r *replicaBenchmark) readCPUTime() time.Duration {
+	usage := r.readUsage()
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// measureWrites alternates between building blocks, which is not counted, and storing them. The process's
+// storeTransfers alternates between building blocks, which is not counted, and storing them. The process's
 // CPU time includes the kernel, the garbage collector, flushes, merges and snapshots.
-func (r *replicaBenchmark) measureWrites(blockTransfers int) {
+func (r *replicaBenchmark) storeTransfers(minCount, blockTransfers int) (transferCount int, cpuTime time.Duration) {
 	const roundTransfers = 200_000
-	var cpuTime time.Duration
-	transferCount := 0
-	for transferCount < r.b.N {
+	r.commitTimes, r.lookupTime = nil, 0
+	for transferCount < minCount {
 		var blocks []testBlock
-		for end := min(transferCount+roundTransfers, r.b.N); transferCount < end; transferCount += blockTransfers {
+		for end := min(transferCount+roundTransfers, minCount); transferCount < end; transferCount += blockTransfers {
 			blocks = append(blocks, r.buildBlock(blockTransfers))
 		}
 		start := r.readCPUTime()
 		r.runOnLoop(func(done func()) { r.storeBlocks(blocks, nil, done) })
 		cpuTime += r.readCPUTime() - start
 	}
+	return transferCount, cpuTime
+}
+
+// measureWrites reports the costs of storeTransfers in units that start with prefix.
+func (r *replicaBenchmark) measureWrites(prefix string, minCount, blockTransfers int) {
+	transferCount, cpuTime := r.storeTransfers(minCount, blockTransfers)
 	slices.Sort(r.commitTimes)
-	r.b.ReportMetric(float64(cpuTime-r.lookupTime)/float64(transferCount), "write-cpu-ns/transfer")
-	r.b.ReportMetric(float64(r.lookupTime)/float64(transferCount), "miss-ns/transfer")
-	r.b.ReportMetric(r.commitTimes[len(r.commitTimes)*99/100].Seconds()*1000, "commit-p99-ms")
-	r.b.ReportMetric(slices.Max(r.commitTimes).Seconds()*1000, "commit-max-ms")
+	r.b.ReportMetric(float64(cpuTime-r.lookupTime)/float64(transferCount), prefix+"write-cpu-ns/transfer")
+	r.b.ReportMetric(float64(r.lookupTime)/float64(transferCount), prefix+"miss-ns/transfer")
+	r.b.ReportMetric(r.commitTimes[len(r.commitTimes)*99/100].Seconds()*1000, prefix+"commit-p99-ms")
+	r.b.ReportMetric(slices.Max(r.commitTimes).Seconds()*1000, prefix+"commit-max-ms")
 }
 
 // storeBlocks looks for duplicates of each block's operations, saves it and commits it. It lets each flush
