@@ -7,11 +7,8 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/pollard-pay/pollard/internal/block"
 	"github.com/pollard-pay/pollard/internal/store/disk"
-	"github.com/pollard-pay/pollard/internal/store/index"
 )
 
 // Checkpoint is a consistent set of a store's files, which stay on disk until Release. A copy of them
@@ -42,11 +39,7 @@ func (c *Checkpoint) pinFiles() error {
 	defer catalog.mutex.Unlock()
 	catalog.pinCount++
 	c.manifest = catalog.current
-	var activeSize int64
-	if end := location(c.store.log.writtenEnd.Load()); end.getSegment() == c.manifest.ActiveSegment {
-		activeSize = end.getOffset()
-	}
-	c.Files = append(c.manifest.listFiles(activeSize), File{Name: manifestName, Size: int64(len(c.manifest.encode()))})
+	c.Files = append(c.store.listWrittenFiles(), File{Name: manifestName, Size: int64(len(c.manifest.encode()))})
 	return catalog.writeErr
 }
 
@@ -96,25 +89,12 @@ func (c *Checkpoint) unpinFiles() error {
 	return catalog.removeObsoleteFiles()
 }
 
-// verifyFile checks every checksum of a file that listed names.
-func verifyFile(fs vfs.FS, directory string, listed *manifest, file File) error {
-	if file.Name == listed.Snapshot.formatName() {
-		_, err := readSnapshot(fs, directory, listed.Snapshot)
-		return err
+// listWrittenFiles returns all files but the manifest, with the active segment up to its last completed
+// batch. It requires the catalog's mutex.
+func (s *Store) listWrittenFiles() []File {
+	var activeSize int64
+	if end := location(s.log.writtenEnd.Load()); end.getSegment() == s.catalog.current.ActiveSegment {
+		activeSize = end.getOffset()
 	}
-	for _, run := range slices.Concat(listed.Runs[:]...) {
-		if run.Name == file.Name {
-			return index.VerifyRun(fs, directory, listed.getSeed(), run)
-		}
-	}
-	var segment uint32
-	if _, err := fmt.Sscanf(file.Name, "%d.log", &segment); err != nil {
-		return fmt.Errorf("parse segment name %q: %w", file.Name, err)
-	}
-	data := make([]byte, file.Size)
-	if err := disk.ReadAt(fs, fs.PathJoin(directory, file.Name), data, 0); err != nil {
-		return err
-	}
-	_, err := scanRecords(data, listed.getSeed(), newLocation(segment, 0), false, func(location, recordKind, []byte) error { return nil })
-	return err
+	return s.catalog.current.listFiles(activeSize)
 }

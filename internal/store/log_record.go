@@ -52,12 +52,17 @@ func appendRecord(buffer []byte, seed uint64, start location, kind recordKind, p
 	return buffer
 }
 
+// getRecordSize returns the unverified size of the record with header.
+func getRecordSize(header []byte) int {
+	return recordHeaderBytes + int(binary.LittleEndian.Uint32(header[4:]))
+}
+
 // parseRecord parses the first record of data, which was read at start. kind is 0 if it is invalid.
 func parseRecord(data []byte, seed uint64, start location) (kind recordKind, payload []byte) {
 	if len(data) < recordHeaderBytes {
 		return 0, nil
 	}
-	end := recordHeaderBytes + int(binary.LittleEndian.Uint32(data[4:]))
+	end := getRecordSize(data)
 	if end > len(data) || disk.ComputeChecksum(seed+uint64(start), data[4:end]) != binary.LittleEndian.Uint32(data) {
 		return 0, nil
 	}

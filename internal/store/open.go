@@ -30,6 +30,8 @@ func Open(options Options) (*Store, error) {
 		}
 	}
 	s.flushThreshold, s.snapshotThreshold = s.drawFlushThreshold(), s.drawSnapshotThreshold()
+	s.scrubber = scrubber{store: s, cancelTimer: func() {}}
+	options.Loop.Post(s.scrubber.scheduleStep)
 	return s, nil
 }
 

@@ -94,17 +94,13 @@ func (s *Store) replayBlock(state *ledger.State, number block.Number) (block.Ent
 // readSnapshot verifies the whole file before it decodes any of it.
 func readSnapshot(fs vfs.FS, directory string, info snapshotInfo) (_ *ledger.State, err error) {
 	path := fs.PathJoin(directory, info.formatName())
+	if err := newSnapshotVerifier(disk.NewCachedReader(fs, path), info).verifyAll(verificationStepBytes); err != nil {
+		return nil, err
+	}
 	file, err := fs.Open(path)
 	if err != nil {
 		return nil, disk.WrapReadError(path, err)
 	}
 	defer func() { err = disk.WrapReadError(path, errors.Join(err, file.Close())) }()
-	checksum := crc32.New(disk.ChecksumTable)
-	if _, err := io.CopyN(checksum, io.NewSectionReader(file, 0, info.Size), info.Size); err != nil {
-		return nil, err
-	}
-	if checksum.Sum32() != info.Checksum {
-		return nil, disk.NewCorruptionError("checksum is %08x, expected %08x", checksum.Sum32(), info.Checksum)
-	}
 	return ledger.ReadState(bufio.NewReaderSize(io.NewSectionReader(file, 0, info.Size), disk.BufferBytes))
 }

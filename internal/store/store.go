@@ -12,6 +12,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -49,7 +50,7 @@ type Options struct {
 	Tuning  Tuning
 }
 
-// Tuning holds size thresholds. A zero field selects its default.
+// Tuning holds size thresholds and rates. A zero field selects its default.
 type Tuning struct {
 	// SegmentBytes is the size from which the log starts a new file.
 	SegmentBytes int
@@ -58,6 +59,10 @@ type Tuning struct {
 	MemtableEntries int
 	// SnapshotEntries is the average number of index entries between snapshots. A snapshot follows a flush.
 	SnapshotEntries int
+	// ScrubBytesPerSecond limits the reads of the background verification of all files.
+	ScrubBytesPerSecond int
+	// ScrubInterval is the average time from Open, or from the end of one verification, to the next one.
+	ScrubInterval time.Duration
 }
 
 const (
@@ -74,11 +79,12 @@ const (
 
 // Store is the block log, the final state and the indexes of one shard replica.
 type Store struct {
-	options Options
-	catalog *catalog
-	log     *blockLog
-	trees   [treeCount]*index.Tree
-	jobs    *jobGroup
+	options  Options
+	catalog  *catalog
+	log      *blockLog
+	trees    [treeCount]*index.Tree
+	jobs     *jobGroup
+	scrubber scrubber
 
 	// mutex guards the fields below. Only the loop writes them, so it reads them without the mutex.
 	mutex sync.RWMutex
@@ -107,6 +113,7 @@ func (s *Store) Tip() block.Entry {
 // the directory after that.
 func (s *Store) Close(done func()) {
 	s.log.sync(func() {})
+	s.scrubber.cancelTimer()
 	s.jobs.stop(func() {
 		s.options.Loop.Go(func() { s.log.replaceFile(nil, 0) }, done)
 	})
@@ -116,4 +123,6 @@ func (o *Options) setDefaults() {
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	o.Tuning.SegmentBytes = cmp.Or(o.Tuning.SegmentBytes, defaultSegmentBytes)
 	o.Tuning.MemtableEntries = cmp.Or(o.Tuning.MemtableEntries, defaultMemtableEntries)
+	o.Tuning.ScrubBytesPerSecond = cmp.Or(o.Tuning.ScrubBytesPerSecond, defaultNodeScrubRate/o.ShardCount)
+	o.Tuning.ScrubInterval = cmp.Or(o.Tuning.ScrubInterval, defaultScrubInterval)
 }

@@ -55,6 +55,7 @@ func drawParameters(s *simulator.Scheduler) parameters {
 			CheckpointGap: drawElement(s, 1, 4, 0), ChunkBytes: drawElement(s, 1000, 8000, 0),
 			Store: store.Tuning{
 				SegmentBytes: drawElement(s, 2000, 10000, 0), MemtableEntries: drawElement(s, 100, 400, 0), SnapshotEntries: drawElement(s, 200, 1000, 0),
+				ScrubInterval: drawElement(s, 5*time.Second, 0),
 			},
 		},
 		ordererTuning: orderer.Tuning{

@@ -55,8 +55,8 @@ func formatRunName(treeName string, firstNumber, lastNumber uint64) string {
 
 func computeRunSeed(treeSeed uint64, name string) uint64 { return treeSeed ^ xxhash.Sum64String(name) }
 
-func openRun(fs vfs.FS, directory string, seed uint64, info RunInfo) (*run, error) {
-	r := &run{RunInfo: info, path: fs.PathJoin(directory, info.Name), seed: computeRunSeed(seed, info.Name)}
+func newUnmappedRun(path string, seed uint64, info RunInfo) (*run, error) {
+	r := &run{RunInfo: info, path: path, seed: computeRunSeed(seed, info.Name)}
 	r.pageCount = (info.EntryCount + pageEntries - 1) / pageEntries
 	r.filterOffset = int(info.Size) - info.FilterBlockCount*filterBlockBytes
 	r.fenceOffset = r.filterOffset - r.pageCount*fenceBytes
@@ -64,37 +64,38 @@ func openRun(fs vfs.FS, directory string, seed uint64, info RunInfo) (*run, erro
 		return nil, disk.NewCorruptionError("%s: %d entries and %d filter blocks do not fit in %d bytes",
 			r.path, info.EntryCount, info.FilterBlockCount, info.Size)
 	}
-	var err error
-	r.mapping, err = disk.MapFile(fs, r.path, info.Size)
-	return r, err
+	return r, nil
 }
 
-// VerifyRun checks every checksum of a run file. seed is its tree's Options.Seed.
-func VerifyRun(fs vfs.FS, directory string, seed uint64, info RunInfo) error {
-	r, err := openRun(fs, directory, seed, info)
-	if err != nil {
-		return err
+func openRun(fs vfs.FS, directory string, seed uint64, info RunInfo) (*run, error) {
+	r, err := newUnmappedRun(fs.PathJoin(directory, info.Name), seed, info)
+	if err == nil {
+		r.mapping, err = disk.MapFile(fs, r.path, info.Size)
 	}
-	return disk.GuardReads(r, func() (err error) {
-		for index := 0; index < r.pageCount && err == nil; index++ {
-			err = r.readPage(index, new(page))
-		}
-		for index := 0; index < r.FilterBlockCount && err == nil; index++ {
-			_, err = r.readUnit(r.filterOffset+index*filterBlockBytes, filterBlockBytes)
-		}
-		return err
-	})
+	return r, err
 }
 
 // readUnit returns size bytes at offset after verifying the checksum at their end.
 func (r *run) readUnit(offset, size int) ([]byte, error) {
-	if data := r.mapping.Data; offset >= 0 && size >= checksumBytes && size <= len(data)-offset {
-		unit, end := data[offset:offset+size], size-checksumBytes
-		if disk.ComputeChecksum(r.seed+uint64(offset), unit[:end]) == binary.LittleEndian.Uint32(unit[end:]) {
-			return unit, nil
-		}
+	data := r.mapping.Data
+	if offset < 0 || size > len(data)-offset {
+		return nil, disk.NewCorruptionError("%s has no %d bytes at offset %d", r.path, size, offset)
 	}
-	return nil, disk.NewCorruptionError("%s: checksum mismatch in %d bytes at offset %d", r.path, size, offset)
+	unit := data[offset : offset+size]
+	return unit, r.checkUnit(unit, offset)
+}
+
+// checkUnit verifies the checksum at the end of unit, which was read at offset.
+func (r *run) checkUnit(unit []byte, offset int) error {
+	end := len(unit) - checksumBytes
+	if end < 0 || disk.ComputeChecksum(r.seed+uint64(offset), unit[:end]) != binary.LittleEndian.Uint32(unit[end:]) {
+		return disk.NewCorruptionError("%s: checksum mismatch in %d bytes at offset %d", r.path, len(unit), offset)
+	}
+	return nil
+}
+
+func getPageExtent(fence []byte) (offset, size int) {
+	return int(binary.LittleEndian.Uint64(fence[16:])), int(binary.LittleEndian.Uint32(fence[24:]))
 }
 
 func (r *run) readFence(index int) ([]byte, error) {
@@ -106,7 +107,7 @@ func (r *run) readPage(index int, result *page) error {
 	if err != nil {
 		return err
 	}
-	data, err := r.readUnit(int(binary.LittleEndian.Uint64(fence[16:])), int(binary.LittleEndian.Uint32(fence[24:])))
+	data, err := r.readUnit(getPageExtent(fence))
 	if err == nil && !result.parse(data) {
 		return disk.NewCorruptionError("%s: page %d is malformed", r.path, index)
 	}
