@@ -1,6 +1,7 @@
 package orderer
 
 import (
+	"fmt"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -188,6 +189,20 @@ func (m *member) getLeader() *peer {
 	return nil
 }
 
+// raftLogger logs raft's warnings and errors at their own level, and its other messages at debug level.
+type raftLogger struct {
+	*raft.DefaultLogger
+	logger *slog.Logger
+}
+
 func newRaftLogger(logger *slog.Logger) raft.Logger {
-	return &raft.DefaultLogger{Logger: slog.NewLogLogger(logger.Handler(), slog.LevelDebug)}
+	return raftLogger{&raft.DefaultLogger{Logger: slog.NewLogLogger(logger.Handler(), slog.LevelDebug)}, logger}
+}
+
+func (l raftLogger) Warningf(format string, arguments ...any) {
+	l.logger.Warn("raft: " + fmt.Sprintf(format, arguments...))
+}
+
+func (l raftLogger) Errorf(format string, arguments ...any) {
+	l.logger.Error("raft: " + fmt.Sprintf(format, arguments...))
 }

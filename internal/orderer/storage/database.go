@@ -15,6 +15,9 @@ import (
 )
 
 const (
+	// pebbleFormat may change only together with formatVersion. An older release would otherwise treat the newer
+	// database as damaged instead of refusing it.
+	pebbleFormat = pebble.FormatTableFormatV6
 	// logMemtableBytes spans two checkpoint intervals at high load.
 	logMemtableBytes   = 64 << 20
 	chainMemtableBytes = 8 << 20
@@ -49,7 +52,7 @@ func openDatabase(options Options, path string, memtableBytes uint64) (*database
 		d.onError = func(error) {}
 	}
 	pebbleOptions := &pebble.Options{
-		FS: options.FS, Logger: d, FormatMajorVersion: pebble.FormatTableFormatV6,
+		FS: options.FS, Logger: d, FormatMajorVersion: pebbleFormat,
 		CacheSize: cacheBytes, MemTableSize: memtableBytes, MemTableStopWritesThreshold: maxMemtables, L0StopWritesThreshold: maxLevel0Sublevels,
 		DisableAutomaticCompactions: options.DisableBackgroundWork, DisableTableStats: options.DisableBackgroundWork,
 		// Damage also reaches the reader or BackgroundError as an error. The default listener would exit.
