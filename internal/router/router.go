@@ -129,6 +129,7 @@ func (r *Router) ApplyUpdate(update *follower.Update) {
 		for _, current := range r.submissions {
 			current.attemptCount = 0
 			r.forwardSubmission(current, now)
+			r.scheduleScan(current)
 		}
 	}
 }
