@@ -13,12 +13,11 @@ No finding loses data or gives a wrong answer.
 | `net/http` | `ReadHeaderTimeout` and `IdleTimeout` do not cover a body, and the server drains the body of a refused HTTP/1.1 request | A caller without a token could hold a connection for ever with half a body | A deadline for HTTP/1.1 bodies, with a test that it does not end a long call |
 | `net/http` | A body must not be read after the handler returns | The submit stream left its receiving goroutine blocked in the body. Today's HTTP/2 server tolerates that | The handler closes the body and waits |
 | Connect | An oversized message is `resource_exhausted`, as an overload is | The SDK would resend a lookup above 4 MiB until its timeout | Reads get the size check that submissions had, with a test |
+| minio-go | Timeouts and retries end at the response headers | A connection that broke in the middle of an object failed a whole restore, and one that stalled hung it | A timeout for each MiB and three attempts; the retry has a test |
 | Pebble `vfs` | `File.Write` may modify its argument, and `MemFS` does under the race detector | `disk.WriteFile` offers it as an `io.Writer`, and `bufio` passes large slices through. The real file system never modifies them | Stated on the function |
 
 ## Open
 
-- **minio-go** bounds the wait for response headers but not for a body, and does not resume one. If a live server stalls in the
-  middle of an object, a restore waits until it is interrupted; if the connection breaks there, the restore fails and must be repeated.
 - **Pebble** reports a format version that it does not know as a plain error, which the orderer classifies as damage and
   quarantines. The version in `IDENTITY` is checked first, so it must be raised whenever `FormatMajorVersion` is.
 - **Raft's** warnings and errors are logged at debug level, and Pebble's write stalls appear only as slow log writes.

@@ -12,13 +12,21 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
-const defaultEndpoint = "https://s3.amazonaws.com"
+const (
+	defaultEndpoint = "https://s3.amazonaws.com"
+	// minio-go neither bounds nor repeats a download once its body has begun. Each downloadChunkBytes of it
+	// must arrive within downloadChunkTimeout.
+	downloadChunkBytes   = 1 << 20
+	downloadChunkTimeout = 2 * time.Minute
+	maxDownloadAttempts  = 3
+)
 
 type bucketStore struct {
 	client         *minio.Client
@@ -56,12 +64,33 @@ func (b *bucketStore) WriteObject(ctx context.Context, name string, data []byte)
 }
 
 func (b *bucketStore) ReadObject(ctx context.Context, name string) ([]byte, error) {
+	for attempt := 1; ; attempt++ {
+		if data, err := b.downloadObject(ctx, name); err == nil || len(data) == 0 || attempt == maxDownloadAttempts {
+			return data, err
+		}
+	}
+}
+
+// downloadObject returns the bytes that it has received, also with an error.
+func (b *bucketStore) downloadObject(ctx context.Context, name string) ([]byte, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(downloadChunkTimeout, func() { cancel(fmt.Errorf("the download of %s stalled for %s", name, downloadChunkTimeout)) })
+	defer timer.Stop()
 	object, err := b.client.GetObject(ctx, b.bucket, path.Join(b.prefix, name), minio.GetObjectOptions{})
 	if err != nil {
 		return nil, err
 	}
-	data, err := io.ReadAll(object)
-	return data, cmp.Or(err, object.Close())
+	defer object.Close()
+	var data bytes.Buffer
+	for {
+		if _, err := io.CopyN(&data, object, downloadChunkBytes); err == io.EOF { //nolint:errorlint // A wrapped io.EOF is a closed connection.
+			return data.Bytes(), nil
+		} else if err != nil {
+			return data.Bytes(), cmp.Or(context.Cause(ctx), err)
+		}
+		timer.Reset(downloadChunkTimeout)
+	}
 }
 
 func (b *bucketStore) ListObjects(ctx context.Context, group string) (names []string, _ error) {
