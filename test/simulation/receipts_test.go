@@ -198,6 +198,12 @@ func (r *record) wasAcceptedBefore(deadline time.Duration, attempts []*attempt) 
 	})
 }
 
+// hasAccounts reports whether every account that the operation names exists at height.
+func (m *model) hasAccounts(operation *block.Operation, height block.Height) bool {
+	named := append([]block.Leg{{To: operation.From}, {To: operation.To}}, operation.GetDetails().Legs...)
+	return !slices.ContainsFunc(named, func(leg block.Leg) bool { return leg.To != 0 && !m.states[height][leg.To].exists })
+}
+
 // checkBatchOrder checks that each payer's operations ran in the order of the batch.
 func (m *model) checkBatchOrder(keys []block.Key) error {
 	previous := map[block.AccountID]*record{}

@@ -126,9 +126,11 @@ func (s *simulation) submitBatch(target *machine, operations []*block.Operation,
 	})
 	s.requireAnswer(target, call, options.Timeout, func() bool { return finishedCount == len(attempts) })
 	s.deferCheck(func(reference *model) error {
+		// An operation that guesses the ID of an account in creation can be refused, and then run in the node's
+		// resend, after its payer's later ones. No caller can know such an ID; see journal/simulation.md.
 		var keys []block.Key
 		for _, operation := range operations {
-			if len(s.attemptsByKey[operation.Key()]) == 1 {
+			if len(s.attemptsByKey[operation.Key()]) == 1 && reference.hasAccounts(operation, call.floor) {
 				keys = append(keys, operation.Key())
 			}
 		}
