@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"maps"
 
 	"github.com/pollard-pay/pollard/internal/block"
 )
@@ -13,6 +14,7 @@ type history struct {
 	entries     map[block.Height]*block.Entry
 	// exposedHeight is the greatest height that a node has had in its view.
 	exposedHeight block.Height
+	era           uint64
 	// archivedHeight is the greatest height up to which nodes may have deleted bodies.
 	archivedHeight block.Height
 	// bodies has every encoded body that a replica has sent, by hash.
@@ -41,6 +43,19 @@ func (h *history) deferCheckAt(height block.Height, check func(*model) error) {
 		}
 		return check(reference)
 	})
+}
+
+// observeTerm reports whether term is in the newest era. A recovery with the nodes as witnesses starts an era,
+// which may replace the entries that no node has exposed, and only those.
+func (s *simulation) observeTerm(term uint64) bool {
+	const termsPerEra = 1_000_000_000_000
+	if term/termsPerEra > s.era {
+		s.era = term / termsPerEra
+		exposed := s.observeNodes()
+		maps.DeleteFunc(s.entries, func(height block.Height, _ *block.Entry) bool { return height > exposed })
+		maps.DeleteFunc(s.chainHashes, func(height block.Height, _ block.Hash) bool { return height > exposed })
+	}
+	return term/termsPerEra == s.era
 }
 
 func (s *simulation) observeChainHash(source string, height block.Height, hash block.Hash) {

@@ -12,11 +12,11 @@ import (
 // sync included, happens while the scheduler waits for it.
 type pebbleFS struct {
 	vfs.FS
+	// stopProcess gets the error of a failed directory sync or log write instead of Pebble, which may
+	// panic beyond recovery. That ends a real orderer in the same way, but would end the test too.
 	stopProcess func(error)
 }
 
-// fatalDirectory stops the simulated process if its sync fails. Pebble would panic on its own goroutine,
-// which ends a real orderer in the same way, but would end the test too.
 type fatalDirectory struct {
 	vfs.File
 	stopProcess func(error)
@@ -47,15 +47,20 @@ func (d fatalDirectory) Sync() error {
 
 type bufferedFile struct {
 	vfs.File
-	buffer []byte
+	buffer      []byte
+	stopProcess func(error)
 }
 
 func (fs pebbleFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := fs.FS.Create(name, category)
-	if err == nil && strings.HasSuffix(name, ".log") {
-		file = &bufferedFile{File: file}
+	if !strings.HasSuffix(name, ".log") {
+		return file, err
 	}
-	return file, err
+	if err != nil {
+		fs.stopProcess(err)
+		file, err = vfs.NewMem().Create("discarded", category)
+	}
+	return &bufferedFile{File: file, stopProcess: fs.stopProcess}, err
 }
 
 func (f *bufferedFile) Write(data []byte) (int, error) {
@@ -65,12 +70,16 @@ func (f *bufferedFile) Write(data []byte) (int, error) {
 
 func (f *bufferedFile) Preallocate(_, _ int64) error { return nil }
 func (f *bufferedFile) SyncData() error              { return f.Sync() }
-func (f *bufferedFile) Close() error                 { return errors.Join(f.Sync(), f.File.Close()) }
+
+func (f *bufferedFile) Close() error { return errors.Join(f.Sync(), f.File.Close()) }
 
 func (f *bufferedFile) Sync() error {
-	if _, err := f.File.Write(f.buffer); err != nil {
-		return err
+	_, err := f.File.Write(f.buffer)
+	if f.buffer = f.buffer[:0]; err == nil {
+		err = f.File.Sync()
 	}
-	f.buffer = f.buffer[:0]
-	return f.File.Sync()
+	if err != nil {
+		f.stopProcess(err)
+	}
+	return nil
 }

@@ -160,6 +160,9 @@ func (s *simulation) observeMessage(from wire.Peer, to string, message proto.Mes
 	s.logMessage(from.Name, to, message)
 	switch message := message.(type) {
 	case *wire.StreamUpdate:
+		if !s.observeTerm(message.GetCommit().GetTerm()) {
+			break
+		}
 		for _, entry := range message.GetEntries() {
 			for _, encoded := range entry.GetEvents() {
 				if event, err := ordering.DecodeEvent(encoded); err != nil {
