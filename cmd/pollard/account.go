@@ -12,10 +12,7 @@ import (
 )
 
 func init() {
-	command := &cobra.Command{
-		Use: "account", Short: "Create, freeze and unfreeze accounts", Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
-	}
+	command := &cobra.Command{Use: "account", Short: "Create, freeze and unfreeze accounts"}
 	flags := addClientFlags(command)
 	command.AddCommand(
 		newCreateAccountCommand(flags),

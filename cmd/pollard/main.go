@@ -32,6 +32,12 @@ func main() {
 	rootCommand.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w (see '%s --help')", err, command.CommandPath())
 	})
+	// cobra would answer a misspelled subcommand with the help text and exit status 0.
+	for _, group := range rootCommand.Commands() {
+		if !group.Runnable() {
+			group.Args, group.RunE = cobra.NoArgs, func(command *cobra.Command, _ []string) error { return command.Help() }
+		}
+	}
 	if err := rootCommand.ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "pollard:", err)
 		os.Exit(1)

@@ -62,7 +62,7 @@ func printProcessStatuses(table io.Writer, status *pollardv1.GetStatusResponse) 
 		printRow(node.Name, node.Zone, node.Reachable, state)
 	}
 	for _, prover := range status.Provers {
-		state := fmt.Sprintf("%d workers", prover.WorkerCount)
+		state := fmt.Sprintf("workers: %d", prover.WorkerCount)
 		if prover.Revoked {
 			state = "revoked"
 		}

@@ -105,3 +105,9 @@ func TestStatusCommandNamesStuckShard(t *testing.T) {
 		return nil
 	})
 }
+
+func TestMisspelledSubcommandFails(t *testing.T) {
+	for _, group := range []string{"account", "certificates", "cluster", "evidence", "token"} {
+		harness.RunCommand(t, group, "misspelled").RequireFailure(t, "misspelled")
+	}
+}
