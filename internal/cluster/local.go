@@ -60,6 +60,16 @@ func NewLocalTopology(options LocalOptions) (*Topology, error) {
 	return topology, topology.resolve()
 }
 
+// NewLocalMember returns the arguments of IssueProcess for a process on free loopback ports.
+func (c *Cluster) NewLocalMember(role wire.Role, name string) (member *Member, orderers []*Member, err error) {
+	for _, orderer := range c.ListProcesses(wire.RoleOrderer) {
+		orderers = append(orderers, &orderer.Member)
+	}
+	member = &Member{Name: name, Role: role, Host: loopbackHost}
+	member.Port, err = FindFreePorts(apiPortOffset + 1)
+	return member, orderers, err
+}
+
 // CheckDataDirectories returns an error if a process's data directory is in use or is not its own.
 func (c *Cluster) CheckDataDirectories() error {
 	for _, process := range c.Processes {

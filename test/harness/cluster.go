@@ -218,14 +218,10 @@ func (c *Cluster) LoadDirectory(t testing.TB) *cluster.Cluster {
 // process of the same name. The caller puts the returned addresses on the chain.
 func (c *Cluster) AddProcess(t testing.TB, role wire.Role, name string) *cluster.Process {
 	t.Helper()
-	port, err := cluster.FindFreePorts(3)
-	RequireNoError(t, err)
 	directory := c.LoadDirectory(t)
-	var orderers []*cluster.Member
-	for _, orderer := range directory.ListProcesses(wire.RoleOrderer) {
-		orderers = append(orderers, &orderer.Member)
-	}
-	config, err := directory.IssueProcess(&cluster.Member{Name: name, Role: role, Host: "127.0.0.1", Port: port}, orderers)
+	member, orderers, err := directory.NewLocalMember(role, name)
+	RequireNoError(t, err)
+	config, err := directory.IssueProcess(member, orderers)
 	RequireNoError(t, err)
 	if !slices.ContainsFunc(c.Processes, func(process *Process) bool { return process.Name == name }) {
 		c.Processes = append(c.Processes, &Process{ProcessRecord: launcher.ProcessRecord{Name: name}})
