@@ -1,6 +1,6 @@
 # The code against its libraries' contracts
 
-Someone who wrote none of the code read it against etcd raft v3.7.0, Pebble v2.1.7, Connect v2.2.0, `net/http` of Go 1.26 and
+The code was read against etcd raft v3.7.0, Pebble v2.1.7, Connect v2.2.0, `net/http` of Go 1.26 and
 minio-go v7. Raft, Connect, `net/http`, minio-go and Pebble's `vfs` were compared with their source; the Pebble database with
 its documented contracts only. The peer transport, the backup format and the store's own recovery were not part of this review.
 

@@ -39,7 +39,7 @@ counts only while the peer's heartbeats carry the same one.
 **A checkpoint replaces a store only if it covers it.** Installing a peer's checkpoint discards the saved
 bodies of the old store, which may count towards a majority. The replica checks that each is at or below the
 checkpoint's tip or dropped for good, and otherwise replays bodies. A damaged directory stays until a complete
-copy is ready to replace it. At first any peer's copy did, even an empty peer's: a second reading found that, and
+copy is ready to replace it. At first any peer's copy did, even an empty peer's: rereading the code found that, and
 `TestDamagedStoreIsNotReplacedByAnOlderOne` reproduced it. The copy must now reach the tip at the time of the damage.
 
 **A shard with low disks leaves its inbox alone.** It refused its own payers but went on consuming credits, so other
