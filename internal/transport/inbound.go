@@ -75,6 +75,9 @@ func (t *Transport) authenticate(ctx context.Context, socket net.Conn) (identity
 		return identity{}, nil, fmt.Errorf("certificate %q names no single role", subject)
 	}
 	sender := identity{wire.Peer{Name: subject.CommonName, Role: wire.Role(subject.OrganizationalUnit[0])}, certificate.NotBefore.Unix()}
+	if sender.Role != wire.RoleOrderer && sender.Role != wire.RoleNode && sender.Role != wire.RoleProver {
+		return sender, nil, fmt.Errorf("certificate has role %s, expected orderer, node or prover", sender.Role)
+	}
 	frames := &frameReader{source: &acknowledgingReader{connection: connection, transport: t}}
 	message, err := frames.readMessage()
 	if err != nil {

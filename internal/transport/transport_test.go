@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"log/slog"
@@ -55,13 +56,14 @@ func (e *endpoint) Write(line []byte) (int, error) {
 
 type endpointOptions struct {
 	name, address   string
+	role            wire.Role
 	issuer, trusted *pki.Authority
 	chainID         block.Hash
 }
 
 func startEndpoint(t *testing.T, options endpointOptions) *endpoint {
 	t.Helper()
-	identity := mustSucceed(options.issuer.IssueIdentity(options.name, string(wire.RoleNode)))
+	identity := mustSucceed(options.issuer.IssueIdentity(options.name, string(cmp.Or(options.role, wire.RoleNode))))
 	certificate, roots := mustSucceed(tls.X509KeyPair(identity, identity)), x509.NewCertPool()
 	roots.AppendCertsFromPEM(options.trusted.EncodeCertificate())
 	if options.address == "" {
@@ -124,6 +126,7 @@ func TestForeignPeersAreRefused(t *testing.T) {
 	}{
 		"certificate required": {endpointOptions{name: "node-1", issuer: theirs, trusted: ours}, "node-2"},
 		"belongs to chain 01":  {endpointOptions{name: "node-1", issuer: ours, trusted: ours, chainID: block.Hash{1}}, "node-2"},
+		"has role monitor":     {endpointOptions{name: "node-1", role: "monitor", issuer: ours, trusted: ours}, "node-2"},
 		"not node-2":           {endpointOptions{name: "node-1", issuer: ours, trusted: ours}, "node-3"},
 	} {
 		t.Run(expected, func(t *testing.T) {
@@ -145,6 +148,24 @@ func TestForeignPeersAreRefused(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSilentConnectionIsReplaced(t *testing.T) {
+	authority := newAuthority(t)
+	sender := startEndpoint(t, endpointOptions{name: "node-1", issuer: authority, trusted: authority})
+	receiver := startEndpoint(t, endpointOptions{name: "node-2", issuer: authority, trusted: authority})
+	listener := mustSucceed(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	sender.SetAddress("node-2", listener.Addr().String())
+	sender.SendBulk("node-2", &wire.Genesis{})
+	// This connection completes its handshake and then stays open without reading, as after a power loss.
+	silent := tls.Server(mustSucceed(listener.Accept()), receiver.newTLSConfig())
+	defer silent.Close()
+	if err := silent.HandshakeContext(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	sender.SetAddress("node-2", receiver.options.AdvertiseAddress)
+	sendUntilDelivered(t, sender, receiver, &wire.Genesis{Supply: 1})
 }
 
 func FuzzReadMessage(f *testing.F) {
