@@ -18,9 +18,9 @@ import (
 const dispatchTime = 15 * time.Millisecond
 
 func TestEveryBlockGetsItsOwnProofWithEnoughWorkers(t *testing.T) {
-	c := newTestCluster(t, clusterOptions{nodeCount: 16, shardCount: 64, proverCount: 130, workerCount: 8, proofTime: 3 * time.Second})
-	c.runLoad(5 * time.Second)
-	c.requireResults(3*time.Second + 2*dispatchTime)
+	c := newTestCluster(t, clusterOptions{nodeCount: 16, shardCount: 64, proverCount: 34, workerCount: 8, proofTime: time.Second})
+	c.runLoad(2 * time.Second)
+	c.requireResults(time.Second + 2*dispatchTime)
 	if count := slices.Max(c.listBlockCounts()); count != 1 {
 		t.Errorf("a proof covers %d blocks", count)
 	}

@@ -123,7 +123,8 @@ func (d *Dispatcher) assessJobs() {
 
 // assessAttempt updates the attempt's flags and reports whether it can still give a proof.
 func (d *Dispatcher) assessAttempt(job *job, a *attempt) bool {
-	timeoutTicks := d.getReportTicks() + int(silenceTicks*min(d.poolSlowdown, maxTimeoutFactor))
+	// Only a slowdown beyond the 2 of a shared physical core suggests that reports wait for the CPU too.
+	timeoutTicks := d.getReportTicks() + int(silenceTicks*min(max(d.poolSlowdown-1, 1), maxTimeoutFactor))
 	if !a.isStarted {
 		timeoutTicks = (timeoutTicks + job.byteCount/transferBytesPerTick) * min(1+job.lossCount, maxTimeoutFactor)
 	}
