@@ -60,3 +60,16 @@ A prover reports its own speed, so every node avoids a slow one without trying i
 oversubscribed machine above, pull duplicated 1 to 4% of its jobs. A slow prover is measured again with redundant copies, because a trial
 on a real job would put its delay into the p99. Detection by timeout alone, as in the push design, gave latencies of 825 ms (killed) and 1,231 ms (ten
 times slower) in the simulated test that pull passes with a limit of 700 ms.
+
+One run on real processes at cc58c00 (8 shards, 7,500/s for 8 s, one of four provers with 8 workers faulty, no refusal or wrong answer):
+
+| Fault | Load average | Final p99, ms | Final maximum, ms | Proof p99, ms |
+| --- | --- | --- | --- | --- |
+| None | 54 | 626 | 703 | 415 |
+| Paused for 3 s | 53 | 934 | 1,200 | 577 |
+| Stopped for 90 ms of every 100 | 59 | 1,087 | 1,521 | 1,002 |
+| Killed | 72 | 3,176 | 3,482 | 1,527 |
+
+The last two miss the target of 0.5 s. Other load lengthened all proofs during them, so the run cannot separate that from the fault and must be
+repeated on a quiet machine. A run at load average 160 had a p99 of 2.2 s with no fault, and 5.0 s and 6,079 refusals with the pause. The
+silence timeout then grew in proportion to the pool's slowdown; it now grows only beyond a factor of 2.
