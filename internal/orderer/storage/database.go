@@ -52,7 +52,7 @@ func openDatabase(options Options, path string, memtableBytes uint64) (*database
 		d.onError = func(error) {}
 	}
 	pebbleOptions := &pebble.Options{
-		FS: options.FS, Logger: d, FormatMajorVersion: pebbleFormat,
+		FS: fatalFS{options.FS, d}, Logger: d, FormatMajorVersion: pebbleFormat,
 		CacheSize: cacheBytes, MemTableSize: memtableBytes, MemTableStopWritesThreshold: maxMemtables, L0StopWritesThreshold: maxLevel0Sublevels,
 		DisableAutomaticCompactions: options.DisableBackgroundWork, DisableTableStats: options.DisableBackgroundWork,
 		// Damage also reaches the reader or BackgroundError as an error. The default listener would exit.
