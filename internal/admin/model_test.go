@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/follower"
 	"github.com/pollard-pay/pollard/internal/ordering"
 	"github.com/pollard-pay/pollard/internal/placement"
 	"github.com/pollard-pay/pollard/internal/wire"
@@ -126,6 +127,8 @@ func (m *model) checkCopies() {
 		}
 	}
 }
+
+func (m *model) GetOrdererStatuses(done func([]follower.OrdererStatus)) { done(nil) }
 
 func (m *model) View() *ordering.View { return m.view }
 

@@ -11,7 +11,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/follower"
 	"github.com/pollard-pay/pollard/internal/ordering"
+	"github.com/pollard-pay/pollard/internal/rpc"
 	"github.com/pollard-pay/pollard/internal/wire"
 )
 
@@ -30,6 +32,9 @@ func (s *Service) RegisterProcess(ctx context.Context, request *pollardv1.Regist
 		}
 		switch wire.Role(request.GetRole()) {
 		case wire.RoleOrderer:
+			if err := s.checkOldOrdererStopped(ctx, config, request); err != nil {
+				return err
+			}
 			return putMember(&config.Orderers, request, &wire.OrdererConfig{Name: name, Zone: zone, Address: address})
 		case wire.RoleNode:
 			if endpoint, err := url.Parse(request.GetEndpoint()); err != nil || endpoint.Host == "" {
@@ -45,6 +50,19 @@ func (s *Service) RegisterProcess(ctx context.Context, request *pollardv1.Regist
 		}
 		return connect.Errorf(connect.CodeInvalidArgument, `role %q is unknown, expected "orderer", "node" or "prover"`, request.GetRole())
 	})
+}
+
+// checkOldOrdererStopped refuses a replacement while the old orderer answers, since both would vote under one name.
+func (s *Service) checkOldOrdererStopped(ctx context.Context, config *wire.Config, request *pollardv1.RegisterProcessRequest) error {
+	old, _ := findMember(config.GetOrderers(), "orderer", request.GetName()) // The caller reports an unknown name.
+	if old == nil || old.GetAddress() == request.GetAddress() {
+		return nil
+	}
+	statuses, err := rpc.AwaitValue(ctx, s.chain.GetOrdererStatuses)
+	if slices.ContainsFunc(statuses, func(status follower.OrdererStatus) bool { return status.Name == old.GetName() && status.Reachable }) {
+		return connect.Errorf(connect.CodeFailedPrecondition, "%s still answers at %s: stop it first", old.GetName(), old.GetAddress())
+	}
+	return err
 }
 
 type member interface {

@@ -16,6 +16,7 @@ import (
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
 	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/follower"
 	"github.com/pollard-pay/pollard/internal/ordering"
 	"github.com/pollard-pay/pollard/internal/rpc"
 	"github.com/pollard-pay/pollard/internal/wire"
@@ -34,6 +35,7 @@ type Chain interface {
 	View() *ordering.View
 	ReadIndex(done func(block.Height, error))
 	Propose(command *wire.Command, done func(error))
+	GetOrdererStatuses(done func([]follower.OrdererStatus))
 }
 
 // Service implements pollard.v1.AdminService. The gateway authorizes its calls.

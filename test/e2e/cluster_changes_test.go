@@ -103,6 +103,8 @@ func TestChangeOrderersAndProversUnderLoad(t *testing.T) {
 	c := harness.Start(t, harness.Options{Provers: 1, Shards: 4})
 	load := startDropFreeLoad(t, c)
 
+	harness.RunCommand(t, "issue", "orderer-2", "--replace", "--cluster-dir", c.Directory).RequireSuccess(t)
+	c.RunCommand(t, "cluster", "replace", "orderer-2", "--config", c.LoadDirectory(t).FindProcess("orderer-2").Directory).RequireFailure(t, "still answers")
 	c.RunCommand(t, "cluster", "replace", "orderer-2", "--config", c.AddProcess(t, wire.RoleOrderer, "orderer-2").Directory).RequireSuccess(t)
 	load.waitForStatus(t, "orderer-2 to vote", func(status *pollardv1.GetStatusResponse) bool {
 		return len(status.GetProblems()) == 0 && status.GetOrderers()[1].GetRole() != "recovering"

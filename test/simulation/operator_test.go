@@ -13,6 +13,7 @@ import (
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/admin"
 	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/follower"
 	"github.com/pollard-pay/pollard/internal/node"
 	"github.com/pollard-pay/pollard/internal/ordering"
 	"github.com/pollard-pay/pollard/internal/simulator"
@@ -148,6 +149,9 @@ func (b adminBackend) awaitCall(start func(markDone func())) {
 		}
 	}
 }
+
+// GetOrdererStatuses is not needed, because a simulated orderer keeps its address.
+func (b adminBackend) GetOrdererStatuses(done func([]follower.OrdererStatus)) { done(nil) }
 
 func (b adminBackend) View() *ordering.View { return b.node.Follower().View() }
 
