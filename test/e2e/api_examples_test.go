@@ -12,6 +12,7 @@ import (
 
 // TestAPIExamples runs the curl examples of docs/api.md in order.
 func TestAPIExamples(t *testing.T) {
+	t.Parallel()
 	c := harness.Start(t, harness.Options{Shards: 4})
 	page, err := os.ReadFile("../../docs/api.md")
 	harness.RequireNoError(t, err)

@@ -93,6 +93,7 @@ func (l *backedUpLedger) restoreAndContinue(t *testing.T, location string) {
 }
 
 func TestRestoreFromDirectoryWithImportedGenesis(t *testing.T) {
+	t.Parallel()
 	genesisFile, location := filepath.Join(t.TempDir(), "accounts.csv"), t.TempDir()
 	harness.RequireNoError(t, os.WriteFile(genesisFile, []byte("reference,shard,balance\na,1,900\nb,0,800\nc,1,700\nd,0,600\ne,1,0\n"), 0o600))
 	harness.RunCommand(t, "restore", "--from", location, "--data-dir", t.TempDir()).RequireFailure(t, "holds no backup")
@@ -106,6 +107,7 @@ func TestRestoreFromDirectoryWithImportedGenesis(t *testing.T) {
 
 // TestRestoreToTopologyWithCreditsInFlight restores the first block alone, whose credits no shard has consumed.
 func TestRestoreToTopologyWithCreditsInFlight(t *testing.T) {
+	t.Parallel()
 	l := &backedUpLedger{Cluster: harness.Start(t, harness.Options{Shards: 2, Accounts: 10, InitialBalance: 1000})}
 	location, directory := t.TempDir(), filepath.Join(t.TempDir(), "restored")
 	_, err := l.NewClient(t).Transfer(t.Context(), client.Transfer{From: 7, To: 8, Amount: 250})
@@ -131,6 +133,7 @@ func TestRestoreToTopologyWithCreditsInFlight(t *testing.T) {
 }
 
 func TestArchiveFreesNodesAndKeepsIDs(t *testing.T) {
+	t.Parallel()
 	l, location := &backedUpLedger{Cluster: harness.Start(t, harness.Options{Shards: 2, Accounts: 10, InitialBalance: 1000})}, t.TempDir()
 	l.makePayments(t)
 	archived := slices.Clone(l.transfers)

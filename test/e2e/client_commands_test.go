@@ -94,6 +94,7 @@ func TestBenchOnEachInterfaceAndTrace(t *testing.T) {
 }
 
 func TestStatusCommandNamesStuckShard(t *testing.T) {
+	t.Parallel()
 	cluster := harness.Start(t, harness.Options{Shards: 2})
 	cluster.GetProcess("node-2").Kill(t)
 	cluster.GetProcess("node-3").Kill(t)

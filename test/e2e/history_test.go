@@ -111,6 +111,7 @@ func TestExportAndAuditUnderLoad(t *testing.T) {
 
 // An export reads a shard in windows of 2^20 accounts.
 func TestExportSpansWindowsAndResumes(t *testing.T) {
+	t.Parallel()
 	const accountCount = 2<<20 + 1
 	ledger := harness.Start(t, harness.Options{Shards: 2, Accounts: accountCount}).NewClient(t)
 	var lastID uint64
@@ -193,6 +194,7 @@ func TestWatchCommandFiltersAndResumes(t *testing.T) {
 }
 
 func TestFeedHasNoGapOrRepeatAcrossNodeFailures(t *testing.T) {
+	t.Parallel()
 	cluster := harness.Start(t, harness.Options{Shards: 4})
 	ledger, accounts := cluster.NewClient(t), cluster.AllocateAccounts(18)
 	last := client.Transfer{ID: client.NewID(), From: accounts[16], To: accounts[17], Amount: 1}
