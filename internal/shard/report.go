@@ -48,6 +48,8 @@ func (r *Replica) describeProblem() string {
 		return "no majority of the shard's replicas is reachable"
 	case r.condition.DiskLow:
 		return "the disk is nearly full"
+	case r.leader != nil && r.leader.builder == nil && r.countMissingBlocks() > 0 && r.ticks-r.election.epochTick > waitTicks:
+		return fmt.Sprintf("no reachable replica has supplied the body of ordered block %d", r.tip.Header.Number+1)
 	case r.leader != nil:
 		return r.leader.describeBacklog()
 	}
