@@ -21,7 +21,7 @@ func (s *State) ProveAccount(id block.AccountID) ([]byte, error) {
 	s.accounts.ReadLeaves(leaf, indexes)
 	privateHash := s.hashPrivateFields(merkle.NewTree(&s.holds, 1).Root())
 	path := slices.Concat(s.dimensions.appendEncoding([]byte{formatVersion}), privateHash[:], leaf[:accountBytes+saltBytes])
-	return codec.AppendString(path, merkle.NewTree(&s.accounts, 1).Update(indexes, nil)), nil
+	return codec.AppendString(path, merkle.NewTree(&s.accounts, buildWorkerCount).Update(indexes, nil)), nil
 }
 
 // VerifyAccount returns the account that a result of ProveAccount shows under root.

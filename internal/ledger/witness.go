@@ -16,7 +16,7 @@ const (
 	// MaxWitnessBytes bounds a witness: a full block of captures accesses 3 * block.MaxWeight leaves,
 	// each with at most 18 siblings of its own in the largest trees.
 	MaxWitnessBytes = 16 << 20
-	// buildWorkerCount limits the goroutines that hash the state of a new Builder.
+	// buildWorkerCount limits the goroutines that hash a whole state while a request waits.
 	buildWorkerCount = 8
 )
 
