@@ -98,3 +98,32 @@ IDs cost the leader's store 20 to 24% more, and the other replicas nothing.
 and decoding 0.25 (both run twice, see [snapshots](block-log-and-snapshots.md)), flushes 0.52, merges 0.41, the log
 0.21, ID entries 0.13 and memtable inserts 0.12. Small blocks add their fsync. Next to try: prefetch a few dozen
 operations ahead instead of a whole block, decode into reused slices, and skip merges of runs with disjoint keys.
+
+## Random IDs with a cold page cache
+
+`BenchmarkColdReplica` with `-cpu 4` and blocks of 4,000 transfers, at a load average of 50 to 100. It closes the
+store, evicts its files with `posix_fadvise`, reopens it, and stores one block and then 400,000 transfers. The disk is
+virtual, with 8 MiB of readahead, and its host may cache it. The second column has three runs, the others one.
+
+| Accounts, stored transfers | 625,000, 1 million | 625,000, 16 million | 6,250,000, 1 million | 6,250,000, 16 million |
+| --- | --- | --- | --- | --- |
+| `Open`, cached, ms | 142 | 86–209 | 472 | 187 |
+| `Open`, cold, ms | 175 | 67–266 | 378 | 195 |
+| Heap after `Open`, MiB | 11 | 12–17 | 101 | 97 |
+| First block's duplicate check, cached, ms | 3 | 4–18 | 2 | 6 |
+| First block's duplicate check, cold, ms | 47 | 276–346 | 31 | 344 |
+| Read from the device for that block, MiB | 33 | 284–329 | 30 | 320 |
+| Later checks, cached, µs per transfer | 0.45 | 1.03–1.42 | 0.27 | 1.03 |
+| Later checks, cold, µs | 0.44 | 1.14–1.52 | 0.42 | 1.14 |
+| Write CPU, cached, µs | 1.57 | 1.39, 2.48, 8.35 | 1.15 | 1.58 |
+| Write CPU, cold, µs | 1.48 | 1.51, 2.37, 10.45 | 1.27 | 8.76 |
+| Write CPU over the whole history, µs | 1.54 | 2.07–2.09 | 1.44 | 2.28 |
+
+`Open` and the heap do not grow with the history. A cold cache costs one stall of the leader's loop, in which the
+first block loads every filter, and readahead about five times as much again. That stall does grow with the history.
+Filters that do not fit in memory at all were not measured.
+
+The first runs suggested that cold writes cost 9 to 10 µs. That was wrong: near 16.5 million transfers the whole ID
+index merges into one run of 21.7 million entries, and the cold phase ran second. With the order reversed, that merge
+and its 8.35 µs fell into the cached phase. Four such runs exceed `maxRunEntries`, so they are never merged: with
+random IDs, each further 17 million transfers of a shard add one filter probe to every duplicate check.

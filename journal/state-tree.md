@@ -1,5 +1,7 @@
 # The state tree: leaf size and hashing
 
+The figures here precede [salted leaves](evidence-privacy.md), which added two levels below the four accounts of a leaf.
+
 ## Problem
 
 A block's state root is computed three times: the new root by the leader, and the old and new roots by the
