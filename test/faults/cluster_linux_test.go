@@ -67,12 +67,7 @@ func startCluster(t *testing.T, s scenario) *testCluster {
 	defer cancel()
 	c.workload, err = history.Start(ctx, config, 1)
 	harness.RequireNoError(t, err)
-	t.Cleanup(func() {
-		c.workload.Stop()
-		if t.Failed() {
-			harness.RequireNoError(t, os.CopyFS(t.ArtifactDir(), os.DirFS(filepath.Join(directory, "logs"))))
-		}
-	})
+	t.Cleanup(c.checkHistory)
 	return c
 }
 
@@ -99,21 +94,27 @@ func (c *testCluster) healCluster() {
 	c.WaitUntilReady(c.t)
 }
 
-func (c *testCluster) checkHistory() {
-	ctx, cancel := context.WithTimeout(c.t.Context(), harness.Timeout)
+func (c *testCluster) finishWorkload() {
+	ctx, cancel := context.WithTimeout(c.t.Context(), *waitTimeout)
 	defer cancel()
-	record, err := c.workload.Finish(ctx)
-	if err != nil {
-		c.t.Error("the cluster did not settle:", err)
-	}
-	verdict := history.Check(record)
-	c.t.Log(verdict)
-	if len(verdict.Violations) > 0 || err != nil {
-		harness.RequireNoError(c.t, record.Save(filepath.Join(c.t.ArtifactDir(), "history.json.gz")))
-		c.t.FailNow()
-	}
+	_, err := c.workload.Finish(ctx)
+	harness.RequireNoError(c.t, err)
 	c.RunCommand(c.t, "audit").RequireSuccess(c.t)
 	c.requireNoUnexpectedExit()
+}
+
+// checkHistory ends every scenario, also one that has already failed.
+func (c *testCluster) checkHistory() {
+	record := c.workload.Stop()
+	verdict := history.Check(record)
+	c.t.Log(verdict)
+	if len(verdict.Violations) > 0 {
+		c.t.Fail()
+	}
+	if c.t.Failed() {
+		harness.RequireNoError(c.t, record.Save(filepath.Join(c.t.ArtifactDir(), "history.json.gz")))
+		harness.RequireNoError(c.t, os.CopyFS(c.t.ArtifactDir(), os.DirFS(filepath.Join(c.Directory, "logs"))))
+	}
 }
 
 // listNames returns the processes whose name starts with prefix, without the excluded ones.
@@ -137,9 +138,14 @@ func (c *testCluster) requireNoUnexpectedExit() {
 
 func (c *testCluster) waitUntil(check func() error) {
 	c.t.Helper()
+	deadline := time.Now().Add(*waitTimeout)
 	harness.WaitUntil(c.t, func() error {
 		c.requireNoUnexpectedExit()
-		return check()
+		err := check()
+		if err != nil && time.Now().After(deadline) {
+			c.t.Fatalf("timeout after %s: %v\n%s", *waitTimeout, err, c.RunCommand(c.t, "status").Stdout)
+		}
+		return err
 	})
 }
 

@@ -31,12 +31,11 @@ func prepareEmptyDisk(c *testCluster, name string) func() {
 	return func() { c.GetProcess(name).EraseData(c.t) }
 }
 
-// prepareCorruptDisk flips one bit in the middle of each file but owner.json. With that file changed the
-// directory could belong to another process, so the process refuses to start.
+// prepareCorruptDisk flips one bit in the middle of each file.
 func prepareCorruptDisk(c *testCluster, name string) func() {
 	return func() {
 		harness.RequireNoError(c.t, filepath.WalkDir(c.GetProcess(name).DataDirectory, func(path string, entry fs.DirEntry, err error) error {
-			if err != nil || entry.IsDir() || entry.Name() == "owner.json" {
+			if err != nil || entry.IsDir() {
 				return err
 			}
 			content, err := os.ReadFile(path)

@@ -1,8 +1,12 @@
 package faults
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
+
+	api "github.com/pollard-pay/pollard/api/pollard/v1"
 )
 
 // isolateLeaders leaves the ordering leader and a shard leader connected to each other and to clients.
@@ -71,6 +75,17 @@ func delayAndCloseConnections(c *testCluster) {
 	}
 }
 
+// delayChainToNode repeatedly leaves node-1 behind the other nodes, for less than it takes to replace a leader.
+func delayChainToNode(c *testCluster) {
+	const repeatCount, lagDuration, recoveryDuration = 20, 400 * time.Millisecond, 100 * time.Millisecond
+	for range repeatCount {
+		c.blockOneWay(c.listNames("orderer"), []string{"node-1"})
+		time.Sleep(lagDuration)
+		c.healLinks()
+		time.Sleep(recoveryDuration)
+	}
+}
+
 // loseReplies delivers requests and discards the responses: first of the API, then of node-1 to forwards.
 func loseReplies(c *testCluster) {
 	const repeatCount, lossDuration = 3, 300 * time.Millisecond
@@ -81,5 +96,31 @@ func loseReplies(c *testCluster) {
 			c.closeConnections(func(dial link) bool { return c.isBlocked[dial] || c.isBlocked[link{dial.receiver, dial.sender}] })
 			c.healCluster()
 		}
+	}
+}
+
+// delayDeposedLeader delivers a shard leader's proven headers only after its successor has reported their
+// transfers dropped. The provers are paused meanwhile, so those headers still extend the shard's tip.
+func delayDeposedLeader(c *testCluster) {
+	// proposalDuration lets the leader propose some headers before it notices the fault.
+	const proposalDuration = 800 * time.Millisecond
+	for shard := range zoneCount {
+		before := c.getStatus("node-1").Shards[shard]
+		observer := (slices.Index(c.listNames("node"), before.Leader) + 1) % zoneCount
+		c.blockOneWay([]string{before.Leader}, c.listNames("orderer"))
+		time.Sleep(proposalDuration)
+		c.pauseProcesses(append(c.listNames("prover"), before.Leader)...)
+		c.waitUntil(func() error {
+			routing, err := c.workload.GetClient(observer).GetRouting(c.t.Context(), &api.GetRoutingRequest{})
+			if err == nil && routing.Shards[shard].Epoch <= before.Epoch {
+				err = fmt.Errorf("shard %d is still in epoch %d", shard, before.Epoch)
+			}
+			return err
+		})
+		c.workload.LookUpPending(c.t.Context(), observer)
+		c.healLinks()
+		time.Sleep(proposalDuration)
+		c.workload.LookUpPending(c.t.Context(), observer)
+		c.healCluster()
 	}
 }

@@ -12,7 +12,8 @@ import (
 const coresPerCluster = 3
 
 var (
-	runsAll = flag.Bool("all", false, "run all scenarios and the planted bugs, instead of the quick scenarios")
+	runsAll     = flag.Bool("all", false, "run all scenarios and the planted bugs, instead of the quick scenarios")
+	waitTimeout = flag.Duration("wait-timeout", harness.Timeout, "the time after which a scenario reports a stall; the default is also the maximum")
 
 	clusterSemaphore = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerCluster))
 )
@@ -42,6 +43,8 @@ var scenarios = []scenario{
 	{name: "PartitionOrdererPartially", injectFaults: partitionOrdererPartially},
 	{name: "PartitionNodePartially", injectFaults: partitionNodePartially},
 	{name: "DelayAndCloseConnections", injectFaults: delayAndCloseConnections},
+	{name: "DelayDeposedLeader", injectFaults: delayDeposedLeader},
+	{name: "DelayChainToNode", injectFaults: delayChainToNode},
 	{name: "LoseReplies", injectFaults: loseReplies},
 
 	{name: "OldDisks", injectFaults: failLeaderDisks(prepareOldDisk)},
@@ -72,7 +75,7 @@ func TestScenarios(t *testing.T) {
 			c.waitForProgress()
 			s.injectFaults(c)
 			c.healCluster()
-			c.checkHistory()
+			c.finishWorkload()
 		})
 	}
 }

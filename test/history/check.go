@@ -28,6 +28,7 @@ const (
 	RuleExecution       Rule = "execution"       // Each success and each rejection follows from the model's state.
 	RuleBatchOrder      Rule = "batch-order"     // One payer's operations in a batch run in request order.
 	RuleProtocol        Rule = "protocol"        // A response has the elements of its request.
+	RuleCompletion      Rule = "completion"      // The cluster heals and settles every operation.
 	RuleAccountCreation Rule = "account-creation"
 	RuleStatement       Rule = "statement"
 	RuleFeed            Rule = "feed"
@@ -83,7 +84,7 @@ type checker struct {
 	model        *model
 }
 
-// Check verifies a complete record.
+// Check verifies a record against every rule.
 func Check(record *Record) *Verdict {
 	c := &checker{
 		Verdict:     &Verdict{Violations: map[Rule][]string{}, Counts: map[string]map[string]int{}},
@@ -95,12 +96,13 @@ func Check(record *Record) *Verdict {
 	}
 	c.indexCalls()
 	c.indexSubmissions()
-	c.checkBlocks()
-	c.checkFeed()
-	if len(c.events) == 0 || c.events[len(c.events)-1].Height < record.ClosingHeight {
-		c.reportViolation(RuleFeed, "the record is incomplete: its reference feed does not reach the closing transfer")
+	c.checkContradictions()
+	if !record.IsComplete {
+		c.reportViolation(RuleCompletion, "the record is incomplete, so receipts were compared only with each other")
 		return c.Verdict
 	}
+	c.checkBlocks()
+	c.checkFeed()
 	c.replayEvents()
 	c.checkSubmissions()
 	c.checkLookups()

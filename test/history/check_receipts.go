@@ -11,6 +11,34 @@ import (
 
 var temporaryRefusals = []string{"overloaded", "inbox_full", "disk_full", "unavailable", "rate_limited"}
 
+// checkContradictions needs no reference history, so it also finds wrong answers of a cluster that never heals.
+func (c *checker) checkContradictions() {
+	receipts := map[operationKey][]*api.Receipt{}
+	for key, submissions := range c.submissions {
+		for _, s := range submissions {
+			receipts[key] = append(receipts[key], s.receipts...)
+		}
+	}
+	for _, response := range selectResponses[*api.GetTransfersResponse](c.record) {
+		for _, receipt := range response.Receipts {
+			receipts[getKey(receipt)] = append(receipts[getKey(receipt)], receipt)
+		}
+	}
+	for _, list := range receipts {
+		index := slices.IndexFunc(list, func(receipt *api.Receipt) bool { return isOrdered(receipt.Status) })
+		if index < 0 {
+			continue
+		}
+		for _, receipt := range list {
+			if outcome := list[index]; isOrdered(receipt.Status) && (receipt.Status != outcome.Status || receipt.Height != outcome.Height) {
+				c.reportViolation(RuleFinality, "receipt {%v} contradicts {%v}", receipt, outcome)
+			} else if receipt.Status == api.Status_STATUS_DROPPED && outcome.Epoch <= receipt.Epoch {
+				c.reportViolation(RuleAcceptance, "receipt {%v} contradicts {%v}", receipt, outcome)
+			}
+		}
+	}
+}
+
 func (c *checker) checkSubmissions() {
 	for _, batch := range c.batches {
 		previousEvents := map[uint64]*api.TransferEvent{}

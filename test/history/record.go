@@ -32,6 +32,8 @@ type Record struct {
 	OpeningHeight uint64
 	// ClosingHeight is the height of a transfer that was sent after all other submissions had ended.
 	ClosingHeight uint64
+	// IsComplete is set once Workload.Finish has read the reference history.
+	IsComplete bool
 	// Calls is ordered by End.
 	Calls []*Call
 }

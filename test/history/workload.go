@@ -48,9 +48,9 @@ type Workload struct {
 
 	mutex sync.Mutex
 	// height is the greatest height in any response.
-	height                uint64
-	sent, payments, holds []*api.Transfer
-	creations             []*api.NewAccount
+	height                                  uint64
+	sent, pending, dropped, payments, holds []*api.Transfer
+	creations                               []*api.NewAccount
 	// epochs has every submitted key, with the epoch of its newest pending receipt or 0.
 	epochs map[operationKey]uint64
 	// progress has, by shard, the greatest start time of a new operation that is known to be ordered.
@@ -160,11 +160,12 @@ func (w *Workload) startClients(samplesSupply bool) {
 	}
 }
 
-// Stop cancels the open calls and waits for the clients. It may be called repeatedly.
-func (w *Workload) Stop() {
+// Stop cancels the open calls, waits for the clients and returns the record. It may be called repeatedly.
+func (w *Workload) Stop() *Record {
 	w.cancel()
 	w.clients.Wait()
 	w.httpClient.CloseIdleConnections()
+	return w.record
 }
 
 // ListStalledShards returns the workload's shards on which no operation that was first sent after since is

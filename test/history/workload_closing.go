@@ -8,7 +8,7 @@ import (
 	api "github.com/pollard-pay/pollard/api/pollard/v1"
 )
 
-const closingPageSize = 1000
+const pageSize = 1000
 
 // Finish stops the clients, waits until the cluster has settled every operation, and reads the reference
 // history. An error means that the cluster did not heal before ctx ended; the record is then incomplete.
@@ -31,6 +31,7 @@ func (w *Workload) Finish(ctx context.Context) (*Record, error) {
 			return w.record, fmt.Errorf("%s: %w", step.name, err)
 		}
 	}
+	w.record.IsComplete = true
 	return w.record, nil
 }
 
@@ -41,7 +42,7 @@ func (w *Workload) settleOperations(ctx context.Context) error {
 	}
 	return w.retryOnAnyNode(ctx, func(node int) error {
 		for len(unsettled) > 0 {
-			page := unsettled[:min(len(unsettled), closingPageSize)]
+			page := unsettled[:min(len(unsettled), pageSize)]
 			receipts, err := w.lookUpTransfers(ctx, node, page)
 			if err != nil {
 				return err
@@ -58,7 +59,7 @@ func (w *Workload) settleOperations(ctx context.Context) error {
 }
 
 func (w *Workload) settleCreations(ctx context.Context) error {
-	for page := range slices.Chunk(w.creations, closingPageSize) {
+	for page := range slices.Chunk(w.creations, pageSize) {
 		if err := w.retryOnAnyNode(ctx, func(node int) error {
 			_, err := w.createAllAccounts(ctx, node, &api.CreateAccountsRequest{Accounts: page})
 			return err
@@ -91,7 +92,7 @@ func (w *Workload) readReferenceBlocks(ctx context.Context) error {
 	nextHeight := w.record.OpeningHeight
 	return w.retryOnAnyNode(ctx, func(node int) error {
 		for nextHeight <= w.record.ClosingHeight {
-			request := &api.ListBlocksRequest{FromHeight: nextHeight, Limit: closingPageSize}
+			request := &api.ListBlocksRequest{FromHeight: nextHeight, Limit: pageSize}
 			call := w.beginCall(node, request)
 			call.IsReference = true
 			response, err := w.nodes[node].ListBlocks(ctx, request)

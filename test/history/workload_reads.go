@@ -56,13 +56,22 @@ func (w *Workload) getAccounts(ctx context.Context, node int, request *api.GetAc
 func (w *Workload) lookUpRecent(ctx context.Context, node int) {
 	var transfers []*api.Transfer
 	for range 1 + rand.IntN(maxBatchSize) {
-		if transfer := drawRecent(w, &w.sent); transfer != nil {
+		if transfer := w.drawKnownTransfer(); transfer != nil {
 			transfers = append(transfers, transfer)
 		}
 	}
 	if len(transfers) > 0 {
 		_, _ = w.lookUpTransfers(ctx, node, transfers)
 	}
+}
+
+// LookUpPending records a lookup of the newest operations that have had a pending receipt. A test calls it
+// in a window that is too short for the random lookups.
+func (w *Workload) LookUpPending(ctx context.Context, node int) {
+	w.mutex.Lock()
+	transfers := w.pending[max(0, len(w.pending)-pageSize):]
+	w.mutex.Unlock()
+	_, _ = w.lookUpTransfers(ctx, node, transfers)
 }
 
 // lookUpTransfers passes the epoch of each transfer's newest pending receipt.

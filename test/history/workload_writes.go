@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -58,7 +59,7 @@ func newExpiry(delay time.Duration) *timestamppb.Timestamp {
 // drawBatch returns new operations, resends and conflicts.
 func (w *Workload) drawBatch() (batch []*api.Transfer) {
 	for range 1 + rand.IntN(maxBatchSize) {
-		transfer := drawRecent(w, &w.sent)
+		transfer := w.drawKnownTransfer()
 		switch percentile := rand.IntN(100); {
 		case transfer == nil || percentile < 75:
 			transfer = w.registerTransfer(w.drawTransfer())
@@ -73,6 +74,11 @@ func (w *Workload) drawBatch() (batch []*api.Transfer) {
 		batch = append(batch, transfer)
 	}
 	return batch
+}
+
+// drawKnownTransfer returns an operation that was recently sent, executed or dropped, or nil.
+func (w *Workload) drawKnownTransfer() *api.Transfer {
+	return cmp.Or(drawRecent(w, drawElement([]*[]*api.Transfer{&w.sent, &w.pending, &w.dropped})), drawRecent(w, &w.sent))
 }
 
 func (w *Workload) drawPayee(payer uint64) uint64 {
@@ -134,8 +140,14 @@ func (w *Workload) observeReceipts(transfers []*api.Transfer, receipts []*api.Re
 			receipt = receipts[index]
 		}
 		epoch := w.epochs[key]
-		if isPending(receipt.Status) {
-			epoch = max(epoch, receipt.Epoch)
+		// A freeze is known by its key only, so it cannot be resent.
+		_, isOpen := w.createdAt[key]
+		if isPending(receipt.Status) && receipt.Epoch > epoch {
+			if epoch = receipt.Epoch; isOpen {
+				w.pending = append(w.pending, transfer)
+			}
+		} else if receipt.Status == api.Status_STATUS_DROPPED && isOpen {
+			w.dropped = append(w.dropped, transfer)
 		}
 		w.epochs[key] = epoch
 		if isOrdered(receipt.Status) {

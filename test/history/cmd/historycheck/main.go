@@ -27,15 +27,19 @@ var (
 func main() {
 	flag.Parse()
 	record, err := obtainRecord()
+	exitCode := 0
+	if record != nil {
+		verdict := history.Check(record)
+		fmt.Print(verdict)
+		if len(verdict.Violations) > 0 {
+			exitCode = 1
+		}
+	}
 	if err != nil {
 		fmt.Println("INCOMPLETE:", err)
-		os.Exit(2)
+		exitCode = 2
 	}
-	verdict := history.Check(record)
-	fmt.Print(verdict)
-	if len(verdict.Violations) > 0 {
-		os.Exit(1)
-	}
+	os.Exit(exitCode)
 }
 
 func obtainRecord() (*history.Record, error) {
