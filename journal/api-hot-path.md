@@ -74,7 +74,7 @@ for another scheduler in `x/net/http2` is deprecated.
 measured on an idle machine.
 
 The remaining cost is the HTTP/2 server itself. The next step would be grpc-go's transport, which means a second server stack; it was not measured. The SDK
-avoids the cost by merging single transfers into batches on one stream.
+avoids the cost by merging single transfers into batches on one stream. single-transfer-calls.md continues from here.
 
 ## The stream's responses
 
