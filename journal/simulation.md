@@ -54,6 +54,27 @@ kept in `scenarios_test.go`.
 One finding is left as it is. Pebble panics if a directory sync or the rotation of its log fails, so an
 orderer then stops with a stack trace instead of a one-line message; nothing is lost.
 
+## The long run
+
+`scripts/simulate 10000 1 10` on the product of commit ae52db8 took 15 min 40 s on a shared, overloaded 32-core
+machine, and 0.72 s of CPU per seed. 9,969 seeds passed. One failed on an entry that no node had exposed (below),
+and Pebble's panic ended three batches of 10. Those 31 seeds pass on the same product with the corrected test.
+
+| Path | Seeds that reached it, of 9,970 |
+| --- | --- |
+| An operation is reported dropped | 5,717 |
+| A torn write at the end of a block log | 5,422 |
+| A replica installs a checkpoint | 3,866 |
+| A replica is removed from a node | 2,868 |
+| An orderer installs a snapshot | 2,710 |
+| An orderer discards damaged or superseded data | 1,111 |
+| A replica finds its store damaged | 832 |
+| Orderers refuse a proof and the blocks are proven again | 571 |
+| A checkpoint transfer times out | 22 |
+| A transfer is refused because an inbox is full | 1 |
+
+The last is too rare to count as tested here.
+
 ## Can the checks fail?
 
 Each bug was planted alone, as a one-line change, and seeds 1 to 100 were run in order.
