@@ -81,6 +81,7 @@ func New(options Options) (*Node, error) {
 	n.dispatcher = prover.NewDispatcher(prover.DispatcherOptions{
 		Name: options.Name, Loop: options.Runtime.NewLoop("dispatcher"), Network: options.Network,
 		Logger: options.Logger, Metrics: options.Metrics,
+		OnNextInQueue: func(id block.ShardID) { n.hosts[id].postToReplica((*shard.Replica).SealOpenBlock) },
 		OnResult: func(result prover.Result) {
 			n.hosts[result.Shard].postToReplica(func(replica *shard.Replica) { replica.HandleProof(result) })
 		},

@@ -25,6 +25,10 @@ func (d *Dispatcher) assignRun(prover *remoteProver, blocks run) {
 	job := d.addJob(blocks)
 	d.sendAttempt(job, prover, "first")
 	d.probeSlowProver(job)
+	for _, queued := range blocks {
+		queued.isAssigned.Store(true)
+	}
+	d.announceNextRun()
 }
 
 // probeSlowProver gives a redundant copy of job to a slow prover that is idle. That renews its measured

@@ -27,8 +27,11 @@ type DispatcherOptions struct {
 	// OnResult runs on Loop. Every block that is enqueued and not cancelled is in exactly one result. A
 	// shard's results may come in any order.
 	OnResult func(Result)
-	Logger   *slog.Logger
-	Metrics  prometheus.Registerer
+	// OnNextInQueue, if set, runs on Loop when provers are short and the shard's newest blocks will get the
+	// node's next worker. A block that is sealed now joins their proof instead of waiting for another turn.
+	OnNextInQueue func(block.ShardID)
+	Logger        *slog.Logger
+	Metrics       prometheus.Registerer
 }
 
 // Result is the verified proof of consecutive blocks, or their refusal.
@@ -72,6 +75,8 @@ type Dispatcher struct {
 	jobs      []*job
 	lastJobID uint64
 	ticks     int
+	// announcedBlock starts the run for which OnNextInQueue was last called.
+	announcedBlock *queuedBlock
 	// updateCount counts the demand corrections of this tick.
 	updateCount int
 }
@@ -112,13 +117,15 @@ func (d *Dispatcher) SetConfig(config *wire.Config) {
 	})
 }
 
-// Enqueue requests a proof of sealed. A shard's blocks must be enqueued in order.
-func (d *Dispatcher) Enqueue(sealed *ledger.SealedBlock) {
+// Enqueue requests a proof of sealed. A shard's blocks must be enqueued in order. Until isAssigned is set,
+// the shard's next block can still join the same proof.
+func (d *Dispatcher) Enqueue(sealed *ledger.SealedBlock) (isAssigned *atomic.Bool) {
 	queued := &queuedBlock{
-		header: sealed.Header, hash: sealed.Header.Hash(), sealTime: d.options.Loop.Now(),
+		header: sealed.Header, hash: sealed.Header.Hash(), sealTime: d.options.Loop.Now(), isAssigned: new(atomic.Bool),
 		encoded: &wire.ProofJobBlock{Header: sealed.Header.AppendEncoding(nil), Body: sealed.EncodedBody, Witness: sealed.Witness},
 	}
 	d.postChange(func() { d.blocks = append(d.blocks, queued) })
+	return queued.isAssigned
 }
 
 // CancelShard forgets the shard's enqueued blocks and stops their jobs.

@@ -37,6 +37,8 @@ const (
 	// slowRatio is how many times slower than the pool's median a prover must be to be avoided. Cores
 	// that share execution units differ by up to 2.
 	slowRatio = 3
+	// shortageWait is the wait for a worker from which provers count as short.
+	shortageWait = 100 * time.Millisecond
 	// maxAttempts limits the provers that work on one job at a time.
 	maxAttempts = 3
 	// refusalQuorum is the number of distinct provers whose refusals are final.

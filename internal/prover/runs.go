@@ -2,6 +2,8 @@ package prover
 
 import (
 	"cmp"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/block"
@@ -15,7 +17,8 @@ type queuedBlock struct {
 	encoded  *wire.ProofJobBlock
 	sealTime time.Time
 	// job is nil while the block waits for its first worker.
-	job *job
+	job        *job
+	isAssigned *atomic.Bool
 }
 
 // run is consecutive blocks of one shard and epoch that fit one proof. All have the same job, or none.
@@ -56,4 +59,19 @@ func (d *Dispatcher) canExtend(blocks run, next *queuedBlock) bool {
 
 func (d *Dispatcher) getMaxRunBlocks() int {
 	return cmp.Or(int(d.config.GetMaxBlocksPerProof()), block.MaxRunBlocks)
+}
+
+// announceNextRun calls OnNextInQueue once for the oldest waiting run, unless that run is new or full.
+func (d *Dispatcher) announceNextRun() {
+	runs := d.listWaitingRuns()
+	if len(runs) == 0 || d.options.OnNextInQueue == nil {
+		return
+	}
+	first := runs[0][0]
+	isFull := len(runs[0]) == d.getMaxRunBlocks() ||
+		slices.ContainsFunc(runs[1:], func(later run) bool { return later[0].header.Shard == first.header.Shard })
+	if !isFull && first.job == nil && first != d.announcedBlock && d.options.Loop.Now().Sub(first.sealTime) >= shortageWait {
+		d.announcedBlock = first
+		d.options.OnNextInQueue(first.header.Shard)
+	}
 }

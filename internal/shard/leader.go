@@ -36,7 +36,8 @@ type leader struct {
 	blocks        []*sealedBlock
 	backlogWeight int
 	// runs are the proofs of blocks, in the order of their arrival.
-	runs []*provenRun
+	runs       []*provenRun
+	waitingRun waitingRun
 	// pending locates every operation of blocks and of the open block.
 	pending pendingIndex
 

@@ -12,7 +12,9 @@ func (l *leader) prepareBlock(operation *block.Operation) bool {
 	if l.builder.IsOpen() {
 		// An operation that has just expired needs a block whose timestamp shows that.
 		expiresAt := operation.GetDetails().ExpiresAt
-		if l.builder.HasRoom(operation) && (expiresAt <= l.openTimestamp || expiresAt > l.Chain.LedgerTime()) {
+		weight := l.builder.Weight()
+		hasRoom := l.builder.HasRoom(operation) && (weight == 0 || weight+operation.Weight() <= l.getBlockCapacity())
+		if hasRoom && (expiresAt <= l.openTimestamp || expiresAt > l.Chain.LedgerTime()) {
 			return true
 		}
 		l.sealBlock()
@@ -28,7 +30,7 @@ func (l *leader) openBlock(weightLimit int) bool {
 	}
 	l.openTime, l.openTimestamp = l.Loop.Now(), l.Chain.LedgerTime()
 	l.builder.OpenBlock(l.openTimestamp)
-	l.consumeInbox(block.MaxSegmentCredits)
+	l.consumeInbox(l.getBlockCapacity() / 2)
 	l.expireHolds(l.builder.Weight() + block.MaxWeight/8)
 	l.scheduleSeal()
 	return true
@@ -73,7 +75,7 @@ func (l *leader) sealBlock() {
 	l.nextNumber++
 	clear(l.openSegments)
 	l.openSegments = l.openSegments[:0]
-	l.Dispatcher.Enqueue(sealed.SealedBlock)
+	l.requestProof(sealed)
 	l.replicateBody(sealed)
 }
 
@@ -82,10 +84,11 @@ func (l *leader) listUnconsumedSegments() []block.InboxSegment {
 	return l.inbox[sort.Search(len(l.inbox), func(index int) bool { return l.inbox[index].Height > l.consumedHeight }):]
 }
 
-// consumeInbox credits segments until the open block would weigh more than weightLimit.
+// consumeInbox credits segments until the open block would weigh more than weightLimit. An empty block
+// takes any segment.
 func (l *leader) consumeInbox(weightLimit int) {
 	for _, segment := range l.listUnconsumedSegments() {
-		if l.builder.Weight()+len(segment.Credits) > weightLimit {
+		if weight := l.builder.Weight(); weight > 0 && weight+len(segment.Credits) > min(weightLimit, l.getBlockCapacity()) {
 			return
 		}
 		l.builder.ConsumeSegment(segment)

@@ -107,8 +107,8 @@ func (l *leader) handleProposalError(run *provenRun, err error) {
 // proveAgain replaces all proofs, as after a revoked key or a longer proof time. No block is dropped.
 func (l *leader) proveAgain() {
 	l.Dispatcher.CancelShard(l.Shard)
-	l.runs = nil
+	l.runs, l.waitingRun = nil, waitingRun{}
 	for _, sealed := range l.blocks[len(l.blocks)-l.countUnorderedBlocks():] {
-		l.Dispatcher.Enqueue(sealed.SealedBlock)
+		l.requestProof(sealed)
 	}
 }
