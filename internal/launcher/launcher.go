@@ -51,7 +51,7 @@ type ProcessRecord struct {
 type Options struct {
 	// Executable is the pollard binary.
 	Executable string
-	// ProverWorkers is the number of workers of each prover. 0 divides half of the cores among the provers.
+	// ProverWorkers is the number of workers of each prover. 0 divides 7/8 of the cores among the provers.
 	ProverWorkers int
 	// Output receives progress and the exits of children.
 	Output io.Writer
@@ -80,7 +80,7 @@ func NewProcessRecord(c *cluster.Cluster, process *cluster.Process, options Opti
 	}
 	record.Argv = []string{options.Executable, string(process.Role), "--config", process.Directory, "--data-dir", record.DataDirectory}
 	if process.Role == wire.RoleProver {
-		workerCount := cmp.Or(options.ProverWorkers, process.Workers, runtime.GOMAXPROCS(0)/2/len(c.ListProcesses(wire.RoleProver)), 1)
+		workerCount := cmp.Or(options.ProverWorkers, process.Workers, runtime.GOMAXPROCS(0)*7/8/len(c.ListProcesses(wire.RoleProver)), 1)
 		record.Argv = append(record.Argv, "--workers", strconv.Itoa(workerCount))
 	}
 	return record

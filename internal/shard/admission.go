@@ -47,6 +47,12 @@ func (l *leader) getBacklogAge() time.Duration {
 	return l.Loop.Now().Sub(l.blocks[0].sealTime)
 }
 
+// getWeightLimit returns the cap on the backlog's weight. A busy shard may hold what it gets ordered within
+// the cap on age, since its wait is then no longer than a quiet shard's.
+func (l *leader) getWeightLimit() int {
+	return min(max(l.limits.weight, int(float64(l.orderedWeightRate)*l.limits.age.Seconds())), maxWeightLimitFactor*l.limits.weight)
+}
+
 // check returns the reason to refuse the operation, if any, and the account that it is about.
 func (a *admission) check(operation *block.Operation, isAdmin bool) (receipt.Refusal, block.AccountID) {
 	shardCount := len(a.view.Shards)

@@ -35,6 +35,8 @@ type leader struct {
 	// blocks are sealed and not yet in the store, in order. backlogWeight is the sum of their weights.
 	blocks        []*sealedBlock
 	backlogWeight int
+	// orderedWeightRate is a moving average of the weight ordered per second.
+	orderedWeightRate int
 	// runs are the proofs of blocks, in the order of their arrival.
 	runs       []*provenRun
 	waitingRun waitingRun
@@ -109,6 +111,7 @@ func (l *leader) tick() {
 	if l.builder == nil {
 		return
 	}
+	l.orderedWeightRate -= l.orderedWeightRate / int(time.Second/tickInterval)
 	l.resendBodies()
 	l.submitRuns()
 	l.tickHandover()
@@ -160,6 +163,7 @@ func (l *leader) releaseBlock(entry *block.Entry) *block.Body {
 	ordered := l.blocks[0]
 	l.blocks[0], l.blocks = nil, l.blocks[1:]
 	l.backlogWeight -= ordered.Header.Weight
+	l.orderedWeightRate += ordered.Header.Weight
 	for index := range ordered.Body.Operations {
 		if ordered.Body.Operations[index].Kind != block.KindExpireHold {
 			l.pending.removeOldest(1)

@@ -64,6 +64,8 @@ const (
 	maxQueuedQueries  = 1024
 	// maxControlMessageBytes is the size above which an answer would delay heartbeats.
 	maxControlMessageBytes = 32 << 10
+	// maxWeightLimitFactor bounds the memory of the busiest shard's backlog.
+	maxWeightLimitFactor = 4
 	// maxDeferredOperations limits the operations that wait for their payer's credits.
 	maxDeferredOperations = 2 * block.MaxWeight
 	// maxEarlyOperations limits the operations that wait for the replica to start leading. It exceeds the

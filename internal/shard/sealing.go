@@ -19,7 +19,7 @@ func (l *leader) prepareBlock(operation *block.Operation) bool {
 		}
 		l.sealBlock()
 	}
-	return l.openBlock(l.limits.weight)
+	return l.openBlock(l.getWeightLimit())
 }
 
 // openBlock opens a block unless the backlog has reached weightLimit or the cap on blocks. The inbox
@@ -100,7 +100,7 @@ func (l *leader) consumeInbox(weightLimit int) {
 
 // consumeInboxThrough credits every segment up to height. It returns false at the backlog cap.
 func (l *leader) consumeInboxThrough(height block.Height) bool {
-	return l.fillBlocks(l.limits.weight, func() bool {
+	return l.fillBlocks(l.getWeightLimit(), func() bool {
 		segments := l.listUnconsumedSegments()
 		return len(segments) > 0 && segments[0].Height <= height
 	}, l.consumeInbox)
@@ -125,7 +125,7 @@ func (l *leader) runBackgroundWork() {
 	if l.getBacklogAge() > l.limits.age || l.areDisksLow() {
 		return
 	}
-	weightLimit := l.limits.weight * 3 / 4
+	weightLimit := l.getWeightLimit() * 3 / 4
 	l.fillBlocks(weightLimit, func() bool { return len(l.listUnconsumedSegments()) > 0 }, l.consumeInbox)
 	now := l.Chain.LedgerTime()
 	l.fillBlocks(weightLimit, func() bool {
