@@ -26,6 +26,8 @@ var rootCommand = &cobra.Command{
 }
 
 func main() {
+	// Data directories and backups hold every payment, so only their owner may read them.
+	syscall.Umask(0o077)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// Restoring the default disposition lets a second signal end a slow shutdown.
 	context.AfterFunc(ctx, stop)

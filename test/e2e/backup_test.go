@@ -103,6 +103,9 @@ func TestRestoreFromDirectoryWithImportedGenesis(t *testing.T) {
 	l.writeBackup(t, location)
 	l.makePayments(t)
 	l.restoreAndContinue(t, location)
+	if blocks, err := os.Stat(filepath.Join(location, "blocks")); err != nil || blocks.Mode().Perm() != 0o700 {
+		t.Errorf("the backup's blocks are %v with error %v, expected mode 0700", blocks, err)
+	}
 }
 
 // TestRestoreToTopologyWithCreditsInFlight restores the first block alone, whose credits no shard has consumed.
