@@ -84,7 +84,7 @@ groups:
           summary: "{{ $labels.instance }} has set damaged data aside."
           runbook: docs/runbook.md#pollarddiskdamaged
       - alert: PollardDiskFilling
-        expr: pollard_node_disk_free_bytes / pollard_node_disk_total_bytes < 0.15 or predict_linear(pollard_node_disk_free_bytes[1h], 6 * 3600) < 0
+        expr: pollard_disk_free_bytes / pollard_disk_total_bytes < 0.15 or predict_linear(pollard_disk_free_bytes[1h], 6 * 3600) < 0
         for: 10m
         labels: {severity: warning}
         annotations:

@@ -64,6 +64,7 @@ func Run(ctx context.Context, options Options) error {
 			return err
 		}
 		retainedLocks = append(retainedLocks, release)
+		d.registerDiskMetrics()
 	}
 	tuneGarbageCollector(d.loop, process.Role)
 	role, err := d.startService()

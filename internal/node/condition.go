@@ -4,17 +4,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
-
 	"github.com/pollard-pay/pollard/internal/block"
 	"github.com/pollard-pay/pollard/internal/prover"
 	"github.com/pollard-pay/pollard/internal/shard"
 	"github.com/pollard-pay/pollard/internal/wire"
 )
 
-// DefaultMinFreeBytes leaves room for the blocks in flight, and for snapshots and index merges in progress.
-const DefaultMinFreeBytes = 1 << 30
+// minFreeBytes leaves room for the blocks in flight, and for snapshots and index merges in progress.
+const minFreeBytes = 1 << 30
 
 const (
 	diskCheckInterval = 200 * time.Millisecond
@@ -33,9 +30,6 @@ func (n *Node) getCondition(id block.ShardID, config *wire.Config) shard.NodeCon
 
 // monitorDisk keeps diskLow current.
 func (n *Node) monitorDisk() {
-	factory := promauto.With(n.options.Metrics)
-	freeBytes := factory.NewGauge(prometheus.GaugeOpts{Name: "pollard_node_disk_free_bytes", Help: "Free space on the data directory's file system."})
-	totalBytes := factory.NewGauge(prometheus.GaugeOpts{Name: "pollard_node_disk_total_bytes", Help: "Size of the data directory's file system."})
 	var measure func()
 	measure = func() {
 		n.loop.Go(func() {
@@ -44,11 +38,9 @@ func (n *Node) monitorDisk() {
 				n.options.Logger.Debug("cannot measure free disk space", "error", err)
 				return
 			}
-			freeBytes.Set(float64(usage.AvailBytes))
-			totalBytes.Set(float64(usage.TotalBytes))
-			if isLow := usage.AvailBytes < n.options.MinFreeBytes; n.diskLow.Swap(isLow) != isLow && isLow {
+			if isLow := usage.AvailBytes < minFreeBytes; n.diskLow.Swap(isLow) != isLow && isLow {
 				n.options.Logger.Error("the disk is nearly full; this node's shards hand over or refuse new operations",
-					"free_bytes", usage.AvailBytes, "min_free_bytes", n.options.MinFreeBytes)
+					"free_bytes", usage.AvailBytes, "min_free_bytes", minFreeBytes)
 			}
 		}, func() { n.loop.AfterFunc(diskCheckInterval, measure) })
 	}

@@ -33,12 +33,9 @@ type Options struct {
 	LoadGenesis func(block.ShardID) (*ledger.State, error)
 	// OnConfig, if not nil, is called with each new configuration of the chain.
 	OnConfig func(*wire.Config)
-	// MinFreeBytes is the free disk space below which the node's shards refuse new operations. The
-	// default is DefaultMinFreeBytes.
-	MinFreeBytes uint64
-	Logger       *slog.Logger
-	Metrics      prometheus.Registerer
-	Tuning       shard.Tuning
+	Logger   *slog.Logger
+	Metrics  prometheus.Registerer
+	Tuning   shard.Tuning
 }
 
 // Node hosts replicas and answers for every account. Its methods are safe for concurrent use and never
@@ -62,7 +59,6 @@ type Node struct {
 
 // New starts a node. Its replicas open in the background once the node has reached an orderer.
 func New(options Options) (*Node, error) {
-	options.MinFreeBytes = cmp.Or(options.MinFreeBytes, DefaultMinFreeBytes)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	loop := options.Runtime.NewLoop("node")
 	n := &Node{
