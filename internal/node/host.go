@@ -16,6 +16,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ordering"
 	"github.com/pollard-pay/pollard/internal/router"
 	"github.com/pollard-pay/pollard/internal/shard"
+	"github.com/pollard-pay/pollard/internal/store"
 	"github.com/pollard-pay/pollard/internal/wire"
 )
 
@@ -96,6 +97,8 @@ func (h *host) applyUpdates() {
 				return
 			}
 			h.createReplica(update.Snapshot)
+		case h.appliedUpdate.View == nil:
+			h.removeMovedReplica()
 		}
 		h.appliedUpdate, h.router.Local = next, h.replica
 		h.router.ApplyUpdate(update)
@@ -127,10 +130,31 @@ func (h *host) removeReplica() {
 	h.node.options.Logger.Info("removing a replica that the chain no longer places here", "shard", h.shard)
 	removed := h.replica
 	h.replica, h.router.Local, h.isRemoving = nil, nil, true
-	removed.Remove(func() {
-		h.isRemoving = false
-		h.wake()
+	removed.Remove(h.finishRemoval)
+}
+
+// removeMovedReplica deletes the shard's directory, if it moved away while the node was down. The node's first
+// snapshot is confirmed by the ordering majority, so it is newer than any placement that the node acted on before.
+func (h *host) removeMovedReplica() {
+	h.isRemoving = true
+	fs := h.node.options.FS
+	directory := GetShardDirectory(fs, h.node.options.Directory, h.shard)
+	var err error
+	h.Go(func() {
+		if _, missing := fs.Stat(directory); missing == nil {
+			err = store.Remove(fs, directory)
+		}
+	}, func() {
+		if err != nil {
+			h.Fail(fmt.Errorf("remove the moved replica of shard %d: %w", h.shard, err))
+		}
+		h.finishRemoval()
 	})
+}
+
+func (h *host) finishRemoval() {
+	h.isRemoving = false
+	h.wake()
 }
 
 func (h *host) takeEpoch(epoch block.Epoch) bool {

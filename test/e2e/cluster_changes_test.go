@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -126,4 +127,24 @@ func TestChangeOrderersAndProversUnderLoad(t *testing.T) {
 	c.RunCommand(t, "cluster", "set-proof-time", "300ms").RequireSuccess(t)
 	load.waitForStatus(t, "a proof time of 300 ms", func(status *pollardv1.GetStatusResponse) bool { return status.GetProofTimeMicros() == 300_000 })
 	load.stopAndCheck(t, c)
+}
+
+func TestNodeDeletesReplicasThatMovedWhileItWasDown(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Nodes: 4, Shards: 2, Accounts: 10})
+	node := c.GetProcess("node-1")
+	checkHasNoReplica := func() error {
+		if directories, err := filepath.Glob(filepath.Join(node.DataDirectory, "shard-*")); err != nil || len(directories) > 0 {
+			return fmt.Errorf("node-1 has %v, with error %v", directories, err)
+		}
+		return nil
+	}
+	c.RunCommand(t, "cluster", "drain", node.Name).RequireSuccess(t)
+	node.Kill(t)
+	c.RunCommand(t, "cluster", "rebalance").RequireSuccess(t)
+	if checkHasNoReplica() == nil {
+		t.Fatal("node-1 had no replica to move")
+	}
+	node.Start(t)
+	harness.WaitUntil(t, checkHasNoReplica)
 }
