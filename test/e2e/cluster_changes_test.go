@@ -62,7 +62,7 @@ func (l *dropFreeLoad) waitForBalance(t *testing.T, nodeCount int) {
 }
 
 func TestAddAndRemoveNodeUnderLoad(t *testing.T) {
-	c := harness.Start(t, harness.Options{})
+	c := harness.Start(t, harness.Options{Shards: 4})
 	load := startDropFreeLoad(t, c)
 	c.RunCommand(t, "cluster", "remove", "node-1").RequireFailure(t, "need 3 nodes")
 
@@ -83,7 +83,7 @@ func TestAddAndRemoveNodeUnderLoad(t *testing.T) {
 }
 
 func TestReplaceDeadNodeUnderLoad(t *testing.T) {
-	c := harness.Start(t, harness.Options{})
+	c := harness.Start(t, harness.Options{Shards: 4})
 	load := startDropFreeLoad(t, c)
 	// A drained node can die without a drop.
 	c.RunCommand(t, "cluster", "drain", "node-2").RequireSuccess(t)
