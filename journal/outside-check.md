@@ -41,7 +41,7 @@ running `pollard audit`.
 | A process that cannot write names the cause, exits and loses nothing | FullDisks |
 
 Not checked here: wrong clocks and the loss of unsynced writes (SIGKILL keeps the page cache), which `test/simulation` has;
-tokens, input limits, backup and cluster changes, which `test/e2e` has; and every latency target.
+tokens, input limits, backup and cluster changes, which `test/e2e` and `test/operations` have; and every latency target.
 
 ## Design of the checker
 

@@ -72,23 +72,3 @@ func TestBadUpFlagCreatesNothing(t *testing.T) {
 		}
 	}
 }
-
-func TestUnusableDataDirectoryIsRefused(t *testing.T) {
-	t.Parallel()
-	shared := harness.GetShared(t)
-	harness.RunCommand(t, "up", "--data-dir", shared.Directory).RequireFailure(t, shared.Directory, "in use")
-	harness.RunCommand(t, shared.GetProcess("node-1").Argv[1:]...).RequireFailure(t, "in use")
-
-	first, _ := initializeDeployment(t)
-	second, _ := initializeDeployment(t)
-	config := first.FindProcess("node-1").Directory
-	harness.RunCommand(t, "node", "--config", config, "--data-dir", first.GetDataDirectory("node-2")).RequireFailure(t, "another process", "node-2")
-	harness.RunCommand(t, "node", "--config", config, "--data-dir", second.GetDataDirectory("node-1")).RequireFailure(t, "another chain")
-	harness.RunCommand(t, "prover", "--config", config).RequireFailure(t, "role is node")
-	harness.RunCommand(t, "up", "--data-dir", first.Directory, "--shards=16").RequireFailure(t, "--shards 16 contradicts")
-
-	foreign := first.GetDataDirectory("orderer-2")
-	harness.RequireNoError(t, os.RemoveAll(foreign))
-	harness.RequireNoError(t, os.Rename(second.GetDataDirectory("orderer-2"), foreign))
-	harness.RunCommand(t, "up", "--data-dir", first.Directory).RequireFailure(t, foreign, "another chain")
-}

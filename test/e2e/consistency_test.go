@@ -10,18 +10,11 @@ import (
 	"github.com/pollard-pay/pollard/test/harness"
 )
 
-// startSmallLedger returns a cluster with so few accounts that one call reads them all, and their IDs.
-func startSmallLedger(t *testing.T) (*harness.Cluster, []uint64) {
-	ids := make([]uint64, 100)
-	for index := range ids {
-		ids[index] = uint64(index + 1)
-	}
-	return harness.Start(t, harness.Options{Accounts: uint64(len(ids)), Shards: 4}), ids
-}
+// harness.StartSmallLedger returns a cluster with so few accounts that one call reads them all, and their IDs.
 
 func TestEveryHeightConservesMoneyOnEveryNode(t *testing.T) {
 	t.Parallel()
-	cluster, ids := startSmallLedger(t)
+	cluster, ids := harness.StartSmallLedger(t)
 	nodes := openNodeClients(t, cluster)
 	load := harness.StartLoad(t, cluster.NewClient(t), ids)
 	var totalIncoming uint64
@@ -58,7 +51,7 @@ func TestEveryHeightConservesMoneyOnEveryNode(t *testing.T) {
 
 func TestKillingEveryProcessLosesNoOutcome(t *testing.T) {
 	t.Parallel()
-	cluster, ids := startSmallLedger(t)
+	cluster, ids := harness.StartSmallLedger(t)
 	load := harness.StartLoad(t, cluster.NewClient(t), ids)
 	load.WaitForProgress(t)
 	load.WaitForProgress(t)
@@ -92,7 +85,7 @@ func TestKillingEveryProcessLosesNoOutcome(t *testing.T) {
 
 func TestResentIDKeepsItsOutcomeAcrossRestart(t *testing.T) {
 	t.Parallel()
-	cluster, _ := startSmallLedger(t)
+	cluster, _ := harness.StartSmallLedger(t)
 	// The second transfer gives the first one's payer enough for it to succeed if it ran again.
 	transfers := []client.Transfer{{From: 2, To: 3, Amount: harness.InitialBalance + 1}, {From: 1, To: 2, Amount: 250}}
 	var expected []client.Receipt

@@ -3,7 +3,6 @@ package e2e
 import (
 	"errors"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
@@ -38,16 +37,6 @@ func openTransport(t *testing.T, process *cluster.Process) *transport.Transport 
 	harness.RequireNoError(t, err)
 	t.Cleanup(network.Close)
 	return network
-}
-
-func receiveValue[T any](t *testing.T, values <-chan T) (value T) {
-	t.Helper()
-	select {
-	case value = <-values:
-	case <-time.After(harness.Timeout):
-		t.Fatalf("timeout while waiting for a %T", value)
-	}
-	return value
 }
 
 func startExecutor(t *testing.T, process *cluster.Process) *executor {
@@ -87,11 +76,11 @@ func (e *executor) proposeCommand(command *wire.Command) (verdict error) {
 	results := make(chan error, 1)
 	harness.WaitUntil(e.t, func() error {
 		e.chain.Propose(command, func(err error) { results <- err })
-		if verdict = receiveValue(e.t, results); errors.Is(verdict, follower.ErrUnavailable) {
+		if verdict = harness.ReceiveValue(e.t, results); errors.Is(verdict, follower.ErrUnavailable) {
 			return verdict
 		}
 		e.chain.ReadIndex(func(_ block.Height, err error) { results <- err })
-		return receiveValue(e.t, results)
+		return harness.ReceiveValue(e.t, results)
 	})
 	return verdict
 }
@@ -120,7 +109,7 @@ func (e *executor) buildBlock(state *ledger.State, segments []block.InboxSegment
 func (e *executor) requestProof(sealed *ledger.SealedBlock) prover.Result {
 	e.dispatcher.CancelShard(sealed.Header.Shard)
 	e.dispatcher.Enqueue(new(*sealed))
-	return receiveValue(e.t, e.results)
+	return harness.ReceiveValue(e.t, e.results)
 }
 
 // finalizeBlock has an honest block proven and ordered, and returns its height.

@@ -2,32 +2,16 @@ package e2e
 
 import (
 	"fmt"
-	"os/exec"
 	"slices"
 	"strings"
 	"testing"
 	"time"
-
-	"google.golang.org/protobuf/encoding/protojson"
-	"google.golang.org/protobuf/proto"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/client"
 	"github.com/pollard-pay/pollard/internal/wire"
 	"github.com/pollard-pay/pollard/test/harness"
 )
-
-func callWithCurl(t *testing.T, endpoint, token, method, body string, response proto.Message, flags ...string) {
-	t.Helper()
-	if _, err := exec.LookPath("curl"); err != nil {
-		t.Skip("curl is not installed")
-	}
-	output, err := exec.CommandContext(t.Context(), "curl", append(flags, "--silent", "--show-error", endpoint+harness.ServicePath+method,
-		"-H", "Authorization: Bearer "+token, "-H", "Content-Type: application/json", "-d", body)...).CombinedOutput()
-	if err != nil || protojson.Unmarshal(output, response) != nil {
-		t.Fatalf("curl %s: %v\n%s", method, err, output)
-	}
-}
 
 func openNodeClients(t *testing.T, cluster *harness.Cluster) (clients []*client.Client) {
 	for _, node := range cluster.ListProcesses(wire.RoleNode) {
@@ -53,7 +37,7 @@ func TestCrossShardPaymentWithCurl(t *testing.T) {
 	requireStatus := func(endpoint string, transfer client.Transfer, wait string, expected client.Status) {
 		t.Helper()
 		var response pollardv1.CreateTransfersResponse
-		callWithCurl(t, endpoint, token, "CreateTransfers", fmt.Sprintf(`{"transfers": [{"id": %q, "from": %d, "to": %d, "amount": %d}]%s}`,
+		harness.CallWithCurl(t, endpoint, token, "CreateTransfers", fmt.Sprintf(`{"transfers": [{"id": %q, "from": %d, "to": %d, "amount": %d}]%s}`,
 			transfer.ID, transfer.From, transfer.To, transfer.Amount, wait), &response)
 		if receipt := response.GetReceipts()[0]; receipt.GetStatus() != expected {
 			t.Fatalf("the receipt is %v, expected %s", receipt, expected)
@@ -64,7 +48,7 @@ func TestCrossShardPaymentWithCurl(t *testing.T) {
 	requireStatus(endpoints[0], payment, "", client.StatusFinal)
 	for _, endpoint := range endpoints[1:] {
 		var response pollardv1.GetAccountsResponse
-		callWithCurl(t, endpoint, token, "GetAccounts", fmt.Sprintf(`{"ids": [%d, %d]}`, ids[0], ids[1]), &response)
+		harness.CallWithCurl(t, endpoint, token, "GetAccounts", fmt.Sprintf(`{"ids": [%d, %d]}`, ids[0], ids[1]), &response)
 		if accounts := response.GetAccounts(); accounts[0].GetBalance() != harness.InitialBalance-250 || accounts[1].GetBalance() != harness.InitialBalance+250 {
 			t.Fatalf("%s shows %v after a final payment of 250", endpoint, accounts)
 		}

@@ -4,11 +4,15 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"os/exec"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/pollard-pay/pollard/client"
 	"github.com/pollard-pay/pollard/internal/wire"
@@ -80,4 +84,17 @@ func (c *Cluster) SumMetric(t testing.TB, role wire.Role, name string) (sum floa
 		sum += process.GetMetric(t, name)
 	}
 	return sum
+}
+
+// CallWithCurl calls a method of LedgerService. It skips the test if curl is not installed.
+func CallWithCurl(t *testing.T, endpoint, token, method, body string, response proto.Message, flags ...string) {
+	t.Helper()
+	if _, err := exec.LookPath("curl"); err != nil {
+		t.Skip("curl is not installed")
+	}
+	output, err := exec.CommandContext(t.Context(), "curl", append(flags, "--silent", "--show-error", endpoint+ServicePath+method,
+		"-H", "Authorization: Bearer "+token, "-H", "Content-Type: application/json", "-d", body)...).CombinedOutput()
+	if err != nil || protojson.Unmarshal(output, response) != nil {
+		t.Fatalf("curl %s: %v\n%s", method, err, output)
+	}
 }

@@ -149,3 +149,14 @@ func RequireNoError(t testing.TB, err error) {
 		t.Fatal(err)
 	}
 }
+
+// ReceiveValue fails the test unless a value arrives within Timeout.
+func ReceiveValue[T any](t *testing.T, values <-chan T) (value T) {
+	t.Helper()
+	select {
+	case value = <-values:
+	case <-time.After(Timeout):
+		t.Fatalf("timeout while waiting for a %T", value)
+	}
+	return value
+}

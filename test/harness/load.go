@@ -130,3 +130,12 @@ func ComputeBalances(accounts []uint64, payments []Payment) map[uint64]uint64 {
 	}
 	return balances
 }
+
+// StartSmallLedger starts a cluster of 4 shards, and returns all its accounts for StartLoad.
+func StartSmallLedger(t *testing.T) (*Cluster, []uint64) {
+	ids := make([]uint64, 100)
+	for index := range ids {
+		ids[index] = uint64(index + 1)
+	}
+	return Start(t, Options{Accounts: uint64(len(ids)), Shards: 4}), ids
+}

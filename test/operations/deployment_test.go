@@ -1,4 +1,4 @@
-package e2e
+package operations
 
 import (
 	"crypto/tls"
@@ -64,7 +64,7 @@ func TestDeploymentFromImportedBalances(t *testing.T) {
 	}
 	running := harness.Deploy(t, deployment.Directory)
 	var response pollardv1.GetAccountsResponse
-	callWithCurl(t, running.ClientConfig.Endpoints[0], running.ClientConfig.Token, "GetAccounts", `{"ids": [1]}`, &response,
+	harness.CallWithCurl(t, running.ClientConfig.Endpoints[0], running.ClientConfig.Token, "GetAccounts", `{"ids": [1]}`, &response,
 		"--cacert", deployment.GetPath(cluster.MonitoringDirectory, pki.TrustFile))
 	if bank := response.GetAccounts()[0]; bank.GetBalance() != 9000 || !bank.GetTreasury() {
 		t.Fatalf("the treasury account is %v", bank)
@@ -92,7 +92,7 @@ func TestDeploymentFromImportedBalances(t *testing.T) {
 
 func TestAuthorityRotationAndRollingRestartDropNothing(t *testing.T) {
 	t.Parallel()
-	running, ids := startSmallLedger(t)
+	running, ids := harness.StartSmallLedger(t)
 	oldCredentials, err := running.LoadDirectory(t).FindProcess("node-1").LoadCredentials()
 	harness.RequireNoError(t, err)
 	ledger := running.NewClient(t)
@@ -141,7 +141,7 @@ func dialPeer(t *testing.T, target *cluster.Process, identity, trust *pki.Creden
 
 func TestEmptyOrderersDoNotStartAChain(t *testing.T) {
 	t.Parallel()
-	running, _ := startSmallLedger(t)
+	running, _ := harness.StartSmallLedger(t)
 	running.KillAll(t)
 	for _, process := range running.Processes {
 		process.EraseData(t)
@@ -162,4 +162,24 @@ func TestEmptyOrderersDoNotStartAChain(t *testing.T) {
 			t.Errorf("%s has readiness error %v, expected it to wait for its peers", orderer.Name, err)
 		}
 	}
+}
+
+func TestUnusableDataDirectoryIsRefused(t *testing.T) {
+	t.Parallel()
+	running := harness.Start(t, harness.Options{Shards: 2, Accounts: 10})
+	harness.RunCommand(t, "up", "--data-dir", running.Directory).RequireFailure(t, running.Directory, "in use")
+	harness.RunCommand(t, running.GetProcess("node-1").Argv[1:]...).RequireFailure(t, "in use")
+
+	first, _ := initializeDeployment(t)
+	second, _ := initializeDeployment(t)
+	config := first.FindProcess("node-1").Directory
+	harness.RunCommand(t, "node", "--config", config, "--data-dir", first.GetDataDirectory("node-2")).RequireFailure(t, "another process", "node-2")
+	harness.RunCommand(t, "node", "--config", config, "--data-dir", second.GetDataDirectory("node-1")).RequireFailure(t, "another chain")
+	harness.RunCommand(t, "prover", "--config", config).RequireFailure(t, "role is node")
+	harness.RunCommand(t, "up", "--data-dir", first.Directory, "--shards=16").RequireFailure(t, "--shards 16 contradicts")
+
+	foreign := first.GetDataDirectory("orderer-2")
+	harness.RequireNoError(t, os.RemoveAll(foreign))
+	harness.RequireNoError(t, os.Rename(second.GetDataDirectory("orderer-2"), foreign))
+	harness.RunCommand(t, "up", "--data-dir", first.Directory).RequireFailure(t, foreign, "another chain")
 }

@@ -1,4 +1,4 @@
-package e2e
+package operations
 
 import (
 	"archive/zip"
@@ -117,13 +117,13 @@ func writeRunsAndSnapshot(t *testing.T, cluster *harness.Cluster, node *harness.
 		entry, body, err := source.ReadBlock(number + 1)
 		harness.RequireNoError(t, err)
 		loop.Post(func() { target.SaveBody(entry.Header.BodyHash, body, func() { results <- target.Commit(&entry, nil) }) })
-		harness.RequireNoError(t, receiveValue(t, results))
+		harness.RequireNoError(t, harness.ReceiveValue(t, results))
 	}
 	for _, saved := range source.ListSavedBodies() {
 		body, err := source.ReadBody(saved.Number, saved.Hash)
 		harness.RequireNoError(t, err)
 		loop.Post(func() { target.SaveBody(saved.Hash, body, func() { results <- nil }) })
-		harness.RequireNoError(t, receiveValue(t, results))
+		harness.RequireNoError(t, harness.ReceiveValue(t, results))
 	}
 	harness.WaitUntil(t, func() error {
 		if manifest, err := os.ReadFile(filepath.Join(directory, "MANIFEST")); !snapshotPattern.Match(manifest) {
@@ -132,7 +132,7 @@ func writeRunsAndSnapshot(t *testing.T, cluster *harness.Cluster, node *harness.
 		return nil
 	})
 	loop.Post(func() { source.Close(func() { target.Close(func() { results <- nil }) }) })
-	harness.RequireNoError(t, receiveValue(t, results))
+	harness.RequireNoError(t, harness.ReceiveValue(t, results))
 }
 
 var snapshotPattern = regexp.MustCompile(`"Snapshot":\s*\{\s*"Number":\s*[1-9]`)
