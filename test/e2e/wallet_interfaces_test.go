@@ -1,10 +1,8 @@
 package e2e
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
-	"io"
 	"net/http"
 	"strings"
 	"testing"
@@ -76,17 +74,9 @@ type jsonWallet struct {
 func (w jsonWallet) callMethod(method, field string, element any, response proto.Message) {
 	body, err := json.Marshal(map[string][]any{field: {element}})
 	harness.RequireNoError(w.t, err)
-	request, err := http.NewRequestWithContext(w.t.Context(), http.MethodPost,
-		w.config.Endpoints[0]+"/pollard.v1.LedgerService/"+method, bytes.NewReader(body))
-	harness.RequireNoError(w.t, err)
-	request.Header.Set("Authorization", "Bearer "+w.config.Token)
-	request.Header.Set("Content-Type", "application/json")
-	answer, err := http.DefaultClient.Do(request)
-	harness.RequireNoError(w.t, err)
-	defer answer.Body.Close()
-	text, err := io.ReadAll(answer.Body)
-	if err != nil || answer.StatusCode != http.StatusOK || protojson.Unmarshal(text, response) != nil {
-		w.t.Fatalf("%s %s: got %s %s, %v", method, body, answer.Status, text, err)
+	status, answer := harness.PostJSON(w.t, w.config.Endpoints[0], w.config.Token, method, string(body))
+	if err := protojson.Unmarshal([]byte(answer), response); err != nil || status != http.StatusOK {
+		w.t.Fatalf("%s %s: got %d %s, %v", method, body, status, answer, err)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -23,7 +24,32 @@ const ServicePath = "/pollard.v1.LedgerService/"
 
 // PostJSON calls a method with JSON over HTTP/1.1, and returns the HTTP status and the body. An empty
 // token sends no Authorization header.
-func PostJSON(t testing.TB, endpoint, token, method, body string) (int, string) {
+func PostJSON(t testing.TB, endpoint, token, method, body string) (status int, answer string) {
+	t.Helper()
+	answer = resendWhileOverloaded(func() string {
+		status, answer = postJSONOnce(t, endpoint, token, method, body)
+		return answer
+	})
+	return status, answer
+}
+
+var overloadPattern = regexp.MustCompile(`"reason":\s*"overloaded".*?"retryAfterMs":\s*([1-9]\d*)`)
+
+// resendWhileOverloaded follows the retry hint of an overload refusal, as the API requires of every caller. A
+// busy machine can delay proofs beyond the backlog's cap. It returns any other answer of call.
+func resendWhileOverloaded(call func() string) string {
+	for deadline := time.Now().Add(Timeout); ; {
+		answer := call()
+		hint := overloadPattern.FindStringSubmatch(answer)
+		if hint == nil || time.Now().After(deadline) {
+			return answer
+		}
+		milliseconds, _ := strconv.Atoi(hint[1]) // The pattern matches only digits.
+		time.Sleep(time.Duration(milliseconds) * time.Millisecond)
+	}
+}
+
+func postJSONOnce(t testing.TB, endpoint, token, method, body string) (int, string) {
 	t.Helper()
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, endpoint+ServicePath+method, strings.NewReader(body))
 	RequireNoError(t, err)
@@ -92,9 +118,15 @@ func CallWithCurl(t *testing.T, endpoint, token, method, body string, response p
 	if _, err := exec.LookPath("curl"); err != nil {
 		t.Skip("curl is not installed")
 	}
-	output, err := exec.CommandContext(t.Context(), "curl", append(flags, "--silent", "--show-error", endpoint+ServicePath+method,
-		"-H", "Authorization: Bearer "+token, "-H", "Content-Type: application/json", "-d", body)...).CombinedOutput()
-	if err != nil || protojson.Unmarshal(output, response) != nil {
+	output := resendWhileOverloaded(func() string {
+		output, err := exec.CommandContext(t.Context(), "curl", append(flags, "--silent", "--show-error", endpoint+ServicePath+method,
+			"-H", "Authorization: Bearer "+token, "-H", "Content-Type: application/json", "-d", body)...).CombinedOutput()
+		if err != nil {
+			t.Fatalf("curl %s: %v\n%s", method, err, output)
+		}
+		return string(output)
+	})
+	if err := protojson.Unmarshal([]byte(output), response); err != nil {
 		t.Fatalf("curl %s: %v\n%s", method, err, output)
 	}
 }
