@@ -2,7 +2,7 @@
 
 The problem: the authors' tests share the authors' assumptions. `test/history` and `test/faults` were therefore written
 apart from the ledger, from its specification, `docs/` and the `.proto` files alone. `internal/` was opened only
-afterwards, to plant bugs.
+afterwards, to plant bugs; the last section lists what that added.
 
 ## What is promised, and the check for each
 
@@ -35,6 +35,8 @@ running `pollard audit`.
 | The chain survives two orderers, and a shard one replica | KillTwoOrderersAndNode |
 | Three intact orderers resume, also if one has just restarted | KillOrderingMajority |
 | A dead, paused or cut-off leader is replaced | KillEachRole, PauseLeaders, IsolateLeaders, BlockLeadersOneWay, the partial partitions |
+| A late header of a deposed leader is never ordered | DelayDeposedLeader |
+| A node that lags behind the chain gives no stale read or rejection | DelayChainToNode |
 | A stall of all provers replaces no leader, and the status names it | PauseProvers |
 | A lost shard holds up neither other shards nor its final credits | KillAllReplicasOfShard |
 | An old, empty or damaged disk repairs itself and never answers wrongly | the nine disk scenarios, KillDuringRecovery |
@@ -64,3 +66,43 @@ tokens, input limits, backup and cluster changes, which `test/e2e` and `test/ope
   The workload now waits for that.
 - It reported streams that ended without last receipts after each node restart: `Send` returns `io.EOF` when the server has
   already failed the stream, and the recorder took that for a regular end.
+- It resent pending freezes as transfers without a payee, and reported the correct `invalid` refusals.
+
+## Outcome
+
+No run found a violation in the ledger, so every promise in the table held. The ledger was at 7f7773c. All runs were on one
+32-core machine whose load average from other work was about 80, so none says anything about latency.
+
+| Run | Size | Result |
+| --- | --- | --- |
+| All 32 scenarios, once | 4 shards; 37,535 ordered operations, 120,343 responses with 458,995 receipts (12,716 dropped, 3,083 unknown), 89 epoch changes | pass |
+| RandomFaults, seeds 2 to 5 | 8 rounds of 5 faults each | pass |
+| PauseProvers with `-prover-stall 2m` | All provers paused for 4 minutes | pass; backlog and epoch constant over the last 2; progress 1.3 s after their return |
+| `historycheck` beside `pollard bench` | 40 million accounts, 64 shards, 60,000/s offered for 28 s; an orderer and a node killed | 0 violations in 1,297 operations; `wrong_count` 0 |
+
+The suite's own load is light, about 1,200 ordered operations per scenario. Its stores stay too small for state snapshots and
+index merges, so damage to those files is not exercised here. The slowest progress was with a pinned prover that ran a tenth
+of the time: 15 s and, in an earlier run, 32 s until each shard had ordered a new operation.
+
+## What the planted bugs taught
+
+| Bug | Violations of the expected rule, in one run |
+| --- | --- |
+| No fencing | 15 |
+| Final receipt before commit | 94 |
+| Repeated credit | 5 wrong supply sums |
+| Stale read | 1 of the 2 pairs is not linearizable |
+| ID forgotten at a failover | 43 |
+| Rejection without catching up | 51 |
+| Refusal after a forward | 20 |
+| Unreported drop | 280 |
+| Body acknowledged without a write | none: every shard stops, and the status names the missing body |
+| No recovery floor | none: the nodes stop at two chain hashes for one height |
+
+- **The first suite could not see missing fencing.** It takes a header that arrives after the next epoch's claim and before that
+  epoch's first block, which DelayDeposedLeader now arranges. Even then the shard only stopped, because replicas had discarded
+  the body; the bug needs a second edit to produce a wrong answer. Such a cluster never heals, so the checker now also compares
+  the receipts of an incomplete record with each other, and the workload looks up and resends pending and dropped IDs.
+- A rejection without catching up gave only 2, 6 and 10 violations under random delays. DelayChainToNode gives 19 to 51.
+- A forgotten ID gave 2 violations with one failover, and 43 and 55 with PauseLeaders.
+- A skipped `fsync` alone was not planted: no signal discards the page cache.

@@ -62,7 +62,7 @@ var plantedBugs = []plantedBug{
 			{"store/log.go", "l.open.waiters = append(l.open.waiters, done)", "l.jobs.options.Loop.Post(done)"},
 			{"store/log.go", "func (l *blockLog) isDurable(start location) bool {", "func (l *blockLog) isDurable(start location) bool { return true;"},
 		},
-		scenario: "KillAll", expected: "does not execute operations .its state is catching_up", flags: stallFlags,
+		scenario: "KillAll", expected: "no reachable replica has supplied the body of ordered block", flags: stallFlags,
 	},
 	{
 		name: "StaleRead",
