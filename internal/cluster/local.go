@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"net"
 	"strconv"
 
@@ -19,10 +18,6 @@ const (
 	loopbackHost = "127.0.0.1"
 	// maxLocalProcesses limits the nodes, and separately the provers, on one machine.
 	maxLocalProcesses = 256
-	// Free ports are chosen below the ephemeral range, so that no outgoing connection takes the port of a
-	// process that is restarting.
-	minFreePort, maxFreePort = 10000, 32000
-	maxPortAttempts          = 100
 )
 
 // LocalOptions describe a cluster on one machine.
@@ -138,22 +133,6 @@ func assignLocalPorts(members []*Member, basePort int) (int, error) {
 		member.MonitoringListen = formatLoopbackAddress(port + monitoringPortOffset)
 	}
 	return basePort, nil
-}
-
-// FindFreePorts returns the first of count consecutive loopback ports that are free at the moment.
-func FindFreePorts(count int) (int, error) {
-	var err error
-	for range maxPortAttempts {
-		basePort := minFreePort + rand.IntN(maxFreePort-minFreePort-count)
-		err = nil
-		for port := basePort; port < basePort+count && err == nil; port++ {
-			err = checkAddressFree(formatLoopbackAddress(port))
-		}
-		if err == nil {
-			return basePort, nil
-		}
-	}
-	return 0, fmt.Errorf("found no %d consecutive free ports: %w", count, err)
 }
 
 // CheckPortsFree returns an error if the member cannot listen on one of its addresses.

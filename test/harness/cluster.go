@@ -27,6 +27,8 @@ const (
 	// InitialBalance is the default opening balance of each account.
 	InitialBalance = 1_000_000
 
+	// maxClusterPorts suffices for 5 orderers, 10 nodes and 12 provers.
+	maxClusterPorts = 64
 	maxLogTailBytes = 6000
 	destroyTimeout  = 10 * time.Second
 )
@@ -90,7 +92,7 @@ func Deploy(t testing.TB, directory string) *Cluster {
 func Open(t testing.TB, directory string, arguments ...string) *Cluster {
 	t.Helper()
 	c := newTestCluster(t, directory)
-	c.Reopen(t, append([]string{"--base-port=0"}, arguments...)...)
+	c.Reopen(t, append([]string{reserveBasePort(t)}, arguments...)...)
 	return c
 }
 
@@ -113,7 +115,7 @@ func GetShared(t testing.TB) *Cluster {
 	t.Helper()
 	sharedClusterOnce.Do(func() {
 		sharedCluster = newCluster(filepath.Join(temporaryDirectory, "shared"))
-		sharedCluster.Reopen(t, append(Options{}.listArguments(), "--base-port=0")...)
+		sharedCluster.Reopen(t, append(Options{}.listArguments(), reserveBasePort(t))...)
 	})
 	if sharedCluster.Genesis == nil {
 		t.Fatal("the shared cluster did not start")
@@ -315,4 +317,12 @@ func (c *Cluster) formatLogs() string {
 		fmt.Fprintf(&text, "\n===== %s =====\n%s", record.Name, record.ReadLogTail(maxLogTailBytes))
 	}
 	return text.String()
+}
+
+// reserveBasePort returns a flag with ports that stay reserved while `pollard up` is stopped.
+func reserveBasePort(t testing.TB) string {
+	t.Helper()
+	port, err := cluster.FindFreePorts(maxClusterPorts)
+	RequireNoError(t, err)
+	return fmt.Sprint("--base-port=", port)
 }

@@ -18,7 +18,7 @@ func TestUpServesOtherShardsWhenOneIsLost(t *testing.T) {
 	for _, node := range cluster.ListProcesses(wire.RoleNode) {
 		harness.RequireNoError(t, os.WriteFile(filepath.Join(node.DataDirectory, "shard-0000", "MANIFEST"), []byte("damage"), 0o600))
 	}
-	cluster.Reopen(t, "--base-port=0")
+	cluster.Reopen(t)
 	harness.RequireFinal(t, cluster.NewClient(t), client.Transfer{From: 1, To: 3, Amount: 5})
 	if status := cluster.RunCommand(t, "status"); !regexp.MustCompile("shard 0: .*damaged").MatchString(status.Stdout) {
 		t.Errorf("the status does not name the damaged shard:\n%s", status.Stdout)
