@@ -113,6 +113,9 @@ func admitBatch[T element](g *Gateway, holder *caller, elements []T, parse func(
 			message: fmt.Sprintf("token %q is above its rate limit of %d operations a second", holder.name, holder.rateLimit),
 		})
 	}
+	if !g.shedder.admit(time.Now(), len(elements)) {
+		return parseBatch(g, elements, parse, newRefusalError(receipt.RefusalOverloaded, "this node is short of CPU"))
+	}
 	if !g.submissions.tryAcquire(len(elements)) {
 		return parseBatch(g, elements, parse, newRefusalError(receipt.RefusalOverloaded, "this node is at its limit of open operations"))
 	}

@@ -46,6 +46,7 @@ type Gateway struct {
 
 	// Each class of work has its own capacity, so that none can starve another.
 	submissions, reads, queries, submitStreams, readStreams, exports, adminCalls, tokenRefreshes *capacity
+	shedder                                                                                      *loadShedder
 
 	// draining ends when Drain is called.
 	draining      context.Context
@@ -60,6 +61,9 @@ func New(options Options) *Gateway {
 		logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)), metrics: m,
 		mux: http.NewServeMux(), policies: make(map[string]*policy), getProverWorkers: options.GetProverWorkers,
 
+		shedder: newLoadShedder(m.factory.NewGauge(prometheus.GaugeOpts{
+			Name: "pollard_api_scheduler_wait_seconds", Help: "Mean wait of a goroutine for a core. From 6 ms, the node sheds load.",
+		})),
 		submissions:    m.newCapacity("submissions", maxSubmitWeight),
 		reads:          m.newCapacity("reads", maxReadWeight),
 		queries:        m.newCapacity("queries", maxOpenQueries*callWeight),

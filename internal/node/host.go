@@ -37,6 +37,7 @@ type host struct {
 	shard block.ShardID
 	// needsEveryUpdate is set while a read waits for a height.
 	needsEveryUpdate atomic.Bool
+	submissions      submissionQueue
 
 	appliedUpdate *linkedUpdate
 	router        *router.Router

@@ -11,13 +11,13 @@ import (
 )
 
 // Submit routes operations of any kinds to their shards, which must exist. The caller must not modify
-// them afterwards. deliver is called concurrently and must not keep its argument. Each operation gets
-// exactly one update with Last set, within options.Timeout.
+// them afterwards. deliver is called concurrently, possibly before Submit returns, and must not keep its
+// argument. Each operation gets exactly one update with Last set, within options.Timeout.
 func (n *Node) Submit(operations []block.Operation, options receipt.Options, deliver func([]receipt.Update)) {
+	now := n.loop.Now()
 	getShard := func(operation *block.Operation) block.ShardID { return operation.Shard(len(n.hosts)) }
 	groupByShard(operations, len(n.hosts), getShard, func(shard block.ShardID, group []block.Operation, indexes []int32) {
-		target := n.hosts[shard]
-		target.Post(func() { target.router.Submit(group, indexes, options, deliver) })
+		n.hosts[shard].queueSubmission(queuedSubmission{group, indexes, options, deliver, now})
 	})
 }
 

@@ -103,7 +103,7 @@ func (r *Router) forwardSubmission(current *submission, now time.Time) {
 	r.forwards[id] = current
 
 	if r.status.Leader != r.Name {
-		r.Network.Send(r.status.Leader, &wire.ForwardRequest{
+		r.Network.SendBulk(r.status.Leader, &wire.ForwardRequest{
 			Shard: uint32(r.Shard), Incarnation: r.Incarnation, Id: id, Epoch: uint64(r.status.Epoch),
 			Admin: current.options.Admin, Operations: block.EncodeOperations(operations),
 		})

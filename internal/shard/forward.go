@@ -58,7 +58,7 @@ func (r *Replica) handleForwardRequest(from string, request *wire.ForwardRequest
 		Incarnation: request.GetIncarnation(), ID: id, Epoch: block.Epoch(request.GetEpoch()),
 		Admin: request.GetAdmin(), Operations: operations,
 		Reply: func(updates []receipt.Update) {
-			r.Network.Send(from, &wire.ForwardReply{Shard: uint32(r.Shard), Id: id, Updates: receipt.EncodeUpdates(updates)})
+			r.Network.SendBulk(from, &wire.ForwardReply{Shard: uint32(r.Shard), Id: id, Updates: receipt.EncodeUpdates(updates)})
 		},
 	})
 }
