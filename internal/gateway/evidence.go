@@ -23,11 +23,7 @@ const (
 
 // GetTransferEvidence implements LedgerService.
 func (g *Gateway) GetTransferEvidence(ctx context.Context, request *pollardv1.GetTransferEvidenceRequest) (*pollardv1.GetTransferEvidenceResponse, error) {
-	id, err := parseID("id", request.GetId())
-	if err != nil {
-		return nil, connect.Errorf(connect.CodeInvalidArgument, "%v", err)
-	}
-	from, err := parseAccountID("from", request.GetFrom())
+	id, from, err := parseRequestKey(request.GetId(), request.GetFrom())
 	if err != nil {
 		return nil, err
 	}
@@ -124,4 +120,14 @@ func (g *Gateway) addChainEvidence(ctx context.Context, result *evidence.Evidenc
 	}
 	chargeRead(ctx, 1+len(records))
 	return err
+}
+
+// parseRequestKey checks the id and from fields of a request about one operation.
+func parseRequestKey(idText string, from uint64) (block.OperationID, block.AccountID, error) {
+	id, err := parseID("id", idText)
+	if err != nil {
+		return id, 0, connect.Errorf(connect.CodeInvalidArgument, "%v", err)
+	}
+	payer, err := parseAccountID("from", from)
+	return id, payer, err
 }

@@ -3,8 +3,6 @@ package gateway
 import (
 	"context"
 
-	"connectrpc.com/connect/v2"
-
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/block"
 	"github.com/pollard-pay/pollard/internal/wire"
@@ -12,11 +10,7 @@ import (
 
 // TraceTransfer implements LedgerService.
 func (g *Gateway) TraceTransfer(ctx context.Context, request *pollardv1.TraceTransferRequest) (*pollardv1.TraceTransferResponse, error) {
-	id, err := parseID("id", request.GetId())
-	if err != nil {
-		return nil, connect.Errorf(connect.CodeInvalidArgument, "%v", err)
-	}
-	from, err := parseAccountID("from", request.GetFrom())
+	id, from, err := parseRequestKey(request.GetId(), request.GetFrom())
 	if err != nil {
 		return nil, err
 	}
