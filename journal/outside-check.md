@@ -106,3 +106,13 @@ of the time: 15 s and, in an earlier run, 32 s until each shard had ordered a ne
 - A rejection without catching up gave only 2, 6 and 10 violations under random delays. DelayChainToNode gives 19 to 51.
 - A forgotten ID gave 2 violations with one failover, and 43 and 55 with PauseLeaders.
 - A skipped `fsync` alone was not planted: no signal discards the page cache.
+
+## Repeated after the last protocol change
+
+At commit 4096e71 the whole suite passes, planted bugs included, in 114 s on 32 cores.
+
+The same commit ran on separate machines at 60,000 transfers/s, with the checker beside the load for 120 s. The faults were a power
+loss that discards unsynced writes on one node, the same on all 29 machines, a zone with two orderers and two nodes cut off for 10 s,
+and a node destroyed and replaced with an empty disk. That schedule was chosen by an author of the system, not of the checker. The
+record had 93,786 receipts, 298 of them drops, over 30,000 blocks and 173 epoch changes, with no violation. The audit of all 24 million
+operations passed afterwards.

@@ -122,3 +122,7 @@ those whose accounts existed at submission.
 - The gateway, the SDK and TLS; Pebble's compactions; a power loss that keeps later unsynced blocks but not
   earlier ones; a bit that flips while its process runs; more than four shards.
 - Three or more orderers with *old* disks, which is beyond the fault model and cannot always be detected.
+
+## The run after the last protocol change
+
+Seeds 100,001 to 110,000 all pass at commit 4096e71.

@@ -1,0 +1,21 @@
+# The baseline
+
+The tag `baseline` is commit 86d206a, the first with tests on real processes for payments, consistent reads, resends, cheating
+executors, a crash of everything and bad input. It already had the log-structured indexes. Its nodes pushed proof jobs.
+
+## First run
+
+A few commits earlier (a2a7814), on a busy 32-core machine with 40 million accounts, 64 shards, 3 nodes and 16 prover workers: ready
+in 2.9 s. At 60,000/s for 20 s, with Zipf payees and 30% cross-shard, final p50 was 791 ms and p99 1,772 ms, accepted p99 14 ms, with
+3.3 blocks per proof, no refusal and no wrong answer. The audit took 15 s.
+
+## The figures to compare against
+
+That run is not comparable with later ones: its calibration ran under load, and made proofs about half as costly as they are now.
+`SERVER=<baseline binary> UP_FLAGS="--prover-workers 7" scripts/benchmark` gives the old cluster today's proof cost, generator and
+worker count. Three runs of 12 s on a quiet 32-core machine:
+
+| Offered | Final per second | Final p99, ms | Refused | CPU seconds of nodes and orderers |
+| --- | --- | --- | --- | --- |
+| 60,000/s | all | 2,058, 2,503, 2,703 | 0 | 87, 80, 74 |
+| 400,000/s | 215,000, 299,000, 339,000 | 10,396, 5,898, 4,346 | 55%, 29%, 8% | 150, 131, 135 |
