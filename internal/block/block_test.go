@@ -11,7 +11,7 @@ import (
 
 func newSampleBody() *Body {
 	return &Body{
-		Shard: 3, Epoch: 2, Number: 9, Timestamp: 1_800_000_000_000_000,
+		Shard: 3, Epoch: 2, Number: 9, Timestamp: 1_800_000_000_000_000, Salt: Salt{7},
 		Operations: []Operation{
 			{ID: OperationID{1}, From: 3, To: 4, Amount: 250, Reference: "order 17"},
 			{ID: OperationID{2}, From: 3, Amount: 3, Kind: KindSplit, Details: &Details{Legs: []Leg{{5, 1}, {6, 2}}}},
@@ -28,7 +28,7 @@ func newSampleBody() *Body {
 func newSampleRun() *Run {
 	credits := newSampleBody().Segments[0].Credits
 	return &Run{Proof: []byte("proof"), Blocks: []RunBlock{{
-		Header: Header{ChainID: Hash{1}, Shard: 1, Epoch: 2, Number: 3, TotalMoney: 4, Weight: 5},
+		Header: Header{ChainID: Hash{1}, Shard: 1, Epoch: 2, Number: 3, TotalMoney: 4, Weight: 5, IsSalted: true},
 		Outbox: Outbox{NewSegment(0, credits), NewSegment(3, credits)},
 	}}}
 }
@@ -46,13 +46,17 @@ func TestEncodingsRoundTrip(t *testing.T) {
 
 func TestHeaderHashCoversEveryField(t *testing.T) {
 	for _, field := range reflect.VisibleFields(reflect.TypeFor[Header]()) {
-		var header Header
+		header := Header{IsSalted: true}
 		value := reflect.ValueOf(&header).Elem().FieldByIndex(field.Index)
 		if value.Kind() == reflect.Array {
 			value = value.Index(0)
 		}
-		value.Set(reflect.ValueOf(1).Convert(value.Type()))
-		if header.Hash() == new(Header).Hash() {
+		if value.Kind() == reflect.Bool {
+			value.SetBool(false)
+		} else {
+			value.Set(reflect.ValueOf(1).Convert(value.Type()))
+		}
+		if header.Hash() == (&Header{IsSalted: true}).Hash() {
 			t.Errorf("hash does not depend on %s", field.Name)
 		}
 	}
@@ -88,11 +92,11 @@ func TestOperationPathsLeadToRoot(t *testing.T) {
 	for count := 1; count <= 70; count++ {
 		operations = append(operations, Operation{Amount: uint64(count)})
 		for position := range operations {
-			root, path := ProveOperation(operations, position)
-			if ComputeRootFromPath(&operations[position], position, count, path) != root {
+			root, salt, path := ProveOperation(&Body{Salt: Salt{1}, Operations: operations}, position)
+			if ComputeRootFromPath(&operations[position], salt, position, count, path) != root {
 				t.Fatalf("path of position %d of %d does not lead to the root", position, count)
 			}
-			if ComputeRootFromPath(&Operation{}, position, count, path) == root {
+			if ComputeRootFromPath(&Operation{}, salt, position, count, path) == root {
 				t.Fatalf("path of position %d of %d accepts another operation", position, count)
 			}
 		}

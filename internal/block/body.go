@@ -13,6 +13,7 @@ type Body struct {
 	Epoch      Epoch
 	Number     Number
 	Timestamp  Timestamp
+	Salt       Salt // zero in a block of FormatVersion
 	Operations []Operation
 	// Segments are in inbox order, so their heights ascend and their positions do not descend.
 	Segments []ConsumedSegment
@@ -60,8 +61,7 @@ func (b *Body) VisitKeys(visit func(key Key, position int)) {
 
 // Encode returns the body's canonical encoding.
 func (b *Body) Encode() []byte {
-	buffer := append(make([]byte, 0, 64+b.Weight()*typicalOperationBytes), FormatVersion)
-	buffer = appendUvarints(buffer, uint64(b.Shard), uint64(b.Epoch), uint64(b.Number), uint64(b.Timestamp))
+	buffer := b.appendPrefix(make([]byte, 0, 64+b.Weight()*typicalOperationBytes))
 	buffer = appendOperations(buffer, b.Operations)
 	buffer = appendUvarints(buffer, uint64(len(b.Segments)))
 	for _, segment := range b.Segments {
@@ -105,12 +105,27 @@ func DecodeBody(encoded []byte) (*Body, error) {
 	return body, nil
 }
 
+func (b *Body) appendPrefix(buffer []byte) []byte {
+	isSalted := b.Salt != Salt{}
+	buffer = appendUvarints(appendBlockVersion(buffer, isSalted), uint64(b.Shard), uint64(b.Epoch), uint64(b.Number), uint64(b.Timestamp))
+	if isSalted {
+		buffer = append(buffer, b.Salt[:]...)
+	}
+	return buffer
+}
+
 func readBodyPrefix(reader *codec.Reader) *Body {
-	reader.ReadVersion(FormatVersion)
-	return &Body{
+	isSalted := readBlockVersion(reader)
+	body := &Body{
 		Shard:     readShard(reader),
 		Epoch:     Epoch(reader.ReadUvarint()),
 		Number:    Number(reader.ReadUvarint()),
 		Timestamp: Timestamp(reader.ReadUvarint()),
 	}
+	if isSalted {
+		if reader.ReadFixed(body.Salt[:]); body.Salt == (Salt{}) {
+			reader.Failf("the salt of a body of format version %d is zero", saltedFormatVersion)
+		}
+	}
+	return body
 }

@@ -4,8 +4,7 @@ package block
 // the result of Encode. encoding is valid only during the call. It returns the size of that result.
 func (b *Body) VisitEncodings(visit func(offset int, encoding []byte)) int {
 	buffer := make([]byte, 0, 256)
-	offset := 1 + len(appendUvarints(buffer, uint64(b.Shard), uint64(b.Epoch), uint64(b.Number), uint64(b.Timestamp),
-		uint64(len(b.Operations))))
+	offset := len(appendUvarints(b.appendPrefix(buffer), uint64(len(b.Operations))))
 	for index := range b.Operations {
 		encoding := b.Operations[index].AppendEncoding(buffer)
 		visit(offset, encoding)

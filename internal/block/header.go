@@ -1,7 +1,6 @@
 package block
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 
@@ -33,6 +32,7 @@ type Header struct {
 	TotalMoney   uint64
 	InboxCursor  uint64 // the number of credits that the shard has ever consumed
 	Weight       int    // see Body.Weight
+	IsSalted     bool   // whether the body has a Salt
 }
 
 func (h *Header) listHashes() [8]*Hash {
@@ -43,7 +43,7 @@ func (h *Header) listHashes() [8]*Hash {
 
 // AppendEncoding appends the header's canonical encoding of HeaderBytes bytes.
 func (h *Header) AppendEncoding(buffer []byte) []byte {
-	buffer = append(buffer, FormatVersion)
+	buffer = appendBlockVersion(buffer, h.IsSalted)
 	for _, hash := range h.listHashes() {
 		buffer = append(buffer, hash[:]...)
 	}
@@ -53,7 +53,11 @@ func (h *Header) AppendEncoding(buffer []byte) []byte {
 
 // Decode overwrites the header with the next one of reader.
 func (h *Header) Decode(reader *codec.Reader) {
-	reader.ReadVersion(FormatVersion)
+	h.IsSalted = readBlockVersion(reader)
+	h.decodeFields(reader)
+}
+
+func (h *Header) decodeFields(reader *codec.Reader) {
 	for _, hash := range h.listHashes() {
 		reader.ReadFixed(hash[:])
 	}
@@ -64,12 +68,6 @@ func (h *Header) Decode(reader *codec.Reader) {
 	h.Shard, h.Weight = ShardID(shard), int(weight)
 	h.Epoch, h.Number, h.Timestamp = Epoch(readUint64(reader)), Number(readUint64(reader)), Timestamp(readUint64(reader))
 	h.AccountCount, h.TotalMoney, h.InboxCursor = readUint64(reader), readUint64(reader), readUint64(reader)
-}
-
-// Hash returns the block's hash.
-func (h *Header) Hash() Hash {
-	var scratch [1 + HeaderBytes]byte
-	return sha256.Sum256(h.AppendEncoding(append(scratch[:0], domainHeader)))
 }
 
 // Entry is an ordered header.
@@ -88,13 +86,23 @@ func ExtendChainHash(previous Hash, height Height, timestamp Timestamp, headerHa
 
 // AppendEncoding appends the entry's encoding of EntryBytes bytes.
 func (e *Entry) AppendEncoding(buffer []byte) []byte {
-	buffer = appendUint64s(e.Header.AppendEncoding(buffer), uint64(e.Height), uint64(e.Timestamp))
+	return e.AppendChainFields(e.Header.AppendEncoding(buffer))
+}
+
+// AppendChainFields appends every field but Header.
+func (e *Entry) AppendChainFields(buffer []byte) []byte {
+	buffer = appendUint64s(buffer, uint64(e.Height), uint64(e.Timestamp))
 	return append(buffer, e.ChainHash[:]...)
 }
 
 // Decode overwrites the entry with the next one of reader.
 func (e *Entry) Decode(reader *codec.Reader) {
 	e.Header.Decode(reader)
+	e.DecodeChainFields(reader)
+}
+
+// DecodeChainFields is the inverse of AppendChainFields.
+func (e *Entry) DecodeChainFields(reader *codec.Reader) {
 	e.Height, e.Timestamp = Height(readUint64(reader)), Timestamp(readUint64(reader))
 	reader.ReadFixed(e.ChainHash[:])
 }

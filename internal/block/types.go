@@ -10,7 +10,7 @@ import (
 	"github.com/google/uuid"
 )
 
-// FormatVersion is the first byte of every top-level encoding in this package.
+// FormatVersion is the first byte of every top-level encoding in this package, except those of a salted block.
 const FormatVersion = 1
 
 const (
@@ -62,6 +62,8 @@ const (
 	domainOutbox
 	domainInbox
 	domainChain
+	domainHeaderFields
+	domainSalt
 )
 
 func (h Hash) String() string         { return hex.EncodeToString(h[:]) }

@@ -26,11 +26,13 @@ type Evidence struct {
 	// Path is a result of ProveOperation or of ledger.State.ProveAccount.
 	Path []byte
 	// Genesis is a result of ordering.EncodeGenesisCommitment, for an account whose shard has no block yet.
-	// Otherwise it is empty, and the next three fields describe the block.
+	// Otherwise it is empty, and the fields up to Proof describe the block.
 	Genesis           []byte
 	PreviousChainHash block.Hash
-	Entry             block.Entry
-	Proof             []byte
+	// Entry.Header is encoded as its commitment, so decoding fills header instead.
+	Entry  block.Entry
+	header block.HeaderCommitment
+	Proof  []byte
 	// Links has the blocks that follow, up to the anchor height.
 	Links []Link
 }
@@ -46,7 +48,8 @@ func (e *Evidence) Encode() []byte {
 	buffer := binary.AppendUvarint([]byte{formatVersion}, uint64(e.Account))
 	buffer = codec.AppendString(codec.AppendString(buffer, e.Path), e.Genesis)
 	if len(e.Genesis) == 0 {
-		buffer = codec.AppendString(e.Entry.AppendEncoding(append(buffer, e.PreviousChainHash[:]...)), e.Proof)
+		buffer = e.Entry.Header.AppendCommitment(append(buffer, e.PreviousChainHash[:]...))
+		buffer = codec.AppendString(e.Entry.AppendChainFields(buffer), e.Proof)
 	}
 	buffer = binary.AppendUvarint(buffer, uint64(len(e.Links)))
 	for _, link := range e.Links {
@@ -65,7 +68,8 @@ func decodeEvidence(data []byte) (*Evidence, error) {
 	}
 	if len(e.Genesis) == 0 {
 		reader.ReadFixed(e.PreviousChainHash[:])
-		e.Entry.Decode(reader)
+		e.header = block.ReadHeaderCommitment(reader)
+		e.Entry.DecodeChainFields(reader)
 		e.Proof = reader.ReadBytes("proof length", block.MaxProofBytes)
 	}
 	e.Links = make([]Link, reader.ReadCount("link count", MaxLinks))
@@ -79,11 +83,11 @@ func decodeEvidence(data []byte) (*Evidence, error) {
 	return e, nil
 }
 
-// ProveOperation returns the operation at position with its Merkle path to the operations root.
-func ProveOperation(operations []block.Operation, position int) []byte {
-	_, siblings := block.ProveOperation(operations, position)
-	buffer := operations[position].AppendEncoding(nil)
-	for _, value := range [...]int{position, len(operations), len(siblings)} {
+// ProveOperation returns the operation at position with its salt and its Merkle path to the operations root.
+func ProveOperation(body *block.Body, position int) []byte {
+	_, salt, siblings := block.ProveOperation(body, position)
+	buffer := append(body.Operations[position].AppendEncoding(nil), salt...)
+	for _, value := range [...]int{position, len(body.Operations), len(siblings)} {
 		buffer = binary.AppendUvarint(buffer, uint64(value))
 	}
 	for _, sibling := range siblings {
@@ -92,9 +96,14 @@ func ProveOperation(operations []block.Operation, position int) []byte {
 	return buffer
 }
 
-func verifyOperation(root block.Hash, path []byte) (*block.Operation, error) {
+func verifyOperation(header block.HeaderCommitment, path []byte) (*block.Operation, error) {
 	operation, reader := new(block.Operation), codec.NewReader(path)
 	operation.Decode(reader)
+	var salt []byte
+	if header.IsSalted {
+		salt = make([]byte, len(block.Salt{}))
+		reader.ReadFixed(salt)
+	}
 	position, count := reader.ReadBounded("position", block.MaxWeight), reader.ReadBounded("operation count", block.MaxWeight)
 	siblings := make([]block.Hash, reader.ReadCount("sibling count", count))
 	for index := range siblings {
@@ -103,8 +112,8 @@ func verifyOperation(root block.Hash, path []byte) (*block.Operation, error) {
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("decode the operation's path: %w", err)
 	}
-	if actual := block.ComputeRootFromPath(operation, position, count, siblings); actual != root || actual == (block.Hash{}) {
-		return nil, fmt.Errorf("the operation's path leads to root %s, expected %s", actual, root)
+	if actual := block.ComputeRootFromPath(operation, salt, position, count, siblings); actual != header.OperationsRoot || actual == (block.Hash{}) {
+		return nil, fmt.Errorf("the operation's path leads to root %s, expected %s", actual, header.OperationsRoot)
 	}
 	return operation, nil
 }

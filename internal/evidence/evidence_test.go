@@ -3,11 +3,15 @@ package evidence
 import (
 	"bytes"
 	"crypto/ed25519"
+	"encoding/binary"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"reflect"
 	"testing"
 
 	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/ledger"
 	"github.com/pollard-pay/pollard/internal/ledger/ledgertest"
 	"github.com/pollard-pay/pollard/internal/ordering"
 	"github.com/pollard-pay/pollard/internal/proof"
@@ -41,7 +45,7 @@ func TestOperationEvidence(t *testing.T) {
 	chain, e := newBlockEvidence(t)
 	operations, trusted := chain.Blocks[testHeight-1].Body.Operations, chain.GetChainHash(anchorHeight)
 	for position := range operations {
-		e.Path = ProveOperation(operations, position)
+		e.Path = ProveOperation(chain.Blocks[testHeight-1].Body, position)
 		fact, err := Verify(e.Encode(), trusted)
 		requireNoError(t, err)
 		if !bytes.Equal(fact.Operation.AppendEncoding(nil), operations[position].AppendEncoding(nil)) || fact.Height != testHeight || fact.AnchorHeight != anchorHeight {
@@ -58,6 +62,48 @@ func TestOperationEvidence(t *testing.T) {
 			t.Errorf("a change of byte %d of %d is accepted", offset, len(encoded))
 		}
 		encoded[offset] ^= 0x20
+	}
+}
+
+// Whoever guesses a whole block correctly can compute all that does not depend on the chain's salt key.
+func TestEvidenceConfirmsNoGuessOfAnotherPayment(t *testing.T) {
+	const balance = 0x123456789a
+	sealBlock := func(key ledger.SaltKey) *ledger.SealedBlock {
+		state := ledger.NewState(key, 1, 2, 4, func(uint64) ledger.Account { return ledger.Account{Balance: balance} })
+		builder := ledger.NewBuilder(state, block.Hash{1}, 1, 0, block.Hash{})
+		builder.OpenBlock(100)
+		builder.ConsumeSegment(block.InboxSegment{Height: 1, Credits: []block.Credit{{ID: block.OperationID{9}, From: 2, To: 3, Amount: 5}}})
+		for index := range byte(4) {
+			builder.Execute(&block.Operation{ID: block.OperationID{15: index + 1}, From: 1, To: 2, Amount: 250})
+		}
+		return builder.Seal()
+	}
+	actual, guessed := sealBlock(ledger.SaltKey{1}), sealBlock(ledger.SaltKey{2})
+	encoded := (&Evidence{Entry: block.Entry{Header: actual.Header}, Path: ProveOperation(actual.Body, 0)}).Encode()
+
+	_, neighborSalt, _ := block.ProveOperation(actual.Body, 1)
+	_, _, siblings := block.ProveOperation(guessed.Body, 0)
+	for name, value := range map[string][]byte{
+		"the block's salt": actual.Body.Salt[:], "the salt of another operation": neighborSalt, "the body's hash": actual.Header.BodyHash[:],
+		"a guessed leaf": siblings[0][:], "a guessed subtree": siblings[1][:], "a guessed operations root": guessed.Header.OperationsRoot[:],
+		"a guessed outbox root": guessed.Header.OutboxRoot[:], "a guessed inbox hash": guessed.Header.InboxHash[:],
+		"the shard's total money": binary.LittleEndian.AppendUint64(nil, actual.Header.TotalMoney),
+	} {
+		if bytes.Contains(encoded, value) {
+			t.Errorf("the evidence contains %s", name)
+		}
+	}
+}
+
+// The file is a chain hash and a transfer's evidence from the first release, whose blocks had no salt.
+func TestEvidenceOfUnsaltedBlockVerifies(t *testing.T) {
+	content, err := os.ReadFile(filepath.Join("testdata", "format-1.bin"))
+	requireNoError(t, err)
+	chainHash, encoded := block.Hash(content), content[len(block.Hash{}):]
+	fact, err := Verify(encoded, chainHash)
+	requireNoError(t, err)
+	if fact.Operation == nil || fact.Height != testHeight {
+		t.Errorf("the evidence shows %+v, expected an operation at height %d", fact, testHeight)
 	}
 }
 
@@ -97,8 +143,7 @@ func TestAccountEvidence(t *testing.T) {
 
 func FuzzVerify(f *testing.F) {
 	chain, e := newBlockEvidence(f)
-	operations := chain.Blocks[testHeight-1].Body.Operations
-	e.Path = ProveOperation(operations, 0)
+	e.Path = ProveOperation(chain.Blocks[testHeight-1].Body, 0)
 	expected, err := Verify(e.Encode(), chain.GetChainHash(anchorHeight))
 	requireNoError(f, err)
 	f.Add(e.Encode())

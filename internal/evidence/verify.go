@@ -30,7 +30,7 @@ func Verify(data []byte, trustedChainHash block.Hash) (*Fact, error) {
 		return nil, err
 	}
 	fact := &Fact{Height: e.Entry.Height, Timestamp: e.Entry.Timestamp, AnchorHeight: e.Entry.Height, AccountID: e.Account}
-	chainHash, stateRoot := e.Entry.ChainHash, e.Entry.Header.NewRoot
+	chainHash, stateRoot := e.Entry.ChainHash, e.header.NewRoot
 	if len(e.Genesis) == 0 {
 		fact.ProverKey, err = e.verifyEntry()
 	} else {
@@ -47,7 +47,7 @@ func Verify(data []byte, trustedChainHash block.Hash) (*Fact, error) {
 		return nil, fmt.Errorf("the evidence leads to chain hash %s at height %d, expected %s", chainHash, fact.AnchorHeight, trustedChainHash)
 	}
 	if e.Account == 0 {
-		fact.Operation, err = verifyOperation(e.Entry.Header.OperationsRoot, e.Path)
+		fact.Operation, err = verifyOperation(e.header, e.Path)
 	} else {
 		fact.Account, err = ledger.VerifyAccount(stateRoot, e.Account, e.Path)
 	}
@@ -58,7 +58,7 @@ func Verify(data []byte, trustedChainHash block.Hash) (*Fact, error) {
 }
 
 func (e *Evidence) verifyEntry() (proverKey []byte, err error) {
-	entry, hash := &e.Entry, e.Entry.Header.Hash()
+	entry, hash := &e.Entry, e.header.Hash
 	if expected := block.ExtendChainHash(e.PreviousChainHash, entry.Height, entry.Timestamp, hash); entry.ChainHash != expected {
 		return nil, fmt.Errorf("the block has chain hash %s, expected %s", entry.ChainHash, expected)
 	}

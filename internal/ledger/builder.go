@@ -187,6 +187,7 @@ func (b *Builder) Seal() *SealedBlock {
 		Shard: b.state.shard, Epoch: b.epoch, Number: b.tipNumber + 1, Timestamp: b.state.timestamp,
 		Operations: slices.Clone(b.operations), Segments: b.segments,
 	}
+	body.DeriveSalt(b.state.saltKey)
 	b.isOpen, b.operations, b.segments, b.weight = false, b.operations[:0], nil, 0
 	clear(b.paymentCounts)
 

@@ -53,8 +53,8 @@ func (s *State) completeHeader(header *block.Header, body *block.Body, encodedBo
 	if err != nil {
 		return nil, err
 	}
-	header.BodyHash = block.HashBody(encodedBody)
-	header.OperationsRoot = block.ComputeOperationsRoot(body.Operations)
+	header.BodyHash, header.IsSalted = block.HashBody(encodedBody), body.Salt != block.Salt{}
+	header.OperationsRoot = block.ComputeOperationsRoot(body)
 	header.OutboxRoot = outbox.ComputeRoot()
 	header.Shard, header.Epoch, header.Number, header.Timestamp = body.Shard, body.Epoch, body.Number, body.Timestamp
 	header.Weight = body.Weight()

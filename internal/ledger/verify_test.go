@@ -128,6 +128,8 @@ func TestChangedHeaderFieldIsRefused(t *testing.T) {
 			value.SetUint(value.Uint() + 1)
 		case value.CanInt():
 			value.SetInt(value.Int() + 1)
+		case value.Kind() == reflect.Bool:
+			value.SetBool(!value.Bool())
 		default:
 			value.Bytes()[5]++
 		}

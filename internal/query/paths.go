@@ -34,7 +34,7 @@ func (r *reader) proveOperation(query *wire.OperationQuery) (*wire.MerklePath, e
 	if err != nil {
 		return nil, err
 	}
-	return &wire.MerklePath{Height: uint64(found.Height), Path: evidence.ProveOperation(body.Operations, found.Position)}, nil
+	return &wire.MerklePath{Height: uint64(found.Height), Path: evidence.ProveOperation(body, found.Position)}, nil
 }
 
 // hasUnconsumedCredit reports whether the view's inbox still has a credit to account that is ordered at
