@@ -19,9 +19,9 @@ func (s *State) ProveAccount(id block.AccountID) ([]byte, error) {
 	}
 	indexes, leaf := []uint32{uint32(index)}, make([]byte, merkle.LeafBytes)
 	s.accounts.ReadLeaves(leaf, indexes)
-	privateHash := s.hashPrivateFields(merkle.NewTree(&s.holds, 1).Root())
+	privateHash := s.hashPrivateFields(merkle.ComputeRoot(&s.holds))
 	path := slices.Concat(s.dimensions.appendEncoding([]byte{formatVersion}), privateHash[:], leaf[:accountBytes+saltBytes])
-	return codec.AppendString(path, merkle.NewTree(&s.accounts, buildWorkerCount).Update(indexes, nil)), nil
+	return codec.AppendString(path, merkle.NewTree(&s.accounts, buildWorkerCount).Update(&s.accounts, indexes, nil)), nil
 }
 
 // VerifyAccount returns the account that a result of ProveAccount shows under root.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -19,7 +20,7 @@ const benchmarkAccountCount = 25_000_000
 // transfers leave the shard, and as many credits arrive. weight counts both.
 func BenchmarkBlock(b *testing.B) {
 	for _, accountCount := range []uint64{625_000, 6_250_000} {
-		for _, weight := range []int{300, block.MaxWeight} {
+		for _, weight := range []int{300, 1500, block.MaxWeight} {
 			b.Run(fmt.Sprintf("accounts=%d/weight=%d", accountCount, weight), func(b *testing.B) { benchmarkBlocks(b, accountCount, weight) })
 		}
 	}
@@ -32,11 +33,11 @@ func benchmarkBlocks(b *testing.B, accountCount uint64, weight int) {
 		builder := newRichBuilder(accountCount)
 		builders, replicas = append(builders, builder), append(replicas, builder.State().Clone())
 	}
-	durations := map[string]time.Duration{}
+	durations := map[string][]time.Duration{}
 	measure := func(name string, run func()) {
 		start := time.Now()
 		run()
-		durations[name] += time.Since(start)
+		durations[name] = append(durations[name], time.Since(start))
 	}
 	random, witnessBytes := rand.New(rand.NewPCG(1, 2)), 0
 	transfers := make([]block.Operation, weight*10/13)
@@ -53,7 +54,9 @@ func benchmarkBlocks(b *testing.B, accountCount uint64, weight int) {
 				builder.Execute(&transfers[index])
 			}
 		})
-		measure("seal", func() { sealed = builder.Seal() })
+		var closed *ledger.ClosedBlock
+		measure("close", func() { closed = builder.CloseBlock() })
+		measure("seal", func() { sealed = closed.Seal() })
 		measure("verify", func() { requireNoError(b, ledger.VerifyBlock(&sealed.Header, sealed.EncodedBody, sealed.Witness)) })
 		measure("apply", func() {
 			replica.PrefetchAccounts(sealed.Body)
@@ -71,8 +74,18 @@ func benchmarkBlocks(b *testing.B, accountCount uint64, weight int) {
 		runBlock()
 	}
 	transferCount := float64(b.N * len(transfers))
-	for name, duration := range durations {
-		b.ReportMetric(float64(duration)/transferCount, name+"-ns")
+	for name, samples := range durations {
+		var total time.Duration
+		for _, sample := range samples {
+			total += sample
+		}
+		b.ReportMetric(float64(total)/transferCount, name+"-ns")
+		if name == "close" || name == "seal" {
+			slices.Sort(samples)
+			for _, percent := range []int{50, 99, 100} {
+				b.ReportMetric(float64(samples[(len(samples)-1)*percent/100].Microseconds()), fmt.Sprintf("%s-p%d-µs/block", name, percent))
+			}
+		}
 	}
 	b.ReportMetric(float64(witnessBytes)/transferCount, "witness-B")
 }

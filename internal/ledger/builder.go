@@ -5,33 +5,20 @@ import (
 	"slices"
 
 	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/merkle"
 )
-
-// SealedBlock is a complete block. The Builder never changes it.
-type SealedBlock struct {
-	Header      block.Header
-	Outbox      block.Outbox
-	Body        *block.Body
-	EncodedBody []byte
-	// Witness is the part of the previous state that VerifyBlock needs.
-	Witness []byte
-}
 
 // Builder is a shard leader's tentative state with its trees. It executes operations as they arrive
 // and seals them into blocks. It is not safe for concurrent use, and panics if a precondition of a
 // method is broken.
 type Builder struct {
-	state       *State
-	accountTree recordedTree
-	holdTree    recordedTree
-
-	chainID   block.Hash
-	epoch     block.Epoch
-	tipNumber block.Number
-	tipHash   block.Hash
-	// tipSummary and tipRoot describe the state after the last sealed block.
-	tipSummary summary
-	tipRoot    block.Hash
+	state *State
+	epoch block.Epoch
+	// closedNumber and closedTimestamp are those of the last closed block.
+	closedNumber    block.Number
+	closedTimestamp block.Timestamp
+	// tip belongs to ClosedBlock.Seal while any closed block is not sealed.
+	tip *sealedTip
 
 	isOpen     bool
 	operations []block.Operation // reused from block to block
@@ -44,24 +31,22 @@ type Builder struct {
 // NewBuilder takes ownership of state, which is the state after the block tipNumber with hash
 // tipHash. It hashes the whole state, in parallel because a failover waits for it.
 func NewBuilder(state *State, chainID block.Hash, epoch block.Epoch, tipNumber block.Number, tipHash block.Hash) *Builder {
-	b := &Builder{
-		state: state, accountTree: newRecordedTree(&state.accounts), holdTree: newRecordedTree(&state.holds),
-		chainID: chainID, epoch: epoch, tipNumber: tipNumber, tipHash: tipHash,
-		paymentCounts: make([]int, state.shardCount),
+	tip := &sealedTip{
+		chainID: chainID, number: tipNumber, hash: tipHash,
+		accountTree: merkle.NewTree(&state.accounts, buildWorkerCount), holdTree: merkle.NewTree(&state.holds, buildWorkerCount),
 	}
-	b.recordTipState()
+	tip.setSummary(state.summary)
+	state.accounts.isRecording, state.holds.isRecording = true, true
 	state.expiries = &expiryQueue{positions: make(map[uint64]int)}
 	state.visitOpenHolds(state.expiries.addHold)
-	return b
+	return &Builder{
+		state: state, epoch: epoch, closedNumber: tipNumber, closedTimestamp: state.timestamp, tip: tip,
+		paymentCounts: make([]int, state.shardCount),
+	}
 }
 
-func (b *Builder) recordTipState() {
-	b.tipSummary = b.state.summary
-	b.tipRoot = b.state.combineRoots(b.accountTree.tree.Root(), b.holdTree.tree.Root())
-}
-
-// Root returns the state root after the last sealed block.
-func (b *Builder) Root() block.Hash { return b.tipRoot }
+// Root returns the state root after the last closed block, which must be sealed.
+func (b *Builder) Root() block.Hash { return b.tip.root }
 
 // State returns the tentative state, with the open block's effects. The caller only reads it.
 func (b *Builder) State() *State { return b.state }
@@ -83,7 +68,7 @@ func (b *Builder) AbandonEmptyBlock() {
 	if b.weight != 0 {
 		panic(fmt.Sprintf("abandoned block of shard %d has weight %d, expected 0", b.state.shard, b.weight))
 	}
-	b.isOpen, b.state.timestamp = false, b.tipSummary.timestamp
+	b.isOpen, b.state.timestamp = false, b.closedTimestamp
 }
 
 // IsOpen reports whether a block is open.
@@ -180,64 +165,53 @@ func (b *Builder) ExpireNextHold() bool {
 	return true
 }
 
-// Seal closes the open block.
-func (b *Builder) Seal() *SealedBlock {
+// CloseBlock closes the open block. It hashes nothing, and the caller must seal the result.
+func (b *Builder) CloseBlock() *ClosedBlock {
 	b.requireOpen(true)
 	body := &block.Body{
-		Shard: b.state.shard, Epoch: b.epoch, Number: b.tipNumber + 1, Timestamp: b.state.timestamp,
+		Shard: b.state.shard, Epoch: b.epoch, Number: b.closedNumber + 1, Timestamp: b.state.timestamp,
 		Operations: slices.Clone(b.operations), Segments: b.segments,
 	}
 	body.DeriveSalt(b.state.saltKey)
 	b.isOpen, b.operations, b.segments, b.weight = false, b.operations[:0], nil, 0
 	clear(b.paymentCounts)
-
-	proof := witness{
-		chainID: b.chainID, parentHash: b.tipHash, summary: b.tipSummary,
-		accounts: b.accountTree.commitChanges(), holds: b.holdTree.commitChanges(),
-	}
-	sealed, err := b.extendTip(body, body.Encode())
-	if err != nil {
-		panic(fmt.Sprintf("seal block %d of shard %d: %v", body.Number, body.Shard, err))
-	}
-	sealed.Witness = proof.encode()
-	return sealed
+	return b.captureBlock(body)
 }
 
+// Seal closes the open block and seals it. All earlier blocks must be sealed.
+func (b *Builder) Seal() *SealedBlock { return b.CloseBlock().Seal() }
+
 // ReplayBlock re-executes the shard's next block, of any epoch, and checks every field of its header.
-// The result has no Witness. No block may be open. After an error the Builder is undefined.
+// The result has no Witness. All earlier blocks must be sealed. After an error the Builder is undefined.
 func (b *Builder) ReplayBlock(header *block.Header, encodedBody []byte) (*SealedBlock, error) {
 	b.requireOpen(false)
 	body, err := block.DecodeBody(encodedBody)
 	if err != nil {
 		return nil, err
 	}
-	if body.Number != b.tipNumber+1 {
-		return nil, fmt.Errorf("body of shard %d has number %d, expected %d", b.state.shard, body.Number, b.tipNumber+1)
+	if err := b.tip.checkSuccessor(body); err != nil {
+		return nil, err
 	}
 	b.state.PrefetchAccounts(body)
 	if err := b.state.ApplyBody(body, nil); err != nil {
 		return nil, err
 	}
-	b.accountTree.commitChanges()
-	b.holdTree.commitChanges()
-	sealed, err := b.extendTip(body, encodedBody)
+	closed := b.captureBlock(body)
+	defer blockChangesPool.Put(closed.changes)
+	sealed, _, err := closed.extendTip(encodedBody)
 	if err != nil {
 		return nil, err
 	}
 	return sealed, compareHeaders(header, &sealed.Header)
 }
 
-// extendTip makes an executed body, whose changes are in the trees, the last sealed block.
-func (b *Builder) extendTip(body *block.Body, encodedBody []byte) (*SealedBlock, error) {
-	header := block.Header{ChainID: b.chainID, ParentHash: b.tipHash, OldRoot: b.tipRoot}
-	outbox, err := b.state.completeHeader(&header, body, encodedBody)
-	if err != nil {
-		return nil, err
-	}
-	b.recordTipState()
-	header.NewRoot = b.tipRoot
-	b.tipNumber, b.tipHash = header.Number, header.Hash()
-	return &SealedBlock{Header: header, Outbox: outbox, Body: body, EncodedBody: encodedBody}, nil
+// captureBlock makes body, which the state has just executed, the last closed block.
+func (b *Builder) captureBlock(body *block.Body) *ClosedBlock {
+	b.closedNumber, b.closedTimestamp = body.Number, body.Timestamp
+	changes := blockChangesPool.Get().(*blockChanges)
+	changes.accounts.takeFrom(&b.state.accounts)
+	changes.holds.takeFrom(&b.state.holds)
+	return &ClosedBlock{Body: body, tip: b.tip, summary: b.state.summary, changes: changes}
 }
 
 func (b *Builder) addWeight(weight int) {

@@ -48,7 +48,7 @@ func BuildOutbox(body *block.Body, shardCount int) (block.Outbox, error) {
 
 // completeHeader fills in every field of header but ChainID, ParentHash and the two state roots,
 // for a body that the state has just executed. It returns the block's outbox.
-func (s *State) completeHeader(header *block.Header, body *block.Body, encodedBody []byte) (block.Outbox, error) {
+func (s *summary) completeHeader(header *block.Header, body *block.Body, encodedBody []byte) (block.Outbox, error) {
 	outbox, err := BuildOutbox(body, s.shardCount)
 	if err != nil {
 		return nil, err

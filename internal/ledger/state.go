@@ -58,7 +58,7 @@ type State struct {
 	holdSlots map[block.Key]uint64
 	// visitAccount is the argument of the running ApplyBody, and visitedAccounts what it has received.
 	visitAccount    func(index uint64, before Account)
-	visitedAccounts indexSet
+	visitedAccounts *indexSet
 	// expiries is nil unless a Builder owns the state.
 	expiries *expiryQueue
 }
@@ -83,8 +83,8 @@ func NewState(saltKey SaltKey, shard block.ShardID, shardCount int, accountCount
 func assembleState(fields summary, accounts, holds []byte) *State {
 	return &State{
 		summary:  fields,
-		accounts: recordArray{records: accounts, recordBytes: accountBytes, salts: newSaltGenerator(fields.saltKey, fields.shard)},
-		holds:    recordArray{records: holds, recordBytes: holdBytes},
+		accounts: recordArray{records: accounts, leafFormat: leafFormat{accountBytes, newSaltGenerator(fields.saltKey, fields.shard)}},
+		holds:    recordArray{records: holds, leafFormat: leafFormat{recordBytes: holdBytes}},
 	}
 }
 
@@ -98,7 +98,7 @@ func (s *State) SaltKey() SaltKey { return s.saltKey }
 
 // ComputeRoot hashes the whole state.
 func (s *State) ComputeRoot() block.Hash {
-	return s.combineRoots(merkle.NewTree(&s.accounts, 1).Root(), merkle.NewTree(&s.holds, 1).Root())
+	return s.combineRoots(merkle.ComputeRoot(&s.accounts), merkle.ComputeRoot(&s.holds))
 }
 
 // GetAccount returns the account at index, or the zero Account if index is not below AccountCount.

@@ -9,14 +9,17 @@ import (
 // The transition function is executeOperation and consumeSegment. A Result is an outcome that a
 // valid block records. An error means that no valid block contains the input.
 
+// maxAccountsPerWeight is the number of accounts that a unit of weight writes at most: a payer and a payee.
+const maxAccountsPerWeight = 2
+
 // ApplyBody re-executes a block and checks each recorded outcome. visit, if not nil, is called once
 // for each account that the block writes or creates, with its value before the block; a rejected
 // operation writes none. After an error the state is undefined.
 func (s *State) ApplyBody(body *block.Body, visit func(index uint64, before Account)) error {
-	s.visitAccount = visit
+	s.visitAccount, s.visitedAccounts = visit, indexSetPool.Get().(*indexSet)
 	err := s.replayBody(body)
-	s.visitAccount = nil
-	s.visitedAccounts.clear()
+	indexSetPool.Put(s.visitedAccounts)
+	s.visitAccount, s.visitedAccounts = nil, nil
 	if err != nil {
 		return fmt.Errorf("block %d of shard %d: %w", body.Number, body.Shard, err)
 	}
@@ -24,13 +27,17 @@ func (s *State) ApplyBody(body *block.Body, visit func(index uint64, before Acco
 }
 
 func (s *State) replayBody(body *block.Body) error {
-	switch weight := body.Weight(); {
+	weight := body.Weight()
+	switch {
 	case body.Shard != s.shard:
 		return fmt.Errorf("the state belongs to shard %d", s.shard)
 	case body.Timestamp < s.timestamp:
 		return fmt.Errorf("timestamp %d is before the previous block's, %d", body.Timestamp, s.timestamp)
 	case weight > block.MaxWeight:
 		return fmt.Errorf("weight %d is above the limit of %d", weight, block.MaxWeight)
+	}
+	if s.visitAccount != nil {
+		s.visitedAccounts.reset(maxAccountsPerWeight * weight)
 	}
 	s.timestamp = body.Timestamp
 	segments := body.Segments

@@ -113,7 +113,7 @@ func (w *witness) computeRoot(state *State) (block.Hash, error) {
 }
 
 func (p *recordProof) computeArrayRoot(array *recordArray, leafCount uint64) (merkle.Hash, error) {
-	return p.ComputeRoot(func(output []byte) { array.buildLeaves(output, p.Indexes, int(leafCount)) })
+	return p.ComputeRoot(func(output []byte) { array.buildPartialLeaves(output, p.Indexes, int(leafCount)) })
 }
 
 func (p *recordProof) mapPositions() map[uint32]uint32 {
@@ -122,38 +122,4 @@ func (p *recordProof) mapPositions() map[uint32]uint32 {
 		positions[index] = uint32(position)
 	}
 	return positions
-}
-
-// recordedTree is the tree over a complete recordArray that records its accesses.
-type recordedTree struct {
-	array *recordArray
-	tree  *merkle.Tree
-	// sortKeys and proof are buffers that commitChanges reuses.
-	sortKeys []uint64
-	proof    recordProof
-}
-
-func newRecordedTree(array *recordArray) recordedTree {
-	array.isRecording = true
-	return recordedTree{array: array, tree: merkle.NewTree(array, buildWorkerCount)}
-}
-
-// commitChanges updates the tree, and returns the multiproof of the previous values of the records
-// accessed since the last call. The result is valid until the next call.
-func (t *recordedTree) commitChanges() recordProof {
-	array, proof := t.array, &t.proof
-	t.sortKeys = t.sortKeys[:0]
-	for position, index := range array.accessed.members {
-		t.sortKeys = append(t.sortKeys, uint64(index)<<32|uint64(position))
-	}
-	slices.Sort(t.sortKeys)
-	proof.LeafCount, proof.Indexes, proof.records = t.tree.LeafCount(), proof.Indexes[:0], proof.records[:0]
-	for _, key := range t.sortKeys {
-		proof.Indexes = append(proof.Indexes, uint32(key>>32))
-		proof.records = append(proof.records, array.originals[int(uint32(key))*array.recordBytes:][:array.recordBytes]...)
-	}
-	proof.Siblings = t.tree.Update(proof.Indexes, proof.Siblings[:0])
-	array.accessed.clear()
-	array.originals = array.originals[:0]
-	return *proof
 }

@@ -1,9 +1,12 @@
 package merkle
 
+import "sync"
+
 const (
 	// groupLevel is the lowest level that a Tree stores. Each of its nodes covers one group of leaves.
 	groupLevel = 2
-	groupSize  = 1 << groupLevel
+	// GroupSize is the number of leaves in a group. A group starts at a multiple of it.
+	GroupSize = 1 << groupLevel
 )
 
 // groupHasher recomputes the levels below groupLevel for a batch of groups.
@@ -14,14 +17,25 @@ type groupHasher struct {
 	levels  [groupLevel][]byte
 }
 
+var groupHasherPool = sync.Pool{New: func() any { return new(groupHasher) }}
+
 // addGroup adds the group of the leaf at index, unless it was the last one added.
 func (g *groupHasher) addGroup(index uint32) {
 	if len(g.indexes) > 0 && index <= g.indexes[len(g.indexes)-1] {
 		return
 	}
-	for offset := range uint32(groupSize) {
-		g.indexes = append(g.indexes, index&^(groupSize-1)+offset)
+	for offset := range uint32(GroupSize) {
+		g.indexes = append(g.indexes, index&^(GroupSize-1)+offset)
 	}
+}
+
+// hashRange is hashGroups for the leaves from start to before end.
+func (g *groupHasher) hashRange(output []byte, source LeafSource, start, end int) {
+	g.indexes = g.indexes[:0]
+	for index := start; index < end; index += GroupSize {
+		g.addGroup(uint32(index))
+	}
+	g.hashGroups(output, source)
 }
 
 // hashGroups writes one hash per group to output.
@@ -47,11 +61,11 @@ func (g *groupHasher) appendSiblings(siblings []byte, indexes []uint32, leafCoun
 			for ; position < len(indexes) && indexes[position]>>(level+1) == first>>(level+1); position++ {
 				last = indexes[position]
 			}
-			if first >= g.indexes[groupStart]+groupSize {
-				groupStart += groupSize
+			if first >= g.indexes[groupStart]+GroupSize {
+				groupStart += GroupSize
 			}
 			if sibling := first>>level ^ 1; sibling != last>>level && int(sibling)<<level < leafCount {
-				siblings = append(siblings, getHash(hashes, (groupStart+first%groupSize)>>level^1)[:]...)
+				siblings = append(siblings, getHash(hashes, (groupStart+first%GroupSize)>>level^1)[:]...)
 			}
 		}
 	}

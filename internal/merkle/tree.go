@@ -48,21 +48,15 @@ type LeafSource interface {
 
 // Tree holds the hashes above a LeafSource.
 type Tree struct {
-	source LeafSource
-	// leafCount is that of source at the last update.
+	// leafCount is that of the source at the last update.
 	leafCount int
 	// levels[depth] holds the root. Those below groupLevel are nil. A node past the end of its level is empty.
-	levels  [depth + 1][]byte
-	groups  groupHasher
-	scratch reducer
+	levels [depth + 1][]byte
 }
 
 // NewTree hashes every leaf of source, on up to workerCount goroutines that end before it returns.
 func NewTree(source LeafSource, workerCount int) *Tree {
-	t := &Tree{source: source, leafCount: source.LeafCount()}
-	for level := groupLevel; level <= depth; level++ {
-		t.levels[level] = AllocateArray(countNodes(t.leafCount, level) * hashBytes)
-	}
+	t := allocateTree(source.LeafCount(), groupLevel)
 	var nextChunk atomic.Int64
 	hashChunks := func() {
 		var groups groupHasher
@@ -71,7 +65,9 @@ func NewTree(source LeafSource, workerCount int) *Tree {
 			if start >= t.leafCount {
 				return
 			}
-			t.hashChunk(&groups, start, min(start+1<<chunkLevel, t.leafCount))
+			end := min(start+1<<chunkLevel, t.leafCount)
+			groups.hashRange(t.levels[groupLevel][start/GroupSize*hashBytes:], source, start, end)
+			t.hashLevels(groupLevel, chunkTopLevel, start, end)
 		}
 	}
 	var workers sync.WaitGroup
@@ -84,18 +80,31 @@ func NewTree(source LeafSource, workerCount int) *Tree {
 	return t
 }
 
+// ComputeRoot returns the root of source's tree. It keeps the levels below chunkTopLevel for one chunk only.
+func ComputeRoot(source LeafSource) Hash {
+	leafCount := source.LeafCount()
+	top, chunk := allocateTree(leafCount, chunkTopLevel), allocateTree(min(leafCount, 1<<chunkLevel), groupLevel)
+	var groups groupHasher
+	for start := 0; start < leafCount; start += 1 << chunkLevel {
+		count := min(1<<chunkLevel, leafCount-start)
+		groups.hashRange(chunk.levels[groupLevel], source, start, start+count)
+		chunk.hashLevels(groupLevel, chunkTopLevel, 0, count)
+		copy(top.levels[chunkTopLevel][start>>chunkTopLevel*hashBytes:], chunk.levels[chunkTopLevel])
+	}
+	top.hashLevels(chunkTopLevel, depth, 0, leafCount)
+	return top.Root()
+}
+
+func allocateTree(leafCount, lowestLevel int) *Tree {
+	t := &Tree{leafCount: leafCount}
+	for level := lowestLevel; level <= depth; level++ {
+		t.levels[level] = AllocateArray(countNodes(leafCount, level) * hashBytes)
+	}
+	return t
+}
+
 // countNodes returns the number of nodes of level that cover leafCount leaves.
 func countNodes(leafCount, level int) int { return (leafCount + 1<<level - 1) >> level }
-
-// hashChunk computes the nodes up to chunkTopLevel that cover the leaves from start to before end.
-func (t *Tree) hashChunk(groups *groupHasher, start, end int) {
-	groups.indexes = groups.indexes[:0]
-	for index := start; index < end; index += groupSize {
-		groups.addGroup(uint32(index))
-	}
-	groups.hashGroups(t.levels[groupLevel][start/groupSize*hashBytes:], t.source)
-	t.hashLevels(groupLevel, chunkTopLevel, start, end)
-}
 
 // hashLevels computes the nodes above fromLevel, up to toLevel, that cover the leaves from start to before end.
 func (t *Tree) hashLevels(fromLevel, toLevel, start, end int) {
@@ -124,42 +133,44 @@ func (t *Tree) Root() Hash {
 
 // Update rehashes the leaves at indexes, and appends the sibling hashes of their multiproof to
 // siblings. indexes ascend strictly and include every leaf of the source that changed or was
-// appended. With no indexes, the only sibling is the root.
-func (t *Tree) Update(indexes []uint32, siblings []byte) []byte {
+// appended. Only their groups are read. With no indexes, the only sibling is the root.
+func (t *Tree) Update(source LeafSource, indexes []uint32, siblings []byte) []byte {
 	if len(indexes) == 0 {
 		root := t.Root()
 		return append(siblings, root[:]...)
 	}
-	r, groups := &t.scratch, &t.groups
+	r, groups := reducerPool.Get().(*reducer), groupHasherPool.Get().(*groupHasher)
+	defer reducerPool.Put(r)
+	defer groupHasherPool.Put(groups)
 	groups.indexes, r.indexes = groups.indexes[:0], r.indexes[:0]
 	for _, index := range indexes {
 		groups.addGroup(index)
 	}
-	for position := 0; position < len(groups.indexes); position += groupSize {
-		r.indexes = append(r.indexes, groups.indexes[position]/groupSize)
+	for position := 0; position < len(groups.indexes); position += GroupSize {
+		r.indexes = append(r.indexes, groups.indexes[position]/GroupSize)
 	}
 	r.reset(r.indexes)
-	groups.hashGroups(r.hashes, t.source)
+	groups.hashGroups(r.hashes, source)
 	siblings = groups.appendSiblings(siblings, indexes, t.leafCount)
-	t.leafCount = t.source.LeafCount()
+	t.leafCount = source.LeafCount()
 	for level := groupLevel; level < depth; level++ {
 		nodes := t.levels[level]
-		t.storeLevel(level)
+		t.storeLevel(r, level)
 		start := len(siblings)
 		for _, gap := range r.pairNodes(level, len(nodes)/hashBytes) {
 			siblings = append(siblings, getHash(nodes, gap.index)[:]...)
 		}
 		r.hashLevel(siblings[start:])
 	}
-	t.storeLevel(depth)
+	t.storeLevel(r, depth)
 	return siblings
 }
 
 // storeLevel copies the reducer's current nodes into the tree.
-func (t *Tree) storeLevel(level int) {
-	r, nodes := &t.scratch, t.levels[level]
+func (t *Tree) storeLevel(r *reducer, level int) {
+	nodes := t.levels[level]
 	if size := int(r.indexes[len(r.indexes)-1]+1) * hashBytes; size > len(nodes) {
-		nodes = append(nodes, make([]byte, size-len(nodes))...)
+		nodes = GrowArray(nodes, size)
 		t.levels[level] = nodes
 	}
 	for position, index := range r.indexes {

@@ -47,6 +47,9 @@ func TestUpdatesAndMultiproofsMatchTheReference(t *testing.T) {
 		tree := NewTree(sliceSource{&leaves}, 3)
 		for range 20 {
 			proof, oldRoot := Multiproof{LeafCount: tree.LeafCount()}, computeReferenceRoot(leaves, depth)
+			if root := ComputeRoot(sliceSource{&leaves}); root != oldRoot {
+				t.Fatalf("%d leaves: ComputeRoot is %x, expected %x", proof.LeafCount, root, oldRoot)
+			}
 			leaves = slices.Concat(leaves, make([]byte, random.IntN(4)*LeafBytes))
 			changedShare := []float64{0, 0.02, 0.5, 1}[random.IntN(4)]
 			for index := range len(leaves) / LeafBytes {
@@ -58,7 +61,7 @@ func TestUpdatesAndMultiproofsMatchTheReference(t *testing.T) {
 			for _, index := range proof.Indexes {
 				_, _ = source.Read(leaves[index*LeafBytes:][:LeafBytes])
 			}
-			proof.Siblings = tree.Update(proof.Indexes, nil)
+			proof.Siblings = tree.Update(sliceSource{&leaves}, proof.Indexes, nil)
 			if root, err := computeProofRoot(proof, oldLeaves, proof.Indexes); err != nil || root != oldRoot {
 				t.Fatalf("%d leaves: old root is %x (%v), expected %x", proof.LeafCount, root, err, oldRoot)
 			}
@@ -84,7 +87,7 @@ func TestAlteredMultiproofMissesTheRoot(t *testing.T) {
 		"no indexes":      func(p *Multiproof) { p.Indexes = nil },
 		"leaf count":      func(p *Multiproof) { p.LeafCount = 10 },
 	} {
-		proof := Multiproof{LeafCount: 21, Indexes: slices.Clone(indexes), Siblings: tree.Update(indexes, nil)}
+		proof := Multiproof{LeafCount: 21, Indexes: slices.Clone(indexes), Siblings: tree.Update(sliceSource{&leaves}, indexes, nil)}
 		alter(&proof)
 		if root, err := computeProofRoot(proof, leaves, indexes); err == nil && root == tree.Root() {
 			t.Errorf("%s: the altered proof gives the tree's root", name)

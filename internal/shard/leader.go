@@ -35,6 +35,8 @@ type leader struct {
 	// blocks are sealed and not yet in the store, in order. backlogWeight is the sum of their weights.
 	blocks        []*sealedBlock
 	backlogWeight int
+	// unhashedBlocks are the newest of blocks, which have no header yet. The first is being hashed.
+	unhashedBlocks []*sealedBlock
 	// orderedWeightRate is a moving average of the weight ordered per second.
 	orderedWeightRate int
 	// runs are the proofs of blocks, in the order of their arrival.
@@ -125,7 +127,7 @@ func (l *leader) countUnorderedBlocks() int {
 	if len(l.blocks) == 0 {
 		return 0
 	}
-	return max(0, int(l.blocks[len(l.blocks)-1].Header.Number)-int(l.getStatus().Number))
+	return max(0, int(l.blocks[len(l.blocks)-1].closed.Body.Number)-int(l.getStatus().Number))
 }
 
 // findBlock returns the sealed block with the number, or nil.
@@ -141,7 +143,7 @@ func (l *leader) findPending(key block.Key) (*block.Operation, block.Number) {
 	for found := range l.pending.listCandidates(key) {
 		operations := l.builder.Operations()
 		if found.number != l.nextNumber {
-			operations = l.findBlock(found.number).Body.Operations
+			operations = l.findBlock(found.number).closed.Body.Operations
 		}
 		if operation := &operations[found.position]; operation.Key() == key {
 			return operation, found.number
@@ -156,7 +158,7 @@ func (l *leader) releaseBlock(entry *block.Entry) *block.Body {
 	if entry.Header.Epoch != l.epoch {
 		return nil
 	}
-	if len(l.blocks) == 0 || l.blocks[0].Header != entry.Header {
+	if len(l.blocks) == 0 || !l.blocks[0].isHashed() || l.blocks[0].Header != entry.Header {
 		panic(fmt.Sprintf("shard %d: block %d of epoch %d was ordered with hash %s, which this leader did not seal",
 			l.Shard, entry.Header.Number, l.epoch, entry.Header.Hash()))
 	}

@@ -19,13 +19,34 @@ type waitingRun struct {
 	isAssigned         *atomic.Bool
 }
 
-// getRunRemainder returns the weight that can still join the proof of the newest block.
-func (l *leader) getRunRemainder() int {
-	run := &l.waitingRun
-	if run.isAssigned == nil || run.isAssigned.Load() || run.blockCount == int(l.view.Config.GetMaxBlocksPerProof()) {
+// getRemainder returns the weight that can still join the run, if a proof covers at most maxBlockCount blocks.
+func (r *waitingRun) getRemainder(maxBlockCount uint32) int {
+	if r.blockCount == 0 || r.blockCount == int(maxBlockCount) || r.isAssigned != nil && r.isAssigned.Load() {
 		return 0
 	}
-	return block.MaxWeight - run.weight
+	return block.MaxWeight - r.weight
+}
+
+// addBlock extends the run with a block, or starts the next run with it.
+func (r *waitingRun) addBlock(weight int, maxBlockCount uint32) {
+	if weight > r.getRemainder(maxBlockCount) {
+		*r = waitingRun{}
+	}
+	r.weight += weight
+	r.blockCount++
+}
+
+// getRunRemainder returns the weight that can still join the proof of the newest block. While a run waits
+// for a prover, the unhashed blocks will wait too.
+func (l *leader) getRunRemainder() int {
+	run, maxBlockCount := l.waitingRun, l.view.Config.GetMaxBlocksPerProof()
+	if run.isAssigned == nil || run.isAssigned.Load() {
+		return 0
+	}
+	for _, sealed := range l.unhashedBlocks {
+		run.addBlock(sealed.weight, maxBlockCount)
+	}
+	return run.getRemainder(maxBlockCount)
 }
 
 // getBlockCapacity returns the weight at which the open block counts as full.
@@ -37,11 +58,7 @@ func (l *leader) getBlockCapacity() int {
 }
 
 func (l *leader) requestProof(sealed *sealedBlock) {
-	if sealed.Header.Weight > l.getRunRemainder() {
-		l.waitingRun = waitingRun{}
-	}
-	l.waitingRun.weight += sealed.Header.Weight
-	l.waitingRun.blockCount++
+	l.waitingRun.addBlock(sealed.weight, l.view.Config.GetMaxBlocksPerProof())
 	l.waitingRun.isAssigned = l.Dispatcher.Enqueue(sealed.SealedBlock)
 }
 

@@ -89,7 +89,7 @@ func (l *leader) resolveRefund(refund *block.Operation) *block.Operation {
 	if l.refunds.totals == nil {
 		l.refunds.totals = make(map[payment]refundTotals)
 		for _, sealed := range l.blocks {
-			visitBodyTotals(sealed.Body, l.refunds.add)
+			visitBodyTotals(sealed.closed.Body, l.refunds.add)
 		}
 		visitBodyTotals(&block.Body{Operations: l.builder.Operations(), Segments: l.openSegments}, l.refunds.add)
 	}

@@ -12,7 +12,10 @@ import (
 
 // sealedBlock is a block on its way through replication, proving and ordering.
 type sealedBlock struct {
+	// SealedBlock is nil while the block is in leader.unhashedBlocks.
 	*ledger.SealedBlock
+	closed *ledger.ClosedBlock
+	weight int
 	// configVersion is the oldest configuration under whose placement the body may be found durable.
 	configVersion uint64
 	savedLocally  bool
@@ -30,6 +33,8 @@ type savedCopy struct {
 	name    string
 	storeID uint64
 }
+
+func (b *sealedBlock) isHashed() bool { return b.SealedBlock != nil }
 
 func (b *sealedBlock) isSavedBy(member *peer) bool {
 	return slices.Contains(b.copies, savedCopy{member.name, member.heartbeat.GetStoreId()})
@@ -62,7 +67,7 @@ func (l *leader) replicateBody(sealed *sealedBlock) {
 // when it sees the block ordered.
 func (l *leader) resendBodies() {
 	for _, sealed := range l.blocks {
-		if l.ticks >= sealed.resendTick && !l.isDurable(sealed) {
+		if sealed.isHashed() && l.ticks >= sealed.resendTick && !l.isDurable(sealed) {
 			l.replicateBody(sealed)
 		}
 	}
@@ -71,7 +76,8 @@ func (l *leader) resendBodies() {
 func (l *leader) handleBodySaved(from string, message *wire.BodySaved) {
 	sealed := l.findBlock(block.Number(message.GetNumber()))
 	saved := savedCopy{from, message.GetStoreId()}
-	if sealed != nil && bytes.Equal(sealed.Header.BodyHash[:], message.GetHash()) && !slices.Contains(sealed.copies, saved) {
+	if sealed != nil && sealed.isHashed() && bytes.Equal(sealed.Header.BodyHash[:], message.GetHash()) &&
+		!slices.Contains(sealed.copies, saved) {
 		sealed.copies = append(sealed.copies, saved)
 		l.recordCopy(sealed)
 	}

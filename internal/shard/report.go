@@ -67,16 +67,16 @@ func (l *leader) describeBacklog() string {
 	oldest := l.blocks[0]
 	var cause string
 	switch {
-	case oldest.Header.Number <= l.getStatus().Number:
+	case oldest.closed.Body.Number <= l.getStatus().Number:
 		cause = "the leader's disk"
 	case !l.isDurable(oldest):
 		cause = "a majority of the replicas to save its body"
-	case l.findRun(oldest.Header.Number) != nil:
+	case l.findRun(oldest.closed.Body.Number) != nil:
 		cause = "the orderers"
 	case l.condition.HasProver:
 		cause = "its proof"
 	default:
 		cause = "its proof, and no prover is reachable"
 	}
-	return fmt.Sprintf("block %d has waited %s for %s", oldest.Header.Number, age.Round(100*time.Millisecond), cause)
+	return fmt.Sprintf("block %d has waited %s for %s", oldest.closed.Body.Number, age.Round(100*time.Millisecond), cause)
 }

@@ -1,10 +1,12 @@
 package shard
 
 import (
+	"slices"
 	"sort"
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/ledger"
 )
 
 // prepareBlock makes sure that an open block can take the operation. It returns false at the backlog cap.
@@ -67,16 +69,31 @@ func (l *leader) sealBlock() {
 		l.builder.AbandonEmptyBlock()
 		return
 	}
-	sealed := &sealedBlock{
-		SealedBlock: l.builder.Seal(), configVersion: l.view.Config.GetVersion(), openTime: l.openTime, sealTime: l.Loop.Now(),
-	}
-	l.blocks = append(l.blocks, sealed)
-	l.backlogWeight += sealed.Header.Weight
+	sealed := &sealedBlock{weight: l.builder.Weight(), configVersion: l.view.Config.GetVersion(), openTime: l.openTime, sealTime: l.Loop.Now()}
+	sealed.closed = l.builder.CloseBlock()
+	l.blocks, l.unhashedBlocks = append(l.blocks, sealed), append(l.unhashedBlocks, sealed)
+	l.backlogWeight += sealed.weight
 	l.nextNumber++
 	clear(l.openSegments)
 	l.openSegments = l.openSegments[:0]
-	l.requestProof(sealed)
-	l.replicateBody(sealed)
+	if len(l.unhashedBlocks) == 1 {
+		l.hashNextBlock()
+	}
+}
+
+// hashNextBlock computes the header and the witness of the oldest unhashed block off the loop, where they
+// would delay the shard's requests by milliseconds. See journal/shard-loop-time.md.
+func (l *leader) hashNextBlock() {
+	sealed := l.unhashedBlocks[0]
+	var hashed *ledger.SealedBlock
+	l.Loop.Go(func() { hashed = sealed.closed.Seal() }, l.guard(func() {
+		sealed.SealedBlock = hashed
+		if l.unhashedBlocks = slices.Delete(l.unhashedBlocks, 0, 1); len(l.unhashedBlocks) > 0 {
+			l.hashNextBlock()
+		}
+		l.requestProof(sealed)
+		l.replicateBody(sealed)
+	}))
 }
 
 // listUnconsumedSegments returns the inbox segments that are in no block yet.

@@ -108,7 +108,7 @@ func (l *leader) handleProposalError(run *provenRun, err error) {
 func (l *leader) proveAgain() {
 	l.Dispatcher.CancelShard(l.Shard)
 	l.runs, l.waitingRun = nil, waitingRun{}
-	for _, sealed := range l.blocks[len(l.blocks)-l.countUnorderedBlocks():] {
+	for _, sealed := range l.blocks[len(l.blocks)-l.countUnorderedBlocks() : len(l.blocks)-len(l.unhashedBlocks)] {
 		l.requestProof(sealed)
 	}
 }
