@@ -108,6 +108,8 @@ func checkForgedHeadersAndProofs(e *executor, registeredKey ed25519.PrivateKey) 
 			value.SetUint(value.Uint() ^ 1)
 		case value.CanInt():
 			value.SetInt(value.Int() + 1)
+		case value.Kind() == reflect.Bool:
+			value.SetBool(!value.Bool())
 		default:
 			value.Bytes()[0] ^= 1
 		}
