@@ -61,7 +61,7 @@ type Update struct {
 type Health struct {
 	// Healthy means that the stream is fresh and comes from an orderer that has a leader.
 	Healthy bool
-	// Since is the loop time at which Healthy or Leader last changed.
+	// Since is the loop time at which Healthy last changed.
 	Since  time.Time
 	Leader string
 }

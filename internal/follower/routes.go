@@ -160,10 +160,14 @@ func (f *Follower) chooseTarget(retryCount int) *orderer {
 }
 
 func (f *Follower) publishHealth(isHealthy bool, leader string) {
-	if current := f.health.Load(); current.Healthy == isHealthy && current.Leader == leader {
+	current := f.health.Load()
+	since := current.Since
+	if current.Healthy != isHealthy {
+		since = f.loop.Now()
+	} else if current.Leader == leader {
 		return
 	}
-	f.health.Store(&Health{Healthy: isHealthy, Since: f.loop.Now(), Leader: leader})
+	f.health.Store(&Health{Healthy: isHealthy, Since: since, Leader: leader})
 	f.logger.Info("ordering health changed", "healthy", isHealthy, "leader", leader)
 	if isHealthy {
 		f.metrics.healthy.Set(1)

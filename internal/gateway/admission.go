@@ -21,6 +21,8 @@ type policy struct {
 	capacity *capacity
 	// isRateLimited charges the call to the caller's read rate. Submissions are charged by the batch.
 	isRateLimited bool
+	// needsCurrentConfig checks the token against the ordering majority's configuration, not only the node's.
+	needsCurrentConfig bool
 	// duration is nil for a stream.
 	duration prometheus.Observer
 }
@@ -39,7 +41,7 @@ var ledgerScopes = map[string]scopeSet{
 
 func (g *Gateway) newPolicy(spec connect.Spec) *policy {
 	service, method := path.Split(spec.Procedure)
-	p := &policy{method: method, scopes: scopeAdmin, capacity: g.adminCalls}
+	p := &policy{method: method, scopes: scopeAdmin, capacity: g.adminCalls, needsCurrentConfig: service == "/"+pollardv1connect.AdminServiceName+"/"}
 	if scopes, exists := ledgerScopes[method]; exists && service == "/"+pollardv1connect.LedgerServiceName+"/" {
 		p.scopes = scopes
 	} else if strings.HasPrefix(service, "/grpc.reflection.") {
@@ -70,6 +72,7 @@ func (g *Gateway) interceptCall(next connect.ServerFunc) connect.ServerFunc {
 		if err == nil {
 			defer p.capacity.release(callWeight)
 			ctx = context.WithValue(ctx, callerKey{}, holder)
+			stream = &revocableStream{ServerStream: stream, ctx: ctx, gateway: g, policy: p, holder: holder}
 			if spec.StreamType == connect.StreamTypeUnary {
 				err = next(ctx, spec, stream)
 				p.duration.Observe(time.Since(start).Seconds())
@@ -123,7 +126,6 @@ func (g *Gateway) admitRead(ctx context.Context, field string, elementCount int)
 }
 
 func (g *Gateway) serveStream(ctx context.Context, spec connect.Spec, stream connect.ServerStream, next connect.ServerFunc) error {
-	stream = &revocableStream{ServerStream: stream, gateway: g, hash: getCaller(ctx).hash}
 	if spec.Procedure == pollardv1connect.LedgerServiceSubmitTransfersProcedure {
 		return next(ctx, spec, stream)
 	}
@@ -149,28 +151,4 @@ func (g *Gateway) recordError(p *policy, err error) {
 		g.logger.Warn("call failed", "method", p.method, "error", err)
 	}
 	g.metrics.errors.WithLabelValues(p.method, code.String()).Inc()
-}
-
-// revocableStream passes no message once its token is revoked, and no request once the node stops serving.
-type revocableStream struct {
-	connect.ServerStream
-	gateway *Gateway
-	hash    tokenHash
-}
-
-func (s *revocableStream) Receive(message any) error {
-	if err := s.ServerStream.Receive(message); err != nil {
-		return err
-	}
-	if s.gateway.findCaller(s.hash) == nil {
-		return errUnknownToken
-	}
-	return s.gateway.checkServing()
-}
-
-func (s *revocableStream) Send(message any) error {
-	if s.gateway.findCaller(s.hash) == nil {
-		return errUnknownToken
-	}
-	return s.ServerStream.Send(message)
 }

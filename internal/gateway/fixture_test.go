@@ -41,6 +41,8 @@ type fakeNode struct {
 	Node
 	// discardsOperations is set by benchmarks.
 	discardsOperations bool
+	peerConfigVersion  atomic.Uint64
+	onLookup           atomic.Pointer[func()]
 
 	mutex      sync.Mutex
 	operations []block.Operation
@@ -83,12 +85,19 @@ func (n *fakeNode) Submit(operations []block.Operation, options receipt.Options,
 	}
 }
 
-func (*fakeNode) Lookup(lookups []receipt.Lookup, _ time.Duration, done func([]receipt.Receipt)) {
+func (n *fakeNode) Lookup(lookups []receipt.Lookup, _ time.Duration, done func([]receipt.Receipt)) {
+	if hook := n.onLookup.Load(); hook != nil {
+		(*hook)()
+	}
 	answers := make([]receipt.Receipt, len(lookups))
 	for index, lookup := range lookups {
 		answers[index] = receipt.Receipt{Status: receipt.StatusFinal, Epoch: lookup.Epoch, HoldEnding: block.KindVoid}
 	}
 	done(answers)
+}
+
+func (n *fakeNode) GetReplicaReports(_ time.Duration, done func([]*wire.ReplicaReport)) {
+	done([]*wire.ReplicaReport{{Node: "node-2", ConfigVersion: n.peerConfigVersion.Load()}})
 }
 
 func (n *fakeNode) resume() {
@@ -178,6 +187,7 @@ func newFixture(t testing.TB, services ...func(*connect.Server)) *fixture {
 	f.server.Start()
 	f.h2c = &http.Client{Transport: &http.Transport{Protocols: &clientProtocols}}
 	t.Cleanup(func() {
+		f.gateway.Drain()
 		f.server.CloseClientConnections()
 		f.server.Close()
 	})

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"sync/atomic"
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
@@ -41,6 +42,8 @@ type Gateway struct {
 	metrics          *metrics
 	mux              *http.ServeMux
 	tokens           tokenCache
+	// peerConfigVersion is the newest configuration version that another node has reported.
+	peerConfigVersion atomic.Uint64
 	// policies has an element for each procedure, and is not modified after New.
 	policies map[string]*policy
 
@@ -90,6 +93,7 @@ func New(options Options) *Gateway {
 		connecthttp.WithReadMaxBytes(MaxRequestBytes))
 	g.mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
 	g.mux.HandleFunc("GET /readyz", g.serveReadiness)
+	go g.pollPeerConfigs()
 	return g
 }
 

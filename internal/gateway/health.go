@@ -13,6 +13,7 @@ var (
 	errDraining   = connect.NewError(connect.CodeUnavailable, "this node is shutting down: use another endpoint")
 	errStarting   = connect.NewError(connect.CodeUnavailable, "this node has not reached the orderers since it started")
 	errNotMember  = connect.NewError(connect.CodeUnavailable, "this node is not in the cluster's configuration")
+	errOldConfig  = connect.NewError(connect.CodeUnavailable, "this node is cut off from the orderers and lacks a change of the configuration: use another endpoint")
 	errNoMajority = connect.NewError(connect.CodeUnavailable, "this node cannot reach an ordering majority")
 )
 
@@ -22,6 +23,8 @@ func (g *Gateway) checkServing() error {
 		return errDraining
 	case view == nil:
 		return errStarting
+	case view.Config.GetVersion() < g.peerConfigVersion.Load():
+		return errOldConfig
 	case ordering.FindNode(view.Config, g.node.Name()) == nil:
 		return errNotMember
 	}
