@@ -37,6 +37,7 @@ func (s *simulation) eraseOrderingMajority() {
 	heal := s.isolate(append(excludeMachines(s.orderers, erased), s.nodes[0])...)
 	s.runFor(3 * time.Second)
 	restart := s.crash(erased...)
+	s.hasOrdererLostData = true
 	for _, m := range erased {
 		m.disk = s.NewDisk()
 	}
@@ -67,6 +68,7 @@ func (s *simulation) replaceDisks(machines ...*machine) func() {
 	for _, m := range machines {
 		kind := drawElement(s.Scheduler, "old", "old", "empty", "corrupted")
 		s.logger.Info(string(m.role)+" disk: "+kind, "process", m.name)
+		s.hasOrdererLostData = s.hasOrdererLostData || m.role == wire.RoleOrderer
 		switch kind {
 		case "old":
 			m.disk = m.oldDisk.Clone()

@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/pollard-pay/pollard/internal/block"
 )
@@ -12,9 +13,13 @@ type history struct {
 	// chainHashes and entries are by height. Any process may have supplied them.
 	chainHashes map[block.Height]block.Hash
 	entries     map[block.Height]*block.Entry
-	// exposedHeight is the greatest height that a node has had in its view.
+	// exposedHeight is the greatest height that a node has had in its view or has listed.
 	exposedHeight block.Height
-	era           uint64
+	// era is the newest one. eraStarts has those that began after hasOrdererLostData was set.
+	era                uint64
+	eraStarts          []eraStart
+	hasOrdererLostData bool
+	streamedHashes     map[eraHeight]block.Hash
 	// archivedHeight is the greatest height up to which nodes may have deleted bodies.
 	archivedHeight block.Height
 	// bodies has every encoded body that a replica has sent, by hash.
@@ -29,7 +34,7 @@ type history struct {
 func newHistory() history {
 	return history{
 		chainHashes: map[block.Height]block.Hash{}, entries: map[block.Height]*block.Entry{},
-		bodies: map[block.Hash][]byte{}, attemptsByKey: map[block.Key][]*attempt{},
+		bodies: map[block.Hash][]byte{}, attemptsByKey: map[block.Key][]*attempt{}, streamedHashes: map[eraHeight]block.Hash{},
 	}
 }
 
@@ -45,17 +50,46 @@ func (h *history) deferCheckAt(height block.Height, check func(*model) error) {
 	})
 }
 
-// observeTerm reports whether term is in the newest era. A recovery with the nodes as witnesses starts an era,
-// which may replace the entries that no node has exposed, and only those.
-func (s *simulation) observeTerm(term uint64) bool {
+// eraStart records that an era began, and the height up to which it had to keep the chain.
+type eraStart struct {
+	era        uint64
+	keptHeight block.Height
+}
+
+type eraHeight struct {
+	era    uint64
+	height block.Height
+}
+
+// observeTerm returns the era of term. A recovery with the nodes as witnesses starts an era, which may replace
+// entries only if no node has exposed them and an orderer has lost synced data.
+func (s *simulation) observeTerm(term uint64) uint64 {
 	const termsPerEra = 1_000_000_000_000
-	if term/termsPerEra > s.era {
-		s.era = term / termsPerEra
+	era := term / termsPerEra
+	if era > s.era && s.hasOrdererLostData {
 		exposed := s.observeNodes()
+		s.eraStarts = append(s.eraStarts, eraStart{era, exposed})
+		if s.entries[exposed+1] != nil {
+			s.coverage["an era may replace unexposed entries"]++
+		}
 		maps.DeleteFunc(s.entries, func(height block.Height, _ *block.Entry) bool { return height > exposed })
 		maps.DeleteFunc(s.chainHashes, func(height block.Height, _ block.Hash) bool { return height > exposed })
 	}
-	return term/termsPerEra == s.era
+	s.era = max(s.era, era)
+	return era
+}
+
+// observeStreamedEntry checks an entry against its own era, and against the chain unless a later era was
+// allowed to replace it.
+func (s *simulation) observeStreamedEntry(source string, era uint64, entry *block.Entry) {
+	key := eraHeight{era, entry.Height}
+	if known, exists := s.streamedHashes[key]; exists && known != entry.ChainHash {
+		s.failf("P8: %s streams chain hash %s at height %d of era %d, but %s was streamed there", source, entry.ChainHash, entry.Height, era, known)
+	}
+	s.streamedHashes[key] = entry.ChainHash
+	if !slices.ContainsFunc(s.eraStarts, func(start eraStart) bool { return start.era > era && start.keptHeight < entry.Height }) {
+		s.observeEntry(source, entry)
+	}
 }
 
 func (s *simulation) observeChainHash(source string, height block.Height, hash block.Hash) {

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
@@ -70,9 +69,6 @@ func callAdmin[Request, Response any](o operator, method func(*admin.Service, co
 		response, err := method(admin.NewService(backend, backend, o.logger), ctx, request)
 		if step, isStep := any(response).(*pollardv1.StepResponse); isStep && err == nil && !step.GetDone() {
 			return errors.New(step.String())
-		}
-		if _, isRemoval := any(request).(*pollardv1.RemoveNodeRequest); isRemoval && connect.CodeOf(err) == connect.CodeNotFound {
-			return nil // The reply to the last step was lost.
 		}
 		return err
 	})

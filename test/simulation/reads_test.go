@@ -94,6 +94,7 @@ func (s *simulation) fetchEntries(target *machine, from block.Height, limit int)
 				s.failf("P2: %s listed height %d, expected %d", target.name, entry.Height, expected)
 			}
 			s.observeEntry(target.name, entry)
+			s.exposedHeight = max(s.exposedHeight, entry.Height)
 		}
 	})
 }

@@ -160,15 +160,13 @@ func (s *simulation) observeMessage(from wire.Peer, to string, message proto.Mes
 	s.logMessage(from.Name, to, message)
 	switch message := message.(type) {
 	case *wire.StreamUpdate:
-		if !s.observeTerm(message.GetCommit().GetTerm()) {
-			break
-		}
+		era := s.observeTerm(message.GetCommit().GetTerm())
 		for _, entry := range message.GetEntries() {
 			for _, encoded := range entry.GetEvents() {
 				if event, err := ordering.DecodeEvent(encoded); err != nil {
 					s.failf("%s sent an invalid event: %v", from.Name, err)
 				} else if event.Block != nil {
-					s.observeEntry(from.Name, &event.Block.Entry)
+					s.observeStreamedEntry(from.Name, era, &event.Block.Entry)
 				}
 			}
 		}
