@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"runtime"
+	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -54,6 +56,8 @@ type Report struct {
 	IncomingCreditCount uint64 `json:"incoming_credit_count"`
 	AccountCount        uint64 `json:"account_count"`
 	Supply              uint64 `json:"supply"`
+	// ProverKeys has each key that signed a proof, in hexadecimal and sorted.
+	ProverKeys []string `json:"prover_keys"`
 }
 
 func (r *Report) String() string {
@@ -61,9 +65,10 @@ func (r *Report) String() string {
   %d blocks re-executed under %d valid proofs
   %d operations with unique IDs, %d of them rejected
   %d cross-shard credits consumed exactly once, %d incoming
-  %d balances match the replay and sum to the supply of %d`,
+  %d balances match the replay and sum to the supply of %d
+  prover keys: %s`,
 		r.Height, r.ChainHash, r.Height, r.ProofCount, r.OperationCount, r.RejectionCount,
-		r.ConsumedCreditCount, r.IncomingCreditCount, r.AccountCount, r.Supply)
+		r.ConsumedCreditCount, r.IncomingCreditCount, r.AccountCount, r.Supply, strings.Join(r.ProverKeys, "\n               "))
 }
 
 type auditor struct {
@@ -117,12 +122,15 @@ func Run(ctx context.Context, source Source, options Options) (*Report, error) {
 func (a *auditor) buildReport() *Report {
 	report := &Report{ChainID: a.chainID.String(), Height: a.height, ChainHash: a.chain.hash.String(), Supply: a.genesis.GetSupply()}
 	for _, shard := range a.shards {
+		report.ProverKeys = append(report.ProverKeys, shard.proverKeys...)
 		report.ProofCount += shard.proofCount
 		report.OperationCount += shard.operationCount
 		report.RejectionCount += shard.rejectionCount
 		report.ConsumedCreditCount += shard.builder.State().InboxCursor()
 		report.AccountCount += shard.builder.State().AccountCount()
 	}
+	slices.Sort(report.ProverKeys)
+	report.ProverKeys = slices.Compact(report.ProverKeys)
 	report.IncomingCreditCount = a.delivery.sentCreditCount - report.ConsumedCreditCount
 	return report
 }

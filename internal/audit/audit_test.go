@@ -3,6 +3,7 @@ package audit
 import (
 	"context"
 	"crypto/ed25519"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -232,6 +233,17 @@ func TestTamperedDataFails(t *testing.T) {
 				t.Fatalf("error is %v, expected one with %q", err, test.expected)
 			}
 		})
+	}
+}
+
+func TestReportNamesAKeyThatOnlyTheClusterLists(t *testing.T) {
+	source, otherKey := newFakeSource(t, 4), ed25519.NewKeyFromSeed(slices.Repeat([]byte{1}, ed25519.SeedSize))
+	source.raw[3].Proof = proof.Prove(otherKey, []block.Hash{source.Blocks[3].Header.Hash()}, testIterations)
+	source.setConfig(4, func(c *wire.Config) { c.Provers[0].PublicKey = otherKey.Public().(ed25519.PublicKey) })
+	expected := []string{fmt.Sprintf("%x", proverKey.Public()), fmt.Sprintf("%x", otherKey.Public())}
+	slices.Sort(expected)
+	if report, err := Run(t.Context(), source, Options{}); err != nil || !slices.Equal(report.ProverKeys, expected) {
+		t.Errorf("the audit returns %v, %v, expected prover keys %v", report, err, expected)
 	}
 }
 

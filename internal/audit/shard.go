@@ -2,7 +2,9 @@ package audit
 
 import (
 	"bytes"
+	"encoding/hex"
 	"fmt"
+	"slices"
 
 	"github.com/pollard-pay/pollard/internal/block"
 	"github.com/pollard-pay/pollard/internal/evidence"
@@ -16,9 +18,10 @@ type shardAuditor struct {
 	facts   *factLog
 	epoch   block.Epoch
 	// Consecutive blocks may share a proof. run describes lastProof, and runWeight the blocks seen under it.
-	lastProof []byte
-	run       evidence.ProvenRun
-	runWeight int
+	lastProof  []byte
+	run        evidence.ProvenRun
+	runWeight  int
+	proverKeys []string
 
 	proofCount, operationCount, rejectionCount uint64
 }
@@ -53,6 +56,9 @@ func (s *shardAuditor) checkProof(ordered *orderedBlock) (err error) {
 		}
 		s.lastProof, s.runWeight = proof, 0
 		s.proofCount++
+		if key := hex.EncodeToString(s.run.PublicKey); !slices.Contains(s.proverKeys, key) {
+			s.proverKeys = append(s.proverKeys, key)
+		}
 	}
 	if s.runWeight += ordered.entry.Header.Weight; s.runWeight > block.MaxWeight {
 		return fmt.Errorf("the proof covers a weight of %d, above its capacity of %d", s.runWeight, block.MaxWeight)
