@@ -147,8 +147,12 @@ type ReceiptError struct {
 }
 
 func (e *ReceiptError) Error() string {
-	if e.Receipt.IsOrdered() || e.Receipt.Status == StatusRefused {
+	switch {
+	case e.Receipt.IsOrdered() || e.Receipt.Reason == reasonInvalid:
 		return e.Receipt.String()
+	case e.Receipt.Status == StatusRefused:
+		// A node can refuse before the shard's leader has looked for the ID.
+		return e.Receipt.String() + "; an earlier submission of this id may have taken effect: resend the same id, or look it up"
 	}
 	return e.Receipt.String() + "; the operation may still take effect: resend the same id, or look it up"
 }

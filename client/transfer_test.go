@@ -200,6 +200,22 @@ func TestRefusalIsNotReportedOnceResent(t *testing.T) {
 	}
 }
 
+func TestRefusedResendOfAFinalTransferWarnsOfTheEarlierSubmission(t *testing.T) {
+	cluster := fakeledger.Start(t, fakeledger.Hooks{Submit: func(c *fakeledger.Cluster, _ int, transfer *pollardv1.Transfer) answers {
+		if len(c.Changes) > 0 {
+			return answers{overloaded}
+		}
+		return answers{c.Execute(transfer)}
+	}})
+	ledger, transfers := openClient(t, cluster.Config, client.Options{}), []client.Transfer{payment}
+	for _, expected := range []string{"final", "an earlier submission of this id may have taken effect"} {
+		receipts, err := ledger.CreateTransfers(t.Context(), transfers, client.SubmitOptions{ReturnRefusals: true})
+		if text := (&client.ReceiptError{Receipt: receipts[0]}).Error(); err != nil || !strings.Contains(text, expected) {
+			t.Errorf("got %q, %v, expected %q", text, err, expected)
+		}
+	}
+}
+
 func TestTransfersReachDiscoveredLeaders(t *testing.T) {
 	var forwardedCount atomic.Int64
 	config := fakeledger.Start(t, fakeledger.Hooks{Submit: func(c *fakeledger.Cluster, node int, transfer *pollardv1.Transfer) answers {

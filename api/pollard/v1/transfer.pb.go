@@ -124,7 +124,8 @@ const (
 	Status_STATUS_REJECTED Status = 4
 	// That acceptance was discarded and will never be ordered. The same ID may be resent.
 	Status_STATUS_DROPPED Status = 5
-	// This submission had no effect. Correct it, or resend it after retry_after_ms.
+	// This submission had no effect, but an earlier one of the same ID may have. Correct it, or resend it after
+	// retry_after_ms.
 	Status_STATUS_REFUSED Status = 6
 	// There is no record of this ID. The same ID may be resent.
 	Status_STATUS_NOT_FOUND Status = 7
