@@ -69,7 +69,7 @@ func replaceProcess(command *cobra.Command, ledger *client.Client, arguments []s
 }
 
 func removeNode(command *cobra.Command, ledger *client.Client, arguments []string) (string, error) {
-	return arguments[0] + " is removed. It can be stopped, and its data deleted.", repeatStep(command, func() (string, error) {
+	return arguments[0] + " is removed. It can be stopped, and its data deleted. Delete its endpoint from every client.json.", repeatStep(command, func() (string, error) {
 		progress, err := callAdmin(command, ledger, adminService.RemoveNode, &pollardv1.RemoveNodeRequest{Node: arguments[0]})
 		return describeMoves(progress), err
 	})

@@ -27,6 +27,9 @@ func (s *Service) RegisterProcess(ctx context.Context, request *pollardv1.Regist
 		return nil, connect.Errorf(connect.CodeInvalidArgument, "certificateNotBefore is %d, expected a past time in Unix seconds", notBefore)
 	}
 	return s.changeConfig(ctx, "register "+name, func(config *wire.Config) error {
+		if isRemoved(config, name) && request.GetCertificateNotBefore() == 0 {
+			return connect.Errorf(connect.CodeInvalidArgument, "certificateNotBefore is 0, which would restore the certificates of the removed %s", name)
+		}
 		if isRemoved(config, name) || request.GetReplace() && request.GetCertificateNotBefore() != 0 {
 			revokeCertificates(config, name, request.GetCertificateNotBefore())
 		}

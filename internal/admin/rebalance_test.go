@@ -38,6 +38,13 @@ func removeNode(t *testing.T, m *model, service *Service, name string) {
 	if ordering.FindNode(m.view.Config, name) != nil {
 		t.Errorf("%s is still in the configuration", name)
 	}
+	if progress, err := service.RemoveNode(t.Context(), &pollardv1.RemoveNodeRequest{Node: name}); err != nil || !progress.GetDone() {
+		t.Errorf("a repeated removal of %s returns %v, %v, expected done", name, progress, err)
+	}
+	_, err := service.RegisterProcess(t.Context(), &pollardv1.RegisterProcessRequest{Role: "node", Name: name, Address: "new:1", Endpoint: "https://new:2"})
+	if err == nil || !isRemoved(m.view.Config, name) {
+		t.Errorf("registering %s without certificateNotBefore returns %v, expected its certificates to stay revoked", name, err)
+	}
 }
 
 func TestMovesKeepAMajorityOfCopiesAndConverge(t *testing.T) {

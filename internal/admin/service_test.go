@@ -56,7 +56,9 @@ func TestTokenChangesSurviveAConflictWithTheirOwnProposal(t *testing.T) {
 		if tokens := m.view.Config.GetTokens(); len(tokens) != 2 || !bytes.Equal(tokens[1].GetHash(), hash[:]) {
 			t.Fatalf("tokens are %v, expected root and one with the hash of the returned secret", tokens)
 		}
-		requireNoError(t, getError(s.RevokeToken(t.Context(), &pollardv1.RevokeTokenRequest{Name: "shop"})))
+		for range 2 { // The second call is a retry after a lost response.
+			requireNoError(t, getError(s.RevokeToken(t.Context(), &pollardv1.RevokeTokenRequest{Name: "shop"})))
+		}
 	}
 }
 

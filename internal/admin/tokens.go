@@ -14,6 +14,9 @@ import (
 	"github.com/pollard-pay/pollard/internal/wire"
 )
 
+// maxRevokedTokenNames is the number of later revocations after which a repeated one reports an unknown token.
+const maxRevokedTokenNames = 256
+
 // GenerateSecret returns the text of a new token, and the hash that the chain stores.
 func GenerateSecret() (secret string, hash []byte) {
 	secret = rand.Text()
@@ -63,13 +66,15 @@ func (s *Service) ListTokens(ctx context.Context, _ *pollardv1.ListTokensRequest
 
 // RevokeToken implements pollard.v1.AdminService.
 func (s *Service) RevokeToken(ctx context.Context, request *pollardv1.RevokeTokenRequest) (*pollardv1.ChangeResponse, error) {
-	wasFound := false
 	return s.changeConfig(ctx, "revoke token "+request.GetName(), func(config *wire.Config) error {
 		token, err := findMember(config.GetTokens(), "token", request.GetName())
-		if err != nil && !wasFound {
+		if err != nil && slices.Contains(config.GetRevokedTokenNames(), request.GetName()) {
+			return nil
+		} else if err != nil {
 			return err
 		}
-		wasFound, config.Tokens = true, removeElement(config.GetTokens(), token)
+		names := append(removeElement(config.GetRevokedTokenNames(), token.GetName()), token.GetName())
+		config.Tokens, config.RevokedTokenNames = removeElement(config.GetTokens(), token), names[max(len(names)-maxRevokedTokenNames, 0):]
 		if !slices.ContainsFunc(config.GetTokens(), func(other *wire.TokenConfig) bool { return slices.Contains(other.GetScopes(), "admin") }) {
 			return connect.Errorf(connect.CodeFailedPrecondition, "token %q is the last with the admin scope: create another first", request.GetName())
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -37,6 +38,8 @@ type daemon struct {
 	// loop runs the daemon's own timers.
 	loop      eventloop.Loop
 	transport *transport.Transport
+	// chainConfig is nil until the process has seen the chain, and always on a prover.
+	chainConfig atomic.Pointer[wire.Config]
 }
 
 // service is the part of a process that depends on its role.
@@ -100,6 +103,9 @@ func (d *daemon) startService() (*service, error) {
 	}[d.Process.Role]()
 	if err != nil {
 		return nil, err
+	}
+	if d.Process.Role == wire.RoleProver {
+		role.handleMessage = newRevocationHandler(len(d.Process.Genesis.GetConfig().GetOrderers()), d.transport.SetRevocations, role.handleMessage)
 	}
 	d.transport.Serve(role.handleMessage)
 	d.watchCredentials()

@@ -33,6 +33,7 @@ func OpenTransport(process *cluster.Process, credentials *pki.Credentials, logge
 
 // applyChainConfig makes the transport follow the addresses and the revocations on the chain.
 func (d *daemon) applyChainConfig(config *wire.Config) {
+	d.chainConfig.Store(config)
 	// Peers are at least as recent as the genesis, which a process without data starts from.
 	if d.Process.PinPeers || config.GetVersion() == d.Process.Genesis.GetConfig().GetVersion() {
 		config = d.Process.ApplyPeers(config)

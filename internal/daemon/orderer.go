@@ -19,6 +19,7 @@ func (d *daemon) startOrderer() (*service, error) {
 		return nil, err
 	}
 	member.Start()
+	d.announceRevocations()
 	return &service{handleMessage: member.HandleMessage, readiness: newCheckHandler(func() error {
 		switch status := member.Status(); {
 		case status.GetWaitingFor() != "":

@@ -5,6 +5,7 @@ import (
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/ordering"
+	"github.com/pollard-pay/pollard/internal/wire"
 )
 
 // GetRouting implements pollard.v1.LedgerService.
@@ -22,5 +23,6 @@ func (g *Gateway) GetRouting(context.Context, *pollardv1.GetRoutingRequest) (*po
 			response.Endpoints = append(response.Endpoints, node.GetEndpoint())
 		}
 	}
+	response.ConfigVersion, response.MinCertificateNotBefore = view.Config.GetVersion(), wire.MapRevocations(view.Config.GetCertificateRevocations())
 	return response, nil
 }

@@ -33,6 +33,7 @@ type connectionSet struct {
 	ctx           context.Context
 	transport     *http.Transport
 	authorization string
+	certificates  certificateChecker
 
 	// dialPermit is a mutex whose waiters can be cancelled. Only its holder replaces connections.
 	dialPermit  chan struct{}
@@ -49,6 +50,7 @@ func newConnectionSet(ctx context.Context, options *Options) *connectionSet {
 		DisableCompression: true,
 		HTTP2:              &http.HTTP2Config{SendPingTimeout: connectionTimeout, PingTimeout: connectionTimeout},
 	}}
+	s.certificates.revocations, s.transport.TLSClientConfig.VerifyConnection = options.revocations, s.certificates.verifyConnection
 	s.dialPermit = make(chan struct{}, 1)
 	s.connections.Store(new([]*http.ClientConn))
 	context.AfterFunc(ctx, s.closeConnections)
@@ -57,6 +59,9 @@ func newConnectionSet(ctx context.Context, options *Options) *connectionSet {
 
 // Do implements connecthttp.HTTPClient. It follows no redirect.
 func (s *connectionSet) Do(request *http.Request) (*http.Response, error) {
+	if s.certificates.isRevoked() {
+		s.closeConnections()
+	}
 	connection, err := s.reserveConnection(request)
 	if err != nil {
 		if request.Body != nil {

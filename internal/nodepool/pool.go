@@ -32,6 +32,8 @@ type Options struct {
 	// Discover permits connections to the endpoints that the cluster advertises.
 	Discover  bool
 	Transport []connecthttp.Option
+
+	revocations *revocationList
 }
 
 // Pool is safe for concurrent use.
@@ -87,6 +89,7 @@ func New(options Options) (*Pool, error) {
 	if len(options.Endpoints) == 0 {
 		return nil, errors.New("endpoints is empty")
 	}
+	options.revocations = new(revocationList)
 	p := &Pool{options: options, byEndpoint: map[string]*Node{}}
 	p.ctx, p.cancel = context.WithCancelCause(context.Background())
 	// The random order spreads many clients' first requests over the nodes.
@@ -167,6 +170,7 @@ func (p *Pool) mergeRouting(routing *pollardv1.GetRoutingResponse) error {
 			p.shards[shard] = route
 		}
 	}
+	p.options.revocations.mergeRouting(routing)
 	p.height = max(p.height, routing.Height)
 	for _, endpoint := range routing.Endpoints {
 		if p.options.Discover && p.byEndpoint[endpoint] == nil && len(p.nodes) < maxDiscoveredNodes {

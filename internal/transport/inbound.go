@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
@@ -57,10 +58,10 @@ func performHandshake(ctx context.Context, connection *tls.Conn) error {
 	return nil
 }
 
-// identity is what a sender's certificate states. notBefore is in Unix seconds.
+// identity is what a sender's certificate states.
 type identity struct {
 	wire.Peer
-	notBefore int64
+	certificate *x509.Certificate
 }
 
 // authenticate completes the handshake and checks the sender's first message.
@@ -74,7 +75,7 @@ func (t *Transport) authenticate(ctx context.Context, socket net.Conn) (identity
 	if len(subject.OrganizationalUnit) != 1 {
 		return identity{}, nil, fmt.Errorf("certificate %q names no single role", subject)
 	}
-	sender := identity{wire.Peer{Name: subject.CommonName, Role: wire.Role(subject.OrganizationalUnit[0])}, certificate.NotBefore.Unix()}
+	sender := identity{wire.Peer{Name: subject.CommonName, Role: wire.Role(subject.OrganizationalUnit[0])}, certificate}
 	if sender.Role != wire.RoleOrderer && sender.Role != wire.RoleNode && sender.Role != wire.RoleProver {
 		return sender, nil, fmt.Errorf("certificate has role %s, expected orderer, node or prover", sender.Role)
 	}
@@ -90,7 +91,9 @@ func (t *Transport) authenticate(ctx context.Context, socket net.Conn) (identity
 	known := t.getPeer(sender.Name)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	known.advertisedAddress = hello.GetAdvertiseAddress()
+	if t.revocations.Load().CheckCertificate(certificate) == nil {
+		known.advertisedAddress = hello.GetAdvertiseAddress()
+	}
 	return sender, frames, nil
 }
 
@@ -105,7 +108,7 @@ func (t *Transport) deliverMessages(sender identity, frames *frameReader, handle
 		} else if message == nil {
 			return nil
 		}
-		if sender.notBefore < (*t.minNotBefore.Load())[sender.Name] {
+		if t.revocations.Load().CheckCertificate(sender.certificate) != nil {
 			warnings.Do(func() { t.options.Logger.Warn("ignoring a peer whose certificate is revoked", "peer", sender.Name) })
 			continue
 		}

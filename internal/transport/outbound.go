@@ -124,6 +124,10 @@ func (l *lane) connectAndSend() error {
 	if err := performHandshake(ctx, connection); err != nil {
 		return fmt.Errorf("TLS handshake with %s: %w", address, err)
 	}
+	certificate, revokedTicks := connection.ConnectionState().PeerCertificates[0], 0
+	if err := t.revocations.Load().CheckCertificate(certificate); err != nil {
+		return err
+	}
 	t.startGoroutine(func() { cancel(readAcknowledgements(connection)) })
 
 	ticker := time.NewTicker(pingInterval / 2)
@@ -145,6 +149,11 @@ func (l *lane) connectAndSend() error {
 			return context.Cause(ctx)
 		case <-l.wakeup:
 		case <-ticker.C:
+			if err := t.revocations.Load().CheckCertificate(certificate); err != nil {
+				if revokedTicks++; revokedTicks == revocationGraceTicks {
+					return err
+				}
+			}
 			if idleTicks++; idleTicks == 2 {
 				buffer = make([]byte, frameHeaderBytes)
 			}

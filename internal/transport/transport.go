@@ -21,6 +21,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/pki"
 	"github.com/pollard-pay/pollard/internal/wire"
 )
 
@@ -41,6 +42,8 @@ const (
 	maxQueuedBytes = wire.MaxMessageBytes
 	// maxPendingHandshakes limits the connections that have not yet authenticated.
 	maxPendingHandshakes = 1024
+	// revocationGraceTicks (1 s) of sending to a revoked certificate let a removed node learn of its removal.
+	revocationGraceTicks = 5
 	// warningInterval limits how often a failing connection is logged.
 	warningInterval = 10 * time.Second
 )
@@ -66,11 +69,10 @@ type Transport struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
-	mutex   sync.RWMutex
-	peers   map[string]*peer
-	handler wire.Handler
-	// minNotBefore has the wire.CertificateRevocation of each name that has one.
-	minNotBefore atomic.Pointer[map[string]int64]
+	mutex       sync.RWMutex
+	peers       map[string]*peer
+	handler     wire.Handler
+	revocations atomic.Pointer[pki.Revocations]
 
 	sentBytes, receivedBytes, droppedMessages, connectionFailures prometheus.Counter
 }
@@ -117,11 +119,7 @@ func (t *Transport) SetAddress(name, address string) {
 
 // SetRevocations replaces the list of revoked certificates. It also applies to open connections.
 func (t *Transport) SetRevocations(revocations []*wire.CertificateRevocation) {
-	minNotBefore := make(map[string]int64, len(revocations))
-	for _, revocation := range revocations {
-		minNotBefore[revocation.GetName()] = revocation.GetMinNotBefore()
-	}
-	t.minNotBefore.Store(&minNotBefore)
+	t.revocations.Store(new(pki.Revocations(wire.MapRevocations(revocations))))
 }
 
 // Send implements wire.Network.

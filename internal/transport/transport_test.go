@@ -211,3 +211,25 @@ func TestRevocationAppliesToAnOpenConnection(t *testing.T) {
 	}
 	t.Fatal("the receiver logged no revoked certificate")
 }
+
+func TestNothingIsSentToARevokedCertificate(t *testing.T) {
+	for _, isConnected := range []bool{false, true} {
+		authority := newAuthority(t)
+		sender := startEndpoint(t, endpointOptions{name: "node-1", issuer: authority, trusted: authority})
+		receiver := startEndpoint(t, endpointOptions{name: "node-2", issuer: authority, trusted: authority})
+		if sender.SetAddress("node-2", receiver.options.AdvertiseAddress); isConnected {
+			sendUntilDelivered(t, sender, receiver, &wire.ReportRequest{Id: 1})
+		}
+		if sender.SetRevocations([]*wire.CertificateRevocation{{Name: "node-2", MinNotBefore: time.Now().Unix()}}); !isConnected {
+			sender.SendBulk("node-2", &wire.ReportRequest{Id: 2})
+		}
+		select {
+		case line := <-sender.logLines:
+			if !strings.Contains(line, "node-2 is revoked") || !isConnected && len(receiver.deliveries) > 0 {
+				t.Errorf("the sender logged %q after %d deliveries, expected a revoked certificate and none", line, len(receiver.deliveries))
+			}
+		case <-time.After(testTimeout):
+			t.Fatalf("with isConnected %t, the sender kept its connection", isConnected)
+		}
+	}
+}

@@ -212,8 +212,10 @@ type Config struct {
 	ArchivedHeight uint64 `protobuf:"varint,11,opt,name=archived_height,json=archivedHeight,proto3" json:"archived_height,omitempty"`
 	// At most one element per name.
 	CertificateRevocations []*CertificateRevocation `protobuf:"bytes,12,rep,name=certificate_revocations,json=certificateRevocations,proto3" json:"certificate_revocations,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The most recently revoked tokens, oldest first, so that a repeated revocation succeeds.
+	RevokedTokenNames []string `protobuf:"bytes,13,rep,name=revoked_token_names,json=revokedTokenNames,proto3" json:"revoked_token_names,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Config) Reset() {
@@ -330,7 +332,14 @@ func (x *Config) GetCertificateRevocations() []*CertificateRevocation {
 	return nil
 }
 
-// Orderers and nodes ignore a process whose certificate has this name and an earlier start of validity.
+func (x *Config) GetRevokedTokenNames() []string {
+	if x != nil {
+		return x.RevokedTokenNames
+	}
+	return nil
+}
+
+// Peers and clients refuse a process whose certificate has this name and an earlier start of validity.
 type CertificateRevocation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -988,7 +997,7 @@ const file_chain_proto_rawDesc = "" +
 	"\vtotal_money\x18\x02 \x01(\x04R\n" +
 	"totalMoney\x12\x1d\n" +
 	"\n" +
-	"state_root\x18\x03 \x01(\fR\tstateRoot\"\xe7\x04\n" +
+	"state_root\x18\x03 \x01(\fR\tstateRoot\"\x97\x05\n" +
 	"\x06Config\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x127\n" +
 	"\borderers\x18\x02 \x03(\v2\x1b.pollard.wire.OrdererConfigR\borderers\x12.\n" +
@@ -1004,7 +1013,8 @@ const file_chain_proto_rawDesc = "" +
 	"\x10archive_location\x18\n" +
 	" \x01(\tR\x0farchiveLocation\x12'\n" +
 	"\x0farchived_height\x18\v \x01(\x04R\x0earchivedHeight\x12\\\n" +
-	"\x17certificate_revocations\x18\f \x03(\v2#.pollard.wire.CertificateRevocationR\x16certificateRevocations\"Q\n" +
+	"\x17certificate_revocations\x18\f \x03(\v2#.pollard.wire.CertificateRevocationR\x16certificateRevocations\x12.\n" +
+	"\x13revoked_token_names\x18\r \x03(\tR\x11revokedTokenNames\"Q\n" +
 	"\x15CertificateRevocation\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12$\n" +
 	"\x0emin_not_before\x18\x02 \x01(\x03R\fminNotBefore\"Q\n" +

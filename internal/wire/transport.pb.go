@@ -74,14 +74,61 @@ func (x *Hello) GetAdvertiseAddress() string {
 	return ""
 }
 
+// RevocationList goes from each orderer to each prover at intervals, since a prover does not follow the chain.
+type RevocationList struct {
+	state         protoimpl.MessageState   `protogen:"open.v1"`
+	Revocations   []*CertificateRevocation `protobuf:"bytes,1,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevocationList) Reset() {
+	*x = RevocationList{}
+	mi := &file_transport_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevocationList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevocationList) ProtoMessage() {}
+
+func (x *RevocationList) ProtoReflect() protoreflect.Message {
+	mi := &file_transport_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevocationList.ProtoReflect.Descriptor instead.
+func (*RevocationList) Descriptor() ([]byte, []int) {
+	return file_transport_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RevocationList) GetRevocations() []*CertificateRevocation {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
+}
+
 var File_transport_proto protoreflect.FileDescriptor
 
 const file_transport_proto_rawDesc = "" +
 	"\n" +
-	"\x0ftransport.proto\x12\fpollard.wire\"O\n" +
+	"\x0ftransport.proto\x12\fpollard.wire\x1a\vchain.proto\"O\n" +
 	"\x05Hello\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\fR\achainId\x12+\n" +
-	"\x11advertise_address\x18\x02 \x01(\tR\x10advertiseAddressB.Z,github.com/pollard-pay/pollard/internal/wireb\x06proto3"
+	"\x11advertise_address\x18\x02 \x01(\tR\x10advertiseAddress\"W\n" +
+	"\x0eRevocationList\x12E\n" +
+	"\vrevocations\x18\x01 \x03(\v2#.pollard.wire.CertificateRevocationR\vrevocationsB.Z,github.com/pollard-pay/pollard/internal/wireb\x06proto3"
 
 var (
 	file_transport_proto_rawDescOnce sync.Once
@@ -95,16 +142,19 @@ func file_transport_proto_rawDescGZIP() []byte {
 	return file_transport_proto_rawDescData
 }
 
-var file_transport_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_transport_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_transport_proto_goTypes = []any{
-	(*Hello)(nil), // 0: pollard.wire.Hello
+	(*Hello)(nil),                 // 0: pollard.wire.Hello
+	(*RevocationList)(nil),        // 1: pollard.wire.RevocationList
+	(*CertificateRevocation)(nil), // 2: pollard.wire.CertificateRevocation
 }
 var file_transport_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	2, // 0: pollard.wire.RevocationList.revocations:type_name -> pollard.wire.CertificateRevocation
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_transport_proto_init() }
@@ -112,13 +162,14 @@ func file_transport_proto_init() {
 	if File_transport_proto != nil {
 		return
 	}
+	file_chain_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_transport_proto_rawDesc), len(file_transport_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -32,7 +32,8 @@ type Hooks struct {
 	// Submit returns the receipts for one attempt of a transfer, of which the last one ends the attempt.
 	// If that is nil, the attempt never ends. The default is Accept(cluster.Execute(transfer)).
 	Submit func(cluster *Cluster, node int, transfer *pollardv1.Transfer) []*pollardv1.Receipt
-	// Read and Lookup may change an answer.
+	// Route, Read and Lookup may change an answer.
+	Route  func(node int, response *pollardv1.GetRoutingResponse)
 	Read   func(*pollardv1.GetAccountsResponse)
 	Lookup func(*pollardv1.TransferKey, *pollardv1.Receipt) *pollardv1.Receipt
 }
@@ -250,6 +251,9 @@ func (n *Node) GetRouting(context.Context, *pollardv1.GetRoutingRequest) (*polla
 		response.Shards = append(response.Shards, &pollardv1.ShardRoute{
 			Shard: uint32(shard), Endpoint: node.server.URL, Epoch: 1, AccountCount: AccountCount / NodeCount,
 		})
+	}
+	if c.hooks.Route != nil {
+		c.hooks.Route(n.index, response)
 	}
 	return response, nil
 }

@@ -71,10 +71,12 @@ func TestAddAndRemoveNodeUnderLoad(t *testing.T) {
 	c.RunCommand(t, "cluster", "remove", "node-1").RequireSuccess(t)
 	c.RunCommand(t, "cluster", "remove", "node-1").RequireSuccess(t)
 	harness.WaitUntil(t, func() error {
-		if !slices.ContainsFunc(c.ListProcesses(wire.RoleOrderer), func(orderer *harness.Process) bool {
-			return strings.Contains(orderer.ReadLogTail(math.MaxInt), "certificate is revoked")
-		}) {
-			return errors.New("no orderer ignores the removed node")
+		for _, role := range []wire.Role{wire.RoleOrderer, wire.RoleProver} {
+			if !slices.ContainsFunc(c.ListProcesses(role), func(process *harness.Process) bool {
+				return strings.Contains(process.ReadLogTail(math.MaxInt), "certificate is revoked")
+			}) {
+				return errors.New("no " + string(role) + " ignores the removed node")
+			}
 		}
 		return nil
 	})

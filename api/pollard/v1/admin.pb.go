@@ -433,7 +433,7 @@ type RegisterProcessRequest struct {
 	// True if the name is already in the configuration and its settings are to be replaced.
 	Replace bool `protobuf:"varint,8,opt,name=replace,proto3" json:"replace,omitempty"`
 	// The notBefore time of the process's certificate, in Unix seconds. If the name was used before, its
-	// earlier certificates are revoked.
+	// earlier certificates are revoked. It is required for the name of a removed node.
 	CertificateNotBefore int64 `protobuf:"varint,9,opt,name=certificate_not_before,json=certificateNotBefore,proto3" json:"certificate_not_before,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache

@@ -69,9 +69,13 @@ type GetRoutingResponse struct {
 	// One element per shard, in shard order.
 	Shards []*ShardRoute `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
 	// The URL of every node that is not draining.
-	Endpoints     []string `protobuf:"bytes,5,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Endpoints []string `protobuf:"bytes,5,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
+	// The version of the configuration that this node has seen.
+	ConfigVersion uint64 `protobuf:"varint,6,opt,name=config_version,json=configVersion,proto3" json:"config_version,omitempty"`
+	// By process name, in Unix seconds: a certificate with that common name and an earlier notBefore is revoked.
+	MinCertificateNotBefore map[string]int64 `protobuf:"bytes,7,rep,name=min_certificate_not_before,json=minCertificateNotBefore,proto3" json:"min_certificate_not_before,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *GetRoutingResponse) Reset() {
@@ -135,6 +139,20 @@ func (x *GetRoutingResponse) GetShards() []*ShardRoute {
 func (x *GetRoutingResponse) GetEndpoints() []string {
 	if x != nil {
 		return x.Endpoints
+	}
+	return nil
+}
+
+func (x *GetRoutingResponse) GetConfigVersion() uint64 {
+	if x != nil {
+		return x.ConfigVersion
+	}
+	return 0
+}
+
+func (x *GetRoutingResponse) GetMinCertificateNotBefore() map[string]int64 {
+	if x != nil {
+		return x.MinCertificateNotBefore
 	}
 	return nil
 }
@@ -1238,14 +1256,19 @@ const file_pollard_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x18pollard/v1/cluster.proto\x12\n" +
 	"pollard.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x13\n" +
-	"\x11GetRoutingRequest\"\xb6\x01\n" +
+	"\x11GetRoutingRequest\"\xa3\x03\n" +
 	"\x12GetRoutingResponse\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\tR\achainId\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1f\n" +
 	"\vshard_count\x18\x03 \x01(\rR\n" +
 	"shardCount\x12.\n" +
 	"\x06shards\x18\x04 \x03(\v2\x16.pollard.v1.ShardRouteR\x06shards\x12\x1c\n" +
-	"\tendpoints\x18\x05 \x03(\tR\tendpoints\"\x91\x01\n" +
+	"\tendpoints\x18\x05 \x03(\tR\tendpoints\x12%\n" +
+	"\x0econfig_version\x18\x06 \x01(\x04R\rconfigVersion\x12x\n" +
+	"\x1amin_certificate_not_before\x18\a \x03(\v2;.pollard.v1.GetRoutingResponse.MinCertificateNotBeforeEntryR\x17minCertificateNotBefore\x1aJ\n" +
+	"\x1cMinCertificateNotBeforeEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x91\x01\n" +
 	"\n" +
 	"ShardRoute\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
@@ -1369,7 +1392,7 @@ func file_pollard_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_pollard_v1_cluster_proto_rawDescData
 }
 
-var file_pollard_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_pollard_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_pollard_v1_cluster_proto_goTypes = []any{
 	(*GetRoutingRequest)(nil),     // 0: pollard.v1.GetRoutingRequest
 	(*GetRoutingResponse)(nil),    // 1: pollard.v1.GetRoutingResponse
@@ -1384,24 +1407,26 @@ var file_pollard_v1_cluster_proto_goTypes = []any{
 	(*ListBlocksRequest)(nil),     // 10: pollard.v1.ListBlocksRequest
 	(*ListBlocksResponse)(nil),    // 11: pollard.v1.ListBlocksResponse
 	(*Block)(nil),                 // 12: pollard.v1.Block
-	(*timestamppb.Timestamp)(nil), // 13: google.protobuf.Timestamp
+	nil,                           // 13: pollard.v1.GetRoutingResponse.MinCertificateNotBeforeEntry
+	(*timestamppb.Timestamp)(nil), // 14: google.protobuf.Timestamp
 }
 var file_pollard_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: pollard.v1.GetRoutingResponse.shards:type_name -> pollard.v1.ShardRoute
-	5,  // 1: pollard.v1.GetStatusResponse.shards:type_name -> pollard.v1.ShardStatus
-	7,  // 2: pollard.v1.GetStatusResponse.orderers:type_name -> pollard.v1.OrdererStatus
-	8,  // 3: pollard.v1.GetStatusResponse.nodes:type_name -> pollard.v1.NodeStatus
-	9,  // 4: pollard.v1.GetStatusResponse.provers:type_name -> pollard.v1.ProverStatus
-	13, // 5: pollard.v1.GetStatusResponse.ordered_at:type_name -> google.protobuf.Timestamp
-	6,  // 6: pollard.v1.ShardStatus.replicas:type_name -> pollard.v1.ReplicaStatus
-	12, // 7: pollard.v1.ListBlocksResponse.blocks:type_name -> pollard.v1.Block
-	13, // 8: pollard.v1.Block.executed_at:type_name -> google.protobuf.Timestamp
-	13, // 9: pollard.v1.Block.ordered_at:type_name -> google.protobuf.Timestamp
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	13, // 1: pollard.v1.GetRoutingResponse.min_certificate_not_before:type_name -> pollard.v1.GetRoutingResponse.MinCertificateNotBeforeEntry
+	5,  // 2: pollard.v1.GetStatusResponse.shards:type_name -> pollard.v1.ShardStatus
+	7,  // 3: pollard.v1.GetStatusResponse.orderers:type_name -> pollard.v1.OrdererStatus
+	8,  // 4: pollard.v1.GetStatusResponse.nodes:type_name -> pollard.v1.NodeStatus
+	9,  // 5: pollard.v1.GetStatusResponse.provers:type_name -> pollard.v1.ProverStatus
+	14, // 6: pollard.v1.GetStatusResponse.ordered_at:type_name -> google.protobuf.Timestamp
+	6,  // 7: pollard.v1.ShardStatus.replicas:type_name -> pollard.v1.ReplicaStatus
+	12, // 8: pollard.v1.ListBlocksResponse.blocks:type_name -> pollard.v1.Block
+	14, // 9: pollard.v1.Block.executed_at:type_name -> google.protobuf.Timestamp
+	14, // 10: pollard.v1.Block.ordered_at:type_name -> google.protobuf.Timestamp
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_pollard_v1_cluster_proto_init() }
@@ -1415,7 +1440,7 @@ func file_pollard_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pollard_v1_cluster_proto_rawDesc), len(file_pollard_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
