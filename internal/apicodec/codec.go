@@ -20,6 +20,8 @@ var (
 	Binary connect.Codec = binaryCodec{connectproto.NewBinaryCodec()}
 	// JSON is the protobuf JSON mapping. It refuses unknown fields and prints zero values.
 	JSON connect.Codec = jsonCodec{&connectproto.JSONCodec{MarshalOptions: protojson.MarshalOptions{EmitDefaultValues: true}}}
+	// ClientJSON is JSON for a client. It ignores unknown fields, which a newer node may send.
+	ClientJSON connect.Codec = jsonCodec{connectproto.NewJSONCodec()}
 )
 
 var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
@@ -53,29 +55,39 @@ func getScratch(destination io.Writer, size int) []byte {
 type jsonCodec struct{ connect.Codec }
 
 func (c jsonCodec) UnmarshalRead(ctx context.Context, source io.Reader, message any) error {
-	request, isRequest := message.(*pollardv1.CreateTransfersRequest)
-	if !isRequest {
-		return c.Codec.UnmarshalRead(ctx, source, message)
-	}
 	return readMessage(source, func(data []byte) error {
-		if scanRequest(string(data), request) {
+		isScanned := false
+		switch message := message.(type) {
+		case *pollardv1.CreateTransfersRequest:
+			isScanned = scanRequest(string(data), message)
+		case *pollardv1.CreateTransfersResponse:
+			isScanned = scanResponse(string(data), message)
+		}
+		if isScanned {
 			return nil
 		}
-		return c.Codec.UnmarshalRead(ctx, bytes.NewReader(data), message)
+		return c.Codec.UnmarshalRead(ctx, bytes.NewBuffer(data), message)
 	})
 }
 
-func (c jsonCodec) MarshalWrite(ctx context.Context, destination io.Writer, message any) error {
-	var receipts []*pollardv1.Receipt
-	switch response := message.(type) {
+func (c jsonCodec) MarshalWrite(ctx context.Context, destination io.Writer, message any) (err error) {
+	var encoded []byte
+	encodeReceipts := func(receipts []*pollardv1.Receipt) []byte {
+		return appendReceiptsJSON(getScratch(destination, (len(receipts)+1)*typicalReceiptJSONBytes), receipts)
+	}
+	switch message := message.(type) {
+	case *pollardv1.CreateTransfersRequest:
+		encoded, err = appendRequestJSON(getScratch(destination, (len(message.GetTransfers())+1)*typicalTransferJSONBytes), message)
 	case *pollardv1.CreateTransfersResponse:
-		receipts = response.GetReceipts()
+		encoded = encodeReceipts(message.GetReceipts())
 	case *pollardv1.GetTransfersResponse:
-		receipts = response.GetReceipts()
+		encoded = encodeReceipts(message.GetReceipts())
 	default:
 		return c.Codec.MarshalWrite(ctx, destination, message)
 	}
-	_, err := destination.Write(appendReceiptsJSON(getScratch(destination, (len(receipts)+1)*typicalReceiptJSONBytes), receipts))
+	if err == nil {
+		_, err = destination.Write(encoded)
+	}
 	return err
 }
 

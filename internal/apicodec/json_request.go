@@ -17,7 +17,7 @@ const (
 	minTransferJSONBytes = 72
 )
 
-// scanner reads the subset of JSON that callers use for plain transfers: no escape, null, sign, fraction,
+// scanner reads the subset of JSON of plain transfers and receipts: no escape, null, sign, fraction,
 // exponent or repeated field. It never reports an error. Whatever it does not recognize is left to
 // protojson, which alone defines the language and words the errors.
 type scanner struct {
@@ -27,33 +27,43 @@ type scanner struct {
 // scanRequest reports whether it has decoded text into request. If not, request may be partly set.
 func scanRequest(text string, request *pollardv1.CreateTransfersRequest) bool {
 	s := scanner{text}
-	isScanned := s.scanObject(func(name string) (fieldNumber int, ok bool) {
+	return s.scanMessage(func(name string) (fieldNumber int, ok bool) {
 		switch name {
 		case "transfers":
-			request.Transfers, ok = s.scanTransfers()
+			request.Transfers, ok = scanList(&s, minTransferJSONBytes, s.scanTransfer)
 			return 1, ok
 		case "wait":
-			value, isString := s.scanString()
-			wait, isKnown := pollardv1.Wait_value[value]
-			request.Wait = pollardv1.Wait(wait)
-			return 2, isString && isKnown
+			request.Wait, ok = scanEnum[pollardv1.Wait](&s, pollardv1.Wait_value)
+			return 2, ok
 		}
 		return 0, false
 	})
-	s.skipWhitespace()
-	return isScanned && s.rest == "" && utf8.ValidString(text)
 }
 
-func (s *scanner) scanTransfers() ([]*pollardv1.Transfer, bool) {
-	unused := make([]pollardv1.Transfer, min(strings.Count(s.rest, "{"), len(s.rest)/minTransferJSONBytes))
-	transfers := make([]*pollardv1.Transfer, 0, len(unused))
+// scanMessage is scanObject for the whole remaining text.
+func (s *scanner) scanMessage(scanValue func(name string) (fieldNumber int, ok bool)) bool {
+	isScanned := utf8.ValidString(s.rest) && s.scanObject(scanValue)
+	s.skipWhitespace()
+	return isScanned && s.rest == ""
+}
+
+// scanList reads an array of at least one object. It fails if their mean size is below minElementBytes.
+func scanList[T any](s *scanner, minElementBytes int, scanElement func(*T) bool) ([]*T, bool) {
+	unused := make([]T, min(strings.Count(s.rest, "{"), len(s.rest)/minElementBytes))
+	elements := make([]*T, 0, len(unused))
 	for separator := byte('['); s.skipByte(separator); separator = ',' {
-		if len(unused) == 0 || !s.scanTransfer(&unused[0]) {
+		if len(unused) == 0 || !scanElement(&unused[0]) {
 			return nil, false
 		}
-		transfers, unused = append(transfers, &unused[0]), unused[1:]
+		elements, unused = append(elements, &unused[0]), unused[1:]
 	}
-	return transfers, len(transfers) > 0 && s.skipByte(']')
+	return elements, len(elements) > 0 && s.skipByte(']')
+}
+
+func scanEnum[T ~int32](s *scanner, values map[string]int32) (T, bool) {
+	name, isString := s.scanString()
+	value, isKnown := values[name]
+	return T(value), isString && isKnown
 }
 
 func (s *scanner) scanTransfer(transfer *pollardv1.Transfer) bool {

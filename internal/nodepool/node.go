@@ -10,7 +10,6 @@ import (
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
-	"connectrpc.com/connect/v2/connectproto"
 
 	"github.com/pollard-pay/pollard/internal/apicodec"
 )
@@ -53,7 +52,7 @@ func normalizeEndpoint(endpoint string) (string, error) {
 
 func newNode(ctx context.Context, endpoint string, options *Options) *Node {
 	transportOptions := append([]connecthttp.Option{
-		connecthttp.WithCodecs(apicodec.Binary, connectproto.NewJSONCodec()),
+		connecthttp.WithCodecs(apicodec.Binary, apicodec.ClientJSON),
 		connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(maxResponseBytes),
 	}, options.Transport...)
 	newClient := func() *connect.Client {
