@@ -146,13 +146,11 @@ func (a *attempt) sendUnary() {
 	if !a.markSent(func() { request = s.buildRequest(a.indexes) }) {
 		return
 	}
-	ctx, cancel := context.WithDeadline(context.Background(), s.deadline)
-	defer cancel()
-	if len(a.indexes) == 1 {
-		ctx = localDeadlineContext{ctx}
-	}
 	var receipts []*pollardv1.Receipt
-	err := a.target.Call(ctx, func(ctx context.Context, connection *connect.Client) (err error) {
+	err := a.target.Submit(s.deadline, func(ctx context.Context, connection *connect.Client) (err error) {
+		if len(a.indexes) == 1 {
+			ctx = localDeadlineContext{ctx}
+		}
 		if receipts, err = request(ctx, connection); err != nil {
 			return err
 		}

@@ -86,8 +86,8 @@ func (s *submitStream) enqueue(a *attempt) bool {
 // run serves the stream until it fails, and then fails every attempt that it holds.
 func (s *submitStream) run() {
 	err := s.exchangeMessages()
-	if s.target.Available.Err() != nil {
-		err = connect.NewError(connect.CodeUnavailable, context.Cause(s.target.Available).Error())
+	if unavailable := s.target.CheckAvailable(); unavailable != nil {
+		err = unavailable
 	} else if errors.Is(err, io.EOF) {
 		err = connect.Errorf(connect.CodeUnavailable, "%s ended the stream", s.target.Endpoint)
 	}

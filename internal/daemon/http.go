@@ -36,7 +36,7 @@ func (d *daemon) serveHTTP(address string, requiresTLS bool, handler http.Handle
 		return nil, err
 	}
 	server := &http.Server{
-		Handler: limitBodyTime(handler, readBodyTimeout), Protocols: new(http.Protocols),
+		Handler: countOpenCalls(limitBodyTime(handler, readBodyTimeout)), ConnContext: attachConnection, Protocols: new(http.Protocols),
 		ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(d.Logger.Handler(), slog.LevelWarn),
 		HTTP2: &http.HTTP2Config{
@@ -48,7 +48,6 @@ func (d *daemon) serveHTTP(address string, requiresTLS bool, handler http.Handle
 	serve := server.Serve
 	if !requiresTLS && cluster.IsLoopback(listener.Addr().String()) {
 		server.Protocols.SetUnencryptedHTTP2(true)
-		listener = bufferedListener{listener}
 	} else {
 		server.Protocols.SetHTTP2(true)
 		server.TLSConfig = tlsConfig
@@ -61,7 +60,7 @@ func (d *daemon) serveHTTP(address string, requiresTLS bool, handler http.Handle
 		return nil, errors.Join(err, listener.Close())
 	}
 	go func() {
-		if err := serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		if err := serve(bufferedListener{listener}); !errors.Is(err, http.ErrServerClosed) {
 			d.loop.Fail(fmt.Errorf("serve %s: %w", address, err))
 		}
 	}()

@@ -1,31 +1,42 @@
 package daemon
 
 import (
-	"bufio"
+	"context"
+	"crypto/tls"
 	"net"
+	"net/http"
+
+	"github.com/pollard-pay/pollard/internal/rpc"
 )
 
-// bufferedListener buffers the reads of its TCP connections. Without TLS, the HTTP/2 server otherwise makes
-// two system calls for each frame: see journal/single-transfer-calls.md.
+// bufferedListener returns each TCP connection as an *rpc.Connection.
 type bufferedListener struct{ net.Listener }
-
-// halfCloser has the method with which net/http delivers a response to a request that it has not fully read.
-type halfCloser interface {
-	net.Conn
-	CloseWrite() error
-}
-
-type bufferedConnection struct {
-	halfCloser
-	reader *bufio.Reader
-}
 
 func (l bufferedListener) Accept() (net.Conn, error) {
 	connection, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	return &bufferedConnection{connection.(halfCloser), bufio.NewReader(connection)}, nil
+	return rpc.NewConnection(connection.(*net.TCPConn)), nil
 }
 
-func (c *bufferedConnection) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
+// connectionKey is the context key of a request's *rpc.Connection.
+type connectionKey struct{}
+
+// attachConnection is the ConnContext of a server on a bufferedListener.
+func attachConnection(ctx context.Context, connection net.Conn) context.Context {
+	if encrypted, isTLS := connection.(*tls.Conn); isTLS {
+		connection = encrypted.NetConn()
+	}
+	return context.WithValue(ctx, connectionKey{}, connection)
+}
+
+// countOpenCalls maintains OpenCalls of the connections of attachConnection.
+func countOpenCalls(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		connection := request.Context().Value(connectionKey{}).(*rpc.Connection)
+		connection.OpenCalls.Add(1)
+		defer connection.OpenCalls.Add(-1)
+		handler.ServeHTTP(writer, request)
+	})
+}

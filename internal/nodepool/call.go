@@ -1,6 +1,7 @@
 package nodepool
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,9 +49,32 @@ func (t Target) Call(ctx context.Context, request func(context.Context, *connect
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(t.Available, cancel)()
+	return t.runRequest(ctx, t.Calls, request)
+}
+
+// Submit is Call for a unary submission, which only its deadline ends.
+func (t Target) Submit(deadline time.Time, request func(context.Context, *connect.Client) error) error {
+	ctx, cancel := context.WithDeadline(t.Available, deadline)
+	defer cancel()
+	err := t.runRequest(ctx, t.Submissions, request)
+	if err != nil {
+		return cmp.Or(t.CheckAvailable(), err)
+	}
+	return nil
+}
+
+// CheckAvailable returns a temporary error once the node has stopped being available.
+func (t Target) CheckAvailable() error {
+	if cause := context.Cause(t.Available); cause != nil {
+		return connect.NewError(connect.CodeUnavailable, cause.Error())
+	}
+	return nil
+}
+
+func (t Target) runRequest(ctx context.Context, client *connect.Client, request func(context.Context, *connect.Client) error) error {
 	t.AddRequests(1)
 	defer t.AddRequests(-1)
-	err := request(ctx, t.Calls)
+	err := request(ctx, client)
 	if err == nil {
 		t.RecordAnswer()
 	}

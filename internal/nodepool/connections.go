@@ -12,6 +12,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/pollard-pay/pollard/internal/rpc"
 )
 
 const (
@@ -25,6 +27,11 @@ const (
 
 var defaultPorts = map[string]string{"http": "80", "https": "443"}
 
+type connection struct {
+	*http.ClientConn
+	socket *rpc.Connection
+}
+
 // connectionSet sends requests to one endpoint over HTTP/2, with the token. It opens one connection at a
 // time. http.Transport opens one for every request that finds the others full, which under load
 // saturates both sides with handshakes: see journal/sdk.md.
@@ -37,7 +44,7 @@ type connectionSet struct {
 
 	// dialPermit is a mutex whose waiters can be cancelled. Only its holder replaces connections.
 	dialPermit  chan struct{}
-	connections atomic.Pointer[[]*http.ClientConn]
+	connections atomic.Pointer[[]*connection]
 }
 
 func newConnectionSet(ctx context.Context, options *Options) *connectionSet {
@@ -52,7 +59,7 @@ func newConnectionSet(ctx context.Context, options *Options) *connectionSet {
 	}}
 	s.certificates.revocations, s.transport.TLSClientConfig.VerifyConnection = options.revocations, s.certificates.verifyConnection
 	s.dialPermit = make(chan struct{}, 1)
-	s.connections.Store(new([]*http.ClientConn))
+	s.connections.Store(new([]*connection))
 	context.AfterFunc(ctx, s.closeConnections)
 	return s
 }
@@ -70,14 +77,14 @@ func (s *connectionSet) Do(request *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	request.Header.Set("Authorization", s.authorization)
+	connection.socket.OpenCalls.Add(1)
+	defer connection.socket.OpenCalls.Add(-1)
 	return connection.RoundTrip(request)
 }
 
-func (s *connectionSet) reserveConnection(request *http.Request) (*http.ClientConn, error) {
-	if connections := *s.connections.Load(); len(connections) > 0 {
-		if connection := connections[rand.IntN(len(connections))]; tryReserve(connection) {
-			return connection, nil
-		}
+func (s *connectionSet) reserveConnection(request *http.Request) (*connection, error) {
+	if reserved := s.reserveOpenConnection(); reserved != nil {
+		return reserved, nil
 	}
 	select {
 	case s.dialPermit <- struct{}{}:
@@ -85,28 +92,34 @@ func (s *connectionSet) reserveConnection(request *http.Request) (*http.ClientCo
 	case <-request.Context().Done():
 		return nil, request.Context().Err()
 	}
-	for _, connection := range slices.Backward(*s.connections.Load()) {
-		if tryReserve(connection) {
-			return connection, nil
-		}
+	if reserved := s.reserveOpenConnection(); reserved != nil {
+		return reserved, nil
 	}
 	return s.openConnection(request.Context(), request.URL)
 }
 
-func tryReserve(connection *http.ClientConn) bool {
-	return connection.InFlight() < maxConnectionRequests && connection.Reserve() == nil
+// reserveOpenConnection returns nil if all connections are full.
+func (s *connectionSet) reserveOpenConnection() *connection {
+	connections, start := *s.connections.Load(), rand.IntN(maxConnections)
+	for offset := range connections {
+		candidate := connections[(start+offset)%len(connections)]
+		if candidate.socket.OpenCalls.Load() < maxConnectionRequests && candidate.Reserve() == nil {
+			return candidate
+		}
+	}
+	return nil
 }
 
 // openConnection returns a new connection with one reservation. The caller holds dialPermit.
-func (s *connectionSet) openConnection(ctx context.Context, target *url.URL) (*http.ClientConn, error) {
+func (s *connectionSet) openConnection(ctx context.Context, target *url.URL) (*connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectionTimeout)
 	defer cancel()
-	connections := slices.DeleteFunc(slices.Clone(*s.connections.Load()), func(c *http.ClientConn) bool { return c.Err() != nil })
+	connections := slices.DeleteFunc(slices.Clone(*s.connections.Load()), func(c *connection) bool { return c.Err() != nil })
 	address := net.JoinHostPort(target.Hostname(), cmp.Or(target.Port(), defaultPorts[target.Scheme]))
 	if len(connections) >= maxConnections {
 		return nil, fmt.Errorf("all %d connections to %s are full", maxConnections, address)
 	}
-	connection, err := s.transport.NewClientConn(ctx, target.Scheme, address)
+	connection, err := s.dialConnection(ctx, target.Scheme, address)
 	if err != nil {
 		return nil, err
 	}
@@ -115,6 +128,21 @@ func (s *connectionSet) openConnection(ctx context.Context, target *url.URL) (*h
 		s.closeConnections()
 	}
 	return connection, connection.Reserve()
+}
+
+func (s *connectionSet) dialConnection(ctx context.Context, scheme, address string) (*connection, error) {
+	dialed, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	socket, transport := rpc.NewConnection(dialed.(*net.TCPConn)), s.transport.Clone()
+	transport.DialContext = func(context.Context, string, string) (net.Conn, error) { return socket, nil }
+	client, err := transport.NewClientConn(ctx, scheme, address)
+	if err != nil {
+		_ = socket.Close()
+		return nil, err
+	}
+	return &connection{client, socket}, nil
 }
 
 func (s *connectionSet) closeConnections() {

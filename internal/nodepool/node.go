@@ -20,9 +20,9 @@ const maxResponseBytes = 64 << 20
 // Node is the connection to one endpoint.
 type Node struct {
 	Endpoint string
-	// These use separate TCP connections, so that a saturated stream delays no read, and no backlog delays
-	// a probe.
-	Calls, Streams, probes *connect.Client
+	// These use separate TCP connections, so that neither a saturated stream nor the merged writes of unary
+	// submissions delay a read, and no backlog delays a probe.
+	Calls, Streams, Submissions, probes *connect.Client
 
 	// requestCount counts the requests that await an answer.
 	requestCount atomic.Int64
@@ -58,5 +58,5 @@ func newNode(ctx context.Context, endpoint string, options *Options) *Node {
 	newClient := func() *connect.Client {
 		return connect.NewClient(connecthttp.NewTransport(newConnectionSet(ctx, options), endpoint, transportOptions...))
 	}
-	return &Node{Endpoint: endpoint, Calls: newClient(), Streams: newClient(), probes: newClient()}
+	return &Node{Endpoint: endpoint, Calls: newClient(), Streams: newClient(), Submissions: newClient(), probes: newClient()}
 }
