@@ -23,7 +23,7 @@ import (
 //	go test ./internal/store -run '^$' -bench BenchmarkReplica -benchtime 16000000x
 func BenchmarkReplica(b *testing.B) {
 	for _, setting := range []struct{ accountCount, blockTransfers, randomIDPercent int }{
-		{625_000, 4000, 0}, {625_000, 4000, 100}, {625_000, 250, 0}, {6_250_000, 4000, 0},
+		{625_000, 4000, 0}, {625_000, 4000, 100}, {625_000, 230, 0}, {625_000, 1150, 0}, {6_250_000, 4000, 0},
 	} {
 		b.Run(fmt.Sprintf("accounts=%d,block=%d,random=%d", setting.accountCount, setting.blockTransfers, setting.randomIDPercent), func(b *testing.B) {
 			r := newReplicaBenchmark(b, uint64(setting.accountCount), setting.randomIDPercent)
@@ -37,6 +37,9 @@ func BenchmarkReplica(b *testing.B) {
 		})
 	}
 }
+
+// requestKeys is one shard's part of a request with 1,000 transfers.
+const requestKeys = 16
 
 type replicaBenchmark struct {
 	*generator
@@ -105,6 +108,7 @@ func (r *replicaBenchmark) measureWrites(prefix string, minCount, blockTransfers
 	slices.Sort(r.commitTimes)
 	r.b.ReportMetric(float64(cpuTime-r.lookupTime)/float64(transferCount), prefix+"write-cpu-ns/transfer")
 	r.b.ReportMetric(float64(r.lookupTime)/float64(transferCount), prefix+"miss-ns/transfer")
+	r.b.ReportMetric(r.commitTimes[len(r.commitTimes)/2].Seconds()*1000, prefix+"commit-p50-ms")
 	r.b.ReportMetric(r.commitTimes[len(r.commitTimes)*99/100].Seconds()*1000, prefix+"commit-p99-ms")
 	r.b.ReportMetric(slices.Max(r.commitTimes).Seconds()*1000, prefix+"commit-max-ms")
 }
@@ -126,8 +130,10 @@ func (r *replicaBenchmark) storeBlocks(blocks []testBlock, keys []block.Key, don
 	}
 	r.sampledKeys = append(r.sampledKeys, keys[:len(keys)/100]...)
 	start := time.Now()
-	if err := r.store.FindRecords(keys, func(int, Record) { r.b.Error("found a new key") }); err != nil {
-		r.b.Error(err)
+	for request := range slices.Chunk(keys, requestKeys) {
+		if err := r.store.FindRecords(request, func(int, Record) { r.b.Error("found a new key") }); err != nil {
+			r.b.Error(err)
+		}
 	}
 	r.lookupTime += time.Since(start)
 	r.store.SaveBody(next.entry.Header.BodyHash, next.encoded, func() {

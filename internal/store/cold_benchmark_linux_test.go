@@ -77,7 +77,7 @@ func (r *replicaBenchmark) reopenStore(isCold bool) time.Duration {
 func BenchmarkSaveBodyDuringScrub(b *testing.B) {
 	r := newReplicaBenchmark(b, 625_000, 0)
 	r.storeTransfers(1_000_000, 4000)
-	r.options.Tuning = Tuning{MemtableEntries: 1 << 30, ScrubBytesPerSecond: defaultNodeScrubRate}
+	r.options.Tuning = Tuning{ScrubBytesPerSecond: defaultNodeScrubRate}
 	for _, r.options.Tuning.ScrubInterval = range slices.Repeat([]time.Duration{time.Hour, time.Millisecond}, 4) {
 		b.Run(fmt.Sprintf("interval=%v", r.options.Tuning.ScrubInterval), func(b *testing.B) {
 			r.reopenStore(false)

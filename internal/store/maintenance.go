@@ -75,6 +75,9 @@ func (s *Store) editTrees(writeRun func(*index.Tree) (index.Edit, error), change
 		for tree, edit := range edits {
 			next.Runs[tree] = s.trees[tree].ApplyEdit(edit)
 		}
+		if slices.ContainsFunc(slices.Concat(next.Runs[:]...), func(run index.RunInfo) bool { return run.PartCount > 0 }) {
+			next.Version = splitRunFormatVersion
+		}
 		change(next)
 	})
 }

@@ -21,6 +21,8 @@ import (
 const (
 	// formatVersion covers the manifest and every file that it lists.
 	formatVersion = 1
+	// splitRunFormatVersion applies once a merge has written several parts, which an earlier release would misread.
+	splitRunFormatVersion = 2
 
 	manifestName          = "MANIFEST"
 	temporaryManifestName = "MANIFEST.tmp"
@@ -98,8 +100,9 @@ func decodeManifest(data []byte) (manifest, error) {
 	}
 	var decoded manifest
 	err := json.Unmarshal(data[manifestPrefixBytes:], &decoded)
-	if decoded.Version != formatVersion {
-		return manifest{}, fmt.Errorf("store format version is %d, but this release supports only %d", decoded.Version, formatVersion)
+	if decoded.Version != formatVersion && decoded.Version != splitRunFormatVersion {
+		return manifest{}, fmt.Errorf("store format version is %d, but this release supports only %d and %d",
+			decoded.Version, formatVersion, splitRunFormatVersion)
 	}
 	return decoded, err
 }

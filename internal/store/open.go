@@ -32,7 +32,15 @@ func Open(options Options) (*Store, error) {
 	s.flushThreshold, s.snapshotThreshold = s.drawFlushThreshold(), s.drawSnapshotThreshold()
 	s.scrubber = scrubber{store: s, cancelTimer: func() {}}
 	options.Loop.Post(s.scrubber.scheduleStep)
+	options.Loop.Post(s.prefetchFilters)
 	return s, nil
+}
+
+// prefetchFilters spares the first duplicate checks after a reboot from reading the disk on the loop.
+func (s *Store) prefetchFilters() {
+	if !s.jobs.isStopped() {
+		s.jobs.runInSlot(longJobSlots, func(*jobSlot) error { return s.trees[idTree].PrefetchFilters(s.jobs.ctx) }, func() {})
+	}
 }
 
 // loadManifest reads or creates the manifest, and removes the files that it does not list.
@@ -93,6 +101,7 @@ func (s *Store) openTrees() (err error) {
 	for tree, name := range treeNames {
 		options := index.Options{
 			FS: s.options.FS, Directory: s.options.Directory, Name: name, Seed: s.catalog.seed, HasFilter: tree == idTree,
+			MemtableEntries: s.options.Tuning.MemtableEntries / treeCount,
 		}
 		if s.trees[tree], err = index.Open(options, s.catalog.current.Runs[tree]); err != nil {
 			return err

@@ -13,6 +13,8 @@ import (
 // the kernel's page cache. It is unmapped once it is unreachable, so Data must be read inside GuardReads.
 type Mapping struct {
 	Data []byte
+	// isMapped is false if Data is a copy.
+	isMapped bool
 }
 
 // MapFile maps the file at path, which must have expectedSize bytes. A file of an in-memory file system
@@ -39,9 +41,31 @@ func MapFile(fs vfs.FS, path string, expectedSize int64) (_ *Mapping, err error)
 	if err != nil {
 		return nil, err
 	}
-	mapping := &Mapping{Data: data}
+	mapping := &Mapping{Data: data, isMapped: true}
 	runtime.AddCleanup(mapping, func(data []byte) { _ = unix.Munmap(data) }, data)
 	return mapping, nil
+}
+
+// DisableReadahead makes a page fault before offset end read that page only.
+func (m *Mapping) DisableReadahead(end int) { m.adviseKernel(0, end, unix.MADV_RANDOM) }
+
+// EnableReadahead undoes DisableReadahead.
+func (m *Mapping) EnableReadahead() { m.adviseKernel(0, len(m.Data), unix.MADV_NORMAL) }
+
+// Prefetch starts to read the file from offset start into the page cache. It blocks while the device's queue is full.
+func (m *Mapping) Prefetch(start int) {
+	// Linux truncates each request to the device's readahead size, which is at least BufferBytes by default.
+	for start -= start % BufferBytes; start < len(m.Data); start += BufferBytes {
+		m.adviseKernel(start, min(start+BufferBytes, len(m.Data)), unix.MADV_WILLNEED)
+	}
+}
+
+// adviseKernel requires a page-aligned start. It ignores a refusal, which costs only speed.
+func (m *Mapping) adviseKernel(start, end, advice int) {
+	if m.isMapped {
+		_ = unix.Madvise(m.Data[start:end], advice)
+		runtime.KeepAlive(m)
+	}
 }
 
 // GuardReads runs read, and keeps the mappings that owner references valid meanwhile. The memory fault

@@ -12,19 +12,21 @@ const (
 	filterBlockKeys  = 28
 	// A key sets one bit in each of a block's first filterWordCount 64-bit words.
 	filterWordCount = 6
+	filterWrapCount = 8
 
 	// hashMultiplier is 2^64 divided by the golden ratio.
 	hashMultiplier = 0x9e3779b97f4a7c15
 )
 
-// getFilterOffset returns the offset of key's block in a filter of blockCount blocks.
-func getFilterOffset(key uint64, blockCount int) int {
-	// Hashed keys map to blocks in key order, so a merge fills the filter sequentially.
-	fraction := key << 1
+// getFilterOffset returns the offset of key's block in the run's filter.
+func (i *RunInfo) getFilterOffset(key uint64) int {
+	// Hashed keys map to blocks in key order, so a merge fills the filter sequentially. A part has only a
+	// range of them, which wraps around its filter often enough to fill it evenly.
+	fraction := key << 1 * uint64(max(1, filterWrapCount*i.PartCount))
 	if key < HashedKeyBit {
 		fraction = key * hashMultiplier
 	}
-	index, _ := bits.Mul64(fraction, uint64(blockCount))
+	index, _ := bits.Mul64(fraction, uint64(i.FilterBlockCount))
 	return int(index) * filterBlockBytes
 }
 

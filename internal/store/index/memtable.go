@@ -2,23 +2,34 @@ package index
 
 import (
 	"math/bits"
+	"runtime"
 	"slices"
 	"sync"
 )
 
 const (
-	minBucketCount = 64
-	chunkEntries   = 2048
+	// maxLoadFactor is the average chain length above which a memtable is rehashed, which blocks its caller.
+	maxLoadFactor    = 4
+	chunkEntries     = 2048
+	linkBatchEntries = 128
 )
 
 // memtable holds entries in insertion order under a chained hash table. Its chunks and buckets contain no
-// pointers, so the garbage collector does not scan them. The zero value is empty.
+// pointers, so the garbage collector does not scan them.
 type memtable struct {
 	chunks []*memtableChunk
 	count  uint32
 	// buckets and links hold the index of an entry plus 1, or 0 at the end of a chain. Chains start at the
 	// newest entry.
 	buckets []uint32
+	// keyRanges lets the lookup of a new time-ordered key skip the buckets and their cache misses.
+	keyRanges KeyRanges
+}
+
+func newMemtable(bucketCount int) memtable {
+	m := memtable{buckets: make([]uint32, max(bucketCount, 1))}
+	m.removeEntries()
+	return m
 }
 
 type memtableChunk struct {
@@ -44,6 +55,9 @@ func (m *memtable) getBucket(key uint64) *uint32 {
 
 func (m *memtable) addEntries(entries []Entry) {
 	linkedCount := m.count
+	for index := range entries {
+		m.keyRanges.add(entries[index].Key)
+	}
 	for len(entries) > 0 {
 		if m.count%chunkEntries == 0 {
 			m.chunks = append(m.chunks, chunkPool.Get().(*memtableChunk))
@@ -51,18 +65,35 @@ func (m *memtable) addEntries(entries []Entry) {
 		count := copy(m.chunks[len(m.chunks)-1].entries[m.count%chunkEntries:], entries)
 		entries, m.count = entries[count:], m.count+uint32(count)
 	}
-	if int(m.count) > len(m.buckets) {
-		m.buckets, linkedCount = make([]uint32, max(2*m.count, minBucketCount)), 0
+	if int(m.count) > maxLoadFactor*len(m.buckets) {
+		m.buckets, linkedCount = make([]uint32, m.count), 0
 	}
-	for index := linkedCount; index < m.count; index++ {
-		bucket := m.getBucket(m.getEntry(index).Key)
+	for ; linkedCount < m.count; linkedCount += linkBatchEntries {
+		m.linkEntries(linkedCount, min(linkBatchEntries, m.count-linkedCount))
+	}
+}
+
+// linkEntries adds count entries from index first to their chains. It first loads their buckets in a loop
+// without stores or dependencies, so that the cache misses overlap.
+func (m *memtable) linkEntries(first, count uint32) {
+	var buckets [linkBatchEntries]*uint32
+	for offset := range count {
+		buckets[offset] = m.getBucket(m.getEntry(first + offset).Key)
+	}
+	var sum uint32
+	for _, bucket := range buckets[:count] {
+		sum += *bucket
+	}
+	runtime.KeepAlive(sum)
+	for offset, bucket := range buckets[:count] {
+		index := first + uint32(offset)
 		*m.getLink(index), *bucket = *bucket, index+1
 	}
 }
 
 // appendEntries appends the entries of key with a Number from first to last, oldest first.
 func (m *memtable) appendEntries(result []Entry, key, first, last uint64) []Entry {
-	if m.count == 0 {
+	if !m.keyRanges.contains(key) {
 		return result
 	}
 	start := len(result)
@@ -92,5 +123,5 @@ func (m *memtable) removeEntries() {
 		chunkPool.Put(chunk)
 	}
 	clear(m.buckets)
-	m.chunks, m.count = nil, 0
+	m.chunks, m.count, m.keyRanges = nil, 0, emptyKeyRanges
 }

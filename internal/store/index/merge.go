@@ -14,24 +14,34 @@ const (
 	// often, but leaves more runs, and a lookup of a hashed key probes every run.
 	mergeWidth          = 8
 	hashedKeyMergeWidth = 4
-	// maxRunEntries bounds a merge's duration, its temporary disk space (about 1 GB) and the memory for
-	// its filter and fences (about 160 MB).
-	maxRunEntries = 64 << 20
+	// These bound a merge's duration and its temporary disk space, at about 1 GB and 8 GB.
+	maxMergeEntries          = 64 << 20
+	maxHashedKeyMergeEntries = 512 << 20
+	// defaultMaxRunEntries bounds the memory for the filter and the fences of a merge's output, at about 160 MB.
+	defaultMaxRunEntries = 64 << 20
 )
 
-// selectMergeInputs returns the oldest runs of the lowest level that has enough for a merge, or nil.
-func (t *Tree) selectMergeInputs() []*run {
+// groupParts returns the parts of each flush's or merge's output.
+func groupParts(runs []*run) (groups [][]*run) {
+	for start, end := 0, 1; end <= len(runs); end++ {
+		if end == len(runs) || runs[end].FirstNumber != runs[start].FirstNumber {
+			groups, start = append(groups, runs[start:end]), end
+		}
+	}
+	return groups
+}
+
+// selectMergeInputs returns the oldest groups of the lowest level that has enough for a merge, or nil.
+func (t *Tree) selectMergeInputs() (selected [][]*run) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	var selected []*run
-	width := mergeWidth
-	if slices.ContainsFunc(t.runs, func(r *run) bool { return r.KeyRanges[1].First <= r.KeyRanges[1].Last }) {
-		width = hashedKeyMergeWidth
+	width, maxEntries := mergeWidth, maxMergeEntries
+	if slices.ContainsFunc(t.runs, (*run).hasHashedKeys) {
+		width, maxEntries = hashedKeyMergeWidth, maxHashedKeyMergeEntries
 	}
-	for start := 0; start+width <= len(t.runs); start++ {
-		inputs := t.runs[start : start+width]
-		level := inputs[0].Level
-		if level == inputs[width-1].Level && countEntries(inputs) <= maxRunEntries && (selected == nil || level < selected[0].Level) {
+	for groups := groupParts(t.runs); len(groups) >= width; groups = groups[1:] {
+		inputs, level := groups[:width], groups[0][0].Level
+		if level == inputs[width-1][0].Level && countEntries(slices.Concat(inputs...)) <= maxEntries && (selected == nil || level < selected[0][0].Level) {
 			selected = inputs
 		}
 	}
@@ -48,65 +58,95 @@ func countEntries(runs []*run) (count int) {
 // NeedsMerge reports whether MergeRuns has work to do.
 func (t *Tree) NeedsMerge() bool { return t.selectMergeInputs() != nil }
 
-// MergeRuns merges some runs into a new, synced file. It blocks. Its Edit must be applied before the next call.
+// MergeRuns merges some runs into new, synced files. It blocks. Its Edit must be applied before the next call.
 func (t *Tree) MergeRuns(ctx context.Context) (Edit, error) {
-	inputs := t.selectMergeInputs()
-	if inputs == nil {
+	groups := t.selectMergeInputs()
+	if groups == nil {
 		return Edit{}, nil
 	}
-	info := RunInfo{
-		Level: inputs[0].Level + 1, EntryCount: countEntries(inputs),
-		FirstNumber: inputs[0].FirstNumber, LastNumber: inputs[len(inputs)-1].LastNumber,
+	inputs := slices.Concat(groups...)
+	edit := Edit{removed: inputs}
+	info := RunInfo{Level: inputs[0].Level + 1, FirstNumber: inputs[0].FirstNumber, LastNumber: inputs[len(inputs)-1].LastNumber}
+	source, err := newMerger(groups)
+	entryCount := countEntries(inputs)
+	partCount := (entryCount-1)/t.options.maxRunEntries + 1
+	if partCount > 1 {
+		info.PartCount = partCount
 	}
-	output, err := t.writeRun(info, func(writer *runWriter) error {
-		return disk.GuardReads(inputs, func() error { return mergeEntries(ctx, inputs, writer) })
-	})
-	return Edit{added: output, removed: inputs}, err
+	for remaining := entryCount; remaining > 0 && err == nil; remaining -= info.EntryCount {
+		info.EntryCount = remaining / (partCount - len(edit.added))
+		var part *run
+		part, err = t.writeRun(info, len(edit.added), func(writer *runWriter) error {
+			return disk.GuardReads(inputs, func() error { return source.copyEntries(ctx, writer, info.EntryCount) })
+		})
+		edit.added = append(edit.added, part)
+	}
+	return edit, err
 }
 
-// mergeCursor iterates over a run's entries.
+// mergeCursor iterates over the entries of one group.
 type mergeCursor struct {
-	run       *run
-	pageIndex int // of the next page
+	// The next page is pageIndex of parts[0]. parts is empty after the last page.
+	parts     []*run
+	pageIndex int
 	position  int
 	values    pageValues
 }
 
 func (c *mergeCursor) loadNextPage() error {
+	current := c.parts[0]
+	if c.pageIndex == 0 {
+		current.mapping.EnableReadahead()
+	}
 	var next page
-	if err := c.run.readPage(c.pageIndex, &next); err != nil {
+	if err := current.readPage(c.pageIndex, &next); err != nil {
 		return err
 	}
 	next.decode(&c.values)
-	c.pageIndex, c.position = c.pageIndex+1, 0
+	if c.pageIndex, c.position = c.pageIndex+1, 0; c.pageIndex == current.pageCount {
+		c.parts, c.pageIndex = c.parts[1:], 0
+	}
 	return nil
 }
 
-// mergeEntries compares keys only: inputs are ordered by Number, and the first of equal keys is taken.
-func mergeEntries(ctx context.Context, inputs []*run, writer *runWriter) error {
-	cursors, keys := make([]*mergeCursor, len(inputs)), make([]uint64, len(inputs))
-	for index, input := range inputs {
-		cursors[index] = &mergeCursor{run: input}
-		if err := cursors[index].loadNextPage(); err != nil {
-			return err
+// merger compares keys only: its inputs are ordered by Number, and the first of equal keys is taken.
+type merger struct {
+	cursors []*mergeCursor
+	// keys has the current key of each cursor.
+	keys []uint64
+}
+
+func newMerger(groups [][]*run) (*merger, error) {
+	m := new(merger)
+	return m, disk.GuardReads(groups, func() error {
+		for _, parts := range groups {
+			cursor := &mergeCursor{parts: parts}
+			if err := cursor.loadNextPage(); err != nil {
+				return err
+			}
+			m.cursors, m.keys = append(m.cursors, cursor), append(m.keys, cursor.values.columns[keyColumn][0])
 		}
-		keys[index] = cursors[index].values.columns[keyColumn][0]
-	}
-	for len(cursors) > 0 {
-		selected := findMinimum(keys)
-		cursor := cursors[selected]
+		return nil
+	})
+}
+
+// copyEntries passes the next count entries to writer.
+func (m *merger) copyEntries(ctx context.Context, writer *runWriter, count int) error {
+	for range count {
+		selected := findMinimum(m.keys)
+		cursor := m.cursors[selected]
 		columns, position := &cursor.values.columns, cursor.position
 		writer.addEntry(columns[0][position], columns[1][position], columns[2][position], columns[3][position])
 		if cursor.position++; cursor.position == cursor.values.count {
-			if cursor.pageIndex == cursor.run.pageCount {
-				cursors, keys = slices.Delete(cursors, selected, selected+1), slices.Delete(keys, selected, selected+1)
+			if len(cursor.parts) == 0 {
+				m.cursors, m.keys = slices.Delete(m.cursors, selected, selected+1), slices.Delete(m.keys, selected, selected+1)
 				continue
 			}
 			if err := cmp.Or(ctx.Err(), writer.err, cursor.loadNextPage()); err != nil {
 				return err
 			}
 		}
-		keys[selected] = columns[keyColumn][cursor.position]
+		m.keys[selected] = columns[keyColumn][cursor.position]
 	}
 	return nil
 }

@@ -3,7 +3,7 @@ package index
 import (
 	"encoding/binary"
 	"fmt"
-	"runtime"
+	"math"
 	"sort"
 
 	"github.com/cespare/xxhash/v2"
@@ -21,7 +21,8 @@ const (
 	checksumBytes = 4
 )
 
-// RunInfo describes an immutable sorted file. The caller persists it.
+// RunInfo describes an immutable sorted file. The caller persists it. A large merge writes its output as
+// consecutive runs, its parts, which have the same Level and range of numbers.
 type RunInfo struct {
 	Name string
 	Size int64
@@ -31,14 +32,32 @@ type RunInfo struct {
 	FilterBlockCount int
 	FirstNumber      uint64
 	LastNumber       uint64
-	// KeyRanges bound the keys without and with HashedKeyBit.
-	KeyRanges [2]KeyRange
+	KeyRanges        KeyRanges
+	// PartCount is the number of parts that the run's merge wrote, or 0 if it wrote one file.
+	PartCount int `json:",omitempty"`
 }
 
 // KeyRange is an inclusive range. It is empty if First exceeds Last.
 type KeyRange struct{ First, Last uint64 }
 
 func (r KeyRange) contains(key uint64) bool { return r.First <= key && key <= r.Last }
+
+// KeyRanges bound a set's keys without and with HashedKeyBit.
+type KeyRanges [2]KeyRange
+
+var emptyKeyRanges = KeyRanges{{First: math.MaxUint64}, {First: math.MaxUint64}}
+
+func (r *KeyRanges) contains(key uint64) bool { return r[key/HashedKeyBit].contains(key) }
+
+func (r *KeyRanges) add(key uint64) {
+	keyRange := &r[key/HashedKeyBit]
+	if key < keyRange.First {
+		keyRange.First = key
+	}
+	if key > keyRange.Last {
+		keyRange.Last = key
+	}
+}
 
 type run struct {
 	RunInfo
@@ -49,8 +68,12 @@ type run struct {
 	fenceOffset, filterOffset int
 }
 
-func formatRunName(treeName string, firstNumber, lastNumber uint64) string {
-	return fmt.Sprintf("%s-%d-%d.run", treeName, firstNumber, lastNumber)
+func formatRunName(treeName string, info RunInfo, partIndex int) string {
+	name := fmt.Sprintf("%s-%d-%d", treeName, info.FirstNumber, info.LastNumber)
+	if partIndex > 0 {
+		name += fmt.Sprintf(".%d", partIndex)
+	}
+	return name + ".run"
 }
 
 func computeRunSeed(treeSeed uint64, name string) uint64 { return treeSeed ^ xxhash.Sum64String(name) }
@@ -71,6 +94,10 @@ func openRun(fs vfs.FS, directory string, seed uint64, info RunInfo) (*run, erro
 	r, err := newUnmappedRun(fs.PathJoin(directory, info.Name), seed, info)
 	if err == nil {
 		r.mapping, err = disk.MapFile(fs, r.path, info.Size)
+	}
+	if err == nil && info.FilterBlockCount > 0 {
+		// Otherwise each false positive of the filter would read megabytes around one page.
+		r.mapping.DisableReadahead(r.fenceOffset)
 	}
 	return r, err
 }
@@ -114,7 +141,7 @@ func (r *run) readPage(index int, result *page) error {
 	return err
 }
 
-func (r *run) isInKeyRange(key uint64) bool { return r.KeyRanges[key/HashedKeyBit].contains(key) }
+func (r *run) hasHashedKeys() bool { return r.KeyRanges[1].First <= r.KeyRanges[1].Last }
 
 // findPage returns the page in which query starts. The search reads fences unverified. Its result is right
 // if the two fences around it are intact: the upper one is verified here, and the lower one by readPage.
@@ -129,7 +156,7 @@ func (r *run) findPage(query Query) (int, error) {
 
 // scanEntries visits the run's entries that match query. It returns false once visit has.
 func (r *run) scanEntries(query Query, visit func(Entry) bool) (bool, error) {
-	if query.First > r.LastNumber || query.Last < r.FirstNumber || !r.isInKeyRange(query.Key) {
+	if query.First > r.LastNumber || query.Last < r.FirstNumber || !r.KeyRanges.contains(query.Key) {
 		return true, nil
 	}
 	pageIndex, err := r.findPage(query)
@@ -166,42 +193,6 @@ func (r *run) scanEntries(query Query, visit func(Entry) bool) (bool, error) {
 			position = current.count - 1
 		}
 	}
-}
-
-// prefetchFilter loads the filter blocks of keys in a loop without dependencies, so that the cache
-// misses overlap. It reports whether any key is in the run's range.
-func (r *run) prefetchFilter(keys []uint64) (hasCandidate bool) {
-	var sum byte
-	for _, key := range keys {
-		if r.isInKeyRange(key) {
-			sum += r.mapping.Data[r.filterOffset+getFilterOffset(key, r.FilterBlockCount)]
-			hasCandidate = true
-		}
-	}
-	runtime.KeepAlive(sum)
-	return hasCandidate
-}
-
-func (r *run) appendMatches(matches []Match, keys []uint64) ([]Match, error) {
-	if !r.prefetchFilter(keys) {
-		return matches, nil
-	}
-	for keyIndex, key := range keys {
-		if !r.isInKeyRange(key) {
-			continue
-		}
-		block, err := r.readUnit(r.filterOffset+getFilterOffset(key, r.FilterBlockCount), filterBlockBytes)
-		if err == nil && isInFilterBlock((*[filterBlockBytes]byte)(block), key) {
-			_, err = r.scanEntries(Query{Key: key, Last: r.LastNumber}, func(entry Entry) bool {
-				matches = append(matches, Match{KeyIndex: keyIndex, Entry: entry})
-				return true
-			})
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	return matches, nil
 }
 
 // visitSince visits the entries in keys with a Number of at least first, in descending order.

@@ -3,7 +3,6 @@ package index
 import (
 	"encoding/binary"
 	"io"
-	"math"
 	"slices"
 
 	"github.com/pollard-pay/pollard/internal/store/disk"
@@ -23,10 +22,10 @@ type runWriter struct {
 
 // writeRun writes, syncs and opens a run. info gives Level, EntryCount and the range of numbers, and
 // produce adds exactly EntryCount entries in order.
-func (t *Tree) writeRun(info RunInfo, produce func(*runWriter) error) (*run, error) {
+func (t *Tree) writeRun(info RunInfo, partIndex int, produce func(*runWriter) error) (*run, error) {
 	options := &t.options
-	info.Name = formatRunName(options.Name, info.FirstNumber, info.LastNumber)
-	info.KeyRanges = [2]KeyRange{{First: math.MaxUint64}, {First: math.MaxUint64}}
+	info.Name = formatRunName(options.Name, info, partIndex)
+	info.KeyRanges = emptyKeyRanges
 	if options.HasFilter {
 		info.FilterBlockCount = info.EntryCount/filterBlockKeys + 1
 	}
@@ -67,14 +66,15 @@ func (w *runWriter) flushPage() {
 		return
 	}
 	hashedStart, _ := slices.BinarySearch(keys, HashedKeyBit)
-	for class, part := range [2][]uint64{keys[:hashedStart], keys[hashedStart:]} {
-		if keyRange := &w.info.KeyRanges[class]; len(part) > 0 {
-			keyRange.First, keyRange.Last = min(keyRange.First, part[0]), part[len(part)-1]
+	for _, part := range [2][]uint64{keys[:hashedStart], keys[hashedStart:]} {
+		if len(part) > 0 {
+			w.info.KeyRanges.add(part[0])
+			w.info.KeyRanges.add(part[len(part)-1])
 		}
 	}
-	if blockCount := w.info.FilterBlockCount; blockCount > 0 {
+	if w.info.FilterBlockCount > 0 {
 		for _, key := range keys {
-			addToFilterBlock((*[filterBlockBytes]byte)(w.filter[getFilterOffset(key, blockCount):]), key)
+			addToFilterBlock((*[filterBlockBytes]byte)(w.filter[w.info.getFilterOffset(key):]), key)
 		}
 	}
 	encoded := w.page.encode(&w.buffer)

@@ -5,6 +5,8 @@
 package index
 
 import (
+	"cmp"
+	"context"
 	"math"
 	"math/bits"
 	"slices"
@@ -60,6 +62,10 @@ type Options struct {
 	Seed uint64
 	// HasFilter gives each run a Bloom filter. FindEntries requires it.
 	HasFilter bool
+	// MemtableEntries is the expected size of a memtable at its flush.
+	MemtableEntries int
+	// maxRunEntries is defaultMaxRunEntries if it is 0.
+	maxRunEntries int
 }
 
 // Tree is a memtable and a list of immutable sorted runs. It is safe for concurrent use.
@@ -75,13 +81,14 @@ type Tree struct {
 
 // Edit is the result of a flush or a merge, which takes effect in ApplyEdit.
 type Edit struct {
-	added   *run
+	added   []*run
 	removed []*run
 }
 
 // Open opens a tree that consists of runs. It reads none of their data.
 func Open(options Options, runs []RunInfo) (*Tree, error) {
-	tree := &Tree{options: options}
+	options.maxRunEntries = cmp.Or(options.maxRunEntries, defaultMaxRunEntries)
+	tree := &Tree{options: options, active: newMemtable(options.MemtableEntries), frozen: newMemtable(options.MemtableEntries)}
 	for _, info := range runs {
 		r, err := openRun(options.FS, options.Directory, options.Seed, info)
 		if err != nil {
@@ -101,7 +108,7 @@ func (t *Tree) AddEntries(entries []Entry) {
 
 // FindEntries returns all entries of keys. The entries of one key are in insertion order.
 func (t *Tree) FindEntries(keys []uint64) ([]Match, error) {
-	var recent, matches []Match
+	var recent []Match
 	var entries []Entry
 	t.mutex.RLock()
 	runs := t.runs
@@ -117,13 +124,22 @@ func (t *Tree) FindEntries(keys []uint64) ([]Match, error) {
 		}
 	}
 	t.mutex.RUnlock()
-	err := disk.GuardReads(runs, func() (err error) {
-		for index := 0; index < len(runs) && err == nil; index++ {
-			matches, err = runs[index].appendMatches(matches, keys)
-		}
-		return err
-	})
+	matches, err := findInRuns(runs, keys)
 	return append(matches, recent...), err
+}
+
+// PrefetchFilters starts to read into the page cache the filters and fences that each lookup of a hashed
+// key needs. It blocks.
+func (t *Tree) PrefetchFilters(ctx context.Context) error {
+	t.mutex.RLock()
+	runs := t.runs
+	t.mutex.RUnlock()
+	for index := len(runs) - 1; index >= 0 && ctx.Err() == nil; index-- {
+		if r := runs[index]; r.hasHashedKeys() {
+			r.mapping.Prefetch(r.fenceOffset)
+		}
+	}
+	return ctx.Err()
 }
 
 // ScanEntries visits the entries that match query, in its order, until visit returns false.
@@ -197,14 +213,14 @@ func (t *Tree) FlushMemtable(buffer *[]Entry) (Edit, error) {
 	frozen.copyEntries(unsorted)
 	sortEntries(unsorted, sorted)
 	info := RunInfo{EntryCount: count, FirstNumber: frozen.getEntry(0).Number, LastNumber: frozen.getEntry(frozen.count - 1).Number}
-	output, err := t.writeRun(info, func(writer *runWriter) error {
+	output, err := t.writeRun(info, 0, func(writer *runWriter) error {
 		for index := range sorted {
 			entry := &sorted[index]
 			writer.addEntry(entry.Key, entry.Number, entry.Values[0], entry.Values[1])
 		}
 		return nil
 	})
-	return Edit{added: output}, err
+	return Edit{added: []*run{output}}, err
 }
 
 // ApplyEdit replaces the frozen memtable or a merge's inputs with the new run, and returns all runs.
@@ -213,9 +229,9 @@ func (t *Tree) ApplyEdit(edit Edit) []RunInfo {
 	defer t.mutex.Unlock()
 	if len(edit.removed) > 0 {
 		start := slices.Index(t.runs, edit.removed[0])
-		t.runs = slices.Concat(t.runs[:start], []*run{edit.added}, t.runs[start+len(edit.removed):])
+		t.runs = slices.Concat(t.runs[:start], edit.added, t.runs[start+len(edit.removed):])
 	} else if edit.added != nil {
-		t.runs = append(slices.Clip(t.runs), edit.added)
+		t.runs = append(slices.Clip(t.runs), edit.added...)
 		t.frozen.removeEntries()
 	}
 	infos := make([]RunInfo, len(t.runs))

@@ -16,8 +16,8 @@ import (
 )
 
 // buildTree returns a tree with runs of several levels and both memtables, and its entries by key.
-func buildTree(t *testing.T, random *rand.Rand, blockCount uint64) (*Tree, map[uint64][]Entry) {
-	tree, err := Open(Options{FS: vfs.NewMem(), Name: "test", HasFilter: true}, nil)
+func buildTree(t *testing.T, random *rand.Rand, blockCount uint64, maxRunEntries int) (*Tree, map[uint64][]Entry) {
+	tree, err := Open(Options{FS: vfs.NewMem(), Name: "test", HasFilter: true, maxRunEntries: maxRunEntries}, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -70,11 +70,38 @@ func verifyKey(t *testing.T, tree *Tree, query Query, entries []Entry) error {
 
 func TestTreeMatchesModel(t *testing.T) {
 	t.Parallel()
+	verifyTree(t, 0)
+}
+
+// TestTreeWithSplitMergesMatchesModel has runs so small that a frequent key spans several parts.
+func TestTreeWithSplitMergesMatchesModel(t *testing.T) {
+	t.Parallel()
+	const maxRunEntries = 300
+	runs := verifyTree(t, maxRunEntries).runs
+	if count := len(groupParts(runs)[0]); count < 10 || count != runs[0].PartCount || runs[0].EntryCount > maxRunEntries {
+		t.Fatalf("the oldest run is %+v, in a group of %d, expected at least 10 parts of at most %d entries", runs[0].RunInfo, count, maxRunEntries)
+	}
+}
+
+func TestPartFillsItsFilterEvenly(t *testing.T) {
+	t.Parallel()
+	const keyCount, blockCount = 100_000, 10
+	info, random := RunInfo{FilterBlockCount: blockCount, PartCount: 6}, rand.New(rand.NewPCG(1, 1))
+	counts := make([]int, blockCount)
+	for range keyCount {
+		counts[info.getFilterOffset(HashedKeyBit+HashedKeyBit/3+random.Uint64N(HashedKeyBit/5))/filterBlockBytes]++
+	}
+	if limit := keyCount / blockCount * 9 / 8; slices.Max(counts) > limit {
+		t.Fatalf("filter blocks have %v keys, expected at most %d each", counts, limit)
+	}
+}
+
+func verifyTree(t *testing.T, maxRunEntries int) *Tree {
 	const blockCount = 400
 	random := rand.New(rand.NewPCG(1, 1))
-	tree, model := buildTree(t, random, blockCount)
-	if runs := tree.ApplyEdit(Edit{}); len(runs) > 9 || runs[0].Level != 2 {
-		t.Fatalf("runs are %+v, expected at most 9, from level 2", runs)
+	tree, model := buildTree(t, random, blockCount, maxRunEntries)
+	if runs := tree.ApplyEdit(Edit{}); len(groupParts(tree.runs)) > 9 || runs[0].Level != 2 {
+		t.Fatalf("runs are %+v, expected at most 9 groups, from level 2", runs)
 	}
 	for _, key := range slices.Concat(slices.Sorted(maps.Keys(model)), slices.Repeat([]uint64{0, math.MaxUint64}, 200)) {
 		for _, key := range []uint64{key, key + 1} {
@@ -85,12 +112,13 @@ func TestTreeMatchesModel(t *testing.T) {
 			}
 		}
 	}
+	return tree
 }
 
 // TestEveryByteOfRunIsVerified flips a bit in each byte of the pages, fences and filter.
 func TestEveryByteOfRunIsVerified(t *testing.T) {
 	t.Parallel()
-	tree, model := buildTree(t, rand.New(rand.NewPCG(1, 1)), 25)
+	tree, model := buildTree(t, rand.New(rand.NewPCG(1, 1)), 25, 0)
 	keys, data := slices.Sorted(maps.Keys(model)), tree.runs[1].mapping.Data
 	if tree.runs[1].pageCount < 2 {
 		t.Fatal("the run must have several pages")
