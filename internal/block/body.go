@@ -3,6 +3,7 @@ package block
 import (
 	"crypto/sha256"
 	"fmt"
+	"slices"
 
 	"github.com/pollard-pay/pollard/internal/codec"
 )
@@ -85,17 +86,31 @@ func PeekBody(encoded []byte) (*Body, error) {
 }
 
 // DecodeBody is the inverse of Body.Encode. The result keeps no reference to encoded.
-func DecodeBody(encoded []byte) (*Body, error) {
+func DecodeBody(encoded []byte) (*Body, error) { return new(BodyDecoder).Decode(encoded) }
+
+// BodyDecoder decodes bodies into memory that it reuses. The zero value is ready for use.
+type BodyDecoder struct {
+	operations []Operation
+	segments   []ConsumedSegment
+	credits    []Credit
+}
+
+// Decode is DecodeBody with a result that is valid until the next call.
+func (d *BodyDecoder) Decode(encoded []byte) (*Body, error) {
 	reader := codec.NewReader(encoded)
 	body := readBodyPrefix(reader)
-	body.Operations = readOperations(reader)
-	body.Segments = make([]ConsumedSegment, reader.ReadCount("segment count", MaxWeight))
+	d.operations = readOperations(reader, d.operations)
+	d.segments = resizeSlice(d.segments, reader.ReadCount("segment count", MaxWeight))
+	d.credits = slices.Grow(d.credits[:0], min(MaxWeight, (len(encoded)-reader.Offset())/minCreditBytes))
+	body.Operations, body.Segments = d.operations, d.segments
 	for index := range body.Segments {
 		segment := &body.Segments[index]
 		segment.Position = reader.ReadBounded("segment position", len(body.Operations))
 		segment.Height = Height(reader.ReadUvarint())
-		segment.Credits = ReadCredits(reader)
-		if segment.Credits == nil || index > 0 && segment.Position < body.Segments[index-1].Position {
+		start := len(d.credits)
+		d.credits = appendDecodedCredits(d.credits, reader)
+		segment.Credits = slices.Clip(d.credits[start:])
+		if len(segment.Credits) == 0 || index > 0 && segment.Position < body.Segments[index-1].Position {
 			reader.Failf("segment %d is empty or its position %d is out of order", index, segment.Position)
 		}
 	}
@@ -128,4 +143,12 @@ func readBodyPrefix(reader *codec.Reader) *Body {
 		}
 	}
 	return body
+}
+
+// resizeSlice returns count elements with any values, in the memory of buffer if they fit. The result is not nil.
+func resizeSlice[T any](buffer []T, count int) []T {
+	if buffer == nil {
+		return make([]T, count)
+	}
+	return slices.Grow(buffer[:0], count)[:count]
 }

@@ -3,9 +3,13 @@ package block
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"github.com/pollard-pay/pollard/internal/codec"
 )
+
+// minCreditBytes is the shortest encoding of a credit: its kind, its ID and four varints.
+const minCreditBytes = 1 + len(OperationID{}) + 4
 
 // Credit is a cross-shard message: the payee's side of the operation (From, ID). It cannot fail.
 type Credit struct {
@@ -44,12 +48,13 @@ func AppendCredits(buffer []byte, credits []Credit) []byte {
 
 // ReadCredits is the inverse of AppendCredits. It returns nil for no credits.
 func ReadCredits(reader *codec.Reader) []Credit {
-	count := reader.ReadCount("credit count", MaxSegmentCredits)
-	if count == 0 {
-		return nil
-	}
-	credits := make([]Credit, count)
-	for index := range credits {
+	return slices.Clip(appendDecodedCredits(nil, reader))
+}
+
+func appendDecodedCredits(credits []Credit, reader *codec.Reader) []Credit {
+	start, count := len(credits), reader.ReadCount("credit count", MaxSegmentCredits)
+	credits = slices.Grow(credits, count)[:start+count]
+	for index := start; index < len(credits); index++ {
 		credits[index].Decode(reader)
 	}
 	return credits

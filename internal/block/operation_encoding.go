@@ -83,7 +83,7 @@ func EncodeOperations(operations []Operation) []byte {
 func DecodeOperations(data []byte) ([]Operation, error) {
 	reader := codec.NewReader(data)
 	reader.ReadVersion(FormatVersion)
-	operations := readOperations(reader)
+	operations := readOperations(reader, nil)
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("decode operations: %w", err)
 	}
@@ -98,8 +98,8 @@ func appendOperations(buffer []byte, operations []Operation) []byte {
 	return buffer
 }
 
-func readOperations(reader *codec.Reader) []Operation {
-	operations := make([]Operation, reader.ReadCount("operation count", MaxWeight))
+func readOperations(reader *codec.Reader, buffer []Operation) []Operation {
+	operations := resizeSlice(buffer, reader.ReadCount("operation count", MaxWeight))
 	for index := range operations {
 		operations[index].Decode(reader)
 	}

@@ -68,14 +68,14 @@ func (s *Store) readBodyAt(start location, size int) (block.Hash, []byte, error)
 	return block.Hash(payload), payload[hashBytes:], nil
 }
 
-func (s *Store) decodeBodyAt(start location, size int) (*block.Body, error) {
+func (s *Store) decodeBodyAt(decoder *block.BodyDecoder, start location, size int) (*block.Body, error) {
 	buffer := bufferPool.Get().(*[]byte)
 	defer bufferPool.Put(buffer)
 	payload, err := s.log.readRecord(buffer, start, kindBody, hashBytes+size)
 	if err != nil {
 		return nil, err
 	}
-	return block.DecodeBody(payload[hashBytes:])
+	return decoder.Decode(payload[hashBytes:])
 }
 
 // ReadBody returns the encoding of a committed or saved body, or ErrNotFound.

@@ -10,10 +10,11 @@ import (
 	"github.com/pollard-pay/pollard/internal/store/index"
 )
 
-// commitBuffers holds one block's index entries. A pool shares them among the stores of a process.
+// commitBuffers holds one block's decoded body and index entries. A pool shares them among the stores of a process.
 type commitBuffers struct {
 	entries      [treeCount][]index.Entry
 	recordValues [][2]uint64
+	decoder      block.BodyDecoder
 }
 
 var commitBufferPool = sync.Pool{New: func() any { return new(commitBuffers) }}
@@ -46,13 +47,13 @@ func (s *Store) applyBlock(entry *block.Entry, body *block.Body, logCommit func(
 	if !isSaved {
 		return fmt.Errorf("the log has no body %v", header.BodyHash)
 	}
+	buffers := commitBufferPool.Get().(*commitBuffers)
+	defer commitBufferPool.Put(buffers)
 	if body == nil {
-		if body, err = s.decodeBodyAt(saved.start, saved.size); err != nil {
+		if body, err = s.decodeBodyAt(&buffers.decoder, saved.start, saved.size); err != nil {
 			return err
 		}
 	}
-	buffers := commitBufferPool.Get().(*commitBuffers)
-	defer commitBufferPool.Put(buffers)
 	if size := buffers.setIDEntries(body, s.catalog.seed); size != saved.size || body.Number != header.Number {
 		return fmt.Errorf("decoded body has number %d and %d bytes, expected %d and %d", body.Number, size, header.Number, saved.size)
 	}

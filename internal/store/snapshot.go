@@ -71,20 +71,21 @@ func (s *Store) rebuildState(snapshot snapshotInfo, last block.Number) (state *l
 	} else if state, err = readSnapshot(s.options.FS, s.options.Directory, snapshot); err == nil {
 		entry, _, err = s.readEntry(snapshot.Number)
 	}
+	var decoder block.BodyDecoder
 	for number := snapshot.Number + 1; number <= last && err == nil; number++ {
 		if err = s.jobs.ctx.Err(); err == nil {
-			entry, err = s.replayBlock(state, number)
+			entry, err = s.replayBlock(&decoder, state, number)
 		}
 	}
 	return state, entry, err
 }
 
-func (s *Store) replayBlock(state *ledger.State, number block.Number) (block.Entry, error) {
+func (s *Store) replayBlock(decoder *block.BodyDecoder, state *ledger.State, number block.Number) (block.Entry, error) {
 	entry, info, err := s.readEntry(number)
 	if err != nil {
 		return entry, err
 	}
-	body, err := s.decodeBodyAt(info.bodyStart, info.bodySize)
+	body, err := s.decodeBodyAt(decoder, info.bodyStart, info.bodySize)
 	if err != nil {
 		return entry, err
 	}
