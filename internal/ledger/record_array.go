@@ -43,9 +43,23 @@ type recordArray struct {
 	accesses    accessLog
 }
 
-func (a *recordArray) cloneRecords() []byte {
-	return append(merkle.AllocateArray(len(a.records))[:0], a.records...)
+func (a *recordArray) cloneRecords(buffer []byte) []byte {
+	if cap(buffer) < len(a.records) {
+		buffer = merkle.AllocateArray(len(a.records))
+	}
+	// The runtime cannot preempt a copy, so a long one would extend the garbage collector's pauses.
+	const stepBytes = 256 << 10
+	buffer = buffer[:0]
+	for step := range slices.Chunk(a.records, stepBytes) {
+		buffer = appendPreemptibly(buffer, step)
+	}
+	return buffer
 }
+
+// appendPreemptibly is not inlined, so each call checks for preemption.
+//
+//go:noinline
+func appendPreemptibly(buffer, data []byte) []byte { return append(buffer, data...) }
 
 func (a *recordArray) isPartial() bool { return a.positions != nil }
 

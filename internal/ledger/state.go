@@ -89,8 +89,24 @@ func assembleState(fields summary, accounts, holds []byte) *State {
 }
 
 // Clone returns an independent copy.
-func (s *State) Clone() *State {
-	return assembleState(s.summary, s.accounts.cloneRecords(), s.holds.cloneRecords())
+func (s *State) Clone() *State { return s.CloneInto(nil) }
+
+// CloneBuffer is memory for the accounts of one clone.
+type CloneBuffer []byte
+
+// NewCloneBuffer takes the page faults of a clone in advance. They cost several times as much as the copy.
+func NewCloneBuffer(accountCount uint64) CloneBuffer {
+	buffer := merkle.AllocateArray(int(accountCount) * accountBytes)
+	const pageBytes = 4096
+	for offset := 0; offset < len(buffer); offset += pageBytes {
+		buffer[offset] = 0
+	}
+	return buffer
+}
+
+// CloneInto is Clone, and takes ownership of buffer.
+func (s *State) CloneInto(buffer CloneBuffer) *State {
+	return assembleState(s.summary, s.accounts.cloneRecords(buffer), s.holds.cloneRecords(nil))
 }
 
 // SaltKey returns the argument of NewState.

@@ -40,11 +40,16 @@ func decodeAccount(values [2]uint64) ledger.Account {
 	}
 }
 
-// CloneState returns a copy of the final state and the entry of its last block.
+// CloneState returns a copy of the final state and the entry of its last block. It delays a Commit by one
+// copy in memory.
 func (s *Store) CloneState() (*ledger.State, block.Entry) {
 	s.mutex.RLock()
+	accountCount := s.state.AccountCount()
+	s.mutex.RUnlock()
+	buffer := ledger.NewCloneBuffer(accountCount)
+	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.state.Clone(), s.tip
+	return s.state.CloneInto(buffer), s.tip
 }
 
 // readState calls read with the current state, if that is at or after block number.

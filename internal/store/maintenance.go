@@ -49,10 +49,11 @@ func (s *Store) maybeStartFlush() {
 			return
 		}
 		s.jobs.runInSlot(flushSlots, func(slot *jobSlot) error { return s.flushMemtables(slot, number, replayFrom) }, func() {
-			s.isFlushing = false
+			s.isFlushing, s.indexedNumber = false, number
 			s.entriesSinceSnapshot += entryCount
 			s.maybeStartFlush()
 			s.maybeStartMerge()
+			s.maybeListSnapshot()
 			s.maybeStartSnapshot()
 		})
 	})

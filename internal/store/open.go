@@ -115,6 +115,7 @@ func (s *Store) loadIndexedState() (err error) {
 	current := &s.catalog.current
 	s.log.firstSegment.Store(current.getFirstSegment())
 	s.state, s.tip, err = s.rebuildState(current.Snapshot, current.IndexedNumber)
+	s.indexedNumber = current.IndexedNumber
 	s.entriesSinceSnapshot = current.countIndexedEntries() - current.Snapshot.IndexedEntries
 	return err
 }

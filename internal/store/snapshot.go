@@ -19,7 +19,7 @@ type snapshotInfo struct {
 	Number   block.Number
 	Size     int64
 	Checksum uint32
-	// IndexedEntries is manifest.countIndexedEntries at Number.
+	// IndexedEntries is manifest.countIndexedEntries when the manifest first listed the file.
 	IndexedEntries int
 }
 
@@ -30,38 +30,55 @@ func (s *Store) maybeStartSnapshot() {
 		return
 	}
 	s.isSnapshotting, s.entriesSinceSnapshot, s.snapshotThreshold = true, 0, s.drawSnapshotThreshold()
-	s.jobs.runInSlot(longJobSlots, s.writeSnapshot, func() {
+	var info snapshotInfo
+	s.jobs.runInSlot(longJobSlots, func(*jobSlot) (err error) {
+		info, err = s.writeSnapshot()
+		return err
+	}, func() {
+		if s.unlistedSnapshot = &info; info.Number > s.indexedNumber {
+			s.flushThreshold = 0
+			s.maybeStartFlush()
+		}
+		s.maybeListSnapshot()
+	})
+}
+
+// writeSnapshot writes a copy of the state after checking it against the ordered root.
+func (s *Store) writeSnapshot() (snapshotInfo, error) {
+	if listed := s.catalog.getManifest().Snapshot; listed.Number == s.Tip().Header.Number {
+		return listed, nil
+	}
+	state, entry := s.CloneState()
+	info := snapshotInfo{Number: entry.Header.Number}
+	if root := state.ComputeRoot(); root != entry.Header.NewRoot {
+		return info, disk.NewCorruptionError("state root after block %d is %v, expected %v", info.Number, root, entry.Header.NewRoot)
+	}
+	checksum := crc32.New(disk.ChecksumTable)
+	err := disk.WriteFile(s.options.FS, s.catalog.getPath(info.formatName()), func(writer io.Writer) (err error) {
+		info.Size, err = state.WriteTo(io.MultiWriter(checksum, writer))
+		return err
+	})
+	info.Checksum = checksum.Sum32()
+	return info, err
+}
+
+// maybeListSnapshot adds the written snapshot to the manifest once the runs cover its block.
+func (s *Store) maybeListSnapshot() {
+	info := s.unlistedSnapshot
+	if info == nil || info.Number > s.indexedNumber || s.jobs.isStopped() {
+		return
+	}
+	s.unlistedSnapshot = nil
+	s.jobs.run(func() error {
+		return s.catalog.updateManifest(func(next *manifest) {
+			info.IndexedEntries = next.countIndexedEntries()
+			next.Snapshot = *info
+		})
+	}, func() {
 		s.isSnapshotting = false
 		s.maybeDropSegments(func() {})
 		s.maybeStartSnapshot()
 	})
-}
-
-// writeSnapshot derives a snapshot from the previous one and the log, as Open would, and checks it against
-// the ordered root. It never touches the live state, so it costs the loop nothing at any state size.
-func (s *Store) writeSnapshot(*jobSlot) error {
-	current := s.catalog.getManifest()
-	info := snapshotInfo{Number: current.IndexedNumber, IndexedEntries: current.countIndexedEntries()}
-	if info.Number == current.Snapshot.Number {
-		return nil
-	}
-	state, entry, err := s.rebuildState(current.Snapshot, info.Number)
-	if err != nil {
-		return err
-	}
-	if root := state.ComputeRoot(); root != entry.Header.NewRoot {
-		return disk.NewCorruptionError("state root after block %d is %v, expected %v", info.Number, root, entry.Header.NewRoot)
-	}
-	checksum := crc32.New(disk.ChecksumTable)
-	err = disk.WriteFile(s.options.FS, s.catalog.getPath(info.formatName()), func(writer io.Writer) (err error) {
-		info.Size, err = state.WriteTo(io.MultiWriter(checksum, writer))
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	info.Checksum = checksum.Sum32()
-	return s.catalog.updateManifest(func(next *manifest) { next.Snapshot = info })
 }
 
 // rebuildState loads a snapshot and applies the following blocks up to last, whose entry it also returns.

@@ -96,6 +96,8 @@ type Store struct {
 
 	// The fields below belong to the loop.
 	tipCommitStart                          location
+	indexedNumber                           block.Number
+	unlistedSnapshot                        *snapshotInfo // written, and waiting for a flush
 	archivedHeight                          block.Height
 	unflushedEntries, flushThreshold        int
 	entriesSinceSnapshot, snapshotThreshold int

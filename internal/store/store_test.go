@@ -153,8 +153,8 @@ func TestOpenRefusesForeignDirectory(t *testing.T) {
 	options := f.getOptions()
 	options.ChainID[0]++
 	requireRefusal(options, "expected shard 1 of chain 02")
-	requireNoError(t, f.store.catalog.updateManifest(func(next *manifest) { next.Version = 2 }))
-	requireRefusal(f.getOptions(), "format version is 2")
+	requireNoError(t, f.store.catalog.updateManifest(func(next *manifest) { next.Version = 3 }))
+	requireRefusal(f.getOptions(), "format version is 3")
 }
 
 func TestDropBodiesKeepsIDsAndBalances(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io"
 	"os"
+	"slices"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -76,7 +77,20 @@ func ReadFrom(fs vfs.FS, path string, offset int64) ([]byte, error) {
 
 // LimitDirtyPages returns a file that starts writeback as it is written.
 func LimitDirtyPages(file vfs.File) vfs.File {
-	return vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writebackBytes})
+	return steppedFile{vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writebackBytes})}
+}
+
+// steppedFile splits large writes, because a syncing file starts writeback only between two calls.
+type steppedFile struct{ vfs.File }
+
+func (f steppedFile) Write(data []byte) (total int, _ error) {
+	for step := range slices.Chunk(data, BufferBytes) {
+		count, err := f.File.Write(step)
+		if total += count; err != nil {
+			return total, err
+		}
+	}
+	return total, nil
 }
 
 // WriteFile creates the file at path with the output of write, and syncs it but not its directory.
