@@ -33,9 +33,10 @@ var errClosed = errors.New("the orderer's storage is closed")
 
 // database is a Pebble database with checksummed values, whose fatal errors reach the caller.
 type database struct {
-	pebble  *pebble.DB
-	path    string
-	onError func(error)
+	pebble            *pebble.DB
+	path              string
+	onError           func(error)
+	hasBackgroundWork bool
 
 	// mutex is held for reading by each call, and for writing by close.
 	mutex    sync.RWMutex
@@ -47,7 +48,7 @@ type database struct {
 }
 
 func openDatabase(options Options, path string, memtableBytes uint64) (*database, error) {
-	d := &database{path: path, onError: options.OnError, failed: make(chan struct{})}
+	d := &database{path: path, onError: options.OnError, hasBackgroundWork: !options.DisableBackgroundWork, failed: make(chan struct{})}
 	if d.onError == nil || options.DisableBackgroundWork {
 		d.onError = func(error) {}
 	}
@@ -189,6 +190,17 @@ func (d *database) writeBatch(isSynced bool, fill func(*writer)) error {
 			w.err = w.batch.Commit(&pebble.WriteOptions{Sync: isSynced})
 		}
 		return errors.Join(w.err, w.batch.Close())
+	})
+}
+
+// startFlush replaces the memtable and flushes it in the background, unless background work is disabled.
+func (d *database) startFlush() error {
+	if !d.hasBackgroundWork {
+		return nil
+	}
+	return d.runIfOpen(func() error {
+		_, err := d.pebble.AsyncFlush()
+		return err
 	})
 }
 

@@ -73,13 +73,14 @@ func (l *Log) Load() (LogContent, error) {
 
 // Write makes changes durable, atomically.
 func (l *Log) Write(changes []LogChange) error {
-	return l.writeBatch(true, func(w *writer) {
+	hasCheckpoint := false
+	err := l.writeBatch(true, func(w *writer) {
 		for _, change := range changes {
 			if change.Checkpoint != nil {
 				w.setMessage(encodeKey(prefixCheckpoint), change.Checkpoint)
 				firstIndex := change.Checkpoint.GetPosition().GetIndex() + 1
 				w.deleteRange(encodeKey(prefixEntry, l.firstIndex), encodeKey(prefixEntry, firstIndex))
-				l.firstIndex = firstIndex
+				l.firstIndex, hasCheckpoint = firstIndex, true
 			}
 			if change.TruncateIndex != 0 {
 				l.truncateEntries(w, change.TruncateIndex)
@@ -94,6 +95,11 @@ func (l *Log) Write(changes []LogChange) error {
 			}
 		}
 	})
+	if err != nil || !hasCheckpoint {
+		return err
+	}
+	// The memtable now holds little but deleted entries. Left to fill up, it would grow for minutes.
+	return l.startFlush()
 }
 
 func (l *Log) truncateEntries(w *writer, fromIndex uint64) {
