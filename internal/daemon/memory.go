@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// minGCPercent applies to a large heap, which is mostly account arrays that the collector does not scan.
-	minGCPercent = 50
+	// maxUnscannedHeadroomBytes limits the headroom that account arrays and indexes earn. The collector does
+	// not scan them, so more would only cost memory and page faults. See journal/memory.md.
+	maxUnscannedHeadroomBytes = 512 << 20
 	// minLiveBytes is the heap size below which the runtime's goal no longer shrinks.
 	minLiveBytes   = 4 << 20
 	gcTuneInterval = 100 * time.Millisecond
@@ -27,10 +28,12 @@ func tuneGarbageCollector(loop eventloop.Loop, role wire.Role) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	sample, currentPercent := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, 0
+	sample, currentPercent := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}, 0
 	eventloop.Repeat(loop, gcTuneInterval, func() bool {
 		metrics.Read(sample)
-		percent := max(minGCPercent, int(100*gcHeadroomBytes[role]/max(sample[0].Value.Uint64(), minLiveBytes)))
+		liveBytes, scannedBytes := max(sample[0].Value.Uint64(), minLiveBytes), sample[1].Value.Uint64()
+		headroomBytes := max(gcHeadroomBytes[role], min(liveBytes/2, maxUnscannedHeadroomBytes), scannedBytes/2)
+		percent := max(1, int(100*headroomBytes/liveBytes))
 		// SetGCPercent stops the world, so a change below a quarter is skipped.
 		if 4*max(percent-currentPercent, currentPercent-percent) > percent {
 			debug.SetGCPercent(percent)
