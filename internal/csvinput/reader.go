@@ -35,13 +35,13 @@ type Column struct {
 // Reader iterates over the data rows of a file. A column argument is an index into the columns that
 // were given to NewReader.
 type Reader struct {
-	columns []Column
-	header  header
-	source  *rowSource
-	records *csv.Reader
-	row     []string
-	line    int
-	err     error
+	columns              []Column
+	header               header
+	source               *rowSource
+	records              *csv.Reader
+	row                  []string
+	precedingLines, line int
+	err                  error
 }
 
 // NewReader reads source up to its header: the first row that has every required column.
@@ -51,9 +51,9 @@ func NewReader(source io.Reader, columns ...Column) (*Reader, error) {
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	rows, headerText := &rowSource{source: text}, string(preamble)
+	rows, headerText := io.Reader(text), string(preamble)
 	if !strings.Contains(headerText, "\n") {
-		rows.usesCarriageReturns, headerText = true, strings.ReplaceAll(headerText, "\r", "\n")
+		rows, headerText = carriageReturnReader{text}, strings.ReplaceAll(headerText, "\r", "\n")
 	}
 	found, err := findHeader(headerText, columns)
 	if err != nil {
@@ -62,13 +62,18 @@ func NewReader(source io.Reader, columns ...Column) (*Reader, error) {
 	if _, err := text.Discard(found.endOffset); err != nil {
 		return nil, err
 	}
-	r := &Reader{columns: columns, header: found, source: rows, line: found.line}
+	return newRowReader(rows, columns, found, found.line), nil
+}
+
+// newRowReader returns a Reader of the rows in source, which follow precedingLines lines of the file.
+func newRowReader(source io.Reader, columns []Column, found header, precedingLines int) *Reader {
+	r := &Reader{columns: columns, header: found, source: &rowSource{source: source}, precedingLines: precedingLines, line: precedingLines}
 	r.records = csv.NewReader(r.source)
 	r.records.Comma = found.separator
 	r.records.FieldsPerRecord = -1
 	r.records.ReuseRecord = true
 	r.records.TrimLeadingSpace = found.separator != '\t'
-	return r, nil
+	return r
 }
 
 // Next advances to the next row that is not empty. It returns false at the end or on an error.
@@ -81,7 +86,7 @@ func (r *Reader) Next() bool {
 			return false
 		}
 		line, _ := r.records.FieldPos(0)
-		r.row, r.line = row, r.header.line+line
+		r.row, r.line = row, r.precedingLines+line
 		if len(row) > r.header.width && slices.ContainsFunc(row[r.header.width:], hasText) {
 			r.err = fmt.Errorf("line %d has %d fields and the header has %d: quote each value that contains %q",
 				r.line, len(row), r.header.width, r.header.separator)
@@ -97,7 +102,7 @@ func (r *Reader) describeReadError(err error) error {
 		return nil
 	}
 	if parseError, ok := errors.AsType[*csv.ParseError](err); ok {
-		return fmt.Errorf("line %d: %w", r.header.line+parseError.StartLine, parseError.Err)
+		return fmt.Errorf("line %d: %w", r.precedingLines+parseError.StartLine, parseError.Err)
 	}
 	return fmt.Errorf("after line %d: %w", r.line, err)
 }
@@ -144,16 +149,18 @@ func (r *Reader) ParseBool(column int) (bool, error) {
 
 // Errorf returns an error that starts with the current line, the column's name and its value.
 func (r *Reader) Errorf(column int, format string, arguments ...any) error {
-	return fmt.Errorf("line %d: %s %.80q %w", r.line, r.columns[column].Name, r.GetField(column),
-		fmt.Errorf(format, arguments...))
+	return r.columns[column].Errorf(r.line, r.GetField(column), format, arguments...)
+}
+
+// Errorf returns an error that starts with line, the column's name and value.
+func (c *Column) Errorf(line int, value, format string, arguments ...any) error {
+	return fmt.Errorf("line %d: %s %.80q %w", line, c.Name, value, fmt.Errorf(format, arguments...))
 }
 
 // rowSource fails once byteCount, which Reader resets for each row, exceeds maxRowBytes.
 type rowSource struct {
 	source    io.Reader
 	byteCount int
-	// usesCarriageReturns is set for the line ends of "CSV (Macintosh)", which encoding/csv does not read.
-	usesCarriageReturns bool
 }
 
 func (s *rowSource) Read(buffer []byte) (int, error) {
@@ -162,8 +169,14 @@ func (s *rowSource) Read(buffer []byte) (int, error) {
 	}
 	count, err := s.source.Read(buffer)
 	s.byteCount += count
-	if s.usesCarriageReturns {
-		copy(buffer, bytes.ReplaceAll(buffer[:count], []byte("\r"), []byte("\n")))
-	}
+	return count, err
+}
+
+// carriageReturnReader converts the line ends of "CSV (Macintosh)", which encoding/csv does not read.
+type carriageReturnReader struct{ source io.Reader }
+
+func (r carriageReturnReader) Read(buffer []byte) (int, error) {
+	count, err := r.source.Read(buffer)
+	copy(buffer, bytes.ReplaceAll(buffer[:count], []byte("\r"), []byte("\n")))
 	return count, err
 }

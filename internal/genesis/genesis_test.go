@@ -3,6 +3,7 @@ package genesis
 import (
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -65,10 +66,42 @@ func TestSpreadsheetFilesImportLikeCleanOnes(t *testing.T) {
 	}
 }
 
+// TestLargeFileKeepsItsOrderAndRegions has several parts, each of which meets the regions in another order.
+func TestLargeFileKeepsItsOrderAndRegions(t *testing.T) {
+	const rowCount = 200_000
+	input, expectedMap := []byte("reference,region,balance\n"), []byte("reference,id\n")
+	random, balances := rand.New(rand.NewPCG(1, 1)), make([][]uint64, testShardCount)
+	for index := range uint64(rowCount) {
+		// Larger regions go to lower shards.
+		shard := min(random.IntN(testShardCount), random.IntN(testShardCount))
+		input = fmt.Appendf(input, "\"user\n%d\",%s %d,%d\n", index, []string{"region", "REGION"}[random.IntN(2)], shard, index)
+		id := block.NewAccountID(block.ShardID(shard), uint64(len(balances[shard])), testShardCount)
+		expectedMap, balances[shard] = fmt.Appendf(expectedMap, "\"user\n%d\",%d\n", index, id), append(balances[shard], index)
+	}
+	genesis, directory, err := importText(t, string(input), ImportOptions{ExpectedAccounts: new(uint64(rowCount))})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if actual, _ := os.ReadFile(filepath.Join(directory, AccountMapFile)); string(actual) != string(expectedMap) {
+		t.Errorf("the account map of %d bytes differs from the expected one of %d", len(actual), len(expectedMap))
+	}
+	for shard := range balances {
+		state, err := LoadState(genesis, directory, block.ShardID(shard))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for index, expected := range balances[shard] {
+			if actual := state.GetAccount(uint64(index)).Balance; actual != expected {
+				t.Fatalf("account %d of shard %d has balance %d, expected %d", index, shard, actual, expected)
+			}
+		}
+	}
+}
+
 func TestInvalidFileNamesItsLineAndCreatesNothing(t *testing.T) {
 	const header = "reference,shard,balance\na,0,1\n"
 	var manyRows strings.Builder
-	for index := range 2 * chunkRows {
+	for index := range 400_000 {
 		fmt.Fprintf(&manyRows, "user-%d,1,1\n", index)
 	}
 	for _, test := range []struct {
@@ -76,7 +109,9 @@ func TestInvalidFileNamesItsLineAndCreatesNothing(t *testing.T) {
 		options        ImportOptions
 	}{
 		{text: header + "b,1,1\n\nb,2,1\na,0,1\n", expected: `line 5: reference "b" is a duplicate of line 3`},
-		{text: header + manyRows.String() + "user-70000,2,1\n", expected: `line 131075: reference "user-70000" is a duplicate of line 70003`},
+		{text: header + manyRows.String() + "user-70000,2,1\n", expected: `line 400003: reference "user-70000" is a duplicate of line 70003`},
+		{text: header + manyRows.String() + "Sum,0,400001\nb,1,-5\n", expected: `line 400003: reference "Sum" has the sum`},
+		{text: header + "b,1,-5\n" + manyRows.String() + "c,1,-6\n", expected: `line 3: balance "-5"`},
 		{text: header + "b,1,-5\n", expected: `line 3: balance "-5"`},
 		{text: header + "b,1,1.5\n", expected: `line 3: balance "1.5"`},
 		{text: header + "b,1,\n", expected: `line 3: balance`},

@@ -1,16 +1,11 @@
 package genesis
 
 import (
-	"bufio"
 	"cmp"
 	"context"
-	"encoding/csv"
 	"errors"
 	"fmt"
-	"hash/maphash"
 	"io"
-	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -21,7 +16,6 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/block"
 	"github.com/pollard-pay/pollard/internal/csvinput"
-	"github.com/pollard-pay/pollard/internal/csvoutput"
 	"github.com/pollard-pay/pollard/internal/ledger"
 	"github.com/pollard-pay/pollard/internal/wire"
 )
@@ -30,9 +24,8 @@ const (
 	// AccountMapFile lists the account ID of each imported reference.
 	AccountMapFile = "account-ids.csv"
 
-	maxRegions       = 1 << 20
-	progressRows     = 1_000_000
-	writeBufferBytes = 1 << 20
+	maxRegions   = 1 << 20
+	progressRows = 5_000_000
 )
 
 const (
@@ -78,10 +71,10 @@ func Import(ctx context.Context, source io.Reader, options ImportOptions) (*wire
 		return nil, errors.New("the header has neither a shard nor a region column")
 	}
 	m := &importer{
-		ImportOptions: options, reader: reader, table: table{seed: maphash.MakeSeed()},
-		regionGroups: map[string]uint32{}, groupSizes: make([]int, options.ShardCount),
+		ImportOptions: options, regionGroups: map[string]uint32{}, groupSizes: make([]int, options.ShardCount),
 	}
-	if err := m.readRows(ctx); err != nil {
+	parse := func(part *csvinput.Reader) parsedPart { return parsePart(part, options.ShardCount) }
+	if err := mapInOrder(ctx, reader.SplitParts(), parse, m.addPart); err != nil {
 		return nil, err
 	}
 	if err := m.checkTable(); err != nil {
@@ -93,7 +86,7 @@ func Import(ctx context.Context, source io.Reader, options ImportOptions) (*wire
 	}
 	return buildGenesis(ctx, m.ShardCount, 0, func(saltKey ledger.SaltKey, shard block.ShardID) (*ledger.State, error) {
 		state := ledger.NewState(saltKey, shard, m.ShardCount, uint64(len(shardRows[shard])), func(index uint64) ledger.Account {
-			account := m.getRow(shardRows[shard][index])
+			account := shardRows[shard][index]
 			return ledger.Account{Balance: account.balance, Treasury: account.isTreasury}
 		})
 		return state, SaveState(m.OutputDirectory, state)
@@ -103,7 +96,6 @@ func Import(ctx context.Context, source io.Reader, options ImportOptions) (*wire
 type importer struct {
 	ImportOptions
 	table
-	reader        *csvinput.Reader
 	supply        uint64
 	treasuryCount int
 	// regionGroups maps each spelling of a region, and its normalized name, to its row.group.
@@ -111,68 +103,62 @@ type importer struct {
 	groupSizes   []int
 }
 
-func (m *importer) reportProgress(ctx context.Context, format string, rowCount uint32) error {
-	if rowCount%progressRows != 0 {
-		return nil
-	}
-	if rowCount%(5*progressRows) == 0 {
+// reportProgress prints each multiple of progressRows that the chunk reaches.
+func (m *importer) reportProgress(format string, current *chunk) {
+	if rowCount := (current.firstRow + uint32(len(current.rows))) / progressRows * progressRows; rowCount > current.firstRow {
 		fmt.Fprintf(m.Progress, format, rowCount)
 	}
-	return ctx.Err()
 }
 
-func (m *importer) readRows(ctx context.Context) error {
-	for m.reader.Next() {
-		if err := cmp.Or(m.readRow(), m.reportProgress(ctx, "Read %d accounts\n", m.rowCount)); err != nil {
+// addPart runs the checks that depend on the preceding rows.
+func (m *importer) addPart(part parsedPart) error {
+	part.firstRow, m.chunks = m.rowCount, append(m.chunks, part.chunk)
+	regionGroups := make([]uint32, 0, len(part.regions))
+	for index := range part.rows {
+		account := &part.rows[index]
+		if regionIndex := int(account.group) - m.ShardCount; regionIndex >= 0 {
+			if regionIndex == len(regionGroups) {
+				group, err := m.findRegionGroup(part.regions[regionIndex], int(account.line))
+				if err != nil {
+					return err
+				}
+				regionGroups = append(regionGroups, group)
+			}
+			account.group = regionGroups[regionIndex]
+		}
+		if err := m.addRow(account, part.getReference(account)); err != nil {
 			return err
 		}
 	}
-	return m.reader.Err()
+	m.reportProgress("Read %d accounts\n", part.chunk)
+	return part.err
 }
 
-func (m *importer) readRow() error {
-	reference, referenceErr := m.reader.ParseText(referenceColumn)
-	balance, balanceErr := m.reader.ParseUint(balanceColumn)
-	isTreasury, treasuryErr := m.reader.ParseBool(treasuryColumn)
-	group, groupErr := m.readGroup()
-	switch err := cmp.Or(referenceErr, balanceErr, treasuryErr, groupErr); {
-	case err != nil:
-		return err
-	case reference == "" || len(reference) > block.MaxReferenceBytes:
-		return m.reader.Errorf(referenceColumn, "has %d bytes, expected 1 to %d", len(reference), block.MaxReferenceBytes)
-	case balance == m.supply && m.rowCount > 0 && totalPattern.MatchString(reference):
-		return m.reader.Errorf(referenceColumn, "has the sum of the rows above it as its balance: delete the total row")
-	case balance > block.MaxAmount-m.supply:
-		return m.reader.Errorf(balanceColumn, "overflows the sum of the balances, whose limit is %d", uint64(block.MaxAmount))
+func (m *importer) addRow(account *row, reference []byte) error {
+	switch line := int(account.line); {
+	case account.balance == m.supply && m.rowCount > 0 && totalPattern.Match(reference):
+		return importColumns[referenceColumn].Errorf(line, string(reference), "has the sum of the rows above it as its balance: delete the total row")
+	case account.balance > block.MaxAmount-m.supply:
+		return importColumns[balanceColumn].Errorf(line, strconv.FormatUint(account.balance, 10),
+			"overflows the sum of the balances, whose limit is %d", uint64(block.MaxAmount))
 	case m.rowCount == MaxAccounts:
-		return m.reader.Errorf(referenceColumn, "exceeds the limit of %d accounts", MaxAccounts)
+		return importColumns[referenceColumn].Errorf(line, string(reference), "exceeds the limit of %d accounts", MaxAccounts)
 	}
-	m.appendRow(row{balance: balance, line: uint32(m.reader.Line()), group: group, isTreasury: isTreasury}, reference)
-	m.supply += balance
-	m.groupSizes[group]++
-	if isTreasury {
+	m.rowCount++
+	m.supply += account.balance
+	m.groupSizes[account.group]++
+	if account.isTreasury {
 		m.treasuryCount++
 	}
 	return nil
 }
 
-func (m *importer) readGroup() (uint32, error) {
-	if m.reader.GetField(shardColumn) != "" || !m.reader.HasColumn(regionColumn) {
-		shard, err := m.reader.ParseUint(shardColumn)
-		if err == nil && shard >= uint64(m.ShardCount) {
-			err = m.reader.Errorf(shardColumn, "is out of range, expected 0 to %d", m.ShardCount-1)
-		}
-		return uint32(shard), err
-	}
-	region, err := m.reader.ParseText(regionColumn)
-	if group, exists := m.regionGroups[region]; exists || err != nil {
-		return group, err
-	}
-	if region == "" {
-		return 0, m.reader.Errorf(regionColumn, "is empty, and the row names no shard")
+func (m *importer) findRegionGroup(region string, line int) (uint32, error) {
+	if group, exists := m.regionGroups[region]; exists {
+		return group, nil
 	}
 	if len(m.regionGroups) >= 2*maxRegions {
-		return 0, m.reader.Errorf(regionColumn, "exceeds the limit of %d regions", maxRegions)
+		return 0, importColumns[regionColumn].Errorf(line, region, "exceeds the limit of %d regions", maxRegions)
 	}
 	words := strings.FieldsFunc(norm.NFKC.String(region), func(r rune) bool { return unicode.IsSpace(r) || unicode.IsPunct(r) })
 	normalized := strings.ToLower(strings.Join(words, " "))
@@ -181,15 +167,16 @@ func (m *importer) readGroup() (uint32, error) {
 		group = uint32(len(m.groupSizes))
 		m.groupSizes = append(m.groupSizes, 0)
 	}
-	m.regionGroups[strings.Clone(region)], m.regionGroups[strings.Clone(normalized)] = group, group
+	m.regionGroups[region], m.regionGroups[normalized] = group, group
 	return group, nil
 }
 
 func (m *importer) checkTable() error {
-	switch original, duplicate, hasDuplicate := m.findDuplicate(); {
+	switch first, hasDuplicate := m.findDuplicate(); {
 	case hasDuplicate:
-		return fmt.Errorf("line %d: reference %q is a duplicate of line %d",
-			m.getRow(duplicate).line, m.getReference(duplicate), m.getRow(original).line)
+		repeated, reference := m.getRow(first.repeated)
+		original, _ := m.getRow(first.original)
+		return fmt.Errorf("line %d: reference %q is a duplicate of line %d", repeated.line, reference, original.line)
 	case m.ExpectedAccounts != nil && *m.ExpectedAccounts != uint64(m.rowCount):
 		return fmt.Errorf("the file has %d accounts, expected %d", m.rowCount, *m.ExpectedAccounts)
 	case m.ExpectedSupply != nil && *m.ExpectedSupply != m.supply:
@@ -202,7 +189,8 @@ func (m *importer) checkTable() error {
 }
 
 // assignShards returns the shard of each group. A region stays on one shard, so that its payments do not
-// cross shards. Regions go to the smallest shard, the largest region first.
+// cross shards. Regions go to the smallest shard, the largest region first. groupSizes then starts with the
+// size of each shard.
 func (m *importer) assignShards() []block.ShardID {
 	groups, shards := make([]int, len(m.groupSizes)), make([]block.ShardID, len(m.groupSizes))
 	for group := range groups {
@@ -217,26 +205,4 @@ func (m *importer) assignShards() []block.ShardID {
 	}
 	fmt.Fprintf(m.Progress, "Each of the %d shards has %d to %d accounts\n", m.ShardCount, slices.Min(shardSizes), slices.Max(shardSizes))
 	return shards
-}
-
-// writeAccountMap assigns account IDs in file order, and returns each shard's rows by account index.
-func (m *importer) writeAccountMap(ctx context.Context, groupShards []block.ShardID) ([][]uint32, error) {
-	file, err := os.OpenFile(filepath.Join(m.OutputDirectory, AccountMapFile), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	writer := csv.NewWriter(bufio.NewWriterSize(file, writeBufferBytes))
-	shardRows := make([][]uint32, m.ShardCount)
-	record := []string{"reference", "id"}
-	err = writer.Write(record)
-	for index := uint32(0); index < m.rowCount && err == nil; index++ {
-		shard := groupShards[m.getRow(index).group]
-		id := block.NewAccountID(shard, uint64(len(shardRows[shard])), m.ShardCount)
-		shardRows[shard] = append(shardRows[shard], index)
-		record[0], record[1] = csvoutput.EscapeFormula(string(m.getReference(index))), strconv.FormatUint(uint64(id), 10)
-		err = cmp.Or(writer.Write(record), m.reportProgress(ctx, "Assigned %d account IDs\n", index+1))
-	}
-	writer.Flush()
-	return shardRows, cmp.Or(err, writer.Error(), file.Sync())
 }

@@ -1,0 +1,67 @@
+package genesis
+
+import (
+	"bytes"
+	"cmp"
+	"runtime"
+	"slices"
+	"sort"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// hashPartitions are sorted in parallel to find duplicates.
+const hashPartitions = 256
+
+// table holds the rows of an imported file.
+type table struct {
+	chunks   []*chunk
+	rowCount uint32
+}
+
+// duplicate names a row that repeats a reference, and the row that it repeats.
+type duplicate struct{ original, repeated uint32 }
+
+func (t *table) getRow(index uint32) (_ *row, reference []byte) {
+	owner := t.chunks[sort.Search(len(t.chunks), func(position int) bool { return t.chunks[position].firstRow > index })-1]
+	found := &owner.rows[index-owner.firstRow]
+	return found, owner.getReference(found)
+}
+
+// findDuplicate returns the first row that repeats a reference. It releases the hashes.
+func (t *table) findDuplicate() (_ duplicate, found bool) {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	duplicates := make([]duplicate, hashPartitions)
+	for partition := range duplicates {
+		group.Go(func() error {
+			duplicates[partition] = t.searchPartition(partition)
+			return nil
+		})
+	}
+	_ = group.Wait() // No task returns an error.
+	first := slices.MinFunc(duplicates, func(a, b duplicate) int { return cmp.Compare(a.repeated, b.repeated) })
+	return first, first.repeated < t.rowCount
+}
+
+// searchPartition returns the partition's first duplicate. Without one, repeated is rowCount.
+func (t *table) searchPartition(partition int) duplicate {
+	hashes := make([]uint64, 0, t.rowCount/hashPartitions*17/16)
+	for _, current := range t.chunks {
+		for _, hash := range current.hashes[partition] {
+			hashes = append(hashes, hash+uint64(current.firstRow))
+		}
+		current.hashes[partition] = nil
+	}
+	slices.Sort(hashes)
+	first := duplicate{repeated: t.rowCount}
+	for position, later := range hashes {
+		for earlier := position - 1; earlier >= 0 && hashes[earlier]>>32 == later>>32 && uint32(later) < first.repeated; earlier-- {
+			_, earlierReference := t.getRow(uint32(hashes[earlier]))
+			if _, laterReference := t.getRow(uint32(later)); bytes.Equal(earlierReference, laterReference) {
+				first = duplicate{original: uint32(hashes[earlier]), repeated: uint32(later)}
+			}
+		}
+	}
+	return first
+}
