@@ -98,7 +98,7 @@ func (r *Replica) maybeClaimEpoch() {
 		state.majorityTick = 0
 		return
 	}
-	if state.majorityTick == 0 {
+	if state.majorityTick == 0 || epoch == 0 && r.ticks < firstEpochOpeningTicks && r.isPreferredLeaderOpening() {
 		state.majorityTick = r.ticks
 	}
 	delayPerRank := rankTicks
@@ -110,6 +110,12 @@ func (r *Replica) maybeClaimEpoch() {
 		r.Logger.Info("claiming the next epoch", "epoch", epoch, "previous_leader", r.getStatus().Leader)
 		r.proposeEpoch(r.Name, r.Incarnation, func() {})
 	}
+}
+
+// isPreferredLeaderOpening reports whether the placement's first replica is a running peer without a store.
+func (r *Replica) isPreferredLeaderOpening() bool {
+	preferred := r.findPeer(r.getPlacement().GetReplicas()[0])
+	return preferred != nil && r.hearsPeer(preferred) && preferred.heartbeat.GetStoreId() == 0
 }
 
 // computeRank returns the number of better candidates.

@@ -21,6 +21,9 @@ const (
 	rankTicks = 3
 	// firstEpochRankTicks replaces rankTicks in a new cluster, whose nodes start at different times.
 	firstEpochRankTicks = 50
+	// firstEpochOpeningTicks limits a new cluster's wait for a preferred leader that still loads its genesis.
+	// Any other leader would soon hand over, which pauses a large shard for seconds.
+	firstEpochOpeningTicks = 300
 	// outageTicks is how long a leader may lack the chain or the provers while another replica has
 	// them. It exceeds an ordering failover, which therefore replaces no shard leader.
 	outageTicks = 15
