@@ -22,6 +22,7 @@ const (
 	maxPreambleBytes = 64 << 10
 	// maxRowBytes limits a row, so that an unclosed quote does not load the rest of the file.
 	maxRowBytes = 1 << 20
+	readBytes   = 128 << 10
 )
 
 // Column describes a column that the caller reads. Names are compared without regard to letter case,
@@ -46,6 +47,7 @@ type Reader struct {
 
 // NewReader reads source up to its header: the first row that has every required column.
 func NewReader(source io.Reader, columns ...Column) (*Reader, error) {
+	source = bufio.NewReaderSize(source, readBytes)
 	text := bufio.NewReaderSize(transform.NewReader(source, unicode.BOMOverride(transform.Nop)), maxPreambleBytes)
 	preamble, err := text.Peek(maxPreambleBytes)
 	if err != nil && !errors.Is(err, io.EOF) {

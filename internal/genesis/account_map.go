@@ -2,16 +2,18 @@ package genesis
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/csv"
-	"os"
+	"io"
 	"path/filepath"
 	"strconv"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/pollard-pay/pollard/internal/block"
 	"github.com/pollard-pay/pollard/internal/csvoutput"
+	"github.com/pollard-pay/pollard/internal/store/disk"
 )
 
 var textBufferPool = sync.Pool{New: func() any { return new(bytes.Buffer) }}
@@ -24,14 +26,6 @@ type assignedChunk struct {
 
 // writeAccountMap assigns account IDs in file order, and returns each shard's rows by account index.
 func (m *importer) writeAccountMap(ctx context.Context, groupShards []block.ShardID) ([][]*row, error) {
-	file, err := os.OpenFile(filepath.Join(m.OutputDirectory, AccountMapFile), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	if _, err := file.WriteString("reference,id\n"); err != nil {
-		return nil, err
-	}
 	shardRows := make([][]*row, m.ShardCount)
 	for shard := range shardRows {
 		shardRows[shard] = make([]*row, 0, m.groupSizes[shard])
@@ -52,12 +46,17 @@ func (m *importer) writeAccountMap(ctx context.Context, groupShards []block.Shar
 			m.reportProgress("Assigned %d account IDs\n", current)
 		}
 	}
-	err = mapInOrder(ctx, assignChunks, func(c assignedChunk) *bytes.Buffer { return c.formatAccountIDs(groupShards) }, func(text *bytes.Buffer) error {
-		defer textBufferPool.Put(text)
-		_, err := text.WriteTo(file)
-		return err
+	formatChunk := func(c assignedChunk) *bytes.Buffer { return c.formatAccountIDs(groupShards) }
+	return shardRows, disk.WriteFile(vfs.Default, filepath.Join(m.OutputDirectory, AccountMapFile), func(writer io.Writer) error {
+		if _, err := io.WriteString(writer, "reference,id\n"); err != nil {
+			return err
+		}
+		return mapInOrder(ctx, assignChunks, formatChunk, func(text *bytes.Buffer) error {
+			defer textBufferPool.Put(text)
+			_, err := text.WriteTo(writer)
+			return err
+		})
 	})
-	return shardRows, cmp.Or(err, file.Sync())
 }
 
 func (c assignedChunk) formatAccountIDs(groupShards []block.ShardID) *bytes.Buffer {

@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -78,8 +79,9 @@ func GetStatePath(directory string, shard block.ShardID) string {
 
 // SaveState writes the file that LoadState reads.
 func SaveState(directory string, state *ledger.State) error {
-	var encoded bytes.Buffer
-	if _, err := state.WriteTo(&encoded); err != nil {
+	size, _ := state.WriteTo(io.Discard) // io.Discard returns no error.
+	encoded := bytes.NewBuffer(make([]byte, 0, size))
+	if _, err := state.WriteTo(encoded); err != nil {
 		return err
 	}
 	return datadir.WriteFile(GetStatePath(directory, state.Shard()), encoded.Bytes())
