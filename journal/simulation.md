@@ -107,6 +107,26 @@ forwards and refuses its deferred ones together with new ones, so that needs a v
 - The checker took an answer that says "archived" for an empty statement, and the operator retried for ever when
   the reply to a node's removal was lost and the next call said "not found".
 
+## A review of the rule for eras
+
+The rule that a new era may replace unexposed entries was read against P1 to P8 apart from its author's reasoning. It is
+sound. P1 and P2 speak of receipts and readers, every answer comes from a node's view, and a chain query is limited to that
+view. Receipts and reads are compared with the final chain, and the model's replay would show a credit of a replaced block
+(P3, P7). But the check allowed more than the rule needs:
+
+| It allowed | Now |
+| --- | --- |
+| Any era to drop unexposed entries, although P8 permits no drop while the disks are intact | Only after an orderer has lost synced data in that run |
+| Anything at all in the stream of an earlier era | That stream must match the chain up to the height exposed when the era ended, and itself above |
+| An entry that a node had listed above its view to be replaced | A listed entry counts as exposed |
+
+The operator also no longer takes "not found" for a completed removal. Seeds 1 to 1,000 violate none of the stricter checks,
+and only one of them has an unexposed entry at the start of an era.
+
+Seeds 235 and 809 of that run stalled for another reason. A replica copied a checkpoint of 103 blocks while 160 more were
+ordered, so it lacked more than it had and copied again, each time more slowly. It now replays after a copy. Both seeds then
+pass, and `scenarios_test.go` has the case.
+
 ## One check was narrowed
 
 A batch held a split to account 13, which did not exist yet, and then a hold of the same payer. Both got

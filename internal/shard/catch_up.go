@@ -81,6 +81,7 @@ func (r *Replica) commitNextEntry() {
 }
 
 func (r *Replica) publishAppliedState() {
+	r.hasInstalledCheckpoint = false
 	status := r.getStatus()
 	if r.catchUp.verifiedNumber != status.Number {
 		if hash := r.tip.Header.Hash(); hash != status.Hash {

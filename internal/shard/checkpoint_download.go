@@ -25,10 +25,11 @@ type download struct {
 }
 
 // prefersCheckpoint reports whether replaying bodies is impossible, or slower than copying everything.
+// The blocks that were ordered during a copy are replayed, since each further copy would end further behind.
 func (r *Replica) prefersCheckpoint() bool {
 	missing := r.countMissingBlocks()
 	return r.catchUp.archivedNumber > r.tip.Header.Number ||
-		missing > r.Tuning.CheckpointGap && block.Number(missing) > r.tip.Header.Number
+		!r.hasInstalledCheckpoint && missing > r.Tuning.CheckpointGap && block.Number(missing) > r.tip.Header.Number
 }
 
 // isCoveredByCheckpoint reports whether a checkpoint at tipNumber makes the whole store redundant. The
@@ -140,7 +141,7 @@ func (r *Replica) handleCheckpointChunk(chunk *wire.CheckpointChunk) {
 		default:
 			r.Logger.Info("installing a checkpoint", "number", chunk.GetTipNumber())
 			r.Metrics.checkpointInstalls.Inc()
-			r.download = nil
+			r.download, r.hasInstalledCheckpoint = nil, true
 			r.closeStore(func() { r.openStore(current.installer.Finish) })
 		}
 	})

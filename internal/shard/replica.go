@@ -109,6 +109,8 @@ type Replica struct {
 	// earlyForwards arrived before the replica had started to lead their epoch.
 	earlyForwards       []*Forward
 	earlyOperationCount int
+	// hasInstalledCheckpoint is set from the installation of a checkpoint until the store has caught up.
+	hasInstalledCheckpoint bool
 }
 
 // NewReplica starts a replica at the state of snapshot, which must include the shard's inbox.

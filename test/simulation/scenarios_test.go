@@ -81,3 +81,25 @@ func TestCreditsDoNotStarveOperationsOfShardWithSlowProver(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestReplicaCatchesUpAlthoughItsCheckpointIsCopiedSlowly(t *testing.T) {
+	s := newSimulation(*firstSeed, getLogOutput(), func(p *parameters) {
+		p.shardCount, p.nodeCount, p.replicaCount, p.areProversPinned = 2, 3, 3, false
+		p.callInterval, p.maxLatency = 40*time.Millisecond, 8*time.Millisecond
+		p.shardTuning.CheckpointGap, p.shardTuning.ChunkBytes = 1, 10
+	})
+	if err := s.run(func() {
+		s.requireRecovery()
+		s.startClients()
+		s.runFor(3 * time.Second)
+		restart := s.crash(s.nodes[2])
+		s.nodes[2].disk = s.NewDisk()
+		restart()
+		s.requireRecovery()
+	}); err != nil {
+		t.Fatal(err)
+	}
+	if count := s.coverage["installing a checkpoint"]; count != s.shardCount {
+		t.Errorf("%d checkpoints were installed, expected %d", count, s.shardCount)
+	}
+}
