@@ -17,3 +17,16 @@ affected, and a renewal has a later `notBefore`, so it needs no change on the ch
 
 The resolution is one second, that of X.509. A process that is behind on the chain accepts a revoked certificate until it
 has caught up.
+
+## Provers, clients and dialers
+
+The first version checked only what orderers and nodes receive. A second reading found four more users of a certificate.
+
+| Gap | Fix |
+| --- | --- |
+| A dialer sent bodies and witnesses to a replaced process's certificate | It refuses the handshake, and closes an open connection after 1 s. Without that delay a removed node could miss the update that makes it stop serving. |
+| A revoked certificate could set the reply address of its name | The address is ignored. |
+| A removed node could occupy every prover | The orderers send the list each second, and a prover applies what a majority sends. Taking it from nodes, or from one orderer, would let a revoked process revoke the others at a prover that has just started. |
+| The SDK went on probing a removed node, with the token | `GetRouting` has the list, and the SDK checks it at each handshake and request. |
+
+A new client must trust the endpoints of its own configuration, since it has no other source.

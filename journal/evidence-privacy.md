@@ -63,8 +63,33 @@ in AES. `NewBuilder` and `ProveAccount`, for which requests wait, therefore use 
 cores are free; a node that takes over many shards at once pays the whole factor. So do snapshots, and the check of
 the genesis root when a replica without a snapshot opens.
 
+## Payments
+
+That left the payments. The sibling hashes of an operation, and the header's body hash, operations root, outbox root and
+inbox hash, were hashes of payments alone. A caller may use counters as IDs, and then each of them confirms a guess. The
+header also had the shard's total money: on a quiet shard, two consecutive receipts gave another payment's exact amount.
+
+| Option | Outcome |
+| --- | --- |
+| Refuse predictable IDs | Not decidable: a hash of an order number looks random. |
+| Salt each of the four fields | The orderers and the payee's shard recompute two of them, so each of a block's 63 segments would carry a salt. It leaves the total money. |
+| A salt in the body, one derived from it for each operation, and a header hash of two levels | Built. |
+
+Evidence now has the state root, the operations root and one hash of the whole header, which the salted body hash makes
+unguessable. A header keeps its size, and its version byte selects the hash. A body grows by 16 bytes.
+
+`go test ./internal/ledger -run '^$' -bench 'Block/accounts=625000$' -cpu 4`, alternately, at a load average of about 50,
+in ns per transfer. The noise is larger than the added work, one AES block per operation. The operations root of 300
+transfers, timed alone, took 195, 191 and 185 ns per transfer before, and 253, 191 and 190 ns after.
+
+| Weight | Seal before | Seal after | VerifyBlock before | VerifyBlock after |
+| --- | --- | --- | --- | --- |
+| 300 | 3606, 2996, 3766 | 3840, 3724, 4107 | 3209, 2681, 3448 | 3663, 3362, 3706 |
+| 8,192 | 2945, 1623, 2423 | 2075, 2769, 1869 | 2199, 1551, 2259 | 1686, 2469, 1675 |
+
 ## What still leaks
 
-The header has the shard's total money. Two pieces of evidence show whether a sibling subtree is unchanged. The
-hashes of operations, bodies and credits rely on the entropy of the operations' IDs. One key serves the whole chain
-and cannot be replaced: whoever has it can again test guesses against the sibling hashes of evidence.
+A Merkle path shows the size of its tree, and two paths show whether a sibling subtree is unchanged. Hiding the latter
+means rehashing every account in every block, or a zero-knowledge proof. Blocks that were ordered without a salt keep their
+hashes. One key serves the whole chain and cannot be replaced: whoever has it can again test guesses against the sibling
+hashes of evidence.

@@ -35,3 +35,8 @@ of leader.
 
 The gateway refuses before the leader looks for a duplicate, so under CPU overload a resent transfer can get a temporary
 refusal instead of its recorded outcome. That submission has no effect, and a lookup still answers.
+
+Looking for the duplicate first would spend the CPU that is missing, and a refusal for lack of a leader can never look. So
+the remedy is on the caller's side. The SDK already withheld a refusal after an attempt of its own that was in doubt, but it
+cannot know of an earlier call or process, and its error read like a definite no. The error, which the commands print, now
+says that an earlier submission may have taken effect.

@@ -96,7 +96,7 @@ func encodeConfigWithoutTokens(config *wire.Config) ([]byte, error) {
 		return nil, nil
 	}
 	public := proto.CloneOf(config)
-	public.Tokens = nil
+	public.Tokens, public.RevokedTokenNames = nil, nil
 	return proto.Marshal(public)
 }
 

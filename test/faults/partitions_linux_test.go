@@ -4,9 +4,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	api "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/client"
+	"github.com/pollard-pay/pollard/test/harness"
 )
 
 // isolateLeaders leaves the ordering leader and a shard leader connected to each other and to clients.
@@ -123,4 +126,32 @@ func delayDeposedLeader(c *testCluster) {
 		c.workload.LookUpPending(c.t.Context(), observer)
 		c.healCluster()
 	}
+}
+
+// revokeTokenDuringPartition revokes a token while one node reaches its peers but no orderer.
+func revokeTokenDuringPartition(c *testCluster) {
+	config := c.ClientConfig
+	config.Endpoints = []string{c.GetProcess("node-1").Endpoint}
+	config.Token = strings.TrimSpace(c.RunCommand(c.t, "token", "create", "reader", "--scopes", "read").RequireSuccess(c.t))
+	waitForAnswer := func(expected string) {
+		c.waitUntil(func() error {
+			ledger, err := client.New(config, client.Options{DisableDiscovery: true, Timeout: time.Second})
+			harness.RequireNoError(c.t, err)
+			defer ledger.Close()
+			if _, err := ledger.GetAccountsAt(c.t.Context(), 0, 1); !strings.Contains(fmt.Sprint(err), expected) {
+				return fmt.Errorf("a read at height 0 returns error %v, expected %q", err, expected)
+			}
+			return nil
+		})
+		logStep(c.t, "node-1 answers", expected)
+	}
+	waitForAnswer("<nil>")
+	c.blockBothWays([]string{"node-1"}, c.listNames("orderer"))
+	c.requireProgressDuringFault()
+	waitForAnswer("<nil>")
+	c.RunCommand(c.t, "token", "revoke", "reader").RequireSuccess(c.t)
+	logStep(c.t, "the token is revoked")
+	waitForAnswer("lacks a change of the configuration")
+	c.healCluster()
+	waitForAnswer("unknown or revoked")
 }

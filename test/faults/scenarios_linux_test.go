@@ -42,6 +42,7 @@ var scenarios = []scenario{
 	{name: "BlockLeadersOneWay", injectFaults: blockLeadersOneWay},
 	{name: "PartitionOrdererPartially", injectFaults: partitionOrdererPartially},
 	{name: "PartitionNodePartially", injectFaults: partitionNodePartially},
+	{name: "RevokeTokenDuringPartition", injectFaults: revokeTokenDuringPartition},
 	{name: "DelayAndCloseConnections", injectFaults: delayAndCloseConnections},
 	{name: "DelayDeposedLeader", injectFaults: delayDeposedLeader},
 	{name: "DelayChainToNode", injectFaults: delayChainToNode},
