@@ -96,12 +96,7 @@ type CloneBuffer []byte
 
 // NewCloneBuffer takes the page faults of a clone in advance. They cost several times as much as the copy.
 func NewCloneBuffer(accountCount uint64) CloneBuffer {
-	buffer := merkle.AllocateArray(int(accountCount) * accountBytes)
-	const pageBytes = 4096
-	for offset := 0; offset < len(buffer); offset += pageBytes {
-		buffer[offset] = 0
-	}
-	return buffer
+	return merkle.AllocateArray(int(accountCount) * accountBytes)
 }
 
 // CloneInto is Clone, and takes ownership of buffer.

@@ -1,6 +1,9 @@
 package merkle
 
+import "slices"
+
 const (
+	pageBytes = 4096
 	// hugePageBytes is the size of a transparent huge page on x86-64.
 	hugePageBytes = 2 << 20
 	// growthDivisor gives an array a sixteenth more capacity than it needs, so that new accounts rarely copy it.
@@ -9,12 +12,22 @@ const (
 
 // AllocateArray returns size zero bytes for random access. It asks for huge pages, because a TLB miss
 // in a virtual machine costs more than the cache miss that follows. See journal/state-tree.md.
+// The page faults of a large array happen before it returns.
 func AllocateArray(size int) []byte {
 	array := make([]byte, size, size+size/growthDivisor)
 	if size >= hugePageBytes {
 		adviseHugePages(array[:cap(array)])
+		for step := range slices.Chunk(array, hugePageBytes) {
+			runBulkStep(func() { touchPages(step) })
+		}
 	}
 	return array
+}
+
+func touchPages(array []byte) {
+	for offset := 0; offset < len(array); offset += pageBytes {
+		array[offset] = 0
+	}
 }
 
 // GrowArray extends array with zeros to size bytes.

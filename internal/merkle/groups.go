@@ -35,7 +35,7 @@ func (g *groupHasher) hashRange(output []byte, source LeafSource, start, end int
 	for index := start; index < end; index += GroupSize {
 		g.addGroup(uint32(index))
 	}
-	g.hashGroups(output, source)
+	runBulkStep(func() { g.hashGroups(output, source) })
 }
 
 // hashGroups writes one hash per group to output.
