@@ -125,7 +125,7 @@ and only one of them has an unexposed entry at the start of an era.
 
 Seeds 235 and 809 of that run stalled for another reason. A replica copied a checkpoint of 103 blocks while 160 more were
 ordered, so it lacked more than it had and copied again, each time more slowly. It now replays after a copy. Both seeds then
-pass, and `scenarios_test.go` has the case.
+pass, as do seeds 1,001 to 2,000 at commit 5cfa252, and `scenarios_test.go` has the case.
 
 ## One check was narrowed
 
