@@ -121,7 +121,7 @@ func New(config Config, options Options) (*Client, error) {
 	switch options.Protocol {
 	case ProtocolStream:
 	case ProtocolGRPC:
-		poolOptions.Transport = []connecthttp.Option{connecthttp.WithGRPC()}
+		poolOptions.Transport, poolOptions.SubmitWithGRPC = []connecthttp.Option{connecthttp.WithGRPC()}, true
 	case ProtocolJSON:
 		poolOptions.Transport = []connecthttp.Option{connecthttp.WithProtoJSON()}
 	default:

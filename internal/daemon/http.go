@@ -1,7 +1,6 @@
 package daemon
 
 import (
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -9,9 +8,7 @@ import (
 	"net/http"
 	"time"
 
-	"golang.org/x/net/http2"
-
-	"github.com/pollard-pay/pollard/internal/cluster"
+	"google.golang.org/grpc"
 )
 
 const (
@@ -29,14 +26,9 @@ const (
 	connectionReceiveBufferBytes = 4<<20 - 1
 )
 
-// serveHTTP serves HTTP/1.1 and HTTP/2: with tlsConfig, unless address is on loopback and requiresTLS is false.
-func (d *daemon) serveHTTP(address string, requiresTLS bool, handler http.Handler, tlsConfig *tls.Config) (*http.Server, error) {
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	server := &http.Server{
-		Handler: countOpenCalls(limitBodyTime(handler, readBodyTimeout)), ConnContext: attachConnection, Protocols: new(http.Protocols),
+func (d *daemon) newHTTPServer(handler http.Handler) *http.Server {
+	return &http.Server{
+		Handler:           limitBodyTime(handler, readBodyTimeout),
 		ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(d.Logger.Handler(), slog.LevelWarn),
 		HTTP2: &http.HTTP2Config{
@@ -44,27 +36,14 @@ func (d *daemon) serveHTTP(address string, requiresTLS bool, handler http.Handle
 			MaxReceiveBufferPerStream: streamReceiveBufferBytes, MaxReceiveBufferPerConnection: connectionReceiveBufferBytes,
 		},
 	}
-	server.Protocols.SetHTTP1(true)
-	serve := server.Serve
-	if !requiresTLS && cluster.IsLoopback(listener.Addr().String()) {
-		server.Protocols.SetUnencryptedHTTP2(true)
-	} else {
-		server.Protocols.SetHTTP2(true)
-		server.TLSConfig = tlsConfig
-		serve = func(listener net.Listener) error { return server.ServeTLS(listener, "", "") }
+}
+
+// runServer fails the process if serve ends other than by a shutdown.
+func (d *daemon) runServer(listener net.Listener, serve func(net.Listener) error) {
+	err := serve(listener)
+	if err != nil && !errors.Is(err, http.ErrServerClosed) && !errors.Is(err, grpc.ErrServerStopped) && !errors.Is(err, net.ErrClosed) {
+		d.loop.Fail(fmt.Errorf("serve %s: %w", listener.Addr(), err))
 	}
-	// The default write scheduler visits every open stream of a connection for each frame, and this one only
-	// those with output. A call stays open until it is final: see journal/single-transfer-calls.md.
-	//nolint:staticcheck // net/http has no setting that replaces the deprecated one.
-	if err := http2.ConfigureServer(server, &http2.Server{NewWriteScheduler: http2.NewRandomWriteScheduler}); err != nil {
-		return nil, errors.Join(err, listener.Close())
-	}
-	go func() {
-		if err := serve(bufferedListener{listener}); !errors.Is(err, http.ErrServerClosed) {
-			d.loop.Fail(fmt.Errorf("serve %s: %w", address, err))
-		}
-	}()
-	return server, nil
 }
 
 // limitBodyTime bounds the arrival of an HTTP/1.1 body. net/http drains the body of a refused request, so a

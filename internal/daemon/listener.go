@@ -6,8 +6,23 @@ import (
 	"net"
 	"net/http"
 
+	"github.com/pollard-pay/pollard/internal/cluster"
 	"github.com/pollard-pay/pollard/internal/rpc"
 )
+
+// openListener listens on address: with tlsConfig, unless address is on loopback and requiresTLS is false.
+func openListener(address string, requiresTLS bool, tlsConfig *tls.Config) (net.Listener, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	listener = bufferedListener{listener}
+	if !requiresTLS && cluster.IsLoopback(listener.Addr().String()) {
+		return listener, nil
+	}
+	tlsConfig.NextProtos = []string{"h2", "http/1.1"}
+	return tls.NewListener(listener, tlsConfig), nil
+}
 
 // bufferedListener returns each TCP connection as an *rpc.Connection.
 type bufferedListener struct{ net.Listener }
@@ -25,8 +40,8 @@ type connectionKey struct{}
 
 // attachConnection is the ConnContext of a server on a bufferedListener.
 func attachConnection(ctx context.Context, connection net.Conn) context.Context {
-	if encrypted, isTLS := connection.(*tls.Conn); isTLS {
-		connection = encrypted.NetConn()
+	if wrapper, isWrapper := connection.(interface{ NetConn() net.Conn }); isWrapper {
+		return attachConnection(ctx, wrapper.NetConn())
 	}
 	return context.WithValue(ctx, connectionKey{}, connection)
 }

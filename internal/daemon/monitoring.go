@@ -27,12 +27,16 @@ func (d *daemon) serveMonitoring(readiness http.Handler) error {
 	d.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewBuildInfoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	address := d.Process.MonitoringListen
-	_, err := d.serveHTTP(address, !cluster.IsLoopback(address), d.newMonitoringHandler(readiness), &tls.Config{
+	listener, err := openListener(address, !cluster.IsLoopback(address), &tls.Config{
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return d.credentials.GetCertificate(), nil },
 		// isMonitor verifies the certificate, since health checks need none.
 		ClientAuth: tls.RequestClientCert,
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	go d.runServer(listener, d.newHTTPServer(d.newMonitoringHandler(readiness)).Serve)
+	return nil
 }
 
 // newMonitoringHandler serves health checks to anyone, metrics to loopback and to the monitoring

@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"context"
-	"crypto/tls"
 	"net/http"
 	"time"
 
@@ -52,15 +51,13 @@ func (d *daemon) startNode() (*service, error) {
 	if !d.Process.HasTLSEndpoint() && cluster.IsLoopback(d.Process.Advertise) {
 		mux.Handle("GET /metrics", d.newMetricsHandler())
 	}
-	server, err := d.serveHTTP(d.Process.APIListen, d.Process.HasTLSEndpoint(), mux, &tls.Config{
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return d.credentials.GetPublicCertificate(), nil },
-	})
+	shutDown, err := d.serveAPI(api, mux)
 	return &service{handleMessage: ledgerNode.HandleMessage, readiness: api, handOver: func(ctx context.Context) {
 		d.waitForHandOver(ctx, ledgerNode.Drain)
 		api.Drain()
 		ctx, cancel := context.WithTimeout(ctx, openCallTimeout)
 		defer cancel()
-		if err := server.Shutdown(ctx); err != nil {
+		if err := shutDown(ctx); err != nil {
 			d.Logger.Warn("stopping with open API calls", "error", err)
 		}
 	}}, err

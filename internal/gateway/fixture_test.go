@@ -22,6 +22,7 @@ import (
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
 	"github.com/pollard-pay/pollard/internal/block"
 	"github.com/pollard-pay/pollard/internal/follower"
+	"github.com/pollard-pay/pollard/internal/grpcbridge"
 	"github.com/pollard-pay/pollard/internal/ordering"
 	"github.com/pollard-pay/pollard/internal/receipt"
 	"github.com/pollard-pay/pollard/internal/wire"
@@ -184,9 +185,18 @@ func newFixture(t testing.TB, services ...func(*connect.Server)) *fixture {
 	clientProtocols.SetUnencryptedHTTP2(true)
 	f.server = httptest.NewUnstartedServer(f.gateway)
 	f.server.Config.Protocols = &serverProtocols
+	grpcListener, httpListener := grpcbridge.SplitListener(f.server.Listener, time.Minute)
+	f.server.Listener = httpListener
 	f.server.Start()
-	f.h2c = &http.Client{Transport: &http.Transport{Protocols: &clientProtocols}}
+	transport, grpcServer := &http.Transport{Protocols: &clientProtocols}, f.gateway.NewGRPCServer()
+	if strings.HasPrefix(t.Name(), "TestGRPCOnlyConnection") {
+		// net/http advertises 320 bytes more.
+		transport.MaxResponseHeaderBytes = grpcbridge.OptInHeaderListSize - 320
+		go func() { _ = grpcServer.Serve(grpcListener) }()
+	}
+	f.h2c = &http.Client{Transport: transport}
 	t.Cleanup(func() {
+		defer grpcServer.Stop()
 		f.gateway.Drain()
 		f.server.CloseClientConnections()
 		f.server.Close()

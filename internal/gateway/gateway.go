@@ -14,11 +14,15 @@ import (
 	"connectrpc.com/connect/v2/connecthttp"
 	"connectrpc.com/grpcreflect/v2"
 	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc"
 
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
 	"github.com/pollard-pay/pollard/internal/apicodec"
+	"github.com/pollard-pay/pollard/internal/grpcbridge"
 	"github.com/pollard-pay/pollard/internal/rpc"
 )
+
+var binaryCodec = apicodec.LimitElements(apicodec.Binary, MaxBatchSize)
 
 // Options configure a Gateway.
 type Options struct {
@@ -40,6 +44,7 @@ type Gateway struct {
 	shardCount       int
 	logger           *slog.Logger
 	metrics          *metrics
+	services         *connect.Server
 	mux              *http.ServeMux
 	tokens           tokenCache
 	// peerConfigVersion is the newest configuration version that another node has reported.
@@ -79,6 +84,7 @@ func New(options Options) *Gateway {
 	g.draining, g.startDraining = context.WithCancel(context.Background())
 
 	server := connect.NewServer(g.interceptCall)
+	g.services = server
 	pollardv1connect.RegisterLedgerServiceHandler(server, g)
 	for _, register := range options.Services {
 		register(server)
@@ -88,7 +94,7 @@ func New(options Options) *Gateway {
 		g.policies[spec.Procedure] = g.newPolicy(spec)
 	}
 	connecthttp.Mount(g.mux, server,
-		connecthttp.WithCodecs(apicodec.LimitElements(apicodec.Binary, MaxBatchSize), apicodec.LimitElements(apicodec.JSON, MaxBatchSize)),
+		connecthttp.WithCodecs(binaryCodec, apicodec.LimitElements(apicodec.JSON, MaxBatchSize)),
 		connecthttp.WithCompressors(),
 		connecthttp.WithReadMaxBytes(MaxRequestBytes))
 	g.mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
@@ -103,6 +109,11 @@ func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		request = request.WithContext(context.WithValue(request.Context(), requestBodyKey{}, request.Body))
 	}
 	g.mux.ServeHTTP(writer, request)
+}
+
+// NewGRPCServer returns a server of the same services for connections that carry only gRPC.
+func (g *Gateway) NewGRPCServer(options ...grpc.ServerOption) *grpc.Server {
+	return grpcbridge.NewServer(g.services, binaryCodec, g.logger, append(options, grpc.MaxRecvMsgSize(MaxRequestBytes))...)
 }
 
 // Drain refuses new calls, fails /readyz, ends read streams, and ends each submit stream once its open

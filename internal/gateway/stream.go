@@ -70,10 +70,13 @@ func (g *Gateway) SubmitTransfers(ctx context.Context, stream pollardv1connect.L
 	defer context.AfterFunc(ctx, func() { s.stopIntake(ctx.Err()) })()
 	defer context.AfterFunc(g.draining, func() { s.stopIntake(errDraining) })()
 	// net/http forbids a read of the body after the handler returns, and only Close ends a blocked Receive.
+	// With grpc-go there is no body, and the handler's return ends it.
 	var receiver sync.WaitGroup
 	receiver.Go(func() { s.stopIntake(s.receiveBatches(ctx)) })
-	defer receiver.Wait()
-	defer ctx.Value(requestBodyKey{}).(io.Closer).Close()
+	if body, hasBody := ctx.Value(requestBodyKey{}).(io.Closer); hasBody {
+		defer receiver.Wait()
+		defer body.Close()
+	}
 	defer s.stopIntake(context.Canceled)
 	return s.sendReceipts(ctx)
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"net/http"
 	"net/url"
 	"slices"
 	"sync/atomic"
@@ -27,83 +26,84 @@ const (
 
 var defaultPorts = map[string]string{"http": "80", "https": "443"}
 
-type connection struct {
-	*http.ClientConn
-	socket *rpc.Connection
+func getAddress(endpoint *url.URL) string {
+	return net.JoinHostPort(endpoint.Hostname(), cmp.Or(endpoint.Port(), defaultPorts[endpoint.Scheme]))
 }
 
-// connectionSet sends requests to one endpoint over HTTP/2, with the token. It opens one connection at a
-// time. http.Transport opens one for every request that finds the others full, which under load
-// saturates both sides with handshakes: see journal/sdk.md.
-type connectionSet struct {
+// session is a library's HTTP/2 client on one socket. Its methods are those of http.ClientConn.
+type session interface {
+	Reserve() error
+	Err() error
+	Close() error
+}
+
+type sessionStarter[S session] func(ctx context.Context, socket net.Conn, endpoint *url.URL, tlsConfig *tls.Config) (S, error)
+
+type connection[S session] struct {
+	session S
+	socket  *rpc.Connection
+}
+
+func (c *connection[S]) reserve() error {
+	err := c.session.Reserve()
+	if err == nil {
+		c.socket.OpenCalls.Add(1)
+	}
+	return err
+}
+
+func (c *connection[S]) release() { c.socket.OpenCalls.Add(-1) }
+
+// connectionSet holds connections to one endpoint. It opens one at a time. http.Transport opens one for every
+// request that finds the others full, which under load saturates both sides with handshakes: see journal/sdk.md.
+type connectionSet[S session] struct {
 	// ctx ends when the pool is closed.
-	ctx           context.Context
-	transport     *http.Transport
-	authorization string
-	certificates  certificateChecker
+	ctx          context.Context
+	endpoint     *url.URL
+	startSession sessionStarter[S]
+	tlsConfig    *tls.Config
+	certificates certificateChecker
 
 	// dialPermit is a mutex whose waiters can be cancelled. Only its holder replaces connections.
 	dialPermit  chan struct{}
-	connections atomic.Pointer[[]*connection]
+	connections atomic.Pointer[[]*connection[S]]
 }
 
-func newConnectionSet(ctx context.Context, options *Options) *connectionSet {
-	var protocols http.Protocols
-	protocols.SetHTTP2(true)
-	protocols.SetUnencryptedHTTP2(true)
-	s := &connectionSet{ctx: ctx, authorization: "Bearer " + options.Token, transport: &http.Transport{
-		Protocols:          &protocols,
-		TLSClientConfig:    &tls.Config{RootCAs: options.RootCAs, MinVersion: tls.VersionTLS12},
-		DisableCompression: true,
-		HTTP2:              &http.HTTP2Config{SendPingTimeout: connectionTimeout, PingTimeout: connectionTimeout},
-	}}
-	s.certificates.revocations, s.transport.TLSClientConfig.VerifyConnection = options.revocations, s.certificates.verifyConnection
-	s.dialPermit = make(chan struct{}, 1)
-	s.connections.Store(new([]*connection))
+func newConnectionSet[S session](ctx context.Context, endpoint *url.URL, options *Options, startSession sessionStarter[S]) *connectionSet[S] {
+	s := &connectionSet[S]{ctx: ctx, endpoint: endpoint, startSession: startSession, dialPermit: make(chan struct{}, 1)}
+	s.certificates.revocations = options.revocations
+	s.tlsConfig = &tls.Config{RootCAs: options.RootCAs, MinVersion: tls.VersionTLS12, VerifyConnection: s.certificates.verifyConnection}
+	s.connections.Store(new([]*connection[S]))
 	context.AfterFunc(ctx, s.closeConnections)
 	return s
 }
 
-// Do implements connecthttp.HTTPClient. It follows no redirect.
-func (s *connectionSet) Do(request *http.Request) (*http.Response, error) {
+// reserveConnection returns a connection for one call, after which the caller releases it.
+func (s *connectionSet[S]) reserveConnection(ctx context.Context) (*connection[S], error) {
 	if s.certificates.isRevoked() {
 		s.closeConnections()
 	}
-	connection, err := s.reserveConnection(request)
-	if err != nil {
-		if request.Body != nil {
-			_ = request.Body.Close()
-		}
-		return nil, err
-	}
-	request.Header.Set("Authorization", s.authorization)
-	connection.socket.OpenCalls.Add(1)
-	defer connection.socket.OpenCalls.Add(-1)
-	return connection.RoundTrip(request)
-}
-
-func (s *connectionSet) reserveConnection(request *http.Request) (*connection, error) {
 	if reserved := s.reserveOpenConnection(); reserved != nil {
 		return reserved, nil
 	}
 	select {
 	case s.dialPermit <- struct{}{}:
 		defer func() { <-s.dialPermit }()
-	case <-request.Context().Done():
-		return nil, request.Context().Err()
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
 	if reserved := s.reserveOpenConnection(); reserved != nil {
 		return reserved, nil
 	}
-	return s.openConnection(request.Context(), request.URL)
+	return s.openConnection(ctx)
 }
 
 // reserveOpenConnection returns nil if all connections are full.
-func (s *connectionSet) reserveOpenConnection() *connection {
+func (s *connectionSet[S]) reserveOpenConnection() *connection[S] {
 	connections, start := *s.connections.Load(), rand.IntN(maxConnections)
 	for offset := range connections {
 		candidate := connections[(start+offset)%len(connections)]
-		if candidate.socket.OpenCalls.Load() < maxConnectionRequests && candidate.Reserve() == nil {
+		if candidate.socket.OpenCalls.Load() < maxConnectionRequests && candidate.reserve() == nil {
 			return candidate
 		}
 	}
@@ -111,42 +111,31 @@ func (s *connectionSet) reserveOpenConnection() *connection {
 }
 
 // openConnection returns a new connection with one reservation. The caller holds dialPermit.
-func (s *connectionSet) openConnection(ctx context.Context, target *url.URL) (*connection, error) {
+func (s *connectionSet[S]) openConnection(ctx context.Context) (*connection[S], error) {
 	ctx, cancel := context.WithTimeout(ctx, connectionTimeout)
 	defer cancel()
-	connections := slices.DeleteFunc(slices.Clone(*s.connections.Load()), func(c *connection) bool { return c.Err() != nil })
-	address := net.JoinHostPort(target.Hostname(), cmp.Or(target.Port(), defaultPorts[target.Scheme]))
+	connections := slices.DeleteFunc(slices.Clone(*s.connections.Load()), func(c *connection[S]) bool { return c.session.Err() != nil })
 	if len(connections) >= maxConnections {
-		return nil, fmt.Errorf("all %d connections to %s are full", maxConnections, address)
+		return nil, fmt.Errorf("all %d connections to %s are full", maxConnections, s.endpoint.Host)
 	}
-	connection, err := s.dialConnection(ctx, target.Scheme, address)
+	dialed, err := new(net.Dialer).DialContext(ctx, "tcp", getAddress(s.endpoint))
 	if err != nil {
 		return nil, err
 	}
-	s.connections.Store(new(append(connections, connection)))
+	opened := &connection[S]{socket: rpc.NewConnection(dialed.(*net.TCPConn))}
+	if opened.session, err = s.startSession(ctx, opened.socket, s.endpoint, s.tlsConfig.Clone()); err != nil {
+		_ = dialed.Close()
+		return nil, err
+	}
+	s.connections.Store(new(append(connections, opened)))
 	if s.ctx.Err() != nil {
 		s.closeConnections()
 	}
-	return connection, connection.Reserve()
+	return opened, opened.reserve()
 }
 
-func (s *connectionSet) dialConnection(ctx context.Context, scheme, address string) (*connection, error) {
-	dialed, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	socket, transport := rpc.NewConnection(dialed.(*net.TCPConn)), s.transport.Clone()
-	transport.DialContext = func(context.Context, string, string) (net.Conn, error) { return socket, nil }
-	client, err := transport.NewClientConn(ctx, scheme, address)
-	if err != nil {
-		_ = socket.Close()
-		return nil, err
-	}
-	return &connection{client, socket}, nil
-}
-
-func (s *connectionSet) closeConnections() {
-	for _, connection := range *s.connections.Load() {
-		_ = connection.Close()
+func (s *connectionSet[S]) closeConnections() {
+	for _, open := range *s.connections.Load() {
+		_ = open.session.Close()
 	}
 }

@@ -9,9 +9,6 @@ import (
 	"sync/atomic"
 
 	"connectrpc.com/connect/v2"
-	"connectrpc.com/connect/v2/connecthttp"
-
-	"github.com/pollard-pay/pollard/internal/apicodec"
 )
 
 // maxResponseBytes limits one response message.
@@ -51,12 +48,13 @@ func normalizeEndpoint(endpoint string) (string, error) {
 }
 
 func newNode(ctx context.Context, endpoint string, options *Options) *Node {
-	transportOptions := append([]connecthttp.Option{
-		connecthttp.WithCodecs(apicodec.Binary, apicodec.ClientJSON),
-		connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(maxResponseBytes),
-	}, options.Transport...)
-	newClient := func() *connect.Client {
-		return connect.NewClient(connecthttp.NewTransport(newConnectionSet(ctx, options), endpoint, transportOptions...))
+	parsed, _ := url.Parse(endpoint) // It is a result of normalizeEndpoint.
+	newClient := func() *connect.Client { return connect.NewClient(newHTTPTransport(ctx, parsed, options)) }
+	node := &Node{Endpoint: endpoint, Calls: newClient(), Streams: newClient(), probes: newClient()}
+	if options.SubmitWithGRPC {
+		node.Submissions = connect.NewClient(newGRPCTransport(ctx, parsed, options))
+	} else {
+		node.Submissions = newClient()
 	}
-	return &Node{Endpoint: endpoint, Calls: newClient(), Streams: newClient(), Submissions: newClient(), probes: newClient()}
+	return node
 }

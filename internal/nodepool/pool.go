@@ -32,9 +32,13 @@ type Options struct {
 	// Discover permits connections to the endpoints that the cluster advertises.
 	Discover  bool
 	Transport []connecthttp.Option
+	// SubmitWithGRPC makes unary submissions use grpc-go instead of Transport.
+	SubmitWithGRPC bool
 
 	revocations *revocationList
 }
+
+func (o *Options) getAuthorization() string { return "Bearer " + o.Token }
 
 // Pool is safe for concurrent use.
 type Pool struct {

@@ -1,0 +1,79 @@
+package grpcbridge
+
+import (
+	"errors"
+	"log/slog"
+	"runtime/debug"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+)
+
+// NewServer returns a server of the methods of services. Of a request's headers, they get only Authorization.
+func NewServer(services *connect.Server, binary connect.Codec, logger *slog.Logger, options ...grpc.ServerOption) *grpc.Server {
+	serveCall := func(_ any, stream grpc.ServerStream) (err error) {
+		procedure, _ := grpc.MethodFromServerStream(stream)
+		defer func() {
+			if cause := recover(); cause != nil {
+				logger.Error("call panicked", "procedure", procedure, "cause", cause, "stack", string(debug.Stack()))
+				err = status.Error(codes.Internal, "")
+			}
+		}()
+		info := new(connect.CallInfo)
+		info.RequestHeader().SetValues("Authorization", metadata.ValueFromIncomingContext(stream.Context(), "authorization"))
+		return convertToStatus(services.Call(stream.Context(), procedure, info, serverStream{stream}))
+	}
+	return grpc.NewServer(append(options, grpc.ForceServerCodecV2(codec{binary}), grpc.UnknownServiceHandler(serveCall))...)
+}
+
+// convertToStatus reveals, as Connect's own transports do, only the text of an error that is meant for the caller.
+func convertToStatus(err error) error {
+	switch public, isPublic := errors.AsType[*connect.Error](err); {
+	case err == nil:
+		return nil
+	case isPublic && !public.IsRemote():
+		return status.Error(codes.Code(public.Code()), public.Message())
+	default:
+		return status.Error(status.FromContextError(err).Code(), "")
+	}
+}
+
+// convertFromStatus returns any other error, such as io.EOF, unchanged.
+func convertFromStatus(err error) error {
+	if outcome, isStatus := status.FromError(err); err != nil && isStatus {
+		return connect.NewError(connect.Code(outcome.Code()), outcome.Message()).WithRemote()
+	}
+	return err
+}
+
+func receiveMessage(stream interface{ RecvMsg(any) error }, message any) error {
+	incoming := incomingMessage{message: message}
+	if err := stream.RecvMsg(&incoming); err != nil {
+		return convertFromStatus(err)
+	}
+	return incoming.err
+}
+
+type serverStream struct{ grpc.ServerStream }
+
+func (s serverStream) Receive(message any) error { return receiveMessage(s.ServerStream, message) }
+
+// Send waits until a large message is written. grpc-go queues a call's first message whatever its size, so a
+// caller that reads nothing would otherwise hold memory outside the limits on open calls.
+func (s serverStream) Send(message any) error {
+	outgoing := outgoingMessage{message: message}
+	if err := s.SendMsg(&outgoing); err != nil || outgoing.released == nil {
+		return convertFromStatus(err)
+	}
+	select {
+	case <-outgoing.released:
+		return nil
+	case <-s.Context().Done():
+		return s.Context().Err()
+	}
+}
+
+func (s serverStream) SendHeaders() error { return convertFromStatus(s.SendHeader(nil)) }
