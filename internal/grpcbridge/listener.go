@@ -14,7 +14,7 @@ import (
 
 const (
 	// OptInHeaderListSize is the value of SETTINGS_MAX_HEADER_LIST_SIZE by which a client states that its connection
-	// carries only gRPC, as grpc-go requires. Every gRPC library can set it, and no HTTP proxy forwards it.
+	// carries only gRPC, as grpc-go requires. gRPC libraries let their users set it, and no HTTP proxy forwards it.
 	OptInHeaderListSize = 50051
 	// settingTrueBinaryMetadata is sent only by the gRPC library of C++, Python, Ruby and PHP, and so also opts in.
 	settingTrueBinaryMetadata http2.SettingID = 0xfe03

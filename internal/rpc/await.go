@@ -1,5 +1,5 @@
-// Package rpc has what the handlers and callers of the public services share: deadlines, stack growth, and
-// blocking on the callbacks of protocol code.
+// Package rpc has what the handlers and callers of the public services share: deadlines, stack growth, merged
+// writes, and blocking on the callbacks of protocol code.
 package rpc
 
 import (
