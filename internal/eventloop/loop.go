@@ -16,6 +16,10 @@ type Loop interface {
 	Random() uint64
 	// Post runs task on the loop. Tasks run in the order in which they were posted.
 	Post(task func())
+	// PostShort is Post for a task of a few microseconds. The idle loops that get such tasks together run one
+	// after another, which is cheaper than waking a thread for each. If one of the tasks blocks, each later
+	// loop waits until its next Post or timer.
+	PostShort(task func())
 	// AfterFunc runs task on the loop after delay. Once cancel has been called on the loop, task
 	// does not run.
 	AfterFunc(delay time.Duration, task func()) (cancel func())

@@ -12,6 +12,10 @@ import (
 type Process struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
+
+	mutex sync.Mutex
+	// groupedLoops have short tasks, and wait for a goroutine that has not started yet.
+	groupedLoops []*goroutineLoop
 }
 
 // NewProcess returns a runtime whose loops stop when ctx ends or a loop fails.
@@ -31,6 +35,27 @@ func (p *Process) NewLoop(name string) Loop {
 	return loop
 }
 
+// addToGroup starts a goroutine for the first loop of a group. Others join until that goroutine gets a thread.
+func (p *Process) addToGroup(loop *goroutineLoop) {
+	p.mutex.Lock()
+	p.groupedLoops = append(p.groupedLoops, loop)
+	isFirst := len(p.groupedLoops) == 1
+	p.mutex.Unlock()
+	if isFirst {
+		go p.runGroup()
+	}
+}
+
+func (p *Process) runGroup() {
+	p.mutex.Lock()
+	loops := p.groupedLoops
+	p.groupedLoops = nil
+	p.mutex.Unlock()
+	for _, loop := range loops {
+		loop.runTasks()
+	}
+}
+
 type goroutineLoop struct {
 	process *Process
 	wakeup  chan struct{}
@@ -38,6 +63,9 @@ type goroutineLoop struct {
 	mutex sync.Mutex
 	// tasks has no limit of its own: each producer limits the requests that it has in flight.
 	tasks []func()
+	// isRunning is set while a goroutine owns the loop and batch.
+	isRunning bool
+	batch     []func()
 }
 
 func (l *goroutineLoop) Now() time.Time      { return time.Now() }
@@ -46,13 +74,23 @@ func (l *goroutineLoop) Random() uint64      { return rand.Uint64() }
 func (l *goroutineLoop) Fail(err error)      { l.process.cancel(err) }
 
 func (l *goroutineLoop) Post(task func()) {
-	l.mutex.Lock()
-	l.tasks = append(l.tasks, task)
-	isFirst := len(l.tasks) == 1
-	l.mutex.Unlock()
-	if isFirst {
+	if l.queueTask(task) {
 		l.wake()
 	}
+}
+
+func (l *goroutineLoop) PostShort(task func()) {
+	if l.queueTask(task) {
+		l.process.addToGroup(l)
+	}
+}
+
+// queueTask reports whether the loop is idle.
+func (l *goroutineLoop) queueTask(task func()) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.tasks = append(l.tasks, task)
+	return !l.isRunning
 }
 
 func (l *goroutineLoop) AfterFunc(delay time.Duration, task func()) func() {
@@ -87,18 +125,33 @@ func (l *goroutineLoop) wake() {
 }
 
 func (l *goroutineLoop) run() {
-	var batch []func()
 	for l.process.ctx.Err() == nil {
 		<-l.wakeup
-		l.mutex.Lock()
-		batch, l.tasks = l.tasks, batch[:0]
+		l.runTasks()
+	}
+}
+
+// runTasks runs the queued tasks, unless another goroutine does. It leaves later ones to the loop's own goroutine.
+func (l *goroutineLoop) runTasks() {
+	l.mutex.Lock()
+	if l.isRunning {
 		l.mutex.Unlock()
-		for index, task := range batch {
-			if l.process.ctx.Err() != nil {
-				return
-			}
-			task()
-			batch[index] = nil
+		return
+	}
+	l.isRunning, l.batch, l.tasks = true, l.tasks, l.batch[:0]
+	l.mutex.Unlock()
+	for index, task := range l.batch {
+		if l.process.ctx.Err() != nil {
+			return
 		}
+		task()
+		l.batch[index] = nil
+	}
+	l.mutex.Lock()
+	l.isRunning = false
+	hasTasks := len(l.tasks) > 0
+	l.mutex.Unlock()
+	if hasTasks {
+		l.wake()
 	}
 }

@@ -23,6 +23,12 @@ import (
 // idleInterval bounds how long an idle host keeps old updates from being freed.
 const idleInterval = 500 * time.Millisecond
 
+// Requests and messages up to these sizes cost less than waking a thread: see journal/accepted-latency.md.
+const (
+	maxShortItems        = 8
+	maxShortMessageBytes = 256
+)
+
 // linkedUpdate is an element of the list of chain updates that all hosts of a node share.
 type linkedUpdate struct {
 	follower.Update
@@ -59,6 +65,17 @@ func newHost(node *Node, id block.ShardID) *host {
 }
 
 func (h *host) Post(task func()) { h.Loop.Post(h.wrapTask(task)) }
+
+func (h *host) PostShort(task func()) { h.Loop.PostShort(h.wrapTask(task)) }
+
+// postRequest posts a task that handles itemCount operations, lookups or accounts.
+func (h *host) postRequest(itemCount int, task func()) {
+	if itemCount <= maxShortItems {
+		h.PostShort(task)
+	} else {
+		h.Post(task)
+	}
+}
 
 func (h *host) AfterFunc(delay time.Duration, task func()) func() {
 	return h.Loop.AfterFunc(delay, h.wrapTask(task))
@@ -174,7 +191,11 @@ func (h *host) postToReplica(task func(*shard.Replica)) {
 }
 
 func (h *host) postMessage(from string, message proto.Message) {
-	h.Post(func() {
+	post := h.Post
+	if proto.Size(message) <= maxShortMessageBytes {
+		post = h.PostShort
+	}
+	post(func() {
 		if !h.router.HandleMessage(from, message) && h.replica != nil {
 			h.replica.HandleMessage(from, message)
 		}

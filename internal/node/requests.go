@@ -32,7 +32,7 @@ func (n *Node) Lookup(lookups []receipt.Lookup, timeout time.Duration, done func
 	getShard := func(lookup *receipt.Lookup) block.ShardID { return lookup.Key.From.Shard(len(n.hosts)) }
 	groupByShard(lookups, len(n.hosts), getShard, func(shard block.ShardID, group []receipt.Lookup, indexes []int32) {
 		target := n.hosts[shard]
-		target.Post(func() {
+		target.postRequest(len(group), func() {
 			target.router.Lookup(group, timeout, func(answers []receipt.Receipt) {
 				for position, index := range indexes {
 					receipts[index] = answers[position]
@@ -48,7 +48,7 @@ func (n *Node) Lookup(lookups []receipt.Lookup, timeout time.Duration, done func
 // Query has request answered by a replica of shard that has applied height, a local one if possible.
 func (n *Node) Query(shard block.ShardID, height block.Height, request *wire.ShardQuery, timeout time.Duration, done func(*wire.ShardAnswer, error)) {
 	target := n.hosts[shard]
-	target.Post(func() { target.router.Query(height, request, timeout, done) })
+	target.postRequest(len(request.GetAccounts().GetIndexes()), func() { target.router.Query(height, request, timeout, done) })
 }
 
 // firstIndex is the list of indexes of every call with a single item.

@@ -42,7 +42,7 @@ func (h *host) queueSubmission(item queuedSubmission) {
 	}
 	queue.mutex.Unlock()
 	if isFirst {
-		h.Post(h.routeSubmissions)
+		h.postRequest(len(item.operations), h.routeSubmissions)
 	} else if isFull {
 		updates := make([]receipt.Update, len(item.indexes))
 		for position, index := range item.indexes {

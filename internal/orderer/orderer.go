@@ -206,8 +206,9 @@ func (l *stoppableLoop) guardTask(task func()) func() {
 	}
 }
 
-func (l *stoppableLoop) Post(task func())     { l.Loop.Post(l.guardTask(task)) }
-func (l *stoppableLoop) Go(work, done func()) { l.Loop.Go(work, l.guardTask(done)) }
+func (l *stoppableLoop) Post(task func())      { l.Loop.Post(l.guardTask(task)) }
+func (l *stoppableLoop) PostShort(task func()) { l.Loop.PostShort(l.guardTask(task)) }
+func (l *stoppableLoop) Go(work, done func())  { l.Loop.Go(work, l.guardTask(done)) }
 func (l *stoppableLoop) AfterFunc(delay time.Duration, task func()) func() {
 	return l.Loop.AfterFunc(delay, l.guardTask(task))
 }

@@ -103,6 +103,8 @@ func (l *loop) WallTime() time.Time {
 	return StartTime.Add(l.process.getElapsed() + l.process.WallOffset)
 }
 
+func (l *loop) PostShort(task func()) { l.Post(task) }
+
 func (l *loop) Post(task func()) {
 	if l.tasks = append(l.tasks, task); len(l.tasks) == 1 {
 		l.process.AfterFunc(l.process.scheduler.DrawDuration(time.Microsecond, maxWakeupDelay), l.runTasks)

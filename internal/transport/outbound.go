@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"runtime"
 	"sync"
 	"time"
 
@@ -148,6 +149,8 @@ func (l *lane) connectAndSend() error {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-l.wakeup:
+			// Loops that are runnable may add messages to the same packet.
+			runtime.Gosched()
 		case <-ticker.C:
 			if err := t.revocations.Load().CheckCertificate(certificate); err != nil {
 				if revokedTicks++; revokedTicks == revocationGraceTicks {
