@@ -27,8 +27,6 @@ type read struct {
 	accept func(reply) bool
 	// finish is called once, when the read is complete or has timed out.
 	finish func()
-	// preferred is the remote replica to try first.
-	preferred string
 
 	timeout    time.Duration
 	deadline   time.Time
@@ -36,6 +34,7 @@ type read struct {
 	isFinished bool
 	// targets are the replicas that the current round has yet to try.
 	targets    []string
+	lastTarget string
 	roundCount int
 	attemptIDs []uint64
 }
@@ -58,7 +57,6 @@ func newQueryReply(message *wire.QueryReply) reply {
 func (r *Router) Query(height block.Height, request *wire.ShardQuery, timeout time.Duration, done func(*wire.ShardAnswer, error)) {
 	last := reply{err: errNoReply}
 	r.startRead(timeout, &read{
-		preferred: r.lastResponder,
 		newMessage: func(id uint64) proto.Message {
 			return &wire.QueryRequest{Shard: uint32(r.Shard), Id: id, Height: uint64(height), Query: request}
 		},
@@ -114,47 +112,29 @@ func (r *Router) startRead(timeout time.Duration, current *read) {
 	}
 }
 
-// listTargets returns the replicas in the order in which a read tries them.
-func (r *Router) listTargets(preferred string) []string {
-	targets := make([]string, 0, len(r.placement.GetReplicas())+1)
-	if r.Local != nil {
-		targets = append(targets, r.Name)
-	}
-	add := func(name string) {
-		if name != "" && name != r.Name && !slices.Contains(targets, name) {
-			targets = append(targets, name)
-		}
-	}
-	if slices.Contains(r.placement.GetReplicas(), preferred) {
-		add(preferred)
-	}
-	add(r.status.Leader)
-	for _, name := range r.placement.GetReplicas() {
-		add(name)
-	}
-	return targets
-}
-
 func (r *Router) tryNextReplica(current *read, now time.Time) {
 	if len(current.targets) == 0 {
-		if current.targets = r.listTargets(current.preferred); len(current.targets) == 0 {
+		if current.targets = r.listTargets(now); len(current.targets) == 0 {
 			return
 		}
 		current.roundCount++
 	}
 	target, id := current.targets[0], r.allocateID()
-	current.targets = current.targets[1:]
+	current.lastTarget, current.targets = target, current.targets[1:]
 	current.retryTime = now.Add(max(computeRetryDelay(current.roundCount-1), current.timeout/maxRetriesPerTimeout))
 	current.attemptIDs = append(current.attemptIDs, id)
 	r.attempts[id] = current
-	if target != r.Name {
+	switch {
+	case target != r.Name:
 		r.Network.Send(target, current.newMessage(id))
-	} else if r.Local != nil {
-		current.askLocal(func(next reply) { r.handleReadReply(r.Name, id, next) })
+	case r.Local != nil:
+		current.askLocal(func(next reply) { r.handleReadReply(id, next) })
+	default:
+		r.handleReadReply(id, reply{err: errNoReply})
 	}
 }
 
-func (r *Router) handleReadReply(from string, id uint64, next reply) {
+func (r *Router) handleReadReply(id uint64, next reply) {
 	current := r.attempts[id]
 	if current == nil {
 		return
@@ -162,9 +142,6 @@ func (r *Router) handleReadReply(from string, id uint64, next reply) {
 	delete(r.attempts, id)
 	switch {
 	case current.accept(next):
-		if from != r.Name {
-			r.lastResponder = from
-		}
 		r.finishRead(current)
 	case id != current.attemptIDs[len(current.attemptIDs)-1]:
 	case len(current.targets) > 0:
@@ -189,6 +166,9 @@ func (r *Router) tickReads(now time.Time) {
 		case !now.Before(current.deadline):
 			r.finishRead(current)
 		case !now.Before(current.retryTime):
+			if count := len(current.attemptIDs); count > 0 && r.attempts[current.attemptIDs[count-1]] != nil {
+				r.avoidTarget(current.lastTarget, now)
+			}
 			r.tryNextReplica(current, now)
 		}
 	}

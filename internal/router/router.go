@@ -55,9 +55,9 @@ type Router struct {
 	// Local is this node's replica of the shard, or nil.
 	Local *shard.Replica
 
-	// status and placement are zero before the first update of the chain.
-	status    ordering.ShardStatus
-	placement *wire.Placement
+	// status and config are zero before the first update of the chain.
+	status ordering.ShardStatus
+	config *wire.Config
 	// lastID starts at a random value, so that a reply to an earlier incarnation matches no request.
 	lastID    uint64
 	isTicking bool
@@ -76,8 +76,9 @@ type Router struct {
 	reads []*read
 	// attempts has the unfinished reads, by the ID of each of their remote attempts.
 	attempts map[uint64]*read
-	// lastResponder is the remote replica that last answered a query.
-	lastResponder string
+	// targets caches listTargets until targetsExpiry. Reads share it, so it is replaced and never modified.
+	targets       []string
+	targetsExpiry time.Time
 }
 
 // New returns a router. It holds requests until the first update of the chain.
@@ -99,10 +100,10 @@ func (r *Router) HandleMessage(from string, message proto.Message) bool {
 		}
 	case *wire.LookupReply:
 		if updates, err = receipt.DecodeUpdates(message.GetUpdates()); err == nil {
-			r.handleReadReply(from, message.GetId(), reply{updates: updates})
+			r.handleReadReply(message.GetId(), reply{updates: updates})
 		}
 	case *wire.QueryReply:
-		r.handleReadReply(from, message.GetId(), newQueryReply(message))
+		r.handleReadReply(message.GetId(), newQueryReply(message))
 	default:
 		return false
 	}
@@ -115,7 +116,9 @@ func (r *Router) HandleMessage(from string, message proto.Message) bool {
 // ApplyUpdate must be called with every update of the chain, after the local replica has applied it.
 func (r *Router) ApplyUpdate(update *follower.Update) {
 	previous := r.status
-	r.status, r.placement = update.View.Shards[r.Shard], update.View.Config.GetPlacements()[r.Shard]
+	if r.status = update.View.Shards[r.Shard]; r.config != update.View.Config {
+		r.config, r.targets = update.View.Config, nil
+	}
 	if r.status.Number != previous.Number {
 		for _, event := range update.Events {
 			if event.Block != nil && event.Block.Entry.Header.Shard == r.Shard {

@@ -1,0 +1,34 @@
+package router
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// avoidanceTime is how long a replica that left a read unanswered is tried last.
+const avoidanceTime = 5 * time.Second
+
+// listTargets returns the replicas in the order in which a read tries them: this node's, those in its zone, the
+// leader, and the others. A read of many shards thus waits for few nodes: see journal/reads-beside-the-peak.md.
+func (r *Router) listTargets(now time.Time) []string {
+	if r.targets != nil && now.Before(r.targetsExpiry) || r.config == nil {
+		return r.targets
+	}
+	zones := make(map[string]string)
+	for _, node := range r.config.GetNodes() {
+		zones[node.GetName()] = node.GetZone()
+	}
+	getRank := func(name string) int {
+		return slices.Index([]bool{name == r.Name, zones[name] == zones[r.Name], name == r.status.Leader, true}, true)
+	}
+	r.targets, r.targetsExpiry = slices.Clone(r.config.GetPlacements()[r.Shard].GetReplicas()), now.Add(avoidanceTime)
+	slices.SortStableFunc(r.targets, func(a, b string) int { return cmp.Compare(getRank(a), getRank(b)) })
+	return r.targets
+}
+
+func (r *Router) avoidTarget(name string, now time.Time) {
+	if index := slices.Index(r.targets, name); index >= 0 {
+		r.targets, r.targetsExpiry = slices.Concat(r.targets[:index], r.targets[index+1:], []string{name}), now.Add(avoidanceTime)
+	}
+}
