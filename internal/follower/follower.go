@@ -153,6 +153,8 @@ func (f *Follower) HandleMessage(from wire.Peer, message proto.Message) bool {
 		handle = func(*orderer) { f.handleSnapshotChunk(message) }
 	case *wire.ReadIndexReply:
 		handle = func(*orderer) { f.handleReadIndexReply(message) }
+	case *wire.TermReply:
+		handle = func(sender *orderer) { f.handleTermReply(sender, message) }
 	case *wire.ChainReply:
 		handle = func(sender *orderer) { f.handleChainReply(sender, message) }
 	case *wire.OrdererStatusReply:

@@ -2,6 +2,7 @@ package follower
 
 import (
 	"fmt"
+	"github.com/pollard-pay/pollard/internal/ordering"
 	"slices"
 	"time"
 
@@ -9,36 +10,57 @@ import (
 	"github.com/pollard-pay/pollard/internal/wire"
 )
 
-const readRetryInterval = 75 * time.Millisecond
+const (
+	readRetryInterval = 75 * time.Millisecond
+	// maxReadRounds limits the rounds in flight, and so a node's load on each orderer.
+	maxReadRounds = 4
+)
 
 var errReadTimeout = fmt.Errorf("%w: no majority confirmed the chain's height within %v", ErrUnavailable, requestTimeout)
 
 type read struct {
 	deadline time.Time
+	// A round serves the read if its request ID is above previousRequestID.
+	previousRequestID uint64
 	// index is the log index that the node must expose before done runs.
 	index uint64
 	done  func(block.Height, error)
 }
 
-// reads batches ReadIndex calls. One request is in flight, and it serves only calls that preceded it.
+// reads batches ReadIndex calls into rounds. A round serves every call that preceded its start.
 type reads struct {
-	queued, requested, confirmed []read
-	// requestID is 0 while no request is in flight.
-	requestID  uint64
-	sentAt     time.Time
-	retryCount int
+	// Each list is in the order of arrival.
+	unconfirmed, confirmed []read
+	rounds                 []*readRound
+	// queuedCount counts the calls since the newest round started.
+	queuedCount int
+	// progressTime is that of the last confirmation or retry, or of the start of the only round.
+	progressTime time.Time
+	retryCount   int
+}
+
+type readRound struct {
+	requestID uint64
+	replies   []termReply
+}
+
+type termReply struct {
+	sender *orderer
+	*wire.TermReply
 }
 
 // ReadIndex runs done with the node's height, after OnUpdate has delivered everything that was
 // committed before the call. After requestTimeout it fails with ErrUnavailable.
 func (f *Follower) ReadIndex(done func(block.Height, error)) {
 	f.loop.Post(func() {
-		if len(f.reads.queued) >= maxPendingRequests {
-			done(0, fmt.Errorf("%w: %d reads are pending", ErrUnavailable, len(f.reads.queued)))
+		r := &f.reads
+		if len(r.unconfirmed) >= maxPendingRequests {
+			done(0, fmt.Errorf("%w: %d reads are pending", ErrUnavailable, len(r.unconfirmed)))
 			return
 		}
-		f.reads.queued = append(f.reads.queued, read{deadline: f.loop.Now().Add(requestTimeout), done: done})
-		f.maybeStartRead()
+		r.unconfirmed = append(r.unconfirmed, read{deadline: f.loop.Now().Add(requestTimeout), previousRequestID: f.lastRequestID, done: done})
+		r.queuedCount++
+		f.maybeStartRound()
 	})
 }
 
@@ -48,38 +70,83 @@ func (f *Follower) needsFirstRead() bool {
 	return f.stream.view == nil && f.stream.minSnapshotIndex == 0
 }
 
-func (f *Follower) maybeStartRead() {
+// maybeStartRound asks every orderer for its term.
+func (f *Follower) maybeStartRound() {
 	r := &f.reads
-	if r.requestID == 0 && (len(r.queued) > 0 || f.needsFirstRead()) {
-		r.requestID, r.requested, r.queued = f.allocateRequestID(), r.queued, nil
-		f.sendReadRequest(0)
+	isNeeded := r.queuedCount > 0 || len(r.rounds) == 0 && f.needsFirstRead()
+	if !isNeeded || len(r.rounds) == maxReadRounds {
+		return
+	}
+	if len(r.rounds) == 0 {
+		r.progressTime = f.loop.Now()
+	}
+	request := &wire.TermRequest{RequestId: f.allocateRequestID()}
+	r.rounds, r.queuedCount = append(r.rounds, &readRound{requestID: request.GetRequestId()}), 0
+	for _, member := range f.routes.orderers {
+		f.network.Send(member.name, request)
 	}
 }
 
-func (f *Follower) sendReadRequest(retryCount int) {
+// handleTermReply confirms a round once a leader and a majority, itself included, have reported the same term. No
+// later term had a leader when the round started, so the leader's commit index covers all that was committed by then.
+func (f *Follower) handleTermReply(sender *orderer, reply *wire.TermReply) {
+	round := f.reads.findRound(reply.GetRequestId())
+	if round == nil || slices.ContainsFunc(round.replies, func(other termReply) bool { return other.sender == sender }) {
+		return
+	}
+	round.replies = append(round.replies, termReply{sender, reply})
+	replyCount, commitIndex := 0, uint64(0)
+	for _, other := range round.replies {
+		if other.GetTerm() == reply.GetTerm() {
+			replyCount, commitIndex = replyCount+1, max(commitIndex, other.GetCommitIndex())
+		}
+	}
+	if commitIndex != 0 && replyCount >= ordering.ComputeMajority(len(f.routes.orderers)) {
+		f.confirmRound(round.requestID, reply.GetTerm(), commitIndex)
+	}
+}
+
+// requestReadIndex has one orderer confirm the newest round through raft. That takes a second round trip, but also
+// works while this node reaches no majority or not the leader.
+func (f *Follower) requestReadIndex(retryCount int) {
 	r := &f.reads
-	r.sentAt, r.retryCount = f.loop.Now(), retryCount
-	if target := f.chooseTarget(retryCount); target != nil && r.requestID != 0 {
-		f.network.Send(target.name, &wire.ReadIndexRequest{RequestId: r.requestID})
+	r.progressTime, r.retryCount = f.loop.Now(), retryCount
+	if target := f.chooseTarget(retryCount); target != nil && len(r.rounds) > 0 {
+		f.network.Send(target.name, &wire.ReadIndexRequest{RequestId: r.rounds[len(r.rounds)-1].requestID})
 	}
 }
 
 func (f *Follower) handleReadIndexReply(reply *wire.ReadIndexReply) {
-	r := &f.reads
-	if reply.GetRequestId() != r.requestID {
-		return
+	if f.reads.findRound(reply.GetRequestId()) != nil {
+		f.confirmRound(reply.GetRequestId(), reply.GetTerm(), reply.GetIndex())
 	}
+}
+
+func (r *reads) findRound(requestID uint64) *readRound {
+	for _, round := range r.rounds {
+		if round.requestID == requestID {
+			return round
+		}
+	}
+	return nil
+}
+
+// confirmRound ends the round with requestID and all earlier ones.
+func (f *Follower) confirmRound(requestID, term, commitIndex uint64) {
+	r := &f.reads
 	if f.needsFirstRead() {
-		f.witness.raiseRecord(witnessRecord{fenceTerm: reply.GetTerm()})
-		f.stream.minSnapshotIndex = max(reply.GetIndex(), f.witness.record.position.GetIndex())
+		f.witness.raiseRecord(witnessRecord{fenceTerm: term})
+		f.stream.minSnapshotIndex = max(commitIndex, f.witness.record.position.GetIndex())
 		f.maybeStartDownload()
 	}
-	for _, pending := range r.requested {
-		pending.index = reply.GetIndex()
+	for ; len(r.unconfirmed) > 0 && r.unconfirmed[0].previousRequestID < requestID; r.unconfirmed = r.unconfirmed[1:] {
+		pending := r.unconfirmed[0]
+		pending.index = commitIndex
 		r.confirmed = append(r.confirmed, pending)
 	}
-	r.requestID, r.requested = 0, nil
-	f.maybeStartRead()
+	r.rounds = slices.DeleteFunc(r.rounds, func(round *readRound) bool { return round.requestID <= requestID })
+	r.progressTime, r.retryCount = f.loop.Now(), 0
+	f.maybeStartRound()
 	f.completeReads()
 }
 
@@ -95,13 +162,13 @@ func (f *Follower) completeReads() {
 
 func (f *Follower) retryReads() {
 	r, now := &f.reads, f.loop.Now()
-	for _, list := range []*[]read{&r.confirmed, &r.requested, &r.queued} {
+	for _, list := range []*[]read{&r.confirmed, &r.unconfirmed} {
 		for ; len(*list) > 0 && !now.Before((*list)[0].deadline); *list = (*list)[1:] {
 			(*list)[0].done(0, errReadTimeout)
 		}
 	}
-	f.maybeStartRead()
-	if r.requestID != 0 && now.Sub(r.sentAt) >= readRetryInterval {
-		f.sendReadRequest(r.retryCount + 1)
+	f.maybeStartRound()
+	if len(r.rounds) > 0 && now.Sub(r.progressTime) >= readRetryInterval {
+		f.requestReadIndex(r.retryCount + 1)
 	}
 }

@@ -143,7 +143,7 @@ func (f *Follower) updateRoutes() {
 	f.publishHealth(source != nil && f.View() != nil && !f.stream.isStalled(), leaderName)
 	if f.routes.target != previousTarget || f.routes.term != previousTerm {
 		f.resendProposals(0)
-		f.sendReadRequest(0)
+		f.requestReadIndex(0)
 	}
 }
 

@@ -116,6 +116,8 @@ func (o *Orderer) HandleMessage(from wire.Peer, message proto.Message) bool {
 		isAllowed, handle = isNode, func() { m.handleStreamRequest(from.Name, message) }
 	case *wire.ReadIndexRequest:
 		isAllowed, handle = isNode, func() { m.handleReadIndexRequest(from.Name, message) }
+	case *wire.TermRequest:
+		isAllowed, handle = isNode, func() { m.handleTermRequest(from.Name, message) }
 	case *wire.OrdererStatusRequest:
 		isAllowed, handle = isNode, func() { m.network.Send(from.Name, m.buildStatus(message.GetRequestId())) }
 	case *wire.Proposal:

@@ -38,6 +38,19 @@ func (m *member) handleReadIndexRequest(node string, request *wire.ReadIndexRequ
 	}
 }
 
+// handleTermRequest stays silent during recovery, since the term on disk may be older than a vote that was cast.
+func (m *member) handleTermRequest(node string, request *wire.TermRequest) {
+	if !m.recovery.hasFloor {
+		return
+	}
+	status := m.raft.BasicStatus()
+	reply := &wire.TermReply{RequestId: request.GetRequestId(), Term: status.GetTerm()}
+	if status.RaftState == raft.StateLeader && m.isAppliedInTerm() {
+		reply.CommitIndex = status.GetCommit()
+	}
+	m.network.Send(node, reply)
+}
+
 func (m *member) submitReads() {
 	if r := &m.reads; len(r.queued) > 0 {
 		context := binary.LittleEndian.AppendUint64(nil, m.loop.Random())

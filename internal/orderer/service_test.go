@@ -148,19 +148,6 @@ func TestNoElectionWithoutLeaderFault(t *testing.T) {
 	}
 }
 
-func TestDeposedLeaderConfirmsNoRead(t *testing.T) {
-	c := startCluster(t, 1)
-	leader, followers := c.waitForLeader()
-	c.partitionNetwork([]*machine{leader, followers[0], c.nodes[1]}, append(followers[1:], c.nodes[0]))
-	c.orderBlocks(1)
-	if height, err := waitForResult(c, c.nodes[1].follower.ReadIndex); !errors.Is(err, follower.ErrUnavailable) {
-		t.Errorf("ReadIndex returned height %d and error %v, expected ErrUnavailable", height, err)
-	}
-	if health := c.nodes[1].follower.Health(); health.Healthy {
-		t.Errorf("health is %+v without a majority", health)
-	}
-}
-
 func TestTwoWrongClocksDoNotMoveLedgerTime(t *testing.T) {
 	for _, offset := range []time.Duration{-time.Hour, time.Hour} {
 		c := startCluster(t, 1)

@@ -126,7 +126,7 @@ func (x ChainQuery_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChainQuery_Kind.Descriptor instead.
 func (ChainQuery_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{13, 0}
+	return file_orderer_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // LogPosition identifies an entry of the orderers' raft log. Positions compare by term, then by index.
@@ -698,6 +698,113 @@ func (x *ReadIndexReply) GetTerm() uint64 {
 	return 0
 }
 
+// TermRequest asks one orderer for its term. Replies of a majority confirm a read in one round trip.
+type TermRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TermRequest) Reset() {
+	*x = TermRequest{}
+	mi := &file_orderer_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TermRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TermRequest) ProtoMessage() {}
+
+func (x *TermRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_orderer_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TermRequest.ProtoReflect.Descriptor instead.
+func (*TermRequest) Descriptor() ([]byte, []int) {
+	return file_orderer_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *TermRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+// TermReply answers a TermRequest.
+type TermReply struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Term      uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// commit_index is 0 unless the sender leads term and has committed an entry in it.
+	CommitIndex   uint64 `protobuf:"varint,3,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TermReply) Reset() {
+	*x = TermReply{}
+	mi := &file_orderer_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TermReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TermReply) ProtoMessage() {}
+
+func (x *TermReply) ProtoReflect() protoreflect.Message {
+	mi := &file_orderer_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TermReply.ProtoReflect.Descriptor instead.
+func (*TermReply) Descriptor() ([]byte, []int) {
+	return file_orderer_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *TermReply) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *TermReply) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *TermReply) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
 // ChainSnapshot is the state after the log entry at position.
 type ChainSnapshot struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -712,7 +819,7 @@ type ChainSnapshot struct {
 
 func (x *ChainSnapshot) Reset() {
 	*x = ChainSnapshot{}
-	mi := &file_orderer_proto_msgTypes[9]
+	mi := &file_orderer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +831,7 @@ func (x *ChainSnapshot) String() string {
 func (*ChainSnapshot) ProtoMessage() {}
 
 func (x *ChainSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[9]
+	mi := &file_orderer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +844,7 @@ func (x *ChainSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChainSnapshot.ProtoReflect.Descriptor instead.
 func (*ChainSnapshot) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{9}
+	return file_orderer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ChainSnapshot) GetPosition() *LogPosition {
@@ -773,7 +880,7 @@ type ChainSnapshotRequest struct {
 
 func (x *ChainSnapshotRequest) Reset() {
 	*x = ChainSnapshotRequest{}
-	mi := &file_orderer_proto_msgTypes[10]
+	mi := &file_orderer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +892,7 @@ func (x *ChainSnapshotRequest) String() string {
 func (*ChainSnapshotRequest) ProtoMessage() {}
 
 func (x *ChainSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[10]
+	mi := &file_orderer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +905,7 @@ func (x *ChainSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChainSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*ChainSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{10}
+	return file_orderer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ChainSnapshotRequest) GetDownloadId() uint64 {
@@ -828,7 +935,7 @@ type ChainSnapshotChunk struct {
 
 func (x *ChainSnapshotChunk) Reset() {
 	*x = ChainSnapshotChunk{}
-	mi := &file_orderer_proto_msgTypes[11]
+	mi := &file_orderer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +947,7 @@ func (x *ChainSnapshotChunk) String() string {
 func (*ChainSnapshotChunk) ProtoMessage() {}
 
 func (x *ChainSnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[11]
+	mi := &file_orderer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +960,7 @@ func (x *ChainSnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChainSnapshotChunk.ProtoReflect.Descriptor instead.
 func (*ChainSnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{11}
+	return file_orderer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ChainSnapshotChunk) GetDownloadId() uint64 {
@@ -898,7 +1005,7 @@ type ChainRecord struct {
 
 func (x *ChainRecord) Reset() {
 	*x = ChainRecord{}
-	mi := &file_orderer_proto_msgTypes[12]
+	mi := &file_orderer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +1017,7 @@ func (x *ChainRecord) String() string {
 func (*ChainRecord) ProtoMessage() {}
 
 func (x *ChainRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[12]
+	mi := &file_orderer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +1030,7 @@ func (x *ChainRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChainRecord.ProtoReflect.Descriptor instead.
 func (*ChainRecord) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{12}
+	return file_orderer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ChainRecord) GetEntry() []byte {
@@ -965,7 +1072,7 @@ type ChainQuery struct {
 
 func (x *ChainQuery) Reset() {
 	*x = ChainQuery{}
-	mi := &file_orderer_proto_msgTypes[13]
+	mi := &file_orderer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +1084,7 @@ func (x *ChainQuery) String() string {
 func (*ChainQuery) ProtoMessage() {}
 
 func (x *ChainQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[13]
+	mi := &file_orderer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +1097,7 @@ func (x *ChainQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChainQuery.ProtoReflect.Descriptor instead.
 func (*ChainQuery) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{13}
+	return file_orderer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ChainQuery) GetRequestId() uint64 {
@@ -1064,7 +1171,7 @@ type ChainReply struct {
 
 func (x *ChainReply) Reset() {
 	*x = ChainReply{}
-	mi := &file_orderer_proto_msgTypes[14]
+	mi := &file_orderer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1183,7 @@ func (x *ChainReply) String() string {
 func (*ChainReply) ProtoMessage() {}
 
 func (x *ChainReply) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[14]
+	mi := &file_orderer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1196,7 @@ func (x *ChainReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChainReply.ProtoReflect.Descriptor instead.
 func (*ChainReply) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{14}
+	return file_orderer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ChainReply) GetRequestId() uint64 {
@@ -1130,7 +1237,7 @@ type OrdererStatusRequest struct {
 
 func (x *OrdererStatusRequest) Reset() {
 	*x = OrdererStatusRequest{}
-	mi := &file_orderer_proto_msgTypes[15]
+	mi := &file_orderer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1249,7 @@ func (x *OrdererStatusRequest) String() string {
 func (*OrdererStatusRequest) ProtoMessage() {}
 
 func (x *OrdererStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[15]
+	mi := &file_orderer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1262,7 @@ func (x *OrdererStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrdererStatusRequest.ProtoReflect.Descriptor instead.
 func (*OrdererStatusRequest) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{15}
+	return file_orderer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *OrdererStatusRequest) GetRequestId() uint64 {
@@ -1185,7 +1292,7 @@ type OrdererStatusReply struct {
 
 func (x *OrdererStatusReply) Reset() {
 	*x = OrdererStatusReply{}
-	mi := &file_orderer_proto_msgTypes[16]
+	mi := &file_orderer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1304,7 @@ func (x *OrdererStatusReply) String() string {
 func (*OrdererStatusReply) ProtoMessage() {}
 
 func (x *OrdererStatusReply) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[16]
+	mi := &file_orderer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1317,7 @@ func (x *OrdererStatusReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrdererStatusReply.ProtoReflect.Descriptor instead.
 func (*OrdererStatusReply) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{16}
+	return file_orderer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *OrdererStatusReply) GetRequestId() uint64 {
@@ -1298,7 +1405,7 @@ type OrdererEnvelope struct {
 
 func (x *OrdererEnvelope) Reset() {
 	*x = OrdererEnvelope{}
-	mi := &file_orderer_proto_msgTypes[17]
+	mi := &file_orderer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1417,7 @@ func (x *OrdererEnvelope) String() string {
 func (*OrdererEnvelope) ProtoMessage() {}
 
 func (x *OrdererEnvelope) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[17]
+	mi := &file_orderer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1430,7 @@ func (x *OrdererEnvelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrdererEnvelope.ProtoReflect.Descriptor instead.
 func (*OrdererEnvelope) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{17}
+	return file_orderer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *OrdererEnvelope) GetIncarnation() uint64 {
@@ -1387,7 +1494,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_orderer_proto_msgTypes[18]
+	mi := &file_orderer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1506,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[18]
+	mi := &file_orderer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1519,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{18}
+	return file_orderer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LogEntry) GetTerm() uint64 {
@@ -1453,7 +1560,7 @@ type RecoveryRequest struct {
 
 func (x *RecoveryRequest) Reset() {
 	*x = RecoveryRequest{}
-	mi := &file_orderer_proto_msgTypes[19]
+	mi := &file_orderer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1572,7 @@ func (x *RecoveryRequest) String() string {
 func (*RecoveryRequest) ProtoMessage() {}
 
 func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[19]
+	mi := &file_orderer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1585,7 @@ func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryRequest.ProtoReflect.Descriptor instead.
 func (*RecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{19}
+	return file_orderer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RecoveryRequest) GetIncarnation() uint64 {
@@ -1544,7 +1651,7 @@ type RecoveryReply struct {
 
 func (x *RecoveryReply) Reset() {
 	*x = RecoveryReply{}
-	mi := &file_orderer_proto_msgTypes[20]
+	mi := &file_orderer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1556,7 +1663,7 @@ func (x *RecoveryReply) String() string {
 func (*RecoveryReply) ProtoMessage() {}
 
 func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[20]
+	mi := &file_orderer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1569,7 +1676,7 @@ func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReply.ProtoReflect.Descriptor instead.
 func (*RecoveryReply) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{20}
+	return file_orderer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RecoveryReply) GetIncarnation() uint64 {
@@ -1701,7 +1808,15 @@ const file_orderer_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\x8a\x01\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\",\n" +
+	"\vTermRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\x04R\trequestId\"a\n" +
+	"\tTermReply\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
+	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\"\x8a\x01\n" +
 	"\rChainSnapshot\x125\n" +
 	"\bposition\x18\x01 \x01(\v2\x19.pollard.wire.LogPositionR\bposition\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12,\n" +
@@ -1811,7 +1926,7 @@ func file_orderer_proto_rawDescGZIP() []byte {
 }
 
 var file_orderer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_orderer_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_orderer_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_orderer_proto_goTypes = []any{
 	(ProposalResult_Code)(0),     // 0: pollard.wire.ProposalResult.Code
 	(ChainQuery_Kind)(0),         // 1: pollard.wire.ChainQuery.Kind
@@ -1824,36 +1939,38 @@ var file_orderer_proto_goTypes = []any{
 	(*StreamEntry)(nil),          // 8: pollard.wire.StreamEntry
 	(*ReadIndexRequest)(nil),     // 9: pollard.wire.ReadIndexRequest
 	(*ReadIndexReply)(nil),       // 10: pollard.wire.ReadIndexReply
-	(*ChainSnapshot)(nil),        // 11: pollard.wire.ChainSnapshot
-	(*ChainSnapshotRequest)(nil), // 12: pollard.wire.ChainSnapshotRequest
-	(*ChainSnapshotChunk)(nil),   // 13: pollard.wire.ChainSnapshotChunk
-	(*ChainRecord)(nil),          // 14: pollard.wire.ChainRecord
-	(*ChainQuery)(nil),           // 15: pollard.wire.ChainQuery
-	(*ChainReply)(nil),           // 16: pollard.wire.ChainReply
-	(*OrdererStatusRequest)(nil), // 17: pollard.wire.OrdererStatusRequest
-	(*OrdererStatusReply)(nil),   // 18: pollard.wire.OrdererStatusReply
-	(*OrdererEnvelope)(nil),      // 19: pollard.wire.OrdererEnvelope
-	(*LogEntry)(nil),             // 20: pollard.wire.LogEntry
-	(*RecoveryRequest)(nil),      // 21: pollard.wire.RecoveryRequest
-	(*RecoveryReply)(nil),        // 22: pollard.wire.RecoveryReply
-	(*Command)(nil),              // 23: pollard.wire.Command
-	(*Config)(nil),               // 24: pollard.wire.Config
+	(*TermRequest)(nil),          // 11: pollard.wire.TermRequest
+	(*TermReply)(nil),            // 12: pollard.wire.TermReply
+	(*ChainSnapshot)(nil),        // 13: pollard.wire.ChainSnapshot
+	(*ChainSnapshotRequest)(nil), // 14: pollard.wire.ChainSnapshotRequest
+	(*ChainSnapshotChunk)(nil),   // 15: pollard.wire.ChainSnapshotChunk
+	(*ChainRecord)(nil),          // 16: pollard.wire.ChainRecord
+	(*ChainQuery)(nil),           // 17: pollard.wire.ChainQuery
+	(*ChainReply)(nil),           // 18: pollard.wire.ChainReply
+	(*OrdererStatusRequest)(nil), // 19: pollard.wire.OrdererStatusRequest
+	(*OrdererStatusReply)(nil),   // 20: pollard.wire.OrdererStatusReply
+	(*OrdererEnvelope)(nil),      // 21: pollard.wire.OrdererEnvelope
+	(*LogEntry)(nil),             // 22: pollard.wire.LogEntry
+	(*RecoveryRequest)(nil),      // 23: pollard.wire.RecoveryRequest
+	(*RecoveryReply)(nil),        // 24: pollard.wire.RecoveryReply
+	(*Command)(nil),              // 25: pollard.wire.Command
+	(*Config)(nil),               // 26: pollard.wire.Config
 }
 var file_orderer_proto_depIdxs = []int32{
-	23, // 0: pollard.wire.Proposal.command:type_name -> pollard.wire.Command
+	25, // 0: pollard.wire.Proposal.command:type_name -> pollard.wire.Command
 	0,  // 1: pollard.wire.ProposalResult.code:type_name -> pollard.wire.ProposalResult.Code
 	2,  // 2: pollard.wire.OrdererHeartbeat.applied:type_name -> pollard.wire.LogPosition
 	8,  // 3: pollard.wire.StreamUpdate.entries:type_name -> pollard.wire.StreamEntry
 	2,  // 4: pollard.wire.StreamUpdate.commit:type_name -> pollard.wire.LogPosition
 	4,  // 5: pollard.wire.StreamEntry.result:type_name -> pollard.wire.ProposalResult
 	2,  // 6: pollard.wire.ChainSnapshot.position:type_name -> pollard.wire.LogPosition
-	24, // 7: pollard.wire.ChainRecord.config:type_name -> pollard.wire.Config
+	26, // 7: pollard.wire.ChainRecord.config:type_name -> pollard.wire.Config
 	1,  // 8: pollard.wire.ChainQuery.kind:type_name -> pollard.wire.ChainQuery.Kind
-	14, // 9: pollard.wire.ChainReply.records:type_name -> pollard.wire.ChainRecord
-	20, // 10: pollard.wire.OrdererEnvelope.entries:type_name -> pollard.wire.LogEntry
+	16, // 9: pollard.wire.ChainReply.records:type_name -> pollard.wire.ChainRecord
+	22, // 10: pollard.wire.OrdererEnvelope.entries:type_name -> pollard.wire.LogEntry
 	2,  // 11: pollard.wire.RecoveryReply.position:type_name -> pollard.wire.LogPosition
 	2,  // 12: pollard.wire.RecoveryReply.floor:type_name -> pollard.wire.LogPosition
-	24, // 13: pollard.wire.RecoveryReply.config:type_name -> pollard.wire.Config
+	26, // 13: pollard.wire.RecoveryReply.config:type_name -> pollard.wire.Config
 	14, // [14:14] is the sub-list for method output_type
 	14, // [14:14] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
@@ -1873,7 +1990,7 @@ func file_orderer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_orderer_proto_rawDesc), len(file_orderer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -67,7 +67,7 @@ var plantedBugs = []plantedBug{
 	{
 		name: "StaleRead",
 		edits: []edit{
-			{"follower/reads.go", "if len(f.reads.queued) >= maxPendingRequests {", "if view := f.View(); view != nil { done(view.Height, nil); return } else if len(f.reads.queued) >= maxPendingRequests {"},
+			{"follower/reads.go", "if len(r.unconfirmed) >= maxPendingRequests {", "if view := f.View(); view != nil { done(view.Height, nil); return } else if len(r.unconfirmed) >= maxPendingRequests {"},
 		},
 		scenario: "IsolateLeaders", expected: "violations of rule linearizability\\s+.* is Illegal",
 	},
