@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/client"
 )
 
@@ -25,6 +26,15 @@ type finalTransfer struct {
 	to, height uint64
 }
 
+// read is one scheduled read, of a transfer's receipt or of the balance of one of its parties.
+type read struct {
+	finalTransfer
+	offset time.Duration
+	// account decides which shard answers.
+	account  uint64
+	expected balanceExpectation
+}
+
 // reader runs the reads beside the transfers.
 type reader struct {
 	ctx      context.Context
@@ -33,6 +43,7 @@ type reader struct {
 	getAccounts  func(context.Context, ...uint64) ([]client.Account, error)
 	getTransfers func(context.Context, ...client.Key) ([]client.Receipt, error)
 	callSize     int
+	routes       []*pollardv1.ShardRoute
 	// sampleShare is the probability that a final transfer's visibility is measured.
 	sampleShare                float64
 	calls                      sync.WaitGroup
@@ -42,11 +53,11 @@ type reader struct {
 	finalCount int
 }
 
-func newReader(ctx context.Context, ledger *client.Client, recorder *recorder, options *Options) *reader {
+func newReader(ctx context.Context, ledger *client.Client, recorder *recorder, options *Options, routes []*pollardv1.ShardRoute) *reader {
 	r := &reader{
 		ctx: ctx, recorder: recorder, getAccounts: ledger.GetAccounts, getTransfers: ledger.GetTransfers,
 		callSize: options.getCallSize(), sampleShare: visibilitySamplesPerSecond / options.Rate,
-		recent: make([]finalTransfer, recentFinalCount),
+		routes: routes, recent: make([]finalTransfer, recentFinalCount),
 	}
 	if options.Interface == InterfaceSDK {
 		r.getAccounts, r.getTransfers = adaptSingleRead(ledger.GetAccount), adaptSingleRead(ledger.GetTransfer)
@@ -63,28 +74,27 @@ func adaptSingleRead[Query, Result any](read func(context.Context, Query) (Resul
 
 // handleFinal is the recorder's onFinal.
 func (r *reader) handleFinal(transfer *payment, height uint64) {
-	r.recent[r.finalCount%recentFinalCount] = finalTransfer{
-		key: client.Key{ID: transfer.id, From: transfer.from}, to: transfer.to, height: height,
-	}
+	final := finalTransfer{key: client.Key{ID: transfer.id, From: transfer.from}, to: transfer.to, height: height}
+	r.recent[r.finalCount%recentFinalCount] = final
 	r.finalCount++
 	if rand.Float64() < r.sampleShare {
-		payee := []uint64{transfer.to}
-		r.startCall([]time.Duration{transfer.offset}, func(offsets []time.Duration) {
-			r.readBalances(payee, offsets, &r.recorder.VisibleLatency)
-		})
+		sample := read{offset: transfer.offset, account: final.to, expected: r.recorder.getExpectation(final.to)}
+		r.startCall([]read{sample}, func(reads []read) { r.readBalances(reads, &r.recorder.VisibleLatency) })
 	}
 }
 
-// runSchedule calls read with the scheduled times of the reads that are due.
-func (r *reader) runSchedule(pacer *pacer, rate float64, read func(offsets []time.Duration)) {
+// runSchedule calls prepare for each read that is due, under the recorder's mutex, and then execute for each call.
+func (r *reader) runSchedule(pacer *pacer, rate float64, prepare func(*read), execute func([]read)) {
 	var due []time.Duration
 	for sequence := 0; ; sequence++ {
 		offset := time.Duration(float64(sequence) / rate * float64(time.Second))
 		if isEnd := offset >= r.recorder.Warmup+r.recorder.Duration; isEnd || offset > pacer.tick {
-			for offsets := range slices.Chunk(due, r.callSize) {
-				r.startCall(offsets, read)
+			for _, group := range r.drawReads(due, prepare) {
+				for reads := range slices.Chunk(group, r.callSize) {
+					r.startCall(reads, execute)
+				}
 			}
-			if due = nil; isEnd || !pacer.waitUntil(offset) {
+			if due = due[:0]; isEnd || !pacer.waitUntil(offset) {
 				return
 			}
 		}
@@ -92,65 +102,68 @@ func (r *reader) runSchedule(pacer *pacer, rate float64, read func(offsets []tim
 	}
 }
 
-func (r *reader) startCall(offsets []time.Duration, read func([]time.Duration)) {
+// drawReads returns a read of a recent final transfer for each offset, or none before the first. Like the SDK's
+// merged reads, they are grouped by the endpoint of their shard's leader.
+func (r *reader) drawReads(offsets []time.Duration, prepare func(*read)) map[string][]read {
+	r.recorder.mutex.Lock()
+	defer r.recorder.mutex.Unlock()
+	if r.finalCount == 0 {
+		return nil
+	}
+	groups := make(map[string][]read)
+	var next read
+	for _, offset := range offsets {
+		next = read{finalTransfer: r.recent[rand.IntN(min(r.finalCount, recentFinalCount))], offset: offset}
+		prepare(&next)
+		endpoint := r.routes[r.recorder.getShard(next.account)].GetEndpoint()
+		groups[endpoint] = append(groups[endpoint], next)
+	}
+	return groups
+}
+
+func (r *reader) startCall(reads []read, execute func([]read)) {
 	if r.openCallCount.Load() >= maxOpenReadCalls {
-		r.failedCount.Add(int64(len(offsets)))
+		r.failedCount.Add(int64(len(reads)))
 		return
 	}
 	r.openCallCount.Add(1)
 	r.calls.Go(func() {
 		defer r.openCallCount.Add(-1)
-		read(offsets)
+		execute(reads)
 	})
 }
 
-// drawSubjects returns count recent final transfers, or none before the first.
-func (r *reader) drawSubjects(count int) (subjects []finalTransfer) {
-	r.recorder.mutex.Lock()
-	defer r.recorder.mutex.Unlock()
-	for r.finalCount > 0 && len(subjects) < count {
-		subjects = append(subjects, r.recent[rand.IntN(min(r.finalCount, recentFinalCount))])
-	}
-	return subjects
+func (r *reader) prepareBalanceRead(next *read) {
+	next.account = [...]uint64{next.key.From, next.to}[rand.IntN(2)]
+	next.expected = r.recorder.getExpectation(next.account)
 }
 
-// readRecentBalances reads payers and payees of recent transfers.
-func (r *reader) readRecentBalances(offsets []time.Duration) {
-	var ids []uint64
-	for _, subject := range r.drawSubjects(len(offsets)) {
-		ids = append(ids, [...]uint64{subject.key.From, subject.to}[rand.IntN(2)])
-	}
-	if len(ids) > 0 {
-		r.readBalances(ids, offsets, &r.recorder.BalanceReadLatency)
-	}
+func (r *reader) readRecentBalances(reads []read) {
+	r.readBalances(reads, &r.recorder.BalanceReadLatency)
 }
 
-func (r *reader) readBalances(ids []uint64, offsets []time.Duration, latency *histogram) {
-	expected := make([]balanceExpectation, len(ids))
-	r.recorder.mutex.Lock()
-	for index, id := range ids {
-		expected[index] = r.recorder.getExpectation(id)
+func (r *reader) readBalances(reads []read, latency *histogram) {
+	ids := make([]uint64, len(reads))
+	for index := range reads {
+		ids[index] = reads[index].account
 	}
-	r.recorder.mutex.Unlock()
 	accounts, err := r.getAccounts(r.ctx, ids...)
-	r.recordAnswers(err, offsets, latency, func(index int) bool {
-		r.recorder.checkBalanceRead(&accounts[index], &expected[index])
+	r.recordAnswers(err, reads, latency, func(index int) bool {
+		r.recorder.checkBalanceRead(&accounts[index], &reads[index].expected)
 		return true
 	})
 }
 
-func (r *reader) readRecentReceipts(offsets []time.Duration) {
-	subjects := r.drawSubjects(len(offsets))
-	if len(subjects) == 0 {
-		return
-	}
-	keys := make([]client.Key, len(subjects))
-	for index, subject := range subjects {
-		keys[index] = subject.key
+func prepareReceiptRead(next *read) { next.account = next.key.From }
+
+func (r *reader) readReceipts(reads []read) {
+	keys := make([]client.Key, len(reads))
+	for index := range reads {
+		keys[index] = reads[index].key
 	}
 	receipts, err := r.getTransfers(r.ctx, keys...)
-	r.recordAnswers(err, offsets, &r.recorder.ReceiptReadLatency, func(index int) bool {
-		actual, height := &receipts[index], subjects[index].height
+	r.recordAnswers(err, reads, &r.recorder.ReceiptReadLatency, func(index int) bool {
+		actual, height := &receipts[index], reads[index].height
 		if actual.Status != client.StatusUnknown && (actual.Status != client.StatusFinal || actual.Height != height) {
 			r.recorder.reportWrong("a lookup returned %s after a final receipt at height %d", actual, height)
 		}
@@ -160,11 +173,11 @@ func (r *reader) readRecentReceipts(offsets []time.Duration) {
 
 // recordAnswers calls checkAnswer for each read under the recorder's mutex. It returns false if the read
 // got no answer.
-func (r *reader) recordAnswers(err error, offsets []time.Duration, latency *histogram, checkAnswer func(index int) bool) {
+func (r *reader) recordAnswers(err error, reads []read, latency *histogram, checkAnswer func(index int) bool) {
 	now := r.recorder.lock()
 	defer r.recorder.mutex.Unlock()
-	for index, offset := range offsets {
-		if err != nil || !checkAnswer(index) {
+	for index := range reads {
+		if offset := reads[index].offset; err != nil || !checkAnswer(index) {
 			r.failedCount.Add(1)
 		} else if offset >= r.recorder.Warmup {
 			latency.record(now - offset)

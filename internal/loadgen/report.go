@@ -38,7 +38,9 @@ type Report struct {
 
 	ReadsPerSecond  float64 `json:"reads_per_second"`
 	FailedReadCount int64   `json:"failed_read_count"`
+	BalanceReadP50  float64 `json:"balance_read_p50_ms"`
 	BalanceReadP99  float64 `json:"balance_read_p99_ms"`
+	ReceiptReadP50  float64 `json:"receipt_read_p50_ms"`
 	ReceiptReadP99  float64 `json:"receipt_read_p99_ms"`
 
 	LongestFinalityPause   float64 `json:"longest_finality_pause_ms"`
@@ -85,6 +87,7 @@ func (m *Measurements) CreateReport() (*Report, error) {
 		HotFinalP99: m.HotLatency.getPercentile(99), OtherFinalP99: m.OtherLatency.getPercentile(99),
 		RefusalP99: m.RefusalLatency.getPercentile(99), ScheduleLagP99: m.ScheduleLag.getPercentile(99),
 		ProofP50: m.ProofTime.getPercentile(50), ProofP99: m.ProofTime.getPercentile(99),
+		BalanceReadP50: m.BalanceReadLatency.getPercentile(50), ReceiptReadP50: m.ReceiptReadLatency.getPercentile(50),
 		BalanceReadP99: m.BalanceReadLatency.getPercentile(99), ReceiptReadP99: m.ReceiptReadLatency.getPercentile(99),
 
 		BlocksPerProof:       divide(float64(m.ProvenBlockCount), float64(m.ProofTime.getCount())),

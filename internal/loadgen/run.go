@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/client"
 )
 
@@ -22,6 +23,7 @@ const (
 type run struct {
 	Options
 	ledger    *client.Client
+	routes    []*pollardv1.ShardRoute
 	schedules []schedule
 	recorder  *recorder
 	// measuredFromHeight is the greatest height of an outcome during the warm-up.
@@ -62,6 +64,7 @@ func (r *run) prepareModel(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	r.routes = routing.Shards
 	space := newAccountSpace(routing.Shards, &r.Traffic)
 	if err := r.createSchedules(space); err != nil {
 		return err
@@ -124,7 +127,7 @@ func (r *run) offerLoad(ctx context.Context) error {
 	newPacer := func() *pacer {
 		return &pacer{ctx: ctx, startedAt: startedAt, interval: interval, tick: -interval}
 	}
-	reader := newReader(ctx, r.ledger, r.recorder, &r.Options)
+	reader := newReader(ctx, r.ledger, r.recorder, &r.Options, r.routes)
 	r.recorder.onFinal = reader.handleFinal
 	submitter := &submitter{options: &r.Options, ledger: r.ledger, recorder: r.recorder, stop: stop}
 
@@ -135,8 +138,10 @@ func (r *run) offerLoad(ctx context.Context) error {
 		schedules.Go(func() { submitter.runSchedule(newPacer(), payments) })
 	}
 	if r.ReadRate > 0 {
-		schedules.Go(func() { reader.runSchedule(newPacer(), r.ReadRate/2, reader.readRecentBalances) })
-		schedules.Go(func() { reader.runSchedule(newPacer(), r.ReadRate/2, reader.readRecentReceipts) })
+		schedules.Go(func() {
+			reader.runSchedule(newPacer(), r.ReadRate/2, reader.prepareBalanceRead, reader.readRecentBalances)
+		})
+		schedules.Go(func() { reader.runSchedule(newPacer(), r.ReadRate/2, prepareReceiptRead, reader.readReceipts) })
 	}
 	newPacer().waitUntil(r.Warmup)
 	r.recorder.lock()
