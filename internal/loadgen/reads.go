@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/client"
 )
 
@@ -43,7 +42,6 @@ type reader struct {
 	getAccounts  func(context.Context, ...uint64) ([]client.Account, error)
 	getTransfers func(context.Context, ...client.Key) ([]client.Receipt, error)
 	callSize     int
-	routes       []*pollardv1.ShardRoute
 	// sampleShare is the probability that a final transfer's visibility is measured.
 	sampleShare                float64
 	calls                      sync.WaitGroup
@@ -53,11 +51,11 @@ type reader struct {
 	finalCount int
 }
 
-func newReader(ctx context.Context, ledger *client.Client, recorder *recorder, options *Options, routes []*pollardv1.ShardRoute) *reader {
+func newReader(ctx context.Context, ledger *client.Client, recorder *recorder, options *Options) *reader {
 	r := &reader{
 		ctx: ctx, recorder: recorder, getAccounts: ledger.GetAccounts, getTransfers: ledger.GetTransfers,
 		callSize: options.getCallSize(), sampleShare: visibilitySamplesPerSecond / options.Rate,
-		routes: routes, recent: make([]finalTransfer, recentFinalCount),
+		recent: make([]finalTransfer, recentFinalCount),
 	}
 	if options.Interface == InterfaceSDK {
 		r.getAccounts, r.getTransfers = adaptSingleRead(ledger.GetAccount), adaptSingleRead(ledger.GetTransfer)
@@ -89,10 +87,8 @@ func (r *reader) runSchedule(pacer *pacer, rate float64, prepare func(*read), ex
 	for sequence := 0; ; sequence++ {
 		offset := time.Duration(float64(sequence) / rate * float64(time.Second))
 		if isEnd := offset >= r.recorder.Warmup+r.recorder.Duration; isEnd || offset > pacer.tick {
-			for _, group := range r.drawReads(due, prepare) {
-				for reads := range slices.Chunk(group, r.callSize) {
-					r.startCall(reads, execute)
-				}
+			for reads := range slices.Chunk(r.drawReads(due, prepare), r.callSize) {
+				r.startCall(reads, execute)
 			}
 			if due = due[:0]; isEnd || !pacer.waitUntil(offset) {
 				return
@@ -102,23 +98,19 @@ func (r *reader) runSchedule(pacer *pacer, rate float64, prepare func(*read), ex
 	}
 }
 
-// drawReads returns a read of a recent final transfer for each offset, or none before the first. Like the SDK's
-// merged reads, they are grouped by the endpoint of their shard's leader.
-func (r *reader) drawReads(offsets []time.Duration, prepare func(*read)) map[string][]read {
+// drawReads returns a read of a recent final transfer for each offset, or none before the first.
+func (r *reader) drawReads(offsets []time.Duration, prepare func(*read)) []read {
 	r.recorder.mutex.Lock()
 	defer r.recorder.mutex.Unlock()
 	if r.finalCount == 0 {
 		return nil
 	}
-	groups := make(map[string][]read)
-	var next read
-	for _, offset := range offsets {
-		next = read{finalTransfer: r.recent[rand.IntN(min(r.finalCount, recentFinalCount))], offset: offset}
-		prepare(&next)
-		endpoint := r.routes[r.recorder.getShard(next.account)].GetEndpoint()
-		groups[endpoint] = append(groups[endpoint], next)
+	reads := make([]read, len(offsets))
+	for index, offset := range offsets {
+		reads[index] = read{finalTransfer: r.recent[rand.IntN(min(r.finalCount, recentFinalCount))], offset: offset}
+		prepare(&reads[index])
 	}
-	return groups
+	return reads
 }
 
 func (r *reader) startCall(reads []read, execute func([]read)) {

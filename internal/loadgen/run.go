@@ -9,7 +9,6 @@ import (
 	"syscall"
 	"time"
 
-	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/client"
 )
 
@@ -23,7 +22,6 @@ const (
 type run struct {
 	Options
 	ledger    *client.Client
-	routes    []*pollardv1.ShardRoute
 	schedules []schedule
 	recorder  *recorder
 	// measuredFromHeight is the greatest height of an outcome during the warm-up.
@@ -64,7 +62,6 @@ func (r *run) prepareModel(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.routes = routing.Shards
 	space := newAccountSpace(routing.Shards, &r.Traffic)
 	if err := r.createSchedules(space); err != nil {
 		return err
@@ -127,7 +124,7 @@ func (r *run) offerLoad(ctx context.Context) error {
 	newPacer := func() *pacer {
 		return &pacer{ctx: ctx, startedAt: startedAt, interval: interval, tick: -interval}
 	}
-	reader := newReader(ctx, r.ledger, r.recorder, &r.Options, r.routes)
+	reader := newReader(ctx, r.ledger, r.recorder, &r.Options)
 	r.recorder.onFinal = reader.handleFinal
 	submitter := &submitter{options: &r.Options, ledger: r.ledger, recorder: r.recorder, stop: stop}
 
