@@ -67,8 +67,8 @@ type Tuning struct {
 
 const (
 	defaultSegmentBytes = 32 << 20
-	// defaultMemtableEntries takes about 5 MiB on average, so 1 GiB for 64 shards with 3 replicas.
-	defaultMemtableEntries = 192 << 10
+	// defaultMemtableEntries takes about 3.5 MiB on average, so 0.7 GiB for 64 shards with 3 replicas.
+	defaultMemtableEntries = 128 << 10
 	// By default a snapshot follows about as many transfers as the shard has accounts. Its cost per transfer
 	// is then constant, and the replay in Open is proportional to the size of the state.
 	snapshotEntriesPerAccount = 3
