@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"math/big"
+	"runtime"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,6 +17,8 @@ import (
 var (
 	testKey    = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	testHashes = []block.Hash{{1}, {2}}
+
+	calibrateOnce = sync.OnceValues(func() (uint64, error) { return Calibrate(MinProofTime) })
 )
 
 func TestModulusIsCompositeWithoutSmallFactors(t *testing.T) {
@@ -136,4 +141,26 @@ func BenchmarkCalibratedProof(b *testing.B) {
 		Prove(testKey, testHashes, iterations)
 	}
 	b.ReportMetric(float64(iterations), "iterations")
+}
+
+// BenchmarkConcurrentProofs runs one proof per thread, so -cpu 1,8,32 shows how busy cores slow each other.
+func BenchmarkConcurrentProofs(b *testing.B) {
+	iterations, _ := calibrateOnce()
+	threadCount := runtime.GOMAXPROCS(0)
+	var threads sync.WaitGroup
+	var totalMicros atomic.Int64
+	b.ResetTimer()
+	for range threadCount {
+		threads.Go(func() {
+			start := time.Now()
+			for range b.N {
+				Prove(testKey, testHashes, iterations)
+			}
+			totalMicros.Add(time.Since(start).Microseconds())
+		})
+	}
+	threads.Wait()
+	proofMillis := float64(totalMicros.Load()) / float64(1000*threadCount*b.N)
+	b.ReportMetric(proofMillis, "ms/proof")
+	b.ReportMetric(float64(1000*threadCount)/proofMillis, "proofs/s")
 }
