@@ -33,8 +33,10 @@ func newProcessCommand(role wire.Role, summary string) *cobra.Command {
 	dataDirectory := command.Flags().String("data-dir", "", "the process's data `directory`; a prover needs none")
 	logLevel := command.Flags().String("log-level", cmp.Or(os.Getenv("POLLARD_LOG_LEVEL"), "info"), "debug, info, warn or error; also $POLLARD_LOG_LEVEL")
 	var workerCount int
+	var firstCore uint16
 	if role == wire.RoleProver {
 		command.Flags().IntVar(&workerCount, "workers", 0, "concurrent proofs (default: as in the config, or one per core)")
+		command.Flags().Uint16Var(&firstCore, "first-core", 0, "bind busy workers to consecutive cores from this `index` (default: 0 with one worker per core, else no binding)")
 		requireFlagsOrArguments(command, "config")
 	} else {
 		requireFlagsOrArguments(command, "config", "data-dir")
@@ -55,7 +57,11 @@ func newProcessCommand(role wire.Role, summary string) *cobra.Command {
 		}
 		logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
 		logger.Info("starting", "name", process.Name, "version", getVersion())
-		return daemon.Run(ctx, daemon.Options{Process: process, DataDirectory: *dataDirectory, Logger: logger})
+		options := daemon.Options{Process: process, DataDirectory: *dataDirectory, Logger: logger}
+		if command.Flags().Changed("first-core") {
+			options.FirstCore = new(int(firstCore))
+		}
+		return daemon.Run(ctx, options)
 	}
 	return command
 }

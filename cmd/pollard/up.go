@@ -45,7 +45,7 @@ A process that exits is reported and not restarted.`,
 	flags.IntVar(&f.local.NodeCount, "nodes", 0, "the number of nodes (default: one per replica)")
 	flags.IntVar(&f.local.ReplicaCount, "replicas", f.local.ReplicaCount, "the replicas of each shard: 3 or 5")
 	flags.IntVar(&f.local.ProverCount, "provers", f.local.ProverCount, "the number of prover processes")
-	flags.IntVar(&f.proverWorkers, "prover-workers", 0, "the concurrent proofs of each prover (default: 7/8 of the cores, divided among the provers)")
+	flags.IntVar(&f.proverWorkers, "prover-workers", 0, "the concurrent proofs of each prover (default: the cores, divided among the provers)")
 	flags.BoolVar(&f.pinProvers, "pin-provers", false, "pin each shard to one prover instead of sharing the provers")
 	flags.IntVar(&f.local.BasePort, "base-port", cluster.DefaultBasePort, "the first port; a cluster uses 2 per process and 1 more per node; 0 selects free ports")
 	requireFlagsOrArguments(command, "data-dir")

@@ -27,7 +27,9 @@ type Options struct {
 	Process *cluster.Process
 	// DataDirectory may be empty for a prover, which stores nothing.
 	DataDirectory string
-	Logger        *slog.Logger
+	// FirstCore, if not nil, is the index of the core of a prover's first worker. The other workers use the next cores.
+	FirstCore *int
+	Logger    *slog.Logger
 }
 
 type daemon struct {

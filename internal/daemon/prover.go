@@ -19,9 +19,14 @@ func (d *daemon) startProver() (*service, error) {
 	}
 	workerCount := cmp.Or(d.Process.Workers, runtime.GOMAXPROCS(0))
 	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), workerCount+spareProverThreads))
-	server := prover.NewServer(prover.ServerOptions{
+	options := prover.ServerOptions{
 		Name: d.Process.Name, Loop: d.runtime.NewLoop("prover"), Network: d.transport, ChainID: ordering.ComputeChainID(d.Process.Genesis),
 		Prover: proof.NewProver(key), Workers: workerCount, Logger: d.Logger, Metrics: d.metrics,
-	})
-	return &service{handleMessage: server.HandleMessage, readiness: newCheckHandler(func() error { return nil })}, nil
+	}
+	// With fewer workers than cores, only the operator knows which cores other provers use.
+	if d.FirstCore != nil || workerCount == runtime.NumCPU() {
+		firstCore := *cmp.Or(d.FirstCore, new(0))
+		options.RunOnCore = func(workerIndex int, work func()) { runOnCore(firstCore+workerIndex, work) }
+	}
+	return &service{handleMessage: prover.NewServer(options).HandleMessage, readiness: newCheckHandler(func() error { return nil })}, nil
 }

@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"sync"
 	"syscall"
@@ -51,7 +52,7 @@ type ProcessRecord struct {
 type Options struct {
 	// Executable is the pollard binary.
 	Executable string
-	// ProverWorkers is the number of workers of each prover. 0 divides 7/8 of the cores among the provers.
+	// ProverWorkers is the number of workers of each prover. 0 divides the cores among the provers.
 	ProverWorkers int
 	// Output receives progress and the exits of children.
 	Output io.Writer
@@ -80,10 +81,25 @@ func NewProcessRecord(c *cluster.Cluster, process *cluster.Process, options Opti
 	}
 	record.Argv = []string{options.Executable, string(process.Role), "--config", process.Directory, "--data-dir", record.DataDirectory}
 	if process.Role == wire.RoleProver {
-		workerCount := cmp.Or(options.ProverWorkers, process.Workers, runtime.GOMAXPROCS(0)*7/8/len(c.ListProcesses(wire.RoleProver)), 1)
-		record.Argv = append(record.Argv, "--workers", strconv.Itoa(workerCount))
+		record.Argv = append(record.Argv, buildWorkerFlags(c, process, options)...)
 	}
 	return record
+}
+
+// buildWorkerFlags gives a prover the requested number of workers, or else its own share of the cores.
+func buildWorkerFlags(c *cluster.Cluster, process *cluster.Process, options Options) []string {
+	if workerCount := cmp.Or(options.ProverWorkers, process.Workers); workerCount > 0 {
+		return []string{"--workers", strconv.Itoa(workerCount)}
+	}
+	provers := c.ListProcesses(wire.RoleProver)
+	workerCount := max(runtime.GOMAXPROCS(0)/len(provers), 1)
+	flags := []string{"--workers", strconv.Itoa(workerCount)}
+	// Under a CPU quota, other containers use the same cores.
+	if runtime.GOMAXPROCS(0) == runtime.NumCPU() {
+		index := slices.IndexFunc(provers, func(prover *cluster.Process) bool { return prover.Name == process.Name })
+		flags = append(flags, "--first-core", strconv.Itoa(index*workerCount))
+	}
+	return flags
 }
 
 // OpenLog opens the process's log file for appending.

@@ -17,6 +17,8 @@ type runningJob struct {
 	iterations uint64
 	evaluation proof.Evaluation
 	startTime  time.Time
+	// workerIndex is unique among the running jobs, and below ServerOptions.Workers.
+	workerIndex int
 
 	// progressBits and isStopped are shared with the work that runs off the loop.
 	progressBits atomic.Uint64
@@ -31,6 +33,12 @@ func (j *runningJob) getProgress() float64 { return math.Float64frombits(j.progr
 func (j *runningJob) hasNextStep() bool    { return j.getProgress() < 1 && !j.isStopped.Load() }
 func (j *runningJob) runStep()             { j.progressBits.Store(math.Float64bits(j.evaluation.Step())) }
 
+func (j *runningJob) runRemainingSteps() {
+	for j.hasNextStep() {
+		j.runStep()
+	}
+}
+
 // startJob re-executes the blocks and evaluates the delay function concurrently, so the witness check
 // adds no latency. Nothing is signed until both have ended.
 func (s *Server) startJob(node string, request *wire.ProofJob) error {
@@ -41,6 +49,7 @@ func (s *Server) startJob(node string, request *wire.ProofJob) error {
 	now := s.options.Loop.Now()
 	job := &runningJob{
 		node: node, id: request.GetId(), iterations: request.GetIterations(), startTime: now, sampleTime: now,
+		workerIndex: s.findFreeWorker(),
 		evaluation:  s.options.Prover.Begin(hashes, request.GetIterations()),
 		reportTicks: int(min(max(request.GetReportIntervalMicros()/uint64(tickInterval.Microseconds()), 1), maxReportTicks)),
 	}
@@ -64,14 +73,21 @@ func (s *Server) startJob(node string, request *wire.ProofJob) error {
 	return nil
 }
 
+func (s *Server) findFreeWorker() int {
+	isBusy := make([]bool, s.options.Workers)
+	for _, job := range s.jobs {
+		isBusy[job.workerIndex] = true
+	}
+	return slices.Index(isBusy, false)
+}
+
 func (s *Server) runSteps(job *runningJob, done func()) {
 	switch {
+	case s.options.RunOnCore != nil && 2*len(s.jobs) > s.options.Workers:
+		// With fewer jobs the kernel chooses better, since it sees the other processes' load.
+		s.options.Loop.Go(func() { s.options.RunOnCore(job.workerIndex, job.runRemainingSteps) }, done)
 	case s.options.RunStep == nil:
-		s.options.Loop.Go(func() {
-			for job.hasNextStep() {
-				job.runStep()
-			}
-		}, done)
+		s.options.Loop.Go(job.runRemainingSteps, done)
 	case job.hasNextStep():
 		s.options.RunStep(job.runStep, func() { s.runSteps(job, done) })
 	default:
