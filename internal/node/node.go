@@ -77,7 +77,9 @@ func New(options Options) (*Node, error) {
 	n.dispatcher = prover.NewDispatcher(prover.DispatcherOptions{
 		Name: options.Name, Loop: options.Runtime.NewLoop("dispatcher"), Network: options.Network,
 		Logger: options.Logger, Metrics: options.Metrics,
-		OnNextInQueue: func(id block.ShardID) { n.hosts[id].postToReplica((*shard.Replica).SealOpenBlock) },
+		SealOpenBlock: func(id block.ShardID, done func()) {
+			n.hosts[id].postToReplica(func(replica *shard.Replica) { replica.SealOpenBlock(done) })
+		},
 		OnResult: func(result prover.Result) {
 			n.hosts[result.Shard].postToReplica(func(replica *shard.Replica) { replica.HandleProof(result) })
 		},

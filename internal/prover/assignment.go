@@ -2,6 +2,7 @@ package prover
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/wire"
@@ -12,9 +13,38 @@ func (d *Dispatcher) handleOffer(prover *remoteProver) {
 	runs := d.listWaitingRuns()
 	index := slices.IndexFunc(runs, func(blocks run) bool { return d.shouldUse(prover, blocks) })
 	d.sendDemand(prover, d.computeDemand(prover, runs[index+1:]), index < 0)
-	if index >= 0 {
+	switch {
+	case index < 0:
+	case d.shouldWaitForOpenBlock(runs[index], runs[index+1:]):
+		d.waitForOpenBlock(prover, runs[index][0])
+	default:
 		d.assignRun(prover, runs[index])
 	}
+}
+
+// shouldWaitForOpenBlock reports whether provers are short and blocks are their shard's newest, with room for another.
+func (d *Dispatcher) shouldWaitForOpenBlock(blocks run, laterRuns []run) bool {
+	first, size := blocks[0], RunSize{weight: blocks.computeWeight(), blockCount: len(blocks)}
+	return d.options.SealOpenBlock != nil && first.job == nil && d.options.Loop.Now().Sub(first.sealTime) >= shortageWait &&
+		size.GetRemainder(d.config) >= MinRunRemainder &&
+		!slices.ContainsFunc(laterRuns, func(later run) bool { return later[0].header.Shard == first.header.Shard })
+}
+
+// waitForOpenBlock assigns the run that starts with first once the shard has sealed its open block, or after sealTimeout.
+func (d *Dispatcher) waitForOpenBlock(prover *remoteProver, first *queuedBlock) {
+	first.isReserved = true
+	assign := sync.OnceFunc(func() {
+		first.isReserved = false
+		// The shard may have been cancelled or the prover removed meanwhile.
+		runs := d.listWaitingRuns()
+		if index := slices.IndexFunc(runs, func(blocks run) bool { return blocks[0] == first && canProve(prover, blocks) }); index >= 0 {
+			d.assignRun(prover, runs[index])
+		} else {
+			d.sendDemand(prover, d.computeDemand(prover, runs), true)
+		}
+	})
+	d.options.Loop.AfterFunc(sealTimeout, assign)
+	d.options.SealOpenBlock(first.header.Shard, func() { d.postChange(assign) })
 }
 
 func (d *Dispatcher) assignRun(prover *remoteProver, blocks run) {
@@ -28,7 +58,6 @@ func (d *Dispatcher) assignRun(prover *remoteProver, blocks run) {
 	for _, queued := range blocks {
 		queued.isAssigned.Store(true)
 	}
-	d.announceNextRun()
 }
 
 // probeSlowProver gives a redundant copy of job to a slow prover that is idle. That renews its measured
@@ -67,7 +96,7 @@ func (d *Dispatcher) shouldUse(prover *remoteProver, blocks run) bool {
 func (d *Dispatcher) computeDemand(prover *remoteProver, runs []run) (demand []time.Time) {
 	for _, blocks := range runs {
 		if len(demand) < maxDemandRuns && d.shouldUse(prover, blocks) {
-			demand = append(demand, blocks[0].sealTime)
+			demand = append(demand, blocks[0].openTime)
 		}
 	}
 	return demand
@@ -109,8 +138,8 @@ func (d *Dispatcher) pollProvers() {
 
 func (d *Dispatcher) sendDemand(prover *remoteProver, demand []time.Time, declinesOffer bool) {
 	message, now := &wire.WorkerDemand{DeclinesOffer: declinesOffer}, d.options.Loop.Now()
-	for _, sealTime := range demand {
-		message.AgeMicros = append(message.AgeMicros, uint64(now.Sub(sealTime).Microseconds()))
+	for _, openTime := range demand {
+		message.AgeMicros = append(message.AgeMicros, uint64(now.Sub(openTime).Microseconds()))
 	}
 	prover.demand, prover.nextPollTick = demand, d.ticks+idlePollTicks
 	if len(demand) > 0 || !prover.isReachable {

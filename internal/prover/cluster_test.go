@@ -177,11 +177,14 @@ func (c *testCluster) sealBlock(shard block.ShardID, weight int) *ledger.SealedB
 	return builder.Seal()
 }
 
-func (c *testCluster) enqueueBlock(sealed *ledger.SealedBlock) {
+func (c *testCluster) enqueueBlock(sealed *ledger.SealedBlock) { c.enqueueBlockWithAge(sealed, 0) }
+
+func (c *testCluster) enqueueBlockWithAge(sealed *ledger.SealedBlock, age time.Duration) {
 	shard := c.shards[sealed.Header.Shard]
 	shard.hashes, shard.sealTimes[sealed.Header.Number] = append(shard.hashes, sealed.Header.Hash()), c.Now()
 	c.pendingCount++
-	c.dispatchers[int(sealed.Header.Shard)%len(c.dispatchers)].Enqueue(sealed)
+	dispatcher := c.dispatchers[int(sealed.Header.Shard)%len(c.dispatchers)]
+	dispatcher.Enqueue(sealed, dispatcher.options.Loop.Now().Add(-age))
 }
 
 func (c *testCluster) recordResult(result Result) {

@@ -11,9 +11,9 @@ type demandQueue []*nodeDemand
 type nodeDemand struct {
 	node       string
 	updateTime time.Time
-	// sealTimes has the time, on the server's clock, of the first block of each waiting run, oldest first.
-	sealTimes []time.Time
-	// offerTimes has one element per reserved worker. The offers stand for the first elements of sealTimes.
+	// openTimes has the time, on the server's clock, at which each waiting run was opened, oldest first.
+	openTimes []time.Time
+	// offerTimes has one element per reserved worker. The offers stand for the first elements of openTimes.
 	offerTimes []time.Time
 }
 
@@ -35,10 +35,10 @@ func (q *demandQueue) setDemand(node string, ageMicros []uint64, now time.Time) 
 		demand = &nodeDemand{node: node}
 		*q = append(*q, demand)
 	}
-	demand.updateTime, demand.sealTimes = now, demand.sealTimes[:0]
+	demand.updateTime, demand.openTimes = now, demand.openTimes[:0]
 	for _, age := range ageMicros[:min(len(ageMicros), maxDemandRuns)] {
 		age = min(age, uint64(maxDemandAge.Microseconds()))
-		demand.sealTimes = append(demand.sealTimes, now.Add(-time.Duration(age)*time.Microsecond))
+		demand.openTimes = append(demand.openTimes, now.Add(-time.Duration(age)*time.Microsecond))
 	}
 }
 
@@ -46,8 +46,8 @@ func (q *demandQueue) setDemand(node string, ageMicros []uint64, now time.Time) 
 func (q *demandQueue) addOffer(now time.Time) (node string, exists bool) {
 	var oldest *nodeDemand
 	for _, demand := range *q {
-		if next := len(demand.offerTimes); next < len(demand.sealTimes) &&
-			(oldest == nil || demand.sealTimes[next].Before(oldest.sealTimes[len(oldest.offerTimes)])) {
+		if next := len(demand.offerTimes); next < len(demand.openTimes) &&
+			(oldest == nil || demand.openTimes[next].Before(oldest.openTimes[len(oldest.offerTimes)])) {
 			oldest = demand
 		}
 	}

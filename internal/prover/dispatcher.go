@@ -27,9 +27,9 @@ type DispatcherOptions struct {
 	// OnResult runs on Loop. Every block that is enqueued and not cancelled is in exactly one result. A
 	// shard's results may come in any order.
 	OnResult func(Result)
-	// OnNextInQueue, if set, runs on Loop when provers are short and the shard's newest blocks will get the
-	// node's next worker. A block that is sealed now joins their proof instead of waiting for another turn.
-	OnNextInQueue func(block.ShardID)
+	// SealOpenBlock, if set, runs on Loop when provers are short and a worker is reserved for the shard's newest
+	// blocks. A block that is enqueued before done is called, on any loop, joins their proof if it fits.
+	SealOpenBlock func(shard block.ShardID, done func())
 	Logger        *slog.Logger
 	Metrics       prometheus.Registerer
 }
@@ -75,8 +75,6 @@ type Dispatcher struct {
 	jobs      []*job
 	lastJobID uint64
 	ticks     int
-	// announcedBlock starts the run for which OnNextInQueue was last called.
-	announcedBlock *queuedBlock
 	// updateCount counts the demand corrections of this tick.
 	updateCount int
 }
@@ -109,7 +107,7 @@ func (d *Dispatcher) SetConfig(config *wire.Config) {
 		d.config = config
 		d.replaceProvers()
 		for _, job := range slices.Clone(d.jobs) {
-			if job.iterations < config.GetProofIterations() || len(job.blocks) > d.getMaxRunBlocks() {
+			if job.iterations < config.GetProofIterations() || len(job.blocks) > getMaxRunBlocks(config) {
 				d.removeJob(job)
 			}
 		}
@@ -117,11 +115,11 @@ func (d *Dispatcher) SetConfig(config *wire.Config) {
 	})
 }
 
-// Enqueue requests a proof of sealed. A shard's blocks must be enqueued in order. Until isAssigned is set,
-// the shard's next block can still join the same proof.
-func (d *Dispatcher) Enqueue(sealed *ledger.SealedBlock) (isAssigned *atomic.Bool) {
+// Enqueue requests a proof of sealed, which was opened at openTime. A shard's blocks must be enqueued in order.
+// Until isAssigned is set, the shard's next block can still join the same proof.
+func (d *Dispatcher) Enqueue(sealed *ledger.SealedBlock, openTime time.Time) (isAssigned *atomic.Bool) {
 	queued := &queuedBlock{
-		header: sealed.Header, hash: sealed.Header.Hash(), sealTime: d.options.Loop.Now(), isAssigned: new(atomic.Bool),
+		header: sealed.Header, hash: sealed.Header.Hash(), openTime: openTime, sealTime: d.options.Loop.Now(), isAssigned: new(atomic.Bool),
 		encoded: &wire.ProofJobBlock{Header: sealed.Header.AppendEncoding(nil), Body: sealed.EncodedBody, Witness: sealed.Witness},
 	}
 	d.postChange(func() { d.blocks = append(d.blocks, queued) })

@@ -224,8 +224,8 @@ func TestProverWithAnotherKeyIsUnreachable(t *testing.T) {
 
 func TestCancelShardFreesTheWorker(t *testing.T) {
 	c := newTestCluster(t, clusterOptions{shardCount: 2, proverCount: 1, workerCount: 1})
-	c.dispatchers[0].Enqueue(c.sealBlock(0, 1))
-	c.dispatchers[0].Enqueue(c.sealBlock(0, 1))
+	c.dispatchers[0].Enqueue(c.sealBlock(0, 1), c.dispatchers[0].options.Loop.Now())
+	c.dispatchers[0].Enqueue(c.sealBlock(0, 1), c.dispatchers[0].options.Loop.Now())
 	c.RunFor(proofTime / 4)
 	c.dispatchers[0].CancelShard(0)
 	c.enqueueBlock(c.sealBlock(1, 1))

@@ -39,6 +39,10 @@ const (
 	slowRatio = 3
 	// shortageWait is the wait for a worker from which provers count as short.
 	shortageWait = 100 * time.Millisecond
+	// sealTimeout limits a worker's wait for a shard's open block.
+	sealTimeout = 20 * time.Millisecond
+	// MinRunRemainder is the least capacity of a proof that is worth a block of its own.
+	MinRunRemainder = 128
 	// maxAttempts limits the provers that work on one job at a time.
 	maxAttempts = 3
 	// refusalQuorum is the number of distinct provers whose refusals are final.

@@ -18,7 +18,7 @@ type remoteProver struct {
 	reportTick                       int
 
 	nextPollTick, nextProbeTick, avoidUntilTick int
-	// demand has the first block of each run in the last WorkerDemand, as a seal time.
+	// demand has the openTime of each run in the last WorkerDemand.
 	demand []time.Time
 }
 

@@ -12,13 +12,17 @@ import (
 
 // queuedBlock is a block without a proof.
 type queuedBlock struct {
-	header   block.Header
-	hash     block.Hash
-	encoded  *wire.ProofJobBlock
-	sealTime time.Time
+	header  block.Header
+	hash    block.Hash
+	encoded *wire.ProofJobBlock
+	// openTime, when the block got its first operation, decides its turn. sealTime would reorder the
+	// shards by up to a block interval in every round.
+	openTime, sealTime time.Time
 	// job is nil while the block waits for its first worker.
 	job        *job
 	isAssigned *atomic.Bool
+	// isReserved is set on the first block of a run while a worker waits for the shard's open block.
+	isReserved bool
 }
 
 // run is consecutive blocks of one shard and epoch that fit one proof. All have the same job, or none.
@@ -31,47 +35,67 @@ func (r run) computeWeight() (weight int) {
 	return weight
 }
 
-// listWaitingRuns returns the runs that need a worker, oldest first: the blocks without a job, packed
-// into as few runs as possible, and the jobs that need another attempt.
-func (d *Dispatcher) listWaitingRuns() []run {
+// RunSize is the part of a proof's capacity that consecutive blocks use. The zero value has no block.
+type RunSize struct{ weight, blockCount int }
+
+// GetRemainder returns the weight that one more block can add to the run under config.
+func (s RunSize) GetRemainder(config *wire.Config) int {
+	if s.blockCount == 0 || s.blockCount >= getMaxRunBlocks(config) {
+		return 0
+	}
+	return block.MaxWeight - s.weight
+}
+
+// AddBlock extends the run with a block if that fits, and otherwise starts the next run with it.
+func (s *RunSize) AddBlock(weight int, config *wire.Config) (isExtended bool) {
+	if max(weight, 1) > s.GetRemainder(config) {
+		*s = RunSize{}
+	}
+	s.weight += weight
+	s.blockCount++
+	return s.blockCount > 1
+}
+
+func getMaxRunBlocks(config *wire.Config) int {
+	return cmp.Or(int(config.GetMaxBlocksPerProof()), block.MaxRunBlocks)
+}
+
+// packRuns returns, oldest first, the blocks without a job in as few runs as possible, and the jobs that
+// need another attempt.
+func (d *Dispatcher) packRuns() []run {
+	type newestRun struct {
+		index int
+		size  RunSize
+	}
 	var runs []run
-	lastRunIndexes := map[block.ShardID]int{}
+	newestRuns := map[block.ShardID]newestRun{}
 	for _, queued := range d.blocks {
 		if job := queued.job; job != nil {
 			if queued == job.blocks[0] && job.needsAttempt() {
 				runs = append(runs, job.blocks)
 			}
-		} else if index, exists := lastRunIndexes[queued.header.Shard]; exists && d.canExtend(runs[index], queued) {
-			runs[index] = append(runs[index], queued)
-		} else {
-			lastRunIndexes[queued.header.Shard] = len(runs)
-			runs = append(runs, run{queued})
+			continue
 		}
+		newest, exists := newestRuns[queued.header.Shard]
+		if exists && !runs[newest.index].isFollowedBy(queued) {
+			newest.size = RunSize{}
+		}
+		if !newest.size.AddBlock(queued.header.Weight, d.config) {
+			newest.index, runs = len(runs), append(runs, nil)
+		}
+		runs[newest.index] = append(runs[newest.index], queued)
+		newestRuns[queued.header.Shard] = newest
 	}
+	slices.SortStableFunc(runs, func(a, b run) int { return a[0].openTime.Compare(b[0].openTime) })
 	return runs
 }
 
-func (d *Dispatcher) canExtend(blocks run, next *queuedBlock) bool {
-	last := blocks[len(blocks)-1]
-	return next.header.ParentHash == last.hash && next.header.Epoch == last.header.Epoch &&
-		len(blocks) < d.getMaxRunBlocks() && blocks.computeWeight()+next.header.Weight <= block.MaxWeight
+// listWaitingRuns returns the runs that need a worker, oldest first.
+func (d *Dispatcher) listWaitingRuns() []run {
+	return slices.DeleteFunc(d.packRuns(), func(blocks run) bool { return blocks[0].isReserved })
 }
 
-func (d *Dispatcher) getMaxRunBlocks() int {
-	return cmp.Or(int(d.config.GetMaxBlocksPerProof()), block.MaxRunBlocks)
-}
-
-// announceNextRun calls OnNextInQueue once for the oldest waiting run, unless that run is new or full.
-func (d *Dispatcher) announceNextRun() {
-	runs := d.listWaitingRuns()
-	if len(runs) == 0 || d.options.OnNextInQueue == nil {
-		return
-	}
-	first := runs[0][0]
-	isFull := len(runs[0]) == d.getMaxRunBlocks() ||
-		slices.ContainsFunc(runs[1:], func(later run) bool { return later[0].header.Shard == first.header.Shard })
-	if !isFull && first.job == nil && first != d.announcedBlock && d.options.Loop.Now().Sub(first.sealTime) >= shortageWait {
-		d.announcedBlock = first
-		d.options.OnNextInQueue(first.header.Shard)
-	}
+func (r run) isFollowedBy(next *queuedBlock) bool {
+	last := r[len(r)-1]
+	return next.header.ParentHash == last.hash && next.header.Epoch == last.header.Epoch
 }

@@ -2,10 +2,12 @@ package shard
 
 import (
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/block"
 	"github.com/pollard-pay/pollard/internal/ledger"
+	"github.com/pollard-pay/pollard/internal/prover"
 	"github.com/pollard-pay/pollard/internal/receipt"
 	"github.com/pollard-pay/pollard/internal/store"
 )
@@ -40,8 +42,12 @@ type leader struct {
 	// orderedWeightRate is a moving average of the weight ordered per second.
 	orderedWeightRate int
 	// runs are the proofs of blocks, in the order of their arrival.
-	runs       []*provenRun
-	waitingRun waitingRun
+	runs []*provenRun
+	// runSize and isRunAssigned describe the newest enqueued blocks, which the dispatcher will put into one proof.
+	runSize       prover.RunSize
+	isRunAssigned *atomic.Bool
+	// onEnqueued, if set, is called when unhashedBlocks becomes empty.
+	onEnqueued func()
 	// pending locates every operation of blocks and of the open block.
 	pending pendingIndex
 

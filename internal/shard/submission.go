@@ -107,7 +107,7 @@ func (l *leader) handleProposalError(run *provenRun, err error) {
 // proveAgain replaces all proofs, as after a revoked key or a longer proof time. No block is dropped.
 func (l *leader) proveAgain() {
 	l.Dispatcher.CancelShard(l.Shard)
-	l.runs, l.waitingRun = nil, waitingRun{}
+	l.runs, l.isRunAssigned = nil, nil
 	for _, sealed := range l.blocks[len(l.blocks)-l.countUnorderedBlocks() : len(l.blocks)-len(l.unhashedBlocks)] {
 		l.requestProof(sealed)
 	}

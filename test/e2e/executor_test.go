@@ -3,6 +3,7 @@ package e2e
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
@@ -108,7 +109,7 @@ func (e *executor) buildBlock(state *ledger.State, segments []block.InboxSegment
 
 func (e *executor) requestProof(sealed *ledger.SealedBlock) prover.Result {
 	e.dispatcher.CancelShard(sealed.Header.Shard)
-	e.dispatcher.Enqueue(new(*sealed))
+	e.dispatcher.Enqueue(new(*sealed), time.Now())
 	return harness.ReceiveValue(e.t, e.results)
 }
 
