@@ -5,9 +5,7 @@ import (
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/block"
-	"github.com/pollard-pay/pollard/internal/prover"
 	"github.com/pollard-pay/pollard/internal/shard"
-	"github.com/pollard-pay/pollard/internal/wire"
 )
 
 // minFreeBytes leaves room for the blocks in flight, and for snapshots and index merges in progress.
@@ -18,14 +16,8 @@ const (
 	drainPollInterval = 20 * time.Millisecond
 )
 
-func (n *Node) getCondition(id block.ShardID, config *wire.Config) shard.NodeCondition {
-	statuses := n.dispatcher.Status().Provers
-	hasProver := slices.ContainsFunc(config.GetProvers(), func(candidate *wire.ProverConfig) bool {
-		return candidate.ServesShard(uint32(id)) && slices.ContainsFunc(statuses, func(status prover.ProverStatus) bool {
-			return status.Reachable && status.Name == candidate.GetName()
-		})
-	})
-	return shard.NodeCondition{Stopping: n.stopping.Load(), DiskLow: n.diskLow.Load(), HasProver: hasProver}
+func (n *Node) getCondition(id block.ShardID) shard.NodeCondition {
+	return shard.NodeCondition{Stopping: n.stopping.Load(), DiskLow: n.diskLow.Load(), HasProver: n.dispatcher.Status().HasProver(id)}
 }
 
 // monitorDisk keeps diskLow current.

@@ -47,19 +47,6 @@ type Result struct {
 	Refusal error
 }
 
-// Status is a dispatcher's view of the provers that are not revoked.
-type Status struct {
-	ReachableProvers int
-	Provers          []ProverStatus
-}
-
-// ProverStatus is the last known state of one prover.
-type ProverStatus struct {
-	Name                 string
-	Reachable, Slow      bool
-	Workers, BusyWorkers int
-}
-
 // Dispatcher obtains the proofs for all shards that one node leads.
 type Dispatcher struct {
 	options DispatcherOptions
@@ -87,7 +74,7 @@ func NewDispatcher(options DispatcherOptions) *Dispatcher {
 	}
 	// The random first ID keeps the jobs of a restarted node apart from its earlier ones.
 	d := &Dispatcher{options: options, metrics: newDispatcherMetrics(options.Metrics), poolSlowdown: 1, lastJobID: options.Loop.Random()}
-	d.status.Store(&Status{})
+	d.status.Store(&Status{Slowdown: 1})
 	eventloop.Repeat(options.Loop, tickInterval, func() bool {
 		d.ticks++
 		d.updateCount = 0
@@ -138,9 +125,6 @@ func (d *Dispatcher) CancelShard(shard block.ShardID) {
 	})
 }
 
-// Status returns the state at the last tick. The caller must not modify it.
-func (d *Dispatcher) Status() Status { return *d.status.Load() }
-
 // HandleMessage implements wire.Handler.
 func (d *Dispatcher) HandleMessage(from wire.Peer, message proto.Message) bool {
 	var handle func(*remoteProver)
@@ -170,24 +154,4 @@ func (d *Dispatcher) postChange(change func()) {
 		change()
 		d.updateDemands()
 	})
-}
-
-func (d *Dispatcher) publishStatus() {
-	status, slowCount := &Status{Provers: make([]ProverStatus, len(d.provers))}, 0
-	for index, prover := range d.provers {
-		status.Provers[index] = ProverStatus{
-			Name: prover.config.GetName(), Reachable: prover.isReachable, Slow: prover.isSlow,
-			Workers: prover.workerCount, BusyWorkers: prover.workerCount - prover.freeWorkerCount,
-		}
-		if prover.isReachable {
-			status.ReachableProvers++
-			if prover.isSlow {
-				slowCount++
-			}
-		}
-	}
-	d.status.Store(status)
-	d.metrics.reachableProvers.Set(float64(status.ReachableProvers))
-	d.metrics.slowProvers.Set(float64(slowCount))
-	d.metrics.queuedBlocks.Set(float64(len(d.blocks)))
 }

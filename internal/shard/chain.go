@@ -27,7 +27,7 @@ func (r *Replica) ApplyUpdate(update *follower.Update) {
 		r.enterEpoch()
 	}
 	if previous == nil || previous.Config.GetVersion() != r.view.Config.GetVersion() {
-		r.limits = computeBacklogLimits(r.view.Config)
+		r.updateBacklogLimits()
 		r.updatePeers()
 	}
 	r.advanceStore()

@@ -68,6 +68,6 @@ func (l *leader) findSuccessor() *peer {
 
 // CanHandOver reports whether the replica leads and has a successor.
 func (r *Replica) CanHandOver() bool {
-	r.condition = r.GetCondition(r.Shard, r.view.Config)
+	r.condition = r.GetCondition(r.Shard)
 	return r.leader != nil && r.health.chain.trueTicks > 0 && (r.leader.handover.proposed || r.leader.findSuccessor() != nil)
 }

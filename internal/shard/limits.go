@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/block"
-	"github.com/pollard-pay/pollard/internal/wire"
 )
 
 // BlockInterval is the time between a shard's scheduled seals.
@@ -69,10 +68,12 @@ const (
 	maxControlMessageBytes = 32 << 10
 	// maxWeightLimitFactor bounds the memory of the busiest shard's backlog.
 	maxWeightLimitFactor = 4
+	// maxProofSlowdown limits how far provers that are slower than configured raise the caps on the backlog.
+	maxProofSlowdown = 3
 	// maxDeferredOperations limits the operations that wait for their payer's credits.
 	maxDeferredOperations = 2 * block.MaxWeight
 	// maxEarlyOperations limits the operations that wait for the replica to start leading. It exceeds the
-	// backlog that the shortest proof time allows.
+	// backlog that proofs of 200 ms allow.
 	maxEarlyOperations = 8 * block.MaxWeight
 )
 
@@ -86,13 +87,20 @@ type backlogLimits struct {
 	inboxCredits uint64
 }
 
-func computeBacklogLimits(config *wire.Config) backlogLimits {
-	proofTime := time.Duration(config.GetProofTimeMicros()) * time.Microsecond
+func (r *Replica) updateBacklogLimits() {
+	r.limits = computeBacklogLimits(time.Duration(r.view.Config.GetProofTimeMicros())*time.Microsecond, r.Dispatcher.Status().Slowdown)
+}
+
+// computeBacklogLimits returns the caps for proofs that take slowdown times configuredProofTime.
+func computeBacklogLimits(configuredProofTime time.Duration, slowdown float64) backlogLimits {
 	// A block normally stays unordered for one proof time. Twice that covers a duplicated job.
-	provingBlocks := int(2*proofTime/BlockInterval) + 1
-	weight := (provingBlocks + 4) * block.MaxWeight
+	countProvingBlocks := func(proofTime time.Duration) int { return int(2*proofTime/BlockInterval) + 1 }
+	proofTime := time.Duration(float64(configuredProofTime) * min(slowdown, maxProofSlowdown))
+	// The margin of 24 blocks covers maxProofSlowdown at the longest proof time.
+	blockCount := countProvingBlocks(configuredProofTime) + 24
+	weight := min(countProvingBlocks(proofTime)+4, blockCount) * block.MaxWeight
 	return backlogLimits{
-		blockCount: provingBlocks + 24,
+		blockCount: blockCount,
 		weight:     weight,
 		age:        2*proofTime + 3*time.Second,
 		// Credits that unordered blocks have consumed still count, so the cap lies above a full backlog.

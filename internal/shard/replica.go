@@ -64,7 +64,7 @@ type Options struct {
 	// even if the replica was removed and created again in between.
 	TakeEpoch func(block.Epoch) bool
 	// GetCondition is called on every tick.
-	GetCondition func(block.ShardID, *wire.Config) NodeCondition
+	GetCondition func(block.ShardID) NodeCondition
 	Logger       *slog.Logger
 	Metrics      *Metrics
 	Tuning       Tuning
@@ -202,7 +202,8 @@ func (r *Replica) tick() {
 		return
 	}
 	r.ticks++
-	r.condition = r.GetCondition(r.Shard, r.view.Config)
+	r.condition = r.GetCondition(r.Shard)
+	r.updateBacklogLimits()
 	r.measureHealth()
 	r.advanceStore()
 	r.tickCheckpoints()

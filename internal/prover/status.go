@@ -1,0 +1,52 @@
+package prover
+
+import (
+	"slices"
+
+	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/wire"
+)
+
+// Status is a dispatcher's view of the provers that are not revoked.
+type Status struct {
+	ReachableProvers int
+	Provers          []ProverStatus
+	// Slowdown is the median prover's proof time over the configured one, at least 1.
+	Slowdown float64
+}
+
+// ProverStatus is the last known state of one prover.
+type ProverStatus struct {
+	Name                 string
+	Reachable, Slow      bool
+	Workers, BusyWorkers int
+	config               *wire.ProverConfig
+}
+
+// HasProver reports whether a reachable prover serves shard.
+func (s Status) HasProver(shard block.ShardID) bool {
+	return slices.ContainsFunc(s.Provers, func(prover ProverStatus) bool { return prover.Reachable && prover.config.ServesShard(uint32(shard)) })
+}
+
+// Status returns the state at the last tick. The caller must not modify it.
+func (d *Dispatcher) Status() Status { return *d.status.Load() }
+
+func (d *Dispatcher) publishStatus() {
+	status, slowCount := &Status{Provers: make([]ProverStatus, len(d.provers)), Slowdown: d.poolSlowdown}, 0
+	for index, prover := range d.provers {
+		status.Provers[index] = ProverStatus{
+			Name: prover.config.GetName(), Reachable: prover.isReachable, Slow: prover.isSlow,
+			Workers: prover.workerCount, BusyWorkers: prover.workerCount - prover.freeWorkerCount, config: prover.config,
+		}
+		if prover.isReachable {
+			status.ReachableProvers++
+			if prover.isSlow {
+				slowCount++
+			}
+		}
+	}
+	d.status.Store(status)
+	d.metrics.reachableProvers.Set(float64(status.ReachableProvers))
+	d.metrics.slowProvers.Set(float64(slowCount))
+	d.metrics.queuedBlocks.Set(float64(len(d.blocks)))
+}
