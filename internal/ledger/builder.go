@@ -83,6 +83,9 @@ func (b *Builder) Weight() int { return b.weight }
 // Operations returns the open block's operations. The slice is valid until the Builder next changes.
 func (b *Builder) Operations() []block.Operation { return b.operations }
 
+// Segments returns the open block's inbox segments. The slice is valid until the Builder next changes.
+func (b *Builder) Segments() []block.ConsumedSegment { return b.segments }
+
 // HasRoom reports whether the open block stays within block.MaxWeight and block.MaxSegmentCredits
 // with the operation, whatever its result. An empty block has room for any valid operation.
 func (b *Builder) HasRoom(operation *block.Operation) bool {

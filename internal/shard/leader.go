@@ -27,7 +27,6 @@ type leader struct {
 	// The open block was opened at openTime, and its ledger time is at least openTimestamp.
 	openTime      time.Time
 	openTimestamp block.Timestamp
-	openSegments  []block.ConsumedSegment
 	// sealScheduled is set while a timer waits for the turn after lastTurnTime.
 	sealScheduled bool
 	lastTurnTime  time.Time

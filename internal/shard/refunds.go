@@ -91,7 +91,7 @@ func (l *leader) resolveRefund(refund *block.Operation) *block.Operation {
 		for _, sealed := range l.blocks {
 			visitBodyTotals(sealed.closed.Body, l.refunds.add)
 		}
-		visitBodyTotals(&block.Body{Operations: l.builder.Operations(), Segments: l.openSegments}, l.refunds.add)
+		visitBodyTotals(&block.Body{Operations: l.builder.Operations(), Segments: l.builder.Segments()}, l.refunds.add)
 	}
 	l.refunds.idleBlocks = 0
 	target := payment{refund.Details.Target, refund.From}

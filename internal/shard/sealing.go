@@ -74,8 +74,6 @@ func (l *leader) sealBlock() {
 	l.blocks, l.unhashedBlocks = append(l.blocks, sealed), append(l.unhashedBlocks, sealed)
 	l.backlogWeight += sealed.weight
 	l.nextNumber++
-	clear(l.openSegments)
-	l.openSegments = l.openSegments[:0]
 	if len(l.unhashedBlocks) == 1 {
 		l.hashNextBlock()
 	}
@@ -110,7 +108,6 @@ func (l *leader) consumeInbox(weightLimit int) {
 		}
 		l.builder.ConsumeSegment(segment)
 		l.consumedHeight = segment.Height
-		l.openSegments = append(l.openSegments, block.ConsumedSegment{InboxSegment: segment})
 		l.refunds.recordCredits(segment.Credits)
 	}
 }
