@@ -53,6 +53,7 @@ func (d *Dispatcher) assignRun(prover *remoteProver, blocks run) {
 		return
 	}
 	job := d.addJob(blocks)
+	d.serviceRate.jobCount++
 	d.sendAttempt(job, prover, "first")
 	d.probeSlowProver(job)
 	for _, queued := range blocks {

@@ -58,10 +58,11 @@ type Dispatcher struct {
 	// poolSlowdown is the median prover's proof time over the configured one, at least 1.
 	poolSlowdown float64
 	// blocks are in the order of Enqueue. Each shard's backlog cap limits them.
-	blocks    []*queuedBlock
-	jobs      []*job
-	lastJobID uint64
-	ticks     int
+	blocks      []*queuedBlock
+	jobs        []*job
+	lastJobID   uint64
+	ticks       int
+	serviceRate serviceRate
 	// updateCount counts the demand corrections of this tick.
 	updateCount int
 }
@@ -82,7 +83,7 @@ func NewDispatcher(options DispatcherOptions) *Dispatcher {
 		d.assessJobs()
 		d.updateDemands()
 		d.pollProvers()
-		d.publishStatus()
+		d.publishStatus(d.assessCongestion())
 		return true
 	})
 	return d

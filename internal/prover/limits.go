@@ -39,6 +39,8 @@ const (
 	slowRatio = 3
 	// shortageWait is the wait for a worker from which provers count as short.
 	shortageWait = 100 * time.Millisecond
+	// baseQueueWait plus one proof time is the expected wait for a worker above which shards are congested.
+	baseQueueWait = 1200 * time.Millisecond
 	// sealTimeout limits a worker's wait for a shard's open block.
 	sealTimeout = 20 * time.Millisecond
 	// MinRunRemainder is the least capacity of a proof that is worth a block of its own.

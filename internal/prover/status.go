@@ -13,6 +13,8 @@ type Status struct {
 	Provers          []ProverStatus
 	// Slowdown is the median prover's proof time over the configured one, at least 1.
 	Slowdown float64
+	// CongestedShards should refuse new operations: more would lengthen the wait for a worker and fill no proof.
+	CongestedShards map[block.ShardID]bool
 }
 
 // ProverStatus is the last known state of one prover.
@@ -31,8 +33,8 @@ func (s Status) HasProver(shard block.ShardID) bool {
 // Status returns the state at the last tick. The caller must not modify it.
 func (d *Dispatcher) Status() Status { return *d.status.Load() }
 
-func (d *Dispatcher) publishStatus() {
-	status, slowCount := &Status{Provers: make([]ProverStatus, len(d.provers)), Slowdown: d.poolSlowdown}, 0
+func (d *Dispatcher) publishStatus(congestedShards map[block.ShardID]bool) {
+	status, slowCount := &Status{Provers: make([]ProverStatus, len(d.provers)), Slowdown: d.poolSlowdown, CongestedShards: congestedShards}, 0
 	for index, prover := range d.provers {
 		status.Provers[index] = ProverStatus{
 			Name: prover.config.GetName(), Reachable: prover.isReachable, Slow: prover.isSlow,

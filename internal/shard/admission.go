@@ -30,7 +30,7 @@ func (l *leader) findShardRefusal() receipt.Refusal {
 		return receipt.RefusalDiskFull
 	case l.health.chain.falseTicks >= 2*outageTicks:
 		return receipt.RefusalUnavailable
-	case l.getBacklogAge() > l.limits.age:
+	case l.getBacklogAge() > l.limits.age, l.Dispatcher.Status().CongestedShards[l.Shard]:
 		return receipt.RefusalOverloaded
 	}
 	return receipt.RefusalNone
