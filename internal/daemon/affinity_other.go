@@ -2,4 +2,4 @@
 
 package daemon
 
-func runOnCore(_ int, work func()) { work() }
+func bindThread(int) error { return nil }

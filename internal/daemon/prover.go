@@ -3,6 +3,7 @@ package daemon
 import (
 	"cmp"
 	"runtime"
+	"sync"
 
 	"github.com/pollard-pay/pollard/internal/ordering"
 	"github.com/pollard-pay/pollard/internal/proof"
@@ -26,7 +27,12 @@ func (d *daemon) startProver() (*service, error) {
 	// With fewer workers than cores, only the operator knows which cores other provers use.
 	if d.FirstCore != nil || workerCount == runtime.NumCPU() {
 		firstCore := *cmp.Or(d.FirstCore, new(0))
-		options.RunOnCore = func(workerIndex int, work func()) { runOnCore(firstCore+workerIndex, work) }
+		var warning sync.Once
+		options.BindWorker = func(workerIndex int) {
+			if err := bindThread(firstCore + workerIndex); err != nil {
+				warning.Do(func() { d.Logger.Warn("cannot bind workers to cores", "error", err) })
+			}
+		}
 	}
 	return &service{handleMessage: prover.NewServer(options).HandleMessage, readiness: newCheckHandler(func() error { return nil })}, nil
 }

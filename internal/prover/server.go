@@ -27,11 +27,11 @@ type ServerOptions struct {
 	// RunStep, if set, runs each step of an evaluation and then done on Loop, so that a simulation can let
 	// time pass in between. By default all steps of a job run in one Loop.Go.
 	RunStep func(work, done func())
-	// RunOnCore, if set, runs work in the calling goroutine on the worker's own core. A kernel may otherwise leave
-	// two workers on one core while another is idle. See journal/prover-throughput.md.
-	RunOnCore func(workerIndex int, work func())
-	Logger    *slog.Logger
-	Metrics   prometheus.Registerer
+	// BindWorker, if set, moves the calling goroutine, which ends with its job, to the worker's own core. A kernel
+	// may otherwise leave two workers on one core while another is idle. See journal/prover-throughput.md.
+	BindWorker func(workerIndex int)
+	Logger     *slog.Logger
+	Metrics    prometheus.Registerer
 }
 
 // Server proves the jobs that nodes send. It keeps no ledger state and queues no blocks.

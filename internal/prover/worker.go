@@ -33,12 +33,6 @@ func (j *runningJob) getProgress() float64 { return math.Float64frombits(j.progr
 func (j *runningJob) hasNextStep() bool    { return j.getProgress() < 1 && !j.isStopped.Load() }
 func (j *runningJob) runStep()             { j.progressBits.Store(math.Float64bits(j.evaluation.Step())) }
 
-func (j *runningJob) runRemainingSteps() {
-	for j.hasNextStep() {
-		j.runStep()
-	}
-}
-
 // startJob re-executes the blocks and evaluates the delay function concurrently, so the witness check
 // adds no latency. Nothing is signed until both have ended.
 func (s *Server) startJob(node string, request *wire.ProofJob) error {
@@ -83,11 +77,17 @@ func (s *Server) findFreeWorker() int {
 
 func (s *Server) runSteps(job *runningJob, done func()) {
 	switch {
-	case s.options.RunOnCore != nil && 2*len(s.jobs) > s.options.Workers:
-		// With fewer jobs the kernel chooses better, since it sees the other processes' load.
-		s.options.Loop.Go(func() { s.options.RunOnCore(job.workerIndex, job.runRemainingSteps) }, done)
 	case s.options.RunStep == nil:
-		s.options.Loop.Go(job.runRemainingSteps, done)
+		// With few jobs the kernel chooses better, since it sees the load of other processes.
+		shouldBind := s.options.BindWorker != nil && 2*len(s.jobs) > s.options.Workers
+		s.options.Loop.Go(func() {
+			if shouldBind {
+				s.options.BindWorker(job.workerIndex)
+			}
+			for job.hasNextStep() {
+				job.runStep()
+			}
+		}, done)
 	case job.hasNextStep():
 		s.options.RunStep(job.runStep, func() { s.runSteps(job, done) })
 	default:
