@@ -54,6 +54,54 @@ func TestShardsGetEqualTurnsWithFewWorkers(t *testing.T) {
 	}
 }
 
+func TestTurnsFollowTheOpenTime(t *testing.T) {
+	for nodeCount := 1; nodeCount <= 3; nodeCount++ {
+		c := newTestCluster(t, clusterOptions{nodeCount: nodeCount, shardCount: 3, proverCount: 1, workerCount: 1})
+		for shard, age := range []time.Duration{0, 0, blockInterval} {
+			c.enqueueBlockWithAge(c.sealBlock(block.ShardID(shard), 1), age)
+			c.RunFor(20 * time.Millisecond)
+		}
+		if c.requireResults(3 * (proofTime + dispatchTime)); c.results[1].Shard != 2 {
+			t.Errorf("%d nodes: the second proof is of shard %d, expected 2", nodeCount, c.results[1].Shard)
+		}
+	}
+}
+
+func TestWorkerWaitsBrieflyForTheOpenBlock(t *testing.T) {
+	for name, test := range map[string]struct {
+		sealOpenBlock       func(c *testCluster, done func())
+		expectedBlockCounts []int
+	}{
+		"sealed": {func(c *testCluster, done func()) {
+			c.enqueueBlock(c.sealBlock(1, 1))
+			done()
+		}, []int{1, 2, 1}},
+		"no answer": {func(*testCluster, func()) {}, []int{1, 1, 1}},
+		"cancelled": {func(c *testCluster, done func()) {
+			c.dispatchers[0].CancelShard(1)
+			c.pendingCount--
+			done()
+		}, []int{1, 1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, clusterOptions{shardCount: 3, proverCount: 1, workerCount: 1})
+			c.dispatchers[0].options.SealOpenBlock = func(shard block.ShardID, done func()) {
+				if shard != 1 {
+					t.Fatalf("shard %d was asked to seal, although its run is new or full", shard)
+				}
+				test.sealOpenBlock(c, done)
+			}
+			for shard, weight := range []int{1, 1, block.MaxWeight} {
+				c.enqueueBlock(c.sealBlock(block.ShardID(shard), weight))
+			}
+			c.requireResults(time.Duration(len(test.expectedBlockCounts))*(proofTime+dispatchTime) + sealTimeout)
+			if counts := c.listBlockCounts(); !slices.Equal(counts, test.expectedBlockCounts) {
+				t.Errorf("block counts are %v, expected %v", counts, test.expectedBlockCounts)
+			}
+		})
+	}
+}
+
 var proverFaults = map[string]func(*testProver){
 	"killed": func(p *testProver) { p.process.Kill() },
 	"paused": func(p *testProver) { p.process.Pause() },
