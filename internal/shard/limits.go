@@ -96,14 +96,14 @@ func computeBacklogLimits(configuredProofTime time.Duration, slowdown float64) b
 	// A block normally stays unordered for one proof time. Twice that covers a duplicated job.
 	countProvingBlocks := func(proofTime time.Duration) int { return int(2*proofTime/BlockInterval) + 1 }
 	proofTime := time.Duration(float64(configuredProofTime) * min(slowdown, maxProofSlowdown))
+	configuredCount := countProvingBlocks(configuredProofTime)
 	// The margin of 24 blocks covers maxProofSlowdown at the longest proof time.
-	blockCount := countProvingBlocks(configuredProofTime) + 24
-	weight := min(countProvingBlocks(proofTime)+4, blockCount) * block.MaxWeight
+	blockCount := configuredCount + 24
 	return backlogLimits{
 		blockCount: blockCount,
-		weight:     weight,
+		weight:     min(countProvingBlocks(proofTime)+4, blockCount) * block.MaxWeight,
 		age:        2*proofTime + 3*time.Second,
-		// Credits that unordered blocks have consumed still count, so the cap lies above a full backlog.
-		inboxCredits: uint64(weight + 4*block.MaxWeight),
+		// All payers apply the same cap, so it ignores slowdown. Credits in unordered blocks still count.
+		inboxCredits: uint64((configuredCount + 8) * block.MaxWeight),
 	}
 }
