@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2"
-	"connectrpc.com/connect/v2/connecthttp"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
@@ -119,11 +118,9 @@ func New(config Config, options Options) (*Client, error) {
 		}
 	}
 	switch options.Protocol {
-	case ProtocolStream:
-	case ProtocolGRPC:
-		poolOptions.Transport, poolOptions.SubmitWithGRPC = []connecthttp.Option{connecthttp.WithGRPC()}, true
+	case ProtocolStream, ProtocolGRPC:
 	case ProtocolJSON:
-		poolOptions.Transport = []connecthttp.Option{connecthttp.WithProtoJSON()}
+		poolOptions.UseJSON = true
 	default:
 		return nil, fmt.Errorf("protocol %d is unknown", options.Protocol)
 	}

@@ -51,7 +51,7 @@ func TestCallerSeesOnlyPublicErrorText(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			client := connectToHandler(t, func(connect.ServerStream) error { return fail() })
-			err := client.CallUnary(t.Context(), testProcedure, wrapperspb.String(""), wrapperspb.String(""))
+			err := connect.NewClient(client).CallUnary(t.Context(), connect.Spec{Procedure: testProcedure}, wrapperspb.String(""), wrapperspb.String(""))
 			if err == nil || err.Error() != expected {
 				t.Errorf("error is %v, expected %s", err, expected)
 			}
@@ -72,7 +72,7 @@ func TestHandlerRunsUntilItsLargeResponseIsRead(t *testing.T) {
 			t.Error("the handler returned while its response was unread")
 		}
 		var actual wrapperspb.StringValue
-		if err := receiveMessage(stream, &actual); err != nil || actual.GetValue() != expected {
+		if err := receiveMessage(t.Context(), stream, &actual); err != nil || actual.GetValue() != expected {
 			t.Errorf("received %d bytes and error %v, expected %d bytes", len(actual.GetValue()), err, len(expected))
 		}
 	})

@@ -1,7 +1,6 @@
 package grpcbridge
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -12,7 +11,7 @@ import (
 	"google.golang.org/grpc/connectivity"
 )
 
-// ClientConnection makes unary calls on one socket. Like http.ClientConn, it does not reconnect.
+// ClientConnection makes calls on one socket. Like http.ClientConn, it does not reconnect.
 type ClientConnection struct{ channel *grpc.ClientConn }
 
 // NewClientConnection completes the handshakes on socket, which is connected to address.
@@ -66,41 +65,41 @@ func (c *ClientConnection) Reserve() error { return c.Err() }
 // Close ends the connection and its calls.
 func (c *ClientConnection) Close() error { return c.channel.Close() }
 
-// CallUnary is a UnaryTransport.
-func (c *ClientConnection) CallUnary(ctx context.Context, procedure string, request, response any) error {
-	incoming := incomingMessage{message: response}
-	err := c.channel.Invoke(ctx, procedure, &outgoingMessage{message: request}, &incoming)
-	return cmp.Or(convertFromStatus(err), incoming.err)
-}
-
-// UnaryTransport is a connect.Transport for unary methods.
-type UnaryTransport func(ctx context.Context, procedure string, request, response any) error
-
-// NewClientStream implements connect.Transport.
-func (t UnaryTransport) NewClientStream(ctx context.Context, spec connect.Spec) (connect.ClientStream, error) {
+// NewClientStream implements connect.Transport. Request headers come from the gRPC metadata of ctx.
+func (c *ClientConnection) NewClientStream(ctx context.Context, spec connect.Spec) (connect.ClientStream, error) {
+	// grpc-go ends a unary call by itself.
+	s := &clientStream{ctx: ctx, cancel: func() {}}
 	if spec.StreamType != connect.StreamTypeUnary {
-		return nil, fmt.Errorf("%s is not a unary method", spec.Procedure)
+		s.ctx, s.cancel = context.WithCancel(ctx)
 	}
-	return &unaryCall{ctx: ctx, transport: t, procedure: spec.Procedure}, nil
+	var err error
+	s.stream, err = c.channel.NewStream(s.ctx, &grpc.StreamDesc{
+		ClientStreams: spec.StreamType&connect.StreamTypeClient != 0, ServerStreams: spec.StreamType&connect.StreamTypeServer != 0,
+	}, spec.Procedure)
+	if err != nil {
+		s.cancel()
+		return nil, convertFromStatus(ctx, err)
+	}
+	return s, nil
 }
 
-// unaryCall runs entirely within Receive.
-type unaryCall struct {
-	ctx       context.Context
-	transport UnaryTransport
-	procedure string
-	request   any
+type clientStream struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+	stream grpc.ClientStream
 }
 
-func (c *unaryCall) Send(request any) error {
-	c.request = request
+func (s *clientStream) SendHeaders() error { return nil }
+
+func (s *clientStream) Send(message any) error {
+	return convertFromStatus(s.ctx, s.stream.SendMsg(&outgoingMessage{message: message}))
+}
+
+func (s *clientStream) CloseSend() error { return s.stream.CloseSend() }
+
+func (s *clientStream) Receive(message any) error { return receiveMessage(s.ctx, s.stream, message) }
+
+func (s *clientStream) Close() error {
+	s.cancel()
 	return nil
 }
-
-func (c *unaryCall) Receive(response any) error {
-	return c.transport(c.ctx, c.procedure, c.request, response)
-}
-
-func (*unaryCall) SendHeaders() error { return nil }
-func (*unaryCall) CloseSend() error   { return nil }
-func (*unaryCall) Close() error       { return nil }

@@ -1,6 +1,7 @@
 package grpcbridge
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"runtime/debug"
@@ -42,31 +43,33 @@ func convertToStatus(err error) error {
 }
 
 // convertFromStatus returns any other error, such as io.EOF, unchanged.
-func convertFromStatus(err error) error {
+func convertFromStatus(ctx context.Context, err error) error {
 	if outcome, isStatus := status.FromError(err); err != nil && isStatus {
-		return connect.NewError(connect.Code(outcome.Code()), outcome.Message()).WithRemote()
+		return connect.NewError(connect.Code(outcome.Code()), outcome.Message()).WithCause(ctx.Err()).WithRemote()
 	}
 	return err
 }
 
-func receiveMessage(stream interface{ RecvMsg(any) error }, message any) error {
+func receiveMessage(ctx context.Context, stream interface{ RecvMsg(any) error }, message any) error {
 	incoming := incomingMessage{message: message}
 	if err := stream.RecvMsg(&incoming); err != nil {
-		return convertFromStatus(err)
+		return convertFromStatus(ctx, err)
 	}
 	return incoming.err
 }
 
 type serverStream struct{ grpc.ServerStream }
 
-func (s serverStream) Receive(message any) error { return receiveMessage(s.ServerStream, message) }
+func (s serverStream) Receive(message any) error {
+	return receiveMessage(s.Context(), s.ServerStream, message)
+}
 
 // Send waits until a large message is written. grpc-go queues a call's first message whatever its size, so a
 // caller that reads nothing would otherwise hold memory outside the limits on open calls.
 func (s serverStream) Send(message any) error {
 	outgoing := outgoingMessage{message: message}
 	if err := s.SendMsg(&outgoing); err != nil || outgoing.released == nil {
-		return convertFromStatus(err)
+		return convertFromStatus(s.Context(), err)
 	}
 	select {
 	case <-outgoing.released:
@@ -76,4 +79,4 @@ func (s serverStream) Send(message any) error {
 	}
 }
 
-func (s serverStream) SendHeaders() error { return convertFromStatus(s.SendHeader(nil)) }
+func (s serverStream) SendHeaders() error { return convertFromStatus(s.Context(), s.SendHeader(nil)) }

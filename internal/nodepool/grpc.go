@@ -20,18 +20,39 @@ import (
 // receiveWindowBytes is fixed, since grpc-go otherwise estimates it with a ping after nearly every response.
 const receiveWindowBytes = 4 << 20
 
-// newGRPCTransport returns a transport for unary calls on grpc-go.
-func newGRPCTransport(ctx context.Context, endpoint *url.URL, options *Options) grpcbridge.UnaryTransport {
-	connections := newConnectionSet(ctx, endpoint, options, startGRPC)
-	headers := metadata.Pairs("authorization", options.getAuthorization())
-	return func(ctx context.Context, procedure string, request, response any) error {
-		reserved, err := connections.reserveConnection(ctx)
-		if err != nil {
-			return connect.NewError(connect.CodeUnavailable, err.Error()).WithCause(err)
-		}
-		defer reserved.release()
-		return reserved.session.CallUnary(metadata.NewOutgoingContext(ctx, headers), endpoint.Path+procedure, request, response)
+// grpcTransport makes calls with grpc-go.
+type grpcTransport struct {
+	connections *connectionSet[*grpcbridge.ClientConnection]
+	headers     metadata.MD
+}
+
+func newGRPCTransport(ctx context.Context, endpoint *url.URL, options *Options) connect.Transport {
+	return &grpcTransport{newConnectionSet(ctx, endpoint, options, startGRPC), metadata.Pairs("authorization", options.getAuthorization())}
+}
+
+func (t *grpcTransport) NewClientStream(ctx context.Context, spec connect.Spec) (connect.ClientStream, error) {
+	reserved, err := t.connections.reserveConnection(ctx)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeUnavailable, err.Error()).WithCause(err)
 	}
+	spec.Procedure = t.connections.endpoint.Path + spec.Procedure
+	stream, err := reserved.session.NewClientStream(metadata.NewOutgoingContext(ctx, t.headers), spec)
+	if err != nil || spec.StreamType != connect.StreamTypeUnary {
+		reserved.release()
+		return stream, err
+	}
+	return unaryCall{stream, reserved}, nil
+}
+
+// unaryCall holds its reservation until Close, which connect.Client calls once.
+type unaryCall struct {
+	connect.ClientStream
+	reserved *connection[*grpcbridge.ClientConnection]
+}
+
+func (c unaryCall) Close() error {
+	c.reserved.release()
+	return c.ClientStream.Close()
 }
 
 func startGRPC(ctx context.Context, socket net.Conn, endpoint *url.URL, tlsConfig *tls.Config) (*grpcbridge.ClientConnection, error) {

@@ -13,13 +13,15 @@ import (
 	"github.com/pollard-pay/pollard/internal/apicodec"
 )
 
-// newHTTPTransport returns a transport for all calls on the HTTP/2 client of net/http.
+// newHTTPTransport returns a transport on the HTTP/2 client of net/http.
 func newHTTPTransport(ctx context.Context, endpoint *url.URL, options *Options) connect.Transport {
 	client := &httpClient{newConnectionSet(ctx, endpoint, options, startHTTP), options.getAuthorization()}
-	return connecthttp.NewTransport(client, endpoint.String(), append([]connecthttp.Option{
-		connecthttp.WithCodecs(apicodec.Binary, apicodec.ClientJSON),
-		connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(maxResponseBytes),
-	}, options.Transport...)...)
+	protocol := connecthttp.WithGRPC()
+	if options.UseJSON {
+		protocol = connecthttp.WithProtoJSON()
+	}
+	return connecthttp.NewTransport(client, endpoint.String(), protocol, connecthttp.WithCodecs(apicodec.Binary, apicodec.ClientJSON),
+		connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(maxResponseBytes))
 }
 
 func startHTTP(ctx context.Context, socket net.Conn, endpoint *url.URL, tlsConfig *tls.Config) (*http.ClientConn, error) {

@@ -49,12 +49,12 @@ func normalizeEndpoint(endpoint string) (string, error) {
 
 func newNode(ctx context.Context, endpoint string, options *Options) *Node {
 	parsed, _ := url.Parse(endpoint) // It is a result of normalizeEndpoint.
-	newClient := func() *connect.Client { return connect.NewClient(newHTTPTransport(ctx, parsed, options)) }
-	node := &Node{Endpoint: endpoint, Calls: newClient(), Streams: newClient(), probes: newClient()}
-	if options.SubmitWithGRPC {
-		node.Submissions = connect.NewClient(newGRPCTransport(ctx, parsed, options))
-	} else {
-		node.Submissions = newClient()
+	newTransport := newGRPCTransport
+	if options.UseJSON {
+		newTransport = newHTTPTransport
 	}
-	return node
+	newClient := func() *connect.Client { return connect.NewClient(newTransport(ctx, parsed, options)) }
+	// Unlike grpc-go, net/http reports why a handshake failed.
+	probes := connect.NewClient(newHTTPTransport(ctx, parsed, options))
+	return &Node{Endpoint: endpoint, Calls: newClient(), Streams: newClient(), Submissions: newClient(), probes: probes}
 }

@@ -12,8 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect/v2/connecthttp"
-
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 )
 
@@ -30,10 +28,9 @@ type Options struct {
 	// RootCAs is nil for the system's roots.
 	RootCAs *x509.CertPool
 	// Discover permits connections to the endpoints that the cluster advertises.
-	Discover  bool
-	Transport []connecthttp.Option
-	// SubmitWithGRPC makes unary submissions use grpc-go instead of Transport.
-	SubmitWithGRPC bool
+	Discover bool
+	// UseJSON replaces gRPC with the Connect protocol and JSON.
+	UseJSON bool
 
 	revocations *revocationList
 }
