@@ -18,7 +18,7 @@ import (
 const minClientPingInterval = time.Second
 
 // serveAPI serves the public port, with TLS unless it is only for loopback. grpc-go serves api on the connections
-// that opt in, and net/http serves handler on the rest. shutDown waits for the open calls.
+// of gRPC libraries, and net/http serves handler on the rest. shutDown waits for the open calls.
 func (d *daemon) serveAPI(api *gateway.Gateway, handler http.Handler) (shutDown func(context.Context) error, err error) {
 	httpServer := d.newHTTPServer(countOpenCalls(handler))
 	httpServer.ConnContext, httpServer.Protocols = attachConnection, new(http.Protocols)

@@ -16,6 +16,7 @@ import (
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
 	"github.com/google/uuid"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
@@ -150,11 +151,12 @@ func (c *fakeChain) commit(change func(*ordering.View)) {
 }
 
 type fixture struct {
-	node    *fakeNode
-	chain   *fakeChain
-	gateway *Gateway
-	server  *httptest.Server
-	h2c     *http.Client
+	node          *fakeNode
+	chain         *fakeChain
+	gateway       *Gateway
+	server        *httptest.Server
+	h2c           *http.Client
+	grpcTransport connect.Transport
 }
 
 // newTestToken returns a token whose text is its name.
@@ -188,13 +190,13 @@ func newFixture(t testing.TB, services ...func(*connect.Server)) *fixture {
 	grpcListener, httpListener := grpcbridge.SplitListener(f.server.Listener, time.Minute)
 	f.server.Listener = httpListener
 	f.server.Start()
-	transport, grpcServer := &http.Transport{Protocols: &clientProtocols}, f.gateway.NewGRPCServer()
-	if strings.HasPrefix(t.Name(), "TestGRPCOnlyConnection") {
-		// net/http advertises 320 bytes more.
-		transport.MaxResponseHeaderBytes = grpcbridge.OptInHeaderListSize - 320
-		go func() { _ = grpcServer.Serve(grpcListener) }()
+	grpcServer := f.gateway.NewGRPCServer()
+	go func() { _ = grpcServer.Serve(grpcListener) }()
+	f.h2c = &http.Client{Transport: &http.Transport{Protocols: &clientProtocols}}
+	f.grpcTransport = connecthttp.NewTransport(f.h2c, f.server.URL, connecthttp.WithGRPC())
+	if strings.HasPrefix(t.Name(), "TestGRPCLibrary") {
+		f.grpcTransport = dialWithLibrary(t, f.server.Listener.Addr().String())
 	}
-	f.h2c = &http.Client{Transport: transport}
 	t.Cleanup(func() {
 		defer grpcServer.Stop()
 		f.gateway.Drain()
@@ -206,12 +208,12 @@ func newFixture(t testing.TB, services ...func(*connect.Server)) *fixture {
 
 // dialGRPC returns a gRPC client that sends token.
 func (f *fixture) dialGRPC(token string) *connect.Client {
-	return connect.NewClient(connecthttp.NewTransport(f.h2c, f.server.URL, connecthttp.WithGRPC()),
+	return connect.NewClient(f.grpcTransport,
 		func(next connect.ClientFunc) connect.ClientFunc {
 			return func(ctx context.Context, spec connect.Spec) (connect.ClientStream, error) {
 				info, _ := connect.CallInfoForClientContext(ctx)
 				info.RequestHeader().Set("Authorization", "Bearer "+token)
-				return next(ctx, spec)
+				return next(metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+token), spec)
 			}
 		})
 }

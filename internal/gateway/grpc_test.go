@@ -1,23 +1,55 @@
 package gateway
 
 import (
-	"net/http"
+	"net"
+	"net/http/httptest"
+	"net/http/httputil"
 	"strings"
 	"testing"
 
 	"connectrpc.com/connect/v2"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/apicodec"
+	"github.com/pollard-pay/pollard/internal/grpcbridge"
 )
 
-// newFixture recognizes this test's name, and connects its clients to NewGRPCServer.
-func TestGRPCOnlyConnection(t *testing.T) {
-	f := newFixture(t)
-	response, err := f.h2c.Get(f.server.URL + "/healthz")
+func dialWithLibrary(t testing.TB, address string) connect.Transport {
+	socket, err := net.Dial("tcp", address)
 	requireNoError(t, err)
-	requireNoError(t, response.Body.Close())
-	if response.StatusCode != http.StatusUnsupportedMediaType {
-		t.Fatalf("/healthz has status %d, expected the refusal of grpc-go", response.StatusCode)
+	connection, err := grpcbridge.NewClientConnection(t.Context(), socket, address, apicodec.Binary, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	requireNoError(t, err)
+	t.Cleanup(func() { _ = connection.Close() })
+	return connection
+}
+
+func TestProxyMixesProtocolsOnOneConnection(t *testing.T) {
+	f := newFixture(t)
+	// The proxy forwards the library's User-Agent, and adds no header of its own.
+	address := f.server.Listener.Addr().String()
+	proxy := httptest.NewUnstartedServer(&httputil.ReverseProxy{Transport: f.h2c.Transport, Rewrite: func(request *httputil.ProxyRequest) {
+		request.Out.URL.Scheme, request.Out.URL.Host = "http", address
+	}})
+	proxy.Config.Protocols = f.server.Config.Protocols
+	proxy.Start()
+	defer proxy.Close()
+	proxied := &fixture{server: proxy, grpcTransport: dialWithLibrary(t, proxy.Listener.Addr().String())}
+	_, err := proxied.newClient("read").GetRouting(t.Context(), &pollardv1.GetRoutingRequest{})
+	requireNoError(t, err)
+	if _, answer := proxied.postJSON(t, "read", "GetRouting", "{}"); !strings.Contains(answer, "http://node-1") {
+		t.Errorf("the answer to JSON is %q, expected the routing table", answer)
+	}
+}
+
+// newFixture recognizes this test's name, and gives it clients on grpc-go.
+func TestGRPCLibrary(t *testing.T) {
+	f := newFixture(t)
+	var empty pollardv1.GetRoutingRequest
+	err := f.dialGRPC("read").CallUnary(t.Context(), connect.Spec{Procedure: "/test.Service/Missing"}, &empty, &empty)
+	if requireCode(t, err, connect.CodeUnimplemented); !strings.Contains(err.Error(), "not registered") {
+		t.Fatalf("error is %v, expected that of NewGRPCServer", err)
 	}
 	for expected, transfers := range map[connect.Code][]*pollardv1.Transfer{
 		connect.CodeInvalidArgument:   newTransfers(make([]uint64, MaxBatchSize+1)...),

@@ -15,6 +15,7 @@ import (
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connectproto"
 	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/test/bufconn"
@@ -78,41 +79,76 @@ func TestHandlerRunsUntilItsLargeResponseIsRead(t *testing.T) {
 	})
 }
 
-func TestListenerRoutesByOptInAndKeepsEveryByte(t *testing.T) {
+func TestListenerRoutesByPeerAndKeepsEveryByte(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireNoError(t, err)
 	grpcOnly, others := SplitListener(listener, time.Hour)
 	silent, err := net.Dial("tcp", listener.Addr().String())
 	requireNoError(t, err)
 	defer silent.Close()
-	encodeOpening := func(settings ...http2.Setting) string {
-		opening := bytes.NewBufferString(http2.ClientPreface)
-		requireNoError(t, http2.NewFramer(opening, nil).WriteSettings(settings...))
-		return opening.String() + "next frame"
-	}
+	noPush, call := http2.Setting{ID: http2.SettingEnablePush}, "content-type=application/grpc user-agent=grpc-go/1"
+	const acknowledgement, ping = "\x00\x00\x00\x04\x01\x00\x00\x00\x00", "\x00\x00\x08\x06\x00\x00\x00\x00\x0012345678"
 	for opening, expected := range map[string]net.Listener{
-		"GET / HTTP/1.0\r\n\r\n": others,
-		encodeOpening():          others,
-		encodeOpening(http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: 8192}):                others,
-		encodeOpening(http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: OptInHeaderListSize}): grpcOnly,
-		encodeOpening(http2.Setting{ID: settingTrueBinaryMetadata, Val: 1}):                        grpcOnly,
+		encodeOpening(call) + acknowledgement: grpcOnly,
+		encodeOpening(call, noPush, http2.Setting{ID: settingTrueBinaryMetadata, Val: 1}) + acknowledgement: grpcOnly,
+		encodeOpening(call, noPush, http2.Setting{ID: http2.SettingMaxConcurrentStreams}) + acknowledgement: grpcOnly,
+
+		"GET / HTTP/1.0\r\n\r\n":                                                                   others,
+		encodeOpening(call, noPush):                                                                others,
+		encodeOpening(call+" via=proxy") + acknowledgement:                                         others,
+		encodeOpening(call+" x-forwarded-proto=https") + acknowledgement:                           others,
+		encodeOpening("content-type=application/grpc user-agent=node") + acknowledgement:           others,
+		encodeOpening("content-type=application/grpc+json user-agent=grpc-go/1") + acknowledgement: others,
+		encodeOpening("content-type=application/json") + ping + acknowledgement:                    others,
 	} {
 		client, err := net.Dial("tcp", listener.Addr().String())
 		requireNoError(t, err)
 		_, err = io.WriteString(client, opening)
-		requireNoError(t, errors.Join(err, client.Close()))
+		requireNoError(t, errors.Join(err, client.(*net.TCPConn).CloseWrite()))
 		accepted, err := expected.Accept()
 		requireNoError(t, err)
-		if actual, err := io.ReadAll(accepted); err != nil || string(actual) != opening {
-			t.Errorf("read %q with error %v, expected %q", actual, err, opening)
+		if actual, err := io.ReadAll(accepted); err != nil || string(actual) != strings.NewReplacer(acknowledgement, "", ping, "").Replace(opening) {
+			t.Errorf("read %q with error %v, expected %q without its acknowledgement and ping", actual, err, opening)
 		}
-		requireNoError(t, accepted.Close())
+		requireNoError(t, errors.Join(accepted.Close(), client.Close()))
 	}
 	requireNoError(t, grpcOnly.Close())
 	if _, err := others.Accept(); !errors.Is(err, net.ErrClosed) {
 		t.Errorf("Accept after Close returned %v, expected net.ErrClosed", err)
 	}
 	requireNoError(t, others.Close())
+}
+
+func TestIdleLibraryConnectionGoesToTheGeneralServer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		listener := bufconn.Listen(1 << 16)
+		go func() {
+			socket, _ := listener.Dial()
+			_, _ = NewClientConnection(t.Context(), socket, "test", connectproto.NewBinaryCodec(), grpc.WithTransportCredentials(insecure.NewCredentials()))
+		}()
+		accepted, err := listener.Accept()
+		requireNoError(t, err)
+		defer accepted.Close()
+		requireNoError(t, accepted.SetDeadline(time.Now().Add(time.Second)))
+		if isLibrary, err := detectGRPCLibrary(accepted, new(bytes.Buffer)); isLibrary || err != nil {
+			t.Errorf("detectGRPCLibrary returned %t and %v, expected false and no error", isLibrary, err)
+		}
+	})
+}
+
+// encodeOpening returns an HTTP/2 preface and a request with those "name=value" fields.
+func encodeOpening(headers string, settings ...http2.Setting) string {
+	var fields bytes.Buffer
+	encoder := hpack.NewEncoder(&fields)
+	for field := range strings.FieldsSeq(headers) {
+		name, value, _ := strings.Cut(field, "=")
+		_ = encoder.WriteField(hpack.HeaderField{Name: name, Value: value})
+	}
+	opening := bytes.NewBufferString(http2.ClientPreface)
+	framer := http2.NewFramer(opening, nil)
+	_ = framer.WriteSettings(settings...)
+	_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: fields.Bytes(), EndHeaders: true})
+	return opening.String()
 }
 
 func requireNoError(t *testing.T, err error) {

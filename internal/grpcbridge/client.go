@@ -25,7 +25,7 @@ func NewClientConnection(ctx context.Context, socket net.Conn, address string, b
 		return ownedSocket{socket, c}, nil
 	}
 	channel, err := grpc.NewClient("passthrough:///"+address, append(options, grpc.WithContextDialer(takeSocket),
-		grpc.WithMaxHeaderListSize(OptInHeaderListSize), grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{binary})))...)
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{binary})))...)
 	if err != nil {
 		return nil, err
 	}

@@ -8,22 +8,10 @@ import (
 	"io"
 	"net"
 	"time"
-
-	"golang.org/x/net/http2"
 )
 
-const (
-	// OptInHeaderListSize is the value of SETTINGS_MAX_HEADER_LIST_SIZE by which a client states that its connection
-	// carries only gRPC, as grpc-go requires. gRPC libraries let their users set it, and no HTTP proxy forwards it.
-	OptInHeaderListSize = 50051
-	// settingTrueBinaryMetadata is sent only by the gRPC library of C++, Python, Ruby and PHP, and so also opts in.
-	settingTrueBinaryMetadata http2.SettingID = 0xfe03
-	// maxSettingsBytes is HTTP/2's limit for a connection's first frame.
-	maxSettingsBytes = 16 << 10
-)
-
-// SplitListener returns the connections of listener that have opted in through grpcOnly, and the rest through
-// others. timeout bounds the wait for a connection's first bytes. Closing either result closes all three.
+// SplitListener returns the connections of gRPC libraries through grpcOnly, and the rest through others. timeout
+// bounds the wait for a connection's first request. Closing either result closes all three listeners.
 func SplitListener(listener net.Listener, timeout time.Duration) (grpcOnly, others net.Listener) {
 	ctx, cancel := context.WithCancel(context.Background())
 	grpcBranch, otherBranch := &branch{listener, ctx, cancel, make(chan acceptance)}, &branch{listener, ctx, cancel, make(chan acceptance)}
@@ -36,16 +24,16 @@ func SplitListener(listener net.Listener, timeout time.Duration) (grpcOnly, othe
 			}
 			go func() {
 				_ = connection.SetDeadline(time.Now().Add(timeout))
-				var prefix bytes.Buffer
-				hasOptedIn, err := readOptIn(io.TeeReader(connection, &prefix))
+				var opening bytes.Buffer
+				isLibrary, err := detectGRPCLibrary(connection, &opening)
 				_ = connection.SetDeadline(time.Time{})
-				replayed := &replayedConnection{connection.(halfCloser), io.MultiReader(&prefix, connection)}
+				replayed := &replayedConnection{connection.(halfCloser), io.MultiReader(&opening, connection)}
 				switch _, isPlainText := errors.AsType[tls.RecordHeaderError](err); {
 				case isPlainText:
 					otherBranch.deliver(connection, nil) // net/http tells the client to use HTTPS.
 				case err != nil:
 					_ = connection.Close()
-				case hasOptedIn:
+				case isLibrary:
 					grpcBranch.deliver(replayed, nil)
 				default:
 					otherBranch.deliver(replayed, nil)
@@ -56,31 +44,12 @@ func SplitListener(listener net.Listener, timeout time.Duration) (grpcOnly, othe
 	return grpcBranch, otherBranch
 }
 
-func readOptIn(connection io.Reader) (bool, error) {
-	// An HTTP/1 request can be shorter than the preface.
-	var next [1]byte
-	for _, expected := range []byte(http2.ClientPreface) {
-		if _, err := io.ReadFull(connection, next[:]); err != nil || next[0] != expected {
-			return false, err
-		}
-	}
-	framer := http2.NewFramer(nil, connection)
-	framer.SetMaxReadFrameSize(maxSettingsBytes)
-	frame, err := framer.ReadFrame()
-	if settings, isSettings := frame.(*http2.SettingsFrame); isSettings {
-		size, _ := settings.Value(http2.SettingMaxHeaderListSize)
-		_, isGRPCLibrary := settings.Value(settingTrueBinaryMetadata)
-		return isGRPCLibrary || size == OptInHeaderListSize, nil
-	}
-	return false, err
-}
-
 type halfCloser interface {
 	net.Conn
 	CloseWrite() error
 }
 
-// replayedConnection returns the bytes that readOptIn consumed once more.
+// replayedConnection returns the bytes that detectGRPCLibrary consumed once more.
 type replayedConnection struct {
 	halfCloser
 	reader io.Reader
