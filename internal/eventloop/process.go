@@ -10,18 +10,19 @@ import (
 
 // Process is the production Runtime: one goroutine per loop, on the machine's clock.
 type Process struct {
-	ctx    context.Context
-	cancel context.CancelCauseFunc
+	ctx         context.Context
+	cancel      context.CancelCauseFunc
+	idleWorkers chan struct{}
 
 	mutex sync.Mutex
-	// groupedLoops have short tasks, and wait for a goroutine that has not started yet.
+	// groupedLoops have short tasks, and wait for a worker.
 	groupedLoops []*goroutineLoop
 }
 
 // NewProcess returns a runtime whose loops stop when ctx ends or a loop fails.
 func NewProcess(ctx context.Context) *Process {
 	ctx, cancel := context.WithCancelCause(ctx)
-	return &Process{ctx: ctx, cancel: cancel}
+	return &Process{ctx: ctx, cancel: cancel, idleWorkers: make(chan struct{})}
 }
 
 // Context ends when the process stops. context.Cause returns the error that was passed to Fail.
@@ -35,14 +36,31 @@ func (p *Process) NewLoop(name string) Loop {
 	return loop
 }
 
-// addToGroup starts a goroutine for the first loop of a group. Others join until that goroutine gets a thread.
+// addToGroup wakes a worker for the first loop of a group. Others join until that worker gets a thread.
 func (p *Process) addToGroup(loop *goroutineLoop) {
 	p.mutex.Lock()
 	p.groupedLoops = append(p.groupedLoops, loop)
 	isFirst := len(p.groupedLoops) == 1
 	p.mutex.Unlock()
 	if isFirst {
-		go p.runGroup()
+		select {
+		case p.idleWorkers <- struct{}{}:
+		default:
+			go p.runWorker()
+		}
+	}
+}
+
+// runWorker stays for later groups, which reuse its grown stack. A busy worker owns a loop, which bounds their number.
+func (p *Process) runWorker() {
+	pprof.SetGoroutineLabels(pprof.WithLabels(p.ctx, pprof.Labels("loop", "group")))
+	for {
+		p.runGroup()
+		select {
+		case <-p.idleWorkers:
+		case <-p.ctx.Done():
+			return
+		}
 	}
 }
 
