@@ -147,6 +147,11 @@ func (f *Follower) HandleMessage(from wire.Peer, message proto.Message) bool {
 	switch message := message.(type) {
 	case *wire.OrdererHeartbeat:
 		handle = func(sender *orderer) { f.handleHeartbeat(sender, message) }
+	case *wire.PeerExited:
+		if from.Role != wire.RoleOrderer {
+			return false
+		}
+		handle = f.handlePeerExit
 	case *wire.StreamUpdate:
 		handle = func(sender *orderer) { f.handleStreamUpdate(sender, message) }
 	case *wire.ChainSnapshotChunk:

@@ -75,6 +75,11 @@ func (f *Follower) handleHeartbeat(sender *orderer, heartbeat *wire.OrdererHeart
 	f.updateRoutes()
 }
 
+func (f *Follower) handlePeerExit(exited *orderer) {
+	exited.silentTicks = max(exited.silentTicks, suspectTicks)
+	f.updateRoutes()
+}
+
 func (f *Follower) ageHeartbeats() {
 	for _, member := range f.routes.orderers {
 		member.silentTicks++

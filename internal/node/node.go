@@ -114,6 +114,10 @@ func (n *Node) HandleMessage(from wire.Peer, message proto.Message) bool {
 		n.collectLocalReports(func(reports []*wire.ReplicaReport) {
 			n.options.Network.Send(from.Name, &wire.ReportReply{Id: typed.GetId(), Reports: reports})
 		})
+	case *wire.PeerExited:
+		for _, current := range n.hosts {
+			current.postMessage(from.Name, message)
+		}
 	case *wire.ReportReply:
 		n.loop.Post(func() { n.handleReportReply(from.Name, typed) })
 	case interface{ GetShard() uint32 }:

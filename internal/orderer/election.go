@@ -40,6 +40,13 @@ func (e *election) noteLeaderContact(leader *peer) {
 	e.silentTicks, e.backoffTicks, e.campaignDoublings, e.lastLeaderID = 0, 0, 0, leader.id
 }
 
+// handlePeerExit skips the leader's timeout. If the leader is running after all, its next heartbeat undoes that.
+func (m *member) handlePeerExit(exited *peer) {
+	if m.getLeader() == exited {
+		m.election.silentTicks = max(m.election.silentTicks, leaderTimeoutTicks)
+	}
+}
+
 func (m *member) tickElection() {
 	e := &m.election
 	if m.getLeader() == m.self {

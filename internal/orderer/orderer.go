@@ -106,6 +106,8 @@ func (o *Orderer) HandleMessage(from wire.Peer, message proto.Message) bool {
 	switch message := message.(type) {
 	case *wire.OrdererEnvelope:
 		isAllowed, handle = isOrderer, func() { m.handleEnvelope(sender, message) }
+	case *wire.PeerExited:
+		isAllowed, handle = isOrderer, func() { m.handlePeerExit(sender) }
 	case *wire.RecoveryRequest:
 		isAllowed, handle = isOrderer, func() { m.handleRecoveryRequest(sender, message) }
 	case *wire.ChainSnapshotChunk:

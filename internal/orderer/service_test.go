@@ -52,6 +52,11 @@ func TestFinalityResumesAfterFault(t *testing.T) {
 		"leader killed":   {failover, func(c *cluster, leader *machine, _ []*machine) { c.cutPower(leader) }},
 		"leader paused":   {failover, func(_ *cluster, leader *machine, _ []*machine) { leader.process.Pause() }},
 		"leader isolated": {failover, func(c *cluster, leader *machine, _ []*machine) { c.network.Isolate(leader.name) }},
+		"leader exits": {100 * time.Millisecond, func(c *cluster, leader *machine, _ []*machine) {
+			c.network.ReportExit(leader.name)
+			c.cutPower(leader)
+		}},
+		"false report of an exit": {10 * time.Millisecond, func(c *cluster, leader *machine, _ []*machine) { c.network.ReportExit(leader.name) }},
 		"leader and successor killed": {failover, func(c *cluster, leader *machine, followers []*machine) {
 			c.cutPower(leader, followers[0])
 		}},

@@ -134,6 +134,8 @@ func (d *Dispatcher) HandleMessage(from wire.Peer, message proto.Message) bool {
 		handle = func(sender *remoteProver) { d.handleReport(sender, message) }
 	case *wire.ProofResult:
 		handle = func(sender *remoteProver) { d.handleResult(sender, message) }
+	case *wire.PeerExited:
+		handle = func(sender *remoteProver) { sender.isReachable = false }
 	case *wire.WorkerOffer:
 		handle = d.handleOffer
 	default:

@@ -59,6 +59,15 @@ func (r *Replica) observeLeader(from *peer) {
 	}
 }
 
+// handlePeerExit skips the wait for the leader's silence, and tells the other replicas at once.
+func (r *Replica) handlePeerExit(exited *peer) {
+	if exited.name == r.getStatus().Leader && r.hearsPeer(exited) {
+		exited.heartbeatTick, r.election.trustedTick = r.ticks-silenceTicks, r.ticks-silenceTicks
+		r.sendHeartbeats()
+		r.maybeClaimEpoch()
+	}
+}
+
 func isDiskSlower(latency, other time.Duration) bool {
 	return latency > slowDiskLatency && latency > slowDiskRatio*other
 }

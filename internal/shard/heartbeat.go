@@ -90,7 +90,7 @@ func (r *Replica) newHeartbeat() *wire.ReplicaHeartbeat {
 	return &wire.ReplicaHeartbeat{
 		Shard:             uint32(r.Shard),
 		Incarnation:       r.Incarnation,
-		Sequence:          uint64(r.ticks),
+		Sequence:          r.heartbeatSequence,
 		StoreId:           r.storeID,
 		Epoch:             uint64(r.getStatus().Epoch),
 		Number:            uint64(r.tip.Header.Number),
@@ -106,6 +106,7 @@ func (r *Replica) newHeartbeat() *wire.ReplicaHeartbeat {
 }
 
 func (r *Replica) sendHeartbeats() {
+	r.heartbeatSequence++
 	for _, member := range r.peers {
 		heartbeat := r.newHeartbeat()
 		heartbeat.HearsRecipient = r.hearsPeer(member)

@@ -76,8 +76,9 @@ type Replica struct {
 	gauges []prometheus.Gauge
 	closed bool
 	// ticks counts from 1, so that 0 can mean "never".
-	ticks     int
-	condition NodeCondition
+	ticks             int
+	heartbeatSequence uint64
+	condition         NodeCondition
 
 	// view is the newest state of the chain, and inbox the segments that are unconsumed in it.
 	view        *ordering.View
@@ -171,6 +172,8 @@ func (r *Replica) handleMemberMessage(from *peer, message proto.Message) {
 	switch message := message.(type) {
 	case *wire.ReplicaHeartbeat:
 		r.handleHeartbeat(from, message)
+	case *wire.PeerExited:
+		r.handlePeerExit(from)
 	case *wire.BlockBody:
 		r.handleBlockBody(from, message)
 	case *wire.BodySaved:

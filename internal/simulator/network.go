@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"maps"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -82,6 +84,15 @@ func (n *Network) Isolate(name string) {
 
 // Heal undoes every Block and Isolate.
 func (n *Network) Heal() { clear(n.blockCounts) }
+
+// ReportExit sends wire.PeerExited in the name of a running process to all others. Call it just before the kill.
+func (n *Network) ReportExit(name string) {
+	for _, other := range slices.Sorted(maps.Keys(n.endpoints)) {
+		if exiting := n.endpoints[name]; exiting != nil && other != name {
+			exiting.Send(other, &wire.PeerExited{})
+		}
+	}
+}
 
 // TraceHash returns a checksum of the time, receiver and content of every message sent so far.
 func (n *Network) TraceHash() uint32 { return n.traceHash }

@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"net"
 	"runtime"
+	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -22,6 +24,9 @@ type lane struct {
 	peerName  string
 	wakeup    chan struct{}
 	warnings  rate.Sometimes
+	// These belong to run. A handshake sets both, and peerRole stays until the peer's exit is reported.
+	connectedAt time.Time
+	peerRole    wire.Role
 
 	mutex       sync.Mutex
 	queue       []proto.Message
@@ -50,10 +55,14 @@ func (l *lane) enqueue(message proto.Message) {
 		l.transport.startGoroutine(l.run)
 	}
 	if isFirst {
-		select {
-		case l.wakeup <- struct{}{}:
-		default:
-		}
+		l.wake()
+	}
+}
+
+func (l *lane) wake() {
+	select {
+	case l.wakeup <- struct{}{}:
+	default:
 	}
 }
 
@@ -78,9 +87,12 @@ func (l *lane) run() {
 		case <-l.wakeup:
 		}
 		if l.peerName == t.options.Name {
-			l.deliverLocally()
+			for _, message := range l.takeQueue(nil) {
+				t.deliverLocally(wire.Peer{Name: t.options.Name, Role: t.options.Role}, proto.Clone(message))
+			}
 			continue
 		}
+		l.connectedAt = time.Time{}
 		err := l.connectAndSend()
 		if t.ctx.Err() != nil {
 			return
@@ -88,19 +100,25 @@ func (l *lane) run() {
 		t.connectionFailures.Inc()
 		t.droppedMessages.Add(float64(len(l.takeQueue(nil))))
 		l.warnings.Do(func() { t.options.Logger.Warn("cannot send to a peer", "peer", l.peerName, "error", err) })
-		time.Sleep(redialDelay)
+		switch {
+		case l.peerRole != "" && errors.Is(err, syscall.ECONNREFUSED):
+			t.deliverLocally(wire.Peer{Name: l.peerName, Role: l.peerRole}, &wire.PeerExited{})
+			l.peerRole = ""
+		case !l.connectedAt.IsZero() && time.Since(l.connectedAt) > redialDelay:
+			time.Sleep(exitDelay)
+			l.wake()
+		default:
+			time.Sleep(redialDelay)
+		}
 	}
 }
 
-func (l *lane) deliverLocally() {
-	t := l.transport
+func (t *Transport) deliverLocally(from wire.Peer, message proto.Message) {
 	t.mutex.RLock()
 	handler := t.handler
 	t.mutex.RUnlock()
-	for _, message := range l.takeQueue(nil) {
-		if handler != nil {
-			handler(wire.Peer{Name: t.options.Name, Role: t.options.Role}, proto.Clone(message))
-		}
+	if handler != nil {
+		handler(from, message)
 	}
 }
 
@@ -129,6 +147,7 @@ func (l *lane) connectAndSend() error {
 	if err := t.revocations.Load().CheckCertificate(certificate); err != nil {
 		return err
 	}
+	l.connectedAt, l.peerRole = time.Now(), wire.Role(strings.Join(certificate.Subject.OrganizationalUnit, ","))
 	t.startGoroutine(func() { cancel(readAcknowledgements(connection)) })
 
 	ticker := time.NewTicker(pingInterval / 2)

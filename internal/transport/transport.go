@@ -38,6 +38,8 @@ const (
 	dialTimeout      = 500 * time.Millisecond
 	handshakeTimeout = 3 * time.Second
 	redialDelay      = 50 * time.Millisecond
+	// exitDelay precedes the dial that follows a lost connection. An exiting process closes its listener within it.
+	exitDelay = 5 * time.Millisecond
 	// maxQueuedBytes limits the messages that wait for one connection. Further messages are dropped.
 	maxQueuedBytes = wire.MaxMessageBytes
 	// maxPendingHandshakes limits the connections that have not yet authenticated.

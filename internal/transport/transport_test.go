@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pollard-pay/pollard/internal/block"
@@ -116,6 +117,26 @@ func TestMessagesArriveBothWaysAndAfterRestart(t *testing.T) {
 	second.Close()
 	second = startEndpoint(t, endpointOptions{name: "node-2", address: second.options.AdvertiseAddress, issuer: authority, trusted: authority})
 	sendUntilDelivered(t, first, second, &wire.Genesis{Supply: 3})
+}
+
+func TestExitIsReportedOnce(t *testing.T) {
+	authority := newAuthority(t)
+	first := startEndpoint(t, endpointOptions{name: "node-1", issuer: authority, trusted: authority})
+	second := startEndpoint(t, endpointOptions{name: "orderer-1", role: wire.RoleOrderer, issuer: authority, trusted: authority})
+	first.SetAddress("orderer-1", second.options.AdvertiseAddress)
+	sendUntilDelivered(t, first, second, &wire.Genesis{})
+	second.Close()
+	for testutil.ToFloat64(first.connectionFailures) < 5 {
+		first.SendBulk("orderer-1", &wire.Genesis{})
+		time.Sleep(redialDelay)
+	}
+	if count := len(first.deliveries); count != 1 {
+		t.Fatalf("%d messages were delivered, expected 1", count)
+	}
+	expected := wire.Peer{Name: "orderer-1", Role: wire.RoleOrderer}
+	if received := <-first.deliveries; received.from != expected || !proto.Equal(received.message, &wire.PeerExited{}) {
+		t.Errorf("received a %T from %+v, expected the exit of %+v", received.message, received.from, expected)
+	}
 }
 
 func TestForeignPeersAreRefused(t *testing.T) {

@@ -74,6 +74,44 @@ func (x *Hello) GetAdvertiseAddress() string {
 	return ""
 }
 
+// PeerExited is not sent: the transport delivers it in the name of a peer whose address has begun to refuse
+// connections. It only shortens a timeout, so it may be missing or wrong.
+type PeerExited struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerExited) Reset() {
+	*x = PeerExited{}
+	mi := &file_transport_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerExited) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerExited) ProtoMessage() {}
+
+func (x *PeerExited) ProtoReflect() protoreflect.Message {
+	mi := &file_transport_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerExited.ProtoReflect.Descriptor instead.
+func (*PeerExited) Descriptor() ([]byte, []int) {
+	return file_transport_proto_rawDescGZIP(), []int{1}
+}
+
 // RevocationList goes from each orderer to each prover at intervals, since a prover does not follow the chain.
 type RevocationList struct {
 	state         protoimpl.MessageState   `protogen:"open.v1"`
@@ -84,7 +122,7 @@ type RevocationList struct {
 
 func (x *RevocationList) Reset() {
 	*x = RevocationList{}
-	mi := &file_transport_proto_msgTypes[1]
+	mi := &file_transport_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -96,7 +134,7 @@ func (x *RevocationList) String() string {
 func (*RevocationList) ProtoMessage() {}
 
 func (x *RevocationList) ProtoReflect() protoreflect.Message {
-	mi := &file_transport_proto_msgTypes[1]
+	mi := &file_transport_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -109,7 +147,7 @@ func (x *RevocationList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationList.ProtoReflect.Descriptor instead.
 func (*RevocationList) Descriptor() ([]byte, []int) {
-	return file_transport_proto_rawDescGZIP(), []int{1}
+	return file_transport_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RevocationList) GetRevocations() []*CertificateRevocation {
@@ -126,7 +164,9 @@ const file_transport_proto_rawDesc = "" +
 	"\x0ftransport.proto\x12\fpollard.wire\x1a\vchain.proto\"O\n" +
 	"\x05Hello\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\fR\achainId\x12+\n" +
-	"\x11advertise_address\x18\x02 \x01(\tR\x10advertiseAddress\"W\n" +
+	"\x11advertise_address\x18\x02 \x01(\tR\x10advertiseAddress\"\f\n" +
+	"\n" +
+	"PeerExited\"W\n" +
 	"\x0eRevocationList\x12E\n" +
 	"\vrevocations\x18\x01 \x03(\v2#.pollard.wire.CertificateRevocationR\vrevocationsB.Z,github.com/pollard-pay/pollard/internal/wireb\x06proto3"
 
@@ -142,14 +182,15 @@ func file_transport_proto_rawDescGZIP() []byte {
 	return file_transport_proto_rawDescData
 }
 
-var file_transport_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_transport_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_transport_proto_goTypes = []any{
 	(*Hello)(nil),                 // 0: pollard.wire.Hello
-	(*RevocationList)(nil),        // 1: pollard.wire.RevocationList
-	(*CertificateRevocation)(nil), // 2: pollard.wire.CertificateRevocation
+	(*PeerExited)(nil),            // 1: pollard.wire.PeerExited
+	(*RevocationList)(nil),        // 2: pollard.wire.RevocationList
+	(*CertificateRevocation)(nil), // 3: pollard.wire.CertificateRevocation
 }
 var file_transport_proto_depIdxs = []int32{
-	2, // 0: pollard.wire.RevocationList.revocations:type_name -> pollard.wire.CertificateRevocation
+	3, // 0: pollard.wire.RevocationList.revocations:type_name -> pollard.wire.CertificateRevocation
 	1, // [1:1] is the sub-list for method output_type
 	1, // [1:1] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
@@ -169,7 +210,7 @@ func file_transport_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_transport_proto_rawDesc), len(file_transport_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -20,6 +20,11 @@ type fault struct {
 var faults = []fault{
 	{"crash", func(s *simulation) func() { return s.crash(s.drawVictim()) }},
 	{"crash of several", func(s *simulation) func() { return s.crash(s.drawGroup()...) }},
+	{"crash that the peers notice", func(s *simulation) func() { return s.crash(s.reportExits(s.drawVictim())...) }},
+	{"false reports of exits", func(s *simulation) func() {
+		group := s.reportExits(s.drawGroup()...)
+		return func() { s.reportExits(group...) }
+	}},
 	{"crash at a disk operation", func(s *simulation) func() { return s.interruptDisk(s.drawVictim(), true) }},
 	{"disk error", func(s *simulation) func() { return s.interruptDisk(s.drawVictim(), false) }},
 	{"full disk", (*simulation).fillDisk},
@@ -83,6 +88,13 @@ func (s *simulation) crash(machines ...*machine) func() {
 			s.AfterFunc(s.DrawDuration(0, 100*time.Millisecond), func() { s.startProcess(m) })
 		}
 	}
+}
+
+func (s *simulation) reportExits(machines ...*machine) []*machine {
+	for _, m := range machines {
+		s.network.ReportExit(m.name)
+	}
+	return machines
 }
 
 func (s *simulation) pause(machines ...*machine) func() {

@@ -52,6 +52,18 @@ func TestLeaderThatCannotSendToOrderersIsReplaced(t *testing.T) {
 	})
 }
 
+func TestExitOfLeaderNeedsNoTimeout(t *testing.T) {
+	runScenario(t, func(s *simulation, leader, other *machine) {
+		s.runFor(20 * time.Second)
+		restart := s.crash(s.reportExits(leader)...)
+		s.runFor(100 * time.Millisecond)
+		if other.node.Follower().View().Shards[0].Leader == leader.name {
+			t.Errorf("%s leads shard 0 100 ms after its exit, expected another node", leader.name)
+		}
+		restart()
+	})
+}
+
 func TestLossOfOrderingMajorityGivesNoWrongAnswer(t *testing.T) {
 	runScenario(t, func(s *simulation, _, _ *machine) {
 		s.startClients()
