@@ -134,6 +134,23 @@ func TestFaultIsDetectedEarlyInALongProof(t *testing.T) {
 	}
 }
 
+func TestJobOfOneSlowWorkerIsDuplicated(t *testing.T) {
+	c := newTestCluster(t, clusterOptions{shardCount: 1, proverCount: 2, workerCount: 1})
+	// The prover reports a normal speed, as it would if its other workers were fast.
+	c.network.Filter = func(from wire.Peer, to string, message proto.Message) bool {
+		report, isReport := message.(*wire.ProverReport)
+		if isReport {
+			report.IterationsPerSecond = uint64(time.Second / iterationTime)
+			c.dispatchers[0].HandleMessage(from, report)
+		}
+		return !isReport && c.countMessage(from, to, message)
+	}
+	c.enqueueBlock(c.sealBlock(0, 1))
+	c.RunFor(dispatchTime)
+	c.provers[c.lastJobProver].slowdown = 10
+	c.requireResults(proofTime + 500*time.Millisecond)
+}
+
 func TestSlowProverIsAvoidedUntilItRecovers(t *testing.T) {
 	c := newTestCluster(t, clusterOptions{nodeCount: 2, shardCount: 8, proverCount: 2, workerCount: 8})
 	slow := c.provers["prover-1"]

@@ -28,6 +28,9 @@ type attempt struct {
 	reportTick int
 	progress   float64
 	isStarted  bool
+	// slowdown is the attempt's own proof time over the configured one, between the last two samples, or 0.
+	slowdown, sampleProgress float64
+	sampleTick               int
 	// isOverdue means that the reports have stopped.
 	isOverdue bool
 	// isLagging means that a typical prover would finish sooner even if it started now.
@@ -110,7 +113,21 @@ func (d *Dispatcher) recordProgress(prover *remoteProver, progress *wire.ProofPr
 		reported = &attempt{prover: prover}
 		job.attempts = append(job.attempts, reported)
 	}
+	d.sampleSlowdown(reported, progress.GetFraction())
 	reported.reportTick, reported.progress, reported.isStarted, reported.isOverdue = d.ticks, progress.GetFraction(), true, false
+}
+
+// sampleSlowdown measures one worker, which may share its core with a busy process while the prover's other workers are fast.
+func (d *Dispatcher) sampleSlowdown(a *attempt, progress float64) {
+	switch elapsedTicks := d.ticks - a.sampleTick; {
+	case !a.isStarted || a.isOverdue:
+		a.slowdown = 0
+	case elapsedTicks >= sampleTicks && progress > a.sampleProgress:
+		a.slowdown = float64(elapsedTicks) * tickInterval.Seconds() / (progress - a.sampleProgress) / d.getProofTime().Seconds()
+	default:
+		return
+	}
+	a.sampleTick, a.sampleProgress = d.ticks, progress
 }
 
 // assessJobs finds the attempts that have failed or need a duplicate.
@@ -129,7 +146,8 @@ func (d *Dispatcher) assessAttempt(job *job, a *attempt) bool {
 		timeoutTicks = (timeoutTicks + job.byteCount/transferBytesPerTick) * min(1+job.lossCount, maxTimeoutFactor)
 	}
 	a.isOverdue = d.ticks-a.reportTick >= timeoutTicks
-	a.isLagging = a.prover.isSlow && (1-a.progress)*d.computeSlowdown(a.prover) > d.poolSlowdown
+	slowdown := max(a.slowdown, d.computeSlowdown(a.prover))
+	a.isLagging = slowdown > slowRatio*d.poolSlowdown && (1-a.progress)*slowdown > d.poolSlowdown
 	switch {
 	case !a.prover.isReachable:
 		d.metrics.failures.WithLabelValues("unreachable").Inc()

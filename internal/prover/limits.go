@@ -27,6 +27,8 @@ const (
 	maxReportTicks  = 4
 	// silenceTicks, after a report was due, make an attempt overdue.
 	silenceTicks = 5
+	// sampleTicks is the least time over which the speed of one attempt is measured.
+	sampleTicks = 6
 	// transferBytesPerTick (20 MB/s) extends the wait for the first report of a large job.
 	transferBytesPerTick = 512 << 10
 	// maxTimeoutFactor limits how far a slow pool, and separately repeated losses, extend that timeout.
