@@ -1,7 +1,9 @@
 package proof
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -15,11 +17,16 @@ const (
 )
 
 const (
-	calibrationTime       = 400 * time.Millisecond
+	calibrationRoundTime  = 400 * time.Millisecond
+	maxCalibrationRounds  = 8
 	maxCalibrationThreads = 8
 	// A probe lasts tens of microseconds, so some find a core undisturbed when no whole step does.
 	probeIterations = 63
 	probesPerSample = 32
+	// The median probe over the fastest one is below idleProbeRatio on idle cores, and above sharedProbeRatio
+	// if most probes shared a physical core and the fastest did not.
+	idleProbeRatio   = 1.03
+	sharedProbeRatio = 1.25
 )
 
 // calibrationSample holds the times of one step and of the fastest probe just before it.
@@ -31,19 +38,36 @@ func Calibrate(proofTime time.Duration) (uint64, error) {
 	if proofTime < MinProofTime || proofTime > MaxProofTime {
 		return 0, fmt.Errorf("proof time is %s, expected %s to %s", proofTime, MinProofTime, MaxProofTime)
 	}
+	stepTime := time.Duration(math.MaxInt64)
+	for range maxCalibrationRounds {
+		samples := measureRound()
+		if stepTime = min(stepTime, estimateIdleStepTime(samples)); hasUndisturbedProbe(samples) {
+			break
+		}
+	}
+	// Each segment of stepIterations takes one step in each of the two phases.
+	return min(uint64(stepIterations*proofTime/(2*stepTime))+1, MaxIterations), nil
+}
+
+func measureRound() []calibrationSample {
 	threadSamples := make([][]calibrationSample, min(runtime.GOMAXPROCS(0), maxCalibrationThreads))
 	var group sync.WaitGroup
 	for thread := range threadSamples {
 		group.Go(func() {
-			for start := time.Now(); len(threadSamples[thread]) == 0 || time.Since(start) < calibrationTime; {
+			for start := time.Now(); len(threadSamples[thread]) == 0 || time.Since(start) < calibrationRoundTime; {
 				threadSamples[thread] = append(threadSamples[thread], measureSample())
 			}
 		})
 	}
 	group.Wait()
-	// Each segment of stepIterations takes one step in each of the two phases.
-	segmentTime := 2 * estimateIdleStepTime(slices.Concat(threadSamples...))
-	return min(uint64(stepIterations*proofTime/segmentTime)+1, MaxIterations), nil
+	return slices.Concat(threadSamples...)
+}
+
+// hasUndisturbedProbe returns false if the spread of the probes suggests that all of them shared a physical core.
+func hasUndisturbedProbe(samples []calibrationSample) bool {
+	sorted := slices.SortedFunc(slices.Values(samples), func(a, b calibrationSample) int { return cmp.Compare(a.probeTime, b.probeTime) })
+	ratio := float64(sorted[len(sorted)/2].probeTime) / float64(sorted[0].probeTime)
+	return ratio < idleProbeRatio || ratio > sharedProbeRatio
 }
 
 func measureSample() calibrationSample {

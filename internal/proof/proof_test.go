@@ -107,6 +107,18 @@ func TestCalibrationUsesFastestSample(t *testing.T) {
 	}
 }
 
+func TestCalibrationRepeatsIfEveryProbeWasDisturbed(t *testing.T) {
+	for _, test := range []struct {
+		fastest, median time.Duration
+		expected        bool
+	}{{500, 505, true}, {500, 690, true}, {630, 690, false}} {
+		samples := []calibrationSample{{probeTime: time.Second}, {probeTime: test.fastest}, {probeTime: test.median}}
+		if hasUndisturbedProbe(samples) != test.expected {
+			t.Errorf("fastest probe %s, median %s: expected %t", test.fastest, test.median, test.expected)
+		}
+	}
+}
+
 func TestCalibrateRefusesProofTimeOutOfRange(t *testing.T) {
 	for _, proofTime := range []time.Duration{-1, 0, MinProofTime - 1, MaxProofTime + 1} {
 		if _, err := Calibrate(proofTime); err == nil {
