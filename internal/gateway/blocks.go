@@ -55,6 +55,6 @@ func buildBlock(record *follower.ChainRecord) (*pollardv1.Block, error) {
 		ExecutedAt: timestamppb.New(header.Timestamp.Time()), OrderedAt: timestamppb.New(entry.Timestamp.Time()),
 		Weight: uint32(header.Weight), AccountCount: header.AccountCount, TotalMoney: header.TotalMoney, InboxCursor: header.InboxCursor,
 		ProofDurationMicros: uint64(description.Duration.Microseconds()), ProofBlockCount: uint32(len(description.HeaderHashes)),
-		ProofBlockIndex: uint32(slices.Index(description.HeaderHashes, hash)),
+		ProofBlockIndex: uint32(slices.Index(description.HeaderHashes, hash)), ProofIterations: description.Iterations,
 	}, nil
 }

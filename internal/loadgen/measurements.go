@@ -70,6 +70,7 @@ type Measurements struct {
 	// ScheduleLag is the delay from the scheduled time to the submission of each batch's first transfer.
 	ScheduleLag, ProofTime            histogram
 	FailedReadCount, ProvenBlockCount int64
+	ProofIterationSum                 int64
 
 	WrongCount, CheckedAccountCount int64
 	WrongExamples                   []string
@@ -110,6 +111,7 @@ func (m *Measurements) Merge(other *Measurements) error {
 	m.CallCount += other.CallCount
 	m.FailedReadCount += other.FailedReadCount
 	m.ProvenBlockCount += other.ProvenBlockCount
+	m.ProofIterationSum += other.ProofIterationSum
 	m.WrongCount += other.WrongCount
 	m.CheckedAccountCount += other.CheckedAccountCount
 	m.GeneratorCPU += other.GeneratorCPU

@@ -32,9 +32,10 @@ type Report struct {
 	VisibleP99    float64 `json:"visible_p99_ms"`
 	RefusalP99    float64 `json:"refusal_p99_ms"`
 
-	ProofP50       float64 `json:"proof_p50_ms"`
-	ProofP99       float64 `json:"proof_p99_ms"`
-	BlocksPerProof float64 `json:"blocks_per_proof"`
+	ProofP50        float64 `json:"proof_p50_ms"`
+	ProofP99        float64 `json:"proof_p99_ms"`
+	BlocksPerProof  float64 `json:"blocks_per_proof"`
+	ProofIterations float64 `json:"proof_iterations"`
 
 	ReadsPerSecond  float64 `json:"reads_per_second"`
 	FailedReadCount int64   `json:"failed_read_count"`
@@ -90,6 +91,7 @@ func (m *Measurements) CreateReport() (*Report, error) {
 		BalanceReadP50: m.BalanceReadLatency.getPercentile(50), ReceiptReadP50: m.ReceiptReadLatency.getPercentile(50),
 		BalanceReadP99: m.BalanceReadLatency.getPercentile(99), ReceiptReadP99: m.ReceiptReadLatency.getPercentile(99),
 
+		ProofIterations:      divide(float64(m.ProofIterationSum), float64(m.ProofTime.getCount())),
 		BlocksPerProof:       divide(float64(m.ProvenBlockCount), float64(m.ProofTime.getCount())),
 		ReadsPerSecond:       divide(float64(m.BalanceReadLatency.getCount()+m.ReceiptReadLatency.getCount()), seconds),
 		LongestFinalityPause: convertToMilliseconds(m.LongestFinalityPause),
@@ -147,7 +149,7 @@ func (r *Report) String() string {
 		printLine("skew", "final p99 %.1f ms for the hot transfers, %.1f ms for the others", r.HotFinalP99, r.OtherFinalP99)
 	}
 	printLine("accepted", "p50 %.1f ms, p99 %.1f ms", r.AcceptedP50, r.AcceptedP99)
-	printLine("proofs", "p50 %.1f ms, p99 %.1f ms, %.2f blocks per proof", r.ProofP50, r.ProofP99, r.BlocksPerProof)
+	printLine("proofs", "p50 %.1f ms, p99 %.1f ms, %.2f blocks per proof, %.0f iterations", r.ProofP50, r.ProofP99, r.BlocksPerProof, r.ProofIterations)
 	printLine("outcomes", "%d final, %d rejected, %d refused, %d dropped, %d unknown, %d skipped, %d duplicate",
 		r.Final, r.Rejected, r.Refused, r.Dropped, r.Unknown, r.Skipped, r.Duplicate)
 	if r.Refused > 0 {

@@ -218,6 +218,7 @@ func (r *run) sampleProofs(ctx context.Context) error {
 		for _, ordered := range page.Blocks {
 			if ordered.ProofBlockIndex == 0 {
 				r.recorder.ProofTime.record(time.Duration(ordered.ProofDurationMicros) * time.Microsecond)
+				r.recorder.ProofIterationSum += int64(ordered.ProofIterations)
 				r.recorder.ProvenBlockCount += int64(ordered.ProofBlockCount)
 			}
 		}

@@ -1097,6 +1097,8 @@ type Block struct {
 	// The number of blocks that this proof covers, and this block's index among them.
 	ProofBlockCount uint32 `protobuf:"varint,16,opt,name=proof_block_count,json=proofBlockCount,proto3" json:"proof_block_count,omitempty"`
 	ProofBlockIndex uint32 `protobuf:"varint,17,opt,name=proof_block_index,json=proofBlockIndex,proto3" json:"proof_block_index,omitempty"`
+	// The cost of the proof: the iteration count of its delay function.
+	ProofIterations uint64 `protobuf:"varint,18,opt,name=proof_iterations,json=proofIterations,proto3" json:"proof_iterations,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1250,6 +1252,13 @@ func (x *Block) GetProofBlockIndex() uint32 {
 	return 0
 }
 
+func (x *Block) GetProofIterations() uint64 {
+	if x != nil {
+		return x.ProofIterations
+	}
+	return 0
+}
+
 var File_pollard_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_pollard_v1_cluster_proto_rawDesc = "" +
@@ -1353,7 +1362,7 @@ const file_pollard_v1_cluster_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"W\n" +
 	"\x12ListBlocksResponse\x12)\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x11.pollard.v1.BlockR\x06blocks\x12\x16\n" +
-	"\x06height\x18\x02 \x01(\x04R\x06height\"\xdb\x04\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\"\x86\x05\n" +
 	"\x05Block\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
@@ -1378,7 +1387,8 @@ const file_pollard_v1_cluster_proto_rawDesc = "" +
 	"\finbox_cursor\x18\x0e \x01(\x04R\vinboxCursor\x122\n" +
 	"\x15proof_duration_micros\x18\x0f \x01(\x04R\x13proofDurationMicros\x12*\n" +
 	"\x11proof_block_count\x18\x10 \x01(\rR\x0fproofBlockCount\x12*\n" +
-	"\x11proof_block_index\x18\x11 \x01(\rR\x0fproofBlockIndexB9Z7github.com/pollard-pay/pollard/api/pollard/v1;pollardv1b\x06proto3"
+	"\x11proof_block_index\x18\x11 \x01(\rR\x0fproofBlockIndex\x12)\n" +
+	"\x10proof_iterations\x18\x12 \x01(\x04R\x0fproofIterationsB9Z7github.com/pollard-pay/pollard/api/pollard/v1;pollardv1b\x06proto3"
 
 var (
 	file_pollard_v1_cluster_proto_rawDescOnce sync.Once
