@@ -1,6 +1,9 @@
 package merkle
 
-import "slices"
+import (
+	"slices"
+	"sync"
+)
 
 const (
 	pageBytes = 4096
@@ -10,16 +13,24 @@ const (
 	growthDivisor = 16
 )
 
+// addressSpaceMutex lets one large array at a time change the address space. Each change waits for the page
+// faults in progress, and the runtime, with its heap locked, would wait behind all that are queued.
+var addressSpaceMutex sync.Mutex
+
 // AllocateArray returns size zero bytes for random access. It asks for huge pages, because a TLB miss
 // in a virtual machine costs more than the cache miss that follows. See journal/state-tree.md.
 // The page faults of a large array happen before it returns.
 func AllocateArray(size int) []byte {
-	array := make([]byte, size, size+size/growthDivisor)
-	if size >= hugePageBytes {
-		adviseHugePages(array[:cap(array)])
-		for step := range slices.Chunk(array, hugePageBytes) {
-			runBulkStep(func() { touchPages(step) })
-		}
+	capacity := size + size/growthDivisor
+	if size < hugePageBytes {
+		return make([]byte, size, capacity)
+	}
+	addressSpaceMutex.Lock()
+	array := make([]byte, size, capacity)
+	adviseHugePages(array[:capacity])
+	addressSpaceMutex.Unlock()
+	for step := range slices.Chunk(array, hugePageBytes) {
+		runBulkStep(func() { touchPages(step) })
 	}
 	return array
 }
