@@ -14,7 +14,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/loadgen"
 )
 
-// singleCallGCPercent makes collections rarer, since each scans two goroutine stacks for every open call:
+// singleCallGCPercent makes collections rarer, since each scans a goroutine stack or two for every open call:
 // see journal/single-transfer-calls.md.
 const singleCallGCPercent = 250
 
@@ -95,7 +95,7 @@ func (b *benchCommand) runLoad(command *cobra.Command, _ []string) (err error) {
 	} else if options.Interface == "" {
 		options.Interface = loadgen.InterfaceStream
 	}
-	if options.BatchSize == 1 && os.Getenv("GOGC") == "" {
+	if (options.BatchSize == 1 || options.Interface == loadgen.InterfaceSDK) && os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(singleCallGCPercent)
 	}
 	if command.Flags().Changed("trace") {
