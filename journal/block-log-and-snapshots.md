@@ -30,11 +30,21 @@ machine, so a copy on the loop would stop the shard for an estimated 50 ms or mo
 | --- | --- |
 | Copy on the loop | That pause. Not built. |
 | Copy in pieces, with copy-on-write | A branch in the transition function, which the prover shares. Not built. |
-| **Replay the log onto the previous snapshot, off the loop** | Chosen. It is the code that `Open` runs, so each snapshot also proves that recovery works and that the recent log is readable. |
+| **Replay the log onto the previous snapshot, off the loop** | Chosen at first. It is the code that `Open` runs, so each snapshot also proves that recovery works and that the recent log is readable. |
 
 The price is that each block is decoded and executed twice: 0.39 µs per transfer of 2.8 in the profile. A snapshot
 follows about as many transfers as the shard has accounts. Each threshold is drawn from half to one and a half
 times its average, which staggers the shards. [indexes.md](indexes.md) has the times of `Open`.
+
+## Snapshots from the live state
+
+The estimate above was mostly page faults, and those need no lock. Commit 90cf944, whose parent has the replay, takes them
+first and then copies the state under the read lock, off the loop. The copy is checked against the ordered root, which now
+also detects damage to a follower's state in memory. The manifest lists the file after the next flush, since the snapshot must not be
+ahead of the indexes.
+
+Write CPU per transfer and replica fell from 2132–2144 to 1884–1911 ns. In exchange a `Commit` can wait for one copy in memory, 10 MB
+at 625,000 accounts, and a snapshot no longer exercises recovery.
 
 ## Found in review
 

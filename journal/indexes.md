@@ -127,3 +127,39 @@ The first runs suggested that cold writes cost 9 to 10 µs. That was wrong: near
 index merges into one run of 21.7 million entries, and the cold phase ran second. With the order reversed, that merge
 and its 8.35 µs fell into the cached phase. Four such runs exceed `maxRunEntries`, so they are never merged: with
 random IDs, each further 17 million transfers of a shard add one filter probe to every duplicate check.
+
+## Random IDs on a long history
+
+Three changes followed from the section above.
+
+**Merges write parts.** A merge of hashed keys may now take 512 million entries, and writes files of at most 64 million, so its
+memory stays bounded. The parts have disjoint key ranges, and a lookup probes one of them. A part needs another mapping from keys
+to filter blocks, so the first one raises the manifest's version. The largest merge now covers about 175 million transfers of a
+shard; each further such amount still adds a probe.
+
+**Probes of all runs overlap.** A shard gets only a few keys of a request, so prefetching within one run overlapped little.
+
+`BenchmarkReplica` with requests of 16 keys and files in memory, one run each, old and new at the same time, with flushes at 192K
+entries. Times are averages over the whole history.
+
+| Transfers | 1 million | 16 million | 80 million |
+| --- | --- | --- | --- |
+| Duplicate check, before; after, ns | 361; 362 | 720; 584 | 1,336; 972 |
+| Write CPU, before; after, ns | 1,510; 1,314 | 1,842; 1,445 | 1,860; 1,676 |
+| Heap after, MiB | 20 | 13 | 16 |
+| `Open` after, ms | 215 | 109 | 688 |
+
+The last column ran at the lowest priority with a load average of up to 74, which inflates its wall times: one `Commit` took a
+second. The gain in write CPU is mostly that of the new snapshots. The check is logarithmic, not constant.
+
+**No readahead in an ID run's pages, and filters are prefetched after `Open`.** Each false positive had read 8 MiB.
+`BenchmarkColdReplica`, 16 million transfers, three runs each:
+
+| Cold page cache | Before | After |
+| --- | --- | --- |
+| First block's check, ms | 302–431 | 66–78 |
+| Read from the device, MiB | 244–301 | 51–52 |
+| Next 400,000 checks, µs each | 1.5–2.2 | 6.6–7.3 |
+
+The last row is the price: each false positive now reads its own page, until all are cached. Many short waits hurt a shard less
+than one long one, and an index that is larger than memory no longer evicts megabytes for each.
