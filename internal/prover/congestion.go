@@ -31,6 +31,7 @@ func (d *Dispatcher) assessCongestion() map[block.ShardID]bool {
 	if d.serviceRate.estimateWait(len(runs)) <= maxWait {
 		return nil
 	}
+	d.congestedUntilTick = d.ticks + int(maxWait/tickInterval)
 	weights, isCongested, now := map[block.ShardID]int{}, map[block.ShardID]bool{}, d.options.Loop.Now()
 	for _, blocks := range runs {
 		// A shard with pinned provers may have free workers while other shards wait.

@@ -58,11 +58,12 @@ type Dispatcher struct {
 	// poolSlowdown is the median prover's proof time over the configured one, at least 1.
 	poolSlowdown float64
 	// blocks are in the order of Enqueue. Each shard's backlog cap limits them.
-	blocks      []*queuedBlock
-	jobs        []*job
-	lastJobID   uint64
-	ticks       int
-	serviceRate serviceRate
+	blocks             []*queuedBlock
+	jobs               []*job
+	lastJobID          uint64
+	ticks              int
+	serviceRate        serviceRate
+	congestedUntilTick int
 	// updateCount counts the demand corrections of this tick.
 	updateCount int
 }

@@ -146,7 +146,11 @@ func (d *Dispatcher) assessAttempt(job *job, a *attempt) bool {
 		timeoutTicks = (timeoutTicks + job.byteCount/transferBytesPerTick) * min(1+job.lossCount, maxTimeoutFactor)
 	}
 	a.isOverdue = d.ticks-a.reportTick >= timeoutTicks
-	slowdown := max(a.slowdown, d.computeSlowdown(a.prover))
+	slowdown := d.computeSlowdown(a.prover)
+	// Under overload, bursts of other work slow many workers briefly, and each duplicate displaces a full proof.
+	if d.ticks >= d.congestedUntilTick {
+		slowdown = max(slowdown, a.slowdown)
+	}
 	a.isLagging = slowdown > slowRatio*d.poolSlowdown && (1-a.progress)*slowdown > d.poolSlowdown
 	switch {
 	case !a.prover.isReachable:
