@@ -31,6 +31,8 @@ const (
 
 	// stopTimeout is the time between SIGINT and SIGKILL.
 	stopTimeout = 3 * time.Second
+	// minBindingCores keeps workers unbound on a small machine, where a few other programs would starve all of them.
+	minBindingCores = 16
 	// maxLogExcerptBytes limits the log text in an error.
 	maxLogExcerptBytes = 2000
 )
@@ -95,7 +97,7 @@ func buildWorkerFlags(c *cluster.Cluster, process *cluster.Process, options Opti
 	workerCount := max(runtime.GOMAXPROCS(0)/len(provers), 1)
 	flags := []string{"--workers", strconv.Itoa(workerCount)}
 	// Under a CPU quota, other containers use the same cores.
-	if runtime.GOMAXPROCS(0) == runtime.NumCPU() {
+	if runtime.GOMAXPROCS(0) == runtime.NumCPU() && runtime.NumCPU() >= minBindingCores {
 		index := slices.IndexFunc(provers, func(prover *cluster.Process) bool { return prover.Name == process.Name })
 		flags = append(flags, "--first-core", strconv.Itoa(index*workerCount))
 	}
