@@ -21,11 +21,14 @@ const (
 	uploadTicks = 80
 	// maxUploadsPerRecipient lets a download survive a delayed request of an earlier one.
 	maxUploadsPerRecipient = 2
+	// logBytesPerCheckpointByte keeps large inboxes from multiplying the writes when the disk is already behind.
+	logBytesPerCheckpointByte = 2
 )
 
 // snapshots writes checkpoints and exchanges snapshots with other processes.
 type snapshots struct {
 	entriesSinceCheckpoint, bytesSinceCheckpoint int
+	lastCheckpointBytes                          int
 	isCheckpointing                              bool
 
 	uploads  []*upload
@@ -55,7 +58,8 @@ func (m *member) captureSnapshot(state *ordering.Snapshot) func() *wire.ChainSna
 // restart rewrites only the records after the checkpoint.
 func (m *member) maybeStartCheckpoint() {
 	s, tuning := &m.snapshots, m.options.Tuning
-	if s.isCheckpointing || s.entriesSinceCheckpoint < tuning.CheckpointEntries && s.bytesSinceCheckpoint < tuning.CheckpointBytes {
+	isDue := s.entriesSinceCheckpoint >= tuning.CheckpointEntries || s.bytesSinceCheckpoint >= tuning.CheckpointBytes
+	if s.isCheckpointing || !isDue || s.bytesSinceCheckpoint < logBytesPerCheckpointByte*s.lastCheckpointBytes {
 		return
 	}
 	s.isCheckpointing, s.entriesSinceCheckpoint, s.bytesSinceCheckpoint = true, 0, 0
@@ -68,15 +72,27 @@ func (m *member) maybeStartCheckpoint() {
 }
 
 func (m *member) writeCheckpoint(checkpoint *wire.ChainSnapshot) {
+	m.snapshots.lastCheckpointBytes = len(checkpoint.GetState())
+	var err error
+	m.loop.Go(func() { err = m.storage.Log.WriteCheckpoint(checkpoint) }, func() {
+		if err != nil {
+			m.fail(err)
+			return
+		}
+		m.compactLog(checkpoint.GetPosition().GetIndex())
+	})
+}
+
+func (m *member) compactLog(index uint64) {
 	// A newer snapshot may have been installed meanwhile.
-	if index := checkpoint.GetPosition().GetIndex(); index > m.log.getCompactedIndex() {
+	if index > m.log.getCompactedIndex() {
 		// Raft learns of applied entries by whole batches, and may read those that it considers unapplied.
 		limit := max(min(index, m.raft.BasicStatus().Applied), m.log.getCompactedIndex())
 		if err := m.log.compactEntries(limit, m.options.Tuning); err != nil {
 			m.fail(fmt.Errorf("compact the raft log before index %d: %w", index, err))
 			return
 		}
-		m.log.writer.items = append(m.log.writer.items, storage.LogChange{Checkpoint: checkpoint})
+		m.log.writer.items = append(m.log.writer.items, storage.LogChange{CompactIndex: index})
 	}
 	m.runWhenLogDurable(func() { m.snapshots.isCheckpointing = false })
 }

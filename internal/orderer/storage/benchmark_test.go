@@ -39,7 +39,8 @@ func BenchmarkLogDiskUsage(b *testing.B) {
 		}
 		checkpoint := buildCheckpoint(index)
 		checkpoint.State = payload
-		requireNoError(b, data.Log.Write([]LogChange{{Checkpoint: checkpoint}}))
+		requireNoError(b, data.Log.WriteCheckpoint(checkpoint))
+		requireNoError(b, data.Log.Write([]LogChange{{CompactIndex: index}}))
 		half := 2 * iteration / b.N
 		peaks[half] = max(peaks[half], measureDirectory(directory))
 	}

@@ -25,6 +25,9 @@ const (
 	maxMemtables = 3
 	// cacheBytes includes the memtables. Only the chain is read after the start.
 	cacheBytes = 32 << 20
+	// logLevel0Threshold delays a compaction of the log until most of its input is deleted. The chain has Pebble's default.
+	logLevel0Threshold   = 16
+	chainLevel0Threshold = 4
 	// maxLevel0Sublevels is far above Pebble's default, since a write stall costs more than a slow read.
 	maxLevel0Sublevels = 200
 )
@@ -47,7 +50,7 @@ type database struct {
 	failure  error
 }
 
-func openDatabase(options Options, path string, memtableBytes uint64) (*database, error) {
+func openDatabase(options Options, path string, memtableBytes uint64, level0Threshold int) (*database, error) {
 	d := &database{path: path, onError: options.OnError, hasBackgroundWork: !options.DisableBackgroundWork, failed: make(chan struct{})}
 	if d.onError == nil || options.DisableBackgroundWork {
 		d.onError = func(error) {}
@@ -55,6 +58,7 @@ func openDatabase(options Options, path string, memtableBytes uint64) (*database
 	pebbleOptions := &pebble.Options{
 		FS: fatalFS{options.FS, d}, Logger: d, FormatMajorVersion: pebbleFormat,
 		CacheSize: cacheBytes, MemTableSize: memtableBytes, MemTableStopWritesThreshold: maxMemtables, L0StopWritesThreshold: maxLevel0Sublevels,
+		L0CompactionThreshold:       level0Threshold,
 		DisableAutomaticCompactions: options.DisableBackgroundWork, DisableTableStats: options.DisableBackgroundWork,
 		// Damage also reaches the reader or BackgroundError as an error. The default listener would exit.
 		EventListener: &pebble.EventListener{BackgroundError: d.handleBackgroundError, DataCorruption: func(pebble.DataCorruptionInfo) {}},

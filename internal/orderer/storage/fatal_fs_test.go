@@ -22,7 +22,7 @@ func TestFullDiskDuringLogRotationIsAnError(t *testing.T) {
 			}
 			return nil
 		}))
-		opened, err := openDatabase(Options{FS: fs}, "database", 1<<20)
+		opened, err := openDatabase(Options{FS: fs}, "database", 1<<20, logLevel0Threshold)
 		if err != nil {
 			t.Fatal(err)
 		}

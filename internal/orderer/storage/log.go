@@ -3,6 +3,7 @@ package storage
 import (
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/pollard-pay/pollard/internal/wire"
@@ -19,14 +20,18 @@ const (
 // one goroutine at a time.
 type Log struct {
 	*database
+	fs                    vfs.FS
+	checkpointPath        string
 	firstIndex, lastIndex uint64
 }
 
 // LogChange is a change of the log. Its fields take effect in their order, and each may be unset.
 type LogChange struct {
-	// Checkpoint also deletes the entries that it covers. Most are then still in the memtable, so Pebble
-	// neither flushes nor compacts them.
+	// Checkpoint is one that does not follow from the log's own entries. It deletes the entries that it covers.
 	Checkpoint *wire.ChainSnapshot
+	// CompactIndex deletes the entries up to an index that WriteCheckpoint has stored. Most are then still in the
+	// memtable, so Pebble neither flushes nor compacts them.
+	CompactIndex uint64
 	// TruncateIndex deletes the entries from this index on.
 	TruncateIndex uint64
 	// Entries replace the entries from their first index on.
@@ -46,22 +51,32 @@ type LogContent struct {
 // Load reads and checks the whole log.
 func (l *Log) Load() (LogContent, error) {
 	content := LogContent{Checkpoint: &wire.ChainSnapshot{}, HardState: &raftpb.HardState{}}
-	err := l.readSnapshot(func(r *reader) {
-		if !r.getMessage(encodeKey(prefixCheckpoint), content.Checkpoint) {
-			content.Checkpoint = nil
+	written, err := l.readCheckpoint()
+	if err != nil {
+		return content, err
+	}
+	err = l.readSnapshot(func(r *reader) {
+		r.getMessage(encodeKey(prefixCheckpoint), content.Checkpoint)
+		if written.GetPosition().GetIndex() >= content.Checkpoint.GetPosition().GetIndex() {
+			content.Checkpoint = written
 		}
 		r.getMessage(encodeKey(prefixHardState), content.HardState)
-		checkpointIndex := content.Checkpoint.GetPosition().GetIndex()
-		l.lastIndex = checkpointIndex
+		position := content.Checkpoint.GetPosition()
+		l.lastIndex = position.GetIndex()
 		r.scanRange(encodeKey(prefixEntry), encodeKey(prefixEntry+1), func(value []byte) bool {
 			entry := &raftpb.Entry{}
 			if !r.decodeMessage(value, entry) {
 				return false
 			}
-			if index := entry.GetIndex(); index != l.lastIndex+1 {
+			switch index := entry.GetIndex(); {
+			case index == position.GetIndex() && entry.GetTerm() != position.GetTerm():
+				r.err = fmt.Errorf("log entry %d has term %d, but its checkpoint has term %d", index, entry.GetTerm(), position.GetTerm())
+			case index <= position.GetIndex():
+			case index != l.lastIndex+1:
 				r.err = fmt.Errorf("log entry %d follows entry %d", index, l.lastIndex)
+			default:
+				content.Entries, l.lastIndex = append(content.Entries, entry), index
 			}
-			content.Entries, l.lastIndex = append(content.Entries, entry), entry.GetIndex()
 			return true
 		})
 		if expected := content.HardState.GetCommit(); r.err == nil && l.lastIndex < expected {
@@ -78,9 +93,10 @@ func (l *Log) Write(changes []LogChange) error {
 		for _, change := range changes {
 			if change.Checkpoint != nil {
 				w.setMessage(encodeKey(prefixCheckpoint), change.Checkpoint)
-				firstIndex := change.Checkpoint.GetPosition().GetIndex() + 1
-				w.deleteRange(encodeKey(prefixEntry, l.firstIndex), encodeKey(prefixEntry, firstIndex))
-				l.firstIndex, hasCheckpoint = firstIndex, true
+			}
+			if index := max(change.CompactIndex, change.Checkpoint.GetPosition().GetIndex()); index != 0 {
+				w.deleteRange(encodeKey(prefixEntry, l.firstIndex), encodeKey(prefixEntry, index+1))
+				l.firstIndex, hasCheckpoint = index+1, true
 			}
 			if change.TruncateIndex != 0 {
 				l.truncateEntries(w, change.TruncateIndex)

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -25,6 +24,7 @@ const (
 	currentDirectory = "current"
 	damagedDirectory = "damaged"
 	identityFile     = "IDENTITY"
+	checkpointFile   = "checkpoint"
 )
 
 // ErrCorrupt marks data that is damaged, truncated or missing.
@@ -63,22 +63,22 @@ func Open(options Options) (*Storage, error) {
 			return nil, err
 		}
 	}
-	identity, err := disk.ReadFrom(fs, fs.PathJoin(directory, identityFile), 0)
+	identity, err := readChecksummedFile(fs, fs.PathJoin(directory, identityFile))
 	if err != nil {
 		return nil, err
 	}
 	if err := checkIdentity(identity, options); err != nil {
 		return nil, fmt.Errorf("open %s: %w", directory, err)
 	}
-	log, err := openDatabase(options, fs.PathJoin(directory, "log"), logMemtableBytes)
+	log, err := openDatabase(options, fs.PathJoin(directory, "log"), logMemtableBytes, logLevel0Threshold)
 	if err != nil {
 		return nil, err
 	}
-	chain, err := openDatabase(options, fs.PathJoin(directory, "chain"), chainMemtableBytes)
+	chain, err := openDatabase(options, fs.PathJoin(directory, "chain"), chainMemtableBytes, chainLevel0Threshold)
 	if err != nil {
 		return nil, errors.Join(err, log.close())
 	}
-	return &Storage{Log: &Log{database: log}, Chain: &Chain{database: chain}}, nil
+	return &Storage{Log: &Log{database: log, fs: fs, checkpointPath: fs.PathJoin(directory, checkpointFile)}, Chain: &Chain{database: chain}}, nil
 }
 
 // Close waits for the calls in progress. Later calls fail.
@@ -98,18 +98,11 @@ func createIdentity(options Options, directory string) error {
 		return err
 	}
 	identity := codec.AppendString(append([]byte{formatVersion}, options.ChainID[:]...), options.Name)
-	err := disk.WriteFile(options.FS, options.FS.PathJoin(directory, identityFile), func(writer io.Writer) error {
-		_, err := writer.Write(binary.LittleEndian.AppendUint32(identity, computeChecksum(nil, identity)))
-		return err
-	})
+	err := writeChecksummedFile(options.FS, options.FS.PathJoin(directory, identityFile), identity)
 	return errors.Join(err, disk.SyncDirectory(options.FS, directory))
 }
 
-func checkIdentity(stored []byte, options Options) error {
-	identity, err := verifyChecksum(nil, stored)
-	if err != nil {
-		return err
-	}
+func checkIdentity(identity []byte, options Options) error {
 	reader := codec.NewReader(identity)
 	reader.ReadVersion(formatVersion)
 	var chainID block.Hash

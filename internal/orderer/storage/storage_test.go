@@ -72,6 +72,44 @@ func TestLogChangesSurvivePowerLoss(t *testing.T) {
 	}
 }
 
+func TestLoadStartsAtTheNewestCheckpoint(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	log := openStorage(t, fs).Log
+	requireContent := func(checkpointIndex uint64, entryCount int) {
+		t.Helper()
+		content, err := openStorage(t, fs.CrashClone(vfs.CrashCloneCfg{})).Log.Load()
+		if index := content.Checkpoint.GetPosition().GetIndex(); err != nil || index != checkpointIndex || len(content.Entries) != entryCount {
+			t.Fatalf("loaded checkpoint %d, %d entries and error %v, expected %d and %d", index, len(content.Entries), err, checkpointIndex, entryCount)
+		}
+	}
+	requireNoError(t, log.Write([]LogChange{{Checkpoint: buildCheckpoint(1), Entries: buildEntries(1, 2, 9)}}))
+	requireNoError(t, log.WriteCheckpoint(buildCheckpoint(5)))
+	requireContent(5, 4)
+	requireNoError(t, log.Write([]LogChange{{CompactIndex: 5}}))
+	requireContent(5, 4)
+	requireNoError(t, log.Write([]LogChange{{Checkpoint: buildCheckpoint(20), TruncateIndex: 21}}))
+	requireNoError(t, log.WriteCheckpoint(buildCheckpoint(9)))
+	requireContent(20, 0)
+}
+
+func TestLoadDetectsDamagedCheckpointFile(t *testing.T) {
+	for name, damage := range map[string]func(*Log) error{
+		"missing": func(log *Log) error { return log.fs.Remove(log.checkpointPath) },
+		"empty": func(log *Log) error {
+			return disk.WriteFile(log.fs, log.checkpointPath, func(io.Writer) error { return nil })
+		},
+		"old":          func(log *Log) error { return log.WriteCheckpoint(buildCheckpoint(2)) },
+		"another term": func(log *Log) error { return log.Write([]LogChange{{Entries: buildEntries(2, 3, 5)}}) },
+	} {
+		log := openStorage(t, vfs.NewMem()).Log
+		requireNoError(t, log.Write([]LogChange{{Checkpoint: buildCheckpoint(1), Entries: buildEntries(1, 2, 5)}}))
+		requireNoError(t, errors.Join(log.WriteCheckpoint(buildCheckpoint(3)), log.Write([]LogChange{{CompactIndex: 3}}), damage(log)))
+		if _, err := log.Load(); !errors.Is(err, ErrCorrupt) {
+			t.Errorf("%s: error is %v, expected ErrCorrupt", name, err)
+		}
+	}
+}
+
 func TestLoadDetectsDamage(t *testing.T) {
 	key := encodeKey(prefixEntry, 3)
 	for name, damage := range map[string]func(*writer){
@@ -123,7 +161,7 @@ func FuzzCheckIdentity(f *testing.F) {
 	f.Add(valid)
 	f.Add(valid[:20])
 	f.Fuzz(func(t *testing.T, content []byte) {
-		if err := checkIdentity(appendChecksum(content), buildOptions(nil)); (err == nil) != slices.Equal(content, valid) {
+		if err := checkIdentity(content, buildOptions(nil)); (err == nil) != slices.Equal(content, valid) {
 			t.Errorf("identity %x gives error %v", content, err)
 		}
 	})

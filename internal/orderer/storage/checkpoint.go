@@ -1,0 +1,62 @@
+package storage
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pollard-pay/pollard/internal/store/disk"
+	"github.com/pollard-pay/pollard/internal/wire"
+)
+
+// WriteCheckpoint durably replaces the checkpoint file. The log's entries up to checkpoint must be durable. It may
+// run during Write, so a large checkpoint delays no entry: see journal/orderer-storage.md.
+func (l *Log) WriteCheckpoint(checkpoint *wire.ChainSnapshot) error {
+	return l.runIfOpen(func() error {
+		content, err := proto.Marshal(checkpoint)
+		if err != nil {
+			return err
+		}
+		temporaryPath := l.checkpointPath + ".tmp"
+		if err := writeChecksummedFile(l.fs, temporaryPath, content); err != nil {
+			return err
+		}
+		return disk.Rename(l.fs, temporaryPath, l.checkpointPath)
+	})
+}
+
+// readCheckpoint returns nil if no checkpoint file exists.
+func (l *Log) readCheckpoint() (*wire.ChainSnapshot, error) {
+	if _, err := l.fs.Stat(l.checkpointPath); errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
+	content, err := readChecksummedFile(l.fs, l.checkpointPath)
+	if err != nil {
+		return nil, err
+	}
+	checkpoint := &wire.ChainSnapshot{}
+	if err := proto.Unmarshal(content, checkpoint); err != nil {
+		return nil, disk.NewCorruptionError("decode %s: %w", l.checkpointPath, err)
+	}
+	return checkpoint, nil
+}
+
+func writeChecksummedFile(fs vfs.FS, path string, content []byte) error {
+	checksum := computeChecksum(nil, content)
+	return disk.WriteFile(fs, path, func(writer io.Writer) error {
+		_, err := writer.Write(content)
+		return errors.Join(err, binary.Write(writer, binary.LittleEndian, checksum))
+	})
+}
+
+func readChecksummedFile(fs vfs.FS, path string) ([]byte, error) {
+	stored, err := disk.ReadFrom(fs, path, 0)
+	if err != nil {
+		return nil, err
+	}
+	return verifyChecksum(nil, stored)
+}
