@@ -93,6 +93,8 @@ type Follower struct {
 	proposals     []*proposal
 	queries       map[uint64]*query
 	statusPolls   map[uint64]*statusPoll
+	// proposalProgressTime is when the oldest proposal last got its result.
+	proposalProgressTime time.Time
 }
 
 // New opens the follower's witness file. It blocks on the disk.

@@ -36,8 +36,8 @@ func (e refusalError) Unwrap() error {
 }
 
 // Propose submits command. done gets nil after OnUpdate has delivered the command's events. Otherwise
-// its error matches ordering.ErrInvalid, ordering.ErrInvalidProof, ordering.ErrConflict or, after
-// requestTimeout, ErrUnavailable. Until then, pending commands are resent in order across a failover.
+// its error matches ordering.ErrInvalid, ordering.ErrInvalidProof, ordering.ErrConflict or, after requestTimeout
+// without progress, ErrUnavailable. Until then, pending commands are resent in order across a failover.
 func (f *Follower) Propose(command *wire.Command, done func(error)) {
 	f.loop.Post(func() {
 		if len(f.proposals) >= maxPendingRequests {
@@ -66,12 +66,14 @@ func (f *Follower) resendProposals(retryCount int) {
 
 func (f *Follower) retryProposals() {
 	now := f.loop.Now()
-	for len(f.proposals) > 0 && now.Sub(f.proposals[0].createdAt) >= requestTimeout {
+	// While the oldest proposals get results, the others wait in the leader's queue, which resends would lengthen.
+	sinceProgress := now.Sub(f.proposalProgressTime)
+	for len(f.proposals) > 0 && min(now.Sub(f.proposals[0].createdAt), sinceProgress) >= requestTimeout {
 		f.proposals[0].done(fmt.Errorf("%w: a proposal had no result within %v", ErrUnavailable, requestTimeout))
 		f.proposals[0], f.proposals = nil, f.proposals[1:]
 	}
 	if len(f.proposals) > 0 {
-		if oldest := f.proposals[0]; now.Sub(oldest.sentAt) >= proposalRetryInterval<<oldest.retryCount {
+		if oldest := f.proposals[0]; min(now.Sub(oldest.sentAt), sinceProgress) >= proposalRetryInterval<<oldest.retryCount {
 			f.resendProposals(oldest.retryCount + 1)
 		}
 	}
@@ -81,6 +83,9 @@ func (f *Follower) completeProposal(result *wire.ProposalResult) {
 	index := slices.IndexFunc(f.proposals, func(pending *proposal) bool { return pending.message.GetRequestId() == result.GetRequestId() })
 	if index < 0 {
 		return
+	}
+	if index == 0 {
+		f.proposalProgressTime = f.loop.Now()
 	}
 	pending := f.proposals[index]
 	f.proposals = slices.Delete(f.proposals, index, index+1)

@@ -27,7 +27,7 @@ const (
 	maxAppendBytes      = 256 << 10
 	maxInflightAppends  = 1024
 	maxInflightBytes    = 8 << 20
-	maxUncommittedBytes = 64 << 20
+	maxUncommittedBytes = 256 << 20
 	maxApplyingBytes    = 32 << 20
 )
 

@@ -20,6 +20,8 @@ type provenRun struct {
 	command     *wire.Command
 	// isProposed is set while the follower keeps sending the run, and after it was ordered.
 	isProposed bool
+	// hasConflicted means that the run once reached the log without its predecessor.
+	hasConflicted bool
 }
 
 // HandleProof handles the dispatcher's result for blocks of this shard.
@@ -56,13 +58,18 @@ func (r *Replica) HandleProof(result prover.Result) {
 func (l *leader) submitRuns() {
 	next := l.getStatus().Number + 1
 	l.runs = slices.DeleteFunc(l.runs, func(run *provenRun) bool { return run.last < next })
+	isPredecessorInDoubt := false
 	for run := l.findRun(next); run != nil; run = l.findRun(next) {
 		for ; next <= run.last; next++ {
 			if !l.isDurable(l.findBlock(next)) {
 				return
 			}
 		}
-		if !run.isProposed {
+		// Repeating a run while its predecessor may be lost would fill the log with conflicts.
+		if !run.isProposed && run.hasConflicted && isPredecessorInDoubt {
+			return
+		}
+		if isPredecessorInDoubt = run.isProposed; !run.isProposed {
 			l.proposeRun(run)
 		}
 	}
@@ -99,7 +106,7 @@ func (l *leader) handleProposalError(run *provenRun, err error) {
 	case errors.Is(err, ordering.ErrInvalid):
 		l.recordRefusal(err)
 	default:
-		run.isProposed = false
+		run.isProposed, run.hasConflicted = false, errors.Is(err, ordering.ErrConflict)
 		l.submitRuns()
 	}
 }
