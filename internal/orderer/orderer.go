@@ -52,9 +52,10 @@ type Tuning struct {
 }
 
 func (t Tuning) applyDefaults() Tuning {
-	// 64 shards make 256 entries a second: a checkpoint every 4 s, and up to 32 s of retained log.
+	// 64 shards make 256 entries a second: a checkpoint every 4 s, and 8 s of retained log. At 3.5 million
+	// transfers a second, the retained bytes last 2 s.
 	t.CheckpointEntries, t.CheckpointBytes = cmp.Or(t.CheckpointEntries, 1024), cmp.Or(t.CheckpointBytes, 32<<20)
-	t.RetainedEntries, t.RetainedBytes = cmp.Or(t.RetainedEntries, 8192), cmp.Or(t.RetainedBytes, 32<<20)
+	t.RetainedEntries, t.RetainedBytes = cmp.Or(t.RetainedEntries, 2048), cmp.Or(t.RetainedBytes, 256<<20)
 	t.SnapshotChunkBytes = cmp.Or(t.SnapshotChunkBytes, 4<<20)
 	return t
 }

@@ -155,7 +155,8 @@ func (l *lane) connectAndSend() error {
 	batch := append([]proto.Message{&wire.Hello{ChainId: t.options.ChainID[:], AdvertiseAddress: t.options.AdvertiseAddress}}, l.takeQueue(nil)...)
 	var buffer []byte
 	for idleTicks := 0; ; {
-		if buffer = l.appendFrames(buffer, batch); len(buffer) > 0 {
+		for unsent := batch; (len(unsent) > 0 || len(buffer) > 0) && ctx.Err() == nil; {
+			buffer, unsent = l.appendFrames(buffer, unsent)
 			if err := coalescing.writeThrough(connection, buffer); err != nil {
 				cancel(err)
 			}
@@ -184,15 +185,15 @@ func (l *lane) connectAndSend() error {
 	}
 }
 
-func (l *lane) appendFrames(buffer []byte, batch []proto.Message) []byte {
-	for _, message := range batch {
+// appendFrames encodes messages until buffer fills one write, and returns the rest.
+func (l *lane) appendFrames(buffer []byte, messages []proto.Message) ([]byte, []proto.Message) {
+	for ; len(messages) > 0 && len(buffer) < maxCoalescedBytes; messages[0], messages = nil, messages[1:] {
 		var err error
-		if buffer, err = appendFrame(buffer, message); err != nil {
+		if buffer, err = appendFrame(buffer, messages[0]); err != nil {
 			l.transport.options.Logger.Error("dropped a message", "peer", l.peerName, "error", err)
 		}
 	}
-	clear(batch)
-	return buffer
+	return buffer, messages
 }
 
 // readAcknowledgements returns when the peer has closed the connection or stopped reading it.
