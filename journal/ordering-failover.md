@@ -56,3 +56,19 @@ Three changes went in together, so their separate gains are unknown: an append t
   no extra election.
 - Without faults, 14 minutes on 6 cores with the provers saturated (5,000 transfers/s offered, 2,581 final) saw no election and no epoch
   change, while the machine's load average was 60 to 115. The full 30 minutes at peak were not run here.
+
+## A crash needs no timeout
+
+When a process crashes on a working machine, its peers' connections close and its address refuses new ones. The transport now dials
+again 5 ms after losing a connection, and reports a refusal as `PeerExited`. Orderers then skip the 300 ms, replicas the 500 ms, and
+dispatchers the wait for a prover's report. A closed connection alone was not taken as proof, since a proxy or a firewall closes them too.
+
+The report only shortens a timeout, so a false one costs at most an election. The simulation injects false ones. One kill each, on a
+busy machine with 8 shards at 8,000 transfers/s:
+
+| | Before | After |
+| --- | --- | --- |
+| Ordering leader killed: pause in finality | 648 ms | 161 ms |
+| Node killed: pause in its shards' acceptance | 486 ms | 111 ms |
+
+A paused process or a lost machine still takes the timeouts.
