@@ -21,11 +21,7 @@ func (l *Log) WriteCheckpoint(checkpoint *wire.ChainSnapshot) error {
 		if err != nil {
 			return err
 		}
-		temporaryPath := l.checkpointPath + ".tmp"
-		if err := writeChecksummedFile(l.fs, temporaryPath, content); err != nil {
-			return err
-		}
-		return disk.Rename(l.fs, temporaryPath, l.checkpointPath)
+		return replaceChecksummedFile(l.fs, l.checkpointPath, content)
 	})
 }
 
@@ -45,12 +41,17 @@ func (l *Log) readCheckpoint() (*wire.ChainSnapshot, error) {
 	return checkpoint, nil
 }
 
-func writeChecksummedFile(fs vfs.FS, path string, content []byte) error {
-	checksum := computeChecksum(nil, content)
-	return disk.WriteFile(fs, path, func(writer io.Writer) error {
+// replaceChecksummedFile is atomic and durable.
+func replaceChecksummedFile(fs vfs.FS, path string, content []byte) error {
+	temporaryPath, checksum := path+".tmp", computeChecksum(nil, content)
+	err := disk.WriteFile(fs, temporaryPath, func(writer io.Writer) error {
 		_, err := writer.Write(content)
 		return errors.Join(err, binary.Write(writer, binary.LittleEndian, checksum))
 	})
+	if err != nil {
+		return err
+	}
+	return disk.Rename(fs, temporaryPath, path)
 }
 
 func readChecksummedFile(fs vfs.FS, path string) ([]byte, error) {

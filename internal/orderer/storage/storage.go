@@ -19,7 +19,10 @@ import (
 )
 
 const (
-	formatVersion = 1
+	// Version 2 has the checkpoint file. Open raises an older version, so that an older release refuses the data
+	// instead of treating it as damaged.
+	minFormatVersion = 1
+	formatVersion    = 2
 
 	currentDirectory = "current"
 	damagedDirectory = "damaged"
@@ -59,7 +62,10 @@ func Open(options Options) (*Storage, error) {
 	fs := options.FS
 	directory := fs.PathJoin(options.Directory, currentDirectory)
 	if !Exists(fs, options.Directory) {
-		if err := createIdentity(options, directory); err != nil {
+		if err := disk.CreateDirectory(fs, directory); err != nil {
+			return nil, err
+		}
+		if err := storeIdentity(options, directory); err != nil {
 			return nil, err
 		}
 	}
@@ -69,6 +75,11 @@ func Open(options Options) (*Storage, error) {
 	}
 	if err := checkIdentity(identity, options); err != nil {
 		return nil, fmt.Errorf("open %s: %w", directory, err)
+	}
+	if identity[0] != formatVersion {
+		if err := storeIdentity(options, directory); err != nil {
+			return nil, err
+		}
 	}
 	log, err := openDatabase(options, fs.PathJoin(directory, "log"), logMemtableBytes, logLevel0Threshold)
 	if err != nil {
@@ -93,18 +104,16 @@ func Quarantine(fs vfs.FS, directory string) error {
 	return disk.Rename(fs, fs.PathJoin(directory, currentDirectory), target)
 }
 
-func createIdentity(options Options, directory string) error {
-	if err := disk.CreateDirectory(options.FS, directory); err != nil {
-		return err
-	}
+func storeIdentity(options Options, directory string) error {
 	identity := codec.AppendString(append([]byte{formatVersion}, options.ChainID[:]...), options.Name)
-	err := writeChecksummedFile(options.FS, options.FS.PathJoin(directory, identityFile), identity)
-	return errors.Join(err, disk.SyncDirectory(options.FS, directory))
+	return replaceChecksummedFile(options.FS, options.FS.PathJoin(directory, identityFile), identity)
 }
 
 func checkIdentity(identity []byte, options Options) error {
 	reader := codec.NewReader(identity)
-	reader.ReadVersion(formatVersion)
+	if version := reader.ReadUint8(); version < minFormatVersion || version > formatVersion {
+		reader.Failf("format version is %d, expected %d to %d", version, minFormatVersion, formatVersion)
+	}
 	var chainID block.Hash
 	reader.ReadFixed(chainID[:])
 	name := string(reader.ReadBytes("name length", ordering.MaxNameBytes))

@@ -134,9 +134,9 @@ func appendChecksum(content []byte) []byte {
 
 func TestForeignDataIsRefusedAndKept(t *testing.T) {
 	for expected, change := range map[string]func(*Options){
-		"expected orderer-2":       func(options *Options) { options.Name = "orderer-2" },
-		block.Hash{1}.String():     func(options *Options) { options.ChainID = block.Hash{1} },
-		"version is 2, expected 1": func(options *Options) { writeIdentity(t, options.FS, []byte{formatVersion + 1}) },
+		"expected orderer-2":            func(options *Options) { options.Name = "orderer-2" },
+		block.Hash{1}.String():          func(options *Options) { options.ChainID = block.Hash{1} },
+		"version is 3, expected 1 to 2": func(options *Options) { writeIdentity(t, options.FS, []byte{formatVersion + 1}) },
 	} {
 		fs := vfs.NewMem()
 		requireNoError(t, openStorage(t, fs).Close())
@@ -149,6 +149,22 @@ func TestForeignDataIsRefusedAndKept(t *testing.T) {
 	}
 }
 
+// A release that reads only version 1 would miss the checkpoint file, and quarantine the log as damaged.
+func TestOpenRaisesTheFormatVersion(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	requireNoError(t, openStorage(t, fs).Close())
+	writeIdentity(t, fs, buildIdentity(1))
+	openStorage(t, fs)
+	actual, err := readChecksummedFile(fs.CrashClone(vfs.CrashCloneCfg{}), fs.PathJoin("/data", currentDirectory, identityFile))
+	if expected := buildIdentity(2); err != nil || !slices.Equal(actual, expected) {
+		t.Errorf("identity is %x with error %v, expected %x", actual, err, expected)
+	}
+}
+
+func buildIdentity(version byte) []byte {
+	return slices.Concat([]byte{version}, make([]byte, len(block.Hash{})), []byte("\x09orderer-1"))
+}
+
 func writeIdentity(t *testing.T, fs vfs.FS, content []byte) {
 	requireNoError(t, disk.WriteFile(fs, fs.PathJoin("/data", currentDirectory, identityFile), func(writer io.Writer) error {
 		_, err := writer.Write(appendChecksum(content))
@@ -157,11 +173,11 @@ func writeIdentity(t *testing.T, fs vfs.FS, content []byte) {
 }
 
 func FuzzCheckIdentity(f *testing.F) {
-	valid := slices.Concat([]byte{formatVersion}, make([]byte, len(block.Hash{})), []byte("\x09orderer-1"))
+	valid := buildIdentity(formatVersion)
 	f.Add(valid)
 	f.Add(valid[:20])
 	f.Fuzz(func(t *testing.T, content []byte) {
-		if err := checkIdentity(content, buildOptions(nil)); (err == nil) != slices.Equal(content, valid) {
+		if err := checkIdentity(content, buildOptions(nil)); (err == nil) != (slices.Equal(content, valid) || slices.Equal(content, buildIdentity(1))) {
 			t.Errorf("identity %x gives error %v", content, err)
 		}
 	})
