@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -42,6 +43,8 @@ type sessionStarter[S session] func(ctx context.Context, socket net.Conn, endpoi
 type connection[S session] struct {
 	session S
 	socket  *rpc.Connection
+	// certificate is the peer's, or nil without TLS.
+	certificate *x509.Certificate
 }
 
 func (c *connection[S]) reserve() error {
@@ -61,8 +64,7 @@ type connectionSet[S session] struct {
 	ctx          context.Context
 	endpoint     *url.URL
 	startSession sessionStarter[S]
-	tlsConfig    *tls.Config
-	certificates certificateChecker
+	options      *Options
 
 	// dialPermit is a mutex whose waiters can be cancelled. Only its holder replaces connections.
 	dialPermit  chan struct{}
@@ -70,9 +72,7 @@ type connectionSet[S session] struct {
 }
 
 func newConnectionSet[S session](ctx context.Context, endpoint *url.URL, options *Options, startSession sessionStarter[S]) *connectionSet[S] {
-	s := &connectionSet[S]{ctx: ctx, endpoint: endpoint, startSession: startSession, dialPermit: make(chan struct{}, 1)}
-	s.certificates.revocations = options.revocations
-	s.tlsConfig = &tls.Config{RootCAs: options.RootCAs, MinVersion: tls.VersionTLS12, VerifyConnection: s.certificates.verifyConnection}
+	s := &connectionSet[S]{ctx: ctx, endpoint: endpoint, startSession: startSession, options: options, dialPermit: make(chan struct{}, 1)}
 	s.connections.Store(new([]*connection[S]))
 	context.AfterFunc(ctx, s.closeConnections)
 	return s
@@ -80,9 +80,6 @@ func newConnectionSet[S session](ctx context.Context, endpoint *url.URL, options
 
 // reserveConnection returns a connection for one call, after which the caller releases it.
 func (s *connectionSet[S]) reserveConnection(ctx context.Context) (*connection[S], error) {
-	if s.certificates.isRevoked() {
-		s.closeConnections()
-	}
 	if reserved := s.reserveOpenConnection(); reserved != nil {
 		return reserved, nil
 	}
@@ -103,7 +100,9 @@ func (s *connectionSet[S]) reserveOpenConnection() *connection[S] {
 	connections, start := *s.connections.Load(), rand.IntN(maxConnections)
 	for offset := range connections {
 		candidate := connections[(start+offset)%len(connections)]
-		if candidate.socket.OpenCalls.Load() < maxConnectionRequests && candidate.reserve() == nil {
+		if candidate.certificate != nil && s.options.revocations.checkCertificate(candidate.certificate) != nil {
+			_ = candidate.socket.Close() // The session's Close can wait for the peer.
+		} else if candidate.socket.OpenCalls.Load() < maxConnectionRequests && candidate.reserve() == nil {
 			return candidate
 		}
 	}
@@ -123,7 +122,11 @@ func (s *connectionSet[S]) openConnection(ctx context.Context) (*connection[S], 
 		return nil, err
 	}
 	opened := &connection[S]{socket: rpc.NewConnection(dialed.(*net.TCPConn))}
-	if opened.session, err = s.startSession(ctx, opened.socket, s.endpoint, s.tlsConfig.Clone()); err != nil {
+	tlsConfig := &tls.Config{RootCAs: s.options.RootCAs, MinVersion: tls.VersionTLS12, VerifyConnection: func(state tls.ConnectionState) error {
+		opened.certificate = state.PeerCertificates[0]
+		return s.options.revocations.checkCertificate(opened.certificate)
+	}}
+	if opened.session, err = s.startSession(ctx, opened.socket, s.endpoint, tlsConfig); err != nil {
 		_ = dialed.Close()
 		return nil, err
 	}

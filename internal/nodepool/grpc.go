@@ -33,9 +33,9 @@ func newGRPCTransport(ctx context.Context, endpoint *url.URL, options *Options) 
 func (t *grpcTransport) NewClientStream(ctx context.Context, spec connect.Spec) (connect.ClientStream, error) {
 	reserved, err := t.connections.reserveConnection(ctx)
 	if err != nil {
-		return nil, connect.NewError(connect.CodeUnavailable, err.Error()).WithCause(err)
+		return nil, connect.NewError(connect.CodeUnavailable, err.Error()).WithCause(err).WithRemote()
 	}
-	spec.Procedure = t.connections.endpoint.Path + spec.Procedure
+	spec.Procedure = t.connections.endpoint.EscapedPath() + spec.Procedure
 	stream, err := reserved.session.NewClientStream(metadata.NewOutgoingContext(ctx, t.headers), spec)
 	if err != nil || spec.StreamType != connect.StreamTypeUnary {
 		reserved.release()

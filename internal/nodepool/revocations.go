@@ -1,7 +1,6 @@
 package nodepool
 
 import (
-	"crypto/tls"
 	"crypto/x509"
 	"sync/atomic"
 
@@ -23,26 +22,4 @@ func (l *revocationList) mergeRouting(routing *pollardv1.GetRoutingResponse) {
 
 func (l *revocationList) checkCertificate(certificate *x509.Certificate) error {
 	return pki.Revocations(l.newest.Load().GetMinCertificateNotBefore()).CheckCertificate(certificate)
-}
-
-// certificateChecker keeps the token from an endpoint whose certificate is revoked.
-type certificateChecker struct {
-	revocations *revocationList
-	// accepted is the certificate of the newest connection.
-	accepted atomic.Pointer[x509.Certificate]
-}
-
-// verifyConnection is a tls.Config.VerifyConnection.
-func (c *certificateChecker) verifyConnection(state tls.ConnectionState) error {
-	err := c.revocations.checkCertificate(state.PeerCertificates[0])
-	if err == nil {
-		c.accepted.Store(state.PeerCertificates[0])
-	}
-	return err
-}
-
-// isRevoked reports whether the open connections have a certificate that was revoked after their handshake.
-func (c *certificateChecker) isRevoked() bool {
-	certificate := c.accepted.Load()
-	return certificate != nil && c.revocations.checkCertificate(certificate) != nil
 }
