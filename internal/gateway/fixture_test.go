@@ -16,7 +16,6 @@ import (
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
 	"github.com/google/uuid"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
@@ -213,7 +212,7 @@ func (f *fixture) dialGRPC(token string) *connect.Client {
 			return func(ctx context.Context, spec connect.Spec) (connect.ClientStream, error) {
 				info, _ := connect.CallInfoForClientContext(ctx)
 				info.RequestHeader().Set("Authorization", "Bearer "+token)
-				return next(metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+token), spec)
+				return next(ctx, spec)
 			}
 		})
 }

@@ -113,7 +113,7 @@ func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 
 // NewGRPCServer returns a server of the same services for connections that carry only gRPC.
 func (g *Gateway) NewGRPCServer(options ...grpc.ServerOption) *grpc.Server {
-	return grpcbridge.NewServer(g.services, binaryCodec, g.logger, append(options, grpc.MaxRecvMsgSize(MaxRequestBytes))...)
+	return grpcbridge.NewServer(g.services, binaryCodec, MaxRequestBytes, g.logger, options...)
 }
 
 // Drain refuses new calls, fails /readyz, ends read streams, and ends each submit stream once its open

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
 	"github.com/pollard-pay/pollard/internal/apicodec"
 	"github.com/pollard-pay/pollard/internal/grpcbridge"
 )
@@ -43,6 +44,23 @@ func TestProxyMixesProtocolsOnOneConnection(t *testing.T) {
 	}
 }
 
+func TestUnaryCallNeedsExactlyOneRequest(t *testing.T) {
+	f := newFixture(t)
+	spec := connect.Spec{Procedure: pollardv1connect.LedgerServiceCreateTransfersProcedure, StreamType: connect.StreamTypeBidi}
+	for _, requestCount := range []int{0, 2} {
+		stream, err := f.dialGRPC("transfer").CallClientStream(t.Context(), spec)
+		requireNoError(t, err)
+		for range requestCount {
+			_ = stream.Send(&pollardv1.CreateTransfersRequest{Transfers: newTransfers(1)}) // Receive returns the call's error.
+		}
+		requireNoError(t, stream.CloseSend())
+		requireCode(t, stream.Receive(new(pollardv1.CreateTransfersResponse)), connect.CodeUnimplemented)
+	}
+	if operations, _ := f.node.takeOperations(); len(operations) != 0 {
+		t.Errorf("the node received %d operations, expected none", len(operations))
+	}
+}
+
 // newFixture recognizes this test's name, and gives it clients on grpc-go.
 func TestGRPCLibrary(t *testing.T) {
 	f := newFixture(t)
@@ -64,6 +82,8 @@ func TestGRPCLibrary(t *testing.T) {
 	t.Run("reflection", TestReflectionListsTheService)
 	t.Run("deadline", TestBlockedShardDoesNotWithholdOtherReceipts)
 	t.Run("stream", TestStreamReportsAcceptanceThenOutcome)
+	t.Run("oversized batch", TestOversizedBatchEndsTheStreamAfterOpenBatches)
+	t.Run("request count", TestUnaryCallNeedsExactlyOneRequest)
 	t.Run("drain", TestDrainAnswersOpenBatchesAndRefusesNewCalls)
 	t.Run("revocation", TestRevocationEndsAnOpenStream)
 }

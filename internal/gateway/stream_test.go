@@ -6,7 +6,9 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -98,6 +100,18 @@ func TestDrainAnswersOpenBatchesAndRefusesNewCalls(t *testing.T) {
 	requireCode(t, err, connect.CodeUnavailable)
 	if histories["0/0"] != "(3 STATUS_FINAL true)" {
 		t.Errorf("receipts after Drain are %v, expected the final receipt", histories)
+	}
+}
+
+func TestOversizedBatchEndsTheStreamAfterOpenBatches(t *testing.T) {
+	f := newFixture(t)
+	stream := openStalledStream(t, f)
+	// The delay lets the server read the oversized batch first, which a caller cannot observe.
+	time.AfterFunc(300*time.Millisecond, f.node.resume)
+	_ = stream.Send(&pollardv1.SubmitTransfersRequest{Transfers: []*pollardv1.Transfer{{Reference: strings.Repeat("x", MaxRequestBytes)}}})
+	histories, err := readStream(stream)
+	if requireCode(t, err, connect.CodeResourceExhausted); histories["0/0"] != "(3 STATUS_FINAL true)" {
+		t.Errorf("receipts are %v, expected the final receipt of the open batch", histories)
 	}
 }
 

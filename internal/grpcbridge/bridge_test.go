@@ -32,7 +32,7 @@ func connectToHandler(t *testing.T, handler func(connect.ServerStream) error) *C
 		Spec:    connect.Spec{Procedure: testProcedure},
 		Handler: func(_ context.Context, _ connect.Spec, stream connect.ServerStream) error { return handler(stream) },
 	})
-	server := NewServer(services, connectproto.NewBinaryCodec(), slog.New(slog.DiscardHandler))
+	server := NewServer(services, connectproto.NewBinaryCodec(), 1<<20, slog.New(slog.DiscardHandler))
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.GracefulStop)
 	socket, err := listener.Dial()
@@ -87,13 +87,20 @@ func TestListenerRoutesByPeerAndKeepsEveryByte(t *testing.T) {
 	requireNoError(t, err)
 	defer silent.Close()
 	noPush, call := http2.Setting{ID: http2.SettingEnablePush}, "content-type=application/grpc user-agent=grpc-go/1"
+	noStreams, javaCall := http2.Setting{ID: http2.SettingMaxConcurrentStreams}, "content-type=application/grpc user-agent=grpc-java-netty/1"
+	// The http2 module of Node.js 20 sent this when given the fields of call, as a proxy would.
+	const nodeOpening = http2.ClientPreface + "\x00\x00\x00\x04\x00\x00\x00\x00\x00\x00\x00\x20\x01\x04\x00\x00\x00\x01" +
+		"\x83\x86\x04\x83\x60\x6c\x47\x41\x01\x61\x5f\x8b\x1d\x75\xd0\x62\x0d\x26\x3d\x4c\x4d\x65\x64\x7a\x87\x9a\xca\xc8\xb4\xc7\x60\x3f"
 	const acknowledgement, ping = "\x00\x00\x00\x04\x01\x00\x00\x00\x00", "\x00\x00\x08\x06\x00\x00\x00\x00\x0012345678"
 	for opening, expected := range map[string]net.Listener{
 		encodeOpening(call) + acknowledgement: grpcOnly,
 		encodeOpening(call, noPush, http2.Setting{ID: settingTrueBinaryMetadata, Val: 1}) + acknowledgement: grpcOnly,
-		encodeOpening(call, noPush, http2.Setting{ID: http2.SettingMaxConcurrentStreams}) + acknowledgement: grpcOnly,
+		encodeOpening(javaCall, noPush, noStreams) + acknowledgement:                                        grpcOnly,
 
 		"GET / HTTP/1.0\r\n\r\n":                                                                   others,
+		nodeOpening + acknowledgement:                                                              others,
+		encodeOpening(javaCall) + acknowledgement:                                                  others,
+		encodeOpening(call, noPush, noStreams) + acknowledgement:                                   others,
 		encodeOpening(call, noPush):                                                                others,
 		encodeOpening(call+" via=proxy") + acknowledgement:                                         others,
 		encodeOpening(call+" x-forwarded-proto=https") + acknowledgement:                           others,

@@ -1,6 +1,7 @@
 package grpcbridge
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -65,16 +66,21 @@ func (c *ClientConnection) Reserve() error { return c.Err() }
 // Close ends the connection and its calls.
 func (c *ClientConnection) Close() error { return c.channel.Close() }
 
-// NewClientStream implements connect.Transport. Request headers come from the gRPC metadata of ctx.
+// NewClientStream implements connect.Transport. The gRPC metadata of ctx overrides the call's request headers.
 func (c *ClientConnection) NewClientStream(ctx context.Context, spec connect.Spec) (connect.ClientStream, error) {
+	info, _ := connect.CallInfoForClientContext(ctx) // connect.Client attaches one.
+	*info.ResponseHeader(), *info.ResponseTrailer() = connect.Header{}, connect.Header{}
+	ctx, err := attachRequestHeaders(ctx, info.RequestHeader())
+	if err != nil {
+		return nil, err
+	}
 	// grpc-go ends a unary call by itself.
-	s := &clientStream{ctx: ctx, cancel: func() {}}
+	s := &clientStream{ctx: ctx, cancel: func() {}, info: info, hasResponseStream: spec.StreamType&connect.StreamTypeServer != 0}
 	if spec.StreamType != connect.StreamTypeUnary {
 		s.ctx, s.cancel = context.WithCancel(ctx)
 	}
-	var err error
 	s.stream, err = c.channel.NewStream(s.ctx, &grpc.StreamDesc{
-		ClientStreams: spec.StreamType&connect.StreamTypeClient != 0, ServerStreams: spec.StreamType&connect.StreamTypeServer != 0,
+		ClientStreams: spec.StreamType&connect.StreamTypeClient != 0, ServerStreams: s.hasResponseStream,
 	}, spec.Procedure)
 	if err != nil {
 		s.cancel()
@@ -87,6 +93,9 @@ type clientStream struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	stream grpc.ClientStream
+	info   *connect.CallInfo
+
+	hasResponseStream, hasHeaders bool
 }
 
 func (s *clientStream) SendHeaders() error { return nil }
@@ -97,7 +106,19 @@ func (s *clientStream) Send(message any) error {
 
 func (s *clientStream) CloseSend() error { return s.stream.CloseSend() }
 
-func (s *clientStream) Receive(message any) error { return receiveMessage(s.ctx, s.stream, message) }
+func (s *clientStream) Receive(message any) error {
+	incoming := incomingMessage{message: message}
+	err := s.stream.RecvMsg(&incoming)
+	if !s.hasHeaders {
+		s.hasHeaders = true
+		headers, _ := s.stream.Header() // Only RecvMsg returns the call's error.
+		copyMetadata(s.info.ResponseHeader(), headers)
+	}
+	if err != nil || !s.hasResponseStream {
+		copyMetadata(s.info.ResponseTrailer(), s.stream.Trailer())
+	}
+	return cmp.Or(convertFromStatus(s.ctx, err), incoming.err)
+}
 
 func (s *clientStream) Close() error {
 	s.cancel()

@@ -49,8 +49,13 @@ func (c codec) Marshal(source any) (mem.BufferSlice, error) {
 // Unmarshal decodes into an *incomingMessage.
 func (c codec) Unmarshal(data mem.BufferSlice, destination any) error {
 	incoming := destination.(*incomingMessage)
-	if err := c.UnmarshalRead(context.Background(), bytes.NewBuffer(data.Materialize()), incoming.message); err != nil {
-		incoming.err = connect.Errorf(connect.CodeInvalidArgument, "unmarshal message: %v", err)
+	incoming.err = c.decodeMessage(data, incoming.message)
+	return nil
+}
+
+func (c codec) decodeMessage(data mem.BufferSlice, message any) error {
+	if err := c.UnmarshalRead(context.Background(), bytes.NewBuffer(data.Materialize()), message); err != nil {
+		return connect.Errorf(connect.CodeInvalidArgument, "unmarshal message: %v", err)
 	}
 	return nil
 }

@@ -20,6 +20,11 @@ const (
 	// maxOpeningBytes limits what a client sends before it acknowledges the first SETTINGS frame. Flow control
 	// admits 64 KiB of request bodies.
 	maxOpeningBytes = 1 << 20
+
+	// These are substrings of the libraries' User-Agent headers.
+	coreUserAgent = "grpc-"
+	goUserAgent   = "grpc-go/"
+	javaUserAgent = "grpc-java"
 )
 
 // detectGRPCLibrary reports whether the peer itself is a gRPC library, and so will send nothing but gRPC, as
@@ -38,7 +43,8 @@ func detectGRPCLibrary(connection net.Conn, opening *bytes.Buffer) (bool, error)
 	framer.SetMaxReadFrameSize(maxFrameBytes)
 	framer.ReadMetaHeaders, framer.MaxHeaderListSize = hpack.NewDecoder(headerTableBytes, nil), maxOpeningBytes
 	frame, err := framer.ReadFrame()
-	if settings, isSettings := frame.(*http2.SettingsFrame); !isSettings || !hasLibrarySettings(settings) {
+	userAgent := identifyLibrary(frame)
+	if userAgent == "" {
 		return false, err
 	}
 	// gRPC libraries send no request before they have the server's SETTINGS. net/http sends this setting too, and
@@ -46,12 +52,12 @@ func detectGRPCLibrary(connection net.Conn, opening *bytes.Buffer) (bool, error)
 	if err := framer.WriteSettings(http2.Setting{ID: http2.SettingNoRFC7540Priorities, Val: 1}); err != nil {
 		return false, err
 	}
-	return examineFirstRequest(framer, opening)
+	return examineFirstRequest(framer, opening, userAgent)
 }
 
 // examineFirstRequest also removes from opening the pings that it answers, and the acknowledgement of
 // detectGRPCLibrary's SETTINGS, which net/http would treat as a protocol error.
-func examineFirstRequest(framer *http2.Framer, opening *bytes.Buffer) (isLibrary bool, _ error) {
+func examineFirstRequest(framer *http2.Framer, opening *bytes.Buffer, userAgent string) (isLibrary bool, _ error) {
 	for isDecided, isAcknowledged := false, false; !isDecided || !isAcknowledged; {
 		frameStart := opening.Len()
 		frame, err := framer.ReadFrame()
@@ -67,7 +73,10 @@ func examineFirstRequest(framer *http2.Framer, opening *bytes.Buffer) (isLibrary
 				isAcknowledged = true
 			}
 		case *http2.MetaHeadersFrame:
-			isLibrary, isDecided = (isLibrary || !isDecided) && isLibraryRequest(frame), true
+			if !isDecided {
+				isLibrary, isDecided = userAgent != goUserAgent || isEncodedByGo(frame, opening.Bytes()[frameStart:]), true
+			}
+			isLibrary = isLibrary && isLibraryRequest(frame, userAgent)
 		case *http2.PingFrame:
 			if err := framer.WritePing(true, frame.Data); err != nil {
 				return false, err
@@ -78,23 +87,46 @@ func examineFirstRequest(framer *http2.Framer, opening *bytes.Buffer) (isLibrary
 	return isLibrary, nil
 }
 
-// hasLibrarySettings accepts the C++ core by its extension, grpc-java by its limit of 0 pushed streams, and
-// grpc-go and grpc-js by their not disabling push, which proxies and browsers do.
-func hasLibrarySettings(settings *http2.SettingsFrame) bool {
+// identifyLibrary returns the user agent of the gRPC library that sends such a first frame, or "".
+func identifyLibrary(frame http2.Frame) string {
+	settings, isSettings := frame.(*http2.SettingsFrame)
+	if !isSettings {
+		return ""
+	}
 	_, hasExtension := settings.Value(settingTrueBinaryMetadata)
 	streamLimit, hasStreamLimit := settings.Value(http2.SettingMaxConcurrentStreams)
 	_, hasPushSetting := settings.Value(http2.SettingEnablePush)
-	return hasExtension || hasStreamLimit && streamLimit == 0 || !hasStreamLimit && !hasPushSetting
+	switch {
+	case hasExtension:
+		return coreUserAgent
+	case hasStreamLimit && streamLimit == 0:
+		return javaUserAgent
+	case !hasStreamLimit && !hasPushSetting:
+		return goUserAgent
+	default:
+		return ""
+	}
 }
 
-func isLibraryRequest(headers *http2.MetaHeadersFrame) bool {
+// isEncodedByGo tells grpc-go from other clients with its SETTINGS, such as a proxy on the http2 module of Node.js. Each
+// hop encodes headers anew, and Go's general HTTP/2 client disables push. encoded is a connection's first HEADERS frame.
+func isEncodedByGo(headers *http2.MetaHeadersFrame, encoded []byte) bool {
+	var expected bytes.Buffer
+	encoder := hpack.NewEncoder(&expected)
+	for _, field := range headers.Fields {
+		_ = encoder.WriteField(hpack.HeaderField{Name: field.Name, Value: field.Value}) // A bytes.Buffer returns no error.
+	}
+	return bytes.HasSuffix(encoded, expected.Bytes())
+}
+
+func isLibraryRequest(headers *http2.MetaHeadersFrame, userAgent string) bool {
 	isBinaryGRPC, hasLibraryAgent := false, false
 	for _, field := range headers.RegularFields() {
 		switch {
 		case field.Name == "content-type":
 			isBinaryGRPC = field.Value == "application/grpc" || field.Value == "application/grpc+proto"
 		case field.Name == "user-agent":
-			hasLibraryAgent = strings.Contains(field.Value, "grpc-")
+			hasLibraryAgent = strings.Contains(field.Value, userAgent)
 		case field.Name == "via", field.Name == "forwarded", strings.HasPrefix(field.Name, "x-forwarded-"):
 			return false
 		}

@@ -14,7 +14,11 @@ import (
 )
 
 // NewServer returns a server of the methods of services. Of a request's headers, they get only Authorization.
-func NewServer(services *connect.Server, binary connect.Codec, logger *slog.Logger, options ...grpc.ServerOption) *grpc.Server {
+func NewServer(services *connect.Server, binary connect.Codec, maxRequestBytes int, logger *slog.Logger, options ...grpc.ServerOption) *grpc.Server {
+	hasRequestStream := map[string]bool{}
+	for spec := range services.Specs() {
+		hasRequestStream[spec.Procedure] = spec.StreamType&connect.StreamTypeClient != 0
+	}
 	serveCall := func(_ any, stream grpc.ServerStream) (err error) {
 		procedure, _ := grpc.MethodFromServerStream(stream)
 		defer func() {
@@ -25,9 +29,13 @@ func NewServer(services *connect.Server, binary connect.Codec, logger *slog.Logg
 		}()
 		info := new(connect.CallInfo)
 		info.RequestHeader().SetValues("Authorization", metadata.ValueFromIncomingContext(stream.Context(), "authorization"))
-		return convertToStatus(services.Call(stream.Context(), procedure, info, serverStream{stream}))
+		var call connect.ServerStream = singleRequestCall{serverStream{stream}}
+		if hasRequestStream[procedure] {
+			call = requestStreamCall{serverStream{stream}, codec{binary}, maxRequestBytes}
+		}
+		return convertToStatus(services.Call(stream.Context(), procedure, info, call))
 	}
-	return grpc.NewServer(append(options, grpc.ForceServerCodecV2(codec{binary}), grpc.UnknownServiceHandler(serveCall))...)
+	return grpc.NewServer(append(options, grpc.MaxRecvMsgSize(maxRequestBytes), grpc.ForceServerCodecV2(codec{binary}), grpc.UnknownServiceHandler(serveCall))...)
 }
 
 // convertToStatus reveals, as Connect's own transports do, only the text of an error that is meant for the caller.
@@ -58,11 +66,8 @@ func receiveMessage(ctx context.Context, stream interface{ RecvMsg(any) error },
 	return incoming.err
 }
 
+// serverStream is the sending side of a connect.ServerStream.
 type serverStream struct{ grpc.ServerStream }
-
-func (s serverStream) Receive(message any) error {
-	return receiveMessage(s.Context(), s.ServerStream, message)
-}
 
 // Send waits until a large message is written. grpc-go queues a call's first message whatever its size, so a
 // caller that reads nothing would otherwise hold memory outside the limits on open calls.

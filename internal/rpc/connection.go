@@ -46,7 +46,8 @@ func NewConnection(connection *net.TCPConn) *Connection {
 
 func (c *Connection) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
 
-// Write may return before data is sent, but only while calls are open that Close would fail in any case.
+// Write may return before data is sent, and Close discards such data. A graceful shutdown loses none: net/http ends a
+// response after its handler returns, so the last call's last write finds no open call and flushes.
 func (c *Connection) Write(data []byte) (int, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
