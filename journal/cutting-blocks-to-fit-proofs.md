@@ -45,7 +45,8 @@ the dispatcher tells the leader one assignment earlier. Offered 60,000/s:
 | On | 996, 935, 912 | 1,577, 1,484, 1,434 | 4.6 to 4.9 |
 
 The estimate had been 200 ms at p99. It is half that, probably because the p99 is a sum of several delays and not the
-worst case of each. Neither change does anything while provers are plentiful.
+worst case of each. Neither change does anything while provers are plentiful. The seal later moved to the moment of
+the offer; see prover-throughput.md.
 
 ## The cap on a busy shard's backlog
 

@@ -44,3 +44,19 @@ so both designs were overloaded and only the comparison means anything.
 
 A fixed interval is right for one proof time only. Proofs were slower than the 0.4 s that it was sized for, so its queue grew, while runs
 simply became longer. With a correctly sized interval the two may be close; that was not measured.
+
+## Calibration: one round was not always enough
+
+One of four clusters that were created under heavy load got proofs that were 24% cheaper. Probe times have two modes: 50 µs on an
+undisturbed core, in 2 to 6% of the samples under load, and 63 to 75 µs otherwise. A round with none of the first kind would be off by that much.
+Waiting for the fastest probe to repeat would not help, since the slow mode repeats too. The spread tells the cases apart: the median is
+expected near the fastest probe on an idle machine, and was 1.33 to 1.49 times it when both modes occurred. Between 1.03 and 1.25, calibration now
+repeats, for at most 8 rounds, and keeps the highest count. The failure did not recur in 44 trials, so the rule's effect on it is
+unconfirmed. Beside 48 spinning processes, 20 calibrations gave 186,000 to 189,000 iterations, and two of them repeated.
+
+## Caps from the measured proof time
+
+Proofs of 3 s that took 6 s caused 0.18% refusals with workers to spare, as the backlog's caps allowed for twice the configured time. The caps on
+age and weight now use the pool's median speed, up to three times the configured time. The cap on blocks already covered that. Scaling the
+inbox's cap too was a mistake, which an end-to-end test found: nodes measure different times, and all payers must apply one cap. The
+run on separate machines was not repeated.
