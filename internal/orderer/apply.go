@@ -219,8 +219,8 @@ func (m *member) applyEntry(entry *raftpb.Entry, p *preparation) {
 		m.metrics.refusals.Inc()
 		m.logger.Warn("refused a command", "proposer", p.proposal.GetProposer(), "error", err)
 	}
-	m.snapshots.entriesSinceCheckpoint++
-	m.snapshots.bytesSinceCheckpoint += len(entry.GetData())
+	m.checkpoints.newEntryCount++
+	m.checkpoints.newByteCount += len(entry.GetData())
 	m.retainEntry(appliedEntry{
 		events: events, config: machine.state.Config, chainHash: machine.state.ChainHash,
 		proposer: p.proposal.GetProposer(), result: result, size: estimateMemory(events) + len(entry.GetData()),

@@ -55,14 +55,15 @@ type member struct {
 	// recentProposals holds what this orderer has appended during its current leadership, with the tick of expiry.
 	recentProposals map[proposalKey]int
 
-	log       raftLog
-	election  election
-	recovery  recovery
-	machine   stateMachine
-	chain     chainWriter
-	streams   streams
-	reads     reads
-	snapshots snapshots
+	log         raftLog
+	election    election
+	recovery    recovery
+	machine     stateMachine
+	chain       chainWriter
+	streams     streams
+	reads       reads
+	snapshots   snapshots
+	checkpoints checkpoints
 }
 
 func newMember(options Options, metrics *metrics, loop *stoppableLoop, data *storage.Storage, fail func(error)) (*member, error) {

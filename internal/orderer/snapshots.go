@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pollard-pay/pollard/internal/chainsnapshot"
-	"github.com/pollard-pay/pollard/internal/orderer/storage"
 	"github.com/pollard-pay/pollard/internal/ordering"
 	"github.com/pollard-pay/pollard/internal/wire"
 )
@@ -21,16 +20,10 @@ const (
 	uploadTicks = 80
 	// maxUploadsPerRecipient lets a download survive a delayed request of an earlier one.
 	maxUploadsPerRecipient = 2
-	// logBytesPerCheckpointByte keeps large inboxes from multiplying the writes when the disk is already behind.
-	logBytesPerCheckpointByte = 2
 )
 
-// snapshots writes checkpoints and exchanges snapshots with other processes.
+// snapshots exchanges snapshots with other processes.
 type snapshots struct {
-	entriesSinceCheckpoint, bytesSinceCheckpoint int
-	lastCheckpointBytes                          int
-	isCheckpointing                              bool
-
 	uploads  []*upload
 	download *chainsnapshot.Download
 	// received and receivedState are set while raft decides whether to install them.
@@ -52,49 +45,6 @@ func (m *member) captureSnapshot(state *ordering.Snapshot) func() *wire.ChainSna
 	return func() *wire.ChainSnapshot {
 		return &wire.ChainSnapshot{Position: position, State: state.Encode(), IsConfigRecorded: isConfigRecorded}
 	}
-}
-
-// maybeStartCheckpoint stores the state and compacts the log. It first makes the chain durable, because a
-// restart rewrites only the records after the checkpoint.
-func (m *member) maybeStartCheckpoint() {
-	s, tuning := &m.snapshots, m.options.Tuning
-	isDue := s.entriesSinceCheckpoint >= tuning.CheckpointEntries || s.bytesSinceCheckpoint >= tuning.CheckpointBytes
-	if s.isCheckpointing || !isDue || s.bytesSinceCheckpoint < logBytesPerCheckpointByte*s.lastCheckpointBytes {
-		return
-	}
-	s.isCheckpointing, s.entriesSinceCheckpoint, s.bytesSinceCheckpoint = true, 0, 0
-	encode := m.captureSnapshot(m.machine.state.SnapshotAll())
-	var checkpoint *wire.ChainSnapshot
-	m.loop.Go(func() { checkpoint = encode() }, func() {
-		m.chain.queueSync()
-		m.runWhenChainWritten(func() { m.writeCheckpoint(checkpoint) })
-	})
-}
-
-func (m *member) writeCheckpoint(checkpoint *wire.ChainSnapshot) {
-	m.snapshots.lastCheckpointBytes = len(checkpoint.GetState())
-	var err error
-	m.loop.Go(func() { err = m.storage.Log.WriteCheckpoint(checkpoint) }, func() {
-		if err != nil {
-			m.fail(err)
-			return
-		}
-		m.compactLog(checkpoint.GetPosition().GetIndex())
-	})
-}
-
-func (m *member) compactLog(index uint64) {
-	// A newer snapshot may have been installed meanwhile.
-	if index > m.log.getCompactedIndex() {
-		// Raft learns of applied entries by whole batches, and may read those that it considers unapplied.
-		limit := max(min(index, m.raft.BasicStatus().Applied), m.log.getCompactedIndex())
-		if err := m.log.compactEntries(limit, m.options.Tuning); err != nil {
-			m.fail(fmt.Errorf("compact the raft log before index %d: %w", index, err))
-			return
-		}
-		m.log.writer.items = append(m.log.writer.items, storage.LogChange{CompactIndex: index})
-	}
-	m.runWhenLogDurable(func() { m.snapshots.isCheckpointing = false })
 }
 
 func (m *member) tickSnapshots() {
@@ -219,7 +169,7 @@ func (m *member) stepSnapshot(offer *raftpb.Message, snapshot *wire.ChainSnapsho
 func (m *member) installSnapshot() *wire.ChainSnapshot {
 	s := &m.snapshots
 	m.logger.Info("installing a snapshot", "index", s.received.GetPosition().GetIndex(), "height", s.receivedState.Height)
-	s.entriesSinceCheckpoint, s.bytesSinceCheckpoint = 0, 0
+	m.checkpoints.newEntryCount, m.checkpoints.newByteCount = 0, 0
 	m.resetState(s.receivedState, s.received)
 	m.publishConfig(s.receivedState.Config)
 	return s.received
