@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
@@ -46,38 +45,12 @@ func (t *Transport) acceptConnections(handler wire.Handler) {
 	}
 }
 
-func performHandshake(ctx context.Context, connection *tls.Conn) error {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
-	if err := connection.HandshakeContext(ctx); err != nil {
-		return err
-	}
-	if name := connection.ConnectionState().NegotiatedProtocol; name != protocolName {
-		return fmt.Errorf("protocol is %q, expected %q", name, protocolName)
-	}
-	return nil
-}
-
-// identity is what a sender's certificate states.
-type identity struct {
-	wire.Peer
-	certificate *x509.Certificate
-}
-
 // authenticate completes the handshake and checks the sender's first message.
 func (t *Transport) authenticate(ctx context.Context, socket net.Conn) (identity, *frameReader, error) {
 	connection := tls.Server(socket, t.newTLSConfig())
-	if err := performHandshake(ctx, connection); err != nil {
-		return identity{}, nil, fmt.Errorf("TLS handshake: %w", err)
-	}
-	certificate := connection.ConnectionState().PeerCertificates[0]
-	subject := certificate.Subject
-	if len(subject.OrganizationalUnit) != 1 {
-		return identity{}, nil, fmt.Errorf("certificate %q names no single role", subject)
-	}
-	sender := identity{wire.Peer{Name: subject.CommonName, Role: wire.Role(subject.OrganizationalUnit[0])}, certificate}
-	if sender.Role != wire.RoleOrderer && sender.Role != wire.RoleNode && sender.Role != wire.RoleProver {
-		return sender, nil, fmt.Errorf("certificate has role %s, expected orderer, node or prover", sender.Role)
+	sender, err := performHandshake(ctx, connection)
+	if err != nil {
+		return sender, nil, fmt.Errorf("TLS handshake: %w", err)
 	}
 	frames := &frameReader{source: &acknowledgingReader{connection: connection, transport: t}}
 	message, err := frames.readMessage()
@@ -91,7 +64,7 @@ func (t *Transport) authenticate(ctx context.Context, socket net.Conn) (identity
 	known := t.getPeer(sender.Name)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.revocations.Load().CheckCertificate(certificate) == nil {
+	if t.checkRevocation(sender) == nil {
 		known.advertisedAddress = hello.GetAdvertiseAddress()
 	}
 	return sender, frames, nil
@@ -108,7 +81,7 @@ func (t *Transport) deliverMessages(sender identity, frames *frameReader, handle
 		} else if message == nil {
 			return nil
 		}
-		if t.revocations.Load().CheckCertificate(sender.certificate) != nil {
+		if t.checkRevocation(sender) != nil {
 			warnings.Do(func() { t.options.Logger.Warn("ignoring a peer whose certificate is revoked", "peer", sender.Name) })
 			continue
 		}

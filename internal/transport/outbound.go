@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net"
 	"runtime"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -140,21 +139,21 @@ func (l *lane) connectAndSend() error {
 	config.ServerName = l.peerName
 	coalescing := &coalescingConn{Conn: socket}
 	connection := tls.Client(coalescing, config)
-	if err := performHandshake(ctx, connection); err != nil {
+	recipient, err := performHandshake(ctx, connection)
+	if err != nil {
 		return fmt.Errorf("TLS handshake with %s: %w", address, err)
 	}
-	certificate, revokedTicks := connection.ConnectionState().PeerCertificates[0], 0
-	if err := t.revocations.Load().CheckCertificate(certificate); err != nil {
+	if err := t.checkRevocation(recipient); err != nil {
 		return err
 	}
-	l.connectedAt, l.peerRole = time.Now(), wire.Role(strings.Join(certificate.Subject.OrganizationalUnit, ","))
+	l.connectedAt, l.peerRole = time.Now(), recipient.Role
 	t.startGoroutine(func() { cancel(readAcknowledgements(connection)) })
 
 	ticker := time.NewTicker(pingInterval / 2)
 	defer ticker.Stop()
 	batch := append([]proto.Message{&wire.Hello{ChainId: t.options.ChainID[:], AdvertiseAddress: t.options.AdvertiseAddress}}, l.takeQueue(nil)...)
 	var buffer []byte
-	for idleTicks := 0; ; {
+	for idleTicks, revokedTicks := 0, 0; ; {
 		for unsent := batch; (len(unsent) > 0 || len(buffer) > 0) && ctx.Err() == nil; {
 			buffer, unsent = l.appendFrames(buffer, unsent)
 			if err := coalescing.writeThrough(connection, buffer); err != nil {
@@ -172,7 +171,7 @@ func (l *lane) connectAndSend() error {
 			// Loops that are runnable may add messages to the same packet.
 			runtime.Gosched()
 		case <-ticker.C:
-			if err := t.revocations.Load().CheckCertificate(certificate); err != nil {
+			if err := t.checkRevocation(recipient); err != nil {
 				if revokedTicks++; revokedTicks == revocationGraceTicks {
 					return err
 				}
