@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"runtime"
 	"slices"
-	"sort"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -13,20 +12,8 @@ import (
 // hashPartitions are sorted in parallel to find duplicates.
 const hashPartitions = 256
 
-// table holds the rows of an imported file.
-type table struct {
-	chunks   []*chunk
-	rowCount uint32
-}
-
 // duplicate names a row that repeats a reference, and the row that it repeats.
 type duplicate struct{ original, repeated uint32 }
-
-func (t *table) getRow(index uint32) (_ *row, reference []byte) {
-	owner := t.chunks[sort.Search(len(t.chunks), func(position int) bool { return t.chunks[position].firstRow > index })-1]
-	found := &owner.rows[index-owner.firstRow]
-	return found, owner.getReference(found)
-}
 
 // findDuplicate returns the first row that repeats a reference. It releases the hashes.
 func (t *table) findDuplicate() (_ duplicate, found bool) {
