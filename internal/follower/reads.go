@@ -2,11 +2,11 @@ package follower
 
 import (
 	"fmt"
-	"github.com/pollard-pay/pollard/internal/ordering"
 	"slices"
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/ordering"
 	"github.com/pollard-pay/pollard/internal/wire"
 )
 

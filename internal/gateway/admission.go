@@ -19,10 +19,11 @@ type policy struct {
 	// scopes has the scopes of which the caller needs one.
 	scopes   scopeSet
 	capacity *capacity
-	// isRateLimited charges the call to the caller's read rate. Submissions are charged by the batch.
-	isRateLimited bool
+	// isRead marks a call without effect, which is charged to the caller's read rate. Submissions are charged by the batch.
+	isRead bool
 	// needsCurrentConfig checks the token against the ordering majority's configuration, not only the node's.
 	needsCurrentConfig bool
+	isStream           bool
 	// duration is nil for a stream.
 	duration prometheus.Observer
 }
@@ -48,7 +49,7 @@ func (g *Gateway) newPolicy(spec connect.Spec) *policy {
 		p.scopes = scopeRead | scopeTransfer
 	}
 	submissions, reads := g.submitStreams, g.readStreams
-	if spec.StreamType == connect.StreamTypeUnary {
+	if p.isStream = spec.StreamType != connect.StreamTypeUnary; !p.isStream {
 		submissions, reads = g.submissions, g.queries
 		p.duration = g.metrics.durations.WithLabelValues(method)
 	}
@@ -57,9 +58,9 @@ func (g *Gateway) newPolicy(spec connect.Spec) *policy {
 	case p.scopes == scopeTransfer, spec.Procedure == pollardv1connect.LedgerServiceGetRoutingProcedure:
 		p.capacity = submissions
 	case spec.Procedure == pollardv1connect.LedgerServiceGetAccountsProcedure, spec.Procedure == pollardv1connect.LedgerServiceGetTransfersProcedure:
-		p.capacity, p.isRateLimited = g.reads, true
+		p.capacity, p.isRead = g.reads, true
 	case p.scopes != scopeAdmin:
-		p.capacity, p.isRateLimited = reads, true
+		p.capacity, p.isRead = reads, true
 	}
 	return p
 }
@@ -100,7 +101,7 @@ func (g *Gateway) admitCall(ctx context.Context, p *policy) (*caller, error) {
 		return nil, connect.Errorf(connect.CodePermissionDenied, "%s needs the scope %s, which token %q does not have",
 			p.method, scopeNames[p.scopes], holder.name)
 	}
-	if p.isRateLimited {
+	if p.isRead {
 		if retryAfter := holder.reads.admit(1); retryAfter > 0 {
 			return nil, connect.Errorf(connect.CodeResourceExhausted, "token %q is above its rate limit of %d reads a second: retry in %s",
 				holder.name, holder.rateLimit, retryAfter)

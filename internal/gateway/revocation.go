@@ -42,8 +42,7 @@ func (s *revocableStream) Receive(message any) error {
 // Send passes nothing once the token is revoked, except the response of a unary call that may have had
 // an effect: errUnknownToken would state that it had none.
 func (s *revocableStream) Send(message any) error {
-	isStream, isRead := s.policy.duration == nil, s.policy.isRateLimited
-	if (isStream || isRead) && s.gateway.findCaller(s.holder.hash) == nil {
+	if (s.policy.isStream || s.policy.isRead) && s.gateway.findCaller(s.holder.hash) == nil {
 		return errUnknownToken
 	}
 	return s.ServerStream.Send(message)

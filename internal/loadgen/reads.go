@@ -29,7 +29,7 @@ type finalTransfer struct {
 type read struct {
 	finalTransfer
 	offset time.Duration
-	// account decides which shard answers.
+	// account and expected are set for the read of a balance.
 	account  uint64
 	expected balanceExpectation
 }
@@ -145,8 +145,6 @@ func (r *reader) readBalances(reads []read, latency *histogram) {
 		return true
 	})
 }
-
-func prepareReceiptRead(next *read) { next.account = next.key.From }
 
 func (r *reader) readReceipts(reads []read) {
 	keys := make([]client.Key, len(reads))

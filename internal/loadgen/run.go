@@ -138,7 +138,7 @@ func (r *run) offerLoad(ctx context.Context) error {
 		schedules.Go(func() {
 			reader.runSchedule(newPacer(), r.ReadRate/2, reader.prepareBalanceRead, reader.readRecentBalances)
 		})
-		schedules.Go(func() { reader.runSchedule(newPacer(), r.ReadRate/2, prepareReceiptRead, reader.readReceipts) })
+		schedules.Go(func() { reader.runSchedule(newPacer(), r.ReadRate/2, func(*read) {}, reader.readReceipts) })
 	}
 	newPacer().waitUntil(r.Warmup)
 	r.recorder.lock()

@@ -20,7 +20,15 @@ func (r *Router) listTargets(now time.Time) []string {
 		zones[node.GetName()] = node.GetZone()
 	}
 	getRank := func(name string) int {
-		return slices.Index([]bool{name == r.Name, zones[name] == zones[r.Name], name == r.status.Leader, true}, true)
+		switch {
+		case name == r.Name:
+			return 0
+		case zones[name] == zones[r.Name]:
+			return 1
+		case name == r.status.Leader:
+			return 2
+		}
+		return 3
 	}
 	r.targets, r.targetsExpiry = slices.Clone(r.config.GetPlacements()[r.Shard].GetReplicas()), now.Add(avoidanceTime)
 	slices.SortStableFunc(r.targets, func(a, b string) int { return cmp.Compare(getRank(a), getRank(b)) })
