@@ -41,6 +41,15 @@ node to five copies 32 replicas, which is the minimum.
   taken. The addresses are on the chain, which cannot be reached without them, so the config directories pin the new ones
   and the nodes propose them.
 
+## Rolling back a release
+
+The orderer's checkpoint moved out of Pebble, and blocks got a salt, with no change of any directory's version. The first release,
+started on such data, reported `log entry 1026 follows entry 1` on all five orderers and moved their data to `damaged`. The newer
+release then found five empty orderers and did not become ready either.
+
+A version in the orderer's `IDENTITY` would protect the orderers only, so `owner.json` has version 2 instead. A process writes it before
+it opens any other file, and the first release refuses it as early.
+
 ## Garbage collection and prover priority
 
 A node's heap is mostly account arrays without pointers, which cost little to collect. The daemon uses GOGC=50 for a large

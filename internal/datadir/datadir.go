@@ -19,8 +19,11 @@ import (
 )
 
 const (
-	// FormatVersion is the version of a data directory's layout.
-	FormatVersion = 1
+	// FormatVersion covers every file of a data directory. It must rise with any change that an earlier release
+	// cannot read, which would otherwise treat the data as damaged.
+	FormatVersion = 2
+	// minFormatVersion is the oldest version that Open upgrades.
+	minFormatVersion = 1
 	// OwnerFile names the directory's owner.
 	OwnerFile = "owner.json"
 
@@ -47,9 +50,9 @@ type ownerRecord struct {
 	Checksum string `json:"checksum"`
 }
 
-func encodeOwner(owner Owner) []byte {
-	checksum := sha256.Sum256(fmt.Appendln(nil, FormatVersion, owner.ChainID, owner.ClusterID, owner.Name))
-	content, _ := json.MarshalIndent(ownerRecord{FormatVersion, owner, hex.EncodeToString(checksum[:])}, "", "  ") // These types cannot fail.
+func encodeOwner(version int, owner Owner) []byte {
+	checksum := sha256.Sum256(fmt.Appendln(nil, version, owner.ChainID, owner.ClusterID, owner.Name))
+	content, _ := json.MarshalIndent(ownerRecord{version, owner, hex.EncodeToString(checksum[:])}, "", "  ") // These types cannot fail.
 	return append(content, '\n')
 }
 
@@ -110,14 +113,14 @@ func Open(directory string, owner Owner) (io.Closer, error) {
 	return lock, nil
 }
 
-// checkOwner rewrites a record that is damaged but recognizably that of expected.
+// checkOwner rewrites a record of expected that has an older version, or is damaged but recognizable.
 func checkOwner(directory string, content []byte, expected Owner) error {
-	record, expectedContent := ownerRecord{FormatVersion: FormatVersion}, encodeOwner(expected)
+	record, expectedContent := ownerRecord{FormatVersion: FormatVersion}, encodeOwner(FormatVersion, expected)
 	err := json.Unmarshal(content, &record)
 	switch damagedBytes := countDifferentBytes(content, expectedContent); {
-	case record.FormatVersion != FormatVersion:
-		return fmt.Errorf("format version %d is unknown to this release, which reads version %d", record.FormatVersion, FormatVersion)
-	case damagedBytes > 0 && damagedBytes <= maxDamagedBytes:
+	case record.FormatVersion < minFormatVersion || record.FormatVersion > FormatVersion:
+		return fmt.Errorf("format version %d is unknown to this release, which reads versions %d to %d", record.FormatVersion, minFormatVersion, FormatVersion)
+	case damagedBytes > 0 && (damagedBytes <= maxDamagedBytes || record.Owner == expected):
 		return WriteFile(filepath.Join(directory, OwnerFile), expectedContent)
 	case err != nil:
 		return fmt.Errorf("%s is damaged (%w); empty the directory to copy the data from peers", OwnerFile, err)
@@ -152,7 +155,7 @@ func claimEmptyDirectory(directory string, owner Owner) error {
 			return fmt.Errorf("holds %q but no %s, expected an empty directory or the data of %s", name, OwnerFile, owner.Name)
 		}
 	}
-	if err := WriteFile(filepath.Join(directory, OwnerFile), encodeOwner(owner)); err != nil {
+	if err := WriteFile(filepath.Join(directory, OwnerFile), encodeOwner(FormatVersion, owner)); err != nil {
 		return err
 	}
 	return SyncDirectory(filepath.Join(directory, ".."))

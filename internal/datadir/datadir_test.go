@@ -36,7 +36,7 @@ func TestDirectoryBelongsToOneProcess(t *testing.T) {
 
 func TestUnknownContentIsRefusedUnchanged(t *testing.T) {
 	for _, test := range []struct{ name, content, expected string }{
-		{OwnerFile, `{"format_version": 2}`, "format version 2"},
+		{OwnerFile, `{"format_version": 3}`, "format version 3"},
 		{OwnerFile, `{"format_v`, "damaged"},
 		{"notes.txt", "text", "notes.txt"},
 	} {
@@ -71,7 +71,7 @@ func TestFailedUseRemovesNewDirectory(t *testing.T) {
 }
 
 func TestFlippedBitIsRepairedForTheOwnerOnly(t *testing.T) {
-	directory, expected := t.TempDir(), encodeOwner(testOwner)
+	directory, expected := t.TempDir(), encodeOwner(FormatVersion, testOwner)
 	path := filepath.Join(directory, OwnerFile)
 	for offset := 0; offset < len(expected); offset += 5 {
 		damaged := bytes.Clone(expected)
@@ -86,4 +86,21 @@ func TestFlippedBitIsRepairedForTheOwnerOnly(t *testing.T) {
 		}
 		lock.Close()
 	}
+}
+
+func TestOlderVersionIsUpgradedByTheOwnerOnly(t *testing.T) {
+	directory, older := t.TempDir(), encodeOwner(minFormatVersion, testOwner)
+	path := filepath.Join(directory, OwnerFile)
+	if err := WriteFile(path, older); err != nil {
+		t.Fatal(err)
+	}
+	requireRefusal(t, directory, Owner{"chain", "cluster", "node-2"}, "another process")
+	if content, _ := os.ReadFile(path); !bytes.Equal(content, older) {
+		t.Fatalf("the refusal changed the record to %s", content)
+	}
+	lock, err := Open(directory, testOwner)
+	if content, _ := os.ReadFile(path); err != nil || !bytes.Equal(content, encodeOwner(FormatVersion, testOwner)) {
+		t.Fatalf("got error %v and record %s, expected version %d", err, content, FormatVersion)
+	}
+	lock.Close()
 }
