@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"sync"
@@ -55,7 +56,9 @@ func LoadConfig(path string) (Config, error) {
 	decoder := json.NewDecoder(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
 	decoder.DisallowUnknownFields()
 	var config Config
-	if err := decoder.Decode(&config); err != nil {
+	if err := decoder.Decode(&config); errors.Is(err, io.EOF) {
+		return Config{}, fmt.Errorf("client config %s: the file is empty", path)
+	} else if err != nil {
 		return Config{}, fmt.Errorf("client config %s: %w", path, err)
 	}
 	return config, nil

@@ -20,9 +20,10 @@ import (
 
 func TestConfigErrorsNameTheCause(t *testing.T) {
 	for text, expected := range map[string]string{
-		`{"endpoint": []}`:                                            `unknown field "endpoint"`,
-		"\ufeff" + `{"token": "t"}`:                                   "endpoints is empty",
-		`{"endpoints": []}`:                                           "token is empty",
+		"\n":                        "the file is empty",
+		`{"endpoint": []}`:          `unknown field "endpoint"`,
+		"\ufeff" + `{"token": "t"}`: "endpoints is empty",
+		`{"endpoints": []}`:         "token is empty",
 		`{"endpoints": ["node-1"], "token": "t"}`:                     `endpoint "node-1" is not`,
 		`{"endpoints": [], "token": "t", "ca_certificate": "ca.pem"}`: "ca_certificate is not",
 	} {

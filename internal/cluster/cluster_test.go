@@ -89,6 +89,7 @@ func TestTopologyMistakeIsRefusedAndCreatesNothing(t *testing.T) {
 		"replicas is 2":                     {"nodes:", "replicas: 2\nnodes:"},
 		"each of a shard's 5 replicas":      {"nodes:", "replicas: 5\nnodes:"},
 		"workers and shards apply to prove": {"n2.test", "n2.test, workers: 2"},
+		"the file is empty":                 {testTopology, ""},
 		"empty element":                     {"{host: p1.test}", ""},
 	} {
 		directory := t.TempDir()

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 
@@ -154,7 +155,9 @@ func readYAML(path string, value any) error {
 	}
 	decoder := yaml.NewDecoder(bytes.NewReader(content))
 	decoder.KnownFields(true)
-	if err := decoder.Decode(value); err != nil {
+	if err := decoder.Decode(value); errors.Is(err, io.EOF) {
+		return fmt.Errorf("parse %s: the file is empty", path)
+	} else if err != nil {
 		return fmt.Errorf("parse %s: %w", path, err)
 	}
 	return nil

@@ -119,6 +119,7 @@ func TestInvalidFileNamesItsLineAndCreatesNothing(t *testing.T) {
 		{text: header + "b,4,1\n", expected: `line 3: shard "4"`},
 		{text: header + ",1,1\n", expected: `line 3: reference`},
 		{text: header + "Total,,1\n", expected: `line 3: shard`},
+		{text: header + "Total,,1\n", expected: "if this is a total row"},
 		{text: header + "Total,0,1\n", expected: "delete the total row"},
 		{text: "reference,balance\na,1\n", expected: "neither a shard nor a region"},
 		{text: "reference,shard,balance\n", expected: "0 accounts"},

@@ -2,6 +2,7 @@ package genesis
 
 import (
 	"cmp"
+	"fmt"
 	"strings"
 	"sync"
 
@@ -44,6 +45,9 @@ func (p *partParser) parseRow() error {
 	balance, balanceErr := p.reader.ParseUint(balanceColumn)
 	isTreasury, treasuryErr := p.reader.ParseBool(treasuryColumn)
 	group, groupErr := p.parseGroup()
+	if groupErr != nil && totalPattern.MatchString(reference) {
+		return fmt.Errorf("%w; if this is a total row, delete it", groupErr)
+	}
 	if err := cmp.Or(referenceErr, balanceErr, treasuryErr, groupErr); err != nil {
 		return err
 	}
