@@ -106,9 +106,6 @@ func (d *daemon) startService() (*service, error) {
 	if err != nil {
 		return nil, err
 	}
-	if d.Process.Role == wire.RoleProver {
-		role.handleMessage = newRevocationHandler(len(d.Process.Genesis.GetConfig().GetOrderers()), d.transport.SetRevocations, role.handleMessage)
-	}
 	d.transport.Serve(role.handleMessage)
 	d.watchCredentials()
 	return role, d.serveMonitoring(role.readiness)

@@ -34,5 +34,7 @@ func (d *daemon) startProver() (*service, error) {
 			}
 		}
 	}
-	return &service{handleMessage: prover.NewServer(options).HandleMessage, readiness: newCheckHandler(func() error { return nil })}, nil
+	ordererCount := len(d.Process.Genesis.GetConfig().GetOrderers())
+	handleMessage := newRevocationHandler(ordererCount, d.transport.SetRevocations, prover.NewServer(options).HandleMessage)
+	return &service{handleMessage: handleMessage, readiness: newCheckHandler(func() error { return nil })}, nil
 }

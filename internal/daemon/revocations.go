@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pollard-pay/pollard/internal/eventloop"
+	"github.com/pollard-pay/pollard/internal/ordering"
 	"github.com/pollard-pay/pollard/internal/wire"
 )
 
@@ -45,7 +46,7 @@ func newRevocationHandler(ordererCount int, apply func([]*wire.CertificateRevoca
 				equalCount++
 			}
 		}
-		if equalCount > ordererCount/2 {
+		if equalCount >= ordering.ComputeMajority(ordererCount) {
 			apply(list.GetRevocations())
 		}
 		return true

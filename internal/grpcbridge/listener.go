@@ -8,6 +8,8 @@ import (
 	"io"
 	"net"
 	"time"
+
+	"github.com/pollard-pay/pollard/internal/rpc"
 )
 
 // SplitListener returns the connections of gRPC libraries through grpcOnly, and the rest through others. timeout
@@ -27,7 +29,7 @@ func SplitListener(listener net.Listener, timeout time.Duration) (grpcOnly, othe
 				var opening bytes.Buffer
 				isLibrary, err := detectGRPCLibrary(connection, &opening)
 				_ = connection.SetDeadline(time.Time{})
-				replayed := &replayedConnection{connection.(halfCloser), io.MultiReader(&opening, connection)}
+				replayed := &replayedConnection{connection.(rpc.HalfCloser), io.MultiReader(&opening, connection)}
 				switch _, isPlainText := errors.AsType[tls.RecordHeaderError](err); {
 				case isPlainText:
 					otherBranch.deliver(connection, nil) // net/http tells the client to use HTTPS.
@@ -44,21 +46,16 @@ func SplitListener(listener net.Listener, timeout time.Duration) (grpcOnly, othe
 	return grpcBranch, otherBranch
 }
 
-type halfCloser interface {
-	net.Conn
-	CloseWrite() error
-}
-
 // replayedConnection returns the bytes that detectGRPCLibrary consumed once more.
 type replayedConnection struct {
-	halfCloser
+	rpc.HalfCloser
 	reader io.Reader
 }
 
 func (c *replayedConnection) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
 
 // NetConn returns the wrapped connection, as that of tls.Conn does.
-func (c *replayedConnection) NetConn() net.Conn { return c.halfCloser }
+func (c *replayedConnection) NetConn() net.Conn { return c.HalfCloser }
 
 type acceptance struct {
 	connection net.Conn

@@ -19,8 +19,8 @@ const (
 	writeBufferBytes  = 32 << 10
 )
 
-// halfCloser has the method with which net/http delivers a response to a request that it has not fully read.
-type halfCloser interface {
+// HalfCloser has the method with which net/http delivers a response to a request that it has not fully read.
+type HalfCloser interface {
 	net.Conn
 	CloseWrite() error
 }
@@ -28,7 +28,7 @@ type halfCloser interface {
 // Connection is a TCP connection that merges small writes while it carries many calls, and buffers reads. The
 // HTTP/2 code of net/http otherwise sends a packet, and without TLS reads twice, for nearly every frame.
 type Connection struct {
-	halfCloser
+	HalfCloser
 	// OpenCalls is maintained by the connection's user.
 	OpenCalls atomic.Int64
 	reader    *bufio.Reader
@@ -41,7 +41,7 @@ type Connection struct {
 
 // NewConnection wraps connection.
 func NewConnection(connection *net.TCPConn) *Connection {
-	return &Connection{halfCloser: connection, reader: bufio.NewReader(connection)}
+	return &Connection{HalfCloser: connection, reader: bufio.NewReader(connection)}
 }
 
 func (c *Connection) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
@@ -58,10 +58,10 @@ func (c *Connection) Write(data []byte) (int, error) {
 				return 0, err
 			}
 		}
-		return c.halfCloser.Write(data)
+		return c.HalfCloser.Write(data)
 	}
 	if c.writer == nil {
-		c.writer = bufio.NewWriterSize(c.halfCloser, writeBufferBytes)
+		c.writer = bufio.NewWriterSize(c.HalfCloser, writeBufferBytes)
 	}
 	if !c.isFlushScheduled {
 		c.isFlushScheduled = true
