@@ -74,8 +74,8 @@ grpc-go must own a connection, and refuses anything but gRPC on it.
 | `SETTINGS` typical of a gRPC library, and a first request with such a user agent and no proxy header | Kept |
 
 Tried against a node: grpc-go, grpc-java 1.41, grpc-js and Python's grpcio 1.51 reach grpc-go. HAProxy and Go's reverse proxy, each carrying gRPC and
-then JSON, stay on `net/http`, as do curl and Node's `http2`. The rule is still a heuristic: a proxy that leaves push enabled and adds no header
-would get status 415 for JSON after gRPC. A library that sends no request in its first 10 s gets `net/http`.
+then JSON, stay on `net/http`, as do curl and Node's `http2`. A proxy on that module got status 415 for JSON after gRPC, so the rule was
+later narrowed, and grpc-js now gets `net/http` (library-review.md). A library that sends no request in its first 10 s gets `net/http`.
 
 One failure on the way: the node must send `SETTINGS` before it sees a request. With an empty frame, every Node.js JSON client ended with a protocol
 error, because `net/http` then sent `SETTINGS_NO_RFC7540_PRIORITIES`, which may not change after the first frame. The first frame now has it.
