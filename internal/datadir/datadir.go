@@ -94,6 +94,7 @@ func RunLocked(directory string, use func() error) error {
 }
 
 // Open locks directory and checks that it belongs to owner. An empty directory becomes owner's.
+// It syncs the content, which an operator may just have copied: all later writes depend on those files.
 // The caller must keep the result reachable for as long as it uses the directory.
 func Open(directory string, owner Owner) (io.Closer, error) {
 	lock, err := Lock(directory)
@@ -105,6 +106,9 @@ func Open(directory string, owner Owner) (io.Closer, error) {
 		err = claimEmptyDirectory(directory, owner)
 	} else if err == nil {
 		err = checkOwner(directory, content, owner)
+	}
+	if err == nil {
+		err = syncFileSystem(directory)
 	}
 	if err != nil {
 		lock.Close()

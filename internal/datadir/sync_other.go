@@ -1,0 +1,7 @@
+//go:build !linux
+
+package datadir
+
+import "syscall"
+
+func syncFileSystem(string) error { return syscall.Sync() }
