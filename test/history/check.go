@@ -29,6 +29,8 @@ const (
 	RuleBatchOrder      Rule = "batch-order"     // One payer's operations in a batch run in request order.
 	RuleProtocol        Rule = "protocol"        // A response has the elements of its request.
 	RuleCompletion      Rule = "completion"      // The cluster heals and settles every operation.
+	RuleEvidence        Rule = "evidence"        // Evidence verifies against the chain, and shows the outcome or a fresh balance.
+	RuleBacklog         Rule = "backlog"         // No shard exceeds the cap on unordered blocks.
 	RuleAccountCreation Rule = "account-creation"
 	RuleStatement       Rule = "statement"
 	RuleFeed            Rule = "feed"
@@ -110,6 +112,10 @@ func Check(record *Record) *Verdict {
 	c.checkBalances()
 	c.checkSupply()
 	c.checkStatements()
+	c.checkStatuses()
+	c.checkFoundHeights()
+	c.checkTransferEvidence()
+	c.checkBalanceEvidence()
 	c.checkLinearizability()
 	return c.Verdict
 }

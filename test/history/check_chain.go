@@ -43,6 +43,17 @@ func (c *checker) checkBlocks() {
 	}
 }
 
+// checkFoundHeights requires a block at or before the requested time, which is the last such block if the answer is final.
+func (c *checker) checkFoundHeights() {
+	for call, response := range selectResponses[*api.FindHeightResponse](c.record) {
+		requestedTime := call.Request.Message.(*api.FindHeightRequest).Time.AsTime()
+		found, next := c.blocks[response.Height], c.blocks[response.Height+1]
+		if found == nil || found.OrderedAt.AsTime().After(requestedTime) || response.Final && !next.GetOrderedAt().AsTime().After(requestedTime) {
+			c.reportViolation(RuleChain, "%v: time %v has the answer {%v}, but that block is {%v} and the next {%v}", call, requestedTime, response, found, next)
+		}
+	}
+}
+
 // checkFeed requires the feed that was resumed across faults to be a prefix of the reference feed.
 func (c *checker) checkFeed() {
 	var liveEvents []*api.TransferEvent

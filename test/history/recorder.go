@@ -2,32 +2,24 @@ package history
 
 import (
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
-	"net/http"
 	"os"
 	"sync"
 	"time"
 
 	"connectrpc.com/connect/v2"
-	"connectrpc.com/connect/v2/connecthttp"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
 )
 
 const (
-	// connectionTimeout bounds a dial and a ping, so that a connection to a host without power is replaced.
-	connectionTimeout = 5 * time.Second
 	// attemptTimeout bounds one attempt of a call that is retried.
 	attemptTimeout = 6 * time.Second
 	retryInterval  = 100 * time.Millisecond
-	maxMessageSize = 64 << 20
 )
 
 type service = pollardv1connect.LedgerServiceClient
@@ -51,19 +43,9 @@ func LoadConfig(path string) (config Config, err error) {
 	return config, nil
 }
 
-type tokenClient struct {
-	*http.Client
-	token string
-}
-
-func (c tokenClient) Do(request *http.Request) (*http.Response, error) {
-	request.Header.Set("Authorization", "Bearer "+c.token)
-	return c.Client.Do(request)
-}
-
 // recorder has one generated client per node, and appends their calls to a Record.
 type recorder struct {
-	httpClient *http.Client
+	transports []*mixedTransport
 	nodes      []service
 	callsMutex sync.Mutex
 	record     *Record
@@ -73,26 +55,30 @@ func newRecorder(config Config) (*recorder, error) {
 	if len(config.Endpoints) == 0 {
 		return nil, errors.New("client config: endpoints is empty")
 	}
-	transport := &http.Transport{
-		Protocols:           new(http.Protocols),
-		DialContext:         (&net.Dialer{Timeout: connectionTimeout}).DialContext,
-		TLSHandshakeTimeout: connectionTimeout,
-		HTTP2:               &http.HTTP2Config{SendPingTimeout: connectionTimeout, PingTimeout: connectionTimeout},
-	}
-	transport.Protocols.SetHTTP2(true)
-	transport.Protocols.SetUnencryptedHTTP2(true)
-	if config.CACertificate != "" {
-		transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool()}
-		if !transport.TLSClientConfig.RootCAs.AppendCertsFromPEM([]byte(config.CACertificate)) {
-			return nil, errors.New("client config: ca_certificate has no PEM certificate")
-		}
-	}
-	r := &recorder{httpClient: &http.Client{Transport: transport}, record: &Record{FormatVersion: recordFormatVersion, StartedAt: time.Now()}}
+	r := &recorder{record: &Record{FormatVersion: recordFormatVersion, StartedAt: time.Now()}}
 	for _, endpoint := range config.Endpoints {
-		connection := connecthttp.NewTransport(tokenClient{r.httpClient, config.Token}, endpoint, connecthttp.WithGRPC(), connecthttp.WithReadMaxBytes(maxMessageSize))
-		r.nodes = append(r.nodes, pollardv1connect.NewLedgerServiceClient(connect.NewClient(connection)))
+		transport, err := newMixedTransport(config, endpoint)
+		if err != nil {
+			r.closeConnections()
+			return nil, fmt.Errorf("client config: %w", err)
+		}
+		r.transports = append(r.transports, transport)
+		r.nodes = append(r.nodes, pollardv1connect.NewLedgerServiceClient(connect.NewClient(transport)))
 	}
 	return r, nil
+}
+
+func (r *recorder) closeConnections() {
+	for _, transport := range r.transports {
+		transport.closeConnections()
+	}
+}
+
+// ListCalls returns the calls that have ended so far. The caller must not modify them.
+func (r *recorder) ListCalls() []*Call {
+	r.callsMutex.Lock()
+	defer r.callsMutex.Unlock()
+	return r.record.Calls
 }
 
 // GetTime returns the current time on the scale of Call.Start.

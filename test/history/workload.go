@@ -29,7 +29,7 @@ const (
 	// maxSampledExportAccounts is the size above which the supply is summed only once, at the end.
 	maxSampledExportAccounts = 100_000
 	maxCallInterval          = 80 * time.Millisecond
-	maxExportInterval        = time.Second
+	maxSampleInterval        = time.Second
 )
 
 // callTimeouts has values below and above the time to finality, so that calls end with every status.
@@ -155,17 +155,24 @@ func (w *Workload) startClients(samplesSupply bool) {
 		}
 	}
 	startClient(maxCallInterval, func(ctx context.Context) { _ = w.followFeed(ctx, w.drawNode(), &w.feedCursor, false) })
+	for _, read := range []func(context.Context, int){w.readStatus, w.findBlockHeight, w.readTransferEvidence, w.readBalanceEvidence} {
+		startClient(maxSampleInterval, func(ctx context.Context) { read(ctx, w.drawNode()) })
+	}
 	if samplesSupply {
-		startClient(maxExportInterval, func(ctx context.Context) { _ = w.sumBalances(ctx, w.drawNode(), w.drawHeight()) })
+		startClient(maxSampleInterval, func(ctx context.Context) { _ = w.sumBalances(ctx, w.drawNode(), w.drawHeight()) })
 	}
 }
 
 // Stop cancels the open calls, waits for the clients and returns the record. It may be called repeatedly.
 func (w *Workload) Stop() *Record {
+	w.stopClients()
+	w.closeConnections()
+	return w.record
+}
+
+func (w *Workload) stopClients() {
 	w.cancel()
 	w.clients.Wait()
-	w.httpClient.CloseIdleConnections()
-	return w.record
 }
 
 // ListStalledShards returns the workload's shards on which no operation that was first sent after since is

@@ -13,8 +13,8 @@ const pageSize = 1000
 // Finish stops the clients, waits until the cluster has settled every operation, and reads the reference
 // history. An error means that the cluster did not heal before ctx ended; the record is then incomplete.
 func (w *Workload) Finish(ctx context.Context) (*Record, error) {
-	w.Stop()
-	defer w.httpClient.CloseIdleConnections()
+	w.stopClients()
+	defer w.closeConnections()
 	for _, step := range []struct {
 		name string
 		run  func(context.Context) error

@@ -103,6 +103,28 @@ func (w *Workload) readStatement(ctx context.Context, node int, height uint64) {
 	}
 }
 
+func (w *Workload) readStatus(ctx context.Context, node int) {
+	_, _ = callUnary(ctx, w.recorder, node, service.GetStatus, &api.GetStatusRequest{})
+}
+
+// findBlockHeight asks for the height at the ordering time of a block, so it depends on no clock.
+func (w *Workload) findBlockHeight(ctx context.Context, node int) {
+	response, _ := callUnary(ctx, w.recorder, w.drawNode(), service.ListBlocks, &api.ListBlocksRequest{FromHeight: w.drawHeight(), Limit: 1})
+	for _, block := range response.GetBlocks() {
+		_, _ = callUnary(ctx, w.recorder, node, service.FindHeight, &api.FindHeightRequest{Time: block.OrderedAt})
+	}
+}
+
+func (w *Workload) readTransferEvidence(ctx context.Context, node int) {
+	if transfer := drawRecent(w, &w.payments); transfer != nil {
+		_, _ = callUnary(ctx, w.recorder, node, service.GetTransferEvidence, &api.GetTransferEvidenceRequest{Id: transfer.Id, From: transfer.From})
+	}
+}
+
+func (w *Workload) readBalanceEvidence(ctx context.Context, node int) {
+	_, _ = callUnary(ctx, w.recorder, node, service.GetBalanceEvidence, &api.GetBalanceEvidenceRequest{Account: drawElement(w.accounts)})
+}
+
 // followFeed records the events of the workload's accounts after *cursor, and advances it. The reference
 // feed ends without an error at the closing height.
 func (w *Workload) followFeed(ctx context.Context, node int, cursor *string, isReference bool) error {

@@ -1,0 +1,93 @@
+package faults
+
+import (
+	"fmt"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	api "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/test/history"
+)
+
+// mutation falsifies responses of a correct record, which the checker must report under rule.
+type mutation struct {
+	name string
+	rule history.Rule
+	// edit may change any response.
+	edit func(proto.Message)
+}
+
+var mutations = []mutation{
+	{"FinalAtOtherHeight", history.RuleFinality, editEach((*api.CreateTransfersResponse).GetReceipts, func(r *api.Receipt) { r.Height *= 2 })},
+	{"ReceiptOfOtherPayer", history.RuleProtocol, editEach((*api.GetTransfersResponse).GetReceipts, func(r *api.Receipt) { r.From++ })},
+	{"FinalNotFound", history.RuleRealTime, editEach((*api.GetTransfersResponse).GetReceipts, replaceFinalStatus(api.Status_STATUS_NOT_FOUND))},
+	{"FinalDropped", history.RuleAcceptance, editEach((*api.GetTransfersResponse).GetReceipts, replaceFinalStatus(api.Status_STATUS_DROPPED))},
+	{"FinalRefused", history.RuleRefusal, editEach((*api.CreateTransfersResponse).GetReceipts, replaceFinalStatus(api.Status_STATUS_REFUSED))},
+	{"WrongBalance", history.RuleBalance, editEach((*api.GetAccountsResponse).GetAccounts, func(a *api.Account) { a.Balance++ })},
+	{"WrongParent", history.RuleChain, editEach((*api.ListBlocksResponse).GetBlocks, func(b *api.Block) { b.ParentHash = b.Hash })},
+	{"WrongEntry", history.RuleStatement, editEach((*api.ListEntriesResponse).GetEntries, func(e *api.Entry) { e.Balance++ })},
+	{"WrongEventTime", history.RuleFeed, editEach((*api.WatchTransfersResponse).GetEvents, func(e *api.TransferEvent) { e.Time.Seconds++ })},
+	{"CreationAtOtherHeight", history.RuleAccountCreation, editEach((*api.CreateAccountsResponse).GetReceipts, func(r *api.Receipt) { r.Height = 0 })},
+	{"LongBacklog", history.RuleBacklog, editEach((*api.GetStatusResponse).GetShards, func(s *api.ShardStatus) { s.UnorderedBlocks = 27 })},
+	{"CreatedMoney", history.RuleSupply, editEach((*api.GetStatusResponse).GetShards, func(s *api.ShardStatus) { s.TotalMoney++ })},
+	{"WrongHeightOfTime", history.RuleChain, editResponse(func(r *api.FindHeightResponse) { r.Height, r.Final = r.Height+1, true })},
+	{"WrongTransferEvidence", history.RuleEvidence, editResponse(func(r *api.GetTransferEvidenceResponse) { r.Evidence.Data[10]++ })},
+	{"WrongBalanceEvidence", history.RuleEvidence, editResponse(func(r *api.GetBalanceEvidenceResponse) { r.Evidence.AnchorHeight += 1000 })},
+}
+
+func editResponse[Response proto.Message](edit func(Response)) func(proto.Message) {
+	return func(message proto.Message) {
+		if response, ok := message.(Response); ok {
+			edit(response)
+		}
+	}
+}
+
+func editEach[Response proto.Message, Element any](listElements func(Response) []Element, edit func(Element)) func(proto.Message) {
+	return editResponse(func(response Response) {
+		for _, element := range listElements(response) {
+			edit(element)
+		}
+	})
+}
+
+func replaceFinalStatus(status api.Status) func(*api.Receipt) {
+	return func(receipt *api.Receipt) {
+		if receipt.Status == api.Status_STATUS_FINAL {
+			receipt.Status = status
+		}
+	}
+}
+
+// mutateCalls returns an edited copy of calls, and whether it differs.
+func (m mutation) mutateCalls(calls []*history.Call) (mutated []*history.Call, isChanged bool) {
+	for _, call := range calls {
+		edited := *call
+		edited.Response.Message = proto.Clone(call.Response.Message)
+		m.edit(edited.Response.Message)
+		mutated, isChanged = append(mutated, &edited), isChanged || !proto.Equal(edited.Response.Message, call.Response.Message)
+	}
+	return mutated, isChanged
+}
+
+func TestCheckerDetectsWrongResponses(t *testing.T) {
+	reserveCores(t, true)
+	c := startCluster(t, scenario{})
+	for _, m := range mutations {
+		c.waitUntil(func() error {
+			if _, isChanged := m.mutateCalls(c.workload.ListCalls()); !isChanged {
+				return fmt.Errorf("the record has no response to which %s applies", m.name)
+			}
+			return nil
+		})
+	}
+	c.finishWorkload()
+	for _, m := range mutations {
+		record := *c.workload.Stop()
+		record.Calls, _ = m.mutateCalls(record.Calls)
+		if verdict := history.Check(&record); len(verdict.Violations[m.rule]) == 0 {
+			t.Errorf("%s: no violation of rule %s:\n%v", m.name, m.rule, verdict)
+		}
+	}
+}

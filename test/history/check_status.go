@@ -1,0 +1,34 @@
+package history
+
+import (
+	"time"
+
+	api "github.com/pollard-pay/pollard/api/pollard/v1"
+)
+
+// The cap on a shard's unordered blocks in docs/architecture.md is those of two proof times plus backlogMargin.
+const (
+	blockInterval = 250 * time.Millisecond
+	backlogMargin = 25
+)
+
+// checkStatuses verifies the chain hash, the money and the backlogs that each node reports.
+func (c *checker) checkStatuses() {
+	for call, status := range selectResponses[*api.GetStatusResponse](c.record) {
+		if expected := c.blocks[status.Height].GetChainHash(); status.Height >= c.record.OpeningHeight && status.ChainHash != expected {
+			c.reportViolation(RuleChain, "%v: height %d has chain hash %q, expected %q", call, status.Height, status.ChainHash, expected)
+		}
+		maxUnorderedBlocks := uint32(2*time.Duration(status.ProofTimeMicros)*time.Microsecond/blockInterval) + backlogMargin
+		money := status.InTransit
+		for _, shard := range status.Shards {
+			money += shard.TotalMoney
+			if shard.UnorderedBlocks > maxUnorderedBlocks {
+				c.reportViolation(RuleBacklog, "%v: shard %d has %d unordered blocks, expected at most %d", call, shard.Shard, shard.UnorderedBlocks, maxUnorderedBlocks)
+			}
+		}
+		// A node reports height 0 until it has reached the chain.
+		if status.Height > 0 && money != c.record.Supply {
+			c.reportViolation(RuleSupply, "%v: the shards and the credits in transit hold %d, expected %d", call, money, c.record.Supply)
+		}
+	}
+}
