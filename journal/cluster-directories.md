@@ -47,7 +47,7 @@ The orderer's checkpoint moved out of Pebble, and blocks got a salt, with no cha
 started on such data, reported `log entry 1026 follows entry 1` on all five orderers and moved their data to `damaged`. The newer
 release then found five empty orderers and did not become ready either.
 
-A version in the orderer's `IDENTITY` would protect the orderers only, so `owner.json` has version 2 instead. A process writes it before
+The version in the orderer's `IDENTITY` protects the orderers only, so `owner.json` has version 2 as well. A process writes it before
 it opens any other file, and the first release refuses it as early.
 
 ## Garbage collection and prover priority
