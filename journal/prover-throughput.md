@@ -97,6 +97,9 @@ node at 60,000/s caused no refusal.
 | Final p99, s | 6.3, 7.6, 7.1 | 3.0, 3.0, 2.5 |
 | Refusal p99, ms | 141, 60, 48 | 35, 45, 27 |
 
+One run of cf5a692 at 60,000/s for 280 s had a final p99 of 1,265 ms, a proof p50 of 390 ms and no refusal. Memory after each
+minute was 7,452, 7,523, 7,537 and 7,506 MiB.
+
 Three more rounds of the new code. In the first, the host withheld 0.7 to 1.6 cores.
 
 | Offered | Final per second | Final p99, s | Refusal p99, ms |
