@@ -19,10 +19,10 @@ type Status struct {
 
 // ProverStatus is the last known state of one prover.
 type ProverStatus struct {
-	Name                 string
-	Reachable, Slow      bool
-	Workers, BusyWorkers int
-	config               *wire.ProverConfig
+	Name      string
+	Reachable bool
+	Workers   int
+	config    *wire.ProverConfig
 }
 
 // HasProver reports whether a reachable prover serves shard.
@@ -37,8 +37,8 @@ func (d *Dispatcher) publishStatus(congestedShards map[block.ShardID]bool) {
 	status, slowCount := &Status{Provers: make([]ProverStatus, len(d.provers)), Slowdown: d.poolSlowdown, CongestedShards: congestedShards}, 0
 	for index, prover := range d.provers {
 		status.Provers[index] = ProverStatus{
-			Name: prover.config.GetName(), Reachable: prover.isReachable, Slow: prover.isSlow,
-			Workers: prover.workerCount, BusyWorkers: prover.workerCount - prover.freeWorkerCount, config: prover.config,
+			Name: prover.config.GetName(), Reachable: prover.isReachable,
+			Workers: prover.workerCount, config: prover.config,
 		}
 		if prover.isReachable {
 			status.ReachableProvers++
