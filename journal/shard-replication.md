@@ -55,3 +55,13 @@ each replica would find its leader silent.
 **Only the leader keeps a Merkle tree.** Followers replay bodies into a flat array, and build the tree when
 they take over. That moves the hashing of two replicas off the per-transfer path, for one tree build per
 failover.
+
+## A handover under slow proofs
+
+A rolling restart on 2 busy cores dropped 71 accepted transfers. The log showed one shard abandoning its handover three times, each
+after 2 to 4 s, until the node's 20 s limit ended it. A leader abandoned whenever its oldest block passed the cap on age, and then
+accepted transfers for 5 s before the next attempt. A stopping leader now keeps draining. The cost is that, with no prover at all,
+routers hold that shard's new transfers for up to 20 s instead of refusing them.
+
+Its regression test found a second drop. When provers returned, the leader saw them before its peers' heartbeats said so, found no
+acceptable successor, and exited at once. A stopping leader now also accepts a successor that lacks provers or has a slower disk.

@@ -19,8 +19,10 @@ func (l *leader) tickHandover() {
 		return
 	}
 	successor := l.findSuccessor()
+	// A stalled leader resumes in order to refuse. One that is stopping would also accept operations, and drop them at its exit.
+	isStalled := l.getBacklogAge() > l.limits.age && !l.condition.Stopping
 	switch {
-	case successor == nil || l.getBacklogAge() > l.limits.age || l.health.chain.trueTicks == 0:
+	case successor == nil || isStalled || l.health.chain.trueTicks == 0:
 		if state.isDraining() {
 			l.Logger.Info("abandoned the handover")
 			*state = handover{retryTick: l.ticks + stableTicks}
@@ -39,7 +41,7 @@ func (l *leader) tickHandover() {
 }
 
 // findSuccessor returns the replica that should lead instead of this one, or nil. Replicas rank in the
-// order of the placement.
+// order of the placement. Only a stopping leader falls back to one with a slower disk or without provers.
 func (l *leader) findSuccessor() *peer {
 	mustLeave := l.avoidsLeading() || !l.isVoter(l.Name)
 	requiredTicks := stableTicks << l.election.backoffShift
@@ -48,6 +50,7 @@ func (l *leader) findSuccessor() *peer {
 	} else if l.ticks-l.election.epochTick < requiredTicks {
 		return nil
 	}
+	var fallback *peer
 	for _, name := range l.getPlacement().GetReplicas() {
 		member := l.findPeer(name)
 		if member == nil {
@@ -57,13 +60,17 @@ func (l *leader) findSuccessor() *peer {
 			break
 		}
 		heartbeat := member.heartbeat
-		if l.isConnected(member) && !heartbeat.GetAvoidsLeading() && int(heartbeat.GetEligibleTicks()) >= requiredTicks &&
-			(heartbeat.GetProverOutageTicks() == 0 || !l.condition.HasProver) &&
-			!isDiskSlower(2*getPeerDiskLatency(heartbeat), l.getDiskLatency()) {
+		if !l.isConnected(member) || heartbeat.GetAvoidsLeading() || int(heartbeat.GetEligibleTicks()) < requiredTicks {
+			continue
+		}
+		if (heartbeat.GetProverOutageTicks() == 0 || !l.condition.HasProver) && !isDiskSlower(2*getPeerDiskLatency(heartbeat), l.getDiskLatency()) {
 			return member
 		}
+		if l.condition.Stopping && fallback == nil {
+			fallback = member
+		}
 	}
-	return nil
+	return fallback
 }
 
 // CanHandOver reports whether the replica leads and has a successor.

@@ -169,3 +169,18 @@ func TestDrainDropsNothing(t *testing.T) {
 		t.Errorf("epochs are %d and %d, and the drained node is running: %t", first, last, s.nodes[0].isRunning())
 	}
 }
+
+func TestDrainOutlastsTheCapOnBacklogAge(t *testing.T) {
+	s := startScenario(t)
+	restartProvers := s.crash(s.provers...)
+	updates := s.startSubmission(receipt.WaitOutcome, s.newTransfer(2, 3))
+	s.runFor(time.Second)
+	s.nodes[0].node.Drain(func() { s.AfterFunc(0, func() { s.killProcess(s.nodes[0]) }) })
+	s.runFor(4 * time.Second)
+	restartProvers()
+	s.runFor(2 * time.Second)
+	s.requireLastReceipts(updates, receipt.StatusFinal, receipt.RefusalNone)
+	if s.nodes[0].isRunning() {
+		t.Error("the drained node still runs after its last block was ordered")
+	}
+}
