@@ -132,7 +132,7 @@ func (f *chainFlags) checkCluster(c *cluster.Cluster) error {
 	return checkFlagValues(f.command, c, map[string]any{
 		"accounts": accountCount, "initial-balance": c.Genesis.GetUniformBalance(), "shards": c.Genesis.GetShardCount(),
 		"expect-accounts": accountCount, "expect-supply": c.Genesis.GetSupply(),
-		"proof-time": time.Duration(config.GetProofTimeMicros()) * time.Microsecond, "max-blocks-per-proof": config.GetMaxBlocksPerProof(),
+		"proof-time": config.GetProofTime(), "max-blocks-per-proof": config.GetMaxBlocksPerProof(),
 	})
 }
 

@@ -104,7 +104,7 @@ func (d *Dispatcher) isHealthy(prover *remoteProver) bool {
 }
 
 func (d *Dispatcher) getProofTime() time.Duration {
-	return max(time.Duration(d.config.GetProofTimeMicros())*time.Microsecond, proof.MinProofTime)
+	return max(d.config.GetProofTime(), proof.MinProofTime)
 }
 
 func (d *Dispatcher) getReportTicks() int {

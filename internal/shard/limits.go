@@ -88,7 +88,7 @@ type backlogLimits struct {
 }
 
 func (r *Replica) updateBacklogLimits() {
-	r.limits = computeBacklogLimits(time.Duration(r.view.Config.GetProofTimeMicros())*time.Microsecond, r.Dispatcher.Status().Slowdown)
+	r.limits = computeBacklogLimits(r.view.Config.GetProofTime(), r.Dispatcher.Status().Slowdown)
 }
 
 // computeBacklogLimits returns the caps for proofs that take slowdown times configuredProofTime.
