@@ -68,7 +68,7 @@ Zipf 0.99, 5 s after 2 s of warm-up, load average 45 to 55. Every transfer becam
 
 ## Each wallet operation
 
-`go test ./test/e2e -run '^$' -bench Wallet -benchtime 5x`: an otherwise idle cluster of 8 shards, mean milliseconds to
+`go test ./test/wallet -run '^$' -bench Wallet -benchtime 5x`: an otherwise idle cluster of 8 shards, mean milliseconds to
 the last acceptance and to the last final receipt. No kind stands out.
 
 | Kind | One | Batch of 8,192 |

@@ -150,7 +150,7 @@ for 2.6 s of 4 s, on a machine that was 7% idle.
 
 ### Operations that are not transfers
 
-`go test ./test/e2e -run '^$' -bench AccountOperations -benchtime 5x`, load average 110, mean milliseconds to the last outcome.
+`go test ./test/wallet -run '^$' -bench AccountOperations -benchtime 5x`, load average 110, mean milliseconds to the last outcome.
 No kind stands out.
 
 | Kind | One | Batch of 8,192 |
