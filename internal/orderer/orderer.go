@@ -149,7 +149,7 @@ func (o *Orderer) openMember() (*member, error) {
 	loop := &stoppableLoop{Loop: o.options.Loop}
 	data, err := storage.Open(storage.Options{
 		FS: o.options.FS, Directory: o.options.Directory, ChainID: ordering.ComputeChainID(o.options.Genesis), Name: o.options.Name,
-		OnError:               func(err error) { loop.Post(func() { o.handleError(err) }) },
+		OnError:               func(err error) { loop.Post(func() { o.handleStorageError(loop, err) }) },
 		DisableBackgroundWork: o.options.Tuning.DisableBackgroundWork,
 	})
 	if err != nil {
@@ -169,6 +169,14 @@ func (o *Orderer) openEmptyMember(cause error) (*member, error) {
 		return nil, errors.Join(cause, err)
 	}
 	return o.openMember()
+}
+
+// handleStorageError ignores the storage of a member that is still opening or has failed to open. A failed write
+// fails every later call of that storage, and the next read of damaged data reports it again.
+func (o *Orderer) handleStorageError(memberLoop *stoppableLoop, cause error) {
+	if current := o.member.Load(); current != nil && current.loop == memberLoop {
+		o.handleError(cause)
+	}
 }
 
 // handleError replaces the member if its data is unusable, and stops the process after any other error.

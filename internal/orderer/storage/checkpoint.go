@@ -59,5 +59,9 @@ func readChecksummedFile(fs vfs.FS, path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return verifyChecksum(nil, stored)
+	content, err := verifyChecksum(nil, stored)
+	if err != nil {
+		return nil, disk.NewCorruptionError("the checksum of %s does not match", path)
+	}
+	return content, nil
 }

@@ -106,6 +106,8 @@ func TestLoadDetectsDamagedCheckpointFile(t *testing.T) {
 		requireNoError(t, errors.Join(log.WriteCheckpoint(buildCheckpoint(3)), log.Write([]LogChange{{CompactIndex: 3}}), damage(log)))
 		if _, err := log.Load(); !errors.Is(err, ErrCorrupt) {
 			t.Errorf("%s: error is %v, expected ErrCorrupt", name, err)
+		} else if name == "empty" && !strings.Contains(err.Error(), log.checkpointPath) {
+			t.Errorf("%s: error is %v, expected the path %s", name, err, log.checkpointPath)
 		}
 	}
 }
