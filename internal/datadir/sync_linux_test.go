@@ -24,7 +24,7 @@ func countUnsyncedPages(t *testing.T, path string) uint64 {
 
 func TestOpenSyncsCopiedFiles(t *testing.T) {
 	directory := t.TempDir()
-	files := fstest.MapFS{OwnerFile: {Data: encodeOwner(testOwner)}, "current/log/MANIFEST": {Data: []byte("content")}}
+	files := fstest.MapFS{OwnerFile: {Data: encodeOwner(FormatVersion, testOwner)}, "current/log/MANIFEST": {Data: []byte("content")}}
 	if err := os.CopyFS(directory, files); err != nil {
 		t.Fatal(err)
 	}
