@@ -116,3 +116,66 @@ loss that discards unsynced writes on one node, the same on all 29 machines, a z
 and a node destroyed and replaced with an empty disk. That schedule was chosen by an author of the system, not of the checker. The
 record had 93,786 receipts, 298 of them drops, over 30,000 blocks and 173 epoch changes, with no violation. The audit of all 24 million
 operations passed afterwards.
+
+## The second check, at full load
+
+The speed work changed reads, failover, the orderers' checkpoints, snapshots, admission and the gRPC server. A second checker, which
+had written neither the ledger nor the first checker, read the specification and `docs/` before this entry. It found the promises
+of the first table, and these, which had no outside check:
+
+| Promise | Check |
+| --- | --- |
+| gRPC and JSON give the same answers | Each call goes through grpc-go, Connect's gRPC or JSON at random. Before, no recorded call reached the grpc-go server or the JSON codec |
+| P1: a final operation is proven, and its evidence verifies offline | evidence. It uses the code of `pollard verify`, the only ledger code in the checker |
+| A balance's evidence counts every transfer that was final before the request | evidence |
+| P6: unordered blocks stay within the documented cap under every fault | backlog, on sampled statuses |
+| P2, P3: a status has the chain's hash, and its shards and credits in transit hold the supply | chain, supply |
+| A final answer of `FindHeight` is permanent | chain |
+| A power loss loses nothing, also during a checkpoint, a snapshot, an index write or a repair | runs A, B, D |
+| Two wrong clocks of orderers, or wrong clocks of nodes, change no answer | runs B, D |
+| A slow disk or a real `ENOSPC` costs only time, and the log names the cause | runs B, D |
+| Damaged snapshots, index runs and checkpoints are replaced, and the log names the file | runs B, D |
+| A final transfer survives an old disk while its other holders are unreachable | runs C, D |
+| The SDK resends across faults on each protocol | `pollard bench` on the stream (A, D), gRPC (B) and JSON (C) |
+
+Not checked here: tokens, limits, backup, cluster changes, what evidence reveals, five replicas, three wrong clocks, proofs above
+0.2 s, single-transfer calls at full load, and latency.
+
+### Can the checker fail?
+
+The ten planted bugs are still detected. None of them targets the rules chain, statement, feed, protocol or account-creation, so
+`TestCheckerDetectsWrongResponses` now falsifies a correct record in 15 ways and requires the matching rule. The rule batch-order
+still has no such test. A read that accepts the leader's term without a majority was planted once: of seven scenarios only
+IsolateLeaders detected it, with 2 violations, which is too few for a permanent test.
+
+### Runs
+
+Each run offered 60,000 transfers/s on 40 million accounts and 64 shards, with `historycheck` beside `pollard bench`. A to D had
+5 orderers of 2 cores, 6 nodes of 4 in three zones, and 4 provers of 8, each on its own machine. A, B and C continued one chain.
+To lose power during a write, an inotify watcher stopped the process at its first write to the file, and the power was cut afterwards.
+
+| Run | Commit, length | Faults | Recorded receipts | Epoch changes |
+| --- | --- | --- | --- | --- |
+| A | cf5a692 with a98917d, 190 s | Power loss on all orderers during a checkpoint, on all nodes during index writes, and on both; crash loops of the leader, a node and all orderers; three one-way partitions; two zones cut off in turn | 120,959 | 476 |
+| B | 0e57c78, 215 s | Clocks a day ahead and 5 minutes behind; old disks on two orderers while the other three restart, and on a node; power loss during a snapshot; 20 IOPS; all disks full; empty disks with a power loss soon after; damaged files; provers paused | 157,203 | 328 |
+| C | e620d23, 190 s | An old disk on the only reachable holder of 17 s of commits; power loss in a bare majority; nodes cut off from the client or the provers; a silent power loss; lost, repeated and reordered packets; rolling SIGTERM | 133,280 | 161 |
+| D | 0e47d16, 185 s | A selection of A to C on a new cluster, with power loss during five checkpoints and three snapshots | 125,805 | 446 |
+| One machine, twice | 0e57c78 and 0e47d16, 90 s | Successive leaders killed and paused, a crash loop, old and empty disks, paused provers, all processes killed | 60,682 and 65,962 | 281 and 213 |
+
+No run had a violation or a wrong answer in the benchmark, and every chain passed the audit: 56 million operations in all. In C the three
+reachable orderers waited and the status named their floor, until an orderer with the entries returned. No pause of finality exceeded
+9.8 s, which was that one.
+
+### Findings
+
+1. **A power loss soon after the first start destroyed the chain.** The first attempt at A, at af7a32e, cut the orderers' power 40 s
+   after their data had been copied to the hosts with `cp`. The processes had synced their own writes, but not the copied files on
+   which those depend. `owner.json`, `IDENTITY` and both Pebble manifests came back empty on all five, after final receipts, and no
+   orderer started again. A process now calls `syncfs` when it opens its directory (a98917d). An fsync of each file would make the start
+   grow with the history. The cost is that a start also waits for other programs' dirty pages on that file system: 1 s once, on a busy machine.
+2. **An orderer that started on a full disk panicked** in 1 of 10 starts, instead of naming the cause: Pebble's error reached the loop
+   before the first member existed. After 0e47d16, 28 of 28 such starts named it.
+3. **The error for a damaged checkpoint named no file.** 0e47d16 adds the path.
+
+Left as it is: a process with a truncated `owner.json` cannot tell whose data it has, so it refuses to start until an operator empties
+the directory.
