@@ -40,3 +40,6 @@ The first version started a goroutine for each group, and growing their stacks w
 
 Two more changes took work off the path: a block's hashing moved off its loop, which it had held for 1 ms at the median and 3 to 6 ms at
 p99, and a write to a peer yields first (reads-beside-the-peak.md).
+
+`GOMAXPROCS=8` on the 4-core nodes, meant to cover threads that are blocked in fsync, changed nothing: with reads, accepted p99 was 9.6, 10.9
+and 9.1 ms against 11.6, 10.1 and 9.2 ms.

@@ -19,3 +19,13 @@ worker count. Three runs of 12 s on a quiet 32-core machine:
 | --- | --- | --- | --- | --- |
 | 60,000/s | all | 2,058, 2,503, 2,703 | 0 | 87, 80, 74 |
 | 400,000/s | 215,000, 299,000, 339,000 | 10,396, 5,898, 4,346 | 55%, 29%, 8% | 150, 131, 135 |
+
+## With the baseline's own defaults
+
+One series left out `--prover-workers 7` by mistake, so the baseline ran its default of 16 workers. It was repeated with 28 for
+docs/performance.md. Three alternating runs against b221f83:
+
+| | Baseline | b221f83 |
+| --- | --- | --- |
+| Final p99 at 60,000/s, ms | 2,478, 2,333, 2,677 | 1,379, 1,286, 1,258 |
+| Final per second, of 500,000 | 242,000, 240,000, 257,000 | 384,000, 410,000, 399,000 |

@@ -47,3 +47,31 @@ these five runs had a p50 of 0.3 to 1 s, and a third run of the old version gave
 `BenchmarkLogDiskUsage` wrote 3.2 GB through the log in 14 s, the volume of nearly four minutes at a million transfers a second. The directory
 peaked at 432 MB in the first half and 480 MB in the second. Pebble keeps several write-ahead log files of one memtable each for reuse, so the
 large memtable costs disk as well as memory. A longer run was not made.
+
+## Checkpoints at millions of transfers a second
+
+32 nodes finalized 2.56 million transfers a second. At 3.5 million, single log writes took 0.5 to 1.6 s, the leader dropped proposals at
+its limit of uncommitted bytes, and the backlog was still draining 10 s after the load had ended. The log takes about 35 MB/s there. By
+calculation, a checkpoint of the inboxes is then 20 to 150 MB, it was due every 32 MiB, and Pebble wrote it three times. So a backlog
+made the disk slower.
+
+| Change | Reason |
+| --- | --- |
+| The checkpoint is a file, due only once the log has grown by twice its size | It is written once, and beside the log |
+| Compactions of the log wait for 16 sublevels | Most of their input is deleted by then |
+| No resend while a node's oldest proposal makes progress, and none of a run whose predecessor is in doubt | Resends and conflicts filled the log |
+| 256 MiB are retained for lagging nodes, and as much may be uncommitted | 32 MiB lasted 0.3 s |
+| The transport encodes 128 KiB at a time | Growing one buffer for a whole queue was 17% of a follower's CPU |
+
+| 4.48 million offered, 12 s | Final per second, in millions | p99 |
+| --- | --- | --- |
+| First cluster: all but the third change and the limit on uncommitted bytes | did not drain in time; 3.8 | over 12 s; 2.2 s |
+| First cluster: all | 3.8; 4.0 | 2.3 s; 2.1 s |
+| Second cluster: none | did not drain in time; 1.0 | over 13 s; 13.5 s |
+| Second cluster: all | 2.8; 2.8 | 4.6 s; 3.5 s |
+
+The first cluster's rates are one generator's, times eight. The other changes' own gains were not measured.
+
+A wrong guess: the changes did not make 3.5 million possible. New virtual machines took 4.5 s for the first touch of each GiB, against 1.1 s
+later. With touched memory the old code held that rate too, at a p99 of 1.04 s. The gain is that overload no longer collapses the log.
+Replacing Pebble with plain segment files, and sending credits around the log, are the next options.
