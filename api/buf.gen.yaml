@@ -6,7 +6,7 @@ plugins:
   - local: [go, tool, protoc-gen-connect-go]
     out: .
     opt: paths=source_relative
-  # Only the messages of the hot path; internal/apicodec uses the generated methods.
+  # Only the messages of the hot path; internal/gateway/codec uses the generated methods.
   - local: [go, tool, protoc-gen-go-vtproto]
     out: .
     opt: paths=source_relative,features=marshal+unmarshal+size

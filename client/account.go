@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math/rand/v2"
 
 	"github.com/google/uuid"
 
@@ -18,12 +19,15 @@ type NewAccount struct {
 	// that is 0 too, the shard is derived from the ID.
 	Shard    *uint32
 	Neighbor uint64
-	// Treasury needs the admin scope.
+	// Treasury needs the treasury scope.
 	Treasury bool
+	// Unique makes Reference name one account in the whole ledger: if it already does, that account is returned.
+	// ID is then not used.
+	Unique bool
 }
 
 func (a *NewAccount) encode() *pollardv1.NewAccount {
-	message := &pollardv1.NewAccount{Id: formatOptionalID(a.ID), Reference: a.Reference, Treasury: a.Treasury}
+	message := &pollardv1.NewAccount{Id: formatOptionalID(a.ID), Reference: a.Reference, Treasury: a.Treasury, Unique: a.Unique}
 	if a.Shard != nil {
 		message.Placement = &pollardv1.NewAccount_Shard{Shard: *a.Shard}
 	} else if a.Neighbor != 0 {
@@ -43,7 +47,9 @@ func (c *Client) CreateAccounts(ctx context.Context, accounts []NewAccount) ([]R
 	s := c.newSubmission(len(accounts), SubmitOptions{})
 	for index := range accounts {
 		account := &accounts[index]
-		if account.ID == uuid.Nil && account.Reference == "" {
+		if account.Unique {
+			account.ID = uuid.Nil
+		} else if account.ID == uuid.Nil && account.Reference == "" {
 			account.ID = NewID()
 		}
 		s.initializeOperation(index, Key{ID: account.ID}, checkReference(account.Reference))
@@ -58,7 +64,71 @@ func (c *Client) CreateAccounts(ctx context.Context, accounts []NewAccount) ([]R
 	return s.start(ctx).Wait()
 }
 
-// FreezeChange is a request to freeze or unfreeze an account.
+// FindAccounts returns the account of each unique reference, or 0. The read is linearizable.
+func (c *Client) FindAccounts(ctx context.Context, references ...string) ([]uint64, error) {
+	if err := checkBatchSize(len(references)); err != nil || len(references) == 0 {
+		return nil, err
+	}
+	response, err := callUnary(ctx, c, rand.Uint64(), service.FindAccounts, &pollardv1.FindAccountsRequest{References: references})
+	if err != nil {
+		return nil, err
+	}
+	return response.Ids, checkResponseLength(len(response.Ids), len(references))
+}
+
+// LoadReferences gives existing accounts unique references, and returns the account that each names now. It needs
+// the admin scope.
+func (c *Client) LoadReferences(ctx context.Context, request *pollardv1.LoadReferencesRequest) ([]uint64, error) {
+	response, err := callUnary(ctx, c, rand.Uint64(), service.LoadReferences, request)
+	if err != nil {
+		return nil, err
+	}
+	return response.Ids, checkResponseLength(len(response.Ids), len(request.References))
+}
+
+// LimitChange is a request to replace the limits that are not nil.
+type LimitChange struct {
+	// ID and Account are the request's identity. A zero ID is replaced by NewID.
+	ID        uuid.UUID
+	Account   uint64
+	Reference string
+	// OverdraftLimit is how far the account's payments and holds may go below a balance of 0.
+	OverdraftLimit *uint64
+	// DailyDebitLimit is the most that the account may pay, refund and hold on one UTC day. 0 allows nothing.
+	DailyDebitLimit       *uint64
+	RemoveDailyDebitLimit bool
+}
+
+// SetAccountLimits changes limits. It needs the account_control scope. See Submission.Wait for the results.
+func (c *Client) SetAccountLimits(ctx context.Context, changes []LimitChange) ([]Receipt, error) {
+	s := c.newSubmission(len(changes), SubmitOptions{})
+	for index := range changes {
+		change := &changes[index]
+		if change.ID == uuid.Nil {
+			change.ID = NewID()
+		}
+		s.initializeOperation(index, Key{ID: change.ID, From: change.Account}, checkReference(change.Reference))
+	}
+	s.buildRequest = func(indexes []int32) unaryRequest {
+		request := &pollardv1.SetAccountLimitsRequest{}
+		for _, index := range indexes {
+			change := &changes[index]
+			request.Changes = append(request.Changes, &pollardv1.LimitChange{
+				Id: change.ID.String(), Account: change.Account, Reference: change.Reference,
+				OverdraftLimit: change.OverdraftLimit, DailyDebitLimit: change.DailyDebitLimit, RemoveDailyDebitLimit: change.RemoveDailyDebitLimit,
+			})
+		}
+		return newUnaryRequest(service.SetAccountLimits, request)
+	}
+	return s.start(ctx).Wait()
+}
+
+// SetAccountLimit is SetAccountLimits for one account. The error is as from Transfer.
+func (c *Client) SetAccountLimit(ctx context.Context, change LimitChange) (Receipt, error) {
+	return requireFinal(c.SetAccountLimits(ctx, []LimitChange{change}))
+}
+
+// FreezeChange is a request to freeze, unfreeze or close an account.
 type FreezeChange struct {
 	// ID and Account are the request's identity. A zero ID is replaced by NewID.
 	ID        uuid.UUID
@@ -66,21 +136,29 @@ type FreezeChange struct {
 	Reference string
 }
 
-// FreezeAccount blocks an account's debits. It needs the admin scope. The error is as from Transfer.
+// FreezeAccount blocks an account's debits. It needs the account_control scope. The error is as from Transfer.
 func (c *Client) FreezeAccount(ctx context.Context, change FreezeChange) (Receipt, error) {
-	return c.changeFreeze(ctx, change, func(changes []*pollardv1.FreezeChange) unaryRequest {
+	return c.changeAccount(ctx, change, func(changes []*pollardv1.FreezeChange) unaryRequest {
 		return newUnaryRequest(service.FreezeAccounts, &pollardv1.FreezeAccountsRequest{Changes: changes})
 	})
 }
 
-// UnfreezeAccount ends a freeze. It needs the admin scope. The error is as from Transfer.
+// UnfreezeAccount ends a freeze. It needs the account_control scope. The error is as from Transfer.
 func (c *Client) UnfreezeAccount(ctx context.Context, change FreezeChange) (Receipt, error) {
-	return c.changeFreeze(ctx, change, func(changes []*pollardv1.FreezeChange) unaryRequest {
+	return c.changeAccount(ctx, change, func(changes []*pollardv1.FreezeChange) unaryRequest {
 		return newUnaryRequest(service.UnfreezeAccounts, &pollardv1.UnfreezeAccountsRequest{Changes: changes})
 	})
 }
 
-func (c *Client) changeFreeze(ctx context.Context, change FreezeChange,
+// CloseAccount closes an account that has no balance, debt or open hold, for ever. It needs the account_control scope.
+// The error is as from Transfer.
+func (c *Client) CloseAccount(ctx context.Context, change FreezeChange) (Receipt, error) {
+	return c.changeAccount(ctx, change, func(changes []*pollardv1.FreezeChange) unaryRequest {
+		return newUnaryRequest(service.CloseAccounts, &pollardv1.CloseAccountsRequest{Changes: changes})
+	})
+}
+
+func (c *Client) changeAccount(ctx context.Context, change FreezeChange,
 	buildRequest func([]*pollardv1.FreezeChange) unaryRequest,
 ) (Receipt, error) {
 	if change.ID == uuid.Nil {

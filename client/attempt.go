@@ -2,19 +2,27 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect/v2"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
-	"github.com/pollard-pay/pollard/internal/nodepool"
-	"github.com/pollard-pay/pollard/internal/rpc"
+	"github.com/pollard-pay/pollard/internal/platform/nodepool"
+	"github.com/pollard-pay/pollard/internal/platform/rpc"
 )
 
 // answeredIndex replaces an element of attempt.indexes after its last receipt of that attempt.
 const answeredIndex = -1
+
+// overloadRetryAfterMs is the hint that a node gives with a refusal for reasonOverloaded.
+const (
+	reasonOverloaded     = "overloaded"
+	overloadRetryAfterMs = 250
+)
 
 // attempt is one transmission of some of a submission's operations to one node.
 type attempt struct {
@@ -37,19 +45,21 @@ func (a *attempt) markSent(encode func()) bool {
 	a.sent = true
 	for _, index := range a.indexes {
 		// A refusal or drop no longer describes an operation that is in transit again.
-		if receipt := &s.receipts[index]; receipt.Status == StatusRefused || receipt.Status == StatusDropped {
-			*receipt = Receipt{ID: receipt.ID, From: receipt.From, Shard: receipt.Shard, Message: describeEarlier(receipt)}
+		if receipt := &s.receipts[index]; !s.states[index].ended && (receipt.Status == StatusRefused || receipt.Status == StatusDropped) {
+			receipt.forgetOutcome()
 		}
 	}
 	encode()
 	return true
 }
 
-func describeEarlier(receipt *Receipt) string {
-	if receipt.Status == StatusDropped {
-		return "resent after a failover dropped it"
+// forgetOutcome makes a refusal or a drop unknown.
+func (r *Receipt) forgetOutcome() {
+	message := "resent after a refusal: " + r.Reason
+	if r.Status == StatusDropped {
+		message = "resent after a failover dropped it"
 	}
-	return "resent after a refusal: " + receipt.Reason
+	*r = Receipt{ID: r.ID, From: r.From, Shard: r.Shard, Message: message}
 }
 
 // applyReceipt handles the receipt for a position of the request. The submission is locked.
@@ -75,6 +85,10 @@ func (a *attempt) applyReceipt(position int, message *pollardv1.Receipt, last bo
 	case StatusDropped:
 		receipt.setOutcome(message)
 		s.reportReceipt(index, false)
+		if state.inDoubt && s.hasLinks {
+			// The resend of its group may already be in transit.
+			receipt.forgetOutcome()
+		}
 	case StatusRefused:
 		// Validation is stateless, so every attempt of an invalid operation was refused.
 		if !state.inDoubt || message.Reason == reasonInvalid {
@@ -147,7 +161,7 @@ func (a *attempt) sendUnary() {
 		return
 	}
 	var receipts []*pollardv1.Receipt
-	err := a.target.Submit(s.deadline, func(ctx context.Context, connection *connect.Client) (err error) {
+	err := a.target.Submit(s.deadline, len(a.indexes) == 1, func(ctx context.Context, connection *connect.Client) (err error) {
 		if len(a.indexes) == 1 {
 			ctx = localDeadlineContext{ctx}
 		}
@@ -156,6 +170,12 @@ func (a *attempt) sendUnary() {
 		}
 		return checkResponseLength(len(receipts), len(a.indexes))
 	})
+	// A node that is at a limit fails the call before it decodes it.
+	if refusal, isRPCError := errors.AsType[*connect.Error](err); isRPCError && refusal.Code() == connect.CodeResourceExhausted && refusal.IsRemote() {
+		receipts, err = slices.Repeat([]*pollardv1.Receipt{{
+			Status: StatusRefused, Reason: reasonOverloaded, Message: refusal.Message(), RetryAfterMs: overloadRetryAfterMs,
+		}}, len(a.indexes)), nil
+	}
 	if err != nil {
 		s.client.pool.ReportFailure(a.target.Node)
 		a.handleError(err)

@@ -21,7 +21,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
-	"github.com/pollard-pay/pollard/internal/nodepool"
+	"github.com/pollard-pay/pollard/internal/platform/nodepool"
 )
 
 const (
@@ -44,6 +44,9 @@ type Config struct {
 	// CACertificate is the PEM text of the authority that signed the nodes' HTTPS certificates. If it is
 	// empty, the system's roots apply.
 	CACertificate string `json:"ca_certificate,omitempty"`
+	// ViaProxy sends every call to Endpoints and to no other node, in a form that any HTTP proxy passes. It replaces
+	// ProtocolStream and ProtocolGRPC with unary calls of the Connect protocol.
+	ViaProxy bool `json:"via_proxy,omitempty"`
 }
 
 // LoadConfig reads a client.json file.
@@ -64,7 +67,7 @@ func LoadConfig(path string) (Config, error) {
 	return config, nil
 }
 
-// Protocol selects how transfers are sent. All protocols use HTTP/2.
+// Protocol selects how transfers are sent. All protocols use HTTP/2, unless Config.ViaProxy is set.
 type Protocol int
 
 const (
@@ -113,7 +116,7 @@ func New(config Config, options Options) (*Client, error) {
 	if config.Token == "" {
 		return nil, errors.New("client config: token is empty")
 	}
-	poolOptions := nodepool.Options{Endpoints: config.Endpoints, Token: config.Token, Discover: !options.DisableDiscovery}
+	poolOptions := nodepool.Options{Endpoints: config.Endpoints, Token: config.Token, Discover: !options.DisableDiscovery, ViaProxy: config.ViaProxy}
 	if config.CACertificate != "" {
 		poolOptions.RootCAs = x509.NewCertPool()
 		if !poolOptions.RootCAs.AppendCertsFromPEM([]byte(config.CACertificate)) {
@@ -122,6 +125,9 @@ func New(config Config, options Options) (*Client, error) {
 	}
 	switch options.Protocol {
 	case ProtocolStream, ProtocolGRPC:
+		if config.ViaProxy {
+			options.Protocol = ProtocolGRPC
+		}
 	case ProtocolJSON:
 		poolOptions.UseJSON = true
 	default:

@@ -23,31 +23,67 @@ func (c *Client) ListEntries(ctx context.Context, request *pollardv1.ListEntries
 }
 
 // IterateEntries yields the entries of every page of a statement, all pinned to one height. An error
-// is the last element.
+// is the last element. With Id or Reference set in request, it finds a payment of either party.
 func (c *Client) IterateEntries(ctx context.Context, request *pollardv1.ListEntriesRequest) iter.Seq2[*pollardv1.Entry, error] {
-	return func(yield func(*pollardv1.Entry, error) bool) {
-		for request := proto.CloneOf(request); ; {
-			page, err := c.ListEntries(ctx, request)
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			for _, entry := range page.GetEntries() {
-				if !yield(entry, nil) {
-					return
-				}
-			}
-			if request.PageToken = page.GetNextPageToken(); request.PageToken == "" {
+	return iterateElements(c.IteratePages(ctx, request), (*pollardv1.ListEntriesResponse).GetEntries)
+}
+
+// IteratePages is IterateEntries for whole pages. The last one has the statement's Summary.
+func (c *Client) IteratePages(ctx context.Context, request *pollardv1.ListEntriesRequest) iter.Seq2[*pollardv1.ListEntriesResponse, error] {
+	return iteratePages(request.GetPageToken(), func(token string) (*pollardv1.ListEntriesResponse, error) {
+		next := proto.CloneOf(request)
+		next.PageToken = token
+		return c.ListEntries(ctx, next)
+	})
+}
+
+// IterateHolds yields the open holds of which account is the payer, in no particular order. An error is the last element.
+func (c *Client) IterateHolds(ctx context.Context, account uint64) iter.Seq2[*pollardv1.Hold, error] {
+	const pageSize = 1024
+	return iterateElements(iteratePages("", func(token string) (*pollardv1.ListHoldsResponse, error) {
+		return callUnary(ctx, c, account, service.ListHolds, &pollardv1.ListHoldsRequest{Account: account, Limit: pageSize, PageToken: token})
+	}), (*pollardv1.ListHoldsResponse).GetHolds)
+}
+
+func iteratePages[Page interface{ GetNextPageToken() string }](firstToken string, readPage func(token string) (Page, error)) iter.Seq2[Page, error] {
+	return func(yield func(Page, error) bool) {
+		for token := firstToken; ; {
+			page, err := readPage(token)
+			if token = page.GetNextPageToken(); !yield(page, err) || err != nil || token == "" {
 				return
 			}
 		}
 	}
 }
 
-// FindHeight returns the newest height that was ordered at or before at, or 0.
+func iterateElements[Page, Element any](pages iter.Seq2[Page, error], listElements func(Page) []*Element) iter.Seq2[*Element, error] {
+	return func(yield func(*Element, error) bool) {
+		for page, err := range pages {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, element := range listElements(page) {
+				if !yield(element, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// FindHeight returns the newest height that was ordered at or before at, or 0. For a time that has not
+// passed, later calls may return a greater height: see LookUpHeight.
 func (c *Client) FindHeight(ctx context.Context, at time.Time) (uint64, error) {
+	height, _, err := c.LookUpHeight(ctx, at)
+	return height, err
+}
+
+// LookUpHeight is like FindHeight. isFinal is true once a block with a later time is ordered, which makes
+// the height permanent.
+func (c *Client) LookUpHeight(ctx context.Context, at time.Time) (height uint64, isFinal bool, err error) {
 	response, err := callUnary(ctx, c, rand.Uint64(), service.FindHeight, &pollardv1.FindHeightRequest{Time: timestamppb.New(at)})
-	return response.GetHeight(), err
+	return response.GetHeight(), response.GetFinal(), err
 }
 
 // GetChain returns the genesis and the chain hash at height. A nil height is the current one.

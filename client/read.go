@@ -18,16 +18,36 @@ type Account struct {
 	Balance uint64
 	// Incoming is final, spendable money from other shards that the account's shard has not yet consumed.
 	Incoming uint64
-	// Held is the sum of the open holds, and Available is Balance less Held.
-	Held, Available  uint64
-	Frozen, Treasury bool
+	// Held is the sum of the open holds, and Available is Balance less Held, or 0.
+	Held, Available uint64
+	// Overdrawn is what the account owes. Balance is then 0.
+	Overdrawn, OverdraftLimit uint64
+	// DailyDebitLimit applies if HasDailyDebitLimit is set. DailyDebits has counted against it on the UTC day
+	// DailyDebitsDay, such as "2030-01-31".
+	DailyDebitLimit, DailyDebits                 uint64
+	DailyDebitsDay                               string
+	Frozen, Treasury, Closed, HasDailyDebitLimit bool
 }
 
 func newAccount(account *pollardv1.Account, height uint64) Account {
 	return Account{
 		ID: account.Id, Height: height, Balance: account.Balance, Incoming: account.Incoming,
-		Held: account.Held, Available: account.Available, Frozen: account.Frozen, Treasury: account.Treasury,
+		Held: account.Held, Available: account.Available, Frozen: account.Frozen, Treasury: account.Treasury, Closed: account.Closed,
+		Overdrawn: account.Overdrawn, OverdraftLimit: account.OverdraftLimit, DailyDebits: account.DailyDebits, DailyDebitsDay: account.DailyDebitsDay,
+		DailyDebitLimit: account.GetDailyDebitLimit(), HasDailyDebitLimit: account.DailyDebitLimit != nil,
 	}
+}
+
+// ToProto returns the account as the API's message.
+func (a Account) ToProto() *pollardv1.Account {
+	message := &pollardv1.Account{
+		Id: a.ID, Balance: a.Balance, Incoming: a.Incoming, Held: a.Held, Available: a.Available, Frozen: a.Frozen, Treasury: a.Treasury,
+		Closed: a.Closed, Overdrawn: a.Overdrawn, OverdraftLimit: a.OverdraftLimit, DailyDebits: a.DailyDebits, DailyDebitsDay: a.DailyDebitsDay,
+	}
+	if a.HasDailyDebitLimit {
+		message.DailyDebitLimit = &a.DailyDebitLimit
+	}
+	return message
 }
 
 // GetAccount is GetAccounts for one account. Concurrent calls share requests.
@@ -76,19 +96,63 @@ func (c *Client) GetTransfer(ctx context.Context, key Key) (Receipt, error) {
 
 // GetTransfers looks up the current receipts of operations. Get each key from Receipt.Key if possible.
 func (c *Client) GetTransfers(ctx context.Context, keys ...Key) ([]Receipt, error) {
-	if err := checkBatchSize(len(keys)); err != nil || len(keys) == 0 {
-		return nil, err
+	receipts, _, err := c.lookUpTransfers(ctx, keys, true)
+	return receipts, err
+}
+
+// TransferRecord is a receipt with what the ledger has recorded of its operation.
+type TransferRecord struct {
+	Receipt
+	// Transfer is the operation as it was submitted, and Caller the name of the token that did so. Transfer is nil
+	// unless the receipt is ordered and the node could read the operation in time.
+	Transfer *Transfer
+	Caller   string
+	// RefundedAmount is the sum of the final refunds of a final payment. It is nil for another operation, or if the
+	// node could not read it in time.
+	RefundedAmount *uint64
+}
+
+// ToProto returns the record as the API's message.
+func (r TransferRecord) ToProto() *pollardv1.Receipt {
+	message := r.Receipt.ToProto()
+	if message.RefundedAmount = r.RefundedAmount; r.Transfer != nil {
+		message.Transfer, message.Caller = r.Transfer.encode(new(pollardv1.Transfer)), &r.Caller
 	}
-	request := &pollardv1.GetTransfersRequest{Keys: make([]*pollardv1.TransferKey, len(keys))}
+	return message
+}
+
+// DescribeTransfers is GetTransfers with each operation's fields, caller and refunded total.
+func (c *Client) DescribeTransfers(ctx context.Context, keys ...Key) ([]TransferRecord, error) {
+	receipts, messages, err := c.lookUpTransfers(ctx, keys, false)
+	var records []TransferRecord
+	for index, message := range messages {
+		record := TransferRecord{Receipt: receipts[index], Caller: message.GetCaller(), RefundedAmount: message.RefundedAmount}
+		if message.Transfer != nil {
+			transfer, err := ParseTransfer(message.Transfer)
+			if err != nil {
+				return nil, err
+			}
+			record.Transfer = &transfer
+		}
+		records = append(records, record)
+	}
+	return records, err
+}
+
+func (c *Client) lookUpTransfers(ctx context.Context, keys []Key, isStatusOnly bool) ([]Receipt, []*pollardv1.Receipt, error) {
+	if err := checkBatchSize(len(keys)); err != nil || len(keys) == 0 {
+		return nil, nil, err
+	}
+	request := &pollardv1.GetTransfersRequest{Keys: make([]*pollardv1.TransferKey, len(keys)), StatusOnly: isStatusOnly}
 	for index, key := range keys {
 		request.Keys[index] = key.encode()
 	}
 	response, err := callUnary(ctx, c, keys[0].From, service.GetTransfers, request)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if err := checkResponseLength(len(response.Receipts), len(keys)); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	receipts := make([]Receipt, len(keys))
 	for index, message := range response.Receipts {
@@ -96,7 +160,7 @@ func (c *Client) GetTransfers(ctx context.Context, keys ...Key) ([]Receipt, erro
 		receipts[index].setOutcome(message)
 		c.observeHeight(message.Height)
 	}
-	return receipts, nil
+	return receipts, response.Receipts, nil
 }
 
 // WaitForOutcome looks an operation up until its status is final, rejected, dropped or not found. After

@@ -8,7 +8,7 @@ import (
 
 	"connectrpc.com/connect/v2"
 
-	"github.com/pollard-pay/pollard/internal/nodepool"
+	"github.com/pollard-pay/pollard/internal/platform/nodepool"
 )
 
 const (

@@ -16,7 +16,7 @@ import (
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/client"
-	"github.com/pollard-pay/pollard/internal/pki"
+	"github.com/pollard-pay/pollard/internal/cluster/pki"
 	"github.com/pollard-pay/pollard/test/fakeledger"
 )
 

@@ -3,13 +3,15 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"time"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
-	"github.com/pollard-pay/pollard/internal/nodepool"
+	"github.com/pollard-pay/pollard/internal/platform/nodepool"
+	"github.com/pollard-pay/pollard/internal/platform/rpc"
 )
 
 const reasonInvalid = "invalid"
@@ -58,9 +60,10 @@ type Submission struct {
 	receipts  []Receipt
 	states    []operationState
 	openCount int
+	hasLinks  bool
 	// updates collects the receipts to report before mutex is released.
 	updates *[]Update
-	// Each open operation is either in resendIndexes or in exactly one attempt.
+	// Each open operation is either in resendIndexes or in exactly one attempt; but see linked.go.
 	resendIndexes []int32
 	resendAt      time.Time
 	resendCount   int
@@ -76,6 +79,8 @@ type operationState struct {
 	// inDoubt is set once an attempt has ended that may have executed the operation, or still may. A
 	// refusal describes one attempt only, so from then on none is reported.
 	inDoubt bool
+	// isLinked is the operation's Transfer.Linked.
+	isLinked bool
 }
 
 var updatesPool = sync.Pool{New: func() any { return new([]Update) }}
@@ -206,7 +211,7 @@ func (s *Submission) abort(cause error) {
 // are resent together, which keeps each payer's in order.
 func (s *Submission) scheduleResend(index int32, delay time.Duration) {
 	if len(s.resendIndexes) == 0 {
-		time.AfterFunc(max(nodepool.AddJitter(delay), nodepool.ComputeBackoff(s.resendCount)), s.dispatch)
+		time.AfterFunc(max(rpc.AddJitter(delay), nodepool.ComputeBackoff(s.resendCount)), s.dispatch)
 		s.resendCount++
 	}
 	s.resendIndexes = append(s.resendIndexes, index)
@@ -220,11 +225,11 @@ func (s *Submission) scheduleResend(index int32, delay time.Duration) {
 // dispatch sends the queued operations, in one attempt for each node.
 func (s *Submission) dispatch() {
 	routes, err := s.client.pool.GetRoutes(s.startedAt)
-	if err != nil {
+	if err != nil && !errors.Is(err, nodepool.ErrNoNode) {
 		s.abort(err)
 		return
 	}
-	for _, attempt := range s.createAttempts(routes) {
+	for _, attempt := range s.createAttempts(routes, err) {
 		if s.buildRequest != nil {
 			go attempt.sendUnary()
 		} else {
@@ -233,14 +238,15 @@ func (s *Submission) dispatch() {
 	}
 }
 
-func (s *Submission) createAttempts(routes *nodepool.Routes) []*attempt {
+// createAttempts takes the results of GetRoutes.
+func (s *Submission) createAttempts(routes *nodepool.Routes, routingError error) []*attempt {
 	if !s.lockIfOpen() {
 		return nil
 	}
 	defer s.unlock()
 	if routes == nil || !s.resendAt.IsZero() && time.Until(s.resendAt) > 0 {
-		if routes == nil && s.lastFailure == nil {
-			s.lastFailure = nodepool.ErrNoNode
+		if routes == nil && (s.lastFailure == nil || errors.Is(s.lastFailure, nodepool.ErrNoNode)) {
+			s.lastFailure = routingError
 		}
 		time.AfterFunc(max(time.Until(s.resendAt), nodepool.ComputeBackoff(s.resendCount)), s.dispatch)
 		s.resendCount++
@@ -251,14 +257,21 @@ func (s *Submission) createAttempts(routes *nodepool.Routes) []*attempt {
 	if failedNode == nil {
 		s.lastFailure = nil
 	}
+	if s.hasLinks {
+		slices.Sort(indexes)
+		indexes = s.completeGroups(indexes)
+	}
 	if len(indexes) == 1 {
 		target := routes.Targets[routes.SelectTarget(s.receipts[indexes[0]].From, failedNode)]
 		return []*attempt{{submission: s, target: target, indexes: indexes}}
 	}
 	slices.Sort(indexes)
 	attempts := make([]*attempt, len(routes.Targets))
+	var selected int
 	for _, index := range indexes {
-		selected := routes.SelectTarget(s.receipts[index].From, failedNode)
+		if index == 0 || !s.states[index-1].isLinked {
+			selected = routes.SelectTarget(s.receipts[index].From, failedNode)
+		}
 		if attempts[selected] == nil {
 			attempts[selected] = &attempt{
 				submission: s, target: routes.Targets[selected], indexes: make([]int32, 0, 2*len(indexes)/len(attempts)),

@@ -14,7 +14,7 @@ import (
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
-	"github.com/pollard-pay/pollard/internal/nodepool"
+	"github.com/pollard-pay/pollard/internal/platform/nodepool"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
-	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
 )
 
 // Kind selects what a Transfer does.
@@ -28,7 +28,7 @@ const (
 )
 
 // Transfer is a request to move or reserve money. With only From, To and Amount it is a plain payment;
-// NewSplit, NewHold, NewCapture, NewVoid and NewRefund build the other kinds.
+// NewSplit, NewHold, NewPartialCapture, NewVoid and the like build the other kinds.
 type Transfer struct {
 	// ID and From are the transfer's permanent identity. A zero ID is replaced by NewID. A caller that
 	// must survive its own crash stores the ID before it submits the transfer.
@@ -42,9 +42,16 @@ type Transfer struct {
 	Credits   []Credit
 	// HoldID names the hold of a capture or void, and PaymentID the payment of a refund.
 	HoldID, PaymentID uuid.UUID
+	// Refunder is the one payee among Credits that may refund the whole payment. The others may then refund nothing.
+	Refunder uint64
+	// Linked makes this transfer and the next one of its batch succeed together or both be rejected. The payers
+	// of such a group, of up to 64 transfers, must share a shard.
+	Linked bool
+	// Force debits past a freeze, a closure, the limits and a zero balance. It needs the account_control scope.
+	Force bool
 }
 
-// Credit is one payee's part of a split.
+// Credit is one payee's part of a split or a capture.
 type Credit struct{ To, Amount uint64 }
 
 // NewSplit returns a payment to up to 64 payees, all of which are paid or none.
@@ -57,9 +64,29 @@ func NewHold(from, to, amount uint64, expiresAt time.Time) Transfer {
 	return Transfer{ID: NewID(), Kind: KindHold, From: from, To: to, Amount: amount, ExpiresAt: expiresAt}
 }
 
+// NewPartialCapture returns a transfer that pays exactly amount of a hold, up to all of it, and releases the rest. For
+// amount 0 that is a void.
+func NewPartialCapture(hold Key, amount uint64) Transfer {
+	if amount == 0 {
+		return NewVoid(hold)
+	}
+	return NewCapture(hold, amount)
+}
+
+// NewFullCapture returns a transfer that pays the whole hold.
+func NewFullCapture(hold Key) Transfer { return NewCapture(hold, 0) }
+
 // NewCapture returns a transfer that pays amount (0 for all) of a hold and releases the rest.
+//
+// Deprecated: a computed amount of 0 pays the whole hold. Use NewPartialCapture or NewFullCapture.
 func NewCapture(hold Key, amount uint64) Transfer {
 	return Transfer{ID: NewID(), Kind: KindCapture, From: hold.From, HoldID: hold.ID, Amount: amount}
+}
+
+// NewSplitCapture returns a transfer that pays a hold out to up to 64 payees, such as the merchant and a fee account, and
+// releases the rest.
+func NewSplitCapture(hold Key, credits ...Credit) Transfer {
+	return Transfer{ID: NewID(), Kind: KindCapture, From: hold.From, HoldID: hold.ID, Credits: credits}
 }
 
 // NewVoid returns a transfer that releases a hold.
@@ -85,7 +112,7 @@ func (c *Client) CreateTransfers(ctx context.Context, transfers []Transfer, opti
 
 // Submit starts up to MaxBatchSize transfers and does not block. It writes a new ID into each element
 // that has none, so submitting the same slice again is safe. The caller must not change the slice until
-// the submission ends. The batch is not atomic. One payer's transfers run in order, except that one which
+// the submission ends. The batch is not atomic, except for Linked transfers. One payer's transfers run in order, except that one which
 // is resent after a temporary refusal runs after those that were admitted.
 func (c *Client) Submit(ctx context.Context, transfers []Transfer, options SubmitOptions) *Submission {
 	s, creditCount := c.newSubmission(len(transfers), options), 0
@@ -97,6 +124,7 @@ func (c *Client) Submit(ctx context.Context, transfers []Transfer, options Submi
 		s.initializeOperation(index, Key{ID: transfer.ID, From: transfer.From}, transfer.checkEncodable())
 		creditCount += len(transfer.Credits)
 	}
+	s.linkTransfers(transfers)
 	if creditCount > MaxBatchCredits {
 		s.err = fmt.Errorf("the batch has %d credits, above the limit of %d", creditCount, MaxBatchCredits)
 	}
@@ -153,6 +181,7 @@ func (t *Transfer) encode(message *pollardv1.Transfer) *pollardv1.Transfer {
 	message.Id, message.From, message.To, message.Amount = t.ID.String(), t.From, t.To, t.Amount
 	message.Reference, message.Kind = t.Reference, t.Kind
 	message.HoldId, message.PaymentId = formatOptionalID(t.HoldID), formatOptionalID(t.PaymentID)
+	message.Refunder, message.Linked, message.Force = t.Refunder, t.Linked, t.Force
 	message.ExpiresAt, message.Credits = nil, nil
 	if !t.ExpiresAt.IsZero() {
 		message.ExpiresAt = timestamppb.New(t.ExpiresAt)
@@ -161,6 +190,29 @@ func (t *Transfer) encode(message *pollardv1.Transfer) *pollardv1.Transfer {
 		message.Credits = append(message.Credits, &pollardv1.Credit{To: credit.To, Amount: credit.Amount})
 	}
 	return message
+}
+
+// ParseTransfer converts the API's message, which must have an ID.
+func ParseTransfer(message *pollardv1.Transfer) (t Transfer, err error) {
+	parseID := func(field, text string, isOptional bool) uuid.UUID {
+		id, parseErr := uuid.Parse(text)
+		if (parseErr != nil || id == uuid.Nil) && (text != "" || !isOptional) {
+			err = fmt.Errorf("%s %.64q is not the UUID of an operation", field, text)
+		}
+		return id
+	}
+	t = Transfer{
+		ID: parseID("id", message.Id, false), From: message.From, To: message.To, Amount: message.Amount, Reference: message.Reference, Kind: message.Kind,
+		HoldID: parseID("holdId", message.HoldId, true), PaymentID: parseID("paymentId", message.PaymentId, true),
+		Refunder: message.Refunder, Linked: message.Linked, Force: message.Force,
+	}
+	if message.ExpiresAt != nil {
+		t.ExpiresAt = message.ExpiresAt.AsTime()
+	}
+	for _, credit := range message.Credits {
+		t.Credits = append(t.Credits, Credit{To: credit.To, Amount: credit.Amount})
+	}
+	return t, err
 }
 
 func formatOptionalID(id uuid.UUID) string {

@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit 86d206a, the first with tests on real processes for payments, consistent reads, resends, cheating
+The baseline is commit 86d206a, the first with tests on real processes for payments, consistent reads, resends, cheating
 executors, a crash of everything and bad input. It already had the log-structured indexes. Its nodes pushed proof jobs.
 
 ## First run
@@ -29,3 +29,16 @@ docs/performance.md. Three alternating runs against b221f83:
 | --- | --- | --- |
 | Final p99 at 60,000/s, ms | 2,478, 2,333, 2,677 | 1,379, 1,286, 1,258 |
 | Final per second, of 500,000 | 242,000, 240,000, 257,000 | 384,000, 410,000, 399,000 |
+
+## Against 73e1cfb
+
+With 28 workers and the same proof cost, in three alternating runs of 12 s. The host's load fell during them, which favours the second column.
+
+| | Baseline | 73e1cfb |
+| --- | --- | --- |
+| Final p99 at 60,000/s, ms | 1,692, 2,587, 1,506 | 1,258, 1,096, 944 |
+| Its proof p50, ms | 389, 390, 336 | 403, 278, 248 |
+| Final per second, of 500,000 | 292,000, 332,000, 380,000 | 435,000, 483,000, 498,000 |
+
+docs/performance.md has the same comparison for the current release. Its ratio of p99s at 60,000/s is 0.82 and this one's is 0.65, although the two later
+releases are equal when they alternate. Ratios from different hosts do not multiply.

@@ -36,7 +36,7 @@ Commit 5c5e3eb made the change; its parent has the unsalted tree.
 
 ## Cost
 
-`go test ./internal/ledger -run '^$' -bench 'Block|TreeBuild' -benchtime 300ms -cpu 8`, alternately, three times
+`go test ./internal/ledger/state -run '^$' -bench 'Block|TreeBuild' -benchtime 300ms -cpu 8`, alternately, three times
 each, with the traffic and machine of [the state tree](state-tree.md). The load average was 71 to 99 on 32 threads.
 Cells are the median (range) in ns per transfer.
 
@@ -78,7 +78,7 @@ header also had the shard's total money: on a quiet shard, two consecutive recei
 Evidence now has the state root, the operations root and one hash of the whole header, which the salted body hash makes
 unguessable. A header keeps its size, and its version byte selects the hash. A body grows by 16 bytes.
 
-`go test ./internal/ledger -run '^$' -bench 'Block/accounts=625000$' -cpu 4`, alternately, at a load average of about 50,
+`go test ./internal/ledger/state -run '^$' -bench 'Block/accounts=625000$' -cpu 4`, alternately, at a load average of about 50,
 in ns per transfer. The noise is larger than the added work, one AES block per operation. The operations root of 300
 transfers, timed alone, took 195, 191 and 185 ns per transfer before, and 253, 191 and 190 ns after.
 

@@ -8,7 +8,7 @@ budget of 30 µs for the whole cluster. The goal was about 1 µs, with random ID
 
 ## Method
 
-`BenchmarkReplica` in internal/store: one replica on a real disk, with fsync, 625,000 accounts, uniform payers,
+`BenchmarkReplica` in internal/shard/store: one replica on a real disk, with fsync, 625,000 accounts, uniform payers,
 skewed payees, 30% cross-shard, blocks of 4,000 transfers. "Write" is all CPU of the process, kernel included:
 log, decoding, execution, both indexes, flushes, merges and snapshots. "Miss" is the duplicate check. The
 machine was a 32-core EPYC virtual machine with other work on it (load average 13 to 50), so the versions in

@@ -98,3 +98,25 @@ once per orderer. The voters never change. The argument needs the documented fau
   `application/grpc+json` after binary gRPC on a library's connection is decoded as binary.
 - The SDK sends a stream's headers when it opens the stream, not at the first `Send`, and grpc-go replaces `User-Agent`. Error details, which the API
   does not use, are not carried.
+
+## Third review
+
+It covers the changes after 73e1cfb. minio-go's retries, errors and puts were compared with its source, and S3's conditional puts with AWS's reference. HAProxy and
+nginx ran in front of fake nodes. Raft, Pebble, `httputil.ReverseProxy` and ALPN were read against their known contracts only, and no real S3 or NFS server was used.
+Each mismatch below has a test that failed before its fix.
+
+| Library | Contract | Mismatch | Fix |
+| --- | --- | --- | --- |
+| HAProxy, nginx | A retry after a 503 or a lost response returns only the last node's answer | A client that sent a transfer once could get a refusal, which means "no effect", after the first node had executed it | Only a call that no node has received is retried |
+| nginx | Each status in `proxy_next_upstream` counts as a failure of the server | Two calls that got 503 marked all three nodes as failed for 1 s, for every caller | Only a failed readiness check counts |
+| S3 | A conditional put gets 409 during a concurrent one, and must be repeated. minio-go does not | The loser of a race for a manifest got a storage error instead of `ErrConflict` | Three attempts |
+| `context` | A context belongs to one caller | Readers of one range shared a request, so the first one's cancellation or deadline failed the others | They load it again |
+
+**Proofs.** A prefix orders only headers that the proof names from its first on, the orderers limit their total weight, and the signer re-executes every block of the
+run, also after resuming. Wrong intermediate values give no valid proof, so resuming saves no work. `TestLeaderChangeRepeatsNoWork` passes without disabling probes and
+moves, so it no longer does. The ranking test has a latency bound again: in four seeds the slowest of 160 blocks took 203 to 219 ms, against 280 ms on the slower prover.
+
+### Open
+
+- minio-go reports any 404 without an XML body, such as a proxy's, as `NoSuchKey`, which the location takes for a missing object.
+- A range past the end of a truncated object is an ordinary error, not `ErrDamaged`. Read-back hashes whole objects, so it still finds the damage.

@@ -48,3 +48,6 @@ Pollard's proofs took 484 to 627 ms there against about 400 ms on a quiet one. T
 result and was too high in the first three rounds, also after it was lowered to 300,000/s. The last 15 s or so of Pollard's first round
 also overlapped with a second cluster that was started by mistake. In a fourth round Pollard ran first instead of right after
 TigerBeetle, and held 300,000/s with a p99 of 2.0 s. Whether the order or the host made the difference is not known.
+
+Three rounds of 73e1cfb, offered 400,000/s, gave 362,000 to 390,000/s with 2 to 9% refused, beside 117,000 to 137,000/s: ratios of 2.7 to 3.2. On a later day TigerBeetle made 156,000 to 207,000/s,
+and the ratio fell to 1.7 to 2.2 with Pollard's rate about the same. The ratio follows TigerBeetle's spread between hosts and days more than any change of ours.

@@ -87,4 +87,23 @@ for a lower floor, and a change of the node set during a recovery. For the latte
 reply reports, so it misses a new node only if no answering orderer and no older node has seen it join.
 
 Eight mutations of the Go code (no nonce check, no floor check, no abstention, no progress reset, no divergence check, no node fence,
-no wait for the read index, no log fsync) each fail at least one test of `internal/orderer`.
+no wait for the read index, no log fsync) each fail at least one test of `internal/ordering/orderer`.
+
+## Names
+
+This entry uses the first names. In the code and the manual, the *floor* is now the required position, an *era* a term range, and the
+*witness* file the position file.
+
+## The read of one round trip
+
+A node confirms a read by asking all orderers for their term, outside raft. That had tests but no model, so it was to be checked or deleted.
+Deleting it would cost a node outside the leader's region a second round trip, so `recovery.pml` got one read that starts at any time.
+
+| Case | States | Result |
+| --- | --- | --- |
+| 3 orderers, one old disk | 0.3 million | holds |
+| The same, with one reply fewer than a majority | | a stale read |
+| The same, and an orderer replies before it has recovered | | a stale read |
+| 3 orderers and a node, recovery through the node | 2.5 million | holds |
+| 5 orderers, one old disk | 57 million | holds |
+| 3 orderers, a node and two restarts | over 117 million | not finished within 12 GB |

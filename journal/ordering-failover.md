@@ -72,3 +72,54 @@ busy machine with 8 shards at 8,000 transfers/s:
 | Node killed: pause in its shards' acceptance | 486 ms | 111 ms |
 
 A paused process or a lost machine still takes the timeouts.
+
+## From fixed timeouts to observed ones
+
+The next targets were 100 ms for a crash, 250 ms for a pause and 30 ms for a planned stop, the same defaults for one rack and three regions,
+and leaving a leader that is slow but alive. The sections above describe the design before this change.
+
+The orderers now exchange a heartbeat every 50 ms instead of 200, with an echo for the round trip and the sender's disk latency. Each thus
+knows how fast every other would commit, and all derive the same order of succession from it. The timeout of a peer follows its gaps.
+
+| Option for choosing the successor | Why not |
+| --- | --- |
+| The leader names one in its heartbeats | It cannot know which followers die with it, as in a zone's outage |
+| The leaderless orderers exchange positions, and the best skips the pre-vote | It saves a round trip, but one that hears the others and is not heard would raise its term for ever, and depose the leader when it returns |
+| **A common order, an immediate pre-vote, and skipping whoever is known to be unable to win** | |
+
+Each mechanism's gain by itself, from the scenarios with that one removed. The times are the slowest request, on simulated time.
+
+| Mechanism | Scenario | Without | With |
+| --- | --- | --- | --- |
+| The first candidate does not wait | Crash | 50 ms and more, by design | 13 ms |
+| A pre-vote that arrives too early is kept, and answered when the leader is lost | The successor loses the leader first | 85 ms | under 25 ms |
+| A candidate whose log is too short is skipped | It lacks the last batch | 71 ms | under 25 ms |
+| A heartbeat without a leader ends that sender's leadership at once | The leader hears nobody | 1,307 ms | under 1,050 ms |
+| Of two simultaneous pre-candidates, the higher ID yields | First start in three regions | split votes, and over 2 s for three commands | one term, 1.5 s |
+| A leader announces itself before its first commit | Handover to the distant region | 382 ms | under 350 ms |
+| Nodes measure each orderer's lag | The former leader's packets take 150 ms | its nodes return to it: 161 ms | under 15 ms |
+| Leadership moves only to a stable orderer | The leader zone's link flaps for 30 s | 10 elections | none |
+| A leader must stay slow for 600 ms | All orderers slow down together | 1 election | none |
+
+The last one was a wrong guess: a ratio between orderers was meant to ignore a common slowdown, but the leader sees its own latency rise
+before the others' reports of theirs arrive.
+
+Two more mistakes that only many seeds showed. A heartbeat that arrived between `MsgTimeoutNow` and raft's next output started a second
+campaign. And once proposals went to a new leader before its first commit, reads did too, got no answer and waited 75 ms for their retry.
+
+**Not built.** With the leader's region cut off, the first block takes a timeout and four round trips of 70 ms. The fourth is raft's probe: a
+new leader sends its empty entry alone, and everything else after the acknowledgement. Repeating the probe with the first proposals would save it.
+Faking the acknowledgement would too, but could commit a follower's wrong entries.
+
+## The split
+
+`member` had 89 methods on shared fields. It is now the wiring of parts that each own their state, and recovery is a package that sees raft
+through three methods. The split found one bug: installing a snapshot dropped the batches that waited to be applied without telling raft,
+which counts their bytes against a limit of 32 MiB for ever.
+
+## On separate machines
+
+At 60,000 transfers/s, the worst second was 13 ms above normal for a kill of the leader, 62 ms for a pause, and not above it for SIGTERM. Finality paused for
+81, 197 and 37 ms, against 32 ms without a fault. With the leader's region cut off, the new leader's first commit came 300 ms after its election instead of 70.
+The likely cause is that followers had never opened bulk connections to each other, and their TCP and TLS handshakes take two round trips. The simulated
+network now charges those, and the transport opens each bulk connection in advance. See [losing the leader region](losing-the-leader-region.md).

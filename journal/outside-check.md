@@ -179,3 +179,134 @@ reachable orderers waited and the status named their floor, until an orderer wit
 
 Left as it is: a process with a truncated `owner.json` cannot tell whose data it has, so it refuses to start until an operator empties
 the directory.
+
+## The check of adoption, history and the wallet's rules
+
+The checker had written none of the code. All runs were on one machine, which other work kept at two to five times its cores, so no timing
+counts. The schedules are unseeded and take minutes each, so they are only in the history: see the commit "Add the schedules of the
+overlapping-fault check". Each finding has a fast, deterministic test instead.
+
+### Promises and schedules
+
+Faults overlap: the next one starts before the cluster has recovered. "With expiry" is a directory as the location, and a retention of 1 s.
+
+| Promise | Schedule | Checked by |
+| --- | --- | --- |
+| P1 to P8 through adoption | For 30 s of 3 s proofs, about one fault a second: SIGKILL, an interrupted SIGTERM, a pause, a full or one-way partition. Also on 6 nodes with expiry | history checker, audit |
+| A handover is safe | SIGTERM to a leader, and within 100 ms another node or the ordering leader is killed or paused | the same |
+| A slow machine costs only time | fsync delays from 50 ms to a stall on a node and two orderers, a slow link, and a further fault. Also with expiry | the same |
+| A minority that is behind the expiry catches up | Old and empty disks, killed again during the copy. Two minorities of nodes, or of orderers, that replace each other | the same, and a read-only restore |
+| An outage of the location stops no payment; a location can move | Three outages, each with an erased node; then a copy, `set-history`, loss of the old location, and a restore | history checker, wallet client |
+| A restore keeps all up to its height, reissues no account ID, ends old tokens and fences the original | Three restores in a row, each after 6 s without the location and two interrupted attempts. One original is only paused, and resumes | wallet client, audit |
+| Cluster changes can be interrupted and repeated | `add`, `drain`, `rebalance`, `undrain`, `replace` of an orderer and a node, `remove` of a dead node and `set-proof-time`, each killed and repeated beside faults, with expiry | history checker, wallet client |
+| An upgrade survives crashes | 20 crashes into either release, then `finish-upgrade` with 3 s proofs in flight and six more crashes, with expiry | history checker, audit, restore |
+| Scopes, payers and revocation | 16 forbidden requests for each new token, then its revocation, beside faults | raw JSON calls |
+| Linked groups, limits, refunds, closures, unique references; an ID runs once | Races through different nodes whose number of successes is known exactly; refunds of expired payments; random, past and future-dated IDs, resent after expiry, erased disks and restores | wallet client |
+| The same at volume | `pollard bench` at 15,000 transfers/s for 60 s, with faults, erased nodes, expiry and a restore | its balance check, audit |
+
+The last run of all 15 schedules was at 3c86b5c, after the last fix. It has 14 records of the history checker, with 588,277 receipts,
+203 epoch changes and 451 dropped acceptances; 321 rounds of the wallet client; 61 accounts lost in restores, none of whose IDs was
+issued again; and 881,542 final transfers of the benchmark. It had no violation and no stall, and 160 simulation seeds passed.
+No run before it had a wrong answer either. In the first run 7 payments were final although sent after their token's revocation, at most 23 ms
+after, which api.md allows.
+
+Not covered: separate machines, power loss, wrong clocks, S3, the peak load, 64 shards, and releases before format 3.
+
+### Findings
+
+1. **A shard stopped with two of its three replicas running.** A node came back behind the expiry while another was down. It may copy
+   a peer's store only once the bodies that it has saved are ordered, and meanwhile it refused all bodies. It had saved a later block
+   but not the one before, so none could be ordered. It now accepts bodies up to the newest that it has (f640896).
+   That was half of the fault: in the next run it had saved the first blocks of a run but not the last, and a run was proposed only whole.
+   After 1 s the leader now proposes the durable prefix (3c86b5c). Accepting every body while the third replica is down was rejected,
+   since the copy would never start. The schedule stalled in 2 of 2 runs before the second fix, and in 0 of 3 after it.
+2. **`backup --verify` passed on a copy without any one state, index table or snapshot.** It is the documented check before a location
+   moves, after which those objects have no other copy. With each of a location's 28 objects other than manifests deleted in turn, it failed
+   for 5; it now fails for all 28 (a795c75).
+3. **`cluster remove` of a dead node failed with a conflict.** The dead node makes each poll take a second or more, inside the
+   compare-and-swap, and with a short retention the upload changes the configuration as often. The command failed after 37 s and its repeat took 19 s.
+   An attempt now reuses the evidence of the one before while the nodes and placements are the same; the removal took 5 and 8 s (65e685e).
+   Applying the old change to the new configuration would be unsafe, because a swap records the version that contains it.
+
+### Wrong guesses
+
+- Two workers with 3 s proofs on the busy machine seemed to stall two shards. The record showed all four advancing, with finality slower than the
+  workload's timeouts. The schedule now returns to 200 ms before it requires progress.
+- The `backlog` rule then failed, since it applies the new proof time's cap to blocks that were sealed under the old one. These runs used the
+  longest proof time so far. The committed rule is unchanged, so it gives that false alarm after a reduction of the proof time.
+- Replacing two orderers and a node by two others and another node at one instant stops the chain. That is four orderers down at once, and
+  [recovery](../docs/ordering.md#recovery) then needs every node, which the status said. The schedule was split in two.
+
+## The same promises on separate machines, with power loss
+
+The last check left out power loss, S3 and separate machines. Another checker, which had written none of the ledger, took the promises of
+the table above and chose new schedules.
+
+The cluster had 26 cores: 5 orderers of 1, 5 nodes of 2 in three zones, 2 provers of 3, SeaweedFS on 1, and the clients on 4. It had 8 shards,
+a million accounts and a retention of 10 s, so snapshots, expiry and cold reads went on throughout. The load was 1.6 to 2 times the peak's for each
+shard; in the first phase the provers were 85% busy and the busiest nodes 79%. `historycheck`, and the wallet and token clients of the last check, ran beside `pollard bench`.
+A power loss discards unsynced writes. Beside the faults below, each process was killed, stopped, stopped and killed, or paused every 20 to 60 s.
+After each phase `pollard status` had to list no problem.
+
+| Phase | Load | Faults | Receipts, epoch changes |
+| --- | --- | --- | --- |
+| Adoption, 1 s proofs, 100 s | 15,000/s on the stream | Power loss 4 times on all servers, twice on all nodes and 7 times on one, once with an empty disk; 4 zone cuts; 3 one-way cuts | 63,474; 96 |
+| Cluster changes and slow machines, 110 s | 12,000/s through the SDK | `add`, `set-leader-zone`, `replace` of an orderer, `drain`, `undrain`, `remove`, `rebalance` and `set-proof-time`, each killed and repeated. 9 power losses, among them the new node's and two of all servers; an old and an empty disk; two disks at 20 IOPS; two delayed, lossy or reordering links; S3 cut off for 25 s and slow for 20; a clock 5 minutes ahead | 62,843; 87 |
+| Upgrade, 70 s | 12,000/s of gRPC calls | Each start picks either release for 35 s, then `finish-upgrade`; 6 power losses, 3 of them on all servers | 46,780; 63 |
+| Restore, 20 s | 15,000/s on the stream | Power loss on all servers under load; a restore from S3 that is killed and repeated; power loss just after the restored cluster's first start | 16,637; 0 |
+
+On the product of bfc28e8 no record had a violation, the benchmark no wrong answer, and no process exited by itself. The restored cluster had each of the
+wallet clients' 7,640 outcomes up to its height, and not the one above. The audit passed on 4.3 million operations. Replicas ignored 289
+torn writes. Finality paused for at most 4.0 s. Two payments were final although sent after their token's revocation, each within a second, which api.md allows.
+
+The same clients then ran on one machine at c448e3d, with a fault on each process every 7 to 9 s, through the changes, the upgrade, the restore and 90 s of 3 s proofs.
+They had no violation either.
+
+At 7ae1ed3, after the last protocol change, the first three phases ran again for 80, 95 and 56 s with other schedules, followed by the restore.
+They had 150,781 receipts, 175 epoch changes and no violation. Finality paused for at most 4.7 s. The restored cluster kept the 6,187 outcomes up to
+its height and none of the 12 above, and the audit passed on 3.1 million operations. The load is far below the rate from which orderers relay appends.
+
+After the [fixes to linked groups](simulation.md), at f874b78, two phases of 100 s ran once more on 14 machines, with 12 power losses, an emptied disk, 5 partitions and 98 kills,
+terminations or pauses. They had 140,482 receipts, 1,131 linked transfers, 128 epoch changes and no violation, and the audit passed on 2.5 million operations. The upgrade, the
+restore and the cluster changes were not repeated, and nothing shows that this run reached the changed paths.
+
+### Findings
+
+1. **A task could commit a shard's whole backlog** (simulation seed 20,792 at 50ca957). The limit on committed weight restarted with each update of the chain,
+   and a loop that has fallen behind applies many updates in one task. The count now lasts until the committer yields (c448e3d). The backlog's cap
+   bounded the delay, and no answer was wrong. Several variants of a paused follower did not reproduce it, since a node that resumes exposes
+   its blocks in one update. So only random seeds reach it, about one in 2,000.
+2. **The exception to the batch order is wider than documented** (seed 21,495). A linked group with a guessed, not yet final account was refused as one,
+   and ran in the node's resend after a later operation of its *other* payer. The simulation's rule and guarantees.md now name the group.
+3. **`go test ./...` on 2 cores is near Go's limit of 10 minutes for a package.** Two at a time, as a user without privileges, `e2e` took 484 s and `faults` 438 s; on
+   cores that other work shared, `e2e` timed out. The README now passes `-timeout`. A browser test required 10 payments a second and got 2.2; it now requires any.
+
+Left as it is: three calls ended with `internal` from an HTTP/2 stream reset in the second phase. api.md does not list that code, but treats any failed call as unknown.
+
+### Wrong guesses
+
+- The benchmark reported two wrong answers in a rehearsal. It had paid from accounts that the other clients had created and closed, which its documentation excludes.
+- `cluster remove` was refused for 109 s. The schedule had drained the only node of another zone, so the refusal was right.
+- The cluster seemed stuck after the changes. A power loss had ended the script that starts the replacement orderer, and the status named that orderer.
+
+### Tests that had become weaker
+
+| Test | Decision |
+| --- | --- |
+| A planted bug got up to five runs | One run again. Each of the 13 was detected in 3 of 3 runs |
+| RefusalAfterForward depended on random delays | LoseForwardReply repeats its fault until a forward is executed without a reply: 16 to 39 violations |
+| DroppedBlockAdopted counted the scenario's own lookup | Markers are now in the record, so the checker reports it |
+| AdoptedIDsSkipped affects only transfers | Kept, as a narrower bug is harder to detect. The scenario now resends an adopted ID itself |
+| Ordering without a fault: 15 ms instead of 10 | Batches 8 ms apart justify 12 ms on simulated time; 11 fails |
+| FuzzDecode skipped snapshots that lack an inbox; the live page could show any height | Restored |
+| No limit of 65,536 unread receipts | Kept. No test had covered it, and two now cover the memory share and the send timeout that replace it |
+| A drop in a planned change is excused after a heartbeat timeout | Kept. An exit logs no timeout, so a restart cannot excuse itself, and the simulation has no exception |
+
+`TestCheckerDetectsWrongResponses` fails if any rule, `batch-order` included, has no falsified record that it reports.
+
+### Earlier releases, as their user
+
+73e1cfb and b282e22 each ran 3 million offered transfers with their default thresholds, wrote a backup, and an archive that deleted log segments, and were killed under load.
+The new release opened both. Exports, statements, a page token, a feed cursor, evidence, a token, an open hold, a freeze and refunds gave the earlier answers.
+`set-history` on the old archive made its IDs readable again, and both backups restored and passed the audit. The old commands and the old TypeScript example work
+against the new cluster. Of 60 metrics only the one that the changelog names is gone.

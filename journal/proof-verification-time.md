@@ -23,4 +23,4 @@ Ed25519 took 92 µs.
 - **The prover supplies the challenge's nonce,** so the verifier tests one candidate.
 - **Two Fermat tests replace Baillie-PSW,** with which the parts summed to 565 µs. The candidate is a hash, so a prover cannot construct a pseudoprime.
 
-Result, `go test -bench Verify ./internal/proof`, signature included: 322, 342, 355, 409 and 427 µs in five runs.
+Result, `go test -bench Verify ./internal/ledger/proof`, signature included: 322, 342, 355, 409 and 427 µs in five runs.

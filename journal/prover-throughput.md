@@ -14,7 +14,7 @@ rate by 20% between runs, so each latency stands beside its proof rate.
 With W workers and P proofs a second, a transfer that just misses its shard's turn waits 64 / P for the next, and W / P for the
 proof. So p99 is at least about (64 + W) / P. With 32 workers, 1 s needs P above 96.
 
-`go test -bench Concurrent -benchtime 5x -cpu 1,8,16,20,24,28,32 ./internal/proof`, with no cluster:
+`go test -bench Concurrent -benchtime 5x -cpu 1,8,16,20,24,28,32 ./internal/ledger/proof`, with no cluster:
 
 | Workers | 1 | 8 | 16 | 20 | 24 | 28 | 32 |
 | --- | --- | --- | --- | --- | --- | --- | --- |

@@ -13,7 +13,7 @@ shards need fair turns and full proofs.
 
 ## Simulated time
 
-`go test -bench Assignment -benchtime 1x ./internal/prover`: 16 nodes, 64 shards, 0.1 to 0.5 ms one way, no bandwidth limit, one seed.
+`go test -bench Assignment -benchtime 1x ./internal/prover/dispatcher`: 16 nodes, 64 shards, 0.1 to 0.5 ms one way, no bandwidth limit, one seed.
 The wait is from seal to verified proof, less the nominal proof time. At 3 s about 7 ms of it is the simulator's delay per step.
 
 | Workers, proof time | Design | Wait p50, ms | Wait p99, ms | Jobs sent per proof | Messages/s |

@@ -28,7 +28,7 @@ balances are computed backwards from the balance there, so they agree with `GetA
 
 All on a 32-thread AMD EPYC virtual machine that other work kept at a load average of 30 to 70; one run each.
 
-`go test ./internal/query -run '^$' -bench Merchant -cpu 4 -merchant-blocks N`: one shard of 625,000 accounts, blocks of
+`go test ./internal/shard/query -run '^$' -bench Merchant -cpu 4 -merchant-blocks N`: one shard of 625,000 accounts, blocks of
 1,000 payments to one merchant, 600 credits in the inbox, files in the page cache. "Past" is a uniformly random height.
 
 | Read | 100,000 entries: newest | past | 100 million entries: newest | past |

@@ -5,7 +5,7 @@
 The promises P1 to P8 must hold under combinations of faults that last milliseconds: a disk that comes back
 old while the other holders of an entry are cut off, a deposed leader that still has clients. A test on real
 processes reaches few such states in an hour, and cannot replay one. So all protocol code takes its clock, disk
-and network as inputs, and `test/simulation` runs it on one seeded scheduler (`internal/simulator`).
+and network as inputs, and `test/simulation` runs it on one seeded scheduler (`internal/platform/simulator`).
 
 ## Decisions
 
@@ -146,3 +146,26 @@ those whose accounts existed at submission.
 ## The run after the last protocol change
 
 Seeds 100,001 to 110,000 all pass at commit 4096e71.
+
+## The run with adoption, history and linked groups
+
+Seeds 200,001 to 210,000 at 7ae1ed3 took 6.5 minutes on 48 cores. Six failed, all on linked groups. The fault checks on real processes had found none of them.
+
+| Seeds | Failure | Cause | Change |
+| --- | --- | --- | --- |
+| 204002, 202614, 201313 | A member runs although each of its submissions was refused. In 204002 it pays | Another request with its ID was pending, so its last receipt was `conflict`. A failover dropped that block, and the router resent the group whole for the members that were still open | A group with a refused or dropped member is not resent, and its other members end as unknown |
+| 200780 | The resend of an ordered group is refused, where its outcome was expected | A leader that had been paused and deposed refused one member for the token's scope, and so the other as linked | The leader confirms its epoch first |
+| 208864, 209595 | A group is rejected after its payer's later operation of the same batch | The reply with its permanent refusal was lost, and the cause had gone by the resend: the next leader still had an archived payment, or another call had ended a member's ID | **The behaviour stays**, and docs/guarantees.md states it. The check lets only such an operation run late, and none early |
+
+The SDK had the first bug too. It already kept a refused group from being resent, but made an exception for `conflict`, on the wrong assumption that a conflict means that the
+ID has ended for good. A temporary refusal of the conflict was considered instead. It would have left the same hole for any other refusal beside a pending duplicate.
+
+Reading that code showed one more fault: a group's temporary refusal did not hold back the later transfers of a payer whose own member had a permanent cause.
+
+Keeping the order in the last row would need the leader to record refusals, or to look ahead in each resent forward for a payer's operations that have run. The first makes
+a refusal cost as much as a transfer. The second cannot tell them from operations that the caller sent in another call. Neither was built.
+
+With these changes, and with relayed appends in half of the seeds, the same 10,000 pass. Relaying changes a seed's schedule, so each of the six was also replayed without it.
+
+The models were unchanged since 861ed30. 31 of the 33 cases of `model/check full` gave their expected result. `three-blocks` and `read-five-orderers`
+were stopped after 7 and 8 minutes, without a result.

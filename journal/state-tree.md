@@ -26,7 +26,7 @@ the samples were in the hash kernel, and 12% in `memmove`, where cache misses la
 
 ## Measurements
 
-`go test ./internal/ledger -run '^$' -bench Block -benchtime 300ms -cpu 4`, on a 32-thread AMD EPYC (Zen 5) virtual
+`go test ./internal/ledger/state -run '^$' -bench Block -benchtime 300ms -cpu 4`, on a 32-thread AMD EPYC (Zen 5) virtual
 machine that other work kept at a load average near 30. The variants ran alternately, three times each. Cells
 are ns per transfer: median (range). Accounts are uniformly random, the worst case for a tree; 30% of the transfers
 are cross-shard, and the cost of consuming as many credits is included. Under that load, differences below about
@@ -100,7 +100,8 @@ Commit f73ca06 has the selectable leaf size and plain hashing; commit 9c44c97 ha
   Its remainder loop is slow, so `HashPairs` pads a batch to a multiple of 16, and hashes up to three pairs with
   `crypto/sha256`. By itself the change took 26% to 34% off VerifyBlock and 17% to 23% off Seal. The two later
   variants, whose VerifyBlock is the same code, gained only 11% to 26%, so the true figure is probably near 20%. The
-  library has no setting for its kernel, so the choice is made through `go:linkname`.
+  library has no setting for its kernel, so the choice was first made through `go:linkname`. It is now made by hiding
+  SHA-NI from `cpuid` in a package that is initialized before the library, which needs no access to its variables.
 - **Huge pages** (`madvise`) for the account array and the lower levels: Execute, which is mostly two cache misses,
   takes 19% to 35% less.
 - **No prefetch of tree nodes.** The guess was that loading each node before storing to it would overlap more

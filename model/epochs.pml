@@ -1,14 +1,18 @@
 /*
- * Epochs of one shard with three replicas. The ordering chain is one atomic register.
+ * Epochs of one shard with three replicas, and the adoption of unordered blocks by a new leader. The
+ * ordering chain is one atomic register.
  *
  * Checked:
  * - A block that was reported dropped is never ordered, and one that was reported final is ordered.
  * - The body of every ordered block is on some replica, after one replica has lost its disk.
- * - An accepted block of the current epoch is never silently replaced by another block of that epoch, so
- *   its holder learns its outcome from the order or from the end of the epoch.
+ * - An accepted block is never silently replaced: when a block with its number or of a later epoch is ordered,
+ *   it is excluded. So its holder learns its outcome from the chain, and a replica may discard it at that commit.
  *
  * Claims, bodies and submitted headers stay in the network for ever, and may arrive late, repeatedly or
- * never. Each replica's view of the chain lags by any amount.
+ * never. Each replica's view of the chain lags by any amount. A claim may list any block with its ancestors,
+ * which covers any list that its supporters advertise, even without a durable copy, and any refused block
+ * that it omits.
+ * A deposed leader may go on sealing and submitting, which covers proofs in flight and planned handovers.
  *
  * Parameters: BLOCKS, EPOCHS, RESTARTS, and CLAIMANTS, the number of replicas that may lead. Each WITHOUT_
  * macro removes one rule.
@@ -20,7 +24,8 @@
 #define INCARNATIONS (RESTARTS + 1)
 
 /* The chain. Block 0 is genesis. */
-byte chain_epoch, chain_leader, chain_incarnation, chain_tip, ordered;
+byte chain_epoch, chain_leader, chain_incarnation, chain_tip;
+byte ordered, adopted; /* sets of blocks; adopted is the unordered rest of the granted claim's list */
 
 /* Blocks, by their index from 1, which stands for the hash. */
 byte block_count, block_epoch[BLOCKS + 1], parent[BLOCKS + 1];
@@ -28,14 +33,17 @@ byte copies[BLOCKS + 1], acknowledgements[BLOCKS + 1]; /* sets of replicas */
 byte submitted, reported_final, reported_dropped;      /* sets of blocks */
 
 /* Replicas. */
-byte incarnation[REPLICAS], view_epoch[REPLICAS], view_ordered[REPLICAS];
+byte incarnation[REPLICAS], view_epoch[REPLICAS], view_retained[REPLICAS]; /* ordered | adopted */
 bit is_leading[REPLICAS];
 byte tentative_tip[REPLICAS], pending[REPLICAS];
 byte claims[REPLICAS * INCARNATIONS]; /* the previous epochs that one incarnation has named */
 byte restart_count;
 bit has_lost_disk;
 
-hidden byte cursor;
+hidden byte cursor, claimed, kept, last_kept;
+
+#define IS_EXCLUDED(block) (block_epoch[block] < chain_epoch && !HAS(ordered | adopted, block))
+#define IS_EXCLUDED_IN_VIEW(self, block) (block_epoch[block] < view_epoch[self] && !HAS(view_retained[self], block))
 
 inline check_invariants() {
   assert(!(reported_dropped & ordered) && !(reported_final & ~ordered));
@@ -52,7 +60,8 @@ inline forget_stale_claims() {
 }
 
 inline restart_replica(self) {
-  restart_count++; incarnation[self]++; is_leading[self] = 0; view_epoch[self] = 0; tentative_tip[self] = 0; pending[self] = 0
+  restart_count++; incarnation[self]++; is_leading[self] = 0; view_epoch[self] = 0; view_retained[self] = 0;
+  tentative_tip[self] = 0; pending[self] = 0
 }
 
 #ifdef WITHOUT_INCARNATION
@@ -60,6 +69,15 @@ inline restart_replica(self) {
 #else
 #define IS_GRANTED(self) (chain_leader == self && chain_incarnation == incarnation[self])
 #endif
+
+/* A block's index is above its parent's, so the last adopted block has the highest index. */
+inline start_leading(self) {
+  pending[self] = adopted; tentative_tip[self] = chain_tip;
+#ifndef WITHOUT_ADOPTED_PARENT
+  for (cursor : 1 .. BLOCKS) { if :: HAS(adopted, cursor) -> tentative_tip[self] = cursor :: else fi };
+#endif
+  skip
+}
 
 inline step_replica(self) {
   if
@@ -69,12 +87,27 @@ inline step_replica(self) {
       forget_stale_claims()
     }
   :: d_step { /* follow the chain */
-      view_ordered[self] = ordered;
-      reported_final = reported_final | pending[self] & ordered; pending[self] = pending[self] & ~ordered;
+#ifdef WITHOUT_ADOPTED_RETENTION
+      view_retained[self] = ordered;
+#else
+      view_retained[self] = ordered | adopted;
+#endif
+      for (cursor : 1 .. block_count) {
+        if
+#ifdef WITHOUT_ADOPTED_WATCH
+        :: block_epoch[cursor] < chain_epoch && !HAS(ordered, cursor) ->
+#else
+        :: IS_EXCLUDED(cursor) ->
+#endif
+          reported_dropped = reported_dropped | BIT(cursor)
+        :: else
+        fi
+      };
+      reported_final = ordered; pending[self] = pending[self] & ~ordered & ~reported_dropped;
       if
       :: view_epoch[self] != chain_epoch ->
-        view_epoch[self] = chain_epoch; reported_dropped = reported_dropped | pending[self]; pending[self] = 0;
-        is_leading[self] = IS_GRANTED(self); tentative_tip[self] = (is_leading[self] -> chain_tip : 0)
+        view_epoch[self] = chain_epoch; is_leading[self] = IS_GRANTED(self); tentative_tip[self] = 0;
+        if :: is_leading[self] -> start_leading(self) :: else fi
       :: else
       fi;
       check_invariants()
@@ -87,7 +120,7 @@ inline step_replica(self) {
   :: d_step { restart_count < RESTARTS -> restart_replica(self) }
   :: d_step {
       restart_count < RESTARTS && !has_lost_disk ->
-      has_lost_disk = 1; view_ordered[self] = 0; restart_replica(self);
+      has_lost_disk = 1; restart_replica(self);
       for (cursor : 1 .. BLOCKS) { copies[cursor] = copies[cursor] & ~BIT(self) };
       check_invariants()
     }
@@ -98,23 +131,26 @@ inline step_replica(self) {
 inline step_body(self, block) {
   if
   :: d_step { /* fsync and acknowledge */
-      block <= block_count && block_epoch[block] >= view_epoch[self] ->
+      block <= block_count && !IS_EXCLUDED_IN_VIEW(self, block) ->
       copies[block] = copies[block] | BIT(self);
       if :: !HAS(submitted, block) -> acknowledgements[block] = acknowledgements[block] | BIT(self) :: else fi
     }
   :: d_step {
 #ifdef WITHOUT_BODY_MAJORITY
       HAS(pending[self], block) && COUNT(acknowledgements[block]) >= 1 ->
+#elif defined(WITHOUT_ADOPTED_MAJORITY)
+      HAS(pending[self], block) && COUNT(acknowledgements[block]) > (block_epoch[block] < view_epoch[self] -> 0 : REPLICAS / 2) ->
 #else
       HAS(pending[self], block) && COUNT(acknowledgements[block]) > REPLICAS / 2 ->
 #endif
       submitted = submitted | BIT(block); acknowledgements[block] = 0
     }
   :: d_step { /* discard */
-#ifndef WITHOUT_BODY_RETENTION
-      block_epoch[block] < view_epoch[self] &&
+#ifdef WITHOUT_BODY_RETENTION
+      HAS(copies[block], self) && !HAS(view_retained[self], block) ->
+#else
+      HAS(copies[block], self) && IS_EXCLUDED_IN_VIEW(self, block) ->
 #endif
-      HAS(copies[block], self) && !HAS(view_ordered[self], block) ->
       copies[block] = copies[block] & ~BIT(self); check_invariants()
     }
   fi
@@ -124,23 +160,44 @@ inline step_order_block(block) {
   if
   :: d_step {
 #ifndef WITHOUT_FENCING
-      block_epoch[block] == chain_epoch &&
+      (block_epoch[block] == chain_epoch && !adopted || HAS(adopted, block)) &&
 #endif
       HAS(submitted, block) && parent[block] == chain_tip ->
-      chain_tip = block; ordered = ordered | BIT(block);
-      for (cursor : 1 .. block_count) { assert(cursor == block || parent[cursor] != parent[block] || block_epoch[cursor] != chain_epoch) };
+      chain_tip = block; ordered = ordered | BIT(block); adopted = adopted & ~BIT(block);
+      for (cursor : 1 .. block_count) {
+        assert(HAS(ordered, cursor) || IS_EXCLUDED(cursor) || parent[cursor] != parent[block] && block_epoch[cursor] >= block_epoch[block])
+      };
       check_invariants()
     }
   fi
 }
 
-inline step_grant_epoch(claimant, previous_epoch) {
+/* Keeps the listed blocks that extend the tip, up to the first that is excluded. */
+inline adopt_blocks(last_listed) {
+  claimed = 0; kept = 0; last_kept = chain_tip; cursor = last_listed;
+  do :: cursor -> claimed = claimed | BIT(cursor); cursor = parent[cursor] :: else -> break od;
+  for (cursor : 1 .. BLOCKS) {
+    if
+    ::
+#ifndef WITHOUT_TRIMMING
+      (HAS(adopted, cursor) || block_epoch[cursor] == chain_epoch) &&
+#endif
+      HAS(claimed, cursor) && parent[cursor] == last_kept ->
+      kept = kept | BIT(cursor); last_kept = cursor
+    :: else
+    fi
+  };
+  adopted = kept
+}
+
+inline step_grant_epoch(claimant, previous_epoch, last_listed) {
   if
   :: d_step {
 #ifndef WITHOUT_COMPARE_AND_SWAP
       previous_epoch == chain_epoch &&
 #endif
       HAS(claims[claimant], previous_epoch) ->
+      adopt_blocks(last_listed);
       chain_epoch = previous_epoch + 1; chain_leader = claimant / INCARNATIONS; chain_incarnation = claimant % INCARNATIONS;
       forget_stale_claims()
     }
@@ -149,7 +206,7 @@ inline step_grant_epoch(claimant, previous_epoch) {
 
 /* One process chooses each step and its participants, which keeps the state vector small. */
 init {
-  byte first, second;
+  byte first, second, third;
   do
   :: atomic {
       if
@@ -161,9 +218,10 @@ init {
         fi
       :: do :: first < CLAIMANTS * INCARNATIONS - 1 -> first++ :: break od;
         do :: second < EPOCHS - 1 -> second++ :: break od;
-        if :: step_grant_epoch(first, second) :: else fi
+        do :: third < block_count -> third++ :: break od;
+        if :: step_grant_epoch(first, second, third) :: else fi
       fi;
-      skip; first = 0; second = 0
+      skip; first = 0; second = 0; third = 0
     }
   od
 }

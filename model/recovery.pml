@@ -1,7 +1,9 @@
 /*
- * Recovery of orderers whose disks may be old (internal/orderer/floor_search.go, docs/ordering.md).
+ * Recovery of orderers whose disks may be old (internal/ordering/recovery, docs/ordering.md).
  *
- * Checked: everything that nodes expose lies on one log, and no term has two leaders.
+ * Checked: everything that nodes expose lies on one log, and no term has two leaders. With READ_TERM, one read of
+ * one round trip (internal/ordering/client/reads.go) starts at any time and counts the replies of that term. Its result
+ * must contain everything that was exposed before it started.
  *
  * Abstractions:
  * - A leader appends one entry, named by its term. A log is a bit set of entries, so comparing two logs as
@@ -9,15 +11,15 @@
  * - A request and the counting of its reply are one step, and acting on the count is a later one. Any step
  *   can be delayed for ever, which covers loss, delay, pauses and partitions.
  * - A failed disk returns to its initial image. Orderer 0 starts as the leader of term 1.
- * - Each restart tries one source of the floor. With NODES=0, a commit is exposed at once.
+ * - Each restart tries one source of the required position. With NODES=0, a commit is exposed at once.
  *
- * Parameters: ORDERERS, NODES, RESTARTS, FAILED_DISKS, TERMS_PER_ERA, and the bit sets ELECTION_TERMS,
+ * Parameters: ORDERERS, NODES, RESTARTS, FAILED_DISKS, TERMS_PER_RANGE, and the bit sets ELECTION_TERMS,
  * CANDIDATES, RESTARTING (processes; nodes follow orderers) and SOURCES. Each WITHOUT_ macro removes one rule.
  */
 #define PROCESSES (ORDERERS + NODES)
 #define MAJORITY (ORDERERS / 2 + 1)
-#ifndef TERMS_PER_ERA
-#define TERMS_PER_ERA 8
+#ifndef TERMS_PER_RANGE
+#define TERMS_PER_RANGE 8
 #endif
 
 #define BIT(index) (1 << (index))
@@ -29,7 +31,7 @@
 #define MAX(first, second) ((first) > (second) -> (first) : (second))
 #define IS_NODE(process) ((process) >= ORDERERS)
 
-/* Sources of a floor. */
+/* Sources of a required position. */
 #define FROM_ALL 1
 #define FROM_QUORUM 2
 #define FROM_NODES 4
@@ -53,7 +55,7 @@ byte reserved_term[PROCESSES];
 
 /* Volatile state. */
 byte role[PROCESSES];
-byte floor_entries[PROCESSES];
+byte required_entries[PROCESSES];
 byte replies[PROCESSES];     /* votes, acknowledgements or recovery replies */
 byte valid_peers[PROCESSES]; /* candidate: unchanged vote nonces; recovering: unchanged fenced incarnations */
 byte source[PROCESSES];
@@ -64,6 +66,11 @@ bit is_flagged[PROCESSES];   /* READING_TERMS: the leader replied; COLLECTING: a
 /* History. */
 byte committed[8];           /* by term; an update about it can reach a node at any later time */
 byte exposed, elected_terms = BIT(1), restart_count, failed_disk_count;
+
+#ifdef READ_TERM
+bit is_read_started;
+byte exposed_before_read, read_replies, read_result;
+#endif
 
 #define HAS_ENOUGH(process) ( \
   source[process] == FROM_ALL && COUNT_ORDERERS(replies[process]) == ORDERERS - 1 || \
@@ -108,10 +115,10 @@ inline finish_recovery(process) {
 }
 
 inline restart_process(process, next_source) {
-  restart_count++; floor_entries[process] = 0; clear_search(process); invalidate_peer(process, COLLECTING);
+  restart_count++; required_entries[process] = 0; clear_search(process); invalidate_peer(process, COLLECTING);
   if
   :: IS_NODE(process) -> set_role(process, UNCONFIRMED)
-#ifdef WITHOUT_FLOOR
+#ifdef WITHOUT_RECOVERY
   :: else -> set_role(process, FOLLOWER)
 #else
   :: else -> set_role(process, READING_TERMS); source[process] = next_source; seen_term[process] = term[process]
@@ -123,8 +130,8 @@ inline collect_position(self, other) {
   seen_term[self] = MAX(seen_term[self], term[other]);
   if
   :: source[self] == FROM_NODES && !IS_NODE(other) -> seen_logs[self] = MAX(seen_logs[self], entries[other])
-  :: source[self] == FROM_QUORUM -> floor_entries[self] = MAX(floor_entries[self], MAX(entries[other], floor_entries[other]))
-  :: else -> floor_entries[self] = MAX(floor_entries[self], entries[other])
+  :: source[self] == FROM_QUORUM -> required_entries[self] = MAX(required_entries[self], MAX(entries[other], required_entries[other]))
+  :: else -> required_entries[self] = MAX(required_entries[self], entries[other])
   fi;
 #ifndef WITHOUT_NODE_CONFIRMATION
   is_flagged[self] = is_flagged[self] || role[other] == UNCONFIRMED
@@ -140,7 +147,7 @@ inline step_link(self, other) {
   :: d_step { /* vote */
       role[self] == CANDIDATE && HAS(valid_peers[self], other) && IS_CONFIRMED(other) &&
       (term[other] < term[self] || term[other] == term[self] && !has_voted[other]) &&
-      entries[self] >= entries[other] && entries[self] >= floor_entries[other] ->
+      entries[self] >= entries[other] && entries[self] >= required_entries[other] ->
       raise_term(other, term[self]); has_voted[other] = 1; replies[self] = replies[self] | BIT(other);
       valid_peers[self] = valid_peers[self] & ~BIT(other)
     }
@@ -169,9 +176,9 @@ inline step_link(self, other) {
 #endif
       if
       :: source[self] == FROM_QUORUM && role[other] == LEADER && term[other] >= seen_term[self] ->
-        is_flagged[self] = 1; floor_entries[self] = entries[other]
+        is_flagged[self] = 1; required_entries[self] = entries[other]
       :: else ->
-        if :: term[other] > seen_term[self] -> is_flagged[self] = 0; floor_entries[self] = 0 :: else fi
+        if :: term[other] > seen_term[self] -> is_flagged[self] = 0; required_entries[self] = 0 :: else fi
       fi;
       seen_term[self] = MAX(seen_term[self], MAX(term[other], reserved_term[other])); replies[self] = replies[self] | BIT(other)
     }
@@ -198,11 +205,31 @@ inline step_link(self, other) {
   fi
 }
 
+#ifdef WITHOUT_READ_MAJORITY
+#define READ_QUORUM (MAJORITY - 1)
+#else
+#define READ_QUORUM MAJORITY
+#endif
+#ifdef WITHOUT_READ_RECOVERY
+#define CAN_REPORT_TERM(process) true
+#else
+#define CAN_REPORT_TERM(process) IS_CONFIRMED(process)
+#endif
+
 /* The local steps of one orderer. */
 inline step_orderer(self) {
   if
+#ifdef READ_TERM
+  :: d_step { !is_read_started -> is_read_started = 1; exposed_before_read = exposed }
   :: d_step {
-      HAS(CANDIDATES, self) && role[self] <= CANDIDATE && HAS(ELECTION_TERMS, term[self] + 1) && entries[self] >= floor_entries[self] ->
+      is_read_started && !HAS(read_replies, self) && CAN_REPORT_TERM(self) && term[self] == READ_TERM ->
+      read_replies = read_replies | BIT(self);
+      if :: role[self] == LEADER -> read_result = committed[READ_TERM] :: else fi;
+      assert(!read_result || COUNT(read_replies) < READ_QUORUM || (read_result & exposed_before_read) == exposed_before_read)
+    }
+#endif
+  :: d_step {
+      HAS(CANDIDATES, self) && role[self] <= CANDIDATE && HAS(ELECTION_TERMS, term[self] + 1) && entries[self] >= required_entries[self] ->
       term[self]++; has_voted[self] = 1; role[self] = CANDIDATE; replies[self] = BIT(self); valid_peers[self] = ALL_ORDERERS & ~BIT(self)
     }
   :: d_step {
@@ -224,12 +251,12 @@ inline step_orderer(self) {
       :: source[self] == FROM_ALL -> set_role(self, FENCING)
       :: source[self] == FROM_QUORUM && is_flagged[self] -> finish_recovery(self)
       :: source[self] == FROM_QUORUM && !is_flagged[self] ->
-        /* Real eras are so long that counting up never reaches the next one. */
-        if :: (seen_term[self] + 1) % TERMS_PER_ERA -> seen_term[self]++; set_role(self, FENCING) :: else fi
-#ifdef WITHOUT_ERA
+        /* Real term ranges are so long that counting up never reaches the next one. */
+        if :: (seen_term[self] + 1) % TERMS_PER_RANGE -> seen_term[self]++; set_role(self, FENCING) :: else fi
+#ifdef WITHOUT_TERM_RANGE
       :: source[self] == FROM_NODES -> seen_term[self]++; set_role(self, RESERVING)
 #else
-      :: source[self] == FROM_NODES -> seen_term[self] = (seen_term[self] / TERMS_PER_ERA + 1) * TERMS_PER_ERA; set_role(self, RESERVING)
+      :: source[self] == FROM_NODES -> seen_term[self] = (seen_term[self] / TERMS_PER_RANGE + 1) * TERMS_PER_RANGE; set_role(self, RESERVING)
 #endif
       fi
     }
@@ -241,7 +268,7 @@ inline step_orderer(self) {
 #endif
   :: d_step {
       role[self] == COLLECTING && HAS_ENOUGH(self) && (!is_flagged[self] || COUNT_ORDERERS(replies[self]) >= ORDERERS - 2) ->
-      if :: is_flagged[self] -> floor_entries[self] = MAX(floor_entries[self], seen_logs[self]) :: else fi;
+      if :: is_flagged[self] -> required_entries[self] = MAX(required_entries[self], seen_logs[self]) :: else fi;
       finish_recovery(self)
     }
   fi

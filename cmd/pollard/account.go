@@ -5,19 +5,23 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strings"
 
+	"github.com/google/uuid"
 	"github.com/spf13/cobra"
 
 	"github.com/pollard-pay/pollard/client"
 )
 
 func init() {
-	command := &cobra.Command{Use: "account", Short: "Create, freeze and unfreeze accounts"}
+	command := &cobra.Command{Use: "account", Short: "Create, find, limit, freeze and close accounts"}
 	flags := addClientFlags(command)
 	command.AddCommand(
 		newCreateAccountCommand(flags),
-		newFreezeCommand(flags, "freeze", "Block an account's debits", (*client.Client).FreezeAccount),
-		newFreezeCommand(flags, "unfreeze", "End an account's freeze", (*client.Client).UnfreezeAccount),
+		newAccountChangeCommand(flags, "freeze", "Block an account's debits", (*client.Client).FreezeAccount),
+		newAccountChangeCommand(flags, "unfreeze", "End an account's freeze", (*client.Client).UnfreezeAccount),
+		newAccountChangeCommand(flags, "close", "Close an account that has no balance, debt or open hold, for ever", (*client.Client).CloseAccount),
+		newSetLimitsCommand(flags), newFindAccountsCommand(flags), newLoadReferencesCommand(flags),
 	)
 	rootCommand.AddCommand(command)
 }
@@ -30,14 +34,15 @@ func newCreateAccountCommand(flags *clientFlags) *cobra.Command {
 	command.Flags().StringVar(&account.Reference, "reference", "", "your own name for the account")
 	command.Flags().Var((*decimalValue)(&shard), "shard", "the account's shard (default: derived from the ID)")
 	command.Flags().Var((*decimalValue)(&account.Neighbor), "neighbor", "an account whose shard the new account joins")
-	command.Flags().BoolVar(&account.Treasury, "treasury", false, "let only admin tokens debit the account")
+	command.Flags().BoolVar(&account.Treasury, "treasury", false, "let only tokens with the treasury scope debit the account")
+	command.Flags().BoolVar(&account.Unique, "unique", false, "return the account that --reference names anywhere in the ledger, if there is one")
+	command.MarkFlagsMutuallyExclusive("unique", "id")
+	refuseZeroFlags(command, "neighbor")
 	command.MarkFlagsMutuallyExclusive("shard", "neighbor")
 	command.RunE = flags.withClient(func(command *cobra.Command, ledger *client.Client, _ []string) error {
 		switch {
 		case shard > math.MaxUint32:
 			return fmt.Errorf("--shard %d does not exist", shard)
-		case command.Flags().Changed("neighbor") && account.Neighbor == 0:
-			return errors.New("--neighbor 0 does not exist: account IDs start at 1")
 		case command.Flags().Changed("shard"):
 			account.Shard = new(uint32(shard))
 		}
@@ -47,17 +52,45 @@ func newCreateAccountCommand(flags *clientFlags) *cobra.Command {
 	return command
 }
 
-func newFreezeCommand(flags *clientFlags, name, short string,
+func newAccountChangeCommand(flags *clientFlags, name, short string,
 	submit func(*client.Client, context.Context, client.FreezeChange) (client.Receipt, error),
 ) *cobra.Command {
 	command := &cobra.Command{Use: name + " ACCOUNT", Short: short}
 	var change client.FreezeChange
-	command.Flags().Var((*decimalValue)(&change.Account), "account", "the account")
-	command.Flags().Var((*uuidValue)(&change.ID), "id", "the operation's ID (default: a new one)")
-	command.Flags().StringVar(&change.Reference, "reference", "", "text for the record, at most 128 bytes")
-	requireFlagsOrArguments(command, "account")
+	addChangeFlags(command, &change.Account, &change.ID, &change.Reference)
 	command.RunE = flags.withClient(func(command *cobra.Command, ledger *client.Client, _ []string) error {
 		receipt, err := submit(ledger, command.Context(), change)
+		return errors.Join(err, flags.printReceipt(command, receipt))
+	})
+	return command
+}
+
+func addChangeFlags(command *cobra.Command, account *uint64, id *uuid.UUID, reference *string) {
+	command.Flags().Var((*decimalValue)(account), "account", "the account")
+	command.Flags().Var((*uuidValue)(id), "id", "the operation's ID (default: a new one)")
+	command.Flags().StringVar(reference, "reference", "", "text for the record, at most 128 bytes")
+	allowEmptyFlag(command, "reference")
+	requireFlagsOrArguments(command, "account")
+}
+
+func newSetLimitsCommand(flags *clientFlags) *cobra.Command {
+	command := &cobra.Command{Use: "set-limits ACCOUNT", Short: "Set an account's overdraft or daily debit limit, and leave the other"}
+	var change client.LimitChange
+	addChangeFlags(command, &change.Account, &change.ID, &change.Reference)
+	command.Flags().Func("overdraft-limit", "the `amount` by which payments and holds may exceed the balance", func(text string) error {
+		change.OverdraftLimit = new(uint64)
+		return (*decimalValue)(change.OverdraftLimit).Set(text)
+	})
+	command.Flags().Func("daily-debit-limit", "the `amount` that may be paid, refunded and held on one UTC day, or none", func(text string) error {
+		if change.DailyDebitLimit, change.RemoveDailyDebitLimit = nil, strings.EqualFold(text, "none"); change.RemoveDailyDebitLimit {
+			return nil
+		}
+		change.DailyDebitLimit = new(uint64)
+		return (*decimalValue)(change.DailyDebitLimit).Set(text)
+	})
+	command.MarkFlagsOneRequired("overdraft-limit", "daily-debit-limit")
+	command.RunE = flags.withClient(func(command *cobra.Command, ledger *client.Client, _ []string) error {
+		receipt, err := ledger.SetAccountLimit(command.Context(), change)
 		return errors.Join(err, flags.printReceipt(command, receipt))
 	})
 	return command

@@ -7,9 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pollard-pay/pollard/client"
-	"github.com/pollard-pay/pollard/internal/backup"
-	"github.com/pollard-pay/pollard/internal/block"
-	"github.com/pollard-pay/pollard/internal/objectstore"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/tools/backup"
 )
 
 func init() {
@@ -35,12 +34,12 @@ archived height are no longer available from the cluster.` + locationHelp,
 			return fmt.Errorf("--older-than %s is negative", *age)
 		}
 		height := block.Height(heightFlag)
-		objects, err := objectstore.Open(*location)
+		options, err := newBackupOptions(command, ledger, *location, flags.timeout)
 		if err == nil && command.Flags().Changed("older-than") {
 			height, err = backup.FindHeight(command.Context(), ledger, time.Now().Add(-*age))
 		}
 		if err == nil {
-			height, err = backup.Archive(command.Context(), ledger, objects, height, newBlockProgress(command))
+			height, err = backup.Archive(command.Context(), options, height)
 		}
 		if err != nil {
 			return err
@@ -48,7 +47,7 @@ archived height are no longer available from the cluster.` + locationHelp,
 		if flags.json {
 			return printJSON(command, map[string]any{"archived_height": height})
 		}
-		_, err = fmt.Fprintf(command.OutOrStdout(), "The blocks up to height %d are archived in %s\n", height, objects)
+		_, err = fmt.Fprintf(command.OutOrStdout(), "The blocks up to height %d are archived in %s\n", height, options.Objects)
 		return err
 	})
 	rootCommand.AddCommand(command)

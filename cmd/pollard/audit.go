@@ -6,7 +6,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pollard-pay/pollard/client"
-	"github.com/pollard-pay/pollard/internal/audit"
+	"github.com/pollard-pay/pollard/internal/tools/audit"
+	"github.com/pollard-pay/pollard/internal/tools/backup"
 )
 
 func init() {
@@ -24,13 +25,17 @@ and the balances that the cluster serves. The command fails on the first mismatc
 	command.Flags().StringVar(&options.TemporaryDirectory, "temp-dir", "", "the `directory` for about 50 bytes per transfer (default $TMPDIR)")
 	archive := command.Flags().String("archive", "", "read blocks from the backup at this `location`, as far as it reaches")
 	command.RunE = flags.withClient(func(command *cobra.Command, ledger *client.Client, _ []string) (err error) {
-		if options.Height, err = heights.resolveHeight(command.Context(), ledger); err != nil {
+		if options.Height, err = heights.resolveHeight(command, ledger); err != nil {
 			return err
 		}
 		options.Progress = command.ErrOrStderr()
-		source, err := openAuditSource(command, ledger, *archive)
-		if err != nil {
-			return err
+		var source audit.Source = ledger
+		if *archive != "" {
+			head, err := openBackup(command, *archive, flags.timeout)
+			if err != nil {
+				return err
+			}
+			source, options.ReadOpeningState = backup.WrapSource(head, ledger), head.ReadOpeningState
 		}
 		report, err := audit.Run(command.Context(), source, options)
 		if err != nil {
@@ -43,15 +48,4 @@ and the balances that the cluster serves. The command fails on the first mismatc
 		return err
 	})
 	rootCommand.AddCommand(command)
-}
-
-func openAuditSource(command *cobra.Command, ledger *client.Client, archiveLocation string) (audit.Source, error) {
-	if archiveLocation == "" {
-		return ledger, nil
-	}
-	archive, err := openBackup(command, archiveLocation)
-	if err != nil {
-		return nil, err
-	}
-	return archive.WrapSource(command.Context(), ledger)
 }

@@ -8,15 +8,16 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/pollard-pay/pollard/client"
-	"github.com/pollard-pay/pollard/internal/backup"
-	"github.com/pollard-pay/pollard/internal/block"
-	"github.com/pollard-pay/pollard/internal/objectstore"
+	"github.com/pollard-pay/pollard/internal/history/location"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/objectstore"
+	"github.com/pollard-pay/pollard/internal/tools/backup"
 )
 
 const locationHelp = `
 
 A location is a directory or s3://BUCKET/PREFIX. S3 takes AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY,
-and optionally AWS_SESSION_TOKEN, AWS_REGION and AWS_ENDPOINT_URL, from the environment.`
+and optionally AWS_SESSION_TOKEN, AWS_REGION and AWS_ENDPOINT_URL_S3 or AWS_ENDPOINT_URL, from the environment.`
 
 func init() {
 	command := &cobra.Command{
@@ -27,29 +28,33 @@ the location lacks are copied.` + locationHelp,
 		Args: cobra.NoArgs,
 	}
 	flags := addClientFlags(command)
-	location := command.Flags().String("to", "", "the `location` of the backup")
+	target := command.Flags().String("to", "", "the `location` of the backup")
+	shouldRepair := command.Flags().Bool("repair", false, "read back the whole backup, and copy the blocks of damaged or missing objects again")
 	shouldVerify := command.Flags().Bool("verify", false, "afterwards, read back and verify the whole backup, including earlier runs")
 	requireFlagsOrArguments(command, "to")
 	command.RunE = flags.withClient(func(command *cobra.Command, ledger *client.Client, _ []string) error {
-		objects, err := objectstore.Open(*location)
+		options, err := newBackupOptions(command, ledger, *target, flags.timeout)
 		if err != nil {
 			return err
 		}
-		progress := newBlockProgress(command)
-		result, err := backup.Write(command.Context(), ledger, objects, progress)
+		options.Repair = *shouldRepair
+		result, err := backup.Write(command.Context(), options)
 		if err == nil && *shouldVerify {
-			err = result.Verify(command.Context(), 1, result.Height, progress)
+			err = backup.Verify(command.Context(), result.Head, 1, result.Height, options.Progress)
+		}
+		if err == nil && *shouldVerify {
+			err = backup.VerifySnapshots(command.Context(), result.Head, options.Progress)
 		}
 		if err != nil {
 			return err
 		}
 		if flags.json {
 			return printJSON(command, map[string]any{
-				"height": result.Height, "chain_hash": result.ChainHash, "new_block_count": result.NewBlockCount, "written_bytes": result.WrittenBytes.Load(),
+				"height": result.Height, "chain_hash": result.ChainHash, "new_block_count": result.NewBlockCount, "written_bytes": result.WrittenBytes,
 			})
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "%s holds height %d with chain hash %s\nCopied %d new blocks, %.1f MB in all\n",
-			objects, result.Height, result.ChainHash, result.NewBlockCount, float64(result.WrittenBytes.Load())/1e6)
+			options.Objects, result.Height, result.ChainHash, result.NewBlockCount, float64(result.WrittenBytes)/1e6)
 		return err
 	})
 	rootCommand.AddCommand(command)
@@ -66,10 +71,15 @@ func newBlockProgress(command *cobra.Command) backup.ProgressFunc {
 	}
 }
 
-func openBackup(command *cobra.Command, location string) (*backup.Backup, error) {
-	objects, err := objectstore.Open(location)
+func newBackupOptions(command *cobra.Command, ledger *client.Client, target string, timeout time.Duration) (backup.Options, error) {
+	objects, err := objectstore.Open(target, timeout)
+	return backup.Options{Cluster: ledger, Objects: objects, Progress: newBlockProgress(command), Timeout: timeout}, err
+}
+
+func openBackup(command *cobra.Command, source string, timeout time.Duration) (*location.Head, error) {
+	objects, err := objectstore.Open(source, timeout)
 	if err != nil {
 		return nil, err
 	}
-	return backup.Open(command.Context(), objects)
+	return location.Open(command.Context(), objects)
 }

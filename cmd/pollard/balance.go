@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -39,16 +40,18 @@ func printAccounts(command *cobra.Command, flags *clientFlags, accounts []client
 	if flags.json {
 		response := &pollardv1.GetAccountsResponse{Height: accounts[0].Height}
 		for _, a := range accounts {
-			response.Accounts = append(response.Accounts, &pollardv1.Account{
-				Id: a.ID, Balance: a.Balance, Incoming: a.Incoming, Held: a.Held, Available: a.Available,
-				Frozen: a.Frozen, Treasury: a.Treasury,
-			})
+			response.Accounts = append(response.Accounts, a.ToProto())
 		}
 		return printJSON(command, response)
 	}
-	table := newTable(command, "ACCOUNT\tBALANCE\tAVAILABLE\tHELD\tINCOMING\tFROZEN\tTREASURY\tHEIGHT")
+	table := newTable(command, "ACCOUNT\tBALANCE\tAVAILABLE\tHELD\tINCOMING\tFROZEN\tTREASURY\tHEIGHT\tOVERDRAWN\tOVERDRAFT LIMIT\tDAILY LIMIT\tCLOSED")
 	for _, a := range accounts {
-		fmt.Fprintf(table, "%d\t%d\t%d\t%d\t%d\t%t\t%t\t%d\n", a.ID, a.Balance, a.Available, a.Held, a.Incoming, a.Frozen, a.Treasury, a.Height)
+		dailyLimit := "none"
+		if a.HasDailyDebitLimit {
+			dailyLimit = strconv.FormatUint(a.DailyDebitLimit, 10)
+		}
+		fmt.Fprintf(table, "%d\t%d\t%d\t%d\t%d\t%t\t%t\t%d\t%d\t%d\t%s\t%t\n",
+			a.ID, a.Balance, a.Available, a.Held, a.Incoming, a.Frozen, a.Treasury, a.Height, a.Overdrawn, a.OverdraftLimit, dailyLimit, a.Closed)
 	}
 	return table.Flush()
 }

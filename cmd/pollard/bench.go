@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pollard-pay/pollard/internal/loadgen"
+	"github.com/pollard-pay/pollard/internal/tools/loadgen"
 )
 
 // singleCallGCPercent makes collections rarer, since each scans a goroutine stack or two for every open call:
@@ -42,6 +42,7 @@ type benchCommand struct {
 	flags                              *clientFlags
 	options                            loadgen.Options
 	tracePath, outputPath, profilePath string
+	allowsRealAccounts                 bool
 }
 
 func (b *benchCommand) addTrafficFlags(command *cobra.Command) {
@@ -77,13 +78,15 @@ func (b *benchCommand) addRunFlags(command *cobra.Command) {
 	flags.Uint64Var(&o.PartitionCount, "partition-count", o.PartitionCount, "number of generators that share the accounts")
 	flags.Uint64Var(&o.Partition, "partition", 0, "this generator's part of the accounts, from 0")
 	flags.Var((*futureTimeValue)(&o.StartAt), "start-at", "RFC 3339 time at which all generators start")
+	flags.BoolVar(&b.allowsRealAccounts, "allow-real-accounts", false, "move money even on a ledger whose opening balances were imported")
 	flags.StringVar(&b.outputPath, "output", "", "write the raw results to a `file`, for 'pollard bench merge'")
 	flags.StringVar(&b.profilePath, "cpu-profile", "", "write the generator's CPU profile to a `file`")
+	refuseZeroFlags(command, "batch-interval")
 }
 
 func (b *benchCommand) runLoad(command *cobra.Command, _ []string) (err error) {
 	options := b.options
-	options.Timeout, options.Progress = b.flags.timeout, command.ErrOrStderr()
+	options.Timeout, options.Progress, options.RefusesImportedLedger = b.flags.timeout, command.ErrOrStderr(), !b.allowsRealAccounts
 	if options.Config, err = b.flags.loadConfig(); err != nil {
 		return err
 	}

@@ -15,6 +15,7 @@ func init() {
 	var fromHeight uint64
 	command.Flags().Var((*decimalValue)(&fromHeight), "from-height", "the first height (default: the newest blocks)")
 	limit := command.Flags().Uint32("limit", 20, "the number of blocks, at most 1000")
+	refuseZeroFlags(command, "limit")
 	command.RunE = flags.withClient(func(command *cobra.Command, ledger *client.Client, _ []string) error {
 		if !command.Flags().Changed("from-height") {
 			routing, err := ledger.GetRouting(command.Context())

@@ -15,11 +15,11 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/pollard-pay/pollard/internal/cluster"
-	"github.com/pollard-pay/pollard/internal/genesis"
-	"github.com/pollard-pay/pollard/internal/orderer"
-	"github.com/pollard-pay/pollard/internal/proof"
-	"github.com/pollard-pay/pollard/internal/wire"
+	"github.com/pollard-pay/pollard/internal/cluster/config"
+	"github.com/pollard-pay/pollard/internal/cluster/genesis"
+	"github.com/pollard-pay/pollard/internal/ledger/proof"
+	"github.com/pollard-pay/pollard/internal/ordering/orderer"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 // chainFlags holds the flags that define a new chain.
@@ -31,6 +31,7 @@ type chainFlags struct {
 	shardCount                       int
 	proofTime                        time.Duration
 	maxBlocksPerProof                uint32
+	history                          newHistoryFlags
 }
 
 func newChainFlags(command *cobra.Command) *chainFlags {
@@ -41,34 +42,40 @@ func addChainFlags(command *cobra.Command) *chainFlags {
 	f, flags := newChainFlags(command), command.Flags()
 	flags.Var(&f.accounts, "accounts", "create the accounts 1 to this number")
 	flags.Var(&f.initialBalance, "initial-balance", "the opening balance of each account, in minor units")
-	flags.StringVar(&f.genesisPath, "genesis", "", "CSV `file` of opening balances: reference, shard or region, balance, and optionally treasury")
+	flags.StringVar(&f.genesisPath, "genesis", "", "CSV `file` of opening balances: reference, shard or region, balance, and optionally treasury and frozen")
 	flags.Var(&f.expectedAccounts, "expect-accounts", "fail unless the genesis file has this many accounts")
 	flags.Var(&f.expectedSupply, "expect-supply", "fail unless the genesis file's balances have this sum")
 	flags.IntVar(&f.shardCount, "shards", f.shardCount, "the number of shards, which is permanent")
 	flags.DurationVar(&f.proofTime, "proof-time", f.proofTime, "the duration of one proof on this machine, from 200ms to 3s")
 	flags.Uint32Var(&f.maxBlocksPerProof, "max-blocks-per-proof", 0, "the most blocks under one proof (default: as many as fit)")
+	f.history.register(command)
+	refuseZeroFlags(command, "max-blocks-per-proof")
 	command.MarkFlagsMutuallyExclusive("genesis", "accounts")
 	command.MarkFlagsMutuallyExclusive("genesis", "initial-balance")
 	return f
 }
 
 // createCluster creates a cluster with a new chain in directory, which the caller has locked.
-func (f *chainFlags) createCluster(directory string, topology *cluster.Topology) (*cluster.Cluster, error) {
+func (f *chainFlags) createCluster(directory string, topology *config.Topology) (*config.Cluster, error) {
 	iterations, err := proof.Calibrate(f.proofTime)
 	if err != nil {
 		return nil, fmt.Errorf("--proof-time: %w", err)
 	}
-	return cluster.Create(directory, cluster.CreateOptions{
+	history, err := f.history.buildConfig(f.command)
+	if err != nil {
+		return nil, err
+	}
+	return config.Create(directory, config.CreateOptions{
 		Topology: topology, ShardCount: f.shardCount,
 		ProofTime: f.proofTime, ProofIterations: iterations, MaxBlocksPerProof: f.maxBlocksPerProof,
-		BuildGenesis: func(staged *cluster.Cluster, config *wire.Config) (*wire.Genesis, error) {
+		BuildGenesis: func(staged *config.Cluster, settings *wire.Config) (*wire.Genesis, error) {
 			built, err := f.buildGenesis(f.command.Context(), staged)
 			if err == nil {
-				built.Config = config
+				built.Config, settings.History = settings, history
 			}
 			return built, err
 		},
-		InitializeData: func(process *cluster.Process, dataDirectory string) error {
+		InitializeData: func(process *config.Process, dataDirectory string) error {
 			if process.Role != wire.RoleOrderer {
 				return nil
 			}
@@ -77,7 +84,7 @@ func (f *chainFlags) createCluster(directory string, topology *cluster.Topology)
 	})
 }
 
-func (f *chainFlags) buildGenesis(ctx context.Context, staged *cluster.Cluster) (*wire.Genesis, error) {
+func (f *chainFlags) buildGenesis(ctx context.Context, staged *config.Cluster) (*wire.Genesis, error) {
 	options := genesis.ImportOptions{
 		ShardCount: f.shardCount, OutputDirectory: staged.Directory, Progress: f.command.OutOrStdout(),
 		ExpectedAccounts: f.getIfSet("expect-accounts", &f.expectedAccounts), ExpectedSupply: f.getIfSet("expect-supply", &f.expectedSupply),
@@ -122,7 +129,7 @@ func (f *chainFlags) getIfSet(name string, value *decimalValue) *uint64 {
 }
 
 // checkCluster returns an error if a flag contradicts the way in which an existing cluster was created.
-func (f *chainFlags) checkCluster(c *cluster.Cluster) error {
+func (f *chainFlags) checkCluster(c *config.Cluster) error {
 	if f.genesisPath != "" {
 		if hash, err := f.readGenesisFile(func(io.Reader) error { return nil }); err != nil || hash != c.ImportHash {
 			return cmp.Or(err, fmt.Errorf("--genesis %s contradicts the cluster in %s, which was not created from that file", f.genesisPath, c.Directory))
@@ -133,11 +140,13 @@ func (f *chainFlags) checkCluster(c *cluster.Cluster) error {
 		"accounts": accountCount, "initial-balance": c.Genesis.GetUniformBalance(), "shards": c.Genesis.GetShardCount(),
 		"expect-accounts": accountCount, "expect-supply": c.Genesis.GetSupply(),
 		"proof-time": config.GetProofTime(), "max-blocks-per-proof": config.GetMaxBlocksPerProof(),
+		"history-location": cmp.Or(config.GetHistory().GetLocation(), "none"),
+		"local-retention":  new(retentionValue(time.Duration(config.GetHistory().GetRetentionMicros()) * time.Microsecond)),
 	})
 }
 
 // checkFlagValues compares each flag that was given with the cluster's value for it.
-func checkFlagValues(command *cobra.Command, c *cluster.Cluster, actualValues map[string]any) (err error) {
+func checkFlagValues(command *cobra.Command, c *config.Cluster, actualValues map[string]any) (err error) {
 	command.Flags().Visit(func(flag *pflag.Flag) {
 		if actual, exists := actualValues[flag.Name]; exists && fmt.Sprint(actual) != flag.Value.String() {
 			err = errors.Join(err, fmt.Errorf("--%s %s contradicts the cluster in %s, which was created with %v: omit the flag or use another directory",

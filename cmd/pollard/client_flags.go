@@ -21,14 +21,16 @@ const (
 type clientFlags struct {
 	configPath string
 	json       bool
+	viaProxy   bool
 	timeout    time.Duration
 }
 
-// addClientFlags adds --client-config, --json and --timeout to a command and its subcommands.
+// addClientFlags adds --client-config, --via-proxy, --json and --timeout to a command and its subcommands.
 func addClientFlags(command *cobra.Command) *clientFlags {
 	flags := &clientFlags{}
 	command.PersistentFlags().StringVar(&flags.configPath, "client-config", "",
 		"client.json `file` with the endpoints and the token (default $"+clientConfigVariable+")")
+	command.PersistentFlags().BoolVar(&flags.viaProxy, "via-proxy", false, "call only the configured endpoints, in a form that any HTTP proxy passes")
 	command.PersistentFlags().BoolVar(&flags.json, "json", false, "print JSON")
 	command.PersistentFlags().DurationVar(&flags.timeout, "timeout", defaultCommandTimeout,
 		"time limit of one request, with its retries")
@@ -44,7 +46,9 @@ func (f *clientFlags) loadConfig() (client.Config, error) {
 	if f.timeout <= 0 {
 		return client.Config{}, fmt.Errorf("--timeout %s is not positive", f.timeout)
 	}
-	return client.LoadConfig(path)
+	config, err := client.LoadConfig(path)
+	config.ViaProxy = config.ViaProxy || f.viaProxy
+	return config, err
 }
 
 // withClient returns a cobra RunE function that opens a client, calls run and closes the client.

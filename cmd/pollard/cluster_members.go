@@ -10,8 +10,8 @@ import (
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/client"
-	"github.com/pollard-pay/pollard/internal/cluster"
-	"github.com/pollard-pay/pollard/internal/wire"
+	"github.com/pollard-pay/pollard/internal/cluster/config"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 const (
@@ -20,7 +20,7 @@ const (
 )
 
 func loadRegistration(command *cobra.Command) (*pollardv1.RegisterProcessRequest, error) {
-	process, err := cluster.LoadProcess(command.Flag("config").Value.String())
+	process, err := config.LoadProcess(command.Flag("config").Value.String())
 	if err != nil {
 		return nil, err
 	}

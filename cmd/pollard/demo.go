@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pollard-pay/pollard/client"
-	"github.com/pollard-pay/pollard/internal/audit"
-	"github.com/pollard-pay/pollard/internal/block"
-	"github.com/pollard-pay/pollard/internal/cluster"
+	"github.com/pollard-pay/pollard/internal/cluster/config"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/tools/audit"
 )
 
 func init() {
@@ -27,13 +27,13 @@ func init() {
 				return err
 			}
 			defer os.RemoveAll(flags.directory)
-			return flags.runCluster(func(c *cluster.Cluster) error { return runDemo(command.Context(), command.OutOrStdout(), c) })
+			return flags.runCluster(func(c *config.Cluster) error { return runDemo(command.Context(), command.OutOrStdout(), c) })
 		},
 	})
 }
 
-func runDemo(ctx context.Context, output io.Writer, c *cluster.Cluster) error {
-	ledger, err := client.Open(c.GetPath(cluster.ClientFile))
+func runDemo(ctx context.Context, output io.Writer, c *config.Cluster) error {
+	ledger, err := client.Open(c.GetPath(config.ClientFile))
 	if err != nil {
 		return err
 	}

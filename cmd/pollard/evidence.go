@@ -1,24 +1,15 @@
 package main
 
 import (
-	"cmp"
 	"fmt"
-	"io"
-	"os"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-	"google.golang.org/protobuf/encoding/protojson"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/client"
-	"github.com/pollard-pay/pollard/internal/block"
-	"github.com/pollard-pay/pollard/internal/evidence"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/evidence"
 )
-
-// maxEvidenceFileBytes is above the JSON of evidence with evidence.MaxLinks links.
-const maxEvidenceFileBytes = 8 << 20
 
 func init() {
 	command := &cobra.Command{Use: "evidence", Short: "Print evidence that 'pollard verify' checks offline"}
@@ -64,43 +55,37 @@ func newVerifyCommand() *cobra.Command {
 		Long: `Check evidence against a chain hash, offline, and print what it shows.
 
 FILE is the output of 'pollard evidence' or the API's JSON response; - is standard input. HASH is the
-chain hash at the evidence's anchor height, from a source that you trust, such as your own audit.`,
+chain hash at the evidence's anchor height, from a source that you trust, such as your own audit.
+
+The command succeeds only for evidence of a successful operation or of a balance.`,
 		Args: cobra.ExactArgs(1),
 	}
 	var chainHash block.Hash
 	command.Flags().Var((*hashValue)(&chainHash), "chain-hash", "the trusted chain hash")
 	isJSON := command.Flags().Bool("json", false, "print JSON")
+	allowsRejected := command.Flags().Bool("allow-rejected", false, "also succeed for evidence of a rejected operation")
 	cobra.CheckErr(command.MarkFlagRequired("chain-hash"))
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		data, err := readEvidence(command.InOrStdin(), arguments[0])
-		if err != nil {
+		// The responses for a transfer and for a balance have the same JSON.
+		var response pollardv1.GetTransferEvidenceResponse
+		if err := readJSONFile(command.InOrStdin(), arguments[0], "an evidence file", &response); err != nil {
 			return err
 		}
-		fact, err := evidence.Verify(data, chainHash)
+		fact, err := evidence.Verify(response.GetEvidence().GetData(), chainHash)
 		if err != nil {
 			return fmt.Errorf("verification failed: %w", err)
 		}
-		return printFact(command, fact, *isJSON)
+		if err := printFact(command, fact, *isJSON); err != nil || !isRejection(fact) || *allowsRejected {
+			return err
+		}
+		return fmt.Errorf("operation %s was rejected with %s and moved no money; --allow-rejected accepts evidence of a rejection",
+			fact.Operation.ID, fact.Operation.Result)
 	}
 	return command
 }
 
-func readEvidence(input io.Reader, path string) ([]byte, error) {
-	if path != "-" {
-		file, err := os.Open(path)
-		if err != nil {
-			return nil, err
-		}
-		defer file.Close()
-		input = file
-	}
-	text, err := io.ReadAll(io.LimitReader(transform.NewReader(input, unicode.BOMOverride(transform.Nop)), maxEvidenceFileBytes))
-	// The responses for a transfer and for a balance have the same JSON.
-	var response pollardv1.GetTransferEvidenceResponse
-	if err := cmp.Or(err, protojson.Unmarshal(text, &response)); err != nil {
-		return nil, fmt.Errorf("%s is not an evidence file of at most %d bytes: %w", path, maxEvidenceFileBytes, err)
-	}
-	return response.GetEvidence().GetData(), nil
+func isRejection(fact *evidence.Fact) bool {
+	return fact.Operation != nil && fact.Operation.Result != block.ResultOK
 }
 
 type namedValue struct {
@@ -115,22 +100,47 @@ type verifiedPayment struct {
 
 func (p verifiedPayment) String() string { return fmt.Sprintf("(%d to account %d)", p.Amount, p.To) }
 
+// listOptionalFields returns those of the operation's further fields that are set.
+func listOptionalFields(operation *block.Operation) (fields []namedValue) {
+	addIf := func(isSet bool, name string, value any) {
+		if isSet {
+			fields = append(fields, namedValue{name, value})
+		}
+	}
+	details, isRefund := operation.GetDetails(), operation.Kind == block.KindRefund
+	addIf(details.Target.From != 0 && !isRefund, "hold_id", details.Target.ID.String())
+	addIf(isRefund, "payment_id", details.Target.ID.String())
+	addIf(details.Refunder != 0, "refunder", details.Refunder)
+	addIf(details.Link.HasNext(), "linked", true)
+	addIf(details.Force, "force", true)
+	limits := details.Limits
+	addIf(limits.SetsOverdraft, "overdraft_limit", limits.Overdraft)
+	addIf(limits.SetsDailyDebit && limits.DailyDebit != block.NoLimit, "daily_debit_limit", limits.DailyDebit)
+	addIf(limits.DailyDebit == block.NoLimit, "remove_daily_debit_limit", true)
+	return fields
+}
+
 func printFact(command *cobra.Command, fact *evidence.Fact, isJSON bool) error {
 	fields := []namedValue{
 		{"account", fact.AccountID}, {"settled_balance", fact.Account.Balance}, {"held", fact.Account.Held},
-		{"frozen", fact.Account.Frozen}, {"treasury", fact.Account.Treasury},
+		{"frozen", fact.Account.Frozen}, {"treasury", fact.Account.Treasury}, {"closed", fact.Account.Closed},
+		{"overdrawn", fact.Account.Overdrawn}, {"overdraft_limit", fact.Account.OverdraftLimit},
+	}
+	if fact.Account.HasDailyLimit {
+		fields = append(fields, namedValue{"daily_debit_limit", fact.Account.DailyDebitLimit})
 	}
 	if operation := fact.Operation; operation != nil {
 		payments, status := []verifiedPayment{}, pollardv1.Status_STATUS_FINAL
 		operation.VisitPayments(func(to block.AccountID, amount uint64) { payments = append(payments, verifiedPayment{to, amount}) })
-		if operation.Result != block.ResultOK {
+		if isRejection(fact) {
 			status = pollardv1.Status_STATUS_REJECTED
 		}
 		fields = []namedValue{
 			{"status", status.String()}, {"result", operation.Result.String()}, {"kind", operation.Kind.String()},
 			{"id", operation.ID.String()}, {"from", operation.From}, {"to", operation.To}, {"amount", operation.Amount},
-			{"payments", payments}, {"reference", operation.Reference},
+			{"payments", payments}, {"reference", operation.GetReference()},
 		}
+		fields = append(fields, listOptionalFields(operation)...)
 	}
 	fields = append(fields, namedValue{"height", fact.Height})
 	if fact.Height != 0 {
@@ -143,7 +153,11 @@ func printFact(command *cobra.Command, fact *evidence.Fact, isJSON bool) error {
 		}
 		return printJSON(command, object)
 	}
-	table := newTable(command, fmt.Sprintf("Verified against the chain hash at height %d:", fact.AnchorHeight))
+	heading := "Verified against the chain hash at height %d:"
+	if isRejection(fact) {
+		heading = "REJECTED, according to the chain hash at height %d:"
+	}
+	table := newTable(command, fmt.Sprintf(heading, fact.AnchorHeight))
 	for _, field := range fields {
 		format := "%s\t%v\n"
 		if field.name == "reference" {

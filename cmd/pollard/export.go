@@ -12,7 +12,7 @@ import (
 	"github.com/pollard-pay/pollard/client"
 )
 
-var exportColumns = []string{"id", "balance", "incoming", "held", "available", "frozen", "treasury"}
+var exportColumns = []string{"id", "balance", "incoming", "held", "available", "frozen", "treasury", "closed", "overdrawn", "overdraft_limit", "daily_debit_limit"}
 
 func init() {
 	command := &cobra.Command{
@@ -20,12 +20,12 @@ func init() {
 		Short: "Print all balances at one height, as CSV",
 		Long: `Print all balances at one height in order of ID, as CSV, or with --json as one object a line.
 
-The command fails unless the balances sum to the supply. Progress and totals go to standard error.`,
+The command fails unless the balances less the debts sum to the supply. Progress and totals go to standard error.`,
 		Args: cobra.NoArgs,
 	}
 	flags, heights := addClientFlags(command), addHeightFlags(command)
 	command.RunE = flags.withClient(func(command *cobra.Command, ledger *client.Client, _ []string) error {
-		height, err := heights.resolveHeight(command.Context(), ledger)
+		height, err := heights.resolveHeight(command, ledger)
 		if err != nil {
 			return err
 		}
@@ -52,18 +52,20 @@ type accountWriter struct {
 	output, progress io.Writer
 	// separators has the text before each column, and the end of the row.
 	separators []string
-	buffer     []byte
+	// noValue is the text of a limit that is not set.
+	noValue string
+	buffer  []byte
 
 	accountCount, balanceSum uint64
 	progressAt               time.Time
 }
 
 func newAccountWriter(output, progress io.Writer, isJSON bool) *accountWriter {
-	w := &accountWriter{output: output, progress: progress, progressAt: time.Now()}
+	w := &accountWriter{output: output, progress: progress, progressAt: time.Now(), noValue: "null"}
 	rowTemplate := `{"` + strings.Join(exportColumns, `":?,"`) + "\":?}\n"
 	if !isJSON {
 		rowTemplate = "?" + strings.Repeat(",?", len(exportColumns)-1) + "\n"
-		w.buffer = []byte(strings.Join(exportColumns, ",") + "\n")
+		w.buffer, w.noValue = []byte(strings.Join(exportColumns, ",")+"\n"), ""
 	}
 	w.separators = strings.Split(rowTemplate, "?")
 	return w
@@ -76,11 +78,19 @@ func (w *accountWriter) writeAccounts(accounts []client.Account) error {
 		for _, value := range [...]uint64{account.ID, account.Balance, account.Incoming, account.Held, account.Available} {
 			buffer, separators = strconv.AppendUint(append(buffer, separators[0]...), value, 10), separators[1:]
 		}
-		for _, value := range [...]bool{account.Frozen, account.Treasury} {
+		for _, value := range [...]bool{account.Frozen, account.Treasury, account.Closed} {
 			buffer, separators = strconv.AppendBool(append(buffer, separators[0]...), value), separators[1:]
 		}
-		buffer = append(buffer, separators[0]...)
-		w.balanceSum += account.Balance
+		for _, value := range [...]uint64{account.Overdrawn, account.OverdraftLimit} {
+			buffer, separators = strconv.AppendUint(append(buffer, separators[0]...), value, 10), separators[1:]
+		}
+		if buffer = append(buffer, separators[0]...); account.HasDailyDebitLimit {
+			buffer = strconv.AppendUint(buffer, account.DailyDebitLimit, 10)
+		} else {
+			buffer = append(buffer, w.noValue...)
+		}
+		buffer = append(buffer, separators[1]...)
+		w.balanceSum += account.Balance - account.Overdrawn
 	}
 	if w.accountCount += uint64(len(accounts)); time.Since(w.progressAt) >= time.Second {
 		w.progressAt = time.Now()

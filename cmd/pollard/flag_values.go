@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/google/uuid"
@@ -22,6 +23,22 @@ func (v *decimalValue) Set(text string) error {
 		return errors.New("expected a non-negative integer below 2^63")
 	}
 	*v = decimalValue(value)
+	return nil
+}
+
+// parseRanges visits each number or inclusive range of a comma-separated list. noun describes one number in an error.
+func parseRanges(text, noun string, minimum, maximum decimalValue, visit func(first, last uint64)) error {
+	for element := range strings.SplitSeq(text, ",") {
+		firstText, lastText, isRange := strings.Cut(element, "-")
+		if !isRange {
+			lastText = firstText
+		}
+		var first, last decimalValue
+		if first.Set(strings.TrimSpace(firstText)) != nil || last.Set(strings.TrimSpace(lastText)) != nil || first < minimum || first > last || last > maximum {
+			return fmt.Errorf("%q is not %s or an ascending range such as 100-200", element, noun)
+		}
+		visit(uint64(first), uint64(last))
+	}
 	return nil
 }
 

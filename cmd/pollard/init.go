@@ -5,9 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pollard-pay/pollard/internal/cluster"
-	"github.com/pollard-pay/pollard/internal/datadir"
-	"github.com/pollard-pay/pollard/internal/ordering"
+	"github.com/pollard-pay/pollard/internal/cluster/config"
+	"github.com/pollard-pay/pollard/internal/cluster/datadir"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 )
 
 const topologyExample = `  pollard init --topology topology.yaml --cluster-dir ./cluster --genesis accounts.csv
@@ -47,7 +47,7 @@ func init() {
 	directory := command.Flags().String("cluster-dir", "", "the `directory` to create")
 	requireFlagsOrArguments(command, "topology", "cluster-dir")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		topology, err := cluster.LoadTopology(*topologyPath)
+		topology, err := config.LoadTopology(*topologyPath)
 		if err != nil {
 			return err
 		}
@@ -66,12 +66,15 @@ func init() {
 }
 
 // printDeployment lists a new cluster's processes and says how to start them.
-func printDeployment(command *cobra.Command, c *cluster.Cluster) error {
-	fmt.Fprintf(command.OutOrStdout(), "%s holds chain %s\n\n", c.Directory, ordering.ComputeChainID(c.Genesis))
+func printDeployment(command *cobra.Command, c *config.Cluster) error {
+	fmt.Fprintf(command.OutOrStdout(), "%s holds chain %s\n\n", c.Directory, chain.ComputeChainID(c.Genesis))
 	table := newTable(command, "NAME\tROLE\tZONE\tADDRESS\tENDPOINT")
 	for _, process := range c.Processes {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", process.Name, process.Role, process.Zone, process.Advertise, process.Endpoint)
 	}
 	fmt.Fprint(table, initInstructions)
+	if c.Genesis.GetConfig().GetHistory() == nil {
+		fmt.Fprint(table, "\n"+noBackupNotice)
+	}
 	return table.Flush()
 }

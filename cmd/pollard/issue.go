@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pollard-pay/pollard/internal/cluster"
-	"github.com/pollard-pay/pollard/internal/wire"
+	"github.com/pollard-pay/pollard/internal/cluster/config"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 const issueInstructions = `Copy %s to %s, and start it there with an empty data directory:
@@ -32,7 +32,7 @@ func init() {
 	replace := command.Flags().Bool("replace", false, "overwrite the config directory of an orderer or node that moves to another host")
 	requireFlagsOrArguments(command, "name", "cluster-dir")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		c, err := cluster.Open(*directory)
+		c, err := config.Open(*directory)
 		if err != nil {
 			return err
 		}
@@ -61,7 +61,7 @@ func init() {
 }
 
 // findNewMember returns the settings of the named process, and the orderers that it first connects to.
-func findNewMember(c *cluster.Cluster, topologyPath, name string) (*cluster.Member, []*cluster.Member, error) {
+func findNewMember(c *config.Cluster, topologyPath, name string) (*config.Member, []*config.Member, error) {
 	if topologyPath == "" {
 		prefix, _, _ := strings.Cut(name, "-")
 		switch role := wire.Role(prefix); {
@@ -73,12 +73,12 @@ func findNewMember(c *cluster.Cluster, topologyPath, name string) (*cluster.Memb
 			return c.NewLocalMember(role, name)
 		}
 	}
-	topology, err := cluster.LoadTopology(topologyPath)
+	topology, err := config.LoadTopology(topologyPath)
 	if err != nil {
 		return nil, nil, err
 	}
 	members := topology.ListMembers()
-	index := slices.IndexFunc(members, func(member *cluster.Member) bool { return member.Name == name })
+	index := slices.IndexFunc(members, func(member *config.Member) bool { return member.Name == name })
 	if index < 0 {
 		return nil, nil, fmt.Errorf("%s has no process named %q", topologyPath, name)
 	}

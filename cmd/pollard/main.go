@@ -6,23 +6,22 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
-)
 
-// releaseVersion is set by the release script with -ldflags "-X main.releaseVersion=...".
-var releaseVersion string
+	"github.com/pollard-pay/pollard/internal/platform/version"
+)
 
 // rootCommand is the parent of every command. Each command's file registers it in an init function.
 // A command's context is cancelled by the first SIGINT or SIGTERM.
 var rootCommand = &cobra.Command{
-	Use:           "pollard",
-	Short:         "A sharded payment ledger with proven blocks and one global order",
-	Version:       getVersion(),
-	SilenceUsage:  true,
-	SilenceErrors: true,
+	Use:               "pollard",
+	Short:             "A sharded payment ledger with proven blocks and one global order",
+	Version:           version.GetRelease(),
+	SilenceUsage:      true,
+	SilenceErrors:     true,
+	PersistentPreRunE: checkZeroFlags,
 }
 
 func main() {
@@ -31,6 +30,8 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// Restoring the default disposition lets a second signal end a slow shutdown.
 	context.AfterFunc(ctx, stop)
+	rootCommand.SetOut(&escapingWriter{output: os.Stdout})
+	rootCommand.SetErr(&escapingWriter{output: os.Stderr})
 	rootCommand.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w (see '%s --help')", err, command.CommandPath())
 	})
@@ -41,17 +42,7 @@ func main() {
 		}
 	}
 	if err := rootCommand.ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "pollard:", err)
+		rootCommand.PrintErrln("pollard:", err)
 		os.Exit(1)
 	}
-}
-
-func getVersion() string {
-	if releaseVersion != "" {
-		return releaseVersion
-	}
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
-	}
-	return "(devel)"
 }

@@ -11,12 +11,17 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pollard-pay/pollard/internal/cluster"
-	"github.com/pollard-pay/pollard/internal/daemon"
-	"github.com/pollard-pay/pollard/internal/wire"
+	"github.com/pollard-pay/pollard/internal/cluster/config"
+	"github.com/pollard-pay/pollard/internal/cluster/daemon"
+	"github.com/pollard-pay/pollard/internal/cluster/launcher"
+	"github.com/pollard-pay/pollard/internal/platform/version"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 func init() {
+	if len(os.Args) > 1 && (os.Args[1] == string(wire.RoleNode) || os.Args[1] == string(wire.RoleOrderer)) {
+		daemon.RestartWithTimerSlack()
+	}
 	rootCommand.AddCommand(
 		newProcessCommand(wire.RoleOrderer, "Run one orderer, which checks proofs and orders blocks"),
 		newProcessCommand(wire.RoleNode, "Run one node, which hosts shards and serves the API"),
@@ -34,16 +39,24 @@ func newProcessCommand(role wire.Role, summary string) *cobra.Command {
 	logLevel := command.Flags().String("log-level", cmp.Or(os.Getenv("POLLARD_LOG_LEVEL"), "info"), "debug, info, warn or error; also $POLLARD_LOG_LEVEL")
 	var workerCount int
 	var firstCore uint16
+	var grpcListen string
+	if role == wire.RoleNode {
+		// It is off by default, since callers need a route to a second port. It halves the CPU time of single-transfer
+		// gRPC calls, which matters from about 5,000 a second on a node: see journal/one-rpc-stack.md.
+		command.Flags().StringVar(&grpcListen, "grpc-listen", os.Getenv(launcher.GRPCListenVariable),
+			"also serve small unary gRPC calls on this `address`, at half the CPU time; also $"+launcher.GRPCListenVariable)
+	}
 	if role == wire.RoleProver {
 		command.Flags().IntVar(&workerCount, "workers", 0, "concurrent proofs (default: as in the config, or one per core)")
 		command.Flags().Uint16Var(&firstCore, "first-core", 0, "bind busy workers to consecutive cores from this `index` (default: 0 with one worker per core, else no binding)")
+		refuseZeroFlags(command, "workers")
 		requireFlagsOrArguments(command, "config")
 	} else {
 		requireFlagsOrArguments(command, "config", "data-dir")
 	}
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		ctx := newStopContext(command.Context())
-		process, err := cluster.LoadProcess(*configDirectory)
+		process, err := config.LoadProcess(*configDirectory)
 		if err != nil {
 			return err
 		}
@@ -56,8 +69,8 @@ func newProcessCommand(role wire.Role, summary string) *cobra.Command {
 			return err
 		}
 		logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
-		logger.Info("starting", "name", process.Name, "version", getVersion())
-		options := daemon.Options{Process: process, DataDirectory: *dataDirectory, Logger: logger}
+		logger.Info("starting", "name", process.Name, "version", version.GetRelease())
+		options := daemon.Options{Process: process, DataDirectory: *dataDirectory, GRPCListen: grpcListen, Logger: logger}
 		if command.Flags().Changed("first-core") {
 			options.FirstCore = new(int(firstCore))
 		}

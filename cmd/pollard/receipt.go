@@ -6,29 +6,53 @@ import (
 
 	"github.com/spf13/cobra"
 
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/client"
 )
 
 func init() { rootCommand.AddCommand(newReceiptCommand(), newCancelCommand()) }
 
 func newReceiptCommand() *cobra.Command {
-	command := &cobra.Command{Use: "receipt --from ACCOUNT --id ID", Short: "Look up an operation's receipt"}
+	command := &cobra.Command{Use: "receipt --from ACCOUNT --id ID", Short: "Look up an operation's receipt, fields, caller and refunded total"}
 	flags, key := addClientFlags(command), addKeyFlags(command)
 	command.Flags().Var((*decimalValue)(&key.Epoch), "epoch",
 		"the epoch of an accepted receipt; with it, a discarded acceptance is reported as dropped")
+	refuseZeroFlags(command, "epoch")
 	wait := command.Flags().Bool("wait", false, "wait while the operation is pending")
 	command.RunE = flags.withClient(func(command *cobra.Command, ledger *client.Client, _ []string) error {
-		lookUp := ledger.GetTransfer
 		if *wait {
-			lookUp = ledger.WaitForOutcome
+			receipt, err := ledger.WaitForOutcome(command.Context(), *key)
+			if err != nil {
+				return err
+			}
+			if !receipt.IsOrdered() {
+				return flags.printReceipt(command, receipt)
+			}
 		}
-		receipt, err := lookUp(command.Context(), *key)
+		records, err := ledger.DescribeTransfers(command.Context(), *key)
 		if err != nil {
 			return err
 		}
-		return flags.printReceipt(command, receipt)
+		if flags.json {
+			return printJSON(command, records[0].ToProto())
+		}
+		_, err = fmt.Fprintln(command.OutOrStdout(), describeRecord(records[0]))
+		return err
 	})
 	return command
+}
+
+// describeRecord returns the receipt, and on a second line the operation.
+func describeRecord(record client.TransferRecord) string {
+	if record.Transfer == nil {
+		return record.String()
+	}
+	line := newEventLine(&pollardv1.TransferEvent{Transfer: record.ToProto().GetTransfer(), Caller: record.Caller})
+	text := line.appendFields(fmt.Appendf(nil, "%s\n%s", record.Receipt, formatKind(record.Transfer.Kind)))
+	if record.RefundedAmount != nil {
+		text = fmt.Appendf(text, " refunded_amount=%d", *record.RefundedAmount)
+	}
+	return string(text)
 }
 
 func newCancelCommand() *cobra.Command {

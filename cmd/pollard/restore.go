@@ -6,10 +6,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pollard-pay/pollard/internal/block"
-	"github.com/pollard-pay/pollard/internal/cluster"
-	"github.com/pollard-pay/pollard/internal/datadir"
-	"github.com/pollard-pay/pollard/internal/restore"
+	"github.com/pollard-pay/pollard/internal/cluster/config"
+	"github.com/pollard-pay/pollard/internal/cluster/datadir"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/tools/restore"
 )
 
 func init() {
@@ -21,34 +21,45 @@ machines. It has new certificates, prover keys and tokens, so it accepts no proc
 old cluster.` + locationHelp,
 		Args: cobra.NoArgs,
 	}
-	var height decimalValue
+	var height, generation decimalValue
 	local, flags := newUpFlags(nil).local, command.Flags()
 	location := flags.String("from", "", "the `location` of the backup")
 	directory := flags.String("data-dir", "", "the `directory` of the new cluster")
 	topologyPath := flags.String("topology", "", "YAML `file` of the hosts and zones, as for 'pollard init'")
 	flags.Var(&height, "height", "the last height to restore (default: the backup's)")
+	isReadOnly := flags.Bool("read-only", false, "make a copy for drills and analytics, which takes no payments and leaves the location alone")
+	flags.Var(&generation, "generation", "a number that no restore of this ledger has had; needed only for a copied or write-protected location")
+	timeout := flags.Duration("timeout", defaultCommandTimeout, "how long a request to the location may stall")
+	command.MarkFlagsMutuallyExclusive("read-only", "generation")
 	flags.IntVar(&local.NodeCount, "nodes", 0, "the number of local nodes (default: one per replica)")
 	flags.IntVar(&local.ProverCount, "provers", local.ProverCount, "the number of local prover processes")
-	flags.IntVar(&local.BasePort, "base-port", cluster.DefaultBasePort, "the first local port; 0 selects free ports")
+	flags.IntVar(&local.BasePort, "base-port", config.DefaultBasePort, "the first local port; 0 selects free ports")
+	refuseZeroFlags(command, "generation", "nodes")
 	requireFlagsOrArguments(command, "from", "data-dir")
 	for _, name := range []string{"nodes", "provers", "base-port"} {
 		command.MarkFlagsMutuallyExclusive("topology", name)
 	}
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		options := restore.Options{Height: block.Height(height), Progress: newBlockProgress(command)}
+		if *timeout <= 0 {
+			return fmt.Errorf("--timeout %s is not positive", *timeout)
+		}
+		options := restore.Options{
+			Height: block.Height(height), Generation: block.Generation(generation), IsReadOnly: *isReadOnly,
+			Progress: newBlockProgress(command), Warn: func(warning string) { fmt.Fprintln(command.ErrOrStderr(), warning) },
+		}
 		if local.NodeCount = cmp.Or(local.NodeCount, local.ReplicaCount); *topologyPath == "" {
-			options.Topology, err = cluster.NewLocalTopology(local)
+			options.Topology, err = config.NewLocalTopology(local)
 		} else {
-			options.Topology, err = cluster.LoadTopology(*topologyPath)
+			options.Topology, err = config.LoadTopology(*topologyPath)
 		}
 		if err != nil {
 			return err
 		}
-		if options.Backup, err = openBackup(command, *location); err != nil {
+		if options.Head, err = openBackup(command, *location, *timeout); err != nil {
 			return err
 		}
 		if !flags.Changed("height") {
-			options.Height = options.Backup.Height
+			options.Height = options.Head.Height
 		}
 		return datadir.RunLocked(*directory, func() error { return restoreCluster(command, *directory, options) })
 	}
@@ -60,7 +71,11 @@ func restoreCluster(command *cobra.Command, directory string, options restore.Op
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(command.OutOrStdout(), "Restored height %d\n", options.Height)
+	if generations := c.Genesis.GetConfig().GetGenerations(); options.IsReadOnly {
+		fmt.Fprintf(command.OutOrStdout(), "Restored height %d as a read-only copy\n", options.Height)
+	} else {
+		fmt.Fprintf(command.OutOrStdout(), "Restored height %d as generation %d\n", options.Height, generations[len(generations)-1].GetNumber())
+	}
 	if c.BasePort == 0 {
 		return cmp.Or(c.WriteClientConfig(), printDeployment(command, c))
 	}

@@ -2,11 +2,14 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/csv"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"iter"
+	"math"
 	"strconv"
 	"strings"
 	"time"
@@ -15,7 +18,7 @@ import (
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/client"
-	"github.com/pollard-pay/pollard/internal/csvoutput"
+	"github.com/pollard-pay/pollard/internal/tools/csv/csvoutput"
 )
 
 // statementTimeLayout is RFC 3339 with a fixed width, so that times sort as text.
@@ -25,7 +28,8 @@ func init() {
 	command := &cobra.Command{
 		Use:   "statement --account ACCOUNT",
 		Short: "Print an account's entries with their running balance, as CSV",
-		Long:  "Print an account's entries with their running balance, as CSV, or with --json as one object a line.",
+		Long: "Print an account's entries with their running balance, as CSV, or with --json as one object a line.\n\n" +
+			"The opening and closing balances and the totals of a whole statement go to standard error.",
 	}
 	flags, heights := addClientFlags(command), addHeightFlags(command)
 	request := &pollardv1.ListEntriesRequest{Limit: client.MaxBatchSize}
@@ -36,54 +40,114 @@ func init() {
 	command.Flags().Var(&since, "since", "the first `time` or UTC date to include, instead of --from-height")
 	command.Flags().BoolVar(&request.Descending, "descending", false, "print the newest entry first")
 	command.Flags().Var((*decimalValue)(&limit), "limit", "the most entries to print (default: all)")
+	command.Flags().Func("id", "print only the entries of the operation or the hold with this `UUID`", func(text string) error {
+		request.Id = &text
+		return new(uuidValue).Set(text)
+	})
+	command.Flags().Func("reference", "print only the entries with exactly this `text`", func(text string) error {
+		request.Reference = &text
+		return nil
+	})
+	isSummary := command.Flags().Bool("summary", false, "print only the opening and closing balances and the totals, to standard output")
+	refuseZeroFlags(command, "limit")
+	for _, name := range []string{"id", "reference", "limit"} {
+		command.MarkFlagsMutuallyExclusive("summary", name)
+	}
 	command.MarkFlagsMutuallyExclusive("from-height", "since")
 	requireFlagsOrArguments(command, "account")
 	command.RunE = flags.withClient(func(command *cobra.Command, ledger *client.Client, _ []string) (err error) {
-		if request.Height, err = heights.resolveHeight(command.Context(), ledger); err != nil {
+		if since.isSet && heights.until.isSet && since.first.After(heights.until.last) {
+			return fmt.Errorf("--since %s is after --until %s", since.first.Format(time.RFC3339Nano), heights.until.last.Format(time.RFC3339Nano))
+		}
+		if request.Height, err = heights.resolveHeight(command, ledger); err != nil {
 			return err
 		}
-		if !since.first.IsZero() {
-			previousHeight, err := ledger.FindHeight(command.Context(), since.first.Add(-time.Nanosecond))
+		// No block precedes the year 1970, and the API refuses a time before the year 1.
+		if since.isSet && since.first.Unix() > 0 {
+			previousHeight, isFinal, err := ledger.LookUpHeight(command.Context(), since.first.Add(-time.Nanosecond))
 			if err != nil {
 				return err
+			}
+			// The next blocks may still be ordered before --since.
+			if !isFinal && request.Height == nil {
+				request.Height = &previousHeight
 			}
 			request.FromHeight = previousHeight + 1
 		}
 		if limit != 0 {
 			request.Limit = uint32(min(limit, client.MaxBatchSize))
 		}
+		pages := ledger.IteratePages(command.Context(), request)
+		if *isSummary {
+			return printSummary(command, pages, flags.json)
+		}
 		output := bufio.NewWriter(command.OutOrStdout())
-		if err := writeStatement(output, ledger.IterateEntries(command.Context(), request), limit, flags.json); err != nil {
+		summary, err := writeStatement(output, pages, limit, flags.json)
+		if err != nil {
 			return err
 		}
-		return output.Flush()
+		if err = output.Flush(); summary != nil && err == nil {
+			command.PrintErrln(formatSummary(summary))
+		}
+		return err
 	})
 	rootCommand.AddCommand(command)
 }
 
-// writeStatement writes limit entries, or all if limit is 0.
-func writeStatement(output io.Writer, entries iter.Seq2[*pollardv1.Entry, error], limit uint64, isJSON bool) error {
+type statementPages = iter.Seq2[*pollardv1.ListEntriesResponse, error]
+
+// writeStatement writes limit entries, or all if limit is 0. It returns the statement's summary if it has written all.
+func writeStatement(output io.Writer, pages statementPages, limit uint64, isJSON bool) (summary *pollardv1.StatementSummary, writeError error) {
 	rows, objects := csv.NewWriter(output), json.NewEncoder(output)
-	var writeError error
 	if !isJSON {
-		writeError = rows.Write([]string{"height", "time", "id", "from", "kind", "counterparty", "amount", "balance", "reference"})
+		writeError = rows.Write([]string{
+			"height", "time", "id", "from", "kind", "counterparty", "amount", "balance", "reference", "overdrawn", "hold_id", "payment_id",
+		})
 	}
-	var count uint64
-	for entry, err := range entries {
+	remainingCount := cmp.Or(limit, math.MaxUint64)
+	for page, err := range pages {
+		entries := page.GetEntries()
+		if summary = page.GetSummary(); uint64(len(entries)) > remainingCount {
+			entries, summary = entries[:remainingCount], nil
+		}
+		for index := 0; index < len(entries) && writeError == nil; index++ {
+			if isJSON {
+				writeError = objects.Encode(convertMessage(entries[index].ProtoReflect()))
+			} else {
+				writeError = rows.Write(formatEntry(entries[index]))
+			}
+		}
 		if err := errors.Join(err, writeError); err != nil {
-			return err
+			return nil, err
 		}
-		if isJSON {
-			writeError = objects.Encode(convertMessage(entry.ProtoReflect()))
-		} else {
-			writeError = rows.Write(formatEntry(entry))
-		}
-		if count++; count == limit {
+		if remainingCount -= uint64(len(entries)); remainingCount == 0 {
 			break
 		}
 	}
 	rows.Flush()
-	return errors.Join(writeError, rows.Error())
+	return summary, rows.Error()
+}
+
+func printSummary(command *cobra.Command, pages statementPages, isJSON bool) error {
+	var summary *pollardv1.StatementSummary
+	for page, err := range pages {
+		if summary = page.GetSummary(); err != nil {
+			return err
+		}
+	}
+	switch {
+	case summary == nil:
+		return errors.New("a total exceeds 2^64 - 1: select a shorter period")
+	case isJSON:
+		return printJSON(command, summary)
+	}
+	_, err := fmt.Fprintln(command.OutOrStdout(), formatSummary(summary))
+	return err
+}
+
+func formatSummary(summary *pollardv1.StatementSummary) string {
+	return fmt.Sprintf("Opening balance %d, debits %d, credits %d, closing balance %d",
+		summary.GetOpeningBalance(), summary.GetDebitTotal(), summary.GetCreditTotal(), summary.GetClosingBalance())
 }
 
 func formatEntry(entry *pollardv1.Entry) []string {
@@ -91,6 +155,7 @@ func formatEntry(entry *pollardv1.Entry) []string {
 		strconv.FormatUint(entry.GetHeight(), 10), entry.GetTime().AsTime().Format(statementTimeLayout), entry.GetId(),
 		strconv.FormatUint(entry.GetFrom(), 10), formatKind(entry.GetKind()), strconv.FormatUint(entry.GetCounterparty(), 10),
 		strconv.FormatInt(entry.GetAmount(), 10), strconv.FormatUint(entry.GetBalance(), 10), csvoutput.EscapeFormula(entry.GetReference()),
+		strconv.FormatUint(entry.GetOverdrawn(), 10), entry.GetHoldId(), entry.GetPaymentId(),
 	}
 }
 

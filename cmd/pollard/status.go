@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,59 +15,84 @@ import (
 )
 
 func init() {
-	command := &cobra.Command{Use: "status", Short: "Show the cluster's state, with one line for each problem", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "status", Short: "Show the cluster's state, with one line for each problem; exit with status 1 if there is any", Args: cobra.NoArgs}
 	flags := addClientFlags(command)
 	listShards := command.Flags().Bool("shards", false, "list every shard")
 	command.RunE = flags.withClient(func(command *cobra.Command, ledger *client.Client, _ []string) error {
-		status, err := ledger.GetStatus(command.Context())
+		status, err := ledger.GetPartialStatus(command.Context())
 		if err != nil {
 			return err
 		}
 		if flags.json {
-			return printJSON(command, status)
+			err = printJSON(command, status)
+		} else {
+			err = printStatus(command, status, *listShards)
 		}
-		table := newTable(command, fmt.Sprintf("chain %.16s at height %d, as seen by %s; ordering leader: %s",
-			status.ChainId, status.Height, status.Node, cmp.Or(status.OrderingLeader, "none")))
-		fmt.Fprintf(table, "%d shards, %d accounts, supply %d, proof time %s\n", len(status.Shards), status.AccountCount,
-			status.Supply, time.Duration(status.ProofTimeMicros)*time.Microsecond)
-		printProcessStatuses(table, status)
-		if *listShards {
-			printShardStatuses(table, status.Shards)
+		if err == nil && len(status.Problems) > 0 {
+			return fmt.Errorf("the number of problems is %d", len(status.Problems))
 		}
-		fmt.Fprintf(table, "\n%s\n", cmp.Or(strings.Join(status.Problems, "\n"), "no problems"))
-		return table.Flush()
+		return err
 	})
 	rootCommand.AddCommand(command)
 }
 
+func printStatus(command *cobra.Command, status *pollardv1.GetStatusResponse, listShards bool) error {
+	var table *tabwriter.Writer
+	if len(status.Shards) == 0 {
+		table = newTable(command, fmt.Sprintf("chain %.16s at an unknown height, as seen by %s; ordering leader: none", status.ChainId, status.Node))
+	} else {
+		table = newTable(command, fmt.Sprintf("chain %.16s at height %d, as seen by %s; ordering leader: %s",
+			status.ChainId, status.Height, status.Node, cmp.Or(status.OrderingLeader, "none")))
+		fmt.Fprintf(table, "%d shards, %d accounts, supply %d, proof time %s, cluster version %d\n", len(status.Shards), status.AccountCount,
+			status.Supply, time.Duration(status.ProofTimeMicros)*time.Microsecond, status.ClusterVersion)
+		printHistoryStatus(table, status)
+	}
+	printProcessStatuses(table, status)
+	if listShards {
+		printShardStatuses(table, status.Shards)
+	}
+	fmt.Fprintf(table, "\n%s\n", cmp.Or(strings.Join(status.Problems, "\n"), "no problems"))
+	return table.Flush()
+}
+
+// processStatus is what the statuses of all roles have.
+type processStatus interface {
+	GetName() string
+	GetVersion() string
+	GetMaxClusterVersion() uint32
+}
+
 func printProcessStatuses(table io.Writer, status *pollardv1.GetStatusResponse) {
-	fmt.Fprintln(table, "\nPROCESS\tZONE\tSTATE")
-	printRow := func(name, zone string, reachable bool, state string) {
+	fmt.Fprintln(table, "\nPROCESS\tZONE\tSTATE\tVERSION")
+	var upgradedCount int
+	printRow := func(process processStatus, zone string, reachable bool, state string) {
 		if !reachable {
 			state = "unreachable"
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\n", name, cmp.Or(zone, "-"), state)
+		if process.GetMaxClusterVersion() > status.ClusterVersion {
+			upgradedCount++
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", process.GetName(), cmp.Or(zone, "-"), state, cmp.Or(process.GetVersion(), "-"))
 	}
 	for _, orderer := range status.Orderers {
-		state := fmt.Sprintf("%s in term %d at height %d", orderer.Role, orderer.Term, orderer.Height)
-		if orderer.WaitingFor != "" {
-			state += ", waits for " + orderer.WaitingFor
-		}
-		printRow(orderer.Name, orderer.Zone, orderer.Reachable, state)
+		printRow(orderer, orderer.Zone, orderer.Reachable, fmt.Sprintf("%s in term %d at height %d", orderer.Role, orderer.Term, orderer.Height))
 	}
 	for _, node := range status.Nodes {
 		state := fmt.Sprintf("leads %d of its %d replicas", node.LeaderCount, node.ReplicaCount)
 		if node.Draining {
 			state += ", draining"
 		}
-		printRow(node.Name, node.Zone, node.Reachable, state)
+		printRow(node, node.Zone, node.Reachable, state)
 	}
 	for _, prover := range status.Provers {
 		state := fmt.Sprintf("workers: %d", prover.WorkerCount)
 		if prover.Revoked {
 			state = "revoked"
 		}
-		printRow(prover.Name, "", prover.Reachable || prover.Revoked, state)
+		printRow(prover, "", prover.Reachable || prover.Revoked, state)
+	}
+	if upgradedCount > 0 {
+		fmt.Fprintf(table, "\nprocesses that understand a newer cluster version: %d; once all do, run 'pollard cluster finish-upgrade'\n", upgradedCount)
 	}
 }
 

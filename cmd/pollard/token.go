@@ -1,14 +1,19 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/client"
-	"github.com/pollard-pay/pollard/internal/admin"
+	"github.com/pollard-pay/pollard/internal/gateway/admin"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 )
 
 func init() {
@@ -24,10 +29,16 @@ func newCreateTokenCommand(flags *clientFlags) *cobra.Command {
 		Use: "create NAME --scopes LIST", Short: "Create a token and print it; the cluster keeps only its hash", Args: cobra.ExactArgs(1),
 	}
 	token := new(pollardv1.Token)
-	command.Flags().StringSliceVar(&token.Scopes, "scopes", nil, "comma-separated `list` of read, transfer and admin")
-	command.Flags().Var((*decimalValue)(&token.RateLimit), "rate-limit", "reads per second on each node, and as many submitted operations; 0 means no limit")
+	command.Flags().StringSliceVar(&token.Scopes, "scopes", nil, "comma-separated `list` of "+strings.Join(chain.TokenScopes, ", "))
+	command.Flags().Func("payers", "comma-separated `list` of the accounts that it may debit or control, such as 1,5,100-200 (default: all)", newRangeParser(&token.Payers))
+	var expiresAt time.Time
+	command.Flags().Var((*futureTimeValue)(&expiresAt), "expires-at", "RFC 3339 time, or duration from now, from which it is refused (default: never)")
+	command.Flags().Var((*decimalValue)(&token.RateLimit), "rate-limit", "reads per second on each node, and as many submitted operations (default: no limit)")
+	refuseZeroFlags(command, "rate-limit")
 	command.RunE = flags.withClient(func(command *cobra.Command, ledger *client.Client, arguments []string) error {
-		token.Name = arguments[0]
+		if token.Name = arguments[0]; !expiresAt.IsZero() {
+			token.ExpiresAt = timestamppb.New(expiresAt)
+		}
 		secret, hash := admin.GenerateSecret()
 		if _, err := callAdmin(command, ledger, adminService.CreateToken, &pollardv1.CreateTokenRequest{Token: token, SecretHash: hash}); err != nil {
 			return err
@@ -41,9 +52,30 @@ func newCreateTokenCommand(flags *clientFlags) *cobra.Command {
 	return command
 }
 
+// newRangeParser returns a flag function that appends comma-separated accounts and ranges of accounts to list.
+func newRangeParser(list *[]*pollardv1.AccountRange) func(string) error {
+	return func(text string) error {
+		return parseRanges(text, "an account", 1, math.MaxInt64, func(first, last uint64) {
+			*list = append(*list, &pollardv1.AccountRange{First: first, Last: last})
+		})
+	}
+}
+
+func formatRanges(list []*pollardv1.AccountRange) string {
+	var elements []string
+	for _, payers := range list {
+		if payers.GetFirst() == payers.GetLast() {
+			elements = append(elements, fmt.Sprint(payers.GetFirst()))
+		} else {
+			elements = append(elements, fmt.Sprintf("%d-%d", payers.GetFirst(), payers.GetLast()))
+		}
+	}
+	return cmp.Or(strings.Join(elements, ","), "all")
+}
+
 func newListTokensCommand(flags *clientFlags) *cobra.Command {
 	return &cobra.Command{
-		Use: "list", Short: "List the tokens' names, scopes and rate limits", Args: cobra.NoArgs,
+		Use: "list", Short: "List the tokens' names, scopes, rate limits, payers and expiries", Args: cobra.NoArgs,
 		RunE: flags.withClient(func(command *cobra.Command, ledger *client.Client, _ []string) error {
 			response, err := callAdmin(command, ledger, adminService.ListTokens, &pollardv1.ListTokensRequest{})
 			if err != nil {
@@ -52,13 +84,14 @@ func newListTokensCommand(flags *clientFlags) *cobra.Command {
 			if flags.json {
 				return printJSON(command, response)
 			}
-			table := newTable(command, "NAME\tSCOPES\tRATE LIMIT")
+			table := newTable(command, "NAME\tSCOPES\tRATE LIMIT\tPAYERS\tEXPIRES")
 			for _, token := range response.GetTokens() {
 				limit := "none"
 				if token.GetRateLimit() > 0 {
 					limit = fmt.Sprintf("%d/s", token.GetRateLimit())
 				}
-				fmt.Fprintf(table, "%s\t%s\t%s\n", token.GetName(), strings.Join(token.GetScopes(), ","), limit)
+				fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", token.GetName(), strings.Join(token.GetScopes(), ","), limit,
+					formatRanges(token.GetPayers()), formatExpiry(token.GetExpiresAt()))
 			}
 			return table.Flush()
 		}),

@@ -17,11 +17,12 @@ func init() {
 	command := newTransferCommand(client.KindTransfer, "transfer --from ACCOUNT --to ACCOUNT --amount AMOUNT",
 		"Pay from one account to another", payer)
 	command.addPayeeAndAmount(payee, amount)
+	command.addForce()
 	requireFlagsOrArguments(command.Command, "from", "to", "amount")
 
 	command = newTransferCommand(client.KindSplit, "split --from ACCOUNT --credit ACCOUNT=AMOUNT...",
 		"Pay up to 64 accounts, all or none", payer)
-	command.Flags().Var((*creditsValue)(&command.transfer.Credits), "credit", "one payee and its amount; repeat it for each")
+	command.addCredits()
 	requireFlagsOrArguments(command.Command, "from", "credit")
 
 	command = newTransferCommand(client.KindHold, "hold --from ACCOUNT --to ACCOUNT --amount AMOUNT",
@@ -32,6 +33,8 @@ func init() {
 	command = newTransferCommand(client.KindCapture, "capture --from ACCOUNT --hold ID", "Pay all or part of a hold and release the rest", payer)
 	command.Flags().Var((*uuidValue)(&command.transfer.HoldID), "hold", "the hold's ID")
 	command.Flags().Var((*decimalValue)(&command.transfer.Amount), "amount", amount+" (default: the whole hold)")
+	refuseZeroFlags(command.Command, "amount")
+	command.addCredits()
 	requireFlagsOrArguments(command.Command, "from", "hold")
 
 	command = newTransferCommand(client.KindVoid, "void --from ACCOUNT --hold ID", "Release a hold", payer)
@@ -41,6 +44,7 @@ func init() {
 	command = newTransferCommand(client.KindRefund, "refund --from ACCOUNT --to ACCOUNT --amount AMOUNT --payment ID",
 		"Return all or part of a payment", "the account that received the payment")
 	command.addPayeeAndAmount("the account that made the payment", amount)
+	command.addForce()
 	command.Flags().Var((*uuidValue)(&command.transfer.PaymentID), "payment", "the ID of the payment, split or capture")
 	requireFlagsOrArguments(command.Command, "from", "to", "amount", "payment")
 }
@@ -63,6 +67,7 @@ func newTransferCommand(kind client.Kind, use, short, fromUsage string) *transfe
 	c.Flags().Var((*decimalValue)(&c.transfer.From), "from", fromUsage)
 	c.Flags().Var((*uuidValue)(&c.transfer.ID), "id", "the operation's ID (default: a new one)")
 	c.Flags().StringVar(&c.transfer.Reference, "reference", "", "text for the statements, at most 128 bytes")
+	allowEmptyFlag(c.Command, "reference")
 	c.Flags().StringVar(&c.wait, "wait", "final", "the receipt to wait for: final or accepted")
 	if kind != client.KindVoid {
 		c.Flags().Var((*futureTimeValue)(&c.transfer.ExpiresAt), "expires-at",
@@ -76,15 +81,22 @@ func newTransferCommand(kind client.Kind, use, short, fromUsage string) *transfe
 func (c *transferCommand) addPayeeAndAmount(toUsage, amountUsage string) {
 	c.Flags().Var((*decimalValue)(&c.transfer.To), "to", toUsage)
 	c.Flags().Var((*decimalValue)(&c.transfer.Amount), "amount", amountUsage)
+	refuseZeroFlags(c.Command, "amount")
+}
+
+func (c *transferCommand) addCredits() {
+	c.Flags().Var((*creditsValue)(&c.transfer.Credits), "credit", "one payee and its amount; repeat it for each")
+	c.Flags().Var((*decimalValue)(&c.transfer.Refunder), "refunder", "the one payee that may refund the whole payment (default: each its own part)")
+	refuseZeroFlags(c.Command, "refunder")
+}
+
+func (c *transferCommand) addForce() {
+	c.Flags().BoolVar(&c.transfer.Force, "force", false, "debit past a freeze, a closure, the limits and a zero balance")
 }
 
 func (c *transferCommand) submitTransfer(command *cobra.Command, ledger *client.Client, _ []string) error {
 	if c.wait != "final" && c.wait != "accepted" {
 		return fmt.Errorf("--wait %q is not final or accepted", c.wait)
-	}
-	// The API reads a capture's amount 0 as the whole hold.
-	if command.Flags().Changed("amount") && c.transfer.Amount == 0 {
-		return errors.New("--amount 0 is not positive")
 	}
 	receipts, err := ledger.CreateTransfers(command.Context(), []client.Transfer{c.transfer},
 		client.SubmitOptions{WaitAccepted: c.wait == "accepted"})
@@ -92,7 +104,7 @@ func (c *transferCommand) submitTransfer(command *cobra.Command, ledger *client.
 	if err != nil && !c.transfer.ExpiresAt.IsZero() {
 		command.PrintErrf("A resend needs the same expiry: --expires-at %s\n", c.transfer.ExpiresAt.UTC().Format(time.RFC3339Nano))
 	}
-	if err != nil || receipt.Status != client.StatusFinal && receipt.Status != client.StatusAccepted {
+	if err != nil || hasFailed(receipt) {
 		err = &client.ReceiptError{Receipt: receipt, Cause: err}
 	}
 	return errors.Join(err, c.clientFlags.printReceipt(command, receipt))

@@ -11,24 +11,24 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pollard-pay/pollard/internal/block"
-	"github.com/pollard-pay/pollard/internal/cluster"
-	"github.com/pollard-pay/pollard/internal/datadir"
-	"github.com/pollard-pay/pollard/internal/launcher"
-	"github.com/pollard-pay/pollard/internal/wire"
+	"github.com/pollard-pay/pollard/internal/cluster/config"
+	"github.com/pollard-pay/pollard/internal/cluster/datadir"
+	"github.com/pollard-pay/pollard/internal/cluster/launcher"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 // upFlags holds the settings of a local cluster.
 type upFlags struct {
 	*chainFlags
 	directory     string
-	local         cluster.LocalOptions
+	local         config.LocalOptions
 	proverWorkers int
 	pinProvers    bool
 }
 
 func newUpFlags(chain *chainFlags) *upFlags {
-	return &upFlags{chainFlags: chain, local: cluster.LocalOptions{ProverCount: launcher.GetDefaultProverCount(), ReplicaCount: cluster.DefaultReplicaCount}}
+	return &upFlags{chainFlags: chain, local: config.LocalOptions{ProverCount: launcher.GetDefaultProverCount(), ReplicaCount: config.DefaultReplicaCount}}
 }
 
 func init() {
@@ -47,17 +47,18 @@ A process that exits is reported and not restarted.`,
 	flags.IntVar(&f.local.ProverCount, "provers", f.local.ProverCount, "the number of prover processes")
 	flags.IntVar(&f.proverWorkers, "prover-workers", 0, "the concurrent proofs of each prover (default: the cores, divided among the provers)")
 	flags.BoolVar(&f.pinProvers, "pin-provers", false, "pin each shard to one prover instead of sharing the provers")
-	flags.IntVar(&f.local.BasePort, "base-port", cluster.DefaultBasePort, "the first port; a cluster uses 2 per process and 1 more per node; 0 selects free ports")
+	flags.IntVar(&f.local.BasePort, "base-port", config.DefaultBasePort, "the first port; a cluster uses 2 per process and 1 more per node; 0 selects free ports")
+	refuseZeroFlags(command, "prover-workers")
 	requireFlagsOrArguments(command, "data-dir")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		startTime := time.Now()
-		return f.runCluster(func(c *cluster.Cluster) error {
+		return f.runCluster(func(c *config.Cluster) error {
 			var endpoints []string
 			for _, node := range c.ListProcesses(wire.RoleNode) {
 				endpoints = append(endpoints, node.Endpoint)
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Ready after %.1f s at %s\n\n  export %s=%s\n  pollard transfer --from 1 --to 2 --amount 250\n\n",
-				time.Since(startTime).Seconds(), strings.Join(endpoints, " "), clientConfigVariable, c.GetPath(cluster.ClientFile))
+				time.Since(startTime).Seconds(), strings.Join(endpoints, " "), clientConfigVariable, c.GetPath(config.ClientFile))
 			<-command.Context().Done()
 			return nil
 		})
@@ -66,9 +67,9 @@ A process that exits is reported and not restarted.`,
 }
 
 // runCluster starts the cluster, calls use when it is ready, and then stops it.
-func (f *upFlags) runCluster(use func(*cluster.Cluster) error) error {
-	if f.proverWorkers < 0 || f.proverWorkers > cluster.MaxWorkers {
-		return fmt.Errorf("--prover-workers is %d, expected 1 to %d", f.proverWorkers, cluster.MaxWorkers)
+func (f *upFlags) runCluster(use func(*config.Cluster) error) error {
+	if f.proverWorkers < 0 || f.proverWorkers > config.MaxWorkers {
+		return fmt.Errorf("--prover-workers is %d, expected 1 to %d", f.proverWorkers, config.MaxWorkers)
 	}
 	executable, err := os.Executable()
 	if err != nil {
@@ -90,9 +91,9 @@ func (f *upFlags) runCluster(use func(*cluster.Cluster) error) error {
 	})
 }
 
-func (f *upFlags) openOrCreateCluster() (*cluster.Cluster, error) {
-	c, err := cluster.Open(f.directory)
-	if errors.Is(err, cluster.ErrNoCluster) {
+func (f *upFlags) openOrCreateCluster() (*config.Cluster, error) {
+	c, err := config.Open(f.directory)
+	if errors.Is(err, config.ErrNoCluster) {
 		return f.createLocalCluster()
 	}
 	if err != nil {
@@ -109,14 +110,14 @@ func (f *upFlags) openOrCreateCluster() (*cluster.Cluster, error) {
 	return c, err
 }
 
-func (f *upFlags) createLocalCluster() (*cluster.Cluster, error) {
+func (f *upFlags) createLocalCluster() (*config.Cluster, error) {
 	if !f.command.Flags().Changed("nodes") {
 		f.local.NodeCount = f.local.ReplicaCount
 	}
 	if f.pinProvers {
 		f.local.PinnedShardCount = min(f.shardCount, block.MaxShardCount)
 	}
-	topology, err := cluster.NewLocalTopology(f.local)
+	topology, err := config.NewLocalTopology(f.local)
 	if err != nil {
 		return nil, err
 	}

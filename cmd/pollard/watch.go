@@ -35,6 +35,7 @@ or repeat. The newest cursor also goes to standard error when the command ends.`
 	command.Flags().Func("shard", "print only operations that involve these comma-separated `shards`", newListParser(&request.Shards))
 	command.Flags().BoolVar(&request.IncludeRejected, "rejected", false, "print rejected operations too")
 	command.Flags().Var((*decimalValue)(&countLimit), "count", "stop after the batch that reaches this many events")
+	refuseZeroFlags(command, "count")
 	command.MarkFlagsMutuallyExclusive("cursor", "from-height")
 	command.RunE = flags.withClient(func(command *cobra.Command, ledger *client.Client, _ []string) error {
 		request.FromHeight = fromHeight.height
@@ -95,23 +96,30 @@ func writeEvents(output io.Writer, response *pollardv1.WatchTransfersResponse, i
 
 // eventLine is a flat TransferEvent. A struct encodes several times faster than a reflected message.
 type eventLine struct {
-	Height    uint64              `json:"height"`
-	Position  uint32              `json:"position"`
-	Time      string              `json:"time"`
-	Status    string              `json:"status"`
-	Reason    string              `json:"reason,omitempty"`
-	Kind      string              `json:"kind"`
-	ID        string              `json:"id"`
-	From      uint64              `json:"from"`
-	To        uint64              `json:"to"`
-	Amount    uint64              `json:"amount"`
-	Reference string              `json:"reference"`
-	Credits   []*pollardv1.Credit `json:"credits,omitempty"`
-	ExpiresAt string              `json:"expires_at,omitempty"`
-	HoldID    string              `json:"hold_id,omitempty"`
-	PaymentID string              `json:"payment_id,omitempty"`
-	Account   uint64              `json:"account,omitempty"`
-	Cursor    string              `json:"cursor,omitempty"`
+	Height                uint64              `json:"height"`
+	Position              uint32              `json:"position"`
+	Time                  string              `json:"time"`
+	Status                string              `json:"status"`
+	Reason                string              `json:"reason,omitempty"`
+	Kind                  string              `json:"kind"`
+	ID                    string              `json:"id"`
+	From                  uint64              `json:"from"`
+	To                    uint64              `json:"to"`
+	Amount                uint64              `json:"amount"`
+	Reference             string              `json:"reference"`
+	Credits               []*pollardv1.Credit `json:"credits,omitempty"`
+	ExpiresAt             string              `json:"expires_at,omitempty"`
+	HoldID                string              `json:"hold_id,omitempty"`
+	PaymentID             string              `json:"payment_id,omitempty"`
+	Account               uint64              `json:"account,omitempty"`
+	Refunder              uint64              `json:"refunder,omitempty"`
+	Linked                bool                `json:"linked,omitempty"`
+	Force                 bool                `json:"force,omitempty"`
+	OverdraftLimit        *uint64             `json:"overdraft_limit,omitempty"`
+	DailyDebitLimit       *uint64             `json:"daily_debit_limit,omitempty"`
+	RemoveDailyDebitLimit bool                `json:"remove_daily_debit_limit,omitempty"`
+	Caller                string              `json:"caller"`
+	Cursor                string              `json:"cursor,omitempty"`
 }
 
 func newEventLine(event *pollardv1.TransferEvent) *eventLine {
@@ -121,6 +129,10 @@ func newEventLine(event *pollardv1.TransferEvent) *eventLine {
 		Status: event.GetStatus().String(), Reason: event.GetReason(), Kind: transfer.GetKind().String(), ID: transfer.GetId(),
 		From: transfer.GetFrom(), To: transfer.GetTo(), Amount: transfer.GetAmount(), Reference: transfer.GetReference(),
 		Credits: transfer.GetCredits(), HoldID: transfer.GetHoldId(), PaymentID: transfer.GetPaymentId(), Account: event.GetAccount(),
+		Refunder: transfer.GetRefunder(), Linked: transfer.GetLinked(), Force: transfer.GetForce(), Caller: event.GetCaller(),
+	}
+	if limits := event.GetLimits(); limits != nil {
+		line.OverdraftLimit, line.DailyDebitLimit, line.RemoveDailyDebitLimit = limits.OverdraftLimit, limits.DailyDebitLimit, limits.GetRemoveDailyDebitLimit()
 	}
 	if transfer.GetExpiresAt() != nil {
 		line.ExpiresAt = transfer.GetExpiresAt().AsTime().Format(statementTimeLayout)
@@ -129,20 +141,42 @@ func newEventLine(event *pollardv1.TransferEvent) *eventLine {
 }
 
 func (l *eventLine) String() string {
-	text := fmt.Appendf(nil, "%s height=%d %s %s id=%s from=%d to=%d amount=%d", l.Time, l.Height, l.Status, l.Kind, l.ID, l.From, l.To, l.Amount)
+	return string(l.appendFields(fmt.Appendf(nil, "%s height=%d %s %s id=%s from=%d", l.Time, l.Height, l.Status, l.Kind, l.ID, l.From)))
+}
+
+// appendFields appends the fields that follow the operation's identity.
+func (l *eventLine) appendFields(text []byte) []byte {
+	text = fmt.Appendf(text, " to=%d amount=%d", l.To, l.Amount)
 	for _, credit := range l.Credits {
 		text = fmt.Appendf(text, " credit=%d:%d", credit.GetTo(), credit.GetAmount())
 	}
 	if l.Account != 0 {
 		text = fmt.Appendf(text, " account=%d", l.Account)
 	}
+	if l.Refunder != 0 {
+		text = fmt.Appendf(text, " refunder=%d", l.Refunder)
+	}
+	if l.OverdraftLimit != nil {
+		text = fmt.Appendf(text, " overdraft_limit=%d", *l.OverdraftLimit)
+	}
+	if l.DailyDebitLimit != nil {
+		text = fmt.Appendf(text, " daily_debit_limit=%d", *l.DailyDebitLimit)
+	}
+	for _, flag := range [...]struct {
+		text  string
+		isSet bool
+	}{{" daily_debit_limit=none", l.RemoveDailyDebitLimit}, {" linked=true", l.Linked}, {" force=true", l.Force}} {
+		if flag.isSet {
+			text = append(text, flag.text...)
+		}
+	}
 	for _, field := range [...][2]string{
 		{"reason", l.Reason}, {"expires_at", l.ExpiresAt}, {"hold_id", l.HoldID}, {"payment_id", l.PaymentID},
-		{"reference", l.Reference}, {"cursor", l.Cursor},
+		{"reference", l.Reference}, {"caller", l.Caller}, {"cursor", l.Cursor},
 	} {
 		if field[1] != "" {
 			text = fmt.Appendf(text, " %s=%q", field[0], field[1])
 		}
 	}
-	return string(text)
+	return text
 }

@@ -1,4 +1,5 @@
-# Alert rules for a scrape job named pollard. docs/runbook.md has an entry for each.
+# Alert rules for a scrape job named pollard. docs/runbook.md has an entry for each, and alerts_test.yaml tests them.
+# The series of a process that is down are absent, so a rule for an outage must not depend on their value.
 groups:
   - name: pollard
     rules:
@@ -10,11 +11,11 @@ groups:
           summary: "{{ $labels.instance }} does not answer scrapes."
           runbook: docs/runbook.md#pollardprocessdown
       - alert: PollardOrderingStopped
-        expr: max(pollard_follower_healthy) == 0
+        expr: absent(pollard_follower_healthy == 1)
         for: 15s
         labels: {severity: critical}
         annotations:
-          summary: "No node reaches an ordering majority."
+          summary: "No node is up and reaches an ordering majority."
           runbook: docs/runbook.md#pollardorderingstopped
       - alert: PollardOrdererRecovering
         expr: pollard_orderer_recovering == 1 or pollard_orderer_missing_records > 0
@@ -30,7 +31,7 @@ groups:
           summary: "Leaders keep changing."
           runbook: docs/runbook.md#pollardfrequentelections
       - alert: PollardShardWithoutLeader
-        expr: sum by (shard) (pollard_shard_leading) == 0
+        expr: group by (shard) (last_over_time(pollard_shard_leading[1d])) unless on (shard) pollard_shard_leading == 1
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -63,6 +64,13 @@ groups:
         annotations:
           summary: "Shards refuse transfers as {{ $labels.reason }}."
           runbook: docs/runbook.md#pollardtransfersrefused
+      - alert: PollardLoadShedding
+        expr: sum by (instance) (rate(pollard_api_refused_operations_total{reason="overloaded"}[5m])) > 1 or sum by (instance) (rate(pollard_api_errors_total{code="resource_exhausted"}[5m])) > 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses calls before they reach a shard."
+          runbook: docs/runbook.md#pollardloadshedding
       - alert: PollardInboxLag
         expr: pollard_shard_inbox_lag > 60000
         for: 2m
@@ -90,6 +98,26 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} is nearly full, or will be within 6 hours."
           runbook: docs/runbook.md#pollarddiskfilling
+      - alert: PollardBackupBehind
+        expr: min(pollard_history_upload_lag_seconds) > 5
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The history location lacks the transfers of the last {{ $value | humanizeDuration }}."
+          runbook: docs/runbook.md#pollardbackupbehind
+      - alert: PollardHistoryFailing
+        expr: pollard_history_failing == 1 or pollard_history_verification_delay_seconds > 300 or rate(pollard_shard_failed_cold_reads_total[5m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use the history location, or no other host has read it back."
+          runbook: docs/runbook.md#pollardhistoryfailing
+      - alert: PollardClusterFenced
+        expr: max(pollard_history_fenced) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "A restored cluster has taken the history location over, so this one accepts no operations."
+          runbook: docs/runbook.md#pollardclusterfenced
       - alert: PollardSlowDisk
         expr: histogram_quantile(0.99, rate(pollard_follower_fsync_seconds_bucket[5m])) > 0.1 or histogram_quantile(0.99, rate(pollard_orderer_log_write_seconds_bucket[5m])) > 0.1
         for: 5m

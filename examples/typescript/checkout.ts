@@ -1,4 +1,4 @@
-// A checkout on a generated client: reserve the estimate, capture the price, refund one item.
+// A checkout on a generated client: reserve the estimate, capture the price less a fee, refund one item.
 // Usage: node dist/checkout.js CLIENT_JSON SHOPPER MERCHANT
 import { readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -54,6 +54,12 @@ function submitTransfer(transfer: MessageInitShape<typeof TransferSchema>): Prom
   });
 }
 
+// A unique reference names one account, so every run gets the same one. An ID of 0 means that it is not final yet.
+const fees = await callWithRetries(async (node) => {
+  const { ids } = await node.createAccounts({ accounts: [{ reference: "checkout fees", unique: true }] }, callOptions);
+  return ids[0] || undefined;
+});
+
 // A real backend stores each ID with its order before it submits the transfer.
 const hold = await submitTransfer({
   id: createId(),
@@ -64,7 +70,17 @@ const hold = await submitTransfer({
   reference: "order 1042",
   expiresAt: timestampFromMs(Date.now() + 15 * 60_000),
 });
-const payment = await submitTransfer({ id: createId(), kind: Kind.CAPTURE, from: shopper, holdId: hold.id, amount: 4200n });
+const payment = await submitTransfer({
+  id: createId(),
+  kind: Kind.CAPTURE,
+  from: shopper,
+  holdId: hold.id,
+  credits: [
+    { to: merchant, amount: 4100n },
+    { to: fees, amount: 100n },
+  ],
+  refunder: merchant, // The merchant may refund all 4,200, and then bears the fee.
+});
 await submitTransfer({ id: createId(), kind: Kind.REFUND, from: merchant, to: shopper, paymentId: payment.id, amount: 700n });
 
 const { accounts } = await callWithRetries((node) => node.getAccounts({ ids: [shopper, merchant] }, callOptions));

@@ -12,19 +12,30 @@ import (
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
-	"github.com/pollard-pay/pollard/internal/ordering"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 )
 
 func TestEachScopeAdmitsOnlyItsOwnMethods(t *testing.T) {
+	const (
+		token   = "/pollard.v1.AdminService/CreateToken /pollard.v1.AdminService/ListTokens /pollard.v1.AdminService/RevokeToken "
+		cluster = "/pollard.v1.AdminService/SetDraining /pollard.v1.AdminService/RevokeProver "
+		backup  = "/pollard.v1.BackupService/SetArchive "
+		other   = "/other.Service/GetAccounts "
+	)
 	f := newFixture(t, func(server *connect.Server) {
-		server.Register(connect.Method{Spec: connect.Spec{Procedure: "/other.Service/GetAccounts"}})
+		for procedure := range strings.FieldsSeq(token + cluster + backup + other) {
+			server.Register(connect.Method{Spec: connect.Spec{Procedure: procedure}})
+		}
 	})
-	shared := "GetRouting GetTransfers /grpc.reflection.v1.ServerReflection/ServerReflectionInfo /grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo "
-	read := "GetAccounts GetStatus ListBlocks ListEntries WatchTransfers FindHeight ExportAccounts GetChain ListRawBlocks GetTransferEvidence GetBalanceEvidence TraceTransfer "
-	transfer := "CreateTransfers SubmitTransfers CancelTransfers CreateAccounts "
+	shared := "GetRouting /grpc.reflection.v1.ServerReflection/ServerReflectionInfo /grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo "
+	read := "GetTransfers FindAccounts GetAccounts GetStatus ListBlocks ListEntries ListHolds WatchTransfers FindHeight ExportAccounts GetChain " +
+		"ListRawBlocks GetTransferEvidence GetBalanceEvidence TraceTransfer "
+	submit := "GetTransfers CreateTransfers SubmitTransfers CancelTransfers "
+	control := "FreezeAccounts UnfreezeAccounts SetAccountLimits CloseAccounts "
 	expectedByToken := map[string]string{
-		"": "", "wrong": "", "read": shared + read, "transfer": shared + transfer,
-		"admin": shared + read + transfer + "FreezeAccounts UnfreezeAccounts /other.Service/GetAccounts",
+		"": "", "wrong": "", "read": shared + read, "transfer": shared + submit + "CreateAccounts FindAccounts", "treasury": shared + submit + "CreateAccounts",
+		"account_control": shared + submit + control, "backup": shared + read + backup, "cluster": shared + cluster + "GetStatus", "token": shared + token,
+		"admin": shared + read + submit + control + token + cluster + backup + other + "CreateAccounts LoadReferences",
 	}
 	server := connect.NewServer(f.gateway.interceptCall)
 	for procedure := range f.gateway.policies {
@@ -36,7 +47,8 @@ func TestEachScopeAdmitsOnlyItsOwnMethods(t *testing.T) {
 			info := new(connect.CallInfo)
 			info.RequestHeader().Set("Authorization", "Bearer "+token)
 			isExpected := slices.Contains(strings.Fields(expected), strings.TrimPrefix(procedure, "/pollard.v1.LedgerService/"))
-			if err := server.Call(t.Context(), procedure, info, nil); (err == nil) != isExpected {
+			ctx, _ := f.gateway.startExchange(t.Context())
+			if err := server.Call(ctx, procedure, info, nil); (err == nil) != isExpected {
 				t.Errorf("%s with token %q returned %v, expected admission to be %t", procedure, token, err, isExpected)
 			}
 		}
@@ -51,7 +63,7 @@ func TestAuthorizationErrorsNameTheCause(t *testing.T) {
 	}{
 		"":      {http.StatusUnauthorized, "Authorization header is missing"},
 		"wrong": {http.StatusUnauthorized, "unknown or revoked"},
-		"read":  {http.StatusForbidden, `needs the scope transfer, which token \"read\" does not have`},
+		"read":  {http.StatusForbidden, `needs the scope transfer, treasury or account_control, which token \"read\" does not have`},
 	} {
 		if code, answer := f.postJSON(t, token, "CreateTransfers", "{}"); code != expected.code || !strings.Contains(answer, expected.text) {
 			t.Errorf("answer for token %q is %d %s, expected %v", token, code, answer, expected)
@@ -75,7 +87,7 @@ func TestOnlyAdminSubmitsWithTreasuryPermission(t *testing.T) {
 
 func TestNewTokenWorksOnALaggingNode(t *testing.T) {
 	f := newFixture(t)
-	f.chain.commit(func(view *ordering.View) {
+	f.chain.commit(func(view *chain.View) {
 		view.Config.Tokens = append(view.Config.Tokens, newTestToken("new", 0, "read"))
 	})
 	routing, err := f.newClient("new").GetRouting(t.Context(), &pollardv1.GetRoutingRequest{})
@@ -93,31 +105,6 @@ func TestNodeThatCannotSeeRevocationsRefusesSubmissions(t *testing.T) {
 	requireOutcomes(t, response.GetReceipts(), "REFUSED:unavailable")
 }
 
-func TestPollingDoesNotStarvePayments(t *testing.T) {
-	f := newFixture(t)
-	client := f.newClient("limited")
-	lookup := &pollardv1.GetTransfersRequest{Keys: slices.Repeat([]*pollardv1.TransferKey{{Id: testID, From: 1}}, 1000)}
-	_, err := client.GetTransfers(t.Context(), lookup)
-	requireNoError(t, err)
-	// An unrelated configuration change must not refill the bucket.
-	f.chain.commit(func(*ordering.View) {})
-	f.chain.view.Store(f.chain.committed.Load())
-	_, err = client.GetTransfers(t.Context(), lookup)
-	requireCode(t, err, connect.CodeResourceExhausted)
-	_, err = f.newClient("read").GetTransfers(t.Context(), lookup)
-	requireNoError(t, err)
-	f.gateway.reads.used.Add(f.gateway.reads.limit)
-	_, err = f.newClient("read").GetTransfers(t.Context(), lookup)
-	requireCode(t, err, connect.CodeResourceExhausted)
-
-	payments := &pollardv1.CreateTransfersRequest{Transfers: newTransfers(slices.Repeat([]uint64{1}, 1000)...)}
-	for _, expected := range []string{"FINAL", "REFUSED:rate_limited"} {
-		response, err := client.CreateTransfers(t.Context(), payments)
-		requireNoError(t, err)
-		requireOutcomes(t, response.GetReceipts()[999:], expected)
-	}
-}
-
 func TestReflectionListsTheService(t *testing.T) {
 	stream := grpcreflect.NewClient(newFixture(t).dialGRPC("read")).NewStream(t.Context())
 	services, err := stream.ListServices()
@@ -129,16 +116,16 @@ func TestReflectionListsTheService(t *testing.T) {
 
 func TestResolveHeight(t *testing.T) {
 	f := newFixture(t)
-	f.chain.commit(func(view *ordering.View) { view.Height++ })
+	f.chain.commit(func(view *chain.View) { view.Height++ })
 	f.chain.lacksMajority.Store(true)
-	_, err := f.gateway.resolveHeight(t.Context(), nil)
+	_, err := f.gateway.ledger.ResolveHeight(t.Context(), nil)
 	requireCode(t, err, connect.CodeUnavailable)
-	_, err = f.gateway.resolveHeight(t.Context(), new(uint64(testHeight)))
+	_, err = f.gateway.ledger.ResolveHeight(t.Context(), new(uint64(testHeight)))
 	requireNoError(t, err)
 
 	f.chain.lacksMajority.Store(false)
-	_, err = f.gateway.resolveHeight(t.Context(), new(uint64(testHeight+1)))
+	_, err = f.gateway.ledger.ResolveHeight(t.Context(), new(uint64(testHeight+1)))
 	requireNoError(t, err)
-	_, err = f.gateway.resolveHeight(t.Context(), new(uint64(testHeight+2)))
+	_, err = f.gateway.ledger.ResolveHeight(t.Context(), new(uint64(testHeight+2)))
 	requireCode(t, err, connect.CodeOutOfRange)
 }

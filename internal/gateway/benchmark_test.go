@@ -21,6 +21,7 @@ import (
 func BenchmarkSubmission(b *testing.B) {
 	f := newFixture(b)
 	f.node.discardsOperations = true
+	f.gateway.admission.SetMemoryLimit(4 << 30)
 	// A node's live heap sets the pace of collections.
 	heap := make([]byte, 64<<20)
 	defer func() { heap[0] = 1 }()

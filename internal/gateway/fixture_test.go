@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"crypto/sha256"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net/http"
@@ -16,30 +17,35 @@ import (
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
 	"github.com/google/uuid"
+	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/protobuf/proto"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
-	"github.com/pollard-pay/pollard/internal/block"
-	"github.com/pollard-pay/pollard/internal/follower"
-	"github.com/pollard-pay/pollard/internal/grpcbridge"
-	"github.com/pollard-pay/pollard/internal/ordering"
-	"github.com/pollard-pay/pollard/internal/receipt"
-	"github.com/pollard-pay/pollard/internal/wire"
+	"github.com/pollard-pay/pollard/internal/gateway/admission"
+	"github.com/pollard-pay/pollard/internal/gateway/backend"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/ordering/client"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/shard/peers"
+	"github.com/pollard-pay/pollard/internal/shard/query"
 )
 
 const (
-	testShardCount = 4
-	testHeight     = 10
-	testID         = "0194f0a2-7c1e-7d3a-9b55-3f2a1c9e8d40"
-	otherID        = "0194f0a2-7c1e-7d3a-9b55-3f2a1c9e8d41"
+	testShardCount  = 4
+	testMemoryBytes = 64 << 20
+	testHeight      = 10
+	testID          = "0194f0a2-7c1e-7d3a-9b55-3f2a1c9e8d40"
+	otherID         = "0194f0a2-7c1e-7d3a-9b55-3f2a1c9e8d41"
 	// The fake node withholds its answers about stalledAccount until resume is called.
 	stalledAccount = 3
 )
 
 // fakeNode finalizes every operation at once.
 type fakeNode struct {
-	Node
+	backend.Node
 	// discardsOperations is set by benchmarks.
 	discardsOperations bool
 	peerConfigVersion  atomic.Uint64
@@ -86,7 +92,7 @@ func (n *fakeNode) Submit(operations []block.Operation, options receipt.Options,
 	}
 }
 
-func (n *fakeNode) Lookup(lookups []receipt.Lookup, _ time.Duration, done func([]receipt.Receipt)) {
+func (n *fakeNode) Lookup(lookups []receipt.Lookup, _ query.Options, done func([]receipt.Receipt)) {
 	if hook := n.onLookup.Load(); hook != nil {
 		(*hook)()
 	}
@@ -120,18 +126,23 @@ func (n *fakeNode) takeOperations() ([]block.Operation, receipt.Options) {
 
 // fakeChain has a view that may lag behind the committed one until the next ReadIndex.
 type fakeChain struct {
-	Chain
-	view, committed atomic.Pointer[ordering.View]
-	lacksMajority   atomic.Bool
+	backend.Chain
+	view, committed       atomic.Pointer[chain.View]
+	lacksMajority, isHung atomic.Bool
+	// healthySince is in Unix milliseconds.
+	healthySince atomic.Int64
 }
 
-func (c *fakeChain) View() *ordering.View { return c.view.Load() }
+func (c *fakeChain) View() *chain.View { return c.view.Load() }
 
-func (c *fakeChain) Health() follower.Health {
-	return follower.Health{Healthy: !c.lacksMajority.Load()}
+func (c *fakeChain) Health() client.Health {
+	return client.Health{Healthy: !c.lacksMajority.Load(), Since: time.UnixMilli(c.healthySince.Load())}
 }
 
 func (c *fakeChain) ReadIndex(done func(block.Height, error)) {
+	if c.isHung.Load() {
+		return
+	}
 	if c.lacksMajority.Load() {
 		done(0, errors.New("no ordering majority"))
 		return
@@ -141,7 +152,7 @@ func (c *fakeChain) ReadIndex(done func(block.Height, error)) {
 }
 
 // commit changes the chain without updating the node's view.
-func (c *fakeChain) commit(change func(*ordering.View)) {
+func (c *fakeChain) commit(change func(*chain.View)) {
 	view := c.committed.Load().Clone()
 	view.Config = proto.CloneOf(view.Config)
 	view.Config.Version++
@@ -153,6 +164,8 @@ type fixture struct {
 	node          *fakeNode
 	chain         *fakeChain
 	gateway       *Gateway
+	condition     atomic.Pointer[peers.Condition]
+	metrics       *prometheus.Registry
 	server        *httptest.Server
 	h2c           *http.Client
 	grpcTransport connect.Transport
@@ -165,20 +178,25 @@ func newTestToken(name string, rateLimit uint64, scopes ...string) *wire.TokenCo
 }
 
 func newFixture(t testing.TB, services ...func(*connect.Server)) *fixture {
-	view := &ordering.View{Height: testHeight, Config: &wire.Config{
+	view := &chain.View{Height: testHeight, Config: &wire.Config{
 		Nodes: []*wire.NodeConfig{{Name: "node-1", Endpoint: "http://node-1"}, {Name: "node-2", Endpoint: "http://node-2", Draining: true}},
 		Tokens: []*wire.TokenConfig{
 			newTestToken("read", 0, "read"), newTestToken("transfer", 0, "transfer"), newTestToken("admin", 0, "admin"),
-			newTestToken("limited", 1, "read", "transfer"),
+			newTestToken("limited", 2, "read", "transfer"), newTestToken("treasury", 0, "treasury"), newTestToken("backup", 0, "backup"),
+			newTestToken("account_control", 0, "account_control"), newTestToken("cluster", 0, "cluster"), newTestToken("token", 0, "token"),
 		},
 	}}
 	for range testShardCount {
-		view.Shards = append(view.Shards, ordering.ShardStatus{Epoch: 1, Leader: "node-1", AccountCount: 100})
+		view.Shards = append(view.Shards, chain.ShardStatus{Epoch: 1, Leader: "node-1", AccountCount: 100})
 	}
-	f := &fixture{node: new(fakeNode), chain: new(fakeChain)}
+	f := &fixture{node: new(fakeNode), chain: new(fakeChain), metrics: prometheus.NewRegistry()}
 	f.chain.view.Store(view)
 	f.chain.committed.Store(view)
-	f.gateway = New(Options{Node: f.node, Chain: f.chain, Services: services})
+	f.condition.Store(new(peers.Condition))
+	f.gateway = New(Options{
+		Node: f.node, Chain: f.chain, Services: services, Metrics: f.metrics, MemoryBytes: testMemoryBytes,
+		GetCondition: f.condition.Load, NewPeerTLSConfig: func() *tls.Config { return nil },
+	})
 
 	var serverProtocols, clientProtocols http.Protocols
 	serverProtocols.SetHTTP1(true)
@@ -186,23 +204,56 @@ func newFixture(t testing.TB, services ...func(*connect.Server)) *fixture {
 	clientProtocols.SetUnencryptedHTTP2(true)
 	f.server = httptest.NewUnstartedServer(f.gateway)
 	f.server.Config.Protocols = &serverProtocols
-	grpcListener, httpListener := grpcbridge.SplitListener(f.server.Listener, time.Minute)
-	f.server.Listener = httpListener
 	f.server.Start()
-	grpcServer := f.gateway.NewGRPCServer()
-	go func() { _ = grpcServer.Serve(grpcListener) }()
 	f.h2c = &http.Client{Transport: &http.Transport{Protocols: &clientProtocols}}
 	f.grpcTransport = connecthttp.NewTransport(f.h2c, f.server.URL, connecthttp.WithGRPC())
-	if strings.HasPrefix(t.Name(), "TestGRPCLibrary") {
-		f.grpcTransport = dialWithLibrary(t, f.server.Listener.Addr().String())
-	}
 	t.Cleanup(func() {
-		defer grpcServer.Stop()
 		f.gateway.Drain()
 		f.server.CloseClientConnections()
 		f.server.Close()
 	})
 	return f
+}
+
+// getMetric returns the value of the series of name whose first label is label.
+func (f *fixture) getMetric(t *testing.T, name, label string) float64 {
+	families, err := f.metrics.Gather()
+	requireNoError(t, err)
+	for _, family := range families {
+		for _, metric := range family.GetMetric() {
+			if family.GetName() == name && metric.GetLabel()[0].GetValue() == label {
+				return metric.GetGauge().GetValue() + metric.GetCounter().GetValue()
+			}
+		}
+	}
+	return 0
+}
+
+func (f *fixture) getUsedRatio(t *testing.T, class string) float64 {
+	return f.getMetric(t, "pollard_api_capacity_used_ratio", class)
+}
+
+func (f *fixture) requireLimited(t *testing.T, cause admission.Cause) {
+	t.Helper()
+	if f.getMetric(t, "pollard_api_limited_total", string(cause)) == 0 {
+		t.Errorf("no limit was counted with cause %s", cause)
+	}
+}
+
+func (f *fixture) requirePayment(t *testing.T, token string) {
+	t.Helper()
+	response, err := f.newClient(token).CreateTransfers(t.Context(), &pollardv1.CreateTransfersRequest{Transfers: newTransfers(1)})
+	requireNoError(t, err)
+	requireOutcomes(t, response.GetReceipts(), "FINAL")
+}
+
+func waitUntil(t *testing.T, description string, check func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(2 * time.Minute); !check(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout while waiting until %s", description)
+		}
+	}
 }
 
 // dialGRPC returns a gRPC client that sends token.
@@ -224,13 +275,22 @@ func (f *fixture) newClient(token string) pollardv1connect.LedgerServiceClient {
 // postJSON makes a call as curl does.
 func (f *fixture) postJSON(t *testing.T, token, method, body string) (statusCode int, answer string) {
 	t.Helper()
-	request, err := http.NewRequest(http.MethodPost, f.server.URL+"/pollard.v1.LedgerService/"+method, strings.NewReader(body))
+	return f.post(t, token, method, "application/json", body)
+}
+
+func (f *fixture) newRequest(t *testing.T, token, method, contentType string, body io.Reader) *http.Request {
+	request, err := http.NewRequest(http.MethodPost, f.server.URL+"/pollard.v1.LedgerService/"+method, body)
 	requireNoError(t, err)
-	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set("Content-Type", contentType)
 	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
 	}
-	response, err := f.server.Client().Do(request)
+	return request
+}
+
+func (f *fixture) post(t *testing.T, token, method, contentType, body string) (statusCode int, answer string) {
+	t.Helper()
+	response, err := f.server.Client().Do(f.newRequest(t, token, method, contentType, strings.NewReader(body)))
 	requireNoError(t, err)
 	defer response.Body.Close()
 	data, err := io.ReadAll(response.Body)

@@ -1,91 +1,129 @@
-// Package gateway serves the public API of a node. It authenticates callers, bounds their work,
-// translates between the public messages and the ledger's types, and holds no ledger state.
+// Package gateway serves the public API of a node. It authenticates and admits each call, and passes it
+// to the subpackage that implements the method. It holds no ledger state.
 package gateway
 
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net/http"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
 	"connectrpc.com/grpcreflect/v2"
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/grpc"
 
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
-	"github.com/pollard-pay/pollard/internal/apicodec"
-	"github.com/pollard-pay/pollard/internal/grpcbridge"
-	"github.com/pollard-pay/pollard/internal/rpc"
+	"github.com/pollard-pay/pollard/internal/gateway/admission"
+	"github.com/pollard-pay/pollard/internal/gateway/auth"
+	"github.com/pollard-pay/pollard/internal/gateway/backend"
+	"github.com/pollard-pay/pollard/internal/gateway/codec"
+	"github.com/pollard-pay/pollard/internal/gateway/history"
+	"github.com/pollard-pay/pollard/internal/gateway/lookup"
+	"github.com/pollard-pay/pollard/internal/gateway/relay"
+	"github.com/pollard-pay/pollard/internal/gateway/status"
+	"github.com/pollard-pay/pollard/internal/gateway/submission"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/grpcbridge"
+	"github.com/pollard-pay/pollard/internal/platform/rpc"
+	"github.com/pollard-pay/pollard/internal/shard/peers"
 )
 
-var binaryCodec = apicodec.LimitElements(apicodec.Binary, MaxBatchSize)
+var requestLimits = codec.Limits{
+	MaxListSize: admission.MaxBatchSize, MaxNestedCount: admission.MaxBatchSize * block.MaxLegs, Admit: admission.ReserveElements,
+}
 
 // Options configure a Gateway.
 type Options struct {
-	Node  Node
-	Chain Chain
+	Node  backend.Node
+	Chain backend.Chain
+	Peers backend.Peers
+	// Imported is nil unless the node has the references of an imported genesis.
+	Imported backend.ImportedReferences
 	// GetProverWorkers returns the worker count of each reachable prover, by name.
 	GetProverWorkers func() map[string]int
-	// Services register further services. All their methods need the admin scope.
+	// Services register further services. newPolicy gives their scopes.
 	Services []func(*connect.Server)
-	Logger   *slog.Logger
-	Metrics  prometheus.Registerer
+	// MemoryBytes is the memory that open calls may hold, until SetMemoryLimit.
+	MemoryBytes int64
+	// GRPCPort is the port of NewGRPCServer, or 0.
+	GRPCPort int
+	// GetCondition compares the node's speed with its peers'.
+	GetCondition func() *peers.Condition
+	// NewPeerTLSConfig returns the configuration that verifies another node's public certificate.
+	NewPeerTLSConfig func() *tls.Config
+	Logger           *slog.Logger
+	Metrics          prometheus.Registerer
 }
 
 // Gateway is the http.Handler of the public services, /healthz and /readyz. Streams need HTTP/2.
 type Gateway struct {
-	node             Node
-	chain            Chain
-	getProverWorkers func() map[string]int
-	shardCount       int
-	logger           *slog.Logger
-	metrics          *metrics
-	services         *connect.Server
-	mux              *http.ServeMux
-	tokens           tokenCache
+	ledger        *backend.Ledger
+	authenticator *auth.Authenticator
+	admission     *admission.Controller
+	relay         *relay.Relay
+	getCondition  func() *peers.Condition
+	logger        *slog.Logger
+	metrics       *metrics
+	services      *connect.Server
+	mux           *http.ServeMux
+	sendTimeout   time.Duration
 	// peerConfigVersion is the newest configuration version that another node has reported.
 	peerConfigVersion atomic.Uint64
 	// policies has an element for each procedure, and is not modified after New.
 	policies map[string]*policy
 
-	// Each class of work has its own capacity, so that none can starve another.
-	submissions, reads, queries, submitStreams, readStreams, exports, adminCalls, tokenRefreshes *capacity
-	shedder                                                                                      *loadShedder
-
+	isLeaving atomic.Bool
 	// draining ends when Drain is called.
 	draining      context.Context
-	startDraining context.CancelFunc
+	startDraining context.CancelCauseFunc
+}
+
+// The aliases give the embedded fields of ledgerService distinct names.
+type (
+	submissionService = submission.Service
+	lookupService     = lookup.Service
+	historyService    = history.Service
+	statusService     = status.Service
+)
+
+// ledgerService combines the parts of pollard.v1.LedgerService.
+type ledgerService struct {
+	*submissionService
+	*lookupService
+	*historyService
+	*statusService
 }
 
 // New returns a gateway. It refuses calls until the node has learned the chain's configuration.
 func New(options Options) *Gateway {
-	m := newMetrics(options.Metrics)
+	ledger, factory := backend.NewLedger(options.Node, options.Chain), promauto.With(options.Metrics)
+	ledger.Peers, ledger.Imported = options.Peers, options.Imported
 	g := &Gateway{
-		node: options.Node, chain: options.Chain, shardCount: int(options.Node.Genesis().GetShardCount()),
-		logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)), metrics: m,
-		mux: http.NewServeMux(), policies: make(map[string]*policy), getProverWorkers: options.GetProverWorkers,
-
-		shedder: newLoadShedder(m.factory.NewGauge(prometheus.GaugeOpts{
-			Name: "pollard_api_scheduler_wait_seconds", Help: "Mean wait of a goroutine for a core. From 6 ms, the node sheds load.",
-		})),
-		submissions:    m.newCapacity("submissions", maxSubmitWeight),
-		reads:          m.newCapacity("reads", maxReadWeight),
-		queries:        m.newCapacity("queries", maxOpenQueries*callWeight),
-		submitStreams:  m.newCapacity("submit_streams", maxOpenStreams*callWeight),
-		readStreams:    m.newCapacity("read_streams", maxOpenStreams*callWeight),
-		exports:        m.newCapacity("exports", maxOpenExports),
-		adminCalls:     m.newCapacity("admin_calls", maxOpenAdminCalls*callWeight),
-		tokenRefreshes: m.newCapacity("token_refreshes", maxTokenRefreshes),
+		ledger: ledger, authenticator: auth.NewAuthenticator(ledger), sendTimeout: sendTimeout,
+		logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)), metrics: newMetrics(factory),
+		mux: http.NewServeMux(), policies: make(map[string]*policy), getCondition: options.GetCondition,
 	}
-	g.draining, g.startDraining = context.WithCancel(context.Background())
+	g.draining, g.startDraining = context.WithCancelCause(context.Background())
+	g.admission = admission.NewController(g.draining, options.MemoryBytes, factory)
+	g.relay = relay.Start(g.draining, relay.Options{GetCondition: g.getRelayCondition, NewTLSConfig: options.NewPeerTLSConfig, Logger: g.logger})
+	describeNode := func(routing *pollardv1.GetRoutingResponse) {
+		routing.GrpcPort, routing.Avoid = uint32(options.GRPCPort), g.checkPreferred() != nil
+	}
 
 	server := connect.NewServer(g.interceptCall)
 	g.services = server
-	pollardv1connect.RegisterLedgerServiceHandler(server, g)
+	pollardv1connect.RegisterLedgerServiceHandler(server, ledgerService{
+		submission.NewService(g.draining, ledger, factory), lookup.NewService(ledger),
+		history.NewService(ledger), status.NewService(ledger, options.GetProverWorkers, describeNode),
+	})
 	for _, register := range options.Services {
 		register(server)
 	}
@@ -94,9 +132,9 @@ func New(options Options) *Gateway {
 		g.policies[spec.Procedure] = g.newPolicy(spec)
 	}
 	connecthttp.Mount(g.mux, server,
-		connecthttp.WithCodecs(binaryCodec, apicodec.LimitElements(apicodec.JSON, MaxBatchSize)),
+		connecthttp.WithCodecs(codec.LimitElements(codec.Binary, requestLimits), codec.LimitElements(codec.JSON, requestLimits)),
 		connecthttp.WithCompressors(),
-		connecthttp.WithReadMaxBytes(MaxRequestBytes))
+		connecthttp.WithReadMaxBytes(admission.MaxRequestBytes))
 	g.mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
 	g.mux.HandleFunc("GET /readyz", g.serveReadiness)
 	go g.pollPeerConfigs()
@@ -105,17 +143,47 @@ func New(options Options) *Gateway {
 
 func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	rpc.GrowStack()
-	if request.URL.Path == pollardv1connect.LedgerServiceSubmitTransfersProcedure {
-		request = request.WithContext(context.WithValue(request.Context(), requestBodyKey{}, request.Body))
+	p := g.policies[request.URL.Path]
+	if p == nil || request.Method != http.MethodPost {
+		g.mux.ServeHTTP(writer, request)
+		return
 	}
+	if err := p.normalizeContentType(request.Header); err != nil {
+		writeUnsupportedType(writer, err)
+		return
+	}
+	ctx, e := g.startExchange(request.Context())
+	if peer := g.relay.SelectPeer(request, p.isStream); peer != nil && g.relayCall(ctx, p, e, peer, writer, request) {
+		return
+	}
+	if e.body, e.writer = request.Body, writer; p.isStream {
+		writer.Header().Set("X-Accel-Buffering", "no") // nginx would otherwise hold back the messages of a stream.
+		ctx = submission.AttachBody(ctx, e)
+	} else {
+		e.announcedBytes = request.ContentLength
+	}
+	request = request.WithContext(ctx)
+	request.Body = e
 	g.mux.ServeHTTP(writer, request)
 }
 
-// NewGRPCServer returns a server of the same services for connections that carry only gRPC.
+// NewGRPCServer returns a server of the unary methods, for small requests. It fails calls instead of relaying them.
 func (g *Gateway) NewGRPCServer(options ...grpc.ServerOption) *grpc.Server {
-	return grpcbridge.NewServer(g.services, binaryCodec, MaxRequestBytes, g.logger, options...)
+	return grpcbridge.Server{
+		Services: g.services, Codec: codec.LimitElements(codec.Binary, requestLimits), Logger: g.logger,
+		StartCall: func(ctx context.Context) (context.Context, error) {
+			ctx, _ = g.startExchange(ctx)
+			return ctx, context.Cause(g.relay.GetLocalContext())
+		},
+	}.Build(options...)
 }
+
+// Admission returns the node's admission control.
+func (g *Gateway) Admission() *admission.Controller { return g.admission }
+
+// Leave asks callers and load balancers to use other nodes, and keeps serving.
+func (g *Gateway) Leave() { g.isLeaving.Store(true) }
 
 // Drain refuses new calls, fails /readyz, ends read streams, and ends each submit stream once its open
 // batches are answered. It returns at once; http.Server.Shutdown waits for the calls.
-func (g *Gateway) Drain() { g.startDraining() }
+func (g *Gateway) Drain() { g.startDraining(errDraining) }

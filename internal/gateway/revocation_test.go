@@ -12,11 +12,11 @@ import (
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
-	"github.com/pollard-pay/pollard/internal/ordering"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 )
 
 // revokeTokens revokes every token on the chain. The node learns of it at its next ReadIndex.
-func (c *fakeChain) revokeTokens() { c.commit(func(view *ordering.View) { view.Config.Tokens = nil }) }
+func (c *fakeChain) revokeTokens() { c.commit(func(view *chain.View) { view.Config.Tokens = nil }) }
 
 func (c *fakeChain) catchUp() { c.view.Store(c.committed.Load()) }
 
@@ -76,7 +76,7 @@ func TestCutOffNodeServesUntilAPeerHasANewerConfig(t *testing.T) {
 	}
 	requireCode(t, err, connect.CodeUnavailable)
 
-	f.chain.commit(func(*ordering.View) {})
+	f.chain.commit(func(*chain.View) {})
 	f.chain.catchUp()
 	_, err = client.GetTransfers(t.Context(), testLookup)
 	requireNoError(t, err)

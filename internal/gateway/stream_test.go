@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,7 +15,9 @@ import (
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
-	"github.com/pollard-pay/pollard/internal/ordering"
+	"github.com/pollard-pay/pollard/internal/gateway/admission"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 )
 
 type clientStream = pollardv1connect.LedgerServiceSubmitTransfersClientStream
@@ -52,7 +55,7 @@ func TestStreamReportsAcceptanceThenOutcome(t *testing.T) {
 	stream, err := f.newClient("transfer").SubmitTransfers(t.Context())
 	requireNoError(t, err)
 	expected := map[string]string{}
-	for batchID, size := range []int{1, 40, MaxBatchSize, 3} {
+	for batchID, size := range []int{1, 40, admission.MaxBatchSize, 3} {
 		request := &pollardv1.SubmitTransfersRequest{BatchId: uint64(batchID), OmitKeys: batchID == 1}
 		for index := range size {
 			// Every seventh transfer has the invalid payer 0.
@@ -72,19 +75,14 @@ func TestStreamReportsAcceptanceThenOutcome(t *testing.T) {
 	if actual, err := readStream(stream); !errors.Is(err, io.EOF) || !maps.Equal(actual, expected) {
 		t.Errorf("stream ended with %v after %.500s, expected io.EOF after %.500s", err, fmt.Sprint(actual), fmt.Sprint(expected))
 	}
-	if used := f.gateway.submissions.used.Load(); used != 0 {
-		t.Errorf("%d units of capacity are in use, expected 0", used)
-	}
+	waitUntil(t, "the stream holds no memory", func() bool { return f.getUsedRatio(t, "submit_streams") == 0 })
 }
 
 func TestDrainAnswersOpenBatchesAndRefusesNewCalls(t *testing.T) {
 	f := newFixture(t)
 	requireHealth := func(path string, expected int) {
-		response, err := f.server.Client().Get(f.server.URL + path)
-		requireNoError(t, err)
-		requireNoError(t, response.Body.Close())
-		if response.StatusCode != expected {
-			t.Errorf("%s has status %d, expected %d", path, response.StatusCode, expected)
+		if code := f.getStatusCode(t, path); code != expected {
+			t.Errorf("%s has status %d, expected %d", path, code, expected)
 		}
 	}
 	stream := openStalledStream(t, f)
@@ -108,7 +106,7 @@ func TestOversizedBatchEndsTheStreamAfterOpenBatches(t *testing.T) {
 	stream := openStalledStream(t, f)
 	// The delay lets the server read the oversized batch first, which a caller cannot observe.
 	time.AfterFunc(300*time.Millisecond, f.node.resume)
-	_ = stream.Send(&pollardv1.SubmitTransfersRequest{Transfers: []*pollardv1.Transfer{{Reference: strings.Repeat("x", MaxRequestBytes)}}})
+	_ = stream.Send(&pollardv1.SubmitTransfersRequest{Transfers: []*pollardv1.Transfer{{Reference: strings.Repeat("x", admission.MaxRequestBytes)}}})
 	histories, err := readStream(stream)
 	if requireCode(t, err, connect.CodeResourceExhausted); histories["0/0"] != "(3 STATUS_FINAL true)" {
 		t.Errorf("receipts are %v, expected the final receipt of the open batch", histories)
@@ -121,7 +119,7 @@ func TestRevocationEndsAnOpenStream(t *testing.T) {
 	f.node.resume()
 	_, err := stream.Receive()
 	requireNoError(t, err)
-	f.chain.commit(func(view *ordering.View) { view.Config.Tokens = nil })
+	f.chain.commit(func(view *chain.View) { view.Config.Tokens = nil })
 	f.chain.view.Store(f.chain.committed.Load())
 
 	requireNoError(t, stream.Send(&pollardv1.SubmitTransfersRequest{Transfers: newTransfers(1)}))
@@ -129,5 +127,35 @@ func TestRevocationEndsAnOpenStream(t *testing.T) {
 	requireCode(t, err, connect.CodeUnauthenticated)
 	if operations, _ := f.node.takeOperations(); len(operations) != 1 {
 		t.Errorf("the node received %d operations, expected only the one before the revocation", len(operations))
+	}
+}
+
+func TestRefusedBatchWithoutKeysNamesEachShard(t *testing.T) {
+	stream, err := newFixture(t).newClient("limited").SubmitTransfers(t.Context())
+	requireNoError(t, err)
+	// The rate limit admits a linked group whole. This one overdraws it for half a minute.
+	linked := newTransfers(slices.Repeat([]uint64{1}, block.MaxLinkedOperations)...)
+	for _, transfer := range linked[:len(linked)-1] {
+		transfer.Linked = true
+	}
+	payers := []uint64{1, 2, 1 + testShardCount}
+	requireNoError(t, stream.Send(&pollardv1.SubmitTransfersRequest{Transfers: linked}))
+	requireNoError(t, stream.Send(&pollardv1.SubmitTransfersRequest{BatchId: 1, OmitKeys: true, Transfers: newTransfers(payers...)}))
+	for {
+		response, err := stream.Receive()
+		requireNoError(t, err)
+		for _, part := range response.GetBatches() {
+			if part.GetBatchId() == 0 {
+				continue
+			}
+			requireOutcomes(t, part.GetReceipts(), "REFUSED:rate_limited REFUSED:rate_limited REFUSED:rate_limited")
+			for position, refusal := range part.GetReceipts() {
+				if expected := payers[part.GetIndexes()[position]] % testShardCount; uint64(refusal.GetShard()) != expected ||
+					refusal.GetFrom() != 0 || refusal.GetId() != "" || refusal.GetRetryAfterMs() == 0 || !part.GetLast()[position] {
+					t.Errorf("refusal %d is %v, expected a last and temporary one of shard %d without a key", position, refusal, expected)
+				}
+			}
+			return
+		}
 	}
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"encoding/json"
+	"maps"
 	"net/http"
 	"reflect"
 	"strings"
@@ -12,10 +13,16 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
-	"github.com/pollard-pay/pollard/internal/block"
-	"github.com/pollard-pay/pollard/internal/ordering"
-	"github.com/pollard-pay/pollard/internal/receipt"
+	"github.com/pollard-pay/pollard/internal/gateway/admission"
+	"github.com/pollard-pay/pollard/internal/gateway/auth"
+	"github.com/pollard-pay/pollard/internal/gateway/convert"
+	"github.com/pollard-pay/pollard/internal/gateway/submission"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 )
 
 const keyJSON = `"id": "` + testID + `", "from": 1, `
@@ -39,17 +46,17 @@ func TestJSONReceiptPrintsZeroValues(t *testing.T) {
 func TestMalformedRequestFailsAndNamesTheCause(t *testing.T) {
 	f := newFixture(t)
 	for body, expected := range map[string]string{
-		wrapTransfer(keyJSON + `"to": 2, "amount": -5`):                   "amount: -5",
-		wrapTransfer(keyJSON + `"to": 2, "amount": 2.5`):                  "amount: 2.5",
-		wrapTransfer(keyJSON + `"to": 2, "amount": 18446744073709551616`): "amount: 18446744073709551616",
-		wrapTransfer(keyJSON + `"to": 2, "amout": 5`):                     `unknown field \"amout\"`,
-		wrapTransfer(keyJSON + `"to": 2, "amount": 5, "amount": 6`):       `duplicate field \"amount\"`,
-		wrapTransfer(keyJSON + `"expiresAt": "tomorrow"`):                 "tomorrow",
-		`{"transfers": [{}], "wait": "SOON"}`:                             `wait: \"SOON\"`,
-		`{"transfers": [{}], "wait": 7}`:                                  "wait 7",
-		`{}`:                                                              "transfers has 0 elements",
-		`{"transfers": [` + strings.Repeat("{},", MaxBatchSize) + `{}]}`:  "transfers has 8193 elements, expected 1 to 8192",
-		strings.Repeat(" ", MaxRequestBytes) + "{}":                       "4194304",
+		wrapTransfer(keyJSON + `"to": 2, "amount": -5`):                            "amount: -5",
+		wrapTransfer(keyJSON + `"to": 2, "amount": 2.5`):                           "amount: 2.5",
+		wrapTransfer(keyJSON + `"to": 2, "amount": 18446744073709551616`):          "amount: 18446744073709551616",
+		wrapTransfer(keyJSON + `"to": 2, "amout": 5`):                              `unknown field \"amout\"`,
+		wrapTransfer(keyJSON + `"to": 2, "amount": 5, "amount": 6`):                `duplicate field \"amount\"`,
+		wrapTransfer(keyJSON + `"expiresAt": "tomorrow"`):                          "tomorrow",
+		`{"transfers": [{}], "wait": "SOON"}`:                                      `wait: \"SOON\"`,
+		`{"transfers": [{}], "wait": 7}`:                                           "wait 7",
+		`{}`:                                                                       "transfers has 0 elements",
+		`{"transfers": [` + strings.Repeat("{},", admission.MaxBatchSize) + `{}]}`: "transfers has 8193 elements, expected 1 to 8192",
+		strings.Repeat(" ", admission.MaxRequestBytes) + "{}":                      "4194304",
 	} {
 		if code, answer := f.postJSON(t, "transfer", "CreateTransfers", body); code == http.StatusOK || !strings.Contains(answer, expected) {
 			t.Errorf("answer to %.100s is %d %s, expected an error with %q", body, code, answer, expected)
@@ -86,8 +93,8 @@ func TestInvalidTransferIsRefusedAndTheOthersRun(t *testing.T) {
 		if message := response.GetReceipts()[0].GetMessage(); !strings.Contains(message, expected) {
 			t.Errorf("message for %s is %q, expected it to contain %q", fields, message, expected)
 		}
-		id, _ := parseID("id", otherID)
-		if operations, _ := f.node.takeOperations(); len(operations) != 1 || operations[0] != (block.Operation{ID: id, From: 5, To: 6, Amount: 1}) {
+		id, _ := convert.ParseID("id", otherID)
+		if operations, _ := f.node.takeOperations(); len(operations) != 1 || operations[0] != (block.Operation{ID: id, From: 5, To: 6, Amount: 1, Caller: 3}) {
 			t.Errorf("after %s the node received %+v, expected only the valid transfer", fields, operations)
 		}
 	}
@@ -95,8 +102,8 @@ func TestInvalidTransferIsRefusedAndTheOthersRun(t *testing.T) {
 
 func TestEachKindBecomesItsOperation(t *testing.T) {
 	f := newFixture(t)
-	id, _ := parseID("id", testID)
-	target, _ := parseID("id", otherID)
+	id, _ := convert.ParseID("id", testID)
+	target, _ := convert.ParseID("id", otherID)
 	for fields, expected := range map[string]block.Operation{
 		`"to": 2, "amount": 5, "reference": "né"`:                   {To: 2, Amount: 5, Reference: "né"},
 		`"to": 2, "amount": 5, "expiresAt": "1970-01-01T00:00:00Z"`: {To: 2, Amount: 5, Details: &block.Details{ExpiresAt: 1}},
@@ -138,29 +145,22 @@ func TestBlockedShardDoesNotWithholdOtherReceipts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		ctx = context.WithValue(ctx, callerKey{}, &caller{scopes: scopeTransfer})
-		response, err := f.gateway.CreateTransfers(ctx, &pollardv1.CreateTransfersRequest{Transfers: newTransfers(1, stalledAccount, 2)})
+		ctx, e := f.gateway.startExchange(auth.WithCaller(ctx, &auth.Caller{Grant: auth.Grant{Scopes: auth.ScopeTransfer}}))
+		requireNoError(t, e.call.Admit(admission.Token{}, admission.ClassPayment, maps.All(http.Header{})))
+		response, err := submission.NewService(ctx, f.gateway.ledger, promauto.With(nil)).CreateTransfers(ctx, &pollardv1.CreateTransfersRequest{Transfers: newTransfers(1, stalledAccount, 2)})
 		requireNoError(t, err)
 		requireNoError(t, ctx.Err())
+		e.call.End()
 		f.node.resume()
 		requireOutcomes(t, response.GetReceipts(), "FINAL UNKNOWN FINAL")
-		if used := f.gateway.submissions.used.Load(); used != 0 {
-			t.Errorf("%d units of capacity are in use after the late answer, expected 0", used)
+		if used := f.getUsedRatio(t, "submissions"); used != 0 {
+			t.Errorf("%v of the capacity is in use after the late answer, expected 0", used)
 		}
 	})
 }
 
-func TestFullNodeRefusesSubmissionsAndStillReads(t *testing.T) {
-	f := newFixture(t)
-	client := f.newClient("admin")
-	f.gateway.submissions.used.Store(maxSubmitWeight - callWeight - 1)
-	response, err := client.CreateTransfers(t.Context(), &pollardv1.CreateTransfersRequest{Transfers: newTransfers(1, 0)})
-	requireNoError(t, err)
-	requireOutcomes(t, response.GetReceipts(), "REFUSED:overloaded REFUSED:invalid")
-	if operations, _ := f.node.takeOperations(); len(operations) > 0 || response.GetReceipts()[0].GetRetryAfterMs() == 0 {
-		t.Errorf("the node received %v and the answer is %v, expected nothing and a retry hint", operations, response)
-	}
-
+func TestLookupRefusesOnlyTheInvalidKey(t *testing.T) {
+	client := newFixture(t).newClient("read")
 	found, err := client.GetTransfers(t.Context(), &pollardv1.GetTransfersRequest{Keys: []*pollardv1.TransferKey{{Id: "7", From: 1}, {Id: testID, From: 1, Epoch: 9}}})
 	requireNoError(t, err)
 	requireOutcomes(t, found.GetReceipts(), "REFUSED:invalid FINAL")
@@ -171,7 +171,7 @@ func TestFullNodeRefusesSubmissionsAndStillReads(t *testing.T) {
 
 func TestCreateAccounts(t *testing.T) {
 	f := newFixture(t)
-	f.chain.commit(func(view *ordering.View) { view.Shards[1].AccountCount++ })
+	f.chain.commit(func(view *chain.View) { view.Shards[1].AccountCount++ })
 	_, answer := f.postJSON(t, "transfer", "CreateAccounts", `{"accounts": [
 		{"reference": "customer-1"}, {"id": "`+testID+`", "shard": 0}, {"reference": "b", "neighbor": 401},
 		{"reference": "c", "neighbor": 405}, {"reference": "d", "shard": 4}, {"reference": "e", "treasury": true}, {}]}`)

@@ -4,20 +4,23 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pollard-pay/pollard/internal/block"
-	"github.com/pollard-pay/pollard/internal/shard"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/eventloop"
+	"github.com/pollard-pay/pollard/internal/shard/peers"
+	"github.com/pollard-pay/pollard/internal/shard/replica"
+	"github.com/pollard-pay/pollard/internal/shard/store"
 )
-
-// minFreeBytes leaves room for the blocks in flight, and for snapshots and index merges in progress.
-const minFreeBytes = 1 << 30
 
 const (
 	diskCheckInterval = 200 * time.Millisecond
 	drainPollInterval = 20 * time.Millisecond
 )
 
-func (n *Node) getCondition(id block.ShardID) shard.NodeCondition {
-	return shard.NodeCondition{Stopping: n.stopping.Load(), DiskLow: n.diskLow.Load(), HasProver: n.dispatcher.Status().HasProver(id)}
+// GetCondition compares the node's speed with its peers'.
+func (n *Node) GetCondition() *peers.Condition { return n.monitor.GetCondition() }
+
+func (n *Node) getReplicaCondition(id block.ShardID) replica.NodeCondition {
+	return replica.NodeCondition{Stopping: n.stopping.Load(), DiskLow: n.diskLow.Load(), HasProver: n.dispatcher.Status().HasProver(id)}
 }
 
 // monitorDisk keeps diskLow current.
@@ -30,11 +33,12 @@ func (n *Node) monitorDisk() {
 				n.options.Logger.Debug("cannot measure free disk space", "error", err)
 				return
 			}
-			if isLow := usage.AvailBytes < minFreeBytes; n.diskLow.Swap(isLow) != isLow && isLow {
+			n.diskTrend.add(n.loop.Now(), usage.AvailBytes)
+			if isLow := usage.AvailBytes < store.ReserveBytes; n.diskLow.Swap(isLow) != isLow && isLow {
 				n.options.Logger.Error("the disk is nearly full; this node's shards hand over or refuse new operations",
-					"free_bytes", usage.AvailBytes, "min_free_bytes", minFreeBytes)
+					"free_bytes", usage.AvailBytes, "min_free_bytes", store.ReserveBytes)
 			}
-		}, func() { n.loop.AfterFunc(diskCheckInterval, measure) })
+		}, func() { n.loop.AfterFunc(eventloop.ComputeTickDelay(n.loop.Now(), diskCheckInterval), measure) })
 	}
 	n.loop.Post(measure)
 }
@@ -43,7 +47,7 @@ func (n *Node) monitorDisk() {
 // replica could take. The node keeps serving. The caller sets its own timeout.
 func (n *Node) Drain(done func()) {
 	n.stopping.Store(true)
-	mapReplicas(n, (*shard.Replica).CanHandOver, func(results []bool) {
+	mapReplicas(n, (*replica.Replica).IsHandingOver, func(results []bool) {
 		if slices.Contains(results, true) {
 			n.loop.AfterFunc(drainPollInterval, func() { n.Drain(done) })
 		} else {

@@ -4,142 +4,88 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/pollard-pay/pollard/internal/block"
-	"github.com/pollard-pay/pollard/internal/eventloop"
-	"github.com/pollard-pay/pollard/internal/follower"
-	"github.com/pollard-pay/pollard/internal/ledger"
-	"github.com/pollard-pay/pollard/internal/ordering"
-	"github.com/pollard-pay/pollard/internal/router"
-	"github.com/pollard-pay/pollard/internal/shard"
-	"github.com/pollard-pay/pollard/internal/store"
-	"github.com/pollard-pay/pollard/internal/wire"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/state"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/ordering/client"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/shard/replica"
+	"github.com/pollard-pay/pollard/internal/shard/store"
 )
 
-// idleInterval bounds how long an idle host keeps old updates from being freed.
-const idleInterval = 500 * time.Millisecond
+// maxShortBytes is the size of a forward that costs less than waking a thread: see journal/accepted-latency.md.
+const maxShortBytes = 256
 
-// Requests and messages up to these sizes cost less than waking a thread: see journal/accepted-latency.md.
-const (
-	maxShortItems        = 8
-	maxShortMessageBytes = 256
-)
-
-// linkedUpdate is an element of the list of chain updates that all hosts of a node share.
-type linkedUpdate struct {
-	follower.Update
-	next atomic.Pointer[linkedUpdate]
-}
-
-// host is the loop of one shard on one node. It applies all new chain updates before each task, so every
-// task sees the newest chain, while a block wakes only the host of its own shard instead of all.
+// host is the loop of one shard's replica on one node. It creates and removes the replica as the placement changes.
 type host struct {
-	eventloop.Loop
+	*chainLoop
 	node  *Node
 	shard block.ShardID
-	// needsEveryUpdate is set while a read waits for a height.
-	needsEveryUpdate atomic.Bool
-	submissions      submissionQueue
+	// isHosting is set while replica exists, and needsEveryUpdate while a read waits for a height.
+	isHosting, needsEveryUpdate atomic.Bool
 
-	appliedUpdate *linkedUpdate
-	router        *router.Router
-	replica       *shard.Replica
+	replica *replica.Replica
 	// isRemoving is set while a replica's directory is being deleted.
 	isRemoving bool
 	takenEpoch block.Epoch
 }
 
 func newHost(node *Node, id block.ShardID) *host {
-	options := &node.options
-	h := &host{Loop: options.Runtime.NewLoop("shard"), node: node, shard: id, appliedUpdate: node.newestUpdate}
-	h.router = router.New(router.Options{
-		Name: options.Name, Incarnation: node.incarnation, Shard: id, Loop: h, Network: options.Network,
-		Chain: node.follower, Logger: options.Logger,
-	})
-	eventloop.Repeat(h, idleInterval, func() bool { return true })
+	h := &host{node: node, shard: id}
+	h.chainLoop = newChainLoop(node, "shard", h.applyUpdate, h.trackHeightWaiters)
 	return h
 }
 
-func (h *host) Post(task func()) { h.Loop.Post(h.wrapTask(task)) }
-
-func (h *host) PostShort(task func()) { h.Loop.PostShort(h.wrapTask(task)) }
-
-// postRequest posts a task that handles itemCount operations, lookups or accounts.
-func (h *host) postRequest(itemCount int, task func()) {
-	if itemCount <= maxShortItems {
-		h.PostShort(task)
-	} else {
-		h.Post(task)
-	}
-}
-
-func (h *host) AfterFunc(delay time.Duration, task func()) func() {
-	return h.Loop.AfterFunc(delay, h.wrapTask(task))
-}
-
-func (h *host) Go(work, done func()) {
-	if done != nil {
-		done = h.wrapTask(done)
-	}
-	h.Loop.Go(work, done)
-}
-
-func (h *host) wake() { h.Post(func() {}) }
-
-func (h *host) wrapTask(task func()) func() {
-	return func() {
+func (h *host) trackHeightWaiters() {
+	if hasWaiters := h.replica != nil && h.replica.HasHeightWaiters(); hasWaiters != h.needsEveryUpdate.Load() {
+		h.needsEveryUpdate.Store(hasWaiters)
+		// An update that was published before the store did not wake this host.
 		h.applyUpdates()
-		task()
-		if hasWaiters := h.replica != nil && h.replica.HasHeightWaiters(); hasWaiters != h.needsEveryUpdate.Load() {
-			h.needsEveryUpdate.Store(hasWaiters)
-			// An update that was published before the store did not wake this host.
-			h.applyUpdates()
-		}
 	}
 }
 
-func (h *host) applyUpdates() {
-	for next := h.appliedUpdate.next.Load(); next != nil; next = h.appliedUpdate.next.Load() {
-		update := &next.Update
-		switch {
-		case h.replica != nil && h.isUnplacedBy(update):
-			h.removeReplica()
-		case h.replica != nil:
-			h.replica.ApplyUpdate(update)
-		case update.Snapshot != nil && h.isPlacedHere(update.View.Config):
-			if h.isRemoving {
-				return
-			}
-			h.createReplica(update.Snapshot)
-		case h.appliedUpdate.View == nil:
-			h.removeMovedReplica()
+func (h *host) applyUpdate(update *client.Update) bool {
+	switch {
+	case h.replica != nil && h.isUnplacedBy(update):
+		h.removeReplica()
+	case h.replica != nil:
+		h.replica.ApplyUpdate(update)
+	case update.Snapshot != nil && h.isPlacedHere(update.View.Config):
+		if h.isRemoving {
+			return false
 		}
-		h.appliedUpdate, h.router.Local = next, h.replica
-		h.router.ApplyUpdate(update)
+		h.createReplica(update.Snapshot)
+	case h.appliedUpdate.View == nil:
+		h.removeMovedReplica()
 	}
+	return true
 }
 
 func (h *host) isPlacedHere(config *wire.Config) bool {
-	return ordering.HostsShard(config, h.shard, h.node.options.Name)
+	return chain.HostsShard(config, h.shard, h.node.options.Name)
 }
 
-func (h *host) isUnplacedBy(update *follower.Update) bool {
+func (h *host) isUnplacedBy(update *client.Update) bool {
 	return update.Snapshot != nil && !h.isPlacedHere(update.View.Config) ||
-		slices.ContainsFunc(update.Events, func(event ordering.Event) bool { return event.Config != nil && !h.isPlacedHere(event.Config) })
+		slices.ContainsFunc(update.Events, func(event chain.Event) bool { return event.Config != nil && !h.isPlacedHere(event.Config) })
 }
 
-func (h *host) createReplica(snapshot *ordering.Snapshot) {
+func (h *host) createReplica(snapshot *chain.Snapshot) {
 	node, options := h.node, &h.node.options
-	h.replica = shard.NewReplica(shard.Options{
-		Name: options.Name, Incarnation: node.incarnation, Shard: h.shard, Loop: h, Network: options.Network,
-		Chain: node.follower, Dispatcher: node.dispatcher,
+	h.isHosting.Store(true)
+	h.replica = replica.NewReplica(replica.Options{
+		Name: options.Name, Incarnation: node.incarnation, Shard: h.shard, Loop: h, Network: node.network,
+		Chain: node.ordering, Dispatcher: node.dispatcher, Monitor: node.monitor, Pool: node.pool, CopyWindow: &node.copyWindow,
 		FS: options.FS, Directory: GetShardDirectory(options.FS, options.Directory, h.shard),
-		LoadGenesis: func() (*ledger.State, error) { return options.LoadGenesis(h.shard) },
-		TakeEpoch:   h.takeEpoch, GetCondition: node.getCondition,
+		LoadGenesis:    func() (*state.State, error) { return options.LoadGenesis(h.shard) },
+		DebtLimit:      block.ComputeDebtLimit(options.Genesis.GetSupply(), int(options.Genesis.GetShardCount())),
+		TreeBuildCount: &node.treeBuildCount,
+		Location:       node.location,
+		TakeEpoch:      h.takeEpoch, GetCondition: node.getReplicaCondition,
 		Logger: options.Logger, Metrics: node.shardMetrics, Tuning: options.Tuning,
 	}, snapshot)
 }
@@ -147,7 +93,8 @@ func (h *host) createReplica(snapshot *ordering.Snapshot) {
 func (h *host) removeReplica() {
 	h.node.options.Logger.Info("removing a replica that the chain no longer places here", "shard", h.shard)
 	removed := h.replica
-	h.replica, h.router.Local, h.isRemoving = nil, nil, true
+	h.replica, h.isRemoving = nil, true
+	h.isHosting.Store(false)
 	removed.Remove(h.finishRemoval)
 }
 
@@ -182,7 +129,7 @@ func (h *host) takeEpoch(epoch block.Epoch) bool {
 }
 
 // postToReplica runs task if the node hosts the shard.
-func (h *host) postToReplica(task func(*shard.Replica)) {
+func (h *host) postToReplica(task func(*replica.Replica)) {
 	h.Post(func() {
 		if h.replica != nil {
 			task(h.replica)
@@ -192,14 +139,25 @@ func (h *host) postToReplica(task func(*shard.Replica)) {
 
 func (h *host) postMessage(from string, message proto.Message) {
 	post := h.Post
-	if proto.Size(message) <= maxShortMessageBytes {
+	if isShort(message) {
 		post = h.PostShort
 	}
 	post(func() {
-		if !h.router.HandleMessage(from, message) && h.replica != nil {
+		if h.replica != nil {
 			h.replica.HandleMessage(from, message)
 		}
 	})
+}
+
+// isShort reports whether handling message takes only microseconds.
+func isShort(message proto.Message) bool {
+	switch message := message.(type) {
+	case *wire.ForwardRequest:
+		return len(message.GetOperations()) <= maxShortBytes
+	case *wire.QueryRequest:
+		return len(message.GetQuery().GetAccounts().GetIndexes()) <= maxShortBytes/8
+	}
+	return false
 }
 
 // GetShardDirectory returns the directory of a shard's store within a node's data directory.

@@ -1,24 +1,32 @@
-// Package node assembles one node: a follower of the chain, a proof dispatcher, and for each shard a
-// loop with a router and, if the chain places the shard here, a replica.
+// Package node assembles one node: a client of the orderers, a proof dispatcher, the monitor of its peers, a router
+// for every shard, and a replica for each shard that the chain places here.
 package node
 
 import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/pollard-pay/pollard/internal/block"
-	"github.com/pollard-pay/pollard/internal/eventloop"
-	"github.com/pollard-pay/pollard/internal/follower"
-	"github.com/pollard-pay/pollard/internal/ledger"
-	"github.com/pollard-pay/pollard/internal/prover"
-	"github.com/pollard-pay/pollard/internal/shard"
-	"github.com/pollard-pay/pollard/internal/wire"
+	"github.com/pollard-pay/pollard/internal/history/location"
+	"github.com/pollard-pay/pollard/internal/history/uploader"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/state"
+	"github.com/pollard-pay/pollard/internal/ordering/client"
+	"github.com/pollard-pay/pollard/internal/platform/chunked"
+	"github.com/pollard-pay/pollard/internal/platform/eventloop"
+	"github.com/pollard-pay/pollard/internal/platform/objectstore"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/platform/workpool"
+	"github.com/pollard-pay/pollard/internal/prover/dispatcher"
+	"github.com/pollard-pay/pollard/internal/shard/peers"
+	"github.com/pollard-pay/pollard/internal/shard/replica"
+	"github.com/pollard-pay/pollard/internal/shard/router"
 )
 
 // Options configure a Node.
@@ -30,12 +38,18 @@ type Options struct {
 	Directory string
 	Genesis   *wire.Genesis
 	// LoadGenesis returns a shard's state at height 0. It may block, and is called concurrently.
-	LoadGenesis func(block.ShardID) (*ledger.State, error)
+	LoadGenesis func(block.ShardID) (*state.State, error)
+	// ReadReferences, if not nil, is the field of location.OriginSource.
+	ReadReferences func(part int) ([]byte, error)
+	// OpenLocation returns the store of the history location, if the chain names one. It must not block.
+	OpenLocation func(location string) (objectstore.Store, error)
 	// OnConfig, if not nil, is called with each new configuration of the chain.
 	OnConfig func(*wire.Config)
 	Logger   *slog.Logger
 	Metrics  prometheus.Registerer
-	Tuning   shard.Tuning
+	Tuning   replica.Tuning
+	// CoreCount sizes the node's pools. It defaults to GOMAXPROCS.
+	CoreCount int
 }
 
 // Node hosts replicas and answers for every account. Its methods are safe for concurrent use and never
@@ -45,50 +59,71 @@ type Node struct {
 	// incarnation identifies this start of the process.
 	incarnation  uint64
 	loop         eventloop.Loop
-	follower     *follower.Follower
-	dispatcher   *prover.Dispatcher
-	shardMetrics *shard.Metrics
+	network      wire.Network
+	ordering     *client.Client
+	monitor      *peers.Monitor
+	pool         *workpool.Pool
+	copyWindow   chunked.Window
+	dispatcher   *dispatcher.Dispatcher
+	shardMetrics *replica.Metrics
+	location     *location.Reader
+	uploader     *uploader.Service
+	diskTrend    diskTrend
+	// hosts and routes have one element per shard.
 	hosts        []*host
+	routes       []route
+	routingLoops []*routingLoop
 
-	// newestUpdate belongs to the follower's loop, and reportPolls to loop.
+	// newestUpdate belongs to the ordering client's loop, and reportPolls to loop.
 	newestUpdate *linkedUpdate
 	reportPolls  map[uint64]*reportPoll
 
 	stopping, diskLow atomic.Bool
+	treeBuildCount    atomic.Int32
 }
 
 // New starts a node. Its replicas open in the background once the node has reached an orderer.
 func New(options Options) (*Node, error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	options.CoreCount = cmp.Or(options.CoreCount, runtime.GOMAXPROCS(0))
 	loop := options.Runtime.NewLoop("node")
 	n := &Node{
-		options: options, incarnation: loop.Random() | 1, loop: loop, shardMetrics: shard.NewMetrics(options.Metrics),
-		newestUpdate: new(linkedUpdate), reportPolls: make(map[uint64]*reportPoll),
+		options: options, incarnation: loop.Random() | 1, loop: loop, shardMetrics: replica.NewMetrics(options.Metrics),
+		newestUpdate: new(linkedUpdate), reportPolls: make(map[uint64]*reportPoll), pool: workpool.New(options.CoreCount),
 	}
+	n.network = localNetwork{options.Network, n}
+	n.location = location.NewReader(options.OpenLocation, location.DefaultCacheBytes)
 	var err error
-	n.follower, err = follower.New(follower.Options{
-		Name: options.Name, Incarnation: n.incarnation, Loop: options.Runtime.NewLoop("follower"), Network: options.Network,
+	n.ordering, err = client.New(client.Options{
+		Name: options.Name, Incarnation: n.incarnation, Loop: options.Runtime.NewLoop("ordering"), Network: options.Network,
 		FS: options.FS, Directory: options.Directory, Genesis: options.Genesis, Logger: options.Logger, Metrics: options.Metrics,
-		OnUpdate: n.publishUpdate,
+		OnUpdate: n.publishUpdate, ColdChain: n.location,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("start %s: %w", options.Name, err)
 	}
-	n.dispatcher = prover.NewDispatcher(prover.DispatcherOptions{
+	n.dispatcher = dispatcher.New(dispatcher.Options{
 		Name: options.Name, Loop: options.Runtime.NewLoop("dispatcher"), Network: options.Network,
 		Logger: options.Logger, Metrics: options.Metrics,
 		SealOpenBlock: func(id block.ShardID, done func()) {
-			n.hosts[id].postToReplica(func(replica *shard.Replica) { replica.SealOpenBlock(done) })
+			n.hosts[id].postToReplica(func(shardReplica *replica.Replica) { shardReplica.SealOpenBlock(done) })
 		},
-		OnResult: func(result prover.Result) {
-			n.hosts[result.Shard].postToReplica(func(replica *shard.Replica) { replica.HandleProof(result) })
+		OnResult: func(result dispatcher.Result) {
+			n.hosts[result.Shard].postToReplica(func(shardReplica *replica.Replica) { shardReplica.HandleProof(result) })
 		},
 	})
 	for index := range options.Genesis.GetShardCount() {
 		n.hosts = append(n.hosts, newHost(n, block.ShardID(index)))
 	}
+	n.monitor = peers.New(peers.Options{
+		Name: options.Name, Incarnation: n.incarnation, ShardCount: len(n.hosts), Loop: options.Runtime.NewLoop("monitor"), Network: options.Network,
+		Logger: options.Logger, ProbeChain: n.ordering.ReadIndex, IsChainElecting: n.ordering.IsElecting, GetStallTime: n.pool.GetStallTime,
+		OnChange: func(id block.ShardID) { n.hosts[id].postToReplica((*replica.Replica).HandlePeerChange) },
+	})
+	n.uploader = n.newUploader()
+	n.createRoutes()
 	n.monitorDisk()
-	n.follower.Start()
+	n.ordering.Start()
 	return n, nil
 }
 
@@ -98,40 +133,40 @@ func (n *Node) Name() string { return n.options.Name }
 // Genesis returns the chain's genesis, which must not be modified.
 func (n *Node) Genesis() *wire.Genesis { return n.options.Genesis }
 
-// Follower returns the node's client of the orderers.
-func (n *Node) Follower() *follower.Follower { return n.follower }
+// Ordering returns the node's client of the orderers.
+func (n *Node) Ordering() *client.Client { return n.ordering }
 
 // Dispatcher returns the node's client of the provers.
-func (n *Node) Dispatcher() *prover.Dispatcher { return n.dispatcher }
+func (n *Node) Dispatcher() *dispatcher.Dispatcher { return n.dispatcher }
 
 // HandleMessage is the node's wire.Handler.
 func (n *Node) HandleMessage(from wire.Peer, message proto.Message) bool {
 	if from.Role != wire.RoleNode {
-		return n.follower.HandleMessage(from, message) || n.dispatcher.HandleMessage(from, message)
+		return n.ordering.HandleMessage(from, message) || n.dispatcher.HandleMessage(from, message)
 	}
 	switch typed := message.(type) {
 	case *wire.ReportRequest:
-		n.collectLocalReports(func(reports []*wire.ReplicaReport) {
+		n.collectLocalReports(typed.GetWithActivity(), func(reports []*wire.ReplicaReport) {
 			n.options.Network.Send(from.Name, &wire.ReportReply{Id: typed.GetId(), Reports: reports})
 		})
-	case *wire.PeerExited:
-		for _, current := range n.hosts {
-			current.postMessage(from.Name, message)
-		}
+	case *wire.ProofJobCopies:
+		return n.dispatcher.HandleMessage(from, message)
 	case *wire.ReportReply:
 		n.loop.Post(func() { n.handleReportReply(from.Name, typed) })
 	case interface{ GetShard() uint32 }:
-		if index := int(typed.GetShard()); index < len(n.hosts) {
+		if index := int(typed.GetShard()); index < len(n.hosts) && router.IsReply(message) {
+			n.routes[index].loop.PostShort(func() { n.routes[index].router.HandleReply(from.Name, message) })
+		} else if index < len(n.hosts) {
 			n.hosts[index].postMessage(from.Name, message)
 		}
 	default:
-		return false
+		return n.monitor.HandleMessage(from.Name, message) || n.uploader.HandleMessage(from.Name, message)
 	}
 	return true
 }
 
-// publishUpdate appends update to the list that the hosts read.
-func (n *Node) publishUpdate(update follower.Update) {
+// publishUpdate appends update to the list that the loops read.
+func (n *Node) publishUpdate(update client.Update) {
 	previous, next := n.newestUpdate, &linkedUpdate{Update: update}
 	isNewConfig := previous.View == nil || previous.View.Config.GetVersion() != update.View.Config.GetVersion()
 	if isNewConfig {
@@ -139,13 +174,19 @@ func (n *Node) publishUpdate(update follower.Update) {
 			n.options.OnConfig(update.View.Config)
 		}
 		n.dispatcher.SetConfig(update.View.Config)
+		n.monitor.SetConfig(update.View.Config)
+		n.uploader.SetConfig(update.View.Config)
 	}
 	previous.next.Store(next)
 	n.newestUpdate = next
+	isForAll := isNewConfig || update.Snapshot != nil
 	for index, current := range n.hosts {
-		if isNewConfig || update.Snapshot != nil || current.needsEveryUpdate.Load() ||
-			previous.View.Shards[index].Number != update.View.Shards[index].Number ||
-			previous.View.Shards[index].Epoch != update.View.Shards[index].Epoch {
+		hasChanged := isForAll || previous.View.Shards[index].Number != update.View.Shards[index].Number ||
+			previous.View.Shards[index].Epoch != update.View.Shards[index].Epoch
+		if hasChanged {
+			n.routes[index].loop.PostShort(func() {})
+		}
+		if isForAll || hasChanged && current.isHosting.Load() || current.needsEveryUpdate.Load() {
 			current.wake()
 		}
 	}

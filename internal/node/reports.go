@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/pollard-pay/pollard/internal/shard"
-	"github.com/pollard-pay/pollard/internal/wire"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/shard/replica"
 )
 
 // reportPoll collects the reports of all nodes.
@@ -19,22 +19,31 @@ type reportPoll struct {
 
 // GetReplicaReports calls done with the reports of every node that answers within timeout.
 func (n *Node) GetReplicaReports(timeout time.Duration, done func([]*wire.ReplicaReport)) {
+	n.pollReports(false, timeout, done)
+}
+
+// GetActivityReports is GetReplicaReports with each report's Activity.
+func (n *Node) GetActivityReports(timeout time.Duration, done func([]*wire.ReplicaReport)) {
+	n.pollReports(true, timeout, done)
+}
+
+func (n *Node) pollReports(withActivity bool, timeout time.Duration, done func([]*wire.ReplicaReport)) {
 	n.loop.Post(func() {
 		id := n.loop.Random()
 		current := &reportPoll{done: done, awaitedNodes: []string{n.options.Name}}
 		current.cancelTimeout = n.loop.AfterFunc(timeout, func() { n.finishReportPoll(id) })
 		n.reportPolls[id] = current
-		n.collectLocalReports(func(reports []*wire.ReplicaReport) {
+		n.collectLocalReports(withActivity, func(reports []*wire.ReplicaReport) {
 			n.loop.Post(func() { n.handleReportReply(n.options.Name, &wire.ReportReply{Id: id, Reports: reports}) })
 		})
 		config := n.options.Genesis.GetConfig()
-		if view := n.follower.View(); view != nil {
+		if view := n.ordering.View(); view != nil {
 			config = view.Config
 		}
 		for _, member := range config.GetNodes() {
 			if member.GetName() != n.options.Name {
 				current.awaitedNodes = append(current.awaitedNodes, member.GetName())
-				n.options.Network.Send(member.GetName(), &wire.ReportRequest{Id: id})
+				n.options.Network.Send(member.GetName(), &wire.ReportRequest{Id: id, WithActivity: withActivity})
 			}
 		}
 	})
@@ -59,14 +68,21 @@ func (n *Node) finishReportPoll(id uint64) {
 	finished.done(finished.reports)
 }
 
-func (n *Node) collectLocalReports(done func([]*wire.ReplicaReport)) {
-	mapReplicas(n, (*shard.Replica).CreateReport, func(reports []*wire.ReplicaReport) {
-		done(slices.DeleteFunc(reports, func(report *wire.ReplicaReport) bool { return report == nil }))
+func (n *Node) collectLocalReports(withActivity bool, done func([]*wire.ReplicaReport)) {
+	createReport := (*replica.Replica).CreateReport
+	if withActivity {
+		createReport = (*replica.Replica).CreateActivityReport
+	}
+	mapReplicas(n, createReport, func(reports []*wire.ReplicaReport) {
+		if reports = slices.DeleteFunc(reports, func(report *wire.ReplicaReport) bool { return report == nil }); len(reports) > 0 {
+			reports[0].Storage = n.createStorageReport()
+		}
+		done(reports)
 	})
 }
 
 // mapReplicas calls done with get's result for each shard, or the zero value where the node has no replica.
-func mapReplicas[T any](n *Node, get func(*shard.Replica) T, done func([]T)) {
+func mapReplicas[T any](n *Node, get func(*replica.Replica) T, done func([]T)) {
 	results := make([]T, len(n.hosts))
 	var resultCount atomic.Int64
 	for index, current := range n.hosts {

@@ -2,12 +2,12 @@ package node
 
 import (
 	"sync/atomic"
-	"time"
 
-	"github.com/pollard-pay/pollard/internal/block"
-	"github.com/pollard-pay/pollard/internal/receipt"
-	"github.com/pollard-pay/pollard/internal/router"
-	"github.com/pollard-pay/pollard/internal/wire"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/shard/query"
+	"github.com/pollard-pay/pollard/internal/shard/router"
 )
 
 // Submit routes operations of any kinds to their shards, which must exist. The caller must not modify
@@ -17,12 +17,12 @@ func (n *Node) Submit(operations []block.Operation, options receipt.Options, del
 	now := n.loop.Now()
 	getShard := func(operation *block.Operation) block.ShardID { return operation.Shard(len(n.hosts)) }
 	groupByShard(operations, len(n.hosts), getShard, func(shard block.ShardID, group []block.Operation, indexes []int32) {
-		n.hosts[shard].queueSubmission(queuedSubmission{group, indexes, options, deliver, now})
+		n.routes[shard].loop.queueSubmission(queuedSubmission{n.routes[shard].router, group, indexes, options, deliver, now})
 	})
 }
 
 // Lookup calls done with one receipt for each lookup, in order.
-func (n *Node) Lookup(lookups []receipt.Lookup, timeout time.Duration, done func([]receipt.Receipt)) {
+func (n *Node) Lookup(lookups []receipt.Lookup, options query.Options, done func([]receipt.Receipt)) {
 	if len(lookups) == 0 {
 		done(nil)
 		return
@@ -31,9 +31,9 @@ func (n *Node) Lookup(lookups []receipt.Lookup, timeout time.Duration, done func
 	var answeredCount atomic.Int64
 	getShard := func(lookup *receipt.Lookup) block.ShardID { return lookup.Key.From.Shard(len(n.hosts)) }
 	groupByShard(lookups, len(n.hosts), getShard, func(shard block.ShardID, group []receipt.Lookup, indexes []int32) {
-		target := n.hosts[shard]
-		target.postRequest(len(group), func() {
-			target.router.Lookup(group, timeout, func(answers []receipt.Receipt) {
+		target := n.routes[shard]
+		target.loop.Post(func() {
+			target.router.Lookup(group, options, func(answers []receipt.Receipt) {
 				for position, index := range indexes {
 					receipts[index] = answers[position]
 				}
@@ -46,9 +46,9 @@ func (n *Node) Lookup(lookups []receipt.Lookup, timeout time.Duration, done func
 }
 
 // Query has request answered by a replica of shard that has applied height, a local one if possible.
-func (n *Node) Query(shard block.ShardID, height block.Height, request *wire.ShardQuery, timeout time.Duration, done func(*wire.ShardAnswer, error)) {
-	target := n.hosts[shard]
-	target.postRequest(len(request.GetAccounts().GetIndexes()), func() { target.router.Query(height, request, timeout, done) })
+func (n *Node) Query(shard block.ShardID, height block.Height, request *wire.ShardQuery, options query.Options, done func(*wire.ShardAnswer, error)) {
+	target := n.routes[shard]
+	target.loop.Post(func() { target.router.Query(height, request, options, done) })
 }
 
 // firstIndex is the list of indexes of every call with a single item.

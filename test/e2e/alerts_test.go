@@ -12,11 +12,19 @@ import (
 	"github.com/pollard-pay/pollard/test/harness"
 )
 
+// createMetricEvents is needed because a metric with labels is exported from its first event on.
+func createMetricEvents(t *testing.T, cluster *harness.Cluster) {
+	accounts := cluster.AllocateAccounts(2)
+	harness.RequireFinal(t, cluster.NewClient(t), client.Transfer{From: accounts[0], To: accounts[1], Amount: 1})
+	endpoint, token := cluster.ClientConfig.Endpoints[0], cluster.ClientConfig.Token
+	harness.PostJSON(t, endpoint, token, "CreateTransfers", `{"transfers": [{"id": "invalid"}]}`)
+	harness.PostJSON(t, endpoint, token, "GetAccounts", `{"ids": [0]}`)
+}
+
 func TestAlertsUseExportedMetricsAndHaveRunbookEntries(t *testing.T) {
 	t.Parallel()
 	cluster := harness.GetShared(t)
-	accounts := cluster.AllocateAccounts(2)
-	harness.RequireFinal(t, cluster.NewClient(t), client.Transfer{From: accounts[0], To: accounts[1], Amount: 1})
+	createMetricEvents(t, cluster)
 	var exported strings.Builder
 	for _, process := range cluster.Processes {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, process.MonitoringURL+"/metrics", nil)

@@ -32,7 +32,7 @@ func TestAPIExamples(t *testing.T) {
 	}
 	payer, err := c.NewClient(t).GetAccount(t.Context(), 1)
 	harness.RequireNoError(t, err)
-	if expected := c.Genesis.GetUniformBalance() - 250 - 1000 - 420 + 100; payer.Balance != expected || payer.Held != 0 {
+	if expected := c.Genesis.GetUniformBalance() - 250 - 1000 - 420 - 1000 + 100 - 515 + 20000; payer.Balance != expected || payer.Held != 0 {
 		t.Errorf("account 1 is %+v, expected balance %d and nothing held", payer, expected)
 	}
 }

@@ -7,11 +7,11 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/pollard-pay/pollard/internal/block"
-	"github.com/pollard-pay/pollard/internal/ledger"
-	"github.com/pollard-pay/pollard/internal/ordering"
-	"github.com/pollard-pay/pollard/internal/proof"
-	"github.com/pollard-pay/pollard/internal/wire"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/proof"
+	"github.com/pollard-pay/pollard/internal/ledger/state"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/test/harness"
 )
 
@@ -44,8 +44,8 @@ func TestCheatingExecutorGetsNothingOrdered(t *testing.T) {
 	// A prover does not know the inbox, so a consistent execution of another inbox is the orderers' to refuse.
 	for name, segment := range map[string]block.InboxSegment{"skipped": inbox[2], "repeated": {Height: inbox[1].Height, Credits: inbox[0].Credits}} {
 		sealed := e.buildBlock(e.states[0], []block.InboxSegment{segment})
-		if err := e.proposeBlock(sealed, e.requestProof(sealed).Proof); !errors.Is(err, ordering.ErrInvalid) {
-			t.Errorf("%s segment: got %v, expected %v", name, err, ordering.ErrInvalid)
+		if err := e.proposeBlock(sealed, e.requestProof(sealed).Proof); !errors.Is(err, chain.ErrInvalid) {
+			t.Errorf("%s segment: got %v, expected %v", name, err, chain.ErrInvalid)
 		}
 	}
 	checkForgedHeadersAndProofs(e, registeredKey)
@@ -57,11 +57,11 @@ func TestCheatingExecutorGetsNothingOrdered(t *testing.T) {
 }
 
 // buildIncorrectBlocks returns blocks whose headers do not follow from their bodies. Shard 0 has consumed inbox[0].
-func buildIncorrectBlocks(e *executor, inbox []block.InboxSegment) map[string]*ledger.SealedBlock {
+func buildIncorrectBlocks(e *executor, inbox []block.InboxSegment) map[string]*state.SealedBlock {
 	// executeWithExtraMoney claims the true old root for an execution in which account 1 has 1 more.
-	executeWithExtraMoney := func(operation block.Operation) *ledger.SealedBlock {
+	executeWithExtraMoney := func(operation block.Operation) *state.SealedBlock {
 		honest := e.buildBlock(e.states[1], nil, honestPayment)
-		sealed := e.buildBlock(ledger.NewState(e.states[1].SaltKey(), 1, 2, e.states[1].AccountCount(), func(index uint64) ledger.Account {
+		sealed := e.buildBlock(state.NewState(e.states[1].SaltKey(), 1, 2, e.states[1].AccountCount(), func(index uint64) state.Account {
 			account := e.states[1].GetAccount(index)
 			if index == 0 {
 				account.Balance++
@@ -73,7 +73,7 @@ func buildIncorrectBlocks(e *executor, inbox []block.InboxSegment) map[string]*l
 		return sealed
 	}
 	// replaceSegments keeps the header of a block that consumes the rest of the inbox.
-	replaceSegments := func(segments ...block.InboxSegment) *ledger.SealedBlock {
+	replaceSegments := func(segments ...block.InboxSegment) *state.SealedBlock {
 		sealed := e.buildBlock(e.states[0], inbox[1:])
 		sealed.Body.Segments = nil
 		for _, segment := range segments {
@@ -89,7 +89,7 @@ func buildIncorrectBlocks(e *executor, inbox []block.InboxSegment) map[string]*l
 	redirected.Outbox = block.Outbox{block.NewSegment(0, credits)}
 	redirected.Header.OutboxRoot = redirected.Outbox.ComputeRoot()
 
-	return map[string]*ledger.SealedBlock{
+	return map[string]*state.SealedBlock{
 		"mint":           executeWithExtraMoney(honestPayment),
 		"overdraw":       executeWithExtraMoney(block.Operation{From: 1, To: 2, Amount: e.states[1].GetAccount(0).Balance + 1}),
 		"skip credit":    replaceSegments(inbox[2]),
@@ -108,8 +108,8 @@ func checkForgedHeadersAndProofs(e *executor, registeredKey ed25519.PrivateKey) 
 			value.SetUint(value.Uint() ^ 1)
 		case value.CanInt():
 			value.SetInt(value.Int() + 1)
-		case value.Kind() == reflect.Bool:
-			value.SetBool(!value.Bool())
+		case value.Kind() == reflect.String:
+			value.SetString("\x01")
 		default:
 			value.Bytes()[0] ^= 1
 		}
@@ -124,8 +124,8 @@ func checkForgedHeadersAndProofs(e *executor, registeredKey ed25519.PrivateKey) 
 		"too cheap":    proof.Prove(registeredKey, hashes, iterations-1),
 		"unregistered": proof.Prove(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), hashes, iterations),
 	} {
-		if err := e.proposeBlock(honest, forged); !errors.Is(err, ordering.ErrInvalidProof) {
-			e.t.Errorf("%s proof: got %v, expected %v", name, err, ordering.ErrInvalidProof)
+		if err := e.proposeBlock(honest, forged); !errors.Is(err, chain.ErrInvalidProof) {
+			e.t.Errorf("%s proof: got %v, expected %v", name, err, chain.ErrInvalidProof)
 		}
 	}
 }

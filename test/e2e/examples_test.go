@@ -11,7 +11,7 @@ import (
 )
 
 func checkCheckoutExample(t *testing.T, program string, arguments ...string) {
-	const expected = "shopper 996500, merchant 1003500, held 0\n"
+	const expected = "shopper 996500, merchant 1003400, held 0\n"
 	output, err := exec.CommandContext(t.Context(), program, arguments...).CombinedOutput()
 	if err != nil || !strings.HasSuffix(string(output), expected) {
 		t.Errorf("got %q, %v, expected %q", output, err, expected)

@@ -9,29 +9,29 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pollard-pay/pollard/client"
-	"github.com/pollard-pay/pollard/internal/block"
-	"github.com/pollard-pay/pollard/internal/cluster"
-	"github.com/pollard-pay/pollard/internal/daemon"
-	"github.com/pollard-pay/pollard/internal/eventloop"
-	"github.com/pollard-pay/pollard/internal/follower"
-	"github.com/pollard-pay/pollard/internal/ledger"
-	"github.com/pollard-pay/pollard/internal/prover"
-	"github.com/pollard-pay/pollard/internal/transport"
-	"github.com/pollard-pay/pollard/internal/wire"
+	"github.com/pollard-pay/pollard/internal/cluster/config"
+	"github.com/pollard-pay/pollard/internal/cluster/daemon"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/state"
+	orderingclient "github.com/pollard-pay/pollard/internal/ordering/client"
+	"github.com/pollard-pay/pollard/internal/platform/eventloop"
+	"github.com/pollard-pay/pollard/internal/platform/transport"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/prover/dispatcher"
 	"github.com/pollard-pay/pollard/test/harness"
 )
 
 // executor takes the identity of a stopped node and leads every shard, against real provers and orderers.
 type executor struct {
 	t          *testing.T
-	chain      *follower.Follower
-	dispatcher *prover.Dispatcher
-	results    chan prover.Result
+	chain      *orderingclient.Client
+	dispatcher *dispatcher.Dispatcher
+	results    chan dispatcher.Result
 	// states holds each shard's final state.
-	states []*ledger.State
+	states []*state.State
 }
 
-func openTransport(t *testing.T, process *cluster.Process) *transport.Transport {
+func openTransport(t *testing.T, process *config.Process) *transport.Transport {
 	credentials, err := process.LoadCredentials()
 	harness.RequireNoError(t, err)
 	network, err := daemon.OpenTransport(process, credentials, nil, nil)
@@ -40,16 +40,16 @@ func openTransport(t *testing.T, process *cluster.Process) *transport.Transport 
 	return network
 }
 
-func startExecutor(t *testing.T, process *cluster.Process) *executor {
-	e, runtime, network := &executor{t: t, results: make(chan prover.Result, 16)}, eventloop.NewProcess(t.Context()), openTransport(t, process)
+func startExecutor(t *testing.T, process *config.Process) *executor {
+	e, runtime, network := &executor{t: t, results: make(chan dispatcher.Result, 16)}, eventloop.NewProcess(t.Context()), openTransport(t, process)
 	var err error
-	e.chain, err = follower.New(follower.Options{
+	e.chain, err = orderingclient.New(orderingclient.Options{
 		Name: process.Name, Incarnation: 1, Loop: runtime.NewLoop("follower"), Network: network, FS: vfs.NewMem(), Directory: "/data",
-		Genesis: process.Genesis, OnUpdate: func(follower.Update) {},
+		Genesis: process.Genesis, OnUpdate: func(orderingclient.Update) {},
 	})
 	harness.RequireNoError(t, err)
-	e.dispatcher = prover.NewDispatcher(prover.DispatcherOptions{
-		Name: process.Name, Loop: runtime.NewLoop("dispatcher"), Network: network, OnResult: func(result prover.Result) { e.results <- result },
+	e.dispatcher = dispatcher.New(dispatcher.Options{
+		Name: process.Name, Loop: runtime.NewLoop("dispatcher"), Network: network, OnResult: func(result dispatcher.Result) { e.results <- result },
 	})
 	e.dispatcher.SetConfig(process.Genesis.GetConfig())
 	network.Serve(func(from wire.Peer, message proto.Message) bool {
@@ -77,7 +77,7 @@ func (e *executor) proposeCommand(command *wire.Command) (verdict error) {
 	results := make(chan error, 1)
 	harness.WaitUntil(e.t, func() error {
 		e.chain.Propose(command, func(err error) { results <- err })
-		if verdict = harness.ReceiveValue(e.t, results); errors.Is(verdict, follower.ErrUnavailable) {
+		if verdict = harness.ReceiveValue(e.t, results); errors.Is(verdict, orderingclient.ErrUnavailable) {
 			return verdict
 		}
 		e.chain.ReadIndex(func(_ block.Height, err error) { results <- err })
@@ -86,16 +86,16 @@ func (e *executor) proposeCommand(command *wire.Command) (verdict error) {
 	return verdict
 }
 
-func (e *executor) proposeBlock(sealed *ledger.SealedBlock, proof []byte) error {
+func (e *executor) proposeBlock(sealed *state.SealedBlock, proof []byte) error {
 	run := block.Run{Blocks: []block.RunBlock{{Header: sealed.Header, Outbox: sealed.Outbox}}, Proof: proof}
 	return e.proposeCommand(&wire.Command{Command: &wire.Command_Run{Run: run.Encode()}})
 }
 
 // buildBlock seals the successor of the shard's tip, executed on state.
-func (e *executor) buildBlock(state *ledger.State, segments []block.InboxSegment, operations ...block.Operation) *ledger.SealedBlock {
+func (e *executor) buildBlock(shardState *state.State, segments []block.InboxSegment, operations ...block.Operation) *state.SealedBlock {
 	view := e.chain.View()
-	tip := view.Shards[state.Shard()]
-	builder := ledger.NewBuilder(state.Clone(), view.ChainID, tip.Epoch, tip.Number, tip.Hash)
+	tip := view.Shards[shardState.Shard()]
+	builder := state.NewBuilder(shardState.Clone(), view.ChainID, tip.Epoch, tip.Number, tip.Hash)
 	builder.OpenBlock(e.chain.LedgerTime())
 	for _, segment := range segments {
 		builder.ConsumeSegment(segment)
@@ -107,14 +107,14 @@ func (e *executor) buildBlock(state *ledger.State, segments []block.InboxSegment
 	return builder.Seal()
 }
 
-func (e *executor) requestProof(sealed *ledger.SealedBlock) prover.Result {
+func (e *executor) requestProof(sealed *state.SealedBlock) dispatcher.Result {
 	e.dispatcher.CancelShard(sealed.Header.Shard)
 	e.dispatcher.Enqueue(new(*sealed), time.Now())
 	return harness.ReceiveValue(e.t, e.results)
 }
 
 // finalizeBlock has an honest block proven and ordered, and returns its height.
-func (e *executor) finalizeBlock(sealed *ledger.SealedBlock) block.Height {
+func (e *executor) finalizeBlock(sealed *state.SealedBlock) block.Height {
 	e.t.Helper()
 	result := e.requestProof(sealed)
 	harness.RequireNoError(e.t, errors.Join(result.Refusal, e.proposeBlock(sealed, result.Proof), e.states[sealed.Header.Shard].ApplyBody(sealed.Body, nil)))

@@ -10,10 +10,10 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/pollard-pay/pollard/internal/cluster"
-	"github.com/pollard-pay/pollard/internal/eventloop"
-	"github.com/pollard-pay/pollard/internal/prover"
-	"github.com/pollard-pay/pollard/internal/wire"
+	"github.com/pollard-pay/pollard/internal/cluster/config"
+	"github.com/pollard-pay/pollard/internal/platform/eventloop"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/prover/dispatcher"
 	"github.com/pollard-pay/pollard/test/harness"
 )
 
@@ -25,12 +25,12 @@ func TestEachCertificateCanDoOnlyItsOwnJob(t *testing.T) {
 	t.Parallel()
 	running := harness.Start(t, harness.Options{Accounts: 20, Shards: 2})
 	directory, ledger := running.LoadDirectory(t), running.NewNodeClient(t, "node-1")
-	port, err := cluster.FindFreePorts(1)
+	port, err := config.FindFreePorts(1)
 	harness.RequireNoError(t, err)
 	address := net.JoinHostPort("127.0.0.1", strconv.Itoa(port))
-	senders := []*cluster.Process{{
-		Member:    cluster.Member{Name: cluster.MonitorRole, Role: cluster.MonitorRole, Listen: address, Advertise: address},
-		Directory: directory.GetPath(cluster.MonitoringDirectory), Genesis: directory.Genesis,
+	senders := []*config.Process{{
+		Member:    config.Member{Name: config.MonitorRole, Role: config.MonitorRole, Listen: address, Advertise: address},
+		Directory: directory.GetPath(config.MonitoringDirectory), Genesis: directory.Genesis,
 	}}
 	for _, name := range []string{"orderer-5", "node-3", "prover-2"} {
 		running.GetProcess(name).Kill(t)
@@ -46,10 +46,10 @@ func TestEachCertificateCanDoOnlyItsOwnJob(t *testing.T) {
 	for _, sender := range senders {
 		network := openTransport(t, sender)
 		networks[sender.Role] = network
-		dispatcher := prover.NewDispatcher(prover.DispatcherOptions{
-			Name: sender.Name, Loop: eventloop.NewProcess(t.Context()).NewLoop("dispatcher"), Network: network, OnResult: func(prover.Result) {},
+		proofs := dispatcher.New(dispatcher.Options{
+			Name: sender.Name, Loop: eventloop.NewProcess(t.Context()).NewLoop("dispatcher"), Network: network, OnResult: func(dispatcher.Result) {},
 		})
-		dispatcher.SetConfig(directory.Genesis.GetConfig())
+		proofs.SetConfig(directory.Genesis.GetConfig())
 		network.Serve(func(from wire.Peer, message proto.Message) bool {
 			answers.Store(answer{sender.Role, fmt.Sprint(proto.MessageName(message).Name(), " of ", from.Name)}, true)
 			answers.Store(answer{sender.Role, "any message of " + from.Name}, true)
@@ -57,9 +57,9 @@ func TestEachCertificateCanDoOnlyItsOwnJob(t *testing.T) {
 		})
 	}
 	proposeLimit := func(role wire.Role, maxBlocksPerProof uint32) {
-		config := proto.CloneOf(directory.Genesis.GetConfig())
-		config.MaxBlocksPerProof = maxBlocksPerProof
-		change := &wire.Command_ConfigChange{ConfigChange: &wire.ConfigChange{PreviousVersion: config.GetVersion(), Config: config}}
+		settings := proto.CloneOf(directory.Genesis.GetConfig())
+		settings.MaxBlocksPerProof = maxBlocksPerProof
+		change := &wire.Command_ConfigChange{ConfigChange: &wire.ConfigChange{PreviousVersion: settings.GetVersion(), Config: settings}}
 		networks[role].Send("orderer-1", &wire.Proposal{RequestId: 1, Proposer: "node-3", Command: &wire.Command{Command: change}})
 	}
 
@@ -72,7 +72,7 @@ func TestEachCertificateCanDoOnlyItsOwnJob(t *testing.T) {
 			network.Send("orderer-1", &wire.StreamRequest{SubscriptionId: uint64(time.Now().UnixNano()), Index: 1})
 		}
 		proposeLimit(wire.RoleProver, 1)
-		proposeLimit(cluster.MonitorRole, 1)
+		proposeLimit(config.MonitorRole, 1)
 		for description, permittedRole := range map[string]wire.Role{
 			"ReportReply of node-1": wire.RoleNode, "StreamUpdate of orderer-1": wire.RoleNode, "any message of prover-1": wire.RoleNode,
 			"RecoveryReply of node-1": wire.RoleOrderer, "RecoveryReply of orderer-1": wire.RoleOrderer,

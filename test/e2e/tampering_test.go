@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"github.com/pollard-pay/pollard/client"
-	"github.com/pollard-pay/pollard/internal/datadir"
+	"github.com/pollard-pay/pollard/internal/cluster/datadir"
 	"github.com/pollard-pay/pollard/test/harness"
 )
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +15,7 @@ import (
 
 	api "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
+	"github.com/pollard-pay/pollard/internal/cluster/launcher"
 	"github.com/pollard-pay/pollard/test/harness"
 	"github.com/pollard-pay/pollard/test/history"
 )
@@ -35,8 +37,12 @@ type testCluster struct {
 	*network
 	t        *testing.T
 	workload *history.Workload
+	location string
 	// isDown has the processes that the scenario has ended. The exit of any other fails the test.
-	isDown map[string]bool
+	isDown    map[string]bool
+	slowDisks []*slowDisk
+	// losslessEpochs ended by a planned handover, so each of their acceptances must be ordered.
+	losslessEpochs []history.ShardEpoch
 }
 
 func startCluster(t *testing.T, s scenario) *testCluster {
@@ -57,7 +63,12 @@ func startCluster(t *testing.T, s scenario) *testCluster {
 	harness.RequireNoError(t, err)
 	directory, topologyPath := t.TempDir(), filepath.Join(t.TempDir(), "topology.yaml")
 	harness.RequireNoError(t, os.WriteFile(topologyPath, content, 0o600))
-	harness.RunCommand(t, "init", "--topology", topologyPath, "--cluster-dir", directory, "--accounts=100", fmt.Sprint("--shards=", shardCount)).RequireSuccess(t)
+	arguments := []string{"init", "--topology", topologyPath, "--cluster-dir", directory, "--accounts=100", fmt.Sprint("--shards=", shardCount)}
+	if s.hasLocation {
+		c.location = filepath.Join(t.TempDir(), "location")
+		arguments = append(arguments, "--history-location", c.location, "--local-retention=1s")
+	}
+	harness.RunCommand(t, arguments...).RequireSuccess(t)
 	c.startProxies(directory)
 	c.Cluster = harness.Deploy(t, directory)
 
@@ -83,6 +94,9 @@ func logStep(t testing.TB, words ...any) {
 // healCluster ends all faults, and requires every process to serve and every shard to progress.
 func (c *testCluster) healCluster() {
 	c.healLinks()
+	for _, disk := range c.slowDisks {
+		disk.setDelay(0)
+	}
 	for _, process := range c.Processes {
 		if c.isDown[process.Name] {
 			c.startProcesses(process.Name)
@@ -91,7 +105,11 @@ func (c *testCluster) healCluster() {
 		}
 	}
 	c.waitForProgress()
-	c.WaitUntilReady(c.t)
+	c.waitUntil(func() error {
+		ctx, cancel := context.WithTimeout(c.t.Context(), callTimeout)
+		defer cancel()
+		return launcher.WaitUntilReady(ctx, c.ClientConfig, func(reason error) { c.t.Log("waiting:", reason) })
+	})
 }
 
 func (c *testCluster) finishWorkload() {
@@ -111,6 +129,8 @@ func (c *testCluster) checkHistory() {
 	if len(verdict.Violations) > 0 {
 		c.t.Fail()
 	}
+	maps.DeleteFunc(verdict.DroppedCounts, func(epoch history.ShardEpoch, _ int) bool { return !slices.Contains(c.losslessEpochs, epoch) })
+	c.RequireNoDrops(c.t, verdict.DroppedCounts)
 	if c.t.Failed() {
 		harness.RequireNoError(c.t, record.Save(filepath.Join(c.t.ArtifactDir(), "history.json.gz")))
 		harness.RequireNoError(c.t, os.CopyFS(c.t.ArtifactDir(), os.DirFS(filepath.Join(c.Directory, "logs"))))
@@ -243,5 +263,7 @@ func (c *testCluster) isolateProcesses(names ...string) {
 }
 
 func (c *testCluster) getClient(node string) pollardv1connect.LedgerServiceClient {
-	return c.workload.GetClient(slices.Index(c.listNames("node"), node))
+	return c.workload.GetClient(c.getNodeIndex(node))
 }
+
+func (c *testCluster) getNodeIndex(node string) int { return slices.Index(c.listNames("node"), node) }

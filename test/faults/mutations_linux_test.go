@@ -2,6 +2,7 @@ package faults
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -24,11 +25,23 @@ var mutations = []mutation{
 	{"FinalNotFound", history.RuleRealTime, editEach((*api.GetTransfersResponse).GetReceipts, replaceFinalStatus(api.Status_STATUS_NOT_FOUND))},
 	{"FinalDropped", history.RuleAcceptance, editEach((*api.GetTransfersResponse).GetReceipts, replaceFinalStatus(api.Status_STATUS_DROPPED))},
 	{"FinalRefused", history.RuleRefusal, editEach((*api.CreateTransfersResponse).GetReceipts, replaceFinalStatus(api.Status_STATUS_REFUSED))},
+	{"AcceptedInOtherBlock", history.RuleAcceptance, editEach((*api.CreateTransfersResponse).GetReceipts, editAccepted(func(r *api.Receipt) { r.Number++ }))},
+	{"AcceptedAgain", history.RuleIdentity, editEach((*api.CreateTransfersResponse).GetReceipts, editAccepted(func(r *api.Receipt) { r.Epoch++ }))},
+	{"WrongRejection", history.RuleExecution, editEach((*api.WatchTransfersResponse).GetEvents, func(e *api.TransferEvent) { e.Status = api.Status_STATUS_REJECTED })},
+	{"ReversedBlocks", history.RuleBatchOrder, editEach((*api.WatchTransfersResponse).GetEvents, func(e *api.TransferEvent) { e.Position = ^e.Position })},
+	{"NonLinearizableRead", history.RuleLinearizability, editEach((*api.GetAccountsResponse).GetAccounts, func(a *api.Account) { a.Balance++ })},
 	{"WrongBalance", history.RuleBalance, editEach((*api.GetAccountsResponse).GetAccounts, func(a *api.Account) { a.Balance++ })},
 	{"WrongParent", history.RuleChain, editEach((*api.ListBlocksResponse).GetBlocks, func(b *api.Block) { b.ParentHash = b.Hash })},
 	{"WrongEntry", history.RuleStatement, editEach((*api.ListEntriesResponse).GetEntries, func(e *api.Entry) { e.Balance++ })},
 	{"WrongEventTime", history.RuleFeed, editEach((*api.WatchTransfersResponse).GetEvents, func(e *api.TransferEvent) { e.Time.Seconds++ })},
 	{"CreationAtOtherHeight", history.RuleAccountCreation, editEach((*api.CreateAccountsResponse).GetReceipts, func(r *api.Receipt) { r.Height = 0 })},
+	{"PartialGroup", history.RuleAtomicity, editEach((*api.WatchTransfersResponse).GetEvents, func(e *api.TransferEvent) {
+		if e.Transfer.Linked && e.Reason == "linked_operation_failed" {
+			e.Status, e.Reason = api.Status_STATUS_FINAL, ""
+		}
+	})},
+	{"OtherAccountOfReference", history.RuleAccountCreation, editResponse(func(r *api.FindAccountsResponse) { r.Ids[0] *= 2 })},
+	{"WrongHold", history.RuleBalance, editEach((*api.ListHoldsResponse).GetHolds, func(h *api.Hold) { h.Amount++ })},
 	{"LongBacklog", history.RuleBacklog, editEach((*api.GetStatusResponse).GetShards, func(s *api.ShardStatus) { s.UnorderedBlocks = 27 })},
 	{"CreatedMoney", history.RuleSupply, editEach((*api.GetStatusResponse).GetShards, func(s *api.ShardStatus) { s.TotalMoney++ })},
 	{"WrongHeightOfTime", history.RuleChain, editResponse(func(r *api.FindHeightResponse) { r.Height, r.Final = r.Height+1, true })},
@@ -60,6 +73,14 @@ func replaceFinalStatus(status api.Status) func(*api.Receipt) {
 	}
 }
 
+func editAccepted(edit func(*api.Receipt)) func(*api.Receipt) {
+	return func(receipt *api.Receipt) {
+		if receipt.Status == api.Status_STATUS_ACCEPTED {
+			edit(receipt)
+		}
+	}
+}
+
 // mutateCalls returns an edited copy of calls, and whether it differs.
 func (m mutation) mutateCalls(calls []*history.Call) (mutated []*history.Call, isChanged bool) {
 	for _, call := range calls {
@@ -72,6 +93,7 @@ func (m mutation) mutateCalls(calls []*history.Call) (mutated []*history.Call, i
 }
 
 func TestCheckerDetectsWrongResponses(t *testing.T) {
+	const minCallCount = 2000
 	reserveCores(t, true)
 	c := startCluster(t, scenario{})
 	for _, m := range mutations {
@@ -82,7 +104,24 @@ func TestCheckerDetectsWrongResponses(t *testing.T) {
 			return nil
 		})
 	}
+	// Rule batch-order applies only to some batches.
+	c.waitUntil(func() error {
+		if count := len(c.workload.ListCalls()); count < minCallCount {
+			return fmt.Errorf("the record has %d calls, expected at least %d", count, minCallCount)
+		}
+		return nil
+	})
 	c.finishWorkload()
+	incomplete := *c.workload.Stop()
+	incomplete.IsComplete = false
+	if verdict := history.Check(&incomplete); len(verdict.Violations[history.RuleCompletion]) == 0 {
+		t.Errorf("an incomplete record has no violation of rule %s:\n%v", history.RuleCompletion, verdict)
+	}
+	for _, rule := range history.Rules {
+		if rule != history.RuleCompletion && !slices.ContainsFunc(mutations, func(m mutation) bool { return m.rule == rule }) {
+			t.Errorf("no mutation shows that rule %s can fail", rule)
+		}
+	}
 	for _, m := range mutations {
 		record := *c.workload.Stop()
 		record.Calls, _ = m.mutateCalls(record.Calls)

@@ -37,6 +37,8 @@ type network struct {
 	mutex     sync.Mutex
 	isBlocked map[link]bool
 	maxDelay  time.Duration
+	// senderDelays is added to everything that a process sends, to clients too.
+	senderDelays map[string]time.Duration
 	// connections has the function that closes each connection, with the link in the direction of its dial.
 	connections map[*link]context.CancelFunc
 }
@@ -48,7 +50,10 @@ type proxy struct {
 }
 
 func newNetwork(t testing.TB) *network {
-	return &network{t: t, identities: map[string]tls.Certificate{}, isBlocked: map[link]bool{}, connections: map[*link]context.CancelFunc{}}
+	return &network{
+		t: t, identities: map[string]tls.Certificate{}, isBlocked: map[link]bool{},
+		senderDelays: map[string]time.Duration{}, connections: map[*link]context.CancelFunc{},
+	}
 }
 
 // addProcess returns a process's element of the topology file. Each process has its own loopback address, so
@@ -160,11 +165,11 @@ func (n *network) forwardData(ctx context.Context, direction link, source, desti
 		}
 	}()
 	for next := range chunks {
-		isBlocked, maxDelay := n.getConditions(direction)
-		for ; isBlocked && ctx.Err() == nil; isBlocked, maxDelay = n.getConditions(direction) {
+		isBlocked, delay := n.getConditions(direction)
+		for ; isBlocked && ctx.Err() == nil; isBlocked, delay = n.getConditions(direction) {
 			time.Sleep(linkPollInterval)
 		}
-		time.Sleep(time.Until(next.readAt.Add(rand.N(maxDelay + 1))))
+		time.Sleep(time.Until(next.readAt.Add(delay)))
 		if ctx.Err() != nil {
 			return
 		}
@@ -174,10 +179,10 @@ func (n *network) forwardData(ctx context.Context, direction link, source, desti
 	}
 }
 
-func (n *network) getConditions(direction link) (isBlocked bool, maxDelay time.Duration) {
+func (n *network) getConditions(direction link) (isBlocked bool, delay time.Duration) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return n.isBlocked[direction], n.maxDelay
+	return n.isBlocked[direction], n.senderDelays[direction.sender] + rand.N(n.maxDelay+1)
 }
 
 func (n *network) updateState(update func()) {
@@ -208,6 +213,15 @@ func (n *network) setMaxDelay(maxDelay time.Duration) {
 	n.updateState(func() { n.maxDelay = maxDelay })
 }
 
+func (n *network) delaySenders(delay time.Duration, senders ...string) {
+	logStep(n.t, "delay", senders, "by", delay)
+	n.updateState(func() {
+		for _, sender := range senders {
+			n.senderDelays[sender] = delay
+		}
+	})
+}
+
 // closeConnections discards the undelivered data of the connections that isSelected accepts.
 func (n *network) closeConnections(isSelected func(dial link) bool) {
 	n.updateState(func() {
@@ -221,5 +235,5 @@ func (n *network) closeConnections(isSelected func(dial link) bool) {
 
 func (n *network) healLinks() {
 	logStep(n.t, "heal the network")
-	n.updateState(func() { clear(n.isBlocked); n.maxDelay = 0 })
+	n.updateState(func() { clear(n.isBlocked); clear(n.senderDelays); n.maxDelay = 0 })
 }

@@ -3,7 +3,6 @@ package faults
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"time"
 
@@ -102,17 +101,37 @@ func loseReplies(c *testCluster) {
 	}
 }
 
+// loseForwardReply repeats its fault until a marker is final whose call ended without the leader's reply.
+func loseForwardReply(c *testCluster) {
+	c.waitUntil(func() error {
+		c.healCluster()
+		leader := c.listLeaders()[1]
+		forwarder := c.listNames("node", leader)[0]
+		c.blockOneWay(c.listNames("node", forwarder), []string{forwarder})
+		marker, err := c.submitMarker(forwarder, 0, faultDuration)
+		c.healCluster()
+		if outcome := c.lookUpMarker(leader, marker); err != nil || marker.Epoch != 0 || outcome.GetStatus() != api.Status_STATUS_FINAL {
+			return fmt.Errorf("a marker has receipt {%v}, error %v and outcome {%v}, expected a final one without an acceptance", marker, err, outcome)
+		}
+		return nil
+	})
+}
+
 // delayDeposedLeader delivers a shard leader's proven headers only after its successor has reported their
-// transfers dropped. The provers are paused meanwhile, so those headers still extend the shard's tip.
+// transfers dropped. The other replicas restart, so they adopt none of those blocks, and the provers are paused,
+// so the headers still extend the shard's tip.
 func delayDeposedLeader(c *testCluster) {
 	// proposalDuration lets the leader propose some headers before it notices the fault.
 	const proposalDuration = 800 * time.Millisecond
 	for shard := range zoneCount {
 		before := c.getStatus("node-1").Shards[shard]
-		observer := (slices.Index(c.listNames("node"), before.Leader) + 1) % zoneCount
+		observer := (c.getNodeIndex(before.Leader) + 1) % zoneCount
+		others := c.listNames("node", before.Leader)
 		c.blockOneWay([]string{before.Leader}, c.listNames("orderer"))
+		c.killProcesses(others...)
 		time.Sleep(proposalDuration)
 		c.pauseProcesses(append(c.listNames("prover"), before.Leader)...)
+		c.startProcesses(others...)
 		c.waitUntil(func() error {
 			routing, err := c.workload.GetClient(observer).GetRouting(c.t.Context(), &api.GetRoutingRequest{})
 			if err == nil && routing.Shards[shard].Epoch <= before.Epoch {

@@ -1,20 +1,14 @@
 package faults
 
 import (
-	"cmp"
-	"encoding/json"
-	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/pollard-pay/pollard/test/harness"
 )
-
-const moduleRoot = "../.."
 
 // edit replaces the only occurrence of search in a file under internal/.
 type edit struct{ file, search, replacement string }
@@ -36,73 +30,99 @@ var plantedBugs = []plantedBug{
 	{
 		name: "NoFencing",
 		edits: []edit{
-			{"ordering/view.go", "case header.Epoch != s.Epoch:", "case header.Epoch > s.Epoch:"},
+			{"ordering/chain/adoption.go", "&& header.Epoch != s.Epoch:", "&& header.Epoch > s.Epoch:"},
 			// Without this edit the body is gone, so the shard stops instead of answering wrongly.
-			{"store/saved.go", "saved.epoch < before ||", ""},
+			{"shard/store/saved.go", "isExcluded(saved.epoch, saved.number) ||", ""},
+			// Without this edit the new leader stops its node at the unexpected block.
+			{"shard/replica/tenure.go", "t.standby.commitRate +=", "if entry.Header.Epoch < t.env.getStatus().Epoch { t.resign() }; t.standby.commitRate +="},
 		},
 		scenario: "DelayDeposedLeader", expected: "violations of rule acceptance", flags: stallFlags,
 	},
 	{
 		name: "FinalReceiptBeforeCommit",
 		edits: []edit{
-			{"router/submit.go", "if current.options.Wait == receipt.WaitOutcome {", "if current.options.Wait == receipt.WaitOutcome { answer.MarkOrdered(r.status.Height)"},
+			{"shard/router/submit.go", "if current.options.Wait == receipt.WaitOutcome {", "if current.options.Wait == receipt.WaitOutcome { answer.MarkOrdered(r.status.Height)"},
 		},
 		scenario: "KillAll", expected: "violations of rule finality",
 	},
 	{
 		name: "RepeatedCredit",
 		edits: []edit{
-			{"ledger/transition.go", "s.inboxHeight = segment.Height", "s.inboxHeight = segment.Height; if first := segment.Credits[0]; first.Amount < 10 { _ = s.creditAccount(first.To, first.Amount) }"},
+			{"ledger/state/transition.go", "s.inboxHeight = segment.Height", "s.inboxHeight = segment.Height; if first := segment.Credits[0]; first.Amount < 10 { _ = s.creditAccount(first.To, first.Amount); s.totalMoney -= first.Amount }"},
 		},
 		scenario: "PauseAll", expected: "violations of rule supply",
 	},
 	{
 		name: "SkippedBodyWrite",
 		edits: []edit{
-			{"store/log.go", "l.open.waiters = append(l.open.waiters, done)", "l.jobs.options.Loop.Post(done)"},
-			{"store/log.go", "func (l *blockLog) isDurable(start location) bool {", "func (l *blockLog) isDurable(start location) bool { return true;"},
+			{"shard/store/log.go", "l.committer.Commit(done)", "l.jobs.options.Loop.Post(done)"},
+			{"shard/store/log.go", "func (l *blockLog) isDurable(start logPosition) bool {", "func (l *blockLog) isDurable(start logPosition) bool { return true;"},
 		},
 		scenario: "KillAll", expected: "no reachable replica has supplied the body of ordered block", flags: stallFlags,
 	},
 	{
 		name: "StaleRead",
 		edits: []edit{
-			{"follower/reads.go", "if len(r.unconfirmed) >= maxPendingRequests {", "if view := f.View(); view != nil { done(view.Height, nil); return } else if len(r.unconfirmed) >= maxPendingRequests {"},
+			{"ordering/client/reads.go", "if len(r.unconfirmed) >= maxPendingRequests {", "if view := c.View(); view != nil { done(view.Height, nil); return } else if len(r.unconfirmed) >= maxPendingRequests {"},
 		},
 		scenario: "IsolateLeaders", expected: "violations of rule linearizability\\s+.* is Illegal",
 	},
 	{
 		name: "IDForgottenAtFailover",
 		edits: []edit{
-			{"shard/execute.go", "if isOwnRecord(record, keys[index]) {", "if isOwnRecord(record, keys[index]) && record.Epoch == l.epoch {"},
+			{"shard/leader/decision.go", "case input != nil && input.Recorded != nil:", "case input != nil && input.Recorded != nil && input.Outcome.Epoch == e.env.Epoch:"},
+			{"shard/leader/decision.go", "case input != nil && input.Outcome != receipt.Receipt{}:", "case input != nil && input.Recorded == nil && input.Outcome != receipt.Receipt{}:"},
 		},
 		scenario: "PauseLeaders", expected: "violations of rule identity",
 	},
 	{
 		name: "RejectionWithoutCatchUp",
 		edits: []edit{
-			{"shard/execute.go", "return payer.Balance-payer.Held < operation.Amount ||", "return payer.Frozen ||"},
+			{"shard/leader/decision.go", "if !e.confirmer.isConfirmed(current) && e.sealer.builder.DependsOnNewCredits(operations) {", "if false {"},
 		},
 		scenario: "DelayChainToNode", expected: "violations of rule execution",
 	},
 	{
 		name: "RefusalAfterForward",
 		edits: []edit{
-			{"router/submit.go", "case slot.wasForwarded:", "case false:"},
+			{"shard/router/submit.go", "case slot.wasForwarded:", "case false:"},
 		},
-		scenario: "DelayAndCloseConnections", expected: "violations of rule refusal",
+		scenario: "LoseForwardReply", expected: "violations of rule refusal",
 	},
 	{
 		name: "UnreportedDrop",
 		edits: []edit{
-			{"shard/lookup.go", "if lookup.Epoch != 0 && lookup.Epoch < l.epoch {", "if false {"},
+			{"shard/leader/leader.go", "if lookup.Epoch != 0 && lookup.Epoch < l.env.Epoch", "if false"},
 		},
 		scenario: "KillAll", expected: "violations of rule acceptance",
 	},
 	{
-		name: "NoRecoveryFloor",
+		name: "DroppedBlockAdopted",
 		edits: []edit{
-			{"orderer/recovery.go", "return wire.MaxPosition(r.floor, r.exposed)", "r.hasFloor = true; return nil"},
+			{"ordering/chain/adoption.go", "if !isOrderable ||", "if _ = isOrderable;"},
+			{"shard/replica/cache.go", " || c.env.getStatus().IsExcluded(cached.id.Epoch, cached.id.Number)", ""},
+		},
+		scenario: "OfferDroppedBlocks", expected: "violations of rule acceptance", flags: stallFlags,
+	},
+	{
+		name: "AdoptedIDsSkipped",
+		edits: []edit{
+			// Holds stay indexed, since a repeated one stops the node before the checker sees it.
+			{"shard/leader/backlog.go", "b.indexOperation(&sealed.Body.Operations[position],", "skipped := sealed.Body.Operations[position]; if skipped.Kind == block.KindTransfer { skipped.From = 0 }; b.indexOperation(&skipped,"},
+		},
+		scenario: "HandOverWithoutProofs", expected: "violations of rule (identity|acceptance)", flags: stallFlags,
+	},
+	{
+		name: "AdoptedSingleCopySubmitted",
+		edits: []edit{
+			{"shard/leader/submitter.go", "if !s.backlog.findBlock(next).isDurable(s.env) {", "if sealed := s.backlog.findBlock(next); !sealed.OpenTime.IsZero() && !sealed.isDurable(s.env) {"},
+		},
+		scenario: "AdoptSingleCopy", expected: "a block with a single durable copy was ordered",
+	},
+	{
+		name: "NoRequiredPosition",
+		edits: []edit{
+			{"ordering/recovery/recovery.go", "return wire.MaxPosition(r.found, r.exposed)", "r.isRecovered = true; return nil"},
 		},
 		scenario: "OldDiskOfLastOrderer", expected: "chain differs from the one that node-. has followed", flags: stallFlags,
 	},
@@ -127,24 +147,9 @@ func TestPlantedBugs(t *testing.T) {
 
 // buildWithBug returns the path of a pollard binary with the bug. The source tree is not changed.
 func buildWithBug(t *testing.T, bug plantedBug) string {
-	directory, changedPaths := t.TempDir(), map[string]string{}
-	for index, change := range bug.edits {
-		sourcePath, err := filepath.Abs(filepath.Join(moduleRoot, "internal", change.file))
-		harness.RequireNoError(t, err)
-		source, err := os.ReadFile(cmp.Or(changedPaths[sourcePath], sourcePath))
-		harness.RequireNoError(t, err)
-		if count := strings.Count(string(source), change.search); count != 1 {
-			t.Fatalf("%s has %d occurrences of %q, expected 1: adapt the planted bug to the code", sourcePath, count, change.search)
-		}
-		changedPaths[sourcePath] = filepath.Join(directory, fmt.Sprint(index, ".go"))
-		harness.RequireNoError(t, os.WriteFile(changedPaths[sourcePath], []byte(strings.Replace(string(source), change.search, change.replacement, 1)), 0o600))
+	var edits []harness.Edit
+	for _, change := range bug.edits {
+		edits = append(edits, harness.Edit{File: change.file, Search: change.search, Replacement: change.replacement})
 	}
-	overlayPath, binary := filepath.Join(directory, "overlay.json"), filepath.Join(directory, "pollard")
-	overlay, err := json.Marshal(map[string]any{"Replace": changedPaths})
-	harness.RequireNoError(t, err)
-	harness.RequireNoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-	if output, err := exec.Command("go", "build", "-C", moduleRoot, "-buildvcs=false", "-overlay", overlayPath, "-o", binary, "./cmd/pollard").CombinedOutput(); err != nil {
-		t.Fatalf("go build: %v\n%s", err, output)
-	}
-	return binary
+	return harness.BuildWithEdits(t, edits)
 }

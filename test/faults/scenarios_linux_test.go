@@ -24,6 +24,8 @@ type scenario struct {
 	isQuick          bool
 	nodeCount        int
 	hasPinnedProvers bool
+	// hasLocation gives the cluster a history location with a retention of one second.
+	hasLocation bool
 }
 
 var scenarios = []scenario{
@@ -47,6 +49,22 @@ var scenarios = []scenario{
 	{name: "DelayDeposedLeader", injectFaults: delayDeposedLeader},
 	{name: "DelayChainToNode", injectFaults: delayChainToNode},
 	{name: "LoseReplies", injectFaults: loseReplies},
+	{name: "LoseForwardReply", injectFaults: loseForwardReply},
+
+	{name: "AdoptAfterFaults", injectFaults: adoptAfterFaults},
+	{name: "AdoptSingleCopy", injectFaults: adoptSingleCopy},
+	{name: "OfferDroppedBlocks", injectFaults: offerDroppedBlocks},
+	{name: "HandOverWithoutProofs", injectFaults: handOverWithoutProofs},
+	{name: "RestartNodesInTurn", injectFaults: restartNodesInTurn},
+
+	{name: "SlowShardLeaderLink", injectFaults: delayShardLeader},
+	{name: "SlowOrderingLeaderLink", injectFaults: delayOrderingLeader},
+	{name: "SlowShardLeaderDisk", injectFaults: slowShardLeaderDisk},
+	{name: "SlowOrderingLeaderDisk", injectFaults: slowOrderingLeaderDisk},
+	{name: "SlowAllLinks", injectFaults: slowAllLinks},
+	{name: "SlowAllDisks", injectFaults: slowAllDisks},
+	{name: "FlappingLinks", injectFaults: flapLeaderLinks},
+	{name: "Overload", injectFaults: overloadCluster},
 
 	{name: "OldDisks", injectFaults: failLeaderDisks(prepareOldDisk)},
 	{name: "EmptyDisks", injectFaults: failLeaderDisks(prepareEmptyDisk), isQuick: true},
@@ -58,6 +76,15 @@ var scenarios = []scenario{
 	{name: "EmptyDiskOfLastNode", injectFaults: failDiskOfLastNode(prepareEmptyDisk)},
 	{name: "CorruptDiskOfLastNode", injectFaults: failDiskOfLastNode(prepareCorruptDisk)},
 	{name: "FullDisks", injectFaults: fillLeaderDisks},
+
+	{name: "FailUploaders", injectFaults: afterExpiry(failUploaders), hasLocation: true},
+	{name: "InterruptLocation", injectFaults: afterExpiry(interruptLocation), hasLocation: true, isQuick: true},
+	{name: "RandomFaultsWithExpiry", injectFaults: afterExpiry(injectRandomFaults), hasLocation: true},
+	{name: "OldDisksWithExpiry", injectFaults: afterExpiry(failLeaderDisks(prepareOldDisk)), hasLocation: true},
+	{name: "EmptyDisksWithExpiry", injectFaults: afterExpiry(failLeaderDisks(prepareEmptyDisk)), hasLocation: true},
+
+	{name: "HAProxy", injectFaults: failNodesBehind(startHAProxy)},
+	{name: "Nginx", injectFaults: failNodesBehind(startNginx)},
 
 	{name: "SlowProver", injectFaults: throttleProver},
 	{name: "SlowPinnedProver", injectFaults: throttleProver, hasPinnedProvers: true},
@@ -76,7 +103,9 @@ func TestScenarios(t *testing.T) {
 			c.waitForProgress()
 			s.injectFaults(c)
 			c.healCluster()
-			c.finishWorkload()
+			if c.finishWorkload(); s.hasLocation {
+				c.requireRestorable()
+			}
 		})
 	}
 }

@@ -6,13 +6,16 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -34,6 +37,11 @@ var temporaryDirectory string
 
 // Main runs the tests, then stops the shared cluster, deletes the binary and exits.
 func Main(m *testing.M) {
+	limitParallelism()
+	// Otherwise each successful command of a binary with the race detector ends with a second of sleep.
+	if err := os.Setenv("GORACE", "atexit_sleep_ms=0 "+os.Getenv("GORACE")); err != nil {
+		panic(err)
+	}
 	var err error
 	if temporaryDirectory, err = os.MkdirTemp("", "pollard-test-"); err != nil {
 		panic(err)
@@ -49,6 +57,23 @@ func Main(m *testing.M) {
 		exitCode = 1
 	}
 	os.Exit(exitCode)
+}
+
+// limitParallelism lowers the default of -parallel from one test for each core. A cluster under load needs about 3 cores, and
+// twice that with the race detector. With far fewer, its processes stall for seconds and look dead to each other.
+func limitParallelism() {
+	coresPerTest := 3
+	if hasRaceDetector() {
+		coresPerTest = 6
+	}
+	if err := flag.Set("test.parallel", strconv.Itoa(max(min(2, runtime.GOMAXPROCS(0)), runtime.GOMAXPROCS(0)/coresPerTest))); err != nil {
+		panic(err)
+	}
+}
+
+func hasRaceDetector() bool {
+	info, ok := debug.ReadBuildInfo()
+	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
 
 // GetBinary returns the path of the pollard binary. It is built once, with the race detector if the test has it.
@@ -68,21 +93,18 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 	if path := os.Getenv(BinaryVariable); path != "" {
 		return filepath.Abs(path)
 	}
-	moduleFile, err := exec.Command("go", "env", "GOMOD").Output()
+	root, err := findModuleRoot()
 	if err != nil {
-		return "", fmt.Errorf("go env GOMOD: %w", err)
+		return "", err
 	}
-	root := filepath.Dir(strings.TrimSpace(string(moduleFile)))
 	// go test invalidates a cached result when a directory that the test has read changes.
 	for _, directory := range []string{"cmd", "internal"} {
 		if err := filepath.WalkDir(filepath.Join(root, directory), func(_ string, _ fs.DirEntry, err error) error { return err }); err != nil {
 			return "", err
 		}
 	}
-	info, ok := debug.ReadBuildInfo()
-	hasRaceDetector := ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 	path := filepath.Join(temporaryDirectory, "pollard")
-	output, err := exec.Command("go", "build", "-C", root, "-buildvcs=false", fmt.Sprint("-race=", hasRaceDetector), "-o", path, "./cmd/pollard").CombinedOutput()
+	output, err := exec.Command("go", "build", "-C", root, "-buildvcs=false", fmt.Sprint("-race=", hasRaceDetector()), "-o", path, "./cmd/pollard").CombinedOutput()
 	if err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
 	}
@@ -98,14 +120,23 @@ type Result struct {
 // RunCommand runs the pollard binary to its end. A non-zero exit code does not fail the test.
 func RunCommand(t testing.TB, arguments ...string) Result {
 	t.Helper()
-	binary := GetBinary(t)
+	return RunBinary(t, GetBinary(t), arguments...)
+}
+
+// RunBinary is RunCommand for another build.
+func RunBinary(t testing.TB, binary string, arguments ...string) Result {
+	t.Helper()
 	ctx, cancel := context.WithTimeout(context.Background(), Timeout)
 	defer cancel()
 	var stdout, stderr bytes.Buffer
 	command := exec.CommandContext(ctx, binary, arguments...)
-	command.Stdout, command.Stderr, command.SysProcAttr = &stdout, &stderr, newProcessAttributes()
+	command.Stdout, command.Stderr = &stdout, &stderr
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
-	if err := command.Run(); command.ProcessState == nil || ctx.Err() != nil {
+	exited, err := startChild(command, nil)
+	if err == nil {
+		err = <-exited
+	}
+	if command.ProcessState == nil || ctx.Err() != nil {
 		t.Fatalf("pollard %q: %v\n%s%s", arguments, errors.Join(err, ctx.Err()), &stdout, &stderr)
 	}
 	return Result{stdout.String(), stderr.String(), command.ProcessState.ExitCode()}

@@ -18,9 +18,9 @@ import (
 	"time"
 
 	"github.com/pollard-pay/pollard/client"
-	"github.com/pollard-pay/pollard/internal/cluster"
-	"github.com/pollard-pay/pollard/internal/launcher"
-	"github.com/pollard-pay/pollard/internal/wire"
+	"github.com/pollard-pay/pollard/internal/cluster/config"
+	"github.com/pollard-pay/pollard/internal/cluster/launcher"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 const (
@@ -49,7 +49,9 @@ type Options struct {
 // Cluster is a running `pollard up`.
 type Cluster struct {
 	Directory string
-	Genesis   *wire.Genesis
+	// Binary, if set, is the build that Reopen and RunCommand use.
+	Binary  string
+	Genesis *wire.Genesis
 	// ClientConfig has one endpoint per node: element 0 belongs to node-1.
 	ClientConfig client.Config
 	// Processes has the orderers, the nodes and the provers, and then the processes of AddProcess.
@@ -143,7 +145,7 @@ func (c *Cluster) Reopen(t testing.TB, arguments ...string) {
 	t.Helper()
 	processesPath := filepath.Join(c.Directory, launcher.ProcessesFile)
 	RequireNoError(t, os.RemoveAll(processesPath))
-	c.up.Argv = append([]string{GetBinary(t), "up", "--data-dir", c.Directory}, arguments...)
+	c.up.Argv = append([]string{cmp.Or(c.Binary, GetBinary(t)), "up", "--data-dir", c.Directory}, arguments...)
 	c.up.Start(t)
 	var content []byte
 	WaitUntil(t, func() (err error) {
@@ -209,16 +211,16 @@ func (c *Cluster) ListProcesses(role wire.Role) []*Process {
 }
 
 // LoadDirectory reads the cluster directory, with each process's settings and credentials.
-func (c *Cluster) LoadDirectory(t testing.TB) *cluster.Cluster {
+func (c *Cluster) LoadDirectory(t testing.TB) *config.Cluster {
 	t.Helper()
-	directory, err := cluster.Open(c.Directory)
+	directory, err := config.Open(c.Directory)
 	RequireNoError(t, err)
 	return directory
 }
 
 // AddProcess issues a config directory on free ports and starts the process with no data, after killing any
 // process of the same name. The caller puts the returned addresses on the chain.
-func (c *Cluster) AddProcess(t testing.TB, role wire.Role, name string) *cluster.Process {
+func (c *Cluster) AddProcess(t testing.TB, role wire.Role, name string) *config.Process {
 	t.Helper()
 	directory := c.LoadDirectory(t)
 	member, orderers, err := directory.NewLocalMember(role, name)
@@ -237,7 +239,7 @@ func (c *Cluster) AddProcess(t testing.TB, role wire.Role, name string) *cluster
 }
 
 // GetClientConfigPath returns the path of client.json.
-func (c *Cluster) GetClientConfigPath() string { return filepath.Join(c.Directory, cluster.ClientFile) }
+func (c *Cluster) GetClientConfigPath() string { return filepath.Join(c.Directory, config.ClientFile) }
 
 // NewClient returns an SDK client that routes to every node, and closes it at the end of the test.
 func (c *Cluster) NewClient(t testing.TB) *client.Client {
@@ -264,7 +266,7 @@ func openClient(t testing.TB, config client.Config, options client.Options) *cli
 // RunCommand runs a client command, such as "audit", with the cluster's --client-config.
 func (c *Cluster) RunCommand(t testing.TB, arguments ...string) Result {
 	t.Helper()
-	return RunCommand(t, append(slices.Clone(arguments), "--client-config", c.GetClientConfigPath())...)
+	return RunBinary(t, cmp.Or(c.Binary, GetBinary(t)), append(slices.Clone(arguments), "--client-config", c.GetClientConfigPath())...)
 }
 
 // AllocateAccounts returns count consecutive genesis accounts that no earlier call returned. Element i
@@ -322,7 +324,7 @@ func (c *Cluster) formatLogs() string {
 // reserveBasePort returns a flag with ports that stay reserved while `pollard up` is stopped.
 func reserveBasePort(t testing.TB) string {
 	t.Helper()
-	port, err := cluster.FindFreePorts(maxClusterPorts)
+	port, err := config.FindFreePorts(maxClusterPorts)
 	RequireNoError(t, err)
 	return fmt.Sprint("--base-port=", port)
 }

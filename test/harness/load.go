@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/pollard-pay/pollard/client"
+	"github.com/pollard-pay/pollard/test/history"
 )
 
 const (
@@ -30,17 +31,20 @@ type Payment struct {
 
 // Load submits random payments in the background. Their amounts are large enough for some rejections.
 type Load struct {
-	workers                  sync.WaitGroup
-	cancel                   context.CancelFunc
-	isStopping               atomic.Bool
-	finalCount, droppedCount atomic.Int64
-	payments                 [loadWorkerCount][]Payment
+	workers    sync.WaitGroup
+	cancel     context.CancelFunc
+	isStopping atomic.Bool
+	finalCount atomic.Int64
+	payments   [loadWorkerCount][]Payment
+
+	mutex         sync.Mutex
+	droppedCounts map[history.ShardEpoch]int
 }
 
 // StartLoad starts payments among accounts.
 func StartLoad(t testing.TB, ledger *client.Client, accounts []uint64) *Load {
 	ctx, cancel := context.WithCancel(t.Context())
-	load := &Load{cancel: cancel}
+	load := &Load{cancel: cancel, droppedCounts: map[history.ShardEpoch]int{}}
 	t.Cleanup(func() { load.Abort() })
 	for worker := range loadWorkerCount {
 		load.workers.Go(func() { load.runWorker(ctx, worker, ledger, accounts) })
@@ -72,7 +76,9 @@ func (l *Load) countUpdates(updates []client.Update) {
 		case client.StatusFinal:
 			l.finalCount.Add(1)
 		case client.StatusDropped:
-			l.droppedCount.Add(1)
+			l.mutex.Lock()
+			l.droppedCounts[history.ShardEpoch{Shard: update.Shard, Epoch: update.Epoch}]++
+			l.mutex.Unlock()
 		}
 	}
 }
@@ -89,8 +95,8 @@ func (l *Load) WaitForProgress(t testing.TB) {
 	})
 }
 
-// CountDrops returns how often an accepted payment was reported dropped, and so was resent.
-func (l *Load) CountDrops() int { return int(l.droppedCount.Load()) }
+// GetDroppedCounts returns how often an accepted payment was reported dropped, and so was resent. The load must have ended.
+func (l *Load) GetDroppedCounts() map[history.ShardEpoch]int { return l.droppedCounts }
 
 // Abort ends the load without waiting for open payments, and returns all payments.
 func (l *Load) Abort() []Payment {

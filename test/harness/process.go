@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/pollard-pay/pollard/internal/launcher"
+	"github.com/pollard-pay/pollard/internal/cluster/launcher"
 )
 
 // Process is one process of a cluster. One goroutine at a time may control it.
@@ -20,16 +20,22 @@ type Process struct {
 }
 
 // Start runs the Argv of a process that has ended. It does not wait until the process serves.
-func (p *Process) Start(t testing.TB) {
-	t.Helper()
+func (p *Process) Start(t testing.TB) { t.Helper(); RequireNoError(t, p.StartFromThread(nil)) }
+
+// StartFromThread is like Start, but first calls prepareThread on a thread whose attributes only this process inherits.
+func (p *Process) StartFromThread(prepareThread func() error) error {
 	logFile, err := p.OpenLog()
-	RequireNoError(t, err)
+	if err != nil {
+		return err
+	}
 	defer logFile.Close()
 	command := exec.Command(p.Argv[0], p.Argv[1:]...)
-	command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, newProcessAttributes()
-	RequireNoError(t, command.Start())
+	command.Stdout, command.Stderr = logFile, logFile
+	if _, err := startChild(command, prepareThread); err != nil {
+		return err
+	}
 	p.handle, p.PID = command.Process, command.Process.Pid
-	go func() { _ = command.Wait() }()
+	return nil
 }
 
 // IsRunning reports whether the process exists, paused or not.

@@ -31,10 +31,17 @@ const (
 	RuleCompletion      Rule = "completion"      // The cluster heals and settles every operation.
 	RuleEvidence        Rule = "evidence"        // Evidence verifies against the chain, and shows the outcome or a fresh balance.
 	RuleBacklog         Rule = "backlog"         // No shard exceeds the cap on unordered blocks.
+	RuleAtomicity       Rule = "atomicity"       // Linked transfers succeed together, or one has a cause to fail.
 	RuleAccountCreation Rule = "account-creation"
 	RuleStatement       Rule = "statement"
 	RuleFeed            Rule = "feed"
 )
+
+// Rules lists every rule.
+var Rules = []Rule{
+	RuleFinality, RuleChain, RuleBalance, RuleSupply, RuleRealTime, RuleLinearizability, RuleAcceptance, RuleIdentity, RuleRefusal,
+	RuleExecution, RuleBatchOrder, RuleProtocol, RuleCompletion, RuleEvidence, RuleBacklog, RuleAtomicity, RuleAccountCreation, RuleStatement, RuleFeed,
+}
 
 const maxPrintedViolations = 3
 
@@ -43,6 +50,20 @@ type Verdict struct {
 	Violations map[Rule][]string
 	// Counts shows what the record exercised: by group, the number of each kind of call, receipt and event.
 	Counts map[string]map[string]int
+	// DroppedCounts has the pending receipts whose block was never ordered.
+	DroppedCounts map[ShardEpoch]int
+}
+
+// ShardEpoch names one epoch of one shard.
+type ShardEpoch struct {
+	Shard uint32
+	Epoch uint64
+}
+
+// blockName identifies a sealed block, also if a later leader adopts it.
+type blockName struct {
+	ShardEpoch
+	number uint64
 }
 
 func (v *Verdict) String() string {
@@ -79,6 +100,7 @@ type checker struct {
 	// knownHeights[i] is the greatest height in the responses of record.Calls[:i].
 	knownHeights []uint64
 	blocks       map[uint64]*api.Block
+	blockHeights map[blockName]uint64
 	events       []*api.TransferEvent
 	outcomes     map[operationKey]*api.TransferEvent
 	batches      [][]*submission
@@ -89,12 +111,13 @@ type checker struct {
 // Check verifies a record against every rule.
 func Check(record *Record) *Verdict {
 	c := &checker{
-		Verdict:     &Verdict{Violations: map[Rule][]string{}, Counts: map[string]map[string]int{}},
-		record:      record,
-		blocks:      map[uint64]*api.Block{},
-		outcomes:    map[operationKey]*api.TransferEvent{},
-		submissions: map[operationKey][]*submission{},
-		model:       newModel(record),
+		Verdict:      &Verdict{Violations: map[Rule][]string{}, Counts: map[string]map[string]int{}, DroppedCounts: map[ShardEpoch]int{}},
+		record:       record,
+		blocks:       map[uint64]*api.Block{},
+		blockHeights: map[blockName]uint64{},
+		outcomes:     map[operationKey]*api.TransferEvent{},
+		submissions:  map[operationKey][]*submission{},
+		model:        newModel(record),
 	}
 	c.indexCalls()
 	c.indexSubmissions()
@@ -107,8 +130,11 @@ func Check(record *Record) *Verdict {
 	c.checkFeed()
 	c.replayEvents()
 	c.checkSubmissions()
+	c.checkGroups()
 	c.checkLookups()
 	c.checkCreations()
+	c.checkReferences()
+	c.checkHoldLists()
 	c.checkBalances()
 	c.checkSupply()
 	c.checkStatements()

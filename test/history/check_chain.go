@@ -31,6 +31,7 @@ func (c *checker) checkBlocks() {
 				}
 			}
 			c.blocks[block.Height], shardTips[block.Shard] = block, block
+			c.blockHeights[blockName{ShardEpoch{block.Shard, block.Epoch}, block.Number}] = block.Height
 			c.incrementCount("chain", "blocks")
 		}
 	}
@@ -101,7 +102,7 @@ func (c *checker) replayEvents() {
 			if event.Height <= knownHeight {
 				c.reportViolation(RuleRealTime, "%v: event {%v} is not above height %d, which was known before the call", cause.call, event, knownHeight)
 			}
-			err = c.model.applyEvent(event, cause.request, block.ExecutedAt.AsTime(), knownHeight)
+			err = c.model.applyEvent(event, cause, block.ExecutedAt.AsTime(), knownHeight)
 		}
 		if err != nil {
 			c.reportViolation(RuleExecution, "event {%v}: %v", event, err)
@@ -117,7 +118,7 @@ func (c *checker) findCause(event *api.TransferEvent) *submission {
 	} else {
 		c.outcomes[key] = event
 	}
-	candidates := slices.DeleteFunc(slices.Clone(c.submissions[key]), func(s *submission) bool { return !matchesEvent(s.request, event) })
+	candidates := slices.DeleteFunc(slices.Clone(c.submissions[key]), func(s *submission) bool { return !c.matchesEvent(s.request, event) })
 	if len(candidates) == 0 {
 		c.reportViolation(RuleIdentity, "no client of the workload sent the operation of event {%v}", event)
 		return nil
@@ -136,10 +137,14 @@ func (c *checker) findCause(event *api.TransferEvent) *submission {
 }
 
 // matchesEvent compares the fields of a request with an event's, except those that the ledger resolves.
-func matchesEvent(request *api.Transfer, event *api.TransferEvent) bool {
+func (c *checker) matchesEvent(request *api.Transfer, event *api.TransferEvent) bool {
 	if request.HoldId != "" {
 		request = proto.CloneOf(request)
 		request.To, request.Amount = event.Transfer.To, cmp.Or(request.Amount, event.Transfer.Amount)
+		if request.Kind == api.Kind_KIND_CAPTURE && event.Status == api.Status_STATUS_FINAL {
+			hold := c.outcomes[operationKey{request.From, request.HoldId}]
+			request.Reference = cmp.Or(request.Reference, hold.GetTransfer().GetReference())
+		}
 	}
 	return proto.Equal(request, event.Transfer)
 }

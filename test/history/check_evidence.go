@@ -7,7 +7,7 @@ import (
 	"github.com/google/uuid"
 
 	api "github.com/pollard-pay/pollard/api/pollard/v1"
-	"github.com/pollard-pay/pollard/internal/evidence"
+	"github.com/pollard-pay/pollard/internal/ledger/evidence"
 )
 
 // checkTransferEvidence requires a valid proof of each sampled outcome, at the outcome's height.
@@ -41,9 +41,10 @@ func (c *checker) checkBalanceEvidence() {
 			maxIncoming += c.model.getIncomingAmount(account, entry)
 		}
 		version := c.model.getVersion(account, height)
-		incoming := version.balance - int64(fact.Account.Balance)
+		incoming := version.balance - fact.Account.GetNetBalance()
 		if uint64(fact.AccountID) != account || incoming > maxIncoming || !c.model.isValidIncoming(account, height, incoming) ||
-			int64(fact.Account.Held) != version.held || fact.Account.Frozen != version.isFrozen {
+			int64(fact.Account.Held) != version.held || fact.Account.Frozen != version.isFrozen || fact.Account.Closed != version.isClosed ||
+			fact.Account.OverdraftLimit != version.overdraftLimit || fact.Account.DailyDebits != version.dailyDebits {
 			c.reportViolation(RuleEvidence, "%v: the evidence shows account %d as %+v, expected account %d as %+v less at most %d of incoming money",
 				call, fact.AccountID, fact.Account, account, version, maxIncoming)
 		}

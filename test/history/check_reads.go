@@ -29,11 +29,7 @@ func (c *checker) checkBalances() {
 			if _, ok := firstIncoming[key]; !ok {
 				firstIncoming[key] = account.Incoming
 			}
-			version := c.model.getVersion(key.account, key.height)
-			expected := &api.Account{
-				Id: key.account, Balance: uint64(version.balance), Held: uint64(version.held), Available: uint64(version.balance - version.held),
-				Frozen: version.isFrozen, Incoming: firstIncoming[key],
-			}
+			expected := c.model.getVersion(key.account, key.height).newAccount(key.account, firstIncoming[key])
 			if !proto.Equal(account, expected) {
 				c.reportViolation(RuleBalance, "%v: account {%v} at height %d, expected {%v}", call, account, key.height, expected)
 			} else if !c.model.isValidIncoming(key.account, key.height, int64(account.Incoming)) {
@@ -61,16 +57,18 @@ func (c *checker) checkStatements() {
 	type pageKey struct {
 		account, fromHeight uint64
 		isDescending        bool
-		token               string
+		filter, token       string
 	}
 	remainders := map[pageKey][]*api.Entry{}
 	for call, response := range selectResponses[*api.ListEntriesResponse](c.record) {
 		request := call.Request.Message.(*api.ListEntriesRequest)
-		key := pageKey{request.Account, request.FromHeight, request.Descending, request.PageToken}
+		key := pageKey{request.Account, request.FromHeight, request.Descending, request.GetId() + request.GetReference(), request.PageToken}
 		expected := remainders[key]
 		if request.PageToken == "" {
 			c.checkFreshness(call, response.Height)
-			expected = slices.Clone(c.model.listEntries(request.Account, request.FromHeight, response.Height))
+			expected = slices.DeleteFunc(slices.Clone(c.model.listEntries(request.Account, request.FromHeight, response.Height)), func(entry *api.Entry) bool {
+				return request.Id != nil && *request.Id != entry.Id && *request.Id != entry.HoldId || request.Reference != nil && *request.Reference != entry.Reference
+			})
 			if request.Descending {
 				slices.Reverse(expected)
 			}
@@ -81,7 +79,23 @@ func (c *checker) checkStatements() {
 		} else if response.NextPageToken == "" && count < len(expected) {
 			c.reportViolation(RuleStatement, "%v: the last page of request {%v} omits {%v}", call, request, expected[count])
 		}
+		if key.filter == "" && response.NextPageToken == "" {
+			c.checkSummary(call, request, response)
+		}
 		key.token = response.NextPageToken
 		remainders[key] = expected[count:]
+	}
+}
+
+func (c *checker) checkSummary(call *Call, request *api.ListEntriesRequest, response *api.ListEntriesResponse) {
+	expected := &api.StatementSummary{
+		OpeningBalance: c.model.getVersion(request.Account, request.FromHeight-1).balance,
+		ClosingBalance: c.model.getVersion(request.Account, response.Height).balance,
+	}
+	for _, entry := range c.model.listEntries(request.Account, request.FromHeight, response.Height) {
+		expected.DebitTotal, expected.CreditTotal = expected.DebitTotal+uint64(max(-entry.Amount, 0)), expected.CreditTotal+uint64(max(entry.Amount, 0))
+	}
+	if !proto.Equal(response.Summary, expected) {
+		c.reportViolation(RuleStatement, "%v: request {%v} has the summary {%v}, expected {%v}", call, request, response.Summary, expected)
 	}
 }

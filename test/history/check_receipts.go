@@ -67,6 +67,9 @@ func (c *checker) checkReceipt(call *Call, key operationKey, receipt *api.Receip
 	}
 	event := c.outcomes[key]
 	block := c.blocks[event.GetHeight()]
+	if isPending(receipt.Status) {
+		c.checkPendingBlock(call, receipt, event)
+	}
 	switch {
 	case isOrdered(receipt.Status):
 		if event == nil || receipt.Status != event.Status || receipt.Reason != event.Reason || receipt.Height != event.Height ||
@@ -86,6 +89,20 @@ func (c *checker) checkReceipt(call *Call, key operationKey, receipt *api.Receip
 	}
 }
 
+// checkPendingBlock requires that an operation is ordered with the block that its pending receipt names, and in
+// no other block of that epoch. So a leader that adopts a block adopts all of it.
+func (c *checker) checkPendingBlock(call *Call, receipt *api.Receipt, event *api.TransferEvent) {
+	epoch := ShardEpoch{receipt.Shard, receipt.Epoch}
+	height, isBlockOrdered := c.blockHeights[blockName{epoch, receipt.Number}]
+	if !isBlockOrdered {
+		c.DroppedCounts[epoch]++
+		c.incrementCount("chain", "dropped_acceptances")
+	}
+	if (isBlockOrdered || c.blocks[event.GetHeight()].GetEpoch() == receipt.Epoch) && event.GetHeight() != height {
+		c.reportViolation(RuleAcceptance, "%v: the block of receipt {%v} has height %d, but the chain has {%v}", call, receipt, height, event)
+	}
+}
+
 func (c *checker) checkSubmissionReceipt(s *submission, receipt *api.Receipt) {
 	key := getKey(s.request)
 	event := c.outcomes[key]
@@ -95,8 +112,11 @@ func (c *checker) checkSubmissionReceipt(s *submission, receipt *api.Receipt) {
 	case receipt.Status == api.Status_STATUS_REFUSED:
 		c.incrementCount("refusals", receipt.Reason)
 		isJustified := slices.Contains(temporaryRefusals, receipt.Reason) && receipt.RetryAfterMs > 0
+		if receipt.Reason == "account_closed" {
+			isJustified = c.model.getVersion(s.request.To, c.record.ClosingHeight).isClosed
+		}
 		if receipt.Reason == "conflict" {
-			wasOrdered := event != nil && matchesEvent(s.request, event) && event.Height <= c.getKnownHeight(s.call.Start)
+			wasOrdered := event != nil && c.matchesEvent(s.request, event) && event.Height <= c.getKnownHeight(s.call.Start)
 			isJustified = !wasOrdered && slices.ContainsFunc(c.submissions[key], func(other *submission) bool {
 				return other.request.Kind != api.Kind_KIND_CANCEL && !proto.Equal(other.request, s.request)
 			})
@@ -107,7 +127,7 @@ func (c *checker) checkSubmissionReceipt(s *submission, receipt *api.Receipt) {
 	case event == nil || s.request.Kind == api.Kind_KIND_CANCEL || event.Transfer.Kind == api.Kind_KIND_CANCEL:
 		// A cancel shares its outcome with any request under the same key.
 	case isOrdered(receipt.Status) || isPending(receipt.Status) && receipt.Epoch == c.blocks[event.Height].Epoch:
-		if !matchesEvent(s.request, event) {
+		if !c.matchesEvent(s.request, event) {
 			c.reportViolation(RuleIdentity, "%v: request {%v} has the receipt {%v} of {%v}, expected a conflict", s.call, s.request, receipt, event)
 		}
 	}
@@ -150,6 +170,7 @@ func (c *checker) checkLookupReceipt(call *Call, key *api.TransferKey, receipt *
 		if isMissing || receipt.HoldEnding != nil && receipt.GetHoldEnding() != ending.GetTransfer().GetKind() {
 			c.reportViolation(RuleRealTime, "%v: receipt {%v} at known height %d, but the hold's ending is {%v}", call, receipt, knownHeight, ending)
 		}
+		c.checkLookupDetails(call, receipt)
 	case event != nil && event.Height <= knownHeight:
 		c.reportViolation(RuleRealTime, "%v: receipt {%v} at known height %d, but the chain has {%v}", call, receipt, knownHeight, event)
 	case receipt.Status == api.Status_STATUS_NOT_FOUND && key.Epoch != 0:
@@ -157,12 +178,12 @@ func (c *checker) checkLookupReceipt(call *Call, key *api.TransferKey, receipt *
 	}
 }
 
-// checkCreations requires a one-to-one map between requests and accounts.
+// checkCreations requires a one-to-one map between requests and accounts. Unique references are for checkReferences.
 func (c *checker) checkCreations() {
 	receipts, requestIDs := map[string]*api.Receipt{}, map[uint64]string{}
 	for call, response := range selectResponses[*api.CreateAccountsResponse](c.record) {
 		requests := call.Request.Message.(*api.CreateAccountsRequest).Accounts
-		if !c.checkLength(call, len(response.Receipts), len(requests)) || !c.checkLength(call, len(response.Ids), len(requests)) {
+		if requests[0].Unique || !c.checkLength(call, len(response.Receipts), len(requests)) || !c.checkLength(call, len(response.Ids), len(requests)) {
 			continue
 		}
 		for index, request := range requests {

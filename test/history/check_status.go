@@ -21,7 +21,7 @@ func (c *checker) checkStatuses() {
 		maxUnorderedBlocks := uint32(2*time.Duration(status.ProofTimeMicros)*time.Microsecond/blockInterval) + backlogMargin
 		money := status.InTransit
 		for _, shard := range status.Shards {
-			money += shard.TotalMoney
+			money += shard.TotalMoney - shard.TotalDebt
 			if shard.UnorderedBlocks > maxUnorderedBlocks {
 				c.reportViolation(RuleBacklog, "%v: shard %d has %d unordered blocks, expected at most %d", call, shard.Shard, shard.UnorderedBlocks, maxUnorderedBlocks)
 			}

@@ -7,14 +7,52 @@ import (
 	"sort"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	api "github.com/pollard-pay/pollard/api/pollard/v1"
 )
 
 // accountVersion is an account's state after an event at height. Amounts are signed, so an overdraft shows.
 type accountVersion struct {
-	height        uint64
-	balance, held int64
-	isFrozen      bool
+	height                            uint64
+	balance, held                     int64
+	overdraftLimit                    uint64
+	dailyLimit, dailyDebits           uint64
+	debitDay                          string
+	isFrozen, isClosed, hasDailyLimit bool
+}
+
+// addDailyDebit counts request against the daily limit, if it has to.
+func (v *accountVersion) addDailyDebit(request *api.Transfer, executedAt time.Time) {
+	if !v.hasDailyLimit || !needsFunds(request) {
+		return
+	}
+	if day := executedAt.UTC().Format(time.DateOnly); day != v.debitDay {
+		v.debitDay, v.dailyDebits = day, 0
+	}
+	v.dailyDebits += request.Amount
+}
+
+func (v *accountVersion) setLimits(change *api.LimitChange) {
+	if change.OverdraftLimit != nil {
+		v.overdraftLimit = *change.OverdraftLimit
+	}
+	if change.DailyDebitLimit != nil || change.RemoveDailyDebitLimit {
+		v.dailyLimit, v.hasDailyLimit = change.GetDailyDebitLimit(), !change.RemoveDailyDebitLimit
+	}
+}
+
+// newAccount returns what a read shows of v.
+func (v accountVersion) newAccount(id, incoming uint64) *api.Account {
+	account := &api.Account{
+		Id: id, Balance: uint64(max(v.balance, 0)), Overdrawn: uint64(max(-v.balance, 0)), Held: uint64(v.held),
+		Available: uint64(max(v.balance-v.held, 0)), Incoming: incoming, Frozen: v.isFrozen, Closed: v.isClosed,
+		OverdraftLimit: v.overdraftLimit, DailyDebits: v.dailyDebits, DailyDebitsDay: v.debitDay,
+	}
+	if v.hasDailyLimit {
+		account.DailyDebitLimit = &v.dailyLimit
+	}
+	return account
 }
 
 // paymentKey identifies what one payment paid to one account.
@@ -31,12 +69,15 @@ type model struct {
 	openHolds   map[operationKey]*api.Transfer
 	holdEndings map[operationKey]*api.TransferEvent
 	refundable  map[paymentKey]int64
+	// refunds has each payment's final refunds.
+	refunds map[operationKey][]*api.TransferEvent
 }
 
 func newModel(record *Record) *model {
 	m := &model{
 		shardCount: record.ShardCount, versions: map[uint64][]accountVersion{}, entries: map[uint64][]*api.Entry{},
 		openHolds: map[operationKey]*api.Transfer{}, holdEndings: map[operationKey]*api.TransferEvent{}, refundable: map[paymentKey]int64{},
+		refunds: map[operationKey][]*api.TransferEvent{},
 	}
 	for _, account := range record.Accounts {
 		m.addVersion(account, record.OpeningHeight).balance = openingBalance
@@ -87,7 +128,7 @@ func (m *model) isValidIncoming(account, height uint64, incoming int64) bool {
 }
 
 func listCredits(transfer *api.Transfer) []*api.Credit {
-	if transfer.Kind == api.Kind_KIND_SPLIT {
+	if len(transfer.Credits) > 0 {
 		return transfer.Credits
 	}
 	return []*api.Credit{{To: transfer.To, Amount: transfer.Amount}}
@@ -97,6 +138,11 @@ func isExpired(transfer *api.Transfer, executedAt time.Time) bool {
 	return transfer.ExpiresAt != nil && !executedAt.Before(transfer.ExpiresAt.AsTime())
 }
 
+// needsFunds reports whether request is subject to the payer's balance and limits.
+func needsFunds(request *api.Transfer) bool {
+	return !request.Force && slices.Contains([]api.Kind{api.Kind_KIND_TRANSFER, api.Kind_KIND_SPLIT, api.Kind_KIND_HOLD, api.Kind_KIND_REFUND}, request.Kind)
+}
+
 // listRejections returns every reason that applies to request. The API defines no precedence among them.
 func (m *model) listRejections(request *api.Transfer, payer accountVersion, executedAt time.Time) (reasons []string) {
 	addReason := func(reason string, applies bool) {
@@ -104,11 +150,14 @@ func (m *model) listRejections(request *api.Transfer, payer accountVersion, exec
 			reasons = append(reasons, reason)
 		}
 	}
-	needsFunds := slices.Contains([]api.Kind{api.Kind_KIND_TRANSFER, api.Kind_KIND_SPLIT, api.Kind_KIND_HOLD, api.Kind_KIND_REFUND}, request.Kind)
+	isDebit := needsFunds(request)
+	payer.addDailyDebit(request, executedAt)
 	addReason("cancelled", request.Kind == api.Kind_KIND_CANCEL)
 	addReason("expired", isExpired(request, executedAt))
-	addReason("account_frozen", payer.isFrozen && (needsFunds || request.Kind == api.Kind_KIND_CAPTURE))
-	addReason("insufficient_funds", needsFunds && int64(request.Amount) > payer.balance-payer.held)
+	addReason("account_frozen", payer.isFrozen && (isDebit || request.Kind == api.Kind_KIND_CAPTURE))
+	addReason("account_closed", payer.isClosed && (isDebit || request.Kind == api.Kind_KIND_SET_LIMITS || request.Kind == api.Kind_KIND_CLOSE_ACCOUNT))
+	addReason("insufficient_funds", isDebit && int64(request.Amount) > payer.balance+int64(payer.overdraftLimit)-payer.held)
+	addReason("exceeds_debit_limit", isDebit && payer.hasDailyLimit && payer.dailyDebits > payer.dailyLimit)
 	if request.HoldId != "" {
 		hold := m.openHolds[operationKey{request.From, request.HoldId}]
 		addReason("hold_not_open", hold == nil || isExpired(hold, executedAt))
@@ -129,23 +178,29 @@ func getRefundedPayment(refund *api.Transfer) paymentKey {
 // applyEvent verifies the outcome of request and applies it even if it is wrong, so that one fault is one
 // violation. knownHeight was known to be ordered before the request was sent: a rejection must count every
 // credit up to that height, and may miss later ones from other shards.
-func (m *model) applyEvent(event *api.TransferEvent, request *api.Transfer, executedAt time.Time, knownHeight uint64) (err error) {
-	payer := m.getVersion(request.From, event.Height)
+func (m *model) applyEvent(event *api.TransferEvent, cause *submission, executedAt time.Time, knownHeight uint64) (err error) {
 	if event.Status != api.Status_STATUS_FINAL {
-		for _, entry := range m.listEntries(request.From, knownHeight+1, event.Height) {
-			payer.balance -= m.getIncomingAmount(request.From, entry)
-		}
-		if reasons := m.listRejections(request, payer, executedAt); !slices.Contains(reasons, event.Reason) {
-			return fmt.Errorf("the valid rejections are %v; with the credits up to height %d the payer is %+v", reasons, knownHeight, payer)
-		}
-		return nil
+		return m.checkRejection(event, cause, executedAt, knownHeight)
 	}
+	request := cause.request
+	payer := m.getVersion(request.From, event.Height)
 	if reasons := m.listRejections(request, payer, executedAt); len(reasons) > 0 {
 		err = fmt.Errorf("expected a rejection with one of %v; the payer is %+v", reasons, payer)
 	}
+	m.addVersion(request.From, event.Height).addDailyDebit(request, executedAt)
 	switch request.Kind {
 	case api.Kind_KIND_FREEZE, api.Kind_KIND_UNFREEZE:
 		m.addVersion(request.From, event.Height).isFrozen = request.Kind == api.Kind_KIND_FREEZE
+	case api.Kind_KIND_SET_LIMITS:
+		if !proto.Equal(event.Limits, cause.limits) {
+			err = cmp.Or(err, fmt.Errorf("expected the limits {%v}", cause.limits))
+		}
+		m.addVersion(request.From, event.Height).setLimits(cause.limits)
+	case api.Kind_KIND_CLOSE_ACCOUNT:
+		if payer.held != 0 || !m.isValidIncoming(request.From, event.Height, payer.balance) {
+			err = cmp.Or(err, fmt.Errorf("the account has more than incoming money: %+v", payer))
+		}
+		m.addVersion(request.From, event.Height).isClosed = true
 	case api.Kind_KIND_HOLD:
 		m.openHolds[getKey(request)] = request
 		m.addVersion(request.From, event.Height).held += int64(request.Amount)
@@ -158,6 +213,39 @@ func (m *model) applyEvent(event *api.TransferEvent, request *api.Transfer, exec
 		m.moveMoney(event)
 	}
 	return err
+}
+
+// checkRejection leaves linked_operation_failed to checkGroups.
+func (m *model) checkRejection(event *api.TransferEvent, cause *submission, executedAt time.Time, knownHeight uint64) error {
+	request := cause.request
+	payer := m.getVersion(request.From, event.Height)
+	isEmpty := payer.balance == 0 && payer.held == 0
+	for _, entry := range m.listEntries(request.From, knownHeight+1, event.Height) {
+		payer.balance -= m.getIncomingAmount(request.From, entry)
+	}
+	// The workload's groups have only payments. Those before the failed one had run, and were undone.
+	for _, member := range cause.group[:max(0, slices.Index(cause.group, cause))] {
+		for _, credit := range listCredits(member.request) {
+			if credit.To == request.From {
+				payer.balance += int64(credit.Amount)
+			}
+		}
+		if member.request.From == request.From {
+			payer.balance -= int64(member.request.Amount)
+			payer.addDailyDebit(member.request, executedAt)
+		}
+	}
+	reasons := m.listRejections(request, payer, executedAt)
+	if request.Kind == api.Kind_KIND_CLOSE_ACCOUNT && (!isEmpty || payer.balance != 0) {
+		reasons = append(reasons, "account_not_empty")
+	}
+	if cause.group != nil {
+		reasons = append(reasons, linkedFailure)
+	}
+	if !slices.Contains(reasons, event.Reason) {
+		return fmt.Errorf("the valid rejections are %v; with the credits up to height %d the payer is %+v", reasons, knownHeight, payer)
+	}
+	return nil
 }
 
 func (m *model) expireHold(event *api.TransferEvent, executedAt time.Time) (err error) {
@@ -177,7 +265,7 @@ func (m *model) endHold(event *api.TransferEvent, requestedAmount uint64) error 
 	delete(m.openHolds, key)
 	m.holdEndings[key] = event
 	m.addVersion(hold.From, event.Height).held -= int64(hold.Amount)
-	if event.Transfer.To != hold.To || event.Transfer.Amount != cmp.Or(requestedAmount, hold.Amount) {
+	if len(event.Transfer.Credits) == 0 && event.Transfer.To != hold.To || event.Transfer.Amount != cmp.Or(requestedAmount, hold.Amount) {
 		return fmt.Errorf("the payee or the amount does not follow from hold {%v}", hold)
 	}
 	return nil
@@ -190,16 +278,29 @@ func (m *model) moveMoney(event *api.TransferEvent) {
 		version.balance += amount
 		m.entries[account] = append(m.entries[account], &api.Entry{
 			Height: event.Height, Time: event.Time, Id: transfer.Id, From: transfer.From, Kind: transfer.Kind,
-			Counterparty: counterparty, Amount: amount, Balance: uint64(version.balance), Reference: transfer.Reference,
+			Counterparty: counterparty, Amount: amount, Balance: uint64(max(version.balance, 0)), Overdrawn: uint64(max(-version.balance, 0)),
+			Reference: transfer.Reference, HoldId: transfer.HoldId, PaymentId: transfer.PaymentId,
 		})
 	}
 	for _, credit := range listCredits(transfer) {
 		addEntry(transfer.From, credit.To, -int64(credit.Amount))
 		addEntry(credit.To, transfer.From, int64(credit.Amount))
 		if transfer.Kind == api.Kind_KIND_REFUND {
-			m.refundable[getRefundedPayment(transfer)] -= int64(credit.Amount)
+			refunded := getRefundedPayment(transfer)
+			m.refundable[refunded] -= int64(credit.Amount)
+			m.refunds[refunded.payment] = append(m.refunds[refunded.payment], event)
 		} else {
-			m.refundable[paymentKey{getKey(transfer), credit.To}] += int64(credit.Amount)
+			m.refundable[paymentKey{getKey(transfer), cmp.Or(transfer.Refunder, credit.To)}] += int64(credit.Amount)
 		}
 	}
+}
+
+// sumRefunds returns what was refunded of a payment up to height.
+func (m *model) sumRefunds(payment operationKey, height uint64) (sum uint64) {
+	for _, refund := range m.refunds[payment] {
+		if refund.Height <= height {
+			sum += refund.Transfer.Amount
+		}
+	}
+	return sum
 }

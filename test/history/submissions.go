@@ -35,6 +35,9 @@ type submission struct {
 	request  *api.Transfer
 	receipts []*api.Receipt
 	hasLast  bool
+	// limits is set for KIND_SET_LIMITS, and group for a member of a linked group.
+	limits *api.LimitChange
+	group  []*submission
 }
 
 func (s *submission) hasStatus(status api.Status) bool {
@@ -59,6 +62,12 @@ func listOperations(call *Call) (operations []*api.Transfer) {
 		appendChanges(api.Kind_KIND_FREEZE, request.Changes)
 	case *api.UnfreezeAccountsRequest:
 		appendChanges(api.Kind_KIND_UNFREEZE, request.Changes)
+	case *api.CloseAccountsRequest:
+		appendChanges(api.Kind_KIND_CLOSE_ACCOUNT, request.Changes)
+	case *api.SetAccountLimitsRequest:
+		for _, change := range request.Changes {
+			operations = append(operations, &api.Transfer{Kind: api.Kind_KIND_SET_LIMITS, Id: change.Id, From: change.Account})
+		}
 	}
 	return operations
 }
@@ -84,8 +93,18 @@ func (c *checker) indexSubmissions() {
 }
 
 func (c *checker) addBatch(call *Call) (batch []*submission) {
-	for _, request := range listOperations(call) {
+	var group []*submission
+	for index, request := range listOperations(call) {
 		s := &submission{call: call, request: request}
+		if changes, ok := call.Request.Message.(*api.SetAccountLimitsRequest); ok {
+			s.limits = changes.Changes[index]
+		}
+		if group = append(group, s); !request.Linked {
+			for position := 0; position < len(group) && len(group) > 1; position++ {
+				group[position].group = group
+			}
+			group = nil
+		}
 		batch = append(batch, s)
 		c.submissions[getKey(request)] = append(c.submissions[getKey(request)], s)
 	}

@@ -24,6 +24,8 @@ const (
 	// Porcupine's search is exponential in the number of concurrent calls on a pair.
 	writersPerPair = 3
 	readersPerPair = 2
+	// closableCount is the number of accounts that the workload empties and closes.
+	closableCount = 6
 	// recentCount is the number of newest operations that are resent, looked up, refunded or captured.
 	recentCount = 96
 	// maxSampledExportAccounts is the size above which the supply is summed only once, at the end.
@@ -39,10 +41,10 @@ var callTimeouts = []time.Duration{400 * time.Millisecond, time.Second, 3 * time
 // processes is not repeatable anyway: the Record is the evidence of a failure.
 type Workload struct {
 	*recorder
-	// accounts is Record.Accounts without Record.Pairs.
-	accounts []uint64
-	clients  sync.WaitGroup
-	cancel   context.CancelFunc
+	// accounts and closable are Record.Accounts without Record.Pairs.
+	accounts, closable []uint64
+	clients            sync.WaitGroup
+	cancel             context.CancelFunc
 	// feedCursor belongs to the client that follows the feed.
 	feedCursor string
 
@@ -51,6 +53,9 @@ type Workload struct {
 	height                                  uint64
 	sent, pending, dropped, payments, holds []*api.Transfer
 	creations                               []*api.NewAccount
+	groups                                  []*linkedGroup
+	// uniqueReference is the one for which creations currently race.
+	uniqueReference string
 	// epochs has every submitted key, with the epoch of its newest pending receipt or 0.
 	epochs map[operationKey]uint64
 	// progress has, by shard, the greatest start time of a new operation that is known to be ordered.
@@ -90,7 +95,7 @@ func (w *Workload) openAccounts(ctx context.Context) error {
 	shardCount := uint32(min(w.record.ShardCount, maxShards))
 	// The first four accounts are a pair on one shard and a pair on two.
 	shards := []uint32{0, 0, 1 % shardCount, 2 % shardCount}
-	for index := range shardCount * accountsPerShard {
+	for index := range shardCount*accountsPerShard + closableCount {
 		shards = append(shards, index%shardCount)
 		w.progress[index%shardCount] = 0
 	}
@@ -101,7 +106,8 @@ func (w *Workload) openAccounts(ctx context.Context) error {
 	return w.retryOnAnyNode(ctx, func(node int) error {
 		ids, err := w.createAllAccounts(ctx, node, request)
 		if err == nil {
-			w.record.Accounts, w.record.Pairs, w.accounts = ids, [][2]uint64{{ids[0], ids[1]}, {ids[2], ids[3]}}, ids[4:]
+			w.record.Accounts, w.record.Pairs = ids, [][2]uint64{{ids[0], ids[1]}, {ids[2], ids[3]}}
+			w.accounts, w.closable = ids[4:len(ids)-closableCount], ids[len(ids)-closableCount:]
 		}
 		return err
 	})
@@ -155,7 +161,7 @@ func (w *Workload) startClients(samplesSupply bool) {
 		}
 	}
 	startClient(maxCallInterval, func(ctx context.Context) { _ = w.followFeed(ctx, w.drawNode(), &w.feedCursor, false) })
-	for _, read := range []func(context.Context, int){w.readStatus, w.findBlockHeight, w.readTransferEvidence, w.readBalanceEvidence} {
+	for _, read := range []func(context.Context, int){w.readStatus, w.findBlockHeight, w.readTransferEvidence, w.readBalanceEvidence, w.listHolds, w.searchPayment} {
 		startClient(maxSampleInterval, func(ctx context.Context) { read(ctx, w.drawNode()) })
 	}
 	if samplesSupply {

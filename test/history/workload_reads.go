@@ -167,6 +167,9 @@ func (w *Workload) sumBalances(ctx context.Context, node int, height uint64) err
 		for _, balance := range response.GetBalances() {
 			call.BalanceSum += balance
 		}
+		for _, account := range response.GetAccounts() {
+			call.BalanceSum -= account.Overdrawn
+		}
 	}
 	w.endCall(call, &api.ExportAccountsResponse{Height: height}, ignoreEOF(err))
 	return ignoreEOF(err)

@@ -25,10 +25,16 @@ const (
 func (w *Workload) runWrite(ctx context.Context, node int) {
 	wait := drawElement([]api.Wait{api.Wait_WAIT_FINAL, api.Wait_WAIT_ACCEPTED, api.Wait_WAIT_ACCEPTED})
 	switch percentile := rand.IntN(100); {
-	case percentile < 55:
+	case percentile < 50:
 		_, _ = w.createTransfers(ctx, node, wait, w.drawBatch()...)
-	case percentile < 75:
+	case percentile < 68:
 		w.submitOnStream(ctx, node, w.drawBatch())
+	case percentile < 70:
+		w.changeLimits(ctx, node, wait)
+	case percentile < 72:
+		w.closeOrUseAccount(ctx, node, wait)
+	case percentile < 75:
+		w.createUniqueAccount(ctx, node)
 	case percentile < 85:
 		w.spendAfterRead(ctx, node, wait)
 	case percentile < 91:
@@ -65,13 +71,16 @@ func (w *Workload) drawBatch() (batch []*api.Transfer) {
 			transfer = w.registerTransfer(w.drawTransfer())
 		case percentile < 80:
 			transfer = proto.CloneOf(transfer)
-			transfer.Reference = "conflict"
+			// A capture's reference differs from that of its hold, which it would otherwise share with the original.
+			transfer.Reference = "conflict " + transfer.Kind.String()
 		case percentile < 87:
 			w.mutex.Lock()
 			transfer = drawElement(w.sent)
 			w.mutex.Unlock()
 		}
-		batch = append(batch, transfer)
+		if batch = append(batch, transfer); rand.IntN(25) == 0 {
+			batch = append(batch, w.drawGroup().members...)
+		}
 	}
 	return batch
 }
@@ -96,25 +105,45 @@ func (w *Workload) drawTransfer() *api.Transfer {
 	switch percentile := rand.IntN(100); {
 	case percentile < 10:
 		transfer = &api.Transfer{Kind: api.Kind_KIND_SPLIT, From: payer}
-		for range 1 + rand.IntN(maxSplitCredits) {
-			credit := &api.Credit{To: w.drawPayee(payer), Amount: 1 + drawAmount()/maxSplitCredits}
-			transfer.Credits = append(transfer.Credits, credit)
-			transfer.Amount += credit.Amount
-		}
+		w.addCredits(transfer, maxAmount)
 	case percentile < 16:
 		transfer.Kind, transfer.Amount, transfer.ExpiresAt = api.Kind_KIND_HOLD, 1+drawAmount()/5, newExpiry(rand.N(maxHoldDuration))
 	case percentile < 22 && hold != nil:
 		transfer = &api.Transfer{Kind: api.Kind_KIND_CAPTURE, From: hold.From, HoldId: hold.Id, Amount: rand.N(hold.Amount + 3)}
+		if rand.IntN(3) == 0 {
+			transfer.Amount = 0
+			w.addCredits(transfer, hold.Amount)
+		}
 	case percentile < 25 && hold != nil:
 		transfer = &api.Transfer{Kind: api.Kind_KIND_VOID, From: hold.From, HoldId: hold.Id}
 	case percentile < 35 && payment != nil:
 		credit := drawElement(listCredits(payment))
 		transfer = &api.Transfer{Kind: api.Kind_KIND_REFUND, From: credit.To, To: payment.From, PaymentId: payment.Id, Amount: 1 + rand.N(credit.Amount)}
+		if credit.To == payment.Refunder {
+			transfer.Amount = 1 + rand.N(payment.Amount)
+		}
+		transfer.Force = rand.IntN(10) == 0
+	case percentile < 36:
+		transfer.Force = true
 	case percentile < 40:
 		transfer.ExpiresAt = newExpiry(rand.N(time.Second) - time.Second/2)
 	}
 	transfer.Id, transfer.Reference = newID(), drawElement([]string{"", "order"})
 	return transfer
+}
+
+// addCredits adds credits of about maxSum in all, and sometimes a refunder.
+func (w *Workload) addCredits(transfer *api.Transfer, maxSum uint64) {
+	creditCounts := map[uint64]int{}
+	for range 1 + rand.IntN(maxSplitCredits) {
+		credit := &api.Credit{To: w.drawPayee(transfer.From), Amount: 1 + rand.N(maxSum+1)/maxSplitCredits}
+		transfer.Credits = append(transfer.Credits, credit)
+		transfer.Amount += credit.Amount
+		creditCounts[credit.To]++
+	}
+	if payee := transfer.Credits[0].To; creditCounts[payee] == 1 && rand.IntN(3) == 0 {
+		transfer.Refunder = payee
+	}
 }
 
 // registerTransfer offers a new operation to the other clients before it is sent, so that resends, cancels
@@ -140,7 +169,7 @@ func (w *Workload) observeReceipts(transfers []*api.Transfer, receipts []*api.Re
 			receipt = receipts[index]
 		}
 		epoch := w.epochs[key]
-		// A freeze is known by its key only, so it cannot be resent.
+		// An account's change is known by its key only, and a linked transfer cannot be resent alone.
 		_, isOpen := w.createdAt[key]
 		if isPending(receipt.Status) && receipt.Epoch > epoch {
 			if epoch = receipt.Epoch; isOpen {
@@ -155,7 +184,7 @@ func (w *Workload) observeReceipts(transfers []*api.Transfer, receipts []*api.Re
 			if createdAt, ok := w.createdAt[key]; ok {
 				delete(w.createdAt, key)
 				w.progress[receipt.Shard] = max(w.progress[receipt.Shard], createdAt)
-				if transfer.Kind == api.Kind_KIND_TRANSFER || transfer.Kind == api.Kind_KIND_SPLIT {
+				if transfer.Kind == api.Kind_KIND_TRANSFER || len(transfer.Credits) > 0 {
 					w.payments = append(w.payments, transfer)
 				}
 			}
@@ -223,6 +252,8 @@ func (w *Workload) cancelTransfer(ctx context.Context, node int, wait api.Wait) 
 	transfer := drawRecent(w, &w.sent)
 	if transfer == nil || rand.IntN(2) == 0 {
 		transfer = w.registerTransfer(w.drawTransfer())
+	} else if rand.IntN(4) == 0 {
+		transfer = drawElement(w.drawGroup().members)
 	}
 	request := &api.CancelTransfersRequest{Keys: []*api.TransferKey{{Id: transfer.Id, From: transfer.From}}, Wait: wait}
 	response, _ := callUnary(ctx, w.recorder, node, service.CancelTransfers, request)

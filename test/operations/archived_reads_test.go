@@ -28,7 +28,7 @@ func TestReadOfArchivedHistoryNamesTheArchive(t *testing.T) {
 		return err
 	})
 
-	expected := "moved to the archive at " + location
+	expected := fmt.Sprintf("moved to the archive at %s: the archived height is %d,", location, height)
 	for method, request := range map[string]string{
 		"ListEntries":         `{"account": 1}`,
 		"ListRawBlocks":       `{"fromHeight": 1}`,
@@ -47,6 +47,15 @@ func TestReadOfArchivedHistoryNamesTheArchive(t *testing.T) {
 	page, err := l.NewClient(t).ListEntries(t.Context(), &pollardv1.ListEntriesRequest{Account: 1, FromHeight: height + 1})
 	if entries := page.GetEntries(); err != nil || len(entries) != 1 || entries[0].GetBalance() != 1000-3*payment.Amount {
 		t.Errorf("the statement above the archived height is %v with error %v, expected the third payment", entries, err)
+	}
+	descending := &pollardv1.ListEntriesRequest{Account: 1, Descending: true}
+	page, err = l.NewClient(t).ListEntries(t.Context(), descending)
+	if entries := page.GetEntries(); err != nil || len(entries) == 0 || entries[0].GetBalance() != 1000-3*payment.Amount {
+		t.Fatalf("the descending statement is %v with error %v, expected the third payment first", entries, err)
+	}
+	descending.PageToken = page.GetNextPageToken()
+	if _, err := l.NewClient(t).ListEntries(t.Context(), descending); !strings.Contains(fmt.Sprint(err), expected) {
+		t.Errorf("the descending statement's next page has error %v, expected %q", err, expected)
 	}
 	l.RunCommand(t, "evidence", "balance", "1").RequireSuccess(t)
 }

@@ -11,24 +11,24 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
-	"github.com/pollard-pay/pollard/internal/cluster"
+	"github.com/pollard-pay/pollard/internal/cluster/config"
 	"github.com/pollard-pay/pollard/test/harness"
 )
 
 // startSeaweedFS runs an S3 server with the bucket "ledger" on loopback, and points the AWS variables at it.
-func startSeaweedFS(t *testing.T) {
+func startSeaweedFS(t testing.TB) {
 	binary, err := exec.LookPath("weed")
 	if err != nil {
 		t.Skip("SeaweedFS (weed) is not on PATH")
 	}
 	directory, servers := t.TempDir(), []string{"s3", "master", "volume", "filer"}
-	basePort, err := cluster.FindFreePorts(2 * len(servers))
+	basePort, err := config.FindFreePorts(2 * len(servers))
 	harness.RequireNoError(t, err)
 	identities := `{"identities": [{"name": "test", "credentials": [{"accessKey": "test", "secretKey": "secret"}], "actions": ["Admin"]}]}`
 	harness.RequireNoError(t, os.WriteFile(filepath.Join(directory, "s3.json"), []byte(identities), 0o600))
 	arguments := []string{
 		"server", "-s3", "-dir=" + directory, "-s3.config=s3.json", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false",
-		"-s3.port.iceberg=0", "-master.volumeSizeLimitMB=64", "-volume.max=32", "-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock",
+		"-s3.port.iceberg=0", "-master.volumeSizeLimitMB=64", "-volume.max=256", "-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock",
 	}
 	for index, server := range servers {
 		arguments = append(arguments, fmt.Sprintf("-%s.port=%d", server, basePort+2*index), fmt.Sprintf("-%s.port.grpc=%d", server, basePort+2*index+1))

@@ -14,7 +14,7 @@ import (
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
 	"github.com/pollard-pay/pollard/client"
-	"github.com/pollard-pay/pollard/internal/cluster"
+	"github.com/pollard-pay/pollard/internal/cluster/config"
 	"github.com/pollard-pay/pollard/test/harness"
 )
 
@@ -100,9 +100,24 @@ func TestRestoreFromDirectoryWithImportedGenesis(t *testing.T) {
 	l := &backedUpLedger{Cluster: harness.Start(t, harness.Options{Shards: 2, GenesisFile: genesisFile})}
 	l.writeBackup(t, location)
 	l.makePayments(t)
-	l.writeBackup(t, location)
+	l.Stop(t)
+	l.Reopen(t) // A restart seals the first log segment.
 	l.makePayments(t)
+	l.makePayments(t) // The first segment may hold an unordered body with the number of the next block.
+	l.RunCommand(t, "archive", "--to", location, "--older-than", "0s").RequireSuccess(t)
+	harness.WaitUntil(t, func() error {
+		segments, err := filepath.Glob(filepath.Join(l.Directory, "data", "node-*", "shard-*", "00000001.log"))
+		if len(segments) > 0 {
+			return fmt.Errorf("the archived segments %v still exist", segments)
+		}
+		return err
+	})
+	l.makePayments(t)
+	l.RunCommand(t, "audit", "--archive", location).RequireSuccess(t)
 	l.restoreAndContinue(t, location)
+	if ids, err := l.NewClient(t).FindAccounts(t.Context(), "d", "absent"); err != nil || !slices.Equal(ids, []uint64{4, 0}) {
+		t.Errorf("the imported references name the accounts %v with error %v, expected 4 and none", ids, err)
+	}
 	if blocks, err := os.Stat(filepath.Join(location, "blocks")); err != nil || blocks.Mode().Perm() != 0o700 {
 		t.Errorf("the backup's blocks are %v with error %v, expected mode 0700", blocks, err)
 	}
@@ -118,7 +133,7 @@ func TestRestoreToTopologyWithCreditsInFlight(t *testing.T) {
 	l.makePayments(t)
 	l.writeBackup(t, location)
 	l.Stop(t)
-	basePort, err := cluster.FindFreePorts(30)
+	basePort, err := config.FindFreePorts(30)
 	harness.RequireNoError(t, err)
 	topology := writeDeploymentTopology(t, t.TempDir(), basePort, 1)
 	harness.RunCommand(t, "restore", "--from", location, "--data-dir", directory, "--height", "1", "--topology", topology).RequireSuccess(t)

@@ -11,7 +11,7 @@ import (
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/client"
-	"github.com/pollard-pay/pollard/internal/wire"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/test/harness"
 )
 
@@ -32,9 +32,7 @@ func startDropFreeLoad(t *testing.T, c *harness.Cluster) *dropFreeLoad {
 func (l *dropFreeLoad) stopAndCheck(t *testing.T, c *harness.Cluster) {
 	l.WaitForProgress(t)
 	harness.RequireBalances(t, l.ledger, harness.ComputeBalances(l.accounts, l.Finish(t)))
-	if count := l.CountDrops(); count != 0 {
-		t.Errorf("%d accepted payments were dropped, expected 0", count)
-	}
+	c.RequireNoDrops(t, l.GetDroppedCounts())
 	c.RunCommand(t, "audit").RequireSuccess(t)
 }
 
@@ -73,7 +71,7 @@ func TestAddAndRemoveNodeUnderLoad(t *testing.T) {
 	harness.WaitUntil(t, func() error {
 		for _, role := range []wire.Role{wire.RoleOrderer, wire.RoleProver} {
 			if !slices.ContainsFunc(c.ListProcesses(role), func(process *harness.Process) bool {
-				return strings.Contains(process.ReadLogTail(math.MaxInt), "certificate is revoked")
+				return strings.Contains(process.ReadLogTail(math.MaxInt), `cause="the certificate of node-1 is revoked"`)
 			}) {
 				return errors.New("no " + string(role) + " ignores the removed node")
 			}

@@ -12,9 +12,9 @@ import (
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/client"
-	"github.com/pollard-pay/pollard/internal/cluster"
-	"github.com/pollard-pay/pollard/internal/pki"
-	"github.com/pollard-pay/pollard/internal/wire"
+	"github.com/pollard-pay/pollard/internal/cluster/config"
+	"github.com/pollard-pay/pollard/internal/cluster/pki"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/test/harness"
 )
 
@@ -43,13 +43,13 @@ func writeDeploymentTopology(t *testing.T, directory string, basePort, proverCou
 }
 
 // initializeDeployment runs `pollard init` with one prover, and returns the result and its first port.
-func initializeDeployment(t *testing.T, flags ...string) (*cluster.Cluster, int) {
+func initializeDeployment(t *testing.T, flags ...string) (*config.Cluster, int) {
 	directory := t.TempDir()
-	basePort, err := cluster.FindFreePorts(30)
+	basePort, err := config.FindFreePorts(30)
 	harness.RequireNoError(t, err)
 	arguments := []string{"init", "--topology", writeDeploymentTopology(t, directory, basePort, 1), "--cluster-dir", directory, "--shards=2"}
 	harness.RunCommand(t, append(arguments, flags...)...).RequireSuccess(t)
-	deployment, err := cluster.Open(directory)
+	deployment, err := config.Open(directory)
 	harness.RequireNoError(t, err)
 	return deployment, basePort
 }
@@ -65,7 +65,7 @@ func TestDeploymentFromImportedBalances(t *testing.T) {
 	running := harness.Deploy(t, deployment.Directory)
 	var response pollardv1.GetAccountsResponse
 	harness.CallWithCurl(t, running.ClientConfig.Endpoints[0], running.ClientConfig.Token, "GetAccounts", `{"ids": [1]}`, &response,
-		"--cacert", deployment.GetPath(cluster.MonitoringDirectory, pki.TrustFile))
+		"--cacert", deployment.GetPath(config.MonitoringDirectory, pki.TrustFile))
 	if bank := response.GetAccounts()[0]; bank.GetBalance() != 9000 || !bank.GetTreasury() {
 		t.Fatalf("the treasury account is %v", bank)
 	}
@@ -126,12 +126,10 @@ func TestAuthorityRotationAndRollingRestartDropNothing(t *testing.T) {
 	}
 	load.WaitForProgress(t)
 	harness.RequireBalances(t, ledger, harness.ComputeBalances(ids, load.Finish(t)))
-	if count := load.CountDrops(); count > 0 {
-		t.Errorf("%d accepted payments were dropped, expected 0", count)
-	}
+	running.RequireNoDrops(t, load.GetDroppedCounts())
 }
 
-func dialPeer(t *testing.T, target *cluster.Process, identity, trust *pki.Credentials) *tls.Conn {
+func dialPeer(t *testing.T, target *config.Process, identity, trust *pki.Credentials) *tls.Conn {
 	connection, err := tls.Dial("tcp", target.Advertise, &tls.Config{
 		ServerName: target.Name, RootCAs: trust.GetRoots(), Certificates: []tls.Certificate{*identity.GetCertificate()},
 	})

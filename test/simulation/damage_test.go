@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pollard-pay/pollard/internal/wire"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 // damageBudget names the machines that may lose synced data in the current round.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/pollard-pay/pollard/internal/block"
-	"github.com/pollard-pay/pollard/internal/ordering"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 )
 
 // fault starts one kind of failure and returns the function that ends it.
@@ -37,6 +37,10 @@ var faults = []fault{
 	{"isolation", func(s *simulation) func() { return s.partition([]*machine{s.drawVictim()}) }},
 	{"partition", func(s *simulation) func() { return s.partition(s.drawGroup()) }},
 	{"unreliable network", (*simulation).degradeNetwork},
+	{"slow link", func(s *simulation) func() {
+		return s.delayPackets(s.drawVictim(), drawElement(s.Scheduler, 60*time.Millisecond, 200*time.Millisecond, time.Second))
+	}},
+	{"crashes of successive leaders", (*simulation).crashLeaders},
 	{"clock jump", (*simulation).shiftClock},
 	{"slow prover", func(s *simulation) func() { return slowProver(drawElement(s.Scheduler, s.provers...)) }},
 	{"proof time change", (*simulation).changeProofTime},
@@ -51,7 +55,7 @@ func (s *simulation) listMachines() []*machine { return slices.Concat(s.orderers
 func (s *simulation) drawShard() block.ShardID { return block.ShardID(s.Random.IntN(s.shardCount)) }
 
 func (s *simulation) listReplicas(id block.ShardID) []*machine {
-	return slices.DeleteFunc(slices.Clone(s.nodes), func(m *machine) bool { return !ordering.IsReplica(s.config, id, m.name) })
+	return slices.DeleteFunc(slices.Clone(s.nodes), func(m *machine) bool { return !chain.IsReplica(s.config, id, m.name) })
 }
 
 // findOrderingLeader returns an orderer that considers itself the leader, or else a random one.
@@ -157,13 +161,40 @@ func (s *simulation) fillDisk() func() {
 }
 
 func (s *simulation) slowDisk(m *machine) func() {
-	m.diskDelay = time.Duration(drawElement(s.Scheduler, 20, 200, 2000)) * time.Millisecond
+	return s.delayDisk(m, time.Duration(drawElement(s.Scheduler, 20, 200, 2000))*time.Millisecond)
+}
+
+func (s *simulation) delayDisk(m *machine, delay time.Duration) func() {
+	m.diskDelay = delay
 	s.logger.Debug("disk is slow", "process", m.name, "delay", m.diskDelay)
 	m.applyConditions()
 	return func() {
 		m.diskDelay = 0
 		m.applyConditions()
 	}
+}
+
+func (s *simulation) delayPackets(m *machine, delay time.Duration) func() {
+	s.network.SendDelays[m.name] = delay
+	return func() { delete(s.network.SendDelays, m.name) }
+}
+
+// crashLeaders restarts a shard's leaders in quick succession, so that one claim adopts the blocks of several epochs.
+func (s *simulation) crashLeaders() func() {
+	shard, isEnded := s.drawShard(), false
+	var crashNext func()
+	crashNext = func() {
+		for _, m := range s.nodes {
+			if !isEnded && m.isRunning() && m.node.Ordering().View() != nil && m.node.Ordering().View().Shards[shard].Leader == m.name {
+				s.AfterFunc(s.DrawDuration(0, 300*time.Millisecond), s.crash(s.reportExits(m)...))
+			}
+		}
+		if !isEnded {
+			s.AfterFunc(s.DrawDuration(5*time.Millisecond, time.Second), crashNext)
+		}
+	}
+	crashNext()
+	return func() { isEnded = true }
 }
 
 func (s *simulation) shiftClock() func() {

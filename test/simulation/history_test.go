@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
 )
 
 // history is what the clients and the network have seen.
@@ -15,11 +15,11 @@ type history struct {
 	entries     map[block.Height]*block.Entry
 	// exposedHeight is the greatest height that a node has had in its view or has listed.
 	exposedHeight block.Height
-	// era is the newest one. eraStarts has those that began after hasOrdererLostData was set.
-	era                uint64
-	eraStarts          []eraStart
+	// termRange is the newest one. termRangeStarts has those that began after hasOrdererLostData was set.
+	termRange          uint64
+	termRangeStarts    []termRangeStart
 	hasOrdererLostData bool
-	streamedHashes     map[eraHeight]block.Hash
+	streamedHashes     map[termRangeHeight]block.Hash
 	// archivedHeight is the greatest height up to which nodes may have deleted bodies.
 	archivedHeight block.Height
 	// bodies has every encoded body that a replica has sent, by hash.
@@ -34,7 +34,7 @@ type history struct {
 func newHistory() history {
 	return history{
 		chainHashes: map[block.Height]block.Hash{}, entries: map[block.Height]*block.Entry{},
-		bodies: map[block.Hash][]byte{}, attemptsByKey: map[block.Key][]*attempt{}, streamedHashes: map[eraHeight]block.Hash{},
+		bodies: map[block.Hash][]byte{}, attemptsByKey: map[block.Key][]*attempt{}, streamedHashes: map[termRangeHeight]block.Hash{},
 	}
 }
 
@@ -50,44 +50,44 @@ func (h *history) deferCheckAt(height block.Height, check func(*model) error) {
 	})
 }
 
-// eraStart records that an era began, and the height up to which it had to keep the chain.
-type eraStart struct {
-	era        uint64
+// termRangeStart records that a term range began, and the height up to which it had to keep the chain.
+type termRangeStart struct {
+	termRange  uint64
 	keptHeight block.Height
 }
 
-type eraHeight struct {
-	era    uint64
-	height block.Height
+type termRangeHeight struct {
+	termRange uint64
+	height    block.Height
 }
 
-// observeTerm returns the era of term. A recovery with the nodes as witnesses starts an era, which may replace
+// observeTerm returns the term range of term. A recovery through the nodes starts a term range, which may replace
 // entries only if no node has exposed them and an orderer has lost synced data.
 func (s *simulation) observeTerm(term uint64) uint64 {
-	const termsPerEra = 1_000_000_000_000
-	era := term / termsPerEra
-	if era > s.era && s.hasOrdererLostData {
+	const termsPerRange = 1_000_000_000_000
+	termRange := term / termsPerRange
+	if termRange > s.termRange && s.hasOrdererLostData {
 		exposed := s.observeNodes()
-		s.eraStarts = append(s.eraStarts, eraStart{era, exposed})
+		s.termRangeStarts = append(s.termRangeStarts, termRangeStart{termRange, exposed})
 		if s.entries[exposed+1] != nil {
-			s.coverage["an era may replace unexposed entries"]++
+			s.coverage["a term range may replace unexposed entries"]++
 		}
 		maps.DeleteFunc(s.entries, func(height block.Height, _ *block.Entry) bool { return height > exposed })
 		maps.DeleteFunc(s.chainHashes, func(height block.Height, _ block.Hash) bool { return height > exposed })
 	}
-	s.era = max(s.era, era)
-	return era
+	s.termRange = max(s.termRange, termRange)
+	return termRange
 }
 
-// observeStreamedEntry checks an entry against its own era, and against the chain unless a later era was
+// observeStreamedEntry checks an entry against its own term range, and against the chain unless a later term range was
 // allowed to replace it.
-func (s *simulation) observeStreamedEntry(source string, era uint64, entry *block.Entry) {
-	key := eraHeight{era, entry.Height}
+func (s *simulation) observeStreamedEntry(source string, termRange uint64, entry *block.Entry) {
+	key := termRangeHeight{termRange, entry.Height}
 	if known, exists := s.streamedHashes[key]; exists && known != entry.ChainHash {
-		s.failf("P8: %s streams chain hash %s at height %d of era %d, but %s was streamed there", source, entry.ChainHash, entry.Height, era, known)
+		s.failf("P8: %s streams chain hash %s at height %d of term range %d, but %s was streamed there", source, entry.ChainHash, entry.Height, termRange, known)
 	}
 	s.streamedHashes[key] = entry.ChainHash
-	if !slices.ContainsFunc(s.eraStarts, func(start eraStart) bool { return start.era > era && start.keptHeight < entry.Height }) {
+	if !slices.ContainsFunc(s.termRangeStarts, func(start termRangeStart) bool { return start.termRange > termRange && start.keptHeight < entry.Height }) {
 		s.observeEntry(source, entry)
 	}
 }
@@ -115,7 +115,7 @@ func (s *simulation) observeNodes() block.Height {
 		if member.node == nil {
 			continue
 		}
-		if view := member.node.Follower().View(); view != nil {
+		if view := member.node.Ordering().View(); view != nil {
 			s.observeChainHash(member.name, view.Height, view.ChainHash)
 			s.exposedHeight = max(s.exposedHeight, view.Height)
 			if view.Config.GetVersion() > s.config.GetVersion() {
@@ -155,6 +155,7 @@ func (s *simulation) checkHistory() error {
 
 func (s *simulation) replayChain() (*model, error) {
 	reference, previous := newModel(s.shardCount, s.listGenesisAccounts()), &block.Entry{ChainHash: s.chainID}
+	reference.groups = s.generator.groups
 	for height := block.Height(1); height <= max(s.observeNodes(), block.Height(len(s.entries))); height++ {
 		entry := s.entries[height]
 		if entry == nil {

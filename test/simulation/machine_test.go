@@ -3,12 +3,13 @@ package simulation
 import (
 	"time"
 
-	"github.com/pollard-pay/pollard/internal/block"
-	"github.com/pollard-pay/pollard/internal/ledger"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/state"
 	"github.com/pollard-pay/pollard/internal/node"
-	"github.com/pollard-pay/pollard/internal/orderer"
-	"github.com/pollard-pay/pollard/internal/simulator"
-	"github.com/pollard-pay/pollard/internal/wire"
+	"github.com/pollard-pay/pollard/internal/ordering/orderer"
+	"github.com/pollard-pay/pollard/internal/platform/objectstore"
+	"github.com/pollard-pay/pollard/internal/platform/simulator"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 const (
@@ -29,6 +30,7 @@ type machine struct {
 	// diskDelay is added to the disk's latency, and isSlow makes a prover ten times slower.
 	diskDelay time.Duration
 	isSlow    bool
+	location  locationFaults
 
 	// process is the newest one, which may have stopped. node or orderer belongs to it.
 	process *simulator.Process
@@ -112,10 +114,13 @@ func (s *simulation) startOrderer(m *machine, endpoint *simulator.Endpoint) (err
 }
 
 func (s *simulation) startNode(m *machine, endpoint *simulator.Endpoint) (err error) {
+	m.process.ForbidsDiskOnLoop = true
+	objects := s.connectLocation(m, m.process)
 	m.node, err = node.New(node.Options{
-		Name: m.name, Runtime: m.process, Network: endpoint, FS: m.disk.Mount(m.process), Directory: dataDirectory,
+		OpenLocation: func(string) (objectstore.Store, error) { return objects, nil },
+		CoreCount:    drawElement(s.Scheduler, 4, 8), Name: m.name, Runtime: m.process, Network: endpoint, FS: m.disk.Mount(m.process), Directory: dataDirectory,
 		Genesis: s.genesis, Logger: s.logger.With("process", m.name), Tuning: s.shardTuning,
-		LoadGenesis: func(id block.ShardID) (*ledger.State, error) { return s.newGenesisState(id), nil },
+		LoadGenesis: func(id block.ShardID) (*state.State, error) { return s.newGenesisState(id), nil },
 	})
 	if err == nil {
 		endpoint.Handler = m.node.HandleMessage

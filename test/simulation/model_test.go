@@ -6,14 +6,14 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
 )
 
 // model is the reference ledger: plain maps, written from the documented rules. It shares only data
 // types with the product.
 type model struct {
 	shardCount int
-	supply     uint64
+	supply     int64
 	// archivedHeight is the height up to which an answer may say that a record has moved.
 	archivedHeight block.Height
 	accounts       map[block.AccountID]modelAccount
@@ -24,12 +24,34 @@ type model struct {
 	// refundable is the part of each received payment that has not been refunded.
 	refundable map[payment]uint64
 	statements map[block.AccountID][]statementLine
+	// groups has the members of each linked operation's group.
+	groups map[block.Key][]*block.Operation
 }
 
-// modelAccount is what a read shows. balance includes incoming and held.
+// modelAccount is what a read shows. balance includes incoming and held, and is negative for a debt.
 type modelAccount struct {
-	balance, incoming, held  uint64
-	exists, frozen, treasury bool
+	balance                                         int64
+	incoming, held                                  uint64
+	overdraftLimit, dailyLimit, dailyDebits         uint64
+	debitDay                                        uint32
+	exists, frozen, treasury, closed, hasDailyLimit bool
+}
+
+// getSpendable leaves out incoming, which the account's shard has not consumed.
+func (a modelAccount) getSpendable() int64 {
+	return a.balance + int64(a.overdraftLimit) - int64(a.incoming+a.held)
+}
+
+// addDailyDebit returns the account after amount has counted against its daily limit at now.
+func (a modelAccount) addDailyDebit(amount uint64, now block.Timestamp) modelAccount {
+	if !a.hasDailyLimit {
+		return a
+	}
+	if day := uint32(now.Time().Unix() / (24 * 60 * 60)); day != a.debitDay {
+		a.debitDay, a.dailyDebits = day, 0
+	}
+	a.dailyDebits += amount
+	return a
 }
 
 type modelShard struct {
@@ -101,7 +123,7 @@ func (m *model) applyBlock(entry *block.Entry, body *block.Body) error {
 			}
 		}
 		if position < len(body.Operations) {
-			if err := m.applyOperation(entry, &body.Operations[position]); err != nil {
+			if err := m.applyPosition(entry, body.Operations, position); err != nil {
 				return fmt.Errorf("%s: %w", describeOperation(&body.Operations[position]), err)
 			}
 		}
@@ -111,17 +133,18 @@ func (m *model) applyBlock(entry *block.Entry, body *block.Body) error {
 }
 
 func (m *model) checkTotals(header *block.Header) error {
-	var supply, money, accountCount uint64
+	var supply, money, debt int64
+	var accountCount uint64
 	for id, account := range m.accounts {
 		supply += account.balance
-		if m.getShard(id) == &m.shards[header.Shard] {
-			money += account.balance - account.incoming
+		if consumed := account.balance - int64(account.incoming); m.getShard(id) == &m.shards[header.Shard] {
+			money, debt = money+max(consumed, 0), debt+max(-consumed, 0)
 			accountCount++
 		}
 	}
-	if supply != m.supply || money != header.TotalMoney || accountCount != header.AccountCount {
-		return fmt.Errorf("P3: supply, shard money and account count are %d, %d and %d, expected %d, %d and %d",
-			supply, header.TotalMoney, header.AccountCount, m.supply, money, accountCount)
+	if supply != m.supply || uint64(money) != header.TotalMoney || uint64(debt) != header.TotalDebt || accountCount != header.AccountCount {
+		return fmt.Errorf("P3: supply, shard money, debt and account count are %d, %d, %d and %d, expected %d, %d, %d and %d",
+			supply, header.TotalMoney, header.TotalDebt, header.AccountCount, m.supply, money, debt, accountCount)
 	}
 	return nil
 }
@@ -133,9 +156,30 @@ func (m *model) consumeSegment(shard *modelShard, segment block.InboxSegment) er
 	shard.inbox = shard.inbox[1:]
 	for _, credit := range segment.Credits {
 		m.updateAccount(credit.To, func(payee *modelAccount) { payee.incoming -= credit.Amount })
-		m.refundable[payment{credit.Key(), credit.To}] += credit.Amount
+		m.addRefundable(credit)
 	}
 	return nil
+}
+
+func (m *model) addRefundable(credit block.Credit) {
+	amount := credit.Amount
+	if details := credit.GetDetails(); details.HasRefunder {
+		amount = details.RefundableAmount
+	}
+	if credit.Kind != block.KindRefund && amount > 0 {
+		m.refundable[payment{credit.Key(), credit.To}] += amount
+	}
+}
+
+func (m *model) addRecord(entry *block.Entry, operation *block.Operation) (*record, error) {
+	current := &record{operation: operation, entry: entry, sequence: len(m.records)}
+	if operation.Kind != block.KindExpireHold {
+		if earlier := m.records[operation.Key()]; earlier != nil {
+			return nil, fmt.Errorf("its key was already used at height %d", earlier.entry.Height)
+		}
+		m.records[operation.Key()] = current
+	}
+	return current, nil
 }
 
 func (m *model) applyOperation(entry *block.Entry, operation *block.Operation) error {
@@ -143,12 +187,9 @@ func (m *model) applyOperation(entry *block.Entry, operation *block.Operation) e
 	if operation.Kind != block.KindCreateAccount && (!m.accounts[operation.From].exists || m.getShard(operation.From) != shard) {
 		return fmt.Errorf("payer is not an account of shard %d", entry.Header.Shard)
 	}
-	current := &record{operation: operation, entry: entry, sequence: len(m.records)}
-	if operation.Kind != block.KindExpireHold {
-		if earlier := m.records[operation.Key()]; earlier != nil {
-			return fmt.Errorf("its key was already used at height %d", earlier.entry.Height)
-		}
-		m.records[operation.Key()] = current
+	current, err := m.addRecord(entry, operation)
+	if err != nil {
+		return err
 	}
 	reasons := m.listRejections(operation, entry.Header.Timestamp)
 	if operation.Result == block.ResultOK && len(reasons) == 0 {
@@ -182,8 +223,17 @@ func (m *model) listRejections(operation *block.Operation, now block.Timestamp) 
 		rejectIf(wasPaid && operation.Amount > refundable, block.ResultExceedsPayment)
 		fallthrough
 	case block.KindTransfer, block.KindSplit, block.KindHold:
-		rejectIf(payer.frozen, block.ResultFrozen)
-		rejectIf(operation.Amount > payer.balance-payer.incoming-payer.held, block.ResultInsufficientFunds)
+		if !operation.GetDetails().Force {
+			rejectIf(payer.closed, block.ResultAccountClosed)
+			rejectIf(payer.frozen, block.ResultFrozen)
+			rejectIf(int64(operation.Amount) > payer.getSpendable(), block.ResultInsufficientFunds)
+			rejectIf(payer.hasDailyLimit && payer.addDailyDebit(operation.Amount, now).dailyDebits > payer.dailyLimit, block.ResultExceedsDebitLimit)
+		}
+	case block.KindCloseAccount:
+		rejectIf(payer.balance != int64(payer.incoming) || payer.held != 0, block.ResultAccountNotEmpty)
+		fallthrough
+	case block.KindSetLimits:
+		rejectIf(payer.closed, block.ResultAccountClosed)
 	case block.KindCapture, block.KindVoid, block.KindExpireHold:
 		hold := m.records[target]
 		isOpen := hold != nil && hold.isOpenHold() && isExpired(hold.operation) == (operation.Kind == block.KindExpireHold)
@@ -200,16 +250,16 @@ func (r *record) isOpenHold() bool {
 }
 
 func (m *model) findFundedHeight(shard *modelShard, rejected *block.Operation) block.Height {
-	payer := m.accounts[rejected.From]
-	available := payer.balance - payer.incoming - payer.held
+	available := m.accounts[rejected.From].getSpendable()
 	for _, segment := range shard.inbox {
 		for _, credit := range segment.Credits {
 			if credit.To != rejected.From {
 				continue
 			}
-			available += credit.Amount
-			if rejected.Result == block.ResultInsufficientFunds && available >= rejected.Amount ||
-				rejected.Result == block.ResultPaymentNotFound && credit.Key() == rejected.Details.Target {
+			available += int64(credit.Amount)
+			details := credit.GetDetails()
+			if rejected.Result == block.ResultInsufficientFunds && available >= int64(rejected.Amount) ||
+				rejected.Result == block.ResultPaymentNotFound && credit.Key() == rejected.Details.Target && (!details.HasRefunder || details.RefundableAmount > 0) {
 				return segment.Height
 			}
 		}
@@ -219,19 +269,24 @@ func (m *model) findFundedHeight(shard *modelShard, rejected *block.Operation) b
 
 func (m *model) applyEffects(entry *block.Entry, operation *block.Operation) error {
 	details := operation.GetDetails()
-	var legs []block.Leg
+	if kind := operation.Kind; !details.Force && (kind == block.KindTransfer || kind == block.KindSplit || kind == block.KindHold || kind == block.KindRefund) {
+		m.accounts[operation.From] = m.accounts[operation.From].addDailyDebit(operation.Amount, entry.Header.Timestamp)
+	}
+	legs := details.Legs
 	switch operation.Kind {
 	case block.KindTransfer, block.KindRefund:
 		legs = []block.Leg{{To: operation.To, Amount: operation.Amount}}
-	case block.KindSplit:
-		legs = details.Legs
+	case block.KindSetLimits:
+		m.updateAccount(operation.From, func(payer *modelAccount) { payer.setLimits(details.Limits) })
+	case block.KindCloseAccount:
+		m.updateAccount(operation.From, func(payer *modelAccount) { payer.closed = true })
 	case block.KindHold:
 		m.updateAccount(operation.From, func(payer *modelAccount) { payer.held += operation.Amount })
 	case block.KindCapture, block.KindVoid, block.KindExpireHold:
 		hold := m.records[details.Target]
 		hold.holdEnding, hold.holdEndHeight = operation.Kind, entry.Height
 		m.updateAccount(operation.From, func(payer *modelAccount) { payer.held -= hold.operation.Amount })
-		if operation.Kind == block.KindCapture {
+		if operation.Kind == block.KindCapture && len(legs) == 0 {
 			legs = []block.Leg{{To: hold.operation.To, Amount: cmp.Or(operation.Amount, hold.operation.Amount)}}
 		}
 	case block.KindFreeze, block.KindUnfreeze:
@@ -254,9 +309,20 @@ func (m *model) applyEffects(entry *block.Entry, operation *block.Operation) err
 	return nil
 }
 
+func (a *modelAccount) setLimits(change block.LimitChange) {
+	if change.SetsOverdraft {
+		a.overdraftLimit = change.Overdraft
+	}
+	if change.SetsDailyDebit && change.DailyDebit == block.NoLimit {
+		a.hasDailyLimit, a.dailyLimit = false, 0
+	} else if change.SetsDailyDebit {
+		a.hasDailyLimit, a.dailyLimit = true, change.DailyDebit
+	}
+}
+
 func (m *model) moveMoney(height block.Height, operation *block.Operation, leg block.Leg) {
 	addLine := func(id, counterparty block.AccountID, amount int64) {
-		m.updateAccount(id, func(account *modelAccount) { account.balance += uint64(amount) })
+		m.updateAccount(id, func(account *modelAccount) { account.balance += amount })
 		m.statements[id] = append(m.statements[id], statementLine{height, operation.ID, counterparty, amount, m.accounts[id].balance})
 	}
 	addLine(operation.From, leg.To, -int64(leg.Amount))
@@ -264,9 +330,9 @@ func (m *model) moveMoney(height block.Height, operation *block.Operation, leg b
 	if operation.Kind == block.KindRefund {
 		m.refundable[payment{operation.Details.Target, operation.From}] -= leg.Amount
 	}
-	destination := m.getShard(leg.To)
+	destination, credit := m.getShard(leg.To), m.newCredit(operation, leg)
 	if destination == m.getShard(operation.From) {
-		m.refundable[payment{operation.Key(), leg.To}] += leg.Amount
+		m.addRefundable(credit)
 		return
 	}
 	m.updateAccount(leg.To, func(payee *modelAccount) { payee.incoming += leg.Amount })
@@ -274,9 +340,21 @@ func (m *model) moveMoney(height block.Height, operation *block.Operation, leg b
 		destination.inbox = append(destination.inbox, block.InboxSegment{Height: height})
 	}
 	segment := &destination.inbox[len(destination.inbox)-1]
-	segment.Credits = append(segment.Credits, block.Credit{
-		ID: operation.ID, From: operation.From, To: leg.To, Amount: leg.Amount, Reference: operation.Reference, Kind: operation.Kind,
-	})
+	segment.Credits = append(segment.Credits, credit)
+}
+
+func (m *model) newCredit(operation *block.Operation, leg block.Leg) block.Credit {
+	request := operation.GetDetails()
+	credit := block.Credit{ID: operation.ID, From: operation.From, To: leg.To, Amount: leg.Amount, Reference: operation.Reference, Kind: operation.Kind}
+	if operation.Kind == block.KindCapture {
+		credit.Reference = cmp.Or(credit.Reference, m.records[request.Target].operation.Reference)
+	}
+	details := block.CreditDetails{TargetID: request.Target.ID, HasRefunder: request.Refunder != 0}
+	if leg.To == request.Refunder {
+		details.RefundableAmount = operation.Amount
+	}
+	credit.SetDetails(details)
+	return credit
 }
 
 func describeOperation(operation *block.Operation) string {

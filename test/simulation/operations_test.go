@@ -3,8 +3,8 @@ package simulation
 import (
 	"encoding/binary"
 
-	"github.com/pollard-pay/pollard/internal/block"
-	"github.com/pollard-pay/pollard/internal/simulator"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/simulator"
 )
 
 // generator draws operations. Few accounts and amounts near their balances make rejections common, and
@@ -16,6 +16,9 @@ type generator struct {
 	// createdAccounts were revealed by final receipts.
 	createdAccounts []block.AccountID
 	frozenAccounts  []block.AccountID
+	// members are the linked operations, which operations does not have. groups has each one's group.
+	members []*block.Operation
+	groups  map[block.Key][]*block.Operation
 }
 
 func (g *generator) drawAccount() block.AccountID {
@@ -63,10 +66,22 @@ func (g *generator) drawOperation() *block.Operation {
 	if len(g.operations) > 0 && g.DrawBool(0.15) {
 		return drawRecent(g.Scheduler, g.operations)
 	}
+	operation := new(block.Operation)
+	if len(g.operations) > 0 && g.DrawBool(0.08) {
+		g.fillCancelOrConflict(operation)
+	} else {
+		operation = g.drawNewOperation()
+	}
+	g.operations = append(g.operations, operation)
+	return operation
+}
+
+func (g *generator) drawNewOperation() *block.Operation {
 	operation := &block.Operation{ID: g.drawID(), From: g.drawAccount(), Reference: drawElement(g.Scheduler, "", "", "order 17")}
 	switch percentile := g.Random.IntN(100); {
 	case percentile < 10:
-		g.fillSplit(operation)
+		operation.Kind, operation.Details = block.KindSplit, &block.Details{}
+		g.fillLegs(operation, g.drawAmount)
 	case percentile < 20:
 		g.fillPayment(operation, block.KindHold, 0.7)
 		g.holds = append(g.holds, operation)
@@ -74,8 +89,12 @@ func (g *generator) drawOperation() *block.Operation {
 		g.fillHoldEnding(operation)
 	case percentile < 44 && len(g.payments) > 0:
 		g.fillRefund(operation)
-	case percentile < 52 && len(g.operations) > 0:
-		g.fillCancelOrConflict(operation)
+	case percentile < 48:
+		g.fillLimitChange(operation)
+	case percentile < 50 && len(g.createdAccounts) > 0:
+		operation.Kind, operation.From = block.KindCloseAccount, drawRecent(g.Scheduler, g.createdAccounts)
+	case percentile < 52:
+		operation.To, operation.Amount, operation.Details = g.drawPayee(operation.From), g.drawAmount(), &block.Details{Extension: block.Extension{Force: true}}
 	case percentile < 55:
 		g.fillFreezeOrUnfreeze(operation)
 	case percentile < 58:
@@ -85,8 +104,18 @@ func (g *generator) drawOperation() *block.Operation {
 		g.fillPayment(operation, block.KindTransfer, 0.1)
 		g.payments = append(g.payments, operation)
 	}
-	g.operations = append(g.operations, operation)
 	return operation
+}
+
+func (g *generator) fillLimitChange(operation *block.Operation) {
+	var change block.LimitChange
+	if change.SetsOverdraft = g.DrawBool(0.6); change.SetsOverdraft {
+		change.Overdraft = drawElement(g.Scheduler, 0, g.drawAmount())
+	}
+	if change.SetsDailyDebit = !change.SetsOverdraft || g.DrawBool(0.5); change.SetsDailyDebit {
+		change.DailyDebit = drawElement(g.Scheduler, block.NoLimit, block.NoLimit, 3*g.drawAmount())
+	}
+	operation.Kind, operation.Details = block.KindSetLimits, &block.Details{Extension: block.Extension{Limits: change}}
 }
 
 func (g *generator) fillPayment(operation *block.Operation, kind block.Kind, expiryProbability float64) {
@@ -96,20 +125,29 @@ func (g *generator) fillPayment(operation *block.Operation, kind block.Kind, exp
 	}
 }
 
-func (g *generator) fillSplit(operation *block.Operation) {
-	operation.Kind, operation.Details = block.KindSplit, &block.Details{}
+// fillLegs sometimes makes the first payee the refunder, if it has no other leg.
+func (g *generator) fillLegs(operation *block.Operation, drawAmount func() uint64) {
+	details, hasRefunder := operation.Details, g.DrawBool(0.3)
 	for range 1 + g.Random.IntN(4) {
-		leg := block.Leg{To: g.drawPayee(operation.From), Amount: g.drawAmount()}
-		operation.Details.Legs = append(operation.Details.Legs, leg)
+		leg := block.Leg{To: g.drawPayee(operation.From), Amount: drawAmount()}
+		hasRefunder = hasRefunder && (len(details.Legs) == 0 || leg.To != details.Legs[0].To)
+		details.Legs = append(details.Legs, leg)
 		operation.Amount += leg.Amount
 		g.payments = append(g.payments, &block.Operation{ID: operation.ID, From: operation.From, To: leg.To, Amount: leg.Amount})
+	}
+	if hasRefunder {
+		details.Refunder = details.Legs[0].To
+		g.payments = append(g.payments, &block.Operation{ID: operation.ID, From: operation.From, To: details.Refunder, Amount: operation.Amount})
 	}
 }
 
 func (g *generator) fillHoldEnding(operation *block.Operation) {
 	hold := drawRecent(g.Scheduler, g.holds)
 	operation.Kind, operation.From, operation.Details = block.KindVoid, hold.From, &block.Details{Target: hold.Key()}
-	if g.DrawBool(0.6) {
+	if g.DrawBool(0.2) {
+		operation.Kind = block.KindCapture
+		g.fillLegs(operation, func() uint64 { return hold.Amount/3 + 1 })
+	} else if g.DrawBool(0.5) {
 		operation.Kind, operation.Amount = block.KindCapture, drawElement(g.Scheduler, 0, hold.Amount/2, hold.Amount, hold.Amount+1)
 		g.payments = append(g.payments, &block.Operation{ID: operation.ID, From: hold.From, To: hold.To, Amount: hold.Amount})
 	}
@@ -119,11 +157,16 @@ func (g *generator) fillRefund(operation *block.Operation) {
 	paid := drawRecent(g.Scheduler, g.payments)
 	operation.Kind, operation.From, operation.To = block.KindRefund, paid.To, paid.From
 	operation.Amount = drawElement(g.Scheduler, paid.Amount, paid.Amount/2+1, paid.Amount/3+1)
-	operation.Details = &block.Details{Target: paid.Key()}
+	operation.Details = &block.Details{Target: paid.Key(), Extension: block.Extension{Force: g.DrawBool(0.2)}}
 }
 
 func (g *generator) fillCancelOrConflict(operation *block.Operation) {
 	earlier := drawRecent(g.Scheduler, g.operations)
+	if len(g.members) > 0 && g.DrawBool(0.3) {
+		earlier = new(*drawRecent(g.Scheduler, g.members))
+		earlier.Details = new(*earlier.Details)
+		earlier.Details.Link = block.Link{}
+	}
 	if earlier.From != 0 && g.DrawBool(0.5) {
 		*operation = block.Operation{Kind: block.KindCancel, ID: earlier.ID, From: earlier.From}
 		return

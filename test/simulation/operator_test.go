@@ -10,13 +10,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
-	"github.com/pollard-pay/pollard/internal/admin"
-	"github.com/pollard-pay/pollard/internal/block"
-	"github.com/pollard-pay/pollard/internal/follower"
+	"github.com/pollard-pay/pollard/internal/cluster/discovery"
+	"github.com/pollard-pay/pollard/internal/gateway/admin"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/node"
-	"github.com/pollard-pay/pollard/internal/ordering"
-	"github.com/pollard-pay/pollard/internal/simulator"
-	"github.com/pollard-pay/pollard/internal/wire"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/simulator"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 // unusedAddress satisfies the validation of a new process. The simulated network routes by name.
@@ -84,10 +84,16 @@ func (s *simulation) changeProofTime() func() {
 func (s *simulation) archiveBodies() func() {
 	return s.startOperatorTask("archiving", func(o operator) {
 		height := s.observeNodes()
-		s.archivedHeight = height
+		if !s.hasLocation {
+			s.archivedHeight = height
+		}
 		o.retryCall(func(ctx context.Context, backend adminBackend) (err error) {
 			change := &wire.ConfigChange{PreviousVersion: s.config.GetVersion(), Config: proto.CloneOf(s.config)}
-			change.Config.ArchiveLocation, change.Config.ArchivedHeight = "/archive", uint64(height)
+			if history := change.Config.GetHistory(); history != nil {
+				history.RequestedHeight = uint64(height)
+			} else {
+				change.Config.ArchiveLocation, change.Config.ArchivedHeight = "/archive", uint64(height)
+			}
 			backend.Propose(&wire.Command{Command: &wire.Command_ConfigChange{ConfigChange: change}}, func(refusal error) { err = refusal })
 			return errors.Join(err, ctx.Err())
 		})
@@ -146,19 +152,21 @@ func (b adminBackend) awaitCall(start func(markDone func())) {
 	}
 }
 
-// GetOrdererStatuses is not needed, because a simulated orderer keeps its address.
-func (b adminBackend) GetOrdererStatuses(done func([]follower.OrdererStatus)) { done(nil) }
+// SurveyProcesses is not needed, because a simulated orderer keeps its address.
+func (b adminBackend) SurveyProcesses(context.Context, []string) map[string]discovery.Process {
+	return nil
+}
 
-func (b adminBackend) View() *ordering.View { return b.node.Follower().View() }
+func (b adminBackend) View() *chain.View { return b.node.Ordering().View() }
 
 func (b adminBackend) ReadIndex(done func(block.Height, error)) {
 	b.awaitCall(func(markDone func()) {
-		b.node.Follower().ReadIndex(func(height block.Height, err error) { done(height, err); markDone() })
+		b.node.Ordering().ReadIndex(func(height block.Height, err error) { done(height, err); markDone() })
 	})
 }
 
 func (b adminBackend) Propose(command *wire.Command, done func(error)) {
-	b.awaitCall(func(markDone func()) { b.node.Follower().Propose(command, func(err error) { done(err); markDone() }) })
+	b.awaitCall(func(markDone func()) { b.node.Ordering().Propose(command, func(err error) { done(err); markDone() }) })
 }
 
 func (b adminBackend) GetReplicaReports(timeout time.Duration, done func([]*wire.ReplicaReport)) {

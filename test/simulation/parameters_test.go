@@ -6,14 +6,14 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/pollard-pay/pollard/internal/block"
-	"github.com/pollard-pay/pollard/internal/ledger"
-	"github.com/pollard-pay/pollard/internal/orderer"
-	"github.com/pollard-pay/pollard/internal/ordering"
-	"github.com/pollard-pay/pollard/internal/shard"
-	"github.com/pollard-pay/pollard/internal/simulator"
-	"github.com/pollard-pay/pollard/internal/store"
-	"github.com/pollard-pay/pollard/internal/wire"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/state"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/ordering/orderer"
+	"github.com/pollard-pay/pollard/internal/platform/simulator"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/shard/replica"
+	"github.com/pollard-pay/pollard/internal/shard/store"
 )
 
 const (
@@ -36,7 +36,10 @@ type parameters struct {
 	timeOrderedIDShare float64
 	maxLatency         time.Duration
 
-	shardTuning   shard.Tuning
+	hasLocation    bool
+	localRetention time.Duration
+
+	shardTuning   replica.Tuning
 	ordererTuning orderer.Tuning
 }
 
@@ -51,8 +54,8 @@ func drawParameters(s *simulator.Scheduler) parameters {
 		maxLatency:         time.Duration(drawElement(s, 500, 500, 2000, 8000)) * time.Microsecond,
 
 		// 0 selects a production default.
-		shardTuning: shard.Tuning{
-			CheckpointGap: drawElement(s, 1, 4, 0), ChunkBytes: drawElement(s, 1000, 8000, 0),
+		shardTuning: replica.Tuning{
+			RepairGap: drawElement(s, 1, 4, 0), StandbyAccounts: drawElement[uint64](s, 1, 0), ChunkBytes: drawElement(s, 1000, 8000, 0),
 			Store: store.Tuning{
 				SegmentBytes: drawElement(s, 2000, 10000, 0), MemtableEntries: drawElement(s, 100, 400, 0), SnapshotEntries: drawElement(s, 200, 1000, 0),
 				ScrubInterval: drawElement(s, 5*time.Second, 0),
@@ -62,6 +65,10 @@ func drawParameters(s *simulator.Scheduler) parameters {
 			CheckpointEntries: drawElement(s, 4, 30, 0), RetainedEntries: drawElement(s, 8, 40, 0),
 			SnapshotChunkBytes: drawElement(s, 500, 0), DisableBackgroundWork: true,
 		},
+	}
+	// Half of the seeds relay appends, as orderers otherwise do only from a million transfers a second.
+	if p.ordererTuning.SnapshotChunkBytes != 0 {
+		p.ordererTuning.RelayBytesPerSecond = 1
 	}
 	if p.nodeCount >= 5 && s.DrawBool(0.3) {
 		p.replicaCount = 5
@@ -85,17 +92,20 @@ func (p *parameters) listGenesisAccounts() map[block.AccountID]modelAccount {
 	return accounts
 }
 
-func (p *parameters) newGenesisState(id block.ShardID) *ledger.State {
+func (p *parameters) newGenesisState(id block.ShardID) *state.State {
 	accounts := p.listGenesisAccounts()
-	return ledger.NewState(ledger.SaltKey{}, id, p.shardCount, accountsPerShard, func(index uint64) ledger.Account {
+	return state.NewState(state.SaltKey{}, id, p.shardCount, accountsPerShard, func(index uint64) state.Account {
 		account := accounts[block.NewAccountID(id, index, p.shardCount)]
-		return ledger.Account{Balance: account.balance, Treasury: account.treasury}
+		return state.Account{Balance: uint64(account.balance), Treasury: account.treasury}
 	})
 }
 
 func (p *parameters) newGenesis() *wire.Genesis {
 	config := &wire.Config{Version: 1, MaxBlocksPerProof: p.maxBlocksPerProof}
 	setProofTime(config, p.proofTime)
+	if p.hasLocation {
+		config.History = &wire.HistoryConfig{Location: locationName, RetentionMicros: uint64(p.localRetention.Microseconds())}
+	}
 	for index := range ordererCount {
 		config.Orderers = append(config.Orderers, &wire.OrdererConfig{Name: formatName(wire.RoleOrderer, index)})
 	}
@@ -109,8 +119,8 @@ func (p *parameters) newGenesis() *wire.Genesis {
 		}
 	}
 	genesis := &wire.Genesis{
-		SaltKey:       make([]byte, len(ledger.SaltKey{})),
-		FormatVersion: ordering.FormatVersion, CreatedAt: simulator.StartTime.UnixMicro(), Config: config,
+		SaltKey:       make([]byte, len(state.SaltKey{})),
+		FormatVersion: chain.FormatVersion, CreatedAt: simulator.StartTime.UnixMicro(), Config: config,
 		ShardCount: uint32(p.shardCount),
 	}
 	for index := range p.shardCount {

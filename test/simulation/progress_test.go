@@ -6,10 +6,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/pollard-pay/pollard/internal/block"
-	"github.com/pollard-pay/pollard/internal/ordering"
-	"github.com/pollard-pay/pollard/internal/receipt"
-	"github.com/pollard-pay/pollard/internal/wire"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 const (
@@ -87,11 +87,11 @@ func (s *simulation) findUnhealthyProcess(mustBeIdle bool) string {
 	}
 	height := s.observeNodes()
 	for _, m := range s.listMachines() {
-		if !m.isRunning() || m.node != nil && m.node.Follower().View() == nil {
+		if !m.isRunning() || m.node != nil && m.node.Ordering().View() == nil {
 			return m.name + " has not started"
 		}
 	}
-	view := s.nodes[0].node.Follower().View()
+	view := s.nodes[0].node.Ordering().View()
 	s.runFor(pollInterval)
 	for _, m := range s.orderers {
 		if status := m.orderer.Status(); status.GetLeader() == "" || status.GetWaitingFor() != "" || status.GetHeight() < uint64(height) {
@@ -100,7 +100,7 @@ func (s *simulation) findUnhealthyProcess(mustBeIdle bool) string {
 	}
 	reports, expectedCount := s.collectReports(), 0
 	for _, id := range s.listShards() {
-		expectedCount += len(ordering.ListHosts(s.config, id))
+		expectedCount += len(chain.ListHosts(s.config, id))
 	}
 	if len(reports) != expectedCount || view.Height < height {
 		return fmt.Sprintf("%d of %d replicas report to a node at height %d of %d", len(reports), expectedCount, view.Height, height)

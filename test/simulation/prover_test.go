@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/pollard-pay/pollard/internal/block"
-	"github.com/pollard-pay/pollard/internal/proof"
-	"github.com/pollard-pay/pollard/internal/prover"
-	"github.com/pollard-pay/pollard/internal/simulator"
-	"github.com/pollard-pay/pollard/internal/wire"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/proof"
+	"github.com/pollard-pay/pollard/internal/platform/simulator"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/prover/worker"
 )
 
 // iterationTime is the simulated time of one iteration of the delay function. Proofs are real, but have so
@@ -21,7 +21,7 @@ func setProofTime(config *wire.Config, proofTime time.Duration) {
 
 func (s *simulation) startProver(m *machine, endpoint *simulator.Endpoint) {
 	loop := m.process.NewLoop("prover")
-	endpoint.Handler = prover.NewServer(prover.ServerOptions{
+	endpoint.Handler = worker.NewServer(worker.Options{
 		Name: m.name, Loop: loop, Network: endpoint, ChainID: s.chainID, Workers: s.workerCount,
 		Prover: steppedProver{proof.NewProver(deriveProverKey(m.name))}, Logger: s.logger.With("process", m.name),
 		RunStep: func(work, done func()) {
@@ -47,6 +47,16 @@ type steppedEvaluation struct {
 
 func (p steppedProver) Begin(headerHashes []block.Hash, iterations uint64) proof.Evaluation {
 	return &steppedEvaluation{Evaluation: p.Prover.Begin(headerHashes, iterations), iterations: iterations}
+}
+
+// GetProgress implements proof.Evaluation. The real evaluation runs in the last step, and can be repeated in no simulated time.
+func (e *steppedEvaluation) GetProgress() proof.Progress {
+	return proof.Progress{Fraction: float64(e.stepCount) / float64(e.iterations), Log: make([]byte, e.stepCount)}
+}
+
+func (e *steppedEvaluation) Resume(progress proof.Progress) error {
+	e.stepCount = min(uint64(len(progress.Log)), e.iterations-1)
+	return nil
 }
 
 func (e *steppedEvaluation) Step() float64 {

@@ -4,10 +4,11 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/pollard-pay/pollard/internal/block"
-	"github.com/pollard-pay/pollard/internal/follower"
-	"github.com/pollard-pay/pollard/internal/query"
-	"github.com/pollard-pay/pollard/internal/wire"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/ordering/client"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/shard/query"
 )
 
 // maxUnorderedBlocks is the documented cap on a shard's backlog at the longest proof time.
@@ -32,12 +33,12 @@ func (s *simulation) drawAccounts() []block.AccountID {
 // readLatest makes a linearizable read, as the gateway does. onSuccess may be nil.
 func (s *simulation) readLatest(target *machine, ids []block.AccountID, onSuccess func([]modelAccount)) {
 	call, process := s.beginCall(target), target.process
-	target.node.Follower().ReadIndex(func(height block.Height, err error) {
+	target.node.Ordering().ReadIndex(func(height block.Height, err error) {
 		switch {
 		case process.IsStopped():
 		case err != nil:
 			s.coverage["read: no read index"]++
-		case height < call.floor:
+		case height < call.knownHeight:
 			s.failf("P4: %v got the stale read index %d", call, height)
 		default:
 			s.readAccounts(target, call, ids, height, onSuccess)
@@ -47,14 +48,14 @@ func (s *simulation) readLatest(target *machine, ids []block.AccountID, onSucces
 
 func (s *simulation) readOldHeight(target *machine) {
 	call := s.beginCall(target)
-	age := s.Random.Uint64N(1 + min(uint64(call.floor), drawElement[uint64](s.Scheduler, 4, 1000)))
-	s.readAccounts(target, call, s.drawAccounts(), call.floor-block.Height(age), nil)
+	age := s.Random.Uint64N(1 + min(uint64(call.knownHeight), drawElement[uint64](s.Scheduler, 4, 1000)))
+	s.readAccounts(target, call, s.drawAccounts(), call.knownHeight-block.Height(age), nil)
 }
 
 func (s *simulation) readAccounts(target *machine, call invocation, ids []block.AccountID, height block.Height, onSuccess func([]modelAccount)) {
 	process, timeout, isAnswered := target.process, s.drawTimeout(), false
 	s.requireAnswer(target, call, timeout, func() bool { return isAnswered })
-	query.ReadAccounts(target.node, s.shardCount, ids, height, timeout, func(results []query.AccountResult, err error) {
+	query.ReadAccounts(target.node, &chain.View{Shards: make([]chain.ShardStatus, s.shardCount)}, ids, height, query.Options{Timeout: timeout}, func(results []query.AccountResult, err error) {
 		if isAnswered = true; process.IsStopped() || err != nil {
 			s.coverage["read: unavailable"]++
 			s.logger.Debug("read failed", "node", target.name, "error", err)
@@ -64,8 +65,10 @@ func (s *simulation) readAccounts(target *machine, call invocation, ids []block.
 		accounts := make([]modelAccount, len(ids))
 		for index, result := range results {
 			accounts[index] = modelAccount{
-				balance: result.Balance, incoming: result.Incoming, held: result.Held,
-				exists: result.Exists, frozen: result.Frozen, treasury: result.Treasury,
+				balance: result.GetNetBalance(), incoming: result.Incoming, held: result.Held,
+				exists: result.Exists, frozen: result.Frozen, treasury: result.Treasury, closed: result.Closed,
+				overdraftLimit: result.OverdraftLimit, hasDailyLimit: result.HasDailyLimit, dailyLimit: result.DailyDebitLimit,
+				dailyDebits: result.DailyDebits, debitDay: result.DebitDay,
 			}
 		}
 		s.deferCheckAt(height, func(reference *model) error {
@@ -87,7 +90,7 @@ func (s *simulation) listEntries(target *machine) {
 }
 
 func (s *simulation) fetchEntries(target *machine, from block.Height, limit int) {
-	target.node.Follower().ListEntries(from, limit, s.DrawBool(0.5), func(records []follower.ChainRecord, _ error) {
+	target.node.Ordering().ListEntries(from, limit, s.DrawBool(0.5), func(records []client.ChainRecord, _ error) {
 		for index := range records {
 			entry := &records[index].Entry
 			if expected := from + block.Height(index); entry.Height != expected {

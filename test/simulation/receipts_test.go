@@ -6,20 +6,20 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pollard-pay/pollard/internal/block"
-	"github.com/pollard-pay/pollard/internal/receipt"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 )
 
 // invocation is the start of a client's call.
 type invocation struct {
 	node      string
 	startTime time.Duration
-	// floor is the greatest height that any node had exposed by then. The call must reflect it.
-	floor block.Height
+	// knownHeight is the greatest height that any node had exposed by then. The call must reflect it.
+	knownHeight block.Height
 }
 
 func (i invocation) String() string {
-	return fmt.Sprintf("call to %s at %v and height %d", i.node, i.startTime, i.floor)
+	return fmt.Sprintf("call to %s at %v and height %d", i.node, i.startTime, i.knownHeight)
 }
 
 // attempt is one submission of one operation, with its receipts.
@@ -111,9 +111,13 @@ func (m *model) checkRefusal(current *attempt, answer receipt.Receipt, siblings 
 	case receipt.RefusalConflict:
 		isJustified = slices.ContainsFunc(siblings, func(other *attempt) bool { return !other.operation.IsSameRequest(current.operation) })
 	case receipt.RefusalUnknownAccount:
-		isJustified = answer.Account != 0 && !m.states[current.floor][answer.Account].exists
+		isJustified = answer.Account != 0 && !m.states[current.knownHeight][answer.Account].exists
 	case receipt.RefusalArchived:
 		isJustified = m.isArchived(current.operation.GetDetails().Target)
+	case receipt.RefusalAccountClosed:
+		isJustified = m.accounts[answer.Account].closed
+	case receipt.RefusalLinked:
+		isJustified = current.operation.GetDetails().Link.Count > 0
 	case receipt.RefusalTreasury:
 		isJustified = !current.options.Admin && m.needsAdmin(current.operation)
 	default:
@@ -124,7 +128,7 @@ func (m *model) checkRefusal(current *attempt, answer receipt.Receipt, siblings 
 	}
 	// A caller that is told to correct its request would pay again under a new ID.
 	if ordered := m.records[current.operation.Key()]; ordered != nil && !answer.Refusal.IsTemporary() && answer.Refusal != receipt.RefusalTreasury &&
-		ordered.entry.Height <= current.floor && ordered.operation.IsSameRequest(current.operation) {
+		ordered.entry.Height <= current.knownHeight && ordered.operation.IsSameRequest(current.operation) {
 		return fmt.Errorf("the same request was ordered at height %d, so its outcome was expected", ordered.entry.Height)
 	}
 	return nil
@@ -142,7 +146,7 @@ func (m *model) needsAdmin(operation *block.Operation) bool {
 func (m *model) checkCause(ordered *record, attempts []*attempt) error {
 	err := errors.New("no submission that was not refused or dropped accounts for it")
 	for _, candidate := range attempts {
-		if !candidate.operation.IsSameRequest(ordered.operation) || candidate.floor >= ordered.entry.Height ||
+		if !candidate.operation.IsSameRequest(ordered.operation) || candidate.knownHeight >= ordered.entry.Height ||
 			m.needsAdmin(ordered.operation) && !candidate.options.Admin {
 			continue
 		}
@@ -153,7 +157,7 @@ func (m *model) checkCause(ordered *record, attempts []*attempt) error {
 				continue
 			}
 		}
-		if ordered.fundedHeight == 0 || ordered.fundedHeight > candidate.floor {
+		if ordered.fundedHeight == 0 || ordered.fundedHeight > candidate.knownHeight {
 			return nil
 		}
 		err = fmt.Errorf("rejected with %s, although a read at height %d could show the credit before the %v",
@@ -169,7 +173,7 @@ func (m *model) checkLookup(call invocation, lookup receipt.Lookup, answer recei
 	case answer.Status == receipt.StatusUnknown:
 	case answer.Status == receipt.StatusRefused:
 		return errors.New("a lookup cannot be refused")
-	case ordered != nil && ordered.entry.Height <= call.floor && !answer.Status.IsOrdered():
+	case ordered != nil && ordered.entry.Height <= call.knownHeight && !answer.Status.IsOrdered():
 		return fmt.Errorf("P4: stale answer, since the key was ordered at height %d", ordered.entry.Height)
 	case answer.Status == receipt.StatusDropped && answer.Epoch != lookup.Epoch:
 		return fmt.Errorf("expected epoch %d", lookup.Epoch)
@@ -184,7 +188,7 @@ func (m *model) checkLookup(call invocation, lookup receipt.Lookup, answer recei
 	if err := m.checkReceipt(&block.Operation{From: lookup.Key.From, ID: lookup.Key.ID}, answer, false); err != nil {
 		return err
 	}
-	if answer.Status.IsOrdered() && answer.HoldEnding != ordered.holdEnding && (answer.HoldEnding != 0 || ordered.holdEndHeight <= call.floor) {
+	if answer.Status.IsOrdered() && answer.HoldEnding != ordered.holdEnding && (answer.HoldEnding != 0 || ordered.holdEndHeight <= call.knownHeight) {
 		return fmt.Errorf("the chain has hold ending %s at height %d", ordered.holdEnding, ordered.holdEndHeight)
 	}
 	return nil
@@ -204,8 +208,8 @@ func (m *model) hasAccounts(operation *block.Operation, height block.Height) boo
 	return !slices.ContainsFunc(named, func(leg block.Leg) bool { return leg.To != 0 && !m.states[height][leg.To].exists })
 }
 
-// checkBatchOrder checks that each payer's operations ran in the order of the batch.
-func (m *model) checkBatchOrder(keys []block.Key) error {
+// checkBatchOrder checks that each payer's operations ran in the order of the batch. Those in mayRunLate may follow later ones.
+func (m *model) checkBatchOrder(keys []block.Key, mayRunLate map[block.Key]bool) error {
 	previous := map[block.AccountID]*record{}
 	for _, key := range keys {
 		ordered := m.records[key]
@@ -216,7 +220,9 @@ func (m *model) checkBatchOrder(keys []block.Key) error {
 			return fmt.Errorf("%s ran at height %d, before %s at height %d, which precedes it in its batch",
 				describeOperation(ordered.operation), ordered.entry.Height, describeOperation(earlier.operation), earlier.entry.Height)
 		}
-		previous[key.From] = ordered
+		if !mayRunLate[key] {
+			previous[key.From] = ordered
+		}
 	}
 	return nil
 }

@@ -5,8 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pollard-pay/pollard/internal/block"
-	"github.com/pollard-pay/pollard/internal/receipt"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 // The tests in this file script rare interleavings that a seed once found, since any change of the code
@@ -18,7 +19,7 @@ func runScenario(t *testing.T, script func(s *simulation, leader, other *machine
 	s := newSimulation(*firstSeed, getLogOutput())
 	if err := s.run(func() {
 		s.requireRecovery()
-		name := s.nodes[0].node.Follower().View().Shards[0].Leader
+		name := s.nodes[0].node.Ordering().View().Shards[0].Leader
 		index := slices.IndexFunc(s.nodes, func(m *machine) bool { return m.name == name })
 		script(s, s.nodes[index], s.nodes[(index+1)%len(s.nodes)])
 	}); err != nil {
@@ -57,7 +58,7 @@ func TestExitOfLeaderNeedsNoTimeout(t *testing.T) {
 		s.runFor(20 * time.Second)
 		restart := s.crash(s.reportExits(leader)...)
 		s.runFor(100 * time.Millisecond)
-		if other.node.Follower().View().Shards[0].Leader == leader.name {
+		if other.node.Ordering().View().Shards[0].Leader == leader.name {
 			t.Errorf("%s leads shard 0 100 ms after its exit, expected another node", leader.name)
 		}
 		restart()
@@ -94,11 +95,11 @@ func TestCreditsDoNotStarveOperationsOfShardWithSlowProver(t *testing.T) {
 	}
 }
 
-func TestReplicaCatchesUpAlthoughItsCheckpointIsCopiedSlowly(t *testing.T) {
+func TestReplicaCatchesUpAlthoughItsStoreIsCopiedSlowly(t *testing.T) {
 	s := newSimulation(*firstSeed, getLogOutput(), func(p *parameters) {
 		p.shardCount, p.nodeCount, p.replicaCount, p.areProversPinned = 2, 3, 3, false
 		p.callInterval, p.maxLatency = 40*time.Millisecond, 8*time.Millisecond
-		p.shardTuning.CheckpointGap, p.shardTuning.ChunkBytes = 1, 10
+		p.shardTuning.RepairGap, p.shardTuning.ChunkBytes = 1, 10
 	})
 	if err := s.run(func() {
 		s.requireRecovery()
@@ -111,7 +112,32 @@ func TestReplicaCatchesUpAlthoughItsCheckpointIsCopiedSlowly(t *testing.T) {
 	}); err != nil {
 		t.Fatal(err)
 	}
-	if count := s.coverage["installing a checkpoint"]; count != s.shardCount {
-		t.Errorf("%d checkpoints were installed, expected %d", count, s.shardCount)
+	if count := s.coverage["installing a peer's store"]; count != s.shardCount {
+		t.Errorf("%d stores were installed, expected %d", count, s.shardCount)
+	}
+}
+
+// With one block per proof, a small block takes a whole proof, so its weight understates the wait.
+func TestScarceProversWithOneBlockPerProofKeepTheBacklogShort(t *testing.T) {
+	s := newSimulation(*firstSeed, getLogOutput(), func(p *parameters) {
+		p.shardCount, p.nodeCount, p.replicaCount, p.callInterval = 4, 3, 3, 15*time.Millisecond
+		p.areProversPinned, p.proverCount, p.workerCount, p.maxBlocksPerProof, p.proofTime = false, 1, 1, 1, time.Second
+	})
+	var unorderedCount uint32
+	if err := s.run(func() {
+		s.requireRecovery()
+		s.startClients()
+		s.runFor(20 * time.Second)
+		s.nodes[0].node.GetReplicaReports(time.Second, func(reports []*wire.ReplicaReport) {
+			for _, report := range reports {
+				unorderedCount += report.GetUnorderedBlocks()
+			}
+		})
+		s.runFor(time.Second)
+	}); err != nil {
+		t.Fatal(err)
+	}
+	if unorderedCount == 0 || unorderedCount > 30 {
+		t.Errorf("%d blocks are unordered, expected at most 30 seconds of proofs", unorderedCount)
 	}
 }

@@ -7,15 +7,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/node"
-	"github.com/pollard-pay/pollard/internal/receipt"
 )
 
 func TestCreditsDoNotFillLowDisks(t *testing.T) {
 	s := startScenario(t)
 	countUnconsumedCredits := func() uint64 {
 		s.runFor(5 * time.Second)
-		status := s.nodes[2].node.Follower().View().Shards[0]
+		status := s.nodes[2].node.Ordering().View().Shards[0]
 		return status.InboxEnd - status.InboxCursor
 	}
 	s.provers[1].process.Pause()

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pollard-pay/pollard/internal/block"
-	"github.com/pollard-pay/pollard/internal/receipt"
-	"github.com/pollard-pay/pollard/internal/wire"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 // scenario scripts a cluster of two shards, each with a pinned prover. Even accounts are on shard 0,
@@ -20,11 +20,14 @@ type scenario struct {
 	lastID uint64
 }
 
-func startScenario(t *testing.T) *scenario {
+func startScenario(t *testing.T, overrides ...func(*parameters)) *scenario {
 	s := newSimulation(1, nil)
 	s.parameters = parameters{
 		shardCount: 2, nodeCount: 3, replicaCount: 3, proverCount: 2, workerCount: 4, areProversPinned: true,
 		proofTime: 200 * time.Millisecond, maxLatency: s.maxLatency, ordererTuning: s.ordererTuning,
+	}
+	for _, override := range overrides {
+		override(&s.parameters)
 	}
 	s.createGenesis()
 	s.startMachines()

@@ -10,10 +10,10 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/pollard-pay/pollard/internal/block"
-	"github.com/pollard-pay/pollard/internal/ordering"
-	"github.com/pollard-pay/pollard/internal/simulator"
-	"github.com/pollard-pay/pollard/internal/wire"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/simulator"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 // maxEventCount is about a hundred times the events of a typical seed.
@@ -24,6 +24,7 @@ type simulation struct {
 	*simulator.Scheduler
 	parameters
 	history
+	sharedLocation
 
 	network  *simulator.Network
 	genesis  *wire.Genesis
@@ -52,14 +53,16 @@ type simulation struct {
 func newSimulation(seed uint64, output io.Writer, overrides ...func(*parameters)) *simulation {
 	scheduler := simulator.NewScheduler(seed)
 	s := &simulation{
-		Scheduler: scheduler, parameters: drawParameters(scheduler), history: newHistory(),
+		Scheduler: scheduler, parameters: drawParameters(scheduler), history: newHistory(), sharedLocation: newSharedLocation(),
 		network: scheduler.NewNetwork(), verifier: newCachingVerifier(), coverage: map[string]int{},
 		machineCounts: map[wire.Role]int{}, stopOperator: func() {},
 	}
+	// Every third seed has a history location, with one of three retentions.
+	s.hasLocation, s.localRetention = seed%3 == 0, []time.Duration{time.Hour, 0, 3 * time.Second}[seed/3%3]
 	for _, override := range overrides {
 		override(&s.parameters)
 	}
-	s.logger, s.generator = s.newLogger(output), &generator{simulation: s}
+	s.logger, s.generator = s.newLogger(output), &generator{simulation: s, groups: map[block.Key][]*block.Operation{}}
 	s.createGenesis()
 	s.network.MaxLatency, s.network.Filter = s.maxLatency, s.observeMessage
 	return s
@@ -67,7 +70,7 @@ func newSimulation(seed uint64, output io.Writer, overrides ...func(*parameters)
 
 func (s *simulation) createGenesis() {
 	s.genesis = s.newGenesis()
-	s.chainID, s.config = ordering.ComputeChainID(s.genesis), s.genesis.GetConfig()
+	s.chainID, s.config = chain.ComputeChainID(s.genesis), s.genesis.GetConfig()
 }
 
 func (s *simulation) startMachines() {
@@ -99,13 +102,19 @@ func (s *simulation) run(script func()) (err error) {
 	s.areClientsStopped = true
 	if !s.budget.exceedsFaultModel {
 		s.waitUntilResolved(func() string { return s.findUnhealthyProcess(true) })
+		if s.hasLocation {
+			s.requireExpiry()
+		}
 		s.requireOutcomes()
 		s.readThroughEveryNode()
 	}
 	if s.fetchMissingEntries(); s.failure != nil {
 		return s.failure
 	}
-	return s.checkHistory()
+	if err := s.checkHistory(); err != nil || !s.hasLocation {
+		return err
+	}
+	return s.checkLocation()
 }
 
 func (s *simulation) runRandomRounds() {
@@ -134,6 +143,9 @@ func (s *simulation) runRandomRounds() {
 // few kinds, since with all of them at once the cluster would do little but wait.
 func (s *simulation) injectFaults() {
 	enabled := drawSubset(s.Scheduler, drawElement(s.Scheduler, 2, 4, 8, len(faults)), faults)
+	if s.hasLocation {
+		enabled = append(enabled, drawSubset(s.Scheduler, drawElement(s.Scheduler, 0, 1, len(faultsOfLocation)), faultsOfLocation)...)
+	}
 	maxInterval := drawElement(s.Scheduler, time.Second, 2*time.Second, 3*time.Second)
 	var undoFunctions []func()
 	for end := s.Now() + s.DrawDuration(4*time.Second, 16*time.Second); s.Now() < end && s.failure == nil; {
@@ -160,13 +172,13 @@ func (s *simulation) observeMessage(from wire.Peer, to string, message proto.Mes
 	s.logMessage(from.Name, to, message)
 	switch message := message.(type) {
 	case *wire.StreamUpdate:
-		era := s.observeTerm(message.GetCommit().GetTerm())
+		termRange := s.observeTerm(message.GetCommit().GetTerm())
 		for _, entry := range message.GetEntries() {
 			for _, encoded := range entry.GetEvents() {
-				if event, err := ordering.DecodeEvent(encoded); err != nil {
+				if event, err := chain.DecodeEvent(encoded); err != nil {
 					s.failf("%s sent an invalid event: %v", from.Name, err)
 				} else if event.Block != nil {
-					s.observeStreamedEntry(from.Name, era, &event.Block.Entry)
+					s.observeStreamedEntry(from.Name, termRange, &event.Block.Entry)
 				}
 			}
 		}

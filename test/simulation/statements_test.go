@@ -4,8 +4,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/pollard-pay/pollard/internal/block"
-	"github.com/pollard-pay/pollard/internal/wire"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/shard/query"
 )
 
 // maxStatementLines ends the paging through a long statement.
@@ -17,7 +18,7 @@ type statementLine struct {
 	id           block.OperationID
 	counterparty block.AccountID
 	amount       int64
-	balance      uint64
+	balance      int64
 }
 
 // readStatement reads an account's statement, each page through another node.
@@ -46,11 +47,11 @@ func (s *simulation) readStatement() {
 		request := &wire.ShardQuery{Query: &wire.ShardQuery_Statement{Statement: &wire.StatementQuery{
 			Account: uint64(account), Descending: isDescending, Limit: drawElement[uint32](s.Scheduler, 3, 50), Cursor: cursor,
 		}}}
-		target.node.Query(account.Shard(s.shardCount), height, request, s.drawTimeout(), func(answer *wire.ShardAnswer, err error) {
+		target.node.Query(account.Shard(s.shardCount), height, request, query.Options{Timeout: s.drawTimeout()}, func(answer *wire.ShardAnswer, err error) {
 			for _, entry := range answer.GetStatement().GetEntries() {
 				lines = append(lines, statementLine{
 					block.Height(entry.GetHeight()), block.OperationID(entry.GetId()), block.AccountID(entry.GetCounterparty()),
-					entry.GetAmount(), entry.GetBalance(),
+					entry.GetAmount(), int64(entry.GetBalance()) - int64(entry.GetOverdrawn()),
 				})
 			}
 			switch next := answer.GetStatement().GetNext(); {

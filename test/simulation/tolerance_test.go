@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pollard-pay/pollard/internal/block"
-	"github.com/pollard-pay/pollard/internal/ordering"
-	"github.com/pollard-pay/pollard/internal/wire"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 // toleratedFault is a lasting fault, during which every shard that still has a majority of its replicas
@@ -85,7 +85,7 @@ func (s *simulation) listServiceableShards(lost []*machine) []block.ShardID {
 			return !prover.GetRevoked() && (len(prover.GetShards()) == 0 || slices.Contains(prover.GetShards(), uint32(id))) &&
 				!slices.ContainsFunc(lost, func(m *machine) bool { return m.name == prover.GetName() })
 		})
-		return !hasProver || len(excludeMachines(replicas, lost)) < ordering.ComputeMajority(len(replicas))
+		return !hasProver || len(excludeMachines(replicas, lost)) < chain.ComputeMajority(len(replicas))
 	})
 }
 

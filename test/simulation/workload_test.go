@@ -2,10 +2,12 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
-	"github.com/pollard-pay/pollard/internal/block"
-	"github.com/pollard-pay/pollard/internal/receipt"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/shard/query"
 )
 
 // maxLifetime bounds the time until a hold or a transfer expires.
@@ -35,9 +37,13 @@ func (s *simulation) startClients() {
 	case percentile < 40 && len(s.attempts) > 0:
 		s.lookUp(target, []*attempt{drawRecent(s.Scheduler, s.attempts), drawRecent(s.Scheduler, s.attempts)}, nil)
 	default:
-		operations := make([]*block.Operation, drawElement(s.Scheduler, 1, 1, 3, 12))
-		for index := range operations {
-			operations[index] = s.generator.drawOperation()
+		var operations []*block.Operation
+		for size := drawElement(s.Scheduler, 1, 1, 3, 12); len(operations) < size; {
+			if s.DrawBool(0.08) {
+				operations = append(operations, s.generator.drawGroup()...)
+			} else {
+				operations = append(operations, s.generator.drawOperation())
+			}
 		}
 		s.submitBatch(target, operations, s.drawOptions())
 	}
@@ -72,7 +78,7 @@ func (s *simulation) drawTimeout() time.Duration {
 
 func (s *simulation) drawOptions() receipt.Options {
 	wait := drawElement(s.Scheduler, receipt.WaitAccepted, receipt.WaitFinal, receipt.WaitOutcome)
-	return receipt.Options{Wait: wait, Timeout: s.drawTimeout(), Admin: s.DrawBool(0.7)}
+	return receipt.Options{Wait: wait, Timeout: s.drawTimeout(), Admin: s.DrawBool(0.7), Caller: drawElement(s.Scheduler, "backend", "backend", "batch")}
 }
 
 // drawRunningNode may return a paused node, whose clients then wait for it, or nil.
@@ -84,7 +90,7 @@ func (s *simulation) drawRunningNode() *machine {
 }
 
 func (s *simulation) beginCall(target *machine) invocation {
-	return invocation{node: target.name, startTime: s.Now(), floor: s.observeNodes()}
+	return invocation{node: target.name, startTime: s.Now(), knownHeight: s.observeNodes()}
 }
 
 // requireAnswer fails the simulation unless isAnswered holds after timeout, on a node that kept running.
@@ -113,6 +119,7 @@ func (s *simulation) submitBatch(target *machine, operations []*block.Operation,
 	}
 	s.attempts = append(s.attempts, attempts...)
 	process, finishedCount := target.process, 0
+	var hasArchiveAtEnd bool
 	target.node.Submit(requests, options, func(updates []receipt.Update) {
 		if process.IsStopped() {
 			return
@@ -121,20 +128,30 @@ func (s *simulation) submitBatch(target *machine, operations []*block.Operation,
 			s.recordUpdate(attempts[update.Index], update)
 			if update.Last {
 				finishedCount++
+				hasArchiveAtEnd = s.archivedHeight > 0
 			}
 		}
 	})
 	s.requireAnswer(target, call, options.Timeout, func() bool { return finishedCount == len(attempts) })
 	s.deferCheck(func(reference *model) error {
-		// An operation that guesses the ID of an account in creation can be refused, and then run in the node's
-		// resend, after its payer's later ones. No caller can know such an ID; see journal/simulation.md.
+		// A refusal that is lost with its reply leaves no trace. If its cause has gone by the node's resend, the operation and its
+		// linked group get an outcome after their payers' later ones; see journal/simulation.md.
 		var keys []block.Key
-		for _, operation := range operations {
-			if len(s.attemptsByKey[operation.Key()]) == 1 && reference.hasAccounts(operation, call.floor) {
+		mayRunLate := map[block.Key]bool{}
+		for index, operation := range operations {
+			link, ordered := operation.GetDetails().Link, reference.records[operation.Key()]
+			isRejectedAsLinked := ordered != nil && ordered.operation.Result == block.ResultLinkedOperationFailed
+			mayLoseItsCause := func(member *block.Operation) bool {
+				return !reference.hasAccounts(member, call.knownHeight) ||
+					member.Kind == block.KindRefund && (hasArchiveAtEnd || !attempts[index].isFinished) && reference.isArchived(member.Details.Target) ||
+					isRejectedAsLinked && len(s.attemptsByKey[member.Key()]) > 1
+			}
+			if len(s.attemptsByKey[operation.Key()]) == 1 {
+				mayRunLate[operation.Key()] = slices.ContainsFunc(operations[index-int(link.Index):][:max(1, link.Count)], mayLoseItsCause)
 				keys = append(keys, operation.Key())
 			}
 		}
-		return reference.checkBatchOrder(keys)
+		return reference.checkBatchOrder(keys, mayRunLate)
 	})
 	return attempts
 }
@@ -169,7 +186,7 @@ func (s *simulation) followUp(earlier *attempt, answer receipt.Receipt) {
 	case isFinal && operation.To != 0 && choice == 1:
 		s.spendBalance(target, operation.To)
 	case choice == 2:
-		s.submitBatch(target, []*block.Operation{operation}, s.drawOptions())
+		s.submitBatch(target, s.generator.listResent(operation), s.drawOptions())
 	default:
 		s.lookUp(target, []*attempt{earlier}, nil)
 	}
@@ -178,9 +195,10 @@ func (s *simulation) followUp(earlier *attempt, answer receipt.Receipt) {
 // spendBalance reads an account and spends all that the read shows, incoming credits included.
 func (s *simulation) spendBalance(target *machine, payer block.AccountID) {
 	s.readLatest(target, []block.AccountID{payer}, func(accounts []modelAccount) {
-		if next := s.drawRunningNode(); next != nil && accounts[0].balance > accounts[0].held && !s.areClientsStopped {
+		available := accounts[0].getSpendable() + int64(accounts[0].incoming)
+		if next := s.drawRunningNode(); next != nil && available > 0 && !s.areClientsStopped {
 			s.submitBatch(next, []*block.Operation{{
-				ID: s.generator.drawID(), From: payer, To: s.generator.drawPayee(payer), Amount: accounts[0].balance - accounts[0].held,
+				ID: s.generator.drawID(), From: payer, To: s.generator.drawPayee(payer), Amount: uint64(available),
 			}}, s.drawOptions())
 		}
 	})
@@ -200,7 +218,7 @@ func (s *simulation) lookUp(target *machine, attempts []*attempt, done func([]re
 	}
 	call, timeout, process, isAnswered := s.beginCall(target), s.drawTimeout(), target.process, false
 	s.requireAnswer(target, call, timeout, func() bool { return isAnswered })
-	target.node.Lookup(lookups, timeout, func(answers []receipt.Receipt) {
+	target.node.Lookup(lookups, query.Options{Timeout: timeout}, func(answers []receipt.Receipt) {
 		if isAnswered = true; process.IsStopped() {
 			return
 		}

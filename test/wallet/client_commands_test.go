@@ -100,8 +100,8 @@ func TestStatusCommandNamesStuckShard(t *testing.T) {
 	cluster.GetProcess("node-3").Kill(t)
 	expected := regexp.MustCompile(`(?m)^shard 1: .*no majority.*node-3`)
 	harness.WaitUntil(t, func() error {
-		if output := cluster.RunCommand(t, "status").RequireSuccess(t); !expected.MatchString(output) {
-			return fmt.Errorf("no line matches %s:\n%s", expected, output)
+		if result := cluster.RunCommand(t, "status"); result.ExitCode != 1 || !expected.MatchString(result.Stdout) {
+			return fmt.Errorf("exit code is %d, expected 1 and a line that matches %s:\n%s", result.ExitCode, expected, result.Stdout)
 		}
 		return nil
 	})

@@ -41,7 +41,7 @@ func BenchmarkWalletOperations(b *testing.B) {
 		{"transfer", largeBatchSize, steps{newPayment}},
 		{"split64", largeBatchSize / 64, steps{newSplit}},
 		{"hold", largeBatchSize, steps{newHold}},
-		{"capture", largeBatchSize, steps{newHold, func(hold client.Key) client.Transfer { return client.NewCapture(hold, 5) }}},
+		{"capture", largeBatchSize, steps{newHold, func(hold client.Key) client.Transfer { return client.NewPartialCapture(hold, 5) }}},
 		{"void", largeBatchSize, steps{newHold, client.NewVoid}},
 		{"refund", largeBatchSize, steps{newPayment, func(payment client.Key) client.Transfer {
 			return client.NewRefund(payment, newPayment(payment).To, 5)

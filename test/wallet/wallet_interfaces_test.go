@@ -24,6 +24,17 @@ type walletInterface interface {
 	setFrozen(account uint64, frozen bool) *pollardv1.Receipt
 	createAccount(reference string, neighbor uint64) *pollardv1.Receipt
 	getAccount(id uint64) *pollardv1.Account
+
+	submitBatch(...client.Transfer) []*pollardv1.Receipt
+	setLimits(client.LimitChange) *pollardv1.Receipt
+	closeAccount(account uint64) *pollardv1.Receipt
+	createUniqueAccount(reference string, neighbor uint64) *pollardv1.Receipt
+	findAccount(reference string) uint64
+	lookUp(client.Key) *pollardv1.Receipt
+	listHolds(account uint64) []*pollardv1.Hold
+	// findEntries filters by the field id or reference.
+	findEntries(account uint64, field, value string) []*pollardv1.Entry
+	summarizeStatement(account, fromHeight uint64) *pollardv1.StatementSummary
 }
 
 type sdkWallet struct {
@@ -62,7 +73,7 @@ func (w sdkWallet) createAccount(reference string, neighbor uint64) *pollardv1.R
 func (w sdkWallet) getAccount(id uint64) *pollardv1.Account {
 	account, err := w.ledger.GetAccount(w.t.Context(), id)
 	harness.RequireNoError(w.t, err)
-	return &pollardv1.Account{Balance: account.Balance, Held: account.Held, Available: account.Available, Frozen: account.Frozen}
+	return account.ToProto()
 }
 
 // jsonWallet sends the requests that curl would: JSON over HTTP/1.1, without generated code.
@@ -72,7 +83,11 @@ type jsonWallet struct {
 }
 
 func (w jsonWallet) callMethod(method, field string, element any, response proto.Message) {
-	body, err := json.Marshal(map[string][]any{field: {element}})
+	w.postRequest(method, map[string]any{field: []any{element}}, response)
+}
+
+func (w jsonWallet) postRequest(method string, request map[string]any, response proto.Message) {
+	body, err := json.Marshal(request)
 	harness.RequireNoError(w.t, err)
 	status, answer := harness.PostJSON(w.t, w.config.Endpoints[0], w.config.Token, method, string(body))
 	if err := protojson.Unmarshal([]byte(answer), response); err != nil || status != http.StatusOK {
@@ -87,14 +102,21 @@ func (w jsonWallet) callForReceipt(method, field string, element map[string]any)
 }
 
 func (w jsonWallet) submitTransfer(transfer client.Transfer) *pollardv1.Receipt {
-	fields := listTransferFields(transfer, "holdId", "paymentId", "expiresAt")
-	fields["kind"] = transfer.Kind.String()
-	credits := []map[string]uint64{}
-	for _, credit := range transfer.Credits {
-		credits = append(credits, map[string]uint64{"to": credit.To, "amount": credit.Amount})
+	return w.submitBatch(transfer)[0]
+}
+
+func buildTransfersRequest(transfers []client.Transfer) map[string]any {
+	var elements []any
+	for _, transfer := range transfers {
+		fields := listTransferFields(transfer, "holdId", "paymentId", "expiresAt")
+		fields["kind"] = transfer.Kind.String()
+		credits := []map[string]uint64{}
+		for _, credit := range transfer.Credits {
+			credits = append(credits, map[string]uint64{"to": credit.To, "amount": credit.Amount})
+		}
+		fields["credits"], elements = credits, append(elements, fields)
 	}
-	fields["credits"] = credits
-	return w.callForReceipt("CreateTransfers", "transfers", fields)
+	return map[string]any{"transfers": elements}
 }
 
 // listTransferFields returns the scalar fields that are set.
@@ -103,8 +125,9 @@ func listTransferFields(transfer client.Transfer, holdName, paymentName, expiryN
 	for name, value := range map[string]any{
 		"id": transfer.ID, "from": transfer.From, "to": transfer.To, "amount": transfer.Amount,
 		holdName: transfer.HoldID, paymentName: transfer.PaymentID,
+		"reference": transfer.Reference, "refunder": transfer.Refunder, "force": transfer.Force, "linked": transfer.Linked,
 	} {
-		if value != uint64(0) && value != uuid.Nil {
+		if value != uint64(0) && value != uuid.Nil && value != "" && value != false {
 			fields[name] = value
 		}
 	}
@@ -158,7 +181,7 @@ func (w commandWallet) runForReceipt(success client.Status, arguments ...string)
 func (w commandWallet) submitTransfer(transfer client.Transfer) *pollardv1.Receipt {
 	arguments := []string{strings.ToLower(strings.TrimPrefix(transfer.Kind.String(), "KIND_"))}
 	for name, value := range listTransferFields(transfer, "hold", "payment", "expires-at") {
-		arguments = append(arguments, "--"+name, fmt.Sprint(value))
+		arguments = append(arguments, fmt.Sprintf("--%s=%v", name, value))
 	}
 	for _, credit := range transfer.Credits {
 		arguments = append(arguments, "--credit", fmt.Sprintf("%d=%d", credit.To, credit.Amount))

@@ -60,7 +60,7 @@ func TestHoldHasExactlyOneEnding(t *testing.T) {
 	var races [holdCount][]*client.Submission
 	for index, key := range keys {
 		time.Sleep(time.Until(expiresAt.Add(time.Duration(index-holdCount*2/3) * raceInterval)))
-		for position, ending := range []client.Transfer{client.NewVoid(key), client.NewCapture(key, 60), client.NewCapture(key, 60)} {
+		for position, ending := range []client.Transfer{client.NewVoid(key), client.NewPartialCapture(key, 60), client.NewPartialCapture(key, 60)} {
 			races[index] = append(races[index], w.startTransfers(clients[(index+position)%len(clients)], ending))
 		}
 	}
@@ -94,7 +94,7 @@ func TestHoldExpiresOnIdleCluster(t *testing.T) {
 	if remaining := time.Until(expiresAt); remaining > 0 {
 		t.Errorf("the hold ended %s before its expiry", remaining)
 	}
-	w.requireRejected(client.NewCapture(hold, 0), "hold_not_open")
+	w.requireRejected(client.NewFullCapture(hold), "hold_not_open")
 	w.requireBalance(w.shopper, 0, 0)
 }
 

@@ -98,12 +98,13 @@ func TestWalletHolds(t *testing.T) {
 		captured, voided := w.requireFinal(request), w.requireFinal(w.newHold(500))
 		w.requireBalance(w.shopper, 0, 999_500)
 		w.requireRejected(w.newPayment(501), "insufficient_funds")
-		w.requireRejected(client.NewCapture(voided, 501), "exceeds_hold")
-		capture, void := client.NewCapture(captured, 4200), client.NewVoid(voided)
+		w.requireRejected(client.NewPartialCapture(voided, 501), "exceeds_hold")
+		capture, void := client.NewPartialCapture(captured, 4200), client.NewVoid(voided)
 		for _, transfer := range []client.Transfer{capture, void, capture, void, request} {
 			w.requireFinal(transfer)
 		}
-		w.requireRejected(client.NewCapture(voided, 0), "hold_not_open")
+		w.requireRejected(client.NewFullCapture(voided), "hold_not_open")
+		w.requireFinal(client.NewPartialCapture(w.requireFinal(w.newHold(700)), 0))
 		w.requireBalance(w.shopper, -4200, 0)
 		w.requireBalance(w.merchant, 4200, 0)
 	})
@@ -129,10 +130,10 @@ func TestWalletFreeze(t *testing.T) {
 			w.t.Error("the account is not frozen")
 		}
 		w.requireRejected(w.newPayment(1), "account_frozen")
-		w.requireRejected(client.NewCapture(hold, 0), "account_frozen")
+		w.requireRejected(client.NewFullCapture(hold), "account_frozen")
 		w.requireFinal(client.Transfer{ID: client.NewID(), From: w.merchant, To: w.shopper, Amount: 30})
 		w.requireStatus(w.setFrozen(w.shopper, false), client.StatusFinal, "")
-		w.requireFinal(client.NewCapture(hold, 0))
+		w.requireFinal(client.NewFullCapture(hold))
 		w.requireBalance(w.shopper, -470, 0)
 	})
 }

@@ -9,6 +9,7 @@ package pollardv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -25,20 +26,32 @@ const (
 type Account struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// Counts every transfer that is ordered at or below the height. It includes incoming and held.
+	// Counts every transfer that is ordered at or below the height. It includes incoming and held. It is 0
+	// while the account is overdrawn.
 	Balance uint64 `protobuf:"varint,2,opt,name=balance,proto3" json:"balance,omitempty"`
 	// The part of balance that other shards have sent and this account's shard has not yet consumed.
 	// It is final and spendable.
 	Incoming uint64 `protobuf:"varint,3,opt,name=incoming,proto3" json:"incoming,omitempty"`
 	// The sum of the account's open holds.
 	Held uint64 `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
-	// balance - held.
+	// balance - held, and never below 0. A payment may also use overdraft_limit.
 	Available uint64 `protobuf:"varint,5,opt,name=available,proto3" json:"available,omitempty"`
 	Frozen    bool   `protobuf:"varint,6,opt,name=frozen,proto3" json:"frozen,omitempty"`
-	// Only a token with the admin scope may debit a treasury account.
-	Treasury      bool `protobuf:"varint,7,opt,name=treasury,proto3" json:"treasury,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Only a token with the treasury scope may debit a treasury account.
+	Treasury bool `protobuf:"varint,7,opt,name=treasury,proto3" json:"treasury,omitempty"`
+	// What the account owes. balance - overdrawn sums to the supply over all accounts.
+	Overdrawn uint64 `protobuf:"varint,8,opt,name=overdrawn,proto3" json:"overdrawn,omitempty"`
+	// How far the account's own payments and holds may go below a balance of 0.
+	OverdraftLimit uint64 `protobuf:"varint,9,opt,name=overdraft_limit,json=overdraftLimit,proto3" json:"overdraft_limit,omitempty"`
+	// Unset if the account has no daily limit.
+	DailyDebitLimit *uint64 `protobuf:"varint,10,opt,name=daily_debit_limit,json=dailyDebitLimit,proto3,oneof" json:"daily_debit_limit,omitempty"`
+	// What has counted against the daily limit on the UTC day daily_debits_day, such as 2030-01-31, which is
+	// the last day on which anything has.
+	DailyDebits    uint64 `protobuf:"varint,11,opt,name=daily_debits,json=dailyDebits,proto3" json:"daily_debits,omitempty"`
+	DailyDebitsDay string `protobuf:"bytes,12,opt,name=daily_debits_day,json=dailyDebitsDay,proto3" json:"daily_debits_day,omitempty"`
+	Closed         bool   `protobuf:"varint,13,opt,name=closed,proto3" json:"closed,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
@@ -120,6 +133,48 @@ func (x *Account) GetTreasury() bool {
 	return false
 }
 
+func (x *Account) GetOverdrawn() uint64 {
+	if x != nil {
+		return x.Overdrawn
+	}
+	return 0
+}
+
+func (x *Account) GetOverdraftLimit() uint64 {
+	if x != nil {
+		return x.OverdraftLimit
+	}
+	return 0
+}
+
+func (x *Account) GetDailyDebitLimit() uint64 {
+	if x != nil && x.DailyDebitLimit != nil {
+		return *x.DailyDebitLimit
+	}
+	return 0
+}
+
+func (x *Account) GetDailyDebits() uint64 {
+	if x != nil {
+		return x.DailyDebits
+	}
+	return 0
+}
+
+func (x *Account) GetDailyDebitsDay() string {
+	if x != nil {
+		return x.DailyDebitsDay
+	}
+	return ""
+}
+
+func (x *Account) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
+}
+
 // NewAccount is a request for an account. Its identity is (shard, id), permanently: the same request
 // again returns the same account.
 type NewAccount struct {
@@ -135,8 +190,11 @@ type NewAccount struct {
 	//	*NewAccount_Shard
 	//	*NewAccount_Neighbor
 	Placement isNewAccount_Placement `protobuf_oneof:"placement"`
-	// Needs the admin scope.
-	Treasury      bool `protobuf:"varint,5,opt,name=treasury,proto3" json:"treasury,omitempty"`
+	// Needs the treasury scope.
+	Treasury bool `protobuf:"varint,5,opt,name=treasury,proto3" json:"treasury,omitempty"`
+	// The reference names one account in the whole ledger: if it already does, that account is returned, whatever
+	// the placement. The identity is then the reference, and id is not used.
+	Unique        bool `protobuf:"varint,6,opt,name=unique,proto3" json:"unique,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -213,6 +271,13 @@ func (x *NewAccount) GetNeighbor() uint64 {
 func (x *NewAccount) GetTreasury() bool {
 	if x != nil {
 		return x.Treasury
+	}
+	return false
+}
+
+func (x *NewAccount) GetUnique() bool {
+	if x != nil {
+		return x.Unique
 	}
 	return false
 }
@@ -341,7 +406,10 @@ type GetAccountsRequest struct {
 	// Read at exactly this height; 0 is genesis. A height that is not yet ordered fails with out_of_range.
 	Height *uint64 `protobuf:"varint,2,opt,name=height,proto3,oneof" json:"height,omitempty"`
 	// Read at the node's newest height, which must be at least this one. It excludes height.
-	MinHeight     *uint64 `protobuf:"varint,3,opt,name=min_height,json=minHeight,proto3,oneof" json:"min_height,omitempty"`
+	MinHeight *uint64 `protobuf:"varint,3,opt,name=min_height,json=minHeight,proto3,oneof" json:"min_height,omitempty"`
+	// The generation in which the caller learned the request's heights. The call fails with failed_precondition if
+	// a restore has lost one of them.
+	Generation    *uint32 `protobuf:"varint,15,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -397,11 +465,20 @@ func (x *GetAccountsRequest) GetMinHeight() uint64 {
 	return 0
 }
 
+func (x *GetAccountsRequest) GetGeneration() uint32 {
+	if x != nil && x.Generation != nil {
+		return *x.Generation
+	}
+	return 0
+}
+
 type GetAccountsResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	// In request order.
-	Accounts      []*Account `protobuf:"bytes,2,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	Accounts []*Account `protobuf:"bytes,2,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	// The cluster's generation, which changes with each restore.
+	Generation    uint32 `protobuf:"varint,15,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -450,8 +527,15 @@ func (x *GetAccountsResponse) GetAccounts() []*Account {
 	return nil
 }
 
-// FreezeChange is a request to freeze or unfreeze one account. Its identity is (account, id), in the same
-// namespace as the account's transfers.
+func (x *GetAccountsResponse) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+// FreezeChange is a request to freeze, unfreeze or close one account. Its identity is (account, id), in the
+// same namespace as the account's transfers.
 type FreezeChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A UUID that the caller chooses.
@@ -710,12 +794,739 @@ func (x *UnfreezeAccountsResponse) GetReceipts() []*Receipt {
 	return nil
 }
 
+type ListHoldsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The payer of the holds.
+	Account uint64 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	// The most holds of the page, up to 8,192. The default is 100.
+	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The next_page_token of the previous page.
+	PageToken     string `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListHoldsRequest) Reset() {
+	*x = ListHoldsRequest{}
+	mi := &file_pollard_v1_account_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListHoldsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListHoldsRequest) ProtoMessage() {}
+
+func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_account_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListHoldsRequest.ProtoReflect.Descriptor instead.
+func (*ListHoldsRequest) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_account_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ListHoldsRequest) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *ListHoldsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ListHoldsRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+// Each page shows the newest final state, in no particular order. A hold that is open from the first page to
+// the last is listed exactly once.
+type ListHoldsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Holds []*Hold                `protobuf:"bytes,1,rep,name=holds,proto3" json:"holds,omitempty"`
+	// It is empty exactly on the last page.
+	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListHoldsResponse) Reset() {
+	*x = ListHoldsResponse{}
+	mi := &file_pollard_v1_account_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListHoldsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListHoldsResponse) ProtoMessage() {}
+
+func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_account_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListHoldsResponse.ProtoReflect.Descriptor instead.
+func (*ListHoldsResponse) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_account_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ListHoldsResponse) GetHolds() []*Hold {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
+func (x *ListHoldsResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+// Hold is an open hold.
+type Hold struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	To            uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	Amount        uint64                 `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	ExpiresAt     *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	Reference     string                 `protobuf:"bytes,5,opt,name=reference,proto3" json:"reference,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hold) Reset() {
+	*x = Hold{}
+	mi := &file_pollard_v1_account_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hold) ProtoMessage() {}
+
+func (x *Hold) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_account_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hold.ProtoReflect.Descriptor instead.
+func (*Hold) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_account_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Hold) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Hold) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *Hold) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *Hold) GetExpiresAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return nil
+}
+
+func (x *Hold) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+type FindAccountsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 1 to 8,192 elements.
+	References    []string `protobuf:"bytes,1,rep,name=references,proto3" json:"references,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindAccountsRequest) Reset() {
+	*x = FindAccountsRequest{}
+	mi := &file_pollard_v1_account_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindAccountsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindAccountsRequest) ProtoMessage() {}
+
+func (x *FindAccountsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_account_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindAccountsRequest.ProtoReflect.Descriptor instead.
+func (*FindAccountsRequest) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_account_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *FindAccountsRequest) GetReferences() []string {
+	if x != nil {
+		return x.References
+	}
+	return nil
+}
+
+// The read is linearizable.
+type FindAccountsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The account of each unique reference in request order, or 0.
+	Ids           []uint64 `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindAccountsResponse) Reset() {
+	*x = FindAccountsResponse{}
+	mi := &file_pollard_v1_account_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindAccountsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindAccountsResponse) ProtoMessage() {}
+
+func (x *FindAccountsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_account_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindAccountsResponse.ProtoReflect.Descriptor instead.
+func (*FindAccountsResponse) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_account_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *FindAccountsResponse) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+// AccountReference gives an existing account a unique reference.
+type AccountReference struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reference     string                 `protobuf:"bytes,1,opt,name=reference,proto3" json:"reference,omitempty"`
+	Account       uint64                 `protobuf:"varint,2,opt,name=account,proto3" json:"account,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccountReference) Reset() {
+	*x = AccountReference{}
+	mi := &file_pollard_v1_account_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountReference) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountReference) ProtoMessage() {}
+
+func (x *AccountReference) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_account_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountReference.ProtoReflect.Descriptor instead.
+func (*AccountReference) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_account_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *AccountReference) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *AccountReference) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+type LoadReferencesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Up to 8,192 elements.
+	References []*AccountReference `protobuf:"bytes,1,rep,name=references,proto3" json:"references,omitempty"`
+	// States that every imported reference is loaded, once those of this request are. On a ledger whose nodes lack
+	// its imported references, unique references work only from then on.
+	Complete      bool `protobuf:"varint,2,opt,name=complete,proto3" json:"complete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoadReferencesRequest) Reset() {
+	*x = LoadReferencesRequest{}
+	mi := &file_pollard_v1_account_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadReferencesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadReferencesRequest) ProtoMessage() {}
+
+func (x *LoadReferencesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_account_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadReferencesRequest.ProtoReflect.Descriptor instead.
+func (*LoadReferencesRequest) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_account_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *LoadReferencesRequest) GetReferences() []*AccountReference {
+	if x != nil {
+		return x.References
+	}
+	return nil
+}
+
+func (x *LoadReferencesRequest) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
+
+type LoadReferencesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In request order: the account that each reference names now. It differs from the request's if the reference was
+	// taken, and is 0 if the account of an earlier creation does not exist yet.
+	Ids           []uint64 `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoadReferencesResponse) Reset() {
+	*x = LoadReferencesResponse{}
+	mi := &file_pollard_v1_account_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadReferencesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadReferencesResponse) ProtoMessage() {}
+
+func (x *LoadReferencesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_account_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadReferencesResponse.ProtoReflect.Descriptor instead.
+func (*LoadReferencesResponse) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_account_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *LoadReferencesResponse) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+// LimitChange replaces the limits that it sets, and leaves the others. Its identity is (account, id), in the same
+// namespace as the account's transfers.
+type LimitChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A UUID that the caller chooses.
+	Id      string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Account uint64 `protobuf:"varint,2,opt,name=account,proto3" json:"account,omitempty"`
+	// How far the account's payments and holds may go below a balance of 0.
+	OverdraftLimit *uint64 `protobuf:"varint,3,opt,name=overdraft_limit,json=overdraftLimit,proto3,oneof" json:"overdraft_limit,omitempty"`
+	// The most that the account may pay, refund and hold on one UTC day of ledger time. 0 allows nothing.
+	DailyDebitLimit *uint64 `protobuf:"varint,4,opt,name=daily_debit_limit,json=dailyDebitLimit,proto3,oneof" json:"daily_debit_limit,omitempty"`
+	// It excludes daily_debit_limit.
+	RemoveDailyDebitLimit bool `protobuf:"varint,5,opt,name=remove_daily_debit_limit,json=removeDailyDebitLimit,proto3" json:"remove_daily_debit_limit,omitempty"`
+	// The caller's text, at most 128 bytes.
+	Reference     string `protobuf:"bytes,6,opt,name=reference,proto3" json:"reference,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LimitChange) Reset() {
+	*x = LimitChange{}
+	mi := &file_pollard_v1_account_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LimitChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LimitChange) ProtoMessage() {}
+
+func (x *LimitChange) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_account_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LimitChange.ProtoReflect.Descriptor instead.
+func (*LimitChange) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_account_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *LimitChange) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *LimitChange) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *LimitChange) GetOverdraftLimit() uint64 {
+	if x != nil && x.OverdraftLimit != nil {
+		return *x.OverdraftLimit
+	}
+	return 0
+}
+
+func (x *LimitChange) GetDailyDebitLimit() uint64 {
+	if x != nil && x.DailyDebitLimit != nil {
+		return *x.DailyDebitLimit
+	}
+	return 0
+}
+
+func (x *LimitChange) GetRemoveDailyDebitLimit() bool {
+	if x != nil {
+		return x.RemoveDailyDebitLimit
+	}
+	return false
+}
+
+func (x *LimitChange) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+type SetAccountLimitsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 1 to 8,192 elements.
+	Changes       []*LimitChange `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	Wait          Wait           `protobuf:"varint,2,opt,name=wait,proto3,enum=pollard.v1.Wait" json:"wait,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetAccountLimitsRequest) Reset() {
+	*x = SetAccountLimitsRequest{}
+	mi := &file_pollard_v1_account_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetAccountLimitsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetAccountLimitsRequest) ProtoMessage() {}
+
+func (x *SetAccountLimitsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_account_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetAccountLimitsRequest.ProtoReflect.Descriptor instead.
+func (*SetAccountLimitsRequest) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_account_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *SetAccountLimitsRequest) GetChanges() []*LimitChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *SetAccountLimitsRequest) GetWait() Wait {
+	if x != nil {
+		return x.Wait
+	}
+	return Wait_WAIT_FINAL
+}
+
+type SetAccountLimitsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In request order.
+	Receipts      []*Receipt `protobuf:"bytes,1,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetAccountLimitsResponse) Reset() {
+	*x = SetAccountLimitsResponse{}
+	mi := &file_pollard_v1_account_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetAccountLimitsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetAccountLimitsResponse) ProtoMessage() {}
+
+func (x *SetAccountLimitsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_account_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetAccountLimitsResponse.ProtoReflect.Descriptor instead.
+func (*SetAccountLimitsResponse) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_account_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *SetAccountLimitsResponse) GetReceipts() []*Receipt {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
+type CloseAccountsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 1 to 8,192 elements.
+	Changes       []*FreezeChange `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	Wait          Wait            `protobuf:"varint,2,opt,name=wait,proto3,enum=pollard.v1.Wait" json:"wait,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CloseAccountsRequest) Reset() {
+	*x = CloseAccountsRequest{}
+	mi := &file_pollard_v1_account_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CloseAccountsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CloseAccountsRequest) ProtoMessage() {}
+
+func (x *CloseAccountsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_account_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CloseAccountsRequest.ProtoReflect.Descriptor instead.
+func (*CloseAccountsRequest) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_account_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *CloseAccountsRequest) GetChanges() []*FreezeChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *CloseAccountsRequest) GetWait() Wait {
+	if x != nil {
+		return x.Wait
+	}
+	return Wait_WAIT_FINAL
+}
+
+type CloseAccountsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In request order.
+	Receipts      []*Receipt `protobuf:"bytes,1,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CloseAccountsResponse) Reset() {
+	*x = CloseAccountsResponse{}
+	mi := &file_pollard_v1_account_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CloseAccountsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CloseAccountsResponse) ProtoMessage() {}
+
+func (x *CloseAccountsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_account_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CloseAccountsResponse.ProtoReflect.Descriptor instead.
+func (*CloseAccountsResponse) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_account_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *CloseAccountsResponse) GetReceipts() []*Receipt {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
 var File_pollard_v1_account_proto protoreflect.FileDescriptor
 
 const file_pollard_v1_account_proto_rawDesc = "" +
 	"\n" +
 	"\x18pollard/v1/account.proto\x12\n" +
-	"pollard.v1\x1a\x19pollard/v1/transfer.proto\"\xb5\x01\n" +
+	"pollard.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x19pollard/v1/transfer.proto\"\xa8\x03\n" +
 	"\aAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\abalance\x18\x02 \x01(\x04R\abalance\x12\x1a\n" +
@@ -723,30 +1534,46 @@ const file_pollard_v1_account_proto_rawDesc = "" +
 	"\x04held\x18\x04 \x01(\x04R\x04held\x12\x1c\n" +
 	"\tavailable\x18\x05 \x01(\x04R\tavailable\x12\x16\n" +
 	"\x06frozen\x18\x06 \x01(\bR\x06frozen\x12\x1a\n" +
-	"\btreasury\x18\a \x01(\bR\btreasury\"\x99\x01\n" +
+	"\btreasury\x18\a \x01(\bR\btreasury\x12\x1c\n" +
+	"\toverdrawn\x18\b \x01(\x04R\toverdrawn\x12'\n" +
+	"\x0foverdraft_limit\x18\t \x01(\x04R\x0eoverdraftLimit\x12/\n" +
+	"\x11daily_debit_limit\x18\n" +
+	" \x01(\x04H\x00R\x0fdailyDebitLimit\x88\x01\x01\x12!\n" +
+	"\fdaily_debits\x18\v \x01(\x04R\vdailyDebits\x12(\n" +
+	"\x10daily_debits_day\x18\f \x01(\tR\x0edailyDebitsDay\x12\x16\n" +
+	"\x06closed\x18\r \x01(\bR\x06closedB\x14\n" +
+	"\x12_daily_debit_limit\"\xb1\x01\n" +
 	"\n" +
 	"NewAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
 	"\treference\x18\x02 \x01(\tR\treference\x12\x16\n" +
 	"\x05shard\x18\x03 \x01(\rH\x00R\x05shard\x12\x1c\n" +
 	"\bneighbor\x18\x04 \x01(\x04H\x00R\bneighbor\x12\x1a\n" +
-	"\btreasury\x18\x05 \x01(\bR\btreasuryB\v\n" +
+	"\btreasury\x18\x05 \x01(\bR\btreasury\x12\x16\n" +
+	"\x06unique\x18\x06 \x01(\bR\x06uniqueB\v\n" +
 	"\tplacement\"K\n" +
 	"\x15CreateAccountsRequest\x122\n" +
 	"\baccounts\x18\x01 \x03(\v2\x16.pollard.v1.NewAccountR\baccounts\"[\n" +
 	"\x16CreateAccountsResponse\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12/\n" +
-	"\breceipts\x18\x02 \x03(\v2\x13.pollard.v1.ReceiptR\breceipts\"\x81\x01\n" +
+	"\breceipts\x18\x02 \x03(\v2\x13.pollard.v1.ReceiptR\breceipts\"\xb5\x01\n" +
 	"\x12GetAccountsRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12\x1b\n" +
 	"\x06height\x18\x02 \x01(\x04H\x00R\x06height\x88\x01\x01\x12\"\n" +
 	"\n" +
-	"min_height\x18\x03 \x01(\x04H\x01R\tminHeight\x88\x01\x01B\t\n" +
+	"min_height\x18\x03 \x01(\x04H\x01R\tminHeight\x88\x01\x01\x12#\n" +
+	"\n" +
+	"generation\x18\x0f \x01(\rH\x02R\n" +
+	"generation\x88\x01\x01B\t\n" +
 	"\a_heightB\r\n" +
-	"\v_min_height\"^\n" +
+	"\v_min_heightB\r\n" +
+	"\v_generation\"~\n" +
 	"\x13GetAccountsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12/\n" +
-	"\baccounts\x18\x02 \x03(\v2\x13.pollard.v1.AccountR\baccounts\"V\n" +
+	"\baccounts\x18\x02 \x03(\v2\x13.pollard.v1.AccountR\baccounts\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x0f \x01(\rR\n" +
+	"generation\"V\n" +
 	"\fFreezeChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\x04R\aaccount\x12\x1c\n" +
@@ -760,6 +1587,56 @@ const file_pollard_v1_account_proto_rawDesc = "" +
 	"\achanges\x18\x01 \x03(\v2\x18.pollard.v1.FreezeChangeR\achanges\x12$\n" +
 	"\x04wait\x18\x02 \x01(\x0e2\x10.pollard.v1.WaitR\x04wait\"K\n" +
 	"\x18UnfreezeAccountsResponse\x12/\n" +
+	"\breceipts\x18\x01 \x03(\v2\x13.pollard.v1.ReceiptR\breceipts\"a\n" +
+	"\x10ListHoldsRequest\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\"c\n" +
+	"\x11ListHoldsResponse\x12&\n" +
+	"\x05holds\x18\x01 \x03(\v2\x10.pollard.v1.HoldR\x05holds\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x97\x01\n" +
+	"\x04Hold\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x16\n" +
+	"\x06amount\x18\x03 \x01(\x04R\x06amount\x129\n" +
+	"\n" +
+	"expires_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12\x1c\n" +
+	"\treference\x18\x05 \x01(\tR\treference\"5\n" +
+	"\x13FindAccountsRequest\x12\x1e\n" +
+	"\n" +
+	"references\x18\x01 \x03(\tR\n" +
+	"references\"(\n" +
+	"\x14FindAccountsResponse\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\x04R\x03ids\"J\n" +
+	"\x10AccountReference\x12\x1c\n" +
+	"\treference\x18\x01 \x01(\tR\treference\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\x04R\aaccount\"q\n" +
+	"\x15LoadReferencesRequest\x12<\n" +
+	"\n" +
+	"references\x18\x01 \x03(\v2\x1c.pollard.v1.AccountReferenceR\n" +
+	"references\x12\x1a\n" +
+	"\bcomplete\x18\x02 \x01(\bR\bcomplete\"*\n" +
+	"\x16LoadReferencesResponse\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\x04R\x03ids\"\x97\x02\n" +
+	"\vLimitChange\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\x04R\aaccount\x12,\n" +
+	"\x0foverdraft_limit\x18\x03 \x01(\x04H\x00R\x0eoverdraftLimit\x88\x01\x01\x12/\n" +
+	"\x11daily_debit_limit\x18\x04 \x01(\x04H\x01R\x0fdailyDebitLimit\x88\x01\x01\x127\n" +
+	"\x18remove_daily_debit_limit\x18\x05 \x01(\bR\x15removeDailyDebitLimit\x12\x1c\n" +
+	"\treference\x18\x06 \x01(\tR\treferenceB\x12\n" +
+	"\x10_overdraft_limitB\x14\n" +
+	"\x12_daily_debit_limit\"r\n" +
+	"\x17SetAccountLimitsRequest\x121\n" +
+	"\achanges\x18\x01 \x03(\v2\x17.pollard.v1.LimitChangeR\achanges\x12$\n" +
+	"\x04wait\x18\x02 \x01(\x0e2\x10.pollard.v1.WaitR\x04wait\"K\n" +
+	"\x18SetAccountLimitsResponse\x12/\n" +
+	"\breceipts\x18\x01 \x03(\v2\x13.pollard.v1.ReceiptR\breceipts\"p\n" +
+	"\x14CloseAccountsRequest\x122\n" +
+	"\achanges\x18\x01 \x03(\v2\x18.pollard.v1.FreezeChangeR\achanges\x12$\n" +
+	"\x04wait\x18\x02 \x01(\x0e2\x10.pollard.v1.WaitR\x04wait\"H\n" +
+	"\x15CloseAccountsResponse\x12/\n" +
 	"\breceipts\x18\x01 \x03(\v2\x13.pollard.v1.ReceiptR\breceiptsB9Z7github.com/pollard-pay/pollard/api/pollard/v1;pollardv1b\x06proto3"
 
 var (
@@ -774,7 +1651,7 @@ func file_pollard_v1_account_proto_rawDescGZIP() []byte {
 	return file_pollard_v1_account_proto_rawDescData
 }
 
-var file_pollard_v1_account_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_pollard_v1_account_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_pollard_v1_account_proto_goTypes = []any{
 	(*Account)(nil),                  // 0: pollard.v1.Account
 	(*NewAccount)(nil),               // 1: pollard.v1.NewAccount
@@ -787,24 +1664,47 @@ var file_pollard_v1_account_proto_goTypes = []any{
 	(*FreezeAccountsResponse)(nil),   // 8: pollard.v1.FreezeAccountsResponse
 	(*UnfreezeAccountsRequest)(nil),  // 9: pollard.v1.UnfreezeAccountsRequest
 	(*UnfreezeAccountsResponse)(nil), // 10: pollard.v1.UnfreezeAccountsResponse
-	(*Receipt)(nil),                  // 11: pollard.v1.Receipt
-	(Wait)(0),                        // 12: pollard.v1.Wait
+	(*ListHoldsRequest)(nil),         // 11: pollard.v1.ListHoldsRequest
+	(*ListHoldsResponse)(nil),        // 12: pollard.v1.ListHoldsResponse
+	(*Hold)(nil),                     // 13: pollard.v1.Hold
+	(*FindAccountsRequest)(nil),      // 14: pollard.v1.FindAccountsRequest
+	(*FindAccountsResponse)(nil),     // 15: pollard.v1.FindAccountsResponse
+	(*AccountReference)(nil),         // 16: pollard.v1.AccountReference
+	(*LoadReferencesRequest)(nil),    // 17: pollard.v1.LoadReferencesRequest
+	(*LoadReferencesResponse)(nil),   // 18: pollard.v1.LoadReferencesResponse
+	(*LimitChange)(nil),              // 19: pollard.v1.LimitChange
+	(*SetAccountLimitsRequest)(nil),  // 20: pollard.v1.SetAccountLimitsRequest
+	(*SetAccountLimitsResponse)(nil), // 21: pollard.v1.SetAccountLimitsResponse
+	(*CloseAccountsRequest)(nil),     // 22: pollard.v1.CloseAccountsRequest
+	(*CloseAccountsResponse)(nil),    // 23: pollard.v1.CloseAccountsResponse
+	(*Receipt)(nil),                  // 24: pollard.v1.Receipt
+	(Wait)(0),                        // 25: pollard.v1.Wait
+	(*timestamppb.Timestamp)(nil),    // 26: google.protobuf.Timestamp
 }
 var file_pollard_v1_account_proto_depIdxs = []int32{
 	1,  // 0: pollard.v1.CreateAccountsRequest.accounts:type_name -> pollard.v1.NewAccount
-	11, // 1: pollard.v1.CreateAccountsResponse.receipts:type_name -> pollard.v1.Receipt
+	24, // 1: pollard.v1.CreateAccountsResponse.receipts:type_name -> pollard.v1.Receipt
 	0,  // 2: pollard.v1.GetAccountsResponse.accounts:type_name -> pollard.v1.Account
 	6,  // 3: pollard.v1.FreezeAccountsRequest.changes:type_name -> pollard.v1.FreezeChange
-	12, // 4: pollard.v1.FreezeAccountsRequest.wait:type_name -> pollard.v1.Wait
-	11, // 5: pollard.v1.FreezeAccountsResponse.receipts:type_name -> pollard.v1.Receipt
+	25, // 4: pollard.v1.FreezeAccountsRequest.wait:type_name -> pollard.v1.Wait
+	24, // 5: pollard.v1.FreezeAccountsResponse.receipts:type_name -> pollard.v1.Receipt
 	6,  // 6: pollard.v1.UnfreezeAccountsRequest.changes:type_name -> pollard.v1.FreezeChange
-	12, // 7: pollard.v1.UnfreezeAccountsRequest.wait:type_name -> pollard.v1.Wait
-	11, // 8: pollard.v1.UnfreezeAccountsResponse.receipts:type_name -> pollard.v1.Receipt
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	25, // 7: pollard.v1.UnfreezeAccountsRequest.wait:type_name -> pollard.v1.Wait
+	24, // 8: pollard.v1.UnfreezeAccountsResponse.receipts:type_name -> pollard.v1.Receipt
+	13, // 9: pollard.v1.ListHoldsResponse.holds:type_name -> pollard.v1.Hold
+	26, // 10: pollard.v1.Hold.expires_at:type_name -> google.protobuf.Timestamp
+	16, // 11: pollard.v1.LoadReferencesRequest.references:type_name -> pollard.v1.AccountReference
+	19, // 12: pollard.v1.SetAccountLimitsRequest.changes:type_name -> pollard.v1.LimitChange
+	25, // 13: pollard.v1.SetAccountLimitsRequest.wait:type_name -> pollard.v1.Wait
+	24, // 14: pollard.v1.SetAccountLimitsResponse.receipts:type_name -> pollard.v1.Receipt
+	6,  // 15: pollard.v1.CloseAccountsRequest.changes:type_name -> pollard.v1.FreezeChange
+	25, // 16: pollard.v1.CloseAccountsRequest.wait:type_name -> pollard.v1.Wait
+	24, // 17: pollard.v1.CloseAccountsResponse.receipts:type_name -> pollard.v1.Receipt
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_pollard_v1_account_proto_init() }
@@ -813,18 +1713,20 @@ func file_pollard_v1_account_proto_init() {
 		return
 	}
 	file_pollard_v1_transfer_proto_init()
+	file_pollard_v1_account_proto_msgTypes[0].OneofWrappers = []any{}
 	file_pollard_v1_account_proto_msgTypes[1].OneofWrappers = []any{
 		(*NewAccount_Shard)(nil),
 		(*NewAccount_Neighbor)(nil),
 	}
 	file_pollard_v1_account_proto_msgTypes[4].OneofWrappers = []any{}
+	file_pollard_v1_account_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pollard_v1_account_proto_rawDesc), len(file_pollard_v1_account_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

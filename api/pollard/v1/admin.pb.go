@@ -9,6 +9,7 @@ package pollardv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -132,11 +133,15 @@ func (x *StepResponse) GetWaitingFor() []string {
 type Token struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// One or more of "read", "transfer" and "admin".
+	// One or more of read, transfer, treasury, account_control, backup, cluster, token and admin.
 	Scopes []string `protobuf:"bytes,2,rep,name=scopes,proto3" json:"scopes,omitempty"`
 	// The elements that the token may read per second on each node, and separately the operations that it
 	// may submit. 0 means no limit.
-	RateLimit     uint64 `protobuf:"varint,3,opt,name=rate_limit,json=rateLimit,proto3" json:"rate_limit,omitempty"`
+	RateLimit uint64 `protobuf:"varint,3,opt,name=rate_limit,json=rateLimit,proto3" json:"rate_limit,omitempty"`
+	// The accounts that the token may debit or control, in at most 1,024 ranges. Empty means all.
+	Payers []*AccountRange `protobuf:"bytes,4,rep,name=payers,proto3" json:"payers,omitempty"`
+	// From this time on, by each node's clock, the token is refused. Unset means never.
+	ExpiresAt     *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -192,6 +197,74 @@ func (x *Token) GetRateLimit() uint64 {
 	return 0
 }
 
+func (x *Token) GetPayers() []*AccountRange {
+	if x != nil {
+		return x.Payers
+	}
+	return nil
+}
+
+func (x *Token) GetExpiresAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return nil
+}
+
+// AccountRange has the account IDs from first to last, inclusive.
+type AccountRange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	First uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	// The default is first.
+	Last          uint64 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccountRange) Reset() {
+	*x = AccountRange{}
+	mi := &file_pollard_v1_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountRange) ProtoMessage() {}
+
+func (x *AccountRange) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountRange.ProtoReflect.Descriptor instead.
+func (*AccountRange) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *AccountRange) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *AccountRange) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 type CreateTokenRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Token *Token                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
@@ -204,7 +277,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_pollard_v1_admin_proto_msgTypes[3]
+	mi := &file_pollard_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -216,7 +289,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_admin_proto_msgTypes[3]
+	mi := &file_pollard_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -229,7 +302,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CreateTokenRequest) GetToken() *Token {
@@ -256,7 +329,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_pollard_v1_admin_proto_msgTypes[4]
+	mi := &file_pollard_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -268,7 +341,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_admin_proto_msgTypes[4]
+	mi := &file_pollard_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -281,7 +354,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CreateTokenResponse) GetSecret() string {
@@ -299,7 +372,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_pollard_v1_admin_proto_msgTypes[5]
+	mi := &file_pollard_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -311,7 +384,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_admin_proto_msgTypes[5]
+	mi := &file_pollard_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -324,7 +397,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 type ListTokensResponse struct {
@@ -336,7 +409,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_pollard_v1_admin_proto_msgTypes[6]
+	mi := &file_pollard_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -348,7 +421,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_admin_proto_msgTypes[6]
+	mi := &file_pollard_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -361,7 +434,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -380,7 +453,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_pollard_v1_admin_proto_msgTypes[7]
+	mi := &file_pollard_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -392,7 +465,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_admin_proto_msgTypes[7]
+	mi := &file_pollard_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -405,7 +478,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RevokeTokenRequest) GetName() string {
@@ -441,7 +514,7 @@ type RegisterProcessRequest struct {
 
 func (x *RegisterProcessRequest) Reset() {
 	*x = RegisterProcessRequest{}
-	mi := &file_pollard_v1_admin_proto_msgTypes[8]
+	mi := &file_pollard_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +526,7 @@ func (x *RegisterProcessRequest) String() string {
 func (*RegisterProcessRequest) ProtoMessage() {}
 
 func (x *RegisterProcessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_admin_proto_msgTypes[8]
+	mi := &file_pollard_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +539,7 @@ func (x *RegisterProcessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterProcessRequest.ProtoReflect.Descriptor instead.
 func (*RegisterProcessRequest) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RegisterProcessRequest) GetRole() string {
@@ -542,7 +615,7 @@ type SetDrainingRequest struct {
 
 func (x *SetDrainingRequest) Reset() {
 	*x = SetDrainingRequest{}
-	mi := &file_pollard_v1_admin_proto_msgTypes[9]
+	mi := &file_pollard_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -554,7 +627,7 @@ func (x *SetDrainingRequest) String() string {
 func (*SetDrainingRequest) ProtoMessage() {}
 
 func (x *SetDrainingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_admin_proto_msgTypes[9]
+	mi := &file_pollard_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -567,7 +640,7 @@ func (x *SetDrainingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDrainingRequest.ProtoReflect.Descriptor instead.
 func (*SetDrainingRequest) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SetDrainingRequest) GetNode() string {
@@ -592,7 +665,7 @@ type RebalanceRequest struct {
 
 func (x *RebalanceRequest) Reset() {
 	*x = RebalanceRequest{}
-	mi := &file_pollard_v1_admin_proto_msgTypes[10]
+	mi := &file_pollard_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +677,7 @@ func (x *RebalanceRequest) String() string {
 func (*RebalanceRequest) ProtoMessage() {}
 
 func (x *RebalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_admin_proto_msgTypes[10]
+	mi := &file_pollard_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +690,7 @@ func (x *RebalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceRequest.ProtoReflect.Descriptor instead.
 func (*RebalanceRequest) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 type RemoveNodeRequest struct {
@@ -629,7 +702,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_pollard_v1_admin_proto_msgTypes[11]
+	mi := &file_pollard_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +714,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_admin_proto_msgTypes[11]
+	mi := &file_pollard_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +727,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RemoveNodeRequest) GetNode() string {
@@ -662,6 +735,105 @@ func (x *RemoveNodeRequest) GetNode() string {
 		return x.Node
 	}
 	return ""
+}
+
+type SetLeaderZoneRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An empty zone removes the preference. Shard leaders then spread again at the next Rebalance.
+	Zone string `protobuf:"bytes,1,opt,name=zone,proto3" json:"zone,omitempty"`
+	// Empty for all shards and the ordering leader.
+	Shards        []uint32 `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetLeaderZoneRequest) Reset() {
+	*x = SetLeaderZoneRequest{}
+	mi := &file_pollard_v1_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetLeaderZoneRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetLeaderZoneRequest) ProtoMessage() {}
+
+func (x *SetLeaderZoneRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetLeaderZoneRequest.ProtoReflect.Descriptor instead.
+func (*SetLeaderZoneRequest) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *SetLeaderZoneRequest) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *SetLeaderZoneRequest) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+type SetLeaderZoneResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The requested shards that have no replica in the zone. Rebalance gives them one.
+	ShardsWithoutReplica []uint32 `protobuf:"varint,1,rep,packed,name=shards_without_replica,json=shardsWithoutReplica,proto3" json:"shards_without_replica,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *SetLeaderZoneResponse) Reset() {
+	*x = SetLeaderZoneResponse{}
+	mi := &file_pollard_v1_admin_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetLeaderZoneResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetLeaderZoneResponse) ProtoMessage() {}
+
+func (x *SetLeaderZoneResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_admin_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetLeaderZoneResponse.ProtoReflect.Descriptor instead.
+func (*SetLeaderZoneResponse) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *SetLeaderZoneResponse) GetShardsWithoutReplica() []uint32 {
+	if x != nil {
+		return x.ShardsWithoutReplica
+	}
+	return nil
 }
 
 type RevokeProverRequest struct {
@@ -675,7 +847,7 @@ type RevokeProverRequest struct {
 
 func (x *RevokeProverRequest) Reset() {
 	*x = RevokeProverRequest{}
-	mi := &file_pollard_v1_admin_proto_msgTypes[12]
+	mi := &file_pollard_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +859,7 @@ func (x *RevokeProverRequest) String() string {
 func (*RevokeProverRequest) ProtoMessage() {}
 
 func (x *RevokeProverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_admin_proto_msgTypes[12]
+	mi := &file_pollard_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +872,7 @@ func (x *RevokeProverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeProverRequest.ProtoReflect.Descriptor instead.
 func (*RevokeProverRequest) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RevokeProverRequest) GetProver() string {
@@ -727,7 +899,7 @@ type SetProofTimeRequest struct {
 
 func (x *SetProofTimeRequest) Reset() {
 	*x = SetProofTimeRequest{}
-	mi := &file_pollard_v1_admin_proto_msgTypes[13]
+	mi := &file_pollard_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +911,7 @@ func (x *SetProofTimeRequest) String() string {
 func (*SetProofTimeRequest) ProtoMessage() {}
 
 func (x *SetProofTimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_admin_proto_msgTypes[13]
+	mi := &file_pollard_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +924,7 @@ func (x *SetProofTimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetProofTimeRequest.ProtoReflect.Descriptor instead.
 func (*SetProofTimeRequest) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SetProofTimeRequest) GetProofTimeMicros() uint64 {
@@ -762,24 +934,119 @@ func (x *SetProofTimeRequest) GetProofTimeMicros() uint64 {
 	return 0
 }
 
+type FinishUpgradeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The call also fails if the processes do not understand this version.
+	MinClusterVersion uint32 `protobuf:"varint,1,opt,name=min_cluster_version,json=minClusterVersion,proto3" json:"min_cluster_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *FinishUpgradeRequest) Reset() {
+	*x = FinishUpgradeRequest{}
+	mi := &file_pollard_v1_admin_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishUpgradeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishUpgradeRequest) ProtoMessage() {}
+
+func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_admin_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishUpgradeRequest.ProtoReflect.Descriptor instead.
+func (*FinishUpgradeRequest) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *FinishUpgradeRequest) GetMinClusterVersion() uint32 {
+	if x != nil {
+		return x.MinClusterVersion
+	}
+	return 0
+}
+
+type FinishUpgradeResponse struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ClusterVersion uint32                 `protobuf:"varint,1,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *FinishUpgradeResponse) Reset() {
+	*x = FinishUpgradeResponse{}
+	mi := &file_pollard_v1_admin_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishUpgradeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishUpgradeResponse) ProtoMessage() {}
+
+func (x *FinishUpgradeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_admin_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishUpgradeResponse.ProtoReflect.Descriptor instead.
+func (*FinishUpgradeResponse) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *FinishUpgradeResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 var File_pollard_v1_admin_proto protoreflect.FileDescriptor
 
 const file_pollard_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x16pollard/v1/admin.proto\x12\n" +
-	"pollard.v1\"7\n" +
+	"pollard.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"7\n" +
 	"\x0eChangeResponse\x12%\n" +
 	"\x0econfig_version\x18\x01 \x01(\x04R\rconfigVersion\"l\n" +
 	"\fStepResponse\x12\x12\n" +
 	"\x04done\x18\x01 \x01(\bR\x04done\x12'\n" +
 	"\x0fremaining_moves\x18\x02 \x01(\rR\x0eremainingMoves\x12\x1f\n" +
 	"\vwaiting_for\x18\x03 \x03(\tR\n" +
-	"waitingFor\"R\n" +
+	"waitingFor\"\xbf\x01\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06scopes\x18\x02 \x03(\tR\x06scopes\x12\x1d\n" +
 	"\n" +
-	"rate_limit\x18\x03 \x01(\x04R\trateLimit\"^\n" +
+	"rate_limit\x18\x03 \x01(\x04R\trateLimit\x120\n" +
+	"\x06payers\x18\x04 \x03(\v2\x18.pollard.v1.AccountRangeR\x06payers\x129\n" +
+	"\n" +
+	"expires_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\"8\n" +
+	"\fAccountRange\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"^\n" +
 	"\x12CreateTokenRequest\x12'\n" +
 	"\x05token\x18\x01 \x01(\v2\x11.pollard.v1.TokenR\x05token\x12\x1f\n" +
 	"\vsecret_hash\x18\x02 \x01(\fR\n" +
@@ -807,12 +1074,21 @@ const file_pollard_v1_admin_proto_rawDesc = "" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\"\x12\n" +
 	"\x10RebalanceRequest\"'\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\"C\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\"B\n" +
+	"\x14SetLeaderZoneRequest\x12\x12\n" +
+	"\x04zone\x18\x01 \x01(\tR\x04zone\x12\x16\n" +
+	"\x06shards\x18\x02 \x03(\rR\x06shards\"M\n" +
+	"\x15SetLeaderZoneResponse\x124\n" +
+	"\x16shards_without_replica\x18\x01 \x03(\rR\x14shardsWithoutReplica\"C\n" +
 	"\x13RevokeProverRequest\x12\x16\n" +
 	"\x06prover\x18\x01 \x01(\tR\x06prover\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"A\n" +
 	"\x13SetProofTimeRequest\x12*\n" +
-	"\x11proof_time_micros\x18\x01 \x01(\x04R\x0fproofTimeMicros2\xba\x05\n" +
+	"\x11proof_time_micros\x18\x01 \x01(\x04R\x0fproofTimeMicros\"F\n" +
+	"\x14FinishUpgradeRequest\x12.\n" +
+	"\x13min_cluster_version\x18\x01 \x01(\rR\x11minClusterVersion\"@\n" +
+	"\x15FinishUpgradeResponse\x12'\n" +
+	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion2\xe6\x06\n" +
 	"\fAdminService\x12N\n" +
 	"\vCreateToken\x12\x1e.pollard.v1.CreateTokenRequest\x1a\x1f.pollard.v1.CreateTokenResponse\x12K\n" +
 	"\n" +
@@ -822,9 +1098,11 @@ const file_pollard_v1_admin_proto_rawDesc = "" +
 	"\vSetDraining\x12\x1e.pollard.v1.SetDrainingRequest\x1a\x1a.pollard.v1.ChangeResponse\x12C\n" +
 	"\tRebalance\x12\x1c.pollard.v1.RebalanceRequest\x1a\x18.pollard.v1.StepResponse\x12E\n" +
 	"\n" +
-	"RemoveNode\x12\x1d.pollard.v1.RemoveNodeRequest\x1a\x18.pollard.v1.StepResponse\x12K\n" +
+	"RemoveNode\x12\x1d.pollard.v1.RemoveNodeRequest\x1a\x18.pollard.v1.StepResponse\x12T\n" +
+	"\rSetLeaderZone\x12 .pollard.v1.SetLeaderZoneRequest\x1a!.pollard.v1.SetLeaderZoneResponse\x12K\n" +
 	"\fRevokeProver\x12\x1f.pollard.v1.RevokeProverRequest\x1a\x1a.pollard.v1.ChangeResponse\x12K\n" +
-	"\fSetProofTime\x12\x1f.pollard.v1.SetProofTimeRequest\x1a\x1a.pollard.v1.ChangeResponseB9Z7github.com/pollard-pay/pollard/api/pollard/v1;pollardv1b\x06proto3"
+	"\fSetProofTime\x12\x1f.pollard.v1.SetProofTimeRequest\x1a\x1a.pollard.v1.ChangeResponse\x12T\n" +
+	"\rFinishUpgrade\x12 .pollard.v1.FinishUpgradeRequest\x1a!.pollard.v1.FinishUpgradeResponseB9Z7github.com/pollard-pay/pollard/api/pollard/v1;pollardv1b\x06proto3"
 
 var (
 	file_pollard_v1_admin_proto_rawDescOnce sync.Once
@@ -838,49 +1116,61 @@ func file_pollard_v1_admin_proto_rawDescGZIP() []byte {
 	return file_pollard_v1_admin_proto_rawDescData
 }
 
-var file_pollard_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_pollard_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_pollard_v1_admin_proto_goTypes = []any{
 	(*ChangeResponse)(nil),         // 0: pollard.v1.ChangeResponse
 	(*StepResponse)(nil),           // 1: pollard.v1.StepResponse
 	(*Token)(nil),                  // 2: pollard.v1.Token
-	(*CreateTokenRequest)(nil),     // 3: pollard.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),    // 4: pollard.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),      // 5: pollard.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),     // 6: pollard.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),     // 7: pollard.v1.RevokeTokenRequest
-	(*RegisterProcessRequest)(nil), // 8: pollard.v1.RegisterProcessRequest
-	(*SetDrainingRequest)(nil),     // 9: pollard.v1.SetDrainingRequest
-	(*RebalanceRequest)(nil),       // 10: pollard.v1.RebalanceRequest
-	(*RemoveNodeRequest)(nil),      // 11: pollard.v1.RemoveNodeRequest
-	(*RevokeProverRequest)(nil),    // 12: pollard.v1.RevokeProverRequest
-	(*SetProofTimeRequest)(nil),    // 13: pollard.v1.SetProofTimeRequest
+	(*AccountRange)(nil),           // 3: pollard.v1.AccountRange
+	(*CreateTokenRequest)(nil),     // 4: pollard.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),    // 5: pollard.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),      // 6: pollard.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),     // 7: pollard.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),     // 8: pollard.v1.RevokeTokenRequest
+	(*RegisterProcessRequest)(nil), // 9: pollard.v1.RegisterProcessRequest
+	(*SetDrainingRequest)(nil),     // 10: pollard.v1.SetDrainingRequest
+	(*RebalanceRequest)(nil),       // 11: pollard.v1.RebalanceRequest
+	(*RemoveNodeRequest)(nil),      // 12: pollard.v1.RemoveNodeRequest
+	(*SetLeaderZoneRequest)(nil),   // 13: pollard.v1.SetLeaderZoneRequest
+	(*SetLeaderZoneResponse)(nil),  // 14: pollard.v1.SetLeaderZoneResponse
+	(*RevokeProverRequest)(nil),    // 15: pollard.v1.RevokeProverRequest
+	(*SetProofTimeRequest)(nil),    // 16: pollard.v1.SetProofTimeRequest
+	(*FinishUpgradeRequest)(nil),   // 17: pollard.v1.FinishUpgradeRequest
+	(*FinishUpgradeResponse)(nil),  // 18: pollard.v1.FinishUpgradeResponse
+	(*timestamppb.Timestamp)(nil),  // 19: google.protobuf.Timestamp
 }
 var file_pollard_v1_admin_proto_depIdxs = []int32{
-	2,  // 0: pollard.v1.CreateTokenRequest.token:type_name -> pollard.v1.Token
-	2,  // 1: pollard.v1.ListTokensResponse.tokens:type_name -> pollard.v1.Token
-	3,  // 2: pollard.v1.AdminService.CreateToken:input_type -> pollard.v1.CreateTokenRequest
-	5,  // 3: pollard.v1.AdminService.ListTokens:input_type -> pollard.v1.ListTokensRequest
-	7,  // 4: pollard.v1.AdminService.RevokeToken:input_type -> pollard.v1.RevokeTokenRequest
-	8,  // 5: pollard.v1.AdminService.RegisterProcess:input_type -> pollard.v1.RegisterProcessRequest
-	9,  // 6: pollard.v1.AdminService.SetDraining:input_type -> pollard.v1.SetDrainingRequest
-	10, // 7: pollard.v1.AdminService.Rebalance:input_type -> pollard.v1.RebalanceRequest
-	11, // 8: pollard.v1.AdminService.RemoveNode:input_type -> pollard.v1.RemoveNodeRequest
-	12, // 9: pollard.v1.AdminService.RevokeProver:input_type -> pollard.v1.RevokeProverRequest
-	13, // 10: pollard.v1.AdminService.SetProofTime:input_type -> pollard.v1.SetProofTimeRequest
-	4,  // 11: pollard.v1.AdminService.CreateToken:output_type -> pollard.v1.CreateTokenResponse
-	6,  // 12: pollard.v1.AdminService.ListTokens:output_type -> pollard.v1.ListTokensResponse
-	0,  // 13: pollard.v1.AdminService.RevokeToken:output_type -> pollard.v1.ChangeResponse
-	0,  // 14: pollard.v1.AdminService.RegisterProcess:output_type -> pollard.v1.ChangeResponse
-	0,  // 15: pollard.v1.AdminService.SetDraining:output_type -> pollard.v1.ChangeResponse
-	1,  // 16: pollard.v1.AdminService.Rebalance:output_type -> pollard.v1.StepResponse
-	1,  // 17: pollard.v1.AdminService.RemoveNode:output_type -> pollard.v1.StepResponse
-	0,  // 18: pollard.v1.AdminService.RevokeProver:output_type -> pollard.v1.ChangeResponse
-	0,  // 19: pollard.v1.AdminService.SetProofTime:output_type -> pollard.v1.ChangeResponse
-	11, // [11:20] is the sub-list for method output_type
-	2,  // [2:11] is the sub-list for method input_type
-	2,  // [2:2] is the sub-list for extension type_name
-	2,  // [2:2] is the sub-list for extension extendee
-	0,  // [0:2] is the sub-list for field type_name
+	3,  // 0: pollard.v1.Token.payers:type_name -> pollard.v1.AccountRange
+	19, // 1: pollard.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
+	2,  // 2: pollard.v1.CreateTokenRequest.token:type_name -> pollard.v1.Token
+	2,  // 3: pollard.v1.ListTokensResponse.tokens:type_name -> pollard.v1.Token
+	4,  // 4: pollard.v1.AdminService.CreateToken:input_type -> pollard.v1.CreateTokenRequest
+	6,  // 5: pollard.v1.AdminService.ListTokens:input_type -> pollard.v1.ListTokensRequest
+	8,  // 6: pollard.v1.AdminService.RevokeToken:input_type -> pollard.v1.RevokeTokenRequest
+	9,  // 7: pollard.v1.AdminService.RegisterProcess:input_type -> pollard.v1.RegisterProcessRequest
+	10, // 8: pollard.v1.AdminService.SetDraining:input_type -> pollard.v1.SetDrainingRequest
+	11, // 9: pollard.v1.AdminService.Rebalance:input_type -> pollard.v1.RebalanceRequest
+	12, // 10: pollard.v1.AdminService.RemoveNode:input_type -> pollard.v1.RemoveNodeRequest
+	13, // 11: pollard.v1.AdminService.SetLeaderZone:input_type -> pollard.v1.SetLeaderZoneRequest
+	15, // 12: pollard.v1.AdminService.RevokeProver:input_type -> pollard.v1.RevokeProverRequest
+	16, // 13: pollard.v1.AdminService.SetProofTime:input_type -> pollard.v1.SetProofTimeRequest
+	17, // 14: pollard.v1.AdminService.FinishUpgrade:input_type -> pollard.v1.FinishUpgradeRequest
+	5,  // 15: pollard.v1.AdminService.CreateToken:output_type -> pollard.v1.CreateTokenResponse
+	7,  // 16: pollard.v1.AdminService.ListTokens:output_type -> pollard.v1.ListTokensResponse
+	0,  // 17: pollard.v1.AdminService.RevokeToken:output_type -> pollard.v1.ChangeResponse
+	0,  // 18: pollard.v1.AdminService.RegisterProcess:output_type -> pollard.v1.ChangeResponse
+	0,  // 19: pollard.v1.AdminService.SetDraining:output_type -> pollard.v1.ChangeResponse
+	1,  // 20: pollard.v1.AdminService.Rebalance:output_type -> pollard.v1.StepResponse
+	1,  // 21: pollard.v1.AdminService.RemoveNode:output_type -> pollard.v1.StepResponse
+	14, // 22: pollard.v1.AdminService.SetLeaderZone:output_type -> pollard.v1.SetLeaderZoneResponse
+	0,  // 23: pollard.v1.AdminService.RevokeProver:output_type -> pollard.v1.ChangeResponse
+	0,  // 24: pollard.v1.AdminService.SetProofTime:output_type -> pollard.v1.ChangeResponse
+	18, // 25: pollard.v1.AdminService.FinishUpgrade:output_type -> pollard.v1.FinishUpgradeResponse
+	15, // [15:26] is the sub-list for method output_type
+	4,  // [4:15] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_pollard_v1_admin_proto_init() }
@@ -894,7 +1184,7 @@ func file_pollard_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pollard_v1_admin_proto_rawDesc), len(file_pollard_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -9,6 +9,7 @@ package pollardv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -65,8 +66,10 @@ type GetBackupSettingsResponse struct {
 	MaxBlocksPerProof uint32                 `protobuf:"varint,4,opt,name=max_blocks_per_proof,json=maxBlocksPerProof,proto3" json:"max_blocks_per_proof,omitempty"`
 	ArchiveLocation   string                 `protobuf:"bytes,5,opt,name=archive_location,json=archiveLocation,proto3" json:"archive_location,omitempty"`
 	ArchivedHeight    uint64                 `protobuf:"varint,6,opt,name=archived_height,json=archivedHeight,proto3" json:"archived_height,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Unset if the cluster does not upload by itself.
+	History       *HistorySettings `protobuf:"bytes,7,opt,name=history,proto3" json:"history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetBackupSettingsResponse) Reset() {
@@ -141,6 +144,68 @@ func (x *GetBackupSettingsResponse) GetArchivedHeight() uint64 {
 	return 0
 }
 
+func (x *GetBackupSettingsResponse) GetHistory() *HistorySettings {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+// HistorySettings configure the continuous upload.
+type HistorySettings struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An absolute directory that all nodes share, or s3://BUCKET/PREFIX.
+	Location string `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
+	// The time for which history stays on local disks.
+	LocalRetention *durationpb.Duration `protobuf:"bytes,2,opt,name=local_retention,json=localRetention,proto3" json:"local_retention,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *HistorySettings) Reset() {
+	*x = HistorySettings{}
+	mi := &file_pollard_v1_backup_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistorySettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistorySettings) ProtoMessage() {}
+
+func (x *HistorySettings) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_backup_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistorySettings.ProtoReflect.Descriptor instead.
+func (*HistorySettings) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_backup_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *HistorySettings) GetLocation() string {
+	if x != nil {
+		return x.Location
+	}
+	return ""
+}
+
+func (x *HistorySettings) GetLocalRetention() *durationpb.Duration {
+	if x != nil {
+		return x.LocalRetention
+	}
+	return nil
+}
+
 type ReadOpeningStateRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -150,7 +215,7 @@ type ReadOpeningStateRequest struct {
 
 func (x *ReadOpeningStateRequest) Reset() {
 	*x = ReadOpeningStateRequest{}
-	mi := &file_pollard_v1_backup_proto_msgTypes[2]
+	mi := &file_pollard_v1_backup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -162,7 +227,7 @@ func (x *ReadOpeningStateRequest) String() string {
 func (*ReadOpeningStateRequest) ProtoMessage() {}
 
 func (x *ReadOpeningStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_backup_proto_msgTypes[2]
+	mi := &file_pollard_v1_backup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -175,7 +240,7 @@ func (x *ReadOpeningStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadOpeningStateRequest.ProtoReflect.Descriptor instead.
 func (*ReadOpeningStateRequest) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_backup_proto_rawDescGZIP(), []int{2}
+	return file_pollard_v1_backup_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReadOpeningStateRequest) GetShard() uint32 {
@@ -194,7 +259,7 @@ type ReadOpeningStateResponse struct {
 
 func (x *ReadOpeningStateResponse) Reset() {
 	*x = ReadOpeningStateResponse{}
-	mi := &file_pollard_v1_backup_proto_msgTypes[3]
+	mi := &file_pollard_v1_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -206,7 +271,7 @@ func (x *ReadOpeningStateResponse) String() string {
 func (*ReadOpeningStateResponse) ProtoMessage() {}
 
 func (x *ReadOpeningStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_backup_proto_msgTypes[3]
+	mi := &file_pollard_v1_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -219,10 +284,100 @@ func (x *ReadOpeningStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadOpeningStateResponse.ProtoReflect.Descriptor instead.
 func (*ReadOpeningStateResponse) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_backup_proto_rawDescGZIP(), []int{3}
+	return file_pollard_v1_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReadOpeningStateResponse) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+type ReadImportedReferencesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 0.
+	Part          uint32 `protobuf:"varint,1,opt,name=part,proto3" json:"part,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadImportedReferencesRequest) Reset() {
+	*x = ReadImportedReferencesRequest{}
+	mi := &file_pollard_v1_backup_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadImportedReferencesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadImportedReferencesRequest) ProtoMessage() {}
+
+func (x *ReadImportedReferencesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_backup_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadImportedReferencesRequest.ProtoReflect.Descriptor instead.
+func (*ReadImportedReferencesRequest) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_backup_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ReadImportedReferencesRequest) GetPart() uint32 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
+}
+
+type ReadImportedReferencesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty after the last part, and on a node without a table.
+	Data          []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadImportedReferencesResponse) Reset() {
+	*x = ReadImportedReferencesResponse{}
+	mi := &file_pollard_v1_backup_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadImportedReferencesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadImportedReferencesResponse) ProtoMessage() {}
+
+func (x *ReadImportedReferencesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_backup_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadImportedReferencesResponse.ProtoReflect.Descriptor instead.
+func (*ReadImportedReferencesResponse) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_backup_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReadImportedReferencesResponse) GetData() []byte {
 	if x != nil {
 		return x.Data
 	}
@@ -242,7 +397,7 @@ type SetArchiveRequest struct {
 
 func (x *SetArchiveRequest) Reset() {
 	*x = SetArchiveRequest{}
-	mi := &file_pollard_v1_backup_proto_msgTypes[4]
+	mi := &file_pollard_v1_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -254,7 +409,7 @@ func (x *SetArchiveRequest) String() string {
 func (*SetArchiveRequest) ProtoMessage() {}
 
 func (x *SetArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_backup_proto_msgTypes[4]
+	mi := &file_pollard_v1_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -267,7 +422,7 @@ func (x *SetArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetArchiveRequest.ProtoReflect.Descriptor instead.
 func (*SetArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_backup_proto_rawDescGZIP(), []int{4}
+	return file_pollard_v1_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SetArchiveRequest) GetLocation() string {
@@ -299,7 +454,7 @@ type SetArchiveResponse struct {
 
 func (x *SetArchiveResponse) Reset() {
 	*x = SetArchiveResponse{}
-	mi := &file_pollard_v1_backup_proto_msgTypes[5]
+	mi := &file_pollard_v1_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -311,7 +466,7 @@ func (x *SetArchiveResponse) String() string {
 func (*SetArchiveResponse) ProtoMessage() {}
 
 func (x *SetArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_backup_proto_msgTypes[5]
+	mi := &file_pollard_v1_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -324,7 +479,96 @@ func (x *SetArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetArchiveResponse.ProtoReflect.Descriptor instead.
 func (*SetArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_backup_proto_rawDescGZIP(), []int{5}
+	return file_pollard_v1_backup_proto_rawDescGZIP(), []int{8}
+}
+
+type SetHistoryRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Settings *HistorySettings       `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
+	// Takes the location back from a restored cluster that has uploaded no block, and ends the fencing.
+	Reclaim       bool `protobuf:"varint,2,opt,name=reclaim,proto3" json:"reclaim,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetHistoryRequest) Reset() {
+	*x = SetHistoryRequest{}
+	mi := &file_pollard_v1_backup_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetHistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetHistoryRequest) ProtoMessage() {}
+
+func (x *SetHistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_backup_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetHistoryRequest.ProtoReflect.Descriptor instead.
+func (*SetHistoryRequest) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_backup_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SetHistoryRequest) GetSettings() *HistorySettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *SetHistoryRequest) GetReclaim() bool {
+	if x != nil {
+		return x.Reclaim
+	}
+	return false
+}
+
+type SetHistoryResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetHistoryResponse) Reset() {
+	*x = SetHistoryResponse{}
+	mi := &file_pollard_v1_backup_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetHistoryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetHistoryResponse) ProtoMessage() {}
+
+func (x *SetHistoryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_backup_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetHistoryResponse.ProtoReflect.Descriptor instead.
+func (*SetHistoryResponse) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_backup_proto_rawDescGZIP(), []int{10}
 }
 
 var File_pollard_v1_backup_proto protoreflect.FileDescriptor
@@ -332,30 +576,45 @@ var File_pollard_v1_backup_proto protoreflect.FileDescriptor
 const file_pollard_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"\x17pollard/v1/backup.proto\x12\n" +
-	"pollard.v1\"\x1a\n" +
-	"\x18GetBackupSettingsRequest\"\x9e\x02\n" +
+	"pollard.v1\x1a\x1egoogle/protobuf/duration.proto\"\x1a\n" +
+	"\x18GetBackupSettingsRequest\"\xd5\x02\n" +
 	"\x19GetBackupSettingsResponse\x12%\n" +
 	"\x0econfig_version\x18\x01 \x01(\x04R\rconfigVersion\x12)\n" +
 	"\x10proof_iterations\x18\x02 \x01(\x04R\x0fproofIterations\x12*\n" +
 	"\x11proof_time_micros\x18\x03 \x01(\x04R\x0fproofTimeMicros\x12/\n" +
 	"\x14max_blocks_per_proof\x18\x04 \x01(\rR\x11maxBlocksPerProof\x12)\n" +
 	"\x10archive_location\x18\x05 \x01(\tR\x0farchiveLocation\x12'\n" +
-	"\x0farchived_height\x18\x06 \x01(\x04R\x0earchivedHeight\"/\n" +
+	"\x0farchived_height\x18\x06 \x01(\x04R\x0earchivedHeight\x125\n" +
+	"\ahistory\x18\a \x01(\v2\x1b.pollard.v1.HistorySettingsR\ahistory\"q\n" +
+	"\x0fHistorySettings\x12\x1a\n" +
+	"\blocation\x18\x01 \x01(\tR\blocation\x12B\n" +
+	"\x0flocal_retention\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x0elocalRetention\"/\n" +
 	"\x17ReadOpeningStateRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\".\n" +
 	"\x18ReadOpeningStateResponse\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"3\n" +
+	"\x1dReadImportedReferencesRequest\x12\x12\n" +
+	"\x04part\x18\x01 \x01(\rR\x04part\"4\n" +
+	"\x1eReadImportedReferencesResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"f\n" +
 	"\x11SetArchiveRequest\x12\x1a\n" +
 	"\blocation\x18\x01 \x01(\tR\blocation\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1d\n" +
 	"\n" +
 	"chain_hash\x18\x03 \x01(\tR\tchainHash\"\x14\n" +
-	"\x12SetArchiveResponse2\x9f\x02\n" +
+	"\x12SetArchiveResponse\"f\n" +
+	"\x11SetHistoryRequest\x127\n" +
+	"\bsettings\x18\x01 \x01(\v2\x1b.pollard.v1.HistorySettingsR\bsettings\x12\x18\n" +
+	"\areclaim\x18\x02 \x01(\bR\areclaim\"\x14\n" +
+	"\x12SetHistoryResponse2\xdd\x03\n" +
 	"\rBackupService\x12`\n" +
 	"\x11GetBackupSettings\x12$.pollard.v1.GetBackupSettingsRequest\x1a%.pollard.v1.GetBackupSettingsResponse\x12_\n" +
-	"\x10ReadOpeningState\x12#.pollard.v1.ReadOpeningStateRequest\x1a$.pollard.v1.ReadOpeningStateResponse0\x01\x12K\n" +
+	"\x10ReadOpeningState\x12#.pollard.v1.ReadOpeningStateRequest\x1a$.pollard.v1.ReadOpeningStateResponse0\x01\x12o\n" +
+	"\x16ReadImportedReferences\x12).pollard.v1.ReadImportedReferencesRequest\x1a*.pollard.v1.ReadImportedReferencesResponse\x12K\n" +
 	"\n" +
-	"SetArchive\x12\x1d.pollard.v1.SetArchiveRequest\x1a\x1e.pollard.v1.SetArchiveResponseB9Z7github.com/pollard-pay/pollard/api/pollard/v1;pollardv1b\x06proto3"
+	"SetArchive\x12\x1d.pollard.v1.SetArchiveRequest\x1a\x1e.pollard.v1.SetArchiveResponse\x12K\n" +
+	"\n" +
+	"SetHistory\x12\x1d.pollard.v1.SetHistoryRequest\x1a\x1e.pollard.v1.SetHistoryResponseB9Z7github.com/pollard-pay/pollard/api/pollard/v1;pollardv1b\x06proto3"
 
 var (
 	file_pollard_v1_backup_proto_rawDescOnce sync.Once
@@ -369,27 +628,40 @@ func file_pollard_v1_backup_proto_rawDescGZIP() []byte {
 	return file_pollard_v1_backup_proto_rawDescData
 }
 
-var file_pollard_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_pollard_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_pollard_v1_backup_proto_goTypes = []any{
-	(*GetBackupSettingsRequest)(nil),  // 0: pollard.v1.GetBackupSettingsRequest
-	(*GetBackupSettingsResponse)(nil), // 1: pollard.v1.GetBackupSettingsResponse
-	(*ReadOpeningStateRequest)(nil),   // 2: pollard.v1.ReadOpeningStateRequest
-	(*ReadOpeningStateResponse)(nil),  // 3: pollard.v1.ReadOpeningStateResponse
-	(*SetArchiveRequest)(nil),         // 4: pollard.v1.SetArchiveRequest
-	(*SetArchiveResponse)(nil),        // 5: pollard.v1.SetArchiveResponse
+	(*GetBackupSettingsRequest)(nil),       // 0: pollard.v1.GetBackupSettingsRequest
+	(*GetBackupSettingsResponse)(nil),      // 1: pollard.v1.GetBackupSettingsResponse
+	(*HistorySettings)(nil),                // 2: pollard.v1.HistorySettings
+	(*ReadOpeningStateRequest)(nil),        // 3: pollard.v1.ReadOpeningStateRequest
+	(*ReadOpeningStateResponse)(nil),       // 4: pollard.v1.ReadOpeningStateResponse
+	(*ReadImportedReferencesRequest)(nil),  // 5: pollard.v1.ReadImportedReferencesRequest
+	(*ReadImportedReferencesResponse)(nil), // 6: pollard.v1.ReadImportedReferencesResponse
+	(*SetArchiveRequest)(nil),              // 7: pollard.v1.SetArchiveRequest
+	(*SetArchiveResponse)(nil),             // 8: pollard.v1.SetArchiveResponse
+	(*SetHistoryRequest)(nil),              // 9: pollard.v1.SetHistoryRequest
+	(*SetHistoryResponse)(nil),             // 10: pollard.v1.SetHistoryResponse
+	(*durationpb.Duration)(nil),            // 11: google.protobuf.Duration
 }
 var file_pollard_v1_backup_proto_depIdxs = []int32{
-	0, // 0: pollard.v1.BackupService.GetBackupSettings:input_type -> pollard.v1.GetBackupSettingsRequest
-	2, // 1: pollard.v1.BackupService.ReadOpeningState:input_type -> pollard.v1.ReadOpeningStateRequest
-	4, // 2: pollard.v1.BackupService.SetArchive:input_type -> pollard.v1.SetArchiveRequest
-	1, // 3: pollard.v1.BackupService.GetBackupSettings:output_type -> pollard.v1.GetBackupSettingsResponse
-	3, // 4: pollard.v1.BackupService.ReadOpeningState:output_type -> pollard.v1.ReadOpeningStateResponse
-	5, // 5: pollard.v1.BackupService.SetArchive:output_type -> pollard.v1.SetArchiveResponse
-	3, // [3:6] is the sub-list for method output_type
-	0, // [0:3] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	2,  // 0: pollard.v1.GetBackupSettingsResponse.history:type_name -> pollard.v1.HistorySettings
+	11, // 1: pollard.v1.HistorySettings.local_retention:type_name -> google.protobuf.Duration
+	2,  // 2: pollard.v1.SetHistoryRequest.settings:type_name -> pollard.v1.HistorySettings
+	0,  // 3: pollard.v1.BackupService.GetBackupSettings:input_type -> pollard.v1.GetBackupSettingsRequest
+	3,  // 4: pollard.v1.BackupService.ReadOpeningState:input_type -> pollard.v1.ReadOpeningStateRequest
+	5,  // 5: pollard.v1.BackupService.ReadImportedReferences:input_type -> pollard.v1.ReadImportedReferencesRequest
+	7,  // 6: pollard.v1.BackupService.SetArchive:input_type -> pollard.v1.SetArchiveRequest
+	9,  // 7: pollard.v1.BackupService.SetHistory:input_type -> pollard.v1.SetHistoryRequest
+	1,  // 8: pollard.v1.BackupService.GetBackupSettings:output_type -> pollard.v1.GetBackupSettingsResponse
+	4,  // 9: pollard.v1.BackupService.ReadOpeningState:output_type -> pollard.v1.ReadOpeningStateResponse
+	6,  // 10: pollard.v1.BackupService.ReadImportedReferences:output_type -> pollard.v1.ReadImportedReferencesResponse
+	8,  // 11: pollard.v1.BackupService.SetArchive:output_type -> pollard.v1.SetArchiveResponse
+	10, // 12: pollard.v1.BackupService.SetHistory:output_type -> pollard.v1.SetHistoryResponse
+	8,  // [8:13] is the sub-list for method output_type
+	3,  // [3:8] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_pollard_v1_backup_proto_init() }
@@ -403,7 +675,7 @@ func file_pollard_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pollard_v1_backup_proto_rawDesc), len(file_pollard_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -9,6 +9,7 @@ package pollardv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
@@ -74,8 +75,12 @@ type GetRoutingResponse struct {
 	ConfigVersion uint64 `protobuf:"varint,6,opt,name=config_version,json=configVersion,proto3" json:"config_version,omitempty"`
 	// By process name, in Unix seconds: a certificate with that common name and an earlier notBefore is revoked.
 	MinCertificateNotBefore map[string]int64 `protobuf:"bytes,7,rep,name=min_certificate_not_before,json=minCertificateNotBefore,proto3" json:"min_certificate_not_before,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// A port of this node that serves small unary gRPC calls at half the CPU time, or 0.
+	GrpcPort uint32 `protobuf:"varint,10,opt,name=grpc_port,json=grpcPort,proto3" json:"grpc_port,omitempty"`
+	// This node is stopping, or is much slower than another. It still serves, but new calls should go elsewhere.
+	Avoid         bool `protobuf:"varint,11,opt,name=avoid,proto3" json:"avoid,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetRoutingResponse) Reset() {
@@ -157,6 +162,20 @@ func (x *GetRoutingResponse) GetMinCertificateNotBefore() map[string]int64 {
 	return nil
 }
 
+func (x *GetRoutingResponse) GetGrpcPort() uint32 {
+	if x != nil {
+		return x.GrpcPort
+	}
+	return 0
+}
+
+func (x *GetRoutingResponse) GetAvoid() bool {
+	if x != nil {
+		return x.Avoid
+	}
+	return false
+}
+
 // ShardRoute names the node that handles a shard's operations without forwarding them.
 type ShardRoute struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -164,11 +183,13 @@ type ShardRoute struct {
 	// A process name. It is empty, like endpoint, before the shard's first epoch.
 	Leader string `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
 	// The URL of the leader's API.
-	Endpoint      string `protobuf:"bytes,3,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
-	Epoch         uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	AccountCount  uint64 `protobuf:"varint,5,opt,name=account_count,json=accountCount,proto3" json:"account_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Endpoint     string `protobuf:"bytes,3,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
+	Epoch        uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	AccountCount uint64 `protobuf:"varint,5,opt,name=account_count,json=accountCount,proto3" json:"account_count,omitempty"`
+	// Set after a restore: the number of accounts whose IDs are consecutive from the start of the chain.
+	OriginalAccountCount *uint64 `protobuf:"varint,40,opt,name=original_account_count,json=originalAccountCount,proto3,oneof" json:"original_account_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ShardRoute) Reset() {
@@ -236,8 +257,20 @@ func (x *ShardRoute) GetAccountCount() uint64 {
 	return 0
 }
 
+func (x *ShardRoute) GetOriginalAccountCount() uint64 {
+	if x != nil && x.OriginalAccountCount != nil {
+		return *x.OriginalAccountCount
+	}
+	return 0
+}
+
 type GetStatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A node that has not reached the orderers since it started answers "unavailable". With this field it reports the
+	// processes and their problems instead, and leaves the shards and the fields about the chain's height unset.
+	AllowPartial bool `protobuf:"varint,1,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
+	// Sets activity in the response.
+	WithActivity  bool `protobuf:"varint,2,opt,name=with_activity,json=withActivity,proto3" json:"with_activity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -272,6 +305,20 @@ func (*GetStatusRequest) Descriptor() ([]byte, []int) {
 	return file_pollard_v1_cluster_proto_rawDescGZIP(), []int{3}
 }
 
+func (x *GetStatusRequest) GetAllowPartial() bool {
+	if x != nil {
+		return x.AllowPartial
+	}
+	return false
+}
+
+func (x *GetStatusRequest) GetWithActivity() bool {
+	if x != nil {
+		return x.WithActivity
+	}
+	return false
+}
+
 type GetStatusResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest height that this node has seen.
@@ -286,7 +333,7 @@ type GetStatusResponse struct {
 	ChainId  string           `protobuf:"bytes,7,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
 	// The chain hash at height.
 	ChainHash string `protobuf:"bytes,8,opt,name=chain_hash,json=chainHash,proto3" json:"chain_hash,omitempty"`
-	// The sum of all balances, which is fixed at genesis.
+	// The sum of all balances less all debts, which is fixed at genesis.
 	Supply uint64 `protobuf:"varint,9,opt,name=supply,proto3" json:"supply,omitempty"`
 	// The part of supply that is in ordered credits which their shards have not yet consumed.
 	InTransit    uint64 `protobuf:"varint,10,opt,name=in_transit,json=inTransit,proto3" json:"in_transit,omitempty"`
@@ -301,7 +348,20 @@ type GetStatusResponse struct {
 	// One line for each fault: a stuck shard, an unreachable process, a missing majority.
 	Problems []string `protobuf:"bytes,16,rep,name=problems,proto3" json:"problems,omitempty"`
 	// The time at which height was ordered.
-	OrderedAt     *timestamppb.Timestamp `protobuf:"bytes,17,opt,name=ordered_at,json=orderedAt,proto3" json:"ordered_at,omitempty"`
+	OrderedAt *timestamppb.Timestamp `protobuf:"bytes,17,opt,name=ordered_at,json=orderedAt,proto3" json:"ordered_at,omitempty"`
+	// The active cluster version, which determines the formats and the peer messages in use.
+	ClusterVersion uint32 `protobuf:"varint,30,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// Unset if the cluster has no continuous backup.
+	History *HistoryStatus `protobuf:"bytes,40,opt,name=history,proto3" json:"history,omitempty"`
+	// The block bodies up to archived_height may have left the nodes for archive_location.
+	ArchiveLocation string `protobuf:"bytes,41,opt,name=archive_location,json=archiveLocation,proto3" json:"archive_location,omitempty"`
+	ArchivedHeight  uint64 `protobuf:"varint,42,opt,name=archived_height,json=archivedHeight,proto3" json:"archived_height,omitempty"`
+	// It changes with each restore.
+	Generation uint32 `protobuf:"varint,43,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The cluster is a copy that accepts no operations.
+	ReadOnly bool `protobuf:"varint,44,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
+	// The last 60 whole seconds, oldest first. Seconds that the reachable replicas do not know, as after a restart of all, are left out.
+	Activity      []*Activity `protobuf:"bytes,50,rep,name=activity,proto3" json:"activity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -455,6 +515,135 @@ func (x *GetStatusResponse) GetOrderedAt() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *GetStatusResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetHistory() *HistoryStatus {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetArchiveLocation() string {
+	if x != nil {
+		return x.ArchiveLocation
+	}
+	return ""
+}
+
+func (x *GetStatusResponse) GetArchivedHeight() uint64 {
+	if x != nil {
+		return x.ArchivedHeight
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetReadOnly() bool {
+	if x != nil {
+		return x.ReadOnly
+	}
+	return false
+}
+
+func (x *GetStatusResponse) GetActivity() []*Activity {
+	if x != nil {
+		return x.Activity
+	}
+	return nil
+}
+
+// Activity counts the operations that became final in one second, on all shards that have a reachable replica.
+type Activity struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The start of the second, in ledger time.
+	Time *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=time,proto3" json:"time,omitempty"`
+	// Successful transfers, splits, captures and refunds. A split counts once.
+	PaymentCount   uint32 `protobuf:"varint,2,opt,name=payment_count,json=paymentCount,proto3" json:"payment_count,omitempty"`
+	RejectionCount uint32 `protobuf:"varint,3,opt,name=rejection_count,json=rejectionCount,proto3" json:"rejection_count,omitempty"`
+	// The time from the opening of those operations' blocks to their ordering. Both are 0 without operations.
+	MeanLatencyMicros uint64 `protobuf:"varint,4,opt,name=mean_latency_micros,json=meanLatencyMicros,proto3" json:"mean_latency_micros,omitempty"`
+	MaxLatencyMicros  uint64 `protobuf:"varint,5,opt,name=max_latency_micros,json=maxLatencyMicros,proto3" json:"max_latency_micros,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Activity) Reset() {
+	*x = Activity{}
+	mi := &file_pollard_v1_cluster_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Activity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Activity) ProtoMessage() {}
+
+func (x *Activity) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_cluster_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Activity.ProtoReflect.Descriptor instead.
+func (*Activity) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_cluster_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Activity) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *Activity) GetPaymentCount() uint32 {
+	if x != nil {
+		return x.PaymentCount
+	}
+	return 0
+}
+
+func (x *Activity) GetRejectionCount() uint32 {
+	if x != nil {
+		return x.RejectionCount
+	}
+	return 0
+}
+
+func (x *Activity) GetMeanLatencyMicros() uint64 {
+	if x != nil {
+		return x.MeanLatencyMicros
+	}
+	return 0
+}
+
+func (x *Activity) GetMaxLatencyMicros() uint64 {
+	if x != nil {
+		return x.MaxLatencyMicros
+	}
+	return 0
+}
+
 type ShardStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -467,7 +656,9 @@ type ShardStatus struct {
 	Number       uint64 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
 	Height       uint64 `protobuf:"varint,6,opt,name=height,proto3" json:"height,omitempty"`
 	AccountCount uint64 `protobuf:"varint,7,opt,name=account_count,json=accountCount,proto3" json:"account_count,omitempty"`
-	TotalMoney   uint64 `protobuf:"varint,8,opt,name=total_money,json=totalMoney,proto3" json:"total_money,omitempty"`
+	// The sums of the accounts' balances and debts.
+	TotalMoney uint64 `protobuf:"varint,8,opt,name=total_money,json=totalMoney,proto3" json:"total_money,omitempty"`
+	TotalDebt  uint64 `protobuf:"varint,40,opt,name=total_debt,json=totalDebt,proto3" json:"total_debt,omitempty"`
 	// The ordered credits that the shard has not yet consumed.
 	InboxLag uint64           `protobuf:"varint,9,opt,name=inbox_lag,json=inboxLag,proto3" json:"inbox_lag,omitempty"`
 	Replicas []*ReplicaStatus `protobuf:"bytes,10,rep,name=replicas,proto3" json:"replicas,omitempty"`
@@ -479,7 +670,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_pollard_v1_cluster_proto_msgTypes[5]
+	mi := &file_pollard_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -491,7 +682,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_cluster_proto_msgTypes[5]
+	mi := &file_pollard_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -504,7 +695,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_pollard_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -563,6 +754,13 @@ func (x *ShardStatus) GetTotalMoney() uint64 {
 	return 0
 }
 
+func (x *ShardStatus) GetTotalDebt() uint64 {
+	if x != nil {
+		return x.TotalDebt
+	}
+	return 0
+}
+
 func (x *ShardStatus) GetInboxLag() uint64 {
 	if x != nil {
 		return x.InboxLag
@@ -602,7 +800,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_pollard_v1_cluster_proto_msgTypes[6]
+	mi := &file_pollard_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +812,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_cluster_proto_msgTypes[6]
+	mi := &file_pollard_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +825,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_pollard_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReplicaStatus) GetNode() string {
@@ -691,14 +889,17 @@ type OrdererStatus struct {
 	AppliedIndex uint64 `protobuf:"varint,7,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	Height       uint64 `protobuf:"varint,8,opt,name=height,proto3" json:"height,omitempty"`
 	// What the orderer needs before it votes. It is empty if it votes.
-	WaitingFor    string `protobuf:"bytes,9,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WaitingFor string `protobuf:"bytes,9,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	// The process's release, and the newest cluster version that it understands. Both are unset unless it has answered.
+	Version           string `protobuf:"bytes,30,opt,name=version,proto3" json:"version,omitempty"`
+	MaxClusterVersion uint32 `protobuf:"varint,31,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *OrdererStatus) Reset() {
 	*x = OrdererStatus{}
-	mi := &file_pollard_v1_cluster_proto_msgTypes[7]
+	mi := &file_pollard_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +911,7 @@ func (x *OrdererStatus) String() string {
 func (*OrdererStatus) ProtoMessage() {}
 
 func (x *OrdererStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_cluster_proto_msgTypes[7]
+	mi := &file_pollard_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +924,7 @@ func (x *OrdererStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrdererStatus.ProtoReflect.Descriptor instead.
 func (*OrdererStatus) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_pollard_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OrdererStatus) GetName() string {
@@ -789,23 +990,43 @@ func (x *OrdererStatus) GetWaitingFor() string {
 	return ""
 }
 
+func (x *OrdererStatus) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *OrdererStatus) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
+	}
+	return 0
+}
+
 type NodeStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Zone     string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
 	Endpoint string                 `protobuf:"bytes,3,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
-	// False if the node hosts replicas and none of them has answered.
-	Reachable     bool   `protobuf:"varint,4,opt,name=reachable,proto3" json:"reachable,omitempty"`
-	Draining      bool   `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
-	ReplicaCount  uint32 `protobuf:"varint,6,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
-	LeaderCount   uint32 `protobuf:"varint,7,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
+	// False if the node has not answered, or hosts replicas and none of them has.
+	Reachable    bool   `protobuf:"varint,4,opt,name=reachable,proto3" json:"reachable,omitempty"`
+	Draining     bool   `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
+	ReplicaCount uint32 `protobuf:"varint,6,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	LeaderCount  uint32 `protobuf:"varint,7,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
+	// The process's release, and the newest cluster version that it understands. Both are unset unless it has answered.
+	Version           string `protobuf:"bytes,30,opt,name=version,proto3" json:"version,omitempty"`
+	MaxClusterVersion uint32 `protobuf:"varint,31,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	FreeDiskBytes     uint64 `protobuf:"varint,40,opt,name=free_disk_bytes,json=freeDiskBytes,proto3" json:"free_disk_bytes,omitempty"`
+	// The time until the disk is full, at the rate of up to the last hour. Unset if the free space does not shrink.
+	DiskFullIn    *durationpb.Duration `protobuf:"bytes,41,opt,name=disk_full_in,json=diskFullIn,proto3" json:"disk_full_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_pollard_v1_cluster_proto_msgTypes[8]
+	mi := &file_pollard_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +1038,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_cluster_proto_msgTypes[8]
+	mi := &file_pollard_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +1051,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_pollard_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -882,6 +1103,34 @@ func (x *NodeStatus) GetLeaderCount() uint32 {
 	return 0
 }
 
+func (x *NodeStatus) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetFreeDiskBytes() uint64 {
+	if x != nil {
+		return x.FreeDiskBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetDiskFullIn() *durationpb.Duration {
+	if x != nil {
+		return x.DiskFullIn
+	}
+	return nil
+}
+
 // ProverStatus is the answering node's view of one prover.
 type ProverStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -889,15 +1138,18 @@ type ProverStatus struct {
 	Reachable bool                   `protobuf:"varint,2,opt,name=reachable,proto3" json:"reachable,omitempty"`
 	Revoked   bool                   `protobuf:"varint,3,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	// The shards that the prover is pinned to. It is empty if the prover serves all.
-	Shards        []uint32 `protobuf:"varint,4,rep,packed,name=shards,proto3" json:"shards,omitempty"`
-	WorkerCount   uint32   `protobuf:"varint,5,opt,name=worker_count,json=workerCount,proto3" json:"worker_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Shards      []uint32 `protobuf:"varint,4,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	WorkerCount uint32   `protobuf:"varint,5,opt,name=worker_count,json=workerCount,proto3" json:"worker_count,omitempty"`
+	// The process's release, and the newest cluster version that it understands. Both are unset unless it has answered.
+	Version           string `protobuf:"bytes,30,opt,name=version,proto3" json:"version,omitempty"`
+	MaxClusterVersion uint32 `protobuf:"varint,31,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ProverStatus) Reset() {
 	*x = ProverStatus{}
-	mi := &file_pollard_v1_cluster_proto_msgTypes[9]
+	mi := &file_pollard_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +1161,7 @@ func (x *ProverStatus) String() string {
 func (*ProverStatus) ProtoMessage() {}
 
 func (x *ProverStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_cluster_proto_msgTypes[9]
+	mi := &file_pollard_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1174,7 @@ func (x *ProverStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProverStatus.ProtoReflect.Descriptor instead.
 func (*ProverStatus) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_pollard_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ProverStatus) GetName() string {
@@ -960,6 +1212,20 @@ func (x *ProverStatus) GetWorkerCount() uint32 {
 	return 0
 }
 
+func (x *ProverStatus) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *ProverStatus) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
+	}
+	return 0
+}
+
 type ListBlocksRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first height to return. Blocks start at height 1, which is also the default.
@@ -972,7 +1238,7 @@ type ListBlocksRequest struct {
 
 func (x *ListBlocksRequest) Reset() {
 	*x = ListBlocksRequest{}
-	mi := &file_pollard_v1_cluster_proto_msgTypes[10]
+	mi := &file_pollard_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1250,7 @@ func (x *ListBlocksRequest) String() string {
 func (*ListBlocksRequest) ProtoMessage() {}
 
 func (x *ListBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_cluster_proto_msgTypes[10]
+	mi := &file_pollard_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1263,7 @@ func (x *ListBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBlocksRequest.ProtoReflect.Descriptor instead.
 func (*ListBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_pollard_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListBlocksRequest) GetFromHeight() uint64 {
@@ -1026,7 +1292,7 @@ type ListBlocksResponse struct {
 
 func (x *ListBlocksResponse) Reset() {
 	*x = ListBlocksResponse{}
-	mi := &file_pollard_v1_cluster_proto_msgTypes[11]
+	mi := &file_pollard_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1304,7 @@ func (x *ListBlocksResponse) String() string {
 func (*ListBlocksResponse) ProtoMessage() {}
 
 func (x *ListBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_cluster_proto_msgTypes[11]
+	mi := &file_pollard_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1317,7 @@ func (x *ListBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBlocksResponse.ProtoReflect.Descriptor instead.
 func (*ListBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_pollard_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListBlocksResponse) GetBlocks() []*Block {
@@ -1091,6 +1357,7 @@ type Block struct {
 	// The shard's accounts, money and consumed credits after the block.
 	AccountCount uint64 `protobuf:"varint,12,opt,name=account_count,json=accountCount,proto3" json:"account_count,omitempty"`
 	TotalMoney   uint64 `protobuf:"varint,13,opt,name=total_money,json=totalMoney,proto3" json:"total_money,omitempty"`
+	TotalDebt    uint64 `protobuf:"varint,40,opt,name=total_debt,json=totalDebt,proto3" json:"total_debt,omitempty"`
 	InboxCursor  uint64 `protobuf:"varint,14,opt,name=inbox_cursor,json=inboxCursor,proto3" json:"inbox_cursor,omitempty"`
 	// The time that the prover measured for the block's proof.
 	ProofDurationMicros uint64 `protobuf:"varint,15,opt,name=proof_duration_micros,json=proofDurationMicros,proto3" json:"proof_duration_micros,omitempty"`
@@ -1105,7 +1372,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_pollard_v1_cluster_proto_msgTypes[12]
+	mi := &file_pollard_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1384,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_cluster_proto_msgTypes[12]
+	mi := &file_pollard_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1397,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_pollard_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Block) GetHeight() uint64 {
@@ -1224,6 +1491,13 @@ func (x *Block) GetTotalMoney() uint64 {
 	return 0
 }
 
+func (x *Block) GetTotalDebt() uint64 {
+	if x != nil {
+		return x.TotalDebt
+	}
+	return 0
+}
+
 func (x *Block) GetInboxCursor() uint64 {
 	if x != nil {
 		return x.InboxCursor
@@ -1259,13 +1533,136 @@ func (x *Block) GetProofIterations() uint64 {
 	return 0
 }
 
+// HistoryStatus describes the continuous upload.
+type HistoryStatus struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Location       string                 `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
+	LocalRetention *durationpb.Duration   `protobuf:"bytes,2,opt,name=local_retention,json=localRetention,proto3" json:"local_retention,omitempty"`
+	// The node that wrote the newest manifest.
+	Uploader       string `protobuf:"bytes,3,opt,name=uploader,proto3" json:"uploader,omitempty"`
+	UploadedHeight uint64 `protobuf:"varint,4,opt,name=uploaded_height,json=uploadedHeight,proto3" json:"uploaded_height,omitempty"`
+	// The age of the oldest final block that the location lacks.
+	UploadLag *durationpb.Duration `protobuf:"bytes,5,opt,name=upload_lag,json=uploadLag,proto3" json:"upload_lag,omitempty"`
+	// Whether another host has read the location back, and up to which height.
+	Verified       bool   `protobuf:"varint,6,opt,name=verified,proto3" json:"verified,omitempty"`
+	VerifiedHeight uint64 `protobuf:"varint,7,opt,name=verified_height,json=verifiedHeight,proto3" json:"verified_height,omitempty"`
+	// The height from which a restore starts.
+	SnapshotHeight uint64 `protobuf:"varint,8,opt,name=snapshot_height,json=snapshotHeight,proto3" json:"snapshot_height,omitempty"`
+	// Data of the heights up to this one is deleted locally, and read from the location.
+	ColdHeight uint64 `protobuf:"varint,9,opt,name=cold_height,json=coldHeight,proto3" json:"cold_height,omitempty"`
+	// A restored cluster has taken the location over, so this one accepts no operations.
+	Fenced        bool `protobuf:"varint,10,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryStatus) Reset() {
+	*x = HistoryStatus{}
+	mi := &file_pollard_v1_cluster_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryStatus) ProtoMessage() {}
+
+func (x *HistoryStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_cluster_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryStatus.ProtoReflect.Descriptor instead.
+func (*HistoryStatus) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_cluster_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *HistoryStatus) GetLocation() string {
+	if x != nil {
+		return x.Location
+	}
+	return ""
+}
+
+func (x *HistoryStatus) GetLocalRetention() *durationpb.Duration {
+	if x != nil {
+		return x.LocalRetention
+	}
+	return nil
+}
+
+func (x *HistoryStatus) GetUploader() string {
+	if x != nil {
+		return x.Uploader
+	}
+	return ""
+}
+
+func (x *HistoryStatus) GetUploadedHeight() uint64 {
+	if x != nil {
+		return x.UploadedHeight
+	}
+	return 0
+}
+
+func (x *HistoryStatus) GetUploadLag() *durationpb.Duration {
+	if x != nil {
+		return x.UploadLag
+	}
+	return nil
+}
+
+func (x *HistoryStatus) GetVerified() bool {
+	if x != nil {
+		return x.Verified
+	}
+	return false
+}
+
+func (x *HistoryStatus) GetVerifiedHeight() uint64 {
+	if x != nil {
+		return x.VerifiedHeight
+	}
+	return 0
+}
+
+func (x *HistoryStatus) GetSnapshotHeight() uint64 {
+	if x != nil {
+		return x.SnapshotHeight
+	}
+	return 0
+}
+
+func (x *HistoryStatus) GetColdHeight() uint64 {
+	if x != nil {
+		return x.ColdHeight
+	}
+	return 0
+}
+
+func (x *HistoryStatus) GetFenced() bool {
+	if x != nil {
+		return x.Fenced
+	}
+	return false
+}
+
 var File_pollard_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_pollard_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x18pollard/v1/cluster.proto\x12\n" +
-	"pollard.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x13\n" +
-	"\x11GetRoutingRequest\"\xa3\x03\n" +
+	"pollard.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x13\n" +
+	"\x11GetRoutingRequest\"\xd6\x03\n" +
 	"\x12GetRoutingResponse\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\tR\achainId\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1f\n" +
@@ -1274,18 +1671,25 @@ const file_pollard_v1_cluster_proto_rawDesc = "" +
 	"\x06shards\x18\x04 \x03(\v2\x16.pollard.v1.ShardRouteR\x06shards\x12\x1c\n" +
 	"\tendpoints\x18\x05 \x03(\tR\tendpoints\x12%\n" +
 	"\x0econfig_version\x18\x06 \x01(\x04R\rconfigVersion\x12x\n" +
-	"\x1amin_certificate_not_before\x18\a \x03(\v2;.pollard.v1.GetRoutingResponse.MinCertificateNotBeforeEntryR\x17minCertificateNotBefore\x1aJ\n" +
+	"\x1amin_certificate_not_before\x18\a \x03(\v2;.pollard.v1.GetRoutingResponse.MinCertificateNotBeforeEntryR\x17minCertificateNotBefore\x12\x1b\n" +
+	"\tgrpc_port\x18\n" +
+	" \x01(\rR\bgrpcPort\x12\x14\n" +
+	"\x05avoid\x18\v \x01(\bR\x05avoid\x1aJ\n" +
 	"\x1cMinCertificateNotBeforeEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x91\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xe7\x01\n" +
 	"\n" +
 	"ShardRoute\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1a\n" +
 	"\bendpoint\x18\x03 \x01(\tR\bendpoint\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12#\n" +
-	"\raccount_count\x18\x05 \x01(\x04R\faccountCount\"\x12\n" +
-	"\x10GetStatusRequest\"\xa3\x05\n" +
+	"\raccount_count\x18\x05 \x01(\x04R\faccountCount\x129\n" +
+	"\x16original_account_count\x18( \x01(\x04H\x00R\x14originalAccountCount\x88\x01\x01B\x19\n" +
+	"\x17_original_account_count\"\\\n" +
+	"\x10GetStatusRequest\x12#\n" +
+	"\rallow_partial\x18\x01 \x01(\bR\fallowPartial\x12#\n" +
+	"\rwith_activity\x18\x02 \x01(\bR\fwithActivity\"\xc4\a\n" +
 	"\x11GetStatusResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12'\n" +
 	"\x0fordering_leader\x18\x02 \x01(\tR\x0eorderingLeader\x12/\n" +
@@ -1307,7 +1711,22 @@ const file_pollard_v1_cluster_proto_rawDesc = "" +
 	"\x14max_blocks_per_proof\x18\x0f \x01(\rR\x11maxBlocksPerProof\x12\x1a\n" +
 	"\bproblems\x18\x10 \x03(\tR\bproblems\x129\n" +
 	"\n" +
-	"ordered_at\x18\x11 \x01(\v2\x1a.google.protobuf.TimestampR\torderedAt\"\xe0\x02\n" +
+	"ordered_at\x18\x11 \x01(\v2\x1a.google.protobuf.TimestampR\torderedAt\x12'\n" +
+	"\x0fcluster_version\x18\x1e \x01(\rR\x0eclusterVersion\x123\n" +
+	"\ahistory\x18( \x01(\v2\x19.pollard.v1.HistoryStatusR\ahistory\x12)\n" +
+	"\x10archive_location\x18) \x01(\tR\x0farchiveLocation\x12'\n" +
+	"\x0farchived_height\x18* \x01(\x04R\x0earchivedHeight\x12\x1e\n" +
+	"\n" +
+	"generation\x18+ \x01(\rR\n" +
+	"generation\x12\x1b\n" +
+	"\tread_only\x18, \x01(\bR\breadOnly\x120\n" +
+	"\bactivity\x182 \x03(\v2\x14.pollard.v1.ActivityR\bactivity\"\xe6\x01\n" +
+	"\bActivity\x12.\n" +
+	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12#\n" +
+	"\rpayment_count\x18\x02 \x01(\rR\fpaymentCount\x12'\n" +
+	"\x0frejection_count\x18\x03 \x01(\rR\x0erejectionCount\x12.\n" +
+	"\x13mean_latency_micros\x18\x04 \x01(\x04R\x11meanLatencyMicros\x12,\n" +
+	"\x12max_latency_micros\x18\x05 \x01(\x04R\x10maxLatencyMicros\"\xff\x02\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +
@@ -1317,7 +1736,9 @@ const file_pollard_v1_cluster_proto_rawDesc = "" +
 	"\x06height\x18\x06 \x01(\x04R\x06height\x12#\n" +
 	"\raccount_count\x18\a \x01(\x04R\faccountCount\x12\x1f\n" +
 	"\vtotal_money\x18\b \x01(\x04R\n" +
-	"totalMoney\x12\x1b\n" +
+	"totalMoney\x12\x1d\n" +
+	"\n" +
+	"total_debt\x18( \x01(\x04R\ttotalDebt\x12\x1b\n" +
 	"\tinbox_lag\x18\t \x01(\x04R\binboxLag\x125\n" +
 	"\breplicas\x18\n" +
 	" \x03(\v2\x19.pollard.v1.ReplicaStatusR\breplicas\x12\x18\n" +
@@ -1329,7 +1750,7 @@ const file_pollard_v1_cluster_proto_rawDesc = "" +
 	"\alearner\x18\x04 \x01(\bR\alearner\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\x04R\x06number\x12%\n" +
 	"\x0eapplied_height\x18\x06 \x01(\x04R\rappliedHeight\x12\x18\n" +
-	"\aproblem\x18\a \x01(\tR\aproblem\"\xfe\x01\n" +
+	"\aproblem\x18\a \x01(\tR\aproblem\"\xc8\x02\n" +
 	"\rOrdererStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x1c\n" +
@@ -1340,7 +1761,9 @@ const file_pollard_v1_cluster_proto_rawDesc = "" +
 	"\rapplied_index\x18\a \x01(\x04R\fappliedIndex\x12\x16\n" +
 	"\x06height\x18\b \x01(\x04R\x06height\x12\x1f\n" +
 	"\vwaiting_for\x18\t \x01(\tR\n" +
-	"waitingFor\"\xd2\x01\n" +
+	"waitingFor\x12\x18\n" +
+	"\aversion\x18\x1e \x01(\tR\aversion\x12.\n" +
+	"\x13max_cluster_version\x18\x1f \x01(\rR\x11maxClusterVersion\"\x81\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1349,20 +1772,27 @@ const file_pollard_v1_cluster_proto_rawDesc = "" +
 	"\treachable\x18\x04 \x01(\bR\treachable\x12\x1a\n" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12#\n" +
 	"\rreplica_count\x18\x06 \x01(\rR\freplicaCount\x12!\n" +
-	"\fleader_count\x18\a \x01(\rR\vleaderCount\"\x95\x01\n" +
+	"\fleader_count\x18\a \x01(\rR\vleaderCount\x12\x18\n" +
+	"\aversion\x18\x1e \x01(\tR\aversion\x12.\n" +
+	"\x13max_cluster_version\x18\x1f \x01(\rR\x11maxClusterVersion\x12&\n" +
+	"\x0ffree_disk_bytes\x18( \x01(\x04R\rfreeDiskBytes\x12;\n" +
+	"\fdisk_full_in\x18) \x01(\v2\x19.google.protobuf.DurationR\n" +
+	"diskFullIn\"\xdf\x01\n" +
 	"\fProverStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x12\x18\n" +
 	"\arevoked\x18\x03 \x01(\bR\arevoked\x12\x16\n" +
 	"\x06shards\x18\x04 \x03(\rR\x06shards\x12!\n" +
-	"\fworker_count\x18\x05 \x01(\rR\vworkerCount\"J\n" +
+	"\fworker_count\x18\x05 \x01(\rR\vworkerCount\x12\x18\n" +
+	"\aversion\x18\x1e \x01(\tR\aversion\x12.\n" +
+	"\x13max_cluster_version\x18\x1f \x01(\rR\x11maxClusterVersion\"J\n" +
 	"\x11ListBlocksRequest\x12\x1f\n" +
 	"\vfrom_height\x18\x01 \x01(\x04R\n" +
 	"fromHeight\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"W\n" +
 	"\x12ListBlocksResponse\x12)\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x11.pollard.v1.BlockR\x06blocks\x12\x16\n" +
-	"\x06height\x18\x02 \x01(\x04R\x06height\"\x86\x05\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\"\xa5\x05\n" +
 	"\x05Block\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
@@ -1383,12 +1813,28 @@ const file_pollard_v1_cluster_proto_rawDesc = "" +
 	"\x06weight\x18\v \x01(\rR\x06weight\x12#\n" +
 	"\raccount_count\x18\f \x01(\x04R\faccountCount\x12\x1f\n" +
 	"\vtotal_money\x18\r \x01(\x04R\n" +
-	"totalMoney\x12!\n" +
+	"totalMoney\x12\x1d\n" +
+	"\n" +
+	"total_debt\x18( \x01(\x04R\ttotalDebt\x12!\n" +
 	"\finbox_cursor\x18\x0e \x01(\x04R\vinboxCursor\x122\n" +
 	"\x15proof_duration_micros\x18\x0f \x01(\x04R\x13proofDurationMicros\x12*\n" +
 	"\x11proof_block_count\x18\x10 \x01(\rR\x0fproofBlockCount\x12*\n" +
 	"\x11proof_block_index\x18\x11 \x01(\rR\x0fproofBlockIndex\x12)\n" +
-	"\x10proof_iterations\x18\x12 \x01(\x04R\x0fproofIterationsB9Z7github.com/pollard-pay/pollard/api/pollard/v1;pollardv1b\x06proto3"
+	"\x10proof_iterations\x18\x12 \x01(\x04R\x0fproofIterations\"\x95\x03\n" +
+	"\rHistoryStatus\x12\x1a\n" +
+	"\blocation\x18\x01 \x01(\tR\blocation\x12B\n" +
+	"\x0flocal_retention\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x0elocalRetention\x12\x1a\n" +
+	"\buploader\x18\x03 \x01(\tR\buploader\x12'\n" +
+	"\x0fuploaded_height\x18\x04 \x01(\x04R\x0euploadedHeight\x128\n" +
+	"\n" +
+	"upload_lag\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\tuploadLag\x12\x1a\n" +
+	"\bverified\x18\x06 \x01(\bR\bverified\x12'\n" +
+	"\x0fverified_height\x18\a \x01(\x04R\x0everifiedHeight\x12'\n" +
+	"\x0fsnapshot_height\x18\b \x01(\x04R\x0esnapshotHeight\x12\x1f\n" +
+	"\vcold_height\x18\t \x01(\x04R\n" +
+	"coldHeight\x12\x16\n" +
+	"\x06fenced\x18\n" +
+	" \x01(\bR\x06fencedB9Z7github.com/pollard-pay/pollard/api/pollard/v1;pollardv1b\x06proto3"
 
 var (
 	file_pollard_v1_cluster_proto_rawDescOnce sync.Once
@@ -1402,41 +1848,50 @@ func file_pollard_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_pollard_v1_cluster_proto_rawDescData
 }
 
-var file_pollard_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_pollard_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_pollard_v1_cluster_proto_goTypes = []any{
 	(*GetRoutingRequest)(nil),     // 0: pollard.v1.GetRoutingRequest
 	(*GetRoutingResponse)(nil),    // 1: pollard.v1.GetRoutingResponse
 	(*ShardRoute)(nil),            // 2: pollard.v1.ShardRoute
 	(*GetStatusRequest)(nil),      // 3: pollard.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),     // 4: pollard.v1.GetStatusResponse
-	(*ShardStatus)(nil),           // 5: pollard.v1.ShardStatus
-	(*ReplicaStatus)(nil),         // 6: pollard.v1.ReplicaStatus
-	(*OrdererStatus)(nil),         // 7: pollard.v1.OrdererStatus
-	(*NodeStatus)(nil),            // 8: pollard.v1.NodeStatus
-	(*ProverStatus)(nil),          // 9: pollard.v1.ProverStatus
-	(*ListBlocksRequest)(nil),     // 10: pollard.v1.ListBlocksRequest
-	(*ListBlocksResponse)(nil),    // 11: pollard.v1.ListBlocksResponse
-	(*Block)(nil),                 // 12: pollard.v1.Block
-	nil,                           // 13: pollard.v1.GetRoutingResponse.MinCertificateNotBeforeEntry
-	(*timestamppb.Timestamp)(nil), // 14: google.protobuf.Timestamp
+	(*Activity)(nil),              // 5: pollard.v1.Activity
+	(*ShardStatus)(nil),           // 6: pollard.v1.ShardStatus
+	(*ReplicaStatus)(nil),         // 7: pollard.v1.ReplicaStatus
+	(*OrdererStatus)(nil),         // 8: pollard.v1.OrdererStatus
+	(*NodeStatus)(nil),            // 9: pollard.v1.NodeStatus
+	(*ProverStatus)(nil),          // 10: pollard.v1.ProverStatus
+	(*ListBlocksRequest)(nil),     // 11: pollard.v1.ListBlocksRequest
+	(*ListBlocksResponse)(nil),    // 12: pollard.v1.ListBlocksResponse
+	(*Block)(nil),                 // 13: pollard.v1.Block
+	(*HistoryStatus)(nil),         // 14: pollard.v1.HistoryStatus
+	nil,                           // 15: pollard.v1.GetRoutingResponse.MinCertificateNotBeforeEntry
+	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 17: google.protobuf.Duration
 }
 var file_pollard_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: pollard.v1.GetRoutingResponse.shards:type_name -> pollard.v1.ShardRoute
-	13, // 1: pollard.v1.GetRoutingResponse.min_certificate_not_before:type_name -> pollard.v1.GetRoutingResponse.MinCertificateNotBeforeEntry
-	5,  // 2: pollard.v1.GetStatusResponse.shards:type_name -> pollard.v1.ShardStatus
-	7,  // 3: pollard.v1.GetStatusResponse.orderers:type_name -> pollard.v1.OrdererStatus
-	8,  // 4: pollard.v1.GetStatusResponse.nodes:type_name -> pollard.v1.NodeStatus
-	9,  // 5: pollard.v1.GetStatusResponse.provers:type_name -> pollard.v1.ProverStatus
-	14, // 6: pollard.v1.GetStatusResponse.ordered_at:type_name -> google.protobuf.Timestamp
-	6,  // 7: pollard.v1.ShardStatus.replicas:type_name -> pollard.v1.ReplicaStatus
-	12, // 8: pollard.v1.ListBlocksResponse.blocks:type_name -> pollard.v1.Block
-	14, // 9: pollard.v1.Block.executed_at:type_name -> google.protobuf.Timestamp
-	14, // 10: pollard.v1.Block.ordered_at:type_name -> google.protobuf.Timestamp
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	15, // 1: pollard.v1.GetRoutingResponse.min_certificate_not_before:type_name -> pollard.v1.GetRoutingResponse.MinCertificateNotBeforeEntry
+	6,  // 2: pollard.v1.GetStatusResponse.shards:type_name -> pollard.v1.ShardStatus
+	8,  // 3: pollard.v1.GetStatusResponse.orderers:type_name -> pollard.v1.OrdererStatus
+	9,  // 4: pollard.v1.GetStatusResponse.nodes:type_name -> pollard.v1.NodeStatus
+	10, // 5: pollard.v1.GetStatusResponse.provers:type_name -> pollard.v1.ProverStatus
+	16, // 6: pollard.v1.GetStatusResponse.ordered_at:type_name -> google.protobuf.Timestamp
+	14, // 7: pollard.v1.GetStatusResponse.history:type_name -> pollard.v1.HistoryStatus
+	5,  // 8: pollard.v1.GetStatusResponse.activity:type_name -> pollard.v1.Activity
+	16, // 9: pollard.v1.Activity.time:type_name -> google.protobuf.Timestamp
+	7,  // 10: pollard.v1.ShardStatus.replicas:type_name -> pollard.v1.ReplicaStatus
+	17, // 11: pollard.v1.NodeStatus.disk_full_in:type_name -> google.protobuf.Duration
+	13, // 12: pollard.v1.ListBlocksResponse.blocks:type_name -> pollard.v1.Block
+	16, // 13: pollard.v1.Block.executed_at:type_name -> google.protobuf.Timestamp
+	16, // 14: pollard.v1.Block.ordered_at:type_name -> google.protobuf.Timestamp
+	17, // 15: pollard.v1.HistoryStatus.local_retention:type_name -> google.protobuf.Duration
+	17, // 16: pollard.v1.HistoryStatus.upload_lag:type_name -> google.protobuf.Duration
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_pollard_v1_cluster_proto_init() }
@@ -1444,13 +1899,14 @@ func file_pollard_v1_cluster_proto_init() {
 	if File_pollard_v1_cluster_proto != nil {
 		return
 	}
+	file_pollard_v1_cluster_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pollard_v1_cluster_proto_rawDesc), len(file_pollard_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

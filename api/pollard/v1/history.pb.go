@@ -34,7 +34,14 @@ type ListEntriesRequest struct {
 	// The most entries of the page, up to 8,192. The default is 100.
 	Limit uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
 	// The next_page_token of the previous page. All other fields but limit must be as they were then.
-	PageToken     string `protobuf:"bytes,6,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	PageToken string `protobuf:"bytes,6,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Lists only the entries with exactly this reference.
+	Reference *string `protobuf:"bytes,7,opt,name=reference,proto3,oneof" json:"reference,omitempty"`
+	// Lists only the entries of the operations with this ID, by any payer, and of the captures of holds with it.
+	Id *string `protobuf:"bytes,8,opt,name=id,proto3,oneof" json:"id,omitempty"`
+	// The generation in which the caller learned the request's heights. The call fails with failed_precondition if
+	// a restore has lost one of them.
+	Generation    *uint32 `protobuf:"varint,15,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -111,6 +118,27 @@ func (x *ListEntriesRequest) GetPageToken() string {
 	return ""
 }
 
+func (x *ListEntriesRequest) GetReference() string {
+	if x != nil && x.Reference != nil {
+		return *x.Reference
+	}
+	return ""
+}
+
+func (x *ListEntriesRequest) GetId() string {
+	if x != nil && x.Id != nil {
+		return *x.Id
+	}
+	return ""
+}
+
+func (x *ListEntriesRequest) GetGeneration() uint32 {
+	if x != nil && x.Generation != nil {
+		return *x.Generation
+	}
+	return 0
+}
+
 type ListEntriesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The height that all pages are pinned to.
@@ -118,6 +146,10 @@ type ListEntriesResponse struct {
 	Entries []*Entry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
 	// It is empty exactly on the last page. Any other page may be short too. It is valid on every node.
 	NextPageToken string `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// Set on the last page of a statement without reference or id. It covers all pages.
+	Summary *StatementSummary `protobuf:"bytes,4,opt,name=summary,proto3" json:"summary,omitempty"`
+	// The cluster's generation, which changes with each restore.
+	Generation    uint32 `protobuf:"varint,15,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,6 +205,90 @@ func (x *ListEntriesResponse) GetNextPageToken() string {
 	return ""
 }
 
+func (x *ListEntriesResponse) GetSummary() *StatementSummary {
+	if x != nil {
+		return x.Summary
+	}
+	return nil
+}
+
+func (x *ListEntriesResponse) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+// StatementSummary has closing_balance = opening_balance - debit_total + credit_total.
+type StatementSummary struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The balance before from_height and at height. It is negative if the account was overdrawn.
+	OpeningBalance int64  `protobuf:"varint,1,opt,name=opening_balance,json=openingBalance,proto3" json:"opening_balance,omitempty"`
+	ClosingBalance int64  `protobuf:"varint,2,opt,name=closing_balance,json=closingBalance,proto3" json:"closing_balance,omitempty"`
+	DebitTotal     uint64 `protobuf:"varint,3,opt,name=debit_total,json=debitTotal,proto3" json:"debit_total,omitempty"`
+	CreditTotal    uint64 `protobuf:"varint,4,opt,name=credit_total,json=creditTotal,proto3" json:"credit_total,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *StatementSummary) Reset() {
+	*x = StatementSummary{}
+	mi := &file_pollard_v1_history_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StatementSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StatementSummary) ProtoMessage() {}
+
+func (x *StatementSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_history_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StatementSummary.ProtoReflect.Descriptor instead.
+func (*StatementSummary) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_history_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StatementSummary) GetOpeningBalance() int64 {
+	if x != nil {
+		return x.OpeningBalance
+	}
+	return 0
+}
+
+func (x *StatementSummary) GetClosingBalance() int64 {
+	if x != nil {
+		return x.ClosingBalance
+	}
+	return 0
+}
+
+func (x *StatementSummary) GetDebitTotal() uint64 {
+	if x != nil {
+		return x.DebitTotal
+	}
+	return 0
+}
+
+func (x *StatementSummary) GetCreditTotal() uint64 {
+	if x != nil {
+		return x.CreditTotal
+	}
+	return 0
+}
+
 // Entry is one change of an account's balance. A split has one entry per credit on each side.
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -187,16 +303,21 @@ type Entry struct {
 	Counterparty uint64 `protobuf:"varint,6,opt,name=counterparty,proto3" json:"counterparty,omitempty"`
 	// Negative for a debit.
 	Amount int64 `protobuf:"varint,7,opt,name=amount,proto3" json:"amount,omitempty"`
-	// The balance after this entry.
-	Balance       uint64 `protobuf:"varint,8,opt,name=balance,proto3" json:"balance,omitempty"`
-	Reference     string `protobuf:"bytes,9,opt,name=reference,proto3" json:"reference,omitempty"`
+	// The balance after this entry, and what the account then owed.
+	Balance   uint64 `protobuf:"varint,8,opt,name=balance,proto3" json:"balance,omitempty"`
+	Overdrawn uint64 `protobuf:"varint,10,opt,name=overdrawn,proto3" json:"overdrawn,omitempty"`
+	// The operation's reference. A capture without one has its hold's.
+	Reference string `protobuf:"bytes,9,opt,name=reference,proto3" json:"reference,omitempty"`
+	// The hold that a capture ended, and the payment that a refund returned.
+	HoldId        string `protobuf:"bytes,11,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
+	PaymentId     string `protobuf:"bytes,12,opt,name=payment_id,json=paymentId,proto3" json:"payment_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_pollard_v1_history_proto_msgTypes[2]
+	mi := &file_pollard_v1_history_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -208,7 +329,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_history_proto_msgTypes[2]
+	mi := &file_pollard_v1_history_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -221,7 +342,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_history_proto_rawDescGZIP(), []int{2}
+	return file_pollard_v1_history_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Entry) GetHeight() uint64 {
@@ -280,9 +401,30 @@ func (x *Entry) GetBalance() uint64 {
 	return 0
 }
 
+func (x *Entry) GetOverdrawn() uint64 {
+	if x != nil {
+		return x.Overdrawn
+	}
+	return 0
+}
+
 func (x *Entry) GetReference() string {
 	if x != nil {
 		return x.Reference
+	}
+	return ""
+}
+
+func (x *Entry) GetHoldId() string {
+	if x != nil {
+		return x.HoldId
+	}
+	return ""
+}
+
+func (x *Entry) GetPaymentId() string {
+	if x != nil {
+		return x.PaymentId
 	}
 	return ""
 }
@@ -299,13 +441,16 @@ type WatchTransfersRequest struct {
 	Shards   []uint32 `protobuf:"varint,4,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	// Also reports operations with STATUS_REJECTED.
 	IncludeRejected bool `protobuf:"varint,5,opt,name=include_rejected,json=includeRejected,proto3" json:"include_rejected,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The generation in which the caller learned the request's heights. The call fails with failed_precondition if
+	// a restore has lost one of them.
+	Generation    *uint32 `protobuf:"varint,15,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchTransfersRequest) Reset() {
 	*x = WatchTransfersRequest{}
-	mi := &file_pollard_v1_history_proto_msgTypes[3]
+	mi := &file_pollard_v1_history_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -317,7 +462,7 @@ func (x *WatchTransfersRequest) String() string {
 func (*WatchTransfersRequest) ProtoMessage() {}
 
 func (x *WatchTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_history_proto_msgTypes[3]
+	mi := &file_pollard_v1_history_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -330,7 +475,7 @@ func (x *WatchTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTransfersRequest.ProtoReflect.Descriptor instead.
 func (*WatchTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_history_proto_rawDescGZIP(), []int{3}
+	return file_pollard_v1_history_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *WatchTransfersRequest) GetCursor() string {
@@ -368,19 +513,28 @@ func (x *WatchTransfersRequest) GetIncludeRejected() bool {
 	return false
 }
 
+func (x *WatchTransfersRequest) GetGeneration() uint32 {
+	if x != nil && x.Generation != nil {
+		return *x.Generation
+	}
+	return 0
+}
+
 // WatchTransfersResponse holds the events of whole blocks. The first response has only a cursor, and
 // so has one response a second while there are no events.
 type WatchTransfersResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Events        []*TransferEvent       `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
-	Cursor        string                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Events []*TransferEvent       `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
+	Cursor string                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The cluster's generation, which changes with each restore.
+	Generation    uint32 `protobuf:"varint,15,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchTransfersResponse) Reset() {
 	*x = WatchTransfersResponse{}
-	mi := &file_pollard_v1_history_proto_msgTypes[4]
+	mi := &file_pollard_v1_history_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -392,7 +546,7 @@ func (x *WatchTransfersResponse) String() string {
 func (*WatchTransfersResponse) ProtoMessage() {}
 
 func (x *WatchTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_history_proto_msgTypes[4]
+	mi := &file_pollard_v1_history_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -405,7 +559,7 @@ func (x *WatchTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTransfersResponse.ProtoReflect.Descriptor instead.
 func (*WatchTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_history_proto_rawDescGZIP(), []int{4}
+	return file_pollard_v1_history_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WatchTransfersResponse) GetEvents() []*TransferEvent {
@@ -422,14 +576,23 @@ func (x *WatchTransfersResponse) GetCursor() string {
 	return ""
 }
 
+func (x *WatchTransfersResponse) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 // TransferEvent is an ordered operation of any kind.
 type TransferEvent struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	// The time at which height was ordered.
 	Time *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
-	// The request. If it ended a hold, to is the hold's payee and amount is what was captured, or for a
-	// void or expiry released. Only KIND_TRANSFER, KIND_SPLIT, KIND_CAPTURE and KIND_REFUND move money.
+	// The request. If it ended a hold, to is the hold's payee unless it has credits, and
+	// amount is what was captured, or for a
+	// void or expiry released. A capture without a reference has its hold's. Only
+	// KIND_TRANSFER, KIND_SPLIT, KIND_CAPTURE and KIND_REFUND move money.
 	Transfer *Transfer `protobuf:"bytes,3,opt,name=transfer,proto3" json:"transfer,omitempty"`
 	Status   Status    `protobuf:"varint,4,opt,name=status,proto3,enum=pollard.v1.Status" json:"status,omitempty"`
 	// The cause of a rejection.
@@ -437,14 +600,18 @@ type TransferEvent struct {
 	// The operation's index in its block. (height, position) identifies the event.
 	Position uint32 `protobuf:"varint,6,opt,name=position,proto3" json:"position,omitempty"`
 	// The new account of KIND_CREATE_ACCOUNT.
-	Account       uint64 `protobuf:"varint,7,opt,name=account,proto3" json:"account,omitempty"`
+	Account uint64 `protobuf:"varint,7,opt,name=account,proto3" json:"account,omitempty"`
+	// The name of the token that submitted the operation. It is empty for an expiry, and in earlier releases' blocks.
+	Caller string `protobuf:"bytes,8,opt,name=caller,proto3" json:"caller,omitempty"`
+	// The request of KIND_SET_LIMITS.
+	Limits        *LimitChange `protobuf:"bytes,9,opt,name=limits,proto3" json:"limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TransferEvent) Reset() {
 	*x = TransferEvent{}
-	mi := &file_pollard_v1_history_proto_msgTypes[5]
+	mi := &file_pollard_v1_history_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -456,7 +623,7 @@ func (x *TransferEvent) String() string {
 func (*TransferEvent) ProtoMessage() {}
 
 func (x *TransferEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_history_proto_msgTypes[5]
+	mi := &file_pollard_v1_history_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -469,7 +636,7 @@ func (x *TransferEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferEvent.ProtoReflect.Descriptor instead.
 func (*TransferEvent) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_history_proto_rawDescGZIP(), []int{5}
+	return file_pollard_v1_history_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TransferEvent) GetHeight() uint64 {
@@ -521,6 +688,20 @@ func (x *TransferEvent) GetAccount() uint64 {
 	return 0
 }
 
+func (x *TransferEvent) GetCaller() string {
+	if x != nil {
+		return x.Caller
+	}
+	return ""
+}
+
+func (x *TransferEvent) GetLimits() *LimitChange {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
 type FindHeightRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Time          *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=time,proto3" json:"time,omitempty"`
@@ -530,7 +711,7 @@ type FindHeightRequest struct {
 
 func (x *FindHeightRequest) Reset() {
 	*x = FindHeightRequest{}
-	mi := &file_pollard_v1_history_proto_msgTypes[6]
+	mi := &file_pollard_v1_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -542,7 +723,7 @@ func (x *FindHeightRequest) String() string {
 func (*FindHeightRequest) ProtoMessage() {}
 
 func (x *FindHeightRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_history_proto_msgTypes[6]
+	mi := &file_pollard_v1_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -555,7 +736,7 @@ func (x *FindHeightRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindHeightRequest.ProtoReflect.Descriptor instead.
 func (*FindHeightRequest) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_history_proto_rawDescGZIP(), []int{6}
+	return file_pollard_v1_history_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FindHeightRequest) GetTime() *timestamppb.Timestamp {
@@ -569,14 +750,16 @@ type FindHeightResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	// True once a block with a later time is ordered. Until then the same request may give a greater height.
-	Final         bool `protobuf:"varint,2,opt,name=final,proto3" json:"final,omitempty"`
+	Final bool `protobuf:"varint,2,opt,name=final,proto3" json:"final,omitempty"`
+	// The cluster's generation, which changes with each restore.
+	Generation    uint32 `protobuf:"varint,15,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FindHeightResponse) Reset() {
 	*x = FindHeightResponse{}
-	mi := &file_pollard_v1_history_proto_msgTypes[7]
+	mi := &file_pollard_v1_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +771,7 @@ func (x *FindHeightResponse) String() string {
 func (*FindHeightResponse) ProtoMessage() {}
 
 func (x *FindHeightResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_history_proto_msgTypes[7]
+	mi := &file_pollard_v1_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +784,7 @@ func (x *FindHeightResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindHeightResponse.ProtoReflect.Descriptor instead.
 func (*FindHeightResponse) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_history_proto_rawDescGZIP(), []int{7}
+	return file_pollard_v1_history_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FindHeightResponse) GetHeight() uint64 {
@@ -618,6 +801,13 @@ func (x *FindHeightResponse) GetFinal() bool {
 	return false
 }
 
+func (x *FindHeightResponse) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 type ExportAccountsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The default is the chain's current height.
@@ -625,15 +815,18 @@ type ExportAccountsRequest struct {
 	// The lowest account ID to include, with which a broken stream is resumed.
 	FromId uint64 `protobuf:"varint,2,opt,name=from_id,json=fromId,proto3" json:"from_id,omitempty"`
 	// Lists every account in ids and balances, which encode several times faster, and in accounts only
-	// if it has incoming or held money, is frozen or is a treasury account.
-	Compact       bool `protobuf:"varint,3,opt,name=compact,proto3" json:"compact,omitempty"`
+	// if another field than id, balance and available is set.
+	Compact bool `protobuf:"varint,3,opt,name=compact,proto3" json:"compact,omitempty"`
+	// The generation in which the caller learned the request's heights. The call fails with failed_precondition if
+	// a restore has lost one of them.
+	Generation    *uint32 `protobuf:"varint,15,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportAccountsRequest) Reset() {
 	*x = ExportAccountsRequest{}
-	mi := &file_pollard_v1_history_proto_msgTypes[8]
+	mi := &file_pollard_v1_history_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -645,7 +838,7 @@ func (x *ExportAccountsRequest) String() string {
 func (*ExportAccountsRequest) ProtoMessage() {}
 
 func (x *ExportAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_history_proto_msgTypes[8]
+	mi := &file_pollard_v1_history_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +851,7 @@ func (x *ExportAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ExportAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_history_proto_rawDescGZIP(), []int{8}
+	return file_pollard_v1_history_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ExportAccountsRequest) GetHeight() uint64 {
@@ -682,6 +875,13 @@ func (x *ExportAccountsRequest) GetCompact() bool {
 	return false
 }
 
+func (x *ExportAccountsRequest) GetGeneration() uint32 {
+	if x != nil && x.Generation != nil {
+		return *x.Generation
+	}
+	return 0
+}
+
 // ExportAccountsResponse continues the accounts in ascending order of ID. The first response has only
 // the height.
 type ExportAccountsResponse struct {
@@ -689,15 +889,17 @@ type ExportAccountsResponse struct {
 	Height   uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	Accounts []*Account             `protobuf:"bytes,2,rep,name=accounts,proto3" json:"accounts,omitempty"`
 	// For a compact request: balances[i] belongs to ids[i].
-	Ids           []uint64 `protobuf:"varint,3,rep,packed,name=ids,proto3" json:"ids,omitempty"`
-	Balances      []uint64 `protobuf:"varint,4,rep,packed,name=balances,proto3" json:"balances,omitempty"`
+	Ids      []uint64 `protobuf:"varint,3,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	Balances []uint64 `protobuf:"varint,4,rep,packed,name=balances,proto3" json:"balances,omitempty"`
+	// The cluster's generation, which changes with each restore.
+	Generation    uint32 `protobuf:"varint,15,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportAccountsResponse) Reset() {
 	*x = ExportAccountsResponse{}
-	mi := &file_pollard_v1_history_proto_msgTypes[9]
+	mi := &file_pollard_v1_history_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +911,7 @@ func (x *ExportAccountsResponse) String() string {
 func (*ExportAccountsResponse) ProtoMessage() {}
 
 func (x *ExportAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_history_proto_msgTypes[9]
+	mi := &file_pollard_v1_history_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +924,7 @@ func (x *ExportAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ExportAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_history_proto_rawDescGZIP(), []int{9}
+	return file_pollard_v1_history_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ExportAccountsResponse) GetHeight() uint64 {
@@ -753,17 +955,27 @@ func (x *ExportAccountsResponse) GetBalances() []uint64 {
 	return nil
 }
 
+func (x *ExportAccountsResponse) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 type GetChainRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The default is the chain's current height.
-	Height        *uint64 `protobuf:"varint,1,opt,name=height,proto3,oneof" json:"height,omitempty"`
+	Height *uint64 `protobuf:"varint,1,opt,name=height,proto3,oneof" json:"height,omitempty"`
+	// The generation in which the caller learned the request's heights. The call fails with failed_precondition if
+	// a restore has lost one of them.
+	Generation    *uint32 `protobuf:"varint,15,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetChainRequest) Reset() {
 	*x = GetChainRequest{}
-	mi := &file_pollard_v1_history_proto_msgTypes[10]
+	mi := &file_pollard_v1_history_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -775,7 +987,7 @@ func (x *GetChainRequest) String() string {
 func (*GetChainRequest) ProtoMessage() {}
 
 func (x *GetChainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_history_proto_msgTypes[10]
+	mi := &file_pollard_v1_history_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -788,12 +1000,19 @@ func (x *GetChainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChainRequest.ProtoReflect.Descriptor instead.
 func (*GetChainRequest) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_history_proto_rawDescGZIP(), []int{10}
+	return file_pollard_v1_history_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetChainRequest) GetHeight() uint64 {
 	if x != nil && x.Height != nil {
 		return *x.Height
+	}
+	return 0
+}
+
+func (x *GetChainRequest) GetGeneration() uint32 {
+	if x != nil && x.Generation != nil {
+		return *x.Generation
 	}
 	return 0
 }
@@ -807,15 +1026,17 @@ type GetChainResponse struct {
 	Genesis []byte `protobuf:"bytes,3,opt,name=genesis,proto3" json:"genesis,omitempty"`
 	// The chain hash at height, in hexadecimal.
 	ChainHash string `protobuf:"bytes,4,opt,name=chain_hash,json=chainHash,proto3" json:"chain_hash,omitempty"`
-	// The sum of all balances, at every height.
-	Supply        uint64 `protobuf:"varint,5,opt,name=supply,proto3" json:"supply,omitempty"`
+	// The sum of all balances less all debts, at every height.
+	Supply uint64 `protobuf:"varint,5,opt,name=supply,proto3" json:"supply,omitempty"`
+	// The cluster's generation, which changes with each restore.
+	Generation    uint32 `protobuf:"varint,15,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetChainResponse) Reset() {
 	*x = GetChainResponse{}
-	mi := &file_pollard_v1_history_proto_msgTypes[11]
+	mi := &file_pollard_v1_history_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +1048,7 @@ func (x *GetChainResponse) String() string {
 func (*GetChainResponse) ProtoMessage() {}
 
 func (x *GetChainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_history_proto_msgTypes[11]
+	mi := &file_pollard_v1_history_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +1061,7 @@ func (x *GetChainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChainResponse.ProtoReflect.Descriptor instead.
 func (*GetChainResponse) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_history_proto_rawDescGZIP(), []int{11}
+	return file_pollard_v1_history_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetChainResponse) GetChainId() string {
@@ -878,6 +1099,13 @@ func (x *GetChainResponse) GetSupply() uint64 {
 	return 0
 }
 
+func (x *GetChainResponse) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 type ListRawBlocksRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	FromHeight uint64                 `protobuf:"varint,1,opt,name=from_height,json=fromHeight,proto3" json:"from_height,omitempty"`
@@ -889,7 +1117,7 @@ type ListRawBlocksRequest struct {
 
 func (x *ListRawBlocksRequest) Reset() {
 	*x = ListRawBlocksRequest{}
-	mi := &file_pollard_v1_history_proto_msgTypes[12]
+	mi := &file_pollard_v1_history_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +1129,7 @@ func (x *ListRawBlocksRequest) String() string {
 func (*ListRawBlocksRequest) ProtoMessage() {}
 
 func (x *ListRawBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_history_proto_msgTypes[12]
+	mi := &file_pollard_v1_history_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +1142,7 @@ func (x *ListRawBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRawBlocksRequest.ProtoReflect.Descriptor instead.
 func (*ListRawBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_history_proto_rawDescGZIP(), []int{12}
+	return file_pollard_v1_history_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListRawBlocksRequest) GetFromHeight() uint64 {
@@ -940,7 +1168,7 @@ type ListRawBlocksResponse struct {
 
 func (x *ListRawBlocksResponse) Reset() {
 	*x = ListRawBlocksResponse{}
-	mi := &file_pollard_v1_history_proto_msgTypes[13]
+	mi := &file_pollard_v1_history_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1180,7 @@ func (x *ListRawBlocksResponse) String() string {
 func (*ListRawBlocksResponse) ProtoMessage() {}
 
 func (x *ListRawBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_history_proto_msgTypes[13]
+	mi := &file_pollard_v1_history_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1193,7 @@ func (x *ListRawBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRawBlocksResponse.ProtoReflect.Descriptor instead.
 func (*ListRawBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_history_proto_rawDescGZIP(), []int{13}
+	return file_pollard_v1_history_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListRawBlocksResponse) GetBlocks() []*RawBlock {
@@ -990,7 +1218,7 @@ type RawBlock struct {
 
 func (x *RawBlock) Reset() {
 	*x = RawBlock{}
-	mi := &file_pollard_v1_history_proto_msgTypes[14]
+	mi := &file_pollard_v1_history_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1230,7 @@ func (x *RawBlock) String() string {
 func (*RawBlock) ProtoMessage() {}
 
 func (x *RawBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_history_proto_msgTypes[14]
+	mi := &file_pollard_v1_history_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1243,7 @@ func (x *RawBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RawBlock.ProtoReflect.Descriptor instead.
 func (*RawBlock) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_history_proto_rawDescGZIP(), []int{14}
+	return file_pollard_v1_history_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RawBlock) GetEntry() []byte {
@@ -1059,7 +1287,7 @@ type GetTransferEvidenceRequest struct {
 
 func (x *GetTransferEvidenceRequest) Reset() {
 	*x = GetTransferEvidenceRequest{}
-	mi := &file_pollard_v1_history_proto_msgTypes[15]
+	mi := &file_pollard_v1_history_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1299,7 @@ func (x *GetTransferEvidenceRequest) String() string {
 func (*GetTransferEvidenceRequest) ProtoMessage() {}
 
 func (x *GetTransferEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_history_proto_msgTypes[15]
+	mi := &file_pollard_v1_history_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1312,7 @@ func (x *GetTransferEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransferEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*GetTransferEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_history_proto_rawDescGZIP(), []int{15}
+	return file_pollard_v1_history_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetTransferEvidenceRequest) GetId() string {
@@ -1117,7 +1345,7 @@ type GetTransferEvidenceResponse struct {
 
 func (x *GetTransferEvidenceResponse) Reset() {
 	*x = GetTransferEvidenceResponse{}
-	mi := &file_pollard_v1_history_proto_msgTypes[16]
+	mi := &file_pollard_v1_history_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +1357,7 @@ func (x *GetTransferEvidenceResponse) String() string {
 func (*GetTransferEvidenceResponse) ProtoMessage() {}
 
 func (x *GetTransferEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_history_proto_msgTypes[16]
+	mi := &file_pollard_v1_history_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +1370,7 @@ func (x *GetTransferEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransferEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*GetTransferEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_history_proto_rawDescGZIP(), []int{16}
+	return file_pollard_v1_history_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetTransferEvidenceResponse) GetEvidence() *Evidence {
@@ -1163,7 +1391,7 @@ type GetBalanceEvidenceRequest struct {
 
 func (x *GetBalanceEvidenceRequest) Reset() {
 	*x = GetBalanceEvidenceRequest{}
-	mi := &file_pollard_v1_history_proto_msgTypes[17]
+	mi := &file_pollard_v1_history_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1403,7 @@ func (x *GetBalanceEvidenceRequest) String() string {
 func (*GetBalanceEvidenceRequest) ProtoMessage() {}
 
 func (x *GetBalanceEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_history_proto_msgTypes[17]
+	mi := &file_pollard_v1_history_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1416,7 @@ func (x *GetBalanceEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalanceEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*GetBalanceEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_history_proto_rawDescGZIP(), []int{17}
+	return file_pollard_v1_history_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetBalanceEvidenceRequest) GetAccount() uint64 {
@@ -1207,7 +1435,7 @@ type GetBalanceEvidenceResponse struct {
 
 func (x *GetBalanceEvidenceResponse) Reset() {
 	*x = GetBalanceEvidenceResponse{}
-	mi := &file_pollard_v1_history_proto_msgTypes[18]
+	mi := &file_pollard_v1_history_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1447,7 @@ func (x *GetBalanceEvidenceResponse) String() string {
 func (*GetBalanceEvidenceResponse) ProtoMessage() {}
 
 func (x *GetBalanceEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_history_proto_msgTypes[18]
+	mi := &file_pollard_v1_history_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1460,7 @@ func (x *GetBalanceEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalanceEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*GetBalanceEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_history_proto_rawDescGZIP(), []int{18}
+	return file_pollard_v1_history_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetBalanceEvidenceResponse) GetEvidence() *Evidence {
@@ -1255,7 +1483,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_pollard_v1_history_proto_msgTypes[19]
+	mi := &file_pollard_v1_history_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1495,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_history_proto_msgTypes[19]
+	mi := &file_pollard_v1_history_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1508,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_history_proto_rawDescGZIP(), []int{19}
+	return file_pollard_v1_history_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Evidence) GetData() []byte {
@@ -1302,7 +1530,7 @@ var File_pollard_v1_history_proto protoreflect.FileDescriptor
 const file_pollard_v1_history_proto_rawDesc = "" +
 	"\n" +
 	"\x18pollard/v1/history.proto\x12\n" +
-	"pollard.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18pollard/v1/account.proto\x1a\x19pollard/v1/transfer.proto\"\xcc\x01\n" +
+	"pollard.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18pollard/v1/account.proto\x1a\x19pollard/v1/transfer.proto\"\xcd\x02\n" +
 	"\x12ListEntriesRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x1b\n" +
 	"\x06height\x18\x02 \x01(\x04H\x00R\x06height\x88\x01\x01\x12\x1f\n" +
@@ -1313,12 +1541,31 @@ const file_pollard_v1_history_proto_rawDesc = "" +
 	"descending\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x06 \x01(\tR\tpageTokenB\t\n" +
-	"\a_height\"\x82\x01\n" +
+	"page_token\x18\x06 \x01(\tR\tpageToken\x12!\n" +
+	"\treference\x18\a \x01(\tH\x01R\treference\x88\x01\x01\x12\x13\n" +
+	"\x02id\x18\b \x01(\tH\x02R\x02id\x88\x01\x01\x12#\n" +
+	"\n" +
+	"generation\x18\x0f \x01(\rH\x03R\n" +
+	"generation\x88\x01\x01B\t\n" +
+	"\a_heightB\f\n" +
+	"\n" +
+	"_referenceB\x05\n" +
+	"\x03_idB\r\n" +
+	"\v_generation\"\xda\x01\n" +
 	"\x13ListEntriesResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12+\n" +
 	"\aentries\x18\x02 \x03(\v2\x11.pollard.v1.EntryR\aentries\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\x8d\x02\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\x126\n" +
+	"\asummary\x18\x04 \x01(\v2\x1c.pollard.v1.StatementSummaryR\asummary\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x0f \x01(\rR\n" +
+	"generation\"\xa8\x01\n" +
+	"\x10StatementSummary\x12'\n" +
+	"\x0fopening_balance\x18\x01 \x01(\x03R\x0eopeningBalance\x12'\n" +
+	"\x0fclosing_balance\x18\x02 \x01(\x03R\x0eclosingBalance\x12\x1f\n" +
+	"\vdebit_total\x18\x03 \x01(\x04R\n" +
+	"debitTotal\x12!\n" +
+	"\fcredit_total\x18\x04 \x01(\x04R\vcreditTotal\"\xe3\x02\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x0e\n" +
@@ -1328,18 +1575,30 @@ const file_pollard_v1_history_proto_rawDesc = "" +
 	"\fcounterparty\x18\x06 \x01(\x04R\fcounterparty\x12\x16\n" +
 	"\x06amount\x18\a \x01(\x03R\x06amount\x12\x18\n" +
 	"\abalance\x18\b \x01(\x04R\abalance\x12\x1c\n" +
-	"\treference\x18\t \x01(\tR\treference\"\xc4\x01\n" +
+	"\toverdrawn\x18\n" +
+	" \x01(\x04R\toverdrawn\x12\x1c\n" +
+	"\treference\x18\t \x01(\tR\treference\x12\x17\n" +
+	"\ahold_id\x18\v \x01(\tR\x06holdId\x12\x1d\n" +
+	"\n" +
+	"payment_id\x18\f \x01(\tR\tpaymentId\"\xf8\x01\n" +
 	"\x15WatchTransfersRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12$\n" +
 	"\vfrom_height\x18\x02 \x01(\x04H\x00R\n" +
 	"fromHeight\x88\x01\x01\x12\x1a\n" +
 	"\baccounts\x18\x03 \x03(\x04R\baccounts\x12\x16\n" +
 	"\x06shards\x18\x04 \x03(\rR\x06shards\x12)\n" +
-	"\x10include_rejected\x18\x05 \x01(\bR\x0fincludeRejectedB\x0e\n" +
-	"\f_from_height\"c\n" +
+	"\x10include_rejected\x18\x05 \x01(\bR\x0fincludeRejected\x12#\n" +
+	"\n" +
+	"generation\x18\x0f \x01(\rH\x01R\n" +
+	"generation\x88\x01\x01B\x0e\n" +
+	"\f_from_heightB\r\n" +
+	"\v_generation\"\x83\x01\n" +
 	"\x16WatchTransfersResponse\x121\n" +
 	"\x06events\x18\x01 \x03(\v2\x19.pollard.v1.TransferEventR\x06events\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"\x83\x02\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x0f \x01(\rR\n" +
+	"generation\"\xcc\x02\n" +
 	"\rTransferEvent\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x120\n" +
@@ -1347,32 +1606,51 @@ const file_pollard_v1_history_proto_rawDesc = "" +
 	"\x06status\x18\x04 \x01(\x0e2\x12.pollard.v1.StatusR\x06status\x12\x16\n" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\x12\x1a\n" +
 	"\bposition\x18\x06 \x01(\rR\bposition\x12\x18\n" +
-	"\aaccount\x18\a \x01(\x04R\aaccount\"C\n" +
+	"\aaccount\x18\a \x01(\x04R\aaccount\x12\x16\n" +
+	"\x06caller\x18\b \x01(\tR\x06caller\x12/\n" +
+	"\x06limits\x18\t \x01(\v2\x17.pollard.v1.LimitChangeR\x06limits\"C\n" +
 	"\x11FindHeightRequest\x12.\n" +
-	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"B\n" +
+	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"b\n" +
 	"\x12FindHeightResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
-	"\x05final\x18\x02 \x01(\bR\x05final\"r\n" +
+	"\x05final\x18\x02 \x01(\bR\x05final\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x0f \x01(\rR\n" +
+	"generation\"\xa6\x01\n" +
 	"\x15ExportAccountsRequest\x12\x1b\n" +
 	"\x06height\x18\x01 \x01(\x04H\x00R\x06height\x88\x01\x01\x12\x17\n" +
 	"\afrom_id\x18\x02 \x01(\x04R\x06fromId\x12\x18\n" +
-	"\acompact\x18\x03 \x01(\bR\acompactB\t\n" +
-	"\a_height\"\x8f\x01\n" +
+	"\acompact\x18\x03 \x01(\bR\acompact\x12#\n" +
+	"\n" +
+	"generation\x18\x0f \x01(\rH\x01R\n" +
+	"generation\x88\x01\x01B\t\n" +
+	"\a_heightB\r\n" +
+	"\v_generation\"\xaf\x01\n" +
 	"\x16ExportAccountsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12/\n" +
 	"\baccounts\x18\x02 \x03(\v2\x13.pollard.v1.AccountR\baccounts\x12\x10\n" +
 	"\x03ids\x18\x03 \x03(\x04R\x03ids\x12\x1a\n" +
-	"\bbalances\x18\x04 \x03(\x04R\bbalances\"9\n" +
+	"\bbalances\x18\x04 \x03(\x04R\bbalances\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x0f \x01(\rR\n" +
+	"generation\"m\n" +
 	"\x0fGetChainRequest\x12\x1b\n" +
-	"\x06height\x18\x01 \x01(\x04H\x00R\x06height\x88\x01\x01B\t\n" +
-	"\a_height\"\x96\x01\n" +
+	"\x06height\x18\x01 \x01(\x04H\x00R\x06height\x88\x01\x01\x12#\n" +
+	"\n" +
+	"generation\x18\x0f \x01(\rH\x01R\n" +
+	"generation\x88\x01\x01B\t\n" +
+	"\a_heightB\r\n" +
+	"\v_generation\"\xb6\x01\n" +
 	"\x10GetChainResponse\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\tR\achainId\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x18\n" +
 	"\agenesis\x18\x03 \x01(\fR\agenesis\x12\x1d\n" +
 	"\n" +
 	"chain_hash\x18\x04 \x01(\tR\tchainHash\x12\x16\n" +
-	"\x06supply\x18\x05 \x01(\x04R\x06supply\"M\n" +
+	"\x06supply\x18\x05 \x01(\x04R\x06supply\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x0f \x01(\rR\n" +
+	"generation\"M\n" +
 	"\x14ListRawBlocksRequest\x12\x1f\n" +
 	"\vfrom_height\x18\x01 \x01(\x04R\n" +
 	"fromHeight\x12\x14\n" +
@@ -1411,52 +1689,56 @@ func file_pollard_v1_history_proto_rawDescGZIP() []byte {
 	return file_pollard_v1_history_proto_rawDescData
 }
 
-var file_pollard_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_pollard_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_pollard_v1_history_proto_goTypes = []any{
 	(*ListEntriesRequest)(nil),          // 0: pollard.v1.ListEntriesRequest
 	(*ListEntriesResponse)(nil),         // 1: pollard.v1.ListEntriesResponse
-	(*Entry)(nil),                       // 2: pollard.v1.Entry
-	(*WatchTransfersRequest)(nil),       // 3: pollard.v1.WatchTransfersRequest
-	(*WatchTransfersResponse)(nil),      // 4: pollard.v1.WatchTransfersResponse
-	(*TransferEvent)(nil),               // 5: pollard.v1.TransferEvent
-	(*FindHeightRequest)(nil),           // 6: pollard.v1.FindHeightRequest
-	(*FindHeightResponse)(nil),          // 7: pollard.v1.FindHeightResponse
-	(*ExportAccountsRequest)(nil),       // 8: pollard.v1.ExportAccountsRequest
-	(*ExportAccountsResponse)(nil),      // 9: pollard.v1.ExportAccountsResponse
-	(*GetChainRequest)(nil),             // 10: pollard.v1.GetChainRequest
-	(*GetChainResponse)(nil),            // 11: pollard.v1.GetChainResponse
-	(*ListRawBlocksRequest)(nil),        // 12: pollard.v1.ListRawBlocksRequest
-	(*ListRawBlocksResponse)(nil),       // 13: pollard.v1.ListRawBlocksResponse
-	(*RawBlock)(nil),                    // 14: pollard.v1.RawBlock
-	(*GetTransferEvidenceRequest)(nil),  // 15: pollard.v1.GetTransferEvidenceRequest
-	(*GetTransferEvidenceResponse)(nil), // 16: pollard.v1.GetTransferEvidenceResponse
-	(*GetBalanceEvidenceRequest)(nil),   // 17: pollard.v1.GetBalanceEvidenceRequest
-	(*GetBalanceEvidenceResponse)(nil),  // 18: pollard.v1.GetBalanceEvidenceResponse
-	(*Evidence)(nil),                    // 19: pollard.v1.Evidence
-	(*timestamppb.Timestamp)(nil),       // 20: google.protobuf.Timestamp
-	(Kind)(0),                           // 21: pollard.v1.Kind
-	(*Transfer)(nil),                    // 22: pollard.v1.Transfer
-	(Status)(0),                         // 23: pollard.v1.Status
-	(*Account)(nil),                     // 24: pollard.v1.Account
+	(*StatementSummary)(nil),            // 2: pollard.v1.StatementSummary
+	(*Entry)(nil),                       // 3: pollard.v1.Entry
+	(*WatchTransfersRequest)(nil),       // 4: pollard.v1.WatchTransfersRequest
+	(*WatchTransfersResponse)(nil),      // 5: pollard.v1.WatchTransfersResponse
+	(*TransferEvent)(nil),               // 6: pollard.v1.TransferEvent
+	(*FindHeightRequest)(nil),           // 7: pollard.v1.FindHeightRequest
+	(*FindHeightResponse)(nil),          // 8: pollard.v1.FindHeightResponse
+	(*ExportAccountsRequest)(nil),       // 9: pollard.v1.ExportAccountsRequest
+	(*ExportAccountsResponse)(nil),      // 10: pollard.v1.ExportAccountsResponse
+	(*GetChainRequest)(nil),             // 11: pollard.v1.GetChainRequest
+	(*GetChainResponse)(nil),            // 12: pollard.v1.GetChainResponse
+	(*ListRawBlocksRequest)(nil),        // 13: pollard.v1.ListRawBlocksRequest
+	(*ListRawBlocksResponse)(nil),       // 14: pollard.v1.ListRawBlocksResponse
+	(*RawBlock)(nil),                    // 15: pollard.v1.RawBlock
+	(*GetTransferEvidenceRequest)(nil),  // 16: pollard.v1.GetTransferEvidenceRequest
+	(*GetTransferEvidenceResponse)(nil), // 17: pollard.v1.GetTransferEvidenceResponse
+	(*GetBalanceEvidenceRequest)(nil),   // 18: pollard.v1.GetBalanceEvidenceRequest
+	(*GetBalanceEvidenceResponse)(nil),  // 19: pollard.v1.GetBalanceEvidenceResponse
+	(*Evidence)(nil),                    // 20: pollard.v1.Evidence
+	(*timestamppb.Timestamp)(nil),       // 21: google.protobuf.Timestamp
+	(Kind)(0),                           // 22: pollard.v1.Kind
+	(*Transfer)(nil),                    // 23: pollard.v1.Transfer
+	(Status)(0),                         // 24: pollard.v1.Status
+	(*LimitChange)(nil),                 // 25: pollard.v1.LimitChange
+	(*Account)(nil),                     // 26: pollard.v1.Account
 }
 var file_pollard_v1_history_proto_depIdxs = []int32{
-	2,  // 0: pollard.v1.ListEntriesResponse.entries:type_name -> pollard.v1.Entry
-	20, // 1: pollard.v1.Entry.time:type_name -> google.protobuf.Timestamp
-	21, // 2: pollard.v1.Entry.kind:type_name -> pollard.v1.Kind
-	5,  // 3: pollard.v1.WatchTransfersResponse.events:type_name -> pollard.v1.TransferEvent
-	20, // 4: pollard.v1.TransferEvent.time:type_name -> google.protobuf.Timestamp
-	22, // 5: pollard.v1.TransferEvent.transfer:type_name -> pollard.v1.Transfer
-	23, // 6: pollard.v1.TransferEvent.status:type_name -> pollard.v1.Status
-	20, // 7: pollard.v1.FindHeightRequest.time:type_name -> google.protobuf.Timestamp
-	24, // 8: pollard.v1.ExportAccountsResponse.accounts:type_name -> pollard.v1.Account
-	14, // 9: pollard.v1.ListRawBlocksResponse.blocks:type_name -> pollard.v1.RawBlock
-	19, // 10: pollard.v1.GetTransferEvidenceResponse.evidence:type_name -> pollard.v1.Evidence
-	19, // 11: pollard.v1.GetBalanceEvidenceResponse.evidence:type_name -> pollard.v1.Evidence
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	3,  // 0: pollard.v1.ListEntriesResponse.entries:type_name -> pollard.v1.Entry
+	2,  // 1: pollard.v1.ListEntriesResponse.summary:type_name -> pollard.v1.StatementSummary
+	21, // 2: pollard.v1.Entry.time:type_name -> google.protobuf.Timestamp
+	22, // 3: pollard.v1.Entry.kind:type_name -> pollard.v1.Kind
+	6,  // 4: pollard.v1.WatchTransfersResponse.events:type_name -> pollard.v1.TransferEvent
+	21, // 5: pollard.v1.TransferEvent.time:type_name -> google.protobuf.Timestamp
+	23, // 6: pollard.v1.TransferEvent.transfer:type_name -> pollard.v1.Transfer
+	24, // 7: pollard.v1.TransferEvent.status:type_name -> pollard.v1.Status
+	25, // 8: pollard.v1.TransferEvent.limits:type_name -> pollard.v1.LimitChange
+	21, // 9: pollard.v1.FindHeightRequest.time:type_name -> google.protobuf.Timestamp
+	26, // 10: pollard.v1.ExportAccountsResponse.accounts:type_name -> pollard.v1.Account
+	15, // 11: pollard.v1.ListRawBlocksResponse.blocks:type_name -> pollard.v1.RawBlock
+	20, // 12: pollard.v1.GetTransferEvidenceResponse.evidence:type_name -> pollard.v1.Evidence
+	20, // 13: pollard.v1.GetBalanceEvidenceResponse.evidence:type_name -> pollard.v1.Evidence
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_pollard_v1_history_proto_init() }
@@ -1467,17 +1749,17 @@ func file_pollard_v1_history_proto_init() {
 	file_pollard_v1_account_proto_init()
 	file_pollard_v1_transfer_proto_init()
 	file_pollard_v1_history_proto_msgTypes[0].OneofWrappers = []any{}
-	file_pollard_v1_history_proto_msgTypes[3].OneofWrappers = []any{}
-	file_pollard_v1_history_proto_msgTypes[8].OneofWrappers = []any{}
-	file_pollard_v1_history_proto_msgTypes[10].OneofWrappers = []any{}
-	file_pollard_v1_history_proto_msgTypes[15].OneofWrappers = []any{}
+	file_pollard_v1_history_proto_msgTypes[4].OneofWrappers = []any{}
+	file_pollard_v1_history_proto_msgTypes[9].OneofWrappers = []any{}
+	file_pollard_v1_history_proto_msgTypes[11].OneofWrappers = []any{}
+	file_pollard_v1_history_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pollard_v1_history_proto_rawDesc), len(file_pollard_v1_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

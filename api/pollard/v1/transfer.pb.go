@@ -32,7 +32,7 @@ const (
 	Kind_KIND_SPLIT Kind = 1
 	// Reserves amount of the payer's balance for the payee.
 	Kind_KIND_HOLD Kind = 2
-	// Ends the hold hold_id: pays amount (0 for all) to its payee and releases the rest.
+	// Ends the hold hold_id: pays amount (0 for all) to its payee, or pays credits, and releases the rest.
 	Kind_KIND_CAPTURE Kind = 3
 	// Ends the hold hold_id and releases all of it.
 	Kind_KIND_VOID Kind = 4
@@ -48,6 +48,12 @@ const (
 	Kind_KIND_UNFREEZE Kind = 9
 	// Submitted through CreateAccounts.
 	Kind_KIND_CREATE_ACCOUNT Kind = 10
+	// Submitted through SetAccountLimits.
+	Kind_KIND_SET_LIMITS Kind = 11
+	// Submitted through CloseAccounts.
+	Kind_KIND_CLOSE_ACCOUNT Kind = 12
+	// The ledger's own record that a unique reference is taken. It cannot be submitted.
+	Kind_KIND_RESERVE_REFERENCE Kind = 13
 )
 
 // Enum value maps for Kind.
@@ -64,19 +70,25 @@ var (
 		8:  "KIND_FREEZE",
 		9:  "KIND_UNFREEZE",
 		10: "KIND_CREATE_ACCOUNT",
+		11: "KIND_SET_LIMITS",
+		12: "KIND_CLOSE_ACCOUNT",
+		13: "KIND_RESERVE_REFERENCE",
 	}
 	Kind_value = map[string]int32{
-		"KIND_TRANSFER":       0,
-		"KIND_SPLIT":          1,
-		"KIND_HOLD":           2,
-		"KIND_CAPTURE":        3,
-		"KIND_VOID":           4,
-		"KIND_EXPIRE_HOLD":    5,
-		"KIND_REFUND":         6,
-		"KIND_CANCEL":         7,
-		"KIND_FREEZE":         8,
-		"KIND_UNFREEZE":       9,
-		"KIND_CREATE_ACCOUNT": 10,
+		"KIND_TRANSFER":          0,
+		"KIND_SPLIT":             1,
+		"KIND_HOLD":              2,
+		"KIND_CAPTURE":           3,
+		"KIND_VOID":              4,
+		"KIND_EXPIRE_HOLD":       5,
+		"KIND_REFUND":            6,
+		"KIND_CANCEL":            7,
+		"KIND_FREEZE":            8,
+		"KIND_UNFREEZE":          9,
+		"KIND_CREATE_ACCOUNT":    10,
+		"KIND_SET_LIMITS":        11,
+		"KIND_CLOSE_ACCOUNT":     12,
+		"KIND_RESERVE_REFERENCE": 13,
 	}
 )
 
@@ -243,18 +255,26 @@ type Transfer struct {
 	To uint64 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
 	// Minor units, from 1 to 2^63 - 1. A split may omit it; a capture omits it to capture the whole hold.
 	Amount uint64 `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
-	// The caller's text, at most 128 bytes. Both parties' statements show it.
+	// The caller's text, at most 128 bytes. Both parties' statements show it. A capture without one has its hold's.
 	Reference string `protobuf:"bytes,5,opt,name=reference,proto3" json:"reference,omitempty"`
 	Kind      Kind   `protobuf:"varint,6,opt,name=kind,proto3,enum=pollard.v1.Kind" json:"kind,omitempty"`
 	// From this ledger time on, execution rejects the operation with reason "expired". A hold is also
 	// released at this time. The resolution is one microsecond.
 	ExpiresAt *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
-	// The 1 to 64 payees of a split. Setting it implies KIND_SPLIT.
+	// The 1 to 64 payees of a split or a capture. Without a kind, setting it implies KIND_SPLIT.
 	Credits []*Credit `protobuf:"bytes,8,rep,name=credits,proto3" json:"credits,omitempty"`
 	// The id of the hold that a capture or void ends.
 	HoldId string `protobuf:"bytes,9,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
 	// The id of the payment that a refund returns.
-	PaymentId     string `protobuf:"bytes,10,opt,name=payment_id,json=paymentId,proto3" json:"payment_id,omitempty"`
+	PaymentId string `protobuf:"bytes,10,opt,name=payment_id,json=paymentId,proto3" json:"payment_id,omitempty"`
+	// This transfer and the next one of the request succeed together or are both rejected. A group has up to 64
+	// transfers, whose payers share a shard. Always resend a group whole.
+	Linked bool `protobuf:"varint,11,opt,name=linked,proto3" json:"linked,omitempty"`
+	// For a transfer or refund: debits past a freeze, a closure, the limits and a zero balance. It needs the
+	// account_control scope.
+	Force bool `protobuf:"varint,12,opt,name=force,proto3" json:"force,omitempty"`
+	// For a split or capture: the payee of exactly one of credits, which alone may refund, up to the whole amount.
+	Refunder      uint64 `protobuf:"varint,13,opt,name=refunder,proto3" json:"refunder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -357,6 +377,27 @@ func (x *Transfer) GetPaymentId() string {
 		return x.PaymentId
 	}
 	return ""
+}
+
+func (x *Transfer) GetLinked() bool {
+	if x != nil {
+		return x.Linked
+	}
+	return false
+}
+
+func (x *Transfer) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+func (x *Transfer) GetRefunder() uint64 {
+	if x != nil {
+		return x.Refunder
+	}
+	return 0
 }
 
 // Credit is one payee's part of a split.
@@ -484,14 +525,16 @@ type Receipt struct {
 	Status Status `protobuf:"varint,3,opt,name=status,proto3,enum=pollard.v1.Status" json:"status,omitempty"`
 	// The machine-readable cause of a rejection or refusal, and empty otherwise.
 	// Rejections: insufficient_funds, account_frozen, expired, cancelled, hold_not_open, exceeds_hold,
-	// payment_not_found, exceeds_payment.
-	// Permanent refusals: invalid, conflict, unknown_account, treasury_requires_admin.
+	// payment_not_found, exceeds_payment, exceeds_debit_limit, exceeds_debt_limit, linked_operation_failed,
+	// account_closed, account_not_empty.
+	// Permanent refusals: invalid, conflict, unknown_account, treasury_requires_admin, permission_denied,
+	// account_closed, linked_operation_failed.
 	// Temporary refusals, which have retry_after_ms: overloaded, inbox_full, disk_full, unavailable,
 	// rate_limited.
 	Reason string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The payer's shard.
 	Shard uint32 `protobuf:"varint,5,opt,name=shard,proto3" json:"shard,omitempty"`
-	// The epoch of the leader that executed the operation.
+	// The epoch of the leader that executed the operation. epoch / 1,000,000,000 is the generation of height.
 	Epoch uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The global height of the operation's block, once that is ordered.
 	Height uint64 `protobuf:"varint,7,opt,name=height,proto3" json:"height,omitempty"`
@@ -504,7 +547,16 @@ type Receipt struct {
 	// The new account of a final creation, or the account that a refusal is about.
 	Account *uint64 `protobuf:"varint,11,opt,name=account,proto3,oneof" json:"account,omitempty"`
 	// Set in a lookup of a hold whose ending is final: KIND_CAPTURE, KIND_VOID or KIND_EXPIRE_HOLD.
-	HoldEnding    *Kind `protobuf:"varint,12,opt,name=hold_ending,json=holdEnding,proto3,enum=pollard.v1.Kind,oneof" json:"hold_ending,omitempty"`
+	HoldEnding *Kind `protobuf:"varint,12,opt,name=hold_ending,json=holdEnding,proto3,enum=pollard.v1.Kind,oneof" json:"hold_ending,omitempty"`
+	// The next three fields are set by GetTransfers, for STATUS_FINAL and STATUS_REJECTED. One that cannot be read
+	// within a second is left out, since the status must not wait for it.
+	//
+	// The operation as it was submitted.
+	Transfer *Transfer `protobuf:"bytes,20,opt,name=transfer,proto3" json:"transfer,omitempty"`
+	// For a final transfer, split or capture: the sum of its final refunds. It needs an ordering majority.
+	RefundedAmount *uint64 `protobuf:"varint,21,opt,name=refunded_amount,json=refundedAmount,proto3,oneof" json:"refunded_amount,omitempty"`
+	// The name of the token that submitted the operation. It is empty for an operation of an earlier release.
+	Caller        *string `protobuf:"bytes,22,opt,name=caller,proto3,oneof" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -621,6 +673,27 @@ func (x *Receipt) GetHoldEnding() Kind {
 		return *x.HoldEnding
 	}
 	return Kind_KIND_TRANSFER
+}
+
+func (x *Receipt) GetTransfer() *Transfer {
+	if x != nil {
+		return x.Transfer
+	}
+	return nil
+}
+
+func (x *Receipt) GetRefundedAmount() uint64 {
+	if x != nil && x.RefundedAmount != nil {
+		return *x.RefundedAmount
+	}
+	return 0
+}
+
+func (x *Receipt) GetCaller() string {
+	if x != nil && x.Caller != nil {
+		return *x.Caller
+	}
+	return ""
 }
 
 type CreateTransfersRequest struct {
@@ -1022,7 +1095,9 @@ func (x *CancelTransfersResponse) GetReceipts() []*Receipt {
 type GetTransfersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From 1 to 8,192 elements.
-	Keys          []*TransferKey `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	Keys []*TransferKey `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Leaves transfer, refunded_amount and caller out of the receipts, which makes polling cheaper.
+	StatusOnly    bool `protobuf:"varint,2,opt,name=status_only,json=statusOnly,proto3" json:"status_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1062,6 +1137,13 @@ func (x *GetTransfersRequest) GetKeys() []*TransferKey {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *GetTransfersRequest) GetStatusOnly() bool {
+	if x != nil {
+		return x.StatusOnly
+	}
+	return false
 }
 
 type GetTransfersResponse struct {
@@ -1114,7 +1196,7 @@ var File_pollard_v1_transfer_proto protoreflect.FileDescriptor
 const file_pollard_v1_transfer_proto_rawDesc = "" +
 	"\n" +
 	"\x19pollard/v1/transfer.proto\x12\n" +
-	"pollard.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbb\x02\n" +
+	"pollard.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x85\x03\n" +
 	"\bTransfer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1128,14 +1210,17 @@ const file_pollard_v1_transfer_proto_rawDesc = "" +
 	"\ahold_id\x18\t \x01(\tR\x06holdId\x12\x1d\n" +
 	"\n" +
 	"payment_id\x18\n" +
-	" \x01(\tR\tpaymentId\"0\n" +
+	" \x01(\tR\tpaymentId\x12\x16\n" +
+	"\x06linked\x18\v \x01(\bR\x06linked\x12\x14\n" +
+	"\x05force\x18\f \x01(\bR\x05force\x12\x1a\n" +
+	"\brefunder\x18\r \x01(\x04R\brefunder\"0\n" +
 	"\x06Credit\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x04R\x02to\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x04R\x06amount\"G\n" +
 	"\vTransferKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\x80\x03\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\x9c\x04\n" +
 	"\aReceipt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12*\n" +
@@ -1150,10 +1235,15 @@ const file_pollard_v1_transfer_proto_rawDesc = "" +
 	" \x01(\rR\fretryAfterMs\x12\x1d\n" +
 	"\aaccount\x18\v \x01(\x04H\x00R\aaccount\x88\x01\x01\x126\n" +
 	"\vhold_ending\x18\f \x01(\x0e2\x10.pollard.v1.KindH\x01R\n" +
-	"holdEnding\x88\x01\x01B\n" +
+	"holdEnding\x88\x01\x01\x120\n" +
+	"\btransfer\x18\x14 \x01(\v2\x14.pollard.v1.TransferR\btransfer\x12,\n" +
+	"\x0frefunded_amount\x18\x15 \x01(\x04H\x02R\x0erefundedAmount\x88\x01\x01\x12\x1b\n" +
+	"\x06caller\x18\x16 \x01(\tH\x03R\x06caller\x88\x01\x01B\n" +
 	"\n" +
 	"\b_accountB\x0e\n" +
-	"\f_hold_ending\"r\n" +
+	"\f_hold_endingB\x12\n" +
+	"\x10_refunded_amountB\t\n" +
+	"\a_caller\"r\n" +
 	"\x16CreateTransfersRequest\x122\n" +
 	"\ttransfers\x18\x01 \x03(\v2\x14.pollard.v1.TransferR\ttransfers\x12$\n" +
 	"\x04wait\x18\x02 \x01(\x0e2\x10.pollard.v1.WaitR\x04wait\"J\n" +
@@ -1178,11 +1268,13 @@ const file_pollard_v1_transfer_proto_rawDesc = "" +
 	"\x04keys\x18\x01 \x03(\v2\x17.pollard.v1.TransferKeyR\x04keys\x12$\n" +
 	"\x04wait\x18\x02 \x01(\x0e2\x10.pollard.v1.WaitR\x04wait\"J\n" +
 	"\x17CancelTransfersResponse\x12/\n" +
-	"\breceipts\x18\x01 \x03(\v2\x13.pollard.v1.ReceiptR\breceipts\"B\n" +
+	"\breceipts\x18\x01 \x03(\v2\x13.pollard.v1.ReceiptR\breceipts\"c\n" +
 	"\x13GetTransfersRequest\x12+\n" +
-	"\x04keys\x18\x01 \x03(\v2\x17.pollard.v1.TransferKeyR\x04keys\"G\n" +
+	"\x04keys\x18\x01 \x03(\v2\x17.pollard.v1.TransferKeyR\x04keys\x12\x1f\n" +
+	"\vstatus_only\x18\x02 \x01(\bR\n" +
+	"statusOnly\"G\n" +
 	"\x14GetTransfersResponse\x12/\n" +
-	"\breceipts\x18\x01 \x03(\v2\x13.pollard.v1.ReceiptR\breceipts*\xce\x01\n" +
+	"\breceipts\x18\x01 \x03(\v2\x13.pollard.v1.ReceiptR\breceipts*\x97\x02\n" +
 	"\x04Kind\x12\x11\n" +
 	"\rKIND_TRANSFER\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1196,7 +1288,10 @@ const file_pollard_v1_transfer_proto_rawDesc = "" +
 	"\vKIND_FREEZE\x10\b\x12\x11\n" +
 	"\rKIND_UNFREEZE\x10\t\x12\x17\n" +
 	"\x13KIND_CREATE_ACCOUNT\x10\n" +
-	"*\xb4\x01\n" +
+	"\x12\x13\n" +
+	"\x0fKIND_SET_LIMITS\x10\v\x12\x16\n" +
+	"\x12KIND_CLOSE_ACCOUNT\x10\f\x12\x1a\n" +
+	"\x16KIND_RESERVE_REFERENCE\x10\r*\xb4\x01\n" +
 	"\x06Status\x12\x12\n" +
 	"\x0eSTATUS_UNKNOWN\x10\x00\x12\x13\n" +
 	"\x0fSTATUS_ACCEPTED\x10\x01\x12\x1c\n" +
@@ -1250,23 +1345,24 @@ var file_pollard_v1_transfer_proto_depIdxs = []int32{
 	4,  // 2: pollard.v1.Transfer.credits:type_name -> pollard.v1.Credit
 	1,  // 3: pollard.v1.Receipt.status:type_name -> pollard.v1.Status
 	0,  // 4: pollard.v1.Receipt.hold_ending:type_name -> pollard.v1.Kind
-	3,  // 5: pollard.v1.CreateTransfersRequest.transfers:type_name -> pollard.v1.Transfer
-	2,  // 6: pollard.v1.CreateTransfersRequest.wait:type_name -> pollard.v1.Wait
-	6,  // 7: pollard.v1.CreateTransfersResponse.receipts:type_name -> pollard.v1.Receipt
-	3,  // 8: pollard.v1.SubmitTransfersRequest.transfers:type_name -> pollard.v1.Transfer
-	2,  // 9: pollard.v1.SubmitTransfersRequest.wait:type_name -> pollard.v1.Wait
-	11, // 10: pollard.v1.SubmitTransfersResponse.batches:type_name -> pollard.v1.BatchReceipts
-	6,  // 11: pollard.v1.BatchReceipts.receipts:type_name -> pollard.v1.Receipt
-	5,  // 12: pollard.v1.CancelTransfersRequest.keys:type_name -> pollard.v1.TransferKey
-	2,  // 13: pollard.v1.CancelTransfersRequest.wait:type_name -> pollard.v1.Wait
-	6,  // 14: pollard.v1.CancelTransfersResponse.receipts:type_name -> pollard.v1.Receipt
-	5,  // 15: pollard.v1.GetTransfersRequest.keys:type_name -> pollard.v1.TransferKey
-	6,  // 16: pollard.v1.GetTransfersResponse.receipts:type_name -> pollard.v1.Receipt
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	3,  // 5: pollard.v1.Receipt.transfer:type_name -> pollard.v1.Transfer
+	3,  // 6: pollard.v1.CreateTransfersRequest.transfers:type_name -> pollard.v1.Transfer
+	2,  // 7: pollard.v1.CreateTransfersRequest.wait:type_name -> pollard.v1.Wait
+	6,  // 8: pollard.v1.CreateTransfersResponse.receipts:type_name -> pollard.v1.Receipt
+	3,  // 9: pollard.v1.SubmitTransfersRequest.transfers:type_name -> pollard.v1.Transfer
+	2,  // 10: pollard.v1.SubmitTransfersRequest.wait:type_name -> pollard.v1.Wait
+	11, // 11: pollard.v1.SubmitTransfersResponse.batches:type_name -> pollard.v1.BatchReceipts
+	6,  // 12: pollard.v1.BatchReceipts.receipts:type_name -> pollard.v1.Receipt
+	5,  // 13: pollard.v1.CancelTransfersRequest.keys:type_name -> pollard.v1.TransferKey
+	2,  // 14: pollard.v1.CancelTransfersRequest.wait:type_name -> pollard.v1.Wait
+	6,  // 15: pollard.v1.CancelTransfersResponse.receipts:type_name -> pollard.v1.Receipt
+	5,  // 16: pollard.v1.GetTransfersRequest.keys:type_name -> pollard.v1.TransferKey
+	6,  // 17: pollard.v1.GetTransfersResponse.receipts:type_name -> pollard.v1.Receipt
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_pollard_v1_transfer_proto_init() }

@@ -1,4 +1,4 @@
-// Command checkout uses the SDK: it reserves the estimate, captures the price and refunds one item.
+// Command checkout uses the SDK: it reserves the estimate, captures the price less a fee and refunds one item.
 package main
 
 import (
@@ -28,6 +28,12 @@ func runCheckout(ctx context.Context, configPath string, shopper, merchant uint6
 	}
 	defer ledger.Close()
 
+	// A unique reference names one account, so every run gets the same one.
+	fees, err := ledger.CreateAccount(ctx, client.NewAccount{Reference: "checkout fees", Unique: true})
+	if err != nil {
+		return fmt.Errorf("fee account: %w", err)
+	}
+
 	// A real backend stores each transfer, with its ID, before it submits it. After a crash it submits
 	// the stored transfer again, and gets the first outcome.
 	request := client.NewHold(shopper, merchant, 5000, time.Now().Add(15*time.Minute))
@@ -36,7 +42,9 @@ func runCheckout(ctx context.Context, configPath string, shopper, merchant uint6
 	if err != nil {
 		return fmt.Errorf("hold: %w", err)
 	}
-	payment, err := ledger.Transfer(ctx, client.NewCapture(hold.Key(), 4200))
+	capture := client.NewSplitCapture(hold.Key(), client.Credit{To: merchant, Amount: 4100}, client.Credit{To: fees.Account, Amount: 100})
+	capture.Refunder = merchant // The merchant may refund all 4,200, and then bears the fee.
+	payment, err := ledger.Transfer(ctx, capture)
 	if err != nil {
 		return fmt.Errorf("capture: %w", err)
 	}

@@ -5,11 +5,12 @@ package ledgertest
 import (
 	"maps"
 	"slices"
+	"time"
 
-	"github.com/pollard-pay/pollard/internal/block"
-	"github.com/pollard-pay/pollard/internal/ledger"
-	"github.com/pollard-pay/pollard/internal/ordering"
-	"github.com/pollard-pay/pollard/internal/wire"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/state"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 // The genesis of every Chain. Account 1 is a treasury account.
@@ -17,7 +18,12 @@ const (
 	ShardCount     = 3
 	AccountCount   = 20
 	OpeningBalance = 1000
+	// debtLimit is far below what the supply allows, so that chains reach it.
+	debtLimit = OpeningBalance / 2
 )
+
+// blocksBeforeMidnight lets a long chain, whose blocks are one microsecond apart, reach a second day.
+const blocksBeforeMidnight = 50
 
 // Failer is the part of testing.T and rapid.T that reports a mismatch with the model.
 type Failer interface {
@@ -26,7 +32,7 @@ type Failer interface {
 
 // Block is an ordered block.
 type Block struct {
-	*ledger.SealedBlock
+	*state.SealedBlock
 	Entry block.Entry
 }
 
@@ -47,44 +53,44 @@ type Chain struct {
 	// Inboxes has the unconsumed segments. A caller that consumes one itself also removes it.
 	Inboxes [ShardCount][]block.InboxSegment
 
-	builders [ShardCount]*ledger.Builder
+	builders [ShardCount]*state.Builder
 	model    model
 	requests requestGenerator
 	failer   Failer
 }
 
 // SaltKey is the salt key of every Chain.
-var SaltKey = ledger.SaltKey([]byte("ledgertest salts"))
+var SaltKey = state.SaltKey([]byte("ledgertest salts"))
 
 // NewGenesisState returns a shard's state at height 0.
-func NewGenesisState(shard block.ShardID) *ledger.State {
-	return ledger.NewState(SaltKey, shard, ShardCount, block.CountShardAccounts(AccountCount, shard, ShardCount), func(index uint64) ledger.Account {
-		return ledger.Account{Balance: OpeningBalance, Treasury: block.NewAccountID(shard, index, ShardCount) == 1}
+func NewGenesisState(shard block.ShardID) *state.State {
+	return state.NewState(SaltKey, shard, ShardCount, block.CountShardAccounts(AccountCount, shard, ShardCount), func(index uint64) state.Account {
+		return state.Account{Balance: OpeningBalance, Treasury: block.NewAccountID(shard, index, ShardCount) == 1}
 	})
 }
 
 // NewChain returns a chain at height 0. draw returns a random number below its argument.
 func NewChain(failer Failer, draw func(limit int) int) *Chain {
 	c := &Chain{
-		Genesis: &wire.Genesis{FormatVersion: ordering.FormatVersion, SaltKey: SaltKey[:], ShardCount: ShardCount, Supply: AccountCount * OpeningBalance},
+		Genesis: &wire.Genesis{FormatVersion: chain.FormatVersion, SaltKey: SaltKey[:], ShardCount: ShardCount, Supply: AccountCount * OpeningBalance},
 		failer:  failer,
 		model: model{
 			shardCount: ShardCount, accounts: map[block.AccountID]Account{}, holds: map[block.Key]block.Operation{},
-			paid: map[receivedPayment]uint64{}, refunded: map[receivedPayment]uint64{}, now: 1_000_000,
+			paid: map[block.Payment]uint64{}, refunded: map[block.Payment]uint64{}, now: block.NewTimestamp(time.Date(1970, 1, 2, 0, 0, 0, 0, time.UTC)) - blocksBeforeMidnight,
 		},
 	}
 	c.requests = requestGenerator{model: &c.model, draw: draw}
 	for id := block.AccountID(1); id <= AccountCount; id++ {
-		c.model.accounts[id] = Account{Account: ledger.Account{Balance: OpeningBalance, Treasury: id == 1}}
+		c.model.accounts[id] = Account{Account: state.Account{Balance: OpeningBalance, Treasury: id == 1}}
 	}
 	for shard := range block.ShardID(ShardCount) {
-		state := NewGenesisState(shard)
-		root := state.ComputeRoot()
-		c.Genesis.Shards = append(c.Genesis.Shards, &wire.GenesisShard{AccountCount: state.AccountCount(), TotalMoney: state.TotalMoney(), StateRoot: root[:]})
+		shardState := NewGenesisState(shard)
+		root := shardState.ComputeRoot()
+		c.Genesis.Shards = append(c.Genesis.Shards, &wire.GenesisShard{AccountCount: shardState.AccountCount(), TotalMoney: shardState.TotalMoney(), StateRoot: root[:]})
 	}
-	c.ChainID = ordering.ComputeChainID(c.Genesis)
+	c.ChainID = chain.ComputeChainID(c.Genesis)
 	for shard := range block.ShardID(ShardCount) {
-		c.builders[shard] = ledger.NewBuilder(NewGenesisState(shard), c.ChainID, 1, 0, block.Hash{})
+		c.builders[shard] = state.NewBuilder(NewGenesisState(shard), c.ChainID, 1, 0, block.Hash{})
 	}
 	c.Snapshots = []Snapshot{{Accounts: maps.Clone(c.model.accounts)}}
 	return c
@@ -105,9 +111,10 @@ func (c *Chain) GetChainHash(height block.Height) block.Hash {
 func (c *Chain) Payments() []Payment { return c.model.payments }
 
 // AppendBlock orders a block that fill builds. The model does not see its content.
-func (c *Chain) AppendBlock(shard block.ShardID, fill func(*ledger.Builder)) Block {
+func (c *Chain) AppendBlock(shard block.ShardID, fill func(*state.Builder)) Block {
 	height, builder := c.Height()+1, c.builders[shard]
 	c.model.height, c.model.now = height, c.model.now+1
+	builder.Configure(state.Settings{Format: block.NewestFormat, DebtLimit: debtLimit})
 	builder.OpenBlock(c.model.now)
 	fill(builder)
 	sealed := builder.Seal()
@@ -129,14 +136,14 @@ func (c *Chain) AppendRandomBlocks(count int) {
 	draw := c.requests.draw
 	for range count {
 		shard := block.ShardID(draw(ShardCount))
-		header := c.AppendBlock(shard, func(builder *ledger.Builder) {
+		header := c.AppendBlock(shard, func(builder *state.Builder) {
 			for range 1 + draw(10) {
 				c.runRandomStep(shard, builder)
 			}
 		}).Header
 		// A new leader derives its trees and hold indexes from the flat state.
 		if draw(8) == 1 {
-			c.builders[shard] = ledger.NewBuilder(c.builders[shard].State().Clone(), c.ChainID, header.Epoch+1, header.Number, header.Hash())
+			c.builders[shard] = state.NewBuilder(c.builders[shard].State().Clone(), c.ChainID, header.Epoch+1, header.Number, header.Hash())
 		}
 		for id, expected := range c.model.accounts {
 			if actual := c.builders[id.Shard(ShardCount)].GetAccount(id.Index(ShardCount)); actual != expected.Account {
@@ -146,7 +153,7 @@ func (c *Chain) AppendRandomBlocks(count int) {
 	}
 }
 
-func (c *Chain) runRandomStep(shard block.ShardID, builder *ledger.Builder) {
+func (c *Chain) runRandomStep(shard block.ShardID, builder *state.Builder) {
 	switch choice := c.requests.draw(12); {
 	case choice >= 9 && len(c.Inboxes[shard]) > 0:
 		builder.ConsumeSegment(c.Inboxes[shard][0])
@@ -156,27 +163,30 @@ func (c *Chain) runRandomStep(shard block.ShardID, builder *ledger.Builder) {
 		c.Inboxes[shard] = c.Inboxes[shard][1:]
 	case choice == 8:
 		for builder.ExpireNextHold() {
-			c.checkOperation(&builder.Operations()[len(builder.Operations())-1])
+			c.checkGroup(builder.Operations()[len(builder.Operations())-1:])
 		}
 		for key, hold := range c.model.holds {
 			if key.From.Shard(ShardCount) == shard && c.model.isExpired(&hold) {
 				c.failer.Fatalf("hold %+v is still open at %d", hold, c.model.now)
 			}
 		}
+	case choice == 7:
+		if group := c.requests.generateGroup(shard); block.ValidateGroup(group, ShardCount) == nil {
+			c.checkGroup(builder.ExecuteGroup(group))
+		}
 	default:
-		request := c.requests.generateRequest(shard)
+		request := c.requests.generateRequest(shard, requestKinds)
 		if err := request.Validate(); err != nil {
 			c.failer.Fatalf("generated request %+v: %v", request, err)
 		}
-		c.checkOperation(builder.Execute(request))
+		c.checkGroup([]block.Operation{*builder.Execute(request)})
 	}
 }
 
-func (c *Chain) checkOperation(executed *block.Operation) {
-	if expected := c.model.decideResult(executed); executed.Result != expected {
-		c.failer.Fatalf("%+v with %+v has result %s, expected %s", executed, executed.Details, executed.Result, expected)
-	}
-	if executed.Result == block.ResultOK {
-		c.model.applyOperation(executed)
+func (c *Chain) checkGroup(executed []block.Operation) {
+	for index, expected := range c.model.runGroup(executed) {
+		if operation := &executed[index]; operation.Result != expected {
+			c.failer.Fatalf("%+v with %+v has result %s, expected %s", operation, operation.Details, operation.Result, expected)
+		}
 	}
 }

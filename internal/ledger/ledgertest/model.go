@@ -2,15 +2,22 @@ package ledgertest
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 
-	"github.com/pollard-pay/pollard/internal/block"
-	"github.com/pollard-pay/pollard/internal/ledger"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/state"
 )
 
-// Account is the model's state of one account. Balance leaves out Incoming.
+// Account is the model's state of one account. Balance and Overdrawn leave out Incoming.
 type Account struct {
-	ledger.Account
+	state.Account
 	Incoming uint64
+}
+
+func (a *Account) addNet(amount int64) {
+	net := int64(a.Balance) - int64(a.Overdrawn) + amount
+	a.Balance, a.Overdrawn = uint64(max(net, 0)), uint64(max(-net, 0))
 }
 
 // Payment is one movement of money.
@@ -19,22 +26,26 @@ type Payment struct {
 	Height block.Height
 }
 
-type receivedPayment struct {
-	key   block.Key
-	payee block.AccountID
-}
-
 // model is a second implementation of the ledger's rules, on maps, for all shards at once.
 type model struct {
 	shardCount     int
 	accounts       map[block.AccountID]Account
 	holds          map[block.Key]block.Operation
-	paid, refunded map[receivedPayment]uint64
+	paid, refunded map[block.Payment]uint64
 	payments       []Payment
 	// height and now belong to the block that is being built.
 	height block.Height
 	now    block.Timestamp
 }
+
+func (m *model) clone() model {
+	clone := *m
+	clone.accounts, clone.holds, clone.paid, clone.refunded = maps.Clone(m.accounts), maps.Clone(m.holds), maps.Clone(m.paid), maps.Clone(m.refunded)
+	clone.payments = slices.Clip(m.payments)
+	return clone
+}
+
+func (m *model) getDay() uint32 { return uint32(m.now.Time().Unix() / (24 * 60 * 60)) }
 
 func (m *model) isExpired(operation *block.Operation) bool {
 	expiresAt := operation.GetDetails().ExpiresAt
@@ -44,11 +55,15 @@ func (m *model) isExpired(operation *block.Operation) bool {
 func (m *model) decideResult(operation *block.Operation) block.Result {
 	payer, target := m.accounts[operation.From], operation.GetDetails().Target
 	hold, isOpen := m.holds[target]
-	payment := receivedPayment{target, operation.From}
+	payment := block.Payment{Key: target, Payee: operation.From}
 	switch kind := operation.Kind; {
 	case kind == block.KindCancel:
 		return block.ResultCancelled
-	case kind == block.KindFreeze, kind == block.KindUnfreeze, kind == block.KindCreateAccount:
+	case (kind == block.KindSetLimits || kind == block.KindCloseAccount) && payer.Closed:
+		return block.ResultAccountClosed
+	case kind == block.KindCloseAccount && (payer.Balance > 0 || payer.Overdrawn > 0 || payer.Held > 0):
+		return block.ResultAccountNotEmpty
+	case kind >= block.KindFreeze:
 		return block.ResultOK
 	case m.isExpired(operation):
 		return block.ResultExpired
@@ -60,29 +75,83 @@ func (m *model) decideResult(operation *block.Operation) block.Result {
 		return block.ResultPaymentNotFound
 	case kind == block.KindRefund && m.refunded[payment]+operation.Amount > m.paid[payment]:
 		return block.ResultExceedsPayment
-	case payer.Frozen:
+	case kind == block.KindCapture && payer.Frozen:
 		return block.ResultFrozen
 	case kind == block.KindCapture && operation.Amount > hold.Amount:
 		return block.ResultExceedsHold
-	case kind != block.KindCapture && payer.Held+operation.Amount > payer.Balance:
+	case kind == block.KindCapture:
+		return m.decideDebt(operation.From, cmp.Or(operation.Amount, hold.Amount))
+	}
+	return m.decideDebit(operation)
+}
+
+func (m *model) decideDebit(operation *block.Operation) block.Result {
+	switch payer := m.accounts[operation.From]; {
+	case operation.GetDetails().Force:
+	case payer.Closed:
+		return block.ResultAccountClosed
+	case payer.Frozen:
+		return block.ResultFrozen
+	case payer.Overdrawn+payer.Held+operation.Amount > payer.Balance+payer.OverdraftLimit:
 		return block.ResultInsufficientFunds
+	case payer.HasDailyLimit && m.sumDailyDebits(&payer)+operation.Amount > payer.DailyDebitLimit:
+		return block.ResultExceedsDebitLimit
+	case operation.Kind == block.KindHold:
+		return block.ResultOK
+	}
+	return m.decideDebt(operation.From, operation.Amount)
+}
+
+func (m *model) sumDailyDebits(account *Account) uint64 {
+	if account.DebitDay == m.getDay() {
+		return account.DailyDebits
+	}
+	return 0
+}
+
+func (m *model) decideDebt(payer block.AccountID, amount uint64) block.Result {
+	var debt uint64
+	for id, account := range m.accounts {
+		if id == payer {
+			account.addNet(-int64(amount))
+		}
+		if id.Shard(m.shardCount) == payer.Shard(m.shardCount) {
+			debt += account.Overdrawn
+		}
+	}
+	if debt > debtLimit {
+		return block.ResultExceedsDebtLimit
 	}
 	return block.ResultOK
+}
+
+// runGroup returns the results of one operation or of a linked group, and applies it if it succeeds.
+func (m *model) runGroup(group []block.Operation) []block.Result {
+	results, before := make([]block.Result, len(group)), *m
+	if len(group) > 1 {
+		before = m.clone()
+	}
+	for index := range group {
+		if result := m.decideResult(&group[index]); result != block.ResultOK {
+			*m, results = before, slices.Repeat([]block.Result{block.ResultLinkedOperationFailed}, len(group))
+			results[index] = result
+			break
+		}
+		m.applyOperation(&group[index])
+	}
+	return results
 }
 
 // applyOperation records an operation whose result is ResultOK.
 func (m *model) applyOperation(operation *block.Operation) {
 	details := operation.GetDetails()
+	m.countDailyDebit(operation)
 	switch operation.Kind {
 	case block.KindRefund:
-		m.refunded[receivedPayment{details.Target, operation.From}] += operation.Amount
-		m.movePayment(operation, operation.To, operation.Amount)
-	case block.KindTransfer:
-		m.movePayment(operation, operation.To, operation.Amount)
-	case block.KindSplit:
-		for _, leg := range details.Legs {
-			m.movePayment(operation, leg.To, leg.Amount)
-		}
+		m.refunded[block.Payment{Key: details.Target, Payee: operation.From}] += operation.Amount
+		m.movePayments(operation, operation.Reference, operation.To, operation.Amount)
+	case block.KindTransfer, block.KindSplit:
+		m.movePayments(operation, operation.Reference, operation.To, operation.Amount)
 	case block.KindHold:
 		m.holds[operation.Key()] = *operation
 		m.updateAccount(operation.From, func(a *Account) { a.Held += operation.Amount })
@@ -91,30 +160,74 @@ func (m *model) applyOperation(operation *block.Operation) {
 		delete(m.holds, details.Target)
 		m.updateAccount(operation.From, func(a *Account) { a.Held -= hold.Amount })
 		if operation.Kind == block.KindCapture {
-			m.movePayment(operation, hold.To, cmp.Or(operation.Amount, hold.Amount))
+			m.movePayments(operation, cmp.Or(operation.Reference, hold.Reference), hold.To, cmp.Or(operation.Amount, hold.Amount))
 		}
 	case block.KindFreeze, block.KindUnfreeze:
 		m.updateAccount(operation.From, func(a *Account) { a.Frozen = operation.Kind == block.KindFreeze })
+	case block.KindSetLimits:
+		m.updateAccount(operation.From, func(a *Account) { a.setLimits(details.Limits) })
+	case block.KindCloseAccount:
+		m.updateAccount(operation.From, func(a *Account) { a.Closed = true })
 	case block.KindCreateAccount:
 		id := block.NewAccountID(details.Shard, uint64(m.countAccounts(details.Shard)), m.shardCount)
-		m.accounts[id] = Account{Account: ledger.Account{Treasury: details.Treasury}}
+		m.accounts[id] = Account{Account: state.Account{Treasury: details.Treasury}}
 	default:
 	}
 }
 
-func (m *model) movePayment(operation *block.Operation, to block.AccountID, amount uint64) {
-	credit := operation.NewCredit(to, amount)
-	m.payments = append(m.payments, Payment{Credit: credit, Height: m.height})
-	m.updateAccount(operation.From, func(a *Account) { a.Balance -= amount })
-	m.updateAccount(to, func(a *Account) { a.Incoming += amount })
-	if to.Shard(m.shardCount) == operation.From.Shard(m.shardCount) {
-		m.consumeCredit(credit)
+func (a *Account) setLimits(change block.LimitChange) {
+	if change.SetsOverdraft {
+		a.OverdraftLimit = change.Overdraft
+	}
+	switch {
+	case !change.SetsDailyDebit:
+	case change.DailyDebit == block.NoLimit:
+		a.HasDailyLimit, a.DailyDebitLimit = false, 0
+	default:
+		a.HasDailyLimit, a.DailyDebitLimit = true, change.DailyDebit
+	}
+}
+
+func (m *model) countDailyDebit(operation *block.Operation) {
+	isCounted := slices.Contains([]block.Kind{block.KindTransfer, block.KindSplit, block.KindHold, block.KindRefund}, operation.Kind)
+	if isCounted && m.accounts[operation.From].HasDailyLimit && !operation.GetDetails().Force {
+		m.updateAccount(operation.From, func(a *Account) { a.DailyDebits, a.DebitDay = m.sumDailyDebits(a)+operation.Amount, m.getDay() })
+	}
+}
+
+// movePayments pays the operation's legs or, if it has none, amount to payee.
+func (m *model) movePayments(operation *block.Operation, reference string, payee block.AccountID, amount uint64) {
+	details := operation.GetDetails()
+	legs := details.Legs
+	if len(legs) == 0 {
+		legs = []block.Leg{{To: payee, Amount: amount}}
+	}
+	for _, leg := range legs {
+		credit := block.Credit{ID: operation.ID, From: operation.From, To: leg.To, Amount: leg.Amount, Reference: reference, Kind: operation.Kind}
+		added := block.CreditDetails{TargetID: details.Target.ID, HasRefunder: details.Refunder != 0}
+		if leg.To == details.Refunder {
+			added.RefundableAmount = amount
+		}
+		credit.SetDetails(added)
+		m.payments = append(m.payments, Payment{Credit: credit, Height: m.height})
+		m.updateAccount(operation.From, func(a *Account) { a.addNet(-int64(leg.Amount)) })
+		m.updateAccount(leg.To, func(a *Account) { a.Incoming += leg.Amount })
+		if leg.To.Shard(m.shardCount) == operation.From.Shard(m.shardCount) {
+			m.consumeCredit(credit)
+		}
 	}
 }
 
 func (m *model) consumeCredit(credit block.Credit) {
-	m.paid[receivedPayment{credit.Key(), credit.To}] += credit.Amount
-	m.updateAccount(credit.To, func(a *Account) { a.Balance, a.Incoming = a.Balance+credit.Amount, a.Incoming-credit.Amount })
+	if payment, details := (block.Payment{Key: credit.Key(), Payee: credit.To}), credit.GetDetails(); details.HasRefunder {
+		m.paid[payment] += details.RefundableAmount
+	} else if credit.Kind != block.KindRefund {
+		m.paid[payment] += credit.Amount
+	}
+	m.updateAccount(credit.To, func(a *Account) {
+		a.addNet(int64(credit.Amount))
+		a.Incoming -= credit.Amount
+	})
 }
 
 func (m *model) updateAccount(id block.AccountID, update func(*Account)) {

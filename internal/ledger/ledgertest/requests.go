@@ -3,16 +3,22 @@ package ledgertest
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
-	"github.com/pollard-pay/pollard/internal/block"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
 )
 
-// requestKinds repeats a kind in proportion to its frequency.
-var requestKinds = []block.Kind{
-	block.KindTransfer, block.KindTransfer, block.KindTransfer, block.KindTransfer, block.KindSplit, block.KindHold,
-	block.KindHold, block.KindCapture, block.KindCapture, block.KindVoid, block.KindRefund, block.KindRefund,
-	block.KindCancel, block.KindFreeze, block.KindUnfreeze, block.KindUnfreeze, block.KindUnfreeze, block.KindCreateAccount,
-}
+// These lists repeat a kind in proportion to its frequency.
+var (
+	linkableKinds = []block.Kind{
+		block.KindTransfer, block.KindTransfer, block.KindTransfer, block.KindTransfer, block.KindSplit, block.KindHold,
+		block.KindHold, block.KindCapture, block.KindCapture, block.KindVoid, block.KindRefund, block.KindRefund,
+	}
+	requestKinds = slices.Concat(linkableKinds, []block.Kind{
+		block.KindCancel, block.KindFreeze, block.KindUnfreeze, block.KindUnfreeze, block.KindUnfreeze, block.KindCreateAccount,
+		block.KindSetLimits, block.KindCloseAccount, block.KindReserveReference,
+	})
+)
 
 // requestGenerator makes valid requests with unique keys, as a leader passes them to Builder.Execute.
 type requestGenerator struct {
@@ -25,6 +31,11 @@ type requestGenerator struct {
 func (g *requestGenerator) generateID() (id block.OperationID) {
 	g.count++
 	binary.BigEndian.PutUint64(id[8:], g.count)
+	if g.count%2 == 0 {
+		// A UUIDv7, whose time advances by 16 ms with each ID.
+		binary.BigEndian.PutUint64(id[:], g.count<<20|0x7000)
+		id[8] = 0x80
+	}
 	return id
 }
 
@@ -41,11 +52,33 @@ func (g *requestGenerator) drawPayee(from block.AccountID) block.AccountID {
 
 func (g *requestGenerator) drawAmount() uint64 { return uint64(1 + g.draw(OpeningBalance/2)) }
 
-func (g *requestGenerator) generateRequest(shard block.ShardID) *block.Operation {
+func (g *requestGenerator) generateGroup(shard block.ShardID) []block.Operation {
+	group := make([]block.Operation, 2+g.draw(3))
+	for index := range group {
+		group[index] = *g.generateRequest(shard, linkableKinds)
+		details := *group[index].GetDetails()
+		details.Link, group[index].Details = block.Link{Index: uint8(index), Count: uint8(len(group))}, &details
+	}
+	return group
+}
+
+func (g *requestGenerator) addLegs(request *block.Operation) {
+	details := request.Details
+	for range 1 + g.draw(6) {
+		leg := block.Leg{To: g.drawPayee(request.From), Amount: 1 + g.drawAmount()/4}
+		details.Legs, request.Amount = append(details.Legs, leg), request.Amount+leg.Amount
+	}
+	if first := details.Legs[0].To; g.draw(2) == 0 && !slices.ContainsFunc(details.Legs[1:], func(leg block.Leg) bool { return leg.To == first }) {
+		details.Refunder = first
+	}
+}
+
+func (g *requestGenerator) generateRequest(shard block.ShardID, kinds []block.Kind) *block.Operation {
 	details := new(block.Details)
-	request := &block.Operation{ID: g.generateID(), From: g.drawAccount(shard), Kind: requestKinds[g.draw(len(requestKinds))], Details: details}
+	request := &block.Operation{ID: g.generateID(), From: g.drawAccount(shard), Kind: kinds[g.draw(len(kinds))], Details: details}
+	request.Caller = block.CallerID(g.draw(3))
 	if g.draw(3) == 1 {
-		request.Reference = fmt.Sprintf("order %d", g.count)
+		request.Reference = fmt.Sprintf("order %d", g.count%7)
 	}
 	switch request.Kind {
 	case block.KindTransfer, block.KindHold:
@@ -55,22 +88,22 @@ func (g *requestGenerator) generateRequest(shard block.ShardID) *block.Operation
 		}
 		if request.Kind == block.KindHold {
 			g.holdKeys[shard] = append(g.holdKeys[shard], request.Key())
+		} else {
+			details.Force = g.draw(3) == 1
 		}
 	case block.KindSplit:
-		for range 1 + g.draw(6) {
-			leg := block.Leg{To: g.drawPayee(request.From), Amount: 1 + g.drawAmount()/4}
-			details.Legs, request.Amount = append(details.Legs, leg), request.Amount+leg.Amount
-		}
+		g.addLegs(request)
 	case block.KindCapture, block.KindVoid:
-		details.Target = block.Key{From: request.From, ID: g.generateID()}
-		if index := len(g.holdKeys[shard]) - 1 - g.draw(3); index >= 0 {
-			details.Target = g.holdKeys[shard][index]
-		}
-		if request.From = details.Target.From; request.Kind == block.KindCapture && g.draw(2) == 0 {
-			request.Amount = g.drawAmount()
-		}
+		g.completeHoldEnding(request, shard)
 	case block.KindRefund:
 		g.completeRefund(request, shard)
+	case block.KindSetLimits:
+		details.Limits = block.LimitChange{SetsOverdraft: g.draw(2) == 0, Overdraft: g.drawAmount(), DailyDebit: 2 * g.drawAmount()}
+		if details.Limits.SetsDailyDebit = !details.Limits.SetsOverdraft || g.draw(2) == 0; g.draw(2) == 1 {
+			details.Limits.DailyDebit = block.NoLimit
+		}
+	case block.KindReserveReference:
+		request.From, details.Shard, details.ReservedShard = 0, shard, block.ShardID(g.draw(ShardCount))
 	case block.KindCreateAccount:
 		request.From, details.Shard, details.Treasury = 0, shard, g.draw(4) == 1
 	default:
@@ -79,15 +112,35 @@ func (g *requestGenerator) generateRequest(shard block.ShardID) *block.Operation
 	return request
 }
 
+func (g *requestGenerator) completeHoldEnding(request *block.Operation, shard block.ShardID) {
+	details := request.Details
+	details.Target = block.Key{From: request.From, ID: g.generateID()}
+	if index := len(g.holdKeys[shard]) - 1 - g.draw(3); index >= 0 {
+		details.Target = g.holdKeys[shard][index]
+	}
+	if request.From = details.Target.From; request.Kind == block.KindVoid {
+		return
+	}
+	if request.Reference == "" {
+		details.Resolved.HoldReference = g.model.holds[details.Target].Reference
+	}
+	switch g.draw(3) {
+	case 1:
+		request.Amount = g.drawAmount()
+	case 2:
+		g.addLegs(request)
+	}
+}
+
 func (g *requestGenerator) completeRefund(request *block.Operation, shard block.ShardID) {
-	payment := receivedPayment{key: block.Key{From: g.drawPayee(request.From), ID: g.generateID()}, payee: request.From}
+	payment := block.Payment{Key: block.Key{From: g.drawPayee(request.From), ID: g.generateID()}, Payee: request.From}
 	for _, candidate := range g.model.payments[max(0, len(g.model.payments)-g.draw(20)):] {
 		if candidate.To.Shard(ShardCount) == shard {
-			payment = receivedPayment{key: candidate.Key(), payee: candidate.To}
+			payment = block.Payment{Key: candidate.Key(), Payee: candidate.To}
 			break
 		}
 	}
-	request.From, request.To, request.Amount = payment.payee, payment.key.From, 1+g.drawAmount()/4
-	request.Details.Target = payment.key
+	request.From, request.To, request.Amount = payment.Payee, payment.Key.From, 1+g.drawAmount()/4
+	request.Details.Target, request.Details.Force = payment.Key, g.draw(4) == 1
 	request.Details.Resolved = block.Resolved{PaidAmount: g.model.paid[payment], RefundedAmount: g.model.refunded[payment]}
 }

@@ -39,10 +39,14 @@ const (
 	AdminServiceRebalanceProcedure = "/pollard.v1.AdminService/Rebalance"
 	// AdminServiceRemoveNodeProcedure is the procedure name of the AdminService's RemoveNode RPC.
 	AdminServiceRemoveNodeProcedure = "/pollard.v1.AdminService/RemoveNode"
+	// AdminServiceSetLeaderZoneProcedure is the procedure name of the AdminService's SetLeaderZone RPC.
+	AdminServiceSetLeaderZoneProcedure = "/pollard.v1.AdminService/SetLeaderZone"
 	// AdminServiceRevokeProverProcedure is the procedure name of the AdminService's RevokeProver RPC.
 	AdminServiceRevokeProverProcedure = "/pollard.v1.AdminService/RevokeProver"
 	// AdminServiceSetProofTimeProcedure is the procedure name of the AdminService's SetProofTime RPC.
 	AdminServiceSetProofTimeProcedure = "/pollard.v1.AdminService/SetProofTime"
+	// AdminServiceFinishUpgradeProcedure is the procedure name of the AdminService's FinishUpgrade RPC.
+	AdminServiceFinishUpgradeProcedure = "/pollard.v1.AdminService/FinishUpgrade"
 )
 
 var (
@@ -95,6 +99,13 @@ var (
 			Procedure:  AdminServiceRemoveNodeProcedure,
 		}
 	})
+	adminServiceSetLeaderZoneSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_pollard_v1_admin_proto.Services().ByName("AdminService").Methods().ByName("SetLeaderZone"),
+			Procedure:  AdminServiceSetLeaderZoneProcedure,
+		}
+	})
 	adminServiceRevokeProverSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -109,13 +120,22 @@ var (
 			Procedure:  AdminServiceSetProofTimeProcedure,
 		}
 	})
+	adminServiceFinishUpgradeSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_pollard_v1_admin_proto.Services().ByName("AdminService").Methods().ByName("FinishUpgrade"),
+			Procedure:  AdminServiceFinishUpgradeProcedure,
+		}
+	})
 )
 
 // AdminServiceClient is a client for the pollard.v1.AdminService service.
 type AdminServiceClient interface {
+	// The new token must be within the caller's scopes and payers, and must not outlive it.
 	CreateToken(context.Context, *v1.CreateTokenRequest) (*v1.CreateTokenResponse, error)
 	ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error)
-	// Also ends the token's open streams. The last token with the admin scope cannot be revoked.
+	// Also ends the token's open streams. The token must be within the caller's scopes and payers. The last
+	// admin token without payers or an expiry cannot be revoked.
 	RevokeToken(context.Context, *v1.RevokeTokenRequest) (*v1.ChangeResponse, error)
 	// Adds a node or a prover, or records a process's move to another machine. A new node hosts no
 	// replica until Rebalance runs.
@@ -128,10 +148,15 @@ type AdminServiceClient interface {
 	// Drains a node, live or dead, makes one step of Rebalance, and removes the node once it hosts nothing.
 	// Repeat it until done is true.
 	RemoveNode(context.Context, *v1.RemoveNodeRequest) (*v1.StepResponse, error)
+	// Prefers a zone for shard leaders and for the ordering leader. It moves no replica.
+	SetLeaderZone(context.Context, *v1.SetLeaderZoneRequest) (*v1.SetLeaderZoneResponse, error)
 	// Makes the orderers refuse a prover's key, permanently.
 	RevokeProver(context.Context, *v1.RevokeProverRequest) (*v1.ChangeResponse, error)
 	// Scales the iteration count that the chain requires of each proof.
 	SetProofTime(context.Context, *v1.SetProofTimeRequest) (*v1.ChangeResponse, error)
+	// Activates the newest cluster version that any process understands. It fails with "failed_precondition" unless
+	// every process answers and understands that version. Afterwards no process can return to an earlier release.
+	FinishUpgrade(context.Context, *v1.FinishUpgradeRequest) (*v1.FinishUpgradeResponse, error)
 }
 
 // NewAdminServiceClient constructs a client for the pollard.v1.AdminService service. Multiple
@@ -142,9 +167,11 @@ func NewAdminServiceClient(client *connect.Client) AdminServiceClient {
 
 // AdminServiceHandler is an implementation of the pollard.v1.AdminService service.
 type AdminServiceHandler interface {
+	// The new token must be within the caller's scopes and payers, and must not outlive it.
 	CreateToken(context.Context, *v1.CreateTokenRequest) (*v1.CreateTokenResponse, error)
 	ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error)
-	// Also ends the token's open streams. The last token with the admin scope cannot be revoked.
+	// Also ends the token's open streams. The token must be within the caller's scopes and payers. The last
+	// admin token without payers or an expiry cannot be revoked.
 	RevokeToken(context.Context, *v1.RevokeTokenRequest) (*v1.ChangeResponse, error)
 	// Adds a node or a prover, or records a process's move to another machine. A new node hosts no
 	// replica until Rebalance runs.
@@ -157,10 +184,15 @@ type AdminServiceHandler interface {
 	// Drains a node, live or dead, makes one step of Rebalance, and removes the node once it hosts nothing.
 	// Repeat it until done is true.
 	RemoveNode(context.Context, *v1.RemoveNodeRequest) (*v1.StepResponse, error)
+	// Prefers a zone for shard leaders and for the ordering leader. It moves no replica.
+	SetLeaderZone(context.Context, *v1.SetLeaderZoneRequest) (*v1.SetLeaderZoneResponse, error)
 	// Makes the orderers refuse a prover's key, permanently.
 	RevokeProver(context.Context, *v1.RevokeProverRequest) (*v1.ChangeResponse, error)
 	// Scales the iteration count that the chain requires of each proof.
 	SetProofTime(context.Context, *v1.SetProofTimeRequest) (*v1.ChangeResponse, error)
+	// Activates the newest cluster version that any process understands. It fails with "failed_precondition" unless
+	// every process answers and understands that version. Afterwards no process can return to an earlier release.
+	FinishUpgrade(context.Context, *v1.FinishUpgradeRequest) (*v1.FinishUpgradeResponse, error)
 }
 
 // RegisterAdminServiceHandler registers svc as the pollard.v1.AdminService implementation on
@@ -175,8 +207,10 @@ func RegisterAdminServiceHandler(server *connect.Server, svc AdminServiceHandler
 		connect.Method{Spec: adminServiceSetDrainingSpec(), Handler: adapter.setDraining},
 		connect.Method{Spec: adminServiceRebalanceSpec(), Handler: adapter.rebalance},
 		connect.Method{Spec: adminServiceRemoveNodeSpec(), Handler: adapter.removeNode},
+		connect.Method{Spec: adminServiceSetLeaderZoneSpec(), Handler: adapter.setLeaderZone},
 		connect.Method{Spec: adminServiceRevokeProverSpec(), Handler: adapter.revokeProver},
 		connect.Method{Spec: adminServiceSetProofTimeSpec(), Handler: adapter.setProofTime},
+		connect.Method{Spec: adminServiceFinishUpgradeSpec(), Handler: adapter.finishUpgrade},
 	)
 }
 
@@ -211,12 +245,20 @@ func (UnimplementedAdminServiceHandler) RemoveNode(context.Context, *v1.RemoveNo
 	return nil, connect.NewError(connect.CodeUnimplemented, "pollard.v1.AdminService.RemoveNode is not implemented")
 }
 
+func (UnimplementedAdminServiceHandler) SetLeaderZone(context.Context, *v1.SetLeaderZoneRequest) (*v1.SetLeaderZoneResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "pollard.v1.AdminService.SetLeaderZone is not implemented")
+}
+
 func (UnimplementedAdminServiceHandler) RevokeProver(context.Context, *v1.RevokeProverRequest) (*v1.ChangeResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "pollard.v1.AdminService.RevokeProver is not implemented")
 }
 
 func (UnimplementedAdminServiceHandler) SetProofTime(context.Context, *v1.SetProofTimeRequest) (*v1.ChangeResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "pollard.v1.AdminService.SetProofTime is not implemented")
+}
+
+func (UnimplementedAdminServiceHandler) FinishUpgrade(context.Context, *v1.FinishUpgradeRequest) (*v1.FinishUpgradeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "pollard.v1.AdminService.FinishUpgrade is not implemented")
 }
 
 type adminServiceClient struct {
@@ -279,6 +321,14 @@ func (c *adminServiceClient) RemoveNode(ctx context.Context, req *v1.RemoveNodeR
 	return &res, nil
 }
 
+func (c *adminServiceClient) SetLeaderZone(ctx context.Context, req *v1.SetLeaderZoneRequest) (*v1.SetLeaderZoneResponse, error) {
+	var res v1.SetLeaderZoneResponse
+	if err := c.client.CallUnary(ctx, adminServiceSetLeaderZoneSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
 func (c *adminServiceClient) RevokeProver(ctx context.Context, req *v1.RevokeProverRequest) (*v1.ChangeResponse, error) {
 	var res v1.ChangeResponse
 	if err := c.client.CallUnary(ctx, adminServiceRevokeProverSpec(), req, &res); err != nil {
@@ -290,6 +340,14 @@ func (c *adminServiceClient) RevokeProver(ctx context.Context, req *v1.RevokePro
 func (c *adminServiceClient) SetProofTime(ctx context.Context, req *v1.SetProofTimeRequest) (*v1.ChangeResponse, error) {
 	var res v1.ChangeResponse
 	if err := c.client.CallUnary(ctx, adminServiceSetProofTimeSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *adminServiceClient) FinishUpgrade(ctx context.Context, req *v1.FinishUpgradeRequest) (*v1.FinishUpgradeResponse, error) {
+	var res v1.FinishUpgradeResponse
+	if err := c.client.CallUnary(ctx, adminServiceFinishUpgradeSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -381,6 +439,18 @@ func (h adminServiceHandler) removeNode(ctx context.Context, _ connect.Spec, str
 	return stream.Send(res)
 }
 
+func (h adminServiceHandler) setLeaderZone(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.SetLeaderZoneRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.SetLeaderZone(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
 func (h adminServiceHandler) revokeProver(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
 	var req v1.RevokeProverRequest
 	if err := stream.Receive(&req); err != nil {
@@ -399,6 +469,18 @@ func (h adminServiceHandler) setProofTime(ctx context.Context, _ connect.Spec, s
 		return err
 	}
 	res, err := h.svc.SetProofTime(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h adminServiceHandler) finishUpgrade(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.FinishUpgradeRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.FinishUpgrade(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -30,8 +30,13 @@ const (
 	// BackupServiceReadOpeningStateProcedure is the procedure name of the BackupService's
 	// ReadOpeningState RPC.
 	BackupServiceReadOpeningStateProcedure = "/pollard.v1.BackupService/ReadOpeningState"
+	// BackupServiceReadImportedReferencesProcedure is the procedure name of the BackupService's
+	// ReadImportedReferences RPC.
+	BackupServiceReadImportedReferencesProcedure = "/pollard.v1.BackupService/ReadImportedReferences"
 	// BackupServiceSetArchiveProcedure is the procedure name of the BackupService's SetArchive RPC.
 	BackupServiceSetArchiveProcedure = "/pollard.v1.BackupService/SetArchive"
+	// BackupServiceSetHistoryProcedure is the procedure name of the BackupService's SetHistory RPC.
+	BackupServiceSetHistoryProcedure = "/pollard.v1.BackupService/SetHistory"
 )
 
 var (
@@ -49,11 +54,25 @@ var (
 			Procedure:  BackupServiceReadOpeningStateProcedure,
 		}
 	})
+	backupServiceReadImportedReferencesSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_pollard_v1_backup_proto.Services().ByName("BackupService").Methods().ByName("ReadImportedReferences"),
+			Procedure:  BackupServiceReadImportedReferencesProcedure,
+		}
+	})
 	backupServiceSetArchiveSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
 			Schema:     v1.File_pollard_v1_backup_proto.Services().ByName("BackupService").Methods().ByName("SetArchive"),
 			Procedure:  BackupServiceSetArchiveProcedure,
+		}
+	})
+	backupServiceSetHistorySpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_pollard_v1_backup_proto.Services().ByName("BackupService").Methods().ByName("SetHistory"),
+			Procedure:  BackupServiceSetHistoryProcedure,
 		}
 	})
 )
@@ -63,9 +82,13 @@ type BackupServiceClient interface {
 	GetBackupSettings(context.Context, *v1.GetBackupSettingsRequest) (*v1.GetBackupSettingsResponse, error)
 	// ReadOpeningState streams the encoding of one shard's state at height 0.
 	ReadOpeningState(context.Context, *v1.ReadOpeningStateRequest) (BackupServiceReadOpeningStateClientStream, error)
-	// SetArchive lets the nodes delete the block bodies up to a height, for good. The nodes have no access to
-	// the archive, so the caller must have verified it.
+	// ReadImportedReferences returns one part of the table of imported references.
+	ReadImportedReferences(context.Context, *v1.ReadImportedReferencesRequest) (*v1.ReadImportedReferencesResponse, error)
+	// SetArchive lets the nodes delete the block bodies up to a height, for good. The caller must have verified
+	// the archive. A cluster with a history location verifies that itself, and raises the archived height later.
 	SetArchive(context.Context, *v1.SetArchiveRequest) (*v1.SetArchiveResponse, error)
+	// SetHistory starts or changes the continuous upload. It alone needs the cluster scope instead.
+	SetHistory(context.Context, *v1.SetHistoryRequest) (*v1.SetHistoryResponse, error)
 }
 
 // NewBackupServiceClient constructs a client for the pollard.v1.BackupService service. Multiple
@@ -100,9 +123,13 @@ type BackupServiceHandler interface {
 	GetBackupSettings(context.Context, *v1.GetBackupSettingsRequest) (*v1.GetBackupSettingsResponse, error)
 	// ReadOpeningState streams the encoding of one shard's state at height 0.
 	ReadOpeningState(context.Context, *v1.ReadOpeningStateRequest, BackupServiceReadOpeningStateServerStream) error
-	// SetArchive lets the nodes delete the block bodies up to a height, for good. The nodes have no access to
-	// the archive, so the caller must have verified it.
+	// ReadImportedReferences returns one part of the table of imported references.
+	ReadImportedReferences(context.Context, *v1.ReadImportedReferencesRequest) (*v1.ReadImportedReferencesResponse, error)
+	// SetArchive lets the nodes delete the block bodies up to a height, for good. The caller must have verified
+	// the archive. A cluster with a history location verifies that itself, and raises the archived height later.
 	SetArchive(context.Context, *v1.SetArchiveRequest) (*v1.SetArchiveResponse, error)
+	// SetHistory starts or changes the continuous upload. It alone needs the cluster scope instead.
+	SetHistory(context.Context, *v1.SetHistoryRequest) (*v1.SetHistoryResponse, error)
 }
 
 // RegisterBackupServiceHandler registers svc as the pollard.v1.BackupService implementation on
@@ -112,7 +139,9 @@ func RegisterBackupServiceHandler(server *connect.Server, svc BackupServiceHandl
 	server.Register(
 		connect.Method{Spec: backupServiceGetBackupSettingsSpec(), Handler: adapter.getBackupSettings},
 		connect.Method{Spec: backupServiceReadOpeningStateSpec(), Handler: adapter.readOpeningState},
+		connect.Method{Spec: backupServiceReadImportedReferencesSpec(), Handler: adapter.readImportedReferences},
 		connect.Method{Spec: backupServiceSetArchiveSpec(), Handler: adapter.setArchive},
+		connect.Method{Spec: backupServiceSetHistorySpec(), Handler: adapter.setHistory},
 	)
 }
 
@@ -143,8 +172,16 @@ func (UnimplementedBackupServiceHandler) ReadOpeningState(context.Context, *v1.R
 	return connect.NewError(connect.CodeUnimplemented, "pollard.v1.BackupService.ReadOpeningState is not implemented")
 }
 
+func (UnimplementedBackupServiceHandler) ReadImportedReferences(context.Context, *v1.ReadImportedReferencesRequest) (*v1.ReadImportedReferencesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "pollard.v1.BackupService.ReadImportedReferences is not implemented")
+}
+
 func (UnimplementedBackupServiceHandler) SetArchive(context.Context, *v1.SetArchiveRequest) (*v1.SetArchiveResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "pollard.v1.BackupService.SetArchive is not implemented")
+}
+
+func (UnimplementedBackupServiceHandler) SetHistory(context.Context, *v1.SetHistoryRequest) (*v1.SetHistoryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "pollard.v1.BackupService.SetHistory is not implemented")
 }
 
 type backupServiceClient struct {
@@ -167,9 +204,25 @@ func (c *backupServiceClient) ReadOpeningState(ctx context.Context, req *v1.Read
 	return BackupServiceReadOpeningStateClientStream{stream: stream}, nil
 }
 
+func (c *backupServiceClient) ReadImportedReferences(ctx context.Context, req *v1.ReadImportedReferencesRequest) (*v1.ReadImportedReferencesResponse, error) {
+	var res v1.ReadImportedReferencesResponse
+	if err := c.client.CallUnary(ctx, backupServiceReadImportedReferencesSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
 func (c *backupServiceClient) SetArchive(ctx context.Context, req *v1.SetArchiveRequest) (*v1.SetArchiveResponse, error) {
 	var res v1.SetArchiveResponse
 	if err := c.client.CallUnary(ctx, backupServiceSetArchiveSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *backupServiceClient) SetHistory(ctx context.Context, req *v1.SetHistoryRequest) (*v1.SetHistoryResponse, error) {
+	var res v1.SetHistoryResponse
+	if err := c.client.CallUnary(ctx, backupServiceSetHistorySpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -197,12 +250,36 @@ func (h backupServiceHandler) readOpeningState(ctx context.Context, _ connect.Sp
 	return h.svc.ReadOpeningState(ctx, &req, BackupServiceReadOpeningStateServerStream{stream: stream})
 }
 
+func (h backupServiceHandler) readImportedReferences(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.ReadImportedReferencesRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ReadImportedReferences(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
 func (h backupServiceHandler) setArchive(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
 	var req v1.SetArchiveRequest
 	if err := stream.Receive(&req); err != nil {
 		return err
 	}
 	res, err := h.svc.SetArchive(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h backupServiceHandler) setHistory(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.SetHistoryRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.SetHistory(ctx, &req)
 	if err != nil {
 		return err
 	}

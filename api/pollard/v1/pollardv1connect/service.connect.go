@@ -41,14 +41,27 @@ const (
 	// LedgerServiceCreateAccountsProcedure is the procedure name of the LedgerService's CreateAccounts
 	// RPC.
 	LedgerServiceCreateAccountsProcedure = "/pollard.v1.LedgerService/CreateAccounts"
+	// LedgerServiceFindAccountsProcedure is the procedure name of the LedgerService's FindAccounts RPC.
+	LedgerServiceFindAccountsProcedure = "/pollard.v1.LedgerService/FindAccounts"
+	// LedgerServiceLoadReferencesProcedure is the procedure name of the LedgerService's LoadReferences
+	// RPC.
+	LedgerServiceLoadReferencesProcedure = "/pollard.v1.LedgerService/LoadReferences"
 	// LedgerServiceGetAccountsProcedure is the procedure name of the LedgerService's GetAccounts RPC.
 	LedgerServiceGetAccountsProcedure = "/pollard.v1.LedgerService/GetAccounts"
+	// LedgerServiceListHoldsProcedure is the procedure name of the LedgerService's ListHolds RPC.
+	LedgerServiceListHoldsProcedure = "/pollard.v1.LedgerService/ListHolds"
 	// LedgerServiceFreezeAccountsProcedure is the procedure name of the LedgerService's FreezeAccounts
 	// RPC.
 	LedgerServiceFreezeAccountsProcedure = "/pollard.v1.LedgerService/FreezeAccounts"
 	// LedgerServiceUnfreezeAccountsProcedure is the procedure name of the LedgerService's
 	// UnfreezeAccounts RPC.
 	LedgerServiceUnfreezeAccountsProcedure = "/pollard.v1.LedgerService/UnfreezeAccounts"
+	// LedgerServiceSetAccountLimitsProcedure is the procedure name of the LedgerService's
+	// SetAccountLimits RPC.
+	LedgerServiceSetAccountLimitsProcedure = "/pollard.v1.LedgerService/SetAccountLimits"
+	// LedgerServiceCloseAccountsProcedure is the procedure name of the LedgerService's CloseAccounts
+	// RPC.
+	LedgerServiceCloseAccountsProcedure = "/pollard.v1.LedgerService/CloseAccounts"
 	// LedgerServiceGetRoutingProcedure is the procedure name of the LedgerService's GetRouting RPC.
 	LedgerServiceGetRoutingProcedure = "/pollard.v1.LedgerService/GetRouting"
 	// LedgerServiceGetStatusProcedure is the procedure name of the LedgerService's GetStatus RPC.
@@ -121,11 +134,32 @@ var (
 			Procedure:  LedgerServiceCreateAccountsProcedure,
 		}
 	})
+	ledgerServiceFindAccountsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_pollard_v1_service_proto.Services().ByName("LedgerService").Methods().ByName("FindAccounts"),
+			Procedure:  LedgerServiceFindAccountsProcedure,
+		}
+	})
+	ledgerServiceLoadReferencesSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_pollard_v1_service_proto.Services().ByName("LedgerService").Methods().ByName("LoadReferences"),
+			Procedure:  LedgerServiceLoadReferencesProcedure,
+		}
+	})
 	ledgerServiceGetAccountsSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
 			Schema:     v1.File_pollard_v1_service_proto.Services().ByName("LedgerService").Methods().ByName("GetAccounts"),
 			Procedure:  LedgerServiceGetAccountsProcedure,
+		}
+	})
+	ledgerServiceListHoldsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_pollard_v1_service_proto.Services().ByName("LedgerService").Methods().ByName("ListHolds"),
+			Procedure:  LedgerServiceListHoldsProcedure,
 		}
 	})
 	ledgerServiceFreezeAccountsSpec = sync.OnceValue(func() connect.Spec {
@@ -140,6 +174,20 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     v1.File_pollard_v1_service_proto.Services().ByName("LedgerService").Methods().ByName("UnfreezeAccounts"),
 			Procedure:  LedgerServiceUnfreezeAccountsProcedure,
+		}
+	})
+	ledgerServiceSetAccountLimitsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_pollard_v1_service_proto.Services().ByName("LedgerService").Methods().ByName("SetAccountLimits"),
+			Procedure:  LedgerServiceSetAccountLimitsProcedure,
+		}
+	})
+	ledgerServiceCloseAccountsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_pollard_v1_service_proto.Services().ByName("LedgerService").Methods().ByName("CloseAccounts"),
+			Procedure:  LedgerServiceCloseAccountsProcedure,
 		}
 	})
 	ledgerServiceGetRoutingSpec = sync.OnceValue(func() connect.Spec {
@@ -232,19 +280,31 @@ type LedgerServiceClient interface {
 	// Ends each ID as STATUS_REJECTED with reason "cancelled", unless an operation has already run under
 	// it; the receipt is then that operation's. Scope: transfer.
 	CancelTransfers(context.Context, *v1.CancelTransfersRequest) (*v1.CancelTransfersResponse, error)
-	// Looks up receipts. Scope: read or transfer.
+	// Looks up receipts, with their operations. Scope: read, or one that submits.
 	GetTransfers(context.Context, *v1.GetTransfersRequest) (*v1.GetTransfersResponse, error)
 	// Follows one operation to its block and to the blocks that consumed its credits. Scope: read.
 	TraceTransfer(context.Context, *v1.TraceTransferRequest) (*v1.TraceTransferResponse, error)
-	// Creates empty accounts and waits until they are final. Scope: transfer, or admin for a treasury account.
+	// Creates empty accounts and waits until they are final. Scope: transfer, or treasury for a treasury account.
 	CreateAccounts(context.Context, *v1.CreateAccountsRequest) (*v1.CreateAccountsResponse, error)
+	// Returns the accounts of unique references. Scope: read or transfer.
+	FindAccounts(context.Context, *v1.FindAccountsRequest) (*v1.FindAccountsResponse, error)
+	// Gives existing accounts unique references, such as those of an earlier import, and waits until that is final.
+	// It is safe to repeat. Scope: admin.
+	LoadReferences(context.Context, *v1.LoadReferencesRequest) (*v1.LoadReferencesResponse, error)
 	// Reads balances, all at one height. Scope: read.
 	GetAccounts(context.Context, *v1.GetAccountsRequest) (*v1.GetAccountsResponse, error)
+	// Lists one page of an account's open holds. Scope: read.
+	ListHolds(context.Context, *v1.ListHoldsRequest) (*v1.ListHoldsResponse, error)
 	// Blocks the debits of accounts. Credits still arrive. Open holds stay open: they cannot be captured,
-	// but can be voided and do expire. Scope: admin.
+	// but can be voided and do expire. Scope: account_control.
 	FreezeAccounts(context.Context, *v1.FreezeAccountsRequest) (*v1.FreezeAccountsResponse, error)
-	// Ends the freeze of accounts. Scope: admin.
+	// Ends the freeze of accounts. Scope: account_control.
 	UnfreezeAccounts(context.Context, *v1.UnfreezeAccountsRequest) (*v1.UnfreezeAccountsResponse, error)
+	// Sets overdraft and daily debit limits. Scope: account_control.
+	SetAccountLimits(context.Context, *v1.SetAccountLimitsRequest) (*v1.SetAccountLimitsResponse, error)
+	// Closes accounts that have no balance, debt or open hold, for ever. Later payments to them are refused; those
+	// under way still arrive. Scope: account_control.
+	CloseAccounts(context.Context, *v1.CloseAccountsRequest) (*v1.CloseAccountsResponse, error)
 	// Returns each shard's leader from the node's memory; the answer may be stale. Scope: any.
 	GetRouting(context.Context, *v1.GetRoutingRequest) (*v1.GetRoutingResponse, error)
 	// Asks every process for its state. It answers without an ordering majority too. Scope: read.
@@ -365,19 +425,31 @@ type LedgerServiceHandler interface {
 	// Ends each ID as STATUS_REJECTED with reason "cancelled", unless an operation has already run under
 	// it; the receipt is then that operation's. Scope: transfer.
 	CancelTransfers(context.Context, *v1.CancelTransfersRequest) (*v1.CancelTransfersResponse, error)
-	// Looks up receipts. Scope: read or transfer.
+	// Looks up receipts, with their operations. Scope: read, or one that submits.
 	GetTransfers(context.Context, *v1.GetTransfersRequest) (*v1.GetTransfersResponse, error)
 	// Follows one operation to its block and to the blocks that consumed its credits. Scope: read.
 	TraceTransfer(context.Context, *v1.TraceTransferRequest) (*v1.TraceTransferResponse, error)
-	// Creates empty accounts and waits until they are final. Scope: transfer, or admin for a treasury account.
+	// Creates empty accounts and waits until they are final. Scope: transfer, or treasury for a treasury account.
 	CreateAccounts(context.Context, *v1.CreateAccountsRequest) (*v1.CreateAccountsResponse, error)
+	// Returns the accounts of unique references. Scope: read or transfer.
+	FindAccounts(context.Context, *v1.FindAccountsRequest) (*v1.FindAccountsResponse, error)
+	// Gives existing accounts unique references, such as those of an earlier import, and waits until that is final.
+	// It is safe to repeat. Scope: admin.
+	LoadReferences(context.Context, *v1.LoadReferencesRequest) (*v1.LoadReferencesResponse, error)
 	// Reads balances, all at one height. Scope: read.
 	GetAccounts(context.Context, *v1.GetAccountsRequest) (*v1.GetAccountsResponse, error)
+	// Lists one page of an account's open holds. Scope: read.
+	ListHolds(context.Context, *v1.ListHoldsRequest) (*v1.ListHoldsResponse, error)
 	// Blocks the debits of accounts. Credits still arrive. Open holds stay open: they cannot be captured,
-	// but can be voided and do expire. Scope: admin.
+	// but can be voided and do expire. Scope: account_control.
 	FreezeAccounts(context.Context, *v1.FreezeAccountsRequest) (*v1.FreezeAccountsResponse, error)
-	// Ends the freeze of accounts. Scope: admin.
+	// Ends the freeze of accounts. Scope: account_control.
 	UnfreezeAccounts(context.Context, *v1.UnfreezeAccountsRequest) (*v1.UnfreezeAccountsResponse, error)
+	// Sets overdraft and daily debit limits. Scope: account_control.
+	SetAccountLimits(context.Context, *v1.SetAccountLimitsRequest) (*v1.SetAccountLimitsResponse, error)
+	// Closes accounts that have no balance, debt or open hold, for ever. Later payments to them are refused; those
+	// under way still arrive. Scope: account_control.
+	CloseAccounts(context.Context, *v1.CloseAccountsRequest) (*v1.CloseAccountsResponse, error)
 	// Returns each shard's leader from the node's memory; the answer may be stale. Scope: any.
 	GetRouting(context.Context, *v1.GetRoutingRequest) (*v1.GetRoutingResponse, error)
 	// Asks every process for its state. It answers without an ordering majority too. Scope: read.
@@ -413,9 +485,14 @@ func RegisterLedgerServiceHandler(server *connect.Server, svc LedgerServiceHandl
 		connect.Method{Spec: ledgerServiceGetTransfersSpec(), Handler: adapter.getTransfers},
 		connect.Method{Spec: ledgerServiceTraceTransferSpec(), Handler: adapter.traceTransfer},
 		connect.Method{Spec: ledgerServiceCreateAccountsSpec(), Handler: adapter.createAccounts},
+		connect.Method{Spec: ledgerServiceFindAccountsSpec(), Handler: adapter.findAccounts},
+		connect.Method{Spec: ledgerServiceLoadReferencesSpec(), Handler: adapter.loadReferences},
 		connect.Method{Spec: ledgerServiceGetAccountsSpec(), Handler: adapter.getAccounts},
+		connect.Method{Spec: ledgerServiceListHoldsSpec(), Handler: adapter.listHolds},
 		connect.Method{Spec: ledgerServiceFreezeAccountsSpec(), Handler: adapter.freezeAccounts},
 		connect.Method{Spec: ledgerServiceUnfreezeAccountsSpec(), Handler: adapter.unfreezeAccounts},
+		connect.Method{Spec: ledgerServiceSetAccountLimitsSpec(), Handler: adapter.setAccountLimits},
+		connect.Method{Spec: ledgerServiceCloseAccountsSpec(), Handler: adapter.closeAccounts},
 		connect.Method{Spec: ledgerServiceGetRoutingSpec(), Handler: adapter.getRouting},
 		connect.Method{Spec: ledgerServiceGetStatusSpec(), Handler: adapter.getStatus},
 		connect.Method{Spec: ledgerServiceListBlocksSpec(), Handler: adapter.listBlocks},
@@ -514,8 +591,20 @@ func (UnimplementedLedgerServiceHandler) CreateAccounts(context.Context, *v1.Cre
 	return nil, connect.NewError(connect.CodeUnimplemented, "pollard.v1.LedgerService.CreateAccounts is not implemented")
 }
 
+func (UnimplementedLedgerServiceHandler) FindAccounts(context.Context, *v1.FindAccountsRequest) (*v1.FindAccountsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "pollard.v1.LedgerService.FindAccounts is not implemented")
+}
+
+func (UnimplementedLedgerServiceHandler) LoadReferences(context.Context, *v1.LoadReferencesRequest) (*v1.LoadReferencesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "pollard.v1.LedgerService.LoadReferences is not implemented")
+}
+
 func (UnimplementedLedgerServiceHandler) GetAccounts(context.Context, *v1.GetAccountsRequest) (*v1.GetAccountsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "pollard.v1.LedgerService.GetAccounts is not implemented")
+}
+
+func (UnimplementedLedgerServiceHandler) ListHolds(context.Context, *v1.ListHoldsRequest) (*v1.ListHoldsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "pollard.v1.LedgerService.ListHolds is not implemented")
 }
 
 func (UnimplementedLedgerServiceHandler) FreezeAccounts(context.Context, *v1.FreezeAccountsRequest) (*v1.FreezeAccountsResponse, error) {
@@ -524,6 +613,14 @@ func (UnimplementedLedgerServiceHandler) FreezeAccounts(context.Context, *v1.Fre
 
 func (UnimplementedLedgerServiceHandler) UnfreezeAccounts(context.Context, *v1.UnfreezeAccountsRequest) (*v1.UnfreezeAccountsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "pollard.v1.LedgerService.UnfreezeAccounts is not implemented")
+}
+
+func (UnimplementedLedgerServiceHandler) SetAccountLimits(context.Context, *v1.SetAccountLimitsRequest) (*v1.SetAccountLimitsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "pollard.v1.LedgerService.SetAccountLimits is not implemented")
+}
+
+func (UnimplementedLedgerServiceHandler) CloseAccounts(context.Context, *v1.CloseAccountsRequest) (*v1.CloseAccountsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "pollard.v1.LedgerService.CloseAccounts is not implemented")
 }
 
 func (UnimplementedLedgerServiceHandler) GetRouting(context.Context, *v1.GetRoutingRequest) (*v1.GetRoutingResponse, error) {
@@ -622,9 +719,33 @@ func (c *ledgerServiceClient) CreateAccounts(ctx context.Context, req *v1.Create
 	return &res, nil
 }
 
+func (c *ledgerServiceClient) FindAccounts(ctx context.Context, req *v1.FindAccountsRequest) (*v1.FindAccountsResponse, error) {
+	var res v1.FindAccountsResponse
+	if err := c.client.CallUnary(ctx, ledgerServiceFindAccountsSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerServiceClient) LoadReferences(ctx context.Context, req *v1.LoadReferencesRequest) (*v1.LoadReferencesResponse, error) {
+	var res v1.LoadReferencesResponse
+	if err := c.client.CallUnary(ctx, ledgerServiceLoadReferencesSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
 func (c *ledgerServiceClient) GetAccounts(ctx context.Context, req *v1.GetAccountsRequest) (*v1.GetAccountsResponse, error) {
 	var res v1.GetAccountsResponse
 	if err := c.client.CallUnary(ctx, ledgerServiceGetAccountsSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerServiceClient) ListHolds(ctx context.Context, req *v1.ListHoldsRequest) (*v1.ListHoldsResponse, error) {
+	var res v1.ListHoldsResponse
+	if err := c.client.CallUnary(ctx, ledgerServiceListHoldsSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -641,6 +762,22 @@ func (c *ledgerServiceClient) FreezeAccounts(ctx context.Context, req *v1.Freeze
 func (c *ledgerServiceClient) UnfreezeAccounts(ctx context.Context, req *v1.UnfreezeAccountsRequest) (*v1.UnfreezeAccountsResponse, error) {
 	var res v1.UnfreezeAccountsResponse
 	if err := c.client.CallUnary(ctx, ledgerServiceUnfreezeAccountsSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerServiceClient) SetAccountLimits(ctx context.Context, req *v1.SetAccountLimitsRequest) (*v1.SetAccountLimitsResponse, error) {
+	var res v1.SetAccountLimitsResponse
+	if err := c.client.CallUnary(ctx, ledgerServiceSetAccountLimitsSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerServiceClient) CloseAccounts(ctx context.Context, req *v1.CloseAccountsRequest) (*v1.CloseAccountsResponse, error) {
+	var res v1.CloseAccountsResponse
+	if err := c.client.CallUnary(ctx, ledgerServiceCloseAccountsSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -800,12 +937,48 @@ func (h ledgerServiceHandler) createAccounts(ctx context.Context, _ connect.Spec
 	return stream.Send(res)
 }
 
+func (h ledgerServiceHandler) findAccounts(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.FindAccountsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.FindAccounts(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerServiceHandler) loadReferences(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.LoadReferencesRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.LoadReferences(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
 func (h ledgerServiceHandler) getAccounts(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
 	var req v1.GetAccountsRequest
 	if err := stream.Receive(&req); err != nil {
 		return err
 	}
 	res, err := h.svc.GetAccounts(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerServiceHandler) listHolds(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.ListHoldsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ListHolds(ctx, &req)
 	if err != nil {
 		return err
 	}
@@ -830,6 +1003,30 @@ func (h ledgerServiceHandler) unfreezeAccounts(ctx context.Context, _ connect.Sp
 		return err
 	}
 	res, err := h.svc.UnfreezeAccounts(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerServiceHandler) setAccountLimits(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.SetAccountLimitsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.SetAccountLimits(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerServiceHandler) closeAccounts(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.CloseAccountsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.CloseAccounts(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,134 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
+	"github.com/pollard-pay/pollard/client"
+	"github.com/pollard-pay/pollard/internal/history/location"
+	"github.com/pollard-pay/pollard/internal/platform/objectstore"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+const (
+	day                   = 24 * time.Hour
+	defaultLocalRetention = 7 * day
+	retentionUsage        = "how long history stays on the local disks, such as 12h or 7d"
+
+	noBackupNotice = "This cluster has no backup, and its disks grow by about 73 bytes per transfer and replica until they are full:\n" +
+		"1.1 TB a day at 60,000 transfers/s. 'pollard status' shows when. 'pollard cluster set-history' solves both.\n"
+)
+
+// retentionValue is a duration that may also be a number of days.
+type retentionValue time.Duration
+
+func (v *retentionValue) Type() string { return "duration" }
+
+func (v *retentionValue) String() string {
+	if duration := time.Duration(*v); duration == 0 || duration%day != 0 {
+		return duration.String()
+	}
+	return fmt.Sprintf("%dd", time.Duration(*v)/day)
+}
+
+func (v *retentionValue) Set(text string) error {
+	duration, err := time.ParseDuration(text)
+	if number, isDays := strings.CutSuffix(text, "d"); isDays {
+		var dayCount uint64
+		dayCount, err = strconv.ParseUint(number, 10, 16)
+		duration = time.Duration(dayCount) * day
+	}
+	if *v = retentionValue(duration); err != nil || duration < 0 {
+		return fmt.Errorf("expected a duration such as 90m, 12h or 7d")
+	}
+	return nil
+}
+
+// locationValue is a location in its normal form.
+type locationValue string
+
+func (v *locationValue) Type() string   { return "location" }
+func (v *locationValue) String() string { return string(*v) }
+
+func (v *locationValue) Set(text string) error {
+	normalized, err := objectstore.Normalize(text)
+	*v = locationValue(normalized)
+	return err
+}
+
+func newSetHistoryCommand(flags *clientFlags) *cobra.Command {
+	var target locationValue
+	var shouldReclaim bool
+	retention := retentionValue(defaultLocalRetention)
+	command := newChangeCommand(flags, "set-history --location LOCATION", "Upload history continuously, and keep only a recent part on the local disks", 0,
+		func(command *cobra.Command, ledger *client.Client, _ []string) (string, error) {
+			status, err := ledger.GetStatus(command.Context())
+			if err != nil {
+				return "", err
+			}
+			settings := &pollardv1.HistorySettings{Location: status.GetHistory().GetLocation(), LocalRetention: status.GetHistory().GetLocalRetention()}
+			if target != "" {
+				settings.Location = string(target)
+			} else if settings.Location == "" {
+				return "", fmt.Errorf("the cluster has no history location yet, so --location is required")
+			}
+			if settings.LocalRetention == nil || command.Flags().Changed("local-retention") {
+				settings.LocalRetention = durationpb.New(time.Duration(retention))
+			}
+			err = ledger.Call(command.Context(), func(ctx context.Context, connection *connect.Client) error {
+				_, err := pollardv1connect.NewBackupServiceClient(connection).SetHistory(ctx, &pollardv1.SetHistoryRequest{Settings: settings, Reclaim: shouldReclaim})
+				return err
+			})
+			return fmt.Sprintf("The cluster uploads to %s, and keeps %s of history on its disks. 'pollard status' shows the progress.",
+				settings.Location, new(retentionValue(settings.LocalRetention.AsDuration()))), err
+		})
+	command.Long = `Make the nodes upload every block to the location within seconds, and delete local history once it is older
+than the retention and another host has read it back. All history stays readable. An omitted flag keeps its
+current value. A directory must be one that all nodes share. S3 credentials come from the nodes' environment.`
+	command.Flags().Var(&target, "location", "a directory that all nodes share, or s3://BUCKET/PREFIX")
+	command.Flags().Var(&retention, "local-retention", retentionUsage)
+	command.Flags().BoolVar(&shouldReclaim, "reclaim", false, "take the location back from a restored cluster that has never accepted a payment and never will")
+	return command
+}
+
+// newHistoryFlags holds the flags that give a new cluster a history location.
+type newHistoryFlags struct {
+	target    locationValue
+	retention retentionValue
+}
+
+func (f *newHistoryFlags) register(command *cobra.Command) {
+	f.retention = retentionValue(defaultLocalRetention)
+	command.Flags().Var(&f.target, "history-location", "upload history continuously to this directory, which all nodes share, or to s3://BUCKET/PREFIX")
+	command.Flags().Var(&f.retention, "local-retention", retentionUsage)
+}
+
+// buildConfig returns nil without a location. Only the nodes need access to it, so a failed access is a warning.
+func (f *newHistoryFlags) buildConfig(command *cobra.Command) (*wire.HistoryConfig, error) {
+	if f.target == "" {
+		if command.Flags().Changed("local-retention") {
+			return nil, fmt.Errorf("--local-retention needs --history-location")
+		}
+		return nil, nil
+	}
+	objects, err := objectstore.Open(string(f.target), defaultCommandTimeout)
+	var head *location.Head
+	if err == nil {
+		head, err = location.OpenOrEmpty(command.Context(), objects)
+	}
+	if err != nil {
+		fmt.Fprintf(command.ErrOrStderr(), "The history location cannot be checked from here: %v\n", err)
+	} else if !head.IsEmpty() {
+		return nil, fmt.Errorf("%s holds another ledger: use an empty location, or 'pollard restore' to continue that ledger", objects)
+	}
+	return &wire.HistoryConfig{Location: string(f.target), RetentionMicros: uint64(time.Duration(f.retention).Microseconds())}, nil
+}

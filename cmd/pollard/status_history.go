@@ -1,0 +1,49 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+)
+
+// printHistoryStatus says where the history is, and when the first disk will be full.
+func printHistoryStatus(output io.Writer, status *pollardv1.GetStatusResponse) {
+	if status.GetReadOnly() {
+		fmt.Fprintln(output, "a read-only copy, which accepts no operations")
+		return
+	}
+	if status.GetGeneration() > 0 {
+		fmt.Fprintf(output, "restored as generation %d\n", status.GetGeneration())
+	}
+	switch history := status.GetHistory(); {
+	case history != nil:
+		fmt.Fprintf(output, "history in %s: uploaded to height %d (lag %s), read back to %d, snapshot at %d; the disks keep %s, from height %d\n",
+			history.GetLocation(), history.GetUploadedHeight(), history.GetUploadLag().AsDuration().Round(100*time.Millisecond), history.GetVerifiedHeight(),
+			history.GetSnapshotHeight(), new(retentionValue(history.GetLocalRetention().AsDuration())), status.GetArchivedHeight()+1)
+	case status.GetArchivedHeight() > 0:
+		fmt.Fprintf(output, "no continuous backup; the blocks up to height %d are archived in %s\n", status.GetArchivedHeight(), status.GetArchiveLocation())
+	default:
+		fmt.Fprintln(output, "no backup: nothing is uploaded, and history stays on the disks (see 'pollard cluster set-history')")
+	}
+	var first *pollardv1.NodeStatus
+	for _, node := range status.GetNodes() {
+		if node.GetDiskFullIn() != nil && (first == nil || node.GetDiskFullIn().AsDuration() < first.GetDiskFullIn().AsDuration()) {
+			first = node
+		}
+	}
+	if first == nil {
+		fmt.Fprintln(output, "no node's disk is filling at the recent rate")
+		return
+	}
+	fmt.Fprintf(output, "the disk of %s has %.1f GB free, and will be full in %s at the recent rate\n",
+		first.GetName(), float64(first.GetFreeDiskBytes())/1e9, formatForecast(first.GetDiskFullIn().AsDuration()))
+}
+
+func formatForecast(duration time.Duration) string {
+	if duration >= 2*day {
+		return fmt.Sprintf("%d days", duration/day)
+	}
+	return fmt.Sprintf("%.1f hours", duration.Hours())
+}

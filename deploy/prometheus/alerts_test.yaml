@@ -1,0 +1,122 @@
+# Run with: promtool test rules deploy/prometheus/alerts_test.yaml
+rule_files: [alerts.yaml]
+evaluation_interval: 15s
+tests:
+  - name: a healthy cluster fires nothing, also with one token above its rate limit and a rare refusal
+    interval: 1m
+    input_series:
+      - {series: 'up{job="pollard", instance="node-1"}', values: 1x30}
+      - {series: 'pollard_follower_healthy{instance="node-1"}', values: 1x30}
+      - {series: 'pollard_follower_healthy{instance="node-2"}', values: 0x30}
+      - {series: 'pollard_shard_leading{instance="node-1", shard="0"}', values: 1x30}
+      - {series: 'pollard_shard_leading{instance="node-2", shard="0"}', values: 0x30}
+      - {series: 'pollard_api_refused_operations_total{instance="node-1", reason="rate_limited"}', values: 0+6000x30}
+      - {series: 'pollard_api_refused_operations_total{instance="node-1", reason="overloaded"}', values: 0+1x30}
+      - {series: 'pollard_api_errors_total{instance="node-1", code="not_found"}', values: 0+6000x30}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS[30m])', eval_time: 30m, exp_samples: []}
+
+  - name: every node is down
+    interval: 1m
+    input_series:
+      - {series: 'pollard_follower_healthy{instance="node-1"}', values: 1 1 stale}
+      - {series: 'pollard_shard_leading{instance="node-1", shard="0"}', values: 1 1 stale}
+    promql_expr_test:
+      - expr: &firing sum by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples: &stopped
+          - {labels: '{alertname="PollardOrderingStopped", severity="critical"}', value: 1}
+          - {labels: '{alertname="PollardShardWithoutLeader", severity="critical"}', value: 1}
+      - {expr: *firing, eval_time: 3h, exp_samples: *stopped}
+
+  - name: no node was ever scraped
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="PollardOrderingStopped", severity="critical"}', value: 1}
+
+  - name: the nodes run without an ordering majority or a shard leader
+    interval: 1m
+    input_series:
+      - {series: 'pollard_follower_healthy{instance="node-1"}', values: 1 0x5}
+      - {series: 'pollard_shard_leading{instance="node-1", shard="0"}', values: 1 0x5}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 2m, exp_samples: *stopped}
+
+  - name: every replica of one shard is down
+    interval: 1m
+    input_series:
+      - {series: 'pollard_follower_healthy{instance="node-1"}', values: 1x20}
+      - {series: 'pollard_shard_leading{instance="node-1", shard="0"}', values: 1x20}
+      - {series: 'pollard_shard_leading{instance="node-4", shard="1"}', values: 1 1 stale}
+    alert_rule_test:
+      - alertname: PollardShardWithoutLeader
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {shard: "1", severity: critical}
+            exp_annotations: {summary: Shard 1 has no leader., runbook: "docs/runbook.md#pollardshardwithoutleader"}
+
+  - name: one node sheds submissions and another sheds reads
+    interval: 1m
+    input_series:
+      - {series: 'pollard_follower_healthy{instance="node-1"}', values: 1x20}
+      - {series: 'pollard_api_refused_operations_total{instance="node-1", reason="overloaded"}', values: 0+600x20}
+      - {series: 'pollard_api_errors_total{instance="node-2", method="GetAccounts", code="resource_exhausted"}', values: 0+600x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="PollardLoadShedding", severity="warning"}', value: 2}
+
+  - name: every other rule fires for its fault
+    interval: 1m
+    input_series:
+      - {series: 'pollard_follower_healthy{instance="node-1"}', values: 1x20}
+      - {series: 'up{job="pollard", instance="prover-1"}', values: 0x20}
+      - {series: 'pollard_orderer_recovering{instance="orderer-1"}', values: 1x20}
+      - {series: 'pollard_orderer_missing_records{instance="orderer-2"}', values: 5x20}
+      - {series: 'pollard_orderer_elections_total{instance="orderer-1"}', values: 0+1x20}
+      - {series: 'pollard_shard_backlog_age_seconds{instance="node-1", shard="0"}', values: 60x20}
+      - {series: 'pollard_shard_refused_blocks_total{instance="node-1"}', values: 0x14 1x5}
+      - {series: 'pollard_shard_stage_seconds_bucket{stage="total", le="1"}', values: 0x20}
+      - {series: 'pollard_shard_stage_seconds_bucket{stage="total", le="10"}', values: 0+60x20}
+      - {series: 'pollard_shard_stage_seconds_bucket{stage="total", le="+Inf"}', values: 0+60x20}
+      - {series: 'pollard_shard_refusals_total{instance="node-1", reason="inbox_full"}', values: 0+600x20}
+      - {series: 'pollard_shard_inbox_lag{instance="node-1", shard="0"}', values: 70000x20}
+      - {series: 'pollard_shard_missing_copies{instance="node-1", shard="0"}', values: 1x20}
+      - {series: 'pollard_orderer_resets_total{instance="orderer-1"}', values: 0 1x19}
+      - {series: 'pollard_shard_damaged_stores_total{instance="node-1"}', values: 0 1x19}
+      - {series: 'pollard_disk_free_bytes{instance="node-1"}', values: 10x20}
+      - {series: 'pollard_disk_total_bytes{instance="node-1"}', values: 100x20}
+      - {series: 'pollard_disk_free_bytes{instance="node-2"}', values: 90-1x20}
+      - {series: 'pollard_disk_total_bytes{instance="node-2"}', values: 100x20}
+      - {series: 'pollard_orderer_log_write_seconds_bucket{instance="orderer-1", le="1"}', values: 0+60x20}
+      - {series: 'pollard_orderer_log_write_seconds_bucket{instance="orderer-1", le="+Inf"}', values: 0+60x20}
+      - {series: 'pollard_certificate_expiry_timestamp_seconds{instance="node-1"}', values: 86400x20}
+      - {series: 'pollard_certificate_files_invalid{instance="node-2"}', values: 1x20}
+      - {series: 'pollard_history_upload_lag_seconds{instance="node-1"}', values: 0+60x20}
+      - {series: 'pollard_history_failing{instance="node-1"}', values: 1x20}
+      - {series: 'pollard_history_verification_delay_seconds{instance="node-2"}', values: 0+60x20}
+      - {series: 'pollard_shard_failed_cold_reads_total{instance="node-3"}', values: 0+5x20}
+      - {series: 'pollard_history_fenced{instance="node-1"}', values: 1x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="PollardProcessDown", severity="warning"}', value: 1}
+          - {labels: '{alertname="PollardOrdererRecovering", severity="warning"}', value: 2}
+          - {labels: '{alertname="PollardFrequentElections", severity="warning"}', value: 1}
+          - {labels: '{alertname="PollardShardStalled", severity="critical"}', value: 1}
+          - {labels: '{alertname="PollardBlockRefused", severity="critical"}', value: 1}
+          - {labels: '{alertname="PollardSlowFinality", severity="warning"}', value: 1}
+          - {labels: '{alertname="PollardTransfersRefused", severity="warning"}', value: 1}
+          - {labels: '{alertname="PollardInboxLag", severity="warning"}', value: 1}
+          - {labels: '{alertname="PollardMissingCopies", severity="warning"}', value: 1}
+          - {labels: '{alertname="PollardDiskDamaged", severity="warning"}', value: 2}
+          - {labels: '{alertname="PollardDiskFilling", severity="warning"}', value: 2}
+          - {labels: '{alertname="PollardSlowDisk", severity="warning"}', value: 1}
+          - {labels: '{alertname="PollardCertificateProblem", severity="warning"}', value: 2}
+          - {labels: '{alertname="PollardBackupBehind", severity="critical"}', value: 1}
+          - {labels: '{alertname="PollardHistoryFailing", severity="warning"}', value: 3}
+          - {labels: '{alertname="PollardClusterFenced", severity="critical"}', value: 1}

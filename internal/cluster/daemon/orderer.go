@@ -1,0 +1,38 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pollard-pay/pollard/internal/ledger/proof"
+	"github.com/pollard-pay/pollard/internal/ordering/orderer"
+)
+
+func (d *daemon) startOrderer() (*service, error) {
+	member, err := orderer.New(orderer.Options{
+		Name: d.Process.Name, Loop: d.runtime.NewLoop("orderer"), Network: d.transport, FS: vfs.Default, Directory: d.DataDirectory,
+		Genesis: d.Process.Genesis, Verifier: proof.NewVerifier(), OnConfig: d.applyChainConfig, Logger: d.Logger, Metrics: d.metrics,
+	})
+	if err != nil {
+		return nil, err
+	}
+	member.Start()
+	d.announceRevocations()
+	handOver := func(ctx context.Context) {
+		ctx, done := context.WithCancel(ctx)
+		member.HandOver(done)
+		<-ctx.Done()
+	}
+	return &service{handleMessage: member.HandleMessage, handOver: handOver, readiness: newCheckHandler(func() error {
+		switch status := member.Status(); {
+		case status.GetWaitingFor() != "":
+			return fmt.Errorf("waiting for %s", status.GetWaitingFor())
+		case status.GetLeader() == "":
+			return errors.New("the ordering group has no leader")
+		}
+		return nil
+	})}, nil
+}

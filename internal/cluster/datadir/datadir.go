@@ -1,0 +1,225 @@
+// Package datadir gives one process exclusive use of a data directory that belongs to it.
+package datadir
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/pollard-pay/pollard/internal/platform/version"
+)
+
+const (
+	// minFormatVersion is the oldest version that Open upgrades.
+	minFormatVersion = 1
+	// OwnerFile names the directory's owner, and the cluster version whose formats the directory may hold. A release
+	// that cannot read them refuses the directory instead of treating it as damaged.
+	OwnerFile = "owner.json"
+
+	// maxDamagedBytes is the most bytes in which a damaged OwnerFile differs from the expected one. That of
+	// any other owner differs in about 60 bytes of its checksum.
+	maxDamagedBytes = 16
+
+	// lockTimeout covers the exit of a killed process, which holds its lock until its memory is freed.
+	lockTimeout      = 2 * time.Second
+	lockPollInterval = 10 * time.Millisecond
+)
+
+// Owner identifies the process that a data directory belongs to.
+type Owner struct {
+	ChainID string `json:"chain_id"`
+	// ClusterID distinguishes a restored cluster from the original, which has the same ChainID.
+	ClusterID string `json:"cluster_id"`
+	Name      string `json:"name"`
+}
+
+type ownerRecord struct {
+	FormatVersion int `json:"format_version"`
+	Owner
+	Checksum string `json:"checksum"`
+}
+
+func encodeOwner(formatVersion int, owner Owner) []byte {
+	checksum := sha256.Sum256(fmt.Appendln(nil, formatVersion, owner.ChainID, owner.ClusterID, owner.Name))
+	content, _ := json.MarshalIndent(ownerRecord{formatVersion, owner, hex.EncodeToString(checksum[:])}, "", "  ") // These types cannot fail.
+	return append(content, '\n')
+}
+
+// Lock creates directory if necessary and locks it until Close or the end of the process. The lock is
+// on the directory itself, so it writes no file.
+func Lock(directory string) (io.Closer, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	file, err := os.Open(directory)
+	if err != nil {
+		return nil, err
+	}
+	for deadline := time.Now().Add(lockTimeout); time.Now().Before(deadline); time.Sleep(lockPollInterval) {
+		if err = syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err == nil {
+			return file, nil
+		}
+	}
+	file.Close()
+	if errors.Is(err, syscall.EWOULDBLOCK) {
+		return nil, fmt.Errorf("data directory %s is in use by another process", directory)
+	}
+	return nil, fmt.Errorf("lock data directory %s: %w", directory, err)
+}
+
+// RunLocked calls use while it holds the lock of directory. If it created directory and use fails
+// without writing to it, it removes directory again.
+func RunLocked(directory string, use func() error) error {
+	_, statErr := os.Stat(directory)
+	lock, err := Lock(directory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if err = use(); err != nil && errors.Is(statErr, fs.ErrNotExist) {
+		_ = os.Remove(directory) // It fails, as intended, unless the directory is empty.
+	}
+	return err
+}
+
+// Open locks directory and checks that it belongs to owner. An empty directory becomes owner's.
+// It syncs the content, which an operator may just have copied: all later writes depend on those files.
+// The caller must keep the result reachable for as long as it uses the directory.
+func Open(directory string, owner Owner) (io.Closer, error) {
+	lock, err := Lock(directory)
+	if err != nil {
+		return nil, err
+	}
+	content, err := os.ReadFile(filepath.Join(directory, OwnerFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = claimEmptyDirectory(directory, owner)
+	} else if err == nil {
+		err = checkOwner(directory, content, owner)
+	}
+	if err == nil {
+		err = syncFileSystem(directory)
+	}
+	if err != nil {
+		lock.Close()
+		return nil, fmt.Errorf("data directory %s: %w", directory, err)
+	}
+	return lock, nil
+}
+
+// RaiseFormatVersion records that the directory of owner, which is open, may from now on hold data of formatVersion.
+func RaiseFormatVersion(directory string, owner Owner, formatVersion int) error {
+	path := filepath.Join(directory, OwnerFile)
+	content, err := os.ReadFile(path)
+	var record ownerRecord
+	if err = cmp.Or(err, json.Unmarshal(content, &record)); err != nil || record.FormatVersion >= formatVersion {
+		return err
+	}
+	return WriteFile(path, encodeOwner(formatVersion, owner))
+}
+
+// checkOwner rewrites a record of expected whose version is below version.Min, or that is damaged but recognizable.
+func checkOwner(directory string, content []byte, expected Owner) error {
+	path := filepath.Join(directory, OwnerFile)
+	for formatVersion := version.Min; formatVersion <= version.Max; formatVersion++ {
+		if intact := encodeOwner(formatVersion, expected); bytes.Equal(content, intact) {
+			return nil
+		} else if countDifferentBytes(content, intact) <= maxDamagedBytes {
+			return WriteFile(path, intact)
+		}
+	}
+	record := ownerRecord{FormatVersion: version.Min}
+	switch err := json.Unmarshal(content, &record); {
+	case record.FormatVersion < minFormatVersion || record.FormatVersion > version.Max:
+		return fmt.Errorf("format version %d is unknown to this release, which reads versions %d to %d", record.FormatVersion, minFormatVersion, version.Max)
+	case record.Owner == expected:
+		return WriteFile(path, encodeOwner(max(record.FormatVersion, version.Min), expected))
+	case err != nil:
+		return fmt.Errorf("%s is damaged (%w); empty the directory to copy the data from peers", OwnerFile, err)
+	case record.ChainID != expected.ChainID:
+		return fmt.Errorf("belongs to another chain: its chain ID is %s, expected %s", record.ChainID, expected.ChainID)
+	case record.ClusterID != expected.ClusterID:
+		return fmt.Errorf("belongs to another cluster of this chain: its cluster ID is %s, expected %s", record.ClusterID, expected.ClusterID)
+	case record.Name != expected.Name:
+		return fmt.Errorf("belongs to another process: %s, expected %s", record.Name, expected.Name)
+	}
+	return nil
+}
+
+func countDifferentBytes(a, b []byte) int {
+	count := max(len(a), len(b))
+	for index := range min(len(a), len(b)) {
+		if a[index] == b[index] {
+			count--
+		}
+	}
+	return count
+}
+
+func claimEmptyDirectory(directory string, owner Owner) error {
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		// A mount point has lost+found, and an interrupted claim leaves a temporary file.
+		if name := entry.Name(); name != "lost+found" && !strings.HasPrefix(name, "."+OwnerFile) {
+			return fmt.Errorf("holds %q but no %s, expected an empty directory or the data of %s", name, OwnerFile, owner.Name)
+		}
+	}
+	if err := WriteFile(filepath.Join(directory, OwnerFile), encodeOwner(version.Min, owner)); err != nil {
+		return err
+	}
+	return SyncDirectory(filepath.Join(directory, ".."))
+}
+
+// WriteFile replaces a file atomically and durably. Only its owner may read it.
+func WriteFile(path string, content []byte) error {
+	directory := filepath.Dir(path)
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	// renameio.WriteFile would keep the mode of an existing file, and so could expose a new key.
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory), renameio.WithStaticPermissions(0o600))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Cleanup() }() // After a failure, that failure is the error to report.
+	if _, err := file.Write(content); err != nil {
+		return err
+	}
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	return SyncDirectory(directory)
+}
+
+// WriteJSON is WriteFile for the JSON encoding of value.
+func WriteJSON(path string, value any) error {
+	content, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	return WriteFile(path, append(content, '\n'))
+}
+
+// SyncDirectory makes the entries of a directory durable.
+func SyncDirectory(directory string) error {
+	file, err := os.Open(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}

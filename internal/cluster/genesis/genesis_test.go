@@ -1,0 +1,170 @@
+package genesis
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/state"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+const testShardCount = 4
+
+func importText(t *testing.T, text string, options ImportOptions) (*wire.Genesis, string, error) {
+	options.ShardCount, options.OutputDirectory, options.Progress = testShardCount, t.TempDir(), io.Discard
+	genesis, err := Import(t.Context(), strings.NewReader(text), options)
+	return genesis, options.OutputDirectory, err
+}
+
+func TestUniformGenesis(t *testing.T) {
+	genesis, err := BuildUniform(t.Context(), testShardCount, 10, 7)
+	if err != nil || genesis.GetSupply() != 70 || CountAccounts(genesis) != 10 {
+		t.Fatalf("got %v, %v, expected 10 accounts with a supply of 70", genesis, err)
+	}
+	for shard, expected := range []uint64{2, 3, 3, 2} {
+		if state, err := LoadState(genesis, "", block.ShardID(shard)); err != nil || state.AccountCount() != expected {
+			t.Errorf("shard %d has error %v or not %d accounts", shard, err, expected)
+		}
+	}
+	if _, err := BuildUniform(t.Context(), testShardCount, 4, 1<<61); err == nil {
+		t.Error("a supply of 2^63 was accepted")
+	}
+}
+
+func TestSpreadsheetFilesImportLikeCleanOnes(t *testing.T) {
+	const expectedMap = "reference,id\nbank,4\nalice,1\n'=1+1,2\n\"bob, jr\",5\n"
+	expectedAccounts := map[block.AccountID]state.Account{4: {Balance: 1_000_000, Treasury: true}, 1: {Balance: 5, Frozen: true}, 2: {}, 5: {Balance: 7}}
+	for _, text := range []string{
+		"reference,shard,region,balance,treasury,frozen\nbank,0,,1000000,true,\nalice,,north,5,,true\n=1+1,,south,0,\n\"bob, jr\",,north,7,false\n",
+		"\ufeffOpening balances\r\n\r\nBalance;Treasury;Region;Reference;Shard;Is Frozen\r\n1 000 000;TRUE;;bank;0;no\r\n;;;;\r\n5;;North; alice ;;YES\r\n0;;south;=1+1;\r\n7;no;NORTH.;bob, jr;",
+		"reference,shard,region,balance,incoming,held,available,frozen,treasury,currency,status\nbank,0,,1000000,0,0,1000000,false,true,EUR,Active\n" +
+			"alice,,north,5,2,0.00,5,true,false,eur,\n=1+1,,south,0,0,,,false,false,EUR,open\n\"bob, jr\",,north,7,0,0,7,false,false,EUR,active\n",
+	} {
+		genesis, directory, err := importText(t, text, ImportOptions{ExpectedAccounts: new(uint64(4)), ExpectedSupply: new(uint64(1_000_012))})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if actual, _ := os.ReadFile(filepath.Join(directory, AccountMapFile)); string(actual) != expectedMap {
+			t.Errorf("the account map is %q, expected %q", actual, expectedMap)
+		}
+		for id, expected := range expectedAccounts {
+			state, err := LoadState(genesis, directory, id.Shard(testShardCount))
+			if err != nil || state.GetAccount(id.Index(testShardCount)) != expected {
+				t.Errorf("account %d has error %v or is not %+v", id, err, expected)
+			}
+		}
+		if err := os.Rename(GetStatePath(directory, 1), GetStatePath(directory, 0)); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := LoadState(genesis, directory, 0); err == nil {
+			t.Error("the balances of another shard were accepted")
+		}
+	}
+}
+
+// TestLargeFileKeepsItsOrderAndRegions has several parts, each of which meets the regions in another order.
+func TestLargeFileKeepsItsOrderAndRegions(t *testing.T) {
+	const rowCount = 200_000
+	input, expectedMap := []byte("reference,region,balance\n"), []byte("reference,id\n")
+	random, balances := rand.New(rand.NewPCG(1, 1)), make([][]uint64, testShardCount)
+	for index := range uint64(rowCount) {
+		// Larger regions go to lower shards.
+		shard := min(random.IntN(testShardCount), random.IntN(testShardCount))
+		input = fmt.Appendf(input, "\"user\n%d\",%s %d,%d\n", index, []string{"region", "REGION"}[random.IntN(2)], shard, index)
+		id := block.NewAccountID(block.ShardID(shard), uint64(len(balances[shard])), testShardCount)
+		expectedMap, balances[shard] = fmt.Appendf(expectedMap, "\"user\n%d\",%d\n", index, id), append(balances[shard], index)
+	}
+	genesis, directory, err := importText(t, string(input), ImportOptions{ExpectedAccounts: new(uint64(rowCount))})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if actual, _ := os.ReadFile(filepath.Join(directory, AccountMapFile)); string(actual) != string(expectedMap) {
+		t.Errorf("the account map of %d bytes differs from the expected one of %d", len(actual), len(expectedMap))
+	}
+	for shard := range balances {
+		state, err := LoadState(genesis, directory, block.ShardID(shard))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for index, expected := range balances[shard] {
+			if actual := state.GetAccount(uint64(index)).Balance; actual != expected {
+				t.Fatalf("account %d of shard %d has balance %d, expected %d", index, shard, actual, expected)
+			}
+		}
+	}
+}
+
+func TestInvalidFileNamesItsLineAndCreatesNothing(t *testing.T) {
+	const header = "reference,shard,balance\na,0,1\n"
+	var manyRows strings.Builder
+	for index := range 400_000 {
+		fmt.Fprintf(&manyRows, "user-%d,1,1\n", index)
+	}
+	for _, test := range []struct {
+		text, expected string
+		options        ImportOptions
+	}{
+		{text: header + "b,1,1\n\nb,2,1\na,0,1\n", expected: `line 5: reference "b" is a duplicate of line 3`},
+		{text: header + manyRows.String() + "user-70000,2,1\n", expected: `line 400003: reference "user-70000" is a duplicate of line 70003`},
+		{text: header + manyRows.String() + "Sum,0,400001\nb,1,-5\n", expected: `line 400003: reference "Sum" has the sum`},
+		{text: header + "b,1,-5\n" + manyRows.String() + "c,1,-6\n", expected: `line 3: balance "-5"`},
+		{text: header + "b,1,-5\n", expected: `line 3: balance "-5"`},
+		{text: header + "b,1,1.5\n", expected: `line 3: balance "1.5"`},
+		{text: header + "b,1,\n", expected: `line 3: balance`},
+		{text: header + "b,1,9223372036854775807\n", expected: `line 3: balance "9223372036854775807" overflows`},
+		{text: header + "b,4,1\n", expected: `line 3: shard "4"`},
+		{text: header + ",1,1\n", expected: `line 3: reference`},
+		{text: header + "Total,,1\n", expected: `line 3: shard`},
+		{text: header + "Total,,1\n", expected: "if this is a total row"},
+		{text: header + "Total,0,1\n", expected: "delete the total row"},
+		{text: "reference,shard,balance,note\nu1,0,1,230,\n", expected: "line 2 has 5 fields and the header has 4"},
+		{text: "reference,shard,balance,frozen\na,0,1,maybe\n", expected: `line 2: frozen "maybe"`},
+		{text: "reference,shard,balance,Held\na,0,9,0\nb,0,9,4\n", expected: `line 3: held "4" cannot be imported`},
+		{text: "reference,shard,balance,available\na,0,9,5\n", expected: `line 2: available "5" differs from the balance`},
+		{text: "reference,shard,balance,overdrawn\na,0,0,5\n", expected: `line 2: overdrawn "5" cannot be imported`},
+		{text: "reference,shard,balance,IsBlocked\na,0,9,yes\n", expected: `line 2: blocked "yes" cannot be imported`},
+		{text: "reference,shard,balance,status\na,0,9,frozen\n", expected: `line 2: status "frozen" cannot be imported`},
+		{text: "reference,shard,balance,active\na,0,9,0\n", expected: `line 2: active "0" cannot be imported`},
+		{text: "reference,shard,balance,currency\na,0,9,EUR\nb,0,9,USD\n", expected: `line 3: currency "USD" differs from "EUR" on line 2`},
+		// The empty rows put the second account into another part.
+		{text: "reference,shard,balance,currency\na,0,9,EUR" + strings.Repeat("\n,,,", 1<<20) + "\n" + "b,0,9,USD\n", expected: `currency "USD" differs from "EUR" on line 2`},
+		{text: "reference,balance\na,1\n", expected: "neither a shard nor a region"},
+		{text: "reference,shard,balance\n", expected: "0 accounts"},
+		{text: header, expected: "1 accounts, expected 2", options: ImportOptions{ExpectedAccounts: new(uint64(2))}},
+		{text: header, expected: "sum to 1, expected 2", options: ImportOptions{ExpectedSupply: new(uint64(2))}},
+	} {
+		_, directory, err := importText(t, test.text, test.options)
+		if entries, _ := os.ReadDir(directory); err == nil || !strings.Contains(err.Error(), test.expected) || len(entries) > 0 {
+			t.Errorf("got error %v and files %v, expected %q and none", err, entries, test.expected)
+		}
+	}
+}
+
+func TestImportNamesWhatItLeavesOut(t *testing.T) {
+	var progress strings.Builder
+	_, err := Import(t.Context(), strings.NewReader("reference,E-Mail,shard,balance,currency,frozen,note,\na,x,0,1,EUR,1,y,\n"),
+		ImportOptions{ShardCount: 1, OutputDirectory: t.TempDir(), Progress: &progress})
+	for _, expected := range []string{`Ignoring the columns ["E-Mail" "note"]`, `currency "EUR"`, "1 frozen"} {
+		if err != nil || !strings.Contains(progress.String(), expected) {
+			t.Errorf("got error %v and output %q, expected %q", err, &progress, expected)
+		}
+	}
+}
+
+func FuzzImport(f *testing.F) {
+	f.Add("reference,shard,region,balance,treasury\na,0,,1,yes\nb,,north,2,\n")
+	f.Fuzz(func(t *testing.T, text string) {
+		genesis, directory, err := importText(t, text, ImportOptions{})
+		for shard := block.ShardID(0); err == nil && shard < testShardCount; shard++ {
+			if _, err := LoadState(genesis, directory, shard); err != nil || genesis.GetSupply() > block.MaxAmount {
+				t.Fatalf("an accepted file has supply %d and error %v", genesis.GetSupply(), err)
+			}
+		}
+	})
+}

@@ -1,0 +1,134 @@
+package genesis
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"sync"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/tools/csv/csvinput"
+)
+
+// chunkBufferPool holds the empty chunks that grow while a part is parsed.
+var chunkBufferPool = sync.Pool{New: func() any { return new(chunk) }}
+
+// parsedPart holds the rows of one part of a file, up to the first error.
+type parsedPart struct {
+	*chunk
+	// regions lists the spellings of the part's regions in the order of their first rows.
+	regions []string
+	// currency is that of the first row.
+	currency currencyValue
+	limits   lineLimits
+	err      error
+}
+
+// lineLimits has the limits of the rows that have any, by line.
+type lineLimits map[uint32]block.LimitChange
+
+// currencyValue is the currency column of one line. line is 0 if there is none yet.
+type currencyValue struct {
+	name string
+	line int
+}
+
+// checkEqual returns an error if next names another currency than c. The first call sets c.
+func (c *currencyValue) checkEqual(next currencyValue) error {
+	if c.line == 0 {
+		*c = currencyValue{name: strings.Clone(next.name), line: next.line}
+	}
+	if next.line != 0 && !strings.EqualFold(next.name, c.name) {
+		return importColumns[currencyColumn].Errorf(next.line, next.name,
+			"differs from %q on line %d: a ledger has one currency, so create a ledger for each", c.name, c.line)
+	}
+	return nil
+}
+
+// partParser runs the checks that need no other row.
+type partParser struct {
+	reader             *csvinput.Reader
+	shardCount         int
+	buffer             *chunk
+	regions            []string
+	regionIndexes      map[string]int
+	currency           currencyValue
+	limits             lineLimits
+	unsupportedColumns []unsupportedColumn
+}
+
+func parsePart(reader *csvinput.Reader, shardCount int) parsedPart {
+	p := &partParser{reader: reader, shardCount: shardCount, buffer: chunkBufferPool.Get().(*chunk), regionIndexes: map[string]int{}, limits: lineLimits{}}
+	p.unsupportedColumns = listUnsupportedColumns(reader)
+	defer chunkBufferPool.Put(p.buffer)
+	var err error
+	for err == nil && reader.Next() {
+		err = p.parseRow()
+	}
+	return parsedPart{chunk: p.buffer.takeRows(), regions: p.regions, currency: p.currency, limits: p.limits, err: cmp.Or(err, reader.Err())}
+}
+
+func (p *partParser) parseRow() error {
+	reference, referenceErr := p.reader.ParseText(referenceColumn)
+	balance, balanceErr := p.reader.ParseUint(balanceColumn)
+	isTreasury, treasuryErr := p.reader.ParseBool(treasuryColumn)
+	isFrozen, frozenErr := p.reader.ParseBool(frozenColumn)
+	group, groupErr := p.parseGroup()
+	if groupErr != nil && totalPattern.MatchString(reference) {
+		return fmt.Errorf("%w; if this is a total row, delete it", groupErr)
+	}
+	if err := cmp.Or(referenceErr, balanceErr, treasuryErr, frozenErr, groupErr, p.parseLimits()); err != nil {
+		return err
+	}
+	if reference == "" || len(reference) > block.MaxReferenceBytes {
+		return p.reader.Errorf(referenceColumn, "has %d bytes, expected 1 to %d", len(reference), block.MaxReferenceBytes)
+	}
+	for _, column := range p.unsupportedColumns {
+		if !column.isOrdinary(p.reader, column.index, balance) {
+			return p.reader.Errorf(column.index, "%s", column.remedy)
+		}
+	}
+	if err := p.currency.checkEqual(currencyValue{name: p.reader.GetField(currencyColumn), line: p.reader.Line()}); err != nil {
+		return err
+	}
+	p.buffer.appendRow(row{balance: balance, line: uint32(p.reader.Line()), group: group, isTreasury: isTreasury, isFrozen: isFrozen}, reference)
+	return nil
+}
+
+// parseLimits takes an empty daily limit as none, and 0 as one that allows nothing.
+func (p *partParser) parseLimits() (err error) {
+	var limits block.LimitChange
+	parseLimit := func(column int) (limit uint64, isSet bool) {
+		if isSet = p.reader.GetField(column) != "" && err == nil; isSet {
+			if limit, err = p.reader.ParseUint(column); limit > block.MaxAmount {
+				err = p.reader.Errorf(column, "is above the limit of %d", uint64(block.MaxAmount))
+			}
+		}
+		return limit, isSet
+	}
+	limits.Overdraft, _ = parseLimit(overdraftLimitColumn)
+	if limits.DailyDebit, limits.SetsDailyDebit = parseLimit(dailyDebitLimitColumn); limits != (block.LimitChange{}) {
+		p.limits[uint32(p.reader.Line())] = limits
+	}
+	return err
+}
+
+func (p *partParser) parseGroup() (uint32, error) {
+	if p.reader.GetField(shardColumn) != "" || !p.reader.HasColumn(regionColumn) {
+		shard, err := p.reader.ParseUint(shardColumn)
+		if err == nil && shard >= uint64(p.shardCount) {
+			err = p.reader.Errorf(shardColumn, "is out of range, expected 0 to %d", p.shardCount-1)
+		}
+		return uint32(shard), err
+	}
+	region, err := p.reader.ParseText(regionColumn)
+	if region == "" {
+		return 0, cmp.Or(err, p.reader.Errorf(regionColumn, "is empty, and the row names no shard"))
+	}
+	index, exists := p.regionIndexes[region]
+	if !exists {
+		index, p.regions = len(p.regions), append(p.regions, strings.Clone(region))
+		p.regionIndexes[p.regions[index]] = index
+	}
+	return uint32(p.shardCount + index), nil
+}

@@ -1,0 +1,113 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+
+	"connectrpc.com/connect/v2"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/history/location"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/objectstore"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+// SetHistory implements pollard.v1.BackupService.
+func (s *BackupService) SetHistory(ctx context.Context, request *pollardv1.SetHistoryRequest) (*pollardv1.SetHistoryResponse, error) {
+	target, err := parseHistoryLocation(request.GetSettings().GetLocation())
+	retention := request.GetSettings().GetLocalRetention()
+	if err == nil && (!retention.IsValid() || retention.AsDuration() < 0) {
+		err = errors.New("localRetention is missing or negative")
+	}
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
+	}
+	head, err := s.prepareLocation(ctx, target, request.GetReclaim())
+	if err != nil {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, err.Error())
+	}
+	_, err = s.Admin.changeConfig(ctx, "set history", func(config *wire.Config) error {
+		if err := continueHistory(ctx, config, head); err != nil {
+			return connect.NewError(connect.CodeFailedPrecondition, err.Error())
+		}
+		history := config.History
+		history.Location, history.RetentionMicros = target, uint64(retention.AsDuration().Microseconds())
+		if request.GetReclaim() {
+			history.IsFenced, history.FirstOwnedManifest = false, head.Number
+		}
+		if config.GetArchivedHeight() > 0 {
+			config.ArchiveLocation = target
+		}
+		return nil
+	})
+	return new(pollardv1.SetHistoryResponse), err
+}
+
+func parseHistoryLocation(text string) (string, error) {
+	if len(text) > maxLocationBytes {
+		return "", fmt.Errorf("location has %d bytes, above the limit of %d", len(text), maxLocationBytes)
+	}
+	normalized, err := objectstore.Normalize(text)
+	if err == nil && !filepath.IsAbs(text) && !strings.Contains(text, "://") {
+		return "", fmt.Errorf("location %q is a relative path, which would name another directory on each node", text)
+	}
+	return normalized, err
+}
+
+// prepareLocation returns the newest head of a location that this node can write and the cluster may continue.
+func (s *BackupService) prepareLocation(ctx context.Context, target string, shouldReclaim bool) (*location.Head, error) {
+	objects, err := s.OpenLocation(target)
+	if err != nil {
+		return nil, fmt.Errorf("in the nodes' environment, %w", err)
+	}
+	head, err := location.OpenOrEmpty(ctx, objects)
+	if err != nil {
+		return nil, err
+	}
+	view, err := s.Admin.readCurrentView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	generation := view.Generation()
+	err = head.CheckContinuation(location.Cluster{
+		ChainID: view.ChainID.String(), Height: view.Height, Generation: generation,
+		ReadChainHash: func(height block.Height) (string, error) { return s.readChainHash(ctx, view, height) },
+	})
+	switch isTakenOver := errors.Is(err, location.ErrTakenOver); {
+	case isTakenOver && shouldReclaim:
+		return head.Amend(ctx, func(next *location.Manifest) { next.Owner = &generation })
+	case err != nil && !isTakenOver:
+		return nil, err
+	case !shouldReclaim && (isTakenOver || view.Config.GetHistory().GetIsFenced()):
+		return nil, fmt.Errorf("%w; if that cluster has never accepted a payment and never will, pass --reclaim", location.ErrTakenOver)
+	}
+	return head, location.CheckConditionalWrites(ctx, objects)
+}
+
+// continueHistory keeps what config records as verified if head has it, and otherwise starts anew. It returns an error
+// if that would lose blocks which the nodes have deleted.
+func continueHistory(ctx context.Context, config *wire.Config, head *location.Head) error {
+	history, objects := config.GetHistory(), head.Objects()
+	if number := history.GetVerifiedManifest(); number != 0 {
+		verified, err := location.OpenManifest(ctx, objects, number)
+		if snapshot := history.GetSnapshot(); err == nil && snapshot != nil {
+			_, err = verified.ReadSnapshot(ctx, snapshot.GetName())
+		}
+		if err == nil && uint64(verified.Height) == history.GetVerifiedHeight() && (objects.String() == history.GetLocation() || verified.IsCopy()) {
+			return nil
+		}
+		if err != nil && !errors.Is(err, location.ErrDamaged) {
+			return err
+		}
+	}
+	if chain.GetColdHeight(config) > 0 || uint64(head.Height) < config.GetArchivedHeight() {
+		return fmt.Errorf("the blocks up to height %d are only in %s: copy all its objects to %s first", config.GetArchivedHeight(), config.GetArchiveLocation(), objects)
+	}
+	config.History = &wire.HistoryConfig{IsFenced: history.GetIsFenced()}
+	return nil
+}

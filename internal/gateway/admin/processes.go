@@ -1,0 +1,113 @@
+package admin
+
+import (
+	"context"
+	"net"
+	"net/url"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+// RegisterProcess implements pollard.v1.AdminService.
+func (s *Service) RegisterProcess(ctx context.Context, request *pollardv1.RegisterProcessRequest) (*pollardv1.ChangeResponse, error) {
+	name, address, zone := request.GetName(), request.GetAddress(), request.GetZone()
+	if host, port, err := net.SplitHostPort(address); err != nil || host == "" || port == "" {
+		return nil, connect.Errorf(connect.CodeInvalidArgument, "address %q is not HOST:PORT", address)
+	}
+	if notBefore := request.GetCertificateNotBefore(); notBefore < 0 || notBefore > time.Now().Unix() {
+		return nil, connect.Errorf(connect.CodeInvalidArgument, "certificateNotBefore is %d, expected a past time in Unix seconds", notBefore)
+	}
+	var stoppedAddress string
+	return s.changeConfig(ctx, "register "+name, func(config *wire.Config) error {
+		if isRemoved(config, name) && request.GetCertificateNotBefore() == 0 {
+			return connect.Errorf(connect.CodeInvalidArgument, "certificateNotBefore is 0, which would restore the certificates of the removed %s", name)
+		}
+		if isRemoved(config, name) || request.GetReplace() && request.GetCertificateNotBefore() != 0 {
+			revokeCertificates(config, name, request.GetCertificateNotBefore())
+		}
+		switch wire.Role(request.GetRole()) {
+		case wire.RoleOrderer:
+			if err := s.checkOldOrdererStopped(ctx, config, request, &stoppedAddress); err != nil {
+				return err
+			}
+			return putMember(&config.Orderers, request, &wire.OrdererConfig{Name: name, Zone: zone, Address: address})
+		case wire.RoleNode:
+			if endpoint, err := url.Parse(request.GetEndpoint()); err != nil || endpoint.Host == "" {
+				return connect.Errorf(connect.CodeInvalidArgument, "endpoint %q is not a URL", request.GetEndpoint())
+			}
+			return putMember(&config.Nodes, request, &wire.NodeConfig{
+				Name: name, Zone: zone, Address: address, Endpoint: request.GetEndpoint(), Draining: isDraining(config, name),
+			})
+		case wire.RoleProver:
+			return putMember(&config.Provers, request, &wire.ProverConfig{
+				Name: name, Address: address, PublicKey: request.GetPublicKey(), Shards: request.GetShards(),
+			})
+		}
+		return connect.Errorf(connect.CodeInvalidArgument, `role %q is unknown, expected "orderer", "node" or "prover"`, request.GetRole())
+	})
+}
+
+// checkOldOrdererStopped refuses a replacement while the old orderer answers, since both would vote under one name.
+// It sets stoppedAddress, so that a later attempt does not wait for that address again: see survey.
+func (s *Service) checkOldOrdererStopped(ctx context.Context, config *wire.Config, request *pollardv1.RegisterProcessRequest, stoppedAddress *string) error {
+	old, _ := findMember(config.GetOrderers(), "orderer", request.GetName()) // The caller reports an unknown name.
+	if old == nil || old.GetAddress() == request.GetAddress() || old.GetAddress() == *stoppedAddress {
+		return nil
+	}
+	// The replacement may already answer under that name.
+	if hello := s.node.SurveyProcesses(ctx, []string{old.GetName()})[old.GetName()].Hello; hello != nil && hello.GetAdvertiseAddress() != request.GetAddress() {
+		return connect.Errorf(connect.CodeFailedPrecondition, "%s still answers at %s: stop it first", old.GetName(), hello.GetAdvertiseAddress())
+	}
+	*stoppedAddress = old.GetAddress()
+	return ctx.Err()
+}
+
+type member interface {
+	comparable
+	proto.Message
+	GetName() string
+}
+
+func putMember[T member](members *[]T, request *pollardv1.RegisterProcessRequest, next T) error {
+	switch existing, err := findMember(*members, request.GetRole(), next.GetName()); {
+	case request.GetReplace() && err != nil:
+		return err
+	case request.GetReplace():
+		(*members)[slices.Index(*members, existing)] = next
+	case err != nil:
+		*members = append(*members, next)
+	case !proto.Equal(existing, next):
+		return connect.Errorf(connect.CodeAlreadyExists, "%s %q already exists with other settings: replace it, or choose another name",
+			request.GetRole(), next.GetName())
+	}
+	return nil
+}
+
+// SetDraining implements pollard.v1.AdminService.
+func (s *Service) SetDraining(ctx context.Context, request *pollardv1.SetDrainingRequest) (*pollardv1.ChangeResponse, error) {
+	return s.changeConfig(ctx, "set draining of "+request.GetNode(), func(config *wire.Config) error {
+		node, err := findMember(config.GetNodes(), "node", request.GetNode())
+		if err != nil {
+			return err
+		}
+		node.Draining = request.GetDraining()
+		for shard, placement := range config.GetPlacements() {
+			if node.GetDraining() && !slices.ContainsFunc(placement.GetReplicas(), func(name string) bool { return !isDraining(config, name) }) {
+				return connect.Errorf(connect.CodeFailedPrecondition, "all replicas of shard %d, %v, would be draining, so none could take over",
+					shard, placement.GetReplicas())
+			}
+		}
+		return nil
+	})
+}
+
+func isDraining(config *wire.Config, node string) bool {
+	return chain.FindNode(config, node).GetDraining()
+}

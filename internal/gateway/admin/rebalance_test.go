@@ -1,0 +1,140 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/cluster/discovery"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+const maxStepCount = 500
+
+func addNode(t *testing.T, service *Service, node *wire.NodeConfig) {
+	_, err := service.RegisterProcess(t.Context(), &pollardv1.RegisterProcessRequest{
+		Role: "node", Name: node.GetName(), Zone: node.GetZone(), Address: node.GetAddress(), Endpoint: node.GetEndpoint(),
+	})
+	requireNoError(t, err)
+}
+
+func repeatUntilDone(t *testing.T, step func() (*pollardv1.StepResponse, error)) {
+	for stepCount := 0; ; stepCount++ {
+		progress, err := step()
+		if requireNoError(t, err); progress.GetDone() {
+			return
+		} else if stepCount == maxStepCount {
+			t.Fatalf("progress after %d steps is %v, expected done", stepCount, progress)
+		}
+	}
+}
+
+func removeNode(t *testing.T, m *model, service *Service, name string) {
+	repeatUntilDone(t, func() (*pollardv1.StepResponse, error) {
+		return service.RemoveNode(t.Context(), &pollardv1.RemoveNodeRequest{Node: name})
+	})
+	if chain.FindNode(m.view.Config, name) != nil {
+		t.Errorf("%s is still in the configuration", name)
+	}
+	if progress, err := service.RemoveNode(t.Context(), &pollardv1.RemoveNodeRequest{Node: name}); err != nil || !progress.GetDone() {
+		t.Errorf("a repeated removal of %s returns %v, %v, expected done", name, progress, err)
+	}
+	_, err := service.RegisterProcess(t.Context(), &pollardv1.RegisterProcessRequest{Role: "node", Name: name, Address: "new:1", Endpoint: "https://new:2"})
+	if err == nil || !isRemoved(m.view.Config, name) {
+		t.Errorf("registering %s without certificateNotBefore returns %v, expected its certificates to stay revoked", name, err)
+	}
+}
+
+func TestMovesKeepAMajorityOfCopiesAndConverge(t *testing.T) {
+	for seed := range uint64(3) {
+		for _, layout := range []struct{ nodeCount, zoneCount, replicaCount int }{{3, 0, 3}, {7, 0, 3}, {6, 3, 3}, {8, 4, 3}, {6, 3, 5}} {
+			t.Run(fmt.Sprintf("seed=%d,layout=%v", seed, layout), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					m, service := newModel(t, seed, layout.nodeCount, layout.zoneCount, layout.replicaCount)
+					for index := range 3 {
+						addNode(t, service, newModelNode(layout.nodeCount+index, layout.zoneCount))
+					}
+					repeatUntilDone(t, func() (*pollardv1.StepResponse, error) { return service.Rebalance(t.Context(), nil) })
+					var loads []int
+					for _, node := range m.view.Config.GetNodes() {
+						loads = append(loads, len(chain.ListHostedShards(m.view.Config, node.GetName())))
+					}
+					if slices.Max(loads)-slices.Min(loads) > 1 {
+						t.Errorf("replica counts are %v, expected them to differ by at most 1", loads)
+					}
+
+					// As many nodes are dead as a shard tolerates.
+					m.isDead["node-1"], m.isDead["node-2"] = true, layout.replicaCount == 5
+					_, err := service.SetDraining(t.Context(), &pollardv1.SetDrainingRequest{Node: "node-2", Draining: true})
+					requireNoError(t, err)
+					removeNode(t, m, service, "node-1")
+					removeNode(t, m, service, "node-2")
+				})
+			})
+		}
+	}
+}
+
+func TestRemovingANodeThatNeverStartedCancelsItsMoves(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, service := newModel(t, 1, 3, 0, 3)
+		m.isDead["node-4"] = true
+		addNode(t, service, newModelNode(3, 0))
+		for stepCount := range 5 {
+			progress, err := service.Rebalance(t.Context(), nil)
+			if requireNoError(t, err); stepCount > 0 && len(progress.GetWaitingFor()) != maxCopiesPerNode {
+				t.Fatalf("progress is %v, expected %d moves that wait for node-4", progress, maxCopiesPerNode)
+			}
+		}
+		removeNode(t, m, service, "node-4")
+	})
+}
+
+// uploadingModel changes the configuration during each poll of the processes, as an upload with a short retention
+// does while a dead process makes the polls slow.
+type uploadingModel struct{ *model }
+
+func (m uploadingModel) incrementVersion() {
+	m.view = m.view.Clone()
+	m.view.Config = proto.CloneOf(m.view.Config)
+	m.view.Config.Version++
+}
+
+func (m uploadingModel) SurveyProcesses(context.Context, []string) map[string]discovery.Process {
+	m.incrementVersion()
+	return nil
+}
+
+func (m uploadingModel) GetReplicaReports(timeout time.Duration, done func([]*wire.ReplicaReport)) {
+	m.incrementVersion()
+	m.model.GetReplicaReports(timeout, done)
+}
+
+func (m uploadingModel) Propose(command *wire.Command, done func(error)) {
+	if command.GetConfigChange().GetPreviousVersion() != m.view.Config.GetVersion() {
+		done(chain.ErrConflict)
+	} else {
+		m.model.Propose(command, done)
+	}
+}
+
+func TestDeadProcessesAreReplacedWhileTheUploadChangesTheConfiguration(t *testing.T) {
+	for seed := range uint64(5) {
+		synctest.Test(t, func(t *testing.T) {
+			m, _ := newModel(t, seed, 4, 0, 3)
+			m.isDead["node-1"] = true
+			m.view.Config.Orderers[0].Address = "old:1"
+			service := NewService(uploadingModel{m}, uploadingModel{m}, nil)
+			removeNode(t, m, service, "node-1")
+			replacement := &pollardv1.RegisterProcessRequest{Role: "orderer", Name: "orderer-1", Address: "new:1", Replace: true}
+			requireNoError(t, getError(service.RegisterProcess(t.Context(), replacement)))
+		})
+	}
+}

@@ -1,0 +1,112 @@
+// Package admin changes a running cluster. Every change is a compare-and-swap of the chain's
+// configuration, and the package keeps no state of its own, so concurrent callers on any nodes are safe.
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
+	"github.com/pollard-pay/pollard/internal/cluster/discovery"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/rpc"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+// maxChangeAttempts limits how often one call loses the compare-and-swap to other changes.
+const maxChangeAttempts = 16
+
+// Node is the part of the node's process that the service uses.
+type Node interface {
+	SurveyProcesses(ctx context.Context, names []string) map[string]discovery.Process
+	GetReplicaReports(timeout time.Duration, done func([]*wire.ReplicaReport))
+}
+
+// Chain is the part of *client.Client that the service uses.
+type Chain interface {
+	View() *chain.View
+	ReadIndex(done func(block.Height, error))
+	Propose(command *wire.Command, done func(error))
+}
+
+// Service implements pollard.v1.AdminService. The gateway authorizes its calls.
+type Service struct {
+	node   Node
+	chain  Chain
+	logger *slog.Logger
+}
+
+// NewService returns the service of one node. logger may be nil.
+func NewService(node Node, chain Chain, logger *slog.Logger) *Service {
+	return &Service{node: node, chain: chain, logger: cmp.Or(logger, slog.New(slog.DiscardHandler))}
+}
+
+// Register adds the service's methods to server.
+func (s *Service) Register(server *connect.Server) {
+	pollardv1connect.RegisterAdminServiceHandler(server, s)
+}
+
+// readCurrentView returns a view that includes everything that was committed before the call.
+func (s *Service) readCurrentView(ctx context.Context) (*chain.View, error) {
+	if _, err := rpc.Await(ctx, s.chain.ReadIndex); err != nil {
+		return nil, err
+	}
+	return s.chain.View(), nil
+}
+
+// changeConfig commits the modifications that change makes to a copy of the current configuration. After a
+// conflict it calls change again. Its own proposal may have been the cause, so change must be idempotent.
+func (s *Service) changeConfig(ctx context.Context, action string, change func(config *wire.Config) error) (*pollardv1.ChangeResponse, error) {
+	for attempt := 1; ; attempt++ {
+		view, err := s.readCurrentView(ctx)
+		if err != nil {
+			return nil, err
+		}
+		config, version := proto.CloneOf(view.Config), view.Config.GetVersion()
+		if err := change(config); err != nil {
+			return nil, err
+		}
+		if err := checkNewNames(view.Config, config); err != nil {
+			return nil, err
+		}
+		if proto.Equal(config, view.Config) {
+			return &pollardv1.ChangeResponse{ConfigVersion: version}, nil
+		}
+		command := &wire.Command{Command: &wire.Command_ConfigChange{ConfigChange: &wire.ConfigChange{PreviousVersion: version, Config: config}}}
+		refusal, err := rpc.AwaitValue(ctx, func(done func(error)) { s.chain.Propose(command, done) })
+		switch {
+		case err != nil:
+			return nil, err
+		case refusal == nil:
+			s.logger.Info("changed the configuration", "action", action, "version", version+1)
+			return &pollardv1.ChangeResponse{ConfigVersion: version + 1}, nil
+		case errors.Is(refusal, chain.ErrInvalid):
+			return nil, connect.NewError(connect.CodeInvalidArgument, refusal.Error())
+		case !errors.Is(refusal, chain.ErrConflict) || attempt == maxChangeAttempts:
+			return nil, connect.NewError(connect.CodeUnavailable, refusal.Error())
+		}
+	}
+}
+
+// findMember returns the element of members that has name. kind describes the elements in an error.
+func findMember[T interface{ GetName() string }](members []T, kind, name string) (member T, err error) {
+	index := slices.IndexFunc(members, func(other T) bool { return other.GetName() == name })
+	if index < 0 {
+		return member, connect.Errorf(connect.CodeNotFound, "%s %q is not in the cluster's configuration", kind, name)
+	}
+	return members[index], nil
+}
+
+// removeElement returns a copy of elements without removed.
+func removeElement[T comparable](elements []T, removed T) []T {
+	return slices.DeleteFunc(slices.Clone(elements), func(element T) bool { return element == removed })
+}

@@ -1,0 +1,148 @@
+package admin
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/gateway/auth"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+// maxRevokedTokenNames is the number of later revocations after which a repeated one reports an unknown token.
+const maxRevokedTokenNames = 256
+
+// maxPayerRanges keeps the check of an operation's payer at ten comparisons.
+const maxPayerRanges = 1024
+
+// GenerateSecret returns the text of a new token, and the hash that the chain stores.
+func GenerateSecret() (secret string, hash []byte) {
+	secret = rand.Text()
+	sum := sha256.Sum256([]byte(secret))
+	return secret, sum[:]
+}
+
+// CreateToken implements pollard.v1.AdminService.
+func (s *Service) CreateToken(ctx context.Context, request *pollardv1.CreateTokenRequest) (*pollardv1.CreateTokenResponse, error) {
+	response := new(pollardv1.CreateTokenResponse)
+	token, err := parseToken(request.GetToken())
+	if err != nil {
+		return nil, err
+	}
+	caller, grant := auth.GetCaller(ctx), auth.NewGrant(token)
+	if err := checkWithinCaller(caller, token); err != nil {
+		return nil, err
+	}
+	if caller.IsOutlivedBy(grant) {
+		return nil, connect.Errorf(connect.CodePermissionDenied, "token %q expires at %s, so expiresAt must be at most that", caller.Name, caller.FormatExpiry())
+	}
+	if token.Hash = request.GetSecretHash(); len(token.Hash) == 0 {
+		response.Secret, token.Hash = GenerateSecret()
+	}
+	_, err = s.changeConfig(ctx, "create token "+token.GetName(), func(config *wire.Config) error {
+		for _, other := range config.GetTokens() {
+			switch {
+			case proto.Equal(other, token):
+				return nil
+			case other.GetName() == token.GetName():
+				return connect.Errorf(connect.CodeAlreadyExists, "token %q already exists", token.GetName())
+			case bytes.Equal(other.GetHash(), token.GetHash()):
+				return connect.Errorf(connect.CodeAlreadyExists, "secretHash is that of token %q", other.GetName())
+			}
+		}
+		config.Tokens = append(config.Tokens, token)
+		return nil
+	})
+	return response, err
+}
+
+func parseToken(public *pollardv1.Token) (*wire.TokenConfig, error) {
+	token := &wire.TokenConfig{Name: public.GetName(), Scopes: public.GetScopes(), RateLimit: public.GetRateLimit()}
+	if count := len(public.GetPayers()); count > maxPayerRanges {
+		return nil, connect.Errorf(connect.CodeInvalidArgument, "payers has %d ranges, above the limit of %d", count, maxPayerRanges)
+	}
+	for index, payers := range public.GetPayers() {
+		first, last := payers.GetFirst(), cmp.Or(payers.GetLast(), payers.GetFirst())
+		if first == 0 || first > last {
+			return nil, connect.Errorf(connect.CodeInvalidArgument, "payers[%d] is %d-%d, expected ascending account IDs from 1", index, first, last)
+		}
+		token.Payers = append(token.Payers, &wire.AccountRange{First: first, Last: last})
+	}
+	token.Payers = auth.MergeRanges(token.Payers)
+	if expiry := public.GetExpiresAt(); expiry != nil {
+		if !expiry.IsValid() || !expiry.AsTime().After(time.Now()) {
+			return nil, connect.Errorf(connect.CodeInvalidArgument, "expiresAt %s is not in the future", expiry.AsTime().Format(time.RFC3339))
+		}
+		token.ExpiresAt = expiry.AsTime().UnixMicro()
+	}
+	return token, nil
+}
+
+func buildToken(token *wire.TokenConfig) *pollardv1.Token {
+	public := &pollardv1.Token{Name: token.GetName(), Scopes: token.GetScopes(), RateLimit: token.GetRateLimit()}
+	for _, payers := range token.GetPayers() {
+		public.Payers = append(public.Payers, &pollardv1.AccountRange{First: payers.GetFirst(), Last: payers.GetLast()})
+	}
+	if token.GetExpiresAt() != 0 {
+		public.ExpiresAt = timestamppb.New(time.UnixMicro(token.GetExpiresAt()))
+	}
+	return public
+}
+
+func checkWithinCaller(caller *auth.Caller, token *wire.TokenConfig) error {
+	if err := caller.CheckIncludes(auth.NewGrant(token)); err != nil {
+		return connect.Errorf(connect.CodePermissionDenied, "token %q has %v, which the calling token %q does not have", token.GetName(), err, caller.Name)
+	}
+	return nil
+}
+
+func isUnrestricted(token *wire.TokenConfig) bool {
+	grant := auth.NewGrant(token)
+	return grant.IsUnrestricted()
+}
+
+// ListTokens implements pollard.v1.AdminService.
+func (s *Service) ListTokens(ctx context.Context, _ *pollardv1.ListTokensRequest) (*pollardv1.ListTokensResponse, error) {
+	view, err := s.readCurrentView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	response := new(pollardv1.ListTokensResponse)
+	for _, token := range view.Config.GetTokens() {
+		response.Tokens = append(response.Tokens, buildToken(token))
+	}
+	return response, nil
+}
+
+// RevokeToken implements pollard.v1.AdminService.
+func (s *Service) RevokeToken(ctx context.Context, request *pollardv1.RevokeTokenRequest) (*pollardv1.ChangeResponse, error) {
+	return s.changeConfig(ctx, "revoke token "+request.GetName(), func(config *wire.Config) error {
+		token, err := findMember(config.GetTokens(), "token", request.GetName())
+		if err != nil && slices.Contains(config.GetRevokedTokenNames(), request.GetName()) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if err := checkWithinCaller(auth.GetCaller(ctx), token); err != nil {
+			return err
+		}
+		config.CallerNames = chain.ListCallerNames(config)
+		names := append(removeElement(config.GetRevokedTokenNames(), token.GetName()), token.GetName())
+		config.Tokens, config.RevokedTokenNames = removeElement(config.GetTokens(), token), names[max(len(names)-maxRevokedTokenNames, 0):]
+		if isUnrestricted(token) && !slices.ContainsFunc(config.GetTokens(), isUnrestricted) {
+			return connect.Errorf(connect.CodeFailedPrecondition,
+				"token %q is the last with the admin scope and neither payers nor an expiry: create another first", request.GetName())
+		}
+		return nil
+	})
+}

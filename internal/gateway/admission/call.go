@@ -1,0 +1,291 @@
+package admission
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"github.com/pollard-pay/pollard/internal/platform/rpc"
+)
+
+// pollInterval is the interval at which a paused stream checks again.
+const pollInterval = 50 * time.Millisecond
+
+// ErrMemory is the error of a call whose token is at its share of the node's memory.
+var ErrMemory = connect.NewError(connect.CodeResourceExhausted, "this token's open calls are at their share of the node's memory: retry later")
+
+var errSurge = connect.NewError(connect.CodeResourceExhausted, "this token submits more than the node can take beside other tokens: retry later")
+
+// Call is what one API call holds. It exists before its caller is known, since the request's reader and decoder
+// need it.
+type Call struct {
+	controller *Controller
+	// The next four fields are set by Admit.
+	token       Token
+	account     *account
+	class       Class
+	headerBytes int64
+
+	// dataBytes is what the call holds of account.data until ReleaseData.
+	dataBytes atomic.Int64
+	// requestBytes is the size of the current request so far.
+	requestBytes atomic.Int64
+	// isOpen is set while the call holds its part of account.calls.
+	isOpen bool
+	// hasLargeRequest is set while the call counts in account.largeRequestCount.
+	hasLargeRequest bool
+}
+
+type callKey struct{}
+
+// NewCall returns a call that holds nothing yet, and a context that carries it.
+func (c *Controller) NewCall(ctx context.Context) (context.Context, *Call) {
+	call := &Call{controller: c}
+	return context.WithValue(ctx, callKey{}, call), call
+}
+
+func getCall(ctx context.Context) *Call {
+	call, _ := ctx.Value(callKey{}).(*Call)
+	return call
+}
+
+// Admit opens the call for token. End must follow, also after an error.
+func (c *Call) Admit(token Token, class Class, headers iter.Seq2[string, []string]) error {
+	for name, values := range headers {
+		for _, value := range values {
+			c.headerBytes += int64(len(name) + len(value))
+		}
+	}
+	c.token, c.account, c.class = token, c.controller.policy.getAccount(token.Name), class
+	if class.IsRead() {
+		if err := c.admitReads(1); err != nil {
+			return err
+		}
+	}
+	if c.isOpen = c.account.calls[class].tryAdd(classes[class].callBytes + c.headerBytes); !c.isOpen {
+		c.controller.CountLimit(CauseMemory)
+		return ErrMemory
+	}
+	return nil
+}
+
+func (c *Call) admitReads(count int) error {
+	retryAfter := c.controller.policy.AdmitReads(time.Now(), c.token, count, false)
+	if retryAfter == 0 {
+		return nil
+	}
+	c.controller.CountLimit(CauseTokenRate)
+	return connect.Errorf(connect.CodeResourceExhausted, "token %q is above its rate limit of %d reads a second: retry in %s",
+		c.token.Name, c.token.RateLimit, retryAfter)
+}
+
+// End releases what the call holds, except its open operations.
+func (c *Call) End() {
+	if c.isOpen {
+		c.endLargeRequest()
+		c.releaseData()
+		c.account.calls[c.class].add(-classes[c.class].callBytes - c.headerBytes)
+		c.isOpen = false
+	}
+}
+
+// DelayError charges an ended call that was refused or invalid as waste, and waits if its token wastes too much.
+// unreadBytes is the part of its request that the node may have received but has not read.
+func (c *Call) DelayError(ctx context.Context, unreadBytes int64) {
+	if c.account == nil {
+		return
+	}
+	if share := &c.account.calls[classDelayed]; share.tryAdd(callBytes + c.headerBytes) {
+		defer share.add(-callBytes - c.headerBytes)
+		c.delayWaste(ctx, Waste{IsWholeCall: true, FailedBytes: max(c.requestBytes.Load(), unreadBytes)})
+	}
+}
+
+// DelayWaste charges waste to the caller's token, and waits if that wastes too much.
+func DelayWaste(ctx context.Context, waste Waste) {
+	if waste != (Waste{}) {
+		getCall(ctx).delayWaste(ctx, waste)
+	}
+}
+
+func (c *Call) delayWaste(ctx context.Context, waste Waste) {
+	if delay := c.controller.policy.ChargeWaste(time.Now(), c.token, waste); delay > 0 {
+		c.controller.CountLimit(CauseWaste)
+		_ = c.sleep(ctx, rpc.ComputeTimeout(ctx, delay)) // An interrupted delay leaves the answer as it is.
+	}
+}
+
+func (c *Call) sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-c.controller.draining.Done():
+		return context.Cause(c.controller.draining)
+	}
+}
+
+// ReserveRequest takes memory for the next count bytes of a request.
+func (c *Call) ReserveRequest(count int) error {
+	if c.requestBytes.Add(int64(count)) <= smallRequestBytes || !c.isOpen {
+		return nil
+	}
+	return c.reserve(requestByteFactor * int64(count))
+}
+
+// CheckSurge precedes each step of reading and decoding a request. If Policy.MayReadBatch says no to a large
+// submission, it fails a unary call and pauses a stream.
+func (c *Call) CheckSurge(ctx context.Context) error {
+	if c.requestBytes.Load() < largeRequestBytes || c.class != ClassPayment && c.class != ClassPaymentStream {
+		return nil
+	}
+	for isFirst := true; !c.controller.policy.MayReadBatch(time.Now(), c.token, c.hasLargeRequest); isFirst = false {
+		if isFirst {
+			c.controller.CountLimit(CauseSurge)
+		}
+		if c.class == ClassPayment {
+			return errSurge
+		}
+		if err := c.sleep(ctx, rpc.AddJitter(pollInterval)); err != nil {
+			return err
+		}
+	}
+	c.hasLargeRequest = true
+	return nil
+}
+
+func (c *Call) endLargeRequest() {
+	if c.hasLargeRequest {
+		c.account.largeRequestCount.Add(-1)
+		c.hasLargeRequest = false
+	}
+}
+
+// ReserveElements takes memory for decoding a request, or passes on the reason why it has too many elements.
+func ReserveElements(ctx context.Context, elementCount, nestedCount int, excess error) error {
+	c := getCall(ctx)
+	if excess != nil {
+		c.controller.CountLimit(CauseElements)
+		return excess
+	}
+	if err := c.CheckSurge(ctx); err != nil {
+		return err
+	}
+	// callBytes covers the first element.
+	return c.reserve(int64(max(elementCount-1, 0))*ElementBytes + int64(nestedCount)*nestedElementBytes)
+}
+
+// Reserve takes memory until ReleaseData or the end of the call. Outside a call it does nothing.
+func Reserve(ctx context.Context, bytes int64) error {
+	if c := getCall(ctx); c != nil {
+		return c.reserve(bytes)
+	}
+	return nil
+}
+
+func (c *Call) reserve(bytes int64) error {
+	if bytes > 0 && !c.account.data[c.class].tryAdd(bytes) {
+		c.controller.CountLimit(CauseMemory)
+		return ErrMemory
+	}
+	c.dataBytes.Add(bytes)
+	return nil
+}
+
+// ReleaseData releases what a stream has reserved for its previous message.
+func ReleaseData(ctx context.Context) {
+	c := getCall(ctx)
+	c.endLargeRequest()
+	c.requestBytes.Store(0)
+	c.releaseData()
+}
+
+func (c *Call) releaseData() { c.account.data[c.class].add(-c.dataBytes.Swap(0)) }
+
+// AdjustMemory records memory that is already allocated, or with a negative number its release, which may follow
+// the end of the call.
+func AdjustMemory(ctx context.Context, bytes int) {
+	c := getCall(ctx)
+	c.account.data[c.class].add(int64(bytes))
+}
+
+// WaitForMemory blocks a stream until its token is at most at half of its share.
+func WaitForMemory(ctx context.Context) (err error) {
+	c := getCall(ctx)
+	share := &c.account.data[c.class]
+	if !share.canDouble() {
+		c.controller.CountLimit(CauseMemory)
+	}
+	for err == nil && !share.canDouble() {
+		err = c.sleep(ctx, rpc.AddJitter(pollInterval))
+	}
+	return err
+}
+
+// WaitAfterRefusal is WaitForMemory for a stream whose Reserve has failed, which may need more than half of its share.
+func WaitAfterRefusal(ctx context.Context) error {
+	return cmp.Or(getCall(ctx).sleep(ctx, rpc.AddJitter(pollInterval)), WaitForMemory(ctx))
+}
+
+// IsMemoryError reports whether err is a refusal of Reserve.
+func IsMemoryError(err error) bool { return errors.Is(err, ErrMemory) }
+
+// AdmitElements checks the elements in field of a batched read, and counts them against the caller's rate limit.
+func AdmitElements(ctx context.Context, field string, elementCount int) error {
+	c := getCall(ctx)
+	if err := CheckBatchSize(field, elementCount); err != nil {
+		return err
+	}
+	if limit := c.token.RateLimit; limit > 0 && uint64(elementCount) > limit {
+		c.controller.CountLimit(CauseTokenRate)
+		return connect.Errorf(connect.CodeInvalidArgument, "%s has %d elements, expected at most %d: that is the rate limit of token %q",
+			field, elementCount, limit, c.token.Name)
+	}
+	// Admit counted the first element.
+	return c.admitReads(elementCount - 1)
+}
+
+// ChargeRead counts the elements of a page against the caller's rate limit. Admit counted the first.
+func ChargeRead(ctx context.Context, elementCount int) {
+	c := getCall(ctx)
+	c.controller.policy.AdmitReads(time.Now(), c.token, max(elementCount-1, 0), true)
+}
+
+// AdmitOperations is Policy.AdmitOperations for the caller.
+func AdmitOperations(ctx context.Context, count int, extendPrefix func(int) int) Decision {
+	c := getCall(ctx)
+	decision := c.controller.policy.AdmitOperations(time.Now(), c.token, count, extendPrefix)
+	if c.endLargeRequest(); decision.Count < count {
+		c.controller.CountLimit(decision.Cause)
+	}
+	return decision
+}
+
+// ObserveLatency is Policy.ObserveLatency for the caller's node.
+func ObserveLatency(ctx context.Context, latency time.Duration, count int) {
+	getCall(ctx).controller.policy.ObserveLatency(latency, count)
+}
+
+// AdjustOpenOperations is AdjustMemory for operations that the node routes.
+func AdjustOpenOperations(ctx context.Context, count int) { AdjustMemory(ctx, count*operationBytes) }
+
+// GetTokenName returns the name of the token that made the call of ctx, or "" outside a call.
+func GetTokenName(ctx context.Context) string {
+	if c := getCall(ctx); c != nil {
+		return c.token.Name
+	}
+	return ""
+}
+
+// CountLimit records that a limit outside this package has applied to the call of ctx, if there is one.
+func CountLimit(ctx context.Context, cause Cause) {
+	if c := getCall(ctx); c != nil {
+		c.controller.CountLimit(cause)
+	}
+}

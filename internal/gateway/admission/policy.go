@@ -1,0 +1,275 @@
+package admission
+
+import (
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Waste is the CPU time that a token's calls take without a result. These are its estimated costs.
+const (
+	failedCallCost       = 250 * time.Microsecond
+	failedByteCost       = 4 * time.Nanosecond
+	refusedOperationCost = time.Microsecond
+	// resentOperationCost includes the read of the recorded outcome on the shard's leader.
+	resentOperationCost = 64 * time.Microsecond
+
+	// wasteRatio is the part of the node's cores that one token may waste beside another, and loneWasteRatio otherwise.
+	// The latter covers the refusals of a load of several times the node's capacity, so that those stay quick.
+	wasteRatio, loneWasteRatio = 1. / 8, 1. / 3
+	// A token may waste wasteBurstPerCore at once, and the cost of resending what it usually submits in resendBurst.
+	// That covers a failover.
+	wasteBurstPerCore = 25 * time.Millisecond
+	resendBurst       = 3 * time.Second
+	// resendWeight is how many new operations a resent one counts as for the surgeLimiter, beyond the token's waste.
+	resendWeight = 8
+	// maxDelayFactor limits a delay to a multiple of the call's own waste.
+	maxDelayFactor = 4000
+	maxWasteDelay  = 20 * time.Second
+
+	// largeRequestsPerCore limits the large submissions of a token that the node reads at once beside another token.
+	largeRequestsPerCore = 2
+	// activityWindow is how long a token counts as paying after its last submission.
+	activityWindow = 5 * time.Second
+)
+
+// Token identifies a caller. RateLimit is in elements per second, or 0 for none.
+type Token struct {
+	Name      string
+	RateLimit uint64
+}
+
+// bucket is a token bucket whose rate and size its user supplies. The zero value is full.
+type bucket struct {
+	// deficit is the amount that is missing from a full bucket.
+	deficit    float64
+	refillTime time.Time
+}
+
+func (b *bucket) refill(now time.Time, perSecond float64) {
+	if now.After(b.refillTime) {
+		b.deficit, b.refillTime = max(b.deficit-perSecond*now.Sub(b.refillTime).Seconds(), 0), now
+	}
+}
+
+// computeWait returns the time until the deficit has fallen to maxDeficit, rounded up to a millisecond.
+func (b *bucket) computeWait(maxDeficit, perSecond float64) time.Duration {
+	return time.Duration(math.Ceil(1000*max(b.deficit-maxDeficit, 0)/perSecond)) * time.Millisecond
+}
+
+// account is the usage of one token on one node. Policy.mutex guards its buckets.
+type account struct {
+	// calls and data are separate, so that the open calls of a class leave memory for their own requests.
+	calls, data [classCount]memoryShare
+	// reads and operations each get the token's whole rate, so that its polling cannot block its payments.
+	reads, operations bucket
+	waste             bucket
+	load              tokenLoad
+	surge             tokenSurge
+	slots             tokenSlots
+	// largeRequestCount is the number of large submissions between their first bytes and their admission.
+	largeRequestCount atomic.Int64
+}
+
+// Policy holds the usage of each token, and decides from it what a node takes. It is safe for concurrent use.
+//
+//   - Memory: every call, request, page and open operation holds bytes of one budget (memoryShare).
+//   - Rate: a token may have a configured limit.
+//   - CPU: while goroutines wait for a core, the heaviest tokens' operations are refused (loadShedder).
+//   - Surges: beside other tokens, a token gets far more than its usual rate only from spare capacity (surgeLimiter).
+//   - Waste: a refusal is quick, but not free. A token that wastes over wasteRatio of the node gets its refusals
+//     and the receipts of its resends later, which slows a caller that repeats them in a loop.
+type Policy struct {
+	coreCount float64
+	memory    memoryBudget
+	// accounts maps a token's name to its *account.
+	accounts sync.Map
+
+	mutex   sync.Mutex
+	shedder loadShedder
+	surges  surgeLimiter
+	// lastPayer submitted last, at lastPaymentTime. otherPaymentTime is the last submission of any other token.
+	lastPayer                         *account
+	lastPaymentTime, otherPaymentTime time.Time
+}
+
+// NewPolicy returns the policy of an idle node. measureWait returns the mean wait for a core since its previous call.
+func NewPolicy(memoryBytes int64, coreCount int, measureWait func() time.Duration) *Policy {
+	p := &Policy{coreCount: float64(coreCount), surges: surgeLimiter{coreCount: float64(coreCount)}}
+	p.shedder = loadShedder{coreCount: p.coreCount, measureWait: func() time.Duration {
+		wait := measureWait()
+		p.surges.adjustAllowance(wait)
+		return wait
+	}}
+	p.memory.limitBytes.Store(memoryBytes)
+	return p
+}
+
+func (p *Policy) getAccount(name string) *account {
+	found, exists := p.accounts.Load(name)
+	if !exists {
+		created := new(account)
+		for class := range classCount {
+			created.calls[class] = memoryShare{budget: &p.memory, class: class}
+			created.data[class] = memoryShare{budget: &p.memory, class: class}
+		}
+		found, _ = p.accounts.LoadOrStore(name, created)
+	}
+	return found.(*account)
+}
+
+// AdmitReads takes count elements from the token's rate of reads and returns 0, or takes none and returns the
+// time until the rate allows them. With isForced it always takes them.
+func (p *Policy) AdmitReads(now time.Time, token Token, count int, isForced bool) (retryAfter time.Duration) {
+	if token.RateLimit == 0 {
+		return 0
+	}
+	reads, rate := &p.getAccount(token.Name).reads, float64(token.RateLimit)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	reads.refill(now, rate)
+	if retryAfter = reads.computeWait(rate-float64(count), rate); retryAfter == 0 || isForced {
+		reads.deficit += float64(count)
+	}
+	return retryAfter
+}
+
+// Decision admits the first Count operations of a batch. Cause and RetryAfter apply to the others.
+type Decision struct {
+	Count      int
+	Cause      Cause
+	RetryAfter time.Duration
+}
+
+// AdmitOperations decides on a batch of count operations. extendPrefix returns the length of the shortest
+// prefix that has at least the given length and can be submitted without the rest.
+func (p *Policy) AdmitOperations(now time.Time, token Token, count int, extendPrefix func(int) int) Decision {
+	payer, rate, decision := p.getAccount(token.Name), float64(token.RateLimit), Decision{Count: count}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if payer != p.lastPayer {
+		p.lastPayer, p.otherPaymentTime = payer, p.lastPaymentTime
+	}
+	p.lastPaymentTime = now
+	if rate > 0 {
+		payer.operations.refill(now, rate)
+		if available := rate - payer.operations.deficit; available < float64(count) {
+			decision = Decision{Count: extendPrefix(int(max(available, 0))), Cause: CauseTokenRate}
+		}
+	}
+	if p.shedder.advanceWindow(now); p.isSurging(now, payer) {
+		return Decision{Cause: CauseSurge, RetryAfter: retryAfterOverload}
+	}
+	if decision.Count > 0 && !p.shedder.admit(now, &payer.load, decision.Count) {
+		payer.surge.refusalTime = now
+		return Decision{Cause: CauseCPU, RetryAfter: retryAfterOverload}
+	}
+	payer.surge.recordOperations(now, decision.Count)
+	if payer.operations.deficit += float64(decision.Count); rate == 0 {
+		payer.operations = bucket{}
+	} else if decision.Count < count {
+		decision.RetryAfter = payer.operations.computeWait(max(rate-float64(count-decision.Count), 0), rate)
+	}
+	return decision
+}
+
+func (p *Policy) hasOtherPayer(now time.Time, payer *account) bool {
+	if payer == p.lastPayer {
+		return now.Sub(p.otherPaymentTime) < activityWindow
+	}
+	return now.Sub(p.lastPaymentTime) < activityWindow
+}
+
+func (p *Policy) isSurging(now time.Time, payer *account) bool {
+	if !p.hasOtherPayer(now, payer) {
+		payer.surge.operations = bucket{refillTime: now}
+		return false
+	}
+	return p.surges.isExceeded(now, &payer.surge)
+}
+
+// MayReadBatch reports whether the node should go on reading a large submission of the token. isStarted says that it
+// has counted that request in account.largeRequestCount. Beside another token, a batch that would be refused stays
+// unread, and so do those beyond the few that the node can decode at once.
+func (p *Policy) MayReadBatch(now time.Time, token Token, isStarted bool) bool {
+	payer := p.getAccount(token.Name)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isSurging(now, payer) {
+		return false
+	}
+	if !isStarted {
+		if p.hasOtherPayer(now, payer) && float64(payer.largeRequestCount.Load()) >= largeRequestsPerCore*p.coreCount {
+			return false
+		}
+		payer.largeRequestCount.Add(1)
+	}
+	return true
+}
+
+// ObserveLatency records that count operations have become final after latency.
+func (p *Policy) ObserveLatency(latency time.Duration, count int) {
+	p.surges.latencySum.Add(latency.Microseconds() * int64(count))
+	p.surges.finalCount.Add(int64(count))
+}
+
+// HasPayments reports whether any token is paying through this node.
+func (p *Policy) HasPayments(now time.Time) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return now.Sub(p.lastPaymentTime) < activityWindow
+}
+
+// Waste is the work of one call or batch that had no result.
+type Waste struct {
+	// IsWholeCall is set if a unary call had no other result.
+	IsWholeCall  bool
+	FailedBytes  int64
+	RefusedCount int
+	// ResentCount is the number of operations that were already ordered when they arrived.
+	ResentCount int
+}
+
+// Add adds the counts of other.
+func (w *Waste) Add(other Waste) {
+	w.RefusedCount += other.RefusedCount
+	w.ResentCount += other.ResentCount
+}
+
+// ChargeWaste records waste, and returns for how long its caller should be delayed.
+func (p *Policy) ChargeWaste(now time.Time, token Token, waste Waste) time.Duration {
+	payer := p.getAccount(token.Name)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	cost := time.Duration(waste.FailedBytes)*failedByteCost + time.Duration(waste.RefusedCount)*refusedOperationCost
+	// A token that is alone on the node may replay old operations at any rate.
+	if waste.ResentCount > 0 && !p.hasOtherPayer(now, payer) {
+		waste.ResentCount, waste.IsWholeCall = 0, false
+	}
+	if cost += time.Duration(waste.ResentCount) * resentOperationCost; waste.IsWholeCall {
+		cost += failedCallCost
+	}
+	if p.computeWasteDelay(now, payer) < maxWasteDelay {
+		payer.waste.deficit += cost.Seconds()
+	}
+	// Resends must not raise the usual rate, and with it the next burst.
+	payer.surge.usualRate = max(payer.surge.usualRate-float64(waste.ResentCount)/usualRateWindow.Seconds(), 0)
+	delay := min(p.computeWasteDelay(now, payer), maxDelayFactor*cost, maxWasteDelay)
+	if delay > 0 {
+		payer.surge.refusalTime = now
+		p.surges.refill(now, &payer.surge)
+		payer.surge.operations.deficit += float64((resendWeight - 1) * waste.ResentCount)
+	}
+	return delay
+}
+
+// computeWasteDelay returns the time until the token's waste is within its burst.
+func (p *Policy) computeWasteDelay(now time.Time, payer *account) time.Duration {
+	rate := loneWasteRatio * p.coreCount
+	if p.hasOtherPayer(now, payer) {
+		rate = wasteRatio * p.coreCount
+	}
+	payer.waste.refill(now, rate)
+	return payer.waste.computeWait(wasteBurstPerCore.Seconds()*p.coreCount+payer.surge.usualRate*resendBurst.Seconds()*resentOperationCost.Seconds(), rate)
+}

@@ -1,0 +1,54 @@
+package admission
+
+import (
+	"context"
+	"runtime"
+	"runtime/metrics"
+	"sync/atomic"
+	"time"
+)
+
+const probeInterval = 5 * time.Millisecond
+
+// waitMeter measures how long goroutines wait for a core, in two ways.
+//
+// The runtime's histogram includes the wait of a thread for the operating system. But most of its samples are handoffs,
+// which skip the run queue, so its mean stays low while the goroutines that read the network wait for 50 ms. A probe
+// therefore waits in the global run queue, as those do. See journal/overload.md.
+type waitMeter struct {
+	// probeSum is the total wait of probeCount probes.
+	probeSum, probeCount atomic.Int64
+	// previousSum, in seconds, and previousCount are the histogram's totals at the last measurement.
+	previousSum, previousCount float64
+}
+
+func (m *waitMeter) runProbes(ctx context.Context) {
+	for ticks := time.Tick(probeInterval); ; {
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return
+		}
+		start := time.Now()
+		runtime.Gosched()
+		m.probeSum.Add(int64(time.Since(start)))
+		m.probeCount.Add(1)
+	}
+}
+
+// measureWait returns the mean wait since its previous call. Calls must not overlap.
+func (m *waitMeter) measureWait() time.Duration {
+	sample := []metrics.Sample{{Name: "/sched/latencies:seconds"}}
+	metrics.Read(sample)
+	histogram := sample[0].Value.Float64Histogram()
+	var count, sum float64
+	for bucket, bucketCount := range histogram.Counts {
+		count += float64(bucketCount)
+		sum += float64(bucketCount) * max(histogram.Buckets[bucket], 0)
+	}
+	meanSeconds := (sum - m.previousSum) / max(count-m.previousCount, 1)
+	m.previousCount, m.previousSum = count, sum
+	// A probe waits for the whole queue, and the mean goroutine in it for half.
+	probeWait := time.Duration(m.probeSum.Swap(0) / max(m.probeCount.Swap(0), 1))
+	return max(time.Duration(meanSeconds*float64(time.Second)), probeWait/2)
+}

@@ -1,0 +1,91 @@
+package backend
+
+import (
+	"context"
+
+	"connectrpc.com/connect/v2"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/reference"
+)
+
+// ImportedReferences finds the accounts of an imported genesis. It returns 0 for any other reference.
+type ImportedReferences interface {
+	FindAccount(reference string) (block.AccountID, error)
+}
+
+var errReferencesNotLoaded = connect.NewError(connect.CodeFailedPrecondition,
+	"this node lacks the references of the imported accounts, so it cannot tell whether a reference is free: "+
+		"run 'pollard account load-references account-ids.csv' once")
+
+// CheckReferencesLoaded returns an error unless ReadBindings covers every imported reference.
+func (l *Ledger) CheckReferencesLoaded(ctx context.Context) error {
+	if l.Imported != nil || l.Node.Genesis().GetUniformBalance() != 0 {
+		return nil
+	}
+	height, err := l.ReadCurrentHeight(ctx)
+	if err != nil {
+		return err
+	}
+	bindings, err := l.ReadBindings(ctx, height, []string{reference.LoadedMarker})
+	if err == nil && !bindings[0].IsReserved {
+		return errReferencesNotLoaded
+	}
+	return err
+}
+
+// ReadBindings returns what each of references names at height.
+func (l *Ledger) ReadBindings(ctx context.Context, height block.Height, references []string) ([]reference.Binding, error) {
+	bindings := make([]reference.Binding, len(references))
+	var keys []ShardKey
+	var indexes []int
+	for index, text := range references {
+		if l.Imported != nil {
+			account, err := l.Imported.FindAccount(text)
+			if err != nil {
+				return nil, connect.Errorf(connect.CodeUnavailable, "this node cannot read the imported references: %v", err)
+			}
+			if account != 0 {
+				bindings[index] = reference.Binding{IsReserved: true, Shard: account.Shard(l.ShardCount), Account: account}
+				continue
+			}
+		}
+		reservation := reference.NewReservation(text, 0, 0, l.ShardCount)
+		keys, indexes = append(keys, ShardKey{reservation.Key(), reservation.Shard(l.ShardCount)}), append(indexes, index)
+	}
+	reservations, err := l.ReadOperations(ctx, height, keys)
+	if err != nil {
+		return nil, err
+	}
+	for position, index := range indexes {
+		bindings[index] = reference.NewBinding(reservations[position])
+	}
+	return bindings, nil
+}
+
+// FindAccounts returns the account of each unique reference, or 0. The read is linearizable.
+func (l *Ledger) FindAccounts(ctx context.Context, references []string) ([]uint64, error) {
+	height, err := l.ReadCurrentHeight(ctx)
+	if err != nil {
+		return nil, err
+	}
+	bindings, err := l.ReadBindings(ctx, height, references)
+	if err != nil {
+		return nil, err
+	}
+	ids := make([]uint64, len(references))
+	var keys []ShardKey
+	var indexes []int
+	for index, binding := range bindings {
+		if ids[index] = uint64(binding.Account); binding.IsReserved && binding.Account == 0 {
+			keys, indexes = append(keys, ShardKey{block.Key{ID: reference.DeriveCreationID(references[index])}, binding.Shard}), append(indexes, index)
+		}
+	}
+	creations, err := l.ReadOperations(ctx, height, keys)
+	for position, index := range indexes {
+		if creation := creations[position]; creation != nil && creation.Reference == references[index] {
+			ids[index] = uint64(creation.GetDetails().Resolved.Account)
+		}
+	}
+	return ids, err
+}

@@ -1,0 +1,107 @@
+package codec
+
+import (
+	"bytes"
+	"encoding/json"
+	"math"
+	"reflect"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+)
+
+const mixedRequest = `{"transfers": [
+	{"id": "0194f0a2-7c1e-7d3a-9b55-3f2a1c9e8d40", "from": 1, "to": "2", "amount": 250, "reference": "café"},
+	{"id":"0194f0a2-7c1e-7d3a-9b55-3f2a1c9e8d41","from":1,"credits":[{"to":2,"amount":5}],"reference":"\"}\\"}
+], "wait": "WAIT_ACCEPTED"}`
+
+func TestScannerHandlesAMixedBatch(t *testing.T) {
+	if !scanRequest(mixedRequest, new(pollardv1.CreateTransfersRequest)) {
+		t.Error("scanRequest left the request to protojson")
+	}
+}
+
+func FuzzJSONRequestMatchesProtojson(f *testing.F) {
+	for _, amount := range []string{
+		`250`, `0`, `025`, `-1`, `+1`, `2.5`, `2.0`, `2e2`, `"2e2"`, `" 2"`, `"2 "`, `"2`, `""`, `null`, `2 5`, `2,`, `2, "amount": 3`,
+		`9999999999999999999`, `18446744073709551615`, `18446744073709551616`, `2, "total": 3`, "\f2",
+	} {
+		f.Add(strings.Replace(mixedRequest, "250", amount, 1))
+	}
+	addMutations(f, mixedRequest)
+	f.Fuzz(func(t *testing.T, text string) {
+		var actual, expected pollardv1.CreateTransfersRequest
+		err := compareDecoders(t, text, &actual, &expected)
+		encoded, _ := proto.Marshal(&expected)
+		limits, creditCount := &Limits{MaxListSize: 100, MaxNestedCount: math.MaxInt}, 0
+		inJSON, inBinary := elementCounter{limits: limits}, elementCounter{limits: limits}
+		inJSON.countJSON([]byte(text))
+		inBinary.countBinary(encoded, expected.ProtoReflect().Descriptor(), false)
+		for _, transfer := range expected.GetTransfers() {
+			creditCount += len(transfer.GetCredits())
+		}
+		// An empty JSON array counts as one element.
+		if err == nil && (inBinary.elementCount != len(expected.GetTransfers()) || inBinary.nestedCount != creditCount ||
+			inJSON.elementCount < inBinary.elementCount || inJSON.nestedCount < creditCount) {
+			t.Errorf("counted %+v in JSON and %+v in binary, expected %d and %d", inJSON, inBinary, len(expected.GetTransfers()), creditCount)
+		}
+	})
+}
+
+func TestJSONReceiptsMatchProtojson(t *testing.T) {
+	full := &pollardv1.Receipt{
+		Id: "a", From: math.MaxUint64, Status: pollardv1.Status_STATUS_FINAL, Reason: "é", Shard: math.MaxUint32, Epoch: 2, Height: 3,
+		Number: 4, Message: "\"\\\n\x00<", RetryAfterMs: 5, Account: new(uint64(6)), HoldEnding: new(pollardv1.Kind_KIND_VOID),
+	}
+	detailed := proto.CloneOf(full)
+	detailed.Transfer, detailed.RefundedAmount, detailed.Caller = &pollardv1.Transfer{Id: "b"}, new(uint64(0)), new("shop")
+	requireAllFields(t, detailed)
+	for _, message := range []proto.Message{
+		&pollardv1.CreateTransfersResponse{Receipts: []*pollardv1.Receipt{full, {}, {Status: 99}}}, &pollardv1.GetTransfersResponse{},
+		&pollardv1.GetTransfersResponse{Receipts: []*pollardv1.Receipt{full, detailed}},
+	} {
+		var encoded bytes.Buffer
+		if err := JSON.MarshalWrite(t.Context(), &encoded, message); err != nil {
+			t.Fatal(err)
+		}
+		reference := protojson.MarshalOptions{EmitDefaultValues: true}.Format(message)
+		var actual, expected any
+		if json.Unmarshal(encoded.Bytes(), &actual) != nil || json.Unmarshal([]byte(reference), &expected) != nil || !reflect.DeepEqual(actual, expected) {
+			t.Errorf("encoded %s, expected %s", &encoded, reference)
+		}
+	}
+}
+
+// addMutations adds text as a seed, also with each byte removed and with each byte repeated.
+func addMutations(f *testing.F, text string) {
+	f.Add(text)
+	for index := range len(text) {
+		f.Add(text[:index] + text[index+1:])
+		f.Add(text[:index+1] + text[index:])
+	}
+}
+
+// compareDecoders decodes text into actual with JSON and into expected with protojson, and returns the former's error.
+func compareDecoders(t *testing.T, text string, actual, expected proto.Message) error {
+	t.Helper()
+	err := JSON.UnmarshalRead(t.Context(), strings.NewReader(text), actual)
+	expectedErr := protojson.Unmarshal([]byte(text), expected)
+	if (err == nil) != (expectedErr == nil) || (err == nil && !proto.Equal(actual, expected)) {
+		t.Errorf("decoded %v with error %v, expected %v with error %v", actual, err, expected, expectedErr)
+	}
+	return err
+}
+
+func requireAllFields(t *testing.T, message proto.Message) {
+	t.Helper()
+	setCount := 0
+	message.ProtoReflect().Range(func(protoreflect.FieldDescriptor, protoreflect.Value) bool { setCount++; return true })
+	if fieldCount := message.ProtoReflect().Descriptor().Fields().Len(); setCount != fieldCount {
+		t.Fatalf("the test sets %d fields of %T, expected all %d", setCount, message, fieldCount)
+	}
+}

@@ -1,0 +1,44 @@
+package gateway
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect/v2"
+)
+
+// The content types that Connect serves. It answers any other with an empty response.
+var (
+	grpcTypes = []string{
+		"application/grpc", "application/grpc+proto", "application/grpc+json",
+		"application/grpc-web", "application/grpc-web+proto", "application/grpc-web+json",
+	}
+	unaryTypes  = append([]string{"application/json", "application/proto"}, grpcTypes...)
+	streamTypes = append([]string{"application/connect+json", "application/connect+proto"}, grpcTypes...)
+)
+
+// normalizeContentType removes parameters, such as a charset, from the Content-Type of a request to the procedure.
+func (p *policy) normalizeContentType(header http.Header) error {
+	supported, original := unaryTypes, header.Get("Content-Type")
+	if p.isStream {
+		supported = streamTypes
+	}
+	mediaType, _, _ := strings.Cut(original, ";")
+	if mediaType = strings.ToLower(strings.TrimSpace(mediaType)); !slices.Contains(supported, mediaType) {
+		return fmt.Errorf("the Content-Type header is %.64q, but %s expects %s, %s or %s", original, p.method, supported[0], supported[1], supported[2])
+	}
+	if mediaType != original {
+		header.Set("Content-Type", mediaType)
+	}
+	return nil
+}
+
+func writeUnsupportedType(writer http.ResponseWriter, cause error) {
+	writer.Header().Set("Content-Type", "application/json")
+	writer.WriteHeader(http.StatusUnsupportedMediaType)
+	// The only error is a closed connection.
+	_ = json.NewEncoder(writer).Encode(map[string]string{"code": connect.CodeInvalidArgument.String(), "message": cause.Error()})
+}

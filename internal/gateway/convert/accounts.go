@@ -1,0 +1,19 @@
+package convert
+
+import (
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/shard/query"
+)
+
+// BuildAccount returns the public form of an existing account.
+func BuildAccount(result query.AccountResult) *pollardv1.Account {
+	account := &pollardv1.Account{
+		Id: uint64(result.ID), Balance: result.Balance, Incoming: result.Incoming, Held: result.Held,
+		Available: result.GetAvailable(), Frozen: result.Frozen, Treasury: result.Treasury, Closed: result.Closed,
+		Overdrawn: result.Overdrawn, OverdraftLimit: result.OverdraftLimit, DailyDebits: result.DailyDebits, DailyDebitsDay: result.FormatDebitDay(),
+	}
+	if result.HasDailyLimit {
+		account.DailyDebitLimit = new(result.DailyDebitLimit)
+	}
+	return account
+}

@@ -1,0 +1,188 @@
+package convert
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/google/uuid"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/reference"
+)
+
+// This file converts the elements of requests to operations. Each parse function sets the operation's key
+// first, so that a refusal can name it. block.Operation.Validate checks the result.
+
+// ParseID parses the UUID in field.
+func ParseID(field, text string) (block.OperationID, error) {
+	id, err := uuid.Parse(text)
+	// Parse ignores the characters that enclose a UUID.
+	if err != nil || (len(text) != uuidTextBytes && uuid.Validate(text) != nil) {
+		return block.OperationID{}, fmt.Errorf("%s %.*q is not a UUID", field, MaxQuotedBytes, text)
+	}
+	return block.OperationID(id), nil
+}
+
+func parseKey(id string, from uint64, operation *block.Operation) (err error) {
+	operation.From = block.AccountID(from)
+	operation.ID, err = ParseID("id", id)
+	return err
+}
+
+// ParseTransfer sets operation to the transfer.
+func ParseTransfer(transfer *pollardv1.Transfer, operation *block.Operation) error {
+	if err := parseKey(transfer.GetId(), transfer.GetFrom(), operation); err != nil {
+		return err
+	}
+	operation.To, operation.Amount, operation.Reference = block.AccountID(transfer.GetTo()), transfer.GetAmount(), transfer.GetReference()
+	switch kind := transfer.GetKind(); kind {
+	case pollardv1.Kind_KIND_TRANSFER:
+		if len(transfer.GetCredits()) > 0 {
+			operation.Kind = block.KindSplit
+		} else if transfer.GetExpiresAt() == nil && transfer.GetHoldId() == "" && transfer.GetPaymentId() == "" &&
+			!transfer.GetForce() && transfer.GetRefunder() == 0 {
+			return nil
+		}
+	case pollardv1.Kind_KIND_SPLIT, pollardv1.Kind_KIND_HOLD, pollardv1.Kind_KIND_CAPTURE, pollardv1.Kind_KIND_VOID, pollardv1.Kind_KIND_REFUND:
+		operation.Kind = block.Kind(kind)
+	default:
+		return fmt.Errorf("kind %s cannot be submitted as a transfer", kind)
+	}
+	operation.Details = &block.Details{Extension: block.Extension{Force: transfer.GetForce(), Refunder: block.AccountID(transfer.GetRefunder())}}
+	if expiry := transfer.GetExpiresAt(); expiry != nil {
+		if !expiry.IsValid() {
+			return fmt.Errorf("expiresAt of %d s and %d ns is not a time in the years 1 to 9999", expiry.GetSeconds(), expiry.GetNanos())
+		}
+		// Timestamp 0 means no expiry, but a time up to 1970 has expired.
+		operation.Details.ExpiresAt = max(block.NewTimestamp(expiry.AsTime()), 1)
+	}
+	parseCredits(transfer, operation)
+	return parseTarget(transfer, operation)
+}
+
+func parseCredits(transfer *pollardv1.Transfer, operation *block.Operation) {
+	if len(transfer.GetCredits()) == 0 {
+		return
+	}
+	var sum uint64
+	operation.Details.Legs = make([]block.Leg, len(transfer.GetCredits()))
+	for index, credit := range transfer.GetCredits() {
+		operation.Details.Legs[index] = block.Leg{To: block.AccountID(credit.GetTo()), Amount: credit.GetAmount()}
+		// The sum saturates, and Validate names the credit that overflows it.
+		sum += min(credit.GetAmount(), block.MaxAmount-sum)
+	}
+	if operation.Amount == 0 && (operation.Kind == block.KindSplit || operation.Kind == block.KindCapture) {
+		operation.Amount = sum
+	}
+}
+
+func parseTarget(transfer *pollardv1.Transfer, operation *block.Operation) (err error) {
+	target := &operation.Details.Target
+	endsHold := operation.Kind == block.KindCapture || operation.Kind == block.KindVoid
+	switch {
+	case transfer.GetHoldId() != "" && !endsHold:
+		err = fmt.Errorf("holdId %.*q needs kind KIND_CAPTURE or KIND_VOID, not %s", MaxQuotedBytes, transfer.GetHoldId(), transfer.GetKind())
+	case transfer.GetPaymentId() != "" && operation.Kind != block.KindRefund:
+		err = fmt.Errorf("paymentId %.*q needs kind KIND_REFUND, not %s", MaxQuotedBytes, transfer.GetPaymentId(), transfer.GetKind())
+	case endsHold:
+		target.From = operation.From
+		target.ID, err = ParseID("holdId", transfer.GetHoldId())
+	case operation.Kind == block.KindRefund:
+		target.From = operation.To
+		target.ID, err = ParseID("paymentId", transfer.GetPaymentId())
+	}
+	return err
+}
+
+// ParseCancellation sets operation to the cancellation of key.
+func ParseCancellation(key *pollardv1.TransferKey, operation *block.Operation) error {
+	operation.Kind = block.KindCancel
+	return parseKey(key.GetId(), key.GetFrom(), operation)
+}
+
+// accountChange is a request about one account.
+type accountChange interface {
+	Element
+	GetAccount() uint64
+	GetReference() string
+}
+
+func parseAccountChange(kind block.Kind, change accountChange, operation *block.Operation) error {
+	operation.Kind, operation.Reference = kind, change.GetReference()
+	err := parseKey(change.GetId(), change.GetAccount(), operation)
+	if err == nil && operation.From == 0 {
+		return errors.New("account 0 is not allowed: account IDs start at 1")
+	}
+	return err
+}
+
+// NewChangeParser returns the parser of freezes, unfreezes or closures, as kind says.
+func NewChangeParser(kind block.Kind) func(*pollardv1.FreezeChange, *block.Operation) error {
+	return func(change *pollardv1.FreezeChange, operation *block.Operation) error {
+		return parseAccountChange(kind, change, operation)
+	}
+}
+
+// ParseLimitChange sets operation to the change.
+func ParseLimitChange(change *pollardv1.LimitChange, operation *block.Operation) error {
+	if err := parseAccountChange(block.KindSetLimits, change, operation); err != nil {
+		return err
+	}
+	limits := block.LimitChange{
+		Overdraft: change.GetOverdraftLimit(), SetsOverdraft: change.OverdraftLimit != nil,
+		DailyDebit: change.GetDailyDebitLimit(), SetsDailyDebit: change.DailyDebitLimit != nil,
+	}
+	switch {
+	case limits.DailyDebit > block.MaxAmount:
+		return fmt.Errorf("dailyDebitLimit %d is above the limit of %d", limits.DailyDebit, uint64(block.MaxAmount))
+	case change.GetRemoveDailyDebitLimit() && limits.SetsDailyDebit:
+		return fmt.Errorf("dailyDebitLimit %d and removeDailyDebitLimit are both set, expected at most one", limits.DailyDebit)
+	case change.GetRemoveDailyDebitLimit():
+		limits.DailyDebit, limits.SetsDailyDebit = block.NoLimit, true
+	}
+	operation.Details = &block.Details{Extension: block.Extension{Limits: limits}}
+	return nil
+}
+
+// BuildLimitChange is the inverse of ParseLimitChange.
+func BuildLimitChange(operation *block.Operation) *pollardv1.LimitChange {
+	change, limits := &pollardv1.LimitChange{Id: operation.ID.String(), Account: uint64(operation.From), Reference: operation.Reference}, operation.Details.Limits
+	if limits.SetsOverdraft {
+		change.OverdraftLimit = &limits.Overdraft
+	}
+	if change.RemoveDailyDebitLimit = limits.SetsDailyDebit && limits.DailyDebit == block.NoLimit; limits.SetsDailyDebit && !change.RemoveDailyDebitLimit {
+		change.DailyDebitLimit = &limits.DailyDebit
+	}
+	return change
+}
+
+// ParseNewAccount sets operation to the creation of account.
+func ParseNewAccount(account *pollardv1.NewAccount, shardCount int, operation *block.Operation) error {
+	switch {
+	case account.GetUnique() && account.GetReference() == "":
+		return errors.New("unique true needs a reference")
+	case account.GetId() != "" && !account.GetUnique():
+		if err := parseKey(account.GetId(), 0, operation); err != nil {
+			return err
+		}
+	case account.GetReference() != "":
+		operation.ID = reference.DeriveCreationID(account.GetReference())
+	default:
+		return errors.New("id and reference are both empty, expected at least one")
+	}
+	details := &block.Details{Treasury: account.GetTreasury()}
+	switch placement := account.GetPlacement().(type) {
+	case *pollardv1.NewAccount_Shard:
+		if uint64(placement.Shard) >= uint64(shardCount) {
+			return fmt.Errorf("shard %d does not exist: the chain has shards 0 to %d", placement.Shard, shardCount-1)
+		}
+		details.Shard = block.ShardID(placement.Shard)
+	case *pollardv1.NewAccount_Neighbor:
+		details.Shard = block.AccountID(placement.Neighbor).Shard(shardCount)
+	default:
+		details.Shard = reference.DeriveShard(operation.ID, shardCount)
+	}
+	operation.Kind, operation.Reference, operation.Details = block.KindCreateAccount, account.GetReference(), details
+	return nil
+}

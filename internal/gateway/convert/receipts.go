@@ -1,0 +1,102 @@
+package convert
+
+import (
+	"encoding/hex"
+	"fmt"
+	"strings"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+)
+
+const uuidTextBytes = 36
+
+// ReceiptBuilder converts a known number of receipts with two allocations in all.
+type ReceiptBuilder struct {
+	unused []pollardv1.Receipt
+	ids    strings.Builder
+}
+
+// Reserve allocates receiptCount receipts, of which keyCount have an ID.
+func (b *ReceiptBuilder) Reserve(receiptCount, keyCount int) {
+	b.unused = make([]pollardv1.Receipt, receiptCount)
+	b.ids.Grow(keyCount * uuidTextBytes)
+}
+
+// BuildReceipt returns the public form of the answer about key.
+func (b *ReceiptBuilder) BuildReceipt(key *block.Key, answer *receipt.Receipt, omitKey bool) *pollardv1.Receipt {
+	public := &b.unused[0]
+	b.unused = b.unused[1:]
+	if !omitKey {
+		public.Id, public.From = b.FormatID(&key.ID), uint64(key.From)
+	}
+	public.Status, public.Shard = pollardv1.Status(answer.Status), uint32(answer.Shard)
+	public.Epoch, public.Height, public.Number = uint64(answer.Epoch), uint64(answer.Height), uint64(answer.Number)
+	if answer.Status == receipt.StatusRefused || answer.Refusal == receipt.RefusalArchived {
+		public.Reason, public.Message = answer.Refusal.String(), describeRefusal(key, answer)
+		public.RetryAfterMs = uint32(answer.RetryAfter.Milliseconds())
+	} else if answer.Result != block.ResultOK && (answer.Status.IsPending() || answer.Status.IsOrdered()) {
+		public.Reason = answer.Result.String()
+	}
+	if answer.Account != 0 {
+		public.Account = new(uint64(answer.Account))
+	}
+	if answer.HoldEnding != 0 {
+		public.HoldEnding = new(pollardv1.Kind(answer.HoldEnding))
+	}
+	return public
+}
+
+// FormatID equals id.String, without an allocation for each ID.
+func (b *ReceiptBuilder) FormatID(id *block.OperationID) string {
+	text := [uuidTextBytes]byte{8: '-', 13: '-', 18: '-', 23: '-'}
+	hex.Encode(text[:], id[:4])
+	hex.Encode(text[9:], id[4:6])
+	hex.Encode(text[14:], id[6:8])
+	hex.Encode(text[19:], id[8:10])
+	hex.Encode(text[24:], id[10:])
+	b.ids.Write(text[:])
+	return b.ids.String()[b.ids.Len()-uuidTextBytes:]
+}
+
+// describeRefusal returns constant text for a temporary refusal, so that shedding load is cheap.
+func describeRefusal(key *block.Key, answer *receipt.Receipt) string {
+	switch answer.Refusal {
+	case receipt.RefusalConflict:
+		return fmt.Sprintf("id %s was already used by a request with other fields", key.ID)
+	case receipt.RefusalUnknownAccount:
+		if answer.Account == key.From {
+			return DescribeUnknownAccount("from", answer.Account)
+		}
+		return DescribeUnknownAccount("to", answer.Account)
+	case receipt.RefusalTreasury:
+		return fmt.Sprintf("from %d is a treasury account, which needs a token with the treasury scope", key.From)
+	case receipt.RefusalPermissionDenied:
+		return fmt.Sprintf("from %d is not a treasury account, so it needs a token with the transfer scope", key.From)
+	case receipt.RefusalAccountClosed:
+		return fmt.Sprintf("payee %d is closed", answer.Account)
+	case receipt.RefusalLinked:
+		return linkedRefusalMessage
+	case receipt.RefusalArchived:
+		if answer.Status == receipt.StatusRefused {
+			return "the payment to refund has moved to the archive"
+		}
+		return fmt.Sprintf("id %s is not executed again, and its outcome has moved to the archive", key.ID)
+	case receipt.RefusalOverloaded:
+		return "the shard's backlog is at its limit"
+	case receipt.RefusalInboxFull:
+		return "the inbox of the payee's shard is at its limit"
+	case receipt.RefusalDiskFull:
+		return "the shard's disks are nearly full"
+	case receipt.RefusalUnavailable:
+		return "the shard has no leader, or the orderers have no majority"
+	default:
+		return fmt.Sprintf("shard %d refused the operation as %s", answer.Shard, answer.Refusal)
+	}
+}
+
+// DescribeUnknownAccount words the refusal of the account in field.
+func DescribeUnknownAccount(field string, account block.AccountID) string {
+	return fmt.Sprintf("%s %d is not an existing account", field, account)
+}

@@ -1,0 +1,50 @@
+package convert
+
+import (
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+)
+
+// FillTransfer is the inverse of ParseTransfer, for an operation of any kind. transfer must be empty.
+func (b *ReceiptBuilder) FillTransfer(transfer *pollardv1.Transfer, operation *block.Operation) {
+	if operation.Kind != block.KindExpireHold {
+		transfer.Id = b.FormatID(&operation.ID)
+	}
+	transfer.From, transfer.To, transfer.Amount = uint64(operation.From), uint64(operation.To), operation.Amount
+	transfer.Reference, transfer.Kind = operation.Reference, pollardv1.Kind(operation.Kind)
+	details := operation.Details
+	if details == nil {
+		return
+	}
+	transfer.ExpiresAt, transfer.Refunder = BuildExpiry(details.ExpiresAt), uint64(details.Refunder)
+	transfer.Linked, transfer.Force = details.Link.HasNext(), details.Force
+	for _, leg := range details.Legs {
+		transfer.Credits = append(transfer.Credits, &pollardv1.Credit{To: uint64(leg.To), Amount: leg.Amount})
+	}
+	if operation.Kind == block.KindRefund {
+		transfer.PaymentId = details.Target.ID.String()
+	} else if details.Target.From != 0 {
+		transfer.HoldId = details.Target.ID.String()
+	}
+}
+
+// BuildExpiry returns nil for an operation that does not expire.
+func BuildExpiry(expiresAt block.Timestamp) *timestamppb.Timestamp {
+	if expiresAt == 0 {
+		return nil
+	}
+	return timestamppb.New(expiresAt.Time())
+}
+
+// CallerNames is a result of chain.ListCallerNames, for a configuration at least as new as the operations.
+type CallerNames []string
+
+// GetName returns "" for an operation without a caller.
+func (n CallerNames) GetName(id block.CallerID) string {
+	if id == 0 || int(id) > len(n) {
+		return ""
+	}
+	return n[id-1]
+}

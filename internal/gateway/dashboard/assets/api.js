@@ -1,0 +1,88 @@
+// The parts of pollard.v1.LedgerService that the page uses. JSON carries 64-bit integers as strings.
+
+/**
+ * @typedef {{shard: number, leader: string, epoch: string, unorderedBlocks: number, inboxLag: string, problem: string}} Shard
+ * @typedef {{name: string, reachable: boolean}} Process
+ * @typedef {{time: string, paymentCount: number, rejectionCount: number, meanLatencyMicros: string, maxLatencyMicros: string}} Activity
+ * @typedef {{
+ *   height: string, chainId: string, node: string, supply: string, inTransit: string, accountCount: string, orderingLeader: string,
+ *   proofTimeMicros: string, readOnly: boolean, problems: string[], shards: Shard[], activity: Activity[],
+ *   orderers: (Process & {role: string, term: string, waitingFor: string})[],
+ *   nodes: (Process & {endpoint: string, draining: boolean, replicaCount: number, leaderCount: number})[],
+ *   provers: (Process & {revoked: boolean, workerCount: number})[],
+ * }} Status
+ * @typedef {{height: string, orderedAt: string, proofDurationMicros: string, proofBlockCount: number}} Block
+ * @typedef {{
+ *   kind: string, from: string, to: string, amount: string, reference: string, expiresAt?: string, holdId: string, paymentId: string,
+ *   credits: {to: string, amount: string}[],
+ * }} Transfer
+ * @typedef {{
+ *   id: string, from: string, status: string, reason: string, message: string, shard: number, epoch: string, number: string,
+ *   holdEnding?: string, transfer?: Transfer, refundedAmount?: string, caller?: string,
+ * }} Receipt
+ * @typedef {{block?: Block, payments: {to: string, amount: string, shard: number, consumedIn?: Block}[]}} Trace
+ * @typedef {{
+ *   balance: string, held: string, available: string, overdrawn: string, overdraftLimit: string, dailyDebitLimit?: string,
+ *   frozen: boolean, closed: boolean, treasury: boolean,
+ * }} Account
+ * @typedef {{id: string, to: string, amount: string, expiresAt?: string, reference: string}} Hold
+ * @typedef {{
+ *   time: string, id: string, from: string, kind: string, counterparty: string, amount: string, balance: string, overdrawn: string, reference: string,
+ * }} Entry
+ * @typedef {{
+ *   GetStatus: Status, GetTransfers: {receipts: Receipt[]}, TraceTransfer: Trace, FindAccounts: {ids: string[]},
+ *   GetAccounts: {height: string, accounts: Account[]}, ListHolds: {holds: Hold[], nextPageToken: string},
+ *   ListEntries: {entries: Entry[], nextPageToken: string},
+ * }} Responses
+ */
+
+/** Above the 5 s for which a node waits for a shard, so that its error arrives. */
+const timeoutMillis = 7000;
+const rateLimitDelayMillis = 300;
+const maxAttemptCount = 8;
+
+/** A failed call. code is one of Connect's, and "unavailable" if no node has answered. */
+export class CallError extends Error {
+  /**
+   * @param {string} code
+   * @param {string} message
+   */
+  constructor(code, message) {
+    super(message);
+    this.code = code;
+  }
+}
+
+/** @param {number} millis */
+export function sleep(millis) {
+  return new Promise((resolve) => setTimeout(resolve, millis));
+}
+
+/**
+ * Calls a method, by default with the token of this browser tab. It fails only with a CallError.
+ * @template {keyof Responses} Method
+ * @param {Method} method
+ * @param {object} request
+ * @returns {Promise<Responses[Method]>}
+ */
+export async function callMethod(method, request, token = sessionStorage.getItem("token")) {
+  for (let attemptCount = 1; ; attemptCount++) {
+    const response = await fetch(`pollard.v1.LedgerService/${method}`, {
+      method: "POST",
+      headers: { "Content-Type": "application/json", Authorization: `Bearer ${token}` },
+      body: JSON.stringify(request),
+      signal: AbortSignal.timeout(timeoutMillis),
+    }).catch((/** @type {Error} */ error) => {
+      throw new CallError("unavailable", error.name === "TimeoutError" ? "the node does not answer" : "this browser cannot reach the node");
+    });
+    // A load balancer's error page is not JSON.
+    const body = await response.json().catch(() => undefined);
+    if (response.ok && body) {
+      return body;
+    }
+    if (response.status !== 429 || attemptCount === maxAttemptCount) {
+      throw new CallError(body?.code ?? "unavailable", body?.message ?? `the endpoint answers with HTTP status ${response.status} and no data`);
+    }
+    await sleep(rateLimitDelayMillis);
+  }
+}

@@ -1,0 +1,43 @@
+// Shows the figures, the charts, the shards and the processes.
+
+/** @import {Process, Status} from "./api.js" */
+import { renderActivity } from "./activity.js";
+import { createTile, formatInteger, setChildren } from "./elements.js";
+import { isShardDelayed } from "./health.js";
+
+/** @param {Status} status */
+export function renderStatus(status) {
+  setChildren("chain", [`chain ${status.chainId.slice(0, 16)}, as seen by ${status.node}`]);
+  const figures = { height: status.height, accounts: status.accountCount, supply: status.supply, transit: status.inTransit };
+  for (const [id, value] of Object.entries(figures)) {
+    // A node that has not reached the orderers reports no shards, and zeros.
+    setChildren(id, [status.shards.length ? formatInteger(value) : "–"]);
+  }
+  renderActivity(status.activity);
+
+  setChildren(
+    "shards",
+    status.shards.map((shard) => {
+      const backlogSeverity = isShardDelayed(shard, status) ? "warning" : shard.unorderedBlocks > 0 ? "ok" : "idle";
+      const tooltip = shard.problem || `epoch ${shard.epoch}, ${shard.inboxLag} unconsumed credits`;
+      return createTile(shard.problem ? "error" : backlogSeverity, `#${shard.shard}: ${shard.unorderedBlocks}`, shard.leader, tooltip);
+    }),
+  );
+  setChildren("processes", [
+    ...status.orderers.map((orderer) => createProcessTile(orderer, `${orderer.role} in term ${orderer.term}`, orderer.waitingFor)),
+    ...status.nodes.map((node) => createProcessTile(node, `leads ${node.leaderCount} of ${node.replicaCount}`, node.draining ? "draining" : "")),
+    ...status.provers.filter((prover) => !prover.revoked).map((prover) => createProcessTile(prover, `${prover.workerCount} workers`, "")),
+  ]);
+}
+
+/**
+ * @param {Process} process
+ * @param {string} detail
+ * @param {string} warning
+ */
+function createProcessTile(process, detail, warning) {
+  if (!process.reachable) {
+    return createTile("error", process.name, "unreachable");
+  }
+  return createTile(warning ? "warning" : "ok", process.name, warning || detail);
+}

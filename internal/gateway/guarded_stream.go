@@ -1,0 +1,62 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"github.com/pollard-pay/pollard/internal/gateway/admission"
+	"github.com/pollard-pay/pollard/internal/gateway/auth"
+)
+
+// sendTimeout ends a call whose caller has stopped reading, so that it cannot hold memory for ever.
+const sendTimeout = 30 * time.Second
+
+// guardedStream checks the token again for each message, since any time can pass between the headers of
+// a call, its request and its response.
+type guardedStream struct {
+	connect.ServerStream
+	ctx      context.Context
+	gateway  *Gateway
+	policy   *policy
+	holder   *auth.Caller
+	exchange *exchange
+}
+
+// Receive passes no request once the token is revoked or the node stops serving.
+func (s *guardedStream) Receive(message any) error {
+	if err := s.ServerStream.Receive(message); err != nil {
+		// Connect reports a refusal by the codec's limits as a decoding error.
+		if refusal, isRefusal := errors.AsType[*connect.Error](errors.Unwrap(err)); isRefusal {
+			return refusal
+		}
+		return err
+	}
+	if s.policy.needsCurrentConfig {
+		if _, err := s.gateway.ledger.ReadCurrentHeight(s.ctx); err != nil {
+			return err
+		}
+	}
+	if err := s.gateway.authenticator.CheckCaller(s.holder); err != nil {
+		return err
+	}
+	return s.gateway.checkServingMethod(s.policy.method)
+}
+
+// Send passes nothing once the token is revoked, except the response of a unary call that may have had
+// an effect: "unauthenticated" would state that it had none.
+func (s *guardedStream) Send(message any) error {
+	if s.policy.isStream || s.policy.class.IsRead() {
+		if err := s.gateway.authenticator.CheckCaller(s.holder); err != nil {
+			return err
+		}
+	}
+	hasTimedOut, err := s.exchange.sendWithTimeout(s.gateway.sendTimeout, func() error { return s.ServerStream.Send(message) })
+	if hasTimedOut {
+		s.gateway.admission.CountLimit(admission.CauseSendTimeout)
+		return connect.Errorf(connect.CodeDeadlineExceeded, "the caller has not read a response for %s", s.gateway.sendTimeout)
+	}
+	return err
+}

@@ -1,0 +1,30 @@
+package gateway
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/shard/peers"
+)
+
+func TestReconnectedNodeIsReadyOnceItHearsEveryLeader(t *testing.T) {
+	f := newFixture(t)
+	// A time in the future stays within reconnectionTimeout however slowly the test runs.
+	recently, longAgo := time.Now().Add(time.Hour), time.Now().Add(-reconnectionTimeout)
+	for _, step := range []struct {
+		healthySince time.Time
+		silentNode   string
+		expected     int
+	}{
+		{recently, "node-1", http.StatusServiceUnavailable},
+		{recently, "node-2", http.StatusOK},
+		{longAgo, "node-1", http.StatusOK},
+	} {
+		f.chain.healthySince.Store(step.healthySince.UnixMilli())
+		f.condition.Store(&peers.Condition{ImpairedNodes: []string{step.silentNode}})
+		if code := f.getStatusCode(t, "/readyz"); code != step.expected {
+			t.Errorf("/readyz has status %d after %+v, where node-1 leads", code, step)
+		}
+	}
+}

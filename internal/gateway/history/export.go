@@ -1,0 +1,168 @@
+package history
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
+	"github.com/pollard-pay/pollard/internal/gateway/admission"
+	"github.com/pollard-pay/pollard/internal/gateway/convert"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/state"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/shard/query"
+)
+
+const (
+	// exportWindowAccounts is the number of account IDs that an export reads at a time, at about 5 bytes
+	// each. Each window repeats the shards' scan of the history above the height, so it is large.
+	exportWindowAccounts = 8 << 20
+	// windowAccountBytes and responseAccountBytes estimate the memory of an account in a window and in a response.
+	windowAccountBytes   = 6
+	responseAccountBytes = 512
+	// maxExportQueries limits the shards that one export reads concurrently.
+	maxExportQueries = 8
+)
+
+// ExportAccounts implements LedgerService.
+func (s *Service) ExportAccounts(ctx context.Context, request *pollardv1.ExportAccountsRequest, stream pollardv1connect.LedgerServiceExportAccountsServerStream) error {
+	if err := s.ledger.CheckGeneration(request.Generation, request.GetHeight()); err != nil {
+		return err
+	}
+	height, err := s.ledger.ResolveHeight(ctx, request.Height)
+	if err != nil {
+		return err
+	}
+	e := exporter{
+		service: s, stream: stream, firstID: block.AccountID(max(request.GetFromId(), 1)), isCompact: request.GetCompact(),
+		response:   &pollardv1.ExportAccountsResponse{Height: uint64(height), Generation: s.ledger.GetGeneration()},
+		windowSize: uint64(min(exportWindowAccounts/s.ledger.ShardCount, query.MaxRangeAccounts)),
+	}
+	var accountCount uint64
+	for _, shard := range s.ledger.Chain.View().Shards {
+		accountCount += min(shard.AccountCount, e.windowSize)
+	}
+	if err := admission.Reserve(ctx, int64(accountCount*windowAccountBytes+min(accountCount, admission.MaxBatchSize)*responseAccountBytes)); err != nil {
+		return err
+	}
+	if err := e.flush(); err != nil {
+		return err
+	}
+	for _, e.accounts = range s.ledger.Chain.View().ListGenerationAccounts() {
+		if err := e.sendGeneration(ctx); err != nil {
+			return err
+		}
+	}
+	return e.flush()
+}
+
+// exporter lists the accounts in order of ID: generation by generation, and within one by interleaving the shards.
+// A window is the same range of account indexes on every shard.
+type exporter struct {
+	service    *Service
+	stream     pollardv1connect.LedgerServiceExportAccountsServerStream
+	firstID    block.AccountID
+	isCompact  bool
+	response   *pollardv1.ExportAccountsResponse
+	accounts   chain.GenerationAccounts
+	index      uint64
+	windowSize uint64
+}
+
+func (e *exporter) sendGeneration(ctx context.Context) error {
+	shardCount := e.service.ledger.ShardCount
+	switch e.index = slices.Min(e.accounts.FirstIndexes); {
+	case e.firstID.Generation(shardCount) > e.accounts.Generation:
+		return nil
+	case e.firstID.Generation(shardCount) == e.accounts.Generation:
+		e.index = max(e.index, e.firstID.Index(shardCount))
+	}
+	for {
+		end := e.index + e.windowSize
+		ranges, err := e.readWindow(ctx)
+		if err != nil {
+			return err
+		}
+		for len(ranges) > 0 {
+			if ranges, err = e.fillResponse(ctx, ranges); err == nil && len(ranges) > 0 {
+				err = e.flush()
+			}
+			if err != nil {
+				return err
+			}
+		}
+		if e.index != end {
+			return nil
+		}
+	}
+}
+
+type shardRange struct {
+	shard   block.ShardID
+	decoder query.AccountDecoder
+}
+
+// readWindow returns the shards in order of their IDs at one index, so shard 0 is last.
+func (e *exporter) readWindow(ctx context.Context) ([]*shardRange, error) {
+	ranges := make([]*shardRange, e.service.ledger.ShardCount)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxExportQueries)
+	for position := range ranges {
+		group.Go(func() error {
+			shard := block.AccountID(position + 1).Shard(len(ranges))
+			count := min(e.windowSize, max(e.accounts.EndIndexes[shard], e.index)-e.index)
+			request := &wire.ShardQuery{Query: &wire.ShardQuery_AccountRange{AccountRange: &wire.AccountRangeQuery{FirstIndex: e.index, Count: uint32(count)}}}
+			answer, err := e.service.ledger.QueryShard(ctx, shard, block.Height(e.response.GetHeight()), request)
+			ranges[position] = &shardRange{shard: shard, decoder: query.NewAccountDecoder(answer)}
+			return err
+		})
+	}
+	return ranges, group.Wait()
+}
+
+// fillResponse advances index until the response is full or the ranges end, and returns those that have not ended.
+func (e *exporter) fillResponse(ctx context.Context, ranges []*shardRange) ([]*shardRange, error) {
+	release, err := admission.AcquireSlot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	for ; max(len(e.response.Accounts), len(e.response.Ids)) < admission.MaxBatchSize; e.index++ {
+		if ranges = slices.DeleteFunc(ranges, func(r *shardRange) bool { return !r.decoder.HasNext() }); len(ranges) == 0 {
+			break
+		}
+		for _, r := range ranges {
+			account := r.decoder.DecodeAccount(e.accounts.Generation.NewAccountID(r.shard, e.index, e.service.ledger.ShardCount))
+			if !r.decoder.HasNext() {
+				if err := r.decoder.Finish(); err != nil {
+					return nil, err
+				}
+			}
+			if account.ID >= e.firstID && e.index >= e.accounts.FirstIndexes[r.shard] {
+				e.addAccount(&account)
+			}
+		}
+	}
+	return ranges, nil
+}
+
+func (e *exporter) addAccount(account *query.AccountResult) {
+	response := e.response
+	if e.isCompact {
+		response.Ids, response.Balances = append(response.Ids, uint64(account.ID)), append(response.Balances, account.Balance)
+	}
+	if !e.isCompact || *account != (query.AccountResult{ID: account.ID, Exists: true, Account: state.Account{Balance: account.Balance}}) {
+		response.Accounts = append(response.Accounts, convert.BuildAccount(*account))
+	}
+}
+
+func (e *exporter) flush() error {
+	response := e.response
+	err := e.stream.Send(response)
+	response.Accounts, response.Ids, response.Balances = response.Accounts[:0], response.Ids[:0], response.Balances[:0]
+	return err
+}

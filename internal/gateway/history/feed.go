@@ -1,0 +1,194 @@
+package history
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
+	"github.com/pollard-pay/pollard/internal/gateway/admission"
+	"github.com/pollard-pay/pollard/internal/gateway/convert"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+const (
+	// feedPollInterval is the delay with which a feed notices new blocks, and so also batches them.
+	feedPollInterval      = 20 * time.Millisecond
+	feedHeartbeatInterval = time.Second
+	// maxFeedRecords is about the number of blocks at peak load whose bodies one step can hold.
+	maxFeedRecords     = 128
+	filterElementBytes = 48
+	// cursorFormat has a version, the last reported height and a prefix of its chain hash. With the hash,
+	// a cursor is refused by another chain, and by a restored cluster that has lost that height.
+	cursorFormat    = "v1-%d-%x"
+	cursorHashBytes = 8
+)
+
+// feed is one stream of WatchTransfers. It pulls ordered blocks from the orderers' and replicas' logs
+// at the pace of its reader, so nothing is queued for a slow one.
+type feed struct {
+	service *Service
+	stream  pollardv1connect.LedgerServiceWatchTransfersServerStream
+	filter  *eventFilter
+	// Every event up to height has been sent or is in events. chainHash is that of height.
+	height    block.Height
+	chainHash block.Hash
+	events    []*pollardv1.TransferEvent
+	weight    int // of events
+	sentAt    time.Time
+	// callerNames are those of namesConfig.
+	callerNames convert.CallerNames
+	namesConfig *wire.Config
+}
+
+// WatchTransfers implements LedgerService.
+func (s *Service) WatchTransfers(ctx context.Context, request *pollardv1.WatchTransfersRequest, stream pollardv1connect.LedgerServiceWatchTransfersServerStream) error {
+	filter, err := newEventFilter(request, s.ledger.ShardCount)
+	if err != nil {
+		return err
+	}
+	// The filter stays, so the reservation of the request must outlast ReleaseData.
+	filterBytes := (len(request.GetAccounts()) + len(request.GetShards())) * filterElementBytes
+	admission.AdjustMemory(ctx, filterBytes)
+	defer admission.AdjustMemory(ctx, -filterBytes)
+	admission.ReleaseData(ctx)
+	f := &feed{service: s, stream: stream, filter: filter}
+	if err := f.seekStart(ctx, request); err != nil {
+		return err
+	}
+	if err := f.flush(); err != nil {
+		return err
+	}
+	ticker := time.NewTicker(feedPollInterval)
+	defer ticker.Stop()
+	for {
+		if err := f.catchUp(ctx); err != nil {
+			return err
+		}
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (f *feed) seekStart(ctx context.Context, request *pollardv1.WatchTransfersRequest) (err error) {
+	cursor := request.GetCursor()
+	switch {
+	case cursor != "":
+		if _, err := fmt.Sscanf(cursor, cursorFormat, &f.height, new([]byte)); err != nil {
+			return connect.Errorf(connect.CodeInvalidArgument, "cursor %.*q is malformed", convert.MaxQuotedBytes, cursor)
+		}
+		_, err = f.service.ledger.ReachHeight(ctx, "the cursor's height", uint64(f.height))
+	case request.FromHeight != nil:
+		f.height = block.Height(max(request.GetFromHeight(), 1) - 1)
+		if err := f.service.ledger.CheckGeneration(request.Generation, uint64(f.height)); err != nil {
+			return err
+		}
+		_, err = f.service.ledger.ReachHeight(ctx, fmt.Sprintf("fromHeight %d leaves a gap: height", request.GetFromHeight()), uint64(f.height))
+	default:
+		f.height, err = f.service.ledger.ReadCurrentHeight(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	if f.chainHash, err = f.service.readChainHash(ctx, f.height); err != nil {
+		return err
+	}
+	if cursor != "" && cursor != f.formatCursor() {
+		return connect.Errorf(connect.CodeInvalidArgument, "cursor %.*q does not belong to this chain, whose height %d has chain hash %s",
+			convert.MaxQuotedBytes, cursor, f.height, f.chainHash)
+	}
+	return nil
+}
+
+func (f *feed) formatCursor() string {
+	return fmt.Sprintf(cursorFormat, f.height, f.chainHash[:cursorHashBytes])
+}
+
+// catchUp sends the events up to the node's height, or a heartbeat if one is due.
+func (f *feed) catchUp(ctx context.Context) error {
+	for target := f.service.ledger.Chain.View().Height; f.height < target; {
+		err := f.sendBlocks(ctx, min(target, f.height+maxFeedRecords))
+		if admission.ReleaseData(ctx); admission.IsMemoryError(err) {
+			err = admission.WaitAfterRefusal(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if !f.isHeartbeatDue() {
+		return nil
+	}
+	// A node that is cut off from the orderers ends the stream, so that the caller moves to another.
+	if _, err := f.service.ledger.ReadCurrentHeight(ctx); err != nil {
+		return err
+	}
+	return f.flush()
+}
+
+func (f *feed) isHeartbeatDue() bool { return time.Since(f.sentAt) >= feedHeartbeatInterval }
+
+// sendBlocks sends the events of at least one block, and at most of those up to last.
+func (f *feed) sendBlocks(ctx context.Context, last block.Height) error {
+	records, err := f.service.readRecords(ctx, f.height+1, last, false)
+	if err != nil {
+		return err
+	}
+	bodies, err := f.service.readBodies(ctx, records)
+	if err != nil {
+		return err
+	}
+	for index, body := range bodies {
+		if err := f.addBlock(ctx, &records[index].Entry, body); err != nil {
+			return err
+		}
+	}
+	if len(f.events) > 0 || f.isHeartbeatDue() {
+		return f.flush()
+	}
+	return nil
+}
+
+// addBlock keeps a response within the weight of one full block, and so under 4 MiB.
+func (f *feed) addBlock(ctx context.Context, entry *block.Entry, encodedBody []byte) error {
+	release, err := admission.AcquireSlot(ctx)
+	if err != nil {
+		return err
+	}
+	body, err := block.DecodeBody(encodedBody)
+	if err != nil {
+		release()
+		return err
+	}
+	events, weight := buildEvents(entry, body, f.filter, f.getCallerNames())
+	release()
+	if f.weight+weight > block.MaxWeight {
+		if err := f.flush(); err != nil {
+			return err
+		}
+	}
+	f.events, f.weight = append(f.events, events...), f.weight+weight
+	f.height, f.chainHash = entry.Height, entry.ChainHash
+	return nil
+}
+
+func (f *feed) flush() error {
+	err := f.stream.Send(&pollardv1.WatchTransfersResponse{Events: f.events, Cursor: f.formatCursor(), Generation: f.service.ledger.GetGeneration()})
+	f.events, f.weight, f.sentAt = nil, 0, time.Now()
+	return err
+}
+
+// getCallerNames covers every block that the node has seen.
+func (f *feed) getCallerNames() convert.CallerNames {
+	if config := f.service.ledger.GetConfig(); config != f.namesConfig {
+		f.namesConfig, f.callerNames = config, chain.ListCallerNames(config)
+	}
+	return f.callerNames
+}

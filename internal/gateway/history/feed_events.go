@@ -1,0 +1,112 @@
+package history
+
+import (
+	"slices"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/gateway/admission"
+	"github.com/pollard-pay/pollard/internal/gateway/convert"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+)
+
+// eventFilter selects the operations that a feed reports.
+type eventFilter struct {
+	includesRejected bool
+	includesAll      bool
+	accounts         map[block.AccountID]bool
+	shards           []bool
+}
+
+func newEventFilter(request *pollardv1.WatchTransfersRequest, shardCount int) (*eventFilter, error) {
+	accounts, shards := request.GetAccounts(), request.GetShards()
+	if max(len(accounts), len(shards)) > admission.MaxBatchSize {
+		return nil, connect.Errorf(connect.CodeInvalidArgument, "accounts has %d elements and shards has %d, expected at most %d each",
+			len(accounts), len(shards), admission.MaxBatchSize)
+	}
+	filter := &eventFilter{
+		includesRejected: request.GetIncludeRejected(), includesAll: len(accounts)+len(shards) == 0,
+		accounts: make(map[block.AccountID]bool), shards: make([]bool, shardCount),
+	}
+	for _, account := range accounts {
+		id, err := convert.ParseAccountID("accounts element", account)
+		if err != nil {
+			return nil, err
+		}
+		filter.accounts[id] = true
+	}
+	for _, shard := range shards {
+		if uint64(shard) >= uint64(shardCount) {
+			return nil, connect.Errorf(connect.CodeInvalidArgument, "shards element %d does not exist: the chain has shards 0 to %d", shard, shardCount-1)
+		}
+		filter.shards[shard] = true
+	}
+	return filter, nil
+}
+
+func (f *eventFilter) matchesOperation(operation *block.Operation) bool {
+	if operation.Result != block.ResultOK && !f.includesRejected {
+		return false
+	}
+	details := operation.GetDetails()
+	return f.includesAll || f.matchesAccount(operation.From) || f.matchesAccount(operation.To) || f.matchesAccount(details.Resolved.Account) ||
+		slices.ContainsFunc(details.Legs, func(leg block.Leg) bool { return f.matchesAccount(leg.To) })
+}
+
+func (f *eventFilter) matchesAccount(id block.AccountID) bool {
+	return id != 0 && (f.accounts[id] || f.shards[id.Shard(len(f.shards))])
+}
+
+// buildEvents returns the events of a block that pass filter, and their weight. Plain transfers take
+// a constant number of allocations per block.
+func buildEvents(entry *block.Entry, body *block.Body, filter *eventFilter, names convert.CallerNames) (events []*pollardv1.TransferEvent, weight int) {
+	var positions []uint32
+	for position := range body.Operations {
+		if filter.matchesOperation(&body.Operations[position]) {
+			positions = append(positions, uint32(position))
+		}
+	}
+	var ids convert.ReceiptBuilder
+	ids.Reserve(0, len(positions))
+	storage := make([]struct {
+		event    pollardv1.TransferEvent
+		transfer pollardv1.Transfer
+	}, len(positions))
+	events, orderedAt := make([]*pollardv1.TransferEvent, len(positions)), timestamppb.New(entry.Timestamp.Time())
+	for index, position := range positions {
+		operation, event, transfer := &body.Operations[position], &storage[index].event, &storage[index].transfer
+		event.Height, event.Time, event.Position, event.Transfer = uint64(entry.Height), orderedAt, position, transfer
+		event.Status = pollardv1.Status_STATUS_FINAL
+		if operation.Result != block.ResultOK {
+			event.Status, event.Reason = pollardv1.Status_STATUS_REJECTED, operation.Result.String()
+		}
+		ids.FillTransfer(transfer, operation)
+		event.Caller = names.GetName(operation.Caller)
+		if operation.Details != nil {
+			addEventDetails(event, operation)
+		}
+		events[index] = event
+		weight += operation.Weight()
+	}
+	return events, weight
+}
+
+func addEventDetails(event *pollardv1.TransferEvent, operation *block.Operation) {
+	transfer, details := event.GetTransfer(), operation.Details
+	switch operation.Kind {
+	case block.KindCapture, block.KindVoid, block.KindExpireHold:
+		if transfer.Reference = operation.GetReference(); len(details.Legs) == 0 {
+			transfer.To = uint64(details.Resolved.Account)
+		}
+		if transfer.Amount == 0 {
+			transfer.Amount = details.Resolved.HoldAmount
+		}
+	case block.KindSetLimits:
+		event.Limits = convert.BuildLimitChange(operation)
+	case block.KindCreateAccount:
+		event.Account = uint64(details.Resolved.Account)
+	default:
+	}
+}

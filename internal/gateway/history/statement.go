@@ -1,0 +1,156 @@
+package history
+
+import (
+	"context"
+	"slices"
+
+	"connectrpc.com/connect/v2"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/gateway/admission"
+	"github.com/pollard-pay/pollard/internal/gateway/convert"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/shard/query"
+)
+
+const (
+	defaultStatementLimit = 100
+	// maxRecordGap is the number of unneeded chain records that cost as much as one more request.
+	maxRecordGap = 8
+	// maxTimeRequests limits the concurrent requests to the orderers for one page.
+	maxTimeRequests = 16
+)
+
+// ListEntries implements LedgerService.
+func (s *Service) ListEntries(ctx context.Context, request *pollardv1.ListEntriesRequest) (*pollardv1.ListEntriesResponse, error) {
+	account, err := convert.ParseAccountID("account", request.GetAccount())
+	if err != nil {
+		return nil, err
+	}
+	statement := &wire.StatementQuery{Account: request.GetAccount(), MinHeight: request.GetFromHeight(), Descending: request.GetDescending()}
+	if statement.Limit, err = resolvePageLimit(request.GetLimit(), defaultStatementLimit, query.MaxStatementEntries); err != nil {
+		return nil, err
+	}
+	if err := admission.Reserve(ctx, int64(statement.Limit)*admission.ElementBytes); err != nil {
+		return nil, err
+	}
+	if err := parseStatementFilter(request, statement); err != nil {
+		return nil, err
+	}
+	var totals statementTotals
+	pinnedHeight, generation := request.Height, request.Generation
+	if request.GetPageToken() != "" {
+		token, err := decodePageToken(request)
+		if err != nil {
+			return nil, err
+		}
+		pinnedHeight, generation, statement.Cursor, totals = &token.height, &token.generation, token.cursor, token.totals
+	}
+	namedHeight := max(request.GetFromHeight(), 1) - 1
+	if pinnedHeight != nil {
+		namedHeight = *pinnedHeight
+	}
+	if err := s.ledger.CheckGeneration(generation, namedHeight); err != nil {
+		return nil, err
+	}
+	height, err := s.ledger.ResolveHeight(ctx, pinnedHeight)
+	if err != nil {
+		return nil, err
+	}
+	answer, err := s.ledger.QueryShard(ctx, account.Shard(s.ledger.ShardCount), height, &wire.ShardQuery{Query: &wire.ShardQuery_Statement{Statement: statement}})
+	if err != nil {
+		return nil, err
+	}
+	page := answer.GetStatement()
+	if !page.GetAccountExists() {
+		return nil, connect.Errorf(connect.CodeNotFound, "account %d does not exist at height %d", account, height)
+	}
+	admission.ChargeRead(ctx, max(len(page.GetEntries()), 1))
+	response := &pollardv1.ListEntriesResponse{Height: uint64(height), Generation: s.ledger.GetGeneration()}
+	if totals.addEntries(page.GetEntries()); page.GetNext() != nil {
+		response.NextPageToken = pageToken{uint64(height), response.GetGeneration(), page.GetNext(), totals}.encode(request)
+	} else if request.Id == nil && request.Reference == nil {
+		if response.Summary, err = s.summarizeStatement(ctx, account, height, totals); err != nil {
+			return nil, err
+		}
+	}
+	response.Entries, err = s.buildEntries(ctx, page.GetEntries())
+	return response, err
+}
+
+func parseStatementFilter(request *pollardv1.ListEntriesRequest, statement *wire.StatementQuery) error {
+	if size := len(request.GetReference()); request.Reference != nil && (size == 0 || size > block.MaxReferenceBytes) {
+		return connect.Errorf(connect.CodeInvalidArgument, "reference has %d bytes, expected 1 to %d", size, block.MaxReferenceBytes)
+	}
+	if statement.Reference = request.GetReference(); request.Id == nil {
+		return nil
+	}
+	id, err := convert.ParseID("id", request.GetId())
+	if err != nil || id == (block.OperationID{}) {
+		return connect.Errorf(connect.CodeInvalidArgument, "id %.*q is not the UUID of an operation", convert.MaxQuotedBytes, request.GetId())
+	}
+	statement.Id = id[:]
+	return nil
+}
+
+func (s *Service) buildEntries(ctx context.Context, entries []*wire.StatementEntry) ([]*pollardv1.Entry, error) {
+	var foreignHeights []block.Height
+	for _, entry := range entries {
+		if entry.GetTimestamp() == 0 {
+			foreignHeights = append(foreignHeights, block.Height(entry.GetHeight()))
+		}
+	}
+	slices.Sort(foreignHeights)
+	foreignHeights = slices.Compact(foreignHeights)
+	foreignTimes, err := s.readTimestamps(ctx, foreignHeights)
+	if err != nil {
+		return nil, err
+	}
+	result := make([]*pollardv1.Entry, len(entries))
+	for index, entry := range entries {
+		timestamp := block.Timestamp(entry.GetTimestamp())
+		if position, isForeign := slices.BinarySearch(foreignHeights, block.Height(entry.GetHeight())); isForeign {
+			timestamp = foreignTimes[position]
+		}
+		result[index] = &pollardv1.Entry{
+			Height: entry.GetHeight(), Time: timestamppb.New(timestamp.Time()), Id: block.OperationID(entry.GetId()).String(),
+			From: entry.GetFrom(), Kind: pollardv1.Kind(entry.GetKind()), Counterparty: entry.GetCounterparty(),
+			Amount: entry.GetAmount(), Balance: entry.GetBalance(), Overdrawn: entry.GetOverdrawn(), Reference: entry.GetReference(),
+		}
+		switch targetID := entry.GetTargetId(); {
+		case len(targetID) == 0:
+		case block.Kind(entry.GetKind()) == block.KindCapture:
+			result[index].HoldId = block.OperationID(targetID).String()
+		default:
+			result[index].PaymentId = block.OperationID(targetID).String()
+		}
+	}
+	return result, nil
+}
+
+// readTimestamps returns the time at which each of the ascending heights was ordered.
+func (s *Service) readTimestamps(ctx context.Context, heights []block.Height) ([]block.Timestamp, error) {
+	timestamps := make([]block.Timestamp, len(heights))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxTimeRequests)
+	for start, end := 0, 0; start < len(heights); start = end {
+		for end++; end < len(heights) && heights[end]-heights[end-1] <= maxRecordGap; {
+			end++
+		}
+		span, spanTimestamps := heights[start:end], timestamps[start:end]
+		group.Go(func() error {
+			records, err := s.readRecords(ctx, span[0], span[len(span)-1], false)
+			if err != nil {
+				return err
+			}
+			for index, height := range span {
+				spanTimestamps[index] = records[height-span[0]].Entry.Timestamp
+			}
+			return nil
+		})
+	}
+	return timestamps, group.Wait()
+}

@@ -1,0 +1,38 @@
+package lookup
+
+import (
+	"context"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/gateway/admission"
+	"github.com/pollard-pay/pollard/internal/gateway/backend"
+	"github.com/pollard-pay/pollard/internal/gateway/convert"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/platform/rpc"
+)
+
+// GetTransfers implements pollard.v1.LedgerService.
+func (s *Service) GetTransfers(ctx context.Context, request *pollardv1.GetTransfersRequest) (*pollardv1.GetTransfersResponse, error) {
+	keys := request.GetKeys()
+	if err := admission.AdmitElements(ctx, "keys", len(keys)); err != nil {
+		return nil, err
+	}
+	// A key is valid exactly if its cancellation is.
+	b, _ := convert.ParseBatch(s.ledger.ShardCount, keys, convert.ParseCancellation, len(keys), nil)
+	lookups := make([]receipt.Lookup, len(b.Keys))
+	for position, index := range b.Indexes {
+		lookups[position] = receipt.Lookup{Key: b.Keys[position], Epoch: block.Epoch(keys[index].GetEpoch())}
+	}
+	answers, err := rpc.AwaitValue(ctx, func(done func([]receipt.Receipt)) {
+		s.ledger.Node.Lookup(lookups, backend.NewReadOptions(ctx, backend.MaxReadTimeout), done)
+	})
+	if err != nil {
+		return nil, err
+	}
+	response := &pollardv1.GetTransfersResponse{Receipts: b.MergeReceipts(answers)}
+	if request.GetStatusOnly() {
+		return response, nil
+	}
+	return response, s.addDetails(ctx, b.Keys, b.Indexes, response.Receipts)
+}

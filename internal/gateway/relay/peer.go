@@ -1,0 +1,92 @@
+package relay
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+
+	"github.com/pollard-pay/pollard/internal/platform/rpc"
+)
+
+// peer is one node that calls are relayed to.
+type peer struct {
+	proxy   httputil.ReverseProxy
+	isReady atomic.Bool
+	// calls ends once the peer is impaired. streams also ends with the relay, since nothing watches the peer after that.
+	calls, streams       context.Context
+	endCalls, endStreams context.CancelFunc
+}
+
+// startPeer probes endpoint until the peer's streams end.
+func startPeer(endpoint string, transport http.RoundTripper, logger *slog.Logger) *peer {
+	p := new(peer)
+	p.calls, p.endCalls = context.WithCancel(context.Background())
+	p.streams, p.endStreams = context.WithCancel(p.calls)
+	target, err := rpc.ParseEndpoint(endpoint)
+	if err != nil {
+		logger.Warn("cannot relay to a peer", "error", err)
+		return p
+	}
+	p.proxy = httputil.ReverseProxy{
+		Transport: transport, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+		Rewrite: func(request *httputil.ProxyRequest) {
+			request.SetURL(target)
+			request.Out.Header.Set(relayedHeader, "1")
+		},
+		ErrorHandler: func(writer http.ResponseWriter, request *http.Request, err error) {
+			failure := connect.Errorf(connect.CodeUnavailable, "this node is slow, and relaying the call to %s failed: %v", endpoint, err)
+			_ = connecthttp.NewErrorWriter().Write(writer, request, failure) // The only error is a closed connection.
+		},
+	}
+	go func() {
+		for ticks := time.Tick(probeInterval); p.streams.Err() == nil; <-ticks {
+			err := checkReadiness(p.streams, transport, target)
+			if p.isReady.Store(err == nil); err != nil {
+				logger.Debug("cannot relay to a peer", "endpoint", endpoint, "error", err)
+			}
+		}
+	}()
+	return p
+}
+
+func checkReadiness(ctx context.Context, transport http.RoundTripper, endpoint *url.URL) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, endpoint.JoinPath("readyz").String(), nil)
+	if err != nil {
+		return err
+	}
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	if _ = response.Body.Close(); response.StatusCode != http.StatusOK {
+		return fmt.Errorf("/readyz has status %d", response.StatusCode)
+	}
+	return nil
+}
+
+func (p *peer) newHandler(isStream bool) http.Handler {
+	lifetime := p.calls
+	if isStream {
+		lifetime = p.streams
+	}
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		ctx, cancel := context.WithCancel(request.Context())
+		defer cancel()
+		// Cancellation alone does not end a request whose body the transport is waiting for.
+		defer context.AfterFunc(lifetime, func() {
+			cancel()
+			_ = request.Body.Close()
+		})()
+		p.proxy.ServeHTTP(writer, request.WithContext(ctx))
+	})
+}

@@ -1,0 +1,51 @@
+package gateway
+
+import (
+	"context"
+	"maps"
+	"net/http"
+
+	"github.com/pollard-pay/pollard/internal/gateway/admission"
+	"github.com/pollard-pay/pollard/internal/gateway/relay"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+)
+
+func (g *Gateway) getRelayCondition() relay.Condition {
+	condition, view := g.getCondition(), g.ledger.Chain.View()
+	if !condition.IsSlow || view == nil {
+		return relay.Condition{}
+	}
+	listEndpoints := func(names []string) (endpoints []string) {
+		for _, name := range names {
+			if peer := chain.FindNode(view.Config, name); peer != nil {
+				endpoints = append(endpoints, peer.GetEndpoint())
+			}
+		}
+		return endpoints
+	}
+	return relay.Condition{IsSlow: true, Faster: listEndpoints(condition.FasterPeers), Impaired: listEndpoints(condition.ImpairedNodes)}
+}
+
+// relayCall passes a call to peer. It returns false for a call that this node answers itself: GetRouting, which
+// describes this node, and one that it refuses.
+func (g *Gateway) relayCall(ctx context.Context, p *policy, e *exchange, peer http.Handler, writer http.ResponseWriter, request *http.Request) bool {
+	if p.method == "GetRouting" {
+		return false
+	}
+	holder, err := g.authorizeCaller(ctx, request.Header.Get("Authorization"), p.method, p.scopes)
+	if err != nil {
+		return false
+	}
+	// The peer applies the token's rate limit.
+	defer e.call.End()
+	if e.call.Admit(admission.Token{Name: holder.Name}, p.class, maps.All(request.Header)) != nil {
+		return false
+	}
+	// The transport buffers one window of a stream's messages.
+	if p.isStream && admission.Reserve(ctx, admission.ReceiveWindowBytes) != nil {
+		return false
+	}
+	g.metrics.relayed.Inc()
+	peer.ServeHTTP(writer, request)
+	return true
+}

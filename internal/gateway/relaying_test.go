@@ -1,0 +1,125 @@
+package gateway
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect/v2"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/gateway/admission"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/nodepool"
+	"github.com/pollard-pay/pollard/internal/shard/peers"
+)
+
+func (f *fixture) getStatusCode(t *testing.T, path string) int {
+	response, err := f.server.Client().Get(f.server.URL + path)
+	requireNoError(t, err)
+	requireNoError(t, response.Body.Close())
+	return response.StatusCode
+}
+
+// slowDown makes the node slower than the one at endpoint.
+func (f *fixture) slowDown(endpoint string) {
+	f.chain.commit(func(view *chain.View) { view.Config.Nodes[1].Endpoint = endpoint })
+	f.chain.catchUp()
+	f.condition.Store(&peers.Condition{IsSlow: true, FasterPeers: []string{"node-2"}})
+}
+
+func (f *fixture) requireAvoided(t *testing.T, expected bool) {
+	t.Helper()
+	routing, err := f.newClient("read").GetRouting(t.Context(), &pollardv1.GetRoutingRequest{})
+	requireNoError(t, err)
+	if code := f.getStatusCode(t, "/readyz"); routing.GetAvoid() != expected || (code != http.StatusOK) != expected {
+		t.Errorf("avoid is %t and /readyz has status %d, expected avoid to be %t", routing.GetAvoid(), code, expected)
+	}
+}
+
+func TestSlowNodeRelaysEveryProtocolUntilItRecovers(t *testing.T) {
+	slow, healthy := newFixture(t), newFixture(t)
+	open := openStalledStream(t, slow)
+	slow.node.takeOperations()
+	slow.slowDown(healthy.server.URL)
+	_, err := readStream(open)
+	requireCode(t, err, connect.CodeUnavailable)
+	slow.requireAvoided(t, true)
+
+	if code, answer := slow.postJSON(t, "transfer", "CreateTransfers", wrapTransfer(keyJSON+`"to": 2, "amount": 1`)); !strings.Contains(answer, "STATUS_FINAL") {
+		t.Errorf("answer is %d %s, expected a final receipt", code, answer)
+	}
+	checkGRPCPort(t, slow.server.Listener.Addr(), admission.MaxRequestBytes)
+	stream := openStalledStream(t, slow)
+	healthy.node.resume()
+	requireNoError(t, stream.CloseSend())
+	if receipts, err := readStream(stream); !errors.Is(err, io.EOF) || receipts["0/0"] != "(3 STATUS_FINAL true)" {
+		t.Errorf("the stream ended with %v after %v, expected a final receipt", err, receipts)
+	}
+	if operations, _ := slow.node.takeOperations(); len(operations) > 0 {
+		t.Errorf("the slow node submitted %d operations itself", len(operations))
+	}
+
+	slow.condition.Store(new(peers.Condition))
+	waitUntil(t, "the node stops relaying", func() bool { return !slow.gateway.relay.IsRelaying() })
+	slow.requireAvoided(t, false)
+	slow.requirePayment(t, "transfer")
+	if operations, _ := slow.node.takeOperations(); len(operations) != 1 {
+		t.Errorf("the recovered node submitted %d operations, expected 1", len(operations))
+	}
+}
+
+func TestRelayedStreamEndsWithTheRelayOrItsPeer(t *testing.T) {
+	for _, next := range []*peers.Condition{{}, {IsSlow: true, ImpairedNodes: []string{"node-2"}}} {
+		slow, peer := newFixture(t), newFixture(t)
+		slow.slowDown(peer.server.URL)
+		waitUntil(t, "the node relays", slow.gateway.relay.IsRelaying)
+		stream := openStalledStream(t, slow)
+		slow.condition.Store(next)
+		if _, err := readStream(stream); nodepool.IsPermanent(err) {
+			t.Errorf("the stream ended with %v, expected an error after which the SDK resends", err)
+		}
+	}
+}
+
+func TestRelayedCallIsNotRelayedAgain(t *testing.T) {
+	slow, healthy := newFixture(t), newFixture(t)
+	slow.slowDown(healthy.server.URL)
+	waitUntil(t, "the node relays", slow.gateway.relay.IsRelaying)
+	request := slow.newRequest(t, "transfer", "CreateTransfers", "application/json", strings.NewReader(wrapTransfer(keyJSON+`"to": 2, "amount": 1`)))
+	request.Header.Set("Pollard-Relayed", "1")
+	response, err := slow.h2c.Do(request)
+	requireNoError(t, err)
+	requireNoError(t, response.Body.Close())
+	if operations, _ := slow.node.takeOperations(); len(operations) != 1 {
+		t.Errorf("the node submitted %d operations, expected 1", len(operations))
+	}
+}
+
+func TestSlowNodeServesByItselfWithoutAReadyPeer(t *testing.T) {
+	slow, peer := newFixture(t), newFixture(t)
+	slow.slowDown(peer.server.URL)
+	waitUntil(t, "the node relays", slow.gateway.relay.IsRelaying)
+	peer.gateway.Leave()
+	peer.requireAvoided(t, true)
+	peer.requirePayment(t, "transfer")
+	waitUntil(t, "the node stops relaying", func() bool { return !slow.gateway.relay.IsRelaying() })
+	slow.requirePayment(t, "transfer")
+	if operations, _ := slow.node.takeOperations(); len(operations) != 1 {
+		t.Errorf("the node submitted %d operations, expected 1", len(operations))
+	}
+}
+
+func TestHandlerBesideTheAPINeedsTheReadScope(t *testing.T) {
+	handler := newFixture(t).gateway.RequireReadScope(http.NotFoundHandler())
+	for token, expected := range map[string]int{"": http.StatusUnauthorized, "transfer": http.StatusForbidden, "read": http.StatusNotFound} {
+		request, response := httptest.NewRequest(http.MethodGet, "/metrics", nil), httptest.NewRecorder()
+		request.Header.Set("Authorization", "Bearer "+token)
+		if handler.ServeHTTP(response, request); response.Code != expected {
+			t.Errorf("token %q gets status %d, expected %d", token, response.Code, expected)
+		}
+	}
+}

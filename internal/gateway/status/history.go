@@ -1,0 +1,72 @@
+package status
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+const (
+	// maxUploadLag is twice the recovery point, so that a failover alone is no problem.
+	maxUploadLag = 10 * time.Second
+	// maxVerificationDelay allows for the read-back of a large snapshot by the third candidate.
+	maxVerificationDelay = 5 * time.Minute
+	// maxDiskForecast keeps a forecast within time.Duration.
+	maxDiskForecast = 100 * 365 * 24 * time.Hour
+)
+
+func convertMicros(micros uint64) time.Duration { return time.Duration(micros) * time.Microsecond }
+
+// addHistory follows addNodes.
+func (s statusBuilder) addHistory(reports []*wire.ReplicaReport) {
+	config := s.view.Config
+	history := config.GetHistory()
+	s.Generation, s.ReadOnly = uint32(s.view.Generation()), s.view.Generation() == block.ReadOnlyGeneration
+	s.ArchiveLocation, s.ArchivedHeight = config.GetArchiveLocation(), config.GetArchivedHeight()
+	byNode := map[string]*wire.StorageReport{}
+	for _, report := range reports {
+		if report.GetStorage() != nil {
+			byNode[report.GetNode()] = report.GetStorage()
+		}
+	}
+	var best *wire.StorageReport // of the node that knows the newest manifest
+	for _, node := range s.Nodes {
+		report := byNode[node.GetName()]
+		if report == nil {
+			continue
+		}
+		if node.FreeDiskBytes = report.GetFreeBytes(); report.GetUsedBytesPerSecond() > 0 {
+			seconds := min(float64(report.GetFreeBytes())/report.GetUsedBytesPerSecond(), maxDiskForecast.Seconds())
+			node.DiskFullIn = durationpb.New(time.Duration(seconds) * time.Second)
+		}
+		if report.GetHistoryError() != "" && !history.GetIsFenced() {
+			s.addProblem("history on %s: %s", node.GetName(), report.GetHistoryError())
+		}
+		if best == nil || report.GetUploadedHeight() > best.GetUploadedHeight() ||
+			report.GetUploadedHeight() == best.GetUploadedHeight() && report.GetUploadLagMicros() < best.GetUploadLagMicros() {
+			best = report
+		}
+	}
+	if history == nil {
+		return
+	}
+	lag, verificationDelay := convertMicros(best.GetUploadLagMicros()), convertMicros(best.GetVerificationDelayMicros())
+	s.History = &pollardv1.HistoryStatus{
+		Location: history.GetLocation(), LocalRetention: durationpb.New(convertMicros(history.GetRetentionMicros())),
+		Uploader: best.GetUploader(), UploadedHeight: best.GetUploadedHeight(), UploadLag: durationpb.New(lag),
+		Verified: history.GetVerifiedManifest() != 0, VerifiedHeight: history.GetVerifiedHeight(),
+		SnapshotHeight: history.GetSnapshot().GetHeight(), ColdHeight: history.GetColdHeight(), Fenced: history.GetIsFenced(),
+	}
+	switch {
+	case history.GetIsFenced():
+		s.addProblem("a restored cluster has taken %s over, so this one accepts no operations: stop it", history.GetLocation())
+	case lag > maxUploadLag:
+		s.addProblem("%s lacks the transfers of the last %s", history.GetLocation(), lag.Round(time.Second))
+	case verificationDelay > maxVerificationDelay:
+		s.addProblem("no other host has read %s back for %s, so nothing expires: all nodes must share it", history.GetLocation(), verificationDelay.Round(time.Second))
+	}
+}

@@ -1,0 +1,100 @@
+package status
+
+import (
+	"slices"
+	"strings"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/ordering/client"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+// addProcessProblems adds the problems that any role can have. address is the one on the chain.
+func (s statusBuilder) addProcessProblems(name, address string, isReachable bool) {
+	switch process := s.processes[name]; {
+	case process.VersionError != nil:
+		s.addProblem("%s is excluded: %v", name, process.VersionError)
+	case !isReachable:
+		s.addProblem("%s is unreachable", name)
+	case process.Hello != nil && process.Hello.GetAdvertiseAddress() != address:
+		s.addProblem("%s runs at %s, but the chain has %s: 'pollard cluster replace' records the change", name, process.Hello.GetAdvertiseAddress(), address)
+	}
+}
+
+func (s statusBuilder) addOrderers(health client.Health, orderers []client.OrdererStatus) {
+	switch {
+	case s.isPartial():
+		s.addProblem("%s has not reached an ordering majority since it started", s.Node)
+	case !health.Healthy:
+		s.addProblem("%s cannot reach an ordering majority", s.Node)
+	default:
+		s.OrderingLeader = health.Leader
+	}
+	for index, orderer := range orderers {
+		member, hello := s.view.Config.GetOrderers()[index], s.processes[orderer.Name].Hello
+		s.Orderers = append(s.Orderers, &pollardv1.OrdererStatus{
+			Name: orderer.Name, Zone: member.GetZone(), Reachable: orderer.Reachable, Role: orderer.Role, Term: orderer.Term,
+			CommitIndex: orderer.CommitIndex, AppliedIndex: orderer.AppliedIndex, Height: uint64(orderer.Height), WaitingFor: orderer.WaitingFor,
+			Version: hello.GetRelease(), MaxClusterVersion: hello.GetMaxVersion(),
+		})
+		s.addProcessProblems(orderer.Name, member.GetAddress(), orderer.Reachable)
+		if orderer.WaitingFor != "" {
+			s.addProblem("%s waits for: %s", orderer.Name, orderer.WaitingFor)
+		}
+		// Both sides report a difference. The one that differs from more orderers is the likely cause.
+		if peers := orderer.DivergedPeers; len(peers) > 0 && !slices.ContainsFunc(orderers, func(other client.OrdererStatus) bool { return len(other.DivergedPeers) > len(peers) }) {
+			s.addProblem("%s has diverged: its chain hash differs from that of %s", orderer.Name, strings.Join(peers, ", "))
+		}
+	}
+}
+
+func (s statusBuilder) addNodes(reports []*wire.ReplicaReport) {
+	hasReported, leaderCounts, unreadyCounts := map[string]bool{}, map[string]uint32{}, map[string]int{}
+	for _, report := range reports {
+		hasReported[report.GetNode()] = true
+		// A learner counts in no majority, so the shard can lose a replica while it copies.
+		if shard := report.GetShard(); report.GetState() != wire.ReplicaReady && int(shard) < len(s.view.Shards) &&
+			chain.IsReplica(s.view.Config, block.ShardID(shard), report.GetNode()) {
+			unreadyCounts[report.GetNode()]++
+		}
+	}
+	for _, shard := range s.view.Shards {
+		leaderCounts[shard.Leader]++
+	}
+	for _, member := range s.view.Config.GetNodes() {
+		name := member.GetName()
+		hello, replicaCount := s.processes[name].Hello, len(chain.ListHostedShards(s.view.Config, name))
+		isReachable := hasReported[name] || hello != nil && (replicaCount == 0 || s.isPartial())
+		s.Nodes = append(s.Nodes, &pollardv1.NodeStatus{
+			Name: name, Zone: member.GetZone(), Endpoint: member.GetEndpoint(), Draining: member.GetDraining(),
+			Reachable: isReachable, ReplicaCount: uint32(replicaCount), LeaderCount: leaderCounts[name],
+			Version: hello.GetRelease(), MaxClusterVersion: hello.GetMaxVersion(),
+		})
+		if !isReachable && hello != nil {
+			s.addProblem("%s answers, but none of its replicas does: it may not have reached the orderers since it started", name)
+		} else {
+			s.addProcessProblems(name, member.GetAddress(), isReachable)
+		}
+		if count := unreadyCounts[name]; count > 0 {
+			s.addProblem("%s is still opening, repairing or catching up %d of its %d replicas", name, count, replicaCount)
+		}
+	}
+}
+
+func (s statusBuilder) addProvers(workerCounts map[string]int) {
+	for _, member := range s.view.Config.GetProvers() {
+		name := member.GetName()
+		hello := s.processes[name].Hello
+		workerCount, isReachable := workerCounts[name]
+		isReachable = isReachable || hello != nil && s.isPartial()
+		s.Provers = append(s.Provers, &pollardv1.ProverStatus{
+			Name: name, Reachable: isReachable, Revoked: member.GetRevoked(), Shards: member.GetShards(), WorkerCount: uint32(workerCount),
+			Version: hello.GetRelease(), MaxClusterVersion: hello.GetMaxVersion(),
+		})
+		if !member.GetRevoked() {
+			s.addProcessProblems(name, member.GetAddress(), isReachable)
+		}
+	}
+}

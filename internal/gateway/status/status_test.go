@@ -1,0 +1,62 @@
+package status
+
+import (
+	"slices"
+	"testing"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/ordering/client"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+func TestStatusNamesEachStuckShardAndItsReason(t *testing.T) {
+	view := &chain.View{Config: new(wire.Config)}
+	var reports []*wire.ReplicaReport
+	// The first replica leads. Only a and b report.
+	for shard, replicas := range [][]string{{"a", "b", "c"}, {"a", "c", "d"}, {"c", "a", "b"}, {"b", "a", "c"}} {
+		view.Config.Placements = append(view.Config.Placements, &wire.Placement{Replicas: replicas})
+		view.Shards = append(view.Shards, chain.ShardStatus{Leader: replicas[0], TotalMoney: 10})
+		for _, name := range []string{"a", "b"} {
+			reports = append(reports, &wire.ReplicaReport{Node: name, Shard: uint32(shard), State: "ready", Leading: name == replicas[0]})
+		}
+	}
+	reports[7].Problem, reports[7].UnorderedBlocks = "block 5 has waited 9s for its proof", 12
+	reports[1].Problem = "the store is damaged"
+
+	status := statusBuilder{view: view, GetStatusResponse: &pollardv1.GetStatusResponse{Supply: 45}}
+	status.addShards(reports)
+	expected := []string{
+		"shard 0 on b: the store is damaged",
+		"shard 1: its 3 replicas have no majority, because [c d] are unreachable",
+		"shard 2: its leader c is unreachable",
+		"shard 3: block 5 has waited 9s for its proof",
+	}
+	if !slices.Equal(status.GetProblems(), expected) || status.GetInTransit() != 5 || status.GetShards()[3].GetUnorderedBlocks() != 12 {
+		t.Errorf("status is %v, expected 5 in transit, 12 unordered blocks on shard 3 and problems %q", status.GetStatusResponse, expected)
+	}
+}
+
+func TestStatusNamesTheDivergedOrderer(t *testing.T) {
+	view := &chain.View{Config: &wire.Config{Orderers: []*wire.OrdererConfig{{Name: "a"}, {Name: "b"}, {Name: "c"}}}, Shards: make([]chain.ShardStatus, 1)}
+	status := statusBuilder{view: view, GetStatusResponse: &pollardv1.GetStatusResponse{}}
+	status.addOrderers(client.Health{Healthy: true}, []client.OrdererStatus{
+		{Name: "a", Reachable: true, DivergedPeers: []string{"b"}},
+		{Name: "b", Reachable: true, DivergedPeers: []string{"a", "c"}},
+		{Name: "c", Reachable: true, DivergedPeers: []string{"b"}},
+	})
+	if expected := []string{"b has diverged: its chain hash differs from that of a, c"}; !slices.Equal(status.GetProblems(), expected) {
+		t.Errorf("problems are %q, expected %q", status.GetProblems(), expected)
+	}
+}
+
+func TestStatusListsReplicasThatAreNotReady(t *testing.T) {
+	view := &chain.View{Shards: make([]chain.ShardStatus, 1), Config: &wire.Config{
+		Nodes: []*wire.NodeConfig{{Name: "a"}, {Name: "b"}, {Name: "c"}}, Placements: []*wire.Placement{{Replicas: []string{"a", "b"}, Learners: []string{"c"}}},
+	}}
+	status := statusBuilder{view: view, GetStatusResponse: &pollardv1.GetStatusResponse{}}
+	status.addNodes([]*wire.ReplicaReport{{Node: "a", State: wire.ReplicaReady}, {Node: "b", State: wire.ReplicaCatchingUp}, {Node: "c", State: wire.ReplicaRepairing}})
+	if expected := []string{"b is still opening, repairing or catching up 1 of its 1 replicas"}; !slices.Equal(status.GetProblems(), expected) {
+		t.Errorf("problems are %q, expected %q", status.GetProblems(), expected)
+	}
+}

@@ -1,0 +1,140 @@
+package submission
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+	"sync"
+	"time"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/gateway/admission"
+	"github.com/pollard-pay/pollard/internal/gateway/auth"
+	"github.com/pollard-pay/pollard/internal/gateway/backend"
+	"github.com/pollard-pay/pollard/internal/gateway/convert"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/platform/rpc"
+)
+
+// closureTimeout bounds how long a final closure waits for a leader that is slow or down.
+const closureTimeout = time.Second
+
+// CreateAccounts implements pollard.v1.LedgerService.
+func (s *Service) CreateAccounts(ctx context.Context, request *pollardv1.CreateAccountsRequest) (*pollardv1.CreateAccountsResponse, error) {
+	accounts := request.GetAccounts()
+	if err := admission.CheckBatchSize("accounts", len(accounts)); err != nil {
+		return nil, err
+	}
+	parse, receipts := s.newAccountParser(ctx), make([]*pollardv1.Receipt, len(accounts))
+	reservedShards, err := s.reserveReferences(ctx, accounts, parse, receipts)
+	if err != nil {
+		return nil, err
+	}
+	err = fillReceipts(ctx, s, accounts, receipts, func(account *pollardv1.NewAccount, operation *block.Operation) error {
+		err := parse(account, operation)
+		if shard, isReserved := reservedShards[account]; isReserved && err == nil {
+			operation.Details.Shard = shard
+		}
+		return err
+	})
+	ids := make([]uint64, len(receipts))
+	for index, answer := range receipts {
+		if answer.GetStatus() == pollardv1.Status_STATUS_FINAL {
+			ids[index] = answer.GetAccount()
+		}
+	}
+	return &pollardv1.CreateAccountsResponse{Ids: ids, Receipts: receipts}, err
+}
+
+// fillReceipts submits the elements whose receipts are nil, and waits until they are final.
+func fillReceipts[T convert.Element](ctx context.Context, s *Service, elements []T, receipts []*pollardv1.Receipt, parse func(T, *block.Operation) error) error {
+	var open []T
+	var indexes []int
+	for index, answer := range receipts {
+		if answer == nil {
+			open, indexes = append(open, elements[index]), append(indexes, index)
+		}
+	}
+	if len(open) == 0 {
+		return nil
+	}
+	answers, err := runBatch(ctx, s, "accounts", open, pollardv1.Wait_WAIT_FINAL, parse)
+	for position, answer := range answers {
+		receipts[indexes[position]] = answer
+	}
+	return err
+}
+
+type accountParser = func(*pollardv1.NewAccount, *block.Operation) error
+
+func (s *Service) newAccountParser(ctx context.Context) accountParser {
+	isTreasurer := auth.GetCaller(ctx).HasScope(auth.ScopeTreasury)
+	catchUp := sync.OnceValues(func() (block.Height, error) { return s.ledger.ReadCurrentHeight(ctx) })
+	return func(account *pollardv1.NewAccount, operation *block.Operation) error {
+		if err := convert.ParseNewAccount(account, s.ledger.ShardCount, operation); err != nil {
+			return err
+		}
+		if account.GetTreasury() && !isTreasurer {
+			return convert.NewRefusalError(receipt.RefusalTreasury, "treasury true needs a token with the treasury scope")
+		}
+		if placement, hasNeighbor := account.GetPlacement().(*pollardv1.NewAccount_Neighbor); hasNeighbor {
+			return s.checkNeighbor(block.AccountID(placement.Neighbor), catchUp)
+		}
+		return nil
+	}
+}
+
+// checkNeighbor calls an account unknown only after catchUp has brought the node's view up to date.
+func (s *Service) checkNeighbor(neighbor block.AccountID, catchUp func() (block.Height, error)) error {
+	if s.ledger.Chain.View().HasAccount(neighbor) {
+		return nil
+	}
+	if _, err := catchUp(); err != nil {
+		return convert.NewRefusalError(receipt.RefusalUnavailable, err.Error())
+	}
+	if !s.ledger.Chain.View().HasAccount(neighbor) {
+		return convert.NewRefusalError(receipt.RefusalUnknownAccount, convert.DescribeUnknownAccount("neighbor", neighbor))
+	}
+	return nil
+}
+
+// FreezeAccounts implements pollard.v1.LedgerService.
+func (s *Service) FreezeAccounts(ctx context.Context, request *pollardv1.FreezeAccountsRequest) (*pollardv1.FreezeAccountsResponse, error) {
+	receipts, err := runBatch(ctx, s, "changes", request.GetChanges(), request.GetWait(), convert.NewChangeParser(block.KindFreeze))
+	return &pollardv1.FreezeAccountsResponse{Receipts: receipts}, err
+}
+
+// UnfreezeAccounts implements pollard.v1.LedgerService.
+func (s *Service) UnfreezeAccounts(ctx context.Context, request *pollardv1.UnfreezeAccountsRequest) (*pollardv1.UnfreezeAccountsResponse, error) {
+	receipts, err := runBatch(ctx, s, "changes", request.GetChanges(), request.GetWait(), convert.NewChangeParser(block.KindUnfreeze))
+	return &pollardv1.UnfreezeAccountsResponse{Receipts: receipts}, err
+}
+
+// SetAccountLimits implements pollard.v1.LedgerService.
+func (s *Service) SetAccountLimits(ctx context.Context, request *pollardv1.SetAccountLimitsRequest) (*pollardv1.SetAccountLimitsResponse, error) {
+	receipts, err := runBatch(ctx, s, "changes", request.GetChanges(), request.GetWait(), convert.ParseLimitChange)
+	return &pollardv1.SetAccountLimitsResponse{Receipts: receipts}, err
+}
+
+// CloseAccounts implements pollard.v1.LedgerService.
+func (s *Service) CloseAccounts(ctx context.Context, request *pollardv1.CloseAccountsRequest) (*pollardv1.CloseAccountsResponse, error) {
+	receipts, err := runBatch(ctx, s, "changes", request.GetChanges(), request.GetWait(), convert.NewChangeParser(block.KindCloseAccount))
+	if slices.ContainsFunc(receipts, func(answer *pollardv1.Receipt) bool { return answer.GetStatus() == pollardv1.Status_STATUS_FINAL }) {
+		s.waitForLeaders(ctx)
+	}
+	return &pollardv1.CloseAccountsResponse{Receipts: receipts}, err
+}
+
+// waitForLeaders returns once every shard's leader has seen what is ordered now, or after closureTimeout. Only such a
+// leader answers the lookup of an unused ID.
+func (s *Service) waitForLeaders(ctx context.Context) {
+	lookups := make([]receipt.Lookup, s.ledger.ShardCount)
+	for index := range lookups {
+		lookups[index].Key.From = block.AccountID(index + 1)
+		rand.Read(lookups[index].Key.ID[:])
+	}
+	_, _ = rpc.AwaitValue(ctx, func(done func([]receipt.Receipt)) { // The closure is final in any case.
+		s.ledger.Node.Lookup(lookups, backend.NewReadOptions(ctx, closureTimeout), done)
+	})
+}

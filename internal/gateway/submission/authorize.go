@@ -1,0 +1,50 @@
+package submission
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/gateway/auth"
+	"github.com/pollard-pay/pollard/internal/gateway/convert"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+)
+
+// newOptions returns the options of a submission with the permissions that only a shard can check.
+func newOptions(ctx context.Context, wait receipt.Wait, timeout time.Duration) receipt.Options {
+	caller := auth.GetCaller(ctx)
+	isTreasurer := caller.HasScope(auth.ScopeTreasury)
+	return receipt.Options{Wait: wait, Timeout: timeout, Admin: isTreasurer, TreasuryOnly: isTreasurer && !caller.HasScope(auth.ScopeTransfer)}
+}
+
+// authorizeParser returns parse, followed by the checks of the caller's token. It records the caller in the operation.
+func authorizeParser[T any](ctx context.Context, parse func(T, *block.Operation) error) func(T, *block.Operation) error {
+	caller := auth.GetCaller(ctx)
+	return func(element T, operation *block.Operation) error {
+		if err := parse(element, operation); err != nil {
+			return err
+		}
+		operation.Caller = caller.ID
+		if denial := findDenial(caller, operation); denial != "" {
+			return convert.NewRefusalError(receipt.RefusalPermissionDenied, denial)
+		}
+		return nil
+	}
+}
+
+// findDenial returns why caller may not submit operation, or "". Only the shard knows whether the payer is a
+// treasury account.
+func findDenial(caller *auth.Caller, operation *block.Operation) string {
+	switch isForced := operation.Details != nil && operation.Details.Force; {
+	case operation.From != 0 && !caller.HasPayer(operation.From):
+		return fmt.Sprintf("account %d is not among the payers of token %q", operation.From, caller.Name)
+	case isForced && !caller.HasScope(auth.ScopeAccountControl):
+		return fmt.Sprintf("force needs the scope %s, which token %q does not have", auth.ScopeAccountControl, caller.Name)
+	case !isForced && operation.Kind <= block.KindRefund && !caller.HasScope(auth.ScopeTransfer|auth.ScopeTreasury):
+		return fmt.Sprintf("a %s without force needs the scope %s, which token %q does not have", operation.Kind, auth.ScopeTransfer, caller.Name)
+	case operation.Kind == block.KindCreateAccount && !operation.Details.Treasury && !caller.HasScope(auth.ScopeTransfer):
+		return fmt.Sprintf("an account without treasury true needs the scope %s, which token %q does not have", auth.ScopeTransfer, caller.Name)
+	}
+	return ""
+}

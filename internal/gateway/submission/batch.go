@@ -1,0 +1,185 @@
+package submission
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/gateway/admission"
+	"github.com/pollard-pay/pollard/internal/gateway/auth"
+	"github.com/pollard-pay/pollard/internal/gateway/backend"
+	"github.com/pollard-pay/pollard/internal/gateway/convert"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/platform/rpc"
+)
+
+// reasonRateLimited is the one reason that no shard gives.
+const reasonRateLimited = "rate_limited"
+
+// countRefusals updates the metric once for each run of equal reasons.
+func (s *Service) countRefusals(refusals []*pollardv1.Receipt) {
+	start := 0
+	for index, refusal := range refusals {
+		if next := index + 1; next == len(refusals) || refusals[next].GetReason() != refusal.GetReason() {
+			s.refusalCounts.WithLabelValues(refusal.GetReason()).Add(float64(next - start))
+			start = next
+		}
+	}
+}
+
+// admitBatch is convert.ParseBatch under admission control.
+func admitBatch[T convert.Element](ctx context.Context, s *Service, elements []T, parse func(T, *block.Operation) error, omitKeys bool) (b convert.Batch, operations []block.Operation) {
+	admittedCount, denial := s.admitOperations(ctx, len(elements), func(count int) int {
+		for count > 0 && count < len(elements) && isLinked(elements[count-1]) {
+			count++
+		}
+		return count
+	})
+	if transfers, areTransfers := any(elements).([]*pollardv1.Transfer); areTransfers && omitKeys && admittedCount == 0 {
+		b = convert.RefuseBatch(s.ledger.ShardCount, transfers, denial)
+	} else {
+		b, operations = convert.ParseBatch(s.ledger.ShardCount, elements, authorizeParser(ctx, parse), admittedCount, denial)
+	}
+	s.countRefusals(b.Refusals)
+	return b, operations
+}
+
+func isLinked(element any) bool {
+	linkable, isLinkable := element.(interface{ GetLinked() bool })
+	return isLinkable && linkable.GetLinked()
+}
+
+// admitOperations returns how many of count operations may enter, and the refusal of the others.
+func (s *Service) admitOperations(ctx context.Context, count int, extendPrefix func(int) int) (admittedCount int, denial error) {
+	if health := s.ledger.Chain.Health(); !health.Healthy && time.Since(health.Since) > maxTokenStaleness {
+		return 0, convert.NewRefusalError(receipt.RefusalUnavailable, backend.ErrNoMajority.Message())
+	}
+	switch decision, caller := admission.AdmitOperations(ctx, count, extendPrefix), auth.GetCaller(ctx); {
+	case decision.Count == count:
+		return count, nil
+	case decision.Cause == admission.CauseTokenRate:
+		return decision.Count, &convert.RefusalError{
+			Reason: reasonRateLimited, RetryAfter: max(decision.RetryAfter, time.Millisecond),
+			Message: fmt.Sprintf("token %q is above its rate limit of %d operations a second", caller.Name, caller.RateLimit),
+		}
+	case decision.Cause == admission.CauseSurge:
+		return 0, convert.NewRefusalError(receipt.RefusalOverloaded, "this token is far above its usual rate")
+	default:
+		return decision.Count, convert.NewRefusalError(receipt.RefusalOverloaded, "this node is short of CPU")
+	}
+}
+
+// tally summarizes the updates of one delivery.
+type tally struct {
+	// lastCount is the number of operations that the updates complete.
+	lastCount int
+	waste     admission.Waste
+}
+
+// submitOperations routes admitted operations. deliver is called concurrently. It must not block or keep updates.
+func (s *Service) submitOperations(ctx context.Context, operations []block.Operation, options receipt.Options, deliver func([]receipt.Update, tally)) {
+	s.submittedCount.Add(float64(len(operations)))
+	admission.AdjustOpenOperations(ctx, len(operations))
+	arrivalHeight, arrivalTime := s.ledger.Chain.View().Height, time.Now()
+	options.Caller, options.Done = auth.GetCaller(ctx).Name, ctx.Done()
+	s.ledger.Node.Submit(operations, options, func(updates []receipt.Update) {
+		counts, finalCount := tally{}, 0
+		for index := range updates {
+			if update := &updates[index]; update.Last {
+				counts.lastCount++
+				if update.Status == receipt.StatusRefused {
+					counts.waste.RefusedCount++
+				} else if update.Status.IsOrdered() && update.Height <= arrivalHeight {
+					counts.waste.ResentCount++
+				} else if update.Status.IsOrdered() {
+					finalCount++
+				}
+			}
+		}
+		if finalCount > 0 {
+			admission.ObserveLatency(ctx, time.Since(arrivalTime), finalCount)
+		}
+		admission.AdjustOpenOperations(ctx, -counts.lastCount)
+		deliver(updates, counts)
+	})
+}
+
+// runBatch is the body of every unary call that submits operations. field names elements in an error.
+func runBatch[T convert.Element](ctx context.Context, s *Service, field string, elements []T, publicWait pollardv1.Wait,
+	parse func(T, *block.Operation) error,
+) ([]*pollardv1.Receipt, error) {
+	if err := cmp.Or(admission.CheckBatchSize(field, len(elements)), s.ledger.CheckWritable()); err != nil {
+		return nil, err
+	}
+	wait, err := convert.ParseWait(publicWait)
+	if err != nil {
+		return nil, err
+	}
+	b, operations := admitBatch(ctx, s, elements, parse, false)
+	var answers []receipt.Receipt
+	var waste admission.Waste
+	if len(operations) > 0 {
+		answers, waste = s.collectAnswers(ctx, operations, wait)
+	}
+	waste.RefusedCount += len(b.Refusals)
+	waste.IsWholeCall = waste.RefusedCount+waste.ResentCount == len(elements)
+	admission.DelayWaste(ctx, waste)
+	return b.MergeReceipts(answers), nil
+}
+
+// collector gathers the answers of one unary call.
+type collector struct {
+	complete chan struct{}
+
+	mutex sync.Mutex
+	// answers is nil once the handler has taken it.
+	answers   []receipt.Receipt
+	openCount int
+	waste     admission.Waste
+}
+
+func (c *collector) recordUpdates(updates []receipt.Update, counts tally) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.answers == nil {
+		return
+	}
+	for index := range updates {
+		c.answers[updates[index].Index] = updates[index].Receipt
+	}
+	c.waste.Add(counts.waste)
+	if c.openCount -= counts.lastCount; c.openCount == 0 && counts.lastCount > 0 {
+		close(c.complete)
+	}
+}
+
+// collectAnswers submits operations and returns their answers before the caller's deadline.
+func (s *Service) collectAnswers(ctx context.Context, operations []block.Operation, wait receipt.Wait) ([]receipt.Receipt, admission.Waste) {
+	answers := make([]receipt.Receipt, len(operations))
+	for index := range operations {
+		answers[index] = receipt.Receipt{Status: receipt.StatusUnknown, Shard: operations[index].Shard(s.ledger.ShardCount)}
+	}
+	c := &collector{complete: make(chan struct{}), answers: answers, openCount: len(operations)}
+	timeout, margin := defaultSubmitTimeout, rpc.MaxDeadlineMargin
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = rpc.ComputeTimeout(ctx, maxSubmitTimeout)
+		margin = min(margin, time.Until(deadline)-timeout)
+	}
+	// The node answers within timeout unless a shard's loop is blocked. The timer covers that case.
+	timer := time.NewTimer(timeout + margin/4)
+	defer timer.Stop()
+	s.submitOperations(ctx, operations, newOptions(ctx, wait, timeout), c.recordUpdates)
+	select {
+	case <-c.complete:
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.answers = nil
+	return answers, c.waste
+}

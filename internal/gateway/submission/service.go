@@ -1,0 +1,57 @@
+// Package submission serves the calls that submit operations, and returns their receipts.
+package submission
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/gateway/backend"
+	"github.com/pollard-pay/pollard/internal/gateway/convert"
+)
+
+const (
+	// defaultSubmitTimeout applies without a deadline. It covers a failover and several 3 s proofs.
+	defaultSubmitTimeout = 30 * time.Second
+	maxSubmitTimeout     = 2 * time.Minute
+	// maxTokenStaleness is how long a node that is cut off from the orderers goes on submitting. It could still
+	// reach the shards' leaders, and would not see a token's revocation.
+	maxTokenStaleness = 10 * time.Second
+)
+
+// Service implements the methods of pollard.v1.LedgerService that submit operations.
+type Service struct {
+	ledger *backend.Ledger
+	// draining ends when the node stops taking new batches.
+	draining       context.Context
+	refusalCounts  *prometheus.CounterVec
+	submittedCount prometheus.Counter
+}
+
+// NewService returns the service of one node. Open streams end with the cause of draining.
+func NewService(draining context.Context, ledger *backend.Ledger, metrics promauto.Factory) *Service {
+	return &Service{
+		ledger: ledger, draining: draining,
+		refusalCounts: metrics.NewCounterVec(prometheus.CounterOpts{
+			Name: "pollard_api_refused_operations_total", Help: "Operations that were refused before they reached a shard.",
+		}, []string{"reason"}),
+		submittedCount: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "pollard_api_submitted_operations_total", Help: "Operations that were routed to a shard.",
+		}),
+	}
+}
+
+// CreateTransfers implements pollard.v1.LedgerService.
+func (s *Service) CreateTransfers(ctx context.Context, request *pollardv1.CreateTransfersRequest) (*pollardv1.CreateTransfersResponse, error) {
+	receipts, err := runBatch(ctx, s, "transfers", request.GetTransfers(), request.GetWait(), convert.ParseTransfer)
+	return &pollardv1.CreateTransfersResponse{Receipts: receipts}, err
+}
+
+// CancelTransfers implements pollard.v1.LedgerService.
+func (s *Service) CancelTransfers(ctx context.Context, request *pollardv1.CancelTransfersRequest) (*pollardv1.CancelTransfersResponse, error) {
+	receipts, err := runBatch(ctx, s, "keys", request.GetKeys(), request.GetWait(), convert.ParseCancellation)
+	return &pollardv1.CancelTransfersResponse{Receipts: receipts}, err
+}

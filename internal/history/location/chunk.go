@@ -1,0 +1,113 @@
+package location
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/platform/disk"
+)
+
+// A chunk is a pollardv1.ListRawBlocksResponse. It starts with a field that the message does not define, the offset
+// table, with which two range reads fetch and verify any of its blocks:
+//
+//	for each block: the offset of its field's end (4) | the field's CRC-32C (4)
+//	the CRC-32C of all bytes before (4)
+const (
+	offsetTableField = 15
+	blocksField      = 1
+	tableRowBytes    = 8
+	checksumBytes    = 4
+
+	// MaxChunkBytes is about the size of the largest chunk that any release writes.
+	MaxChunkBytes = 12 << 20
+)
+
+func (s *Span) countBlocks() int { return int(s.Last - s.First + 1) }
+
+// getTableEnd returns the offset of the first block in a chunk of blockCount blocks.
+func getTableEnd(blockCount int) int {
+	return protowire.SizeTag(offsetTableField) + protowire.SizeBytes(blockCount*tableRowBytes+checksumBytes)
+}
+
+func encodeChunk(blocks []*pollardv1.RawBlock) (data []byte, err error) {
+	tableEnd := getTableEnd(len(blocks))
+	data = make([]byte, tableEnd, tableEnd+proto.Size(&pollardv1.ListRawBlocksResponse{Blocks: blocks}))
+	table := protowire.AppendTag(nil, offsetTableField, protowire.BytesType)
+	table = protowire.AppendVarint(table, uint64(len(blocks)*tableRowBytes+checksumBytes))
+	for _, raw := range blocks {
+		start := len(data)
+		data = protowire.AppendVarint(protowire.AppendTag(data, blocksField, protowire.BytesType), uint64(proto.Size(raw)))
+		if data, err = (proto.MarshalOptions{}).MarshalAppend(data, raw); err != nil {
+			return nil, err
+		}
+		table = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(table, uint32(len(data))), disk.ComputeChecksum(0, data[start:]))
+	}
+	copy(data, binary.LittleEndian.AppendUint32(table, disk.ComputeChecksum(0, table)))
+	return data, nil
+}
+
+// decodeBlocks decodes a whole chunk, or the fields of some of its blocks.
+func decodeBlocks(data []byte, expectedCount int) ([]*pollardv1.RawBlock, error) {
+	var content pollardv1.ListRawBlocksResponse
+	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(data, &content); err != nil {
+		return nil, err
+	}
+	if count := len(content.GetBlocks()); count != expectedCount {
+		return nil, fmt.Errorf("it has %d blocks, expected %d", count, expectedCount)
+	}
+	return content.GetBlocks(), nil
+}
+
+// ReadChunk returns all blocks of a chunk, after checking the object's hash.
+func (h *Head) ReadChunk(ctx context.Context, chunk Span) ([]*pollardv1.RawBlock, error) {
+	data, err := readObject(ctx, h.objects, chunk.Name)
+	if err != nil {
+		return nil, err
+	}
+	blocks, err := decodeBlocks(data, chunk.countBlocks())
+	if err != nil {
+		return nil, newDamageError(h.objects, chunk.Name, "%v", err)
+	}
+	return blocks, nil
+}
+
+// offsetTable is the start of a chunk, up to its first block.
+type offsetTable struct {
+	data       []byte
+	blockCount int
+}
+
+func verifyOffsetTable(data []byte) error {
+	if end := len(data) - checksumBytes; disk.ComputeChecksum(0, data[:end]) != binary.LittleEndian.Uint32(data[end:]) {
+		return errors.New("the checksum of its offset table does not match")
+	}
+	return nil
+}
+
+func (t offsetTable) getRow(index int) []byte {
+	return t.data[len(t.data)-checksumBytes-(t.blockCount-index)*tableRowBytes:]
+}
+
+// getOffset returns the start of the block at index, which may be blockCount.
+func (t offsetTable) getOffset(index int) int {
+	if index == 0 {
+		return len(t.data)
+	}
+	return int(binary.LittleEndian.Uint32(t.getRow(index - 1)))
+}
+
+// verifyBlocks checks data, which holds the blocks from index first up to end.
+func (t offsetTable) verifyBlocks(data []byte, first, end int) error {
+	for index, base := first, t.getOffset(first); index < end; index++ {
+		if disk.ComputeChecksum(0, data[t.getOffset(index)-base:t.getOffset(index+1)-base]) != binary.LittleEndian.Uint32(t.getRow(index)[4:]) {
+			return fmt.Errorf("the checksum of its block %d does not match", index)
+		}
+	}
+	return nil
+}

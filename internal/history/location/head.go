@@ -1,0 +1,221 @@
+package location
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"path"
+	"slices"
+	"sync"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/objectstore"
+)
+
+const (
+	// maxRefreshSteps is the number of manifests after which a listing is cheaper than reading each.
+	maxRefreshSteps = 4
+	// These limit the chunks that ReadBlocks reads ahead.
+	maxPrefetchedChunks = 64
+	maxPrefetchedBytes  = 16 * MaxChunkBytes
+)
+
+// Head is a location as one manifest describes it. It is immutable, and its methods block.
+type Head struct {
+	Manifest
+	objects objectstore.Store
+	// legacyOrigin is set for a manifest of format 1, which holds its origin itself.
+	legacyOrigin *Origin
+}
+
+// Open reads the newest manifest. The error wraps ErrNoBackup if there is none.
+func Open(ctx context.Context, objects objectstore.Store) (*Head, error) {
+	switch number, err := findNewestNumber(ctx, objects, manifestDirectory, "", manifestDepth); {
+	case err != nil:
+		return nil, err
+	case number == 0:
+		return openLegacyHead(ctx, objects)
+	default:
+		return OpenManifest(ctx, objects, number)
+	}
+}
+
+// OpenOrEmpty is Open, but returns an empty head for a location that holds no backup.
+func OpenOrEmpty(ctx context.Context, objects objectstore.Store) (*Head, error) {
+	head, err := Open(ctx, objects)
+	if errors.Is(err, ErrNoBackup) {
+		return &Head{objects: objects}, nil
+	}
+	return head, err
+}
+
+// IsEmpty reports whether the location holds no backup.
+func (h *Head) IsEmpty() bool { return h.ChainID == "" }
+
+// OpenManifest reads a manifest that should exist.
+func OpenManifest(ctx context.Context, objects objectstore.Store, number uint64) (*Head, error) {
+	manifest, err := readManifest(ctx, objects, number)
+	if errors.Is(err, objectstore.ErrNotFound) {
+		err = newMissingError(objects, formatManifestName(number))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &Head{Manifest: manifest, objects: objects}, nil
+}
+
+// Objects returns the location's store.
+func (h *Head) Objects() objectstore.Store { return h.objects }
+
+// Refresh returns the newest head, which may be h. It costs one request if nothing has changed.
+func (h *Head) Refresh(ctx context.Context) (*Head, error) {
+	for range maxRefreshSteps {
+		manifest, err := readManifest(ctx, h.objects, h.Number+1)
+		if errors.Is(err, objectstore.ErrNotFound) {
+			return h, nil
+		} else if err != nil {
+			break
+		}
+		h = &Head{Manifest: manifest, objects: h.objects}
+	}
+	return Open(ctx, h.objects)
+}
+
+// Amend creates the next manifest, which is h's as change modifies it. It returns ErrConflict unless h is the newest.
+func (h *Head) Amend(ctx context.Context, change func(*Manifest)) (*Head, error) {
+	next := &Head{Manifest: h.Manifest, objects: h.objects}
+	next.IsProbe, next.Nonce = false, ""
+	change(&next.Manifest)
+	next.Version, next.Number, next.Location = formatVersion, h.Number+1, h.objects.String()
+	if err := h.prepareSuccessor(ctx, &next.Manifest); err != nil {
+		return nil, err
+	}
+	if err := createManifest(ctx, h.objects, &next.Manifest); err != nil {
+		return nil, err
+	}
+	return next, nil
+}
+
+func (h *Head) prepareSuccessor(ctx context.Context, next *Manifest) (err error) {
+	if h.Number == 0 {
+		if next.Origin == "" {
+			if next.Origin, err = h.legacyOrigin.write(ctx, h.objects); err != nil {
+				return err
+			}
+		}
+		return writeVersionMarker(ctx, h.objects)
+	}
+	// A directory whose file system is no longer mounted accepts writes. They must not continue the sequence there.
+	if _, err = readManifest(ctx, h.objects, h.Number); errors.Is(err, objectstore.ErrNotFound) {
+		return newMissingError(h.objects, formatManifestName(h.Number))
+	} else if errors.Is(err, ErrDamaged) {
+		return nil // The successor replaces it.
+	}
+	return err
+}
+
+// ReadBlocks yields the blocks from height first to last. An error ends the sequence. It makes concurrent requests, none
+// of which outlives the iteration.
+func (h *Head) ReadBlocks(ctx context.Context, first, last block.Height) iter.Seq2[*pollardv1.RawBlock, error] {
+	return func(yield func(*pollardv1.RawBlock, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		var readers sync.WaitGroup
+		defer readers.Wait()
+		defer cancel()
+		var reads []chan chunkRead
+		pendingBytes := 0
+		yieldOldest := func() bool {
+			read := <-reads[0]
+			reads, pendingBytes = reads[1:], pendingBytes-read.chunk.estimateSize()
+			return read.yieldBlocks(ctx, first, last, yield)
+		}
+		for chunk, err := range h.ListChunks(ctx, first, last) {
+			result := make(chan chunkRead, 1)
+			readers.Go(func() { result <- h.readListedChunk(ctx, chunk, err) })
+			reads, pendingBytes = append(reads, result), pendingBytes+chunk.estimateSize()
+			for len(reads) > maxPrefetchedChunks || pendingBytes > maxPrefetchedBytes {
+				if !yieldOldest() {
+					return
+				}
+			}
+		}
+		for len(reads) > 0 && yieldOldest() {
+		}
+	}
+}
+
+func (s *Span) estimateSize() int {
+	if s.Size == 0 {
+		return MaxChunkBytes
+	}
+	return s.Size
+}
+
+type chunkRead struct {
+	chunk  Span
+	blocks []*pollardv1.RawBlock
+	err    error
+}
+
+// readListedChunk takes one element of ListChunks.
+func (h *Head) readListedChunk(ctx context.Context, chunk Span, err error) chunkRead {
+	read := chunkRead{chunk: chunk, err: err}
+	if err == nil {
+		read.blocks, read.err = h.ReadChunk(ctx, chunk)
+	}
+	return read
+}
+
+// yieldBlocks yields the error, or the chunk's blocks from height first to last. It reports whether to continue.
+func (r *chunkRead) yieldBlocks(ctx context.Context, first, last block.Height, yield func(*pollardv1.RawBlock, error) bool) bool {
+	if r.err == nil {
+		r.err = context.Cause(ctx)
+	}
+	if r.err != nil {
+		yield(nil, r.err)
+		return false
+	}
+	for _, raw := range r.blocks[max(first, r.chunk.First)-r.chunk.First : min(last, r.chunk.Last)-r.chunk.First+1] {
+		if !yield(raw, nil) {
+			return false
+		}
+	}
+	return true
+}
+
+// CheckPresence returns an error unless every object that a replay from genesis needs exists. It reads no chunk.
+func (h *Head) CheckPresence(ctx context.Context) error {
+	var listedDirectory string
+	var children []string
+	checkObject := func(name string) (err error) {
+		if directory := path.Dir(name); directory != listedDirectory {
+			if children, err = h.objects.ListChildren(ctx, directory); err != nil {
+				return wrapReadError(h.objects, directory, err)
+			}
+			listedDirectory = directory
+		}
+		if _, exists := slices.BinarySearch(children, path.Base(name)); !exists {
+			return newMissingError(h.objects, name)
+		}
+		return nil
+	}
+	origin, _, err := h.readOrigin(ctx)
+	if err != nil {
+		return err
+	}
+	for _, name := range origin.listObjects() {
+		if err := checkObject(name); err != nil {
+			return err
+		}
+	}
+	for chunk, err := range h.ListChunks(ctx, 1, h.Height) {
+		if err == nil {
+			err = checkObject(chunk.Name)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,296 @@
+package location
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sort"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/objectstore"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+const (
+	// DefaultCacheBytes holds the pages and offset tables of a busy hour, and a few thousand blocks.
+	DefaultCacheBytes = 128 << 20
+	// readTimeout bounds a read on which an API call waits.
+	readTimeout = 4 * time.Second
+	// maxRequests limits concurrent reads, and so the threads that a hung file system can block.
+	maxRequests = 256
+	// spanBytes approximates the memory of a decoded Span.
+	spanBytes = 160
+)
+
+var errNotConfigured = errors.New("the cluster has no history location")
+
+// Reader is a node's access to the location that the chain names. It reads small ranges through a bounded cache. It is
+// safe for concurrent use, and starts no goroutine. All methods but SetConfig block.
+type Reader struct {
+	open     func(location string) (objectstore.Store, error)
+	cache    *cache
+	requests *semaphore.Weighted
+	timeout  time.Duration
+
+	mutex   sync.Mutex
+	config  *wire.HistoryConfig
+	objects objectstore.Store
+	// head is a verified manifest of objects, or nil. An old one serves all heights that it covers.
+	head *Head
+}
+
+// NewReader returns a reader without a location. open must not block.
+func NewReader(open func(location string) (objectstore.Store, error), cacheBytes int) *Reader {
+	return &Reader{open: open, cache: newCache(cacheBytes), requests: semaphore.NewWeighted(maxRequests), timeout: readTimeout}
+}
+
+// NewReader returns a command's reader of the head's blocks and objects. Only a stall fails its requests.
+func (h *Head) NewReader() *Reader {
+	r := NewReader(nil, DefaultCacheBytes)
+	r.timeout = math.MaxInt64
+	r.config, r.objects, r.head = &wire.HistoryConfig{Location: h.objects.String(), VerifiedManifest: h.Number}, h.objects, h
+	return r
+}
+
+// SetConfig follows the chain's configuration. config may be nil.
+func (r *Reader) SetConfig(config *wire.HistoryConfig) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if config.GetLocation() != r.config.GetLocation() {
+		r.objects, r.head = nil, nil
+	}
+	r.config = config
+}
+
+// OpenStore returns the store of the current location.
+func (r *Reader) OpenStore() (_ objectstore.Store, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.config.GetLocation() == "" {
+		return nil, errNotConfigured
+	}
+	if r.objects == nil {
+		objects, err := r.open(r.config.GetLocation())
+		if err != nil {
+			return nil, err
+		}
+		r.objects = objects
+	}
+	return r.objects, nil
+}
+
+// WriteObject stores data and returns its name, which is prefix and then its hash.
+func (r *Reader) WriteObject(ctx context.Context, prefix string, data []byte) (string, error) {
+	objects, err := r.OpenStore()
+	if err != nil {
+		return "", err
+	}
+	return writeObject(ctx, objects, prefix, data)
+}
+
+// ReadObject returns a whole result of WriteObject, after checking its hash. It bypasses the cache.
+func (r *Reader) ReadObject(ctx context.Context, name string) ([]byte, error) {
+	objects, err := r.OpenStore()
+	if err != nil {
+		return nil, err
+	}
+	return readObject(ctx, objects, name)
+}
+
+// fetchCached is loadCached within the limits of a read on which an API call waits.
+func fetchCached[T any](ctx context.Context, r *Reader, key cacheKey, load func(context.Context, objectstore.Store) (T, int, error)) (T, error) {
+	ctx, cancel := context.WithTimeout(ctx, r.timeout)
+	defer cancel()
+	return loadCached(ctx, r.cache, key, func() (value T, _ int, _ error) {
+		objects, err := r.OpenStore()
+		if err == nil {
+			err = r.requests.Acquire(ctx, 1)
+		}
+		if err != nil {
+			return value, 0, err
+		}
+		defer r.requests.Release(1)
+		return load(ctx, objects)
+	})
+}
+
+// ReadRange returns a range of an object that has passed verify. The caller must not modify it.
+func (r *Reader) ReadRange(ctx context.Context, name string, offset int64, size int, verify func([]byte) error) ([]byte, error) {
+	return fetchCached(ctx, r, cacheKey{name, offset, size}, func(ctx context.Context, objects objectstore.Store) ([]byte, int, error) {
+		data, err := objects.ReadRange(ctx, name, offset, size)
+		if err != nil {
+			return nil, 0, wrapReadError(objects, name, err)
+		}
+		if err := verify(data); err != nil {
+			return nil, 0, newDamageError(objects, name, "%v", err)
+		}
+		return data, cap(data), nil
+	})
+}
+
+// LoadManifest reads the verified manifest unless the reader has one that covers every cold block, which spares the next
+// cold read that request. A failure is left for that read to report.
+func (r *Reader) LoadManifest(ctx context.Context) {
+	r.mutex.Lock()
+	height := r.config.GetVerifiedHeight()
+	r.mutex.Unlock()
+	_, _ = r.getHead(ctx, block.Height(height))
+}
+
+// getHead returns a verified manifest that covers height.
+func (r *Reader) getHead(ctx context.Context, height block.Height) (*Head, error) {
+	r.mutex.Lock()
+	head, config := r.head, r.config
+	r.mutex.Unlock()
+	if head != nil && height <= head.Height {
+		return head, nil
+	}
+	if config.GetVerifiedManifest() == 0 {
+		return nil, fmt.Errorf("height %d has not been read back from the history location yet", height)
+	}
+	key := cacheKey{name: config.GetLocation(), offset: int64(config.GetVerifiedManifest()), size: -1}
+	return fetchCached(ctx, r, key, func(ctx context.Context, objects objectstore.Store) (*Head, int, error) {
+		head, err := OpenManifest(ctx, objects, config.GetVerifiedManifest())
+		if err != nil {
+			return nil, 0, err
+		}
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		if r.objects == objects {
+			r.head = head
+		}
+		return head, len(head.Spans) * spanBytes, nil
+	})
+}
+
+func (r *Reader) readPage(ctx context.Context, page Span) ([]Span, error) {
+	return fetchCached(ctx, r, cacheKey{name: page.Name, size: -1}, func(ctx context.Context, objects objectstore.Store) (spans []Span, _ int, err error) {
+		err = readJSON(ctx, objects, page.Name, &spans)
+		return spans, len(spans) * spanBytes, err
+	})
+}
+
+// ListBlocks returns the blocks from height first, up to last or to the end of first's chunk. The caller must not
+// modify them.
+func (r *Reader) ListBlocks(ctx context.Context, first, last block.Height) ([]*pollardv1.RawBlock, error) {
+	head, err := r.getHead(ctx, first)
+	if err != nil {
+		return nil, err
+	}
+	for chunk, err := range head.walkSpans(ctx, first, first, r.readPage) {
+		if err != nil {
+			return nil, err
+		}
+		return r.readChunkRange(ctx, head, chunk, int(first-chunk.First), int(min(last, chunk.Last)-chunk.First)+1)
+	}
+	return nil, fmt.Errorf("height %d has no block", first)
+}
+
+// readChunkRange returns the blocks of chunk from index first up to end.
+func (r *Reader) readChunkRange(ctx context.Context, head *Head, chunk Span, first, end int) ([]*pollardv1.RawBlock, error) {
+	if chunk.Size == 0 {
+		blocks, err := fetchCached(ctx, r, cacheKey{name: chunk.Name, size: -1}, func(ctx context.Context, _ objectstore.Store) ([]*pollardv1.RawBlock, int, error) {
+			blocks, err := head.ReadChunk(ctx, chunk)
+			return blocks, chunk.estimateSize(), err
+		})
+		if err != nil {
+			return nil, err
+		}
+		return blocks[first:end], nil
+	}
+	table := offsetTable{blockCount: chunk.countBlocks()}
+	var err error
+	if table.data, err = r.ReadRange(ctx, chunk.Name, 0, getTableEnd(table.blockCount), verifyOffsetTable); err != nil {
+		return nil, err
+	}
+	offset := table.getOffset(first)
+	data, err := r.ReadRange(ctx, chunk.Name, int64(offset), table.getOffset(end)-offset, func(data []byte) error { return table.verifyBlocks(data, first, end) })
+	if err != nil {
+		return nil, err
+	}
+	return decodeBlocks(data, end-first)
+}
+
+// ReadBlock returns the entry at height and its encoded body, which the caller must not modify.
+func (r *Reader) ReadBlock(ctx context.Context, height block.Height) (block.Entry, []byte, error) {
+	blocks, err := r.ListBlocks(ctx, height, height)
+	if err != nil {
+		return block.Entry{}, nil, err
+	}
+	entry, err := block.DecodeEntry(blocks[0].GetEntry())
+	if err == nil && (entry.Height != height || block.HashBody(blocks[0].GetBody()) != entry.Header.BodyHash) {
+		return block.Entry{}, nil, fmt.Errorf("%w: the location has a block of height %d for height %d, or its body does not match", ErrDamaged, entry.Height, height)
+	}
+	return entry, blocks[0].GetBody(), err
+}
+
+// ListRecords returns the orderers' records of the heights from first to last.
+func (r *Reader) ListRecords(ctx context.Context, first, last block.Height) (records []*wire.ChainRecord, _ error) {
+	for next := first; next <= last; next = first + block.Height(len(records)) {
+		blocks, err := r.ListBlocks(ctx, next, last)
+		if err != nil {
+			return nil, err
+		}
+		for _, raw := range blocks {
+			record, err := DecodeRecord(raw)
+			if err != nil {
+				return nil, err
+			}
+			records = append(records, record)
+		}
+	}
+	return records, nil
+}
+
+// FindHeight returns the newest height up to limit that was ordered at or before at, or 0.
+func (r *Reader) FindHeight(ctx context.Context, at block.Timestamp, limit block.Height) (block.Height, error) {
+	head, chunk, err := r.findChunk(ctx, at, limit)
+	if err != nil {
+		return 0, err
+	}
+	if chunk == nil {
+		return limit, nil
+	}
+	return r.searchChunk(ctx, head, *chunk, at, limit)
+}
+
+// PrefetchPages caches the pages that lead to the blocks up to limit that were ordered at about the time at. A failure is
+// left for the read of a block to report.
+func (r *Reader) PrefetchPages(ctx context.Context, at block.Timestamp, limit block.Height) {
+	_, _, _ = r.findChunk(ctx, at, limit)
+}
+
+// findChunk returns the first chunk with a block that was ordered after at, or nil if that starts above limit.
+func (r *Reader) findChunk(ctx context.Context, at block.Timestamp, limit block.Height) (*Head, *Span, error) {
+	head, err := r.getHead(ctx, limit)
+	if err != nil {
+		return nil, nil, err
+	}
+	for spans := head.Spans; err == nil; {
+		index := sort.Search(len(spans), func(index int) bool { return spans[index].LastTime > at })
+		if index == len(spans) || spans[index].First > limit {
+			break
+		}
+		if spans[index].Level == 0 {
+			return head, &spans[index], nil
+		}
+		spans, err = r.readPage(ctx, spans[index])
+	}
+	return head, nil, err
+}
+
+func (r *Reader) searchChunk(ctx context.Context, head *Head, chunk Span, at block.Timestamp, limit block.Height) (block.Height, error) {
+	blocks, err := r.readChunkRange(ctx, head, chunk, 0, chunk.countBlocks())
+	count := sort.Search(len(blocks), func(index int) bool {
+		entry, decodeErr := block.DecodeEntry(blocks[index].GetEntry())
+		err = errors.Join(err, decodeErr)
+		return entry.Timestamp > at
+	})
+	return min(chunk.First-1+block.Height(count), limit), err
+}

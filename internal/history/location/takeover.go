@@ -1,0 +1,61 @@
+package location
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+// ProbeTimeout is the time within which a live cluster answers a probe, also if its uploader has just failed. It
+// decides only whether a restore is refused. What stops the old cluster is the manifest of TakeOver.
+const ProbeTimeout = 6 * time.Second
+
+// Probe asks the owner to write the next manifest. An idle cluster writes none otherwise.
+func (h *Head) Probe(ctx context.Context) (*Head, error) {
+	return h.Amend(ctx, func(next *Manifest) { next.IsProbe, next.Nonce = true, rand.Text() })
+}
+
+// IsCopy reports whether the objects were copied from another location, which may have issued more generations since.
+func (h *Head) IsCopy() bool { return h.Location != "" && h.Location != h.objects.String() }
+
+// ChooseGeneration returns the generation of a restore: requested, or for 0 the location's next one.
+func (h *Head) ChooseGeneration(requested block.Generation) (block.Generation, error) {
+	switch next := h.LastGeneration + 1; {
+	case requested == 0 && h.IsCopy():
+		return 0, fmt.Errorf("%s is a copy of %s, so it cannot tell which account IDs are in use: "+
+			"pass --generation with a number that no restore of this ledger has had, at least %d, or --read-only", h.objects, h.Location, next)
+	case max(requested, next) > block.MaxGeneration:
+		return 0, fmt.Errorf("generation %d is above the limit of %d", max(requested, next), block.MaxGeneration)
+	case requested == 0:
+		return next, nil
+	case requested < next:
+		return 0, fmt.Errorf("generation %d may be in use: %s has issued those up to %d", requested, h.objects, h.LastGeneration)
+	default:
+		return requested, nil
+	}
+}
+
+// TakeOver records that generation is in use and, if a cluster uploads to the location, makes it the owner. That
+// fences the old cluster. snapshot is the one that the restored cluster continues, or nil. It returns ErrConflict
+// unless h is the newest head.
+func (h *Head) TakeOver(ctx context.Context, generation block.Generation, snapshot *wire.HistorySnapshot) (*Head, error) {
+	// The new owner relies on this manifest, and a restore has read every other object that it adds to the snapshot.
+	chainState := h.ChainState
+	if _, err := h.ReadChainState(ctx, chainState); errors.Is(err, ErrDamaged) {
+		chainState = snapshot.GetChainState()
+	} else if err != nil {
+		return nil, err
+	}
+	return h.Amend(ctx, func(next *Manifest) {
+		next.LastGeneration, next.Nonce, next.ChainState = generation, rand.Text(), chainState
+		if next.Owner != nil {
+			next.Owner, next.Uploader, next.UploaderHost = &generation, "", ""
+			next.Snapshot, next.PendingSnapshot, next.RepairedManifest = snapshot.GetName(), "", 0
+		}
+	})
+}

@@ -1,0 +1,199 @@
+package location
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/parallel"
+)
+
+// The orderers' state is stored again after this many chunks or bytes, which bounds what the next writer replays
+// after a failover: 16 requests, or about 400,000 transfers.
+const (
+	chainStateChunks = 16
+	chainStateBytes  = 16 << 20
+)
+
+const (
+	// chunkBytes is the size from which a writer starts another chunk.
+	chunkBytes          = 4 << 20
+	maxConcurrentWrites = 8
+)
+
+// Writer extends a location. It replays each block on the orderers' state before it stores it, so a location holds
+// only a valid chain, and a snapshot has the credits in flight. Its methods block. After an
+// error the Writer is undefined.
+type Writer struct {
+	// Next is the manifest that Commit creates. The caller may set the fields that do not describe blocks.
+	Next Manifest
+	// WrittenBytes counts the chunks.
+	WrittenBytes int64
+
+	head    *Head
+	state   *chain.State
+	decoder block.BodyDecoder
+	// These count the chunks after Next.ChainState.
+	newChunkCount, newChunkBytes int
+}
+
+// CreateWriter stores the origin of a chain, and returns a writer at height 0. head is the newest one, which may be
+// empty. The first Commit discards its blocks.
+func CreateWriter(ctx context.Context, head *Head, source OriginSource) (*Writer, error) {
+	origin, err := source.write(ctx, head.objects)
+	if err != nil {
+		return nil, err
+	}
+	w := &Writer{head: head, state: chain.NewState(source.Genesis)}
+	w.setBase(Manifest{ChainID: w.state.ChainID.String(), ChainHash: w.state.ChainID.String(), Origin: origin})
+	return w, nil
+}
+
+// OpenWriter returns a writer that continues the blocks of base, and whose first Commit follows head. base is head
+// itself unless later blocks are to be written again.
+func OpenWriter(ctx context.Context, head, base *Head) (_ *Writer, err error) {
+	w := &Writer{head: head}
+	w.setBase(base.Manifest)
+	if w.state, err = base.ReadChainState(ctx, base.ChainState); err != nil {
+		return nil, err
+	}
+	// Format 1 has neither a state nor pages, and its chunks lack their times.
+	if base.ChainState == "" {
+		w.Next.Spans, w.Next.Weight = nil, 0
+	}
+	for chunk, err := range base.ListChunks(ctx, w.state.Height+1, base.Height) {
+		read := base.readListedChunk(ctx, chunk, err)
+		if err = read.err; err == nil && base.ChainState == "" {
+			err = w.AdoptChunk(ctx, chunk, read.blocks)
+		} else if err == nil {
+			_, err = w.replayBlocks(read.blocks)
+			w.newChunkCount, w.newChunkBytes = w.newChunkCount+1, w.newChunkBytes+chunk.Size
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	if w.state.ChainHash.String() != base.ChainHash {
+		return nil, newDamageError(base.objects, formatManifestName(base.Number), "its blocks lead to chain hash %s, expected %s", w.state.ChainHash, base.ChainHash)
+	}
+	return w, nil
+}
+
+// setBase takes the blocks from base. What restores have recorded stays that of the newest manifest.
+func (w *Writer) setBase(base Manifest) {
+	w.Next = base
+	w.Next.IsProbe, w.Next.Nonce, w.Next.Owner, w.Next.LastGeneration = false, "", w.head.Owner, w.head.LastGeneration
+}
+
+// Head returns the result of the last Commit, or else the head that the writer was opened at.
+func (w *Writer) Head() *Head { return w.head }
+
+// View returns the orderers' view after the last block. It is valid until the writer next changes.
+func (w *Writer) View() *chain.View { return &w.state.View }
+
+// AppendBlocks stores the blocks that follow Next.Height. It writes several chunks concurrently if they exceed
+// chunkBytes, since one connection to an object store carries only a part of what a node's link does.
+func (w *Writer) AppendBlocks(ctx context.Context, blocks []*pollardv1.RawBlock) error {
+	var chunks []Span
+	var weight uint64
+	firstHeight := w.state.Height + 1
+	for remaining := blocks; len(remaining) > 0; {
+		count, first := countChunkBlocks(remaining), w.state.Height+1
+		chunkWeight, err := w.replayBlocks(remaining[:count])
+		if err != nil {
+			return fmt.Errorf("the cluster's blocks do not continue those in %s: %w", w.head.objects, err)
+		}
+		chunks = append(chunks, Span{First: first, Last: w.state.Height, LastTime: w.state.Timestamp})
+		remaining, weight = remaining[count:], weight+chunkWeight
+	}
+	err := parallel.ForEach(len(chunks), maxConcurrentWrites, func(index int) error {
+		chunk := &chunks[index]
+		data, err := encodeChunk(blocks[chunk.First-firstHeight:][:chunk.countBlocks()])
+		if chunk.Size = len(data); err == nil {
+			chunk.Name, err = writeObject(ctx, w.head.objects, formatHeightPrefix("blocks", uint64(chunk.First)), data)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for _, chunk := range chunks {
+		w.WrittenBytes += int64(chunk.Size)
+	}
+	return w.listChunks(ctx, chunks, weight)
+}
+
+// countChunkBlocks returns the number of blocks, from the first, that make up one chunk.
+func countChunkBlocks(blocks []*pollardv1.RawBlock) (count int) {
+	for size := 0; count < len(blocks) && size < chunkBytes; count++ {
+		size += proto.Size(blocks[count])
+	}
+	return count
+}
+
+// AdoptChunk is AppendBlocks for a chunk that the location has, and that the caller has just read.
+func (w *Writer) AdoptChunk(ctx context.Context, chunk Span, blocks []*pollardv1.RawBlock) error {
+	weight, err := w.replayBlocks(blocks)
+	if err != nil {
+		return newDamageError(w.head.objects, chunk.Name, "%v", err)
+	}
+	chunk.LastTime = w.state.Timestamp
+	return w.listChunks(ctx, []Span{chunk}, weight)
+}
+
+func (w *Writer) replayBlocks(blocks []*pollardv1.RawBlock) (weight uint64, _ error) {
+	for _, raw := range blocks {
+		height := w.state.Height + 1
+		decoded, err := DecodeBlock(raw, len(w.state.Shards), &w.decoder)
+		if err == nil {
+			err = decoded.Replay(w.state)
+		}
+		if err != nil {
+			return 0, fmt.Errorf("block at height %d: %w", height, err)
+		}
+		weight += uint64(decoded.Entry.Header.Weight)
+	}
+	return weight, nil
+}
+
+func (w *Writer) listChunks(ctx context.Context, chunks []Span, weight uint64) (err error) {
+	w.Next.Height, w.Next.ChainHash, w.Next.Weight = w.state.Height, w.state.ChainHash.String(), w.Next.Weight+weight
+	for _, chunk := range chunks {
+		w.newChunkCount, w.newChunkBytes = w.newChunkCount+1, w.newChunkBytes+chunk.estimateSize()
+		if w.Next.Spans, err = appendSpan(ctx, w.head.objects, w.Next.Spans, chunk); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// WriteChainState stores the orderers' state at Next.Height, which must not be 0, as Next.ChainState.
+func (w *Writer) WriteChainState(ctx context.Context) (err error) {
+	if w.state.Config == nil {
+		return errors.New("the first block of the chain has no configuration")
+	}
+	if w.newChunkCount > 0 {
+		w.Next.ChainState, err = writeObject(ctx, w.head.objects, formatHeightPrefix("chain", uint64(w.state.Height)), w.state.Encode())
+		w.newChunkCount, w.newChunkBytes = 0, 0
+	}
+	return err
+}
+
+// Commit creates the next manifest. It returns ErrConflict if another writer has done so.
+func (w *Writer) Commit(ctx context.Context) error {
+	if w.newChunkCount >= chainStateChunks || w.newChunkBytes >= chainStateBytes || w.newChunkCount > 0 && w.Next.ChainState == "" {
+		if err := w.WriteChainState(ctx); err != nil {
+			return err
+		}
+	}
+	head, err := w.head.Amend(ctx, func(next *Manifest) { *next = w.Next })
+	if err == nil {
+		w.head, w.Next = head, head.Manifest
+	}
+	return err
+}

@@ -1,0 +1,64 @@
+package uploader
+
+import (
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+const (
+	// The cold height rises in steps of the retention divided by expirySteps, within these bounds.
+	expirySteps       = 8
+	minExpiryInterval = time.Second
+	maxExpiryInterval = 10 * time.Minute
+	// maxExpiryLag is the upload lag from which the location counts as failing.
+	maxExpiryLag = 5 * time.Second
+)
+
+// expiry raises the cold height. It runs on the uploader, and only while the location works: during an outage, old
+// history on local disks is worth more than the space.
+type expiry struct {
+	*session
+	isBusy   bool
+	lastTime time.Time
+}
+
+func (e *expiry) tick() {
+	history, head := e.getHistory(), e.monitor.head
+	interval := min(max(e.getRetention()/expirySteps, minExpiryInterval), maxExpiryInterval)
+	if history.GetRequestedHeight() > history.GetColdHeight() {
+		interval = minExpiryInterval
+	}
+	isHealthy := e.monitor.err == nil && e.upload.err == nil && e.monitor.getLag() < maxExpiryLag && !e.upload.needsRepair(&head.Manifest)
+	if e.isBusy || head.Uploader != e.Name || !isHealthy || history.GetColdHeight() >= history.GetSnapshot().GetHeight() ||
+		e.Loop.Now().Sub(e.lastTime) < interval {
+		return
+	}
+	e.isBusy, e.lastTime = true, e.Loop.Now()
+	e.Chain.FindHeight(block.NewTimestamp(e.Chain.LedgerTime().Time().Add(-e.getRetention())), func(expired block.Height, err error) {
+		e.post(func() {
+			height := min(max(uint64(expired), history.GetRequestedHeight()), history.GetSnapshot().GetHeight())
+			if e.isBusy = err == nil && height > history.GetColdHeight(); e.isBusy {
+				e.readEntry(block.Height(height), func(entry *block.Entry, parentHash block.Hash, err error) {
+					if e.isBusy = err == nil; e.isBusy {
+						e.proposeColdHeight(history, entry, parentHash)
+					}
+				})
+			}
+		})
+	})
+}
+
+// proposeColdHeight proposes the height of entry. basis is the configuration from which that was derived.
+func (e *expiry) proposeColdHeight(basis *wire.HistoryConfig, entry *block.Entry, parentHash block.Hash) {
+	e.changeConfig(func(config *wire.Config) bool {
+		history := config.History
+		if history.GetIsFenced() || history.GetRetentionMicros() != basis.GetRetentionMicros() || uint64(entry.Height) <= history.GetColdHeight() {
+			return false
+		}
+		history.ColdHeight, history.ColdParentHash, history.ColdTimestamp = uint64(entry.Height), parentHash[:], uint64(entry.Timestamp)
+		config.ArchiveLocation, config.ArchivedHeight = e.location, max(config.GetArchivedHeight(), history.GetColdHeight())
+		return true
+	}, func() { e.isBusy = false })
+}

@@ -1,0 +1,139 @@
+package uploader
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/history/location"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+const (
+	// A snapshot follows as much weight as the ledger has accounts, so its cost per transfer is constant, and a restore
+	// replays an amount proportional to the state. minSnapshotWeight takes about a second to replay.
+	minSnapshotWeight = 1 << 20
+	// maxSnapshotManifests bounds the small chunks that the restore of a quiet ledger downloads.
+	maxSnapshotManifests = 8192
+	// History can expire only below a snapshot. A short retention therefore brings snapshots forward, but by at most
+	// earlySnapshotFactor, and never closer than minSnapshotInterval.
+	earlySnapshotFactor = 16
+	minSnapshotInterval = 2 * time.Second
+	maxSnapshotInterval = 24 * time.Hour
+
+	exportPollInterval = 500 * time.Millisecond
+	// exportTimeout is the silence after which another replica is asked.
+	exportTimeout       = 2 * time.Second
+	maxExportRetryDelay = 30 * time.Second
+)
+
+// isSnapshotDue is false until the previous snapshot has been read back, since the next one continues its index tables.
+func (s *session) isSnapshotDue(manifest *location.Manifest) bool {
+	view := s.Chain.View()
+	history := view.Config.GetHistory()
+	previous := history.GetSnapshot()
+	if history.GetVerifiedManifest() == 0 || manifest.PendingSnapshot != "" || manifest.Snapshot != previous.GetName() ||
+		uint64(manifest.Height) <= previous.GetHeight() {
+		return false
+	}
+	var accountCount uint64
+	for shard := range view.Shards {
+		accountCount += view.Shards[shard].AccountCount
+	}
+	weight := manifest.Weight - previous.GetWeight()
+	age := s.getAge(block.Timestamp(max(previous.GetTimestamp(), uint64(s.Origin.Genesis.GetCreatedAt()))))
+	return weight >= max(accountCount, minSnapshotWeight) || manifest.Number-previous.GetManifest() >= maxSnapshotManifests ||
+		age >= maxSnapshotInterval || history.GetRequestedHeight() > previous.GetHeight() ||
+		age >= max(s.getRetention(), minSnapshotInterval) && (weight*earlySnapshotFactor >= accountCount || accountCount < minSnapshotWeight)
+}
+
+// round collects one snapshot. It lives only in the uploader's memory: a successor starts another.
+type round struct {
+	*session
+	id             uint64
+	snapshot       *wire.HistorySnapshot
+	exports        []shardExport
+	remainingCount int
+	err            error
+}
+
+// shardExport is the round's state for one shard.
+type shardExport struct {
+	// request is nil once the shard's snapshot is known.
+	request *wire.ShardSnapshotRequest
+	// replica is the one that is being asked, or empty.
+	replica                 string
+	attemptCount            int
+	nextSendTime, heardTime time.Time
+}
+
+// newRound starts a snapshot at the writer's height, for which that has just written the orderers' state.
+func (s *session) newRound(writer *location.Writer, previous *wire.HistorySnapshot) *round {
+	view := writer.View()
+	r := &round{session: s, id: s.Loop.Random(), exports: make([]shardExport, len(view.Shards)), snapshot: &wire.HistorySnapshot{
+		Height: uint64(view.Height), ChainState: writer.Next.ChainState, Previous: previous.GetName(),
+		Timestamp: uint64(view.Timestamp), Weight: writer.Next.Weight, Manifest: writer.Next.Number,
+	}}
+	for shard := range view.Shards {
+		base := getShardSnapshot(previous, shard)
+		if r.snapshot.Shards = append(r.snapshot.Shards, base); uint64(view.Shards[shard].Number) > base.GetNumber() {
+			r.exports[shard].request = &wire.ShardSnapshotRequest{Id: r.id, ShardId: uint32(shard), MinNumber: uint64(view.Shards[shard].Number), Previous: base}
+			r.remainingCount++
+		}
+	}
+	return r
+}
+
+// getShardSnapshot returns an empty snapshot, which stands for the genesis, if snapshot is nil.
+func getShardSnapshot(snapshot *wire.HistorySnapshot, shard int) *wire.ShardSnapshot {
+	if snapshot == nil {
+		return new(wire.ShardSnapshot)
+	}
+	return snapshot.GetShards()[shard]
+}
+
+func (r *round) tick() {
+	now := r.Loop.Now()
+	for shard := range r.exports {
+		export := &r.exports[shard]
+		if export.request == nil || now.Before(export.nextSendTime) {
+			continue
+		}
+		if export.replica == "" || export.heardTime.Before(export.nextSendTime.Add(-exportTimeout)) {
+			export.replica, export.heardTime = r.chooseReplica(shard, export.attemptCount), now
+			export.attemptCount++
+		}
+		export.nextSendTime = now.Add(exportPollInterval)
+		r.Network.Send(export.replica, export.request)
+	}
+}
+
+// chooseReplica asks the shard's leader last.
+func (r *round) chooseReplica(shard, attemptCount int) string {
+	view := r.Chain.View()
+	replicas := view.Config.GetPlacements()[shard].GetReplicas()
+	return replicas[(slices.Index(replicas, view.Shards[shard].Leader)+1+attemptCount)%len(replicas)]
+}
+
+func (r *round) handleReply(from string, reply *wire.ShardSnapshotReply) {
+	shard := int(reply.GetShardId())
+	if reply.GetId() != r.id || shard >= len(r.exports) || r.exports[shard].request == nil {
+		return
+	}
+	switch export := &r.exports[shard]; {
+	case reply.GetSnapshot() != nil:
+		r.snapshot.Shards[shard], export.request = reply.GetSnapshot(), nil
+		r.remainingCount--
+	case from != export.replica:
+	case reply.GetError() == "":
+		export.heardTime = r.Loop.Now()
+	default:
+		export.replica = ""
+		export.nextSendTime = r.Loop.Now().Add(min(tickInterval<<min(export.attemptCount, 10), maxExportRetryDelay))
+		// One replica's refusal is routine: it may be catching up.
+		if export.attemptCount >= len(r.Chain.View().Config.GetPlacements()[shard].GetReplicas()) {
+			r.recordResult("snapshot", &r.err, fmt.Errorf("snapshot of shard %d on %s: %s", shard, from, reply.GetError()))
+		}
+	}
+}

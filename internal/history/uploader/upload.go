@@ -1,0 +1,251 @@
+package uploader
+
+import (
+	"errors"
+	"net"
+	"time"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/history/location"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+const (
+	// uploadInterval is the time between manifests. It costs two writes a second, and a fifth of the recovery point.
+	uploadInterval = time.Second
+	retryInterval  = 500 * time.Millisecond
+	// A node of rank n takes the upload over after uploadInterval and n times takeoverStep without a new manifest.
+	takeoverStep = 700 * time.Millisecond
+	// maxConflictDelay limits the extra wait of a node that keeps losing the race for the next manifest.
+	maxConflictDelay = 30 * time.Second
+	// damageAttempts is the number of consecutive reads that must find damage before blocks are written again.
+	damageAttempts = 3
+)
+
+// upload writes the location while this node is the uploader, and decides when to become it.
+type upload struct {
+	*session
+	// writer is nil unless this node is the uploader. It is used off the loop while isBusy is set.
+	writer *location.Writer
+	round  *round
+	isBusy bool
+	err    error
+
+	nextStepTime time.Time
+	// workTime is when the location began to need a manifest, or zero.
+	workTime      time.Time
+	conflictDelay time.Duration
+	damageCount   int
+	// stepBlockLimit is 0 before the first step.
+	stepBlockLimit int
+}
+
+func (u *upload) getError() error {
+	if u.err == nil && u.round != nil {
+		return u.round.err
+	}
+	return u.err
+}
+
+// getRank returns 0 for the node that wrote last, and otherwise this node's position in the line of successors.
+func (u *upload) getRank() int {
+	previous := u.monitor.head.Uploader
+	rank := u.findRank(func(node *wire.NodeConfig) bool { return node.GetName() != previous })
+	switch {
+	case previous == u.Name:
+		return 0
+	case rank < 0:
+		return chain.MaxNodes
+	case previous == "":
+		return rank
+	default:
+		return rank + 1
+	}
+}
+
+func (u *upload) tick() {
+	head, now := u.monitor.head, u.Loop.Now()
+	if u.round != nil && u.err == nil {
+		u.round.tick()
+	}
+	if u.isBusy {
+		return
+	}
+	if u.writer != nil && u.writer.Head().Number != head.Number {
+		u.writer = nil
+	}
+	if u.writer == nil && head.Uploader != u.Name {
+		u.round = nil
+	}
+	if !u.needsManifest(head) {
+		u.workTime, u.conflictDelay, u.err = time.Time{}, 0, nil
+		return
+	}
+	if u.workTime.IsZero() {
+		u.workTime = now
+	}
+	switch rank := u.getRank(); {
+	case now.Before(u.nextStepTime):
+	case u.writer != nil:
+		u.startStep()
+	case rank == 0 || min(now.Sub(u.workTime), now.Sub(u.monitor.changeTime)) >= uploadInterval+time.Duration(rank)*takeoverStep+u.conflictDelay:
+		u.openWriter()
+	case u.monitor.getLag() < uploadInterval+takeoverStep:
+		u.conflictDelay, u.err = 0, nil
+	}
+}
+
+func (u *upload) needsManifest(head *location.Head) bool {
+	view := u.Chain.View()
+	return head.Height < view.Height || head.IsProbe || head.Uploader == "" || head.Settings.ConfigVersion < view.Config.GetVersion() ||
+		u.needsRepair(&head.Manifest) || u.round != nil || u.isSnapshotDue(&head.Manifest)
+}
+
+func (u *upload) needsRepair(manifest *location.Manifest) bool {
+	return u.getHistory().GetDamagedManifest() > manifest.RepairedManifest
+}
+
+// canRewind reports whether the cluster still has every block after the verified manifest.
+func (s *session) canRewind() bool {
+	config := s.Chain.View().Config
+	return config.GetArchivedHeight() <= config.GetHistory().GetVerifiedHeight()
+}
+
+// openWriter continues the newest manifest or, if that lists damaged objects, the verified one.
+func (u *upload) openWriter() {
+	head, history := u.monitor.head, u.getHistory()
+	shouldRewind := u.needsRepair(&head.Manifest) || u.damageCount >= damageAttempts && u.canRewind()
+	u.Logger.Info("starting to upload", "height", head.Height, "previous_uploader", head.Uploader, "repeats_unverified_blocks", shouldRewind)
+	var writer *location.Writer
+	u.isBusy = true
+	u.runBlocking(func() (err error) {
+		base := head
+		if shouldRewind && history.GetVerifiedManifest() != 0 {
+			base, err = location.OpenManifest(u.ctx, head.Objects(), history.GetVerifiedManifest())
+		} else if shouldRewind || head.IsEmpty() {
+			writer, err = location.CreateWriter(u.ctx, head, u.Origin)
+			return err
+		}
+		if err == nil {
+			writer, err = location.OpenWriter(u.ctx, head, base)
+		}
+		return err
+	}, func(err error) {
+		if u.isBusy = false; err != nil {
+			u.handleFailure(err)
+			return
+		}
+		u.writer, u.round, u.damageCount = writer, nil, 0
+		writer.Next.RepairedManifest = max(head.RepairedManifest, history.GetDamagedManifest())
+		u.startStep()
+	})
+}
+
+func (u *upload) handleFailure(err error) {
+	u.writer, u.nextStepTime = nil, u.Loop.Now().Add(retryInterval)
+	switch {
+	case errors.Is(err, location.ErrConflict):
+		u.conflictDelay = min(2*u.conflictDelay+takeoverStep, maxConflictDelay)
+		u.monitor.nextPollTime, u.monitor.changeTime = u.Loop.Now(), u.Loop.Now()
+		return
+	case errors.Is(err, location.ErrDamaged):
+		u.damageCount++
+		u.monitor.shouldRelist = true
+	}
+	u.recordResult("upload", &u.err, err)
+}
+
+// startStep fetches the next blocks, and then writes them and a manifest.
+func (u *upload) startStep() {
+	if u.needsRepair(&u.writer.Next) {
+		u.writer = nil
+		return
+	}
+	u.isBusy, u.nextStepTime = true, u.Loop.Now().Add(uploadInterval)
+	u.fetchBlocks(u.writer.Next.Height+1, func(blocks []*pollardv1.RawBlock, hasMore bool, fetchErr error) {
+		// A step without blocks still answers a probe.
+		if head := u.monitor.head; fetchErr != nil && (head == nil || !head.IsProbe) {
+			u.isBusy, u.nextStepTime = false, u.Loop.Now().Add(retryInterval)
+			u.recordResult("upload", &u.err, fetchErr)
+			return
+		}
+		if hasMore {
+			u.nextStepTime = u.Loop.Now()
+		}
+		u.writeStep(blocks)
+	})
+}
+
+func (u *upload) writeStep(blocks []*pollardv1.RawBlock) {
+	writer, writtenBytes := u.writer, u.writer.WrittenBytes
+	u.describeCluster(&writer.Next)
+	finished := u.takeFinishedSnapshot(writer.Next.Height + block.Height(len(blocks)))
+	startsRound := u.round == nil && finished == nil && u.isSnapshotDue(&writer.Next)
+	previous := u.getHistory().GetSnapshot()
+	u.runBlocking(func() (err error) {
+		if len(blocks) > 0 {
+			err = writer.AppendBlocks(u.ctx, blocks)
+		}
+		if err == nil && startsRound {
+			err = writer.WriteChainState(u.ctx)
+		}
+		if err == nil && finished != nil {
+			writer.Next.PendingSnapshot, err = writer.Head().WriteSnapshot(u.ctx, finished)
+		}
+		// After a rewind, a manifest below the newest one would set the recovery point back.
+		if err != nil || writer.Next.Height < writer.Head().Height {
+			return err
+		}
+		return writer.Commit(u.ctx)
+	}, func(err error) {
+		if u.isBusy = false; err != nil {
+			u.handleFailure(err)
+			return
+		}
+		u.recordResult("upload", &u.err, nil)
+		u.metrics.uploadedBytes.Add(float64(writer.WrittenBytes - writtenBytes))
+		u.monitor.setHead(writer.Head())
+		if startsRound {
+			u.round = u.newRound(writer, previous)
+		}
+		if u.monitor.isWritable() {
+			u.tick()
+		}
+	})
+}
+
+// describeCluster brings the fields of next that do not describe blocks up to date.
+func (u *upload) describeCluster(next *location.Manifest) {
+	view := u.Chain.View()
+	config, generation := view.Config, view.Generation()
+	next.Owner, next.LastGeneration = &generation, max(next.LastGeneration, generation)
+	next.Uploader, next.UploaderHost = u.Name, getHost(chain.FindNode(config, u.Name))
+	if config.GetVersion() < next.Settings.ConfigVersion {
+		return
+	}
+	next.Settings = location.Settings{
+		ConfigVersion: config.GetVersion(), ProofIterations: config.GetProofIterations(),
+		ProofTime: time.Duration(config.GetProofTimeMicros()) * time.Microsecond, MaxBlocksPerProof: config.GetMaxBlocksPerProof(),
+		LocalRetention: time.Duration(config.GetHistory().GetRetentionMicros()) * time.Microsecond,
+	}
+	if next.Snapshot = config.GetHistory().GetSnapshot().GetName(); next.PendingSnapshot == next.Snapshot {
+		next.PendingSnapshot = ""
+	}
+}
+
+// takeFinishedSnapshot ends the round if all its shards are uploaded and a manifest of height covers their blocks.
+func (u *upload) takeFinishedSnapshot(height block.Height) *wire.HistorySnapshot {
+	if u.round == nil || u.round.remainingCount > 0 || location.GetEndHeight(u.round.snapshot) > uint64(height) {
+		return nil
+	}
+	snapshot := u.round.snapshot
+	u.round = nil
+	return snapshot
+}
+
+func getHost(node *wire.NodeConfig) string {
+	host, _, _ := net.SplitHostPort(node.GetAddress())
+	return host
+}

@@ -1,0 +1,168 @@
+package block
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"github.com/pollard-pay/pollard/internal/platform/codec"
+)
+
+// Body is everything that a block executed. It is addressed by HashBody of its encoding.
+type Body struct {
+	Format    Format
+	Shard     ShardID
+	Epoch     Epoch
+	Number    Number
+	Timestamp Timestamp
+	Salt      Salt
+	// DebtLimit is the most that the shard's accounts may owe together: see ComputeDebtLimit.
+	DebtLimit  uint64
+	Operations []Operation
+	// Segments are in inbox order, so their heights ascend and their positions do not descend.
+	Segments []ConsumedSegment
+}
+
+// ComputeDebtLimit returns each shard's limit on debt. Debt adds to the positive balances, and with this
+// limit they still sum to at most MaxAmount. So no credit can overflow a balance.
+func ComputeDebtLimit(supply uint64, shardCount int) uint64 {
+	return (MaxAmount - supply) / uint64(shardCount)
+}
+
+// ConsumedSegment is an inbox segment that a block credited after its first Position operations.
+type ConsumedSegment struct {
+	InboxSegment
+	Position int
+}
+
+// Weight returns the proof capacity that the block uses.
+func (b *Body) Weight() int {
+	weight := 0
+	for index := range b.Operations {
+		weight += b.Operations[index].Weight()
+	}
+	for index := range b.Segments {
+		weight += len(b.Segments[index].Credits)
+	}
+	return weight
+}
+
+// VisitKeys calls visit for each key under which the ID index lists a record of the body: an
+// operation's own identity, the hold that an operation ended, and a credit's source. position
+// counts the operations and then the credits.
+func (b *Body) VisitKeys(visit func(key Key, position int)) {
+	for position := range b.Operations {
+		operation := &b.Operations[position]
+		if operation.Kind != KindExpireHold {
+			visit(operation.Key(), position)
+		}
+		if details := operation.Details; details != nil && details.Target.From != 0 && operation.Result == ResultOK && operation.Kind != KindRefund {
+			visit(details.Target, position)
+		}
+	}
+	position := len(b.Operations)
+	for _, segment := range b.Segments {
+		for index := range segment.Credits {
+			visit(segment.Credits[index].Key(), position)
+			position++
+		}
+	}
+}
+
+// Encode returns the body's canonical encoding.
+func (b *Body) Encode() []byte {
+	buffer := b.appendPrefix(make([]byte, 0, 64+b.Weight()*typicalOperationBytes))
+	buffer = appendOperations(buffer, b.Operations)
+	buffer = appendUvarints(buffer, uint64(len(b.Segments)))
+	for _, segment := range b.Segments {
+		buffer = appendUvarints(buffer, uint64(segment.Position), uint64(segment.Height))
+		buffer = AppendCredits(buffer, segment.Credits)
+	}
+	return buffer
+}
+
+// HashBody returns the value of Header.BodyHash for an encoded body.
+func HashBody(encoded []byte) Hash { return sha256.Sum256(encoded) }
+
+// PeekBody decodes neither Operations nor Segments.
+func PeekBody(encoded []byte) (*Body, error) {
+	reader := codec.NewReader(encoded)
+	body := readBodyPrefix(reader)
+	if err := reader.Err(); err != nil {
+		return nil, fmt.Errorf("decode block body: %w", err)
+	}
+	return body, nil
+}
+
+// DecodeBody is the inverse of Body.Encode. The result keeps no reference to encoded.
+func DecodeBody(encoded []byte) (*Body, error) { return new(BodyDecoder).Decode(encoded) }
+
+// BodyDecoder decodes bodies into memory that it reuses. The zero value is ready for use.
+type BodyDecoder struct {
+	operations []Operation
+	segments   []ConsumedSegment
+	credits    []Credit
+}
+
+// Decode is DecodeBody with a result that is valid until the next call.
+func (d *BodyDecoder) Decode(encoded []byte) (*Body, error) {
+	reader := codec.NewReader(encoded)
+	body := readBodyPrefix(reader)
+	d.operations = readOperations(reader, d.operations)
+	d.segments = resizeSlice(d.segments, reader.ReadCount("segment count", MaxWeight))
+	d.credits = slices.Grow(d.credits[:0], min(MaxWeight, (len(encoded)-reader.Offset())/minCreditBytes))
+	body.Operations, body.Segments = d.operations, d.segments
+	for index := range body.Segments {
+		segment := &body.Segments[index]
+		segment.Position = reader.ReadBounded("segment position", len(body.Operations))
+		segment.Height = Height(reader.ReadUvarint())
+		start := len(d.credits)
+		d.credits = appendDecodedCredits(d.credits, reader)
+		segment.Credits = slices.Clip(d.credits[start:])
+		if len(segment.Credits) == 0 || index > 0 && segment.Position < body.Segments[index-1].Position {
+			reader.Failf("segment %d is empty or its position %d is out of order", index, segment.Position)
+		}
+	}
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("decode block body: %w", err)
+	}
+	return body, nil
+}
+
+func (b *Body) appendPrefix(buffer []byte) []byte {
+	buffer = appendUvarints(append(buffer, b.Format.getVersion()), uint64(b.Shard), uint64(b.Epoch), uint64(b.Number), uint64(b.Timestamp))
+	if b.Format.IsSalted() {
+		buffer = append(buffer, b.Salt[:]...)
+	}
+	if b.Format >= Format3 {
+		buffer = appendUvarints(buffer, b.DebtLimit)
+	}
+	return buffer
+}
+
+func readBodyPrefix(reader *codec.Reader) *Body {
+	body := &Body{
+		Format:    readFormat(reader),
+		Shard:     readShard(reader),
+		Epoch:     Epoch(reader.ReadUvarint()),
+		Number:    Number(reader.ReadUvarint()),
+		Timestamp: Timestamp(reader.ReadUvarint()),
+	}
+	if body.Format.IsSalted() {
+		if reader.ReadFixed(body.Salt[:]); body.Salt == (Salt{}) {
+			reader.Failf("the salt of a body of format %s is zero", body.Format)
+		}
+	}
+	if body.Format >= Format3 {
+		body.DebtLimit = reader.ReadUvarint()
+	}
+	return body
+}
+
+// resizeSlice returns count elements with any values, in the memory of buffer if they fit. The result is not nil.
+func resizeSlice[T any](buffer []T, count int) []T {
+	if buffer == nil {
+		return make([]T, count)
+	}
+	return slices.Grow(buffer[:0], count)[:count]
+}

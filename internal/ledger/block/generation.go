@@ -1,0 +1,40 @@
+package block
+
+// A restored cluster has lost whatever followed its backup, so it must never give a name from that lost history a
+// new meaning. Each restore therefore starts a Generation, which is part of its epochs and of its new account IDs:
+//
+//	epoch = generation * epochsPerGeneration + leader changes since the restore
+//	row   = generation << accountIndexBits | index in the shard's array
+//	ID    = row * shard count + shard, or (row + 1) * shard count on shard 0
+//
+// A block names its epoch, so execution knows the generation from the body alone. The array stays dense: after a
+// restore, the index of a lost account belongs to an account of another generation, and so to another ID.
+
+// Generation identifies one restore of a chain. A chain that was never restored has generation 0.
+type Generation uint64
+
+const (
+	// MaxGeneration keeps account IDs below 2^53 with MaxShardCount shards.
+	MaxGeneration Generation = 4000
+	// ReadOnlyGeneration belongs to every read-only copy, which creates no account.
+	ReadOnlyGeneration = MaxGeneration + 1
+
+	accountIndexBits    = 31
+	epochsPerGeneration = 1_000_000_000
+)
+
+// FirstEpoch returns the epoch in which the generation starts. Like epoch 0, it has no blocks.
+func (g Generation) FirstEpoch() Epoch { return Epoch(g * epochsPerGeneration) }
+
+// Generation returns the generation in which the epoch was granted.
+func (e Epoch) Generation() Generation { return Generation(e / epochsPerGeneration) }
+
+// Generation returns the generation in which the account was created. id must not be 0.
+func (id AccountID) Generation(shardCount int) Generation {
+	return Generation((uint64(id) - 1) / uint64(shardCount) >> accountIndexBits)
+}
+
+// NewAccountID returns the ID of the account that the generation creates at index.
+func (g Generation) NewAccountID(shard ShardID, index uint64, shardCount int) AccountID {
+	return NewAccountID(shard, uint64(g)<<accountIndexBits|index, shardCount)
+}

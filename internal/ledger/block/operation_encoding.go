@@ -1,0 +1,192 @@
+package block
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+
+	"github.com/pollard-pay/pollard/internal/platform/codec"
+)
+
+// These flags in the kind byte of an encoded operation or credit say which optional parts follow.
+const (
+	hasDetailsFlag   = 0x80
+	hasCallerFlag    = 0x40
+	hasExtensionFlag = 0x20
+	kindMask         = 0x1f
+)
+
+// typicalOperationBytes sizes buffers: a plain transfer among 40 million accounts takes about 30.
+const typicalOperationBytes = 36
+
+// AppendEncoding appends the operation's canonical encoding.
+func (o *Operation) AppendEncoding(buffer []byte) []byte {
+	d := o.Details
+	var hasDetails, hasExtension bool
+	kind := byte(o.Kind)
+	if d != nil {
+		hasExtension = d.hasExtension()
+		hasDetails = hasExtension || d.Resolved != Resolved{} || !d.hasSameBaseFields(&zeroDetails)
+		kind |= selectFlag(hasDetails, hasDetailsFlag) | selectFlag(hasExtension, hasExtensionFlag)
+	}
+	buffer = append(buffer, kind|selectFlag(o.Caller != 0, hasCallerFlag), byte(o.Result))
+	buffer = appendPayment(buffer, &o.ID, o.From, o.To, o.Amount, o.Reference)
+	if o.Caller != 0 {
+		buffer = binary.AppendUvarint(buffer, uint64(o.Caller))
+	}
+	if !hasDetails {
+		return buffer
+	}
+	buffer = append(buffer, d.Target.ID[:]...)
+	buffer = appendUvarints(buffer, uint64(d.Target.From), uint64(d.ExpiresAt), uint64(d.Shard), uint64(selectFlag(d.Treasury, 1)),
+		uint64(d.Resolved.Account), d.Resolved.HoldSlot, d.Resolved.HoldAmount, d.Resolved.PaidAmount,
+		d.Resolved.RefundedAmount, uint64(len(d.Legs)))
+	for _, leg := range d.Legs {
+		buffer = appendUvarints(buffer, uint64(leg.To), leg.Amount)
+	}
+	if hasExtension {
+		buffer = d.appendExtension(buffer)
+	}
+	return buffer
+}
+
+func selectFlag(isSet bool, flag byte) byte {
+	if isSet {
+		return flag
+	}
+	return 0
+}
+
+// hasExtension reports whether a field that Format3 added is set.
+func (d *Details) hasExtension() bool {
+	return d.Extension != Extension{} || d.Resolved.HoldReference != "" || d.Resolved.SendsTarget
+}
+
+func (d *Details) listExtensionFlags() [4]*bool {
+	return [...]*bool{&d.Force, &d.Resolved.SendsTarget, &d.Limits.SetsOverdraft, &d.Limits.SetsDailyDebit}
+}
+
+func (d *Details) appendExtension(buffer []byte) []byte {
+	var flags byte
+	for bit, isSet := range d.listExtensionFlags() {
+		flags |= selectFlag(*isSet, 1<<bit)
+	}
+	buffer = append(buffer, flags, d.Link.Index, d.Link.Count)
+	buffer = appendUvarints(buffer, uint64(d.Refunder), d.Limits.Overdraft, d.Limits.DailyDebit, uint64(d.ReservedShard))
+	return codec.AppendString(buffer, d.Resolved.HoldReference)
+}
+
+func (d *Details) decodeExtension(reader *codec.Reader) {
+	fields := d.listExtensionFlags()
+	flags := reader.ReadBounded("extension flags", 1<<len(fields)-1)
+	for bit, isSet := range fields {
+		*isSet = flags&(1<<bit) != 0
+	}
+	d.Link = Link{Index: reader.ReadUint8(), Count: reader.ReadUint8()}
+	d.Refunder, d.Limits.Overdraft, d.Limits.DailyDebit = AccountID(reader.ReadUvarint()), reader.ReadUvarint(), reader.ReadUvarint()
+	d.ReservedShard = readShard(reader)
+	d.Resolved.HoldReference = string(reader.ReadBytes("hold reference length", MaxReferenceBytes))
+	if !d.hasExtension() {
+		reader.Failf("the extension is empty")
+	}
+}
+
+// Decode overwrites the operation with the next one of reader. It keeps no reference to the buffer.
+func (o *Operation) Decode(reader *codec.Reader) {
+	kind := reader.ReadUint8()
+	o.Kind, o.Result, o.Caller, o.Details = Kind(kind&kindMask), Result(reader.ReadUint8()), 0, nil
+	if o.Kind >= KindCount || o.Result >= ResultCount || kind&(hasDetailsFlag|hasExtensionFlag) == hasExtensionFlag {
+		reader.Failf("kind byte %#x or result %d is unknown", kind, o.Result)
+	}
+	o.From, o.To, o.Amount, o.Reference = readPayment(reader, &o.ID)
+	if kind&hasCallerFlag != 0 {
+		if o.Caller = CallerID(reader.ReadBounded("caller", math.MaxInt32)); o.Caller == 0 {
+			reader.Failf("caller is 0")
+		}
+	}
+	if kind&hasDetailsFlag == 0 {
+		return
+	}
+	d := new(Details)
+	o.Details = d
+	reader.ReadFixed(d.Target.ID[:])
+	d.Target.From = AccountID(reader.ReadUvarint())
+	d.ExpiresAt = Timestamp(reader.ReadUvarint())
+	d.Shard = readShard(reader)
+	d.Treasury = reader.ReadBounded("treasury flag", 1) == 1
+	d.Resolved = Resolved{
+		Account:        AccountID(reader.ReadUvarint()),
+		HoldSlot:       reader.ReadUvarint(),
+		HoldAmount:     reader.ReadUvarint(),
+		PaidAmount:     reader.ReadUvarint(),
+		RefundedAmount: reader.ReadUvarint(),
+	}
+	if count := reader.ReadCount("leg count", MaxLegs); count > 0 {
+		d.Legs = make([]Leg, count)
+	}
+	for index := range d.Legs {
+		d.Legs[index] = Leg{To: AccountID(reader.ReadUvarint()), Amount: reader.ReadUvarint()}
+	}
+	if kind&hasExtensionFlag != 0 {
+		d.decodeExtension(reader)
+	}
+}
+
+// EncodeOperations encodes a list of at most MaxWeight operations for a peer.
+func EncodeOperations(operations []Operation) []byte {
+	buffer := make([]byte, 0, 4+len(operations)*typicalOperationBytes)
+	return appendOperations(append(buffer, FormatVersion), operations)
+}
+
+// DecodeOperations is the inverse of EncodeOperations.
+func DecodeOperations(data []byte) ([]Operation, error) {
+	reader := codec.NewReader(data)
+	reader.ReadVersion(FormatVersion)
+	operations := readOperations(reader, nil)
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("decode operations: %w", err)
+	}
+	return operations, nil
+}
+
+func appendOperations(buffer []byte, operations []Operation) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(len(operations)))
+	for index := range operations {
+		buffer = operations[index].AppendEncoding(buffer)
+	}
+	return buffer
+}
+
+func readOperations(reader *codec.Reader, buffer []Operation) []Operation {
+	operations := resizeSlice(buffer, reader.ReadCount("operation count", MaxWeight))
+	for index := range operations {
+		operations[index].Decode(reader)
+	}
+	return operations
+}
+
+// appendPayment encodes the fields that an operation and a credit share.
+func appendPayment(buffer []byte, id *OperationID, from, to AccountID, amount uint64, reference string) []byte {
+	buffer = append(buffer, id[:]...)
+	buffer = binary.AppendUvarint(buffer, uint64(from))
+	buffer = binary.AppendUvarint(buffer, uint64(to))
+	buffer = binary.AppendUvarint(buffer, amount)
+	return codec.AppendString(buffer, reference)
+}
+
+func readPayment(reader *codec.Reader, id *OperationID) (from, to AccountID, amount uint64, reference string) {
+	reader.ReadFixed(id[:])
+	return AccountID(reader.ReadUvarint()), AccountID(reader.ReadUvarint()), reader.ReadUvarint(),
+		string(reader.ReadBytes("reference length", MaxReferenceBytes))
+}
+
+func appendUvarints(buffer []byte, values ...uint64) []byte {
+	for _, value := range values {
+		buffer = binary.AppendUvarint(buffer, value)
+	}
+	return buffer
+}
+
+func readShard(reader *codec.Reader) ShardID {
+	return ShardID(reader.ReadBounded("shard", MaxShardCount-1))
+}

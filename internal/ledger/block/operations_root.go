@@ -1,0 +1,64 @@
+package block
+
+import (
+	"crypto/sha256"
+	"math/bits"
+	"slices"
+
+	"github.com/pollard-pay/pollard/internal/ledger/merkle"
+)
+
+// The operations of a block are the leaves of a binary SHA-256 tree, in which a node without a
+// sibling is paired with the zero hash. The root also commits to the leaf count, which fixes the
+// depth, so an inner node cannot pass for a leaf. Each leaf has a salt of its own, so a path
+// confirms no guess of another operation.
+
+// ComputeOperationsRoot returns the value of Header.OperationsRoot.
+func ComputeOperationsRoot(body *Body) Hash {
+	root, _, _ := ProveOperation(body, 0)
+	return root
+}
+
+// ProveOperation returns the operations root, the salt of the leaf at position, and the sibling hashes
+// from that leaf upwards. The salt is empty if body has none.
+func ProveOperation(body *Body, position int) (root Hash, salt []byte, path []Hash) {
+	const size = len(Hash{})
+	operations := body.Operations
+	level := make([]byte, max(len(operations), 1)*size, (len(operations)+1)*size)
+	saltBytes := body.deriveOperationSalts(level)
+	salt = slices.Clone(level[position*size:][:saltBytes])
+	for index := range operations {
+		leaf := level[index*size:]
+		*(*Hash)(leaf) = operations[index].hashLeaf(leaf[:saltBytes])
+	}
+	for ; len(level) > size; position /= 2 {
+		level = append(level, make([]byte, len(level)%(2*size))...)
+		path = append(path, Hash(level[(position^1)*size:]))
+		merkle.HashPairs(level, level)
+		level = level[:len(level)/2]
+	}
+	return extendHash(domainOperations, Hash{}, Hash(level), uint64(len(operations))), salt, path
+}
+
+// ComputeRootFromPath returns the operations root that path implies for an operation at position
+// among count operations. It returns the zero hash if path cannot belong to that position and count.
+func ComputeRootFromPath(operation *Operation, salt []byte, position, count int, path []Hash) Hash {
+	if position < 0 || position >= count || len(path) != bits.Len(uint(count-1)) {
+		return Hash{}
+	}
+	node := operation.hashLeaf(salt)
+	for _, sibling := range path {
+		left, right := node, sibling
+		if position%2 == 1 {
+			left, right = sibling, node
+		}
+		node = sha256.Sum256(append(left[:], right[:]...))
+		position /= 2
+	}
+	return extendHash(domainOperations, Hash{}, node, uint64(count))
+}
+
+func (o *Operation) hashLeaf(salt []byte) Hash {
+	var scratch [256]byte
+	return sha256.Sum256(o.AppendEncoding(append(append(scratch[:0], domainOperation), salt...)))
+}

@@ -1,0 +1,47 @@
+package block
+
+// Result is the recorded outcome of an operation. Every value but ResultOK is a rejection, which
+// changes no state and still uses up the operation's Key.
+type Result uint8
+
+// The values are part of the block format.
+const (
+	ResultOK Result = iota
+	// ResultInsufficientFunds means that the amount exceeds the payer's balance less its holds, plus
+	// its overdraft limit.
+	ResultInsufficientFunds
+	// ResultFrozen means that the payer is frozen.
+	ResultFrozen
+	// ResultExpired means that the block's timestamp is at or after Details.ExpiresAt.
+	ResultExpired
+	// ResultCancelled is the result of every KindCancel.
+	ResultCancelled
+	// ResultHoldNotOpen means that Details.Target never was a hold, has ended, or is past its expiry.
+	ResultHoldNotOpen
+	// ResultExceedsHold means that a capture's amount exceeds the hold's. The hold stays open.
+	ResultExceedsHold
+	// ResultPaymentNotFound means that Details.Target paid nothing refundable to the refund's payer.
+	ResultPaymentNotFound
+	// ResultExceedsPayment means that the refunds would total more than was paid.
+	ResultExceedsPayment
+	// ResultExceedsDebitLimit means that the payer's debits of this UTC day would exceed its daily limit.
+	ResultExceedsDebitLimit
+	// ResultExceedsDebtLimit means that the shard's accounts would owe more than Body.DebtLimit.
+	ResultExceedsDebtLimit
+	// ResultLinkedOperationFailed means that another operation of the same Link did not succeed.
+	ResultLinkedOperationFailed
+	// ResultAccountClosed means that From is closed.
+	ResultAccountClosed
+	// ResultAccountNotEmpty means that the account to close has a balance, a debt or an open hold.
+	ResultAccountNotEmpty
+	// ResultCount is the number of values.
+	ResultCount
+)
+
+var resultNames = [ResultCount]string{
+	"ok", "insufficient_funds", "account_frozen", "expired", "cancelled", "hold_not_open",
+	"exceeds_hold", "payment_not_found", "exceeds_payment", "exceeds_debit_limit", "exceeds_debt_limit",
+	"linked_operation_failed", "account_closed", "account_not_empty",
+}
+
+func (r Result) String() string { return resultNames[r] }

@@ -1,0 +1,119 @@
+// Package evidence encodes and verifies receipts that can be checked offline. A Merkle path links an
+// operation or an account to a header, and a hash chain links the header to a chain hash that the
+// verifier trusts. The package is pure.
+package evidence
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/codec"
+)
+
+const (
+	formatVersion = 1
+	// MaxLinks limits the heights between a block and its anchor. It keeps an encoding under 3 MB.
+	MaxLinks = 1 << 16
+	// maxFieldBytes limits a Merkle path, and a genesis of block.MaxShardCount shards.
+	maxFieldBytes = 128 << 10
+)
+
+// Evidence is about one operation or one account. It needs no checksum: Verify hashes all of it.
+type Evidence struct {
+	// Account is the subject, or 0 if the subject is an operation.
+	Account block.AccountID
+	// Path is a result of ProveOperation or of ledger.State.ProveAccount.
+	Path []byte
+	// Genesis is a result of ordering.EncodeGenesisCommitment, for an account whose shard has no block yet.
+	// Otherwise it is empty, and the fields up to Proof describe the block.
+	Genesis           []byte
+	PreviousChainHash block.Hash
+	// Entry.Header is encoded as its commitment, so decoding fills header instead.
+	Entry  block.Entry
+	header block.HeaderCommitment
+	Proof  []byte
+	// Links has the blocks that follow, up to the anchor height.
+	Links []Link
+}
+
+// Link is what one block adds to the chain hash.
+type Link struct {
+	Timestamp  block.Timestamp
+	HeaderHash block.Hash
+}
+
+// Encode returns the evidence's encoding.
+func (e *Evidence) Encode() []byte {
+	buffer := binary.AppendUvarint([]byte{formatVersion}, uint64(e.Account))
+	buffer = codec.AppendString(codec.AppendString(buffer, e.Path), e.Genesis)
+	if len(e.Genesis) == 0 {
+		buffer = e.Entry.Header.AppendCommitment(append(buffer, e.PreviousChainHash[:]...))
+		buffer = codec.AppendString(e.Entry.AppendChainFields(buffer), e.Proof)
+	}
+	buffer = binary.AppendUvarint(buffer, uint64(len(e.Links)))
+	for _, link := range e.Links {
+		buffer = append(binary.AppendUvarint(buffer, uint64(link.Timestamp)), link.HeaderHash[:]...)
+	}
+	return buffer
+}
+
+func decodeEvidence(data []byte) (*Evidence, error) {
+	reader := codec.NewReader(data)
+	reader.ReadVersion(formatVersion)
+	e := &Evidence{
+		Account: block.AccountID(reader.ReadUvarint()),
+		Path:    reader.ReadBytes("path length", maxFieldBytes),
+		Genesis: reader.ReadBytes("genesis length", maxFieldBytes),
+	}
+	if len(e.Genesis) == 0 {
+		reader.ReadFixed(e.PreviousChainHash[:])
+		e.header = block.ReadHeaderCommitment(reader)
+		e.Entry.DecodeChainFields(reader)
+		e.Proof = reader.ReadBytes("proof length", block.MaxProofBytes)
+	}
+	e.Links = make([]Link, reader.ReadCount("link count", MaxLinks))
+	for index := range e.Links {
+		e.Links[index].Timestamp = block.Timestamp(reader.ReadUvarint())
+		reader.ReadFixed(e.Links[index].HeaderHash[:])
+	}
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("decode evidence: %w", err)
+	}
+	return e, nil
+}
+
+// ProveOperation returns the operation at position with its salt and its Merkle path to the operations root.
+func ProveOperation(body *block.Body, position int) []byte {
+	_, salt, siblings := block.ProveOperation(body, position)
+	buffer := append(body.Operations[position].AppendEncoding(nil), salt...)
+	for _, value := range [...]int{position, len(body.Operations), len(siblings)} {
+		buffer = binary.AppendUvarint(buffer, uint64(value))
+	}
+	for _, sibling := range siblings {
+		buffer = append(buffer, sibling[:]...)
+	}
+	return buffer
+}
+
+func verifyOperation(header block.HeaderCommitment, path []byte) (*block.Operation, error) {
+	operation, reader := new(block.Operation), codec.NewReader(path)
+	operation.Decode(reader)
+	var salt []byte
+	if header.Format.IsSalted() {
+		salt = make([]byte, len(block.Salt{}))
+		reader.ReadFixed(salt)
+	}
+	position, count := reader.ReadBounded("position", block.MaxWeight), reader.ReadBounded("operation count", block.MaxWeight)
+	siblings := make([]block.Hash, reader.ReadCount("sibling count", count))
+	for index := range siblings {
+		reader.ReadFixed(siblings[index][:])
+	}
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("decode the operation's path: %w", err)
+	}
+	if actual := block.ComputeRootFromPath(operation, salt, position, count, siblings); actual != header.OperationsRoot || actual == (block.Hash{}) {
+		return nil, fmt.Errorf("the operation's path leads to root %s, expected %s", actual, header.OperationsRoot)
+	}
+	return operation, nil
+}

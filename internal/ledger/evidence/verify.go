@@ -1,0 +1,79 @@
+package evidence
+
+import (
+	"fmt"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/state"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+)
+
+// Fact is what verified evidence shows.
+type Fact struct {
+	// Height and Timestamp are those at which the block was ordered. Both are 0 for the genesis.
+	Height    block.Height
+	Timestamp block.Timestamp
+	// AnchorHeight is the height of the trusted chain hash.
+	AnchorHeight block.Height
+	// ProverKey signed the block's proof. The chain hash does not cover it.
+	ProverKey []byte
+	// Operation is nil if the evidence is about AccountID.
+	Operation *block.Operation
+	AccountID block.AccountID
+	Account   state.Account
+}
+
+// Verify checks encoded evidence against the chain hash of its anchor height.
+func Verify(data []byte, trustedChainHash block.Hash) (*Fact, error) {
+	e, err := decodeEvidence(data)
+	if err != nil {
+		return nil, err
+	}
+	fact := &Fact{Height: e.Entry.Height, Timestamp: e.Entry.Timestamp, AnchorHeight: e.Entry.Height, AccountID: e.Account}
+	chainHash, stateRoot := e.Entry.ChainHash, e.header.NewRoot
+	if len(e.Genesis) == 0 {
+		fact.ProverKey, err = e.verifyEntry()
+	} else {
+		chainHash, stateRoot, err = e.readGenesis()
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, link := range e.Links {
+		fact.AnchorHeight++
+		chainHash = block.ExtendChainHash(chainHash, fact.AnchorHeight, link.Timestamp, link.HeaderHash)
+	}
+	if chainHash != trustedChainHash {
+		return nil, fmt.Errorf("the evidence leads to chain hash %s at height %d, expected %s", chainHash, fact.AnchorHeight, trustedChainHash)
+	}
+	if e.Account == 0 {
+		fact.Operation, err = verifyOperation(e.header, e.Path)
+	} else {
+		fact.Account, err = state.VerifyAccount(stateRoot, e.Account, e.Path)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return fact, nil
+}
+
+func (e *Evidence) verifyEntry() (proverKey []byte, err error) {
+	entry, hash := &e.Entry, e.header.Hash
+	if expected := block.ExtendChainHash(e.PreviousChainHash, entry.Height, entry.Timestamp, hash); entry.ChainHash != expected {
+		return nil, fmt.Errorf("the block has chain hash %s, expected %s", entry.ChainHash, expected)
+	}
+	run, err := VerifyProof(e.Proof)
+	if err != nil {
+		return nil, err
+	}
+	return run.PublicKey, run.CheckCoverage(hash)
+}
+
+func (e *Evidence) readGenesis() (chainID, stateRoot block.Hash, err error) {
+	const hashBytes = len(block.Hash{})
+	shardCount := len(e.Genesis)/hashBytes - 1
+	if shardCount < 1 || shardCount > block.MaxShardCount {
+		return block.Hash{}, block.Hash{}, fmt.Errorf("genesis commitment has %d state roots, expected 1 to %d", shardCount, block.MaxShardCount)
+	}
+	return chain.HashGenesisCommitment(e.Genesis), block.Hash(e.Genesis[int(e.Account.Shard(shardCount))*hashBytes:]), nil
+}

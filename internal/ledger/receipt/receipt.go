@@ -1,0 +1,175 @@
+// Package receipt defines what a node answers about an operation.
+package receipt
+
+import (
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+)
+
+// Status is the state of an operation. docs/api.md gives the meaning of each.
+type Status uint8
+
+// The values are part of the peer protocol.
+const (
+	StatusUnknown Status = iota
+	StatusAccepted
+	StatusRejectionPending
+	StatusFinal
+	StatusRejected
+	StatusDropped
+	StatusRefused
+	StatusNotFound
+	statusCount
+)
+
+var statusNames = [statusCount]string{
+	"unknown", "accepted", "rejection_pending", "final", "rejected", "dropped", "refused", "not_found",
+}
+
+func (s Status) String() string { return statusNames[s] }
+
+// IsPending reports whether the operation was executed and is not yet ordered.
+func (s Status) IsPending() bool { return s == StatusAccepted || s == StatusRejectionPending }
+
+// IsOrdered reports whether the operation's outcome is permanent.
+func (s Status) IsOrdered() bool { return s == StatusFinal || s == StatusRejected }
+
+// Refusal is the reason for StatusRefused.
+type Refusal uint8
+
+// The values are part of the peer protocol.
+const (
+	RefusalNone Refusal = iota
+	// RefusalInvalid means that the operation fails block.Operation.Validate.
+	RefusalInvalid
+	// RefusalConflict means that another request has used the operation's key.
+	RefusalConflict
+	// RefusalUnknownAccount means that Receipt.Account does not exist.
+	RefusalUnknownAccount
+	// RefusalTreasury means that the payer is a treasury account and Options.Admin is not set.
+	RefusalTreasury
+	// RefusalPermissionDenied means that the caller's token does not cover the operation.
+	RefusalPermissionDenied
+	// RefusalAccountClosed means that the payee Receipt.Account is closed.
+	RefusalAccountClosed
+	// RefusalLinked means that another member of the operation's group was refused for good.
+	RefusalLinked
+	// RefusalArchived means that a refund's payment is in an archived block. With StatusUnknown it means
+	// that the key itself has a record there: the operation is not executed again, and its outcome is
+	// in the archive.
+	RefusalArchived
+	// RefusalOverloaded means that the shard's backlog is at its limit.
+	RefusalOverloaded
+	// RefusalInboxFull means that the inbox of the shard of Receipt.Account is at its limit.
+	RefusalInboxFull
+	// RefusalDiskFull means that the shard's replicas are short of disk space.
+	RefusalDiskFull
+	// RefusalUnavailable means that the shard has no leader or the chain has no majority.
+	RefusalUnavailable
+	// RefusalCount is the number of values.
+	RefusalCount
+)
+
+var refusalNames = [RefusalCount]string{
+	"", "invalid", "conflict", "unknown_account", "treasury_requires_admin", "permission_denied", "account_closed",
+	"linked_operation_failed", "archived", "overloaded", "inbox_full", "disk_full", "unavailable",
+}
+
+func (r Refusal) String() string { return refusalNames[r] }
+
+// IsTemporary reports whether the same request may succeed later. Such a receipt has a RetryAfter.
+func (r Refusal) IsTemporary() bool { return r >= RefusalOverloaded }
+
+// retryAfter is two block intervals: a backlog that drains at all has room again by then.
+const retryAfter = 500 * time.Millisecond
+
+// Receipt is the answer about one operation.
+type Receipt struct {
+	Status Status
+	// Result is the outcome of execution, for a pending or ordered status.
+	Result  block.Result
+	Refusal Refusal
+	// HoldEnding is set in a lookup of a hold that has ended for good: KindCapture, KindVoid or
+	// KindExpireHold. It is 0 otherwise.
+	HoldEnding block.Kind
+	Shard      block.ShardID
+	// Epoch and Number identify the block, for a pending or ordered status.
+	Epoch  block.Epoch
+	Number block.Number
+	// Height is set for an ordered status.
+	Height block.Height
+	// Account is the new account of a final creation, or the account that a refusal is about.
+	Account    block.AccountID
+	RetryAfter time.Duration
+}
+
+// NewPending returns the receipt of an operation that was executed in the given block. It includes a new
+// account's ID, which the router withholds from the caller until the block is ordered.
+func NewPending(executed *block.Operation, shard block.ShardID, epoch block.Epoch, number block.Number) Receipt {
+	pending := Receipt{Status: StatusAccepted, Result: executed.Result, Shard: shard, Epoch: epoch, Number: number}
+	if executed.Result != block.ResultOK {
+		pending.Status = StatusRejectionPending
+	}
+	if executed.Kind == block.KindCreateAccount {
+		pending.Account = executed.GetDetails().Resolved.Account
+	}
+	return pending
+}
+
+// NewRefused returns a refusal, with a retry hint if it is temporary.
+func NewRefused(shard block.ShardID, refusal Refusal) Receipt {
+	refused := Receipt{Status: StatusRefused, Refusal: refusal, Shard: shard}
+	if refusal.IsTemporary() {
+		refused.RetryAfter = retryAfter
+	}
+	return refused
+}
+
+// MarkOrdered turns a pending receipt into the outcome of its block, which was ordered at height.
+func (r *Receipt) MarkOrdered(height block.Height) {
+	r.Status, r.Height = StatusFinal, height
+	if r.Result != block.ResultOK {
+		r.Status = StatusRejected
+	}
+}
+
+// Wait selects the receipt with which a submission ends.
+type Wait uint8
+
+const (
+	// WaitFinal ends with the ordered outcome, and resends an operation that was dropped.
+	WaitFinal Wait = iota
+	// WaitAccepted ends with the first answer.
+	WaitAccepted
+	// WaitOutcome reports the pending receipt, and ends with the ordered outcome or StatusDropped.
+	WaitOutcome
+)
+
+// Options control one submission.
+type Options struct {
+	Wait    Wait
+	Timeout time.Duration
+	// Caller is the name of the submitting token. Shards share their capacity between callers.
+	Caller string
+	// Done, once closed, ends the submission as its timeout would. It may be nil.
+	Done <-chan struct{}
+	// Admin permits operations on treasury accounts.
+	Admin bool
+	// TreasuryOnly permits no payment from another account, unless it is forced.
+	TreasuryOnly bool
+}
+
+// Update is a receipt for the operation at Index of a submission. Only WaitOutcome produces updates
+// without Last.
+type Update struct {
+	Index int
+	Last  bool
+	Receipt
+}
+
+// Lookup asks about one key. Epoch, if not 0, is that of a pending receipt for the key.
+type Lookup struct {
+	Key   block.Key
+	Epoch block.Epoch
+}

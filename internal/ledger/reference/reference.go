@@ -1,0 +1,66 @@
+// Package reference has the rules of unique references, which name one account in the whole ledger.
+//
+// No shard sees all accounts, so a creation takes two steps, and both are idempotent. First a reservation, on the shard
+// that the reference hashes to, fixes the account's shard: its ID derives from the reference, so of any number of racing
+// ones only the first runs. Then a creation on that shard, whose ID derives from the reference too, makes the account.
+// Any retry completes both steps. A reservation may instead name an account that exists. The package is pure.
+package reference
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/google/uuid"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+)
+
+// LoadedMarker is reserved once all references of an import are. No caller can use it, since it is empty.
+const LoadedMarker = ""
+
+// Changing a namespace would create a second account for a resent reference.
+var (
+	creationNamespace    = uuid.MustParse("6f1d0b52-93c4-4e0a-8a57-d2b7c41e5f38")
+	reservationNamespace = uuid.MustParse("c2a9e7d4-5b31-4f86-9d0e-7a41f3b86c25")
+)
+
+func deriveID(namespace uuid.UUID, reference string) block.OperationID {
+	const customVersion = 8
+	return block.OperationID(uuid.NewHash(sha256.New(), namespace, []byte(reference), customVersion))
+}
+
+// DeriveCreationID returns the ID of a creation that has a reference and no ID of its own.
+func DeriveCreationID(reference string) block.OperationID {
+	return deriveID(creationNamespace, reference)
+}
+
+// DeriveShard returns the shard of an operation without a payer or a placement.
+func DeriveShard(id block.OperationID, shardCount int) block.ShardID {
+	hash := sha256.Sum256(id[:])
+	return block.ShardID(binary.BigEndian.Uint64(hash[:]) % uint64(shardCount))
+}
+
+// NewReservation returns the request that gives reference to account or, if that is 0, to a new account on shard.
+func NewReservation(reference string, shard block.ShardID, account block.AccountID, shardCount int) block.Operation {
+	id := deriveID(reservationNamespace, reference)
+	return block.Operation{
+		Kind: block.KindReserveReference, ID: id, To: account, Reference: reference,
+		Details: &block.Details{Shard: DeriveShard(id, shardCount), Extension: block.Extension{ReservedShard: shard}},
+	}
+}
+
+// Binding is what a reference names. The zero value means that it is free.
+type Binding struct {
+	IsReserved bool
+	// Shard is that of the account. If Account is 0, a creation there makes or has made it.
+	Shard   block.ShardID
+	Account block.AccountID
+}
+
+// NewBinding interprets the operation that has the key of a reservation, or nil.
+func NewBinding(recorded *block.Operation) Binding {
+	if recorded == nil || recorded.Kind != block.KindReserveReference {
+		return Binding{}
+	}
+	return Binding{IsReserved: true, Shard: recorded.GetDetails().ReservedShard, Account: recorded.To}
+}

@@ -1,0 +1,208 @@
+package state
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/merkle"
+)
+
+// holdRecord is an encoded hold.
+type holdRecord = [holdBytes]byte
+
+// hold is the content of one slot, which is one leaf. Slots count from 1. In a free slot only
+// nextFreeSlot may be set.
+type hold struct {
+	key          block.Key
+	to           block.AccountID
+	amount       uint64
+	expiresAt    block.Timestamp
+	nextFreeSlot uint64
+	// referenceDigest is 0 for a hold from before block.Format3.
+	referenceDigest uint64
+}
+
+func decodeHold(encoded *holdRecord) hold {
+	getWord := func(index int) uint64 { return binary.LittleEndian.Uint64(encoded[16+8*index:]) }
+	return hold{
+		key:             block.Key{ID: block.OperationID(encoded[:]), From: block.AccountID(getWord(0))},
+		to:              block.AccountID(getWord(1)),
+		amount:          getWord(2),
+		expiresAt:       block.Timestamp(getWord(3)),
+		nextFreeSlot:    getWord(4),
+		referenceDigest: getWord(5),
+	}
+}
+
+func (h hold) encode(encoded *holdRecord) {
+	copy(encoded[:], h.key.ID[:])
+	for index, word := range [...]uint64{uint64(h.key.From), uint64(h.to), h.amount, uint64(h.expiresAt), h.nextFreeSlot, h.referenceDigest} {
+		binary.LittleEndian.PutUint64(encoded[16+8*index:], word)
+	}
+}
+
+var emptyReferenceDigest = digestReference("")
+
+// digestReference returns 64 bits of a reference's hash, which are not all zero.
+func digestReference(reference string) uint64 {
+	hash := sha256.Sum256([]byte(reference))
+	return binary.LittleEndian.Uint64(hash[:]) | 1
+}
+
+func (s *State) getHoldRecord(slot uint64) *holdRecord {
+	return (*holdRecord)(s.holds.accessRecord(uint32(slot - 1)))
+}
+
+// visitOpenHolds needs a complete state. It records no access.
+func (s *State) visitOpenHolds(visit func(slot uint64, open hold)) {
+	for index := range s.holdSlotCount {
+		if content := decodeHold((*holdRecord)(s.holds.getRecordAt(int(index)))); content.amount != 0 {
+			visit(index+1, content)
+		}
+	}
+}
+
+// findHoldSlot returns the slot of the open hold with key, or 0. It needs a complete state.
+func (s *State) findHoldSlot(key block.Key) uint64 {
+	if s.holdSlots == nil {
+		s.holdSlots = make(map[block.Key]uint64)
+		s.visitOpenHolds(func(slot uint64, open hold) { s.holdSlots[open.key] = slot })
+	}
+	return s.holdSlots[key]
+}
+
+func (s *State) openHold(operation *block.Operation, resolved *block.Resolved) error {
+	if s.freeHoldSlot == 0 && s.holdSlotCount == merkle.MaxLeafCount {
+		return fmt.Errorf("shard %d has reached the limit of %d open holds", s.shard, s.holdSlotCount)
+	}
+	opened := hold{key: operation.Key(), to: operation.To, amount: operation.Amount, expiresAt: operation.GetDetails().ExpiresAt}
+	if s.settings.Format >= block.Format3 {
+		opened.referenceDigest = digestReference(operation.Reference)
+	}
+	slot := s.fillSlot(opened)
+	if resolved.HoldSlot = slot; s.isLinking {
+		s.undoSteps = append(s.undoSteps, func() { s.freeSlot(slot, opened.key) })
+	}
+	return nil
+}
+
+// fillSlot stores a hold in the slot that was freed last, or else in a new one.
+func (s *State) fillSlot(opened hold) (slot uint64) {
+	if slot = s.freeHoldSlot; slot == 0 {
+		s.holdSlotCount++
+		slot = s.holdSlotCount
+	}
+	encoded := s.getHoldRecord(slot)
+	s.freeHoldSlot = decodeHold(encoded).nextFreeSlot
+	opened.encode(encoded)
+	if s.holdSlots != nil {
+		s.holdSlots[opened.key] = slot
+	}
+	if s.expiries != nil {
+		s.expiries.addHold(slot, opened)
+	}
+	return slot
+}
+
+// endHold runs a capture, void or expiry of a hold of the account at index.
+func (s *State) endHold(operation *block.Operation, index uint64, resolved *block.Resolved) (block.Result, error) {
+	slot := operation.Details.Resolved.HoldSlot
+	target, err := s.readClaimedHold(operation.Details.Target, slot)
+	if err != nil {
+		return 0, err
+	}
+	resolved.HoldSlot = slot
+	switch hasExpired := s.hasExpired(target.expiresAt); {
+	case operation.Kind == block.KindExpireHold:
+		if !hasExpired {
+			return 0, fmt.Errorf("hold in slot %d with expiry %d has not expired at %d", slot, target.expiresAt, s.timestamp)
+		}
+	case slot == 0 || hasExpired:
+		return block.ResultHoldNotOpen, nil
+	}
+	var payer accountUpdate
+	s.loadAccount(index, &payer)
+	payer.Held -= target.amount
+	var captured uint64
+	if operation.Kind == block.KindCapture {
+		switch captured = cmp.Or(operation.Amount, target.amount); {
+		case payer.Frozen:
+			return block.ResultFrozen, nil
+		case captured > target.amount:
+			return block.ResultExceedsHold, nil
+		}
+	}
+	if !s.debitAccount(&payer, captured) {
+		return block.ResultExceedsDebtLimit, nil
+	}
+	resolved.Account, resolved.HoldAmount = target.to, target.amount
+	if s.freeSlot(slot, target.key); s.isLinking {
+		s.undoSteps = append(s.undoSteps, func() { s.fillSlot(target) })
+	}
+	if captured == 0 {
+		return block.ResultOK, nil
+	}
+	if s.settings.Format >= block.Format3 {
+		reference := operation.Details.Resolved.HoldReference
+		if reference != "" && target.referenceDigest != 0 && target.referenceDigest != digestReference(reference) {
+			return 0, fmt.Errorf("hold %s does not have the reference %q", target.key.ID, reference)
+		}
+		resolved.SendsTarget, resolved.HoldReference = true, reference
+	}
+	return block.ResultOK, s.payOut(operation, target.to, captured)
+}
+
+// readClaimedHold checks the leader's claim that the hold with key is in slot, or is not open if slot
+// is 0. A witness cannot show absence, so only a complete state checks the latter.
+func (s *State) readClaimedHold(key block.Key, slot uint64) (hold, error) {
+	if slot == 0 {
+		if !s.holds.isPartial() && s.findHoldSlot(key) != 0 {
+			return hold{}, fmt.Errorf("hold %s is recorded as not open, but is in slot %d", key.ID, s.findHoldSlot(key))
+		}
+		return hold{}, nil
+	}
+	if slot <= s.holdSlotCount {
+		if content := decodeHold(s.getHoldRecord(slot)); content.key == key {
+			return content, nil
+		}
+	}
+	return hold{}, fmt.Errorf("hold %s is not in slot %d", key.ID, slot)
+}
+
+func (s *State) freeSlot(slot uint64, key block.Key) {
+	hold{nextFreeSlot: s.freeHoldSlot}.encode(s.getHoldRecord(slot))
+	s.freeHoldSlot = slot
+	delete(s.holdSlots, key)
+	if s.expiries != nil {
+		s.expiries.removeHold(slot)
+	}
+}
+
+// OpenHold is a hold that has not ended.
+type OpenHold struct {
+	Slot      uint64
+	ID        block.OperationID
+	To        block.AccountID
+	Amount    uint64
+	ExpiresAt block.Timestamp
+}
+
+// AppendOpenHolds appends the holds of payer among up to slotCount slots from firstSlot, which counts from 1. It
+// returns the next slot, or 0 after the last one. A hold keeps its slot while it is open.
+func (s *State) AppendOpenHolds(holds []OpenHold, payer block.AccountID, firstSlot, slotCount uint64) (_ []OpenHold, nextSlot uint64) {
+	slot := firstSlot
+	for ; slot <= s.holdSlotCount && slot-firstSlot < slotCount; slot++ {
+		record := (*holdRecord)(s.holds.getRecordAt(int(slot - 1)))
+		if binary.LittleEndian.Uint64(record[len(block.OperationID{}):]) == uint64(payer) {
+			open := decodeHold(record)
+			holds = append(holds, OpenHold{Slot: slot, ID: open.key.ID, To: open.to, Amount: open.amount, ExpiresAt: open.expiresAt})
+		}
+	}
+	if slot > s.holdSlotCount {
+		return holds, 0
+	}
+	return holds, slot
+}

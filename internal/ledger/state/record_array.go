@@ -1,0 +1,111 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/pollard-pay/pollard/internal/ledger/merkle"
+)
+
+// leafFormat describes the leaves of one tree. A leaf is one record, its salt if there are salts, and zeros.
+type leafFormat struct {
+	recordBytes int
+	// salts is nil for holds, whose hashes no evidence contains.
+	salts *saltGenerator
+}
+
+// writeSalts completes the leaves of indexes in a tree of leafCount leaves. One past the end gets no salt,
+// so it is an empty leaf exactly if its record is zero.
+func (f *leafFormat) writeSalts(leaves []byte, indexes []uint32, leafCount int) {
+	if f.salts != nil {
+		f.salts.writeSalts(leaves, f.recordBytes, listExistingIndexes(indexes, leafCount))
+	}
+}
+
+// listExistingIndexes returns those of the ascending indexes that are below leafCount.
+func listExistingIndexes(indexes []uint32, leafCount int) []uint32 {
+	count, _ := slices.BinarySearch(indexes, uint32(leafCount))
+	return indexes[:count]
+}
+
+// recordArray is the transition function's only access to accounts, holds and extensions. It is either complete,
+// or partial: a prover has only the records of a witness. A complete one is a merkle.LeafSource.
+type recordArray struct {
+	records []byte
+	leafFormat
+
+	// positions maps a record's index to its position in records. It is nil in a complete array.
+	positions map[uint32]uint32
+	// hasMissedRecord is set once a partial array was asked for a record that it lacks.
+	hasMissedRecord bool
+
+	// accesses grows while isRecording is set.
+	isRecording bool
+	accesses    accessLog
+}
+
+func (a *recordArray) cloneRecords(buffer []byte) []byte {
+	if cap(buffer) < len(a.records) {
+		buffer = merkle.AllocateArray(len(a.records))
+	}
+	// The runtime cannot preempt a copy, so a long one would extend the garbage collector's pauses.
+	const stepBytes = 256 << 10
+	buffer = buffer[:0]
+	for step := range slices.Chunk(a.records, stepBytes) {
+		buffer = appendPreemptibly(buffer, step)
+	}
+	return buffer
+}
+
+// appendPreemptibly is not inlined, so each call checks for preemption.
+//
+//go:noinline
+func appendPreemptibly(buffer, data []byte) []byte { return append(buffer, data...) }
+
+func (a *recordArray) isPartial() bool { return a.positions != nil }
+
+// getRecordAt returns the record at a position of records, and records no access.
+func (a *recordArray) getRecordAt(position int) []byte {
+	return a.records[position*a.recordBytes:][:a.recordBytes]
+}
+
+// accessRecord returns the record at index for reading or writing, until the next call. The index just
+// past the end appends a zero record.
+func (a *recordArray) accessRecord(index uint32) []byte {
+	if a.isPartial() {
+		position, ok := a.positions[index]
+		if !ok {
+			a.hasMissedRecord = true
+			return make([]byte, a.recordBytes)
+		}
+		return a.getRecordAt(int(position))
+	}
+	if int(index)*a.recordBytes == len(a.records) {
+		a.records = merkle.GrowArray(a.records, len(a.records)+a.recordBytes)
+	}
+	record := a.getRecordAt(int(index))
+	if a.isRecording {
+		a.accesses.indexes, a.accesses.originals = append(a.accesses.indexes, index), append(a.accesses.originals, record...)
+	}
+	return record
+}
+
+// LeafCount implements merkle.LeafSource.
+func (a *recordArray) LeafCount() int { return len(a.records) / a.recordBytes }
+
+// ReadLeaves implements merkle.LeafSource.
+func (a *recordArray) ReadLeaves(output []byte, indexes []uint32) {
+	clear(output)
+	for position, index := range listExistingIndexes(indexes, a.LeafCount()) {
+		copy(output[position*merkle.LeafBytes:], a.getRecordAt(int(index)))
+	}
+	a.writeSalts(output, indexes, a.LeafCount())
+}
+
+// buildPartialLeaves is ReadLeaves for a partial array in a tree of leafCount leaves. indexes lists all its records.
+func (a *recordArray) buildPartialLeaves(output []byte, indexes []uint32, leafCount int) {
+	clear(output)
+	for position := range indexes {
+		copy(output[position*merkle.LeafBytes:], a.getRecordAt(position))
+	}
+	a.writeSalts(output, indexes, leafCount)
+}

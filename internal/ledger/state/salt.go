@@ -1,0 +1,56 @@
+package state
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/pollard-pay/pollard/internal/ledger/merkle"
+)
+
+// saltBytes is the size of the salt that follows the record in its leaf.
+const saltBytes = aes.BlockSize
+
+// extensionSaltDomain keeps the salts of extensions apart from those of accounts.
+const extensionSaltDomain = 1 << 32
+
+// SaltKey is the chain's secret from which each account's salt is derived. Without it, a hash of the
+// state cannot confirm a guessed balance. See journal/evidence-privacy.md.
+type SaltKey [16]byte
+
+// ParseSaltKey converts the salt_key of a genesis.
+func ParseSaltKey(encoded []byte) (SaltKey, error) {
+	if len(encoded) != len(SaltKey{}) {
+		return SaltKey{}, fmt.Errorf("genesis salt_key has %d bytes, expected %d", len(encoded), len(SaltKey{}))
+	}
+	return SaltKey(encoded), nil
+}
+
+// saltGenerator derives the salts of one array. It is safe for concurrent use.
+type saltGenerator struct {
+	cipher cipher.Block
+	// domain is the shard, with extensionSaltDomain for extensions.
+	domain uint64
+}
+
+func newSaltedFormat(recordBytes int, key SaltKey, domain uint64) leafFormat {
+	blockCipher, err := aes.NewCipher(key[:])
+	if err != nil {
+		panic(fmt.Sprintf("salt key of %d bytes: %v", len(key), err))
+	}
+	return leafFormat{recordBytes: recordBytes, salts: &saltGenerator{cipher: blockCipher, domain: domain}}
+}
+
+// writeSalts puts AES(key, domain ‖ index) at offset into the leaf of each of indexes.
+func (g *saltGenerator) writeSalts(leaves []byte, offset int, indexes []uint32) {
+	getSalt := func(position int) []byte { return leaves[position*merkle.LeafBytes+offset:][:saltBytes] }
+	for position, index := range indexes {
+		binary.LittleEndian.PutUint64(getSalt(position), g.domain)
+		binary.LittleEndian.PutUint64(getSalt(position)[8:], uint64(index))
+	}
+	// In a single loop, each 16-byte load would stall on the two 8-byte stores before it.
+	for position := range indexes {
+		g.cipher.Encrypt(getSalt(position), getSalt(position))
+	}
+}

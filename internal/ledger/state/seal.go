@@ -1,0 +1,101 @@
+package state
+
+import (
+	"fmt"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/merkle"
+	"github.com/pollard-pay/pollard/internal/platform/parallel"
+)
+
+// minParallelOperations is the size from which a block's own hashes are computed beside those of the trees. The blocks
+// of a shard are sealed in series, so that raises its highest rate.
+const minParallelOperations = 2048
+
+// SealedBlock is a complete block. The Builder never changes it.
+type SealedBlock struct {
+	Header      block.Header
+	Outbox      block.Outbox
+	Body        *block.Body
+	EncodedBody []byte
+	// Witness is the part of the previous state that VerifyBlock needs.
+	Witness []byte
+}
+
+// ClosedBlock is an executed block that is not yet hashed. It has a copy of all that Seal needs from the state.
+type ClosedBlock struct {
+	Body *block.Body
+
+	tip     *sealedTip
+	summary summary
+	changes *blockChanges
+}
+
+// sealedTip describes the last sealed block and the state after it.
+type sealedTip struct {
+	chainID    block.Hash
+	number     block.Number
+	hash, root block.Hash
+	summary    summary
+	trees      [arrayCount]*merkle.Tree
+}
+
+// setSummary requires that the trees are those of the same state.
+func (t *sealedTip) setSummary(fields summary) {
+	var roots arrayRoots
+	for position, tree := range t.trees {
+		roots[position] = tree.Root()
+	}
+	t.summary, t.root = fields, fields.combineRoots(&roots)
+}
+
+// Seal computes the block's header and witness. The blocks of one Builder must be sealed one at a time and
+// in order. That may happen on any goroutine, while the Builder executes and closes later blocks.
+func (c *ClosedBlock) Seal() *SealedBlock {
+	defer blockChangesPool.Put(c.changes)
+	sealed, proof, err := c.extendTip(c.Body.Encode())
+	if err != nil {
+		panic(fmt.Sprintf("seal block %d of shard %d: %v", c.Body.Number, c.Body.Shard, err))
+	}
+	sealed.Witness = proof.encode()
+	return sealed
+}
+
+// extendTip makes the block the last sealed one. The witness shares the memory of c.changes.
+func (c *ClosedBlock) extendTip(encodedBody []byte) (*SealedBlock, *witness, error) {
+	tip := c.tip
+	if err := tip.checkSuccessor(c.Body); err != nil {
+		return nil, nil, err
+	}
+	proof := &witness{chainID: tip.chainID, parentHash: tip.hash, summary: tip.summary}
+	header := block.Header{ChainID: tip.chainID, ParentHash: tip.hash, OldRoot: tip.root}
+	var outbox block.Outbox
+	workerCount := 1
+	if len(c.Body.Operations) >= minParallelOperations {
+		workerCount = 2
+	}
+	err := parallel.ForEach(2, workerCount, func(part int) (err error) {
+		if part == 0 {
+			outbox, err = c.summary.completeHeader(&header, c.Body, encodedBody)
+			return err
+		}
+		for position, tree := range tip.trees {
+			proof.proofs[position] = c.changes[position].updateTree(tree)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	tip.setSummary(c.summary)
+	header.NewRoot = tip.root
+	tip.number, tip.hash = header.Number, header.Hash()
+	return &SealedBlock{Header: header, Outbox: outbox, Body: c.Body, EncodedBody: encodedBody}, proof, nil
+}
+
+func (t *sealedTip) checkSuccessor(body *block.Body) error {
+	if body.Number != t.number+1 {
+		return fmt.Errorf("body of shard %d has number %d, expected %d", t.summary.shard, body.Number, t.number+1)
+	}
+	return nil
+}

@@ -1,0 +1,129 @@
+// Package state holds the state of a shard and its transition function. The leader (Builder), the
+// replicas (State.ApplyBody), the provers (VerifyBlock) and the audit (Builder.ReplayBlock) all run
+// the same function. The package is pure: it reads no clock and starts no I/O.
+package state
+
+import (
+	"fmt"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/merkle"
+)
+
+const (
+	// formatVersion is the first byte of an encoded state, a witness and an account's path.
+	formatVersion = 1
+
+	holdBytes = merkle.LeafBytes
+
+	// MaxAccountCount limits the accounts of one shard.
+	MaxAccountCount = merkle.MaxLeafCount
+)
+
+// State is the state of one shard, as flat arrays without a tree. Any number of goroutines may use
+// it while none calls ApplyBody.
+type State struct {
+	summary
+	accounts recordArray
+	holds    recordArray
+	// extensions has the accounts that do not fit a short record; see account.go.
+	extensions recordArray
+
+	// generation and settings are those of the block that is being executed.
+	generation block.Generation
+	settings   Settings
+	// While isLinking is set, each change appends its inverse to undoSteps; see link.go.
+	isLinking bool
+	undoSteps []func()
+	// holdSlots maps each open hold to its slot. It is nil until findHoldSlot derives it from holds.
+	holdSlots map[block.Key]uint64
+	// visitAccount is the argument of the running ApplyBody, and visitedAccounts what it has received.
+	visitAccount    func(index uint64, before Account)
+	visitedAccounts *indexSet
+	// expiries is nil unless a Builder owns the state.
+	expiries *expiryQueue
+}
+
+// NewState returns a genesis state. It calls getAccount for each index in ascending order, and
+// panics if an account has a hold, a debt or a closure, or the balances exceed block.MaxAmount.
+func NewState(saltKey SaltKey, shard block.ShardID, shardCount int, accountCount uint64, getAccount func(index uint64) Account) *State {
+	initial := summary{dimensions: dimensions{shard: shard, shardCount: shardCount, accountCount: accountCount}, saltKey: saltKey}
+	s := assembleState(initial, merkle.AllocateArray(int(accountCount)*accountBytes), nil, nil)
+	for index := range accountCount {
+		var update accountUpdate
+		s.loadAccount(index, &update)
+		update.Account = getAccount(index)
+		if update.Held != 0 || update.Overdrawn != 0 || update.Closed || update.Balance > block.MaxAmount-s.totalMoney {
+			panic(fmt.Sprintf("genesis account %d of shard %d is %+v, after a sum of %d", index, shard, update.Account, s.totalMoney))
+		}
+		s.storeAccount(&update)
+	}
+	return s
+}
+
+// assembleState takes ownership of the encoded records.
+func assembleState(fields summary, accounts, holds, extensions []byte) *State {
+	return &State{
+		summary:    fields,
+		accounts:   recordArray{records: accounts, leafFormat: newSaltedFormat(accountBytes, fields.saltKey, uint64(fields.shard))},
+		holds:      recordArray{records: holds, leafFormat: leafFormat{recordBytes: holdBytes}},
+		extensions: recordArray{records: extensions, leafFormat: newSaltedFormat(extensionBytes, fields.saltKey, extensionSaltDomain|uint64(fields.shard))},
+	}
+}
+
+// arrayCount is the number of a state's arrays. Each has a Merkle tree.
+const arrayCount = 3
+
+// listArrays gives the order of the arrays in every encoding and list.
+func (s *State) listArrays() [arrayCount]*recordArray {
+	return [...]*recordArray{&s.accounts, &s.holds, &s.extensions}
+}
+
+// Clone returns an independent copy.
+func (s *State) Clone() *State { return s.CloneInto(nil) }
+
+// CloneBuffer is memory for the accounts of one clone.
+type CloneBuffer []byte
+
+// NewCloneBuffer takes the page faults of a clone in advance. They cost several times as much as the copy.
+func NewCloneBuffer(accountCount uint64) CloneBuffer {
+	return merkle.AllocateArray(int(accountCount) * accountBytes)
+}
+
+// CloneInto is Clone, and takes ownership of buffer.
+func (s *State) CloneInto(buffer CloneBuffer) *State {
+	return assembleState(s.summary, s.accounts.cloneRecords(buffer), s.holds.cloneRecords(nil), s.extensions.cloneRecords(nil))
+}
+
+// SaltKey returns the argument of NewState.
+func (s *State) SaltKey() SaltKey { return s.saltKey }
+
+// ComputeRoot hashes the whole state.
+func (s *State) ComputeRoot() block.Hash {
+	var roots arrayRoots
+	for position, array := range s.listArrays() {
+		roots[position] = merkle.ComputeRoot(array)
+	}
+	return s.combineRoots(&roots)
+}
+
+// Shard returns the shard whose state this is.
+func (s *State) Shard() block.ShardID { return s.shard }
+
+// ShardCount returns the number of shards of the chain.
+func (s *State) ShardCount() int { return s.shardCount }
+
+// AccountCount returns the number of accounts.
+func (s *State) AccountCount() uint64 { return s.accountCount }
+
+// TotalDebt returns the sum of what the accounts owe.
+func (s *State) TotalDebt() uint64 { return s.totalDebt }
+
+// TotalMoney returns the sum of the positive balances.
+func (s *State) TotalMoney() uint64 { return s.totalMoney }
+
+// InboxCursor returns the number of credits that the shard has consumed.
+func (s *State) InboxCursor() uint64 { return s.inboxCursor }
+
+// InboxHeight returns the height of the last consumed inbox segment, or 0.
+func (s *State) InboxHeight() block.Height { return s.inboxHeight }

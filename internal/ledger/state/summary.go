@@ -1,0 +1,156 @@
+package state
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"math"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/merkle"
+	"github.com/pollard-pay/pollard/internal/platform/codec"
+)
+
+// The first bytes of this package's hash preimages. They differ from block's domains.
+const (
+	domainState         = 0x30
+	domainPrivateFields = 0x31
+)
+
+// dimensions is the part of a summary that locates an account, and the only part that evidence shows.
+type dimensions struct {
+	shard          block.ShardID
+	shardCount     int
+	accountCount   uint64
+	extensionCount uint64
+	ranges         accountRanges
+}
+
+// The numbers of extensions and of ranges are the upper halves of the first two words, so a state without any has
+// the encoding and the root of format 1. These are their positions in the encoding.
+const (
+	extensionCountOffset = 4
+	rangeCountOffset     = 12
+)
+
+func (d *dimensions) appendEncoding(buffer []byte) []byte {
+	return d.ranges.appendEncoding(appendWords(buffer,
+		d.extensionCount<<32|uint64(d.shard), uint64(len(d.ranges))<<32|uint64(d.shardCount), d.accountCount))
+}
+
+func (d *dimensions) decode(reader *codec.Reader) {
+	first := readWord(reader, "shard and extension count", math.MaxUint64)
+	d.shard, d.extensionCount = block.ShardID(first), first>>32
+	counts := readWord(reader, "shard count", math.MaxUint64)
+	d.shardCount = int(uint32(counts))
+	d.accountCount = readWord(reader, "account count", MaxAccountCount)
+	d.ranges = readAccountRanges(reader, counts>>32)
+	if d.extensionCount > d.accountCount {
+		reader.Failf("extension count is %d, above the account count of %d", d.extensionCount, d.accountCount)
+	}
+	if int(d.shard) >= d.shardCount || d.shardCount > block.MaxShardCount {
+		reader.Failf("shard count is %d for shard %d, expected %d to %d", d.shardCount, d.shard, d.shard+1, block.MaxShardCount)
+	}
+}
+
+// findAccount returns the index of an account of this shard.
+func (d *dimensions) findAccount(id block.AccountID) (uint64, error) {
+	index := id.Index(d.shardCount)
+	if index >= d.accountCount || d.GetAccountID(index) != id {
+		return 0, fmt.Errorf("account %d does not exist on shard %d", id, d.shard)
+	}
+	return index, nil
+}
+
+// hashRoot returns the state root. privateHash is a result of hashPrivateFields.
+func (d *dimensions) hashRoot(accountsRoot, extensionsRoot merkle.Hash, privateHash block.Hash) block.Hash {
+	buffer := append(make([]byte, 0, 160), domainState)
+	buffer = d.appendEncoding(append(append(buffer, accountsRoot[:]...), privateHash[:]...))
+	if d.extensionCount > 0 {
+		buffer = append(buffer, extensionsRoot[:]...)
+	}
+	return sha256.Sum256(buffer)
+}
+
+// summary is the part of a state that lies outside its trees.
+type summary struct {
+	dimensions
+	saltKey SaltKey
+	// holdSlotCount counts open and free slots. The free ones form a stack whose top is freeHoldSlot
+	// (0 if empty), so a prover can check which slot a new hold gets.
+	holdSlotCount uint64
+	freeHoldSlot  uint64
+	// totalMoney is the sum of the positive balances, and totalDebt that of the debts. Neither exceeds block.MaxAmount.
+	totalMoney  uint64
+	totalDebt   uint64
+	inboxCursor uint64
+	// inboxHeight is the height of the last consumed segment, so a prover can refuse a repeated one.
+	inboxHeight block.Height
+	inboxHash   block.Hash
+	timestamp   block.Timestamp
+}
+
+// summaryBytes is the size of an encoded summary without ranges and extensions. With extensions, totalDebt follows.
+const summaryBytes = 9*8 + len(block.Hash{}) + len(SaltKey{})
+
+func (s *summary) appendEncoding(buffer []byte) []byte {
+	buffer = appendWords(s.dimensions.appendEncoding(buffer),
+		s.holdSlotCount, s.freeHoldSlot, s.totalMoney, s.inboxCursor, uint64(s.inboxHeight), uint64(s.timestamp))
+	buffer = append(append(buffer, s.inboxHash[:]...), s.saltKey[:]...)
+	if s.extensionCount > 0 {
+		buffer = appendWords(buffer, s.totalDebt)
+	}
+	return buffer
+}
+
+func (s *summary) decode(reader *codec.Reader) {
+	s.dimensions.decode(reader)
+	s.holdSlotCount = readWord(reader, "hold slot count", merkle.MaxLeafCount)
+	s.freeHoldSlot = readWord(reader, "free hold slot", s.holdSlotCount)
+	s.totalMoney = readWord(reader, "total money", block.MaxAmount)
+	s.inboxCursor = readWord(reader, "inbox cursor", math.MaxUint64)
+	s.inboxHeight = block.Height(readWord(reader, "inbox height", math.MaxUint64))
+	s.timestamp = block.Timestamp(readWord(reader, "timestamp", math.MaxUint64))
+	reader.ReadFixed(s.inboxHash[:])
+	reader.ReadFixed(s.saltKey[:])
+	if s.extensionCount > 0 {
+		s.totalDebt = readWord(reader, "total debt", block.MaxAmount)
+	}
+}
+
+// hashPrivateFields commits to everything but the accounts and their extensions. saltKey is in the preimage, so it hides the rest.
+func (s *summary) hashPrivateFields(holdsRoot merkle.Hash) block.Hash {
+	buffer := append(make([]byte, 0, 256), domainPrivateFields)
+	return sha256.Sum256(s.appendEncoding(append(buffer, holdsRoot[:]...)))
+}
+
+// arrayRoots has the root of each of State.listArrays.
+type arrayRoots [arrayCount]merkle.Hash
+
+func (s *summary) combineRoots(roots *arrayRoots) block.Hash {
+	accounts, holds, extensions := roots[0], roots[1], roots[2]
+	return s.hashRoot(accounts, extensions, s.hashPrivateFields(holds))
+}
+
+// listRecordCounts returns the length of each of State.listArrays.
+func (s *summary) listRecordCounts() [arrayCount]uint64 {
+	return [...]uint64{s.accountCount, s.holdSlotCount, s.extensionCount}
+}
+
+func appendWords(buffer []byte, values ...uint64) []byte {
+	for _, value := range values {
+		buffer = binary.LittleEndian.AppendUint64(buffer, value)
+	}
+	return buffer
+}
+
+func readWord(reader *codec.Reader, name string, limit uint64) uint64 {
+	var encoded [8]byte
+	reader.ReadFixed(encoded[:])
+	value := binary.LittleEndian.Uint64(encoded[:])
+	if value > limit {
+		reader.Failf("%s is %d, above the limit of %d", name, value, limit)
+		return 0
+	}
+	return value
+}

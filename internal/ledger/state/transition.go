@@ -1,0 +1,328 @@
+package state
+
+import (
+	"fmt"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+)
+
+// The transition function is executeOperation and consumeSegment. A Result is an outcome that a
+// valid block records. An error means that no valid block contains the input.
+
+// Settings are the inputs of a block's execution that the chain decides.
+type Settings struct {
+	Format block.Format
+	// DebtLimit is a result of block.ComputeDebtLimit.
+	DebtLimit uint64
+}
+
+// outcome is what a block records about an operation besides the request.
+type outcome struct {
+	result   block.Result
+	resolved block.Resolved
+}
+
+// maxAccountsPerWeight is the number of accounts that a unit of weight writes at most: a payer and a payee.
+const maxAccountsPerWeight = 2
+
+// ApplyBody re-executes a block and checks each recorded outcome. visit, if not nil, is called once
+// for each account that the block writes or creates, with its value before the block; a rejected
+// operation writes none, unless it is linked. After an error the state is undefined.
+func (s *State) ApplyBody(body *block.Body, visit func(index uint64, before Account)) error {
+	s.visitAccount, s.visitedAccounts = visit, indexSetPool.Get().(*indexSet)
+	err := s.replayBody(body)
+	indexSetPool.Put(s.visitedAccounts)
+	s.visitAccount, s.visitedAccounts = nil, nil
+	if err != nil {
+		return fmt.Errorf("block %d of shard %d: %w", body.Number, body.Shard, err)
+	}
+	return nil
+}
+
+func (s *State) replayBody(body *block.Body) error {
+	weight := body.Weight()
+	switch {
+	case body.Shard != s.shard:
+		return fmt.Errorf("the state belongs to shard %d", s.shard)
+	case body.Timestamp < s.timestamp:
+		return fmt.Errorf("timestamp %d is before the previous block's, %d", body.Timestamp, s.timestamp)
+	case weight > block.MaxWeight:
+		return fmt.Errorf("weight %d is above the limit of %d", weight, block.MaxWeight)
+	case body.DebtLimit > block.MaxAmount:
+		return fmt.Errorf("debt limit %d is above the limit of %d", body.DebtLimit, uint64(block.MaxAmount))
+	}
+	if s.visitAccount != nil {
+		s.visitedAccounts.reset(maxAccountsPerWeight * weight)
+	}
+	s.timestamp, s.generation = body.Timestamp, body.Epoch.Generation()
+	s.settings = Settings{Format: body.Format, DebtLimit: body.DebtLimit}
+	segments := body.Segments
+	for position, prefetchedCount := 0, 0; ; {
+		for ; len(segments) > 0 && segments[0].Position == position; segments = segments[1:] {
+			if err := s.consumeSegment(segments[0].InboxSegment); err != nil {
+				return err
+			}
+		}
+		if position == len(body.Operations) {
+			break
+		}
+		if position >= prefetchedCount {
+			prefetchedCount = min(position+prefetchBatchSize, len(body.Operations))
+			s.PrefetchAccounts(body.Operations[position:prefetchedCount])
+		}
+		count, err := s.replayNext(body.Operations[position:])
+		if operation := &body.Operations[position]; err != nil {
+			return fmt.Errorf("operation %d (id %s from %d): %w", position, operation.ID, operation.From, err)
+		}
+		position += count
+	}
+	if len(segments) > 0 {
+		return fmt.Errorf("inbox segment position %d is out of order or range", segments[0].Position)
+	}
+	return nil
+}
+
+// replayNext checks the operation or the linked group at the start of operations, and returns its length.
+func (s *State) replayNext(operations []block.Operation) (int, error) {
+	if count := block.CountLinked(operations); count > 1 && !isRejectedUnexecuted(operations[:count]) {
+		return count, s.replayGroup(operations[:count])
+	}
+	operation := &operations[0]
+	if err := operation.Validate(); err != nil {
+		return 0, err
+	}
+	var actual outcome
+	if err := s.executeAlone(operation, &actual); err != nil {
+		return 0, err
+	}
+	return 1, actual.compareRecorded(operation)
+}
+
+func (o *outcome) compareRecorded(operation *block.Operation) error {
+	switch recorded := &operation.GetDetails().Resolved; {
+	case o.result != operation.Result:
+		return fmt.Errorf("recorded result is %s, expected %s", operation.Result, o.result)
+	case o.resolved != *recorded:
+		return fmt.Errorf("resolved fields are %+v, expected %+v", *recorded, o.resolved)
+	}
+	return nil
+}
+
+// executeAlone runs a valid operation outside a group, and fills actual, which must be zero.
+func (s *State) executeAlone(operation *block.Operation, actual *outcome) (err error) {
+	if operation.Details != nil && operation.Details.Link != (block.Link{}) {
+		actual.result = block.ResultLinkedOperationFailed
+		return nil
+	}
+	actual.result, err = s.executeOperation(operation, &actual.resolved)
+	return err
+}
+
+// executeOperation runs a valid operation and fills resolved, which must be zero. Of the operation's
+// own Resolved it reads only what the state cannot supply: a refund's amounts, and the slot and the
+// reference of a hold to end.
+func (s *State) executeOperation(operation *block.Operation, resolved *block.Resolved) (block.Result, error) {
+	details := operation.GetDetails()
+	switch operation.Kind {
+	case block.KindCreateAccount:
+		return block.ResultOK, s.createAccount(details, resolved)
+	case block.KindReserveReference:
+		if details.Shard != s.shard || int(details.ReservedShard) >= s.shardCount {
+			return 0, fmt.Errorf("shard %d cannot record a reservation of shard %d for shard %d", s.shard, details.Shard, details.ReservedShard)
+		}
+		return block.ResultOK, nil
+	case block.KindRefund:
+		resolved.PaidAmount, resolved.RefundedAmount = details.Resolved.PaidAmount, details.Resolved.RefundedAmount
+	default:
+	}
+	index, err := s.findAccount(operation.From)
+	if err != nil {
+		return 0, err
+	}
+	if s.hasExpired(details.ExpiresAt) {
+		return block.ResultExpired, nil
+	}
+	switch operation.Kind {
+	case block.KindTransfer, block.KindSplit, block.KindHold, block.KindRefund:
+		return s.executeDebit(operation, index, resolved)
+	case block.KindCapture, block.KindVoid, block.KindExpireHold:
+		return s.endHold(operation, index, resolved)
+	case block.KindFreeze, block.KindUnfreeze, block.KindSetLimits, block.KindCloseAccount:
+		return s.controlAccount(operation, index), nil
+	case block.KindCancel:
+		return block.ResultCancelled, nil
+	default:
+		return 0, fmt.Errorf("kind %d is unknown", operation.Kind)
+	}
+}
+
+func (s *State) hasExpired(expiresAt block.Timestamp) bool {
+	return expiresAt != 0 && s.timestamp >= expiresAt
+}
+
+// controlAccount runs an operation that changes what the account at index may do.
+func (s *State) controlAccount(operation *block.Operation, index uint64) block.Result {
+	var account accountUpdate
+	s.loadAccount(index, &account)
+	switch kind := operation.Kind; {
+	case kind == block.KindFreeze, kind == block.KindUnfreeze:
+		account.Frozen = kind == block.KindFreeze
+	case account.Closed:
+		return block.ResultAccountClosed
+	case kind == block.KindSetLimits:
+		account.applyLimitChange(&operation.Details.Limits)
+	case account.Balance|account.Overdrawn|account.Held != 0:
+		return block.ResultAccountNotEmpty
+	default:
+		account.Closed = true
+	}
+	s.storeAccount(&account)
+	return block.ResultOK
+}
+
+func (a *Account) applyLimitChange(change *block.LimitChange) {
+	if change.SetsOverdraft {
+		a.OverdraftLimit = change.Overdraft
+	}
+	if change.SetsDailyDebit {
+		if a.HasDailyLimit, a.DailyDebitLimit = change.DailyDebit != block.NoLimit, 0; a.HasDailyLimit {
+			a.DailyDebitLimit = change.DailyDebit
+		}
+	}
+}
+
+// executeDebit runs an operation that spends or reserves money of the account at index.
+func (s *State) executeDebit(operation *block.Operation, index uint64, resolved *block.Resolved) (block.Result, error) {
+	if operation.Kind == block.KindRefund {
+		switch paid, refunded := resolved.PaidAmount, resolved.RefundedAmount; {
+		case paid == 0:
+			return block.ResultPaymentNotFound, nil
+		case refunded > paid || operation.Amount > paid-refunded:
+			return block.ResultExceedsPayment, nil
+		}
+	}
+	var payer accountUpdate
+	s.loadAccount(index, &payer)
+	if !operation.GetDetails().Force {
+		if result := payer.authorizeDebit(operation.Amount, s.timestamp); result != block.ResultOK {
+			return result, nil
+		}
+	}
+	if operation.Kind == block.KindHold {
+		payer.Held += operation.Amount
+		s.storeAccount(&payer)
+		return block.ResultOK, s.openHold(operation, resolved)
+	}
+	if !s.debitAccount(&payer, operation.Amount) {
+		return block.ResultExceedsDebtLimit, nil
+	}
+	resolved.SendsTarget = operation.Kind == block.KindRefund && s.settings.Format >= block.Format3
+	return block.ResultOK, s.payOut(operation, operation.To, operation.Amount)
+}
+
+// authorizeDebit applies the rules that Force skips, and counts amount against the daily limit.
+func (a *Account) authorizeDebit(amount uint64, now block.Timestamp) block.Result {
+	switch {
+	case a.Closed:
+		return block.ResultAccountClosed
+	case a.Frozen:
+		return block.ResultFrozen
+	case amount > a.getSpendable():
+		return block.ResultInsufficientFunds
+	case !a.HasDailyLimit:
+		return block.ResultOK
+	}
+	total := a.getDailyDebits(now) + amount
+	if total > a.DailyDebitLimit {
+		return block.ResultExceedsDebitLimit
+	}
+	a.DailyDebits, a.DebitDay = total, computeDay(now)
+	return block.ResultOK
+}
+
+// debitAccount subtracts amount and stores payer, unless that takes the shard's debt above its limit.
+func (s *State) debitAccount(payer *accountUpdate, amount uint64) bool {
+	if amount > payer.Balance && s.totalDebt+amount-payer.Balance > s.settings.DebtLimit {
+		return false
+	}
+	payer.subtractDebit(amount)
+	s.storeAccount(payer)
+	return true
+}
+
+// payOut delivers a debited amount to the operation's legs or, if it has none, to payee.
+func (s *State) payOut(operation *block.Operation, payee block.AccountID, amount uint64) error {
+	legs := operation.GetDetails().Legs
+	if len(legs) == 0 {
+		return s.payAccount(payee, amount)
+	}
+	for _, leg := range legs {
+		if err := s.payAccount(leg.To, leg.Amount); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// payAccount credits a local account. BuildOutbox sends the payments to other shards.
+func (s *State) payAccount(to block.AccountID, amount uint64) error {
+	if to.Shard(s.shardCount) != s.shard {
+		return nil
+	}
+	return s.creditAccount(to, amount)
+}
+
+// creditAccount cannot fail in a valid block: the limit on debt keeps totalMoney within block.MaxAmount.
+func (s *State) creditAccount(to block.AccountID, amount uint64) error {
+	index, err := s.findAccount(to)
+	if err != nil {
+		return err
+	}
+	if amount == 0 || amount > block.MaxAmount-s.totalMoney {
+		return fmt.Errorf("amount is %d, with total money %d", amount, s.totalMoney)
+	}
+	var payee accountUpdate
+	s.loadAccount(index, &payee)
+	payee.AddCredit(amount)
+	s.storeAccount(&payee)
+	return nil
+}
+
+func (s *State) createAccount(details *block.Details, resolved *block.Resolved) error {
+	if details.Shard != s.shard || s.accountCount == MaxAccountCount {
+		return fmt.Errorf("shard %d with %d accounts cannot create an account of shard %d", s.shard, s.accountCount, details.Shard)
+	}
+	index := s.accountCount
+	if s.generation < s.ranges.getGeneration(index) || s.generation > block.MaxGeneration {
+		return fmt.Errorf("generation %d cannot create an account after generation %d", s.generation, s.ranges.getGeneration(index))
+	}
+	s.accountCount, s.ranges = index+1, s.ranges.addAccount(index, s.generation)
+	var account accountUpdate
+	s.loadAccount(index, &account)
+	account.Treasury = details.Treasury
+	s.storeAccount(&account)
+	resolved.Account = s.GetAccountID(index)
+	return nil
+}
+
+// consumeSegment credits one inbox segment. Whether it is the next one that the chain ordered for
+// this shard is known only to the orderers, which compare the resulting inbox hash with their own.
+func (s *State) consumeSegment(segment block.InboxSegment) error {
+	if segment.Height <= s.inboxHeight || len(segment.Credits) == 0 {
+		return fmt.Errorf("inbox segment of height %d with %d credits cannot follow the one of height %d",
+			segment.Height, len(segment.Credits), s.inboxHeight)
+	}
+	for index := range segment.Credits {
+		if index%prefetchBatchSize == 0 {
+			s.prefetchPayees(segment.Credits[index:min(index+prefetchBatchSize, len(segment.Credits))])
+		}
+		credit := &segment.Credits[index]
+		if err := s.creditAccount(credit.To, credit.Amount); err != nil {
+			return fmt.Errorf("credit %d of height %d: %w", index, segment.Height, err)
+		}
+	}
+	s.inboxCursor += uint64(len(segment.Credits))
+	s.inboxHeight = segment.Height
+	s.inboxHash = block.ExtendInboxHash(s.inboxHash, segment.Height, block.HashCredits(segment.Credits))
+	return nil
+}

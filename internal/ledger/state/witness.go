@@ -1,0 +1,125 @@
+package state
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/merkle"
+	"github.com/pollard-pay/pollard/internal/platform/codec"
+)
+
+const (
+	// maxWitnessLeaves limits the leaves of one tree in a witness: a unit of weight accesses at most two.
+	maxWitnessLeaves = 2 * block.MaxWeight
+	// MaxWitnessBytes bounds each of a witness's three multiproofs: a leaf has at most 18 siblings of its own
+	// in the largest trees.
+	MaxWitnessBytes = 16 << 20
+	// buildWorkerCount limits the goroutines that hash a whole state while a request waits.
+	buildWorkerCount = 8
+)
+
+// witness is the part of a state that one block accesses, with the hashes that link it to the root.
+type witness struct {
+	// chainID and parentHash are the inputs of a header that neither the state nor the body holds.
+	chainID, parentHash block.Hash
+	summary             summary
+	proofs              [arrayCount]recordProof
+}
+
+// recordProof is a multiproof with the record of each of its indexes.
+type recordProof struct {
+	merkle.Multiproof
+	records []byte
+}
+
+func (w *witness) encode() []byte {
+	size := 256
+	for _, proof := range w.proofs {
+		size += len(proof.Indexes)*binary.MaxVarintLen32 + len(proof.records) + len(proof.Siblings)
+	}
+	buffer := append(make([]byte, 0, size), formatVersion)
+	buffer = w.summary.appendEncoding(append(append(buffer, w.chainID[:]...), w.parentHash[:]...))
+	for _, proof := range w.proofs {
+		buffer = binary.AppendUvarint(buffer, uint64(len(proof.Indexes)))
+		var previous uint32
+		for _, index := range proof.Indexes {
+			buffer = binary.AppendUvarint(buffer, uint64(index-previous))
+			previous = index
+		}
+		buffer = codec.AppendString(codec.AppendString(buffer, proof.records), proof.Siblings)
+	}
+	return buffer
+}
+
+// decodeWitness returns a witness that owns its records. Its siblings alias encoded.
+func decodeWitness(encoded []byte) (*witness, error) {
+	w := new(witness)
+	reader := codec.NewReader(encoded)
+	reader.ReadVersion(formatVersion)
+	reader.ReadFixed(w.chainID[:])
+	reader.ReadFixed(w.parentHash[:])
+	w.summary.decode(reader)
+	for position, recordBytes := range [arrayCount]int{accountBytes, holdBytes, extensionBytes} {
+		w.proofs[position] = readRecordProof(reader, int(w.summary.listRecordCounts()[position]), recordBytes)
+	}
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("decode witness: %w", err)
+	}
+	return w, nil
+}
+
+func readRecordProof(reader *codec.Reader, leafCount, recordBytes int) recordProof {
+	indexes := make([]uint32, reader.ReadCount("leaf count", maxWitnessLeaves))
+	var previous uint32
+	for position := range indexes {
+		previous += uint32(reader.ReadBounded("leaf index difference", merkle.MaxLeafCount))
+		indexes[position] = previous
+	}
+	records := slices.Clone(reader.ReadBytes("record bytes", MaxWitnessBytes))
+	if len(records) != len(indexes)*recordBytes {
+		reader.Failf("%d indexes have %d record bytes, expected %d", len(indexes), len(records), len(indexes)*recordBytes)
+	}
+	siblings := reader.ReadBytes("sibling bytes", MaxWitnessBytes)
+	return recordProof{Multiproof: merkle.Multiproof{LeafCount: leafCount, Indexes: indexes, Siblings: siblings}, records: records}
+}
+
+// openState checks the witness against root and returns a partial state that shares its records.
+func (w *witness) openState(root block.Hash) (*State, error) {
+	state := assembleState(w.summary, w.proofs[0].records, w.proofs[1].records, w.proofs[2].records)
+	for position, array := range state.listArrays() {
+		array.positions = w.proofs[position].mapPositions()
+	}
+	actual, err := w.computeRoot(state)
+	if err != nil {
+		return nil, err
+	}
+	if actual != root {
+		return nil, fmt.Errorf("witness has state root %s, expected %s", actual, root)
+	}
+	return state, nil
+}
+
+// computeRoot returns the present root of state, which is the result of openState.
+func (w *witness) computeRoot(state *State) (_ block.Hash, err error) {
+	var roots arrayRoots
+	for position, array := range state.listArrays() {
+		if roots[position], err = w.proofs[position].computeArrayRoot(array, state.listRecordCounts()[position]); err != nil {
+			return block.Hash{}, fmt.Errorf("witness of array %d: %w", position, err)
+		}
+	}
+	return state.combineRoots(&roots), nil
+}
+
+func (p *recordProof) computeArrayRoot(array *recordArray, leafCount uint64) (merkle.Hash, error) {
+	return p.ComputeRoot(func(output []byte) { array.buildPartialLeaves(output, p.Indexes, int(leafCount)) })
+}
+
+func (p *recordProof) mapPositions() map[uint32]uint32 {
+	positions := make(map[uint32]uint32, len(p.Indexes))
+	for position, index := range p.Indexes {
+		positions[index] = uint32(position)
+	}
+	return positions
+}

@@ -1,0 +1,68 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/history/location"
+	"github.com/pollard-pay/pollard/internal/history/uploader"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/shard/query"
+	"github.com/pollard-pay/pollard/internal/shard/store"
+)
+
+// uploaderCaller is the name under which the upload shares the replicas' disks with the tokens.
+const uploaderCaller = "history upload"
+
+// uploadedShards implements uploader.Shards.
+type uploadedShards struct{ *Node }
+
+func (n *Node) newUploader() *uploader.Service {
+	options := &n.options
+	return uploader.New(uploader.Options{
+		Name: options.Name, Loop: options.Runtime.NewLoop("history"), Network: n.network, Chain: n.ordering, Shards: uploadedShards{n},
+		Reader: n.location, Logger: options.Logger, Metrics: options.Metrics,
+		Origin: location.OriginSource{Genesis: options.Genesis, ReadReferences: options.ReadReferences, LoadState: options.LoadGenesis},
+	})
+}
+
+func (n uploadedShards) ReadBodies(shard block.ShardID, height block.Height, bodies *wire.BodiesQuery, timeout time.Duration, done func([][]byte, error)) {
+	request := &wire.ShardQuery{Query: &wire.ShardQuery_Bodies{Bodies: bodies}}
+	n.Query(shard, height, request, query.Options{Timeout: timeout, Caller: uploaderCaller}, func(answer *wire.ShardAnswer, err error) {
+		if answer.GetIsArchived() {
+			err = query.ErrArchived
+		}
+		done(answer.GetBodies(), err)
+	})
+}
+
+func (n uploadedShards) ExportSnapshot(request *wire.ShardSnapshotRequest, done func(*wire.ShardSnapshot, error)) {
+	h := n.hosts[request.GetShardId()]
+	h.Post(func() {
+		if h.replica == nil {
+			done(nil, fmt.Errorf("%s has no replica of shard %d", n.options.Name, h.shard))
+		} else {
+			h.replica.ExportSnapshot(block.Number(request.GetMinNumber()), request.GetPrevious(), done)
+		}
+	})
+}
+
+func (n uploadedShards) VerifySnapshot(ctx context.Context, reader *location.Reader, snapshot, previous *wire.ShardSnapshot) error {
+	return store.VerifySnapshot(ctx, reader, chain.ComputeChainID(n.options.Genesis), snapshot, previous)
+}
+
+func (n *Node) createStorageReport() *wire.StorageReport {
+	status := n.uploader.GetStatus()
+	report := &wire.StorageReport{
+		Uploader: status.Uploader, UploadedHeight: uint64(status.UploadedHeight),
+		UploadLagMicros: uint64(status.UploadLag.Microseconds()), VerificationDelayMicros: uint64(status.VerificationDelay.Microseconds()),
+	}
+	if status.Err != nil {
+		report.HistoryError = status.Err.Error()
+	}
+	report.FreeBytes, report.UsedBytesPerSecond = n.diskTrend.get()
+	return report
+}

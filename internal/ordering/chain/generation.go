@@ -1,0 +1,89 @@
+package chain
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+// Generation returns the generation of the running cluster.
+func (v *View) Generation() block.Generation {
+	if generations := v.Config.GetGenerations(); len(generations) > 0 {
+		return block.Generation(generations[len(generations)-1].GetNumber())
+	}
+	return 0
+}
+
+// GetAccountID returns the ID that the account at index has, or that it would get from the running cluster.
+func (v *View) GetAccountID(shard block.ShardID, index uint64) block.AccountID {
+	for _, generation := range slices.Backward(v.Config.GetGenerations()) {
+		if index >= generation.GetAccountCounts()[shard] {
+			return block.Generation(generation.GetNumber()).NewAccountID(shard, index, len(v.Shards))
+		}
+	}
+	return block.NewAccountID(shard, index, len(v.Shards))
+}
+
+// IsValidAccountID reports whether id names an account of this history, or one that it may still create. It is false
+// for 0 and for an ID that was issued in a lost history. Its answer never changes while the cluster runs.
+func (v *View) IsValidAccountID(id block.AccountID) bool {
+	return v.GetAccountID(id.Shard(len(v.Shards)), id.Index(len(v.Shards))) == id
+}
+
+// GenerationAccounts has, for each shard, the indexes of the accounts that one generation has created. An element of
+// EndIndexes is the first index after them.
+type GenerationAccounts struct {
+	Generation               block.Generation
+	FirstIndexes, EndIndexes []uint64
+}
+
+// ListGenerationAccounts returns generation 0 and each later one of this history. The last one has no end.
+func (v *View) ListGenerationAccounts() (list []GenerationAccounts) {
+	current := GenerationAccounts{FirstIndexes: make([]uint64, len(v.Shards))}
+	for _, next := range v.Config.GetGenerations() {
+		current.EndIndexes = next.GetAccountCounts()
+		list = append(list, current)
+		current = GenerationAccounts{Generation: block.Generation(next.GetNumber()), FirstIndexes: next.GetAccountCounts()}
+	}
+	current.EndIndexes = slices.Repeat([]uint64{math.MaxUint64}, len(v.Shards))
+	return append(list, current)
+}
+
+// SharesHeight reports whether height means the same in this history as it did in generation.
+func (v *View) SharesHeight(generation block.Generation, height block.Height) bool {
+	var ancestor block.Generation
+	for _, successor := range v.Config.GetGenerations() {
+		if ancestor == generation {
+			return uint64(height) <= successor.GetParentHeight()
+		}
+		ancestor = block.Generation(successor.GetNumber())
+	}
+	return ancestor == generation
+}
+
+// StartGeneration makes the state, which has been replayed from a backup, the first one of a restored cluster with
+// config. It modifies config, whose Generations must be those of the backup.
+func (s *State) StartGeneration(generation block.Generation, config *wire.Config) {
+	started := &wire.Generation{Number: uint32(generation), ParentHeight: uint64(s.Height)}
+	for shard := range s.Shards {
+		// Only epoch 0 may lack a leader. This one is a start of the preferred leader that never ran.
+		status := &s.Shards[shard]
+		status.Epoch, status.Leader, status.Incarnation = generation.FirstEpoch(), config.GetPlacements()[shard].GetReplicas()[0], 0
+		started.AccountCounts = append(started.AccountCounts, status.AccountCount)
+	}
+	ancestors := slices.DeleteFunc(config.GetGenerations(), func(later *wire.Generation) bool { return later.GetParentHeight() > uint64(s.Height) })
+	config.Generations = append(ancestors, started)
+	s.Config = config
+}
+
+func checkGenerationsKept(before, after *wire.Config) error {
+	if !slices.EqualFunc(before.GetGenerations(), after.GetGenerations(), func(a, b *wire.Generation) bool { return proto.Equal(a, b) }) {
+		return fmt.Errorf("generations change from %v to %v, but only a restore may change them", before.GetGenerations(), after.GetGenerations())
+	}
+	return nil
+}

@@ -1,0 +1,98 @@
+package chain
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+// State is an orderer's state machine. It is not safe for concurrent use. Callers may read the
+// embedded View, and change it only through Apply.
+type State struct {
+	View
+	// inboxes has each shard's ordered, unconsumed segments.
+	// Invariant: their credits number InboxEnd - InboxCursor.
+	inboxes [][]queuedSegment
+	// debtLimit is 0 until checkDebt needs it.
+	debtLimit uint64
+}
+
+// queuedSegment keeps its credits encoded, which takes a third of the memory and gives the garbage collector nothing
+// to scan. It owns those bytes, so a stalled shard does not retain other shards' segments.
+type queuedSegment struct {
+	height        block.Height
+	count, amount uint64
+	hash          block.Hash
+	encoded       []byte
+}
+
+func newQueuedSegment(height block.Height, segment *block.Segment) queuedSegment {
+	queued := queuedSegment{height: height, count: uint64(segment.Count), hash: segment.Hash, encoded: segment.AppendCredits(nil)}
+	for index := range segment.Credits {
+		queued.amount += segment.Credits[index].Amount
+	}
+	return queued
+}
+
+// Prepared is an immutable command that has passed every check that needs no state. Exactly one of
+// its fields is set.
+type Prepared struct {
+	run          *verifiedRun
+	epochClaim   *wire.EpochClaim
+	configChange *wire.ConfigChange
+}
+
+// NewState returns the state at height 0. genesis must pass ValidateGenesis.
+func NewState(genesis *wire.Genesis) *State {
+	view := NewView(genesis)
+	return &State{View: *view, inboxes: make([][]queuedSegment, len(view.Shards))}
+}
+
+// Apply executes a command, wholly or not at all. Its blocks are ordered at timestamp, or at the
+// previous block's timestamp if that is later. A repetition of the command that produced a shard's
+// tip, its epoch or the configuration returns no events and no error. The events have their credits only encoded.
+func (s *State) Apply(prepared *Prepared, timestamp block.Timestamp) ([]Event, error) {
+	switch {
+	case prepared.run != nil:
+		return s.applyRun(prepared.run, max(timestamp, s.Timestamp))
+	case prepared.epochClaim != nil:
+		return s.applyEpochClaim(prepared.epochClaim)
+	default:
+		return s.applyConfigChange(prepared.configChange)
+	}
+}
+
+func (s *State) applyEpochClaim(claim *wire.EpochClaim) ([]Event, error) {
+	status, err := s.getShard(block.ShardID(claim.GetShard()))
+	if err != nil {
+		return nil, err
+	}
+	if status.Epoch != 0 && uint64(status.Epoch-1) == claim.GetPreviousEpoch() &&
+		status.Leader == claim.GetLeader() && status.Incarnation == claim.GetIncarnation() {
+		return nil, nil
+	}
+	if err := s.grantEpoch(claim); err != nil {
+		return nil, err
+	}
+	return []Event{{Epoch: claim}}, nil
+}
+
+func (s *State) applyConfigChange(change *wire.ConfigChange) ([]Event, error) {
+	next := proto.CloneOf(change.GetConfig())
+	next.Version = change.GetPreviousVersion() + 1
+	if proto.Equal(next, s.Config) {
+		return nil, nil
+	}
+	if change.GetPreviousVersion() != s.Config.GetVersion() {
+		return nil, fmt.Errorf("%w: previous_version is %d, but the config has version %d",
+			ErrConflict, change.GetPreviousVersion(), s.Config.GetVersion())
+	}
+	if err := s.ValidateConfigChange(next); err != nil {
+		return nil, err
+	}
+	s.Config = next
+	return []Event{{Config: next}}, nil
+}

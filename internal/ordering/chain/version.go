@@ -1,0 +1,28 @@
+package chain
+
+import (
+	"fmt"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+// firstVersion is the active version of a chain that records none.
+const firstVersion = 3
+
+// GetActiveVersion returns the cluster version whose formats and messages are in use under config.
+func GetActiveVersion(config *wire.Config) uint32 {
+	return max(config.GetActiveVersion(), firstVersion)
+}
+
+// GetBlockFormat returns the format of the blocks that leaders seal under config.
+func GetBlockFormat(config *wire.Config) block.Format {
+	return block.NewFormat(GetActiveVersion(config))
+}
+
+func checkActiveVersionKept(before, after *wire.Config) error {
+	if GetActiveVersion(after) < GetActiveVersion(before) {
+		return fmt.Errorf("active_version is %d, expected at least %d: data of that version may exist", GetActiveVersion(after), GetActiveVersion(before))
+	}
+	return nil
+}

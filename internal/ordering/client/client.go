@@ -1,0 +1,297 @@
+// Package client is a node's client of the orderers. It follows the chain through one orderer at a
+// time, submits commands, confirms reads, and tells a recovering orderer what the node has exposed.
+package client
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/eventloop"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+const (
+	tickInterval = 25 * time.Millisecond
+	// maxLeaderlessTicks (400 ms) without a source that has a leader make the node unhealthy. An election is shorter.
+	maxLeaderlessTicks = 16
+	// requestTimeout bounds a proposal and a ReadIndex call. It covers several ordering failovers.
+	requestTimeout = 2 * time.Second
+	// maxPendingRequests limits proposals, reads and queries, each separately.
+	maxPendingRequests = 1 << 18
+)
+
+// ErrUnavailable means that the orderers did not answer in time. A proposal may still take effect.
+var ErrUnavailable = errors.New("the orderers are unavailable")
+
+// Options configures a Client.
+type Options struct {
+	Name string
+	// Incarnation identifies this start of the process.
+	Incarnation uint64
+	Loop        eventloop.Loop
+	Network     wire.Network
+	FS          vfs.FS
+	Directory   string
+	Genesis     *wire.Genesis
+	Logger      *slog.Logger
+	Metrics     prometheus.Registerer
+	// ColdChain is used only once the configuration has a cold height.
+	ColdChain ColdChain
+	// OnUpdate receives the chain, in order.
+	OnUpdate func(Update)
+}
+
+// Update is one step of the chain: a Snapshot or Events.
+//
+// A snapshot comes first, after a long gap, and shortly after an event that adds to the shards that
+// this node hosts. In the last case no event is skipped.
+type Update struct {
+	Snapshot *chain.Snapshot
+	Events   []chain.Event
+	// View is the immutable state after the update.
+	View *chain.View
+}
+
+// Health describes the node's connection to the orderers.
+type Health struct {
+	// Healthy means that the stream is fresh and comes from an orderer that has, or has just had, a leader.
+	Healthy bool
+	// Since is the loop time at which Healthy last changed.
+	Since  time.Time
+	Leader string
+}
+
+type clockSample struct {
+	ledgerTime block.Timestamp
+	receivedAt time.Time
+}
+
+// Client follows the ordering chain. Its exported methods are safe for concurrent use.
+type Client struct {
+	options Options
+	loop    eventloop.Loop
+	network wire.Network
+	logger  *slog.Logger
+	metrics metrics
+
+	view       atomic.Pointer[chain.View]
+	health     atomic.Pointer[Health]
+	clock      atomic.Pointer[clockSample]
+	isElecting atomic.Bool
+
+	// The remaining fields belong to the loop.
+	isStarted     bool
+	lastRequestID uint64
+	positions     *positionFile
+	routes        *routes
+	stream        stream
+	reads         reads
+	proposer      *proposer
+	queries       map[uint64]*query
+	statusPolls   map[uint64]*statusPoll
+	// target and targetTerm are those for which pending requests were last sent.
+	target          *orderer
+	targetTerm      uint64
+	isTargetServing bool
+	// leaderName is from the source's last heartbeat that had a leader. leaderlessTicks counts from then.
+	leaderName      string
+	leaderlessTicks int
+}
+
+// New opens the client's position file. It blocks on the disk.
+func New(options Options) (*Client, error) {
+	c := &Client{
+		options: options, loop: options.Loop, network: options.Network,
+		logger:        cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		metrics:       newMetrics(options.Metrics),
+		lastRequestID: options.Loop.Random() >> 1,
+		routes:        newRoutes(options.Genesis.GetConfig(), options.Name),
+		queries:       map[uint64]*query{},
+		statusPolls:   map[uint64]*statusPoll{},
+	}
+	c.proposer = &proposer{loop: c.loop, network: c.network, seconds: c.metrics.proposalSeconds, chooseTarget: c.chooseTarget}
+	var err error
+	c.positions, err = openPositionFile(options.Loop, options.FS, options.Directory, chain.ComputeChainID(options.Genesis), c.metrics.fsyncSeconds)
+	if err != nil {
+		return nil, err
+	}
+	c.health.Store(&Health{Since: c.loop.Now()})
+	return c, nil
+}
+
+// Start begins to follow the chain. Messages that arrive earlier are dropped.
+func (c *Client) Start() {
+	c.loop.Post(func() {
+		c.isStarted = true
+		eventloop.Repeat(c.loop, tickInterval, c.handleTick)
+	})
+}
+
+// View returns the state after the latest update, or nil before the first.
+func (c *Client) View() *chain.View { return c.view.Load() }
+
+// Health returns the state of the connection to the orderers.
+func (c *Client) Health() Health { return *c.health.Load() }
+
+// IsElecting reports whether the node hears a majority of the orderers, but none that has a working leader. Every node then waits for the chain.
+func (c *Client) IsElecting() bool { return c.isElecting.Load() }
+
+// LedgerTime returns the median of the orderers' clocks, as last reported, plus the time since then.
+func (c *Client) LedgerTime() block.Timestamp {
+	var now block.Timestamp
+	if sample := c.clock.Load(); sample != nil {
+		now = sample.ledgerTime + block.Timestamp(c.loop.Now().Sub(sample.receivedAt).Microseconds())
+	}
+	if view := c.View(); view != nil {
+		now = max(now, view.Timestamp)
+	}
+	return now
+}
+
+// HandleMessage implements wire.Handler.
+func (c *Client) HandleMessage(from wire.Peer, message proto.Message) bool {
+	var handle func(sender *orderer)
+	switch message := message.(type) {
+	case *wire.OrdererHeartbeat:
+		handle = func(sender *orderer) { c.handleHeartbeat(sender, message) }
+	case *wire.PeerExited:
+		if from.Role != wire.RoleOrderer {
+			return false
+		}
+		handle = func(exited *orderer) {
+			exited.silence.Expire()
+			c.updateRoutes()
+		}
+	case *wire.StreamUpdate:
+		handle = func(sender *orderer) { c.handleStreamUpdate(sender, message) }
+	case *wire.ChainSnapshotChunk:
+		handle = func(*orderer) { c.handleSnapshotChunk(message) }
+	case *wire.ReadIndexReply:
+		handle = func(*orderer) { c.handleReadIndexReply(message) }
+	case *wire.TermReply:
+		handle = func(sender *orderer) { c.handleTermReply(sender, message) }
+	case *wire.ChainReply:
+		handle = func(sender *orderer) { c.handleChainReply(sender, message) }
+	case *wire.OrdererStatusReply:
+		handle = func(sender *orderer) { c.handleStatusReply(sender, message) }
+	case *wire.RecoveryRequest:
+		handle = func(sender *orderer) { c.handleRecoveryRequest(sender, message) }
+	default:
+		return false
+	}
+	if sender := c.routes.findOrderer(from.Name); sender != nil && from.Role == wire.RoleOrderer {
+		c.loop.Post(func() {
+			if c.isStarted {
+				handle(sender)
+			}
+		})
+	}
+	return true
+}
+
+func (c *Client) handleTick() bool {
+	c.leaderlessTicks++
+	c.routes.tick()
+	c.checkStreamProgress()
+	c.updateRoutes()
+	c.publishHealth()
+	c.renewSubscription()
+	c.retryReads()
+	c.proposer.tick()
+	return true
+}
+
+func (c *Client) handleHeartbeat(sender *orderer, heartbeat *wire.OrdererHeartbeat) {
+	c.routes.handleHeartbeat(sender, heartbeat)
+	if heartbeat.GetIsSubscribed() && sender == c.stream.source {
+		c.stream.unacknowledgedTicks, c.stream.ticksSinceAcknowledged = 0, 0
+	}
+	if heartbeat.GetLedgerTime() != 0 && (sender == c.target || c.clock.Load() == nil) {
+		c.clock.Store(&clockSample{block.Timestamp(heartbeat.GetLedgerTime()), c.loop.Now()})
+	}
+	if heartbeat.GetLeader() == "" || heartbeat.GetApplied().GetTerm() < c.positions.record.fenceTerm {
+		// The next leader needs a term that passes this node's fence and a log that reaches its position.
+		c.handleRecoveryRequest(sender, nil)
+	}
+	c.updateRoutes()
+	if sender == c.stream.source && c.routes.isServing(sender) {
+		c.leaderName, c.leaderlessTicks = heartbeat.GetLeader(), 0
+	}
+	c.publishHealth()
+}
+
+func (c *Client) chooseTarget(retryCount int) *orderer {
+	return c.routes.chooseTarget(c.stream.source, retryCount)
+}
+
+// updateRoutes chooses the stream's source and the target of requests, and resends what is pending if the target or
+// the leader has changed.
+func (c *Client) updateRoutes() {
+	c.routes.fenceTerm = c.positions.record.fenceTerm
+	c.isElecting.Store(c.routes.isElecting())
+	if source := c.routes.chooseSource(c.stream.source, c.stream.download == nil); source != c.stream.source {
+		c.openStream(source)
+	}
+	target := c.chooseTarget(0)
+	isNewTarget, wasTargetServing := target != c.target || c.routes.term != c.targetTerm, c.isTargetServing
+	if c.target, c.targetTerm, c.isTargetServing = target, c.routes.term, c.routes.isServing(target); isNewTarget {
+		c.proposer.resendAll()
+	}
+	// A new leader takes proposals at once, but confirms no read before it serves.
+	if c.isTargetServing && (isNewTarget || !wasTargetServing) {
+		c.requestReadIndex(0)
+	}
+}
+
+func (c *Client) publishHealth() {
+	if c.leaderlessTicks >= maxLeaderlessTicks {
+		c.leaderName = ""
+	}
+	current := c.health.Load()
+	next := Health{Healthy: c.leaderName != "" && c.View() != nil && !c.stream.isStalled(), Since: current.Since, Leader: c.leaderName}
+	if next == *current {
+		return
+	}
+	if next.Healthy != current.Healthy {
+		next.Since = c.loop.Now()
+	}
+	c.health.Store(&next)
+	c.logger.Info("ordering health changed", "healthy", next.Healthy, "leader", next.Leader)
+	if next.Healthy {
+		c.metrics.healthy.Set(1)
+	} else {
+		c.metrics.healthy.Set(0)
+	}
+}
+
+// handleRecoveryRequest reports the newest position that this node may have exposed. The reply leaves
+// once the request's fence is durable.
+func (c *Client) handleRecoveryRequest(sender *orderer, request *wire.RecoveryRequest) {
+	if c.positions.isBacklogFull() {
+		return
+	}
+	c.positions.raiseRecord(positionRecord{fenceTerm: request.GetFenceTerm(), reservedTerm: request.GetReservedTerm()})
+	record := c.positions.record
+	reply := &wire.RecoveryReply{
+		Incarnation: request.GetIncarnation(), Round: request.GetRound(), SenderIncarnation: c.options.Incarnation,
+		Term: record.fenceTerm, ReservedTerm: record.reservedTerm, Position: record.position, IsConfirmed: c.stream.view != nil,
+	}
+	if view := c.stream.view; request != nil && view != nil && view.Config.GetVersion() > request.GetConfigVersion() {
+		reply.Config = view.Config
+	}
+	c.positions.runWhenDurable(func() { c.network.Send(sender.name, reply) })
+}
+
+func (c *Client) allocateRequestID() uint64 {
+	c.lastRequestID++
+	return c.lastRequestID
+}

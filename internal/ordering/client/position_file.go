@@ -1,0 +1,159 @@
+package client
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/codec"
+	"github.com/pollard-pay/pollard/internal/platform/disk"
+	"github.com/pollard-pay/pollard/internal/platform/eventloop"
+	"github.com/pollard-pay/pollard/internal/platform/groupcommit"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+// The position file has two slots that are overwritten in turn, so a torn write leaves the previous
+// record, and no write changes the file's size. A slot is: format version, chain ID, four varints,
+// zero padding, CRC-32.
+const (
+	positionFileName      = "witness"
+	positionFormatVersion = 1
+	positionSlotBytes     = 4096
+	positionSlotCount     = 2
+	// maxPositionBacklog limits the callbacks that wait for a slow disk.
+	maxPositionBacklog = 4096
+)
+
+// positionRecord is what a node tells a recovering orderer. No field ever decreases.
+type positionRecord struct {
+	// position is at or after everything that the node has exposed.
+	position *wire.LogPosition
+	// fenceTerm is the least term from which the node accepts updates.
+	fenceTerm uint64
+	// reservedTerm is the greatest term that an orderer has announced as a future fence.
+	reservedTerm uint64
+}
+
+func (r positionRecord) merge(other positionRecord) positionRecord {
+	return positionRecord{
+		position:     wire.MaxPosition(r.position, other.position),
+		fenceTerm:    max(r.fenceTerm, other.fenceTerm, other.position.GetTerm()),
+		reservedTerm: max(r.reservedTerm, other.reservedTerm),
+	}
+}
+
+func encodePositionSlot(chainID block.Hash, record positionRecord) []byte {
+	slot := append(append(make([]byte, 0, positionSlotBytes), positionFormatVersion), chainID[:]...)
+	for _, value := range []uint64{record.position.GetTerm(), record.position.GetIndex(), record.fenceTerm, record.reservedTerm} {
+		slot = binary.AppendUvarint(slot, value)
+	}
+	slot = slot[:positionSlotBytes-crc32.Size]
+	return binary.LittleEndian.AppendUint32(slot, crc32.ChecksumIEEE(slot))
+}
+
+// decodePositionSlot returns the zero record for an unwritten or damaged slot. That is equivalent to an
+// old disk, which the recovery protocol allows for.
+func decodePositionSlot(chainID block.Hash, slot *[positionSlotBytes]byte) (positionRecord, error) {
+	content := slot[:positionSlotBytes-crc32.Size]
+	if binary.LittleEndian.Uint32(slot[len(content):]) != crc32.ChecksumIEEE(content) {
+		return positionRecord{}, nil
+	}
+	reader := codec.NewReader(content)
+	reader.ReadVersion(positionFormatVersion)
+	var storedChainID block.Hash
+	if reader.ReadFixed(storedChainID[:]); storedChainID != chainID {
+		reader.Failf("it belongs to chain %s, expected %s", storedChainID, chainID)
+	}
+	position := &wire.LogPosition{Term: reader.ReadUvarint(), Index: reader.ReadUvarint()}
+	return positionRecord{position: position, fenceTerm: reader.ReadUvarint(), reservedTerm: reader.ReadUvarint()}, reader.Err()
+}
+
+// positionFile keeps a positionRecord durable, with one write in flight.
+type positionFile struct {
+	loop         eventloop.Loop
+	file         vfs.File
+	chainID      block.Hash
+	writeSeconds prometheus.Observer
+
+	// record includes changes that are not durable yet.
+	record    positionRecord
+	isDirty   bool
+	nextSlot  int
+	committer *groupcommit.Committer
+}
+
+func openPositionFile(loop eventloop.Loop, fs vfs.FS, directory string, chainID block.Hash, writeSeconds prometheus.Observer) (*positionFile, error) {
+	if err := disk.CreateDirectory(fs, directory); err != nil {
+		return nil, fmt.Errorf("create directory %s: %w", directory, err)
+	}
+	path := fs.PathJoin(directory, positionFileName)
+	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", path, err)
+	}
+	p := &positionFile{loop: loop, file: file, chainID: chainID, writeSeconds: writeSeconds}
+	// Posting lets the messages that are already queued share the write.
+	p.committer = groupcommit.New(func(done func()) { loop.Post(func() { p.writeRecord(done) }) })
+	if err := errors.Join(p.loadRecord(), disk.SyncDirectory(fs, directory)); err != nil {
+		return nil, fmt.Errorf("open %s: %w", path, errors.Join(err, file.Close()))
+	}
+	return p, nil
+}
+
+func (p *positionFile) loadRecord() error {
+	for index := range positionSlotCount {
+		var slot [positionSlotBytes]byte
+		if _, err := p.file.ReadAt(slot[:], int64(index)*positionSlotBytes); err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		record, err := decodePositionSlot(p.chainID, &slot)
+		if err != nil {
+			return err
+		}
+		if merged := p.record.merge(record); merged != p.record {
+			p.record, p.nextSlot = merged, (index+1)%positionSlotCount
+		}
+	}
+	// The previous process may have stopped between its write and its fsync.
+	return p.file.SyncData()
+}
+
+// raiseRecord raises each field of the record to that of other.
+func (p *positionFile) raiseRecord(other positionRecord) {
+	if merged := p.record.merge(other); merged != p.record {
+		p.record, p.isDirty = merged, true
+	}
+}
+
+func (p *positionFile) isBacklogFull() bool { return p.committer.CountWaiting() >= maxPositionBacklog }
+
+// runWhenDurable runs callback in a later task, once the current record is durable and after all earlier callbacks.
+func (p *positionFile) runWhenDurable(callback func()) { p.committer.Commit(callback) }
+
+func (p *positionFile) writeRecord(done func()) {
+	if !p.isDirty {
+		done()
+		return
+	}
+	slot, offset, startedAt := encodePositionSlot(p.chainID, p.record), int64(p.nextSlot)*positionSlotBytes, p.loop.Now()
+	p.isDirty, p.nextSlot = false, (p.nextSlot+1)%positionSlotCount
+	var err error
+	p.loop.Go(func() {
+		if _, err = p.file.WriteAt(slot, offset); err == nil {
+			err = p.file.SyncData()
+		}
+	}, func() {
+		if err != nil {
+			p.loop.Fail(fmt.Errorf("write the position file: %w", err))
+			return
+		}
+		p.writeSeconds.Observe(p.loop.Now().Sub(startedAt).Seconds())
+		done()
+	})
+}

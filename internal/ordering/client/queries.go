@@ -1,0 +1,189 @@
+package client
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+const (
+	// queryRetryInterval is the wait for one orderer, after which the next one is asked too.
+	queryRetryInterval = 200 * time.Millisecond
+	// queryRefusalDelay is the wait after a refusal. An orderer refuses until it has the node's height.
+	queryRefusalDelay = 5 * time.Millisecond
+	queryTimeout      = 3 * time.Second
+)
+
+// ChainRecord is an ordered header and the proof that covers it.
+type ChainRecord struct {
+	Entry block.Entry
+	Proof []byte
+	// Config is the configuration under which the block was ordered, if the previous block had another.
+	Config *wire.Config
+}
+
+// ConfigRecord is a configuration that applies to the blocks above Height.
+type ConfigRecord struct {
+	Height block.Height
+	Config *wire.Config
+}
+
+type query struct {
+	message      *wire.ChainQuery
+	deadline     time.Time
+	ordererIndex int
+	lastError    string
+	cancelRetry  func()
+	done         func(*wire.ChainReply, error)
+}
+
+// ListEntries returns up to limit records from height from. Like every query, it sees the chain up to
+// the height of View.
+func (c *Client) ListEntries(from block.Height, limit int, withProofs bool, done func([]ChainRecord, error)) {
+	if view := c.View(); isCold(view, from) && limit > 0 {
+		c.listColdEntries(view, from, limit, withProofs, done)
+	} else {
+		c.listRecords(view, &wire.ChainQuery{From: uint64(from), WithProofs: withProofs}, limit, done)
+	}
+}
+
+// ListShardEntries returns up to limit entries of shard, from block number from.
+func (c *Client) ListShardEntries(shard block.ShardID, from block.Number, limit int, done func([]block.Entry, error)) {
+	message := &wire.ChainQuery{Kind: wire.ChainQuery_KIND_SHARD, Shard: uint32(shard), From: uint64(from)}
+	c.listRecords(c.View(), message, limit, func(records []ChainRecord, err error) {
+		entries := make([]block.Entry, len(records))
+		for index := range records {
+			entries[index] = records[index].Entry
+		}
+		done(entries, err)
+	})
+}
+
+// FindHeight returns the newest height that was ordered at or before at, or 0.
+func (c *Client) FindHeight(at block.Timestamp, done func(block.Height, error)) {
+	view := c.View()
+	if view != nil && uint64(at) < view.Config.GetHistory().GetColdTimestamp() {
+		c.findColdHeight(view, at, done)
+		return
+	}
+	c.listRecords(view, &wire.ChainQuery{Kind: wire.ChainQuery_KIND_TIMESTAMP, From: uint64(at)}, 1, func(records []ChainRecord, err error) {
+		if len(records) == 0 {
+			done(0, err)
+			return
+		}
+		done(records[0].Entry.Height, nil)
+	})
+}
+
+// ListConfigs returns, oldest first, each configuration under which a block was ordered, and the current one.
+func (c *Client) ListConfigs(done func([]ConfigRecord, error)) {
+	view := c.View()
+	c.listRecords(view, &wire.ChainQuery{Kind: wire.ChainQuery_KIND_CONFIGS}, math.MaxInt32, func(records []ChainRecord, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		var configs []ConfigRecord
+		for index := range records {
+			configs = append(configs, ConfigRecord{Height: records[index].Entry.Height - 1, Config: records[index].Config})
+		}
+		if len(configs) == 0 || !proto.Equal(configs[len(configs)-1].Config, view.Config) {
+			configs = append(configs, ConfigRecord{Height: view.Height, Config: view.Config})
+		}
+		done(configs, nil)
+	})
+}
+
+// listRecords runs message against the chain that ends at view.
+func (c *Client) listRecords(view *chain.View, message *wire.ChainQuery, limit int, done func([]ChainRecord, error)) {
+	c.loop.Post(func() {
+		switch {
+		case view == nil:
+			done(nil, fmt.Errorf("%w: %s has not reached a leader since it started", ErrUnavailable, c.options.Name))
+		case len(c.queries) >= maxPendingRequests:
+			done(nil, fmt.Errorf("%w: %d queries are pending", ErrUnavailable, len(c.queries)))
+		case limit <= 0 || view.Height == 0:
+			done(nil, nil)
+		default:
+			message.Limit, message.MaxHeight, message.ChainHash = uint32(min(limit, math.MaxInt32)), uint64(view.Height), view.ChainHash[:]
+			c.fetchPages(message, nil, done)
+		}
+	})
+}
+
+func appendRecords(records []ChainRecord, stored []*wire.ChainRecord) ([]ChainRecord, error) {
+	for _, record := range stored {
+		entry, err := block.DecodeEntry(record.GetEntry())
+		if err != nil {
+			return nil, err
+		}
+		records = append(records, ChainRecord{Entry: entry, Proof: record.GetProof(), Config: record.GetConfig()})
+	}
+	return records, nil
+}
+
+// fetchPages appends the answer to message to records, and continues after a truncated reply.
+func (c *Client) fetchPages(message *wire.ChainQuery, records []ChainRecord, done func([]ChainRecord, error)) {
+	message.RequestId = c.allocateRequestID()
+	pending := &query{message: message, deadline: c.loop.Now().Add(queryTimeout), lastError: "no reply"}
+	pending.ordererIndex = max(slices.Index(c.routes.orderers, c.stream.source), 0)
+	pending.done = func(reply *wire.ChainReply, err error) {
+		if err == nil {
+			records, err = appendRecords(records, reply.GetRecords())
+		}
+		switch {
+		case err != nil:
+			done(nil, err)
+		case !reply.GetIsTruncated() || len(reply.GetRecords()) == 0:
+			done(records, nil)
+		default:
+			next, last := proto.CloneOf(message), &records[len(records)-1].Entry
+			next.From, next.Limit = uint64(last.Height)+1, next.GetLimit()-uint32(len(reply.GetRecords()))
+			if next.GetKind() == wire.ChainQuery_KIND_SHARD {
+				next.From = uint64(last.Header.Number) + 1
+			}
+			c.fetchPages(next, records, done)
+		}
+	}
+	c.queries[message.GetRequestId()] = pending
+	c.sendQuery(pending)
+}
+
+func (c *Client) sendQuery(pending *query) {
+	c.network.Send(c.routes.orderers[pending.ordererIndex].name, pending.message)
+	c.scheduleQueryRetry(pending, queryRetryInterval)
+}
+
+func (c *Client) scheduleQueryRetry(pending *query, delay time.Duration) {
+	pending.cancelRetry = c.loop.AfterFunc(delay, func() {
+		if c.loop.Now().After(pending.deadline) {
+			delete(c.queries, pending.message.GetRequestId())
+			pending.done(nil, fmt.Errorf("%w: a chain query failed for %v: %s", ErrUnavailable, queryTimeout, pending.lastError))
+			return
+		}
+		pending.ordererIndex = (pending.ordererIndex + 1) % len(c.routes.orderers)
+		c.sendQuery(pending)
+	})
+}
+
+func (c *Client) handleChainReply(sender *orderer, reply *wire.ChainReply) {
+	pending := c.queries[reply.GetRequestId()]
+	switch {
+	case pending == nil:
+	case reply.GetError() == "":
+		pending.cancelRetry()
+		delete(c.queries, reply.GetRequestId())
+		pending.done(reply, nil)
+	case sender == c.routes.orderers[pending.ordererIndex]:
+		pending.cancelRetry()
+		pending.lastError = sender.name + ": " + reply.GetError()
+		c.scheduleQueryRetry(pending, queryRefusalDelay)
+	}
+}

@@ -1,0 +1,174 @@
+package client
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+const (
+	readRetryInterval = 75 * time.Millisecond
+	// maxReadRounds limits the rounds in flight, and so a node's load on each orderer.
+	maxReadRounds = 4
+)
+
+var errReadTimeout = fmt.Errorf("%w: no majority confirmed the chain's height within %v", ErrUnavailable, requestTimeout)
+
+type read struct {
+	deadline time.Time
+	// A round serves the read if its request ID is above previousRequestID.
+	previousRequestID uint64
+	// index is the log index that the node must expose before done runs.
+	index uint64
+	done  func(block.Height, error)
+}
+
+// reads batches ReadIndex calls into rounds. A round serves every call that preceded its start.
+type reads struct {
+	// Each list is in the order of arrival.
+	unconfirmed, confirmed []read
+	rounds                 []*readRound
+	// hasQueuedCall is set by a call after the start of the newest round.
+	hasQueuedCall bool
+	// progressTime is that of the last confirmation or retry, or of the start of the only round.
+	progressTime time.Time
+	retryCount   int
+}
+
+type readRound struct {
+	requestID uint64
+	replies   []termReply
+}
+
+type termReply struct {
+	sender *orderer
+	*wire.TermReply
+}
+
+// ReadIndex runs done with the node's height, after OnUpdate has delivered everything that was
+// committed before the call. After requestTimeout it fails with ErrUnavailable.
+func (c *Client) ReadIndex(done func(block.Height, error)) {
+	c.loop.Post(func() {
+		r := &c.reads
+		if len(r.unconfirmed) >= maxPendingRequests {
+			done(0, fmt.Errorf("%w: %d reads are pending", ErrUnavailable, len(r.unconfirmed)))
+			return
+		}
+		r.unconfirmed = append(r.unconfirmed, read{deadline: c.loop.Now().Add(requestTimeout), previousRequestID: c.lastRequestID, done: done})
+		r.hasQueuedCall = true
+		c.maybeStartRound()
+	})
+}
+
+// needsFirstRead reports whether the node has yet to learn how new its first snapshot must be. Its own
+// disk may be old, so only a leader that a majority confirms can tell it.
+func (c *Client) needsFirstRead() bool {
+	return c.stream.view == nil && c.stream.minSnapshotIndex == 0
+}
+
+// maybeStartRound asks every orderer for its term.
+func (c *Client) maybeStartRound() {
+	r := &c.reads
+	isNeeded := r.hasQueuedCall || len(r.rounds) == 0 && c.needsFirstRead()
+	if !isNeeded || len(r.rounds) == maxReadRounds {
+		return
+	}
+	if len(r.rounds) == 0 {
+		r.progressTime = c.loop.Now()
+	}
+	request := &wire.TermRequest{RequestId: c.allocateRequestID()}
+	r.rounds, r.hasQueuedCall = append(r.rounds, &readRound{requestID: request.GetRequestId()}), false
+	for _, member := range c.routes.orderers {
+		c.network.Send(member.name, request)
+	}
+}
+
+// handleTermReply confirms a round once a leader and a majority, itself included, have reported the same term. No
+// later term had a leader when the round started, so the leader's commit index covers all that was committed by then.
+func (c *Client) handleTermReply(sender *orderer, reply *wire.TermReply) {
+	round := c.reads.findRound(reply.GetRequestId())
+	if round == nil || slices.ContainsFunc(round.replies, func(other termReply) bool { return other.sender == sender }) {
+		return
+	}
+	round.replies = append(round.replies, termReply{sender, reply})
+	replyCount, commitIndex := 0, uint64(0)
+	for _, other := range round.replies {
+		if other.GetTerm() == reply.GetTerm() {
+			replyCount, commitIndex = replyCount+1, max(commitIndex, other.GetCommitIndex())
+		}
+	}
+	if commitIndex != 0 && replyCount >= chain.ComputeMajority(len(c.routes.orderers)) {
+		c.confirmRound(round.requestID, reply.GetTerm(), commitIndex)
+	}
+}
+
+// requestReadIndex has one orderer confirm the newest round through raft. That takes a second round trip, but also
+// works while this node reaches no majority or not the leader.
+func (c *Client) requestReadIndex(retryCount int) {
+	r := &c.reads
+	r.progressTime, r.retryCount = c.loop.Now(), retryCount
+	if target := c.chooseTarget(retryCount); target != nil && len(r.rounds) > 0 {
+		c.network.Send(target.name, &wire.ReadIndexRequest{RequestId: r.rounds[len(r.rounds)-1].requestID})
+	}
+}
+
+func (c *Client) handleReadIndexReply(reply *wire.ReadIndexReply) {
+	if c.reads.findRound(reply.GetRequestId()) != nil {
+		c.confirmRound(reply.GetRequestId(), reply.GetTerm(), reply.GetIndex())
+	}
+}
+
+func (r *reads) findRound(requestID uint64) *readRound {
+	for _, round := range r.rounds {
+		if round.requestID == requestID {
+			return round
+		}
+	}
+	return nil
+}
+
+// confirmRound ends the round with requestID and all earlier ones.
+func (c *Client) confirmRound(requestID, term, commitIndex uint64) {
+	r := &c.reads
+	if c.needsFirstRead() {
+		c.positions.raiseRecord(positionRecord{fenceTerm: term})
+		c.stream.minSnapshotIndex = max(commitIndex, c.positions.record.position.GetIndex())
+		c.maybeStartDownload()
+	}
+	for ; len(r.unconfirmed) > 0 && r.unconfirmed[0].previousRequestID < requestID; r.unconfirmed = r.unconfirmed[1:] {
+		pending := r.unconfirmed[0]
+		pending.index = commitIndex
+		r.confirmed = append(r.confirmed, pending)
+	}
+	r.rounds = slices.DeleteFunc(r.rounds, func(round *readRound) bool { return round.requestID <= requestID })
+	r.progressTime, r.retryCount = c.loop.Now(), 0
+	c.maybeStartRound()
+	c.completeReads()
+}
+
+func (c *Client) completeReads() {
+	c.reads.confirmed = slices.DeleteFunc(c.reads.confirmed, func(pending read) bool {
+		isExposed := pending.index <= c.stream.exposedIndex && c.View() != nil
+		if isExposed {
+			pending.done(c.View().Height, nil)
+		}
+		return isExposed
+	})
+}
+
+func (c *Client) retryReads() {
+	r, now := &c.reads, c.loop.Now()
+	for _, list := range []*[]read{&r.confirmed, &r.unconfirmed} {
+		for ; len(*list) > 0 && !now.Before((*list)[0].deadline); *list = (*list)[1:] {
+			(*list)[0].done(0, errReadTimeout)
+		}
+	}
+	c.maybeStartRound()
+	if len(r.rounds) > 0 && now.Sub(r.progressTime) >= readRetryInterval {
+		c.requestReadIndex(r.retryCount + 1)
+	}
+}

@@ -1,0 +1,280 @@
+package client
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/ordering/chainsnapshot"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+const (
+	// stallTicks (125 ms) is how long the stream may stand still before an index that some orderer has applied.
+	stallTicks        = 5
+	maxStallDoublings = 4
+	// unhealthyStallCount stalls in a row (875 ms) make the node unhealthy.
+	unhealthyStallCount = 3
+	// minUnacknowledgedTicks (250 ms) without an acknowledgement of the subscription move the stream, and
+	// maxUnacknowledgedTicks (750 ms) make the node unhealthy: it may hear orderers that do not hear it.
+	minUnacknowledgedTicks = 10
+	maxUnacknowledgedTicks = 30
+	// renewalTicks is the interval of stream acknowledgements.
+	renewalTicks = 2
+	// maxEarlyUpdates limits the updates that wait for a predecessor.
+	maxEarlyUpdates = 64
+)
+
+// stream is the received chain. It runs ahead of the exposed chain by one write of the position file.
+type stream struct {
+	source         *orderer
+	subscriptionID uint64
+	ageTicks       int
+	// ticksSinceAcknowledged counts from the last sign that a source hears this node, and unacknowledgedTicks from that
+	// or the start of the subscription.
+	ticksSinceAcknowledged, unacknowledgedTicks int
+
+	// view is the state after the log entry at index. It is nil before the first snapshot.
+	view  *chain.View
+	index uint64
+	// exposedIndex is the index up to which OnUpdate has run. Invariant: exposedIndex <= index.
+	exposedIndex uint64
+	earlyUpdates []*wire.StreamUpdate
+
+	// waitTicks counts while the stream stands still, and stallCount the moves since it last advanced.
+	waitTicks, stallCount int
+
+	// minSnapshotIndex, unless 0, means that the node needs a snapshot at this index or later.
+	minSnapshotIndex uint64
+	// While download is set, updates are ignored, so that the stream does not pass the snapshot.
+	download *chainsnapshot.Download
+	// snapshot is downloaded, and waits until the stream reaches it or turns out to be compacted.
+	snapshot *chainsnapshot.Result
+}
+
+// openStream restarts the stream at source.
+func (c *Client) openStream(source *orderer) {
+	s := &c.stream
+	if s.download != nil {
+		s.download.Cancel()
+	}
+	if s.source != nil && s.source != source {
+		c.network.Send(s.source.name, &wire.StreamRequest{SubscriptionId: s.subscriptionID, IsCancelled: true})
+	}
+	s.source, s.subscriptionID, s.download, s.ageTicks, s.waitTicks, s.unacknowledgedTicks = source, c.allocateRequestID(), nil, 0, 0, 0
+	c.metrics.subscriptions.Inc()
+	c.renewSubscription()
+}
+
+func (c *Client) renewSubscription() {
+	s := &c.stream
+	c.maybeStartDownload()
+	if s.source != nil && s.view != nil && s.download == nil && s.ageTicks%renewalTicks == 0 {
+		c.network.Send(s.source.name, &wire.StreamRequest{SubscriptionId: s.subscriptionID, Index: s.index})
+	}
+	s.ageTicks++
+}
+
+// checkStreamProgress moves a stream that stands still although an orderer has more, or whose source does not hear this
+// node. Both timeouts double while no move helps, so they fit any round trip.
+func (c *Client) checkStreamProgress() {
+	s := &c.stream
+	if s.source == nil {
+		return
+	}
+	isWaiting := s.view != nil && s.index < c.routes.getHighestIndex()
+	if s.download != nil {
+		isWaiting = !s.download.IsAcknowledged
+	} else if s.view != nil {
+		s.unacknowledgedTicks++
+	}
+	if s.waitTicks++; !isWaiting {
+		s.waitTicks = 0
+	}
+	s.ticksSinceAcknowledged++
+	switch {
+	case s.waitTicks > stallTicks<<s.stallCount:
+		s.stallCount = min(s.stallCount+1, maxStallDoublings)
+		c.moveStream()
+	case s.unacknowledgedTicks >= min(max(minUnacknowledgedTicks, s.ticksSinceAcknowledged*2/3), maxUnacknowledgedTicks):
+		c.moveStream()
+	}
+}
+
+func (c *Client) moveStream() {
+	c.stream.source.penaltyTicks = penaltyTicks
+	c.openStream(c.routes.chooseSource(c.stream.source, false))
+}
+
+func (s *stream) isStalled() bool {
+	return s.ticksSinceAcknowledged >= maxUnacknowledgedTicks || s.stallCount >= unhealthyStallCount
+}
+
+func (c *Client) handleStreamUpdate(sender *orderer, update *wire.StreamUpdate) {
+	s := &c.stream
+	if s.view == nil || s.download != nil || c.positions.isBacklogFull() || update.GetCommit().GetTerm() < c.positions.record.fenceTerm {
+		return
+	}
+	if update.GetIsCompacted() {
+		if sender == s.source && update.GetPreviousIndex() == s.index {
+			c.skipCompactedEntries()
+		}
+		return
+	}
+	if len(s.earlyUpdates) == maxEarlyUpdates {
+		s.earlyUpdates = slices.Delete(s.earlyUpdates, 0, 1)
+	}
+	s.earlyUpdates = append(s.earlyUpdates, update)
+	for {
+		next := slices.IndexFunc(s.earlyUpdates, func(early *wire.StreamUpdate) bool { return early.GetPreviousIndex() <= s.index })
+		if next < 0 {
+			break
+		}
+		update = s.earlyUpdates[next]
+		s.earlyUpdates = slices.Delete(s.earlyUpdates, next, next+1)
+		if update.GetIndex() <= s.index || update.GetCommit().GetTerm() < c.positions.record.fenceTerm {
+			continue
+		}
+		if err := c.acceptUpdate(update); err != nil {
+			c.loop.Fail(fmt.Errorf("the orderers' chain differs from the one that %s has followed: %w", c.options.Name, err))
+			return
+		}
+	}
+	c.maybeStartDownload()
+}
+
+// acceptUpdate applies the part of update after stream.index.
+func (c *Client) acceptUpdate(update *wire.StreamUpdate) error {
+	s := &c.stream
+	c.positions.raiseRecord(positionRecord{position: update.GetCommit()})
+	if s.snapshot != nil && s.snapshot.Message.GetPosition().GetIndex() <= update.GetIndex() {
+		if err := c.acceptEntries(update, s.snapshot.Message.GetPosition().GetIndex()); err != nil {
+			return err
+		}
+		c.installSnapshot()
+	}
+	return c.acceptEntries(update, update.GetIndex())
+}
+
+// acceptEntries applies the entries of update after stream.index and up to lastIndex.
+func (c *Client) acceptEntries(update *wire.StreamUpdate, lastIndex uint64) error {
+	s := &c.stream
+	view := s.view.Clone()
+	var events []chain.Event
+	var results []*wire.ProposalResult
+	for _, entry := range update.GetEntries() {
+		if entry.GetIndex() <= s.index || entry.GetIndex() > lastIndex {
+			continue
+		}
+		for _, encoded := range entry.GetEvents() {
+			event, err := chain.DecodeEvent(encoded)
+			if err != nil {
+				return err
+			}
+			if event.Config != nil && c.addsHostedShard(view.Config, event.Config) {
+				s.minSnapshotIndex = entry.GetIndex()
+			}
+			if err := view.ApplyEvent(event); err != nil {
+				return err
+			}
+			events = append(events, event)
+		}
+		if entry.GetResult() != nil {
+			results = append(results, entry.GetResult())
+		}
+	}
+	if lastIndex == update.GetIndex() && !bytes.Equal(update.GetChainHash(), view.ChainHash[:]) {
+		return fmt.Errorf("height %d has chain hashes %x and %s", view.Height, update.GetChainHash(), view.ChainHash)
+	}
+	c.exposeUpdate(Update{Events: events, View: view}, lastIndex, results)
+	return nil
+}
+
+func (c *Client) addsHostedShard(before, after *wire.Config) bool {
+	return slices.ContainsFunc(chain.ListHostedShards(after, c.options.Name), func(shard block.ShardID) bool {
+		return !chain.HostsShard(before, shard, c.options.Name)
+	})
+}
+
+// exposeUpdate advances the stream to index, and tells the node once the position record is durable.
+func (c *Client) exposeUpdate(update Update, index uint64, results []*wire.ProposalResult) {
+	s := &c.stream
+	if s.view == nil || s.view.Config != update.View.Config {
+		c.routes.updatePreferences(update.View.Config, c.options.Name)
+	}
+	s.view, s.index, s.waitTicks, s.stallCount = update.View, index, 0, 0
+	c.positions.runWhenDurable(func() {
+		s.exposedIndex = index
+		if update.Snapshot != nil || len(update.Events) > 0 {
+			c.view.Store(update.View)
+			c.metrics.height.Set(float64(update.View.Height))
+			c.options.OnUpdate(update)
+		}
+		for _, result := range results {
+			c.proposer.handleResult(result)
+		}
+		c.completeReads()
+	})
+}
+
+func (c *Client) skipCompactedEntries() {
+	s := &c.stream
+	if s.snapshot != nil {
+		c.installSnapshot()
+	} else {
+		s.minSnapshotIndex = s.index + 1
+	}
+	c.openStream(s.source)
+}
+
+func (c *Client) maybeStartDownload() {
+	s := &c.stream
+	if s.minSnapshotIndex == 0 || s.source == nil || s.download != nil || s.snapshot != nil {
+		return
+	}
+	s.waitTicks = 0
+	s.download = chainsnapshot.Start(c.loop, c.network, s.source.name, func(result chainsnapshot.Result, err error) {
+		source := s.source
+		if err != nil || result.Message.GetPosition().GetIndex() < max(s.minSnapshotIndex, s.index) {
+			c.logger.Info("chain snapshot is unavailable or too old", "orderer", source.name, "error", err)
+			source.penaltyTicks = penaltyTicks
+			// The next tick starts another download.
+			s.source, s.download = c.routes.chooseSource(source, false), nil
+			return
+		}
+		if s.snapshot = &result; s.view == nil || result.Message.GetPosition().GetIndex() == s.index {
+			c.installSnapshot()
+		}
+		c.openStream(source)
+	})
+}
+
+func (c *Client) handleSnapshotChunk(chunk *wire.ChainSnapshotChunk) {
+	if c.stream.download != nil {
+		c.stream.ticksSinceAcknowledged = 0
+		c.stream.download.HandleChunk(chunk)
+	}
+}
+
+// installSnapshot consumes stream.snapshot. It discards one whose term was fenced after the download.
+func (c *Client) installSnapshot() {
+	s := &c.stream
+	position, state := s.snapshot.Message.GetPosition(), s.snapshot.State
+	s.snapshot = nil
+	if position.GetTerm() < c.positions.record.fenceTerm {
+		return
+	}
+	if old := s.view; old != nil && state.View.Height <= old.Height && state.View.ChainHash != old.ChainHash {
+		c.loop.Fail(fmt.Errorf("the orderers have chain hash %s at height %d, but %s has followed %s at height %d",
+			state.View.ChainHash, state.View.Height, c.options.Name, old.ChainHash, old.Height))
+		return
+	}
+	if position.GetIndex() >= s.minSnapshotIndex {
+		s.minSnapshotIndex = 0
+	}
+	c.metrics.snapshots.Inc()
+	c.positions.raiseRecord(positionRecord{position: position})
+	c.exposeUpdate(Update{Snapshot: state, View: state.View}, position.GetIndex(), nil)
+}

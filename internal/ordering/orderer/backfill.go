@@ -1,0 +1,120 @@
+package orderer
+
+import (
+	"fmt"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/disk"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+const (
+	// backfillRecords bounds one reply, whose hashes the loop verifies in about a millisecond.
+	backfillRecords = 1024
+	// backfillTicks (500 ms) is the wait for one peer.
+	backfillTicks = 20
+)
+
+// backfill verifies that the stored records lead to the state's chain hash, and copies from peers those
+// that a snapshot skipped. It runs while the orderer votes and applies.
+type backfill struct {
+	*environment
+	records   *chainStore
+	peerNames []string
+
+	// target is the records' unverifiedTip when the work in progress began. The work is void once they differ.
+	target *chainTip
+	// tip is at the records' completeHeight. It is nil while that record is being read or written.
+	tip       *chainTip
+	requestID uint64
+	peerIndex int
+	retryTick int
+}
+
+func (b *backfill) isWaitingForPeer() bool {
+	return b.tip != nil && b.target == b.records.unverifiedTip
+}
+
+func (b *backfill) tick() {
+	if b.records.isDeleting {
+		return
+	}
+	if b.target != b.records.unverifiedTip {
+		b.target, b.tip = b.records.unverifiedTip, nil
+		b.loadTip(b.target)
+	} else if b.tip != nil && b.tickCount >= b.retryTick {
+		b.peerIndex++
+		b.sendRequest()
+	}
+}
+
+func (b *backfill) loadTip(target *chainTip) {
+	height := uint64(b.records.completeHeight)
+	switch base := b.records.base; {
+	case base.height >= target.height:
+		b.advanceTip(target, *target)
+		return
+	case base.height >= b.records.completeHeight:
+		b.advanceTip(target, base)
+		return
+	}
+	b.records.runQuery(&wire.ChainQuery{From: height, MaxHeight: height, Limit: 1}, func(reply *wire.ChainReply) {
+		var encoded []byte
+		for _, record := range reply.GetRecords() {
+			encoded = record.GetEntry()
+		}
+		if entry, err := block.DecodeEntry(encoded); err == nil {
+			b.advanceTip(target, chainTip{entry.Height, entry.ChainHash})
+		} else if height > uint64(b.records.base.height) { // Otherwise it has expired meanwhile, and the work is void.
+			b.fail(disk.NewCorruptionError("chain record %d: %w", height, err))
+		}
+	})
+}
+
+func (b *backfill) advanceTip(target *chainTip, tip chainTip) {
+	switch {
+	case target != b.records.unverifiedTip:
+	case tip.height < target.height:
+		b.tip, b.requestID = &tip, b.drawNonce()
+		b.sendRequest()
+	case tip == *target:
+		b.target, b.records.unverifiedTip, b.records.completeHeight = nil, nil, b.records.lastHeight
+	default:
+		b.restartCopy(fmt.Errorf("height %d has chain hashes %s and %s", tip.height, tip.hash, target.hash))
+	}
+}
+
+func (b *backfill) sendRequest() {
+	if b.retryTick = b.tickCount + backfillTicks; len(b.peerNames) > 0 {
+		b.network.Send(b.peerNames[b.peerIndex%len(b.peerNames)], &wire.ChainQuery{
+			RequestId: b.requestID, From: uint64(b.tip.height) + 1, MaxHeight: uint64(b.target.height), Limit: backfillRecords, WithProofs: true,
+		})
+	}
+}
+
+func (b *backfill) handleReply(reply *wire.ChainReply) {
+	if !b.isWaitingForPeer() || reply.GetRequestId() != b.requestID {
+		return
+	}
+	if len(reply.GetRecords()) == 0 {
+		b.retryTick = b.tickCount
+		return
+	}
+	target, tip := b.target, *b.tip
+	b.tip = nil
+	for _, record := range reply.GetRecords() {
+		if err := tip.appendRecord(record); err != nil {
+			b.restartCopy(err)
+			return
+		}
+		b.records.queueRecord(record, tip.height)
+	}
+	b.records.committer.Commit(func() { b.advanceTip(target, tip) })
+}
+
+// restartCopy copies the chain again from the start, since the stored records do not lead to the state's chain hash. A
+// recovery through the nodes has superseded them, or they are from a diverged state.
+func (b *backfill) restartCopy(cause error) {
+	b.logger.Warn("copying the chain again because the stored records do not lead to the state", "cause", cause)
+	b.records.completeHeight, b.records.unverifiedTip = 0, new(*b.target)
+}

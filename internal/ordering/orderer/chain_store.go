@@ -1,0 +1,138 @@
+package orderer
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/storage"
+	"github.com/pollard-pay/pollard/internal/platform/groupcommit"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+const (
+	// maxChainBacklog limits the records that wait for the disk. At the limit, applying pauses.
+	maxChainBacklog   = 4096
+	maxRunningQueries = 64
+)
+
+// chainTip is a height and its chain hash.
+type chainTip struct {
+	height block.Height
+	hash   block.Hash
+}
+
+// appendRecord advances the tip to record, which must extend it.
+func (t *chainTip) appendRecord(record *wire.ChainRecord) error {
+	entry, err := block.DecodeEntry(record.GetEntry())
+	if err != nil {
+		return err
+	}
+	next := chainTip{t.height + 1, block.ExtendChainHash(t.hash, t.height+1, entry.Timestamp, entry.Header.Hash())}
+	if next != (chainTip{entry.Height, entry.ChainHash}) {
+		return fmt.Errorf("chain record has height %d and chain hash %s, expected %d and %s", entry.Height, entry.ChainHash, next.height, next.hash)
+	}
+	*t = next
+	return nil
+}
+
+// chainStore writes and reads the chain's records. Finality does not wait for it: a restart rewrites the records
+// after the checkpoint from the log.
+type chainStore struct {
+	*environment
+	storage   *storage.Chain
+	committer *groupcommit.Committer
+	// queued and needsSync describe the next write.
+	queued    []*wire.ChainRecord
+	needsSync bool
+	// base precedes the first record that is kept. isDeleting is set until the storage knows it.
+	base       chainTip
+	isDeleting bool
+	// completeHeight is the height up to which no record above base is missing, counting queued ones.
+	completeHeight block.Height
+	// unverifiedTip is set until the records up to the last installed state are known to lead to its chain hash. A
+	// backfill clears it. lastHeight is the state's height.
+	unverifiedTip     *chainTip
+	lastHeight        block.Height
+	runningQueryCount int
+}
+
+func newChainStore(env *environment, stored *storage.Chain, chainID block.Hash) (*chainStore, error) {
+	completeHeight, err := stored.LoadCompleteHeight()
+	expired, expiryErr := stored.LoadExpiry()
+	c := &chainStore{environment: env, storage: stored, completeHeight: completeHeight, base: getColdBase(expired, chainID)}
+	c.committer = groupcommit.New(c.startWrite)
+	return c, cmp.Or(err, expiryErr)
+}
+
+// resetTip notes that the state was replaced by one whose chain ends at tip.
+func (c *chainStore) resetTip(tip chainTip) {
+	c.completeHeight, c.unverifiedTip, c.lastHeight = min(c.completeHeight, tip.height), &tip, tip.height
+}
+
+func (c *chainStore) isBacklogFull() bool { return len(c.queued) >= maxChainBacklog }
+
+func (c *chainStore) queueRecord(record *wire.ChainRecord, height block.Height) {
+	if c.unverifiedTip == nil || height <= c.unverifiedTip.height {
+		c.completeHeight = height
+	}
+	c.queued, c.lastHeight = append(c.queued, record), max(c.lastHeight, height)
+}
+
+// runWhenDurable runs callback once all queued records are durable.
+func (c *chainStore) runWhenDurable(callback func()) {
+	c.needsSync = true
+	c.committer.Commit(callback)
+}
+
+func (c *chainStore) tick() {
+	if c.tickCount%backgroundTicks == 0 && c.committer.CountWaiting() == 0 {
+		c.committer.Commit(func() {})
+	}
+}
+
+// startWrite is the committer's write function. Without needsSync, a write only makes records visible to queries.
+func (c *chainStore) startWrite(done func()) {
+	records, needsSync, completeHeight, startTime := c.queued, c.needsSync, c.completeHeight, c.loop.Now()
+	if len(records) == 0 && !needsSync {
+		done()
+		return
+	}
+	c.queued, c.needsSync = nil, false
+	c.runOffLoop(func() error { return c.storage.Write(records, completeHeight, needsSync) }, func() {
+		c.metrics.chainWriteSeconds.Observe(c.loop.Now().Sub(startTime).Seconds())
+		done()
+	})
+}
+
+// runQuery reads the stored chain off the loop.
+func (c *chainStore) runQuery(query *wire.ChainQuery, done func(*wire.ChainReply)) {
+	c.runningQueryCount++
+	c.committer.Commit(func() {
+		var reply *wire.ChainReply
+		c.runOffLoop(func() (err error) {
+			reply, err = c.storage.Query(query)
+			return err
+		}, func() {
+			c.runningQueryCount--
+			done(reply)
+		})
+	})
+}
+
+// handleQuery answers a node only from a complete chain. An orderer gets whatever records are stored, since it
+// verifies them. refusal, unless empty, is a reason not to answer.
+func (c *chainStore) handleQuery(from wire.Peer, query *wire.ChainQuery, refusal string) {
+	switch {
+	case c.runningQueryCount >= maxRunningQueries:
+		refusal = fmt.Sprintf("%d queries are running", maxRunningQueries)
+	case query.GetMaxHeight() > uint64(c.lastHeight):
+		refusal = fmt.Sprintf("it is at height %d, below %d", c.lastHeight, query.GetMaxHeight())
+	case from.Role == wire.RoleNode && c.unverifiedTip != nil:
+		refusal = fmt.Sprintf("it has copied the chain only up to height %d", c.completeHeight)
+	case refusal == "":
+		c.runQuery(query, func(reply *wire.ChainReply) { c.network.SendBulk(from.Name, reply) })
+		return
+	}
+	c.network.Send(from.Name, &wire.ChainReply{RequestId: query.GetRequestId(), Error: refusal})
+}

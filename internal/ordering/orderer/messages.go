@@ -1,0 +1,165 @@
+package orderer
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pollard-pay/pollard/internal/ordering/recovery"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+// routeMessage returns the task that handles message, or nil for a type that is not an orderer's, and whether from may
+// send it. It is safe on any goroutine.
+func (m *member) routeMessage(from wire.Peer, message proto.Message) (task func(), isAllowed bool) {
+	sender := m.peers.findOther(from)
+	isOrderer, isNode := sender != nil, from.Role == wire.RoleNode
+	switch message := message.(type) {
+	case *wire.OrdererEnvelope:
+		return func() { m.handleEnvelope(sender, message) }, isOrderer
+	case *wire.PeerExited:
+		return func() {
+			sender.silence.Expire()
+			m.election.suspectPeer(sender)
+		}, isOrderer
+	case *wire.RecoveryRequest:
+		return func() {
+			m.noteIncarnation(sender, message.GetIncarnation())
+			m.recovery.HandleRequest(sender.name, message)
+		}, isOrderer
+	case *wire.ChainSnapshotChunk:
+		return func() { m.snapshotReceiver.handleChunk(message) }, isOrderer
+	case *wire.ChainReply:
+		return func() { m.backfill.handleReply(message) }, isOrderer
+	case *wire.StreamRequest:
+		return func() { m.streams.handleRequest(from.Name, message) }, isNode
+	case *wire.ReadIndexRequest:
+		return func() { m.reads.handleRequest(from.Name, message) }, isNode
+	case *wire.TermRequest:
+		return func() { m.handleTermRequest(from.Name, message) }, isNode
+	case *wire.OrdererStatusRequest:
+		if status := m.status.Load(); isNode && status.GetRole() == roleHalted { // The loop then runs no task.
+			status = proto.CloneOf(status)
+			status.RequestId = message.GetRequestId()
+			m.network.Send(from.Name, status)
+		}
+		return func() { m.network.Send(from.Name, m.buildStatus(message.GetRequestId())) }, isNode
+	case *wire.Proposal:
+		return func() { m.proposals.handleProposal(from, message) }, isOrderer || isNode
+	case *wire.RecoveryReply:
+		return func() { m.recovery.HandleReply(from, message) }, isOrderer || isNode
+	case *wire.ChainSnapshotRequest:
+		return func() { m.snapshotServer.handleRequest(from, message, m.canServeSnapshot(from)) }, isOrderer || isNode
+	case *wire.ChainQuery:
+		return func() { m.records.handleQuery(from, message, m.findQueryRefusal(from)) }, isOrderer || isNode
+	}
+	return nil, false
+}
+
+// noteIncarnation must precede the handling of any message from sender.
+func (m *member) noteIncarnation(sender *peer, incarnation uint64) {
+	if sender.incarnation != incarnation {
+		m.raft.replaceIncarnation(sender, incarnation)
+		m.verifier.ForgetPeer(sender.getIndex())
+		sender.forgetHeartbeat()
+		m.election.suspectPeer(sender)
+	}
+}
+
+func (m *member) handleEnvelope(sender *peer, envelope *wire.OrdererEnvelope) {
+	if envelope.GetRelay() != nil {
+		if leader, message := m.raft.relay.handleEnvelope(sender, envelope); message != nil && m.recovery.IsRecovered() {
+			m.handleLeaderMessage(leader, message)
+		}
+		return
+	}
+	m.noteIncarnation(sender, envelope.GetIncarnation())
+	sender.voteNonce = envelope.GetVoteNonce()
+	sender.silence.Observe()
+	if envelope.GetHeartbeat() != nil {
+		m.peers.handleHeartbeat(sender, envelope)
+		m.verifier.AddDigest(sender.getIndex(), envelope.GetDigest())
+		m.handleStateChange()
+		m.election.handlePeerHeartbeat(sender)
+		return
+	}
+	message := m.raft.decodeMessage(sender, envelope)
+	if message == nil || !m.recovery.IsRecovered() {
+		return
+	}
+	switch message.GetType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
+		m.handleLeaderMessage(sender, message)
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		m.election.handleVoteRequest(message, envelope.GetRecipientVoteNonce())
+	case raftpb.MsgTimeoutNow:
+		m.election.handleTimeoutNow(message)
+	case raftpb.MsgPreVoteResp:
+		m.election.handlePreVoteResponse(message)
+	default:
+		m.raft.stepMessage(message)
+	}
+}
+
+func (m *member) handleLeaderMessage(sender *peer, message *raftpb.Message) {
+	if message.GetTerm() < m.raft.getTerm() {
+		m.raft.stepMessage(message)
+		return
+	}
+	m.election.noteLeaderMessage(sender)
+	switch {
+	case message.GetType() == raftpb.MsgHeartbeat:
+		m.raft.stepMessage(message)
+	case !m.checkCommittedPrefix(message):
+	case message.GetType() == raftpb.MsgSnap:
+		m.snapshotReceiver.handleOffer(sender, message)
+	default:
+		m.raft.stepMessage(message)
+	}
+}
+
+// checkCommittedPrefix reports whether raft may see a leader's MsgApp or MsgSnap.
+func (m *member) checkCommittedPrefix(message *raftpb.Message) bool {
+	if recovery.AreInSameRange(message.GetTerm(), m.applier.position.GetTerm()) {
+		return true
+	}
+	m.raft.processReady()
+	response, err := recovery.CheckCommittedPrefix(message, m.raft.log.getPosition(m.raft.BasicStatus().GetCommit()))
+	if err != nil {
+		m.fail(err)
+	} else if response != nil {
+		m.raft.sendResponse(message, response)
+	}
+	return err == nil && response == nil
+}
+
+// handleTermRequest stays silent during recovery, since the term on disk may be older than a vote that was cast.
+func (m *member) handleTermRequest(node string, request *wire.TermRequest) {
+	if !m.recovery.IsRecovered() {
+		return
+	}
+	status := m.raft.BasicStatus()
+	reply := &wire.TermReply{RequestId: request.GetRequestId(), Term: status.GetTerm()}
+	if status.RaftState == raft.StateLeader && m.isAppliedInTerm() {
+		reply.CommitIndex = status.GetCommit()
+	}
+	m.network.Send(node, reply)
+}
+
+// canServeSnapshot does not make an orderer wait for the verification, which may need that orderer's state.
+func (m *member) canServeSnapshot(recipient wire.Peer) bool {
+	if recipient.Role == wire.RoleNode {
+		return m.canServeState()
+	}
+	return m.verifier.IsVerified() || len(m.listDivergedPeers()) == 0
+}
+
+func (m *member) findQueryRefusal(from wire.Peer) string {
+	switch {
+	case !m.verifier.IsVerified():
+		return "it has not compared its state with a majority"
+	case from.Role != wire.RoleNode && m.getServingTerm() == 0:
+		return "no leader has confirmed its chain"
+	}
+	return ""
+}

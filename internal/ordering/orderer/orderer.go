@@ -1,0 +1,211 @@
+// Package orderer is one member of the ordering group. It replicates commands with raft, applies them
+// with package chain, stores the chain and streams it to the nodes. docs/ordering.md describes the
+// protocol.
+package orderer
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pollard-pay/pollard/internal/ledger/proof"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/ordering/recovery"
+	"github.com/pollard-pay/pollard/internal/ordering/storage"
+	"github.com/pollard-pay/pollard/internal/platform/eventloop"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+const handOverTimeout = time.Second
+
+// Options configures an Orderer.
+type Options struct {
+	Name      string
+	Loop      eventloop.Loop
+	Network   wire.Network
+	FS        vfs.FS
+	Directory string
+	Genesis   *wire.Genesis
+	Verifier  proof.Verifier
+	// OnConfig, if set, receives the chain's configuration on the loop, at the start and after each change.
+	OnConfig func(*wire.Config)
+	Logger   *slog.Logger
+	Metrics  prometheus.Registerer
+	Tuning   Tuning
+}
+
+// Tuning holds size thresholds. A zero field takes its default.
+type Tuning struct {
+	// CheckpointEntries and CheckpointBytes bound the log that a restart replays.
+	CheckpointEntries, CheckpointBytes int
+	// RetainedEntries and RetainedBytes bound the applied log that stays available to lagging orderers and
+	// nodes. Beyond it they need a snapshot.
+	RetainedEntries, RetainedBytes int
+	SnapshotChunkBytes             int
+	// RelayBytesPerSecond is the growth of the log from which followers relay appends and the leader gives up its streams.
+	RelayBytesPerSecond int
+	// DisableBackgroundWork keeps the databases off the disk between calls, which a simulation needs.
+	DisableBackgroundWork bool
+}
+
+func (t Tuning) applyDefaults() Tuning {
+	// 64 shards make 256 entries a second: a checkpoint every 4 s, and 8 s of retained log. At 3.5 million
+	// transfers a second, the retained bytes last 2 s.
+	t.CheckpointEntries, t.CheckpointBytes = cmp.Or(t.CheckpointEntries, 1024), cmp.Or(t.CheckpointBytes, 32<<20)
+	t.RetainedEntries, t.RetainedBytes = cmp.Or(t.RetainedEntries, 2048), cmp.Or(t.RetainedBytes, 256<<20)
+	t.SnapshotChunkBytes = cmp.Or(t.SnapshotChunkBytes, 4<<20)
+	// That is about a million transfers a second.
+	t.RelayBytesPerSecond = cmp.Or(t.RelayBytesPerSecond, 8<<20)
+	return t
+}
+
+// Orderer runs a member, and replaces it with an empty one if its data turns out to be damaged. Its
+// methods are safe for concurrent use.
+type Orderer struct {
+	options Options
+	metrics *metrics
+	member  atomic.Pointer[member]
+}
+
+// New opens the orderer's data. It blocks on the disk. With an empty directory the orderer copies the
+// chain from its peers; only Bootstrap and Restore start a chain.
+func New(options Options) (*Orderer, error) {
+	if !slices.ContainsFunc(options.Genesis.GetConfig().GetOrderers(), func(config *wire.OrdererConfig) bool { return config.GetName() == options.Name }) {
+		return nil, fmt.Errorf("name %q is not among the orderers of the genesis configuration", options.Name)
+	}
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	options.Tuning = options.Tuning.applyDefaults()
+	o := &Orderer{options: options, metrics: newMetrics(options.Metrics)}
+	opened, err := o.openMember()
+	if errors.Is(err, storage.ErrCorrupt) {
+		opened, err = o.openEmptyMember(err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	o.member.Store(opened)
+	return o, nil
+}
+
+// Start begins the orderer's recovery. Messages that arrive earlier are dropped.
+func (o *Orderer) Start() { o.options.Loop.Post(o.member.Load().start) }
+
+// Status returns the orderer's status as of its last tick.
+func (o *Orderer) Status() *wire.OrdererStatusReply { return o.member.Load().status.Load() }
+
+// Close releases the databases. Call it after the loop has stopped.
+func (o *Orderer) Close() error { return o.member.Load().storage.Close() }
+
+// HandleMessage implements wire.Handler.
+func (o *Orderer) HandleMessage(from wire.Peer, message proto.Message) bool {
+	m := o.member.Load()
+	task, isAllowed := m.routeMessage(from, message)
+	if isAllowed {
+		m.loop.Post(func() {
+			if m.isStarted {
+				task()
+			}
+		})
+	}
+	return task != nil
+}
+
+// HandOver prepares the exit of the process. done runs once another orderer leads and no node streams from this one,
+// or after handOverTimeout. The orderer keeps voting, but never leads again.
+func (o *Orderer) HandOver(done func()) {
+	loop := o.options.Loop
+	loop.Post(func() {
+		m, deadline := o.member.Load(), loop.Now().Add(handOverTimeout)
+		if m.isStarted && !m.loop.isStopped {
+			m.election.startExit()
+			m.sendPeerHeartbeats()
+			m.sendNodeHeartbeats()
+		}
+		eventloop.Repeat(loop, tickInterval, func() bool {
+			isInUse := m.raft.isLeader() || m.raft.getLeader() == nil && m.election.leaderlessTime < maxPeerTimeout || len(m.streams.subscriptions) > 0
+			if isInUse && !m.loop.isStopped && loop.Now().Before(deadline) {
+				return true
+			}
+			done()
+			return false
+		})
+	})
+}
+
+func (o *Orderer) openMember() (*member, error) {
+	loop := &stoppableLoop{Loop: o.options.Loop}
+	data, err := storage.Open(storage.Options{
+		FS: o.options.FS, Directory: o.options.Directory, ChainID: chain.ComputeChainID(o.options.Genesis), Name: o.options.Name,
+		OnError:               func(err error) { loop.Post(func() { o.handleStorageError(loop, err) }) },
+		DisableBackgroundWork: o.options.Tuning.DisableBackgroundWork,
+	})
+	if err != nil {
+		return nil, err
+	}
+	env := &environment{loop: loop, network: o.options.Network, logger: o.options.Logger, metrics: o.metrics, tuning: o.options.Tuning, fail: o.handleError}
+	opened, err := newMember(o.options, env, data)
+	if err != nil {
+		return nil, errors.Join(err, data.Close())
+	}
+	return opened, nil
+}
+
+func (o *Orderer) openEmptyMember(cause error) (*member, error) {
+	o.options.Logger.Error("moving the orderer's data to the subdirectory \"damaged\" and recovering from its peers", "cause", cause)
+	o.metrics.resets.Inc()
+	if err := storage.Quarantine(o.options.FS, o.options.Directory); err != nil {
+		return nil, errors.Join(cause, err)
+	}
+	opened, err := o.openMember()
+	if err == nil {
+		opened.resetCause = cause
+	}
+	return opened, err
+}
+
+// handleStorageError ignores the storage of a member that is still opening or has failed to open. A failed write
+// fails every later call of that storage, and the next read of damaged data reports it again.
+func (o *Orderer) handleStorageError(memberLoop *stoppableLoop, cause error) {
+	if current := o.member.Load(); current != nil && current.loop == memberLoop {
+		o.handleError(cause)
+	}
+}
+
+// handleError replaces the member if its data is unusable, and halts it before an entry of a later release, so that
+// its status names the cause. Any other error stops the process.
+func (o *Orderer) handleError(cause error) {
+	old := o.member.Load()
+	if old.loop.isStopped {
+		return
+	}
+	old.loop.isStopped = true
+	if errors.Is(cause, errNewerVersion) {
+		o.options.Logger.Error("halted", "waiting_for", cause)
+		old.publishHalt(cause)
+		return
+	}
+	if !errors.Is(cause, storage.ErrCorrupt) && !errors.Is(cause, recovery.ErrSuperseded) && !errors.Is(cause, recovery.ErrDiverged) {
+		o.options.Loop.Fail(cause)
+		return
+	}
+	var replacement *member
+	var err error
+	o.options.Loop.Go(func() {
+		replacement, err = o.openEmptyMember(errors.Join(cause, old.storage.Close()))
+	}, func() {
+		if err != nil {
+			o.options.Loop.Fail(err)
+			return
+		}
+		o.member.Store(replacement)
+		replacement.start()
+	})
+}

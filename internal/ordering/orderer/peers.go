@@ -1,0 +1,212 @@
+package orderer
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/detector"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+const (
+	// The timeout of a peer follows the gaps between its messages, within these bounds.
+	minPeerTimeout = 125 * time.Millisecond
+	maxPeerTimeout = 400 * time.Millisecond
+	// unknownLatency is the commit latency of an orderer that hears no majority.
+	unknownLatency = time.Duration(math.MaxInt32) * time.Microsecond
+)
+
+// peer is what this orderer knows about one orderer. name and id are immutable.
+type peer struct {
+	name string
+	// id is the raft ID: the peer's index in the configuration plus 1.
+	id uint64
+	// incarnation identifies the start of the peer that was heard last. Invariant: raft's progress for the
+	// peer reflects acknowledgements of this incarnation only.
+	incarnation uint64
+	// voteNonce changes whenever the peer learns of an orderer's restart. The peer ignores a vote request
+	// with an older nonce, because the restarted orderer may have cast a vote in that campaign and lost it.
+	voteNonce uint64
+
+	// heartbeat is the last one, which arrived at heardAt.
+	heartbeat *wire.PeerHeartbeat
+	heardAt   time.Time
+	silence   detector.Silence
+	roundTrip detector.Latency
+	stability detector.Stability
+	// slowTicks counts while another orderer would commit much faster.
+	slowTicks int
+}
+
+func (p *peer) getIndex() int { return int(p.id - 1) }
+
+// forgetHeartbeat keeps only the clock of a peer that has restarted.
+func (p *peer) forgetHeartbeat() {
+	if p.heartbeat != nil {
+		p.heartbeat = &wire.PeerHeartbeat{WallTime: p.heartbeat.GetWallTime()}
+	}
+}
+
+func (p *peer) getCommitLatency() time.Duration {
+	return convertMicroseconds(p.heartbeat.GetCommitLatency())
+}
+
+func convertMicroseconds(count uint64) time.Duration { return time.Duration(count) * time.Microsecond }
+
+// peerSet observes the orderers through the heartbeats that all of them exchange: their clocks, their liveness, and
+// how fast each would commit as the leader. It includes this orderer, which hears its own heartbeats.
+type peerSet struct {
+	*environment
+	// all and self are immutable.
+	all  []*peer
+	self *peer
+	// origin is the zero of this orderer's send_time.
+	origin time.Time
+}
+
+func newPeerSet(env *environment, config *wire.Config, ownName string) *peerSet {
+	s := &peerSet{environment: env, origin: env.loop.Now().Add(-time.Microsecond)}
+	for index, orderer := range config.GetOrderers() {
+		added := &peer{name: orderer.GetName(), id: uint64(index) + 1, silence: detector.Silence{MinTimeout: minPeerTimeout, MaxTimeout: maxPeerTimeout}}
+		if s.all = append(s.all, added); added.name == ownName {
+			s.self = added
+		}
+	}
+	s.self.incarnation, s.self.voteNonce = env.drawNonce(), env.drawNonce()
+	return s
+}
+
+// findOther returns the other orderer that from names, or nil. It is safe on any goroutine.
+func (s *peerSet) findOther(from wire.Peer) *peer {
+	for _, candidate := range s.all {
+		if from.Role == wire.RoleOrderer && candidate.name == from.Name && candidate != s.self {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// findByID returns the orderer with a raft ID, or nil.
+func (s *peerSet) findByID(id uint64) *peer {
+	if id == 0 || id > uint64(len(s.all)) {
+		return nil
+	}
+	return s.all[id-1]
+}
+
+func (s *peerSet) listOtherNames() (names []string) {
+	for _, other := range s.all {
+		if other != s.self {
+			names = append(names, other.name)
+		}
+	}
+	return names
+}
+
+func (s *peerSet) getMajority() int { return chain.ComputeMajority(len(s.all)) }
+
+func (s *peerSet) tick() {
+	for _, other := range s.all {
+		other.silence.Tick(tickInterval)
+		other.roundTrip.Tick(tickInterval)
+	}
+	s.self.silence.Observe()
+	for _, other := range s.all {
+		if other.slowTicks++; !s.isSlow(other, 0) {
+			other.slowTicks = 0
+		}
+		other.stability.Tick(tickInterval, s.canLead(other) && other.slowTicks == 0)
+	}
+}
+
+func (s *peerSet) canLead(candidate *peer) bool {
+	return !candidate.silence.IsSilent() && candidate.heartbeat.GetCanLead()
+}
+
+// isSlow reports whether another orderer would commit much faster than candidate with penalty added.
+func (s *peerSet) isSlow(candidate *peer, penalty time.Duration) bool {
+	return slices.ContainsFunc(s.all, func(other *peer) bool {
+		return s.canLead(other) && detector.IsSlower(candidate.getCommitLatency()+penalty, other.getCommitLatency())
+	})
+}
+
+// measureMajorityLatency returns how long this orderer waits for a majority to answer, if each peer needs getDelay.
+func (s *peerSet) measureMajorityLatency(getDelay func(*peer) time.Duration) time.Duration {
+	latencies := make([]time.Duration, 0, chain.MaxOrderers)
+	for _, other := range s.all {
+		if !other.silence.IsSilent() {
+			latencies = append(latencies, other.roundTrip.Get()+getDelay(other))
+		}
+	}
+	if len(latencies) < s.getMajority() {
+		return unknownLatency
+	}
+	slices.Sort(latencies)
+	return latencies[s.getMajority()-1]
+}
+
+// computeLedgerTime returns the median of the orderers' clocks, or 0 without a majority of them. An unknown
+// clock counts as early, because a jump of the chain's time into the future could never be undone.
+func (s *peerSet) computeLedgerTime() block.Timestamp {
+	now := s.loop.Now()
+	times := append(make([]block.Timestamp, 0, chain.MaxOrderers), block.NewTimestamp(s.loop.WallTime()))
+	for _, other := range s.all {
+		if other != s.self && other.heartbeat != nil {
+			times = append(times, block.Timestamp(other.heartbeat.GetWallTime())+block.Timestamp(now.Sub(other.heardAt).Microseconds()))
+		}
+	}
+	if len(times) < s.getMajority() {
+		return 0
+	}
+	slices.Sort(times)
+	return times[len(times)-s.getMajority()]
+}
+
+func (s *peerSet) buildEnvelope(recipient *peer) *wire.OrdererEnvelope {
+	return &wire.OrdererEnvelope{
+		Incarnation: s.self.incarnation, VoteNonce: s.self.voteNonce,
+		RecipientIncarnation: recipient.incarnation, RecipientVoteNonce: recipient.voteNonce,
+	}
+}
+
+// ownCondition is what an orderer reports about itself.
+type ownCondition struct {
+	writeLatency       time.Duration
+	canLead            bool
+	leaderlessPosition *wire.LogPosition
+	digest             *wire.StateDigest
+}
+
+func (s *peerSet) sendHeartbeats(own ownCondition) {
+	now, wallTime := s.loop.Now(), block.NewTimestamp(s.loop.WallTime())
+	// Raft applies an entry only once it is on the orderer's own disk too.
+	commitLatency := max(own.writeLatency, s.measureMajorityLatency(func(other *peer) time.Duration {
+		return convertMicroseconds(other.heartbeat.GetWriteLatency())
+	}))
+	for _, recipient := range s.all {
+		heartbeat := &wire.PeerHeartbeat{
+			WallTime: uint64(wallTime), SendTime: uint64(now.Sub(s.origin).Microseconds()), CanLead: own.canLead, LeaderlessPosition: own.leaderlessPosition,
+			WriteLatency: uint64(own.writeLatency.Microseconds()), CommitLatency: uint64(commitLatency.Microseconds()),
+		}
+		if recipient == s.self {
+			recipient.heartbeat = heartbeat
+			continue
+		}
+		if sendTime := recipient.heartbeat.GetSendTime(); sendTime != 0 {
+			heartbeat.EchoTime = sendTime + uint64(now.Sub(recipient.heardAt).Microseconds())
+		}
+		envelope := s.buildEnvelope(recipient)
+		envelope.Heartbeat, envelope.Digest = heartbeat, own.digest
+		s.network.Send(recipient.name, envelope)
+	}
+}
+
+func (s *peerSet) handleHeartbeat(sender *peer, envelope *wire.OrdererEnvelope) {
+	sender.heartbeat, sender.heardAt = envelope.GetHeartbeat(), s.loop.Now()
+	if echoTime := sender.heartbeat.GetEchoTime(); echoTime != 0 && envelope.GetRecipientIncarnation() == s.self.incarnation {
+		sender.roundTrip.Observe(max(0, sender.heardAt.Sub(s.origin)-convertMicroseconds(echoTime)))
+	}
+}

@@ -1,0 +1,59 @@
+package orderer
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/ordering/chainsnapshot"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+// snapshotReceiver turns a MsgSnap, which is only an offer, into a download of the leader's current state.
+type snapshotReceiver struct {
+	*environment
+	raft *raftNode
+	// onReceived gets the offer, changed to describe the downloaded state.
+	onReceived func(offer *raftpb.Message, checkpoint *wire.ChainSnapshot, state *chain.State)
+	download   *chainsnapshot.Download
+}
+
+func (s *snapshotReceiver) handleChunk(chunk *wire.ChainSnapshotChunk) {
+	if s.download != nil {
+		s.download.HandleChunk(chunk)
+	}
+}
+
+func (s *snapshotReceiver) handleOffer(leader *peer, offer *raftpb.Message) {
+	if offer.GetSnapshot().GetMetadata().GetIndex() <= s.raft.BasicStatus().GetCommit() {
+		s.raft.stepMessage(offer) // Raft only acknowledges it.
+		return
+	}
+	if s.download != nil {
+		if s.download.Source == leader.name {
+			return
+		}
+		s.download.Cancel()
+	}
+	incarnation := leader.incarnation
+	s.download = chainsnapshot.Start(s.loop, s.network, leader.name, func(result chainsnapshot.Result, err error) {
+		download := s.download
+		var state *chain.State
+		s.loop.Go(func() {
+			if err == nil {
+				state, err = chain.RestoreState(result.State)
+			}
+		}, func() {
+			if s.download != download {
+				return
+			}
+			s.download = nil
+			// The state must be a prefix of the log that the leader had in the offer's term.
+			if err != nil || leader.incarnation != incarnation || result.Message.GetPosition().GetTerm() > offer.GetTerm() {
+				s.logger.Info("discarded a snapshot download", "leader", leader.name, "error", err)
+				return
+			}
+			offer.Snapshot = s.raft.log.buildSnapshot(result.Message.GetPosition())
+			s.onReceived(offer, result.Message, state)
+		})
+	})
+}

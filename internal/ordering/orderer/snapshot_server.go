@@ -1,0 +1,64 @@
+package orderer
+
+import (
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/chunked"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+const (
+	uploadIdleTimeout = 2 * time.Second
+	// logBytesPerSnapshotByte allows for the memory of applied entries, and for the credits that a node does not receive.
+	logBytesPerSnapshotByte = 8
+	maxSnapshotLogBytes     = 1 << 30
+)
+
+// snapshotServer sends the current state to nodes and orderers that lack log entries.
+type snapshotServer struct {
+	*environment
+	applier *applier
+	// An upload's data is nil until the snapshot is encoded.
+	uploads *chunked.Uploads[*[]byte]
+}
+
+// handleRequest continues an upload or, if mayStart, starts one.
+func (s *snapshotServer) handleRequest(from wire.Peer, request *wire.ChainSnapshotRequest, mayStart bool) {
+	if data, exists := s.uploads.Renew(from.Name, request.GetDownloadId()); exists {
+		s.sendChunk(from.Name, request, *data)
+		return
+	}
+	if request.GetOffset() != 0 || !mayStart {
+		return
+	}
+	data, state := new([]byte), s.applier.state
+	s.uploads.Add(from.Name, request.GetDownloadId(), data)
+	s.sendChunk(from.Name, request, nil)
+	encode := s.applier.captureCheckpoint(func(shard block.ShardID) bool {
+		return from.Role != wire.RoleNode || chain.HostsShard(state.Config, shard, from.Name)
+	})
+	var encoded []byte
+	s.runOffLoop(func() (err error) {
+		if encoded, err = proto.Marshal(encode()); err != nil {
+			return fmt.Errorf("encode a snapshot for %s: %w", from.Name, err)
+		}
+		return nil
+	}, func() {
+		*data = encoded
+		s.applier.history.minByteCount = min(logBytesPerSnapshotByte*len(encoded), maxSnapshotLogBytes)
+		s.sendChunk(from.Name, request, encoded)
+	})
+}
+
+func (s *snapshotServer) sendChunk(recipient string, request *wire.ChainSnapshotRequest, data []byte) {
+	rest := data[min(request.GetOffset(), uint64(len(data))):]
+	size := min(len(rest), s.tuning.SnapshotChunkBytes)
+	s.network.SendBulk(recipient, &wire.ChainSnapshotChunk{
+		DownloadId: request.GetDownloadId(), Offset: request.GetOffset(), Data: rest[:size], IsLast: size == len(rest),
+	})
+}

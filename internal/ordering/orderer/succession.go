@@ -1,0 +1,90 @@
+package orderer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+const (
+	// minSlowTicks (600 ms) is how long a leader stays slow before it hands over. If all orderers slow down together, their
+	// reports follow within that time.
+	minSlowTicks = 24
+	// returnPenalty is the hysteresis of the zone preference: leadership moves to the zone only if its orderer would
+	// still not be slow with this much more latency.
+	returnPenalty = 20 * time.Millisecond
+)
+
+// succession decides who should lead next. It only reads the heartbeats that all orderers get, so they normally
+// agree without a further exchange. A disagreement costs time, never safety.
+type succession struct {
+	peers     *peerSet
+	getConfig func() *wire.Config
+}
+
+func (s succession) isInLeaderZone(candidate *peer) bool {
+	config := s.getConfig()
+	return config.GetOrderingLeaderZone() != "" && config.GetOrderers()[candidate.getIndex()].GetZone() == config.GetOrderingLeaderZone()
+}
+
+// listCandidates returns the orderers that can lead, best first: fast ones before slow ones, then those in the leader
+// zone, then by their distance from the last leader's ID. That leader comes last.
+func (s succession) listCandidates(lastLeaderID uint64) []*peer {
+	all := s.peers.all
+	candidates := slices.DeleteFunc(slices.Concat(all[lastLeaderID:], all[:lastLeaderID]), func(other *peer) bool { return !s.peers.canLead(other) })
+	getCost := func(candidate *peer) (cost int) {
+		if s.peers.isSlow(candidate, 0) {
+			cost += 2
+		}
+		if !s.isInLeaderZone(candidate) {
+			cost++
+		}
+		return cost
+	}
+	slices.SortStableFunc(candidates, func(a, b *peer) int { return getCost(a) - getCost(b) })
+	return candidates
+}
+
+// countPredecessors returns how many orderers should campaign before this one.
+func (s succession) countPredecessors(lastLeaderID uint64) (count int) {
+	for _, candidate := range s.listCandidates(lastLeaderID) {
+		if candidate == s.peers.self {
+			break
+		}
+		if s.mayWin(candidate) {
+			count++
+		}
+	}
+	return count
+}
+
+// mayWin returns false once it is known that the candidate's log is too short for a majority of votes.
+func (s succession) mayWin(candidate *peer) bool {
+	position, voteCount := candidate.heartbeat.GetLeaderlessPosition(), 0
+	for _, voter := range s.peers.all {
+		if !voter.silence.IsSilent() && !position.IsBefore(voter.heartbeat.GetLeaderlessPosition()) {
+			voteCount++
+		}
+	}
+	return position == nil || voteCount >= s.peers.getMajority()
+}
+
+// chooseTransferee returns the orderer to which this one, the leader, should hand over and why, or nil. Except for an
+// exit, only a stable orderer gets the leadership, which damps oscillation.
+func (s succession) chooseTransferee(isStopping bool) (transferee *peer, reason string) {
+	self := s.peers.self
+	for _, candidate := range s.listCandidates(self.id) {
+		switch {
+		case candidate == self:
+		case isStopping:
+			return candidate, "the orderer is stopping"
+		case !candidate.stability.IsStable():
+		case self.slowTicks >= minSlowTicks:
+			return candidate, "another orderer would commit much faster"
+		case !s.isInLeaderZone(self) && s.isInLeaderZone(candidate) && !s.peers.isSlow(candidate, returnPenalty):
+			return candidate, "another orderer is in the leader zone"
+		}
+	}
+	return nil, ""
+}

@@ -1,0 +1,161 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"sort"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+// The key prefixes of the chain database. The value in each index is a record's key.
+const (
+	prefixRecord         byte = 'r' // followed by the height
+	prefixShardIndex     byte = 's' // followed by the shard and the block number
+	prefixConfigIndex    byte = 't' // followed by the height
+	prefixCompleteHeight byte = 'u'
+	prefixExpiry         byte = 'v'
+)
+
+const maxReplyBytes = 1 << 20
+
+// Chain stores one record for each height, with indexes by shard and by configuration change.
+type Chain struct{ *database }
+
+// LoadCompleteHeight returns the completeHeight of the last Write that survived.
+func (c *Chain) LoadCompleteHeight() (block.Height, error) {
+	height := &wrapperspb.UInt64Value{}
+	err := c.readSnapshot(func(r *reader) { r.getMessage(encodeKey(prefixCompleteHeight), height) })
+	return block.Height(height.GetValue()), err
+}
+
+// Write stores records, and notes that no record up to completeHeight is missing. If isSynced, this
+// write and all earlier ones are durable on return.
+func (c *Chain) Write(records []*wire.ChainRecord, completeHeight block.Height, isSynced bool) error {
+	return c.writeBatch(isSynced, func(w *writer) {
+		for _, record := range records {
+			entry, err := block.DecodeEntry(record.GetEntry())
+			w.err = errors.Join(w.err, err)
+			key := encodeKey(prefixRecord, uint64(entry.Height))
+			w.setMessage(key, record)
+			w.setValue(encodeKey(prefixShardIndex, uint64(entry.Header.Shard), uint64(entry.Header.Number)), key)
+			if record.GetConfig() != nil {
+				w.setValue(encodeKey(prefixConfigIndex, uint64(entry.Height)), key)
+			}
+		}
+		w.setMessage(encodeKey(prefixCompleteHeight), wrapperspb.UInt64(uint64(completeHeight)))
+	})
+}
+
+// Query answers query. It compares the query's chain hash, if there is one, with the stored one.
+func (c *Chain) Query(query *wire.ChainQuery) (*wire.ChainReply, error) {
+	reply := &wire.ChainReply{RequestId: query.GetRequestId()}
+	err := c.readSnapshot(func(r *reader) {
+		scan := &chainScan{reader: r, query: query, reply: reply, next: max(query.GetFrom(), 1)}
+		if scan.isExpired() {
+			reply.Error = "those records have moved to the history location"
+			return
+		}
+		if len(query.GetChainHash()) > 0 {
+			_, entry := scan.getRecord(encodeKey(prefixRecord, query.GetMaxHeight()))
+			if string(entry.ChainHash[:]) != string(query.GetChainHash()) {
+				reply.Error = fmt.Sprintf("height %d has chain hash %s, not %x", query.GetMaxHeight(), entry.ChainHash, query.GetChainHash())
+				return
+			}
+		}
+		switch query.GetKind() {
+		case wire.ChainQuery_KIND_HEIGHTS:
+			scan.scanHeights()
+		case wire.ChainQuery_KIND_SHARD:
+			scan.scanShard()
+		case wire.ChainQuery_KIND_TIMESTAMP:
+			scan.searchTimestamp()
+		case wire.ChainQuery_KIND_CONFIGS:
+			scan.scanConfigs()
+		default:
+			reply.Error = fmt.Sprintf("query kind %d is unknown", query.GetKind())
+		}
+	})
+	return reply, err
+}
+
+// chainScan builds one reply. An index key can outlive a record that was overwritten, so each scan
+// checks the record that it finds.
+type chainScan struct {
+	*reader
+	query      *wire.ChainQuery
+	reply      *wire.ChainReply
+	replyBytes int
+	// next is the height or block number that the next record must have.
+	next uint64
+}
+
+func (s *chainScan) scanHeights() {
+	s.scanRange(encodeKey(prefixRecord, s.next), encodeKey(prefixRecord+1), func(value []byte) bool {
+		record, entry := s.decodeRecord(value)
+		return uint64(entry.Height) == s.next && s.addRecord(record, &entry)
+	})
+}
+
+func (s *chainScan) scanShard() {
+	shard := uint64(s.query.GetShard())
+	s.scanRange(encodeKey(prefixShardIndex, shard, s.next), encodeKey(prefixShardIndex, shard+1), func(key []byte) bool {
+		record, entry := s.getRecord(key)
+		return uint64(entry.Header.Shard) == shard && uint64(entry.Header.Number) == s.next && s.addRecord(record, &entry)
+	})
+}
+
+func (s *chainScan) scanConfigs() {
+	s.scanRange(encodeKey(prefixConfigIndex, s.next), encodeKey(prefixConfigIndex+1), func(key []byte) bool {
+		record, entry := s.getRecord(key)
+		return record.GetConfig() == nil || s.addRecord(record, &entry)
+	})
+}
+
+func (s *chainScan) searchTimestamp() {
+	height := sort.Search(int(s.query.GetMaxHeight()), func(index int) bool {
+		_, entry := s.getRecord(encodeKey(prefixRecord, uint64(index)+1))
+		return uint64(entry.Timestamp) > s.query.GetFrom()
+	})
+	if record, entry := s.getRecord(encodeKey(prefixRecord, uint64(height))); record != nil {
+		s.addRecord(record, &entry)
+	}
+}
+
+// getRecord returns nil and a zero entry if the record is missing.
+func (s *chainScan) getRecord(key []byte) (record *wire.ChainRecord, entry block.Entry) {
+	s.getValue(key, func(value []byte) bool {
+		record, entry = s.decodeRecord(value)
+		return true
+	})
+	return record, entry
+}
+
+func (s *chainScan) decodeRecord(value []byte) (record *wire.ChainRecord, entry block.Entry) {
+	if record = (&wire.ChainRecord{}); s.decodeMessage(value, record) {
+		entry, s.err = block.DecodeEntry(record.GetEntry())
+	}
+	return record, entry
+}
+
+// addRecord reports whether the scan continues.
+func (s *chainScan) addRecord(record *wire.ChainRecord, entry *block.Entry) bool {
+	if uint64(entry.Height) > s.query.GetMaxHeight() {
+		return false
+	}
+	s.replyBytes += proto.Size(record)
+	if !s.query.GetWithProofs() {
+		record.Proof = nil
+	}
+	s.reply.Records = append(s.reply.Records, record)
+	s.next++
+	if len(s.reply.GetRecords()) >= int(s.query.GetLimit()) {
+		return false
+	}
+	s.reply.IsTruncated = s.replyBytes >= maxReplyBytes
+	return !s.reply.GetIsTruncated()
+}

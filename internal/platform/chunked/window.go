@@ -1,0 +1,176 @@
+package chunked
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/platform/eventloop"
+)
+
+const (
+	// targetDelay is the queue that downloads may keep in front of other messages and disk writes.
+	targetDelay = 10 * time.Millisecond
+	// A long link gets one part in jitterDivisor of its time in addition, since its delay varies without any queue.
+	jitterDivisor   = 4
+	maxWindowChunks = 64
+	// One chunk at a time still takes half of a link that other messages need. So after a chunk that was late without another
+	// in front of it, its source pauses for pauseRatio times that delay, up to maxPause.
+	pauseRatio = 4
+	maxPause   = 250 * time.Millisecond
+)
+
+// Window limits the chunks that a process's downloads have in progress: from each source, which protects that source's
+// link, and in total, which protects the process's own link and disk. A limit grows while a chunk takes less than
+// targetDelay longer than its source's fastest one, and shrinks otherwise. So it fills a long or fast link, and keeps a
+// short queue before a slow link or disk. See journal/pacing.md.
+//
+// The zero Window is ready for use, from any loop.
+type Window struct {
+	mutex   sync.Mutex
+	total   chunkLimit
+	sources map[string]*sourceState
+	waiters []*chunk
+}
+
+type sourceState struct {
+	chunkLimit
+	// minTime is the time of the fastest full chunk.
+	minTime time.Duration
+}
+
+type chunk struct {
+	source *sourceState
+	start  func()
+	// isFirst is set if the source had no other chunk in progress at the start.
+	isFirst bool
+}
+
+// chunkLimit is one chunk more than extraChunks.
+type chunkLimit struct {
+	extraChunks                float64
+	activeCount, downloadCount int
+}
+
+func (l *chunkLimit) isReached() bool { return l.activeCount > int(l.extraChunks) }
+
+// countMissingDownloads includes a spare one, which keeps the limit reached while another starts or ends.
+func (l *chunkLimit) countMissingDownloads() int { return int(l.extraChunks) + 2 - l.downloadCount }
+
+// adjust changes the limit by one chunk per round trip, and raises it only while it is reached.
+func (l *chunkLimit) adjust(isLate bool) {
+	if step := 1 / (1 + l.extraChunks); isLate {
+		l.extraChunks = max(l.extraChunks-step, 0)
+	} else if l.isReached() {
+		l.extraChunks = min(l.extraChunks+step, maxWindowChunks-1)
+	}
+}
+
+// TryAdmitDownload reports whether the window needs another download to stay full, and then counts it until
+// FinishDownload. More would only take turns: each would last longer, and its source might take it for abandoned.
+//
+// source is a candidate at which this download has failed least often, by failureCounts. Among those it is the first that
+// lacks the most downloads, so each serves in proportion to its speed.
+func (w *Window) TryAdmitDownload(candidates []string, failureCounts map[string]int) (source string, isAdmitted bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	source = slices.MinFunc(candidates, func(a, b string) int {
+		return cmp.Or(failureCounts[a]-failureCounts[b], w.getSource(b).countMissingDownloads()-w.getSource(a).countMissingDownloads())
+	})
+	state := w.getSource(source)
+	if isAdmitted = min(state.countMissingDownloads(), w.total.countMissingDownloads()) > 0; isAdmitted {
+		state.downloadCount++
+		w.total.downloadCount++
+	}
+	return source, isAdmitted
+}
+
+// FinishDownload ends a download that TryAdmitDownload has admitted. A failure resets the source's limit, which would
+// otherwise keep attracting downloads.
+func (w *Window) FinishDownload(source string, hasFailed bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	state := w.getSource(source)
+	if hasFailed {
+		state.extraChunks = 0
+	}
+	state.downloadCount--
+	w.total.downloadCount--
+}
+
+// Start runs request on loop once the window has room for a chunk from source. The chunk counts until finish is called
+// on loop, or for timeout. isFull says whether it has arrived with the full size, so that its time is comparable.
+func (w *Window) Start(loop eventloop.Loop, source string, timeout time.Duration, request func(finish func(isFull bool))) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	current := &chunk{source: w.getSource(source)}
+	current.start = func() {
+		loop.Post(func() {
+			startTime, isFinished := loop.Now(), false
+			finish := func(isFull bool) {
+				if !isFinished {
+					isFinished = true
+					w.finishChunk(loop, current, loop.Now().Sub(startTime), isFull)
+				}
+			}
+			cancelTimeout := loop.AfterFunc(timeout, func() { finish(false) })
+			request(func(isFull bool) {
+				cancelTimeout()
+				finish(isFull)
+			})
+		})
+	}
+	w.waiters = append(w.waiters, current)
+	w.startWaiters()
+}
+
+func (w *Window) finishChunk(loop eventloop.Loop, finished *chunk, elapsed time.Duration, isFull bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	source, isLate := finished.source, false
+	if isFull {
+		source.minTime = min(elapsed, cmp.Or(source.minTime, elapsed))
+		isLate = elapsed-source.minTime > targetDelay+source.minTime/jitterDivisor
+		source.adjust(isLate)
+		w.total.adjust(isLate)
+	}
+	if w.total.activeCount--; isLate && finished.isFirst {
+		loop.AfterFunc(min(pauseRatio*(elapsed-source.minTime), maxPause), func() { w.endPause(source) })
+	} else {
+		source.activeCount--
+	}
+	w.startWaiters()
+}
+
+func (w *Window) endPause(source *sourceState) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	source.activeCount--
+	w.startWaiters()
+}
+
+// getSource requires the mutex.
+func (w *Window) getSource(name string) *sourceState {
+	if w.sources == nil {
+		w.sources = make(map[string]*sourceState)
+	}
+	if w.sources[name] == nil {
+		w.sources[name] = new(sourceState)
+	}
+	return w.sources[name]
+}
+
+// startWaiters requires the mutex.
+func (w *Window) startWaiters() {
+	w.waiters = slices.DeleteFunc(w.waiters, func(next *chunk) bool {
+		if w.total.isReached() || next.source.isReached() {
+			return false
+		}
+		next.isFirst = next.source.activeCount == 0
+		next.source.activeCount++
+		w.total.activeCount++
+		next.start()
+		return true
+	})
+}

@@ -1,0 +1,188 @@
+package chunked
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/platform/eventloop"
+	"github.com/pollard-pay/pollard/internal/platform/simulator"
+)
+
+// TestWindowFillsLinkWithShortQueue runs 32 downloads through one link, one of them from a source that never answers.
+func TestWindowFillsLinkWithShortQueue(t *testing.T) {
+	const duration, timeout = 20 * time.Second, 600 * time.Millisecond
+	for _, link := range []struct{ chunkTime, roundTrip time.Duration }{
+		{20 * time.Millisecond, time.Millisecond}, {time.Millisecond, time.Millisecond}, {4 * time.Millisecond, 60 * time.Millisecond},
+	} {
+		scheduler := simulator.NewScheduler(1)
+		loop := scheduler.NewProcess().NewLoop("downloads")
+		var window Window
+		var idleTime time.Time
+		var busyTime, maxQueueTime time.Duration
+		var download func(source string)
+		download = func(source string) {
+			window.Start(loop, source, timeout, func(finish func(bool)) {
+				if source == "silent" {
+					return
+				}
+				queueTime := max(0, idleTime.Sub(loop.Now()))
+				idleTime, busyTime, maxQueueTime = loop.Now().Add(queueTime+link.chunkTime), busyTime+link.chunkTime, max(maxQueueTime, queueTime)
+				loop.AfterFunc(queueTime+link.chunkTime+link.roundTrip, func() {
+					finish(true)
+					download(source)
+				})
+			})
+		}
+		for range 31 {
+			download("peer")
+		}
+		download("silent")
+		scheduler.RunFor(duration)
+		if busyTime < duration*9/10 || maxQueueTime > targetDelay+link.roundTrip/jitterDivisor+3*link.chunkTime || window.total.activeCount+len(window.waiters) != 31 {
+			t.Errorf("link %v was busy for %v of %v, with a queue of up to %v and %d chunks active", link, busyTime, duration, maxQueueTime, window.total.activeCount)
+		}
+	}
+}
+
+// TestAdmittedDownloadsAreNeverIdleForLong runs many downloads through a slow link. If all took turns, each would wait
+// 25 s for its next chunk.
+func TestAdmittedDownloadsAreNeverIdleForLong(t *testing.T) {
+	const downloadCount, chunkCount, chunkTime, pollInterval = 256, 8, 100 * time.Millisecond, 100 * time.Millisecond
+	scheduler := simulator.NewScheduler(1)
+	loop := scheduler.NewProcess().NewLoop("downloads")
+	var window Window
+	var idleTime time.Time
+	var maxIdleTime time.Duration
+	finishedCount := 0
+	var requestChunks func(count int)
+	requestChunks = func(count int) {
+		if count == 0 {
+			finishedCount++
+			window.FinishDownload("peer", false)
+			return
+		}
+		queueTime := loop.Now()
+		window.Start(loop, "peer", time.Second, func(finish func(bool)) {
+			maxIdleTime = max(maxIdleTime, loop.Now().Sub(queueTime))
+			idleTime = loop.Now().Add(max(0, idleTime.Sub(loop.Now())) + chunkTime)
+			loop.AfterFunc(idleTime.Sub(loop.Now()), func() {
+				finish(true)
+				requestChunks(count - 1)
+			})
+		})
+	}
+	for range downloadCount {
+		eventloop.Repeat(loop, pollInterval, func() bool {
+			if _, isAdmitted := window.TryAdmitDownload([]string{"peer"}, nil); !isAdmitted {
+				return true
+			}
+			requestChunks(chunkCount)
+			return false
+		})
+	}
+	if scheduler.RunFor(downloadCount * chunkCount * chunkTime * 11 / 10); finishedCount != downloadCount || maxIdleTime > time.Second {
+		t.Errorf("%d of %d downloads have finished, and one was idle for %v", finishedCount, downloadCount, maxIdleTime)
+	}
+}
+
+// TestEachSourceFillsItsOwnLink lists the slow source first for every download. With one limit for both, the fast source's
+// chunks would raise it, and the slow source's chunks would queue in front of its other messages.
+func TestEachSourceFillsItsOwnLink(t *testing.T) {
+	const downloadCount, chunkCount, roundTrip, pollInterval = 64, 200, 10 * time.Millisecond, 100 * time.Millisecond
+	type link struct {
+		chunkTime, busyTime, maxQueueTime time.Duration
+		idleTime                          time.Time
+	}
+	links := map[string]*link{"slow": {chunkTime: 20 * time.Millisecond}, "fast": {chunkTime: 2 * time.Millisecond}}
+	scheduler := simulator.NewScheduler(1)
+	loop := scheduler.NewProcess().NewLoop("downloads")
+	var window Window
+	var requestChunks func(source string, count int)
+	requestChunks = func(source string, count int) {
+		if count == 0 {
+			window.FinishDownload(source, false)
+			return
+		}
+		window.Start(loop, source, time.Second, func(finish func(bool)) {
+			l := links[source]
+			queueTime := max(0, l.idleTime.Sub(loop.Now()))
+			l.idleTime, l.busyTime, l.maxQueueTime = loop.Now().Add(queueTime+l.chunkTime), l.busyTime+l.chunkTime, max(l.maxQueueTime, queueTime)
+			loop.AfterFunc(queueTime+l.chunkTime+roundTrip, func() {
+				finish(true)
+				requestChunks(source, count-1)
+			})
+		})
+	}
+	for range downloadCount {
+		eventloop.Repeat(loop, pollInterval, func() bool {
+			source, isAdmitted := window.TryAdmitDownload([]string{"slow", "fast"}, nil)
+			if isAdmitted {
+				requestChunks(source, chunkCount)
+			}
+			return !isAdmitted
+		})
+	}
+	const duration = 15 * time.Second
+	scheduler.RunFor(duration)
+	for name, l := range links {
+		if l.busyTime < duration*8/10 || l.maxQueueTime > targetDelay+roundTrip+2*l.chunkTime {
+			t.Errorf("the %s link was busy for %v of %v, with a queue of up to %v", name, l.busyTime, duration, l.maxQueueTime)
+		}
+	}
+}
+
+// TestCopyYieldsToOtherMessages shares a link equally between a download and messages that need 70% of it.
+func TestCopyYieldsToOtherMessages(t *testing.T) {
+	const duration, step, chunkTime, burstInterval, burstTime = 20 * time.Second, time.Millisecond, 20 * time.Millisecond, 100 * time.Millisecond, 70 * time.Millisecond
+	scheduler := simulator.NewScheduler(1)
+	loop := scheduler.NewProcess().NewLoop("downloads")
+	var window Window
+	// The backlogs are times on an idle link.
+	var chunkBacklog, messageBacklog, maxMessageBacklog time.Duration
+	var finishChunk func(isFull bool)
+	chunkCount := 0
+	requestChunk := func() {
+		window.Start(loop, "peer", time.Second, func(finish func(bool)) { chunkBacklog, finishChunk = chunkTime, finish })
+	}
+	requestChunk()
+	eventloop.Repeat(loop, burstInterval, func() bool {
+		messageBacklog += burstTime
+		maxMessageBacklog = max(maxMessageBacklog, messageBacklog)
+		return true
+	})
+	eventloop.Repeat(loop, step, func() bool {
+		share := step
+		if chunkBacklog > 0 && messageBacklog > 0 {
+			share /= 2
+		}
+		chunkBacklog, messageBacklog = max(chunkBacklog-share, 0), max(messageBacklog-share, 0)
+		if chunkBacklog == 0 && finishChunk != nil {
+			finishChunk(true)
+			finishChunk, chunkCount = nil, chunkCount+1
+			requestChunk()
+		}
+		return true
+	})
+	scheduler.RunFor(duration)
+	if copyTime := time.Duration(chunkCount) * chunkTime; maxMessageBacklog > 2*burstTime || copyTime < duration/10 {
+		t.Errorf("messages queued for up to %v, and the download used the link for %v of %v", maxMessageBacklog, copyTime, duration)
+	}
+}
+
+func TestFailedSourceLosesItsPreference(t *testing.T) {
+	var window Window
+	window.getSource("hung").extraChunks = 8
+	candidates := []string{"healthy", "hung"}
+	requireSource := func(failureCounts map[string]int, hasFailed bool, expected string) {
+		t.Helper()
+		source, isAdmitted := window.TryAdmitDownload(candidates, failureCounts)
+		if !isAdmitted || source != expected {
+			t.Fatalf("got source %q and admission %t, expected %q", source, isAdmitted, expected)
+		}
+		window.FinishDownload(source, hasFailed)
+	}
+	requireSource(map[string]int{"hung": 1}, false, "healthy")
+	requireSource(map[string]int{"hung": 1, "healthy": 2}, false, "hung")
+	requireSource(nil, true, "hung")
+	requireSource(nil, false, "healthy")
+}

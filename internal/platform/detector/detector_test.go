@@ -1,0 +1,69 @@
+package detector
+
+import (
+	"testing"
+	"time"
+)
+
+const tick = 25 * time.Millisecond
+
+func advance(target interface{ Tick(time.Duration) }, duration time.Duration) {
+	for range duration / tick {
+		target.Tick(tick)
+	}
+}
+
+func TestTimeoutFollowsGapsButNotOutages(t *testing.T) {
+	silence := &Silence{MinTimeout: 100 * time.Millisecond, MaxTimeout: time.Second}
+	if !silence.IsSilent() {
+		t.Error("a peer that was never observed is not silent")
+	}
+	silence.Observe()
+	for _, step := range []struct {
+		gap      time.Duration
+		count    int
+		isSilent bool
+		timeout  time.Duration
+	}{
+		{gap: tick, count: 10, timeout: 100 * time.Millisecond},
+		{gap: 5 * time.Second, count: 1, isSilent: true, timeout: 100 * time.Millisecond},
+		{gap: 0, count: 3, timeout: 100 * time.Millisecond},
+		{gap: 600 * time.Millisecond, count: 1, isSilent: true, timeout: 100 * time.Millisecond},
+		{gap: tick, count: 16, timeout: 100 * time.Millisecond},
+		{gap: 200 * time.Millisecond, count: 1, isSilent: true, timeout: 400 * time.Millisecond},
+		{gap: 300 * time.Millisecond, count: 1, timeout: 600 * time.Millisecond},
+		{gap: 900 * time.Millisecond, count: 1, isSilent: true, timeout: time.Second},
+		{gap: tick, count: 3000, timeout: 100 * time.Millisecond},
+	} {
+		for range step.count {
+			if advance(silence, step.gap); silence.IsSilent() != step.isSilent {
+				t.Fatalf("after a gap of %v, IsSilent is %t", step.gap, !step.isSilent)
+			}
+			silence.Observe()
+		}
+		if timeout := silence.GetTimeout(); timeout != step.timeout {
+			t.Errorf("after a gap of %v, the timeout is %v, expected %v", step.gap, timeout, step.timeout)
+		}
+	}
+	if silence.Expire(); !silence.IsSilent() {
+		t.Error("an expired peer is not silent")
+	}
+}
+
+func TestLatencyRisesOnlyWhenItLasts(t *testing.T) {
+	var latency Latency
+	for _, step := range []struct{ sample, duration, expected time.Duration }{
+		{time.Millisecond, time.Second, time.Millisecond},
+		{time.Second, latencyWindow / 2, time.Millisecond},
+		{time.Second, 2 * latencyWindow, time.Second},
+		{2 * time.Millisecond, tick, 2 * time.Millisecond},
+	} {
+		for range step.duration / tick {
+			latency.Observe(step.sample)
+			latency.Tick(tick)
+		}
+		if latency.Get() != step.expected {
+			t.Errorf("after %v of samples of %v, the latency is %v, expected %v", step.duration, step.sample, latency.Get(), step.expected)
+		}
+	}
+}

@@ -1,0 +1,127 @@
+package nodepool
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"github.com/pollard-pay/pollard/internal/platform/rpc"
+)
+
+const (
+	minBackoff = time.Millisecond
+	// maxBackoffDoublings limits the delay between attempts to about 128 ms.
+	maxBackoffDoublings = 7
+)
+
+// ErrNoNode means that no node is available at present.
+var ErrNoNode = errors.New("no node is available")
+
+// IsPermanent reports whether every node would fail the same request in the same way. An error that
+// does not come from an RPC is permanent.
+func IsPermanent(err error) bool {
+	rpcError, ok := errors.AsType[*connect.Error](err)
+	if !ok {
+		return !errors.Is(err, context.Canceled) && !errors.Is(err, context.DeadlineExceeded)
+	}
+	switch rpcError.Code() {
+	case connect.CodeUnavailable, connect.CodeInternal, connect.CodeUnknown, connect.CodeCanceled,
+		connect.CodeDeadlineExceeded, connect.CodeResourceExhausted, connect.CodeAborted:
+		return false
+	default:
+		return true
+	}
+}
+
+// ComputeBackoff returns the delay after failureCount earlier failures.
+func ComputeBackoff(failureCount int) time.Duration {
+	return rpc.AddJitter(minBackoff << min(failureCount, maxBackoffDoublings))
+}
+
+// Call runs request once. Its context is cancelled if the node stops being available.
+func (t Target) Call(ctx context.Context, request func(context.Context, *connect.Client) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(t.Available, cancel)()
+	return t.runRequest(ctx, t.Calls, request)
+}
+
+// Submit is Call for a unary submission, which only its deadline ends. isSmall permits the node's gRPC port.
+func (t Target) Submit(deadline time.Time, isSmall bool, request func(context.Context, *connect.Client) error) error {
+	ctx, cancel := context.WithDeadline(t.Available, deadline)
+	defer cancel()
+	client := t.Submissions
+	if isSmall {
+		client = cmp.Or(t.smallSubmissions.Load(), client)
+	}
+	err := t.runRequest(ctx, client, request)
+	if err != nil {
+		return cmp.Or(t.CheckAvailable(), err)
+	}
+	return nil
+}
+
+// CheckAvailable returns a temporary error once the node has stopped being available.
+func (t Target) CheckAvailable() error {
+	if cause := context.Cause(t.Available); cause != nil {
+		return connect.NewError(connect.CodeUnavailable, cause.Error())
+	}
+	return nil
+}
+
+func (t Target) runRequest(ctx context.Context, client *connect.Client, request func(context.Context, *connect.Client) error) error {
+	t.AddRequests(1)
+	defer t.AddRequests(-1)
+	err := request(ctx, client)
+	if err == nil {
+		t.RecordAnswer()
+	}
+	return err
+}
+
+// Call runs request on the node for account, and after a temporary error on other nodes, until it
+// succeeds, ctx ends, or the attempts have failed for retryTimeout. An attempt that itself lasts longer
+// than retryTimeout, such as a stream, restarts that timeout.
+func (p *Pool) Call(ctx context.Context, account uint64, retryTimeout time.Duration,
+	request func(context.Context, *connect.Client) error,
+) error {
+	var failedNode *Node
+	lastError, startedAt := ErrNoNode, time.Now()
+	for failureCount := 0; ; failureCount++ {
+		routes, err := p.GetRoutes(startedAt)
+		switch {
+		case err != nil && !errors.Is(err, ErrNoNode):
+			return err
+		case err != nil && failedNode == nil:
+			lastError = err
+		case err == nil:
+			target, attemptedAt := routes.Targets[routes.SelectTarget(account, failedNode)], time.Now()
+			if err = target.Call(ctx, request); err == nil || IsPermanent(err) {
+				return err
+			}
+			if ctx.Err() == nil {
+				p.ReportFailure(target.Node)
+			}
+			if ctx.Err() == nil || failedNode == nil {
+				lastError = fmt.Errorf("%s: %w", target.Endpoint, err)
+			}
+			if time.Since(attemptedAt) > retryTimeout {
+				startedAt = time.Now()
+			}
+			failedNode, account = target.Node, rand.Uint64()
+		}
+		if time.Since(startedAt) > retryTimeout {
+			return lastError
+		}
+		select {
+		case <-time.After(ComputeBackoff(failureCount)):
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w", ctx.Err(), lastError)
+		}
+	}
+}

@@ -1,0 +1,61 @@
+package nodepool
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"net/url"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+	"connectrpc.com/connect/v2/connectproto"
+
+	"github.com/pollard-pay/pollard/internal/gateway/codec"
+)
+
+// newHTTPTransport returns a transport on the HTTP/2 client of net/http.
+func newHTTPTransport(ctx context.Context, endpoint *url.URL, options *Options) connect.Transport {
+	client := &httpClient{newConnectionSet(ctx, endpoint, options, startHTTP), options.getAuthorization()}
+	protocol := connecthttp.WithGRPC()
+	if options.UseJSON {
+		protocol = connecthttp.WithProtoJSON()
+	}
+	return newConnectTransport(client, endpoint, protocol)
+}
+
+func newConnectTransport(client connecthttp.HTTPClient, endpoint *url.URL, protocol connecthttp.Option) connect.Transport {
+	return connecthttp.NewTransport(client, endpoint.String(), protocol, connecthttp.WithCodecs(codec.Binary, connectproto.NewJSONCodec()),
+		connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(maxResponseBytes))
+}
+
+func startHTTP(ctx context.Context, socket net.Conn, endpoint *url.URL, tlsConfig *tls.Config) (*http.ClientConn, error) {
+	var protocols http.Protocols
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
+	transport := &http.Transport{
+		Protocols: &protocols, TLSClientConfig: tlsConfig, DisableCompression: true,
+		DialContext: func(context.Context, string, string) (net.Conn, error) { return socket, nil },
+		HTTP2:       &http.HTTP2Config{SendPingTimeout: connectionTimeout, PingTimeout: connectionTimeout},
+	}
+	return transport.NewClientConn(ctx, endpoint.Scheme, getAddress(endpoint))
+}
+
+type httpClient struct {
+	connections   *connectionSet[*http.ClientConn]
+	authorization string
+}
+
+// Do implements connecthttp.HTTPClient. It follows no redirect.
+func (c *httpClient) Do(request *http.Request) (*http.Response, error) {
+	reserved, err := c.connections.reserveConnection(request.Context())
+	if err != nil {
+		if request.Body != nil {
+			_ = request.Body.Close()
+		}
+		return nil, err
+	}
+	defer reserved.release()
+	request.Header.Set("Authorization", c.authorization)
+	return reserved.session.RoundTrip(request)
+}

@@ -1,0 +1,151 @@
+package objectstore
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pollard-pay/pollard/internal/platform/disk"
+)
+
+const (
+	// temporaryPrefix starts the name of a file that is still being written, and of any other that is no object.
+	temporaryPrefix = "."
+	// claimPrefix and claimFileName belong to createWithoutLink.
+	claimPrefix, claimFileName = temporaryPrefix + "claim-", "data"
+)
+
+type directoryStore string
+
+func (d directoryStore) String() string { return string(d) }
+
+func (d directoryStore) WriteObject(_ context.Context, name string, data []byte) error {
+	return d.publishObject(name, data, os.Rename)
+}
+
+func (d directoryStore) CreateObject(_ context.Context, name string, data []byte) error {
+	return d.publishObject(name, data, func(temporary, target string) error {
+		err := os.Link(temporary, target)
+		if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, fs.ErrPermission) {
+			return d.createWithoutLink(name, data)
+		}
+		return err
+	})
+}
+
+// createWithoutLink is CreateObject for a file system without hard links, such as exFAT. Renaming a directory fails
+// atomically if the target has content, so a hidden directory records the first writer's data for good. Every writer then
+// publishes that data, which also completes the work of one that has crashed.
+func (d directoryStore) createWithoutLink(name string, data []byte) error {
+	if _, err := os.Lstat(filepath.Join(string(d), name)); !errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(err, ErrExists)
+	}
+	parent := filepath.Dir(filepath.Join(string(d), name))
+	staging, claim := filepath.Join(parent, temporaryPrefix+rand.Text()), filepath.Join(parent, claimPrefix+filepath.Base(name))
+	defer os.RemoveAll(staging)
+	if err := directoryStore(staging).publishObject(claimFileName, data, os.Rename); err != nil {
+		return err
+	}
+	claimErr := os.Rename(staging, claim)
+	claimed, err := os.ReadFile(filepath.Join(claim, claimFileName))
+	if err != nil {
+		return fmt.Errorf("%s supports neither hard links nor renaming a directory: %w", d, cmp.Or(claimErr, err))
+	}
+	if err := disk.SyncDirectory(vfs.Default, parent); err != nil {
+		return err
+	}
+	if err := d.publishObject(name, claimed, os.Rename); err != nil || claimErr == nil {
+		return err
+	}
+	return ErrExists
+}
+
+// publishObject writes a temporary file, to which publish gives the object's path.
+func (d directoryStore) publishObject(name string, data []byte, publish func(temporary, target string) error) error {
+	if !fs.ValidPath(name) {
+		return fmt.Errorf("object name %q is not a relative path", name)
+	}
+	target := filepath.Join(string(d), name)
+	directory := filepath.Dir(target)
+	if err := createDirectories(directory); err != nil {
+		return err
+	}
+	temporary := filepath.Join(directory, temporaryPrefix+rand.Text())
+	err := disk.WriteFile(vfs.Default, temporary, func(writer io.Writer) error {
+		_, err := writer.Write(data)
+		return err
+	})
+	if err == nil {
+		err = publish(temporary, target)
+	}
+	if err = errors.Join(err, os.RemoveAll(temporary)); err != nil {
+		return err
+	}
+	return disk.SyncDirectory(vfs.Default, directory)
+}
+
+// createDirectories creates directory and its missing ancestors, durably.
+func createDirectories(directory string) error {
+	if _, err := os.Stat(directory); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := createDirectories(filepath.Dir(directory)); err != nil {
+		return err
+	}
+	return disk.CreateDirectory(vfs.Default, directory)
+}
+
+func (d directoryStore) ReadObject(_ context.Context, name string) ([]byte, error) {
+	root := os.DirFS(string(d)) // DirFS refuses a name outside the directory.
+	data, err := fs.ReadFile(root, name)
+	if errors.Is(err, fs.ErrNotExist) {
+		revalidateDirectory(root, path.Dir(name))
+		data, err = fs.ReadFile(root, name)
+	}
+	return data, err
+}
+
+// revalidateDirectory opens directory and its ancestors. That makes an NFS client drop what it has cached about absent
+// names, such as that of the manifest which fences this cluster.
+func revalidateDirectory(root fs.FS, directory string) {
+	if directory != "." {
+		revalidateDirectory(root, path.Dir(directory))
+	}
+	if file, err := root.Open(directory); err == nil {
+		_ = file.Close()
+	}
+}
+
+func (d directoryStore) ReadRange(_ context.Context, name string, offset int64, size int) ([]byte, error) {
+	file, err := os.DirFS(string(d)).Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data := make([]byte, size)
+	_, err = io.ReadFull(io.NewSectionReader(file.(io.ReaderAt), offset, int64(size)), data)
+	return data, err
+}
+
+func (d directoryStore) ListChildren(_ context.Context, directory string) (names []string, _ error) {
+	entries, err := os.ReadDir(filepath.Join(string(d), directory))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		if !strings.HasPrefix(entry.Name(), temporaryPrefix) {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, err
+}

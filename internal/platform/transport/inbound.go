@@ -1,0 +1,120 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+func (t *Transport) acceptConnections(handler wire.Handler) {
+	handshakes := make(chan struct{}, maxPendingHandshakes)
+	warnings := rate.Sometimes{First: 10, Interval: warningInterval}
+	for t.ctx.Err() == nil {
+		socket, err := t.options.Listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil {
+			warnings.Do(func() { t.options.Logger.Warn("cannot accept a peer's connection", "error", err) })
+			time.Sleep(redialDelay)
+			continue
+		}
+		handshakes <- struct{}{}
+		t.goroutines.Go(func() {
+			ctx, cancel := context.WithCancel(t.ctx)
+			defer cancel()
+			context.AfterFunc(ctx, func() { _ = socket.Close() })
+			inbound, err := t.authenticate(ctx, socket)
+			<-handshakes
+			if err == nil {
+				err = t.deliverMessages(inbound, handler)
+			}
+			if err != nil && ctx.Err() == nil {
+				warnings.Do(func() {
+					t.options.Logger.Warn("refused a peer's connection", "address", socket.RemoteAddr(), "peer", inbound.sender.Name, "error", err)
+				})
+			}
+		})
+	}
+}
+
+// inboundConnection is a connection whose handshake is complete.
+type inboundConnection struct {
+	sender identity
+	hello  *wire.Hello
+	frames *frameReader
+}
+
+// authenticate completes the TLS handshake and exchanges Hello messages.
+func (t *Transport) authenticate(ctx context.Context, socket net.Conn) (inbound inboundConnection, err error) {
+	connection := tls.Server(socket, t.newTLSConfig())
+	if inbound.sender, err = performHandshake(ctx, connection); err != nil {
+		return inbound, fmt.Errorf("TLS handshake: %w", err)
+	}
+	frame, err := appendFrame(nil, t.BuildHello())
+	if err == nil {
+		_, err = connection.Write(frame)
+	}
+	if err != nil {
+		return inbound, fmt.Errorf("send the first message: %w", err)
+	}
+	inbound.frames = &frameReader{source: &acknowledgingReader{connection: connection, transport: t}}
+	inbound.hello, err = t.readHello(inbound.frames)
+	return inbound, err
+}
+
+// deliverMessages returns an error only for a malformed frame. The sender reports a broken connection.
+// The connection of a sender that is not admitted stays open, since the sender would dial again at once.
+func (t *Transport) deliverMessages(inbound inboundConnection, handler wire.Handler) error {
+	sender, address := inbound.sender, inbound.hello.GetAdvertiseAddress()
+	addresses := &t.getPeer(sender.Name).addresses
+	if t.checkRevocation(sender) == nil {
+		addresses.setAdvertised(address)
+	}
+	warnings := rate.Sometimes{Interval: warningInterval}
+	for {
+		message, err := inbound.frames.readMessage()
+		if errors.Is(err, errMalformedFrame) {
+			return err
+		} else if message == nil {
+			return nil
+		}
+		if err := cmp.Or(t.checkRevocation(sender), t.checkVersions(inbound.hello), addresses.checkReplaced(address, sender.certificate.NotBefore)); err != nil {
+			warnings.Do(func() { t.options.Logger.Warn("ignoring a peer", "peer", sender.Name, "cause", err) })
+			continue
+		}
+		handler(sender.Peer, message)
+	}
+}
+
+// acknowledgingReader tells the sender that its bytes are being read.
+type acknowledgingReader struct {
+	connection net.Conn
+	transport  *Transport
+	// byteCount bytes were read since the acknowledgement at lastTime.
+	byteCount int
+	lastTime  time.Time
+}
+
+func (r *acknowledgingReader) Read(buffer []byte) (int, error) {
+	if time.Since(r.lastTime) >= acknowledgementInterval {
+		r.transport.receivedBytes.Add(float64(r.byteCount))
+		r.byteCount, r.lastTime = 0, time.Now()
+		if err := r.connection.SetDeadline(r.lastTime.Add(idleTimeout)); err != nil {
+			return 0, err
+		}
+		if _, err := r.connection.Write([]byte{0}); err != nil {
+			return 0, err
+		}
+	}
+	count, err := r.connection.Read(buffer)
+	r.byteCount += count
+	return count, err
+}

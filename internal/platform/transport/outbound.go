@@ -1,0 +1,280 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"runtime"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pollard-pay/pollard/internal/platform/eventloop"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+// outboundQueue is the queue and the connection for one class of messages to one peer.
+type outboundQueue struct {
+	transport *Transport
+	peerName  string
+	wakeup    chan struct{}
+	start     sync.Once
+	warnings  rate.Sometimes
+	// These belong to run. A handshake sets them all, and peerRole stays until the peer's exit is reported.
+	connectedAt      time.Time
+	connectedAddress string
+	peerRole         wire.Role
+
+	mutex       sync.Mutex
+	queue       []proto.Message
+	queuedBytes int
+}
+
+func newOutboundQueue(transport *Transport, peerName string) *outboundQueue {
+	return &outboundQueue{transport: transport, peerName: peerName, wakeup: make(chan struct{}, 1), warnings: rate.Sometimes{Interval: warningInterval}}
+}
+
+func (q *outboundQueue) enqueue(message proto.Message) {
+	// The constant stands for the memory of a message beyond its encoding.
+	size := proto.Size(message) + 128
+	q.mutex.Lock()
+	if q.queuedBytes+size > maxQueuedBytes {
+		q.mutex.Unlock()
+		q.transport.droppedMessages.Inc()
+		return
+	}
+	q.queue, q.queuedBytes = append(q.queue, message), q.queuedBytes+size
+	isFirst := len(q.queue) == 1
+	q.mutex.Unlock()
+	if isFirst {
+		q.wake()
+	}
+}
+
+func (q *outboundQueue) wake() {
+	q.start.Do(func() { q.transport.startGoroutine(q.run) })
+	select {
+	case q.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+// takeQueue returns the queued messages, and reuses spare for the next ones.
+func (q *outboundQueue) takeQueue(spare []proto.Message) []proto.Message {
+	clear(spare)
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	taken := q.queue
+	q.queue, q.queuedBytes = spare[:0], 0
+	return taken
+}
+
+// run connects whenever there is something to send. A failure drops the queue, so that a peer that
+// returns is not sent stale messages.
+func (q *outboundQueue) run() {
+	t := q.transport
+	for {
+		select {
+		case <-t.ctx.Done():
+			return
+		case <-q.wakeup:
+		}
+		if q.peerName == t.options.Name {
+			for _, message := range q.takeQueue(nil) {
+				t.deliverLocally(wire.Peer{Name: t.options.Name, Role: t.options.Role}, proto.Clone(message))
+			}
+			continue
+		}
+		q.connectedAt = time.Time{}
+		target := t.getPeer(q.peerName)
+		address := target.addresses.getNext()
+		err := q.connectAndSend(target, address)
+		if t.ctx.Err() != nil {
+			return
+		}
+		versionError, _ := errors.AsType[*versionMismatchError](err)
+		target.versionError.Store(versionError)
+		if q.connectedAt.IsZero() && versionError == nil {
+			target.addresses.noteFailure(address)
+		}
+		t.connectionFailures.Inc()
+		t.droppedMessages.Add(float64(len(q.takeQueue(nil))))
+		q.warnings.Do(func() { t.options.Logger.Warn("cannot send to a peer", "peer", q.peerName, "error", err) })
+		switch {
+		case q.peerRole != "" && address == q.connectedAddress && errors.Is(err, syscall.ECONNREFUSED):
+			t.deliverLocally(wire.Peer{Name: q.peerName, Role: q.peerRole}, &wire.PeerExited{})
+			q.peerRole = ""
+		case !q.connectedAt.IsZero() && time.Since(q.connectedAt) > redialDelay:
+			time.Sleep(exitDelay)
+			q.wake()
+		default:
+			time.Sleep(redialDelay)
+		}
+	}
+}
+
+func (t *Transport) deliverLocally(from wire.Peer, message proto.Message) {
+	t.mutex.RLock()
+	handler := t.handler
+	t.mutex.RUnlock()
+	if handler != nil {
+		handler(from, message)
+	}
+}
+
+// connectAndSend returns the error that ended the connection.
+func (q *outboundQueue) connectAndSend(target *peer, address string) error {
+	t := q.transport
+	if address == "" {
+		return errors.New("its address is unknown")
+	}
+	ctx, cancel := context.WithCancelCause(t.ctx)
+	defer cancel(nil)
+	socket, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	config := t.newTLSConfig()
+	config.ServerName = q.peerName
+	coalescing := &coalescingConn{Conn: socket}
+	connection := tls.Client(coalescing, config)
+	recipient, err := performHandshake(ctx, connection)
+	if isProtocolRefusal(err) {
+		return &versionMismatchError{Local: t.getVersions()}
+	} else if err != nil {
+		return fmt.Errorf("TLS handshake with %s: %w", address, err)
+	}
+	if err := t.checkRevocation(recipient); err != nil {
+		return err
+	}
+	if err := target.addresses.noteSuccess(address, recipient.certificate.NotBefore); err != nil {
+		return err
+	}
+	q.connectedAt, q.connectedAddress, q.peerRole = time.Now(), address, recipient.Role
+	// A failover must not wait for the handshakes of a bulk connection, which take two round trips.
+	if q == target.control {
+		target.bulk.wake()
+	}
+	// Sending does not wait for the recipient's Hello, since the recipient checks the versions too.
+	t.startGoroutine(func() { cancel(t.readAcknowledgements(target, connection)) })
+
+	ticker := time.NewTicker(eventloop.ComputeTickDelay(time.Now(), pingInterval/2))
+	defer ticker.Stop()
+	batch := append([]proto.Message{t.BuildHello()}, q.takeQueue(nil)...)
+	var buffer []byte
+	for idleTicks, revokedTicks := 0, 0; ; {
+		for unsent := batch; (len(unsent) > 0 || len(buffer) > 0) && ctx.Err() == nil; {
+			buffer, unsent = q.appendFrames(buffer, unsent)
+			if err := coalescing.writeThrough(connection, buffer); err != nil {
+				cancel(err)
+			}
+			t.sentBytes.Add(float64(len(buffer)))
+			if idleTicks, buffer = 0, buffer[:0]; cap(buffer) > maxRetainedBufferBytes {
+				buffer = nil
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-q.wakeup:
+			// Loops that are runnable may add messages to the same packet.
+			runtime.Gosched()
+		case <-ticker.C:
+			ticker.Reset(eventloop.ComputeTickDelay(time.Now(), pingInterval/2))
+			if err := target.addresses.checkReplaced(address, recipient.certificate.NotBefore); err != nil {
+				return err
+			}
+			if err := t.checkRevocation(recipient); err != nil {
+				if revokedTicks++; revokedTicks == revocationGraceTicks {
+					return err
+				}
+			}
+			if idleTicks++; idleTicks == 2 {
+				buffer = make([]byte, frameHeaderBytes)
+			}
+		}
+		batch = q.takeQueue(batch)
+	}
+}
+
+// appendFrames encodes messages until buffer fills one write, and returns the rest.
+func (q *outboundQueue) appendFrames(buffer []byte, messages []proto.Message) ([]byte, []proto.Message) {
+	for ; len(messages) > 0 && len(buffer) < maxCoalescedBytes; messages[0], messages = nil, messages[1:] {
+		var err error
+		if buffer, err = appendFrame(buffer, messages[0]); err != nil {
+			q.transport.options.Logger.Error("dropped a message", "peer", q.peerName, "error", err)
+		}
+	}
+	return buffer, messages
+}
+
+// readAcknowledgements returns when the peer has closed the connection, has stopped reading it, or has no cluster
+// version in common with this process.
+func (t *Transport) readAcknowledgements(target *peer, connection net.Conn) error {
+	if err := connection.SetReadDeadline(time.Now().Add(silenceTimeout)); err != nil {
+		return err
+	}
+	hello, err := t.readHello(&frameReader{source: connection})
+	if err != nil {
+		return err
+	}
+	var buffer [16]byte
+	for {
+		if err := t.checkVersions(hello); err != nil {
+			return err
+		}
+		target.versionError.Store(nil)
+		if err := connection.SetReadDeadline(time.Now().Add(silenceTimeout)); err != nil {
+			return err
+		}
+		if _, err := connection.Read(buffer[:]); err != nil {
+			return fmt.Errorf("wait for an acknowledgement: %w", err)
+		}
+	}
+}
+
+// coalescingConn joins TLS records, which hold at most 16 KB each, into one system call.
+type coalescingConn struct {
+	net.Conn
+	// mutex is needed because the reading side of a TLS connection may write an alert.
+	mutex        sync.Mutex
+	isCollecting bool
+	records      []byte
+}
+
+const maxCoalescedBytes = 128 << 10
+
+func (c *coalescingConn) Write(record []byte) (int, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.records = append(c.records, record...)
+	if c.isCollecting && len(c.records) < maxCoalescedBytes {
+		return len(record), nil
+	}
+	_, err := c.Conn.Write(c.records)
+	c.records = c.records[:0]
+	return len(record), err
+}
+
+func (c *coalescingConn) setCollecting(value bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isCollecting = value
+}
+
+// writeThrough writes data to connection, which must wrap c.
+func (c *coalescingConn) writeThrough(connection *tls.Conn, data []byte) error {
+	c.setCollecting(true)
+	if _, err := connection.Write(data); err != nil {
+		return err
+	}
+	c.setCollecting(false)
+	_, err := c.Write(nil)
+	return err
+}

@@ -1,0 +1,45 @@
+// Package version names this release and the cluster versions that it can run.
+//
+// A cluster version is one number for every stored format and peer message. The chain records the active one. A
+// release writes and sends only what the active version allows, so processes of adjacent releases run together, and
+// each can return to the earlier release until the next version is activated. docs/upgrades.md has the rules.
+package version
+
+import (
+	"fmt"
+	"runtime/debug"
+)
+
+const (
+	// Min is the oldest cluster version in which this release can run. It still reads the data of every earlier one.
+	Min = 3
+	// Max is the newest cluster version that this release understands. A new cluster starts in it.
+	Max = 3
+)
+
+// release is set by scripts/release with -ldflags -X.
+var release string
+
+// GetRelease returns the name of this build.
+func GetRelease() string {
+	if release != "" {
+		return release
+	}
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "(devel)"
+}
+
+// Range holds the cluster versions from Min to Max, inclusive.
+type Range struct{ Min, Max uint32 }
+
+// Overlaps reports whether some version is in both ranges.
+func (r Range) Overlaps(other Range) bool { return max(r.Min, other.Min) <= min(r.Max, other.Max) }
+
+func (r Range) String() string {
+	if r.Min == r.Max {
+		return fmt.Sprintf("cluster version %d", r.Min)
+	}
+	return fmt.Sprintf("cluster versions %d to %d", r.Min, r.Max)
+}

@@ -1,0 +1,85 @@
+// Package dispatcher obtains the proofs of a node's sealed blocks from the shared pool of provers.
+package dispatcher
+
+import (
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/prover"
+)
+
+// The dispatcher counts its own ticks instead of reading a clock, so that a node that was paused or
+// starved of CPU does not blame the provers.
+const (
+	tickInterval = prover.TickInterval
+	// idlePollTicks and demandPollTicks separate the demands to a prover, empty and non-empty ones.
+	idlePollTicks   = prover.IdlePollTicks
+	demandPollTicks = prover.DemandPollTicks
+	// unreachableTicks without a report, which is more than two polls, make a prover unreachable.
+	unreachableTicks = 50
+	// avoidTicks is how long a prover is avoided after it lost a resent job or returned an invalid proof.
+	avoidTicks = 40
+	// probeTicks separates the redundant jobs that measure a slow, idle prover again.
+	probeTicks = 40
+	// reportsPerProof sets the report interval, between one tick and maxReportTicks.
+	reportsPerProof = 16
+	maxReportTicks  = prover.MaxReportTicks
+	// silenceTicks, after a report was due, make an attempt overdue.
+	silenceTicks = 5
+	// sampleTicks is the time for which two attempts run before the slower one is cancelled.
+	sampleTicks = 2
+	// shortageTicks is how long no job moves after a run has waited for shortageWait.
+	shortageTicks = 20
+	// copyTicks separates the copies of intermediate values to the shards' next leaders.
+	copyTicks = 2
+	// maxAdoptionTicks limits a new leader's wait for the provers' answers. Once half have answered, the others get
+	// the same time again and adoptionSlackTicks.
+	maxAdoptionTicks   = 10
+	adoptionSlackTicks = 2
+	// enqueueTimeoutTicks ends the wait for further adopted blocks.
+	enqueueTimeoutTicks = 20
+	// transferBytesPerTick (20 MB/s) extends the wait for the first report of a large job.
+	transferBytesPerTick = 512 << 10
+	// maxTimeoutFactor limits how far a slow pool, and separately repeated losses, extend that timeout.
+	maxTimeoutFactor = 8
+)
+
+const (
+	// slowRatio is how many times slower than the pool's median a prover must be to be avoided. Cores
+	// that share execution units differ by up to 2.
+	slowRatio = 3
+	// fasterRatio is how many times faster a prover must be to take over a late job.
+	fasterRatio = 1.15
+	// probeRatio is how many times slower than a chosen prover an idle one must seem to be measured again.
+	probeRatio = 1.1
+	// lateRatio is how many times longer than on the median prover a job must be expected to take before it moves.
+	// Lower values move twice as many jobs for 6 ms of p99. See journal/choosing-provers-by-speed.md.
+	lateRatio = 1.25
+	// maxMovesPerProof sets the least time that a job stays on one worker.
+	maxMovesPerProof = 8
+	// minResumeGain is the least expected gain for which a running job is resumed on another prover.
+	minResumeGain = 50 * time.Millisecond
+	// distanceStep is the resolution at which round trips are compared, so that those within one region count as equal.
+	distanceStep = 5 * time.Millisecond
+	// shortageWait is the wait for a worker from which provers count as short.
+	shortageWait = 100 * time.Millisecond
+	// maxDeliveryTime limits the time that a job is expected to take to reach a prover.
+	maxDeliveryTime = time.Second
+	// baseQueueWait plus one proof time is the expected wait for a worker above which shards are congested.
+	baseQueueWait = 1200 * time.Millisecond
+	// sealTimeout limits a worker's wait for a shard's open block.
+	sealTimeout = 20 * time.Millisecond
+	// MinRunRemainder is the least capacity of a proof that is worth a block of its own.
+	MinRunRemainder = 128
+	// initialExtraWindow is the first value of link.extraWindow.
+	initialExtraWindow = 3
+	// maxAttempts limits the provers that work on one job at a time.
+	maxAttempts = 3
+	// refusalQuorum is the number of distinct provers whose refusals are final.
+	refusalQuorum = 2
+	// demandFanOut is the number of provers that learn of new demand at once. Each answer widens the search.
+	demandFanOut = 2
+	// maxUpdatesPerTick limits the corrections of queued demands between polls.
+	maxUpdatesPerTick = 16
+	// maxDemandRuns limits the runs in one demand.
+	maxDemandRuns = prover.MaxDemandRuns
+)

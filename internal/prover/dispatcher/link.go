@@ -1,0 +1,37 @@
+package dispatcher
+
+import (
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/platform/detector"
+	"github.com/pollard-pay/pollard/internal/prover"
+)
+
+// link limits the jobs that are on their way to one prover. A job holds a witness of up to megabytes, so the network can
+// saturate before the workers do. Jobs would then queue in it, time out and be sent again. The window works like TCP's.
+type link struct {
+	// roundTrip is the time from a demand to its answer.
+	roundTrip detector.Latency
+	// deliveryTime is the moving average of the time from sending a job to its first report.
+	deliveryTime time.Duration
+	// undeliveredCount counts the attempts without a report. It may exceed 1 by extraWindow.
+	undeliveredCount, extraWindow int
+}
+
+func (l *link) hasRoom() bool { return l.undeliveredCount <= l.extraWindow }
+
+// recordDelivery accounts for a job's first report, which came after elapsed.
+func (l *link) recordDelivery(elapsed time.Duration) {
+	l.undeliveredCount = max(l.undeliveredCount-1, 0)
+	l.deliveryTime += (min(elapsed, maxDeliveryTime) - l.deliveryTime) / 4
+	if elapsed > prover.OfferTimeout {
+		l.extraWindow /= 2
+	} else {
+		l.extraWindow = min(l.extraWindow+1, maxDemandRuns)
+	}
+}
+
+// recordLoss accounts for a job that had no report after elapsed.
+func (l *link) recordLoss(elapsed time.Duration) {
+	l.deliveryTime, l.extraWindow = min(max(l.deliveryTime, elapsed), maxDeliveryTime), l.extraWindow/2
+}

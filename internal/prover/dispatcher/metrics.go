@@ -1,0 +1,30 @@
+package dispatcher
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/pollard-pay/pollard/internal/prover"
+)
+
+type dispatcherMetrics struct {
+	attempts, failures                          *prometheus.CounterVec
+	adoptedJobs, provenBlocks, provenWeight     prometheus.Counter
+	queuedBlocks, reachableProvers, slowProvers prometheus.Gauge
+	waitSeconds, proofSeconds                   prometheus.Histogram
+}
+
+func newDispatcherMetrics(registerer prometheus.Registerer) dispatcherMetrics {
+	factory := prover.NewMetricFactory(registerer, "pollard_dispatcher_")
+	return dispatcherMetrics{
+		attempts:         factory.NewCounters("attempts_total", "Jobs sent to provers.", "kind", "first", "duplicate", "move", "probe"),
+		failures:         factory.NewCounters("failures_total", "Attempts that gave no proof.", "cause", "busy", "lost", "unreachable", "refused", "invalid"),
+		adoptedJobs:      factory.NewCounter("adopted_jobs_total", "Jobs of an earlier shard leader that were continued."),
+		provenBlocks:     factory.NewCounter("proven_blocks_total", "Blocks under verified proofs."),
+		provenWeight:     factory.NewCounter("proven_weight_total", "Proof capacity that verified proofs used."),
+		queuedBlocks:     factory.NewGauge("queued_blocks", "Sealed blocks without a proof."),
+		reachableProvers: factory.NewGauge("reachable_provers", "Provers that answer with their registered key."),
+		slowProvers:      factory.NewGauge("slow_provers", "Reachable provers that are avoided for their speed."),
+		waitSeconds:      factory.NewHistogram("wait_seconds", "Time from a run's first seal to its verified proof, less the proof time.", 0.0005, 2),
+		proofSeconds:     factory.NewHistogram("proof_seconds", "Proof time as the prover measured it.", 0.18, 1.25),
+	}
+}

@@ -1,0 +1,125 @@
+package dispatcher
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/ledger/proof"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+// remoteProver is what a dispatcher knows of one prover. Fields named after ticks hold values of Dispatcher.ticks.
+type remoteProver struct {
+	config                           *wire.ProverConfig
+	isReachable, isSlow, hasWrongKey bool
+	workerCount, freeWorkerCount     int
+	iterationsPerSecond              uint64
+	reportTick                       int
+
+	nextPollTick, nextProbeTick, avoidUntilTick int
+	link                                        link
+	// isAwaited means that the prover has not reported since the demand of awaitTick.
+	isAwaited bool
+	awaitTick int
+	// demand has the openTime of each run in the last WorkerDemand.
+	demand []time.Time
+}
+
+func (d *Dispatcher) findProver(name string) *remoteProver {
+	for _, prover := range d.provers {
+		if prover.config.GetName() == name {
+			return prover
+		}
+	}
+	return nil
+}
+
+// replaceProvers follows the config. A prover that is removed, revoked or given another key becomes
+// unreachable for good, which ends its attempts.
+func (d *Dispatcher) replaceProvers() {
+	var provers []*remoteProver
+	for _, config := range d.config.GetProvers() {
+		if config.GetRevoked() {
+			continue
+		}
+		prover := d.findProver(config.GetName())
+		if prover == nil || !bytes.Equal(prover.config.GetPublicKey(), config.GetPublicKey()) {
+			prover = &remoteProver{link: link{extraWindow: initialExtraWindow}}
+		}
+		prover.config = config
+		provers = append(provers, prover)
+	}
+	for _, prover := range d.provers {
+		prover.isReachable = prover.isReachable && slices.Contains(provers, prover)
+	}
+	d.provers = provers
+}
+
+func (d *Dispatcher) handleReport(prover *remoteProver, report *wire.ProverReport) {
+	if !bytes.Equal(report.GetPublicKey(), prover.config.GetPublicKey()) {
+		if !prover.hasWrongKey {
+			d.options.Logger.Error("prover does not have its registered key", "prover", prover.config.GetName())
+		}
+		prover.hasWrongKey, prover.isReachable = true, false
+		return
+	}
+	prover.hasWrongKey, prover.isReachable, prover.reportTick = false, true, d.ticks
+	prover.workerCount, prover.freeWorkerCount = int(report.GetWorkerCount()), int(report.GetFreeWorkerCount())
+	prover.iterationsPerSecond, prover.isAwaited = report.GetIterationsPerSecond(), false
+	if echo := time.Duration(report.GetEchoMicros()) * time.Microsecond; echo != 0 {
+		prover.link.roundTrip.Observe(min(d.readClock()-echo, maxDeliveryTime))
+	}
+	for _, progress := range report.GetJobs() {
+		d.recordProgress(prover, progress)
+	}
+}
+
+// assessProvers updates which provers are unreachable or slow. Slowness is relative to the pool, so
+// provers that are all equally slow cause no duplicates.
+func (d *Dispatcher) assessProvers() {
+	slowdowns := make([]float64, 0, len(d.provers))
+	for _, prover := range d.provers {
+		prover.link.roundTrip.Tick(tickInterval)
+		if prover.isReachable && d.ticks-prover.reportTick > unreachableTicks {
+			prover.isReachable = false
+			d.options.Logger.Warn("prover is unreachable", "prover", prover.config.GetName())
+		}
+		if prover.isReachable {
+			slowdowns = append(slowdowns, d.computeSlowdown(prover.iterationsPerSecond))
+		}
+	}
+	if len(slowdowns) == 0 {
+		return
+	}
+	slices.Sort(slowdowns)
+	d.poolSlowdown = slowdowns[(len(slowdowns)-1)/2]
+	for _, prover := range d.provers {
+		prover.isSlow = d.computeSlowdown(prover.iterationsPerSecond) > slowRatio*d.poolSlowdown
+	}
+}
+
+// computeSlowdown returns the proof time at a reported speed over the configured one, at least 1.
+func (d *Dispatcher) computeSlowdown(iterationsPerSecond uint64) float64 {
+	if iterationsPerSecond == 0 {
+		return 1
+	}
+	return max(float64(d.config.GetProofIterations())/float64(iterationsPerSecond)/d.getProofTime().Seconds(), 1)
+}
+
+// isAnswerLate reports whether a demand has been unanswered for more than the prover's round trip plus slackTicks.
+func (d *Dispatcher) isAnswerLate(prover *remoteProver, slackTicks int) bool {
+	return prover.isAwaited && d.ticks-prover.awaitTick > int(prover.link.roundTrip.Get()/tickInterval)+slackTicks
+}
+
+func (d *Dispatcher) isHealthy(prover *remoteProver) bool {
+	return !prover.isSlow && d.ticks >= prover.avoidUntilTick
+}
+
+func (d *Dispatcher) getProofTime() time.Duration {
+	return max(d.config.GetProofTime(), proof.MinProofTime)
+}
+
+func (d *Dispatcher) getReportTicks() int {
+	return min(max(int(d.getProofTime()/reportsPerProof/tickInterval), 1), maxReportTicks)
+}

@@ -1,0 +1,56 @@
+package dispatcher
+
+import (
+	"slices"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+// Status is a dispatcher's view of the provers that are not revoked.
+type Status struct {
+	ReachableProvers int
+	Provers          []ProverStatus
+	// Slowdown is the median prover's proof time over the configured one, at least 1.
+	Slowdown float64
+	// CongestedShards should refuse new operations: more would lengthen the wait for a worker and fill no proof.
+	CongestedShards map[block.ShardID]bool
+	config          *wire.Config
+}
+
+// ProverStatus is the last known state of one prover.
+type ProverStatus struct {
+	Name      string
+	Reachable bool
+	Workers   int
+	config    *wire.ProverConfig
+}
+
+// HasProver reports whether a reachable prover serves shard.
+func (s Status) HasProver(shard block.ShardID) bool {
+	return slices.ContainsFunc(s.Provers, func(prover ProverStatus) bool { return prover.Reachable && prover.config.ServesShard(uint32(shard)) })
+}
+
+// Status returns the state at the last tick. The caller must not modify it.
+func (d *Dispatcher) Status() Status { return *d.status.Load() }
+
+func (d *Dispatcher) publishStatus(congestedShards map[block.ShardID]bool) {
+	status, slowCount := &Status{Provers: make([]ProverStatus, len(d.provers)), Slowdown: d.poolSlowdown, CongestedShards: congestedShards}, 0
+	status.config = d.config
+	for index, prover := range d.provers {
+		status.Provers[index] = ProverStatus{
+			Name: prover.config.GetName(), Reachable: prover.isReachable,
+			Workers: prover.workerCount, config: prover.config,
+		}
+		if prover.isReachable {
+			status.ReachableProvers++
+			if prover.isSlow {
+				slowCount++
+			}
+		}
+	}
+	d.status.Store(status)
+	d.metrics.reachableProvers.Set(float64(status.ReachableProvers))
+	d.metrics.slowProvers.Set(float64(slowCount))
+	d.metrics.queuedBlocks.Set(float64(len(d.blocks)))
+}

@@ -1,0 +1,139 @@
+package election
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/shard/peers"
+)
+
+// testReplica is an election with the least of a replica around it.
+type testReplica struct {
+	election    Election
+	member      peers.Member
+	isDown      bool
+	isStopping  bool
+	lacksChain  bool
+	isCutOffTo  []string
+	hasResigned bool
+}
+
+// testShard delivers statuses and grants claims at once.
+type testShard struct {
+	status          chain.ShardStatus
+	replicas        []*testReplica
+	ticks           int
+	isChainElecting bool
+	output          strings.Builder
+}
+
+func (s *testShard) findReplica(name string) *testReplica {
+	return s.replicas[slices.IndexFunc(s.replicas, func(r *testReplica) bool { return r.member.Name == name })]
+}
+
+func (s *testShard) logEvent(format string, arguments ...any) {
+	fmt.Fprintf(&s.output, "%v: %s\n", time.Duration(s.ticks)*TickInterval, fmt.Sprintf(format, arguments...))
+}
+
+func (s *testShard) runReplica(r *testReplica, step func(*Input) Decision) {
+	status := r.member.Status
+	if status.GetEpoch() != uint64(s.status.Epoch) {
+		status.Epoch, status.Successor, status.Warm, r.hasResigned = uint64(s.status.Epoch), "", false, false
+	}
+	status.Leading = s.status.Leader == r.member.Name && s.status.Incarnation == r.member.Incarnation && !r.hasResigned
+	input := &Input{Shard: &s.status, Own: r.member, IsStopping: r.isStopping, IsChainElecting: s.isChainElecting}
+	for _, other := range s.replicas {
+		member := other.member
+		member.IsConnected = !other.isDown && !slices.Contains(r.isCutOffTo, member.Name) && !slices.Contains(other.isCutOffTo, r.member.Name)
+		input.Voters = append(input.Voters, member)
+	}
+	decision := step(input)
+	status.TrustedEpoch = uint64(decision.TrustedEpoch)
+	status.Warm = status.GetWarm() || decision.IsSuccessor
+	if decision.Successor != "" {
+		status.Successor = decision.Successor
+	}
+	if decision.Successor != "" && s.findReplica(decision.Successor).member.Status.GetWarm() {
+		r.hasResigned = true
+		s.logEvent("%s resigns for %s", r.member.Name, decision.Successor)
+	}
+	if decision.ShouldClaim && s.isChainElecting {
+		s.logEvent("%s claims", r.member.Name)
+	} else if decision.ShouldClaim && !r.lacksChain {
+		s.status = chain.ShardStatus{Epoch: s.status.Epoch + 1, Leader: r.member.Name, Incarnation: r.member.Incarnation}
+		s.logEvent("%s leads epoch %d", r.member.Name, s.status.Epoch)
+	}
+}
+
+func (s *testShard) run(duration time.Duration) string {
+	s.ticks = 0
+	s.output.Reset()
+	for ; s.ticks < int(duration/TickInterval); s.ticks++ {
+		for round := range 5 {
+			for _, r := range s.replicas {
+				if !r.isDown && round < 4 {
+					s.runReplica(r, r.election.Step)
+				} else if !r.isDown {
+					s.runReplica(r, r.election.Tick)
+				}
+			}
+		}
+	}
+	return s.output.String()
+}
+
+// TestScenarios runs the files in testdata. Each command may have these arguments, and then runs for=DURATION:
+//
+//	start replicas=(a,b,c)   creates the shard, the preferred leader first
+//	set NAME down | up | restart | stopping | no-chain | warm | latency=D | lacks-prover=B | eligible=B | cut=(NAMES)
+//	wait [chain-electing=B]
+func TestScenarios(t *testing.T) {
+	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+		var s *testShard
+		datadriven.RunTest(t, path, func(t *testing.T, data *datadriven.TestData) string {
+			var duration time.Duration
+			var r *testReplica
+			for _, argument := range data.CmdArgs {
+				switch argument.Key {
+				case "for":
+					data.ScanArgs(t, "for", &duration)
+				case "replicas":
+					s = new(testShard)
+					for _, name := range argument.Vals {
+						s.replicas = append(s.replicas, &testReplica{member: peers.Member{Name: name, Status: &wire.ReplicaStatus{Eligible: true}}})
+					}
+				case "down", "up":
+					r.isDown = argument.Key == "down"
+				case "restart":
+					*r = testReplica{member: peers.Member{Name: r.member.Name, Incarnation: r.member.Incarnation + 1, Status: &wire.ReplicaStatus{Eligible: true}}}
+				case "stopping":
+					r.isStopping, r.member.Status.AvoidsLeading = true, true
+				case "warm":
+					r.member.Status.Warm = true
+				case "chain-electing":
+					s.isChainElecting = argument.Vals[0] == "true"
+				case "no-chain":
+					r.lacksChain = true
+				case "latency":
+					r.member.Latency, _ = time.ParseDuration(argument.Vals[0])
+				case "lacks-prover":
+					r.member.Status.LacksProver = argument.Vals[0] == "true"
+				case "eligible":
+					r.member.Status.Eligible = argument.Vals[0] == "true"
+				case "cut":
+					r.isCutOffTo = argument.Vals
+				default:
+					r = s.findReplica(argument.Key)
+				}
+			}
+			return s.run(duration)
+		})
+	})
+}

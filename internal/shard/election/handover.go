@@ -1,0 +1,111 @@
+package election
+
+import (
+	"github.com/pollard-pay/pollard/internal/platform/detector"
+	"github.com/pollard-pay/pollard/internal/shard/peers"
+)
+
+// A leader hands over when it must leave, when another replica would do far better, or when a more preferred one has
+// been healthy for a while. Three rules keep leadership from oscillating:
+//
+//   - Latencies are compared, so nothing moves when all machines slow down together.
+//   - A gap must last, and a replica gets its shard back only well inside the gap at which it would leave again.
+//   - Each time that a running replica loses the shard to a less preferred one, its wait for the next turn doubles.
+
+const (
+	// advantageTicks is how long another replica must have been far better.
+	advantageTicks = 5
+	// demotionMemoryTicks without a demotion reset a replica's backoff.
+	demotionMemoryTicks = 1800
+)
+
+// record is the recent history of one start of a voter.
+type record struct {
+	incarnation uint64
+	// The voter has been able to lead as well as this replica for fitTicks, and far better for betterTicks.
+	fitTicks, betterTicks int
+	// demotionCount demotions happened in a row, the last one at demotionTick.
+	demotionCount, demotionTick int
+}
+
+func (e *Election) getRecord(voter *peers.Member) *record {
+	if e.records == nil {
+		e.records = make(map[string]*record)
+	}
+	current := e.records[voter.Name]
+	if current == nil || current.incarnation != voter.Incarnation {
+		current = &record{incarnation: voter.Incarnation}
+		e.records[voter.Name] = current
+	}
+	return current
+}
+
+func isAvailable(voter *peers.Member) bool {
+	return voter.IsConnected && voter.Status.GetEligible() && !voter.Status.GetAvoidsLeading()
+}
+
+// isFit reports whether voter would lead about as well as own, or better.
+func isFit(voter, own *peers.Member) bool {
+	return isAvailable(voter) && (!voter.Status.GetLacksProver() || own.Status.GetLacksProver()) &&
+		!detector.IsSlower(voter.Latency*3/2, own.Latency)
+}
+
+func (e *Election) observeVoters(input *Input) {
+	own := &input.Own
+	for index := range input.Voters {
+		voter := &input.Voters[index]
+		current := e.getRecord(voter)
+		current.fitTicks++
+		current.betterTicks++
+		switch {
+		case !isFit(voter, own):
+			current.fitTicks, current.betterTicks = 0, 0
+		case !detector.IsSlower(own.Latency, voter.Latency) && own.Status.GetLacksProver() == voter.Status.GetLacksProver():
+			current.betterTicks = 0
+		}
+	}
+}
+
+// recordDemotions is called before the election learns of a new epoch. A successor that failed to claim counts too.
+func (e *Election) recordDemotions(input *Input) {
+	next := input.findVoter(input.Shard.Leader)
+	if previous := input.findVoter(e.leader); previous >= 0 && previous < next {
+		e.recordDemotion(&input.Voters[previous])
+	}
+	if named := input.findVoter(e.successor); named >= 0 && named != next {
+		e.recordDemotion(&input.Voters[named])
+	}
+}
+
+func (e *Election) recordDemotion(voter *peers.Member) {
+	current := e.getRecord(voter)
+	if e.ticks-current.demotionTick > demotionMemoryTicks {
+		current.demotionCount = 0
+	}
+	current.demotionCount, current.demotionTick = current.demotionCount+1, e.ticks
+}
+
+// findSuccessor returns the most preferred voter that should lead instead of this replica, or "".
+func (e *Election) findSuccessor(input *Input) string {
+	own, ownIndex := &input.Own, input.findVoter(input.Own.Name)
+	mustLeave := own.Status.GetAvoidsLeading() || ownIndex < 0
+	for index := range input.Voters {
+		voter := &input.Voters[index]
+		if index == ownIndex || !isFit(voter, own) {
+			continue
+		}
+		current := e.getRecord(voter)
+		isInBackoff := current.demotionCount > 0 && e.ticks-current.demotionTick < stableTicks<<min(current.demotionCount-1, maxBackoffShift)
+		isDueReturn := index < ownIndex && min(current.fitTicks, e.ticks-e.epochTick) >= stableTicks
+		if mustLeave || !isInBackoff && (isDueReturn || current.betterTicks >= advantageTicks) {
+			return voter.Name
+		}
+	}
+	// A leader that is about to exit loses its open block otherwise, so any successor is better than none.
+	for index := 0; index < len(input.Voters) && input.IsStopping; index++ {
+		if index != ownIndex && isAvailable(&input.Voters[index]) {
+			return input.Voters[index].Name
+		}
+	}
+	return ""
+}

@@ -1,0 +1,218 @@
+package leader
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/ledger/state"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+)
+
+// Cause is the rule or limit for which a shard refuses an operation.
+type Cause uint8
+
+// The causes. Those from CauseDiskLow on apply to all of a caller's new operations.
+const (
+	CauseNone Cause = iota
+	CauseInvalid
+	CauseConflict
+	CauseUnknownAccount
+	CauseTreasury
+	CauseTreasuryOnly
+	CausePayeeClosed
+	CausePayeeInbox
+	CauseWaitTimeout
+	CauseDiskLow
+	CauseChainDown
+	CauseBacklogAge
+	CauseBacklogBlocks
+	CauseBacklogWeight
+	CauseCallerShare
+	CauseProverWait
+	CauseQueuedOperations
+	CauseHeldOperations
+	// CauseUnansweredOperations is a router's limit, which applies while the shard has no working leader.
+	CauseUnansweredOperations
+	CauseCount
+)
+
+var causes = [CauseCount]struct {
+	name    string
+	refusal receipt.Refusal
+}{
+	CauseInvalid:              {"invalid", receipt.RefusalInvalid},
+	CauseConflict:             {"conflict", receipt.RefusalConflict},
+	CauseUnknownAccount:       {"unknown_account", receipt.RefusalUnknownAccount},
+	CauseTreasury:             {"treasury", receipt.RefusalTreasury},
+	CauseTreasuryOnly:         {"treasury_only", receipt.RefusalPermissionDenied},
+	CausePayeeClosed:          {"payee_closed", receipt.RefusalAccountClosed},
+	CausePayeeInbox:           {"payee_inbox", receipt.RefusalInboxFull},
+	CauseWaitTimeout:          {"wait_timeout", receipt.RefusalUnavailable},
+	CauseDiskLow:              {"disk_low", receipt.RefusalDiskFull},
+	CauseChainDown:            {"chain_down", receipt.RefusalUnavailable},
+	CauseBacklogAge:           {"backlog_age", receipt.RefusalOverloaded},
+	CauseBacklogBlocks:        {"backlog_blocks", receipt.RefusalOverloaded},
+	CauseBacklogWeight:        {"backlog_weight", receipt.RefusalOverloaded},
+	CauseCallerShare:          {"caller_share", receipt.RefusalOverloaded},
+	CauseProverWait:           {"prover_wait", receipt.RefusalOverloaded},
+	CauseQueuedOperations:     {"queued_operations", receipt.RefusalOverloaded},
+	CauseHeldOperations:       {"held_operations", receipt.RefusalOverloaded},
+	CauseUnansweredOperations: {"unanswered_operations", receipt.RefusalOverloaded},
+}
+
+// String returns the value of the metric's label.
+func (c Cause) String() string { return causes[c].name }
+
+// GetRefusal returns what the caller is told.
+func (c Cause) GetRefusal() receipt.Refusal { return causes[c].refusal }
+
+// verdict is the result of admission, and the account that it is about. The zero value admits.
+type verdict struct {
+	cause   Cause
+	account block.AccountID
+}
+
+// admission is the shard's one policy for refusing new operations. It only reads the other parts.
+type admission struct {
+	env     *environment
+	backlog *backlog
+	builder *state.Builder
+
+	limits backlogLimits
+	// weightLimit is limits.weight or, on a busy shard, what it gets ordered within the cap on age: its wait is then no
+	// longer than a quiet shard's. It includes the part that callerShareRatio keeps free.
+	weightLimit int
+	// blockLimit is limits.blockCount, plus the blocks that a busy shard needs for its further weight.
+	blockLimit int
+	// orderedWeightRate is a moving average of the weight ordered per second.
+	orderedWeightRate int
+	// recentViews are those of one and of two seconds ago, at most. They show how fast a payee's shard consumes credits.
+	recentViews [2]*chain.View
+}
+
+const ticksPerSecond = int(time.Second / TickInterval)
+
+func (a *admission) recordOrderedWeight(weight int) { a.orderedWeightRate += weight }
+
+// updateLimits is called at the start and on each tick.
+func (a *admission) updateLimits() {
+	a.orderedWeightRate -= a.orderedWeightRate / ticksPerSecond
+	a.limits = computeBacklogLimits(a.env.View.Config.GetProofTime(), a.env.ProofSlowdown)
+	weight := max(a.limits.weight, min(int(float64(a.orderedWeightRate)*a.limits.age.Seconds()), maxScaledWeight))
+	a.weightLimit, a.blockLimit = weight+weight/callerShareRatio, a.limits.blockCount+(weight-a.limits.weight)/block.MaxSegmentCredits
+	if a.recentViews[0] == nil {
+		a.recentViews = [2]*chain.View{a.env.View, a.env.View}
+	} else if a.env.ticks%ticksPerSecond == 0 {
+		a.recentViews = [2]*chain.View{a.env.View, a.recentViews[0]}
+	}
+}
+
+// getBackgroundWeightLimit returns the backlog up to which credits and expiries may open blocks, so that they cannot keep
+// the shard's own operations refused. It is 0 while the disks are low, so that the inbox's cap stops the payers.
+func (a *admission) getBackgroundWeightLimit() int {
+	if a.backlog.getAge() > a.limits.age || a.env.AreDisksLow {
+		return 0
+	}
+	return a.weightLimit * 2 / 3
+}
+
+// checkCaller returns the cause to refuse all new operations of caller, if any.
+func (a *admission) checkCaller(caller string) Cause {
+	callerWeight := a.backlog.callerWeights[caller]
+	switch {
+	case a.env.AreDisksLow:
+		return CauseDiskLow
+	case a.env.IsChainDown:
+		return CauseChainDown
+	case a.backlog.getAge() > a.limits.age:
+		return CauseBacklogAge
+	case a.env.AreProversCongested && !a.isLightCaller(callerWeight):
+		return CauseProverWait
+	case callerWeight > 0 && callerWeight >= callerShareRatio*(a.weightLimit-a.backlog.weight):
+		return CauseCallerShare
+	}
+	return CauseNone
+}
+
+// isLightCaller reports whether another caller fills whole proofs, and far more of the backlog. Small blocks congest the
+// provers by their number, whoever sends them.
+func (a *admission) isLightCaller(callerWeight int) bool {
+	for _, weight := range a.backlog.callerWeights {
+		if weight >= block.MaxWeight && weight > callerShareRatio*callerWeight {
+			return true
+		}
+	}
+	return false
+}
+
+// checkNewBlock returns the cause for which no block may open while the backlog is capped at weightLimit, if any.
+func (a *admission) checkNewBlock(weightLimit int) Cause {
+	switch {
+	case len(a.backlog.blocks) >= a.blockLimit:
+		return CauseBacklogBlocks
+	case a.backlog.weight >= weightLimit:
+		return CauseBacklogWeight
+	}
+	return CauseNone
+}
+
+// checkFields makes the checks that need no state.
+func (a *admission) checkFields(operation *block.Operation) bool {
+	return operation.Validate() == nil && operation.Kind != block.KindExpireHold && int(operation.GetDetails().ReservedShard) < len(a.env.View.Shards) &&
+		operation.Shard(len(a.env.View.Shards)) == a.env.Shard && operation.GetDetails().Resolved == block.Resolved{}
+}
+
+// checkAccounts checks the payer and the payees of a new operation.
+func (a *admission) checkAccounts(operation *block.Operation, forward *Forward) verdict {
+	details := operation.GetDetails()
+	isTreasury := details.Treasury
+	if operation.Kind.HasPayer() {
+		if !a.env.View.HasAccount(operation.From) {
+			return verdict{CauseUnknownAccount, operation.From}
+		}
+		isTreasury = a.builder.GetAccount(operation.From.Index(len(a.env.View.Shards))).Treasury
+	}
+	switch {
+	case isTreasury && !forward.Admin:
+		return verdict{CauseTreasury, operation.From}
+	case !isTreasury && forward.TreasuryOnly && operation.Kind <= block.KindCancel && !details.Force:
+		return verdict{CauseTreasuryOnly, operation.From}
+	case operation.Kind == block.KindReserveReference && operation.To != 0 && !a.env.View.HasAccount(operation.To):
+		return verdict{CauseUnknownAccount, operation.To}
+	case operation.Kind == block.KindReserveReference:
+		return verdict{}
+	}
+	// A hold's payee is paid even if it has been closed since.
+	var holdPayee block.AccountID
+	if operation.Kind == block.KindCapture {
+		holdPayee = a.builder.GetHoldPayee(details.Target)
+	}
+	for _, leg := range details.Legs {
+		if result := a.checkPayee(leg.To, leg.To == holdPayee); result.cause != CauseNone {
+			return result
+		}
+	}
+	if payee := cmp.Or(operation.To, holdPayee); payee != 0 && len(details.Legs) == 0 {
+		return a.checkPayee(payee, payee == holdPayee)
+	}
+	return verdict{}
+}
+
+// checkPayee lets an inbox exceed its cap by what its shard has lately consumed, which a stalled shard has not.
+func (a *admission) checkPayee(payee block.AccountID, mayBeClosed bool) verdict {
+	if !a.env.View.HasAccount(payee) {
+		return verdict{CauseUnknownAccount, payee}
+	}
+	if !mayBeClosed && a.env.View.IsClosed(payee) {
+		return verdict{CausePayeeClosed, payee}
+	}
+	shard := payee.Shard(len(a.env.View.Shards))
+	status := &a.env.View.Shards[shard]
+	if unconsumed := status.InboxEnd - status.InboxCursor; unconsumed > a.limits.inboxCredits && shard != a.env.Shard &&
+		unconsumed > a.limits.inboxCredits+min(status.InboxCursor-a.recentViews[1].Shards[shard].InboxCursor, maxScaledWeight) {
+		return verdict{CausePayeeInbox, payee}
+	}
+	return verdict{}
+}

@@ -1,0 +1,145 @@
+package leader
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+)
+
+// fillBacklog submits full blocks in the name of the callers in turn, until one is refused or 100 are accepted.
+func (f *fixture) fillBacklog(callers ...string) (answers []receipt.Receipt) {
+	for index := range 100 {
+		if answers = f.submit(callers[index%len(callers)], f.newTransfers(block.MaxWeight, 2, 4)...); answers[len(answers)-1].Status == receipt.StatusRefused {
+			break
+		}
+	}
+	return answers
+}
+
+func TestEachLimitRefusesWithItsCause(t *testing.T) {
+	submitOne := func(f *fixture) []receipt.Receipt { return f.submit("", f.newTransfers(1, 2, 3)...) }
+	for cause, provoke := range map[Cause]func(*fixture) []receipt.Receipt{
+		CauseInvalid: func(f *fixture) []receipt.Receipt { return f.submit("", f.newTransfers(1, 3, 2)...) },
+		CauseUnknownAccount: func(f *fixture) []receipt.Receipt {
+			defer f.confirm()
+			return f.submit("", f.newTransfers(1, 2, 1001)...)
+		},
+		CauseDiskLow: func(f *fixture) []receipt.Receipt {
+			f.env.AreDisksLow = true
+			return submitOne(f)
+		},
+		CauseChainDown: func(f *fixture) []receipt.Receipt {
+			f.env.IsChainDown = true
+			return submitOne(f)
+		},
+		CauseProverWait: func(f *fixture) []receipt.Receipt {
+			f.env.AreProversCongested = true
+			return submitOne(f)
+		},
+		CausePayeeInbox: func(f *fixture) []receipt.Receipt {
+			f.env.View.Shards[1].InboxEnd = f.admission.limits.inboxCredits + 1
+			f.requireStatus(f.submit("", f.newTransfers(1, 4, 2)...), receipt.StatusAccepted)
+			// The payer's later operation is refused too, although its payee is local.
+			return f.submit("", append(f.newTransfers(1, 2, 3), f.newTransfers(1, 2, 4)...)...)
+		},
+		CauseBacklogAge: func(f *fixture) []receipt.Receipt {
+			submitOne(f)
+			f.advance(4 * time.Second)
+			return submitOne(f)
+		},
+		CauseBacklogBlocks: func(f *fixture) []receipt.Receipt {
+			for range f.admission.blockLimit {
+				submitOne(f)
+				f.step(f.sealer.sealBlock)
+			}
+			return submitOne(f)
+		},
+		CauseBacklogWeight: func(f *fixture) []receipt.Receipt { return f.fillBacklog("a", "b", "c", "d", "e", "f", "g", "h") },
+		CauseCallerShare: func(f *fixture) []receipt.Receipt {
+			answers := f.fillBacklog("noisy")
+			f.requireStatus(submitOne(f), receipt.StatusAccepted)
+			return answers
+		},
+		CauseQueuedOperations: func(f *fixture) (answers []receipt.Receipt) {
+			f.isBusy = true
+			for range maxQueuedOperations/block.MaxWeight + 2 {
+				answers = f.submit("noisy", f.newTransfers(block.MaxWeight, 2, 4)...)
+			}
+			return answers
+		},
+		CauseHeldOperations: func(f *fixture) []receipt.Receipt {
+			f.isRandom = true
+			for range maxHeldOperations / block.MaxWeight {
+				f.submit("noisy", f.newTransfers(block.MaxWeight, 2, 4)...)
+			}
+			f.requireStatus(submitOne(f), receipt.StatusUnknown)
+			return f.submit("noisy", f.newTransfers(1, 2, 4)...)
+		},
+		CauseWaitTimeout: func(f *fixture) []receipt.Receipt {
+			f.isRandom = true
+			defer f.advance(4 * time.Second)
+			return submitOne(f)
+		},
+	} {
+		t.Run(cause.String(), func(t *testing.T) {
+			f := newFixture(t)
+			f.requireCause(provoke(f), cause)
+		})
+	}
+}
+
+func TestCaptureRespectsThePayeesInbox(t *testing.T) {
+	f := newFixture(t)
+	operations := f.newTransfers(2, 2, 3)
+	operations[0].Kind = block.KindHold
+	operations[1] = block.Operation{Kind: block.KindCapture, ID: operations[1].ID, From: 2, Details: &block.Details{Target: operations[0].Key()}}
+	f.requireStatus(f.submit("", operations[0]), receipt.StatusAccepted)
+	f.env.View.Shards[1].InboxEnd = f.admission.limits.inboxCredits + 1
+	f.requireCause(f.submit("", operations[1]), CausePayeeInbox)
+}
+
+func TestInboxOfABusyPayeeMayExceedItsCap(t *testing.T) {
+	f := newFixture(t)
+	f.env.View = f.env.View.Clone()
+	payee := &f.env.View.Shards[1]
+	payee.InboxCursor, payee.InboxEnd = 300_000, 600_000
+	f.requireStatus(f.submit("", f.newTransfers(1, 2, 3)...), receipt.StatusAccepted)
+	f.advance(2 * time.Second)
+	f.requireCause(f.submit("", f.newTransfers(1, 2, 3)...), CausePayeeInbox)
+}
+
+func TestCongestionRefusesOnlyTheHeavyCaller(t *testing.T) {
+	f := newFixture(t)
+	f.submit("noisy", f.newTransfers(block.MaxWeight+1, 2, 4)...)
+	f.env.AreProversCongested = true
+	f.requireStatus(f.submit("quiet", f.newTransfers(1, 2, 4)...), receipt.StatusAccepted)
+	f.requireCause(f.submit("noisy", f.newTransfers(1, 2, 4)...), CauseProverWait)
+}
+
+func TestAdoptedBlocksKeepTheirAge(t *testing.T) {
+	previous := newFixture(t)
+	previous.submit("", previous.newTransfers(1, 2, 3)...)
+	previous.advance(BlockInterval)
+	f := newFixture(t, previous.sealed...)
+	f.lastID, f.env.LedgerTime = previous.lastID, f.env.LedgerTime+5e6
+	f.step(func() { f.Start(0) })
+	f.requireCause(f.submit("", f.newTransfers(1, 2, 3)...), CauseBacklogAge)
+}
+
+func TestResendOfTheWholeBacklogIsNotRefused(t *testing.T) {
+	f := newFixture(t)
+	var batches [][]block.Operation
+	for range maxQueuedOperations/block.MaxWeight + 2 {
+		batches = append(batches, f.newTransfers(block.MaxWeight, 2, 4))
+		f.submit("busy", batches[len(batches)-1]...)
+	}
+	f.isBusy = true
+	for index, batch := range batches {
+		if slices.ContainsFunc(f.submit("busy", batch...), func(answer receipt.Receipt) bool { return answer.Status == receipt.StatusRefused }) {
+			t.Fatalf("resent batch %d was refused", index)
+		}
+	}
+}

@@ -1,0 +1,63 @@
+package leader
+
+import (
+	"slices"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+)
+
+// Confirmation stands for all forwards that had arrived when it was requested. Its value is their number.
+type Confirmation uint64
+
+// confirmer serves the operations that would fail for lack of funds, an account or a payment. A read may already have
+// shown what is lacking, so each waits until the leader has consumed everything that was ordered before it arrived.
+type confirmer struct {
+	env    *environment
+	sealer *sealer
+
+	// arrived counts the forwards. Those up to requested have had a Confirmation requested, those up to answered have
+	// height as its result, and those up to confirmed have had their credits consumed.
+	arrived, requested, answered, confirmed Confirmation
+	height                                  block.Height
+	waiting                                 []*request
+}
+
+func (c *confirmer) isConfirmed(current *call) bool { return current.sequence <= c.confirmed }
+
+func (c *confirmer) addRequest(waiting *request) {
+	waiting.isConfirming, c.waiting = true, append(c.waiting, waiting)
+	c.requestThrough(waiting.call.sequence)
+}
+
+func (c *confirmer) requestThrough(sequence Confirmation) {
+	if sequence > c.requested {
+		c.requested, c.env.ready.Confirmations = c.arrived, append(c.env.ready.Confirmations, c.arrived)
+	}
+}
+
+func (c *confirmer) record(confirmation Confirmation, height block.Height, err error) {
+	switch {
+	case confirmation <= c.answered:
+	case err == nil:
+		c.answered, c.height = confirmation, height
+	case confirmation == c.requested:
+		c.requested = c.answered
+		if c.waiting = slices.DeleteFunc(c.waiting, func(waiting *request) bool { return waiting.isFinished }); len(c.waiting) > 0 {
+			c.requestThrough(c.arrived)
+		}
+	}
+}
+
+// advance consumes the credits that the newest answer requires, and then calls release for each request that it confirms.
+func (c *confirmer) advance(release func(*request)) {
+	if c.confirmed == c.answered || !c.sealer.consumeInboxThrough(c.height, c.sealer.admission.weightLimit) {
+		return
+	}
+	c.confirmed = c.answered
+	c.waiting = slices.DeleteFunc(c.waiting, func(waiting *request) bool {
+		if waiting.isConfirming = !c.isConfirmed(waiting.call); !waiting.isConfirming {
+			release(waiting)
+		}
+		return !waiting.isConfirming
+	})
+}

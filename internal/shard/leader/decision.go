@@ -1,0 +1,180 @@
+package leader
+
+import (
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+)
+
+// progress says whether an operation has its answer, or what it lacks.
+type progress uint8
+
+const (
+	decided progress = iota
+	needsRead
+	needsConfirmation
+	needsBudget
+	// needsMembers means that other members of the request's group have started a read.
+	needsMembers
+	// needsExecution is internal to a decision: the operation is new, and nothing has answered it yet.
+	needsExecution
+)
+
+// decideRequest checks the request's input against what the store has committed since, and then decides its operation.
+func (e *executor) decideRequest(waiting *request) (receipt.Receipt, progress) {
+	if answer, result := e.checkInput(waiting); result != needsExecution {
+		return answer, result
+	}
+	e.checkCaller(waiting.call)
+	return e.decideOperation(waiting.call, waiting.index, waiting)
+}
+
+// checkInput returns needsExecution if the store is known to lack the request's key.
+func (e *executor) checkInput(waiting *request) (receipt.Receipt, progress) {
+	current, operation := waiting.call, waiting.getOperation()
+	switch input := waiting.input; {
+	case input != nil && input.Recorded != nil:
+		return e.answerDuplicate(operation, input.Recorded, input.Outcome), decided
+	case current.isExpired:
+		return e.refuseOperation(current, waiting.index, verdict{cause: CauseWaitTimeout}), decided
+	case input != nil && input.Outcome != receipt.Receipt{}:
+		return e.passOnFailure(current, waiting.index, input.Outcome), decided
+	}
+	if waiting.inputNumber < e.backlog.getCommittedNumber() {
+		// A slice may be running, whose keys and flags must stay.
+		last := sliceOperations
+		e.keys[last] = operation.Key()
+		if e.env.MarkCandidates(e.keys[last:], waiting.inputNumber, e.isCandidate[last:]); e.isCandidate[last] {
+			return receipt.Receipt{}, needsRead
+		}
+	}
+	if operation.Kind == block.KindRefund && !e.backlog.completeRefundIndex() {
+		return receipt.Receipt{}, needsBudget
+	}
+	return receipt.Receipt{}, needsExecution
+}
+
+// decideOperation answers an operation whose key is not in the store. waiting is its request, which a refund must have.
+func (e *executor) decideOperation(current *call, index int, waiting *request) (receipt.Receipt, progress) {
+	if answer, result := e.admitOperation(current, index, waiting); result != needsExecution {
+		return answer, result
+	}
+	operations := current.Operations[index : index+1]
+	if !e.sealer.prepareBlock(operations) {
+		return e.refuseForBacklog(current, index), decided
+	}
+	if kind := operations[0].Kind; kind == block.KindRefund || kind == block.KindCapture {
+		operations = []block.Operation{e.resolveOperation(&operations[0], waiting)}
+	}
+	if !e.confirmer.isConfirmed(current) && e.sealer.builder.DependsOnNewCredits(operations) {
+		return receipt.Receipt{}, needsConfirmation
+	}
+	return e.sealer.executeOperation(&operations[0], current.Forward), decided
+}
+
+// admitOperation answers a duplicate of a pending operation, and applies admission control to any other.
+func (e *executor) admitOperation(current *call, index int, waiting *request) (receipt.Receipt, progress) {
+	operation, isConfirmed := &current.Operations[index], e.confirmer.isConfirmed(current)
+	if recorded, pending := e.backlog.findPending(operation.Key()); recorded != nil {
+		// If this leader is deposed, recorded may be dropped and the request may be final in a later epoch.
+		switch {
+		case isConfirmed || isResend(operation, recorded):
+			return e.answerDuplicate(operation, recorded, pending), decided
+		case current.cause == CauseNone:
+			return receipt.Receipt{}, needsConfirmation
+		}
+	}
+	result, isRefused := current.refusedPayers[operation.From]
+	if current.cause != CauseNone {
+		result = verdict{cause: current.cause}
+	} else if !isRefused {
+		result = e.admission.checkAccounts(operation, current.Forward)
+	}
+	switch {
+	case result.cause == CauseUnknownAccount && !isConfirmed:
+		return receipt.Receipt{}, needsConfirmation
+	case result.cause != CauseNone:
+		return e.refuseOperation(current, index, result), decided
+	case operation.Kind == block.KindRefund && waiting.input.PaymentRefusal != receipt.RefusalNone:
+		return e.passOnFailure(current, index, receipt.NewRefused(e.env.Shard, waiting.input.PaymentRefusal)), decided
+	case operation.Kind == block.KindCapture:
+		if _, isKnown := e.findHoldReference(operation, waiting); !isKnown {
+			return receipt.Receipt{}, needsRead
+		}
+	}
+	return receipt.Receipt{}, needsExecution
+}
+
+func (e *executor) refuseForBacklog(current *call, index int) receipt.Receipt {
+	return e.refuseOperation(current, index, verdict{cause: e.admission.checkNewBlock(e.admission.weightLimit)})
+}
+
+// findHoldReference returns the reference that a capture takes from its hold, unless that needs a read.
+func (e *executor) findHoldReference(capture *block.Operation, waiting *request) (reference string, isKnown bool) {
+	if !e.sealer.builder.NeedsHoldReference(capture) {
+		return "", true
+	}
+	if hold, _ := e.backlog.findPending(capture.Details.Target); hold != nil {
+		return hold.Reference, true
+	}
+	if waiting == nil || waiting.input == nil {
+		return "", false
+	}
+	if waiting.input.HoldReference != nil {
+		return *waiting.input.HoldReference, true
+	}
+	// The hold may have been committed after the read.
+	return "", waiting.inputNumber == e.backlog.getCommittedNumber()
+}
+
+// resolveOperation returns a copy of an admitted operation with what execution needs from the ID index: the amounts that
+// a refund's payment has paid and had refunded so far, or the reference of a capture's hold.
+func (e *executor) resolveOperation(operation *block.Operation, waiting *request) block.Operation {
+	resolved, details := *operation, *operation.Details
+	resolved.Details = &details
+	if operation.Kind == block.KindRefund {
+		sum := waiting.input.Totals.Add(e.backlog.refunds.sumSince(operation.GetRefundedPayment(), waiting.refundBaseline))
+		details.Resolved = block.Resolved{PaidAmount: sum.Paid, RefundedAmount: sum.Refunded}
+	} else {
+		details.Resolved.HoldReference, _ = e.findHoldReference(operation, waiting)
+	}
+	return resolved
+}
+
+func isResend(request, recorded *block.Operation) bool {
+	return request.Kind == block.KindCancel || recorded.Kind == block.KindCancel || request.IsSameRequest(recorded)
+}
+
+func (e *executor) answerDuplicate(request, recorded *block.Operation, outcome receipt.Receipt) receipt.Receipt {
+	if isResend(request, recorded) {
+		return outcome
+	}
+	e.env.ready.RefusalCounts[CauseConflict]++
+	return receipt.NewRefused(e.env.Shard, receipt.RefusalConflict)
+}
+
+func (e *executor) refuseOperation(current *call, index int, result verdict) receipt.Receipt {
+	e.env.ready.RefusalCounts[result.cause]++
+	refused := receipt.NewRefused(e.env.Shard, result.cause.GetRefusal())
+	refused.Account = result.account
+	if result.cause >= CauseDiskLow {
+		current.cause = result.cause
+	} else if refused.Refusal.IsTemporary() {
+		current.refusePayer(index, result)
+	}
+	return refused
+}
+
+// passOnFailure returns the answer of a failed read.
+func (e *executor) passOnFailure(current *call, index int, answer receipt.Receipt) receipt.Receipt {
+	if answer.Refusal.IsTemporary() {
+		current.refusePayer(index, verdict{cause: CauseWaitTimeout})
+	}
+	return answer
+}
+
+func (c *call) refusePayer(index int, result verdict) {
+	if c.refusedPayers == nil {
+		c.refusedPayers = make(map[block.AccountID]verdict)
+	}
+	c.refusedPayers[c.Operations[index].From] = result
+}

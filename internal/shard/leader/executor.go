@@ -1,0 +1,304 @@
+package leader
+
+import (
+	"slices"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/platform/fairqueue"
+)
+
+// executor schedules operations; decision.go has the rules for one operation.
+//
+// Forwards run in slices, and callers take turns. Most operations are decided at once, because memory alone shows that
+// their ID is new. The others become requests, which wait for a disk read or a confirmation. Only the later operations
+// of the same caller and payer wait behind them, which keeps that payer's order and delays nobody else.
+type executor struct {
+	env       *environment
+	backlog   *backlog
+	admission *admission
+	sealer    *sealer
+	confirmer confirmer
+
+	queue fairqueue.Queue[task]
+	// lastForwardIDs has the newest Forward.ID of each router incarnation.
+	lastForwardIDs map[uint64]uint64
+	// callers has those with a waiting request, and heldCalls their calls, oldest first.
+	callers   map[string]*heldRequests
+	heldCalls []*call
+
+	// answeredCalls have updates that are not yet in a Reply, and read is the Read that is being collected.
+	answeredCalls []*call
+	read          *Read
+	keys          [sliceOperations + 1]block.Key
+	isCandidate   [sliceOperations + 1]bool
+}
+
+// task is a request, or else the operations of call from first to before end.
+type task struct {
+	request    *request
+	call       *call
+	first, end int
+}
+
+// heldRequests are the waiting requests of one caller.
+type heldRequests struct {
+	// newest has the last request of each payer.
+	newest map[block.AccountID]*request
+	count  int
+}
+
+func newExecutor(env *environment, backlog *backlog, admission *admission, sealer *sealer) *executor {
+	return &executor{
+		env: env, backlog: backlog, admission: admission, sealer: sealer, confirmer: confirmer{env: env, sealer: sealer},
+		queue:          fairqueue.Queue[task]{Quantum: sliceOperations},
+		lastForwardIDs: make(map[uint64]uint64), callers: make(map[string]*heldRequests),
+	}
+}
+
+func (e *executor) queueForward(forward *Forward) {
+	if forward.ID <= e.lastForwardIDs[forward.Incarnation] {
+		return
+	}
+	e.lastForwardIDs[forward.Incarnation] = forward.ID
+	e.confirmer.arrived++
+	count := len(forward.Operations)
+	current := &call{Forward: forward, sequence: e.confirmer.arrived, startTick: e.env.ticks}
+	// After a failover, a caller resends its operations in the backlog at once, with those that have waited for a leader.
+	if e.queue.GetCost(forward.Caller) >= maxQueuedOperations+2*e.backlog.weight {
+		for index := range count {
+			e.answerOperation(current, index, e.refuseOperation(current, index, verdict{cause: CauseQueuedOperations}))
+		}
+		return
+	}
+	for end := 0; end < count; {
+		first := end
+		// A slice ends before a linked group that it cannot hold whole.
+		if end = min(first+sliceOperations, count); end < count {
+			end -= int(forward.Operations[end].GetDetails().Link.Index)
+		}
+		e.queue.Push(forward.Caller, task{call: current, first: first, end: end}, end-first)
+	}
+}
+
+// run works until the queue is empty or the budget ends.
+func (e *executor) run() {
+	e.confirmer.advance(e.wakeRequest)
+	for !e.queue.IsEmpty() && e.env.hasBudget() {
+		if next, _ := e.queue.Pop(nil); next.request != nil {
+			e.runRequests(next.request)
+		} else {
+			e.runSlice(next.call, next.first, next.end)
+		}
+	}
+	e.flushRead()
+	for _, current := range e.answeredCalls {
+		e.env.ready.Replies, current.updates = append(e.env.ready.Replies, Reply{current.Forward, current.updates}), nil
+	}
+	clear(e.answeredCalls)
+	e.answeredCalls = e.answeredCalls[:0]
+}
+
+func (e *executor) runSlice(current *call, first, end int) {
+	operations := current.Operations[first:end]
+	e.env.chargeWork(len(operations))
+	for offset := range operations {
+		e.keys[offset] = operations[offset].Key()
+	}
+	e.env.MarkCandidates(e.keys[:len(operations)], 0, e.isCandidate[:])
+	e.sealer.builder.State().PrefetchAccounts(operations)
+	e.backlog.pending.prefetchKeys(e.keys[:len(operations)])
+	e.checkCaller(current)
+	held := e.callers[current.Caller]
+	for offset := 0; offset < len(operations); offset++ {
+		operation, index := &operations[offset], first+offset
+		if operation.Details != nil && operation.Details.Link != (block.Link{}) {
+			count := block.CountLinked(operations[offset:])
+			e.holdGroup(current, index, count, e.isCandidate[offset:])
+			offset, held = offset+count-1, e.callers[current.Caller]
+			continue
+		}
+		if !e.admission.checkFields(operation) {
+			e.answerOperation(current, index, e.refuseOperation(current, index, verdict{cause: CauseInvalid}))
+			continue
+		}
+		mustRead := e.isCandidate[offset] || operation.Kind == block.KindRefund
+		isBlocked := held != nil && held.newest[operation.From] != nil
+		if !mustRead && !isBlocked {
+			answer, result := e.decideOperation(current, index, nil)
+			if mustRead = result == needsRead; result == decided {
+				e.answerOperation(current, index, answer)
+				continue
+			}
+		}
+		switch waiting := e.holdOperation(current, index); {
+		case waiting == nil:
+		case mustRead:
+			e.requestRead(waiting)
+		case !isBlocked:
+			e.confirmer.addRequest(waiting)
+		}
+		held = e.callers[current.Caller]
+	}
+}
+
+func (e *executor) checkCaller(current *call) {
+	if current.cause == CauseNone {
+		current.cause = e.admission.checkCaller(current.Caller)
+	}
+}
+
+// holdOperation makes the operation wait behind its payer's earlier ones. At the caller's limit it refuses it and returns nil.
+func (e *executor) holdOperation(current *call, index int) *request {
+	held := e.callers[current.Caller]
+	if held == nil {
+		held = &heldRequests{newest: make(map[block.AccountID]*request)}
+		e.callers[current.Caller] = held
+	}
+	if held.count >= maxHeldOperations {
+		e.answerOperation(current, index, e.refuseOperation(current, index, verdict{cause: CauseHeldOperations}))
+		return nil
+	}
+	waiting, payer := &request{call: current, index: index, inputNumber: e.backlog.getCommittedNumber()}, current.Operations[index].From
+	if previous := held.newest[payer]; previous != nil {
+		previous.next, waiting.isBlocked = waiting, true
+	}
+	held.newest[payer] = waiting
+	held.count++
+	if current.held == nil {
+		e.heldCalls = append(e.heldCalls, current)
+	}
+	current.held = append(current.held, waiting)
+	current.heldCount++
+	return waiting
+}
+
+// finishRequest removes the first request of a payer, which has its answer, and returns the next one, if any.
+func (e *executor) finishRequest(finished *request) *request {
+	current, operation := finished.call, finished.getOperation()
+	finished.isFinished = true
+	current.heldCount--
+	if finished.isWatching {
+		e.backlog.refunds.endWatch(operation.GetRefundedPayment())
+	}
+	held := e.callers[current.Caller]
+	if held.count--; held.count == 0 {
+		delete(e.callers, current.Caller)
+	} else if finished.next == nil {
+		delete(held.newest, operation.From)
+	} else {
+		finished.next.isBlocked = false
+	}
+	return finished.next
+}
+
+func (e *executor) wakeRequest(waiting *request) {
+	if g := waiting.group; g != nil && !g.isAnswered {
+		waiting = g.members[0]
+	}
+	if waiting.isRunnable() {
+		waiting.isQueued = true
+		e.queue.Push(waiting.call.Caller, task{request: waiting}, 1)
+	}
+}
+
+// runRequests decides a payer's requests in order, for as long as they are runnable.
+func (e *executor) runRequests(next *request) {
+	for next.isQueued = false; next != nil && next.isRunnable(); {
+		result := needsBudget
+		if e.env.hasBudget() {
+			result = e.answerRequest(next)
+		}
+		switch result {
+		case decided:
+			next = e.finishRequest(next)
+		case needsMembers, needsExecution:
+		case needsRead:
+			e.requestRead(next)
+		case needsConfirmation:
+			e.confirmer.addRequest(next)
+		case needsBudget:
+			next.isQueued = true
+			e.queue.PushFront(next.call.Caller, task{request: next}, 1)
+		}
+	}
+}
+
+// answerRequest returns decided once the request has its answer.
+func (e *executor) answerRequest(waiting *request) progress {
+	g := waiting.group
+	if g == nil {
+		e.env.chargeWork(1)
+		answer, result := e.decideRequest(waiting)
+		if result == decided {
+			e.answerOperation(waiting.call, waiting.index, answer)
+		}
+		return result
+	}
+	if g.isAnswered {
+		return decided
+	}
+	e.env.chargeWork(len(g.members))
+	result := e.decideGroup(g)
+	for _, member := range g.members {
+		if result == decided && member != waiting {
+			e.wakeRequest(member)
+		}
+	}
+	return result
+}
+
+func (e *executor) requestRead(waiting *request) {
+	if e.read != nil && (e.read.Caller != waiting.call.Caller || len(e.read.requests) == sliceOperations) {
+		e.flushRead()
+	}
+	if e.read == nil {
+		e.read = &Read{Caller: waiting.call.Caller, Number: e.backlog.getCommittedNumber()}
+	}
+	operation := waiting.getOperation()
+	if operation.Kind == block.KindRefund {
+		payment := operation.GetRefundedPayment()
+		if waiting.refundBaseline = e.backlog.refunds.startWatch(payment); waiting.isWatching {
+			e.backlog.refunds.endWatch(payment)
+		}
+		waiting.isWatching = true
+	}
+	waiting.isReading, waiting.inputNumber = true, e.read.Number
+	e.read.Operations, e.read.requests = append(e.read.Operations, operation), append(e.read.requests, waiting)
+}
+
+func (e *executor) flushRead() {
+	if e.read != nil {
+		e.env.ready.Reads, e.read = append(e.env.ready.Reads, e.read), nil
+	}
+}
+
+func (e *executor) completeRead(read *Read) {
+	for index, waiting := range read.requests {
+		waiting.isReading, waiting.input = false, &read.Inputs[index]
+		e.wakeRequest(waiting)
+	}
+}
+
+// expireCalls ends the waits that have lasted waitTicks.
+func (e *executor) expireCalls() {
+	e.heldCalls = slices.DeleteFunc(e.heldCalls, func(current *call) bool {
+		if current.heldCount == 0 {
+			current.held = nil
+		} else if !current.isExpired && e.env.ticks-current.startTick > waitTicks {
+			current.isExpired = true
+			for _, waiting := range current.held {
+				e.wakeRequest(waiting)
+			}
+		}
+		return current.held == nil
+	})
+}
+
+func (e *executor) answerOperation(current *call, index int, answer receipt.Receipt) {
+	if current.updates == nil {
+		current.updates = make([]receipt.Update, 0, min(len(current.Operations), sliceOperations))
+		e.answeredCalls = append(e.answeredCalls, current)
+	}
+	current.updates = append(current.updates, receipt.Update{Index: index, Receipt: answer})
+}

@@ -1,0 +1,170 @@
+package leader
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+)
+
+func TestLargeForwardsDoNotDelayAnotherCaller(t *testing.T) {
+	f := newFixture(t)
+	f.isBusy = true
+	large := f.submit("noisy", f.newTransfers(block.MaxWeight, 2, 4)...)
+	small := f.submit("quiet", f.newTransfers(1, 6, 4)...)
+	f.step(f.Continue)
+	f.requireStatus(small, receipt.StatusAccepted)
+	f.requireStatus(large[3*taskWork:], receipt.StatusUnknown)
+}
+
+func TestOnlyThePayerOfAReadWaitsForIt(t *testing.T) {
+	f := newFixture(t)
+	operations := append(f.newTransfers(2, 2, 4), f.newTransfers(1, 6, 4)...)
+	f.submit("", f.newTransfers(1, 8, 4)...)
+	f.advance(BlockInterval)
+	f.commitBlocks()
+	f.committed[operations[0].Key()] = 1 // A collision of fingerprints.
+	answers := f.submit("", operations...)
+	f.requireStatus(answers[:2], receipt.StatusUnknown)
+	f.requireStatus(answers[2:], receipt.StatusAccepted)
+	f.completeReads(Input{})
+	f.requireStatus(answers, receipt.StatusAccepted)
+	if executed := f.sealer.builder.Operations(); executed[1].ID != operations[0].ID || executed[2].ID != operations[1].ID {
+		t.Errorf("the block has %v, expected the payer's operations in order", executed)
+	}
+}
+
+func TestReadIsRepeatedIfItsKeyWasCommittedMeanwhile(t *testing.T) {
+	f := newFixture(t)
+	transfer := f.newTransfers(1, 2, 4)
+	f.submit("first", transfer...)
+	f.isRandom = true
+	resent := f.submit("second", transfer...)
+	f.advance(BlockInterval)
+	f.commitBlocks()
+	f.completeReads(Input{})
+	f.requireStatus(resent, receipt.StatusUnknown)
+	f.completeReads(Input{Recorded: &transfer[0], Outcome: receipt.Receipt{Status: receipt.StatusFinal}})
+	f.requireStatus(resent, receipt.StatusFinal)
+}
+
+func TestRefundCountsWhatWasCommittedDuringItsRead(t *testing.T) {
+	f := newFixture(t)
+	payment := f.newTransfers(1, 2, 4)[0]
+	newRefund := func() block.Operation {
+		return block.Operation{Kind: block.KindRefund, ID: f.newTransfers(1, 4, 2)[0].ID, From: 4, To: 2, Amount: 1, Details: &block.Details{Target: payment.Key()}}
+	}
+	f.submit("", payment)
+	first := f.submit("first", newRefund())
+	f.completeReads(Input{})
+	f.requireStatus(first, receipt.StatusAccepted)
+	second := f.submit("second", newRefund())
+	f.advance(BlockInterval)
+	f.commitBlocks()
+	if f.completeReads(Input{}); second[0].Result != block.ResultExceedsPayment || len(f.backlog.refunds.watches) != 0 {
+		t.Errorf("the second refund got %+v, expected it to exceed the payment", second[0])
+	}
+}
+
+func TestRejectionWaitsForTheCreditsBeforeIt(t *testing.T) {
+	f := newFixture(t)
+	transfers := f.newTransfers(2, 2, 4)
+	transfers[0].Amount = richBalance + 1
+	answers := f.submit("", transfers...)
+	f.requireStatus(answers, receipt.StatusUnknown)
+	f.env.View.Height, f.env.Inbox = 1, []block.InboxSegment{{Height: 1, Credits: []block.Credit{{From: 3, To: 2, Amount: 2}}}}
+	f.confirm()
+	f.requireStatus(answers, receipt.StatusAccepted)
+}
+
+func TestMassExpiryNeedsNoFurtherBlocks(t *testing.T) {
+	const holdCount = 4 * block.MaxWeight
+	f := newFixture(t)
+	holds := f.newTransfers(holdCount, 2, 4)
+	for index := range holds {
+		holds[index].Kind, holds[index].Details = block.KindHold, &block.Details{ExpiresAt: f.env.LedgerTime + 1e6}
+	}
+	f.requireStatus(f.submit("", holds...), receipt.StatusAccepted)
+	f.advance(3 * BlockInterval)
+	f.sealed = nil
+	for range 20 {
+		f.commitBlocks()
+		f.requireStatus(f.submit("", f.newTransfers(1, 6, 4)...), receipt.StatusAccepted)
+		f.advance(BlockInterval)
+	}
+	for _, sealed := range f.sealed {
+		if sealed.Header.Weight > block.MaxWeight/2+1 {
+			t.Errorf("block %d has weight %d, expected half of it to stay free", sealed.Header.Number, sealed.Header.Weight)
+		}
+	}
+	if held := f.sealer.builder.GetAccount(block.AccountID(2).Index(2)).Held; held != 0 || len(f.sealed) != 20 {
+		t.Errorf("%d holds are open after %d blocks, expected none after 20", held, len(f.sealed))
+	}
+}
+
+func TestAdoptedBlockKeepsItsIDsAndNeedsNewCopies(t *testing.T) {
+	previous := newFixture(t)
+	transfer := previous.newTransfers(1, 2, 3)
+	accepted := previous.submit("", transfer...)
+	previous.advance(BlockInterval)
+	header := &previous.sealed[0].Header
+	f := newFixture(t, previous.sealed...)
+	if resent, described := f.submit("", transfer...)[0], f.Describe(receipt.Lookup{Key: transfer[0].Key(), Epoch: 1}); resent != accepted[0] || described != resent {
+		t.Errorf("the resend got %+v and the lookup %+v, expected %+v", resent, described, accepted[0])
+	}
+	f.step(func() { f.HandleProof(1, []block.Hash{header.Hash()}, []byte("proof"), nil) })
+	for index, name := range []string{"a", "b"} {
+		if f.step(func() { f.HandleCopy(name, 1, 1, header.BodyHash) }); len(f.runs) != index {
+			t.Errorf("%d runs were proposed with %d copies", len(f.runs), index+1)
+		}
+	}
+}
+
+func TestResendDoesNotWaitOutASecondInterval(t *testing.T) {
+	for age, expectedCount := range map[time.Duration]int{0: 0, BlockInterval: 1} {
+		f := newFixture(t)
+		f.submitForward(&Forward{Age: age, Operations: f.newTransfers(1, 2, 3)})
+		if f.advance(2 * resendGatherTime); len(f.sealed) != expectedCount {
+			t.Errorf("%d blocks were sealed after a forward of age %v, expected %d", len(f.sealed), age, expectedCount)
+		}
+	}
+}
+
+func TestDrainStartsAtTheTurn(t *testing.T) {
+	f := newFixture(t)
+	f.submit("", f.newTransfers(1, 2, 3)...)
+	f.step(func() { f.SetDraining(true) })
+	f.requireStatus(f.submit("", f.newTransfers(1, 2, 3)...), receipt.StatusAccepted)
+	f.advance(BlockInterval)
+	f.requireStatus(f.submit("", f.newTransfers(1, 2, 3)...), receipt.StatusUnknown)
+	if !f.IsDraining() || len(f.sealed) != 1 || f.sealed[0].Header.Weight != 2 {
+		t.Errorf("IsDraining is %t with %d sealed blocks, expected both operations in one", f.IsDraining(), len(f.sealed))
+	}
+}
+
+func TestBusyShardSkipsItsTurnButNotItsInterval(t *testing.T) {
+	f := newFixture(t)
+	f.submit("", f.newTransfers(1, 2, 3)...)
+	f.advance(f.sealer.turnTime.Sub(f.env.Now) + BlockInterval*4/5)
+	f.submit("", f.newTransfers(block.MaxWeight+1, 2, 4)...)
+	if f.advance(BlockInterval / 2); len(f.sealed) != 2 {
+		t.Fatalf("%d blocks were sealed after the turn, expected the first one and the full one", len(f.sealed))
+	}
+	if f.advance(BlockInterval / 2); len(f.sealed) != 3 {
+		t.Fatalf("%d blocks were sealed one interval after the third had opened, expected 3", len(f.sealed))
+	}
+}
+
+func TestResendsOfAllRegionsShareOneBlock(t *testing.T) {
+	const roundTrip = 4 * resendGatherTime
+	f := newFixture(t)
+	f.env.Voters[1].IsConnected, f.env.Voters[1].RoundTrip = true, roundTrip
+	for _, wait := range []time.Duration{roundTrip, 2 * resendGatherTime} {
+		f.submitForward(&Forward{Age: BlockInterval, Operations: f.newTransfers(1, 2, 3)})
+		f.advance(wait)
+	}
+	if len(f.sealed) != 1 || f.sealed[0].Header.Weight != 2 {
+		t.Errorf("%d blocks were sealed, expected both resends in one", len(f.sealed))
+	}
+}

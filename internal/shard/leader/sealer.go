@@ -1,0 +1,261 @@
+package leader
+
+import (
+	"sort"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/ledger/state"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/prover/dispatcher"
+)
+
+const (
+	// resendPeriod is the time after a leader's start during which forwards may have waited for it.
+	resendPeriod = time.Second
+	// resendGatherTime lets the resends of all routers join one block.
+	resendGatherTime = 10 * time.Millisecond
+)
+
+// sealer owns the open block: it decides when a block opens and ends, and fills it with credits and expiries.
+//
+// A proof costs the same whatever it holds. When provers are short, the sealer therefore cuts its blocks to fit the proof
+// that they will share: see journal/cutting-blocks-to-fit-proofs.md.
+type sealer struct {
+	env       *environment
+	backlog   *backlog
+	admission *admission
+	builder   *state.Builder
+	startTime time.Time
+
+	// The open block was opened at openTime, and its ledger time is at least openTimestamp.
+	openTime      time.Time
+	openTimestamp block.Timestamp
+	callerWeights map[string]int
+	// turnTime is the turn for which a timer waits, or zero. lastTurnTime is the one before.
+	turnTime, lastTurnTime time.Time
+	// overdueTime, if not zero, is a time before the turn at which the open block ends.
+	overdueTime time.Time
+	// isBusy is set while the newest sealed block filled at least half of a proof in half of a BlockInterval.
+	isBusy bool
+
+	// hasBackgroundWork is set while credits wait for the next budget.
+	hasBackgroundWork bool
+	// shouldDrain makes the next turn set isDraining, from which on no block opens.
+	shouldDrain, isDraining bool
+}
+
+// prepareBlock makes sure that an open block can take all of the operations. It returns false at the backlog's cap.
+func (s *sealer) prepareBlock(operations []block.Operation) bool {
+	if s.builder.IsOpen() {
+		weight, hasFreshTime := s.builder.Weight(), true
+		for index := range operations {
+			// An operation that has just expired needs a block whose timestamp shows that.
+			expiresAt := operations[index].GetDetails().ExpiresAt
+			hasFreshTime = hasFreshTime && (expiresAt <= s.openTimestamp || expiresAt > s.env.LedgerTime)
+			weight += operations[index].Weight()
+		}
+		if hasFreshTime && s.builder.HasRoomForGroup(operations) && (s.builder.Weight() == 0 || weight <= s.getBlockCapacity()) {
+			return true
+		}
+		s.sealBlock()
+	}
+	return s.openBlock(s.admission.weightLimit)
+}
+
+// executeOperation runs an operation for which prepareBlock has made room.
+func (s *sealer) executeOperation(operation *block.Operation, forward *Forward) receipt.Receipt {
+	s.builder.Execute(operation)
+	return s.recordOperation(len(s.builder.Operations())-1, forward)
+}
+
+// executeGroup is executeOperation for a linked group.
+func (s *sealer) executeGroup(operations []block.Operation, forward *Forward) []receipt.Receipt {
+	answers, first := make([]receipt.Receipt, len(operations)), len(s.builder.Operations())
+	for index := range s.builder.ExecuteGroup(operations) {
+		answers[index] = s.recordOperation(first+index, forward)
+	}
+	return answers
+}
+
+func (s *sealer) recordOperation(position int, forward *Forward) receipt.Receipt {
+	s.callerWeights[forward.Caller] += s.builder.Operations()[position].Weight()
+	if forward.Age > resendGatherTime && s.env.Now.Sub(s.startTime) < resendPeriod {
+		s.sealBy(s.env.Now.Add(max(BlockInterval-forward.Age, resendGatherTime+s.getResendDelay())))
+	}
+	return s.backlog.recordOperation(position)
+}
+
+// getResendDelay returns the time until the resends of the farthest region are due: its routers learn of the epoch half a
+// round trip later. A block for each region would need a second proof while all of a lost zone's shards compete for workers.
+func (s *sealer) getResendDelay() (delay time.Duration) {
+	for index := range s.env.Voters {
+		if voter := &s.env.Voters[index]; voter.IsConnected {
+			delay = max(delay, voter.RoundTrip-s.env.Now.Sub(s.startTime))
+		}
+	}
+	return delay
+}
+
+// sealBy ends the open block before the turn, so that an operation does not wait out a second interval.
+func (s *sealer) sealBy(deadline time.Time) {
+	if deadline.Add(resendGatherTime).Before(s.turnTime) && (s.overdueTime.IsZero() || deadline.Add(resendGatherTime).Before(s.overdueTime)) {
+		s.overdueTime, s.env.ready.Timers = deadline, append(s.env.ready.Timers, deadline)
+	}
+}
+
+// openBlock opens a block unless the backlog has reached weightLimit. The inbox gets the first half of the block, so
+// neither credits nor operations can starve the other.
+func (s *sealer) openBlock(weightLimit int) bool {
+	if s.isDraining || s.admission.checkNewBlock(weightLimit) != CauseNone {
+		return false
+	}
+	s.openTime, s.openTimestamp, s.callerWeights = s.env.Now, s.env.LedgerTime, make(map[string]int)
+	s.builder.Configure(state.Settings{Format: chain.GetBlockFormat(s.env.View.Config), DebtLimit: s.env.DebtLimit})
+	s.builder.OpenBlock(s.openTimestamp)
+	s.consumeInbox(s.getBlockCapacity() / 2)
+	s.endExpiredHolds(s.builder.Weight() + expiriesPerStep)
+	s.scheduleTurn()
+	return true
+}
+
+// scheduleTurn sets a timer for the shard's next turn. Turns are spread evenly over BlockInterval in
+// ledger time, which all nodes share, so provers get a steady flow of blocks.
+func (s *sealer) scheduleTurn() {
+	if !s.turnTime.IsZero() {
+		return
+	}
+	offset := BlockInterval * time.Duration(s.env.Shard) / time.Duration(len(s.env.View.Shards))
+	phase := (time.Duration(s.openTimestamp%block.Timestamp(BlockInterval.Microseconds()))*time.Microsecond + offset) % BlockInterval
+	turnTime := s.openTime.Add(BlockInterval - phase)
+	// Ledger time is an estimate that can step back by a little, which must not repeat the last turn.
+	if turnTime.Sub(s.lastTurnTime) < BlockInterval/4 {
+		turnTime = s.lastTurnTime.Add(BlockInterval)
+	}
+	s.setTurnTime(turnTime)
+}
+
+func (s *sealer) setTurnTime(at time.Time) {
+	s.turnTime, s.env.ready.Timers = at, append(s.env.ready.Timers, at)
+}
+
+func (s *sealer) handleTimer(at time.Time) {
+	switch {
+	case at.Equal(s.turnTime):
+		s.turnTime, s.lastTurnTime = time.Time{}, at
+		if s.isBusy && !s.shouldDrain && s.builder.IsOpen() {
+			// The open block will soon be full too. Sealing it now would cost one more proof in every interval.
+			s.setTurnTime(at.Add(BlockInterval))
+			s.sealBy(s.openTime.Add(BlockInterval - resendGatherTime))
+			return
+		}
+		s.sealBlock()
+		s.isDraining = s.shouldDrain
+	case at.Equal(s.overdueTime):
+		s.sealBlock()
+	}
+}
+
+func (s *sealer) setDraining(shouldDrain bool) {
+	s.shouldDrain, s.isDraining = shouldDrain, shouldDrain && (s.isDraining || s.turnTime.IsZero())
+}
+
+// sealBlock fills the open block, if any, from the inbox and sends it on its way. It abandons an empty one.
+func (s *sealer) sealBlock() {
+	if !s.builder.IsOpen() {
+		return
+	}
+	s.overdueTime = time.Time{}
+	if s.consumeInbox(block.MaxWeight); s.builder.Weight() == 0 {
+		s.builder.AbandonEmptyBlock()
+		return
+	}
+	sealed := &Block{
+		OpenTime: s.openTime, SealTime: s.env.Now,
+		weight: s.builder.Weight(), callerWeights: s.callerWeights, configVersion: s.env.View.Config.GetVersion(),
+	}
+	s.isBusy = sealed.weight >= block.MaxWeight/2 && sealed.SealTime.Sub(sealed.OpenTime) <= BlockInterval/2
+	sealed.closed = s.builder.CloseBlock()
+	s.backlog.appendBlock(sealed)
+}
+
+func (s *sealer) sealForProof() {
+	if s.getRunRemainder() >= max(1, s.builder.Weight()) {
+		s.sealBlock()
+	}
+}
+
+// getRunRemainder returns the weight that can still join the proof of the newest block. While a run waits
+// for a prover, the unhashed blocks will wait too.
+func (s *sealer) getRunRemainder() int { return s.env.GetRunRemainder(s.backlog.unhashedWeights...) }
+
+// getBlockCapacity returns the weight at which the open block counts as full.
+func (s *sealer) getBlockCapacity() int {
+	if remainder := s.getRunRemainder(); remainder >= max(dispatcher.MinRunRemainder, s.builder.Weight()) {
+		return remainder
+	}
+	return block.MaxWeight
+}
+
+// listUnconsumedSegments returns the inbox segments that are in no block yet.
+func (s *sealer) listUnconsumedSegments() []block.InboxSegment {
+	inbox, consumedHeight := s.env.Inbox, s.builder.State().InboxHeight()
+	return inbox[sort.Search(len(inbox), func(index int) bool { return inbox[index].Height > consumedHeight }):]
+}
+
+// consumeInbox credits segments until the open block would weigh more than weightLimit. An empty block
+// takes any segment.
+func (s *sealer) consumeInbox(weightLimit int) {
+	for _, segment := range s.listUnconsumedSegments() {
+		if weight := s.builder.Weight(); weight > 0 && weight+len(segment.Credits) > min(weightLimit, s.getBlockCapacity()) {
+			return
+		}
+		s.builder.ConsumeSegment(segment)
+		s.backlog.refunds.recordCredits(segment.Credits)
+		s.env.chargeWork(len(segment.Credits))
+	}
+}
+
+// consumeInboxThrough credits every segment up to height, in as many blocks as it takes. The last one stays open. It
+// returns false if the budget ends, or the backlog reaches weightLimit, first.
+func (s *sealer) consumeInboxThrough(height block.Height, weightLimit int) bool {
+	hasWork := func() bool {
+		segments := s.listUnconsumedSegments()
+		return len(segments) > 0 && segments[0].Height <= height
+	}
+	for hasWork() {
+		if !s.env.hasBudget() || !s.builder.IsOpen() && !s.openBlock(weightLimit) {
+			return false
+		}
+		if s.consumeInbox(block.MaxWeight); hasWork() {
+			s.sealBlock()
+		}
+	}
+	return true
+}
+
+// runBackgroundWork consumes credits without waiting for a request.
+func (s *sealer) runBackgroundWork() {
+	weightLimit := s.admission.getBackgroundWeightLimit()
+	s.hasBackgroundWork = weightLimit > 0 && !s.consumeInboxThrough(s.env.View.Height, weightLimit) && s.env.budget <= 0
+}
+
+// expireHolds ends some expired holds without waiting for a request. It never seals a block.
+func (s *sealer) expireHolds() {
+	weightLimit := s.admission.getBackgroundWeightLimit()
+	switch expiry, exists := s.builder.NextHoldExpiry(); {
+	case !exists || expiry > s.env.LedgerTime || weightLimit == 0:
+	case s.builder.IsOpen():
+		s.endExpiredHolds(min(s.builder.Weight()+expiriesPerStep, s.getBlockCapacity()/2))
+	default:
+		s.openBlock(weightLimit)
+	}
+}
+
+// endExpiredHolds ends the holds that are past their expiry, until the open block weighs weightLimit.
+func (s *sealer) endExpiredHolds(weightLimit int) {
+	for s.builder.Weight() < weightLimit && s.builder.ExpireNextHold() {
+		s.env.chargeWork(1)
+	}
+}

@@ -1,0 +1,94 @@
+package peers
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/detector"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+// remote is the failure detection for one other node. Only name and state may be read off the monitor's loop.
+type remote struct {
+	name  string
+	state atomic.Pointer[remoteState]
+
+	// shards are those that both nodes host.
+	shards []block.ShardID
+	// heartbeat is the newest one, which arrived at arrivalTime and silentTicks ago.
+	heartbeat   *wire.NodeHeartbeat
+	arrivalTime time.Duration
+	silentTicks int
+	// inbound observes every heartbeat, and mutual those that show that the peer hears this node too.
+	inbound, mutual detector.Silence
+	roundTrip       detector.Latency
+}
+
+// remoteState is immutable.
+type remoteState struct {
+	heartbeat             *wire.NodeHeartbeat
+	isConnected, isRecent bool
+	roundTrip             time.Duration
+}
+
+func (s *remoteState) getLatency() time.Duration {
+	return time.Duration(s.heartbeat.GetLatencyMicros()) * time.Microsecond
+}
+
+func newRemote(name string) *remote {
+	silence := detector.Silence{MinTimeout: minSilenceTimeout, MaxTimeout: maxSilenceTimeout}
+	created := &remote{name: name, inbound: silence, mutual: silence}
+	created.state.Store(new(remoteState))
+	return created
+}
+
+func (r *remote) tick() {
+	r.silentTicks++
+	r.inbound.Tick(heartbeatInterval)
+	r.mutual.Tick(heartbeatInterval)
+	r.roundTrip.Tick(heartbeatInterval)
+}
+
+func (r *remote) recordHeartbeat(heartbeat *wire.NodeHeartbeat, now time.Duration) {
+	if !r.inbound.IsSilent() && heartbeat.GetIncarnation() == r.heartbeat.GetIncarnation() && heartbeat.GetSendMicros() < r.heartbeat.GetSendMicros() {
+		return
+	}
+	r.heartbeat, r.arrivalTime, r.silentTicks = heartbeat, now, 0
+	r.inbound.Observe()
+	if echo := time.Duration(heartbeat.GetEchoMicros()) * time.Microsecond; echo != 0 {
+		r.mutual.Observe()
+		r.roundTrip.Observe(max(0, now-echo))
+	}
+}
+
+func (r *remote) recordExit() {
+	r.inbound.Expire()
+	r.mutual.Expire()
+}
+
+// computeEcho returns the value of NodeHeartbeat.echo_micros.
+func (r *remote) computeEcho(now time.Duration) time.Duration {
+	if r.inbound.IsSilent() {
+		return 0
+	}
+	return time.Duration(r.heartbeat.GetSendMicros())*time.Microsecond + now - r.arrivalTime
+}
+
+// publishState calls onChange for each shard whose election may have to react.
+func (r *remote) publishState(onChange func(block.ShardID)) {
+	next := remoteState{
+		heartbeat: r.heartbeat, isConnected: !r.mutual.IsSilent(), roundTrip: r.roundTrip.Get(),
+		isRecent: r.heartbeat != nil && time.Duration(r.silentTicks)*heartbeatInterval <= maxSilenceTimeout,
+	}
+	previous := r.state.Load()
+	if next == *previous {
+		return
+	}
+	r.state.Store(&next)
+	for _, shard := range r.shards {
+		if next.isConnected != previous.isConnected || isUrgentChange(findStatus(previous.heartbeat, shard), findStatus(next.heartbeat, shard)) {
+			onChange(shard)
+		}
+	}
+}

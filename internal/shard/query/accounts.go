@@ -1,0 +1,197 @@
+package query
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/state"
+	"github.com/pollard-pay/pollard/internal/platform/codec"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+// MaxRangeAccounts limits one AccountRangeQuery. An account takes at most 28 bytes of the answer, or 64 with limits.
+const MaxRangeAccounts = 1 << 19
+
+// AccountResult is an account at one height.
+type AccountResult struct {
+	ID     block.AccountID
+	Exists bool
+	// Account counts every ordered transfer, so its Balance and Overdrawn include Incoming.
+	state.Account
+	Incoming uint64
+}
+
+// An encoded account is a byte of these flags, and then a varint for each of the first three that is set. With
+// extendedFlag, only incomingFlag applies, and the words of state.Account.Encode replace the balance.
+const (
+	existsFlag = 1 << iota // followed by the balance
+	incomingFlag
+	heldFlag
+	frozenFlag
+	treasuryFlag
+	extendedFlag
+
+	typicalAccountBytes = 5
+)
+
+// appendAccount credits incoming to account, and appends the result.
+func appendAccount(buffer []byte, account *state.Account, incoming uint64) []byte {
+	account.AddCredit(incoming)
+	if !account.IsShort() {
+		buffer = append(buffer, extendedFlag|incomingFlag)
+		for _, word := range account.Encode() {
+			buffer = binary.AppendUvarint(buffer, word)
+		}
+		return binary.AppendUvarint(buffer, incoming)
+	}
+	var flags byte
+	for bit, isSet := range [...]bool{true, incoming != 0, account.Held != 0, account.Frozen, account.Treasury} {
+		if isSet {
+			flags |= 1 << bit
+		}
+	}
+	buffer = binary.AppendUvarint(append(buffer, flags), account.Balance)
+	for _, value := range [...]uint64{incoming, account.Held} {
+		if value != 0 {
+			buffer = binary.AppendUvarint(buffer, value)
+		}
+	}
+	return buffer
+}
+
+// AccountDecoder reads the accounts of an answer, in the order of the query.
+type AccountDecoder struct {
+	reader codec.Reader
+	size   int
+}
+
+// NewAccountDecoder returns a decoder at the answer's first account.
+func NewAccountDecoder(answer *wire.ShardAnswer) AccountDecoder {
+	return AccountDecoder{reader: *codec.NewReader(answer.GetAccounts()), size: len(answer.GetAccounts())}
+}
+
+// HasNext reports whether an account remains.
+func (d *AccountDecoder) HasNext() bool { return d.reader.Offset() < d.size }
+
+// DecodeAccount returns the next account, whose ID the caller supplies.
+func (d *AccountDecoder) DecodeAccount(id block.AccountID) AccountResult {
+	flags := d.reader.ReadUint8()
+	readOptional := func(flag byte) uint64 {
+		if flags&flag == 0 {
+			return 0
+		}
+		return d.reader.ReadUvarint()
+	}
+	result := AccountResult{ID: id, Exists: flags&(existsFlag|extendedFlag) != 0}
+	if flags&extendedFlag != 0 {
+		var words state.AccountWords
+		for position := range words {
+			words[position] = d.reader.ReadUvarint()
+		}
+		result.Account, result.Incoming = words.Decode(), readOptional(incomingFlag)
+		return result
+	}
+	result.Frozen, result.Treasury = flags&frozenFlag != 0, flags&treasuryFlag != 0
+	result.Balance, result.Incoming, result.Held = readOptional(existsFlag), readOptional(incomingFlag), readOptional(heldFlag)
+	return result
+}
+
+// Finish returns an error if the answer was malformed or has accounts left.
+func (d *AccountDecoder) Finish() error {
+	if err := d.reader.Finish(); err != nil {
+		return fmt.Errorf("decode accounts: %w", err)
+	}
+	return nil
+}
+
+func (r *reader) encodeAccounts(indexes []uint64) ([]byte, error) {
+	accountCount, err := r.view.Store.CountAccountsAt(r.number)
+	if err != nil {
+		return nil, err
+	}
+	accounts, err := r.view.Store.GetAccountsAt(indexes, r.number)
+	if err != nil {
+		return nil, err
+	}
+	incoming, err := r.sumIncomingOf(indexes)
+	if err != nil {
+		return nil, err
+	}
+	buffer := make([]byte, 0, 2*typicalAccountBytes*len(indexes))
+	for position, index := range indexes {
+		if index < accountCount {
+			buffer = appendAccount(buffer, &accounts[position], incoming[index])
+		} else {
+			buffer = append(buffer, 0)
+		}
+	}
+	return buffer, nil
+}
+
+func (r *reader) encodeAccountRange(query *wire.AccountRangeQuery) ([]byte, error) {
+	if query.GetCount() > MaxRangeAccounts {
+		return nil, fmt.Errorf("range of %d accounts is above the limit of %d", query.GetCount(), MaxRangeAccounts)
+	}
+	accounts, err := r.view.Store.GetStateAt(r.number, query.GetFirstIndex(), uint64(query.GetCount()))
+	if err != nil {
+		return nil, err
+	}
+	incoming, err := r.sumIncoming(nil)
+	if err != nil {
+		return nil, err
+	}
+	buffer := make([]byte, 0, typicalAccountBytes*len(accounts))
+	for position := range accounts {
+		buffer = appendAccount(buffer, &accounts[position], incoming[query.GetFirstIndex()+uint64(position)])
+	}
+	return buffer, nil
+}
+
+// sumIncomingOf returns the incoming amounts by account index, at least for indexes.
+func (r *reader) sumIncomingOf(indexes []uint64) (map[uint64]uint64, error) {
+	if r.view.Incoming != nil && r.number == r.view.Number {
+		return r.sumIndexedIncoming(indexes), nil
+	}
+	// Most credits are for other accounts. This one-hash Bloom filter skips them without a map lookup.
+	var filter accountFilter
+	for _, index := range indexes {
+		filter.add(r.view.Store.GetAccountID(index))
+	}
+	return r.sumIncoming(&filter)
+}
+
+// sumIncoming returns the incoming amounts by account index, at least for the accounts in filter.
+// A nil filter has every account.
+func (r *reader) sumIncoming(filter *accountFilter) (map[uint64]uint64, error) {
+	var sums map[uint64]uint64
+	err := r.visitIncoming(func(segment block.InboxSegment) {
+		for index := range segment.Credits {
+			if credit := &segment.Credits[index]; filter == nil || filter.mayContain(credit.To) {
+				if sums == nil {
+					sums = make(map[uint64]uint64)
+				}
+				sums[credit.To.Index(r.view.ShardCount)] += credit.Amount
+			}
+		}
+	})
+	return sums, err
+}
+
+// accountFilter is a Bloom filter of 1,024 bits with one multiplicative hash.
+type accountFilter [16]uint64
+
+func locateFilterBit(id block.AccountID) (word, mask uint64) {
+	position := uint64(id) * 0x9e3779b97f4a7c15 >> 54
+	return position / 64, 1 << (position % 64)
+}
+
+func (f *accountFilter) add(id block.AccountID) {
+	word, mask := locateFilterBit(id)
+	f[word] |= mask
+}
+
+func (f *accountFilter) mayContain(id block.AccountID) bool {
+	word, mask := locateFilterBit(id)
+	return f[word]&mask != 0
+}

@@ -1,0 +1,60 @@
+package query
+
+import "github.com/pollard-pay/pollard/internal/ledger/block"
+
+// IncomingIndex holds the sums of one replica's inbox by payee, so that a read need not scan the inbox. Only
+// reads update it, so it costs nothing on a replica without them. The zero value is empty. It is not safe
+// for concurrent use.
+type IncomingIndex struct {
+	// sums covers exactly these segments.
+	segments []block.InboxSegment
+	sums     map[block.AccountID]uint64
+}
+
+// advanceTo makes the index cover inbox, which is not older than that of the previous call. A height
+// identifies a segment, since a block has at most one for each destination.
+func (x *IncomingIndex) advanceTo(inbox []block.InboxSegment) {
+	if len(x.segments) == 0 || len(inbox) == 0 || x.segments[len(x.segments)-1].Height < inbox[0].Height {
+		x.segments = nil
+		clear(x.sums)
+	}
+	for ; len(x.segments) > 0 && x.segments[0].Height < inbox[0].Height; x.segments = x.segments[1:] {
+		for _, credit := range x.segments[0].Credits {
+			if x.sums[credit.To] -= credit.Amount; x.sums[credit.To] == 0 {
+				delete(x.sums, credit.To)
+			}
+		}
+	}
+	if x.sums == nil {
+		x.sums = make(map[block.AccountID]uint64)
+	}
+	for _, segment := range inbox[len(x.segments):] {
+		for _, credit := range segment.Credits {
+			x.sums[credit.To] += credit.Amount
+		}
+	}
+	x.segments = inbox
+}
+
+// sumIndexedIncoming is sumIncoming through the view's index, for a reader at the view's newest block.
+func (r *reader) sumIndexedIncoming(indexes []uint64) map[uint64]uint64 {
+	view := &r.view
+	view.Incoming.advanceTo(view.Inbox)
+	var sums map[uint64]uint64
+	for _, index := range indexes {
+		if sum := view.Incoming.sums[view.Store.GetAccountID(index)]; sum != 0 {
+			if sums == nil {
+				sums = make(map[uint64]uint64)
+			}
+			sums[index] = sum
+		}
+	}
+	for position := len(view.Inbox) - 1; sums != nil && position >= 0 && view.Inbox[position].Height > r.height; position-- {
+		for _, credit := range view.Inbox[position].Credits {
+			if index := credit.To.Index(view.ShardCount); sums[index] != 0 {
+				sums[index] -= credit.Amount
+			}
+		}
+	}
+	return sums
+}

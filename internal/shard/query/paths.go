@@ -1,0 +1,56 @@
+package query
+
+import (
+	"slices"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/evidence"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/shard/store"
+)
+
+// visitOwnRecords visits the operation with the query's key and its credits, up to the reader's height.
+func (r *reader) visitOwnRecords(query *wire.OperationQuery, visit func(store.Record)) error {
+	key, err := DecodeKey(query)
+	if err != nil {
+		return err
+	}
+	return r.view.Store.FindRecords([]block.Key{key}, func(_ int, record store.Record) {
+		if (record.Credit != nil || record.Operation.Key() == key) && record.Number <= r.number {
+			visit(record)
+		}
+	})
+}
+
+// proveOperation returns nil if no operation with the query's key is ordered at the reader's height.
+func (r *reader) proveOperation(query *wire.OperationQuery) (*wire.MerklePath, error) {
+	var found *store.Record
+	err := r.visitOwnRecords(query, func(record store.Record) { found = &record })
+	if err != nil || found == nil {
+		return nil, err
+	}
+	_, body, err := r.view.decodeBlock(found.Number)
+	if err != nil {
+		return nil, err
+	}
+	return &wire.MerklePath{Height: uint64(found.Height), Path: evidence.ProveOperation(body, found.Position)}, nil
+}
+
+// hasUnconsumedCredit reports whether the view's inbox still has a credit to account that is ordered at
+// or below the reader's height.
+func (r *reader) hasUnconsumedCredit(account block.AccountID) bool {
+	return slices.ContainsFunc(r.view.Inbox, func(segment block.InboxSegment) bool {
+		return segment.Height <= r.height && slices.ContainsFunc(segment.Credits, func(credit block.Credit) bool { return credit.To == account })
+	})
+}
+
+// proveAccount uses the store's newest state, the only one whose holds are kept. It returns nil if the
+// account does not exist there.
+func (r *reader) proveAccount(id block.AccountID) (*wire.MerklePath, error) {
+	state, tip := r.view.Store.CloneState()
+	if !state.HasAccount(id) {
+		return nil, nil
+	}
+	path, err := state.ProveAccount(id)
+	return &wire.MerklePath{Height: uint64(tip.Height), Path: path}, err
+}

@@ -1,0 +1,120 @@
+// Package query reads a shard's final state at a global height: balances, statements, block bodies
+// and Merkle paths. Answer runs on a replica; ReadAccounts fans a read out to the shards.
+//
+// A cross-shard credit belongs to the height of its debit. Until the payee's shard consumes it, a
+// read adds it from the inbox. See journal/reads-at-a-height.md.
+package query
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/shard/store"
+)
+
+// maxCheapWork limits the accounts and inbox credits that a query visits on the shard's loop.
+const maxCheapWork = 8192
+
+// ErrArchived is the meaning of wire.ShardAnswer.IsArchived.
+var ErrArchived = errors.New("the read needs block bodies that have moved to the archive")
+
+// View is an immutable description of a replica that has applied the chain up to Height. The store
+// may have advanced since.
+type View struct {
+	Store      *store.Store
+	Shard      block.ShardID
+	ShardCount int
+	Height     block.Height
+	// Number is the shard's newest block at Height.
+	Number block.Number
+	// Inbox has the segments ordered up to Height that the blocks up to Number have not consumed.
+	Inbox []block.InboxSegment
+	// Incoming is optional. Answer modifies it, so only a query on the shard's loop may have it.
+	Incoming *IncomingIndex
+}
+
+// reader reads a view at one height.
+type reader struct {
+	view   View
+	height block.Height
+	// number is the shard's newest block at height.
+	number block.Number
+}
+
+// Answer runs request at height. An error means that another replica may be able to answer; that an
+// account or operation does not exist, or that history is archived, is part of the answer.
+func Answer(view View, height block.Height, request *wire.ShardQuery) (*wire.ShardAnswer, error) {
+	answer, err := dispatchQuery(view, height, request)
+	if errors.Is(err, store.ErrArchived) {
+		return &wire.ShardAnswer{IsArchived: true}, nil
+	}
+	if err != nil {
+		return nil, fmt.Errorf("query shard %d at height %d: %w", view.Shard, height, err)
+	}
+	return answer, nil
+}
+
+func dispatchQuery(view View, height block.Height, request *wire.ShardQuery) (*wire.ShardAnswer, error) {
+	if height > view.Height {
+		return nil, fmt.Errorf("the replica has applied only height %d", view.Height)
+	}
+	number, err := view.findNumber(height)
+	if err != nil {
+		return nil, err
+	}
+	r, answer := reader{view: view, height: height, number: number}, new(wire.ShardAnswer)
+	switch query := request.GetQuery().(type) {
+	case *wire.ShardQuery_Accounts:
+		answer.Accounts, err = r.encodeAccounts(query.Accounts.GetIndexes())
+	case *wire.ShardQuery_AccountRange:
+		answer.Accounts, err = r.encodeAccountRange(query.AccountRange)
+	case *wire.ShardQuery_Bodies:
+		answer.Bodies, err = r.readBodies(query.Bodies)
+	case *wire.ShardQuery_Statement:
+		answer.Statement, err = r.readStatement(query.Statement)
+	case *wire.ShardQuery_OperationPath:
+		answer.Path, err = r.proveOperation(query.OperationPath)
+	case *wire.ShardQuery_AccountPath:
+		account := block.AccountID(query.AccountPath.GetAccount())
+		if answer.HasIncoming = r.hasUnconsumedCredit(account); !answer.HasIncoming {
+			answer.Path, err = r.proveAccount(account)
+		}
+	case *wire.ShardQuery_Payments:
+		answer.Payments, err = r.listPayments(query.Payments)
+	case *wire.ShardQuery_Operations:
+		answer.Operations, err = r.encodeOperations(query.Operations.GetKeys())
+	case *wire.ShardQuery_Refunds:
+		answer.RefundedAmounts, err = r.sumRefunds(query.Refunds)
+	case *wire.ShardQuery_Holds:
+		answer.Holds, err = r.listHolds(query.Holds)
+	default:
+		err = fmt.Errorf("query type %T is unknown", query)
+	}
+	return answer, err
+}
+
+// IsCheap reports whether Answer would read a little memory and no disk.
+func IsCheap(view View, height block.Height, request *wire.ShardQuery) bool {
+	if request.GetAccounts() == nil {
+		return false
+	}
+	work := len(request.GetAccounts().GetIndexes())
+	for index := 0; index < len(view.Inbox) && work <= maxCheapWork; index++ {
+		work += len(view.Inbox[index].Credits)
+	}
+	return work <= maxCheapWork && view.isAtStoreTip(height)
+}
+
+func (v *View) isAtStoreTip(height block.Height) bool {
+	tip := v.Store.Tip()
+	return tip.Header.Number == v.Number && tip.Height <= height
+}
+
+func (v *View) findNumber(height block.Height) (block.Number, error) {
+	if height == v.Height || v.isAtStoreTip(height) {
+		return v.Number, nil
+	}
+	return v.Store.FindNumber(height)
+}

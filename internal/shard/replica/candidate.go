@@ -1,0 +1,149 @@
+package replica
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/shard/election"
+	"github.com/pollard-pay/pollard/internal/shard/peers"
+)
+
+const (
+	// A replica starts a standby after standbyStartTicks as the first candidate, when a failover no longer needs the
+	// cores, and discards it after standbyEndTicks without a reason to keep it.
+	standbyStartTicks = 20
+	standbyEndTicks   = 20
+	// A standby re-executes every block. It is not worth that once a shard commits more than this part of its account
+	// count each second, and three quarters of that rate start one again.
+	standbyRateDivisor = 128
+)
+
+// candidate runs the election: it collects the input, publishes the replica's status and carries out the decision.
+type candidate struct {
+	env      *environment
+	storage  *storage
+	cache    *blockCache
+	repairer *repairer
+	standby  *standby
+	tenure   *tenure
+
+	election        election.Election
+	isStepScheduled bool
+	// A standby has been worthwhile for usefulTicks, or not for uselessTicks.
+	usefulTicks, uselessTicks int
+}
+
+func (c *candidate) step() { c.runElection(c.election.Step) }
+
+func (c *candidate) scheduleStep() {
+	if !c.isStepScheduled {
+		c.isStepScheduled = true
+		c.env.post(func() {
+			c.isStepScheduled = false
+			c.step()
+		})
+	}
+}
+
+// announceWarmth publishes at once that the standby has become warm, for which a handover waits.
+func (c *candidate) announceWarmth() {
+	if c.standby.isWarm() != c.env.own.Status.GetWarm() {
+		c.step()
+	}
+}
+
+func (c *candidate) tick() {
+	decision := c.runElection(c.election.Tick)
+	accountCount := c.env.getStatus().AccountCount
+	maxRate := max(accountCount, defaultStandbyAccounts) / standbyRateDivisor
+	if c.standby.current == nil {
+		maxRate -= maxRate / 4
+	}
+	c.standby.commitRate -= c.standby.commitRate / uint64(time.Second/election.TickInterval)
+	isUseful := decision.IsFirstCandidate && accountCount >= c.env.Tuning.StandbyAccounts && c.standby.commitRate <= maxRate
+	if isUseful || decision.IsSuccessor || c.tenure.isLeading() {
+		c.usefulTicks, c.uselessTicks = c.usefulTicks+1, 0
+	} else {
+		c.usefulTicks, c.uselessTicks = 0, c.uselessTicks+1
+	}
+	if isUseful && c.usefulTicks >= standbyStartTicks {
+		c.standby.start(false)
+	} else if c.uselessTicks >= standbyEndTicks {
+		c.standby.discard()
+	}
+}
+
+func (c *candidate) runElection(step func(*election.Input) election.Decision) election.Decision {
+	env := c.env
+	env.condition = env.GetCondition(env.Shard)
+	status := c.newStatus()
+	env.refreshMembers(status)
+	decision := step(&election.Input{Shard: env.getStatus(), Own: env.own, Voters: env.voters, IsStopping: env.condition.Stopping, IsChainElecting: env.Chain.IsElecting()})
+	if status.TrustedEpoch = uint64(decision.TrustedEpoch); decision.TrustedEpoch < env.getStatus().Epoch {
+		status.Held = c.cache.listUnordered()
+	}
+	if status.GetLeading() {
+		c.tenure.setSuccessor(decision.Successor)
+	}
+	status.Successor = c.tenure.successor
+	env.Monitor.Publish(status, c.storage.saveLatency.Get())
+	if decision.IsSuccessor || decision.ShouldClaim {
+		c.uselessTicks = 0
+		c.standby.start(decision.ShouldClaim)
+	}
+	if decision.ShouldClaim {
+		c.claimEpoch(status.GetHeld(), decision.Supporters)
+	}
+	return decision
+}
+
+func (c *candidate) newStatus() *wire.ReplicaStatus {
+	env := c.env
+	return &wire.ReplicaStatus{
+		Shard: uint32(env.Shard), StoreId: c.storage.id, Epoch: uint64(env.getStatus().Epoch), Number: uint64(c.storage.tip.Header.Number),
+		Leading: c.tenure.isLeading(), Successor: c.tenure.successor, RefusedHash: c.tenure.refusal.hash, Warm: c.standby.isWarm(),
+		Eligible:      c.storage.store != nil && !c.repairer.isCopying() && c.storage.countMissingBlocks() <= maxEligibleLag && !c.tenure.isHalted(),
+		AvoidsLeading: env.condition.Stopping || env.condition.DiskLow || chain.FindNode(env.view.Config, env.Name).GetDraining(),
+		LacksProver:   env.proverOutageTicks >= proverOutageTicks, DiskLow: env.condition.DiskLow,
+	}
+}
+
+// claimEpoch adopts the list that reaches furthest. The new leader fetches the blocks that only a supporter holds.
+func (c *candidate) claimEpoch(own *wire.BlockList, supporters []peers.Member) {
+	env, status := c.env, c.env.getStatus()
+	best := c.removeRefused(own)
+	for _, supporter := range supporters {
+		if held := c.removeRefused(supporter.Status.GetHeld()); supporter.Status.GetEpoch() == uint64(status.Epoch) && getLastNumber(held) > getLastNumber(best) {
+			best = held
+		}
+	}
+	claim := &wire.EpochClaim{Shard: uint32(env.Shard), PreviousEpoch: uint64(status.Epoch), Leader: env.Name, Incarnation: env.Incarnation, Adopted: best}
+	env.Logger.Info("claiming the next epoch", "epoch", status.Epoch, "previous_leader", status.Leader, "held_blocks", len(best.GetBlocks()))
+	env.Dispatcher.CheckProvers()
+	env.Chain.Propose(&wire.Command{Command: &wire.Command_EpochClaim{EpochClaim: claim}}, func(err error) {
+		if err != nil {
+			env.Logger.Debug("epoch claim failed", "previous_epoch", claim.GetPreviousEpoch(), "error", err)
+		}
+	})
+}
+
+// removeRefused ends list before the first block that any replica has had refused.
+func (c *candidate) removeRefused(list *wire.BlockList) *wire.BlockList {
+	index := slices.IndexFunc(list.GetBlocks(), func(id *wire.BlockID) bool {
+		return slices.ContainsFunc(c.env.voters, func(voter peers.Member) bool { return bytes.Equal(voter.Status.GetRefusedHash(), id.GetHash()) })
+	})
+	if index < 0 {
+		return list
+	}
+	return &wire.BlockList{ParentHash: list.GetParentHash(), Blocks: list.GetBlocks()[:index]}
+}
+
+func getLastNumber(list *wire.BlockList) uint64 {
+	if blocks := list.GetBlocks(); len(blocks) > 0 {
+		return blocks[len(blocks)-1].GetNumber()
+	}
+	return 0
+}

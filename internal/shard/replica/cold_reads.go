@@ -1,0 +1,137 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/platform/workpool"
+	"github.com/pollard-pay/pollard/internal/shard/leader"
+	"github.com/pollard-pay/pollard/internal/shard/store"
+)
+
+// Every read first runs on the local files alone. Only one that fails with store.ErrUnavailable runs again, in a class of
+// the pool whose jobs may wait for the history location. A slow location thus holds no slot that another read needs.
+
+// coldRead is a read that may wait for the location. Its timeout includes the wait for a slot.
+type coldRead struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+	read   func(*store.Store) error
+}
+
+func newColdRead(timeout time.Duration, read func(*store.Store) error) *coldRead {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	return &coldRead{ctx: ctx, cancel: cancel, read: read}
+}
+
+func (c *coldRead) run(source *store.Store) error {
+	defer c.cancel()
+	return c.read(source.WithContext(c.ctx))
+}
+
+// startReadWithFallback is startRead, and repeats the read with coldVersion if it needs the location.
+func (r *reader) startReadWithFallback(request *readRequest, class readClass, read, coldVersion func(*store.Store) error, done func(error)) {
+	storeID := r.storage.id
+	r.startRead(request, class.local, class.timeout, read, func(err error) {
+		if !errors.Is(err, store.ErrUnavailable) {
+			done(err)
+			return
+		}
+		if r.storage.id != storeID {
+			done(fmt.Errorf("%s has closed its store of shard %d", r.env.Name, r.env.Shard))
+			return
+		}
+		cold := newColdRead(class.coldTimeout, coldVersion)
+		request.cancelColdRead = cold.cancel
+		r.startRead(request, class.cold, 0, cold.run, func(err error) {
+			r.env.Metrics.recordColdRead(err)
+			done(err)
+		})
+	})
+}
+
+// readClass has the classes of a read in the pool, the time after which its local part counts as hung, and the time
+// after which it gives up on the location.
+type readClass struct {
+	local, cold          workpool.Class
+	timeout, coldTimeout time.Duration
+}
+
+var (
+	pointReads   = readClass{workpool.ClassPoint, workpool.ClassColdPoint, pointReadTimeout, coldPointReadTimeout}
+	historyReads = readClass{workpool.ClassHistory, workpool.ClassColdHistory, historyReadTimeout, historyReadTimeout}
+	stateReads   = readClass{workpool.ClassBackground, workpool.ClassColdHistory, stateReadTimeout, stateReadTimeout}
+)
+
+// readColdOutcomes is readOutcomes, and marks the lookups that the location has failed.
+func readColdOutcomes(source *store.Store, shard block.ShardID, lookups []receipt.Lookup, outcomes []storedOutcome) (err error) {
+	errs := make([]error, len(lookups))
+	_ = source.ForEachRead(len(lookups), func(index int) error { // errs has the errors.
+		outcomes[index] = storedOutcome{}
+		errs[index] = readOutcomes(source, shard, lookups[index:index+1], outcomes[index:index+1])
+		return nil
+	})
+	for index, readErr := range errs {
+		if errors.Is(readErr, store.ErrUnavailable) {
+			outcomes[index], err = storedOutcome{isUnavailable: true}, readErr
+		} else if readErr != nil {
+			return readErr
+		}
+	}
+	return err
+}
+
+// startInputRead supplies the inputs of a leader's read. An operation that needs the location waits alone.
+func (t *tenure) startInputRead(current *term, read *leader.Read) {
+	shard, local := t.env.Shard, []*leader.Read{read}
+	var cold []*leader.Read
+	// If the pool refuses a read, its operations time out.
+	t.storage.startRead(workpool.ClassPayment, read.Caller, pointReadTimeout, func(source *store.Store) error {
+		if err := readInputs(source, shard, read); !errors.Is(err, store.ErrUnavailable) {
+			return err
+		}
+		local = nil
+		for _, single := range read.Split() {
+			if err := readInputs(source, shard, single); errors.Is(err, store.ErrUnavailable) {
+				cold = append(cold, single)
+			} else if local = append(local, single); err != nil {
+				return err
+			}
+		}
+		return nil
+	}, func(error) {
+		t.step(current, func(l *leader.Leader) {
+			for _, single := range cold {
+				t.startColdInputRead(current, single)
+			}
+			for _, completed := range local {
+				l.HandleRead(completed)
+			}
+		})
+	})
+}
+
+func (t *tenure) startColdInputRead(current *term, single *leader.Read) {
+	shard := t.env.Shard
+	cold := newColdRead(coldPointReadTimeout, func(source *store.Store) error { return readInputs(source, shard, single) })
+	t.storage.startRead(workpool.ClassColdPoint, single.Caller, 0, cold.run, func(err error) {
+		if t.env.Metrics.recordColdRead(err); err != nil {
+			single.Inputs[0] = leader.Input{Outcome: receipt.NewRefused(shard, receipt.RefusalUnavailable)}
+		}
+		t.step(current, func(l *leader.Leader) { l.HandleRead(single) })
+	})
+}
+
+// ExportSnapshot is store.ExportSnapshot, for a snapshot that includes block minNumber.
+func (r *Replica) ExportSnapshot(minNumber block.Number, previous *wire.ShardSnapshot, done func(*wire.ShardSnapshot, error)) {
+	if r.storage.store == nil || r.storage.tip.Header.Number < minNumber {
+		done(nil, fmt.Errorf("%s does not have block %d of shard %d", r.env.Name, minNumber, r.env.Shard))
+	} else {
+		r.storage.store.ExportSnapshot(previous, done)
+	}
+}

@@ -1,0 +1,249 @@
+package replica
+
+import (
+	"fmt"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/codec"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/platform/workpool"
+	"github.com/pollard-pay/pollard/internal/shard/query"
+	"github.com/pollard-pay/pollard/internal/shard/store"
+)
+
+// committer brings the store up to the chain. Entries come from the orderers or the verified history, and bodies are
+// addressed by the hash in an entry, so a peer cannot supply a wrong block.
+type committer struct {
+	env      *environment
+	storage  *storage
+	cache    *blockCache
+	repairer *repairer
+	// onCommit is called just before a commit, and may return the decoded body. onCaughtUp follows each new applied state.
+	onCommit   func(entry *block.Entry, body []byte) *block.Body
+	onCaughtUp func()
+	progress
+}
+
+// progress is the part of a committer that belongs to one opening of the store.
+type progress struct {
+	// entries are ordered and not yet committed. Invariant: their numbers continue from the store's tip.
+	entries                            []block.Entry
+	isFetchingEntries, isReadingBodies bool
+	// work is the weight committed since the last yield. It outlasts a call, since one task may apply many updates of the chain.
+	work int
+	// Bodies up to requestedNumber were requested at requestTick.
+	requestedNumber block.Number
+	requestTick     int
+	// No read of the location starts before locationRetryTick.
+	isReadingLocation bool
+	locationRetryTick int
+	// verifiedNumber is the tip whose hash was last compared with the chain's.
+	verifiedNumber block.Number
+	// discardedEpoch is the epoch in which the excluded bodies were last discarded.
+	discardedEpoch block.Epoch
+}
+
+func (c *committer) reset() { c.progress = progress{} }
+
+// queueEntry keeps entry if it is the next one. Other entries are fetched when they are needed.
+func (c *committer) queueEntry(entry *block.Entry) {
+	queued := len(c.entries)
+	if c.storage.store != nil && queued < maxQueuedEntries && entry.Header.Number == c.storage.tip.Header.Number+block.Number(queued)+1 {
+		c.entries = append(c.entries, *entry)
+	}
+}
+
+// advance commits the ordered blocks whose bodies are saved, and requests what is missing.
+func (c *committer) advance() {
+	for c.storage.store != nil && !c.repairer.isCopying() && c.work < maxCommitWork && c.storage.countMissingBlocks() > 0 {
+		switch {
+		case len(c.entries) == 0:
+			c.fetchEntries()
+		case !c.storage.store.HasBody(c.entries[0].Header.BodyHash):
+			c.fetchBodies()
+		case c.cache.findByBody(c.entries[0].Header.BodyHash) == nil:
+			c.readBodies()
+		default:
+			if c.work += max(c.entries[0].Header.Weight, minCommitWork); c.work >= maxCommitWork {
+				c.env.post(func() {
+					c.work = 0
+					c.advance()
+				})
+			}
+			c.commitNextEntry()
+			continue
+		}
+		return
+	}
+	if c.storage.store != nil && c.storage.tip.Header.Number == c.env.getStatus().Number {
+		c.publishAppliedState()
+	}
+}
+
+func (c *committer) commitNextEntry() {
+	entry := &c.entries[0]
+	encoded := c.cache.findByBody(entry.Header.BodyHash).body
+	c.env.Loop.RecordWork(entry.Header.Weight)
+	if err := c.storage.store.CommitEncoded(entry, c.onCommit(entry, encoded), encoded); err != nil {
+		c.storage.handleError(c.storage.id, err)
+		return
+	}
+	c.storage.tip, c.entries = *entry, c.entries[1:]
+	c.cache.removeObsolete()
+}
+
+func (c *committer) publishAppliedState() {
+	env, status, current := c.env, c.env.getStatus(), c.storage.store
+	if c.verifiedNumber != status.Number {
+		if hash := c.storage.tip.Header.Hash(); hash != status.Hash {
+			c.storage.handleError(c.storage.id, fmt.Errorf("block %d has hash %s, but the chain has %s", status.Number, hash, status.Hash))
+			return
+		}
+		c.verifiedNumber = status.Number
+	}
+	if c.discardedEpoch != status.Epoch {
+		c.discardedEpoch = status.Epoch
+		current.DiscardBodies(status.IsExcluded)
+	}
+	current.SetHistory(env.view.Config)
+	c.storage.applied = query.View{
+		Store: current, Shard: env.Shard, ShardCount: len(env.view.Shards), Height: env.view.Height, Number: status.Number, Inbox: env.inbox,
+	}
+	c.onCaughtUp()
+}
+
+func (c *committer) fetchEntries() {
+	if c.isFetchingEntries || c.maybeReadExpiredBlocks() {
+		return
+	}
+	c.isFetchingEntries = true
+	c.env.Chain.ListShardEntries(c.env.Shard, c.storage.tip.Header.Number+1, maxQueuedEntries/2, func(entries []block.Entry, err error) {
+		c.env.post(func() {
+			if c.isFetchingEntries = false; err != nil || len(entries) == 0 {
+				c.env.Logger.Debug("no chain entries for catch-up; retrying on the next tick", "error", err)
+				c.copyIfEntriesExpired()
+				return
+			}
+			for index := range entries {
+				c.queueEntry(&entries[index])
+			}
+			c.advance()
+		})
+	})
+}
+
+// copyIfEntriesExpired starts a copy of a peer's store if the orderers may have deleted the next entry.
+func (c *committer) copyIfEntriesExpired() {
+	if c.findExpiredSnapshot() != nil {
+		c.repairer.archivedNumber = c.storage.tip.Header.Number + 1
+		c.repairer.maybeStart()
+	}
+}
+
+// listHashes returns the body hashes of the next entries, for as long as the store's HasBody is isSaved.
+func (c *committer) listHashes(isSaved bool) (hashes []block.Hash) {
+	for index := 0; index < min(len(c.entries), maxBodiesPerRequest) && c.storage.store.HasBody(c.entries[index].Header.BodyHash) == isSaved; index++ {
+		hashes = append(hashes, c.entries[index].Header.BodyHash)
+	}
+	return hashes
+}
+
+// readBodies brings back into the cache the bodies that were saved before a restart, or far ahead of the tip.
+func (c *committer) readBodies() {
+	if c.isReadingBodies {
+		return
+	}
+	first, hashes, storeID := c.entries[0].Header.Number, c.listHashes(true), c.storage.id
+	var bodies [][]byte
+	c.isReadingBodies = nil != c.storage.startRead(workpool.ClassPayment, "", historyReadTimeout, func(source *store.Store) (err error) {
+		bodies, err = readBodies(source, first, hashes)
+		return ignoreAbsence(err)
+	}, func(error) {
+		if c.storage.id != storeID || c.env.isClosed {
+			return
+		}
+		c.isReadingBodies = false
+		for index, body := range bodies {
+			c.cache.add(&cachedBlock{id: chain.BlockID{Number: first + block.Number(index)}, bodyHash: hashes[index], body: body})
+		}
+		c.advance()
+	})
+}
+
+func (c *committer) fetchBodies() {
+	first := &c.entries[0].Header
+	isRequested := first.Number <= c.requestedNumber && c.env.ticks-c.requestTick <= resendTicks
+	if isRequested || c.storage.isSaving(first.BodyHash) || c.maybeReadExpiredBlocks() || c.repairer.maybeStart() {
+		return
+	}
+	// A peer that has not committed the block may still have saved its body.
+	sources := c.env.listSources(func(status *wire.ReplicaStatus) bool { return status.GetNumber() >= uint64(first.Number) })
+	if len(sources) == 0 {
+		sources = c.env.listSources(func(status *wire.ReplicaStatus) bool { return status.GetStoreId() != 0 })
+	}
+	if len(sources) == 0 {
+		return
+	}
+	request := &wire.BodyRequest{Shard: uint32(c.env.Shard), FirstNumber: uint64(first.Number)}
+	for _, hash := range c.listHashes(false) {
+		request.Hashes = append(request.Hashes, hash[:])
+	}
+	c.requestedNumber, c.requestTick = first.Number+block.Number(len(request.Hashes))-1, c.env.ticks
+	c.env.Network.Send(sources[0], request)
+}
+
+func (c *committer) handleBlockBody(from string, message *wire.BlockBody) {
+	if c.storage.store == nil || c.repairer.isCopying() {
+		return
+	}
+	received, err := decodeBlockBody(c.env.Shard, message)
+	if err != nil {
+		c.env.Logger.Warn("ignored a malformed or misrouted block body", "from", from, "error", err)
+		return
+	}
+	number, tipNumber := received.id.Number, c.storage.tip.Header.Number
+	if number <= tipNumber || c.env.getStatus().IsExcluded(received.id.Epoch, number) {
+		return
+	}
+	// A replica that is about to replace its store takes no responsibility for later bodies than it has. Its copy waits
+	// until those are ordered, which may need its acknowledgement of them and of their predecessors.
+	if message.GetRequiresAcknowledgement() && c.repairer.prefersCopy() && !c.repairer.hasBodyAbove(number-1) {
+		return
+	}
+	if index := number - tipNumber - 1; index < block.Number(len(c.entries)) {
+		if c.entries[index].Header.BodyHash != received.bodyHash {
+			return
+		}
+		c.requestTick = c.env.ticks
+	}
+	c.cache.add(received)
+	c.storage.saveBody(received.bodyHash, received.body, func() {
+		if message.GetRequiresAcknowledgement() {
+			c.env.Network.Send(from, &wire.BodySaved{Shard: uint32(c.env.Shard), Number: uint64(number), Hash: received.bodyHash[:], StoreId: c.storage.id})
+		}
+	})
+}
+
+func decodeBlockBody(shard block.ShardID, message *wire.BlockBody) (*cachedBlock, error) {
+	body, err := block.PeekBody(message.GetBody())
+	if err != nil {
+		return nil, err
+	}
+	received := &cachedBlock{id: chain.BlockID{Epoch: body.Epoch, Number: body.Number}, bodyHash: block.HashBody(message.GetBody()), body: message.GetBody()}
+	if len(message.GetHeader()) > 0 {
+		header, reader := new(block.Header), codec.NewReader(message.GetHeader())
+		header.Decode(reader)
+		if err := reader.Finish(); err != nil {
+			return nil, err
+		}
+		if header.BodyHash != received.bodyHash {
+			return nil, fmt.Errorf("the body has hash %s, but its header has %s", received.bodyHash, header.BodyHash)
+		}
+		received = newSealedBlock(header, received.body)
+	}
+	if body.Shard != shard {
+		return nil, fmt.Errorf("the body belongs to shard %d", body.Shard)
+	}
+	return received, nil
+}

@@ -1,0 +1,65 @@
+package replica
+
+import (
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/platform/workpool"
+	"github.com/pollard-pay/pollard/internal/shard/store"
+)
+
+// The orderers and the peers delete the blocks below the cold height. A replica that lacks such blocks copies a peer's
+// store. If that copy outlasts the retention, it ends below the cold height too, and the replica reads the remaining
+// blocks from the history location. See journal/pacing.md.
+
+// findExpiredSnapshot returns the snapshot that covers the store's next block if that may have expired, and otherwise nil.
+func (c *committer) findExpiredSnapshot() *wire.ShardSnapshot {
+	history, tip := c.env.view.Config.GetHistory(), &c.storage.tip
+	if c.storage.store == nil || uint64(tip.Height) >= history.GetColdHeight() {
+		return nil
+	}
+	if snapshot := history.GetSnapshot().GetShards()[c.env.Shard]; uint64(tip.Header.Number) < snapshot.GetNumber() {
+		return snapshot
+	}
+	return nil
+}
+
+// maybeReadExpiredBlocks reports whether the store's next block comes from the location.
+func (c *committer) maybeReadExpiredBlocks() bool {
+	snapshot := c.findExpiredSnapshot()
+	if snapshot == nil || !c.repairer.isFresh {
+		return false
+	}
+	if c.isReadingLocation || c.env.ticks < c.locationRetryTick {
+		return true
+	}
+	first, storeID := c.storage.tip.Header.Number+1, c.storage.id
+	var blocks []store.ExportedBlock
+	read := newColdRead(historyReadTimeout, func(source *store.Store) (err error) {
+		blocks, err = source.ReadExportedBlocks(snapshot, first, maxBodiesPerRequest)
+		return err
+	})
+	c.isReadingLocation = nil != c.storage.startRead(workpool.ClassColdHistory, "catch-up", 0, read.run, func(err error) {
+		if c.env.Metrics.recordColdRead(err); c.storage.id == storeID && !c.env.isClosed {
+			c.isReadingLocation = false
+			c.handleExpiredBlocks(first, blocks, err)
+		}
+	})
+	return true
+}
+
+func (c *committer) handleExpiredBlocks(first block.Number, blocks []store.ExportedBlock, err error) {
+	if c.repairer.recordLocationResult(err); err != nil {
+		c.locationRetryTick = c.env.ticks + resendTicks
+		return
+	}
+	c.env.Logger.Info("read expired blocks from the history location", "first_number", first, "count", len(blocks))
+	for index := range blocks {
+		entry, body := &blocks[index].Entry, blocks[index].Body
+		if header := &entry.Header; header.Number > c.storage.tip.Header.Number && !c.repairer.isCopying() {
+			c.queueEntry(entry)
+			c.cache.add(&cachedBlock{id: chain.BlockID{Epoch: header.Epoch, Number: header.Number}, bodyHash: header.BodyHash, body: body})
+			c.storage.saveBody(header.BodyHash, body, func() {})
+		}
+	}
+}

@@ -1,0 +1,172 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/ledger/state"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/prover/dispatcher"
+	"github.com/pollard-pay/pollard/internal/shard/leader"
+)
+
+// step calls the leader of expected, if that term is still the current one, and carries out the effects.
+func (t *tenure) step(expected *term, call func(*leader.Leader)) {
+	if expected == nil || expected != t.current || expected.leader == nil {
+		return
+	}
+	t.updateConditions(expected.leader)
+	call(expected.leader)
+	ready := expected.leader.TakeReady()
+	t.env.Loop.RecordWork(ready.Work)
+	t.env.Metrics.recordRefusals(&ready.RefusalCounts)
+	for _, reply := range ready.Replies {
+		t.env.Network.SendBulk(reply.Forward.Sender, &wire.ForwardReply{Shard: uint32(t.env.Shard), Id: reply.Forward.ID, Updates: receipt.EncodeUpdates(reply.Updates)})
+	}
+	if ready.Refusal != nil {
+		t.resignForRefusal(ready.Refusal)
+		return
+	}
+	t.startWaits(expected, &ready)
+	t.advanceBlocks(expected, &ready)
+	t.completeHandover(expected)
+}
+
+func (t *tenure) updateConditions(l *leader.Leader) {
+	env, provers := t.env, t.env.Dispatcher.Status()
+	*l.Conditions() = leader.Conditions{
+		Now: env.Loop.Now(), LedgerTime: env.Chain.LedgerTime(), View: env.view, Inbox: env.inbox, Voters: env.voters, Learners: env.learners,
+		ProofSlowdown: provers.Slowdown, AreProversCongested: provers.CongestedShards[env.Shard],
+		AreDisksLow: env.areDisksLow(), IsChainDown: env.chainOutageTicks >= chainOutageTicks,
+	}
+}
+
+// startWaits starts what the leader's operations wait for.
+func (t *tenure) startWaits(current *term, ready *leader.Ready) {
+	env := t.env
+	for _, read := range ready.Reads {
+		t.startInputRead(current, read)
+	}
+	for _, confirmation := range ready.Confirmations {
+		env.Chain.ReadIndex(func(height block.Height, err error) {
+			env.post(func() { t.step(current, func(l *leader.Leader) { l.HandleConfirmation(confirmation, height, err) }) })
+		})
+	}
+	for _, at := range ready.Timers {
+		env.Loop.AfterFunc(at.Sub(env.Loop.Now()), func() { t.step(current, func(l *leader.Leader) { l.HandleTimer(at) }) })
+	}
+	if ready.NeedsContinue {
+		env.post(func() { t.step(current, (*leader.Leader).Continue) })
+	}
+}
+
+// advanceBlocks takes blocks through hashing, proving, replication and ordering.
+func (t *tenure) advanceBlocks(current *term, ready *leader.Ready) {
+	env := t.env
+	if closed := ready.ToHash; closed != nil {
+		sealed := make([]*state.SealedBlock, len(closed))
+		env.Loop.Go(func() {
+			for index := range closed {
+				sealed[index] = closed[index].Hash()
+			}
+		}, func() { t.step(current, func(l *leader.Leader) { l.HandleHashed(sealed...) }) })
+	}
+	if ready.RestartsProofs {
+		env.Dispatcher.CancelShard(env.Shard)
+	}
+	for _, sealed := range ready.ToProve {
+		env.Dispatcher.Enqueue(sealed.SealedBlock, cmp.Or(sealed.OpenTime, sealed.SealTime))
+	}
+	if done := current.onEnqueued; done != nil && !current.leader.IsHashing() {
+		current.onEnqueued = nil
+		done()
+	}
+	for _, next := range ready.Copies {
+		t.copyBlock(current, next)
+	}
+	for _, run := range ready.Runs {
+		env.Chain.Propose(run.Command, func(err error) {
+			if errors.Is(err, chain.ErrInvalidProof) {
+				env.Logger.Warn("orderers refused a proof; proving the blocks again", "error", err)
+			}
+			if err != nil {
+				env.Loop.AfterFunc(resubmitDelay, func() { t.step(current, func(l *leader.Leader) { l.HandleProposalError(run, err) }) })
+			}
+		})
+	}
+}
+
+func (t *tenure) copyBlock(current *term, next leader.Copy) {
+	header := &next.Block.Header
+	cached := newSealedBlock(new(*header), next.Block.EncodedBody)
+	t.cache.add(cached)
+	message := cached.newMessage(true)
+	for _, name := range next.Recipients {
+		if name != t.env.Name {
+			t.env.Network.SendBulk(name, message)
+			continue
+		}
+		t.storage.saveBody(header.BodyHash, cached.body, func() {
+			t.step(current, func(l *leader.Leader) { l.HandleCopy(name, t.storage.id, header.Number, header.BodyHash) })
+		})
+	}
+}
+
+func (t *tenure) handleBodySaved(from string, message *wire.BodySaved) {
+	var hash block.Hash
+	copy(hash[:], message.GetHash())
+	t.step(t.current, func(l *leader.Leader) {
+		l.HandleCopy(from, message.GetStoreId(), block.Number(message.GetNumber()), hash)
+	})
+}
+
+func (t *tenure) handleProof(result dispatcher.Result) {
+	t.step(t.current, func(l *leader.Leader) { l.HandleProof(result.FirstNumber, result.Hashes, result.Proof, result.Refusal) })
+}
+
+func (t *tenure) sealForProof(done func()) {
+	if t.getLeader() == nil {
+		done()
+		return
+	}
+	t.current.onEnqueued = done
+	t.step(t.current, (*leader.Leader).SealForProof)
+}
+
+func (t *tenure) handleForwardRequest(from string, request *wire.ForwardRequest) {
+	operations, err := block.DecodeOperations(request.GetOperations())
+	if err != nil {
+		t.env.Logger.Warn("ignored a malformed forward", "from", from, "error", err)
+		return
+	}
+	t.executeForward(&leader.Forward{
+		Sender: from, Incarnation: request.GetIncarnation(), ID: request.GetId(), Epoch: block.Epoch(request.GetEpoch()),
+		Caller: request.GetCaller(), Admin: request.GetAdmin(), TreasuryOnly: request.GetTreasuryOnly(),
+		Age: time.Duration(request.GetAgeMicros()) * time.Microsecond, Operations: operations,
+	})
+}
+
+// executeForward runs a forward if this replica leads its epoch. Otherwise there is no reply, and the router sends again
+// when it sees the next epoch.
+func (t *tenure) executeForward(forward *leader.Forward) {
+	switch epoch := t.env.getStatus().Epoch; {
+	case forward.Epoch == epoch && t.getLeader() != nil:
+		t.step(t.current, func(l *leader.Leader) { l.Execute(forward) })
+	case (forward.Epoch > epoch || forward.Epoch == epoch && t.isLeading()) && t.earlyOperationCount < maxEarlyOperations:
+		t.earlyOperationCount += max(1, len(forward.Operations))
+		t.earlyForwards = append(t.earlyForwards, forward)
+	}
+}
+
+// executeEarlyForwards also discards those of an epoch that this replica does not lead.
+func (t *tenure) executeEarlyForwards() {
+	forwards := t.earlyForwards
+	t.earlyForwards, t.earlyOperationCount = nil, 0
+	for _, forward := range forwards {
+		t.executeForward(forward)
+	}
+}

@@ -1,0 +1,260 @@
+// Package replica is one replica of one shard. It follows the chain into its store, repairs itself from its peers,
+// answers reads, and does the I/O of the election and, while the chain grants it the shard's epoch, of the leader.
+//
+// Shards run no consensus of their own. The chain decides who leads and which blocks are final, so timing and failure
+// detection affect only liveness.
+//
+// Every function runs on Options.Loop unless it says otherwise, and none of them waits for the disk.
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/state"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/ordering/client"
+	"github.com/pollard-pay/pollard/internal/platform/chunked"
+	"github.com/pollard-pay/pollard/internal/platform/eventloop"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/platform/workpool"
+	"github.com/pollard-pay/pollard/internal/prover/dispatcher"
+	"github.com/pollard-pay/pollard/internal/shard/election"
+	"github.com/pollard-pay/pollard/internal/shard/peers"
+	"github.com/pollard-pay/pollard/internal/shard/store"
+)
+
+// Tuning holds size thresholds that tests lower to reach rare paths. Zero values select the defaults.
+type Tuning struct {
+	Store store.Tuning
+	// RepairGap is the number of missing blocks above which a replica may copy a peer's store instead of replaying bodies.
+	RepairGap int
+	// ChunkBytes is the size of one message of such a copy.
+	ChunkBytes int
+	// StandbyAccounts is the size of a shard from which its first candidate keeps a Merkle tree.
+	StandbyAccounts uint64
+}
+
+// NodeCondition is what a replica needs to know about the node that hosts it.
+type NodeCondition struct {
+	// Stopping is set once the process has been asked to exit.
+	Stopping bool
+	DiskLow  bool
+	// HasProver means that the node reaches a prover that serves the shard.
+	HasProver bool
+}
+
+// Options configure a Replica.
+type Options struct {
+	Name        string
+	Incarnation uint64
+	Shard       block.ShardID
+	Loop        eventloop.Loop
+	Network     wire.Network
+	Chain       *client.Client
+	Dispatcher  *dispatcher.Dispatcher
+	Monitor     *peers.Monitor
+	Pool        *workpool.Pool
+	CopyWindow  *chunked.Window
+	FS          vfs.FS
+	Directory   string
+	LoadGenesis func() (*state.State, error)
+	DebtLimit   uint64
+	Location    store.Location
+	// TreeBuildCount counts the Merkle trees that the node's replicas are building.
+	TreeBuildCount *atomic.Int32
+	// TakeEpoch returns true only the first time that this process calls it with an epoch of the shard,
+	// even if the replica was removed and created again in between.
+	TakeEpoch func(block.Epoch) bool
+	// GetCondition is called on every step of the election.
+	GetCondition func(block.ShardID) NodeCondition
+	Logger       *slog.Logger
+	Metrics      *Metrics
+	Tuning       Tuning
+}
+
+// Replica is one node's copy of a shard. It connects the parts, and passes each event to those that it concerns.
+type Replica struct {
+	env       *environment
+	storage   *storage
+	cache     *blockCache
+	committer *committer
+	repairer  *repairer
+	supplier  *supplier
+	reader    *reader
+	standby   *standby
+	tenure    *tenure
+	candidate *candidate
+	gauges    []prometheus.Gauge
+}
+
+// NewReplica starts a replica at the state of snapshot, which must include the shard's inbox.
+func NewReplica(options Options, snapshot *chain.Snapshot) *Replica {
+	options.Tuning.RepairGap = cmp.Or(options.Tuning.RepairGap, defaultRepairGap)
+	options.Tuning.ChunkBytes = cmp.Or(options.Tuning.ChunkBytes, defaultChunkBytes)
+	options.Tuning.StandbyAccounts = cmp.Or(options.Tuning.StandbyAccounts, defaultStandbyAccounts)
+	options.Logger = options.Logger.With("shard", options.Shard)
+	r := &Replica{env: &environment{Options: options, ticks: 1}, gauges: options.Metrics.addShard(options.Shard)}
+	r.storage = &storage{env: r.env, onOpen: r.handleStoreOpen, onClose: r.handleStoreClose}
+	r.cache = &blockCache{env: r.env, storage: r.storage}
+	r.repairer = &repairer{env: r.env, storage: r.storage}
+	r.supplier = newSupplier(r.env, r.storage, r.cache)
+	r.standby = &standby{env: r.env, storage: r.storage}
+	r.tenure = &tenure{env: r.env, storage: r.storage, cache: r.cache, standby: r.standby}
+	r.reader = &reader{env: r.env, storage: r.storage, tenure: r.tenure, requests: make(map[requestKey]*readRequest)}
+	r.committer = &committer{env: r.env, storage: r.storage, cache: r.cache, repairer: r.repairer, onCommit: r.tenure.releaseBlock, onCaughtUp: r.handleCaughtUp}
+	r.candidate = &candidate{env: r.env, storage: r.storage, cache: r.cache, repairer: r.repairer, standby: r.standby, tenure: r.tenure}
+	r.standby.onIdle, r.storage.onSave = r.handleStandbyIdle, r.committer.advance
+	r.tenure.onChange = r.candidate.scheduleStep
+	r.ApplyUpdate(&client.Update{Snapshot: snapshot, View: snapshot.View})
+	r.storage.open(func() error { return nil })
+	eventloop.Repeat(options.Loop, election.TickInterval, r.tick)
+	return r
+}
+
+// Remove stops the replica and deletes its data. done runs once the directory is gone.
+func (r *Replica) Remove(done func()) {
+	env := r.env
+	env.isClosed = true
+	r.tenure.resign()
+	env.Monitor.Withdraw(env.Shard)
+	env.Metrics.removeShard(env.Shard)
+	r.reader.failWaiters(func(heightWaiter) bool { return true })
+	eventloop.Repeat(env.Loop, election.TickInterval, func() bool {
+		if r.repairer.abort(); r.repairer.isCopying() || r.storage.isChanging {
+			return true
+		}
+		r.storage.close(func() {
+			var err error
+			env.Loop.Go(func() { err = store.Remove(env.FS, env.Directory) }, func() {
+				if err != nil {
+					env.Loop.Fail(fmt.Errorf("remove replica of shard %d: %w", env.Shard, err))
+				}
+				done()
+			})
+		})
+		return false
+	})
+}
+
+// ApplyUpdate advances the replica's copy of the chain. It must be called with every update, in order.
+func (r *Replica) ApplyUpdate(update *client.Update) {
+	previous := r.env.view
+	r.env.applyUpdate(update, r.committer.queueEntry)
+	isNewEpoch := previous == nil || previous.Shards[r.env.Shard].Epoch != r.env.getStatus().Epoch
+	if isNewEpoch {
+		r.cache.removeObsolete()
+		r.tenure.enterEpoch()
+	}
+	if isNewEpoch || previous.Config.GetVersion() != r.env.view.Config.GetVersion() {
+		r.candidate.step()
+	}
+	r.committer.advance()
+	r.tenure.load()
+}
+
+// HandleMessage handles a message from a node, which may be this one.
+func (r *Replica) HandleMessage(from string, message proto.Message) {
+	switch message := message.(type) {
+	case *wire.ForwardRequest:
+		r.tenure.handleForwardRequest(from, message)
+	case *wire.LookupRequest:
+		r.reader.handleLookupRequest(from, message)
+	case *wire.QueryRequest:
+		r.reader.handleQueryRequest(from, message)
+	case *wire.ReadCancellation:
+		r.reader.handleCancellation(from, message)
+	default:
+		if chain.HostsShard(r.env.view.Config, r.env.Shard, from) {
+			r.handleMemberMessage(from, message)
+		}
+	}
+}
+
+func (r *Replica) handleMemberMessage(from string, message proto.Message) {
+	switch message := message.(type) {
+	case *wire.BlockBody:
+		r.committer.handleBlockBody(from, message)
+		r.tenure.load()
+	case *wire.BodySaved:
+		r.tenure.handleBodySaved(from, message)
+	case *wire.BodyRequest:
+		r.supplier.handleBodyRequest(from, message)
+	case *wire.AdoptedBlockRequest:
+		r.supplier.handleAdoptedBlockRequest(from, message)
+	case *wire.StoreChunkRequest:
+		r.supplier.handleChunkRequest(from, message)
+	case *wire.BodyArchived:
+		r.repairer.archivedNumber = block.Number(message.GetNumber())
+	case *wire.StoreChunk:
+		r.repairer.handleChunk(message)
+	}
+}
+
+// HandlePeerChange is called when the monitor reports a change in another member of the shard.
+func (r *Replica) HandlePeerChange() { r.candidate.step() }
+
+// HandleProof handles the dispatcher's result for blocks of this shard.
+func (r *Replica) HandleProof(result dispatcher.Result) { r.tenure.handleProof(result) }
+
+// SealOpenBlock seals ahead of the shard's turn, if the open block can join a proof that is about to start.
+// It calls done once the dispatcher has every sealed block, unless the epoch ends or another call comes first.
+func (r *Replica) SealOpenBlock(done func()) { r.tenure.sealForProof(done) }
+
+// HasHeightWaiters reports whether a read waits for the next update of the chain.
+func (r *Replica) HasHeightWaiters() bool { return len(r.reader.waiters) > 0 }
+
+// IsHandingOver reports whether the replica holds the shard's epoch and another one is about to take it.
+func (r *Replica) IsHandingOver() bool {
+	r.candidate.step()
+	return r.tenure.isHandingOver()
+}
+
+func (r *Replica) handleStoreOpen() {
+	r.candidate.step()
+	r.committer.advance()
+}
+
+func (r *Replica) handleStoreClose() {
+	r.tenure.resign()
+	r.standby.discard()
+	r.supplier.uploads.ReleaseAll()
+	r.committer.reset()
+	r.repairer.archivedNumber = 0
+	r.candidate.scheduleStep()
+}
+
+func (r *Replica) handleCaughtUp() {
+	r.repairer.isFresh = false
+	r.tenure.load()
+	r.reader.releaseWaiters()
+}
+
+func (r *Replica) handleStandbyIdle() {
+	r.tenure.load()
+	r.candidate.announceWarmth()
+}
+
+func (r *Replica) tick() bool {
+	if r.env.isClosed {
+		return false
+	}
+	r.env.tick()
+	r.storage.tick()
+	r.candidate.tick()
+	r.committer.advance()
+	if r.storage.store == nil {
+		r.repairer.maybeStart()
+	}
+	r.reader.failWaiters(func(waiter heightWaiter) bool { return r.env.ticks-waiter.startTick > waitTicks })
+	r.tenure.tick()
+	r.updateGauges()
+	return true
+}

@@ -1,0 +1,83 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/shard/leader"
+	"github.com/pollard-pay/pollard/internal/shard/peers"
+)
+
+// reportDelayTicks is how long a condition lasts before it is reported as a problem.
+const reportDelayTicks = 15
+
+// CreateReport describes the replica for the operator.
+func (r *Replica) CreateReport() *wire.ReplicaReport {
+	env, status, summary := r.env, r.env.getStatus(), r.summarizeBacklog()
+	return &wire.ReplicaReport{
+		Node: env.Name, Shard: uint32(env.Shard), State: r.describeState(), Problem: r.describeProblem(summary),
+		Epoch: uint64(status.Epoch), Number: uint64(r.storage.tip.Header.Number), AppliedHeight: uint64(r.storage.applied.Height),
+		InboxLag: status.InboxEnd - status.InboxCursor, ConfigVersion: summary.ConfigVersion,
+		Leading: r.tenure.getLeader() != nil, UnorderedBlocks: uint32(summary.UnorderedCount),
+	}
+}
+
+// CreateActivityReport is CreateReport with the Activity field.
+func (r *Replica) CreateActivityReport() *wire.ReplicaReport {
+	report := r.CreateReport()
+	if r.storage.store != nil {
+		report.Activity = r.storage.store.CreateActivityReport()
+	}
+	return report
+}
+
+func (r *Replica) summarizeBacklog() leader.Summary {
+	l := r.tenure.getLeader()
+	if l == nil {
+		return leader.Summary{ConfigVersion: r.env.view.Config.GetVersion()}
+	}
+	r.tenure.updateConditions(l)
+	return l.Summarize()
+}
+
+func (r *Replica) describeState() string {
+	switch {
+	case r.storage.damage != nil || r.repairer.isCopying():
+		return wire.ReplicaRepairing
+	case r.storage.store == nil:
+		return wire.ReplicaOpening
+	case r.storage.applied.Store == nil || r.storage.countMissingBlocks() > maxEligibleLag:
+		return wire.ReplicaCatchingUp
+	}
+	return wire.ReplicaReady
+}
+
+func (r *Replica) describeProblem(summary leader.Summary) string {
+	env, current := r.env, r.tenure.current
+	switch {
+	case r.storage.damage != nil:
+		return fmt.Sprintf("the store is damaged and needs a peer's copy: %v", r.storage.damage)
+	case r.tenure.isHalted():
+		return fmt.Sprintf("halted, because its blocks keep being refused: %v", r.tenure.refusal.err)
+	case env.chainOutageTicks >= reportDelayTicks:
+		return "no ordering majority is reachable"
+	case env.ticks > reportDelayTicks/3 && !env.hasMajority(func(member *peers.Member) bool { return member.IsRecent && member.Status != nil }):
+		return "no majority of the shard's replicas is reachable"
+	case env.condition.DiskLow:
+		return "the disk is nearly full"
+	case current == nil:
+		return ""
+	case current.leader == nil && r.storage.countMissingBlocks() > 0 && env.ticks-current.waitTick > waitTicks:
+		return fmt.Sprintf("no reachable replica has supplied the body of ordered block %d", r.storage.tip.Header.Number+1)
+	case env.areDisksLow():
+		return "the disks of most of the shard's replicas are nearly full"
+	case summary.StalledNumber == 0:
+		return ""
+	}
+	problem := fmt.Sprintf("block %d has waited %s for %s", summary.StalledNumber, summary.Age.Round(100*time.Millisecond), summary.StalledOn)
+	if !env.condition.HasProver {
+		problem += ", and no prover is reachable"
+	}
+	return problem
+}

@@ -1,0 +1,165 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/detector"
+	"github.com/pollard-pay/pollard/internal/platform/workpool"
+	"github.com/pollard-pay/pollard/internal/shard/election"
+	"github.com/pollard-pay/pollard/internal/shard/query"
+	"github.com/pollard-pay/pollard/internal/shard/store"
+)
+
+// idleDiskTicks without a save make the disk's latency unknown again.
+const idleDiskTicks = 10
+
+// storage owns the replica's store: it opens and closes it, saves bodies, and runs its reads off the loop.
+type storage struct {
+	env *environment
+	// onClose runs before the store closes, and onSave after a body has become durable.
+	onOpen, onClose, onSave func()
+
+	// store is nil while it is being opened or replaced. id identifies that opening, and tip is its newest entry.
+	store *store.Store
+	id    uint64
+	tip   block.Entry
+	// applied is the newest state that the store has fully reached. Its Store is nil before the first.
+	applied query.View
+	// isChanging is set while work off the loop changes the directory.
+	isChanging bool
+	// damage is the reason why the store was closed, until a peer's copy has replaced it. damageNumber is the shard's
+	// ordered tip at that time.
+	damage       error
+	damageNumber block.Number
+
+	saves        []pendingSave
+	saveLatency  detector.Latency
+	lastSaveTick int
+}
+
+type pendingSave struct {
+	hash      block.Hash
+	startTime time.Time
+	startTick int
+}
+
+// open runs prepare and then opens the store, both off the loop.
+func (s *storage) open(prepare func() error) {
+	env, id := s.env, s.env.Loop.Random()|1
+	options := store.Options{
+		FS: env.FS, Directory: env.Directory, Loop: env.Loop, ChainID: env.view.ChainID, Shard: env.Shard,
+		ShardCount: len(env.view.Shards), LoadGenesis: env.LoadGenesis, Location: env.Location, Logger: env.Logger, Tuning: env.Tuning.Store,
+		OnError: func(err error) { s.handleError(id, err) },
+	}
+	var opened *store.Store
+	var err error
+	s.isChanging = true
+	env.Loop.Go(func() {
+		if err = prepare(); err == nil {
+			opened, err = store.Open(options)
+		}
+	}, func() {
+		if s.id, s.isChanging = id, false; err != nil {
+			s.handleError(id, err)
+			return
+		}
+		if s.store, s.tip, s.damage = opened, opened.Tip(), nil; !env.isClosed {
+			s.onOpen()
+		}
+	})
+}
+
+func (s *storage) close(done func()) {
+	s.onClose()
+	closing := s.store
+	s.store, s.id, s.tip, s.applied, s.saves, s.isChanging = nil, 0, block.Entry{}, query.View{}, nil, true
+	finish := func() {
+		s.isChanging = false
+		done()
+	}
+	if closing == nil {
+		finish()
+	} else {
+		closing.Close(finish)
+	}
+}
+
+// handleError closes the store with the id if err reports damage, and stops the process otherwise. The damaged
+// directory stays until a complete copy replaces it.
+func (s *storage) handleError(id uint64, err error) {
+	if id != s.id {
+		return
+	}
+	if errors.Is(err, store.ErrCorrupt) {
+		s.env.Metrics.damagedStores.Inc()
+		s.env.Logger.Error("replica is damaged and will be copied from a peer", "error", err)
+	} else {
+		s.env.Loop.Fail(fmt.Errorf("store of shard %d: %w", s.env.Shard, err))
+	}
+	s.damage, s.damageNumber = err, s.env.getStatus().Number
+	s.close(func() {})
+}
+
+// countMissingBlocks returns the number of ordered blocks that the store lacks.
+func (s *storage) countMissingBlocks() int {
+	return max(0, int(s.env.getStatus().Number)-int(s.tip.Header.Number))
+}
+
+// startRead runs read off the loop and then done. An error of read, other than store.ErrUnavailable, means that the store
+// has failed; done then gets it after the store was closed. startRead returns nil, and calls neither, if the caller has too many queued reads.
+func (s *storage) startRead(class workpool.Class, caller string, timeout time.Duration, read func(*store.Store) error, done func(error)) *workpool.Job {
+	source, id := s.store, s.id
+	var err error
+	job := &workpool.Job{Class: class, Caller: caller, Timeout: timeout, Loop: s.env.Loop, Work: func() { err = read(source) }, Done: func() {
+		if err != nil && !errors.Is(err, store.ErrUnavailable) {
+			s.handleError(id, err)
+		}
+		done(err)
+	}}
+	if !s.env.Pool.Submit(job) {
+		return nil
+	}
+	return job
+}
+
+func (s *storage) isSaving(hash block.Hash) bool {
+	return slices.ContainsFunc(s.saves, func(save pendingSave) bool { return save.hash == hash })
+}
+
+// saveBody writes a body to the store. done runs after the fsync, unless the store was closed or too many are waiting.
+func (s *storage) saveBody(hash block.Hash, encoded []byte, done func()) {
+	if len(s.saves) >= maxPendingSaves {
+		return
+	}
+	save, id := pendingSave{hash: hash, startTime: s.env.Loop.Now(), startTick: s.env.ticks}, s.id
+	s.saves = append(s.saves, save)
+	s.store.SaveBody(hash, encoded, func() {
+		if s.id != id || s.env.isClosed {
+			return
+		}
+		index := slices.Index(s.saves, save)
+		s.saves, s.lastSaveTick = slices.Delete(s.saves, index, index+1), s.env.ticks
+		s.saveLatency.Observe(s.measureSave(save))
+		done()
+		s.onSave()
+	})
+}
+
+// measureSave returns the time since a save started, less any pause of the whole process.
+func (s *storage) measureSave(save pendingSave) time.Duration {
+	return min(s.env.Loop.Now().Sub(save.startTime), time.Duration(s.env.ticks-save.startTick+1)*election.TickInterval)
+}
+
+// tick lets a save that hangs count before it completes.
+func (s *storage) tick() {
+	s.saveLatency.Tick(election.TickInterval)
+	if len(s.saves) > 0 {
+		s.saveLatency.ObservePending(s.measureSave(s.saves[0]))
+	} else if s.env.ticks-s.lastSaveTick > idleDiskTicks {
+		s.saveLatency = detector.Latency{}
+	}
+}

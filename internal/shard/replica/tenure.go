@@ -1,0 +1,238 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/shard/leader"
+	"github.com/pollard-pay/pollard/internal/shard/peers"
+)
+
+// tenure is this replica's hold on the shard's epoch: it loads the leader when the chain grants one, and resigns for a
+// successor or after a refused block. leader_io.go carries out the leader's effects.
+type tenure struct {
+	env     *environment
+	storage *storage
+	cache   *blockCache
+	standby *standby
+	// onChange is called after a resignation.
+	onChange func()
+
+	// current is non-nil while this process holds the view's epoch and has not resigned.
+	current *term
+	// successor is the replica to which this one hands over the view's epoch, or for which it resigned at resignTick.
+	successor  string
+	resignTick int
+	refusal    refusal
+	// earlyForwards arrived before the replica had started to lead their epoch.
+	earlyForwards       []*leader.Forward
+	earlyOperationCount int
+}
+
+// term is the state of one held epoch.
+type term struct {
+	epoch block.Epoch
+	// leader is nil until the standby has reached the last adopted block. isStarting is set while it is being created.
+	leader     *leader.Leader
+	isStarting bool
+	// missingCount adopted blocks have been missing since waitTick, and were last requested at requestTick.
+	missingCount          int
+	requestTick, waitTick int
+	// drainTick is the tick at which the leader stopped executing for a handover, or 0.
+	drainTick int
+	// onEnqueued, if set, is called once the dispatcher has every sealed block.
+	onEnqueued func()
+}
+
+// refusal describes this replica's last epoch that ended in a refused block.
+type refusal struct {
+	hash []byte
+	err  error
+	// count such epochs have followed the ordered tip tipNumber.
+	count     int
+	tipNumber block.Number
+}
+
+func (t *tenure) isLeading() bool { return t.current != nil }
+
+// getLeader returns nil unless the replica executes operations.
+func (t *tenure) getLeader() *leader.Leader {
+	if t.current == nil {
+		return nil
+	}
+	return t.current.leader
+}
+
+func (t *tenure) enterEpoch() {
+	env, status := t.env, t.env.getStatus()
+	if t.isLeading() {
+		env.Logger.Warn("deposed without a handover", "epoch", t.current.epoch, "next_leader", status.Leader)
+	}
+	t.resign()
+	t.successor = ""
+	if status.Leader == env.Name && status.Incarnation == env.Incarnation && env.TakeEpoch(status.Epoch) {
+		env.Logger.Info("leading", "epoch", status.Epoch, "number", status.Number, "adopted_blocks", len(status.Adopted))
+		env.Metrics.elections.Inc()
+		env.Metrics.adoptedBlocks.Add(float64(len(status.Adopted)))
+		t.current = &term{epoch: status.Epoch, waitTick: env.ticks}
+		hashes := make([]block.Hash, len(status.Adopted))
+		for index, id := range status.Adopted {
+			hashes[index] = id.Hash
+		}
+		env.Dispatcher.Adopt(env.Shard, hashes)
+	}
+	t.executeEarlyForwards()
+}
+
+// resign discards the tentative state. The provers keep working, for the next leader. It is safe to call at any time.
+func (t *tenure) resign() {
+	if t.current != nil {
+		t.env.Logger.Info("no longer leading", "successor", t.successor)
+		t.current, t.resignTick = nil, t.env.ticks
+		t.standby.discard()
+		t.env.Dispatcher.ReleaseShard(t.env.Shard)
+		t.onChange()
+	}
+}
+
+// load takes the next step towards a running leader.
+func (t *tenure) load() {
+	current, status := t.current, t.env.getStatus()
+	if current == nil || current.leader != nil || current.isStarting {
+		return
+	}
+	t.standby.start(true)
+	missing := t.collectAdopted()
+	switch replay := t.standby.current; {
+	case replay != nil && !replay.isRunning && replay.err != nil:
+		t.resignForRefusal(&leader.Refusal{Hash: replay.failed.header.Hash(), Err: replay.err})
+	case len(missing) > 0:
+		t.requestAdopted(missing)
+	case replay != nil && !replay.isRunning && replay.lastNumber == status.Number+block.Number(len(status.Adopted)):
+		t.standby.discard()
+		t.startLeader(replay)
+	}
+}
+
+// collectAdopted passes the adopted blocks that are at hand to the standby. It returns the others' hashes.
+func (t *tenure) collectAdopted() (missing [][]byte) {
+	for _, id := range t.env.getStatus().Adopted {
+		switch cached := t.cache.findByHeader(id.Hash); {
+		case cached == nil:
+			missing = append(missing, id.Hash[:])
+		case missing == nil:
+			t.standby.queueBlock(queuedBlock{header: cached.header, body: cached.body, isAdopted: true})
+		}
+	}
+	if current := t.current; len(missing) != current.missingCount {
+		current.missingCount, current.waitTick = len(missing), t.env.ticks
+	}
+	return missing
+}
+
+func (t *tenure) requestAdopted(missing [][]byte) {
+	switch current := t.current; {
+	case t.env.ticks-current.waitTick > adoptionTicks:
+		t.env.Logger.Warn("no reachable replica has an adopted block; giving up the epoch", "missing_blocks", len(missing))
+		t.resign()
+	case current.requestTick == 0 || t.env.ticks-current.requestTick >= resendTicks:
+		current.requestTick = t.env.ticks
+		for _, member := range t.env.listPeers() {
+			if member.IsConnected {
+				t.env.Network.Send(member.Name, &wire.AdoptedBlockRequest{Shard: uint32(t.env.Shard), HeaderHashes: missing})
+			}
+		}
+	}
+}
+
+// startLeader indexes the adopted blocks off the loop. Until then the replica answers no forward and no lookup of an
+// unordered operation, since it does not know their IDs.
+func (t *tenure) startLeader(replayed *replay) {
+	env, current := t.env, t.current
+	options := leader.Options{
+		Name: env.Name, Shard: env.Shard, Epoch: env.getStatus().Epoch, DebtLimit: env.DebtLimit, MarkCandidates: t.storage.store.MarkCandidates,
+		GetRunRemainder: func(weights ...int) int { return env.Dispatcher.GetRunRemainder(env.Shard, weights...) },
+	}
+	var created *leader.Leader
+	current.isStarting = true
+	env.Loop.Go(func() { created = leader.New(options, replayed.builder, replayed.builtNumber, replayed.adopted) }, func() {
+		if t.current == current {
+			current.leader = created
+			t.step(current, func(l *leader.Leader) { l.Start(t.storage.tip.Header.Number) })
+			t.executeEarlyForwards()
+		}
+	})
+}
+
+// releaseBlock is called just before the store commits entry. It returns the decoded body, if that is at hand.
+func (t *tenure) releaseBlock(entry *block.Entry, body []byte) *block.Body {
+	t.standby.commitRate += uint64(entry.Header.Weight)
+	l := t.getLeader()
+	if l == nil {
+		t.standby.queueBlock(queuedBlock{header: new(entry.Header), body: body})
+		return nil
+	}
+	committed := l.Commit(entry)
+	t.env.Metrics.recordFinalBlock(committed, t.env.Loop.Now())
+	return committed.Body
+}
+
+func (t *tenure) tick() {
+	t.load()
+	t.step(t.current, (*leader.Leader).Tick)
+}
+
+// setSuccessor starts, continues or, with an empty name, abandons a handover.
+func (t *tenure) setSuccessor(name string) {
+	if name == "" && t.successor == "" {
+		return
+	}
+	if name != t.successor {
+		t.env.Logger.Info("changed the successor", "successor", name)
+	}
+	t.successor = name
+	isWarm := slices.ContainsFunc(t.env.voters, func(voter peers.Member) bool { return voter.Name == name && voter.Status.GetWarm() })
+	if t.getLeader() == nil && isWarm {
+		t.resign()
+	}
+	t.step(t.current, func(l *leader.Leader) { l.SetDraining(isWarm) })
+}
+
+// completeHandover resigns once the successor can adopt every block.
+func (t *tenure) completeHandover(current *term) {
+	if !current.leader.IsDraining() {
+		current.drainTick = 0
+		return
+	}
+	if current.drainTick == 0 {
+		current.drainTick = t.env.ticks
+	}
+	if current.leader.IsReplicated() || t.env.ticks-current.drainTick >= replicationTicks {
+		t.resign()
+	}
+}
+
+// isHandingOver stays true for a while after the resignation, since the successor may need this replica's vote and blocks.
+func (t *tenure) isHandingOver() bool {
+	return t.successor != "" && (t.isLeading() || t.env.ticks-t.resignTick < successionTicks)
+}
+
+// resignForRefusal gives up the epoch because a block could not be re-executed, proven or ordered. The next claim
+// leaves out that block and its successors.
+func (t *tenure) resignForRefusal(refused *leader.Refusal) {
+	if number := t.env.getStatus().Number; t.refusal.tipNumber != number {
+		t.refusal = refusal{tipNumber: number}
+	}
+	t.refusal.count++
+	t.refusal.hash, t.refusal.err, t.successor = refused.Hash[:], refused.Err, ""
+	t.env.Metrics.refusedBlocks.Inc()
+	t.env.Logger.Error("block was refused; dropping it and its successors and giving up the epoch", "error", refused.Err, "halted", t.isHalted())
+	t.resign()
+}
+
+// isHalted reports whether this replica's blocks keep being refused. A restart, or a block that
+// another leader gets ordered, ends that.
+func (t *tenure) isHalted() bool {
+	return t.refusal.count >= maxRefusals && t.refusal.tipNumber == t.env.getStatus().Number
+}

@@ -1,0 +1,175 @@
+package router
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/shard/query"
+)
+
+// maxRetriesPerTimeout lengthens the retry delay of a read with a long timeout, which may be a scan that
+// should not run on several replicas at once.
+const maxRetriesPerTimeout = 25
+
+// read is a request without effects, so it can be tried on one replica after another. An attempt that
+// is slow stays valid while the next one runs.
+type read struct {
+	// newMessage returns the request of one attempt.
+	newMessage func(id uint64) proto.Message
+	// accept consumes a reply and reports whether the read is complete.
+	accept func(reply) bool
+	// finish is called once, when the read is complete or has timed out.
+	finish func()
+
+	options    query.Options
+	deadline   time.Time
+	retryTime  time.Time
+	isFinished bool
+	// targets are the replicas that the current round has yet to try.
+	targets    []string
+	roundCount int
+	attempts   []attempt
+}
+
+type attempt struct {
+	id     uint64
+	target string
+	// wasImpaired means that the target was already known to be silent or slow.
+	wasImpaired bool
+}
+
+// reply is a replica's answer to a lookup or a query.
+type reply struct {
+	updates []receipt.Update
+	answer  *wire.ShardAnswer
+	err     error
+}
+
+func newQueryReply(message *wire.QueryReply) reply {
+	if message.GetError() != "" {
+		return reply{err: errors.New(message.GetError())}
+	}
+	return reply{answer: message.GetAnswer()}
+}
+
+// Query has request answered by any replica that has applied height.
+func (r *Router) Query(height block.Height, request *wire.ShardQuery, options query.Options, done func(*wire.ShardAnswer, error)) {
+	last := reply{err: errNoReply}
+	r.startRead(options, &read{
+		newMessage: func(id uint64) proto.Message {
+			return &wire.QueryRequest{Shard: uint32(r.Shard), Id: id, Height: uint64(height), Query: request, Caller: options.Caller}
+		},
+		accept: func(next reply) bool {
+			last = next
+			return next.err == nil
+		},
+		finish: func() {
+			if last.err != nil {
+				last.err = fmt.Errorf("shard %d is unavailable at height %d: %w", r.Shard, height, last.err)
+			}
+			done(last.answer, last.err)
+		},
+	})
+}
+
+var errNoReply = errors.New("no replica answered in time")
+
+// Lookup calls done with one receipt for each lookup. Those that no replica answers in time are unknown.
+func (r *Router) Lookup(lookups []receipt.Lookup, options query.Options, done func([]receipt.Receipt)) {
+	receipts := slices.Repeat([]receipt.Receipt{{Status: receipt.StatusUnknown, Shard: r.Shard}}, len(lookups))
+	r.startRead(options, &read{
+		newMessage: func(id uint64) proto.Message {
+			return &wire.LookupRequest{Shard: uint32(r.Shard), Id: id, Lookups: receipt.EncodeLookups(lookups), Caller: options.Caller}
+		},
+		accept: func(next reply) bool {
+			for _, update := range next.updates {
+				if update.Index < len(receipts) && !receipts[update.Index].Status.IsOrdered() {
+					receipts[update.Index] = update.Receipt
+				}
+			}
+			return !slices.ContainsFunc(receipts, func(answer receipt.Receipt) bool {
+				return answer.Status == receipt.StatusUnknown && answer.Refusal != receipt.RefusalArchived
+			})
+		},
+		finish: func() { done(receipts) },
+	})
+}
+
+func (r *Router) startRead(options query.Options, current *read) {
+	now := r.Loop.Now()
+	current.options, current.deadline = options, computeDeadline(now, options.Timeout)
+	r.tryNextReplica(current, now)
+	r.reads = append(r.reads, current)
+	r.StartTicking()
+}
+
+func (r *Router) tryNextReplica(current *read, now time.Time) {
+	if len(current.targets) == 0 {
+		if current.targets = r.listTargets(now); len(current.targets) == 0 {
+			return
+		}
+		current.roundCount++
+	}
+	next := attempt{id: r.allocateID(), target: current.targets[0], wasImpaired: r.isImpaired(current.targets[0])}
+	current.attempts, current.targets, r.attempts[next.id] = append(current.attempts, next), current.targets[1:], current
+	current.retryTime = now.Add(max(computeRetryDelay(current.roundCount-1), current.options.Timeout/maxRetriesPerTimeout))
+	r.Network.Send(next.target, current.newMessage(next.id))
+}
+
+func (r *Router) handleReadReply(id uint64, next reply) {
+	current := r.attempts[id]
+	if current == nil {
+		return
+	}
+	delete(r.attempts, id)
+	switch {
+	case current.accept(next):
+		r.finishRead(current)
+	case id != current.attempts[len(current.attempts)-1].id:
+	case len(current.targets) > 0:
+		r.tryNextReplica(current, r.Loop.Now())
+	default:
+		current.retryTime = r.Loop.Now().Add(TickInterval << min(current.roundCount, maxRetryShift))
+	}
+}
+
+// finishRead withdraws the attempts that have no reply.
+func (r *Router) finishRead(current *read) {
+	current.isFinished = true
+	for _, open := range current.attempts {
+		if r.attempts[open.id] != nil {
+			delete(r.attempts, open.id)
+			r.Network.Send(open.target, &wire.ReadCancellation{Shard: uint32(r.Shard), Id: open.id})
+		}
+	}
+	current.finish()
+}
+
+func (r *Router) tickReads(now time.Time) {
+	for _, current := range r.reads {
+		var awaited *attempt
+		if count := len(current.attempts); count > 0 && r.attempts[current.attempts[count-1].id] != nil {
+			awaited = &current.attempts[count-1]
+		}
+		switch {
+		case current.isFinished:
+		case !now.Before(current.deadline) || isClosed(current.options.Done):
+			r.finishRead(current)
+		case awaited != nil && !awaited.wasImpaired && r.isImpaired(awaited.target):
+			r.tryNextReplica(current, now)
+		case !now.Before(current.retryTime):
+			if awaited != nil {
+				r.avoidTarget(awaited.target, now)
+			}
+			r.tryNextReplica(current, now)
+		}
+	}
+	r.reads = slices.DeleteFunc(r.reads, func(current *read) bool { return current.isFinished })
+}

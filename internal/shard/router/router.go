@@ -1,0 +1,180 @@
+// Package router carries one node's requests for one shard to the replica that can answer them,
+// and retries them through failures.
+//
+// A leader answers a forward only once, with a pending receipt that names a block. The router then
+// watches the chain for that block, so the outcome reaches the caller even if the leader has died.
+//
+// Every function in this package runs on Options.Loop.
+package router
+
+import (
+	"log/slog"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/ordering/client"
+	"github.com/pollard-pay/pollard/internal/platform/eventloop"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+const (
+	// MaxBatchSize limits the operations or lookups of one call.
+	MaxBatchSize = receipt.MaxEncodedCount
+	// TickInterval is the resolution of timeouts and retries.
+	TickInterval = 25 * time.Millisecond
+	// maxScanInterval bounds how long a cancelled submission lives on.
+	maxScanInterval = time.Second
+	// firstRetryDelay is the wait for a reply. It doubles up to maxRetryShift times, so that an overloaded
+	// replica is not sent more work.
+	firstRetryDelay = 200 * time.Millisecond
+	maxRetryShift   = 3
+	// maxUnansweredOperations limits one caller's operations that wait for a leader: over a second at the
+	// highest rate of one shard.
+	maxUnansweredOperations = 16 * block.MaxWeight
+)
+
+// Options configure a Router.
+type Options struct {
+	Name        string
+	Incarnation uint64
+	Shard       block.ShardID
+	Loop        eventloop.Loop
+	Network     wire.Network
+	Chain       *client.Client
+	Logger      *slog.Logger
+	// StartTicking asks for calls of Tick, until that returns false.
+	StartTicking func()
+	// ListImpairedNodes returns the nodes that reads should try last.
+	ListImpairedNodes func() []string
+	// OnOverload counts the operations that the router itself has refused.
+	OnOverload func(count int)
+}
+
+// Router routes requests to one shard.
+type Router struct {
+	Options
+	// status and config are zero before the first update of the chain.
+	status *chain.ShardStatus
+	config *wire.Config
+	// lastID starts at a random value, so that a reply to an earlier incarnation matches no request.
+	lastID uint64
+
+	// submissions are in the order of their arrival, and include finished ones for a while.
+	submissions []*submission
+	// unansweredCounts has an element for each caller that has used the shard.
+	unansweredCounts map[string]*int
+	// scanTime is at or before the next deadline or retry of any submission.
+	scanTime time.Time
+	// forwards has the submissions that wait for a reply, by the ID of their newest forward.
+	forwards map[uint64]*submission
+	// oldestAnsweredID is the lowest forward ID among the recent replies, the last of which came at oldestAnsweredTime.
+	oldestAnsweredID   uint64
+	oldestAnsweredTime time.Time
+	// watches are the blocks that pending receipts name.
+	watches      []*watch
+	updateBuffer []receipt.Update
+
+	reads []*read
+	// attempts has the unfinished reads, by the ID of each of their remote attempts.
+	attempts map[uint64]*read
+	// targets caches listNearestTargets until targetsExpiry. Reads share it, so it is replaced and never modified.
+	targets       []string
+	targetsExpiry time.Time
+}
+
+// New returns a router. It holds requests until the first update of the chain.
+func New(options Options) *Router {
+	return &Router{
+		Options: options, status: new(chain.ShardStatus), lastID: options.Incarnation >> 1,
+		forwards: make(map[uint64]*submission), attempts: make(map[uint64]*read), unansweredCounts: make(map[string]*int),
+	}
+}
+
+// IsReply reports whether message is for HandleReply.
+func IsReply(message proto.Message) bool {
+	switch message.(type) {
+	case *wire.ForwardReply, *wire.LookupReply, *wire.QueryReply:
+		return true
+	}
+	return false
+}
+
+// HandleReply handles a replica's answer.
+func (r *Router) HandleReply(from string, message proto.Message) {
+	var updates []receipt.Update
+	var err error
+	switch message := message.(type) {
+	case *wire.ForwardReply:
+		if updates, err = receipt.DecodeUpdates(message.GetUpdates()); err == nil {
+			r.handleForwardReply(message.GetId(), updates)
+		}
+	case *wire.LookupReply:
+		if updates, err = receipt.DecodeUpdates(message.GetUpdates()); err == nil {
+			r.handleReadReply(message.GetId(), reply{updates: updates})
+		}
+	case *wire.QueryReply:
+		r.handleReadReply(message.GetId(), newQueryReply(message))
+	}
+	if err != nil {
+		r.Logger.Warn("ignored a malformed reply", "from", from, "error", err)
+	}
+}
+
+// ApplyUpdate must be called with every update of the chain.
+func (r *Router) ApplyUpdate(update *client.Update) {
+	previous := r.status
+	if r.status = &update.View.Shards[r.Shard]; r.config != update.View.Config {
+		r.config, r.targets = update.View.Config, nil
+	}
+	if r.status.Number != previous.Number {
+		for _, event := range update.Events {
+			if event.Block != nil && event.Block.Entry.Header.Shard == r.Shard {
+				r.resolveWatches(&event.Block.Entry)
+			}
+		}
+	}
+	if r.status.Epoch != previous.Epoch {
+		r.checkWatches()
+		now := r.Loop.Now()
+		for _, current := range r.submissions {
+			current.attemptCount = 0
+			r.forwardSubmission(current, now)
+			r.scheduleScan(current)
+		}
+	}
+}
+
+func (r *Router) allocateID() uint64 {
+	r.lastID++
+	return r.lastID
+}
+
+func computeRetryDelay(attemptCount int) time.Duration {
+	return firstRetryDelay << min(attemptCount, maxRetryShift)
+}
+
+// Tick handles timeouts and retries, and reports whether the router still has requests.
+func (r *Router) Tick(now time.Time) bool {
+	r.checkWatches()
+	r.tickSubmissions(now)
+	r.tickReads(now)
+	return len(r.submissions)+len(r.reads) > 0
+}
+
+func isClosed(done <-chan struct{}) bool {
+	select {
+	case <-done:
+		return true
+	default:
+		return false
+	}
+}
+
+// computeDeadline returns the time from which a tick ends a request, so that it ends within timeout.
+func computeDeadline(now time.Time, timeout time.Duration) time.Time {
+	return now.Add(timeout - TickInterval)
+}

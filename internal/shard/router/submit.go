@@ -1,0 +1,293 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+type slotState uint8
+
+const (
+	// slotUnanswered needs a leader's answer.
+	slotUnanswered slotState = iota
+	// slotPending has a pending receipt and waits for the chain.
+	slotPending
+	slotFinished
+)
+
+// slot is the progress of one operation.
+type slot struct {
+	pending receipt.Receipt
+	state   slotState
+	// wasForwarded and wasResent record the first and any later forward. After a resend, a temporary
+	// refusal says nothing about the earlier forward, so it is not passed on.
+	wasForwarded, wasResent bool
+	// forbidsResend is set if the last receipt would become false if the operation ran in a later forward.
+	forbidsResend bool
+}
+
+// submission is the part of one call that belongs to this shard.
+type submission struct {
+	operations []block.Operation
+	// indexes has each operation's index in the call.
+	indexes             []int32
+	slots               []slot
+	options             receipt.Options
+	startTime, deadline time.Time
+	deliver             func([]receipt.Update)
+
+	unansweredCount, unfinishedCount int
+	// callerCount is the sum of unansweredCount over the caller's submissions.
+	callerCount *int
+
+	// The newest forward has forwardID and holds the operations at forwardedPositions, or all if that is
+	// nil. It is repeated at retryTime.
+	forwardID          uint64
+	forwardedPositions []int
+	retryTime          time.Time
+	attemptCount       int
+}
+
+// Submit routes operations to the leader. deliver gets their receipts under the given indexes, and must
+// neither keep the slice nor call the router.
+func (r *Router) Submit(operations []block.Operation, indexes []int32, options receipt.Options, deliver func([]receipt.Update)) {
+	now := r.Loop.Now()
+	if r.unansweredCounts[options.Caller] == nil {
+		r.unansweredCounts[options.Caller] = new(int)
+	}
+	current := &submission{
+		operations: operations, indexes: indexes, slots: make([]slot, len(operations)), options: options,
+		startTime: now, deadline: computeDeadline(now, options.Timeout), deliver: deliver, callerCount: r.unansweredCounts[options.Caller],
+		unansweredCount: len(operations), unfinishedCount: len(operations),
+	}
+	if *current.callerCount += len(operations); *current.callerCount > maxUnansweredOperations {
+		r.OnOverload(len(operations))
+		r.abandonSubmission(current, receipt.RefusalOverloaded)
+		return
+	}
+	r.forwardSubmission(current, now)
+	if current.unfinishedCount > 0 {
+		r.submissions = append(r.submissions, current)
+		r.scheduleScan(current)
+		r.StartTicking()
+	}
+}
+
+// forwardSubmission sends the unanswered operations to the leader of the current epoch.
+func (r *Router) forwardSubmission(current *submission, now time.Time) {
+	if current.unansweredCount == 0 || r.status.Epoch == 0 {
+		return
+	}
+	// An operation whose block's number is ordered may yet turn out to need a resend, ahead of its payer's later ones. One in
+	// an adopted block cannot be dropped without them.
+	if current.unansweredCount < current.unfinishedCount && slices.ContainsFunc(current.slots, func(other slot) bool {
+		pending := &other.pending
+		return other.state == slotPending && pending.Epoch < r.status.Epoch &&
+			(pending.Number <= r.status.Number || r.status.IsExcluded(pending.Epoch, pending.Number))
+	}) {
+		return
+	}
+	if current.unfinishedCount < len(current.slots) {
+		if r.endPartialGroups(current); current.unansweredCount == 0 {
+			return
+		}
+	}
+	operations := current.operations
+	current.forwardedPositions = nil
+	isPartial := current.unansweredCount < len(operations)
+	if isPartial {
+		operations = make([]block.Operation, 0, current.unansweredCount)
+	}
+	// A linked group is forwarded whole, also if some of its members have their answers.
+	for end := 0; end < len(current.slots); {
+		first := end
+		end += block.CountLinked(current.operations[first:])
+		if isPartial && !slices.ContainsFunc(current.slots[first:end], func(member slot) bool { return member.state == slotUnanswered }) {
+			continue
+		}
+		for position := first; position < end; position++ {
+			slot := &current.slots[position]
+			slot.wasForwarded, slot.wasResent = true, slot.wasForwarded
+			if isPartial {
+				operations = append(operations, current.operations[position])
+				current.forwardedPositions = append(current.forwardedPositions, position)
+			}
+		}
+	}
+	delete(r.forwards, current.forwardID)
+	id := r.allocateID()
+	current.forwardID, current.retryTime = id, now.Add(computeRetryDelay(current.attemptCount))
+	current.attemptCount++
+	r.forwards[id] = current
+	r.Network.SendBulk(r.status.Leader, &wire.ForwardRequest{
+		Shard: uint32(r.Shard), Incarnation: r.Incarnation, Id: id, Epoch: uint64(r.status.Epoch), AgeMicros: now.Sub(current.startTime).Microseconds(),
+		Caller: current.options.Caller, Admin: current.options.Admin, TreasuryOnly: current.options.TreasuryOnly,
+		Operations: block.EncodeOperations(operations),
+	})
+}
+
+// endPartialGroups ends the unanswered members of each linked group that must not be resent. A refused member could
+// run after all: its cause, such as a conflict with a request whose block has been dropped, may have gone.
+func (r *Router) endPartialGroups(current *submission) {
+	unknown := receipt.Receipt{Status: receipt.StatusUnknown, Shard: r.Shard}
+	for end := 0; end < len(current.slots); {
+		first := end
+		end += block.CountLinked(current.operations[first:])
+		if slices.ContainsFunc(current.slots[first:end], func(member slot) bool { return member.forbidsResend }) {
+			for position := first; position < end; position++ {
+				if current.slots[position].state == slotUnanswered {
+					r.finishOperation(current, position, &unknown)
+				}
+			}
+		}
+	}
+	r.flushUpdates(current)
+}
+
+func (r *Router) handleForwardReply(id uint64, updates []receipt.Update) {
+	if now := r.Loop.Now(); id <= r.oldestAnsweredID || now.Sub(r.oldestAnsweredTime) >= firstRetryDelay/2 {
+		r.oldestAnsweredID, r.oldestAnsweredTime = id, now
+	}
+	current := r.forwards[id]
+	if current == nil {
+		return
+	}
+	for index := range updates {
+		position, answer := updates[index].Index, &updates[index].Receipt
+		if positions := current.forwardedPositions; position < len(positions) {
+			position = positions[position]
+		} else if positions != nil || position >= len(current.slots) {
+			continue
+		}
+		slot := &current.slots[position]
+		switch {
+		case slot.state != slotUnanswered, slot.wasResent && answer.Refusal.IsTemporary():
+		case answer.Status.IsPending() && current.options.Wait != receipt.WaitAccepted:
+			r.setState(current, position, slotPending)
+			slot.pending = *answer
+			r.watchBlock(current, answer.Epoch, answer.Number)
+			if current.options.Wait == receipt.WaitOutcome {
+				r.queueUpdate(current, position, answer)
+			}
+		default:
+			r.finishOperation(current, position, answer)
+		}
+	}
+	r.flushUpdates(current)
+}
+
+func (r *Router) setState(current *submission, position int, state slotState) {
+	change := 0
+	if current.slots[position].state == slotUnanswered {
+		change--
+	}
+	switch state {
+	case slotUnanswered:
+		change++
+	case slotFinished:
+		current.unfinishedCount--
+	case slotPending:
+	}
+	current.slots[position].state = state
+	current.unansweredCount += change
+	*current.callerCount += change
+}
+
+func (r *Router) finishOperation(current *submission, position int, answer *receipt.Receipt) {
+	r.setState(current, position, slotFinished)
+	current.slots[position].forbidsResend = !answer.Status.IsOrdered() && answer.Status != receipt.StatusUnknown
+	r.queueUpdate(current, position, answer)
+}
+
+func (r *Router) queueUpdate(current *submission, position int, answer *receipt.Receipt) {
+	update := receipt.Update{Index: int(current.indexes[position]), Last: current.slots[position].state == slotFinished, Receipt: *answer}
+	if answer.Status.IsPending() {
+		// If the block is dropped, the next creation gets the same account ID.
+		update.Account = 0
+	}
+	r.updateBuffer = append(r.updateBuffer, update)
+}
+
+func (r *Router) flushUpdates(current *submission) {
+	if current.unansweredCount == 0 {
+		delete(r.forwards, current.forwardID)
+	}
+	if len(r.updateBuffer) > 0 {
+		current.deliver(r.updateBuffer)
+		r.updateBuffer = r.updateBuffer[:0]
+	}
+	if current.unfinishedCount == 0 {
+		*current = submission{}
+	}
+}
+
+// abandonSubmission ends every unfinished operation with what is known about it. Only an operation that
+// never left this node can be refused.
+func (r *Router) abandonSubmission(current *submission, refusal receipt.Refusal) {
+	refused, unknown := receipt.NewRefused(r.Shard, refusal), receipt.Receipt{Status: receipt.StatusUnknown, Shard: r.Shard}
+	for position := range current.slots {
+		switch slot := &current.slots[position]; {
+		case slot.state == slotFinished:
+		case slot.state == slotPending:
+			r.finishOperation(current, position, &slot.pending)
+		case slot.wasForwarded:
+			r.finishOperation(current, position, &unknown)
+		default:
+			r.finishOperation(current, position, &refused)
+		}
+	}
+	r.flushUpdates(current)
+}
+
+func (s *submission) isFinished() bool { return s.unfinishedCount == 0 }
+
+// scheduleScan makes sure that a scan comes in time for the submission's deadline and retry.
+func (r *Router) scheduleScan(current *submission) {
+	if !current.isFinished() && current.deadline.Before(r.scanTime) {
+		r.scanTime = current.deadline
+	}
+	if current.unansweredCount > 0 && current.retryTime.Before(r.scanTime) {
+		r.scanTime = current.retryTime
+	}
+}
+
+// isQueuedAtLeader reports whether the leader is still answering the submission's forward or earlier ones. A resend would
+// void the reply that is due, and a leader that is behind would then get every operation again and again.
+func (r *Router) isQueuedAtLeader(current *submission, now time.Time) bool {
+	isTimedOut := !current.retryTime.IsZero()
+	return isTimedOut && r.oldestAnsweredID <= current.forwardID && now.Sub(r.oldestAnsweredTime) < firstRetryDelay
+}
+
+// tickSubmissions handles timeouts and retries. Most ticks have none, and skip the scan.
+func (r *Router) tickSubmissions(now time.Time) {
+	for len(r.submissions) > 0 && r.submissions[0].isFinished() {
+		r.submissions[0], r.submissions = nil, r.submissions[1:]
+	}
+	if now.Before(r.scanTime) {
+		return
+	}
+	r.scanTime = now.Add(maxScanInterval)
+	hasAbandoned := false
+	for _, current := range r.submissions {
+		switch {
+		case current.isFinished():
+		case !now.Before(current.deadline) || isClosed(current.options.Done):
+			r.abandonSubmission(current, receipt.RefusalUnavailable)
+			hasAbandoned = true
+		case current.unansweredCount == 0 || now.Before(current.retryTime):
+		case r.isQueuedAtLeader(current, now):
+			current.retryTime = now.Add(firstRetryDelay)
+		default:
+			r.forwardSubmission(current, now)
+		}
+		r.scheduleScan(current)
+	}
+	r.submissions = slices.DeleteFunc(r.submissions, (*submission).isFinished)
+	if hasAbandoned {
+		r.pruneWatches()
+	}
+}

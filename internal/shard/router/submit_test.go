@@ -1,0 +1,78 @@
+package router
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/simulator"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+// forwardRecorder is a network that keeps the ID of each forward.
+type forwardRecorder struct{ ids []uint64 }
+
+func (*forwardRecorder) Send(string, proto.Message) {}
+func (f *forwardRecorder) SendBulk(_ string, message proto.Message) {
+	f.ids = append(f.ids, message.(*wire.ForwardRequest).GetId())
+}
+
+func TestForwardIsResentOnlyOnceTheLeaderHasPassedIt(t *testing.T) {
+	const forwardCount, lostIndex = 20, 10
+	scheduler, network := simulator.NewScheduler(1), &forwardRecorder{}
+	loop := scheduler.NewProcess().NewLoop("")
+	r := New(Options{Incarnation: 2, Loop: loop, Network: network, StartTicking: func() {}})
+	r.status = &chain.ShardStatus{Epoch: 1, Leader: "node-1"}
+	for range forwardCount {
+		r.Submit([]block.Operation{{From: 1, To: 2, Amount: 1}}, []int32{0}, receipt.Options{Timeout: time.Minute}, func([]receipt.Update) {})
+	}
+	// The leader answers one forward in each 50 ms, so most wait far longer than firstRetryDelay.
+	for index := range forwardCount {
+		if index == lostIndex {
+			if len(network.ids) != forwardCount {
+				t.Fatalf("%d forwards were sent while the leader answered earlier ones, expected %d", len(network.ids), forwardCount)
+			}
+		} else {
+			r.handleForwardReply(network.ids[index], []receipt.Update{{Receipt: receipt.NewRefused(0, receipt.RefusalInvalid)}})
+		}
+		scheduler.RunFor(50 * time.Millisecond)
+		r.tickSubmissions(loop.Now())
+	}
+	if len(network.ids) == forwardCount {
+		t.Error("the lost forward was not resent")
+	}
+}
+
+func TestGroupWithARefusedMemberIsNotResent(t *testing.T) {
+	network := &forwardRecorder{}
+	loop := simulator.NewScheduler(1).NewProcess().NewLoop("")
+	r := New(Options{Incarnation: 2, Loop: loop, Network: network, StartTicking: func() {}})
+	r.status = &chain.ShardStatus{Epoch: 1, Leader: "node-1"}
+	group := make([]block.Operation, 2)
+	for index := range group {
+		group[index] = block.Operation{From: 1, To: 2, Amount: 1, Details: new(block.Details)}
+		group[index].Details.Link = block.Link{Index: uint8(index), Count: 2}
+	}
+	var statuses []receipt.Status
+	r.Submit(group, []int32{0, 1}, receipt.Options{Wait: receipt.WaitFinal, Timeout: time.Minute}, func(updates []receipt.Update) {
+		for _, update := range updates {
+			statuses = append(statuses, update.Status)
+		}
+	})
+	r.handleForwardReply(network.ids[0], []receipt.Update{
+		{Index: 0, Receipt: receipt.NewRefused(0, receipt.RefusalConflict)},
+		{Index: 1, Receipt: receipt.Receipt{Status: receipt.StatusRejectionPending, Epoch: 1, Number: 1}},
+	})
+	// The next epoch drops the block, and with it the request that the first member conflicted with.
+	r.status = &chain.ShardStatus{Epoch: 2, Leader: "node-2"}
+	r.checkWatches()
+	r.tickSubmissions(loop.Now())
+	if expected := []receipt.Status{receipt.StatusRefused, receipt.StatusUnknown}; len(network.ids) != 1 || !slices.Equal(statuses, expected) {
+		t.Errorf("got %d forwards and the statuses %v, expected 1 and %v", len(network.ids), statuses, expected)
+	}
+}

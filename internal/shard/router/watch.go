@@ -1,0 +1,105 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+)
+
+// watch holds the submissions that wait for one block. One start of one process leads an epoch, and it
+// seals each number once, so epoch and number identify the block as well as its hash does.
+type watch struct {
+	epoch       block.Epoch
+	number      block.Number
+	submissions []*submission
+	isFetching  bool
+}
+
+func (r *Router) watchBlock(current *submission, epoch block.Epoch, number block.Number) {
+	for _, existing := range slices.Backward(r.watches) {
+		if existing.epoch == epoch && existing.number == number {
+			if existing.submissions[len(existing.submissions)-1] != current {
+				existing.submissions = append(existing.submissions, current)
+			}
+			return
+		}
+	}
+	r.watches = append(r.watches, &watch{epoch: epoch, number: number, submissions: []*submission{current}})
+}
+
+// resolveWatches ends the watches on the number of an ordered entry of the shard.
+func (r *Router) resolveWatches(entry *block.Entry) {
+	r.watches = slices.DeleteFunc(r.watches, func(current *watch) bool {
+		if current.number != entry.Header.Number {
+			return false
+		}
+		if current.epoch == entry.Header.Epoch {
+			r.endWatch(current, entry.Height)
+		} else {
+			r.endWatch(current, 0)
+		}
+		return true
+	})
+}
+
+// checkWatches ends the watches on blocks that the chain has excluded. It also fetches the entries
+// that the router has missed, because of a gap in the chain's stream or a late reply.
+func (r *Router) checkWatches() {
+	r.watches = slices.DeleteFunc(r.watches, func(current *watch) bool {
+		if current.number <= r.status.Number {
+			r.fetchEntry(current)
+			return false
+		}
+		if r.status.IsExcluded(current.epoch, current.number) {
+			r.endWatch(current, 0)
+			return true
+		}
+		return false
+	})
+}
+
+func (r *Router) fetchEntry(current *watch) {
+	if current.isFetching {
+		return
+	}
+	current.isFetching = true
+	r.Chain.ListShardEntries(r.Shard, current.number, 1, func(entries []block.Entry, err error) {
+		r.Loop.Post(func() {
+			current.isFetching = false
+			if err == nil && len(entries) > 0 {
+				r.resolveWatches(&entries[0])
+			}
+		})
+	})
+}
+
+// endWatch reports that the block was ordered at height, or was dropped if height is 0.
+func (r *Router) endWatch(ended *watch, height block.Height) {
+	dropped := receipt.Receipt{Status: receipt.StatusDropped, Shard: r.Shard, Epoch: ended.epoch}
+	for _, current := range ended.submissions {
+		for position := range current.slots {
+			switch slot := &current.slots[position]; {
+			case slot.state != slotPending || slot.pending.Epoch != ended.epoch || slot.pending.Number != ended.number:
+			case height != 0:
+				slot.pending.MarkOrdered(height)
+				r.finishOperation(current, position, &slot.pending)
+			case current.options.Wait == receipt.WaitFinal:
+				r.setState(current, position, slotUnanswered)
+				current.retryTime, r.scanTime = time.Time{}, time.Time{}
+			default:
+				r.finishOperation(current, position, &dropped)
+			}
+		}
+		r.flushUpdates(current)
+	}
+}
+
+// pruneWatches forgets the submissions that have timed out.
+func (r *Router) pruneWatches() {
+	r.watches = slices.DeleteFunc(r.watches, func(current *watch) bool {
+		current.submissions = slices.DeleteFunc(current.submissions, (*submission).isFinished)
+		return len(current.submissions) == 0
+	})
+}

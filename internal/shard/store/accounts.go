@@ -1,0 +1,205 @@
+package store
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/state"
+	"github.com/pollard-pay/pollard/internal/shard/store/index"
+)
+
+// For each block that writes an account, the history tree has an entry under the account's index with its
+// value before that block. The value after block n is therefore that of the account's first entry above
+// n or, without one, the current value. Readers take the current value first, so a concurrent Commit only
+// adds entries that give the same answer.
+//
+// The entry of an account that is not state.Account.IsShort holds a marker, and three entries of the same block
+// under firstExtensionKey plus its index hold the account.
+const (
+	firstExtensionKey = state.MaxAccountCount
+
+	// copyChunkAccounts limits the time for which GetStateAt blocks a Commit.
+	copyChunkAccounts = 1 << 16
+)
+
+func appendAccountEntries(entries []index.Entry, accountIndex uint64, number block.Number, account *state.Account) []index.Entry {
+	entry := index.Entry{Key: accountIndex, Number: uint64(number)}
+	if account.IsShort() {
+		entry.Values = account.EncodeShort()
+		return append(entries, entry)
+	}
+	entry.Values = state.NewExtensionMarker(0)
+	entries = append(entries, entry)
+	words := account.Encode()
+	for pair := range slices.Chunk(words[:], len(entry.Values)) {
+		entries = append(entries, index.Entry{Key: firstExtensionKey + accountIndex, Number: entry.Number, Values: [2]uint64(pair)})
+	}
+	return entries
+}
+
+// decodeAccount returns the account that an entry of its history describes.
+func (s *Store) decodeAccount(entry index.Entry) (state.Account, error) {
+	if short := state.ShortWords(entry.Values); !short.IsExtensionMarker() {
+		return short.Decode(), nil
+	}
+	var words state.AccountWords
+	count := 0
+	err := s.trees[historyTree].ScanEntries(index.Query{Key: firstExtensionKey + entry.Key, First: entry.Number, Last: entry.Number}, func(part index.Entry) bool {
+		count += copy(words[count:], part.Values[:])
+		return count < len(words)
+	})
+	if err == nil && count < len(words) {
+		err = s.newMissingEntryError(block.Number(entry.Number), fmt.Sprintf("account %d", entry.Key))
+	}
+	return words.Decode(), err
+}
+
+// CloneState returns a copy of the final state and the entry of its last block. It delays a Commit by one
+// copy in memory.
+func (s *Store) CloneState() (*state.State, block.Entry) {
+	s.mutex.RLock()
+	accountCount := s.state.AccountCount()
+	s.mutex.RUnlock()
+	buffer := state.NewCloneBuffer(accountCount)
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.state.CloneInto(buffer), s.tip
+}
+
+// GetAccountID returns the ID of the account at accountIndex, if that exists.
+func (s *Store) GetAccountID(accountIndex uint64) block.AccountID {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.state.GetAccountID(accountIndex)
+}
+
+// readState calls read with the current state, if that is at or after block number.
+func (s *Store) readState(number block.Number, read func(*state.State)) error {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.stateErr != nil || number > s.tip.Header.Number {
+		return s.wrapBlockError(number, cmp.Or(s.stateErr, ErrNotFound))
+	}
+	read(s.state)
+	return nil
+}
+
+// GetAccountsAt returns accounts as they were after block number. One that did not exist then is zero.
+func (s *Store) GetAccountsAt(indexes []uint64, number block.Number) ([]state.Account, error) {
+	accounts, isTip := make([]state.Account, len(indexes)), false
+	err := s.readState(number, func(state *state.State) {
+		isTip = number == s.tip.Header.Number
+		for position, accountIndex := range indexes {
+			accounts[position] = state.GetAccount(accountIndex)
+		}
+	})
+	if err == nil && !isTip {
+		err = s.ForEachRead(len(indexes), func(position int) (err error) {
+			var next index.Entry
+			if indexes[position] < firstExtensionKey {
+				err = s.trees[historyTree].ScanEntries(index.Query{Key: indexes[position], First: uint64(number) + 1, Last: math.MaxUint64}, func(entry index.Entry) bool {
+					next = entry
+					return false
+				})
+			}
+			if err == nil && next.Number != 0 {
+				accounts[position], err = s.decodeAccount(next)
+			}
+			return err
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return accounts, nil
+}
+
+// GetStateAt returns up to count accounts from firstIndex that existed after block number, as they were then.
+func (s *Store) GetStateAt(number block.Number, firstIndex, count uint64) ([]state.Account, error) {
+	accountCount, err := s.CountAccountsAt(number)
+	if err != nil || firstIndex >= accountCount || count == 0 {
+		return nil, err
+	}
+	accounts := make([]state.Account, min(count, accountCount-firstIndex))
+	last, err := s.copyLaterAccounts(number, firstIndex, accounts)
+	if err != nil {
+		return nil, err
+	}
+	keys := index.KeyRange{First: firstIndex, Last: firstIndex + uint64(len(accounts)) - 1}
+	extended := make(map[uint64]index.Entry)
+	err = s.trees[historyTree].VisitRange(keys, uint64(number)+1, uint64(last), func(entry index.Entry) {
+		if short := state.ShortWords(entry.Values); short.IsExtensionMarker() {
+			extended[entry.Key] = entry
+		} else {
+			accounts[entry.Key-firstIndex] = short.Decode()
+			delete(extended, entry.Key)
+		}
+	})
+	for accountIndex, entry := range extended {
+		if err == nil {
+			accounts[accountIndex-firstIndex], err = s.decodeAccount(entry)
+		}
+	}
+	return accounts, err
+}
+
+// copyLaterAccounts fills accounts with values from firstIndex that they had between the blocks number and last. For a cold
+// block it takes the next exported state, so that the changes to undo are few.
+func (s *Store) copyLaterAccounts(number block.Number, firstIndex uint64, accounts []state.Account) (last block.Number, err error) {
+	chunk := accounts
+	copyChunk := func(source *state.State) {
+		for position := range chunk {
+			chunk[position] = source.GetAccount(firstIndex)
+			firstIndex++
+		}
+	}
+	if number < s.GetColdNumber() {
+		return s.visitColdState(number, copyChunk)
+	}
+	for chunk = range slices.Chunk(accounts, copyChunkAccounts) {
+		err = cmp.Or(err, s.readState(number, copyChunk))
+	}
+	return math.MaxUint64, err
+}
+
+// CountAccountsAt returns the number of accounts after block number.
+func (s *Store) CountAccountsAt(number block.Number) (count uint64, err error) {
+	isTip := false
+	err = s.readState(number, func(state *state.State) { count, isTip = state.AccountCount(), number == s.tip.Header.Number })
+	if err != nil || isTip {
+		return count, err
+	}
+	next, err := s.getBlockInfo(number + 1)
+	return next.previousAccountCount, err
+}
+
+// BlockRange selects up to Limit of the blocks from First to Last, starting at Last if IsDescending is set.
+type BlockRange struct {
+	First, Last  block.Number
+	IsDescending bool
+	Limit        int
+}
+
+// ListAccountBlocks returns the blocks that wrote an account. With an error, it returns those that come before the failure.
+func (s *Store) ListAccountBlocks(accountIndex uint64, blocks BlockRange) ([]block.Number, error) {
+	if accountIndex >= firstExtensionKey {
+		return nil, nil
+	}
+	return s.listHistoryBlocks(accountIndex, blocks)
+}
+
+// listHistoryBlocks returns the numbers of the entries of key.
+func (s *Store) listHistoryBlocks(key uint64, blocks BlockRange) (numbers []block.Number, _ error) {
+	if blocks.Limit <= 0 || blocks.First > blocks.Last {
+		return nil, nil
+	}
+	query := index.Query{Key: key, First: uint64(blocks.First), Last: uint64(blocks.Last), IsDescending: blocks.IsDescending}
+	err := s.trees[historyTree].ScanEntries(query, func(entry index.Entry) bool {
+		numbers = append(numbers, block.Number(entry.Number))
+		return len(numbers) < blocks.Limit
+	})
+	return numbers, err
+}

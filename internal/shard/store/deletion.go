@@ -1,0 +1,146 @@
+package store
+
+import (
+	"errors"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+// deletionRetryDelay is the wait after the location has failed a deleter.
+const deletionRetryDelay = 5 * time.Second
+
+// deleter removes the local data that the chain allows it to. Each step is a manifest update, so a crash between any
+// two leaves a store that answers as before:
+//
+//  1. It reads the snapshot's descriptor, so a host that cannot reach the location deletes nothing.
+//  2. It moves the cold boundary, but not past the local snapshot, since Open must not need the location.
+//  3. It removes the segments below the boundary, and the store's next merge job trims the index tables.
+//
+// It belongs to the loop.
+type deleter struct {
+	store *Store
+	limit deletionLimit
+	// isPending is set if the limit or the local snapshot has changed since the last job started.
+	isRunning, isPending bool
+	// mayForceSnapshot is set once per limit.
+	mayForceSnapshot bool
+}
+
+type deletionLimit struct {
+	// snapshot has the blocks up to coldHeight. The bodies up to archivedHeight may go, and their index entries stay.
+	snapshot                   *wire.ShardSnapshot
+	coldHeight, archivedHeight block.Height
+}
+
+// SetHistory follows the chain's configuration, at a height up to which the store has every block. It deletes, in the
+// background, all data up to the cold height and the bodies up to the archived height.
+func (s *Store) SetHistory(config *wire.Config) {
+	history := config.GetHistory()
+	s.uploadedHeight.Store(history.GetVerifiedHeight())
+	limit := deletionLimit{coldHeight: block.Height(history.GetColdHeight())}
+	if shards := history.GetSnapshot().GetShards(); int(s.options.Shard) < len(shards) {
+		limit.snapshot = shards[s.options.Shard]
+	}
+	// An archived height that only follows the cold height must not bypass the deleter's first step.
+	if config.GetArchivedHeight() > history.GetColdHeight() {
+		limit.archivedHeight = block.Height(config.GetArchivedHeight())
+	}
+	if d := &s.deleter; limit.coldHeight > d.limit.coldHeight || limit.archivedHeight > d.limit.archivedHeight {
+		d.limit, d.mayForceSnapshot = limit, true
+		d.schedule()
+	}
+}
+
+func (d *deleter) schedule() {
+	s, limit := d.store, d.limit
+	if d.isPending = true; d.isRunning || limit == (deletionLimit{}) || s.jobs.isStopped() {
+		return
+	}
+	d.isRunning, d.isPending = true, false
+	var needsSnapshot bool
+	var err error
+	s.jobs.run(func() error {
+		if needsSnapshot, err = s.WithContext(s.jobs.ctx).deleteUpTo(limit); errors.Is(err, ErrUnavailable) {
+			return s.jobs.ctx.Err()
+		}
+		return err
+	}, func() {
+		if err != nil {
+			s.options.Logger.Warn("kept old history on this disk", "error", err)
+			s.options.Loop.AfterFunc(deletionRetryDelay, func() { d.finishJob(true) })
+			return
+		}
+		if needsSnapshot && d.mayForceSnapshot {
+			d.mayForceSnapshot = false
+			s.forceSnapshot()
+		}
+		s.needsTrim = true
+		s.maybeStartMerge()
+		d.finishJob(d.isPending)
+	})
+}
+
+func (d *deleter) finishJob(shouldRepeat bool) {
+	if d.isRunning = false; shouldRepeat {
+		d.schedule()
+	}
+}
+
+// deleteUpTo reports whether a newer local snapshot would let it delete more.
+func (s *Store) deleteUpTo(limit deletionLimit) (needsSnapshot bool, _ error) {
+	cold := *s.cold.Load()
+	coldNumber, err := s.FindNumber(max(limit.coldHeight, cold.Height))
+	if err != nil {
+		return false, err
+	}
+	archivedNumber, err := s.FindNumber(max(limit.archivedHeight, cold.Height))
+	if err != nil {
+		return false, err
+	}
+	listed := s.catalog.getManifest()
+	coldNumber = min(coldNumber, block.Number(limit.snapshot.GetNumber()))
+	if needsSnapshot, coldNumber = coldNumber > listed.Snapshot.Number, min(coldNumber, listed.Snapshot.Number); coldNumber > cold.Number {
+		if cold, err = s.prepareColdInfo(limit.snapshot, coldNumber); err != nil {
+			return false, err
+		}
+	}
+	lastNumber := max(cold.Number, archivedNumber)
+	dropCount, isBlocked := listed.countObsoleteSegments(lastNumber)
+	if dropCount == 0 && cold.Number == listed.Cold.Number {
+		return needsSnapshot || isBlocked, nil
+	}
+	return needsSnapshot || isBlocked, s.catalog.updateManifest(func(next *manifest) {
+		next.Cold, next.SealedSegments = cold, next.SealedSegments[dropCount:]
+		// A reader that sees the store's boundary finds the trees' at least as far.
+		for tree := range s.trees {
+			s.trees[tree].SetCold(cold.getTreePart(tree))
+		}
+		s.cold.Store(&cold)
+		s.legacyRefunds.Clear()
+		s.log.firstSegment.Store(next.getFirstSegment())
+	})
+}
+
+func (s *Store) prepareColdInfo(snapshot *wire.ShardSnapshot, number block.Number) (coldInfo, error) {
+	descriptor, err := readDescriptor(s.ctx, s.options.Location, s.options.ChainID, snapshot)
+	if err != nil {
+		return coldInfo{}, err
+	}
+	entry, _, err := s.ReadBlock(number)
+	cold := newColdInfo(&entry, descriptor)
+	cold.IDKeyLimit = max(cold.IDKeyLimit, s.cold.Load().IDKeyLimit)
+	return cold, err
+}
+
+// countObsoleteSegments returns the number of oldest segments that hold only blocks up to last, and that Open does not read.
+// isBlocked is set if Open reads another such segment.
+func (m *manifest) countObsoleteSegments(last block.Number) (count int, isBlocked bool) {
+	for ; count < len(m.SealedSegments) && m.SealedSegments[count].MaxNumber <= last; count++ {
+		if segment := m.SealedSegments[count]; segment.MaxNumber > m.Snapshot.Number || segment.ID >= m.ReplayFrom.getSegment() {
+			return count, true
+		}
+	}
+	return count, false
+}

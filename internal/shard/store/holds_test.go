@@ -1,0 +1,33 @@
+package store
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+)
+
+func TestHoldReferencesAreReadFromTheIndex(t *testing.T) {
+	t.Parallel()
+	h, references := &history{generator: newGenerator(1, 40, 0)}, map[block.Key]string{}
+	for length := range block.MaxReferenceBytes + 1 {
+		hold := &block.Operation{
+			Kind: block.KindHold, ID: h.drawID(), From: testShard + testShardCount, To: testShard, Amount: 1,
+			Reference: strings.Repeat("a\x00cdefg", length)[:length], Details: &block.Details{ExpiresAt: 100},
+		}
+		h.builder.OpenBlock(1)
+		h.builder.Execute(hold)
+		sealed := h.builder.Seal()
+		entry := block.Entry{Header: sealed.Header, Height: block.Height(length + 1), Timestamp: (testStartMilliseconds + 1000) * 1000}
+		h.blocks, references[hold.Key()] = append(h.blocks, testBlock{entry: entry, body: sealed.Body, encoded: sealed.EncodedBody}), hold.Reference
+	}
+	references[block.Key{From: testShard, ID: h.drawID()}] = ""
+	f := newFixture(t, h, 1)
+	requireNoError(t, f.openStore())
+	f.commitThrough(len(h.blocks))
+	for key, expected := range references {
+		if actual, err := f.store.GetHoldReference(key); err != nil || actual != expected {
+			t.Errorf("hold %v has reference %q and error %v, expected %q", key, actual, err, expected)
+		}
+	}
+}

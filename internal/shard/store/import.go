@@ -1,0 +1,119 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/state"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/shard/store/index"
+)
+
+// ErrInvalidSnapshot means that a snapshot's objects are intact, and that their content is wrong.
+var ErrInvalidSnapshot = errors.New("the snapshot is invalid")
+
+// errorRecorder keeps the error of the Location reads that a verification makes.
+type errorRecorder struct {
+	Location
+	err error
+}
+
+func (r *errorRecorder) ReadObject(ctx context.Context, name string) (data []byte, err error) {
+	data, r.err = r.Location.ReadObject(ctx, name)
+	return data, r.err
+}
+
+func (r *errorRecorder) ReadBlock(ctx context.Context, height block.Height) (entry block.Entry, body []byte, err error) {
+	entry, body, r.err = r.Location.ReadBlock(ctx, height)
+	return entry, body, r.err
+}
+
+// VerifySnapshot reads back every object that snapshot adds to previous. It checks that the indexes have no gap, and
+// that the state has the root of the block that location returns for the snapshot's height. It blocks. Its error is one of
+// location or ctx, or else wraps ErrInvalidSnapshot.
+func VerifySnapshot(ctx context.Context, location Location, chainID block.Hash, snapshot, previous *wire.ShardSnapshot) error {
+	recorder := &errorRecorder{Location: location}
+	if err := verifySnapshot(ctx, recorder, chainID, snapshot, previous); err != nil {
+		return cmp.Or(recorder.err, ctx.Err(), fmt.Errorf("%w: %v", ErrInvalidSnapshot, err))
+	}
+	return nil
+}
+
+func verifySnapshot(ctx context.Context, location Location, chainID block.Hash, snapshot, previous *wire.ShardSnapshot) error {
+	if snapshot.GetName() == previous.GetName() && snapshot.GetNumber() == previous.GetNumber() {
+		return nil
+	}
+	verified, err := readDescriptor(ctx, location, chainID, previous)
+	if err != nil {
+		return err
+	}
+	descriptor, _, _, err := readSnapshotState(ctx, location, chainID, snapshot)
+	if err != nil {
+		return err
+	}
+	converter := entryConverter{firstNumber: uint64(verified.Number) + 1}
+	visitors := [treeCount]func(index.Entry){idTree: func(index.Entry) {}, historyTree: func(entry index.Entry) { converter.convertHistoryEntry(&entry) }}
+	for tree, visit := range visitors {
+		if err := index.VerifySpans(ctx, location, descriptor.Spans[tree], verified.Spans[tree], visit); err != nil {
+			return err
+		}
+	}
+	return converter.checkBlocks(descriptor.Number)
+}
+
+// readSnapshotState returns the state of snapshot after checking it against its ordered entry.
+func readSnapshotState(ctx context.Context, location Location, chainID block.Hash, snapshot *wire.ShardSnapshot) (*snapshotDescriptor, *state.State, block.Entry, error) {
+	descriptor, err := readDescriptor(ctx, location, chainID, snapshot)
+	if err != nil {
+		return nil, nil, block.Entry{}, err
+	}
+	entry, _, err := readLocationBlock(ctx, location, descriptor.Shard, descriptor.Number, block.Height(snapshot.GetHeight()))
+	if err != nil {
+		return nil, nil, entry, err
+	}
+	exported, err := readStateObjects(ctx, location, descriptor.StateObjects)
+	if err != nil {
+		return nil, nil, entry, err
+	}
+	if root := exported.ComputeRoot(); root != entry.Header.NewRoot {
+		return nil, nil, entry, fmt.Errorf("snapshot %s has state root %v, expected %v", snapshot.GetName(), root, entry.Header.NewRoot)
+	}
+	return descriptor, exported, entry, nil
+}
+
+// InstallSnapshot replaces options.Directory with a store whose tip is the block of snapshot, and whose blocks are all
+// cold. It reads the state and the entries of random and future-dated IDs. It blocks, and does nothing if snapshot
+// has no block.
+func InstallSnapshot(ctx context.Context, options Options, snapshot *wire.ShardSnapshot) error {
+	if snapshot.GetNumber() == 0 {
+		return nil
+	}
+	descriptor, exported, entry, err := readSnapshotState(ctx, options.Location, options.ChainID, snapshot)
+	if err != nil {
+		return err
+	}
+	if descriptor.Shard != options.Shard {
+		return fmt.Errorf("snapshot %s belongs to shard %d, expected shard %d", snapshot.GetName(), descriptor.Shard, options.Shard)
+	}
+	installer, err := NewInstaller(options.FS, options.Directory)
+	if err != nil {
+		return err
+	}
+	options.Directory = installer.staging
+	installed := newEmptyManifest(&options)
+	installed.IndexedNumber, installed.Cold = descriptor.Number, newColdInfo(&entry, descriptor)
+	if installed.Snapshot, err = writeSnapshotFile(options.FS, options.Directory, exported, &entry); err != nil {
+		return err
+	}
+	if installed.Tables[idTree], err = index.DownloadTables(ctx, options.getTreeOptions(idTree, installed.getSeed()), installed.Cold.getTreePart(idTree)); err != nil {
+		return err
+	}
+	installed.Snapshot.IndexedEntries = installed.countIndexedEntries()
+	if err := errors.Join(installer.Append(formatSegmentName(firstSegmentID), nil), installer.Append(manifestName, installed.encode())); err != nil {
+		return err
+	}
+	return installer.Finish()
+}

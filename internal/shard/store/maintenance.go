@@ -1,0 +1,146 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/shard/store/index"
+)
+
+// drawThreshold returns a random value from half to one and a half times average, so that stores with
+// equal load do their background work at different times.
+func (s *Store) drawThreshold(average int) int {
+	return average/2 + int(s.options.Loop.Random()%uint64(average))
+}
+
+func (s *Store) drawFlushThreshold() int { return s.drawThreshold(s.options.Tuning.MemtableEntries) }
+
+func (s *Store) drawSnapshotThreshold() int {
+	defaultEntries := max(minSnapshotEntries, snapshotEntriesPerAccount*int(s.state.AccountCount()))
+	return s.drawThreshold(cmp.Or(s.options.Tuning.SnapshotEntries, defaultEntries))
+}
+
+// countIndexedEntries returns the size of all that was ever flushed, in the unit of the Tuning thresholds.
+func (m *manifest) countIndexedEntries() int {
+	count := m.TrimmedEntries + int(m.IndexedNumber)*blockOverheadEntries
+	for _, table := range slices.Concat(m.Tables[:]...) {
+		count += table.EntryCount
+	}
+	return count
+}
+
+func (s *Store) isFlushDue() bool {
+	if s.unflushedEntries < max(s.flushThreshold, 1) {
+		return false
+	}
+	// The interval varies with the threshold, so that stores with equal load do not flush together.
+	tuning := &s.options.Tuning
+	return s.unflushedEntries >= tuning.MemtableGrowth*s.flushThreshold ||
+		s.options.Loop.Now().Sub(s.flushTime) >= busyFlushInterval*time.Duration(s.flushThreshold)/time.Duration(tuning.MemtableEntries)
+}
+
+// maybeStartFlush writes the memtables as tables, after the commits that they derive from are durable.
+func (s *Store) maybeStartFlush() {
+	if s.isFlushing || !s.isFlushDue() || s.jobs.isStopped() {
+		return
+	}
+	// The end of the log would not do for replayFrom: it may follow a sync marker, which is not synced.
+	number, entryCount, replayFrom := s.tip.Header.Number, s.unflushedEntries, s.tipCommitStart
+	for _, saved := range s.saved {
+		replayFrom = min(replayFrom, saved.start)
+	}
+	s.isFlushing, s.unflushedEntries, s.flushThreshold, s.flushTime = true, 0, s.drawFlushThreshold(), s.options.Loop.Now()
+	for _, tree := range s.trees {
+		tree.FreezeMemtable()
+	}
+	s.log.sync(func() {
+		if s.jobs.isStopped() {
+			return
+		}
+		s.jobs.runInSlot(flushSlots, func(slot *jobSlot) error { return s.flushMemtables(slot, number, replayFrom) }, func() {
+			s.isFlushing, s.indexedNumber = false, number
+			s.entriesSinceSnapshot += entryCount
+			s.maybeStartFlush()
+			s.maybeStartMerge()
+			s.maybeListSnapshot()
+			s.maybeStartSnapshot()
+		})
+	})
+}
+
+func (s *Store) flushMemtables(slot *jobSlot, number block.Number, replayFrom logPosition) (err error) {
+	var edits [treeCount]index.Edit
+	for tree := range s.trees {
+		if edits[tree], err = s.trees[tree].FlushMemtable(&slot.sortBuffer); err != nil {
+			return err
+		}
+	}
+	return s.catalog.updateManifest(func(next *manifest) {
+		for tree, edit := range edits {
+			next.Tables[tree] = s.trees[tree].ApplyEdit(edit)
+		}
+		next.IndexedNumber, next.ReplayFrom = number, replayFrom
+	})
+}
+
+// maybeStartMerge starts a job of each class that has work. A merge that finds no disk space is tried again after the
+// next flush.
+func (s *Store) maybeStartMerge() {
+	for class, slots := range [...]chan *jobSlot{index.SmallMerge: smallJobSlots, index.LargeMerge: largeJobSlots} {
+		class := index.MergeClass(class)
+		shouldTrim := s.needsTrim && class == index.SmallMerge
+		if s.isMerging[class] || s.jobs.isStopped() || !shouldTrim && !s.needsMerge(class) {
+			continue
+		}
+		s.isMerging[class], s.needsTrim = true, s.needsTrim && !shouldTrim
+		hasChanged := false
+		s.jobs.runInSlot(slots, func(*jobSlot) error {
+			for tree := range s.trees {
+				isEdited, err := s.mergeTables(tree, class, shouldTrim)
+				if hasChanged = hasChanged || isEdited; err != nil {
+					return err
+				}
+			}
+			return nil
+		}, func() {
+			// A trim does one step at a time, and stops at the inputs of a large merge.
+			s.needsTrim = s.needsTrim || hasChanged && s.GetColdNumber() > 0 && (shouldTrim || class == index.LargeMerge)
+			if s.isMerging[class] = false; hasChanged || s.needsTrim {
+				s.maybeStartMerge()
+			}
+		})
+	}
+}
+
+func (s *Store) needsMerge(class index.MergeClass) bool {
+	return slices.ContainsFunc(s.trees[:], func(tree *index.Tree) bool { return tree.GetMergeBytes(class) > 0 })
+}
+
+func (s *Store) mergeTables(tree int, class index.MergeClass, shouldTrim bool) (isEdited bool, err error) {
+	var edit index.Edit
+	// Once the inputs of the next merge have arrived, this one is behind.
+	guard := spaceGuard{options: &s.options, pace: s.newPacer(func() bool { return s.trees[tree].GetMergeBytes(class) > 0 })}
+	if shouldTrim {
+		edit, err = s.trees[tree].TrimTables(guard.checkPage)
+	}
+	if size := s.trees[tree].GetMergeBytes(class); err == nil && edit.IsEmpty() && size > 0 {
+		if err = CheckSpace(s.options.FS, s.options.Directory, size); err == nil {
+			edit, err = s.trees[tree].MergeTables(class, guard.checkPage)
+		}
+	}
+	if errors.Is(err, errDiskLow) {
+		s.options.Logger.Debug("postponed a merge of index tables", "error", err)
+		return false, nil
+	}
+	if err != nil || edit.IsEmpty() {
+		return false, err
+	}
+	return true, s.catalog.updateManifest(func(next *manifest) {
+		entryCount := next.countIndexedEntries()
+		next.Tables[tree] = s.trees[tree].ApplyEdit(edit)
+		next.TrimmedEntries += entryCount - next.countIndexedEntries()
+	})
+}

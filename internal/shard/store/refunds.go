@@ -1,0 +1,142 @@
+package store
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/shard/store/index"
+)
+
+// Each successful refund records the total of the earlier ones, so the newest gives a payment's total. The
+// ID tree lists, under a fingerprint of the payment and its payee, the last such refund of each block.
+//
+// Tables that were written before format 3 list every refund under the payment's own key instead. No more of these
+// legacy refunds are added. Their newest one is found the same way, except that the refunds of a split's other payees
+// may lie before it; a long scan is therefore cached. Replicas have changed format at different blocks, so a move of
+// the cold boundary may change which refunds are legacy ones.
+
+type legacyRefundKey struct {
+	payment block.Payment
+	// coldNumber is the store's when the scan started.
+	coldNumber block.Number
+}
+
+// maxUncachedLegacyRefunds is the number of legacy refunds that a read may skip without caching its result.
+const maxUncachedLegacyRefunds = 16
+
+// GetPaymentTotals returns what a payment had paid to its payee, and what that payee had refunded of it,
+// after block number. Its cost does not depend on the number of refunds. It fails with ErrArchived if the
+// payment may be in a removed block.
+func (s *Store) GetPaymentTotals(payment block.Payment, number block.Number) (block.PaymentTotals, error) {
+	for {
+		coldNumber := s.trees[idTree].GetCold().Number
+		totals, err := s.readPaymentTotals(legacyRefundKey{payment: payment, coldNumber: block.Number(coldNumber)}, number)
+		if s.trees[idTree].GetCold().Number == coldNumber {
+			return totals, err
+		}
+	}
+}
+
+func (s *Store) readPaymentTotals(key legacyRefundKey, number block.Number) (totals block.PaymentTotals, err error) {
+	payment := key.payment
+	hasLegacyRefunds := false
+	err = s.findRecords([]block.Key{payment.Key}, func(_ int, record Record) {
+		if record.Number <= number {
+			totals.Paid += record.sumPaid(payment)
+		}
+	}, func(int) { hasLegacyRefunds = true })
+	if err != nil || totals.Paid == 0 {
+		return block.PaymentTotals{}, err
+	}
+	newest, _, err := s.findNewestRefund(computeRefundFingerprint(payment, s.catalog.seed), payment, number)
+	var legacy refundTotal
+	if err == nil && hasLegacyRefunds {
+		legacy, err = s.findNewestLegacyRefund(key, number)
+	}
+	totals.Refunded = max(newest.total, legacy.total)
+	return totals, err
+}
+
+// refundTotal is the sum of a payment's refunds through block number. It is zero without a refund.
+type refundTotal struct {
+	total  uint64
+	number block.Number
+}
+
+// findNewestRefund searches the entries of fingerprint up to block number. It also counts those that it skips.
+func (s *Store) findNewestRefund(fingerprint uint64, payment block.Payment, number block.Number) (newest refundTotal, skipCount int, _ error) {
+	reader := recordReader{store: s}
+	err := s.trees[idTree].ScanEntries(index.Query{Key: fingerprint, Last: uint64(number), IsDescending: true}, func(entry index.Entry) bool {
+		record, isRead := reader.readRecord(entry)
+		if refund := record.Operation; isRead && record.isRefundOf(payment.Key) && refund.From == payment.Payee {
+			newest = refundTotal{total: refund.Details.Resolved.RefundedAmount + refund.Amount, number: record.Number}
+			return false
+		}
+		skipCount++
+		return isRead
+	})
+	return newest, skipCount, cmp.Or(err, reader.err)
+}
+
+func (s *Store) findNewestLegacyRefund(key legacyRefundKey, number block.Number) (newest refundTotal, err error) {
+	payment := key.payment
+	fingerprint := computeFingerprint(&payment.Key, s.catalog.seed)
+	if cached, isCached := s.legacyRefunds.Load(key); isCached {
+		newest = cached.(refundTotal)
+	} else {
+		var skipCount int
+		if newest, skipCount, err = s.findNewestRefund(fingerprint, payment, math.MaxUint64); err == nil && skipCount > maxUncachedLegacyRefunds {
+			s.legacyRefunds.Store(key, newest)
+		}
+	}
+	if newest.number > number {
+		newest, _, err = s.findNewestRefund(fingerprint, payment, number)
+	}
+	return newest, err
+}
+
+func computeRefundFingerprint(payment block.Payment, seed uint64) uint64 {
+	const goldenRatioMultiplier = 0x9e3779b97f4a7c15
+	return computeFingerprint(&payment.Key, seed^uint64(payment.Payee)*goldenRatioMultiplier)
+}
+
+// appendRefundEntries appends an entry for the body's last successful refund of each payment. values has
+// the entry values of the body's operations.
+func appendRefundEntries(entries []index.Entry, body *block.Body, values [][2]uint64, seed uint64) []index.Entry {
+	var isListed map[block.Payment]bool
+	for position := range slices.Backward(body.Operations) {
+		refund := &body.Operations[position]
+		if refund.Kind != block.KindRefund || refund.Result != block.ResultOK || isListed[refund.GetRefundedPayment()] {
+			continue
+		}
+		if isListed == nil {
+			isListed = make(map[block.Payment]bool)
+		}
+		payment := refund.GetRefundedPayment()
+		isListed[payment] = true
+		entries = append(entries, index.Entry{Key: computeRefundFingerprint(payment, seed), Number: uint64(body.Number), Values: values[position]})
+	}
+	return entries
+}
+
+func (r *Record) isRefundOf(key block.Key) bool {
+	refund := r.Operation
+	return refund != nil && refund.Kind == block.KindRefund && refund.Result == block.ResultOK && refund.Details.Target == key
+}
+
+// sumPaid returns the record's share of PaymentTotals.Paid.
+func (r *Record) sumPaid(payment block.Payment) (paid uint64) {
+	addIfMatching := func(visited block.Payment, totals block.PaymentTotals) {
+		if visited == payment {
+			paid += totals.Paid
+		}
+	}
+	if r.Credit != nil {
+		r.Credit.VisitPaymentTotals(addIfMatching)
+	} else {
+		r.Operation.VisitPaymentTotals(addIfMatching)
+	}
+	return paid
+}

@@ -1,0 +1,155 @@
+package audit
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/pollard-pay/pollard/client"
+	"github.com/pollard-pay/pollard/internal/cluster/genesis"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/state"
+)
+
+// newOpeningStateReader returns a function that rebuilds a shard's opening state from the genesis and the source.
+func (a *auditor) newOpeningStateReader(ctx context.Context) (func(context.Context, block.ShardID) (*state.State, error), error) {
+	shards, uniformBalance := a.genesis.GetShards(), a.genesis.GetUniformBalance()
+	imported := make([]openingAccounts, len(shards))
+	var err error
+	switch count := genesis.CountAccounts(a.genesis); {
+	case uniformBalance == 0 && a.readOpeningState != nil:
+		return a.readOpeningState, nil
+	case uniformBalance == 0:
+		err = a.visitAccounts(ctx, "Reading opening balances", 0, func(shard block.ShardID, _ uint64, account *client.Account) error {
+			imported[shard].appendAccount(account)
+			return nil
+		})
+	case count != a.genesis.GetSupply()/uniformBalance:
+		err = fmt.Errorf("%d opening balances of %d do not sum to the supply of %d", count, uniformBalance, a.genesis.GetSupply())
+	}
+	return func(_ context.Context, shard block.ShardID) (*state.State, error) {
+		defer func() { imported[shard] = openingAccounts{} }()
+		return state.NewState(state.SaltKey(a.genesis.GetSaltKey()), shard, len(shards), shards[shard].GetAccountCount(), func(index uint64) state.Account {
+			if uniformBalance != 0 {
+				return state.Account{Balance: uniformBalance}
+			}
+			return imported[shard].getAccount(index)
+		}), nil
+	}, err
+}
+
+// loadGenesis checks each shard's opening state against its root and the supply.
+func (a *auditor) loadGenesis(ctx context.Context) error {
+	readOpeningState, err := a.newOpeningStateReader(ctx)
+	if err != nil {
+		return err
+	}
+	shards := a.genesis.GetShards()
+	a.shards = make([]*shardAuditor, len(shards))
+	reportStart := func(shard int) { a.reportProgress("Hashing the genesis of shard", uint64(shard), uint64(len(shards))) }
+	err = runInParallel(ctx, len(shards), reportStart, func(shard int) error {
+		shardState, err := readOpeningState(ctx, block.ShardID(shard))
+		if err != nil {
+			return err
+		}
+		builder := state.NewBuilder(shardState, a.chainID, 0, 0, block.Hash{})
+		if expected := shards[shard]; builder.Root() != block.Hash(expected.GetStateRoot()) || shardState.TotalMoney() != expected.GetTotalMoney() {
+			return fmt.Errorf("the opening balances of shard %d have root %s and sum %d, but the genesis has %x and %d",
+				shard, builder.Root(), shardState.TotalMoney(), expected.GetStateRoot(), expected.GetTotalMoney())
+		}
+		a.shards[shard] = &shardAuditor{builder: builder, facts: a.facts}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return a.delivery.checkSupply()
+}
+
+// compareBalances checks that the cluster serves, at the audited height, the accounts that the replay gives.
+func (a *auditor) compareBalances(ctx context.Context) error {
+	incoming := a.delivery.sumIncoming()
+	return a.visitAccounts(ctx, "Comparing balances", a.height, func(shard block.ShardID, index uint64, served *client.Account) error {
+		replayed, id := a.shards[shard].builder.GetAccount(index), a.shards[shard].builder.State().GetAccountID(index)
+		if expected := describeAccount(id, a.height, replayed, incoming[id]); *served != expected {
+			return fmt.Errorf("the cluster serves account %+v, but the blocks give %+v", *served, expected)
+		}
+		return nil
+	})
+}
+
+// describeAccount returns what a read shows of an account with unconsumed credits of incoming.
+func describeAccount(id block.AccountID, height uint64, account state.Account, incoming uint64) client.Account {
+	account.AddCredit(incoming)
+	return client.Account{
+		ID: uint64(id), Height: height, Balance: account.Balance, Overdrawn: account.Overdrawn, Incoming: incoming, Held: account.Held,
+		Available: account.GetAvailable(), Frozen: account.Frozen, Treasury: account.Treasury, Closed: account.Closed,
+		OverdraftLimit: account.OverdraftLimit, DailyDebitLimit: account.DailyDebitLimit, HasDailyDebitLimit: account.HasDailyLimit,
+		DailyDebits: account.DailyDebits, DailyDebitsDay: account.FormatDebitDay(),
+	}
+}
+
+// openingAccounts holds one shard's imported accounts, at 16 bytes for each that has no limit.
+type openingAccounts struct {
+	short   []state.ShortWords
+	limited map[uint64]state.Account
+}
+
+func (o *openingAccounts) appendAccount(served *client.Account) {
+	account := state.Account{
+		Balance: served.Balance, Frozen: served.Frozen, Treasury: served.Treasury,
+		OverdraftLimit: served.OverdraftLimit, DailyDebitLimit: served.DailyDebitLimit, HasDailyLimit: served.HasDailyDebitLimit,
+	}
+	if !account.IsShort() {
+		if o.limited == nil {
+			o.limited = make(map[uint64]state.Account)
+		}
+		o.limited[uint64(len(o.short))] = account
+	}
+	o.short = append(o.short, account.EncodeShort())
+}
+
+func (o *openingAccounts) getAccount(index uint64) state.Account {
+	if account, isLimited := o.limited[index]; isLimited {
+		return account
+	}
+	return o.short[index].Decode()
+}
+
+// visitAccounts exports the accounts at height, which the replay must have reached. It checks that
+// each appears once and that their balances less their debts sum to the supply.
+func (a *auditor) visitAccounts(ctx context.Context, activity string, height uint64,
+	visit func(shard block.ShardID, index uint64, account *client.Account) error,
+) error {
+	var totalCount, visitedCount uint64
+	expectedCounts := a.delivery.accountCounts
+	for _, count := range expectedCounts {
+		totalCount += count
+	}
+	counts, supply := make([]uint64, len(expectedCounts)), min(a.genesis.GetSupply(), block.MaxAmount)
+	var money, debt uint64
+	_, err := a.source.ExportAccounts(ctx, &height, func(accounts []client.Account) error {
+		for position := range accounts {
+			account, id := &accounts[position], block.AccountID(accounts[position].ID)
+			shard, index := id.Shard(len(counts)), id.Index(len(counts))
+			if index != counts[shard] || index >= expectedCounts[shard] {
+				return fmt.Errorf("the export at height %d has account %d out of sequence", height, id)
+			}
+			if err := visit(shard, index, account); err != nil {
+				return err
+			}
+			if account.Balance > block.MaxAmount-money || account.Overdrawn > block.MaxAmount-debt {
+				return fmt.Errorf("the balances at height %d overflow at account %d", height, id)
+			}
+			counts[shard]++
+			money, debt = money+account.Balance, debt+account.Overdrawn
+		}
+		visitedCount += uint64(len(accounts))
+		a.reportProgress(activity, visitedCount, totalCount)
+		return nil
+	})
+	if err == nil && (visitedCount != totalCount || money != supply+debt) {
+		return fmt.Errorf("the export at height %d has %d of %d accounts, with %d less %d of debt, expected the supply of %d",
+			height, visitedCount, totalCount, money, debt, supply)
+	}
+	return err
+}

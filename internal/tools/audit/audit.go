@@ -1,0 +1,162 @@
+// Package audit re-verifies a chain from its genesis, through the public API alone. It keeps every
+// shard's state in memory, and what grows with the history in temporary files.
+package audit
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"runtime"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/client"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/evidence"
+	"github.com/pollard-pay/pollard/internal/ledger/state"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+const progressInterval = time.Second
+
+// Source is the part of *client.Client that an audit reads.
+type Source interface {
+	BlockSource
+	GetChain(ctx context.Context, height *uint64) (*pollardv1.GetChainResponse, error)
+	ExportAccounts(ctx context.Context, height *uint64, handle func([]client.Account) error) (uint64, error)
+}
+
+// Options configure Run. The zero value audits the whole chain silently.
+type Options struct {
+	// Height is the last height to audit. Nil is the current one.
+	Height *uint64
+	// ChainHash, if not zero, is the chain hash that Height must have, from a source other than the cluster.
+	ChainHash block.Hash
+	// TemporaryDirectory gets about 50 bytes per transfer. Empty is the system's default.
+	TemporaryDirectory string
+	// ReadOpeningState, if not nil, supplies imported opening balances, which a cluster with archived blocks cannot.
+	ReadOpeningState func(context.Context, block.ShardID) (*state.State, error)
+	// Progress, if not nil, gets a line each second.
+	Progress io.Writer
+}
+
+// Report describes a chain that has passed the audit.
+type Report struct {
+	ChainID        string `json:"chain_id"`
+	Height         uint64 `json:"height"`
+	ChainHash      string `json:"chain_hash"`
+	ProofCount     uint64 `json:"proof_count"`
+	OperationCount uint64 `json:"operation_count"`
+	RejectionCount uint64 `json:"rejection_count"`
+	// Each cross-shard credit is either consumed, once, or still in its destination's inbox.
+	ConsumedCreditCount uint64 `json:"consumed_credit_count"`
+	IncomingCreditCount uint64 `json:"incoming_credit_count"`
+	AccountCount        uint64 `json:"account_count"`
+	Supply              uint64 `json:"supply"`
+	// ProverKeys has each key that signed a proof, in hexadecimal and sorted.
+	ProverKeys []string `json:"prover_keys"`
+}
+
+func (r *Report) String() string {
+	return fmt.Sprintf(`Audit passed at height %d, chain hash %s
+  %d blocks re-executed under %d valid proofs
+  %d operations with unique IDs, %d of them rejected
+  %d cross-shard credits consumed exactly once, %d incoming
+  %d balances match the replay and sum to the supply of %d
+  prover keys: %s`,
+		r.Height, r.ChainHash, r.Height, r.ProofCount, r.OperationCount, r.RejectionCount,
+		r.ConsumedCreditCount, r.IncomingCreditCount, r.AccountCount, r.Supply, strings.Join(r.ProverKeys, "\n               "))
+}
+
+type auditor struct {
+	source           Source
+	readOpeningState func(context.Context, block.ShardID) (*state.State, error)
+	genesis          *wire.Genesis
+	chainID          block.Hash
+	height           uint64
+
+	chain    chainChecker
+	shards   []*shardAuditor
+	delivery *deliveryChecker
+	facts    *factLog
+
+	progress   io.Writer
+	progressAt time.Time
+}
+
+// Run audits the chain. Its error names the first mismatch.
+func Run(ctx context.Context, source Source, options Options) (*Report, error) {
+	chainInfo, err := source.GetChain(ctx, options.Height)
+	if err != nil {
+		return nil, err
+	}
+	if options.ChainHash != (block.Hash{}) && options.ChainHash.String() != chainInfo.GetChainHash() {
+		return nil, fmt.Errorf("the cluster has chain hash %s at height %d, expected %s", chainInfo.GetChainHash(), chainInfo.GetHeight(), options.ChainHash)
+	}
+	a := &auditor{source: source, readOpeningState: options.ReadOpeningState, height: chainInfo.GetHeight(), progress: options.Progress, progressAt: time.Now()}
+	if a.genesis, err = evidence.DecodeGenesis(chainInfo.GetGenesis()); err != nil {
+		return nil, err
+	}
+	if a.chainID = chain.ComputeChainID(a.genesis); a.chainID.String() != chainInfo.GetChainId() {
+		return nil, fmt.Errorf("the genesis has chain ID %s, expected %s", a.chainID, chainInfo.GetChainId())
+	}
+	a.chain.hash, a.delivery = a.chainID, newDeliveryChecker(a.genesis)
+	if a.facts, err = newFactLog(options.TemporaryDirectory); err != nil {
+		return nil, err
+	}
+	defer a.facts.close()
+
+	for _, step := range []func(context.Context) error{a.loadGenesis, a.replayChain, a.checkFacts, a.compareBalances} {
+		if err := step(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if a.chain.hash.String() != chainInfo.GetChainHash() {
+		return nil, fmt.Errorf("the blocks lead to chain hash %s, but the cluster reports %s", a.chain.hash, chainInfo.GetChainHash())
+	}
+	return a.buildReport(), nil
+}
+
+func (a *auditor) buildReport() *Report {
+	report := &Report{ChainID: a.chainID.String(), Height: a.height, ChainHash: a.chain.hash.String(), Supply: a.genesis.GetSupply()}
+	for _, shard := range a.shards {
+		report.ProverKeys = append(report.ProverKeys, shard.proverKeys...)
+		report.ProofCount += shard.proofCount
+		report.OperationCount += shard.operationCount
+		report.RejectionCount += shard.rejectionCount
+		report.ConsumedCreditCount += shard.builder.State().InboxCursor()
+		report.AccountCount += shard.builder.State().AccountCount()
+	}
+	slices.Sort(report.ProverKeys)
+	report.ProverKeys = slices.Compact(report.ProverKeys)
+	report.IncomingCreditCount = a.delivery.sentCreditCount - report.ConsumedCreditCount
+	return report
+}
+
+// reportProgress is called by one goroutine at a time.
+func (a *auditor) reportProgress(activity string, doneCount, totalCount uint64) {
+	if a.progress != nil && time.Since(a.progressAt) >= progressInterval {
+		a.progressAt = time.Now()
+		fmt.Fprintf(a.progress, "%s: %d of %d\n", activity, doneCount, totalCount)
+	}
+}
+
+// runInParallel calls work for each index below count, on all cores, and returns the first error.
+// onStart, if not nil, runs on the calling goroutine before each call.
+func runInParallel(ctx context.Context, count int, onStart func(index int), work func(index int) error) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for index := 0; index < count && groupContext.Err() == nil; index++ {
+		if onStart != nil {
+			onStart(index)
+		}
+		group.Go(func() error { return work(index) })
+	}
+	return cmp.Or(group.Wait(), ctx.Err())
+}

@@ -1,0 +1,70 @@
+package audit
+
+import (
+	"bytes"
+	"encoding/hex"
+	"fmt"
+	"slices"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/evidence"
+	"github.com/pollard-pay/pollard/internal/ledger/state"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+)
+
+// shardAuditor checks what concerns one shard alone: proofs and execution.
+type shardAuditor struct {
+	builder *state.Builder
+	facts   *factLog
+	epoch   block.Epoch
+	// Consecutive blocks may share a proof. run describes lastProof, and runWeight the blocks seen under it.
+	lastProof  []byte
+	run        evidence.ProvenRun
+	runWeight  int
+	proverKeys []string
+
+	proofCount, operationCount, rejectionCount uint64
+}
+
+func (s *shardAuditor) checkBlock(ordered *orderedBlock) error {
+	header := &ordered.entry.Header
+	if header.Epoch < max(s.epoch, 1) {
+		return fmt.Errorf("epoch %d of shard %d cannot follow epoch %d", header.Epoch, header.Shard, s.epoch)
+	}
+	s.epoch = header.Epoch
+	if err := s.checkProof(ordered); err != nil {
+		return err
+	}
+	replayed, err := s.builder.ReplayBlock(header, ordered.raw.GetBody())
+	if err != nil {
+		return err
+	}
+	ordered.consumed, ordered.outbox = replayed.Body.Segments, replayed.Outbox
+	for index := range replayed.Body.Operations {
+		s.operationCount++
+		if replayed.Body.Operations[index].Result != block.ResultOK {
+			s.rejectionCount++
+		}
+	}
+	return s.facts.recordBody(replayed.Body, s.builder.State().ShardCount())
+}
+
+func (s *shardAuditor) checkProof(ordered *orderedBlock) (err error) {
+	if proof := ordered.raw.GetProof(); s.proofCount == 0 || !bytes.Equal(proof, s.lastProof) {
+		if s.run, err = evidence.VerifyProof(proof); err != nil {
+			return fmt.Errorf("%w: %w", chain.ErrInvalidProof, err)
+		}
+		s.lastProof, s.runWeight = proof, 0
+		s.proofCount++
+		if key := hex.EncodeToString(s.run.PublicKey); !slices.Contains(s.proverKeys, key) {
+			s.proverKeys = append(s.proverKeys, key)
+		}
+	}
+	if s.runWeight += ordered.entry.Header.Weight; s.runWeight > block.MaxWeight {
+		return fmt.Errorf("the proof covers a weight of %d, above its capacity of %d", s.runWeight, block.MaxWeight)
+	}
+	if err := s.run.CheckCoverage(ordered.entry.Header.Hash()); err != nil {
+		return err
+	}
+	return chain.CheckProofPolicy(ordered.policy, s.run.Claim)
+}

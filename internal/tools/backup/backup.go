@@ -1,0 +1,276 @@
+// Package backup implements the commands that write a location through the public API: backup and archive. They use
+// the same writer and format as a cluster's own upload.
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/history/location"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/evidence"
+	"github.com/pollard-pay/pollard/internal/ledger/state"
+	"github.com/pollard-pay/pollard/internal/platform/objectstore"
+)
+
+const (
+	// defaultManifestChunks is the most chunks that an interrupted run loses.
+	defaultManifestChunks = 64
+	// maxConflicts limits the restarts of a run that concurrent writers overtake.
+	maxConflicts = 10
+)
+
+// ProgressFunc receives the height that an action has reached. Calls are frequent.
+type ProgressFunc func(action string, height, lastHeight block.Height)
+
+// Options configure Write and Archive.
+type Options struct {
+	Cluster  Cluster
+	Objects  objectstore.Store
+	Progress ProgressFunc
+	// Repair reads every chunk, and copies the blocks of each damaged or missing one again.
+	Repair bool
+	// Timeout bounds a wait in which the cluster's own upload makes no progress.
+	Timeout time.Duration
+
+	// chunkBytes and manifestChunks select their defaults if they are 0.
+	chunkBytes, manifestChunks int
+}
+
+// Result describes one run of Write.
+type Result struct {
+	*location.Head
+	NewBlockCount uint64
+	WrittenBytes  int64
+}
+
+// run is one attempt of Write.
+type run struct {
+	Options
+	chain    *pollardv1.GetChainResponse
+	settings *pollardv1.GetBackupSettingsResponse
+	head     *location.Head
+	writer   *location.Writer
+}
+
+// Write extends the backup, or starts one, up to the cluster's current height. It succeeds only if every object that
+// a restore needs exists.
+func Write(ctx context.Context, options Options) (*Result, error) {
+	options.chunkBytes, options.manifestChunks = cmp.Or(options.chunkBytes, location.MaxChunkBytes), cmp.Or(options.manifestChunks, defaultManifestChunks)
+	for conflictCount := 0; ; conflictCount++ {
+		result, err := (&run{Options: options}).extendBackup(ctx)
+		if errors.Is(err, location.ErrDamaged) && !options.Repair {
+			err = fmt.Errorf("%w; 'pollard backup --repair' copies again what the nodes still hold", err)
+		}
+		if !errors.Is(err, location.ErrConflict) || conflictCount == maxConflicts {
+			return result, err
+		}
+	}
+}
+
+func (r *run) extendBackup(ctx context.Context) (*Result, error) {
+	if err := r.inspect(ctx); err != nil {
+		return nil, err
+	}
+	result, lastHeight := &Result{Head: r.head}, block.Height(r.chain.GetHeight())
+	var err error
+	switch settings := r.getSettings(); {
+	case r.settings.GetHistory().GetLocation() == r.Objects.String():
+		if err = r.repairInPlace(ctx); err == nil {
+			result.Head, err = r.waitForUpload(ctx, lastHeight)
+		}
+	case r.Repair || r.head.IsCopy() || r.head.Height != lastHeight || r.head.Settings != settings:
+		if err = r.writeBlocks(ctx, lastHeight, settings); err == nil {
+			result.Head, result.WrittenBytes = r.writer.Head(), r.writer.WrittenBytes
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	result.NewBlockCount = uint64(result.Height - r.head.Height)
+	return result, result.CheckPresence(ctx)
+}
+
+// inspect reads the location and the cluster, and returns an error unless the backup is a prefix of the cluster's chain.
+func (r *run) inspect(ctx context.Context) (err error) {
+	// The location is opened first, so that a backup that a concurrent run extends is not ahead of chain.
+	if r.head, err = location.OpenOrEmpty(ctx, r.Objects); err != nil {
+		return err
+	}
+	if r.chain, err = callMethod(ctx, r.Cluster, services.GetChain, new(pollardv1.GetChainRequest)); err != nil {
+		return err
+	}
+	if r.settings, err = callMethod(ctx, r.Cluster, services.GetBackupSettings, new(pollardv1.GetBackupSettingsRequest)); err != nil {
+		return err
+	}
+	return r.head.CheckContinuation(location.Cluster{
+		ChainID: r.chain.GetChainId(), Height: block.Height(r.chain.GetHeight()), Generation: block.Generation(r.chain.GetGeneration()),
+		ReadChainHash: func(height block.Height) (string, error) {
+			return callMethod(ctx, r.Cluster, services.fetchChainHash, height)
+		},
+	})
+}
+
+func (r *run) getSettings() location.Settings {
+	return location.Settings{
+		ConfigVersion: r.settings.GetConfigVersion(), ProofIterations: r.settings.GetProofIterations(),
+		ProofTime: time.Duration(r.settings.GetProofTimeMicros()) * time.Microsecond, MaxBlocksPerProof: r.settings.GetMaxBlocksPerProof(),
+		LocalRetention: r.settings.GetHistory().GetLocalRetention().AsDuration(),
+	}
+}
+
+// repairInPlace is the repair of a location whose manifests the cluster writes. The same blocks encode to the same
+// objects, so it only restores the content that their names promise.
+func (r *run) repairInPlace(ctx context.Context) error {
+	if !r.Repair {
+		return nil
+	}
+	if err := r.openWriter(ctx); err != nil {
+		return err
+	}
+	if err := r.repairChunks(ctx); err != nil {
+		return err
+	}
+	return Verify(ctx, r.head, 1, r.head.Height, r.Progress)
+}
+
+// waitForUpload returns a head of at least height, which the cluster itself writes.
+func (r *run) waitForUpload(ctx context.Context, height block.Height) (*location.Head, error) {
+	head := r.head
+	err := r.waitForHeight(ctx, "upload to "+r.Objects.String(), height, func() (_ block.Height, isValid bool, err error) {
+		if head, err = head.Refresh(ctx); err != nil {
+			return 0, false, err
+		}
+		return head.Height, !head.IsEmpty(), nil
+	})
+	return head, err
+}
+
+// waitForHeight polls until getHeight returns a valid height of at least target. task names what the cluster is doing.
+func (o *Options) waitForHeight(ctx context.Context, task string, target block.Height, getHeight func() (_ block.Height, isValid bool, _ error)) error {
+	const pollInterval = 200 * time.Millisecond
+	for reached, progressTime := block.Height(0), time.Now(); ; time.Sleep(pollInterval) {
+		switch height, isValid, err := getHeight(); {
+		case err != nil || isValid && height >= target:
+			return err
+		case height > reached:
+			reached, progressTime = height, time.Now()
+			o.Progress("The cluster has handled", height, target)
+		case time.Since(progressTime) > o.Timeout:
+			return fmt.Errorf("the cluster's %s has stayed at height %d of %d for %s: see 'pollard status'", task, height, target, o.Timeout)
+		case ctx.Err() != nil:
+			return ctx.Err()
+		}
+	}
+}
+
+func (r *run) writeBlocks(ctx context.Context, lastHeight block.Height, settings location.Settings) error {
+	if err := r.openWriter(ctx); err != nil {
+		return err
+	}
+	next := &r.writer.Next
+	next.Settings, next.LastGeneration = settings, max(next.LastGeneration, block.Generation(r.chain.GetGeneration()))
+	if r.Repair {
+		if err := r.repairChunks(ctx); err != nil {
+			return err
+		}
+	}
+	if err := r.copyBlocks(ctx, lastHeight); err != nil {
+		return err
+	}
+	return r.writer.Commit(ctx)
+}
+
+func (r *run) openWriter(ctx context.Context) (err error) {
+	if !r.head.IsEmpty() && !r.Repair {
+		r.writer, err = location.OpenWriter(ctx, r.head, r.head)
+		return err
+	}
+	genesis, err := evidence.DecodeGenesis(r.chain.GetGenesis())
+	if err != nil {
+		return err
+	}
+	r.writer, err = location.CreateWriter(ctx, r.head, location.OriginSource{
+		Genesis: genesis,
+		LoadState: func(shard block.ShardID) (*state.State, error) {
+			data, err := callMethod(ctx, r.Cluster, services.fetchOpeningState, shard)
+			if err != nil {
+				return nil, err
+			}
+			return state.ReadState(bytes.NewReader(data))
+		},
+		ReadReferences: func(part int) ([]byte, error) {
+			response, err := callMethod(ctx, r.Cluster, services.ReadImportedReferences, &pollardv1.ReadImportedReferencesRequest{Part: uint32(part)})
+			return response.GetData(), err
+		},
+	})
+	return err
+}
+
+// repairChunks brings the writer from height 0 to the head's height.
+func (r *run) repairChunks(ctx context.Context) error {
+	next := &r.writer.Next
+	next.Snapshot, next.PendingSnapshot, next.RepairedManifest = r.head.Snapshot, r.head.PendingSnapshot, r.head.RepairedManifest
+	for chunk, err := range r.head.ListChunks(ctx, 1, r.head.Height) {
+		if errors.Is(err, location.ErrDamaged) {
+			break // The chunks after a damaged page are all copied again.
+		} else if err != nil {
+			return err
+		}
+		blocks, err := r.head.ReadChunk(ctx, chunk)
+		if errors.Is(err, location.ErrDamaged) {
+			err = r.copyBlocks(ctx, chunk.Last)
+		} else if err == nil {
+			err = r.writer.AdoptChunk(ctx, chunk, blocks)
+		}
+		if err != nil {
+			return err
+		}
+		r.Progress("Checked", chunk.Last, r.head.Height)
+	}
+	return nil
+}
+
+// copyBlocks adds the blocks up to lastHeight. It writes every manifest but the last.
+func (r *run) copyBlocks(ctx context.Context, lastHeight block.Height) error {
+	var blocks []*pollardv1.RawBlock
+	next, size, chunkCount := &r.writer.Next, 0, 0
+	for raw, err := range iterateBlocks(ctx, r.Cluster, next.Height+1, lastHeight) {
+		if err != nil {
+			return err
+		}
+		if blocks, size = append(blocks, raw), size+proto.Size(raw); size < r.chunkBytes && next.Height+block.Height(len(blocks)) < lastHeight {
+			continue
+		}
+		err = r.writer.AppendBlocks(ctx, blocks)
+		if chunkCount++; err == nil && chunkCount%r.manifestChunks == 0 && r.head.Height <= next.Height && next.Height < lastHeight {
+			err = r.writer.Commit(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		blocks, size = nil, 0
+		r.Progress("Copied", next.Height, lastHeight)
+	}
+	return nil
+}
+
+// Verify reads back the origin, and the blocks from height first to last.
+func Verify(ctx context.Context, head *location.Head, first, last block.Height, report ProgressFunc) error {
+	height := first
+	for _, err := range head.ReadBlocks(ctx, first, last) {
+		if err != nil {
+			return err
+		}
+		report("Verified", height, last)
+		height++
+	}
+	return head.VerifyOrigin(ctx)
+}

@@ -1,0 +1,208 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connectinprocess"
+	"google.golang.org/protobuf/proto"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
+	"github.com/pollard-pay/pollard/internal/history/location"
+	"github.com/pollard-pay/pollard/internal/history/locationtest"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/ledgertest"
+	"github.com/pollard-pay/pollard/internal/platform/objectstore"
+	"github.com/pollard-pay/pollard/internal/platform/objectstore/objectstoretest"
+)
+
+// fakeCluster serves a test chain.
+type fakeCluster struct {
+	pollardv1connect.UnimplementedLedgerServiceHandler
+	pollardv1connect.UnimplementedBackupServiceHandler
+	*locationtest.Chain
+	archived *pollardv1.SetArchiveRequest
+}
+
+func newFakeCluster(t *testing.T, seed uint64, blockCount int) *fakeCluster {
+	return &fakeCluster{Chain: locationtest.NewChain(t, seed, blockCount)}
+}
+
+type fakeClient struct{ *fakeCluster }
+
+func (c fakeClient) Call(ctx context.Context, request func(context.Context, *connect.Client) error) error {
+	server := connect.NewServer()
+	pollardv1connect.RegisterLedgerServiceHandler(server, c.fakeCluster)
+	pollardv1connect.RegisterBackupServiceHandler(server, c.fakeCluster)
+	return request(ctx, connect.NewClient(connectinprocess.New(server)))
+}
+
+func (c fakeClient) ListRawBlocks(_ context.Context, fromHeight uint64, limit uint32) ([]*pollardv1.RawBlock, error) {
+	return c.Raw[fromHeight-1:][:min(limit, 7)], nil
+}
+
+func (c *fakeCluster) GetChain(_ context.Context, request *pollardv1.GetChainRequest) (*pollardv1.GetChainResponse, error) {
+	height := c.Height()
+	if request.Height != nil {
+		height = block.Height(request.GetHeight())
+	}
+	genesis, err := proto.Marshal(c.Genesis)
+	return &pollardv1.GetChainResponse{ChainId: c.ChainID.String(), Height: uint64(height), ChainHash: c.GetChainHash(height).String(), Genesis: genesis}, err
+}
+
+func (c *fakeCluster) ReadOpeningState(_ context.Context, request *pollardv1.ReadOpeningStateRequest, stream pollardv1connect.BackupServiceReadOpeningStateServerStream) error {
+	var encoded bytes.Buffer
+	_, err := ledgertest.NewGenesisState(block.ShardID(request.GetShard())).WriteTo(&encoded)
+	return errors.Join(err, stream.Send(&pollardv1.ReadOpeningStateResponse{Data: encoded.Bytes()}))
+}
+
+func (c *fakeCluster) ReadImportedReferences(_ context.Context, request *pollardv1.ReadImportedReferencesRequest) (*pollardv1.ReadImportedReferencesResponse, error) {
+	data, err := c.GetOrigin().ReadReferences(int(request.GetPart()))
+	return &pollardv1.ReadImportedReferencesResponse{Data: data}, err
+}
+
+func (c *fakeCluster) GetBackupSettings(context.Context, *pollardv1.GetBackupSettingsRequest) (*pollardv1.GetBackupSettingsResponse, error) {
+	return &pollardv1.GetBackupSettingsResponse{ProofIterations: 1, ArchiveLocation: c.archived.GetLocation(), ArchivedHeight: c.archived.GetHeight()}, nil
+}
+
+func (c *fakeCluster) SetArchive(_ context.Context, request *pollardv1.SetArchiveRequest) (*pollardv1.SetArchiveResponse, error) {
+	c.archived = request
+	return new(pollardv1.SetArchiveResponse), nil
+}
+
+// newOptions makes chunks of one block, and a manifest for every 15.
+func (c *fakeCluster) newOptions(objects objectstore.Store) Options {
+	return Options{Cluster: fakeClient{c}, Objects: objects, Progress: func(string, block.Height, block.Height) {}, chunkBytes: 1, manifestChunks: 15}
+}
+
+func (c *fakeCluster) writeBackup(t *testing.T, objects objectstore.Store) error {
+	_, err := Write(t.Context(), c.newOptions(objects))
+	return err
+}
+
+// requirePrefix requires the backup to hold a prefix of the chain, and returns its length.
+func (c *fakeCluster) requirePrefix(t *testing.T, objects objectstore.Store) (count int) {
+	t.Helper()
+	head, err := location.OpenOrEmpty(t.Context(), objects)
+	requireNoError(t, err)
+	for raw, err := range head.ReadBlocks(t.Context(), 1, head.Height) {
+		if err != nil || !proto.Equal(raw, c.Raw[count]) {
+			t.Fatalf("the block at height %d differs, with error %v", count+1, err)
+		}
+		count++
+	}
+	return count
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func requireErrorText(t *testing.T, err error, expected string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		t.Fatalf("error is %v, expected one with %q", err, expected)
+	}
+}
+
+// listRestoreObjects returns the objects that a replay from genesis reads, other than the manifest.
+func listRestoreObjects(objects *objectstoretest.Memory) []string {
+	return slices.Concat(objects.ListNames("genesis/"), objects.ListNames("pages/"), objects.ListNames("blocks/"))
+}
+
+func TestInterruptedBackupIsValidAndResumes(t *testing.T) {
+	const blockCount = 42
+	cluster := newFakeCluster(t, 1, blockCount)
+	for writeLimit, isDone := 0, false; !isDone; writeLimit++ {
+		objects, writeCount, manifestCount := objectstoretest.New("memory"), 0, 0
+		failing := objects.Connect()
+		failing.Hook = func(operation objectstoretest.Operation, name string) error {
+			if operation == objectstoretest.BeforeWrite {
+				if writeCount++; writeCount > writeLimit {
+					return errors.New("injected failure")
+				} else if strings.HasPrefix(name, "manifests/numbered") {
+					manifestCount++
+				}
+			}
+			return nil
+		}
+		isDone = cluster.writeBackup(t, failing) == nil
+		count := cluster.requirePrefix(t, objects)
+		result, err := Write(t.Context(), cluster.newOptions(objects))
+		requireNoError(t, err)
+		if count != min(manifestCount*15, blockCount) || isDone != (count == blockCount) ||
+			int(result.NewBlockCount) != blockCount-count || cluster.requirePrefix(t, objects) != blockCount {
+			t.Fatalf("%d writes kept %d blocks, and the next run copied %d", writeLimit, count, result.NewBlockCount)
+		}
+	}
+}
+
+func TestBackupRefusesAnotherHistory(t *testing.T) {
+	objects := objectstoretest.New("memory")
+	requireNoError(t, newFakeCluster(t, 1, 10).writeBackup(t, objects))
+	other := newFakeCluster(t, 1, 20)
+	other.ChainID[0]++
+	requireErrorText(t, other.writeBackup(t, objects), "but the cluster runs chain")
+	requireErrorText(t, newFakeCluster(t, 1, 9).writeBackup(t, objects), "diverged")
+	requireErrorText(t, newFakeCluster(t, 2, 20).writeBackup(t, objects), "diverged")
+	damaged := newFakeCluster(t, 1, 20)
+	damaged.Raw[14].Body[0]++
+	requireErrorText(t, damaged.writeBackup(t, objects), "block at height 15")
+}
+
+func TestBackupFailsWithoutAnEarlierObjectAndRepairsIt(t *testing.T) {
+	cluster, complete := newFakeCluster(t, 1, 40), objectstoretest.New("memory")
+	requireNoError(t, cluster.writeBackup(t, complete))
+	for index, name := range listRestoreObjects(complete) {
+		objects := complete.Copy("memory")
+		objects.DeleteObject(name)
+		cluster.Extend(index % 2)
+		requireErrorText(t, cluster.writeBackup(t, objects), name+" is missing")
+		options := cluster.newOptions(objects)
+		options.Repair = true
+		result, err := Write(t.Context(), options)
+		requireNoError(t, err)
+		requireNoError(t, errors.Join(result.VerifyOrigin(t.Context()), cluster.writeBackup(t, objects)))
+		if count := cluster.requirePrefix(t, objects); count != len(cluster.Raw) {
+			t.Fatalf("the repair of %s left %d of %d blocks", name, count, len(cluster.Raw))
+		}
+	}
+}
+
+func TestArchiveRequiresEveryObjectIntact(t *testing.T) {
+	cluster, objects := newFakeCluster(t, 1, 33), objectstoretest.New("memory")
+	requireNoError(t, cluster.writeBackup(t, objects))
+	archiveThrough := func(height block.Height) error {
+		_, err := Archive(t.Context(), cluster.newOptions(objects), height)
+		return err
+	}
+	for _, damaged := range append(listRestoreObjects(objects), slices.Max(objects.ListNames("manifests/numbered"))) {
+		objects.Corrupt = func(name string, data []byte) {
+			if name == damaged {
+				data[len(data)/2]++
+			}
+		}
+		requireErrorText(t, archiveThrough(33), damaged+" is damaged")
+	}
+	objects.Corrupt = nil
+	requireErrorText(t, archiveThrough(34), "height 34 is above")
+	if cluster.archived != nil {
+		t.Fatalf("a failed run archived %v", cluster.archived)
+	}
+	requireNoError(t, errors.Join(archiveThrough(32), archiveThrough(5)))
+	if cluster.archived.GetHeight() != 32 || cluster.archived.GetChainHash() != cluster.GetChainHash(32).String() {
+		t.Fatalf("archived %v, expected height 32", cluster.archived)
+	}
+	first := objects.ListNames("blocks/")[0]
+	objects.DeleteObject(first)
+	requireErrorText(t, archiveThrough(33), first+" is missing")
+}

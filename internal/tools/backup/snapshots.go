@@ -1,0 +1,56 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/pollard-pay/pollard/internal/history/location"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/shard/store"
+)
+
+// VerifySnapshots reads back every snapshot that leads to head, newest first. The older ones still have the only copy
+// of their blocks' index tables, and the states from which old balances are read.
+func VerifySnapshots(ctx context.Context, head *location.Head, report ProgressFunc) error {
+	genesis, err := head.ReadGenesis(ctx)
+	if err != nil {
+		return err
+	}
+	chainID, isVerified := chain.ComputeChainID(genesis), map[string]bool{"": true}
+	for _, name := range []string{head.PendingSnapshot, head.Snapshot} {
+		for !isVerified[name] {
+			snapshot, err := head.ReadSnapshot(ctx, name)
+			if err == nil {
+				err = verifySnapshot(ctx, head, chainID, snapshot)
+			}
+			if err != nil {
+				return fmt.Errorf("verify %s: %w", name, err)
+			}
+			report("Verified the snapshots of", head.Height-block.Height(snapshot.GetHeight()), head.Height)
+			isVerified[name], name = true, snapshot.GetPrevious()
+		}
+	}
+	return nil
+}
+
+// verifySnapshot reads the objects that snapshot adds to the previous one.
+func verifySnapshot(ctx context.Context, head *location.Head, chainID block.Hash, snapshot *wire.HistorySnapshot) error {
+	bases := make([]*wire.ShardSnapshot, len(snapshot.GetShards()))
+	if name := snapshot.GetPrevious(); name != "" {
+		previous, err := head.ReadSnapshot(ctx, name)
+		if err != nil {
+			return err
+		}
+		copy(bases, previous.GetShards())
+	}
+	reader := head.NewReader()
+	for shard, next := range snapshot.GetShards() {
+		if err := store.VerifySnapshot(ctx, reader, chainID, next, bases[shard]); err != nil {
+			return err
+		}
+	}
+	_, err := head.ReadChainState(ctx, snapshot.GetChainState())
+	return err
+}

@@ -1,0 +1,79 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"iter"
+
+	"connectrpc.com/connect/v2"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/tools/audit"
+)
+
+// Cluster is the part of *client.Client that a backup uses.
+type Cluster interface {
+	audit.BlockSource
+	Call(ctx context.Context, request func(context.Context, *connect.Client) error) error
+}
+
+// services joins the generated clients. Its method expressions are the arguments of callMethod.
+type services struct {
+	pollardv1connect.LedgerServiceClient
+	pollardv1connect.BackupServiceClient
+}
+
+func callMethod[Request, Response any](ctx context.Context, cluster Cluster,
+	method func(services, context.Context, Request) (Response, error), request Request,
+) (response Response, err error) {
+	err = cluster.Call(ctx, func(ctx context.Context, connection *connect.Client) (err error) {
+		clients := services{pollardv1connect.NewLedgerServiceClient(connection), pollardv1connect.NewBackupServiceClient(connection)}
+		response, err = method(clients, ctx, request)
+		return err
+	})
+	return response, err
+}
+
+func (s services) fetchChainHash(ctx context.Context, height block.Height) (string, error) {
+	chain, err := s.GetChain(ctx, &pollardv1.GetChainRequest{Height: new(uint64(height))})
+	return chain.GetChainHash(), err
+}
+
+func (s services) fetchOpeningState(ctx context.Context, shard block.ShardID) (data []byte, _ error) {
+	stream, err := s.ReadOpeningState(ctx, &pollardv1.ReadOpeningStateRequest{Shard: uint32(shard)})
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = stream.Close() }()
+	for {
+		part, err := stream.Receive()
+		if errors.Is(err, io.EOF) {
+			return data, nil
+		}
+		if err != nil {
+			return nil, err
+		}
+		data = append(data, part.GetData()...)
+	}
+}
+
+// iterateBlocks yields the cluster's unverified blocks from height first to last. An error ends the sequence.
+func iterateBlocks(ctx context.Context, cluster Cluster, first, last block.Height) iter.Seq2[*pollardv1.RawBlock, error] {
+	return func(yield func(*pollardv1.RawBlock, error) bool) {
+		for batch, err := range audit.IterateBlocks(ctx, cluster, uint64(first), uint64(last)) {
+			if err = cmp.Or(err, ctx.Err()); err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, raw := range batch {
+				if !yield(raw, nil) {
+					return
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,149 @@
+package restore
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	"github.com/pollard-pay/pollard/internal/history/location"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/state"
+	"github.com/pollard-pay/pollard/internal/node"
+	"github.com/pollard-pay/pollard/internal/platform/disk"
+	"github.com/pollard-pay/pollard/internal/platform/eventloop"
+	"github.com/pollard-pay/pollard/internal/shard/store"
+)
+
+// maxPendingBlocks limits the blocks that are read and not yet committed: about 400 MB if all are full.
+const maxPendingBlocks = 512
+
+// shardStore is a shard's store on its own loop, as in a node, so shards are rebuilt in parallel.
+type shardStore struct {
+	*store.Store
+	loop eventloop.Loop
+}
+
+func (r *restorer) newStoreOptions(shard block.ShardID) store.Options {
+	return store.Options{
+		FS: vfs.Default, Directory: node.GetShardDirectory(vfs.Default, r.workDirectory, shard), Location: r.reader,
+		ChainID: r.state.ChainID, Shard: shard, ShardCount: len(r.state.Shards),
+	}
+}
+
+// replayBlocks applies each block above the snapshot to the ordering state and to its shard's store.
+func (r *restorer) replayBlocks(ctx context.Context, loadGenesis func(block.ShardID) (*state.State, error)) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	process := eventloop.NewProcess(ctx)
+	ctx = process.Context()
+	stores := make([]shardStore, len(r.state.Shards))
+	err := r.runForShards(ctx, func(shard block.ShardID) (err error) {
+		options := r.newStoreOptions(shard)
+		options.Loop, options.LoadGenesis = process.NewLoop("store"), func() (*state.State, error) { return loadGenesis(shard) }
+		stores[shard].loop = options.Loop
+		stores[shard].Store, err = store.Open(options)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	err = disk.WriteFile(vfs.Default, filepath.Join(r.workDirectory, recordsFileName), func(records io.Writer) error {
+		if r.snapshot != nil {
+			record, err := r.readColdRecord(ctx)
+			if err == nil {
+				_, err = protodelim.MarshalTo(records, record)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return r.commitBlocks(ctx, stores, records)
+	})
+	if err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return r.runForShards(ctx, func(shard block.ShardID) error { return stores[shard].verifyAndClose(ctx, r.state.Shards[shard].Root) })
+}
+
+// pendingBlock is a block on its way from the location to its store.
+type pendingBlock struct {
+	location.DecodedBlock
+	encodedBody []byte
+	err         error
+	// done is closed once the fields above are set.
+	done chan struct{}
+}
+
+// commitBlocks decodes blocks in parallel, and commits them in order.
+func (r *restorer) commitBlocks(ctx context.Context, stores []shardStore, records io.Writer) error {
+	group, ctx := errgroup.WithContext(ctx)
+	queue, pending := make(chan *pendingBlock, maxPendingBlocks), semaphore.NewWeighted(maxPendingBlocks)
+	group.Go(func() error {
+		defer close(queue)
+		for raw, err := range r.Head.ReadBlocks(ctx, block.Height(r.snapshot.GetHeight())+1, r.Height) {
+			if err = cmp.Or(err, pending.Acquire(ctx, 1)); err != nil {
+				return err
+			}
+			next := &pendingBlock{encodedBody: raw.GetBody(), done: make(chan struct{})}
+			go func() {
+				defer close(next.done)
+				next.DecodedBlock, next.err = location.DecodeBlock(raw, len(stores), new(block.BodyDecoder))
+			}()
+			queue <- next
+		}
+		return pending.Acquire(ctx, maxPendingBlocks)
+	})
+	group.Go(func() error {
+		for next := range queue {
+			height := r.state.Height + 1
+			if <-next.done; next.err == nil {
+				_, writeErr := protodelim.MarshalTo(records, next.Record)
+				next.err = cmp.Or(next.Replay(r.state), writeErr)
+			}
+			if next.err != nil {
+				return fmt.Errorf("block at height %d: %w", height, next.err)
+			}
+			stores[next.Entry.Header.Shard].commitBlock(next, func() { pending.Release(1) })
+			r.Progress("Re-executed", height, r.Height)
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+func (s shardStore) commitBlock(next *pendingBlock, done func()) {
+	s.loop.Post(func() {
+		// A shard's snapshot may be later than the orderers' state.
+		if next.Entry.Header.Number <= s.Tip().Header.Number {
+			done()
+			return
+		}
+		s.SaveBody(next.Entry.Header.BodyHash, next.encodedBody, func() {
+			if err := s.Commit(&next.Entry, next.Body); err != nil {
+				s.loop.Fail(err)
+			}
+			done()
+		})
+	})
+}
+
+func (s shardStore) verifyAndClose(ctx context.Context, expectedRoot block.Hash) error {
+	state, _ := s.CloneState()
+	if root := state.ComputeRoot(); root != expectedRoot {
+		return fmt.Errorf("shard %d has state root %s, expected %s", state.Shard(), root, expectedRoot)
+	}
+	closed := make(chan struct{})
+	s.loop.Post(func() { s.Close(func() { close(closed) }) })
+	select {
+	case <-closed:
+	case <-ctx.Done():
+	}
+	return context.Cause(ctx)
+}

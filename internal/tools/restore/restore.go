@@ -1,0 +1,206 @@
+// Package restore creates a new cluster that continues the chain of a backup.
+package restore
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"os"
+	"path/filepath"
+	"runtime"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	"github.com/pollard-pay/pollard/internal/cluster/config"
+	"github.com/pollard-pay/pollard/internal/cluster/genesis"
+	"github.com/pollard-pay/pollard/internal/history/location"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/state"
+	"github.com/pollard-pay/pollard/internal/node"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/ordering/orderer"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/tools/backup"
+)
+
+const (
+	// workDirectoryName holds one copy of each shard's store, and recordsFileName, during a restore.
+	workDirectoryName = ".restoring"
+	// recordsFileName holds the orderers' records, as size-delimited wire.ChainRecord messages.
+	recordsFileName = "chain"
+)
+
+// Options configure CreateCluster.
+type Options struct {
+	Head   *location.Head
+	Height block.Height
+	// Generation is that of the new cluster. If it is 0, the location issues one.
+	Generation block.Generation
+	// IsReadOnly makes a copy that accepts no operation, and writes nothing to the location.
+	IsReadOnly bool
+	Topology   *config.Topology
+	Progress   backup.ProgressFunc
+	Warn       func(string)
+}
+
+type restorer struct {
+	Options
+	workDirectory string
+	genesis       *wire.Genesis
+	reader        *location.Reader
+	state         *chain.State
+	// snapshot is nil if the restore starts from the genesis. coldParentHash precedes its height.
+	snapshot       *wire.HistorySnapshot
+	coldParentHash block.Hash
+}
+
+// CreateCluster rebuilds the chain up to Height into a new cluster in directory, which the caller has locked. The
+// cluster has the old chain ID, but its own generation, certificate authority, prover keys and token.
+func CreateCluster(ctx context.Context, directory string, options Options) (_ *config.Cluster, err error) {
+	r := &restorer{Options: options, reader: options.Head.NewReader(), workDirectory: filepath.Join(directory, workDirectoryName)}
+	if r.Height > r.Head.Height {
+		return nil, fmt.Errorf("height %d is above the backup's height of %d", r.Height, r.Head.Height)
+	}
+	if r.genesis, err = r.Head.ReadGenesis(ctx); err != nil {
+		return nil, err
+	}
+	if err := r.clearWorkDirectory(); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(r.workDirectory)) }()
+	settings := r.Head.Settings
+	return config.Create(directory, config.CreateOptions{
+		Topology: options.Topology, ShardCount: int(r.genesis.GetShardCount()),
+		ProofTime: settings.ProofTime, ProofIterations: settings.ProofIterations, MaxBlocksPerProof: settings.MaxBlocksPerProof,
+		BuildGenesis: func(staged *config.Cluster, chainConfig *wire.Config) (*wire.Genesis, error) {
+			r.genesis.Config, chainConfig.Version = chainConfig, settings.ConfigVersion+1
+			if err := chain.ValidateGenesis(r.genesis); err != nil {
+				return nil, err
+			}
+			return r.genesis, r.restoreChain(ctx, staged.Directory)
+		},
+		InitializeData: func(process *config.Process, dataDirectory string) error {
+			if process.Role == wire.RoleOrderer {
+				return orderer.Restore(vfs.Default, dataDirectory, process.Name, r.state, r.readRecords(ctx, process.Name))
+			}
+			return r.copyStores(ctx, process.Name, dataDirectory)
+		},
+	})
+}
+
+func (r *restorer) clearWorkDirectory() error {
+	return errors.Join(os.RemoveAll(r.workDirectory), os.Mkdir(r.workDirectory, 0o700))
+}
+
+// restoreChain fills workDirectory, and makes state the first one of the new cluster.
+func (r *restorer) restoreChain(ctx context.Context, clusterDirectory string) error {
+	if r.IsReadOnly {
+		if err := r.rebuildData(ctx, clusterDirectory, true); err != nil {
+			return err
+		}
+		if r.snapshot != nil {
+			r.continueHistory(r.Head)
+		}
+		r.startGeneration(block.ReadOnlyGeneration)
+		return nil
+	}
+	claim, err := beginTakeover(ctx, &r.Options)
+	if err != nil {
+		return err
+	}
+	// A cluster that does not continue the location must not depend on it.
+	continuesLocation := claim.isProbed && r.Height == r.Head.Height
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error { return claim.waitForSilence(groupContext) })
+	group.Go(func() error { return r.rebuildData(groupContext, clusterDirectory, continuesLocation) })
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	snapshot := r.snapshot
+	if !continuesLocation && r.Head.Snapshot != "" {
+		snapshot = &wire.HistorySnapshot{Name: r.Head.Snapshot}
+	}
+	head, err := claim.finish(ctx, snapshot)
+	if err != nil {
+		return err
+	}
+	if continuesLocation {
+		r.continueHistory(head)
+	}
+	r.startGeneration(claim.generation)
+	return nil
+}
+
+// startGeneration gives state the new cluster's configuration, with what that keeps of the old one.
+func (r *restorer) startGeneration(generation block.Generation) {
+	next := r.genesis.GetConfig()
+	next.Generations, next.CallerNames = r.state.Config.GetGenerations(), chain.ListCallerNames(r.state.Config)
+	r.state.StartGeneration(generation, next)
+}
+
+// rebuildData writes the opening states to clusterDirectory, and fills workDirectory and state.
+func (r *restorer) rebuildData(ctx context.Context, clusterDirectory string, mayUseSnapshot bool) (err error) {
+	if r.state, err = r.Head.ReadChainState(ctx, ""); err != nil {
+		return err
+	}
+	if r.genesis.GetUniformBalance() == 0 {
+		if err := r.restoreImport(ctx, clusterDirectory); err != nil {
+			return err
+		}
+	}
+	if mayUseSnapshot {
+		if err := r.installNewestSnapshot(ctx); err != nil {
+			return err
+		}
+	}
+	return r.replayBlocks(ctx, func(shard block.ShardID) (*state.State, error) {
+		return genesis.LoadState(r.genesis, clusterDirectory, shard)
+	})
+}
+
+func (r *restorer) readRecords(ctx context.Context, ordererName string) iter.Seq2[*wire.ChainRecord, error] {
+	return func(yield func(*wire.ChainRecord, error) bool) {
+		file, err := os.Open(filepath.Join(r.workDirectory, recordsFileName))
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		defer func() { _ = file.Close() }()
+		reader, action := bufio.NewReader(file), "Gave "+ordererName
+		for height := block.Height(max(r.snapshot.GetHeight(), 1)); height <= r.Height; height++ {
+			record := new(wire.ChainRecord)
+			if !yield(record, errors.Join(ctx.Err(), protodelim.UnmarshalFrom(reader, record))) {
+				return
+			}
+			r.Progress(action, height, r.Height)
+		}
+	}
+}
+
+// runForShards calls run for every shard, on all cores.
+func (r *restorer) runForShards(ctx context.Context, run func(block.ShardID) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for shard := range block.ShardID(len(r.state.Shards)) {
+		group.Go(func() error {
+			if ctx.Err() != nil {
+				return context.Cause(ctx)
+			}
+			return run(shard)
+		})
+	}
+	return group.Wait()
+}
+
+func (r *restorer) copyStores(ctx context.Context, nodeName, dataDirectory string) error {
+	return r.runForShards(ctx, func(shard block.ShardID) (err error) {
+		if fs := vfs.Default; chain.IsReplica(r.state.Config, shard, nodeName) {
+			_, err = vfs.Clone(fs, fs, node.GetShardDirectory(fs, r.workDirectory, shard), node.GetShardDirectory(fs, dataDirectory, shard), vfs.CloneSync)
+		}
+		return err
+	})
+}

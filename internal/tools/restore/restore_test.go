@@ -1,0 +1,209 @@
+package restore
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pollard-pay/pollard/internal/cluster/config"
+	"github.com/pollard-pay/pollard/internal/history/location"
+	"github.com/pollard-pay/pollard/internal/history/locationtest"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/ledgertest"
+	"github.com/pollard-pay/pollard/internal/ledger/state"
+	"github.com/pollard-pay/pollard/internal/platform/eventloop"
+	"github.com/pollard-pay/pollard/internal/platform/objectstore"
+	"github.com/pollard-pay/pollard/internal/platform/objectstore/objectstoretest"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/shard/store"
+)
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// exportShards commits the chain's blocks up to height to new stores, and exports them.
+func exportShards(t *testing.T, chain *locationtest.Chain, head *location.Head, height block.Height, previous *wire.HistorySnapshot) (shards []*wire.ShardSnapshot) {
+	loop := eventloop.NewProcess(t.Context()).NewLoop("store")
+	for shard := range block.ShardID(ledgertest.ShardCount) {
+		opened, err := store.Open(store.Options{
+			FS: vfs.NewMem(), Directory: "/shard", Loop: loop, Location: head.NewReader(), ChainID: chain.ChainID, Shard: shard, ShardCount: ledgertest.ShardCount,
+			LoadGenesis: func() (*state.State, error) { return ledgertest.NewGenesisState(shard), nil },
+		})
+		requireNoError(t, err)
+		done := make(chan error)
+		for _, ordered := range chain.Blocks[:height] {
+			if ordered.Header.Shard == shard {
+				loop.Post(func() {
+					opened.SaveBody(ordered.Header.BodyHash, ordered.EncodedBody, func() { done <- opened.Commit(&ordered.Entry, nil) })
+				})
+				requireNoError(t, <-done)
+			}
+		}
+		base := new(wire.ShardSnapshot)
+		if previous != nil {
+			base = previous.GetShards()[shard]
+		}
+		loop.Post(func() {
+			opened.ExportSnapshot(base, func(exported *wire.ShardSnapshot, err error) { shards = append(shards, exported); done <- err })
+		})
+		requireNoError(t, <-done)
+	}
+	return shards
+}
+
+// newLocation returns a location of 50 blocks with snapshots at the heights 20 and 40, whose shards are 3 blocks later.
+func newLocation(t *testing.T, owner *block.Generation) *objectstoretest.Memory {
+	objects, chain := objectstoretest.New("memory"), locationtest.NewChain(t, 1, 50)
+	head, err := location.OpenOrEmpty(t.Context(), objects)
+	requireNoError(t, err)
+	writer, err := location.CreateWriter(t.Context(), head, chain.GetOrigin())
+	requireNoError(t, err)
+	writer.Next.Settings.ProofIterations, writer.Next.Owner = 1, owner
+	var snapshot *wire.HistorySnapshot
+	for blocks := range slices.Chunk(chain.Raw, 10) {
+		requireNoError(t, writer.AppendBlocks(t.Context(), blocks))
+		if height := writer.Next.Height; height%20 == 0 {
+			requireNoError(t, writer.WriteChainState(t.Context()))
+			snapshot = &wire.HistorySnapshot{
+				Height: uint64(height), ChainState: writer.Next.ChainState, Previous: snapshot.GetName(), Shards: exportShards(t, chain, head, height+3, snapshot),
+			}
+			snapshot.Name, err = head.WriteSnapshot(t.Context(), snapshot)
+			requireNoError(t, err)
+			writer.Next.Snapshot = snapshot.GetName()
+		}
+		requireNoError(t, writer.Commit(t.Context()))
+	}
+	return objects
+}
+
+// restoreConfig returns the configuration of a new cluster, and the restore's warnings. A Height of 0 is the newest.
+func restoreConfig(t *testing.T, objects objectstore.Store, options Options) (_ *wire.Config, warnings []string, err error) {
+	if options.Head, err = location.Open(t.Context(), objects); err != nil {
+		return nil, nil, err
+	}
+	if options.Height == 0 {
+		options.Height = options.Head.Height
+	}
+	options.Topology, err = config.NewLocalTopology(config.LocalOptions{NodeCount: 3, ReplicaCount: 3, ProverCount: 1, BasePort: config.DefaultBasePort})
+	requireNoError(t, err)
+	options.Progress, options.Warn = func(string, block.Height, block.Height) {}, func(warning string) { warnings = append(warnings, warning) }
+	directory := t.TempDir()
+	cluster, err := CreateCluster(t.Context(), directory, options)
+	if err != nil {
+		if entries, _ := os.ReadDir(directory); len(entries) > 0 {
+			t.Errorf("a restore that failed with %v has left %v", err, entries)
+		}
+		return nil, warnings, err
+	}
+	return cluster.Genesis.GetConfig(), warnings, nil
+}
+
+func TestRestoreStartsFromTheNewestUsableSnapshot(t *testing.T) {
+	t.Parallel()
+	complete := newLocation(t, nil)
+	snapshots := complete.ListNames("snapshots/")
+	head, err := location.Open(t.Context(), complete)
+	requireNoError(t, err)
+	newest, err := head.ReadSnapshot(t.Context(), snapshots[1])
+	requireNoError(t, err)
+	for _, test := range []struct {
+		height         block.Height
+		deleted        string
+		expectedHeight uint64
+	}{
+		{50, "", 40}, {43, "", 40}, {42, "", 20}, {22, "", 0},
+		{50, newest.GetShards()[2].GetName(), 20}, {50, newest.GetChainState(), 20}, {50, snapshots[1], 0},
+	} {
+		objects := complete.Copy("memory")
+		objects.DeleteObject(test.deleted)
+		objects.Hook = func(operation objectstoretest.Operation, name string) error {
+			if operation == objectstoretest.BeforeWrite || test.expectedHeight > 0 && name == complete.ListNames("blocks/")[0] {
+				return fmt.Errorf("a read-only restore from a snapshot has written, or has read %s", name)
+			}
+			return nil
+		}
+		restored, warnings, err := restoreConfig(t, objects, Options{Height: test.height, IsReadOnly: true})
+		if err != nil || restored.GetHistory().GetColdHeight() != test.expectedHeight || (len(warnings) > 0) != (test.deleted != "") {
+			t.Errorf("height %d without %q gives history %v, warnings %q and error %v, expected a start from height %d",
+				test.height, test.deleted, restored.GetHistory(), warnings, err, test.expectedHeight)
+		}
+	}
+}
+
+func getGeneration(restored *wire.Config) uint32 {
+	return restored.GetGenerations()[len(restored.GetGenerations())-1].GetNumber()
+}
+
+func TestInterruptedRestoresNeverShareAGeneration(t *testing.T) {
+	t.Parallel()
+	objects := newLocation(t, nil)
+	var generations []uint32
+	for requestLimit := int64(0); len(generations) < 2; requestLimit++ {
+		var requestCount atomic.Int64
+		objects.Hook = func(objectstoretest.Operation, string) error {
+			if requestCount.Add(1) > requestLimit {
+				return errors.New("injected failure")
+			}
+			return nil
+		}
+		if restored, _, err := restoreConfig(t, objects, Options{}); err == nil {
+			generations = append(generations, getGeneration(restored))
+		} else if !strings.Contains(err.Error(), "injected failure") {
+			t.Fatalf("a failure after %d requests gives the error %v", requestLimit, err)
+		}
+	}
+	// One attempt has lost the response to its takeover, and so has used up generation 1.
+	if !slices.Equal(generations, []uint32{2, 3}) {
+		t.Fatalf("the generations are %v, expected 2 and 3", generations)
+	}
+}
+
+func TestOnlyTheTipOfAWritableLocationIsContinued(t *testing.T) {
+	t.Parallel()
+	refuseWrites := func(operation objectstoretest.Operation, _ string) error {
+		if operation == objectstoretest.BeforeWrite {
+			return os.ErrPermission
+		}
+		return nil
+	}
+	owned := newLocation(t, new(block.Generation))
+	for name, test := range map[string]struct {
+		options          Options
+		isWriteProtected bool
+		expected         string
+	}{
+		"tip":                {Options{}, false, "generation 1, cold height 40, owner 1, 0 warnings"},
+		"earlier height":     {Options{Height: 45}, false, "generation 1, cold height 0, owner 1, 0 warnings"},
+		"protected":          {Options{}, true, "pass --generation"},
+		"protected, by hand": {Options{Generation: 9}, true, "generation 9, cold height 0, owner 0, 1 warnings"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			objects := owned.Copy("memory")
+			if test.isWriteProtected {
+				objects.Hook = refuseWrites
+			}
+			restored, warnings, err := restoreConfig(t, objects, test.options)
+			actual := fmt.Sprint(err)
+			if head, openErr := location.Open(t.Context(), objects); err == nil && openErr == nil {
+				actual = fmt.Sprintf("generation %d, cold height %d, owner %d, %d warnings", getGeneration(restored), restored.GetHistory().GetColdHeight(), *head.Owner, len(warnings))
+				if (restored.GetHistory() != nil) != (name == "tip") || head.Height != 50 || head.Snapshot == "" {
+					t.Errorf("the history is %v, and the location has height %d and snapshot %q", restored.GetHistory(), head.Height, head.Snapshot)
+				}
+			}
+			if !strings.Contains(actual, test.expected) {
+				t.Errorf("got %q, expected %q", actual, test.expected)
+			}
+		})
+	}
+}

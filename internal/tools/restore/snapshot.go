@@ -1,0 +1,78 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/pollard-pay/pollard/internal/history/location"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/shard/store"
+)
+
+// installNewestSnapshot starts the stores and state from the newest intact snapshot within Height. It leaves
+// r.snapshot nil if there is none.
+func (r *restorer) installNewestSnapshot(ctx context.Context) error {
+	for name := r.Head.Snapshot; name != ""; {
+		snapshot, err := r.Head.ReadSnapshot(ctx, name)
+		if err == nil && location.GetEndHeight(snapshot) <= uint64(r.Height) {
+			if err = r.installSnapshot(ctx, snapshot); err == nil {
+				r.snapshot = snapshot
+				return nil
+			}
+		}
+		if errors.Is(err, location.ErrDamaged) || errors.Is(err, store.ErrInvalidSnapshot) || errors.Is(err, store.ErrUnavailable) {
+			r.Warn(fmt.Sprintf("Starting from an earlier snapshot, or else from the genesis: %v", err))
+			err = r.clearWorkDirectory()
+		}
+		if err != nil {
+			return err
+		}
+		name = snapshot.GetPrevious()
+	}
+	return nil
+}
+
+func (r *restorer) installSnapshot(ctx context.Context, snapshot *wire.HistorySnapshot) error {
+	chainState, err := r.Head.ReadChainState(ctx, snapshot.GetChainState())
+	if err != nil {
+		return err
+	}
+	err = r.runForShards(ctx, func(shard block.ShardID) error {
+		return store.InstallSnapshot(ctx, r.newStoreOptions(shard), snapshot.GetShards()[shard])
+	})
+	if err == nil {
+		r.state = chainState
+	}
+	return err
+}
+
+// continueHistory makes the new cluster use the location of head. All that its snapshot covers is cold from the start.
+func (r *restorer) continueHistory(head *location.Head) {
+	config := r.genesis.GetConfig()
+	history := &wire.HistoryConfig{Location: head.Objects().String(), RetentionMicros: uint64(head.Settings.LocalRetention.Microseconds())}
+	if config.History = history; r.snapshot == nil {
+		return
+	}
+	history.VerifiedManifest, history.VerifiedHeight, history.Snapshot = head.Number, uint64(r.Height), r.snapshot
+	history.ColdHeight, history.ColdTimestamp, history.ColdParentHash = r.snapshot.GetHeight(), r.snapshot.GetTimestamp(), r.coldParentHash[:]
+	config.ArchiveLocation, config.ArchivedHeight = history.GetLocation(), history.GetColdHeight()
+}
+
+// readColdRecord returns the record at the snapshot's height, the first one that the orderers keep, and sets coldParentHash.
+func (r *restorer) readColdRecord(ctx context.Context) (*wire.ChainRecord, error) {
+	height := block.Height(r.snapshot.GetHeight())
+	records, err := r.reader.ListRecords(ctx, max(height-1, 1), height)
+	if err != nil {
+		return nil, err
+	}
+	if r.coldParentHash = r.state.ChainID; height > 1 {
+		parent, err := block.DecodeEntry(records[0].GetEntry())
+		if err != nil {
+			return nil, err
+		}
+		r.coldParentHash = parent.ChainHash
+	}
+	return records[len(records)-1], nil
+}

@@ -1,0 +1,105 @@
+package faults
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/pollard-pay/pollard/test/harness"
+)
+
+// slowDisk delays each fsync and fdatasync of one unmodified process. A seccomp filter, which needs no
+// privilege, suspends those system calls until the test lets them continue.
+type slowDisk struct {
+	delay     atomic.Int64
+	syncCount atomic.Int64
+}
+
+// seccompNotification and seccompResponse are struct seccomp_notif and struct seccomp_notif_resp.
+type (
+	seccompNotification struct {
+		id uint64
+		_  [72]byte
+	}
+	seccompResponse struct {
+		id    uint64
+		_     [12]byte
+		flags uint32
+	}
+)
+
+// attachSlowDisk restarts a process with a disk that has no delay yet.
+func (c *testCluster) attachSlowDisk(name string) *slowDisk {
+	c.killProcesses(name)
+	var listener int
+	var filterErr error
+	err := c.GetProcess(name).StartFromThread(func() error {
+		listener, filterErr = installSyncFilter()
+		return filterErr
+	})
+	if filterErr != nil {
+		c.startProcesses(name)
+		c.finishWorkload()
+		c.t.Skip("seccomp notifications are unavailable:", filterErr)
+	}
+	harness.RequireNoError(c.t, err)
+	delete(c.isDown, name)
+	logStep(c.t, "start with a seccomp filter", name)
+	disk := &slowDisk{}
+	go disk.serveNotifications(c.t.Context(), listener)
+	c.slowDisks = append(c.slowDisks, disk)
+	c.healCluster()
+	if disk.syncCount.Load() == 0 {
+		c.t.Fatalf("%s serves without an intercepted fsync", name)
+	}
+	return disk
+}
+
+func installSyncFilter() (listener int, err error) {
+	filter := []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS}, // Offset 0 is the system call's number.
+		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: unix.SYS_FSYNC, Jt: 2},
+		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: unix.SYS_FDATASYNC, Jt: 1},
+		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW},
+		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_USER_NOTIF},
+	}
+	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
+		return 0, err
+	}
+	program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
+	result, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_NEW_LISTENER, uintptr(unsafe.Pointer(&program)))
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(result), nil
+}
+
+// serveNotifications closes listener when ctx ends. It ignores errors, which mean that a signal has interrupted the call or ended the process.
+func (d *slowDisk) serveNotifications(ctx context.Context, listener int) {
+	defer unix.Close(listener)
+	type suspendedCall struct {
+		id    uint64
+		since time.Time
+	}
+	var calls []suspendedCall
+	for ctx.Err() == nil {
+		descriptors := []unix.PollFd{{Fd: int32(listener), Events: unix.POLLIN}}
+		if _, _ = unix.Poll(descriptors, int(linkPollInterval.Milliseconds())); descriptors[0].Revents&unix.POLLIN != 0 {
+			var notification seccompNotification
+			if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(listener), unix.SECCOMP_IOCTL_NOTIF_RECV, uintptr(unsafe.Pointer(&notification))); errno == 0 {
+				calls = append(calls, suspendedCall{notification.id, time.Now()})
+				d.syncCount.Add(1)
+			}
+		}
+		for ; len(calls) > 0 && time.Since(calls[0].since) >= time.Duration(d.delay.Load()); calls = calls[1:] {
+			response := seccompResponse{id: calls[0].id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
+			_, _, _ = unix.Syscall(unix.SYS_IOCTL, uintptr(listener), unix.SECCOMP_IOCTL_NOTIF_SEND, uintptr(unsafe.Pointer(&response)))
+		}
+	}
+}
+
+// setDelay also applies to the calls that are suspended.
+func (d *slowDisk) setDelay(delay time.Duration) { d.delay.Store(int64(delay)) }

@@ -1,0 +1,112 @@
+package harness
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+)
+
+// Edit replaces the only occurrence of Search in a File under internal/.
+type Edit struct{ File, Search, Replacement string }
+
+var findModuleRoot = sync.OnceValues(func() (string, error) {
+	moduleFile, err := exec.Command("go", "env", "GOMOD").Output()
+	if err != nil {
+		return "", fmt.Errorf("go env GOMOD: %w", err)
+	}
+	return filepath.Dir(strings.TrimSpace(string(moduleFile))), nil
+})
+
+// GetModuleRoot returns the directory of go.mod.
+func GetModuleRoot(t testing.TB) string {
+	t.Helper()
+	root, err := findModuleRoot()
+	RequireNoError(t, err)
+	return root
+}
+
+// BuildWithEdits returns the path of a pollard binary with the edits. The source tree is not changed.
+func BuildWithEdits(t testing.TB, edits []Edit) string {
+	t.Helper()
+	return BuildPackageWithEdits(t, "./cmd/pollard", edits)
+}
+
+// BuildPackageWithEdits is BuildWithEdits for any main package, given by its path from the module's root.
+func BuildPackageWithEdits(t testing.TB, packagePath string, edits []Edit) string {
+	t.Helper()
+	root, directory, changedPaths := GetModuleRoot(t), t.TempDir(), map[string]string{}
+	for index, edit := range edits {
+		sourcePath := filepath.Join(root, "internal", edit.File)
+		source, err := os.ReadFile(cmp.Or(changedPaths[sourcePath], sourcePath))
+		RequireNoError(t, err)
+		if count := strings.Count(string(source), edit.Search); count != 1 {
+			t.Fatalf("%s has %d occurrences of %q, expected 1: adapt the edit to the code", sourcePath, count, edit.Search)
+		}
+		changedPaths[sourcePath] = filepath.Join(directory, fmt.Sprint(index, ".go"))
+		RequireNoError(t, os.WriteFile(changedPaths[sourcePath], []byte(strings.Replace(string(source), edit.Search, edit.Replacement, 1)), 0o600))
+	}
+	overlayPath, binary := filepath.Join(directory, "overlay.json"), filepath.Join(directory, filepath.Base(packagePath))
+	overlay, err := json.Marshal(map[string]any{"Replace": changedPaths})
+	RequireNoError(t, err)
+	RequireNoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+	RequireNoError(t, runTool(root, "go", "build", "-buildvcs=false", "-overlay", overlayPath, "-o", binary, packagePath))
+	return binary
+}
+
+// Release is an earlier commit of this repository.
+type Release struct{ SourceDirectory, Binary string }
+
+// releaseBuilds maps a commit to the function that builds it once.
+var releaseBuilds sync.Map
+
+// BuildRelease builds commit from the Git history, once for all tests of the package. Without that history, it skips the test.
+func BuildRelease(t testing.TB, commit string) Release {
+	t.Helper()
+	root := GetModuleRoot(t)
+	if err := runTool(root, "git", "cat-file", "-e", commit+"^{commit}"); err != nil {
+		t.Skipf("the test needs a Git checkout with commit %s: %v", commit, err)
+	}
+	directory := filepath.Join(temporaryDirectory, commit)
+	release := Release{SourceDirectory: directory, Binary: filepath.Join(directory, "pollard")}
+	build, _ := releaseBuilds.LoadOrStore(commit, sync.OnceValue(func() error {
+		archive := directory + ".tar"
+		return cmp.Or(
+			runTool(root, "git", "archive", "--prefix", commit+"/", "--output", archive, commit),
+			runTool(temporaryDirectory, "tar", "-xf", archive),
+			// With -trimpath, the build cache does not depend on the temporary directory.
+			runTool(directory, "go", "build", "-buildvcs=false", "-trimpath", "-o", release.Binary, "./cmd/pollard"))
+	}))
+	RequireNoError(t, build.(func() error)())
+	return release
+}
+
+func runTool(directory, name string, arguments ...string) error {
+	command := exec.Command(name, arguments...)
+	command.Dir = directory
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("%s %s: %w\n%s", name, arguments[0], err, output)
+	}
+	return nil
+}
+
+// StartWithBinary is like Start, but `pollard up` and its processes run binary.
+func StartWithBinary(t testing.TB, binary string, options Options) *Cluster {
+	t.Helper()
+	c := newTestCluster(t, t.TempDir())
+	c.Binary = binary
+	c.Reopen(t, append(options.listArguments(), reserveBasePort(t))...)
+	return c
+}
+
+// StartWithBinary is like Start, but the process runs binary from now on.
+func (p *Process) StartWithBinary(t testing.TB, binary string) {
+	t.Helper()
+	p.Argv[0] = binary
+	p.Start(t)
+}
