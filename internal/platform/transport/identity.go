@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"time"
 
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
@@ -16,8 +17,8 @@ type identity struct {
 }
 
 // performHandshake returns the identity of the other side of an inbound or outbound connection.
-func performHandshake(ctx context.Context, connection *tls.Conn) (identity, error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+func performHandshake(ctx context.Context, connection *tls.Conn, timeout time.Duration) (identity, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if err := connection.HandshakeContext(ctx); err != nil {
 		return identity{}, err

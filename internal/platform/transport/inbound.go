@@ -55,7 +55,7 @@ type inboundConnection struct {
 // authenticate completes the TLS handshake and exchanges Hello messages.
 func (t *Transport) authenticate(ctx context.Context, socket net.Conn) (inbound inboundConnection, err error) {
 	connection := tls.Server(socket, t.newTLSConfig())
-	if inbound.sender, err = performHandshake(ctx, connection); err != nil {
+	if inbound.sender, err = performHandshake(ctx, connection, inboundTimeout); err != nil {
 		return inbound, fmt.Errorf("TLS handshake: %w", err)
 	}
 	frame, err := appendFrame(nil, t.BuildHello())
@@ -107,7 +107,7 @@ func (r *acknowledgingReader) Read(buffer []byte) (int, error) {
 	if time.Since(r.lastTime) >= acknowledgementInterval {
 		r.transport.receivedBytes.Add(float64(r.byteCount))
 		r.byteCount, r.lastTime = 0, time.Now()
-		if err := r.connection.SetDeadline(r.lastTime.Add(idleTimeout)); err != nil {
+		if err := r.connection.SetDeadline(r.lastTime.Add(inboundTimeout)); err != nil {
 			return 0, err
 		}
 		if _, err := r.connection.Write([]byte{0}); err != nil {

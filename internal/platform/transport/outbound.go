@@ -25,6 +25,7 @@ type outboundQueue struct {
 	wakeup    chan struct{}
 	start     sync.Once
 	warnings  rate.Sometimes
+	backoff   timeoutBackoff
 	// These belong to run. A handshake sets them all, and peerRole stays until the peer's exit is reported.
 	connectedAt      time.Time
 	connectedAddress string
@@ -137,6 +138,7 @@ func (q *outboundQueue) connectAndSend(target *peer, address string) error {
 	defer cancel(nil)
 	socket, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", address)
 	if err != nil {
+		q.backoff.noteFailedDial()
 		return err
 	}
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
@@ -144,7 +146,8 @@ func (q *outboundQueue) connectAndSend(target *peer, address string) error {
 	config.ServerName = q.peerName
 	coalescing := &coalescingConn{Conn: socket}
 	connection := tls.Client(coalescing, config)
-	recipient, err := performHandshake(ctx, connection)
+	recipient, err := performHandshake(ctx, connection, q.backoff.scaleTimeout(handshakeTimeout))
+	q.backoff.noteError(err)
 	if isProtocolRefusal(err) {
 		return &versionMismatchError{Local: t.getVersions()}
 	} else if err != nil {
@@ -162,7 +165,11 @@ func (q *outboundQueue) connectAndSend(target *peer, address string) error {
 		target.bulk.wake()
 	}
 	// Sending does not wait for the recipient's Hello, since the recipient checks the versions too.
-	t.startGoroutine(func() { cancel(t.readAcknowledgements(target, connection)) })
+	t.startGoroutine(func() {
+		err := q.readAcknowledgements(target, connection)
+		q.backoff.noteError(err)
+		cancel(err)
+	})
 
 	ticker := time.NewTicker(eventloop.ComputeTickDelay(time.Now(), pingInterval/2))
 	defer ticker.Stop()
@@ -216,8 +223,9 @@ func (q *outboundQueue) appendFrames(buffer []byte, messages []proto.Message) ([
 
 // readAcknowledgements returns when the peer has closed the connection, has stopped reading it, or has no cluster
 // version in common with this process.
-func (t *Transport) readAcknowledgements(target *peer, connection net.Conn) error {
-	if err := connection.SetReadDeadline(time.Now().Add(silenceTimeout)); err != nil {
+func (q *outboundQueue) readAcknowledgements(target *peer, connection net.Conn) error {
+	t := q.transport
+	if err := connection.SetReadDeadline(time.Now().Add(q.backoff.scaleTimeout(silenceTimeout))); err != nil {
 		return err
 	}
 	hello, err := t.readHello(&frameReader{source: connection})
@@ -230,12 +238,14 @@ func (t *Transport) readAcknowledgements(target *peer, connection net.Conn) erro
 			return err
 		}
 		target.versionError.Store(nil)
-		if err := connection.SetReadDeadline(time.Now().Add(silenceTimeout)); err != nil {
+		start := time.Now()
+		if err := connection.SetReadDeadline(start.Add(q.backoff.scaleTimeout(silenceTimeout))); err != nil {
 			return err
 		}
 		if _, err := connection.Read(buffer[:]); err != nil {
 			return fmt.Errorf("wait for an acknowledgement: %w", err)
 		}
+		q.backoff.noteAcknowledgement(time.Since(start))
 	}
 }
 

@@ -37,11 +37,11 @@ const (
 	pingInterval            = 400 * time.Millisecond
 	acknowledgementInterval = pingInterval / 2
 	silenceTimeout          = 1500 * time.Millisecond
-	// idleTimeout ends an inbound connection whose sender has vanished.
-	idleTimeout      = 10 * time.Second
-	dialTimeout      = 500 * time.Millisecond
-	handshakeTimeout = 3 * time.Second
-	redialDelay      = 50 * time.Millisecond
+	dialTimeout             = 500 * time.Millisecond
+	handshakeTimeout        = 3 * time.Second
+	redialDelay             = 50 * time.Millisecond
+	// inboundTimeout ends an inbound handshake or connection whose sender has vanished. No sender waits longer.
+	inboundTimeout = handshakeTimeout << maxDoublingCount
 	// exitDelay precedes the dial that follows a lost connection. An exiting process closes its listener within it.
 	exitDelay = 5 * time.Millisecond
 	// maxQueuedBytes limits the messages that wait for one connection. Further messages are dropped.

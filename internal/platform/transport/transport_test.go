@@ -64,6 +64,7 @@ type endpointOptions struct {
 	issuer, trusted *pki.Authority
 	chainID         block.Hash
 	versions        version.Range
+	wrapConnection  func(accepted net.Conn) net.Conn
 }
 
 func startEndpoint(t *testing.T, options endpointOptions) *endpoint {
@@ -74,7 +75,7 @@ func startEndpoint(t *testing.T, options endpointOptions) *endpoint {
 	if options.address == "" {
 		options.address = "127.0.0.1:0"
 	}
-	listener := &countingListener{Listener: mustSucceed(new(net.ListenConfig).Listen(t.Context(), "tcp", options.address))}
+	listener := &countingListener{Listener: mustSucceed(new(net.ListenConfig).Listen(t.Context(), "tcp", options.address)), wrapConnection: options.wrapConnection}
 	e := &endpoint{listener: listener, deliveries: make(chan delivery, 10_000), logLines: make(chan string, 1000)}
 	e.Transport = New(Options{
 		Name: options.name, Role: wire.RoleNode, Listener: listener, AdvertiseAddress: listener.Addr().String(), ChainID: options.chainID, Versions: options.versions,
@@ -273,11 +274,15 @@ func TestBulkConnectionOpensWithTheControlConnection(t *testing.T) {
 
 type countingListener struct {
 	net.Listener
-	acceptedCount atomic.Int32
+	acceptedCount  atomic.Int32
+	wrapConnection func(net.Conn) net.Conn
 }
 
 func (l *countingListener) Accept() (net.Conn, error) {
 	connection, err := l.Listener.Accept()
 	l.acceptedCount.Add(1)
+	if err == nil && l.wrapConnection != nil {
+		connection = l.wrapConnection(connection)
+	}
 	return connection, err
 }

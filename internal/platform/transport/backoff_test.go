@@ -1,0 +1,82 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+// slowConnection delays the write with index slowWriteIndex, as a process does that is short of CPU.
+type slowConnection struct {
+	net.Conn
+	writeIndex, slowWriteIndex int
+	delay                      time.Duration
+}
+
+func (c *slowConnection) Write(data []byte) (int, error) {
+	if c.writeIndex == c.slowWriteIndex {
+		time.Sleep(c.delay)
+	}
+	c.writeIndex++
+	return c.Conn.Write(data)
+}
+
+func TestSlowPeerIsReached(t *testing.T) {
+	t.Parallel()
+	// A receiver writes its part of the handshake, then its Hello, and then acknowledgements.
+	for name, slow := range map[string]slowConnection{
+		"handshake":       {slowWriteIndex: 0, delay: handshakeTimeout * 5 / 4},
+		"hello":           {slowWriteIndex: 1, delay: silenceTimeout * 5 / 4},
+		"acknowledgement": {slowWriteIndex: 2, delay: silenceTimeout * 5 / 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			authority := newAuthority(t)
+			sender := startEndpoint(t, endpointOptions{name: "node-1", issuer: authority, trusted: authority})
+			receiver := startEndpoint(t, endpointOptions{name: "node-2", issuer: authority, trusted: authority, wrapConnection: func(accepted net.Conn) net.Conn {
+				return &slowConnection{Conn: accepted, slowWriteIndex: slow.slowWriteIndex, delay: slow.delay}
+			}})
+			sender.SetAddress("node-2", receiver.options.AdvertiseAddress)
+			// The message exceeds the socket buffers, so it arrives only on a connection that outlasts the delay.
+			sendUntilDelivered(t, sender, receiver, &wire.Genesis{SaltKey: make([]byte, wire.MaxMessageBytes/2)})
+		})
+	}
+}
+
+func TestTimeoutsDoubleUpToALimitAndRecover(t *testing.T) {
+	var backoff timeoutBackoff
+	requireTimeout := func(event string, expected time.Duration) {
+		t.Helper()
+		if actual := backoff.scaleTimeout(time.Second); actual != expected {
+			t.Fatalf("after %s the timeout is %s, expected %s", event, actual, expected)
+		}
+	}
+	acknowledgeFor := func(duration time.Duration) {
+		for range duration / pingInterval {
+			backoff.noteAcknowledgement(pingInterval)
+		}
+	}
+	backoff.noteError(nil)
+	backoff.noteError(io.EOF)
+	requireTimeout("a closed connection", time.Second)
+	backoff.noteError(context.DeadlineExceeded)
+	requireTimeout("one timeout", 2*time.Second)
+	for range 10 {
+		backoff.noteError(fmt.Errorf("read: %w", os.ErrDeadlineExceeded))
+	}
+	requireTimeout("many timeouts", 8*time.Second)
+	backoff.noteFailedDial()
+	requireTimeout("a failed dial", 4*time.Second)
+	acknowledgeFor(recoveryTime - time.Second)
+	backoff.noteAcknowledgement(silenceTimeout)
+	acknowledgeFor(recoveryTime - time.Second)
+	requireTimeout("a late acknowledgement", 4*time.Second)
+	acknowledgeFor(2 * time.Second)
+	requireTimeout("prompt acknowledgements", time.Second)
+}
