@@ -14,6 +14,9 @@ import (
 	"github.com/pollard-pay/pollard/test/harness"
 )
 
+// chromiumProcessCount is the cost of a browser in processes of a cluster.
+const chromiumProcessCount = 3
+
 // Page is one tab. Its methods fail the test at any error.
 type Page struct {
 	t   *testing.T
@@ -27,6 +30,7 @@ func Start(t *testing.T, flags ...chromedp.ExecAllocatorOption) *Page {
 	if err != nil {
 		t.Skip("chromium is not installed")
 	}
+	harness.ReserveProcesses(t, chromiumProcessCount)
 	flags = append(flags, chromedp.ExecPath(path), chromedp.Flag("no-sandbox", os.Geteuid() == 0), chromedp.Flag("disable-component-update", true),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"), chromedp.WSURLReadTimeout(harness.Timeout))
 	allocator, cancelAllocator := chromedp.NewExecAllocator(context.WithoutCancel(t.Context()), append(chromedp.DefaultExecAllocatorOptions[:], flags...)...)

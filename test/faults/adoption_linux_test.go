@@ -7,6 +7,7 @@ import (
 	"time"
 
 	api "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/test/harness"
 	"github.com/pollard-pay/pollard/test/history"
 )
 
@@ -46,7 +47,7 @@ func handOverWithoutProofs(c *testCluster) {
 	} {
 		marker := c.acceptMarkersWithoutProvers(0)[0]
 		before := c.getStatus("node-1").Shards[0]
-		logStep(c.t, "hand over", before.Leader)
+		harness.LogStep(c.t, "hand over", before.Leader)
 		handOver(before.Leader)
 		successor := c.getNodeIndex(c.waitForEpochAfter(before).Leader)
 		// The history checker requires that the successor finds the ID in its adopted block.
@@ -66,7 +67,7 @@ func restartNodesInTurn(c *testCluster) {
 	for _, node := range c.listNames("node") {
 		c.waitForLeadership(node, true)
 		shards := c.getStatus(node).Shards
-		logStep(c.t, "terminate", node)
+		harness.LogStep(c.t, "terminate", node)
 		c.GetProcess(node).Terminate(c.t)
 		c.isDown[node] = true
 		c.healCluster()
@@ -159,7 +160,7 @@ func (c *testCluster) acceptMarkerInIsolation() (shard *api.ShardStatus, marker 
 		if marker, err = c.submitMarker(shard.Leader, 0, callTimeout); marker.GetStatus() == api.Status_STATUS_ACCEPTED {
 			return nil
 		}
-		logStep(c.t, "repeat the isolation after", marker, err)
+		harness.LogStep(c.t, "repeat the isolation after", marker, err)
 		c.healCluster()
 		return fmt.Errorf("a marker has receipt {%v} and error %v, expected STATUS_ACCEPTED", marker, err)
 	})
@@ -246,7 +247,7 @@ func (c *testCluster) waitForEpochAfter(before *api.ShardStatus) (after *api.Sha
 		}
 		return nil
 	})
-	logStep(c.t, after.Leader, "leads shard", after.Shard, "in epoch", after.Epoch)
+	harness.LogStep(c.t, after.Leader, "leads shard", after.Shard, "in epoch", after.Epoch)
 	return after
 }
 

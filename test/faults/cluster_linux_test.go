@@ -25,6 +25,8 @@ const (
 	ordererCount = 5
 	proverCount  = 2
 	zoneCount    = 3
+	// proxyProcessCount is the cost of the proxies and the workload, which run in the test's own process.
+	proxyProcessCount = 2
 	// faultDuration exceeds the cluster's failure detectors and most timeouts of the workload. It is the
 	// length of a fault that has no other end condition, and never a limit on the cluster.
 	faultDuration = 2500 * time.Millisecond
@@ -46,6 +48,7 @@ type testCluster struct {
 }
 
 func startCluster(t *testing.T, s scenario) *testCluster {
+	harness.ReserveProcesses(t, proxyProcessCount)
 	c := &testCluster{t: t, network: newNetwork(t), isDown: map[string]bool{}}
 	topology := map[string][]map[string]any{}
 	for role, count := range map[string]int{"orderer": ordererCount, "node": cmp.Or(s.nodeCount, zoneCount), "prover": proverCount} {
@@ -86,11 +89,6 @@ func listPinnedShards(proverIndex int) []uint32 {
 	return []uint32{uint32(proverIndex), uint32(proverIndex + proverCount)}
 }
 
-// logStep prints the time in the format of the processes' logs.
-func logStep(t testing.TB, words ...any) {
-	t.Log(append([]any{time.Now().UTC().Format("15:04:05.000")}, words...)...)
-}
-
 // healCluster ends all faults, and requires every process to serve and every shard to progress.
 func (c *testCluster) healCluster() {
 	c.healLinks()
@@ -108,7 +106,7 @@ func (c *testCluster) healCluster() {
 	c.waitUntil(func() error {
 		ctx, cancel := context.WithTimeout(c.t.Context(), callTimeout)
 		defer cancel()
-		return launcher.WaitUntilReady(ctx, c.ClientConfig, func(reason error) { c.t.Log("waiting:", reason) })
+		return launcher.WaitUntilReady(ctx, c.ClientConfig, func(reason error) { harness.LogStep(c.t, "waiting:", reason) })
 	})
 }
 
@@ -125,10 +123,13 @@ func (c *testCluster) finishWorkload() {
 func (c *testCluster) checkHistory() {
 	record := c.workload.Stop()
 	verdict := history.Check(record)
-	c.t.Log(verdict)
 	if len(verdict.Violations) > 0 {
 		c.t.Fail()
 	}
+	if c.t.Failed() {
+		harness.ExplainFailure(c.t)
+	}
+	c.t.Log(verdict)
 	maps.DeleteFunc(verdict.DroppedCounts, func(epoch history.ShardEpoch, _ int) bool { return !slices.Contains(c.losslessEpochs, epoch) })
 	c.RequireNoDrops(c.t, verdict.DroppedCounts)
 	if c.t.Failed() {
@@ -163,7 +164,7 @@ func (c *testCluster) waitUntil(check func() error) {
 		c.requireNoUnexpectedExit()
 		err := check()
 		if err != nil && time.Now().After(deadline) {
-			c.t.Fatalf("timeout after %s: %v\n%s", *waitTimeout, err, c.RunCommand(c.t, "status").Stdout)
+			harness.Fatalf(c.t, "timeout after %s: %v\n%s", *waitTimeout, err, c.RunCommand(c.t, "status").Stdout)
 		}
 		return err
 	})
@@ -180,7 +181,7 @@ func (c *testCluster) waitForProgress(excluded ...uint32) {
 		}
 		return nil
 	})
-	logStep(c.t, "progress after", (c.workload.GetTime() - start).Round(time.Millisecond))
+	harness.LogStep(c.t, "progress after", (c.workload.GetTime() - start).Round(time.Millisecond))
 }
 
 // requireStall fails if one of shards, by default all, orders an operation that is sent during faultDuration.
@@ -233,7 +234,6 @@ func (c *testCluster) listLeaders() []string {
 }
 
 func (c *testCluster) pauseProcesses(names ...string) {
-	logStep(c.t, "pause", names)
 	for _, name := range names {
 		c.GetProcess(name).Pause(c.t)
 	}
@@ -242,7 +242,6 @@ func (c *testCluster) pauseProcesses(names ...string) {
 // killProcesses pauses all of names first, so that they stop at the same instant.
 func (c *testCluster) killProcesses(names ...string) {
 	c.pauseProcesses(names...)
-	logStep(c.t, "kill", names)
 	for _, name := range names {
 		c.GetProcess(name).Kill(c.t)
 		c.isDown[name] = true
@@ -250,7 +249,6 @@ func (c *testCluster) killProcesses(names ...string) {
 }
 
 func (c *testCluster) startProcesses(names ...string) {
-	logStep(c.t, "start", names)
 	for _, name := range names {
 		c.GetProcess(name).Start(c.t)
 		delete(c.isDown, name)

@@ -97,7 +97,7 @@ func fillLeaderDisks(c *testCluster) {
 		logFile, err := os.Stat(process.LogFile)
 		harness.RequireNoError(c.t, err)
 		limit := uint64(logFile.Size() + messageSize)
-		logStep(c.t, "limit the files of", name, "to", limit, "bytes")
+		harness.LogStep(c.t, "limit the files of", name, "to", limit, "bytes")
 		harness.RequireNoError(c.t, unix.Prlimit(process.PID, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: limit, Max: limit}, nil))
 		process.WaitForExit(c.t)
 		c.isDown[name] = true

@@ -18,7 +18,7 @@ func (c *testCluster) waitForExpiry() {
 		}
 		return nil
 	})
-	logStep(c.t, "expired height", height)
+	harness.LogStep(c.t, "expired height", height)
 }
 
 // afterExpiry runs injectFaults on a cluster that has deleted history, and that goes on deleting it.

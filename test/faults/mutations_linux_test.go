@@ -94,7 +94,7 @@ func (m mutation) mutateCalls(calls []*history.Call) (mutated []*history.Call, i
 
 func TestCheckerDetectsWrongResponses(t *testing.T) {
 	const minCallCount = 2000
-	reserveCores(t, true)
+	runIfSelected(t, true)
 	c := startCluster(t, scenario{})
 	for _, m := range mutations {
 		c.waitUntil(func() error {

@@ -193,7 +193,7 @@ func (n *network) updateState(update func()) {
 
 // blockOneWay stops all data from senders to receivers.
 func (n *network) blockOneWay(senders, receivers []string) {
-	logStep(n.t, "block", senders, "to", receivers)
+	harness.LogStep(n.t, "block", senders, "to", receivers)
 	n.updateState(func() {
 		for _, sender := range senders {
 			for _, receiver := range receivers {
@@ -214,7 +214,7 @@ func (n *network) setMaxDelay(maxDelay time.Duration) {
 }
 
 func (n *network) delaySenders(delay time.Duration, senders ...string) {
-	logStep(n.t, "delay", senders, "by", delay)
+	harness.LogStep(n.t, "delay", senders, "by", delay)
 	n.updateState(func() {
 		for _, sender := range senders {
 			n.senderDelays[sender] = delay
@@ -234,6 +234,6 @@ func (n *network) closeConnections(isSelected func(dial link) bool) {
 }
 
 func (n *network) healLinks() {
-	logStep(n.t, "heal the network")
+	harness.LogStep(n.t, "heal the network")
 	n.updateState(func() { clear(n.isBlocked); clear(n.senderDelays); n.maxDelay = 0 })
 }

@@ -162,14 +162,14 @@ func revokeTokenDuringPartition(c *testCluster) {
 			}
 			return nil
 		})
-		logStep(c.t, "node-1 answers", expected)
+		harness.LogStep(c.t, "node-1 answers", expected)
 	}
 	waitForAnswer("<nil>")
 	c.blockBothWays([]string{"node-1"}, c.listNames("orderer"))
 	c.requireProgressDuringFault()
 	waitForAnswer("<nil>")
 	c.RunCommand(c.t, "token", "revoke", "reader").RequireSuccess(c.t)
-	logStep(c.t, "the token is revoked")
+	harness.LogStep(c.t, "the token is revoked")
 	waitForAnswer("lacks a change of the configuration")
 	c.healCluster()
 	waitForAnswer("unknown or revoked")

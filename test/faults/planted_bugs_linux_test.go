@@ -132,13 +132,14 @@ func TestPlantedBugs(t *testing.T) {
 	t.Parallel()
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
-			reserveCores(t, false)
+			runIfSelected(t, false)
+			harness.ReserveProcesses(t, harness.DefaultProcessCount+proxyProcessCount)
 			command := exec.CommandContext(t.Context(), os.Args[0], append([]string{"-all", "-test.run=^TestScenarios$/^" + bug.scenario + "$"}, bug.flags...)...)
 			command.Env = append(os.Environ(), harness.BinaryVariable+"="+buildWithBug(t, bug))
 			output, err := command.CombinedOutput()
 			evidence := regexp.MustCompile(".*(" + bug.expected + ").*").Find(output)
 			if err == nil || evidence == nil {
-				t.Fatalf("scenario %s ended with error %v, expected a failure that matches %q:\n%s", bug.scenario, err, bug.expected, output)
+				harness.Fatalf(t, "scenario %s ended with error %v, expected a failure that matches %q:\n%s", bug.scenario, err, bug.expected, output)
 			}
 			t.Log("detected:", strings.TrimSpace(string(evidence)))
 		})

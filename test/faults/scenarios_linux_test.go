@@ -2,20 +2,14 @@ package faults
 
 import (
 	"flag"
-	"runtime"
 	"testing"
 
 	"github.com/pollard-pay/pollard/test/harness"
 )
 
-// coresPerCluster covers two provers, the other processes and the workload.
-const coresPerCluster = 3
-
 var (
 	runsAll     = flag.Bool("all", false, "run all scenarios and the planted bugs, instead of the quick scenarios")
 	waitTimeout = flag.Duration("wait-timeout", harness.Timeout, "the time after which a scenario reports a stall; the default is also the maximum")
-
-	clusterSemaphore = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerCluster))
 )
 
 type scenario struct {
@@ -98,7 +92,7 @@ func TestScenarios(t *testing.T) {
 	t.Parallel()
 	for _, s := range scenarios {
 		t.Run(s.name, func(t *testing.T) {
-			reserveCores(t, s.isQuick)
+			runIfSelected(t, s.isQuick)
 			c := startCluster(t, s)
 			c.waitForProgress()
 			s.injectFaults(c)
@@ -110,12 +104,10 @@ func TestScenarios(t *testing.T) {
 	}
 }
 
-// reserveCores skips a test that is not selected, and otherwise waits until the machine has room for its cluster.
-func reserveCores(t *testing.T, isQuick bool) {
+// runIfSelected skips a test that is not selected, and otherwise runs it in parallel.
+func runIfSelected(t *testing.T, isQuick bool) {
 	if !isQuick && !*runsAll {
 		t.Skip("needs the flag -all")
 	}
 	t.Parallel()
-	clusterSemaphore <- struct{}{}
-	t.Cleanup(func() { <-clusterSemaphore })
 }

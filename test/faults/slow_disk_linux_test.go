@@ -47,7 +47,7 @@ func (c *testCluster) attachSlowDisk(name string) *slowDisk {
 	}
 	harness.RequireNoError(c.t, err)
 	delete(c.isDown, name)
-	logStep(c.t, "start with a seccomp filter", name)
+	harness.LogStep(c.t, "start with a seccomp filter", name)
 	disk := &slowDisk{}
 	go disk.serveNotifications(c.t.Context(), listener)
 	c.slowDisks = append(c.slowDisks, disk)

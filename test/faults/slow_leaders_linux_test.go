@@ -6,6 +6,7 @@ import (
 	"time"
 
 	api "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/test/harness"
 )
 
 // stalledDiskDelay exceeds every timeout of a scenario.
@@ -58,7 +59,7 @@ func (c *testCluster) waitForLeadership(name string, isExpected bool) {
 		}
 		return nil
 	})
-	logStep(c.t, "leadership of", name, "is", isExpected)
+	harness.LogStep(c.t, "leadership of", name, "is", isExpected)
 }
 
 // requireLeadershipLeaves requires that a slow process loses its leadership, and does not keep getting it back.

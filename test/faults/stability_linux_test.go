@@ -11,6 +11,7 @@ import (
 
 	api "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/client"
+	"github.com/pollard-pay/pollard/test/harness"
 )
 
 const (
@@ -90,7 +91,7 @@ func (c *testCluster) requireStableLeadership(keepFault func()) {
 	keepFault()
 	c.waitForProgress()
 	for group, count := range c.countLeaderChanges() {
-		logStep(c.t, group, "changed its leader", count-before[group], "times")
+		harness.LogStep(c.t, group, "changed its leader", count-before[group], "times")
 		if count > before[group]+maxLeaderChanges {
 			c.t.Errorf("%s changed its leader %d times, expected at most %d", group, count-before[group], maxLeaderChanges)
 		}

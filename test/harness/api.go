@@ -122,11 +122,11 @@ func CallWithCurl(t *testing.T, endpoint, token, method, body string, response p
 		output, err := exec.CommandContext(t.Context(), "curl", append(flags, "--silent", "--show-error", endpoint+ServicePath+method,
 			"-H", "Authorization: Bearer "+token, "-H", "Content-Type: application/json", "-d", body)...).CombinedOutput()
 		if err != nil {
-			t.Fatalf("curl %s: %v\n%s", method, err, output)
+			Fatalf(t, "curl %s: %v\n%s", method, err, output)
 		}
 		return string(output)
 	})
 	if err := protojson.Unmarshal([]byte(output), response); err != nil {
-		t.Fatalf("curl %s: %v\n%s", method, err, output)
+		Fatalf(t, "curl %s: %v\n%s", method, err, output)
 	}
 }

@@ -6,16 +6,13 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"flag"
 	"fmt"
 	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"runtime/debug"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -32,43 +29,46 @@ const (
 	pollInterval = 50 * time.Millisecond
 )
 
-// temporaryDirectory holds the binary and the shared cluster while Main runs.
-var temporaryDirectory string
+var (
+	// temporaryDirectory holds the shared cluster and the builds of earlier releases while Main runs.
+	temporaryDirectory string
+	// cacheDirectory holds the binary, so that all test packages share one build.
+	cacheDirectory string
+)
 
-// Main runs the tests, then stops the shared cluster, deletes the binary and exits.
+// Main waits for the other packages that call it, runs the tests, stops the shared cluster and exits.
 func Main(m *testing.M) {
-	limitParallelism()
-	// Otherwise each successful command of a binary with the race detector ends with a second of sleep.
-	if err := os.Setenv("GORACE", "atexit_sleep_ms=0 "+os.Getenv("GORACE")); err != nil {
-		panic(err)
-	}
-	var err error
-	if temporaryDirectory, err = os.MkdirTemp("", "pollard-test-"); err != nil {
-		panic(err)
-	}
-	exitCode := m.Run()
-	if sharedCluster != nil {
-		if err = sharedCluster.destroy(); err != nil || exitCode != 0 {
-			fmt.Print(sharedCluster.formatLogs())
-		}
-	}
-	if err := errors.Join(err, os.RemoveAll(temporaryDirectory)); err != nil {
+	exitCode, err := runTests(m)
+	if err != nil {
 		fmt.Println("FAIL:", err)
 		exitCode = 1
 	}
 	os.Exit(exitCode)
 }
 
-// limitParallelism lowers the default of -parallel from one test for each core. A cluster under load needs about 3 cores, and
-// twice that with the race detector. With far fewer, its processes stall for seconds and look dead to each other.
-func limitParallelism() {
-	coresPerTest := 3
-	if hasRaceDetector() {
-		coresPerTest = 6
+func runTests(m *testing.M) (exitCode int, err error) {
+	userDirectory, err := os.UserCacheDir()
+	if err != nil {
+		return 0, err
 	}
-	if err := flag.Set("test.parallel", strconv.Itoa(max(min(2, runtime.GOMAXPROCS(0)), runtime.GOMAXPROCS(0)/coresPerTest))); err != nil {
-		panic(err)
+	cacheDirectory = filepath.Join(userDirectory, "pollard-test")
+	// Otherwise each successful command of a binary with the race detector ends with a second of sleep.
+	if err := errors.Join(os.MkdirAll(cacheDirectory, 0o700), os.Setenv("GORACE", "atexit_sleep_ms=0 "+os.Getenv("GORACE"))); err != nil {
+		return 0, err
 	}
+	unlock, err := lockMachine(cacheDirectory)
+	if err != nil {
+		return 0, err
+	}
+	if temporaryDirectory, err = os.MkdirTemp("", "pollard-test-"); err != nil {
+		return 0, err
+	}
+	if exitCode = m.Run(); sharedCluster != nil {
+		if err = sharedCluster.destroy(); err != nil || exitCode != 0 {
+			fmt.Print(sharedCluster.formatLogs())
+		}
+	}
+	return exitCode, errors.Join(err, os.RemoveAll(temporaryDirectory), unlock())
 }
 
 func hasRaceDetector() bool {
@@ -79,10 +79,9 @@ func hasRaceDetector() bool {
 // GetBinary returns the path of the pollard binary. It is built once, with the race detector if the test has it.
 func GetBinary(t testing.TB) string {
 	t.Helper()
+	ReserveProcesses(t, 0)
 	path, err := buildBinary()
-	if err != nil {
-		t.Fatal(err)
-	}
+	RequireNoError(t, err)
 	return path
 }
 
@@ -103,7 +102,7 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 			return "", err
 		}
 	}
-	path := filepath.Join(temporaryDirectory, "pollard")
+	path := filepath.Join(cacheDirectory, fmt.Sprint("race-", hasRaceDetector()), "pollard")
 	output, err := exec.Command("go", "build", "-C", root, "-buildvcs=false", fmt.Sprint("-race=", hasRaceDetector()), "-o", path, "./cmd/pollard").CombinedOutput()
 	if err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
@@ -126,6 +125,8 @@ func RunCommand(t testing.TB, arguments ...string) Result {
 // RunBinary is RunCommand for another build.
 func RunBinary(t testing.TB, binary string, arguments ...string) Result {
 	t.Helper()
+	ReserveProcesses(t, 0)
+	LogStep(t, "pollard", strings.Join(arguments, " "))
 	ctx, cancel := context.WithTimeout(context.Background(), Timeout)
 	defer cancel()
 	var stdout, stderr bytes.Buffer
@@ -137,7 +138,7 @@ func RunBinary(t testing.TB, binary string, arguments ...string) Result {
 		err = <-exited
 	}
 	if command.ProcessState == nil || ctx.Err() != nil {
-		t.Fatalf("pollard %q: %v\n%s%s", arguments, errors.Join(err, ctx.Err()), &stdout, &stderr)
+		Fatalf(t, "pollard %q: %v\n%s%s", arguments, errors.Join(err, ctx.Err()), &stdout, &stderr)
 	}
 	return Result{stdout.String(), stderr.String(), command.ProcessState.ExitCode()}
 }
@@ -146,7 +147,7 @@ func RunBinary(t testing.TB, binary string, arguments ...string) Result {
 func (r Result) RequireSuccess(t testing.TB) string {
 	t.Helper()
 	if r.ExitCode != 0 {
-		t.Fatalf("exit code %d, expected 0\n%s%s", r.ExitCode, r.Stdout, r.Stderr)
+		Fatalf(t, "exit code %d, expected 0\n%s%s", r.ExitCode, r.Stdout, r.Stderr)
 	}
 	return r.Stdout
 }
@@ -155,7 +156,7 @@ func (r Result) RequireSuccess(t testing.TB) string {
 func (r Result) RequireFailure(t testing.TB, expected ...string) {
 	t.Helper()
 	if r.ExitCode == 0 || slices.ContainsFunc(expected, func(text string) bool { return !strings.Contains(r.Stdout+r.Stderr, text) }) {
-		t.Fatalf("exit code %d, expected a failure with %q\n%s%s", r.ExitCode, expected, r.Stdout, r.Stderr)
+		Fatalf(t, "exit code %d, expected a failure with %q\n%s%s", r.ExitCode, expected, r.Stdout, r.Stderr)
 	}
 }
 
@@ -168,7 +169,7 @@ func WaitUntil(t testing.TB, check func() error) {
 			return
 		}
 		if time.Now().After(deadline) {
-			t.Fatalf("timeout after %s: %v", Timeout, err)
+			Fatalf(t, "timeout after %s: %v", Timeout, err)
 		}
 	}
 }
@@ -177,7 +178,7 @@ func WaitUntil(t testing.TB, check func() error) {
 func RequireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
-		t.Fatal(err)
+		Fatalf(t, "%v", err)
 	}
 }
 
@@ -187,7 +188,7 @@ func ReceiveValue[T any](t *testing.T, values <-chan T) (value T) {
 	select {
 	case value = <-values:
 	case <-time.After(Timeout):
-		t.Fatalf("timeout while waiting for a %T", value)
+		Fatalf(t, "timeout while waiting for a %T", value)
 	}
 	return value
 }

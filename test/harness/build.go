@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -40,6 +41,7 @@ func BuildWithEdits(t testing.TB, edits []Edit) string {
 // BuildPackageWithEdits is BuildWithEdits for any main package, given by its path from the module's root.
 func BuildPackageWithEdits(t testing.TB, packagePath string, edits []Edit) string {
 	t.Helper()
+	ReserveProcesses(t, 0)
 	root, directory, changedPaths := GetModuleRoot(t), t.TempDir(), map[string]string{}
 	for index, edit := range edits {
 		sourcePath := filepath.Join(root, "internal", edit.File)
@@ -72,6 +74,7 @@ func BuildRelease(t testing.TB, commit string) Release {
 	if err := runTool(root, "git", "cat-file", "-e", commit+"^{commit}"); err != nil {
 		t.Skipf("the test needs a Git checkout with commit %s: %v", commit, err)
 	}
+	ReserveProcesses(t, 0)
 	directory := filepath.Join(temporaryDirectory, commit)
 	release := Release{SourceDirectory: directory, Binary: filepath.Join(directory, "pollard")}
 	build, _ := releaseBuilds.LoadOrStore(commit, sync.OnceValue(func() error {
@@ -86,9 +89,11 @@ func BuildRelease(t testing.TB, commit string) Release {
 	return release
 }
 
+// runTool keeps a build within the cores that every test reserves.
 func runTool(directory, name string, arguments ...string) error {
 	command := exec.Command(name, arguments...)
 	command.Dir = directory
+	command.Env = append(command.Environ(), fmt.Sprint("GOMAXPROCS=", min(runtime.GOMAXPROCS(0), DefaultProcessCount*coresPerProcess)))
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("%s %s: %w\n%s", name, arguments[0], err, output)
 	}
@@ -98,7 +103,7 @@ func runTool(directory, name string, arguments ...string) error {
 // StartWithBinary is like Start, but `pollard up` and its processes run binary.
 func StartWithBinary(t testing.TB, binary string, options Options) *Cluster {
 	t.Helper()
-	c := newTestCluster(t, t.TempDir())
+	c := newTestCluster(t, t.TempDir(), options.countProcesses())
 	c.Binary = binary
 	c.Reopen(t, append(options.listArguments(), reserveBasePort(t))...)
 	return c

@@ -27,6 +27,7 @@ const (
 	// InitialBalance is the default opening balance of each account.
 	InitialBalance = 1_000_000
 
+	ordererCount = 5
 	// maxClusterPorts suffices for 5 orderers, 10 nodes and 12 provers.
 	maxClusterPorts = 64
 	maxLogTailBytes = 6000
@@ -70,14 +71,14 @@ var (
 // after a failure. A panic or a data race in any process fails the test.
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
-	return Open(t, t.TempDir(), options.listArguments()...)
+	return StartWithBinary(t, "", options)
 }
 
 // Deploy is like Start for a directory from `pollard init`. It starts each process by itself.
 func Deploy(t testing.TB, directory string) *Cluster {
 	t.Helper()
-	c := newTestCluster(t, directory)
-	loaded := c.LoadDirectory(t)
+	loaded := newCluster(directory).LoadDirectory(t)
+	c := newTestCluster(t, directory, len(loaded.Processes))
 	config, err := client.LoadConfig(c.GetClientConfigPath())
 	RequireNoError(t, err)
 	c.Genesis, c.ClientConfig = loaded.Genesis, config
@@ -93,18 +94,24 @@ func Deploy(t testing.TB, directory string) *Cluster {
 // Open is like Start, but runs `pollard up` on directory with only the given flags, on free ports.
 func Open(t testing.TB, directory string, arguments ...string) *Cluster {
 	t.Helper()
-	c := newTestCluster(t, directory)
+	c := newTestCluster(t, directory, DefaultProcessCount)
 	c.Reopen(t, append([]string{reserveBasePort(t)}, arguments...)...)
 	return c
 }
 
-func newTestCluster(t testing.TB, directory string) *Cluster {
+func newTestCluster(t testing.TB, directory string, processCount int) *Cluster {
+	ReserveProcesses(t, processCount)
 	c := newCluster(directory)
+	c.addToReport(t)
 	t.Cleanup(func() {
+		if t.Failed() {
+			ExplainFailure(t)
+		}
 		if err := c.destroy(); err != nil {
 			t.Error(err)
 		}
 		if t.Failed() {
+			ExplainFailure(t)
 			t.Log(c.formatLogs())
 		}
 	})
@@ -115,11 +122,14 @@ func newTestCluster(t testing.TB, directory string) *Cluster {
 // into it, and take their accounts from AllocateAccounts.
 func GetShared(t testing.TB) *Cluster {
 	t.Helper()
+	ReserveProcesses(t, 0)
 	sharedClusterOnce.Do(func() {
+		machineBudget.reservePermanently(DefaultProcessCount)
 		sharedCluster = newCluster(filepath.Join(temporaryDirectory, "shared"))
+		sharedCluster.addToReport(t)
 		sharedCluster.Reopen(t, append(Options{}.listArguments(), reserveBasePort(t))...)
 	})
-	if sharedCluster.Genesis == nil {
+	if sharedCluster.addToReport(t); sharedCluster.Genesis == nil {
 		t.Fatal("the shared cluster did not start")
 	}
 	return sharedCluster
@@ -135,9 +145,13 @@ func (o Options) listArguments() []string {
 		arguments = []string{"--genesis=" + o.GenesisFile}
 	}
 	return slices.Concat(arguments, []string{
-		fmt.Sprint("--shards=", cmp.Or(o.Shards, 8)), fmt.Sprint("--nodes=", cmp.Or(o.Nodes, 3)), fmt.Sprint("--provers=", cmp.Or(o.Provers, 2)),
+		fmt.Sprint("--shards=", cmp.Or(o.Shards, 8)), fmt.Sprint("--nodes=", o.countNodes()), fmt.Sprint("--provers=", o.countProvers()),
 	}, o.Arguments)
 }
+
+func (o Options) countNodes() int     { return cmp.Or(o.Nodes, 3) }
+func (o Options) countProvers() int   { return cmp.Or(o.Provers, 2) }
+func (o Options) countProcesses() int { return ordererCount + o.countNodes() + o.countProvers() }
 
 // Reopen runs `pollard up` on the directory after Stop or KillAll, and waits until the cluster is ready.
 // It replaces the elements of Processes.
@@ -150,7 +164,7 @@ func (c *Cluster) Reopen(t testing.TB, arguments ...string) {
 	var content []byte
 	WaitUntil(t, func() (err error) {
 		if !c.up.IsRunning() {
-			t.Fatalf("pollard up exited:\n%s", c.up.ReadLogTail(maxLogTailBytes))
+			Fatalf(t, "pollard up exited:\n%s", c.up.ReadLogTail(maxLogTailBytes))
 		}
 		if content, err = os.ReadFile(processesPath); err == nil {
 			c.ClientConfig, err = client.LoadConfig(c.GetClientConfigPath())
@@ -179,6 +193,7 @@ func (c *Cluster) Stop(t testing.TB) {
 // KillAll sends SIGKILL to every process at once, and then to `pollard up`, which has reaped them.
 func (c *Cluster) KillAll(t testing.TB) {
 	t.Helper()
+	LogStep(t, "kill all processes")
 	for _, process := range c.Processes {
 		process.signalIfRunning(os.Kill)
 	}
@@ -193,7 +208,7 @@ func (c *Cluster) WaitUntilReady(t testing.TB) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
 	defer cancel()
-	RequireNoError(t, launcher.WaitUntilReady(ctx, c.ClientConfig, func(reason error) { t.Log("waiting:", reason) }))
+	RequireNoError(t, launcher.WaitUntilReady(ctx, c.ClientConfig, func(reason error) { LogStep(t, "waiting:", reason) }))
 }
 
 // GetProcess returns a process by its name, such as "node-1".
@@ -228,6 +243,7 @@ func (c *Cluster) AddProcess(t testing.TB, role wire.Role, name string) *config.
 	config, err := directory.IssueProcess(member, orderers)
 	RequireNoError(t, err)
 	if !slices.ContainsFunc(c.Processes, func(process *Process) bool { return process.Name == name }) {
+		ReserveProcesses(t, 1)
 		c.Processes = append(c.Processes, &Process{ProcessRecord: launcher.ProcessRecord{Name: name}})
 	}
 	process := c.GetProcess(name)
@@ -311,6 +327,13 @@ func (c *Cluster) listLogs() (records []launcher.ProcessRecord) {
 		records = append(records, launcher.ProcessRecord{Name: entry.Name(), LogFile: filepath.Join(directory, entry.Name())})
 	}
 	return records
+}
+
+func (c *Cluster) readLogs() (logs string) {
+	for _, record := range c.listLogs() {
+		logs += record.ReadLogTail(math.MaxInt)
+	}
+	return logs
 }
 
 func (c *Cluster) formatLogs() string {

@@ -2,7 +2,6 @@ package harness
 
 import (
 	"fmt"
-	"math"
 	"regexp"
 	"slices"
 	"testing"
@@ -24,13 +23,10 @@ var timeoutPattern = regexp.MustCompile(`(?m)^time=(\S+) .*msg="a peer's heartbe
 // the time of such a timeout. A leader that resigns or exits must drop nothing. test/simulation has no stalls and no exception.
 func (c *Cluster) RequireNoDrops(t testing.TB, droppedCounts map[history.ShardEpoch]int) {
 	t.Helper()
-	var logs string
-	for _, record := range c.listLogs() {
-		logs += record.ReadLogTail(math.MaxInt)
-	}
+	logs := c.readLogs()
 	for epoch, count := range droppedCounts {
 		if isDeposedAfterTimeout(logs, epoch) {
-			t.Logf("%d acceptances of %+v were dropped because a process was stalled", count, epoch)
+			LogStep(t, fmt.Sprintf("%d acceptances of %+v were dropped because a process was stalled", count, epoch))
 		} else {
 			t.Errorf("%d acceptances of %+v were dropped, expected 0", count, epoch)
 		}

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/pollard-pay/pollard/internal/cluster/launcher"
 )
@@ -20,7 +21,11 @@ type Process struct {
 }
 
 // Start runs the Argv of a process that has ended. It does not wait until the process serves.
-func (p *Process) Start(t testing.TB) { t.Helper(); RequireNoError(t, p.StartFromThread(nil)) }
+func (p *Process) Start(t testing.TB) {
+	t.Helper()
+	LogStep(t, "start", p.Name)
+	RequireNoError(t, p.StartFromThread(nil))
+}
 
 // StartFromThread is like Start, but first calls prepareThread on a thread whose attributes only this process inherits.
 func (p *Process) StartFromThread(prepareThread func() error) error {
@@ -55,6 +60,7 @@ func (p *Process) Restart(t testing.TB) { t.Helper(); p.Kill(t); p.Start(t) }
 // Pause sends SIGSTOP.
 func (p *Process) Pause(t testing.TB) {
 	t.Helper()
+	LogStep(t, "pause", p.Name)
 	RequireNoError(t, p.handle.Signal(syscall.SIGSTOP))
 }
 
@@ -82,8 +88,10 @@ func (p *Process) WaitForExit(t testing.TB) {
 }
 
 // FetchMonitoringPage returns the body of a path such as /metrics or /readyz. Any status but 200 is an error.
-func (p *Process) FetchMonitoringPage(path string) (string, error) {
-	response, err := (&http.Client{Timeout: Timeout}).Get(p.MonitoringURL + path)
+func (p *Process) FetchMonitoringPage(path string) (string, error) { return p.fetchPage(path, Timeout) }
+
+func (p *Process) fetchPage(path string, timeout time.Duration) (string, error) {
+	response, err := (&http.Client{Timeout: timeout}).Get(p.MonitoringURL + path)
 	if err != nil {
 		return "", err
 	}
@@ -97,6 +105,7 @@ func (p *Process) FetchMonitoringPage(path string) (string, error) {
 
 func (p *Process) stopWithSignal(t testing.TB, signal os.Signal) {
 	t.Helper()
+	LogStep(t, "stop", p.Name, "with signal", signal)
 	p.signalIfRunning(signal)
 	p.WaitForExit(t)
 }

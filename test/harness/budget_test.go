@@ -1,0 +1,75 @@
+package harness
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// startReservation returns a channel that receives the release function once the reservation is granted.
+func startReservation(b *processBudget, testName string, count int) <-chan func() {
+	granted := make(chan func(), 1)
+	go func() { granted <- b.reserve(testName, count) }()
+	synctest.Wait()
+	return granted
+}
+
+func TestBudgetAdmitsATestOnlyIfItFits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newProcessBudget(3 * DefaultProcessCount)
+		b.reservePermanently(DefaultProcessCount)
+		b.reserve("TestA", 0)
+		releaseB := b.reserve("TestB", DefaultProcessCount)
+		// A subtest of a running test exceeds the capacity without waiting.
+		releaseSubtest := b.reserve("TestA/restore", DefaultProcessCount+1)
+		granted := startReservation(b, "TestAB", 0)
+		for _, release := range []func(){releaseB, releaseSubtest} {
+			if len(granted) > 0 {
+				t.Fatalf("a test was admitted beside the demands %v, with a capacity of %d", b.demands, b.capacity)
+			}
+			release()
+			synctest.Wait()
+		}
+		if len(granted) == 0 {
+			t.Fatalf("no test was admitted beside the demands %v", b.demands)
+		}
+	})
+}
+
+func TestBudgetOfASmallMachineAdmitsOneTestAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newProcessBudget(1)
+		release := b.reserve("TestA", DefaultProcessCount)
+		granted := startReservation(b, "TestB", DefaultProcessCount)
+		if len(granted) > 0 {
+			t.Fatal("two tests were admitted")
+		}
+		release()
+		<-granted
+	})
+}
+
+func TestOnePackageAtATimeHoldsTheLock(t *testing.T) {
+	directory := t.TempDir()
+	t.Setenv(lockVariable, "")
+	unlock, err := lockMachine(directory)
+	RequireNoError(t, err)
+	unlockChild, err := lockMachine(directory)
+	RequireNoError(t, err)
+	RequireNoError(t, unlockChild())
+
+	t.Setenv(lockVariable, "")
+	locked := make(chan error, 1)
+	go func() {
+		unlockSecond, err := lockMachine(directory)
+		if err == nil {
+			err = unlockSecond()
+		}
+		locked <- err
+	}()
+	if time.Sleep(100 * time.Millisecond); len(locked) > 0 {
+		t.Fatal("two packages held the lock")
+	}
+	RequireNoError(t, unlock())
+	RequireNoError(t, ReceiveValue(t, locked))
+}
