@@ -25,7 +25,6 @@ func TestFailureExplainsItselfInTenLines(t *testing.T) {
 		}
 		harness.RequireNoError(t, errors.New(strings.Repeat("a long message\n", 20)))
 	}
-	harness.ReserveProcesses(t, harness.DefaultProcessCount)
 	command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
 	command.Env = append(os.Environ(), failureVariable+"=1", harness.BinaryVariable+"="+harness.GetBinary(t))
 	output, _ := command.CombinedOutput() // The output shows whether it failed.

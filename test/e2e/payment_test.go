@@ -22,7 +22,6 @@ func openNodeClients(t *testing.T, cluster *harness.Cluster) (clients []*client.
 
 func TestDemo(t *testing.T) {
 	t.Parallel()
-	harness.ReserveProcesses(t, harness.DefaultProcessCount)
 	output := harness.RunCommand(t, "demo").RequireSuccess(t)
 	for _, expected := range []string{"64 shards", "accepted", "final", "insufficient_funds", "account 3 has balance 2000250"} {
 		if !strings.Contains(strings.ToLower(output), expected) {

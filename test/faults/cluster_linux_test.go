@@ -47,11 +47,17 @@ type testCluster struct {
 	losslessEpochs []history.ShardEpoch
 }
 
+func (s scenario) countNodes() int { return cmp.Or(s.nodeCount, zoneCount) }
+
+func (s scenario) countProcesses() int {
+	return ordererCount + s.countNodes() + proverCount + proxyProcessCount
+}
+
 func startCluster(t *testing.T, s scenario) *testCluster {
-	harness.ReserveProcesses(t, proxyProcessCount)
+	harness.WaitForCapacity(t, s.countProcesses())
 	c := &testCluster{t: t, network: newNetwork(t), isDown: map[string]bool{}}
 	topology := map[string][]map[string]any{}
-	for role, count := range map[string]int{"orderer": ordererCount, "node": cmp.Or(s.nodeCount, zoneCount), "prover": proverCount} {
+	for role, count := range map[string]int{"orderer": ordererCount, "node": s.countNodes(), "prover": proverCount} {
 		for index := range count {
 			fields := c.addProcess(fmt.Sprint(role, "-", index+1), role == "node")
 			if role != "prover" {
@@ -121,12 +127,14 @@ func (c *testCluster) finishWorkload() {
 
 // checkHistory ends every scenario, also one that has already failed.
 func (c *testCluster) checkHistory() {
+	// Only a running workload makes the chain advance.
+	if c.t.Failed() {
+		harness.ExplainFailure(c.t)
+	}
 	record := c.workload.Stop()
 	verdict := history.Check(record)
 	if len(verdict.Violations) > 0 {
 		c.t.Fail()
-	}
-	if c.t.Failed() {
 		harness.ExplainFailure(c.t)
 	}
 	c.t.Log(verdict)

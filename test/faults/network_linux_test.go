@@ -29,6 +29,8 @@ type link struct{ sender, receiver string }
 // once it heals, unless the connection has been closed.
 type network struct {
 	t testing.TB
+	// ctx outlasts the test's own context, so that the report of a failure sees a connected cluster.
+	ctx context.Context
 	// identities has the certificate of each process. The proxies terminate TLS with them, because only
 	// the client certificate shows which process has dialed.
 	identities map[string]tls.Certificate
@@ -50,8 +52,10 @@ type proxy struct {
 }
 
 func newNetwork(t testing.TB) *network {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(t.Context()))
+	t.Cleanup(cancel)
 	return &network{
-		t: t, identities: map[string]tls.Certificate{}, isBlocked: map[link]bool{},
+		t: t, ctx: ctx, identities: map[string]tls.Certificate{}, isBlocked: map[link]bool{},
 		senderDelays: map[string]time.Duration{}, connections: map[*link]context.CancelFunc{},
 	}
 }
@@ -114,7 +118,7 @@ func (n *network) serveConnection(p proxy, downstream net.Conn) {
 		return
 	}
 	defer upstream.Close()
-	ctx, cancel := context.WithCancel(n.t.Context())
+	ctx, cancel := context.WithCancel(n.ctx)
 	defer cancel()
 	dial := link{clientName, p.process}
 	if !p.isAPI {

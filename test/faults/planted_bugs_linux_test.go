@@ -133,7 +133,7 @@ func TestPlantedBugs(t *testing.T) {
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			runIfSelected(t, false)
-			harness.ReserveProcesses(t, harness.DefaultProcessCount+proxyProcessCount)
+			harness.WaitForCapacity(t, scenario{}.countProcesses())
 			command := exec.CommandContext(t.Context(), os.Args[0], append([]string{"-all", "-test.run=^TestScenarios$/^" + bug.scenario + "$"}, bug.flags...)...)
 			command.Env = append(os.Environ(), harness.BinaryVariable+"="+buildWithBug(t, bug))
 			output, err := command.CombinedOutput()

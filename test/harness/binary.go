@@ -79,7 +79,7 @@ func hasRaceDetector() bool {
 // GetBinary returns the path of the pollard binary. It is built once, with the race detector if the test has it.
 func GetBinary(t testing.TB) string {
 	t.Helper()
-	ReserveProcesses(t, 0)
+	WaitForCapacity(t, DefaultProcessCount)
 	path, err := buildBinary()
 	RequireNoError(t, err)
 	return path
@@ -125,7 +125,7 @@ func RunCommand(t testing.TB, arguments ...string) Result {
 // RunBinary is RunCommand for another build.
 func RunBinary(t testing.TB, binary string, arguments ...string) Result {
 	t.Helper()
-	ReserveProcesses(t, 0)
+	WaitForCapacity(t, DefaultProcessCount)
 	LogStep(t, "pollard", strings.Join(arguments, " "))
 	ctx, cancel := context.WithTimeout(context.Background(), Timeout)
 	defer cancel()

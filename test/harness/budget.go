@@ -16,6 +16,8 @@ import (
 const (
 	// DefaultProcessCount is the size of a default cluster: 5 orderers, 3 nodes and 2 provers.
 	DefaultProcessCount = 10
+	// clientProcessCount is the cost of a test that only uses the shared cluster.
+	clientProcessCount = 4
 
 	// One process under a test's load needs about half of these on average. The rest is for peaks and for a slow host.
 	coresPerProcess, coresPerRaceProcess = 0.4, 1.0
@@ -27,54 +29,69 @@ const (
 
 var machineBudget = newProcessBudget(computeCapacity())
 
-// ReserveProcesses charges count processes to the test until it ends. The functions of this package that start a process
-// call it themselves.
+// WaitForCapacity returns once processCount processes fit the machine's budget, and reserves them until the test ends.
+// The functions of this package that start a process call it for one cluster, so only a test that needs more calls it first.
 //
-// A test's first call waits until the machine has room, and reserves at least DefaultProcessCount. Later calls, also by its
-// subtests, never wait, since the test's cluster is running by then. So a test must call Parallel first, and a test with
-// parallel subtests must leave the reservations to them.
-func ReserveProcesses(t testing.TB, count int) { t.Cleanup(machineBudget.reserve(t.Name(), count)) }
+// Later calls, also by subtests, return at once, since the test's cluster is running by then. So a test must call Parallel
+// first, and a test with parallel subtests must leave the call to them.
+func WaitForCapacity(t testing.TB, processCount int) {
+	t.Cleanup(machineBudget.admit(t.Name(), processCount))
+}
+
+// addProcesses counts processes that the test starts. Those beyond its reservation delay other tests.
+func addProcesses(t testing.TB, count int) {
+	WaitForCapacity(t, count)
+	machineBudget.addRunning(t.Name(), count)
+	t.Cleanup(func() { machineBudget.addRunning(t.Name(), -count) })
+}
 
 // processBudget limits the processes of the tests that run at once. It always admits one test.
 type processBudget struct {
 	capacity int
-	released *sync.Cond
-	// demands has the process count of each admitted test, by the test's name.
-	demands map[string]int
+	changed  *sync.Cond
+	// demands has the names of the admitted tests as keys.
+	demands map[string]*demand
 }
+
+type demand struct{ reservedCount, runningCount int }
 
 func newProcessBudget(capacity int) *processBudget {
-	return &processBudget{capacity: capacity, released: sync.NewCond(new(sync.Mutex)), demands: map[string]int{}}
+	return &processBudget{capacity: capacity, changed: sync.NewCond(new(sync.Mutex)), demands: map[string]*demand{}}
 }
 
-func (b *processBudget) reserve(testName string, count int) (release func()) {
-	b.released.L.Lock()
-	defer b.released.L.Unlock()
-	owner, isAdmitted := findEnclosingTest(b.demands, testName)
-	for !isAdmitted && len(b.demands) > 0 && b.countReserved()+max(count, DefaultProcessCount) > b.capacity {
-		b.released.Wait()
+func (b *processBudget) admit(testName string, count int) (release func()) {
+	b.changed.L.Lock()
+	defer b.changed.L.Unlock()
+	if _, isAdmitted := findEnclosingTest(b.demands, testName); isAdmitted {
+		return func() {}
 	}
-	b.demands[owner] += count
-	return func() {
-		b.released.L.Lock()
-		defer b.released.L.Unlock()
-		if b.demands[owner] -= count; !isAdmitted {
-			delete(b.demands, owner)
-		}
-		b.released.Broadcast()
+	for len(b.demands) > 0 && b.sumDemands()+count > b.capacity {
+		b.changed.Wait()
 	}
+	b.demands[testName] = &demand{reservedCount: count}
+	return func() { b.update(func() { delete(b.demands, testName) }) }
 }
 
-// reservePermanently charges count processes that belong to no test.
-func (b *processBudget) reservePermanently(count int) {
-	b.released.L.Lock()
-	defer b.released.L.Unlock()
-	b.capacity -= count
+func (b *processBudget) addRunning(testName string, count int) {
+	b.update(func() {
+		owner, _ := findEnclosingTest(b.demands, testName)
+		b.demands[owner].runningCount += count
+	})
 }
 
-func (b *processBudget) countReserved() (count int) {
+// reservePermanently counts processes that belong to no test.
+func (b *processBudget) reservePermanently(count int) { b.update(func() { b.capacity -= count }) }
+
+func (b *processBudget) update(change func()) {
+	b.changed.L.Lock()
+	defer b.changed.L.Unlock()
+	change()
+	b.changed.Broadcast()
+}
+
+func (b *processBudget) sumDemands() (count int) {
 	for _, demand := range b.demands {
-		count += max(demand, DefaultProcessCount)
+		count += max(demand.reservedCount, demand.runningCount)
 	}
 	return count
 }

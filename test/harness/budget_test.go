@@ -9,7 +9,7 @@ import (
 // startReservation returns a channel that receives the release function once the reservation is granted.
 func startReservation(b *processBudget, testName string, count int) <-chan func() {
 	granted := make(chan func(), 1)
-	go func() { granted <- b.reserve(testName, count) }()
+	go func() { granted <- b.admit(testName, count) }()
 	synctest.Wait()
 	return granted
 }
@@ -18,20 +18,22 @@ func TestBudgetAdmitsATestOnlyIfItFits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newProcessBudget(3 * DefaultProcessCount)
 		b.reservePermanently(DefaultProcessCount)
-		b.reserve("TestA", 0)
-		releaseB := b.reserve("TestB", DefaultProcessCount)
+		b.admit("TestA", clientProcessCount)
+		releaseB := b.admit("TestB", DefaultProcessCount)
 		// A subtest of a running test exceeds the capacity without waiting.
-		releaseSubtest := b.reserve("TestA/restore", DefaultProcessCount+1)
-		granted := startReservation(b, "TestAB", 0)
-		for _, release := range []func(){releaseB, releaseSubtest} {
+		b.admit("TestA/restore", DefaultProcessCount+1)
+		b.addRunning("TestA/restore", DefaultProcessCount+1)
+		stopProcess := func() { b.addRunning("TestA/restore", -1) }
+		granted := startReservation(b, "TestAB", DefaultProcessCount)
+		for _, release := range []func(){releaseB, stopProcess} {
 			if len(granted) > 0 {
-				t.Fatalf("a test was admitted beside the demands %v, with a capacity of %d", b.demands, b.capacity)
+				t.Fatalf("a test was admitted beside %d processes, with a capacity of %d", b.sumDemands(), b.capacity)
 			}
 			release()
 			synctest.Wait()
 		}
 		if len(granted) == 0 {
-			t.Fatalf("no test was admitted beside the demands %v", b.demands)
+			t.Fatalf("no test was admitted beside %d processes", b.sumDemands())
 		}
 	})
 }
@@ -39,7 +41,7 @@ func TestBudgetAdmitsATestOnlyIfItFits(t *testing.T) {
 func TestBudgetOfASmallMachineAdmitsOneTestAtATime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newProcessBudget(1)
-		release := b.reserve("TestA", DefaultProcessCount)
+		release := b.admit("TestA", DefaultProcessCount)
 		granted := startReservation(b, "TestB", DefaultProcessCount)
 		if len(granted) > 0 {
 			t.Fatal("two tests were admitted")

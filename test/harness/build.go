@@ -41,7 +41,7 @@ func BuildWithEdits(t testing.TB, edits []Edit) string {
 // BuildPackageWithEdits is BuildWithEdits for any main package, given by its path from the module's root.
 func BuildPackageWithEdits(t testing.TB, packagePath string, edits []Edit) string {
 	t.Helper()
-	ReserveProcesses(t, 0)
+	WaitForCapacity(t, DefaultProcessCount)
 	root, directory, changedPaths := GetModuleRoot(t), t.TempDir(), map[string]string{}
 	for index, edit := range edits {
 		sourcePath := filepath.Join(root, "internal", edit.File)
@@ -74,7 +74,7 @@ func BuildRelease(t testing.TB, commit string) Release {
 	if err := runTool(root, "git", "cat-file", "-e", commit+"^{commit}"); err != nil {
 		t.Skipf("the test needs a Git checkout with commit %s: %v", commit, err)
 	}
-	ReserveProcesses(t, 0)
+	WaitForCapacity(t, DefaultProcessCount)
 	directory := filepath.Join(temporaryDirectory, commit)
 	release := Release{SourceDirectory: directory, Binary: filepath.Join(directory, "pollard")}
 	build, _ := releaseBuilds.LoadOrStore(commit, sync.OnceValue(func() error {
@@ -89,7 +89,7 @@ func BuildRelease(t testing.TB, commit string) Release {
 	return release
 }
 
-// runTool keeps a build within the cores that every test reserves.
+// runTool keeps a build within the cores of one cluster.
 func runTool(directory, name string, arguments ...string) error {
 	command := exec.Command(name, arguments...)
 	command.Dir = directory

@@ -100,7 +100,7 @@ func Open(t testing.TB, directory string, arguments ...string) *Cluster {
 }
 
 func newTestCluster(t testing.TB, directory string, processCount int) *Cluster {
-	ReserveProcesses(t, processCount)
+	addProcesses(t, processCount)
 	c := newCluster(directory)
 	c.addToReport(t)
 	t.Cleanup(func() {
@@ -122,7 +122,7 @@ func newTestCluster(t testing.TB, directory string, processCount int) *Cluster {
 // into it, and take their accounts from AllocateAccounts.
 func GetShared(t testing.TB) *Cluster {
 	t.Helper()
-	ReserveProcesses(t, 0)
+	WaitForCapacity(t, clientProcessCount)
 	sharedClusterOnce.Do(func() {
 		machineBudget.reservePermanently(DefaultProcessCount)
 		sharedCluster = newCluster(filepath.Join(temporaryDirectory, "shared"))
@@ -243,7 +243,7 @@ func (c *Cluster) AddProcess(t testing.TB, role wire.Role, name string) *config.
 	config, err := directory.IssueProcess(member, orderers)
 	RequireNoError(t, err)
 	if !slices.ContainsFunc(c.Processes, func(process *Process) bool { return process.Name == name }) {
-		ReserveProcesses(t, 1)
+		addProcesses(t, 1)
 		c.Processes = append(c.Processes, &Process{ProcessRecord: launcher.ProcessRecord{Name: name}})
 	}
 	process := c.GetProcess(name)

@@ -26,7 +26,7 @@ var (
 	shardLeaderPattern = regexp.MustCompile(`(?m)^time=(\S+) .*msg=leading (shard=\d+ epoch=\d+)`)
 )
 
-// describeChain tells a slow cluster from a stuck one. A cluster without load orders nothing either.
+// describeChain tells a slow cluster from a stalled one, if it is under load.
 func (c *Cluster) describeChain() string {
 	before, firstAnswerCount := c.fetchHeight()
 	time.Sleep(heightProbeTime)
@@ -35,7 +35,7 @@ func (c *Cluster) describeChain() string {
 	if firstAnswerCount == 0 || answerCount == 0 {
 		trend = "was not reported"
 	} else if after <= before {
-		trend = "did not advance"
+		trend = "did not advance (idle or stalled)"
 	}
 	return fmt.Sprintf("chain: the height %s in the next %s, from %d to %d; %d of %d orderers answered",
 		trend, heightProbeTime, before, after, answerCount, len(c.ListProcesses(wire.RoleOrderer)))
@@ -95,22 +95,22 @@ func sumCPUTimes(times procfs.CPUStat) float64 {
 // describeMachine leaves out what the system does not report.
 func describeMachine() string {
 	times := readCPUTimes()
-	facts := []string{fmt.Sprintf("%d cores, %.0f%% stolen", runtime.GOMAXPROCS(0), 100*(times.Steal-initialCPUTimes.Steal)/max(1, sumCPUTimes(times)-sumCPUTimes(initialCPUTimes)))}
+	readings := []string{fmt.Sprintf("%d cores, %.0f%% stolen", runtime.GOMAXPROCS(0), 100*(times.Steal-initialCPUTimes.Steal)/max(1, sumCPUTimes(times)-sumCPUTimes(initialCPUTimes)))}
 	if proc, err := procfs.NewDefaultFS(); err == nil {
 		if load, err := proc.LoadAvg(); err == nil {
-			facts = append(facts, fmt.Sprintf("load %.0f", load.Load1))
+			readings = append(readings, fmt.Sprintf("load %.0f", load.Load1))
 		}
 		for _, resource := range []string{"cpu", "memory", "io"} {
 			if pressure, err := proc.PSIStatsForResource(resource); err == nil && pressure.Some != nil {
-				facts = append(facts, fmt.Sprintf("%s pressure %.0f%%", resource, pressure.Some.Avg60))
+				readings = append(readings, fmt.Sprintf("%s pressure %.0f%%", resource, pressure.Some.Avg60))
 			}
 		}
 		if memory, err := proc.Meminfo(); err == nil && memory.MemAvailableBytes != nil {
-			facts = append(facts, fmt.Sprintf("%d MiB of memory free", *memory.MemAvailableBytes>>20))
+			readings = append(readings, fmt.Sprintf("%d MiB of memory free", *memory.MemAvailableBytes>>20))
 		}
 	}
 	if disk := new(syscall.Statfs_t); syscall.Statfs(os.TempDir(), disk) == nil {
-		facts = append(facts, fmt.Sprintf("%d MiB of disk free", disk.Bavail*uint64(disk.Bsize)>>20))
+		readings = append(readings, fmt.Sprintf("%d MiB of disk free", disk.Bavail*uint64(disk.Bsize)>>20))
 	}
-	return "machine: " + strings.Join(facts, ", ")
+	return "machine: " + strings.Join(readings, ", ")
 }

@@ -66,14 +66,14 @@ func (c *Cluster) addToReport(t testing.TB) {
 // LogStep records what the test does next. A repetition of the last step is left out. With -v it is printed at once.
 func LogStep(t testing.TB, words ...any) {
 	t.Helper()
-	next, isNew := step{time.Now(), strings.TrimSpace(fmt.Sprintln(words...))}, false
+	current, isNew := step{time.Now(), strings.TrimSpace(fmt.Sprintln(words...))}, false
 	updateReport(t, func(report *testReport) {
-		if isNew = len(report.steps) == 0 || report.steps[len(report.steps)-1].text != next.text; isNew {
-			report.steps = append(report.steps, next)
+		if isNew = len(report.steps) == 0 || report.steps[len(report.steps)-1].text != current.text; isNew {
+			report.steps = append(report.steps, current)
 		}
 	})
 	if isNew && testing.Verbose() {
-		t.Log(next)
+		t.Log(current)
 	}
 }
 
@@ -105,8 +105,8 @@ func Fatalf(t testing.TB, format string, arguments ...any) {
 
 func joinSteps(steps []step, separator string) string {
 	texts := make([]string, len(steps))
-	for index, next := range steps {
-		texts[index] = next.String()
+	for index, current := range steps {
+		texts[index] = current.String()
 	}
 	return strings.Join(texts, separator)
 }

@@ -21,7 +21,7 @@ func startSeaweedFS(t testing.TB) {
 	if err != nil {
 		t.Skip("SeaweedFS (weed) is not on PATH")
 	}
-	harness.ReserveProcesses(t, 1)
+	harness.WaitForCapacity(t, harness.DefaultProcessCount+1)
 	directory, servers := t.TempDir(), []string{"s3", "master", "volume", "filer"}
 	basePort, err := config.FindFreePorts(2 * len(servers))
 	harness.RequireNoError(t, err)

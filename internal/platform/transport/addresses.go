@@ -74,6 +74,12 @@ func (l *addressList) getNext() string {
 	return cmp.Or(l.next, cmp.Or(l.listCandidates()...))
 }
 
+func (l *addressList) listAll() []string {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.listCandidates()
+}
+
 func (l *addressList) listKnown() []string {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -15,12 +15,12 @@ const (
 
 // timeoutBackoff doubles the timeouts of a queue's connections each time that one expires. With fixed timeouts, processes
 // that are short of CPU abandon every handshake, and the repeated handshakes keep them short of CPU.
-// It never delays a dial, so a peer that returns is reached at once.
+// It never delays a dial.
 type timeoutBackoff struct {
 	mutex         sync.Mutex
 	doublingCount int
-	// promptTime is the sum of the waits for acknowledgements since the last long one.
-	promptTime time.Duration
+	// healthyTime is the sum of the waits for acknowledgements since the last long one.
+	healthyTime time.Duration
 }
 
 func (b *timeoutBackoff) scaleTimeout(initial time.Duration) time.Duration {
@@ -34,7 +34,7 @@ func (b *timeoutBackoff) noteError(err error) {
 	if cause, ok := errors.AsType[net.Error](err); ok && cause.Timeout() {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
-		b.doublingCount, b.promptTime = min(b.doublingCount+1, maxDoublingCount), 0
+		b.doublingCount, b.healthyTime = min(b.doublingCount+1, maxDoublingCount), 0
 	}
 }
 
@@ -48,9 +48,9 @@ func (b *timeoutBackoff) noteFailedDial() {
 func (b *timeoutBackoff) noteAcknowledgement(waitTime time.Duration) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.promptTime += waitTime; waitTime > silenceTimeout/2 {
-		b.promptTime = 0
-	} else if b.promptTime >= recoveryTime {
+	if b.healthyTime += waitTime; waitTime > silenceTimeout/2 {
+		b.healthyTime = 0
+	} else if b.healthyTime >= recoveryTime {
 		b.doublingCount = 0
 	}
 }

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -49,6 +50,41 @@ func TestSlowPeerIsReached(t *testing.T) {
 	}
 }
 
+func TestNewAddressEndsALongHandshake(t *testing.T) {
+	t.Parallel()
+	authority := newAuthority(t)
+	sender := startEndpoint(t, endpointOptions{name: "node-1", issuer: authority, trusted: authority})
+	receiver := startEndpoint(t, endpointOptions{name: "node-2", issuer: authority, trusted: authority})
+	hung := mustSucceed(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
+	defer hung.Close()
+	sender.SetAddress("node-2", hung.Addr().String())
+	// This makes the handshake timeout far longer than testTimeout.
+	sender.getPeer("node-2").bulk.backoff.doublingCount = 10
+	sender.SendBulk("node-2", &wire.Genesis{})
+	defer mustSucceed(hung.Accept()).Close()
+	sender.SetAddress("node-2", receiver.options.AdvertiseAddress)
+	sendUntilDelivered(t, sender, receiver, &wire.Genesis{Supply: 1})
+}
+
+func TestManySilentDialersGetTheShortTimeout(t *testing.T) {
+	t.Parallel()
+	authority := newAuthority(t)
+	receiver := startEndpoint(t, endpointOptions{name: "node-1", issuer: authority, trusted: authority})
+	sockets := make([]net.Conn, maxPendingHandshakes/2+1)
+	for index := range sockets {
+		sockets[index] = mustSucceed(new(net.Dialer).DialContext(t.Context(), "tcp", receiver.options.AdvertiseAddress))
+		defer sockets[index].Close()
+	}
+	readWithin := func(socket net.Conn, timeout time.Duration) error {
+		_ = socket.SetReadDeadline(time.Now().Add(timeout))
+		_, err := socket.Read(make([]byte, 1))
+		return err
+	}
+	if last, first := readWithin(sockets[len(sockets)-1], testTimeout), readWithin(sockets[0], redialDelay); !errors.Is(last, io.EOF) || !errors.Is(first, os.ErrDeadlineExceeded) {
+		t.Errorf("reading the last socket returns %v, and then the first %v; expected EOF and a timeout", last, first)
+	}
+}
+
 func TestTimeoutsDoubleUpToALimitAndRecover(t *testing.T) {
 	var backoff timeoutBackoff
 	requireTimeout := func(event string, expected time.Duration) {
@@ -78,5 +114,5 @@ func TestTimeoutsDoubleUpToALimitAndRecover(t *testing.T) {
 	acknowledgeFor(recoveryTime - time.Second)
 	requireTimeout("a late acknowledgement", 4*time.Second)
 	acknowledgeFor(2 * time.Second)
-	requireTimeout("prompt acknowledgements", time.Second)
+	requireTimeout("timely acknowledgements", time.Second)
 }

@@ -26,12 +26,15 @@ func (t *Transport) acceptConnections(handler wire.Handler) {
 			time.Sleep(redialDelay)
 			continue
 		}
-		handshakes <- struct{}{}
+		timeout := inboundTimeout
+		if handshakes <- struct{}{}; len(handshakes) > maxPendingHandshakes/2 {
+			timeout = handshakeTimeout
+		}
 		t.goroutines.Go(func() {
 			ctx, cancel := context.WithCancel(t.ctx)
 			defer cancel()
 			context.AfterFunc(ctx, func() { _ = socket.Close() })
-			inbound, err := t.authenticate(ctx, socket)
+			inbound, err := t.authenticate(ctx, socket, timeout)
 			<-handshakes
 			if err == nil {
 				err = t.deliverMessages(inbound, handler)
@@ -53,9 +56,9 @@ type inboundConnection struct {
 }
 
 // authenticate completes the TLS handshake and exchanges Hello messages.
-func (t *Transport) authenticate(ctx context.Context, socket net.Conn) (inbound inboundConnection, err error) {
+func (t *Transport) authenticate(ctx context.Context, socket net.Conn, timeout time.Duration) (inbound inboundConnection, err error) {
 	connection := tls.Server(socket, t.newTLSConfig())
-	if inbound.sender, err = performHandshake(ctx, connection, inboundTimeout); err != nil {
+	if inbound.sender, err = performHandshake(ctx, connection, timeout); err != nil {
 		return inbound, fmt.Errorf("TLS handshake: %w", err)
 	}
 	frame, err := appendFrame(nil, t.BuildHello())

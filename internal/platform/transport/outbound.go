@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"runtime"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -75,6 +76,8 @@ func (q *outboundQueue) takeQueue(spare []proto.Message) []proto.Message {
 	return taken
 }
 
+func (q *outboundQueue) dropQueue() { q.transport.droppedMessages.Add(float64(len(q.takeQueue(nil)))) }
+
 // run connects whenever there is something to send. A failure drops the queue, so that a peer that
 // returns is not sent stale messages.
 func (q *outboundQueue) run() {
@@ -104,7 +107,7 @@ func (q *outboundQueue) run() {
 			target.addresses.noteFailure(address)
 		}
 		t.connectionFailures.Inc()
-		t.droppedMessages.Add(float64(len(q.takeQueue(nil))))
+		q.dropQueue()
 		q.warnings.Do(func() { t.options.Logger.Warn("cannot send to a peer", "peer", q.peerName, "error", err) })
 		switch {
 		case q.peerRole != "" && address == q.connectedAddress && errors.Is(err, syscall.ECONNREFUSED):
@@ -134,6 +137,7 @@ func (q *outboundQueue) connectAndSend(target *peer, address string) error {
 	if address == "" {
 		return errors.New("its address is unknown")
 	}
+	addresses := target.addresses.listAll()
 	ctx, cancel := context.WithCancelCause(t.ctx)
 	defer cancel(nil)
 	socket, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", address)
@@ -146,8 +150,7 @@ func (q *outboundQueue) connectAndSend(target *peer, address string) error {
 	config.ServerName = q.peerName
 	coalescing := &coalescingConn{Conn: socket}
 	connection := tls.Client(coalescing, config)
-	recipient, err := performHandshake(ctx, connection, q.backoff.scaleTimeout(handshakeTimeout))
-	q.backoff.noteError(err)
+	recipient, err := q.performHandshake(ctx, connection, &target.addresses, addresses)
 	if isProtocolRefusal(err) {
 		return &versionMismatchError{Local: t.getVersions()}
 	} else if err != nil {
@@ -208,6 +211,30 @@ func (q *outboundQueue) connectAndSend(target *peer, address string) error {
 		}
 		batch = q.takeQueue(batch)
 	}
+}
+
+// performHandshake waits longer than handshakeTimeout only while the peer's addresses equal initialAddresses, since a hung
+// process may have been replaced. Messages that have waited that long are dropped, as after a failure.
+func (q *outboundQueue) performHandshake(ctx context.Context, connection *tls.Conn, addresses *addressList, initialAddresses []string) (identity, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	defer cancel()
+	watcher.Go(func() {
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(handshakeTimeout):
+			}
+			if q.dropQueue(); !slices.Equal(addresses.listAll(), initialAddresses) {
+				cancel()
+			}
+		}
+	})
+	recipient, err := performHandshake(ctx, connection, q.backoff.scaleTimeout(handshakeTimeout))
+	q.backoff.noteError(err)
+	return recipient, err
 }
 
 // appendFrames encodes messages until buffer fills one write, and returns the rest.

@@ -46,7 +46,7 @@ const (
 	exitDelay = 5 * time.Millisecond
 	// maxQueuedBytes limits the messages that wait for one connection. Further messages are dropped.
 	maxQueuedBytes = wire.MaxMessageBytes
-	// maxPendingHandshakes limits the connections that have not yet authenticated.
+	// maxPendingHandshakes limits the connections that have not yet authenticated. Above half of it, a new one gets only handshakeTimeout.
 	maxPendingHandshakes = 1024
 	// revocationGraceTicks (1 s) of sending to a revoked certificate let a removed node learn of its removal.
 	revocationGraceTicks = 5
