@@ -84,6 +84,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [Cluster versions and rolling upgrades](cluster-versions.md)
 - [Revoking certificates](certificate-revocation.md)
 - [The peer transport](peer-transport.md)
+- [Handshakes that never finish](handshake-livelock.md)
 - [Input that was silently misread](command-input.md)
 - [The live page's data](live-page.md)
 
@@ -92,6 +93,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [The cluster simulation](simulation.md)
 - [The outside check](outside-check.md)
 - [Tests on a busy machine](tests-on-a-busy-machine.md)
+- [One budget for all test clusters](test-budget.md)
 - [The code against its libraries' contracts](library-review.md)
 - [The baseline](baseline.md)
 - [CPU time of nodes and orderers at 60,000 transfers/s](cpu-at-the-peak.md)
