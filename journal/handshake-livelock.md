@@ -52,3 +52,6 @@ A reviewer who had not written the change found three costs by reading it:
 One cost remains: within 10 s of a timeout, a connection that goes silent again is replaced later than before. Failover does not depend on that, since it uses heartbeats.
 
 `TestSlowPeerIsReached` fails in all three of its cases without the doubling. The tests of the address change and of the pending limit also fail without their mechanism.
+
+With the final change, one run of `scripts/benchmark --rate 60000 --duration 180s` finalized all 10.8 million transfers with no refusal, no wrong answer and no change of a shard's
+leader (40 million accounts, 64 shards, 30% across shards, 0.2 s proofs, all processes on one machine of 32 cores). p99 was 1,259 ms, with 27 of the cores taken by provers. The earlier code was not run beside it.

@@ -51,7 +51,7 @@ Every run of the changed suite. The 8-core machines are separate virtual machine
 | `test/faults -all` on 32 cores beside 32 busy loops | | 3 of 3, in 364 to 392 s |
 | `scripts/test` on 2 cores, before the review's fixes | 1 of 1, in 25 minutes | |
 | `.ci/run` on 32 cores, before the review's fixes | 1 of 1, in 28 minutes | |
-| `.ci/run` on 32 cores, on the final code | FINAL | |
+| `.ci/run` on 32 cores, on the final code | 1 of 2, in 30 minutes. The other ended early at a link to this entry, which was not yet committed | |
 
 The whole check took 20 minutes before the budget.
 
