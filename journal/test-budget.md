@@ -55,6 +55,10 @@ Every run of the changed suite. The 8-core machines are separate virtual machine
 
 The whole check took 20 minutes before the budget.
 
+The failed run was of 3bef30c, which had two links to this entry but not the entry itself. 18e6958 adds it and changes nothing else. In a fresh clone,
+`TestRelativeLinksResolve` fails 20 of 20 times at 3bef30c and passes 20 of 20 with this file added. That test reads the journal, so a change to the journal alone
+still needs `go test ./cmd/pollard`.
+
 ## Still open
 
 `TestCheckerDetectsWrongResponses` waits for its random workload to produce each kind of response. That wait ran out once, with five clusters on 8 busy cores, which the budget
