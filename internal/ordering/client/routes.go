@@ -40,7 +40,7 @@ type orderer struct {
 func (o *orderer) getAppliedIndex() uint64 { return o.heartbeat.GetApplied().GetIndex() }
 
 func (o *orderer) isFaulty() bool {
-	return o.silence.IsSilent() || o.heartbeat.GetIsStopping() || o.behindTicks > maxBehindTicks || o.penaltyTicks > 0 || detector.IsSlower(o.lag.Get(), 0)
+	return o.silence.IsSilent() || o.heartbeat.GetIsStopping() || o.behindTicks > maxBehindTicks || o.penaltyTicks > 0 || detector.IsOutlier(o.lag.Get(), 0)
 }
 
 // routes chooses orderers from their heartbeats. It is pure.

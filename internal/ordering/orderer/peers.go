@@ -129,7 +129,7 @@ func (s *peerSet) canLead(candidate *peer) bool {
 // isSlow reports whether another orderer would commit much faster than candidate with penalty added.
 func (s *peerSet) isSlow(candidate *peer, penalty time.Duration) bool {
 	return slices.ContainsFunc(s.all, func(other *peer) bool {
-		return s.canLead(other) && detector.IsSlower(candidate.getCommitLatency()+penalty, other.getCommitLatency())
+		return s.canLead(other) && detector.IsOutlier(candidate.getCommitLatency()+penalty, other.getCommitLatency())
 	})
 }
 

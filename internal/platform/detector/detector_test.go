@@ -67,3 +67,19 @@ func TestLatencyRisesOnlyWhenItLasts(t *testing.T) {
 		}
 	}
 }
+
+func TestOutlierNeedsBothRatioAndMargin(t *testing.T) {
+	for _, example := range []struct {
+		latency, other time.Duration
+		expected       bool
+	}{
+		{40 * time.Millisecond, time.Millisecond, false},
+		{60 * time.Millisecond, time.Millisecond, true},
+		{4 * time.Second, 2 * time.Second, false},
+		{5 * time.Second, 2 * time.Second, true},
+	} {
+		if IsOutlier(example.latency, example.other) != example.expected {
+			t.Errorf("IsOutlier(%v, %v) is %t", example.latency, example.other, !example.expected)
+		}
+	}
+}

@@ -49,5 +49,6 @@ func (l *Latency) Get() time.Duration {
 	return l.previous
 }
 
-// IsSlower reports whether latency is so far above other that work should move.
-func IsSlower(latency, other time.Duration) bool { return latency > slowRatio*other+slowMargin }
+// IsOutlier reports whether latency is so far above other that work should move. Both must be lasting values, as those of
+// Latency are.
+func IsOutlier(latency, other time.Duration) bool { return latency > slowRatio*other+slowMargin }

@@ -1,6 +1,6 @@
 // Package detector has the failure detectors of the cluster. They are pure, and their results affect only
-// liveness. Their owners pass in elapsed time as a count of their own ticks, so a process that resumes from a
-// pause does not blame its peers for the silence.
+// liveness. Their owners pass in elapsed time as a count of their own ticks, so a process whose ticks are late, or that
+// resumes from a pause, widens its timeouts by as much before it blames a peer.
 package detector
 
 import "time"

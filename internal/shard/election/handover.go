@@ -47,7 +47,7 @@ func isAvailable(voter *peers.Member) bool {
 // isFit reports whether voter would lead about as well as own, or better.
 func isFit(voter, own *peers.Member) bool {
 	return isAvailable(voter) && (!voter.Status.GetLacksProver() || own.Status.GetLacksProver()) &&
-		!detector.IsSlower(voter.Latency*3/2, own.Latency)
+		!detector.IsOutlier(voter.Latency*3/2, own.Latency)
 }
 
 func (e *Election) observeVoters(input *Input) {
@@ -60,7 +60,7 @@ func (e *Election) observeVoters(input *Input) {
 		switch {
 		case !isFit(voter, own):
 			current.fitTicks, current.betterTicks = 0, 0
-		case !detector.IsSlower(own.Latency, voter.Latency) && own.Status.GetLacksProver() == voter.Status.GetLacksProver():
+		case !detector.IsOutlier(own.Latency, voter.Latency) && own.Status.GetLacksProver() == voter.Status.GetLacksProver():
 			current.betterTicks = 0
 		}
 	}

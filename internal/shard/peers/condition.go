@@ -60,9 +60,9 @@ func (m *Monitor) assessCondition() {
 	})
 	for _, current := range connected {
 		switch latency := current.state.Load().getLatency(); {
-		case detector.IsSlower(latency, lowest):
+		case detector.IsOutlier(latency, lowest):
 			condition.ImpairedNodes = append(condition.ImpairedNodes, current.name)
-		case detector.IsSlower(condition.Latency, latency):
+		case detector.IsOutlier(condition.Latency, latency):
 			condition.FasterPeers = append(condition.FasterPeers, current.name)
 		}
 	}

@@ -1,0 +1,55 @@
+package detector
+
+import (
+	"cmp"
+	"time"
+)
+
+const (
+	defaultMaxDoublingCount = 6
+	maxJitterPercent        = 25
+)
+
+// ProgressTimer is the timeout of work that is abandoned or repeated on expiry. Each expiry doubles it, so work that
+// has become slower than the base timeout still completes. The owner passes in that base, which is a constant or comes
+// from a DelayEstimator. It either calls Tick, or waits for GetTimeout itself and then calls Expire.
+// The zero value is ready for use.
+type ProgressTimer struct {
+	// MaxDoublingCount limits the doublings. If it is 0, the timeout grows to 64 times its base.
+	MaxDoublingCount int
+	// Random, if set, lengthens each doubled timeout by up to a quarter, so that peers do not retry in step.
+	Random func() uint64
+
+	elapsed                      time.Duration
+	doublingCount, jitterPercent int
+}
+
+// GetTimeout returns base, doubled for each expiry since the last Reset.
+func (t *ProgressTimer) GetTimeout(base time.Duration) time.Duration {
+	timeout := base << t.doublingCount
+	return timeout + timeout/100*time.Duration(t.jitterPercent)
+}
+
+// Tick accounts for one tick of the owner's timer. If the timeout has passed, it calls Expire and returns true.
+func (t *ProgressTimer) Tick(interval, base time.Duration) (hasExpired bool) {
+	if t.elapsed += interval; t.elapsed < t.GetTimeout(base) {
+		return false
+	}
+	t.Expire()
+	return true
+}
+
+// Expire restarts the timer with a doubled timeout.
+func (t *ProgressTimer) Expire() {
+	t.elapsed, t.doublingCount = 0, min(t.doublingCount+1, cmp.Or(t.MaxDoublingCount, defaultMaxDoublingCount))
+	if t.Random != nil {
+		t.jitterPercent = int(t.Random() % (maxJitterPercent + 1))
+	}
+}
+
+// Renew restarts the timer with the same timeout. It is for progress, such as more bytes or a higher log index, and not
+// for a message that shows none.
+func (t *ProgressTimer) Renew() { t.elapsed = 0 }
+
+// Reset restarts the timer with the base timeout. It is for completed work, such as a commit.
+func (t *ProgressTimer) Reset() { t.elapsed, t.doublingCount, t.jitterPercent = 0, 0, 0 }
