@@ -29,12 +29,6 @@ type ChainRecord struct {
 	Config *wire.Config
 }
 
-// ConfigRecord is a configuration that applies to the blocks above Height.
-type ConfigRecord struct {
-	Height block.Height
-	Config *wire.Config
-}
-
 type query struct {
 	message      *wire.ChainQuery
 	deadline     time.Time
@@ -79,25 +73,6 @@ func (c *Client) FindHeight(at block.Timestamp, done func(block.Height, error)) 
 			return
 		}
 		done(records[0].Entry.Height, nil)
-	})
-}
-
-// ListConfigs returns, oldest first, each configuration under which a block was ordered, and the current one.
-func (c *Client) ListConfigs(done func([]ConfigRecord, error)) {
-	view := c.View()
-	c.listRecords(view, &wire.ChainQuery{Kind: wire.ChainQuery_KIND_CONFIGS}, math.MaxInt32, func(records []ChainRecord, err error) {
-		if err != nil {
-			done(nil, err)
-			return
-		}
-		var configs []ConfigRecord
-		for index := range records {
-			configs = append(configs, ConfigRecord{Height: records[index].Entry.Height - 1, Config: records[index].Config})
-		}
-		if len(configs) == 0 || !proto.Equal(configs[len(configs)-1].Config, view.Config) {
-			configs = append(configs, ConfigRecord{Height: view.Height, Config: view.Config})
-		}
-		done(configs, nil)
 	})
 }
 

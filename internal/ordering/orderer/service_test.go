@@ -153,13 +153,13 @@ func TestChainQueries(t *testing.T) {
 			}
 		}
 	}
-	configs, err := waitForResult(c, client.ListConfigs)
-	c.requireNoError(err)
 	var heights []block.Height
-	for _, config := range configs {
-		heights = append(heights, config.Height)
+	for _, record := range records {
+		if record.Config != nil {
+			heights = append(heights, record.Entry.Height)
+		}
 	}
-	if expected := []block.Height{0, 1, 3, 5, 7}; !slices.Equal(heights, expected) {
+	if expected := []block.Height{1, 2, 4, 6}; !slices.Equal(heights, expected) {
 		t.Errorf("configurations have heights %v, expected %v", heights, expected)
 	}
 }

@@ -12,18 +12,17 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
-// The key prefixes of the chain database. The value in each index is a record's key.
+// The key prefixes of the chain database. The value in the index is a record's key. Earlier releases also wrote 't'.
 const (
 	prefixRecord         byte = 'r' // followed by the height
 	prefixShardIndex     byte = 's' // followed by the shard and the block number
-	prefixConfigIndex    byte = 't' // followed by the height
 	prefixCompleteHeight byte = 'u'
 	prefixExpiry         byte = 'v'
 )
 
 const maxReplyBytes = 1 << 20
 
-// Chain stores one record for each height, with indexes by shard and by configuration change.
+// Chain stores one record for each height, with an index by shard.
 type Chain struct{ *database }
 
 // LoadCompleteHeight returns the completeHeight of the last Write that survived.
@@ -43,9 +42,6 @@ func (c *Chain) Write(records []*wire.ChainRecord, completeHeight block.Height, 
 			key := encodeKey(prefixRecord, uint64(entry.Height))
 			w.setMessage(key, record)
 			w.setValue(encodeKey(prefixShardIndex, uint64(entry.Header.Shard), uint64(entry.Header.Number)), key)
-			if record.GetConfig() != nil {
-				w.setValue(encodeKey(prefixConfigIndex, uint64(entry.Height)), key)
-			}
 		}
 		w.setMessage(encodeKey(prefixCompleteHeight), wrapperspb.UInt64(uint64(completeHeight)))
 	})
@@ -74,8 +70,6 @@ func (c *Chain) Query(query *wire.ChainQuery) (*wire.ChainReply, error) {
 			scan.scanShard()
 		case wire.ChainQuery_KIND_TIMESTAMP:
 			scan.searchTimestamp()
-		case wire.ChainQuery_KIND_CONFIGS:
-			scan.scanConfigs()
 		default:
 			reply.Error = fmt.Sprintf("query kind %d is unknown", query.GetKind())
 		}
@@ -106,13 +100,6 @@ func (s *chainScan) scanShard() {
 	s.scanRange(encodeKey(prefixShardIndex, shard, s.next), encodeKey(prefixShardIndex, shard+1), func(key []byte) bool {
 		record, entry := s.getRecord(key)
 		return uint64(entry.Header.Shard) == shard && uint64(entry.Header.Number) == s.next && s.addRecord(record, &entry)
-	})
-}
-
-func (s *chainScan) scanConfigs() {
-	s.scanRange(encodeKey(prefixConfigIndex, s.next), encodeKey(prefixConfigIndex+1), func(key []byte) bool {
-		record, entry := s.getRecord(key)
-		return record.GetConfig() == nil || s.addRecord(record, &entry)
 	})
 }
 

@@ -41,7 +41,6 @@ func (c *Chain) DeleteExpired(history *wire.HistoryConfig, shardCount int) error
 	}
 	return c.writeBatch(false, func(w *writer) {
 		w.deleteRange(encodeKey(prefixRecord), end)
-		w.deleteRange(encodeKey(prefixConfigIndex), encodeKey(prefixConfigIndex, history.GetColdHeight()))
 		for shard, number := range lastNumbers {
 			if number > 0 {
 				w.deleteRange(encodeKey(prefixShardIndex, uint64(shard)), encodeKey(prefixShardIndex, uint64(shard), uint64(number)+1))

@@ -26,8 +26,8 @@ func TestExpiredRecordsLeaveNoKeyAndNoWrongAnswer(t *testing.T) {
 	}
 	keyCount := 0
 	requireNoError(t, chain.readSnapshot(func(r *reader) { r.scanRange(nil, nil, func([]byte) bool { keyCount++; return true }) }))
-	if expiry, err := chain.LoadExpiry(); err != nil || expiry.GetColdHeight() != coldHeight || keyCount != 3*(lastHeight-coldHeight+1)+2 {
-		t.Fatalf("%d keys remain with expiry %v and error %v, expected 3 for each height from %d and 2 others", keyCount, expiry, err, coldHeight)
+	if expiry, err := chain.LoadExpiry(); err != nil || expiry.GetColdHeight() != coldHeight || keyCount != 2*(lastHeight-coldHeight+1)+2 {
+		t.Fatalf("%d keys remain with expiry %v and error %v, expected 2 for each height from %d and 2 others", keyCount, expiry, err, coldHeight)
 	}
 	for _, test := range []struct {
 		query *wire.ChainQuery

@@ -82,8 +82,6 @@ const (
 	ChainQuery_KIND_SHARD ChainQuery_Kind = 1
 	// The newest record whose timestamp is at most `from`.
 	ChainQuery_KIND_TIMESTAMP ChainQuery_Kind = 2
-	// Records that have a configuration, from height `from`.
-	ChainQuery_KIND_CONFIGS ChainQuery_Kind = 3
 )
 
 // Enum value maps for ChainQuery_Kind.
@@ -92,13 +90,11 @@ var (
 		0: "KIND_HEIGHTS",
 		1: "KIND_SHARD",
 		2: "KIND_TIMESTAMP",
-		3: "KIND_CONFIGS",
 	}
 	ChainQuery_Kind_value = map[string]int32{
 		"KIND_HEIGHTS":   0,
 		"KIND_SHARD":     1,
 		"KIND_TIMESTAMP": 2,
-		"KIND_CONFIGS":   3,
 	}
 )
 
@@ -2228,7 +2224,7 @@ const file_orderer_proto_rawDesc = "" +
 	"\vChainRecord\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12\x14\n" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\x12,\n" +
-	"\x06config\x18\x03 \x01(\v2\x14.pollard.wire.ConfigR\x06config\"\xcd\x02\n" +
+	"\x06config\x18\x03 \x01(\v2\x14.pollard.wire.ConfigR\x06config\"\xc1\x02\n" +
 	"\n" +
 	"ChainQuery\x12\x1d\n" +
 	"\n" +
@@ -2242,13 +2238,12 @@ const file_orderer_proto_rawDesc = "" +
 	"\n" +
 	"max_height\x18\a \x01(\x04R\tmaxHeight\x12\x1d\n" +
 	"\n" +
-	"chain_hash\x18\b \x01(\fR\tchainHash\"N\n" +
+	"chain_hash\x18\b \x01(\fR\tchainHash\"B\n" +
 	"\x04Kind\x12\x10\n" +
 	"\fKIND_HEIGHTS\x10\x00\x12\x0e\n" +
 	"\n" +
 	"KIND_SHARD\x10\x01\x12\x12\n" +
-	"\x0eKIND_TIMESTAMP\x10\x02\x12\x10\n" +
-	"\fKIND_CONFIGS\x10\x03\"\x99\x01\n" +
+	"\x0eKIND_TIMESTAMP\x10\x02\"\x04\b\x03\x10\x03\"\x99\x01\n" +
 	"\n" +
 	"ChainReply\x12\x1d\n" +
 	"\n" +
