@@ -65,6 +65,7 @@ func (e *executor) holdGroup(current *call, index, count int, isCandidate []bool
 func (e *executor) decideGroup(g *group) progress {
 	current, answers := g.members[0].call, make([]receipt.Receipt, len(g.members))
 	e.checkCaller(current)
+	refusalCounts := e.env.ready.RefusalCounts
 	var lacking progress
 	var fresh []int
 	for position, member := range g.members {
@@ -87,6 +88,7 @@ func (e *executor) decideGroup(g *group) progress {
 		lacking = e.executeFreshMembers(g, fresh, answers)
 	}
 	if lacking != decided {
+		e.env.ready.RefusalCounts = refusalCounts // The answers are discarded.
 		return lacking
 	}
 	unifyRefusals(answers)

@@ -80,6 +80,9 @@ func TestOnlyAConfirmedLeaderRefusesAMemberAsLinked(t *testing.T) {
 	f.requireStatus(answers, receipt.StatusUnknown)
 	f.confirm()
 	f.requireStatus(answers, receipt.StatusRefused)
+	if expected := [CauseCount]int{CauseTreasuryOnly: 1}; f.refusalCounts != expected {
+		t.Errorf("the refusal counts are %v, expected %v", f.refusalCounts, expected)
+	}
 }
 
 func TestTemporaryRefusalOfAGroupRefusesItsPayersLaterTransfers(t *testing.T) {
