@@ -91,11 +91,6 @@ func (r *Router) forwardSubmission(current *submission, now time.Time) {
 	}) {
 		return
 	}
-	if current.unfinishedCount < len(current.slots) {
-		if r.endPartialGroups(current); current.unansweredCount == 0 {
-			return
-		}
-	}
 	operations := current.operations
 	current.forwardedPositions = nil
 	isPartial := current.unansweredCount < len(operations)
@@ -109,14 +104,25 @@ func (r *Router) forwardSubmission(current *submission, now time.Time) {
 		if isPartial && !slices.ContainsFunc(current.slots[first:end], func(member slot) bool { return member.state == slotUnanswered }) {
 			continue
 		}
+		// A refused member could run after all: its cause, such as a conflict with a dropped request, may have gone.
+		forbidsResend := isPartial && slices.ContainsFunc(current.slots[first:end], func(member slot) bool { return member.forbidsResend })
 		for position := first; position < end; position++ {
 			slot := &current.slots[position]
+			if forbidsResend {
+				if slot.state == slotUnanswered {
+					r.finishOperation(current, position, &receipt.Receipt{Status: receipt.StatusUnknown, Shard: r.Shard})
+				}
+				continue
+			}
 			slot.wasForwarded, slot.wasResent = true, slot.wasForwarded
 			if isPartial {
 				operations = append(operations, current.operations[position])
 				current.forwardedPositions = append(current.forwardedPositions, position)
 			}
 		}
+	}
+	if r.flushUpdates(current); current.unansweredCount == 0 {
+		return
 	}
 	delete(r.forwards, current.forwardID)
 	id := r.allocateID()
@@ -128,24 +134,6 @@ func (r *Router) forwardSubmission(current *submission, now time.Time) {
 		Caller: current.options.Caller, Admin: current.options.Admin, TreasuryOnly: current.options.TreasuryOnly,
 		Operations: block.EncodeOperations(operations),
 	})
-}
-
-// endPartialGroups ends the unanswered members of each linked group that must not be resent. A refused member could
-// run after all: its cause, such as a conflict with a request whose block has been dropped, may have gone.
-func (r *Router) endPartialGroups(current *submission) {
-	unknown := receipt.Receipt{Status: receipt.StatusUnknown, Shard: r.Shard}
-	for end := 0; end < len(current.slots); {
-		first := end
-		end += block.CountLinked(current.operations[first:])
-		if slices.ContainsFunc(current.slots[first:end], func(member slot) bool { return member.forbidsResend }) {
-			for position := first; position < end; position++ {
-				if current.slots[position].state == slotUnanswered {
-					r.finishOperation(current, position, &unknown)
-				}
-			}
-		}
-	}
-	r.flushUpdates(current)
 }
 
 func (r *Router) handleForwardReply(id uint64, updates []receipt.Update) {
