@@ -17,7 +17,7 @@ type repairer struct {
 	storage *storage
 
 	current *storeCopy
-	// failureCounts has the aborted copies of each source since the last complete one.
+	// failureCounts has the copies that each source has failed since the last complete one.
 	failureCounts map[string]int
 	// archivedNumber is a block whose body a peer no longer has.
 	archivedNumber block.Number
@@ -108,24 +108,23 @@ func (r *repairer) maybeStart() bool {
 		},
 		OnTimeout: func() {
 			r.env.Logger.Warn("the copy of a peer's store timed out", "from", source)
-			r.abort()
+			r.abort(true)
 		},
 	})}
 	return true
 }
 
 // abort ends the copy, if any, unless a chunk is being written.
-func (r *repairer) abort() {
+func (r *repairer) abort(hasSourceFailed bool) {
 	current := r.current
 	if current == nil || current.isWriting {
 		return
 	}
 	r.current = nil
-	if r.failureCounts == nil {
-		r.failureCounts = make(map[string]int)
+	if hasSourceFailed {
+		r.failureCounts[current.source]++
 	}
-	r.failureCounts[current.source]++
-	r.env.CopyWindow.FinishDownload(current.source, true)
+	r.env.CopyWindow.FinishDownload(current.source, hasSourceFailed)
 	if current.download.Cancel(); current.installer != nil {
 		r.storage.isChanging = true
 		r.env.Loop.Go(current.installer.Abort, func() { r.storage.isChanging = false })
@@ -141,7 +140,7 @@ func (r *repairer) handleChunk(chunk *wire.StoreChunk) {
 		current.fileSetID = chunk.GetFileSetId()
 	}
 	if current.fileSetID != chunk.GetFileSetId() {
-		r.abort()
+		r.abort(true)
 		return
 	}
 	// The first write of a file also syncs and verifies the previous one. That is no queue, and leaves the link idle.
@@ -174,7 +173,7 @@ func (r *repairer) handleChunk(chunk *wire.StoreChunk) {
 		case spaceErr != nil:
 			env.Logger.Error("postponed the copy of a peer's store", "error", spaceErr)
 			r.retryTick = env.ticks + copyRetryTicks
-			r.abort()
+			r.abort(false)
 		case cursor.fileIndex < chunk.GetFileCount() || r.storage.isChanging:
 			// If the old store turned out to be damaged and is still closing, this request times out and the copy restarts.
 			env.CopyWindow.Start(env.Loop, current.source, chunkRetryInterval, func(finish func(bool)) {

@@ -104,7 +104,7 @@ func NewReplica(options Options, snapshot *chain.Snapshot) *Replica {
 	r := &Replica{env: &environment{Options: options, ticks: 1}, gauges: options.Metrics.addShard(options.Shard)}
 	r.storage = &storage{env: r.env, onOpen: r.handleStoreOpen, onClose: r.handleStoreClose}
 	r.cache = &blockCache{env: r.env, storage: r.storage}
-	r.repairer = &repairer{env: r.env, storage: r.storage}
+	r.repairer = &repairer{env: r.env, storage: r.storage, failureCounts: make(map[string]int)}
 	r.supplier = newSupplier(r.env, r.storage, r.cache)
 	r.standby = &standby{env: r.env, storage: r.storage}
 	r.tenure = &tenure{env: r.env, storage: r.storage, cache: r.cache, standby: r.standby}
@@ -128,7 +128,7 @@ func (r *Replica) Remove(done func()) {
 	env.Metrics.removeShard(env.Shard)
 	r.reader.failWaiters(func(heightWaiter) bool { return true })
 	eventloop.Repeat(env.Loop, election.TickInterval, func() bool {
-		if r.repairer.abort(); r.repairer.isCopying() || r.storage.isChanging {
+		if r.repairer.abort(false); r.repairer.isCopying() || r.storage.isChanging {
 			return true
 		}
 		r.storage.close(func() {
