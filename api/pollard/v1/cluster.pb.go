@@ -349,6 +349,8 @@ type GetStatusResponse struct {
 	Problems []string `protobuf:"bytes,16,rep,name=problems,proto3" json:"problems,omitempty"`
 	// The time at which height was ordered.
 	OrderedAt *timestamppb.Timestamp `protobuf:"bytes,17,opt,name=ordered_at,json=orderedAt,proto3" json:"ordered_at,omitempty"`
+	// The current ledger time, which decides every expiry and date.
+	LedgerTime *timestamppb.Timestamp `protobuf:"bytes,18,opt,name=ledger_time,json=ledgerTime,proto3" json:"ledger_time,omitempty"`
 	// The active cluster version, which determines the formats and the peer messages in use.
 	ClusterVersion uint32 `protobuf:"varint,30,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Unset if the cluster has no continuous backup.
@@ -511,6 +513,13 @@ func (x *GetStatusResponse) GetProblems() []string {
 func (x *GetStatusResponse) GetOrderedAt() *timestamppb.Timestamp {
 	if x != nil {
 		return x.OrderedAt
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetLedgerTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.LedgerTime
 	}
 	return nil
 }
@@ -1689,7 +1698,7 @@ const file_pollard_v1_cluster_proto_rawDesc = "" +
 	"\x17_original_account_count\"\\\n" +
 	"\x10GetStatusRequest\x12#\n" +
 	"\rallow_partial\x18\x01 \x01(\bR\fallowPartial\x12#\n" +
-	"\rwith_activity\x18\x02 \x01(\bR\fwithActivity\"\xc4\a\n" +
+	"\rwith_activity\x18\x02 \x01(\bR\fwithActivity\"\x81\b\n" +
 	"\x11GetStatusResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12'\n" +
 	"\x0fordering_leader\x18\x02 \x01(\tR\x0eorderingLeader\x12/\n" +
@@ -1711,7 +1720,9 @@ const file_pollard_v1_cluster_proto_rawDesc = "" +
 	"\x14max_blocks_per_proof\x18\x0f \x01(\rR\x11maxBlocksPerProof\x12\x1a\n" +
 	"\bproblems\x18\x10 \x03(\tR\bproblems\x129\n" +
 	"\n" +
-	"ordered_at\x18\x11 \x01(\v2\x1a.google.protobuf.TimestampR\torderedAt\x12'\n" +
+	"ordered_at\x18\x11 \x01(\v2\x1a.google.protobuf.TimestampR\torderedAt\x12;\n" +
+	"\vledger_time\x18\x12 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"ledgerTime\x12'\n" +
 	"\x0fcluster_version\x18\x1e \x01(\rR\x0eclusterVersion\x123\n" +
 	"\ahistory\x18( \x01(\v2\x19.pollard.v1.HistoryStatusR\ahistory\x12)\n" +
 	"\x10archive_location\x18) \x01(\tR\x0farchiveLocation\x12'\n" +
@@ -1877,21 +1888,22 @@ var file_pollard_v1_cluster_proto_depIdxs = []int32{
 	9,  // 4: pollard.v1.GetStatusResponse.nodes:type_name -> pollard.v1.NodeStatus
 	10, // 5: pollard.v1.GetStatusResponse.provers:type_name -> pollard.v1.ProverStatus
 	16, // 6: pollard.v1.GetStatusResponse.ordered_at:type_name -> google.protobuf.Timestamp
-	14, // 7: pollard.v1.GetStatusResponse.history:type_name -> pollard.v1.HistoryStatus
-	5,  // 8: pollard.v1.GetStatusResponse.activity:type_name -> pollard.v1.Activity
-	16, // 9: pollard.v1.Activity.time:type_name -> google.protobuf.Timestamp
-	7,  // 10: pollard.v1.ShardStatus.replicas:type_name -> pollard.v1.ReplicaStatus
-	17, // 11: pollard.v1.NodeStatus.disk_full_in:type_name -> google.protobuf.Duration
-	13, // 12: pollard.v1.ListBlocksResponse.blocks:type_name -> pollard.v1.Block
-	16, // 13: pollard.v1.Block.executed_at:type_name -> google.protobuf.Timestamp
-	16, // 14: pollard.v1.Block.ordered_at:type_name -> google.protobuf.Timestamp
-	17, // 15: pollard.v1.HistoryStatus.local_retention:type_name -> google.protobuf.Duration
-	17, // 16: pollard.v1.HistoryStatus.upload_lag:type_name -> google.protobuf.Duration
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	16, // 7: pollard.v1.GetStatusResponse.ledger_time:type_name -> google.protobuf.Timestamp
+	14, // 8: pollard.v1.GetStatusResponse.history:type_name -> pollard.v1.HistoryStatus
+	5,  // 9: pollard.v1.GetStatusResponse.activity:type_name -> pollard.v1.Activity
+	16, // 10: pollard.v1.Activity.time:type_name -> google.protobuf.Timestamp
+	7,  // 11: pollard.v1.ShardStatus.replicas:type_name -> pollard.v1.ReplicaStatus
+	17, // 12: pollard.v1.NodeStatus.disk_full_in:type_name -> google.protobuf.Duration
+	13, // 13: pollard.v1.ListBlocksResponse.blocks:type_name -> pollard.v1.Block
+	16, // 14: pollard.v1.Block.executed_at:type_name -> google.protobuf.Timestamp
+	16, // 15: pollard.v1.Block.ordered_at:type_name -> google.protobuf.Timestamp
+	17, // 16: pollard.v1.HistoryStatus.local_retention:type_name -> google.protobuf.Duration
+	17, // 17: pollard.v1.HistoryStatus.upload_lag:type_name -> google.protobuf.Duration
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_pollard_v1_cluster_proto_init() }

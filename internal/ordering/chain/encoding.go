@@ -24,6 +24,9 @@ const (
 	kindEpochEvent
 	kindConfigEvent
 	kindSnapshot
+	kindClockEvent
+	// kindClockSnapshot is kindSnapshot preceded by the view's Clock.
+	kindClockSnapshot
 )
 
 // typicalElementBytes covers a pruned segment, or a credit with a short reference.
@@ -40,6 +43,8 @@ func (e Event) Encode(keep func(destination block.ShardID) bool) []byte {
 		buffer = e.Block.Outbox.AppendEncoding(e.Block.Entry.AppendEncoding(append(buffer, kindBlockEvent)), keep)
 	case e.Epoch != nil:
 		buffer = appendMessage(append(buffer, kindEpochEvent), e.Epoch)
+	case e.Clock != nil:
+		buffer = appendMessage(append(buffer, kindClockEvent), e.Clock)
 	default:
 		buffer = appendMessage(append(buffer, kindConfigEvent), e.Config)
 	}
@@ -75,6 +80,9 @@ func DecodeEvent(data []byte) (Event, error) {
 		case kindConfigEvent:
 			event.Config = &wire.Config{}
 			readMessage(reader, event.Config)
+		case kindClockEvent:
+			event.Clock = &wire.ClockRecord{}
+			readMessage(reader, event.Clock)
 		default:
 			reader.Failf("kind %d is not an event", kind)
 		}
@@ -87,7 +95,11 @@ func DecodeEvent(data []byte) (Event, error) {
 
 // encodeSnapshot gives equal snapshots equal encodings.
 func encodeSnapshot(view *View, inboxes map[block.ShardID][]queuedSegment) []byte {
-	buffer := appendView([]byte{FormatVersion, kindSnapshot}, view)
+	buffer := []byte{FormatVersion, kindSnapshot}
+	if view.Clock != nil {
+		buffer = appendMessage([]byte{FormatVersion, kindClockSnapshot}, view.Clock)
+	}
+	buffer = appendView(buffer, view)
 	size := 0
 	for _, segments := range inboxes {
 		for index := range segments {
@@ -108,12 +120,18 @@ func encodeSnapshot(view *View, inboxes map[block.ShardID][]queuedSegment) []byt
 func DecodeSnapshot(data []byte) (*Snapshot, error) {
 	snapshot := &Snapshot{Inboxes: map[block.ShardID][]block.InboxSegment{}}
 	err := decodeChecksummed(data, func(reader *codec.Reader, kind byte) {
+		var clock *wire.ClockRecord
+		if kind == kindClockSnapshot {
+			clock, kind = &wire.ClockRecord{}, kindSnapshot
+			readMessage(reader, clock)
+		}
 		if kind != kindSnapshot && kind != kindFirstSnapshot {
 			reader.Failf("kind %d is not a snapshot", kind)
 		}
 		if snapshot.View = readView(reader); kind == kindSnapshot {
 			readAdditions(reader, snapshot.View)
 		}
+		snapshot.View.Clock = clock
 		shards := snapshot.View.Shards
 		for range reader.ReadCount("inbox count", len(shards)) {
 			shard := reader.ReadBounded("shard", len(shards)-1)

@@ -43,6 +43,7 @@ type Prepared struct {
 	run          *verifiedRun
 	epochClaim   *wire.EpochClaim
 	configChange *wire.ConfigChange
+	clockRecord  *wire.ClockRecord
 }
 
 // NewState returns the state at height 0. genesis must pass ValidateGenesis.
@@ -51,13 +52,15 @@ func NewState(genesis *wire.Genesis) *State {
 	return &State{View: *view, inboxes: make([][]queuedSegment, len(view.Shards))}
 }
 
-// Apply executes a command, wholly or not at all. Its blocks are ordered at timestamp, or at the
-// previous block's timestamp if that is later. A repetition of the command that produced a shard's
+// Apply executes a command, wholly or not at all. Its blocks are ordered at timestamp, or at
+// GetNewestTime if that is later. A repetition of the command that produced a shard's
 // tip, its epoch or the configuration returns no events and no error. The events have their credits only encoded.
 func (s *State) Apply(prepared *Prepared, timestamp block.Timestamp) ([]Event, error) {
 	switch {
 	case prepared.run != nil:
-		return s.applyRun(prepared.run, max(timestamp, s.Timestamp))
+		return s.applyRun(prepared.run, max(timestamp, s.GetNewestTime()))
+	case prepared.clockRecord != nil:
+		return s.applyClockRecord(prepared.clockRecord), nil
 	case prepared.epochClaim != nil:
 		return s.applyEpochClaim(prepared.epochClaim)
 	default:

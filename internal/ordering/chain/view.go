@@ -54,8 +54,9 @@ type View struct {
 	Height    block.Height
 	Timestamp block.Timestamp
 	ChainHash block.Hash
-	// Config is replaced and never modified, so views share it.
+	// Config and Clock are replaced and never modified, so views share them. Clock is the newest record, or nil.
 	Config *wire.Config
+	Clock  *wire.ClockRecord
 	Shards []ShardStatus
 }
 
@@ -71,6 +72,7 @@ type Event struct {
 	// Epoch is a granted claim. The shard's new epoch is PreviousEpoch + 1.
 	Epoch  *wire.EpochClaim
 	Config *wire.Config
+	Clock  *wire.ClockRecord
 }
 
 // Clone returns a copy that later events on v do not change.
@@ -103,6 +105,9 @@ func (v *View) ApplyEvent(event Event) error {
 			return fmt.Errorf("%w: config version is %d, expected %d", ErrConflict, version, v.Config.GetVersion()+1)
 		}
 		v.Config = event.Config
+		return nil
+	case event.Clock != nil:
+		v.Clock = event.Clock
 		return nil
 	default:
 		return fmt.Errorf("%w: event is empty", ErrInvalid)

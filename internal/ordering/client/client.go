@@ -15,6 +15,7 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/ordering/ledgertime"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
@@ -70,11 +71,6 @@ type Health struct {
 	Leader string
 }
 
-type clockSample struct {
-	ledgerTime block.Timestamp
-	receivedAt time.Time
-}
-
 // Client follows the ordering chain. Its exported methods are safe for concurrent use.
 type Client struct {
 	options Options
@@ -85,7 +81,7 @@ type Client struct {
 
 	view       atomic.Pointer[chain.View]
 	health     atomic.Pointer[Health]
-	clock      atomic.Pointer[clockSample]
+	clock      atomic.Pointer[ledgertime.Sample]
 	isElecting atomic.Bool
 
 	// The remaining fields belong to the loop.
@@ -125,6 +121,7 @@ func New(options Options) (*Client, error) {
 		return nil, err
 	}
 	c.health.Store(&Health{Since: c.loop.Now()})
+	c.clock.Store(new(ledgertime.Sample))
 	return c, nil
 }
 
@@ -145,14 +142,11 @@ func (c *Client) Health() Health { return *c.health.Load() }
 // IsElecting reports whether the node hears a majority of the orderers, but none that has a working leader. Every node then waits for the chain.
 func (c *Client) IsElecting() bool { return c.isElecting.Load() }
 
-// LedgerTime returns the median of the orderers' clocks, as last reported, plus the time since then.
+// LedgerTime returns the ledger time that an orderer last reported, plus the time since then.
 func (c *Client) LedgerTime() block.Timestamp {
-	var now block.Timestamp
-	if sample := c.clock.Load(); sample != nil {
-		now = sample.ledgerTime + block.Timestamp(c.loop.Now().Sub(sample.receivedAt).Microseconds())
-	}
+	now := c.clock.Load().Extrapolate(c.loop.Now())
 	if view := c.View(); view != nil {
-		now = max(now, view.Timestamp)
+		now = max(now, view.GetNewestTime())
 	}
 	return now
 }
@@ -215,8 +209,9 @@ func (c *Client) handleHeartbeat(sender *orderer, heartbeat *wire.OrdererHeartbe
 	if heartbeat.GetIsSubscribed() && sender == c.stream.source {
 		c.stream.unacknowledgedTicks, c.stream.ticksSinceAcknowledged = 0, 0
 	}
-	if heartbeat.GetLedgerTime() != 0 && (sender == c.target || c.clock.Load() == nil) {
-		c.clock.Store(&clockSample{block.Timestamp(heartbeat.GetLedgerTime()), c.loop.Now()})
+	if heartbeat.GetLedgerTime() != 0 && (sender == c.target || c.clock.Load().LedgerTime == 0) {
+		c.clock.Store(&ledgertime.Sample{LedgerTime: block.Timestamp(heartbeat.GetLedgerTime()), At: c.loop.Now()})
+		c.metrics.clockOffset.Set(ledgertime.ComputeOffset(c.loop.WallTime(), c.LedgerTime()).Seconds())
 	}
 	if heartbeat.GetLeader() == "" || heartbeat.GetApplied().GetTerm() < c.positions.record.fenceTerm {
 		// The next leader needs a term that passes this node's fence and a log that reaches its position.
@@ -288,7 +283,10 @@ func (c *Client) handleRecoveryRequest(sender *orderer, request *wire.RecoveryRe
 	if view := c.stream.view; request != nil && view != nil && view.Config.GetVersion() > request.GetConfigVersion() {
 		reply.Config = view.Config
 	}
-	c.positions.runWhenDurable(func() { c.network.Send(sender.name, reply) })
+	c.positions.runWhenDurable(func() {
+		reply.LedgerTime = uint64(c.clock.Load().Extrapolate(c.loop.Now()))
+		c.network.Send(sender.name, reply)
+	})
 }
 
 func (c *Client) allocateRequestID() uint64 {

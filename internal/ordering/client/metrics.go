@@ -6,7 +6,7 @@ import (
 )
 
 type metrics struct {
-	height, healthy               prometheus.Gauge
+	height, healthy, clockOffset  prometheus.Gauge
 	subscriptions, snapshots      prometheus.Counter
 	proposalSeconds, fsyncSeconds prometheus.Histogram
 }
@@ -19,6 +19,9 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		}),
 		healthy: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "pollard_follower_healthy", Help: "1 while the node follows an orderer that has a leader.",
+		}),
+		clockOffset: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "pollard_follower_clock_offset_seconds", Help: "The node's wall clock minus ledger time.",
 		}),
 		subscriptions: factory.NewCounter(prometheus.CounterOpts{
 			Name: "pollard_follower_subscriptions_total", Help: "Times that the chain stream was opened or moved.",

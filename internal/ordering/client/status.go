@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/ledgertime"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -23,6 +24,7 @@ type OrdererStatus struct {
 	WaitingFor string
 	// DivergedPeers names the orderers whose state differs from this one's.
 	DivergedPeers []string
+	PendingStep   ledgertime.Step
 }
 
 type statusPoll struct {
@@ -52,6 +54,7 @@ func (c *Client) handleStatusReply(sender *orderer, reply *wire.OrdererStatusRep
 		Name: sender.name, Reachable: true, Role: reply.GetRole(), Leader: reply.GetLeader(), Term: reply.GetTerm(),
 		LastIndex: reply.GetLastIndex(), CommitIndex: reply.GetCommitIndex(), AppliedIndex: reply.GetAppliedIndex(),
 		Height: block.Height(reply.GetHeight()), WaitingFor: reply.GetWaitingFor(), DivergedPeers: reply.GetDivergedPeers(),
+		PendingStep: ledgertime.DecodeStep(reply.GetPendingStep()),
 	}
 	if !slices.ContainsFunc(poll.statuses, func(status OrdererStatus) bool { return !status.Reachable }) {
 		c.finishStatusPoll(reply.GetRequestId())

@@ -29,8 +29,18 @@ func startSkippingCluster(t *testing.T, seed uint64, skippingCount int) *cluster
 	}
 	c.network.Filter = func(from wire.Peer, to string, message proto.Message) bool {
 		envelope, _ := message.(*wire.OrdererEnvelope)
-		return envelope.GetDigest() == nil ||
-			!slices.ContainsFunc(c.orderers[:skippingCount], func(host *machine) bool { return host.name == from.Name || host.name == to })
+		if envelope.GetDigest() == nil ||
+			!slices.ContainsFunc(c.orderers[:skippingCount], func(host *machine) bool { return host.name == from.Name || host.name == to }) {
+			return true
+		}
+		// The rest of the heartbeat arrives, since a leader needs the clocks of a majority.
+		envelope.Digest = nil
+		for _, host := range c.orderers {
+			if host.name == to && host.orderer != nil {
+				host.orderer.HandleMessage(from, envelope)
+			}
+		}
+		return false
 	}
 	c.startMachines(c.listMachines()...)
 	c.RunFor(time.Second)

@@ -27,6 +27,7 @@ type member struct {
 	resetCause error
 
 	peers     *peerSet
+	clock     *ledgerClock
 	raft      *raftNode
 	recovery  *recovery.Recovery
 	verifier  *recovery.Verifier
@@ -79,7 +80,8 @@ func newMember(options Options, env *environment, data *storage.Storage) (*membe
 		Incarnation: m.peers.self.incarnation, Peers: m.peers.listOtherNames(), GetConfig: getConfig, OnConfig: m.publishConfig,
 	})
 	m.election = &election{environment: env, raft: m.raft, recovery: m.recovery, succession: succession{m.peers, getConfig}}
-	m.proposals = &proposalQueue{environment: env, raft: m.raft, expiryTicks: map[proposalKey]int{}}
+	m.clock = newLedgerClock(env, m.peers, m.applier, log.listEntriesAfter(m.applier.position.GetIndex()))
+	m.proposals = &proposalQueue{environment: env, raft: m.raft, clock: m.clock, expiryTicks: map[proposalKey]int{}}
 	m.backfill = &backfill{environment: env, records: m.records, peerNames: m.peers.listOtherNames()}
 	m.expiry = &expiry{environment: env, records: m.records}
 	m.streams = &streamServer{environment: env, applier: m.applier, canServeState: m.canServeState}
@@ -101,6 +103,7 @@ func (m *member) start() {
 func (m *member) handleTick() bool {
 	m.tickCount++
 	m.peers.tick()
+	m.clock.update()
 	m.raft.runPeriodicWork()
 	m.recovery.Tick(tickInterval)
 	m.election.tick()
@@ -197,8 +200,10 @@ func (m *member) isAppliedInTerm() bool {
 	return m.recovery.IsRecovered() && m.applier.position != nil && m.applier.position.GetTerm() == m.raft.getTerm()
 }
 
-// canServeState reports whether the applied state may reach a node.
-func (m *member) canServeState() bool { return m.isAppliedInTerm() && m.verifier.IsVerified() }
+// canServeState reports whether the applied state may reach a node, which needs the ledger time with it.
+func (m *member) canServeState() bool {
+	return m.isAppliedInTerm() && m.verifier.IsVerified() && m.clock.getTime() != 0
+}
 
 // getServingTerm returns the current term if nodes can use this orderer, and otherwise 0.
 func (m *member) getServingTerm() uint64 {
@@ -209,7 +214,7 @@ func (m *member) getServingTerm() uint64 {
 }
 
 func (m *member) sendNodeHeartbeats() {
-	heartbeat := &wire.OrdererHeartbeat{Applied: m.applier.position, LedgerTime: uint64(m.peers.computeLedgerTime()), IsStopping: m.election.isStopping}
+	heartbeat := &wire.OrdererHeartbeat{Applied: m.applier.position, LedgerTime: uint64(m.clock.getTime()), IsStopping: m.election.isStopping}
 	if m.announcedTerm = m.getServingTerm(); m.announcedTerm != 0 {
 		heartbeat.Leader = m.raft.getLeader().name
 	}
@@ -220,7 +225,9 @@ func (m *member) sendNodeHeartbeats() {
 }
 
 func (m *member) sendPeerHeartbeats() {
-	own := ownCondition{writeLatency: m.raft.log.getWriteLatency(), canLead: m.election.canLead(), digest: m.applier.getDigest(m.applier.position.GetIndex())}
+	own := ownCondition{
+		writeLatency: m.raft.log.getWriteLatency(), canLead: m.election.canLead(), digest: m.applier.getDigest(m.applier.position.GetIndex()), clocks: m.clock.readOwn(),
+	}
 	if own.digest != nil {
 		own.digest.IsVerified = m.verifier.IsVerified()
 	}

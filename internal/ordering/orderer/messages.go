@@ -47,7 +47,10 @@ func (m *member) routeMessage(from wire.Peer, message proto.Message) (task func(
 	case *wire.Proposal:
 		return func() { m.proposals.handleProposal(from, message) }, isOrderer || isNode
 	case *wire.RecoveryReply:
-		return func() { m.recovery.HandleReply(from, message) }, isOrderer || isNode
+		return func() {
+			m.clock.observeNode(message)
+			m.recovery.HandleReply(from, message)
+		}, isOrderer || isNode
 	case *wire.ChainSnapshotRequest:
 		return func() { m.snapshotServer.handleRequest(from, message, m.canServeSnapshot(from)) }, isOrderer || isNode
 	case *wire.ChainQuery:

@@ -15,6 +15,7 @@ func setFlag(gauge prometheus.Gauge, isSet bool) {
 
 type metrics struct {
 	height, missingRecords, isLeader, hasLeader, isRecovering prometheus.Gauge
+	clockOffset, pendingStep                                  prometheus.Gauge
 	elections, refusals, resets                               prometheus.Counter
 	applySeconds, logWriteSeconds, chainWriteSeconds          prometheus.Histogram
 }
@@ -36,6 +37,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		isLeader:          newGauge("pollard_orderer_is_leader", "1 while the orderer leads."),
 		hasLeader:         newGauge("pollard_orderer_has_leader", "1 while the orderer knows a leader."),
 		isRecovering:      newGauge("pollard_orderer_recovering", "1 until the orderer has found its required log position and its log reaches it."),
+		clockOffset:       newGauge("pollard_orderer_clock_offset_seconds", "The orderer's wall clock minus ledger time."),
+		pendingStep:       newGauge("pollard_orderer_pending_clock_step_seconds", "The wall clocks of an ordering majority minus ledger time, or 0 without a step."),
 		elections:         newCounter("pollard_orderer_elections_total", "Terms in which the orderer has known a leader."),
 		refusals:          newCounter("pollard_orderer_refused_commands_total", "Commands refused as invalid or for their proof."),
 		resets:            newCounter("pollard_orderer_resets_total", "Times that the orderer discarded damaged, superseded or diverged data."),

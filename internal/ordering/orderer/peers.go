@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/ordering/ledgertime"
 	"github.com/pollard-pay/pollard/internal/platform/detector"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
@@ -34,6 +34,10 @@ type peer struct {
 	// heartbeat is the last one, which arrived at heardAt.
 	heartbeat *wire.PeerHeartbeat
 	heardAt   time.Time
+	// maxDelay, if hasMaxDelay, is the round trip that heartbeat completed, which bounds its own delay.
+	maxDelay    time.Duration
+	hasMaxDelay bool
+
 	silence   detector.Silence
 	roundTrip detector.Latency
 	stability detector.Stability
@@ -43,12 +47,8 @@ type peer struct {
 
 func (p *peer) getIndex() int { return int(p.id - 1) }
 
-// forgetHeartbeat keeps only the clock of a peer that has restarted.
-func (p *peer) forgetHeartbeat() {
-	if p.heartbeat != nil {
-		p.heartbeat = &wire.PeerHeartbeat{WallTime: p.heartbeat.GetWallTime()}
-	}
-}
+// forgetHeartbeat is for a peer that has restarted.
+func (p *peer) forgetHeartbeat() { p.heartbeat, p.hasMaxDelay = nil, false }
 
 func (p *peer) getCommitLatency() time.Duration {
 	return convertMicroseconds(p.heartbeat.GetCommitLatency())
@@ -148,23 +148,6 @@ func (s *peerSet) measureMajorityLatency(getDelay func(*peer) time.Duration) tim
 	return latencies[s.getMajority()-1]
 }
 
-// computeLedgerTime returns the median of the orderers' clocks, or 0 without a majority of them. An unknown
-// clock counts as early, because a jump of the chain's time into the future could never be undone.
-func (s *peerSet) computeLedgerTime() block.Timestamp {
-	now := s.loop.Now()
-	times := append(make([]block.Timestamp, 0, chain.MaxOrderers), block.NewTimestamp(s.loop.WallTime()))
-	for _, other := range s.all {
-		if other != s.self && other.heartbeat != nil {
-			times = append(times, block.Timestamp(other.heartbeat.GetWallTime())+block.Timestamp(now.Sub(other.heardAt).Microseconds()))
-		}
-	}
-	if len(times) < s.getMajority() {
-		return 0
-	}
-	slices.Sort(times)
-	return times[len(times)-s.getMajority()]
-}
-
 func (s *peerSet) buildEnvelope(recipient *peer) *wire.OrdererEnvelope {
 	return &wire.OrdererEnvelope{
 		Incarnation: s.self.incarnation, VoteNonce: s.self.voteNonce,
@@ -178,17 +161,19 @@ type ownCondition struct {
 	canLead            bool
 	leaderlessPosition *wire.LogPosition
 	digest             *wire.StateDigest
+	clocks             ledgertime.Reading
 }
 
 func (s *peerSet) sendHeartbeats(own ownCondition) {
-	now, wallTime := s.loop.Now(), block.NewTimestamp(s.loop.WallTime())
+	now := s.loop.Now()
 	// Raft applies an entry only once it is on the orderer's own disk too.
 	commitLatency := max(own.writeLatency, s.measureMajorityLatency(func(other *peer) time.Duration {
 		return convertMicroseconds(other.heartbeat.GetWriteLatency())
 	}))
 	for _, recipient := range s.all {
 		heartbeat := &wire.PeerHeartbeat{
-			WallTime: uint64(wallTime), SendTime: uint64(now.Sub(s.origin).Microseconds()), CanLead: own.canLead, LeaderlessPosition: own.leaderlessPosition,
+			WallTime: uint64(own.clocks.WallTime), LedgerTime: uint64(own.clocks.LedgerTime), LoggedTime: uint64(own.clocks.LoggedTime), PendingStep: own.clocks.Step.Encode(),
+			SendTime: uint64(now.Sub(s.origin).Microseconds()), CanLead: own.canLead, LeaderlessPosition: own.leaderlessPosition,
 			WriteLatency: uint64(own.writeLatency.Microseconds()), CommitLatency: uint64(commitLatency.Microseconds()),
 		}
 		if recipient == s.self {
@@ -206,7 +191,9 @@ func (s *peerSet) sendHeartbeats(own ownCondition) {
 
 func (s *peerSet) handleHeartbeat(sender *peer, envelope *wire.OrdererEnvelope) {
 	sender.heartbeat, sender.heardAt = envelope.GetHeartbeat(), s.loop.Now()
-	if echoTime := sender.heartbeat.GetEchoTime(); echoTime != 0 && envelope.GetRecipientIncarnation() == s.self.incarnation {
-		sender.roundTrip.Observe(max(0, sender.heardAt.Sub(s.origin)-convertMicroseconds(echoTime)))
+	echoTime := sender.heartbeat.GetEchoTime()
+	if sender.hasMaxDelay = echoTime != 0 && envelope.GetRecipientIncarnation() == s.self.incarnation; sender.hasMaxDelay {
+		sender.maxDelay = max(0, sender.heardAt.Sub(s.origin)-convertMicroseconds(echoTime))
+		sender.roundTrip.Observe(sender.maxDelay)
 	}
 }

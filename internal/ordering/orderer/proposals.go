@@ -3,6 +3,7 @@ package orderer
 import (
 	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -32,7 +33,8 @@ type proposalKey struct {
 // A node resends whatever is dropped.
 type proposalQueue struct {
 	*environment
-	raft *raftNode
+	raft  *raftNode
+	clock *ledgerClock
 
 	queued           []*wire.Proposal
 	isBatchScheduled bool
@@ -72,11 +74,17 @@ func (q *proposalQueue) scheduleBatch(isUrgent bool) {
 }
 
 func (q *proposalQueue) appendBatch() {
-	// Raft takes no proposal during a handover. If that fails, a tick appends the batch.
-	if q.isBatchScheduled = false; len(q.queued) == 0 || q.raft.BasicStatus().LeadTransferee != raft.None {
+	batch, timestamp := q.queued, q.clock.getTime()
+	// Raft takes no proposal during a handover. If that fails, or the ledger time is still unknown, a tick appends the batch.
+	if q.isBatchScheduled = false; !q.raft.isLeader() || timestamp == 0 || q.raft.BasicStatus().LeadTransferee != raft.None {
 		return
 	}
-	batch, timestamp := q.queued, q.raft.peers.computeLedgerTime()
+	if record := q.clock.takeRecord(); record != nil {
+		batch = slices.Insert(batch, 0, &wire.Proposal{ClockRecord: record})
+	}
+	if len(batch) == 0 {
+		return
+	}
 	q.queued, q.lastBatchTime = nil, q.loop.Now()
 	message := &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &q.raft.peers.self.id}
 	for _, proposal := range batch {

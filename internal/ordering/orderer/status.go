@@ -24,7 +24,7 @@ func (m *member) buildStatus(requestID uint64) *wire.OrdererStatusReply {
 	status := &wire.OrdererStatusReply{
 		RequestId: requestID, Role: roleFollower, Term: state.GetTerm(), LastIndex: m.raft.log.getLastPosition().GetIndex(),
 		CommitIndex: state.GetCommit(), AppliedIndex: m.applier.position.GetIndex(), Height: uint64(m.applier.state.Height),
-		DivergedPeers: m.listDivergedPeers(),
+		DivergedPeers: m.listDivergedPeers(), PendingStep: m.clock.getStep().Encode(),
 	}
 	if leader := m.raft.getLeader(); leader != nil {
 		status.Leader = leader.name
@@ -46,6 +46,8 @@ func (m *member) buildStatus(requestID uint64) *wire.OrdererStatusReply {
 		status.WaitingFor = fmt.Sprintf("a leader whose log reaches its required position, entry %d of term %d", required.GetIndex(), required.GetTerm())
 	case status.GetLeader() == "":
 		status.WaitingFor = "a majority of the orderers to elect a leader"
+	case m.clock.getTime() == 0:
+		status.WaitingFor = "the clocks of a majority of the orderers"
 	case !m.verifier.IsVerified():
 		status.WaitingFor = "a majority of the orderers to confirm its chain hash"
 	case m.records.unverifiedTip != nil:
@@ -73,6 +75,7 @@ func (m *member) publishStatus() {
 	m.status.Store(status)
 	m.metrics.height.Set(float64(status.GetHeight()))
 	m.metrics.missingRecords.Set(float64(m.applier.state.Height - m.records.completeHeight))
+	m.clock.publishMetrics()
 	setFlag(m.metrics.isLeader, status.GetRole() == roleLeader)
 	setFlag(m.metrics.hasLeader, status.GetLeader() != "")
 	setFlag(m.metrics.isRecovering, status.GetRole() == roleRecovering)

@@ -32,7 +32,7 @@ func prepareProposal(data []byte, proposal *wire.Proposal, verifier proof.Verifi
 	if activeVersion > leaderVersion {
 		return nil, fmt.Errorf("%w: active_version is %d, but the ordering leader understands versions up to %d", chain.ErrInvalid, activeVersion, leaderVersion)
 	}
-	prepared, err := chain.Prepare(proposal.GetCommand(), verifier)
+	prepared, err := prepareCommand(proposal, verifier)
 	if leaderVersion <= version.Max {
 		return prepared, err
 	}
@@ -45,6 +45,13 @@ func prepareProposal(data []byte, proposal *wire.Proposal, verifier proof.Verifi
 		return nil, fmt.Errorf("%w: its leader understands cluster version %d and this release %d: %w", errNewerVersion, leaderVersion, version.Max, err)
 	}
 	return prepared, nil
+}
+
+func prepareCommand(proposal *wire.Proposal, verifier proof.Verifier) (*chain.Prepared, error) {
+	if record := proposal.GetClockRecord(); record != nil {
+		return chain.PrepareClockRecord(record), nil
+	}
+	return chain.Prepare(proposal.GetCommand(), verifier)
 }
 
 func isProofReadable(encodedRun []byte) bool {

@@ -886,6 +886,61 @@ func (x *AccountRange) GetLast() uint64 {
 	return 0
 }
 
+// ClockRecord is the ordering leader's note of ledger time. Times are in microseconds.
+type ClockRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// No later block is ordered before this ledger time.
+	Timestamp uint64 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// Ledger time is at most this far ahead of the orderers' wall clocks. It is 0 unless they have stepped back.
+	Lead          uint64 `protobuf:"varint,2,opt,name=lead,proto3" json:"lead,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockRecord) Reset() {
+	*x = ClockRecord{}
+	mi := &file_chain_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockRecord) ProtoMessage() {}
+
+func (x *ClockRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_chain_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockRecord.ProtoReflect.Descriptor instead.
+func (*ClockRecord) Descriptor() ([]byte, []int) {
+	return file_chain_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ClockRecord) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *ClockRecord) GetLead() uint64 {
+	if x != nil {
+		return x.Lead
+	}
+	return 0
+}
+
 // Command is a proposal to the orderers.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -901,7 +956,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_chain_proto_msgTypes[10]
+	mi := &file_chain_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +968,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[10]
+	mi := &file_chain_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +981,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{10}
+	return file_chain_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Command) GetCommand() isCommand_Command {
@@ -1002,7 +1057,7 @@ type EpochClaim struct {
 
 func (x *EpochClaim) Reset() {
 	*x = EpochClaim{}
-	mi := &file_chain_proto_msgTypes[11]
+	mi := &file_chain_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1069,7 @@ func (x *EpochClaim) String() string {
 func (*EpochClaim) ProtoMessage() {}
 
 func (x *EpochClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[11]
+	mi := &file_chain_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1082,7 @@ func (x *EpochClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochClaim.ProtoReflect.Descriptor instead.
 func (*EpochClaim) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{11}
+	return file_chain_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *EpochClaim) GetShard() uint32 {
@@ -1077,7 +1132,7 @@ type BlockList struct {
 
 func (x *BlockList) Reset() {
 	*x = BlockList{}
-	mi := &file_chain_proto_msgTypes[12]
+	mi := &file_chain_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1144,7 @@ func (x *BlockList) String() string {
 func (*BlockList) ProtoMessage() {}
 
 func (x *BlockList) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[12]
+	mi := &file_chain_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1157,7 @@ func (x *BlockList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockList.ProtoReflect.Descriptor instead.
 func (*BlockList) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{12}
+	return file_chain_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BlockList) GetParentHash() []byte {
@@ -1132,7 +1187,7 @@ type BlockID struct {
 
 func (x *BlockID) Reset() {
 	*x = BlockID{}
-	mi := &file_chain_proto_msgTypes[13]
+	mi := &file_chain_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1144,7 +1199,7 @@ func (x *BlockID) String() string {
 func (*BlockID) ProtoMessage() {}
 
 func (x *BlockID) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[13]
+	mi := &file_chain_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1157,7 +1212,7 @@ func (x *BlockID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockID.ProtoReflect.Descriptor instead.
 func (*BlockID) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{13}
+	return file_chain_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BlockID) GetEpoch() uint64 {
@@ -1193,7 +1248,7 @@ type ConfigChange struct {
 
 func (x *ConfigChange) Reset() {
 	*x = ConfigChange{}
-	mi := &file_chain_proto_msgTypes[14]
+	mi := &file_chain_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1260,7 @@ func (x *ConfigChange) String() string {
 func (*ConfigChange) ProtoMessage() {}
 
 func (x *ConfigChange) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[14]
+	mi := &file_chain_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1273,7 @@ func (x *ConfigChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigChange.ProtoReflect.Descriptor instead.
 func (*ConfigChange) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{14}
+	return file_chain_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ConfigChange) GetPreviousVersion() uint64 {
@@ -1320,7 +1375,10 @@ const file_chain_proto_rawDesc = "" +
 	"expires_at\x18\x06 \x01(\x03R\texpiresAt\"8\n" +
 	"\fAccountRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\"\xa8\x01\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"?\n" +
+	"\vClockRecord\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x12\n" +
+	"\x04lead\x18\x02 \x01(\x04R\x04lead\"\xa8\x01\n" +
 	"\aCommand\x12\x12\n" +
 	"\x03run\x18\x01 \x01(\fH\x00R\x03run\x12;\n" +
 	"\vepoch_claim\x18\x02 \x01(\v2\x18.pollard.wire.EpochClaimH\x00R\n" +
@@ -1358,7 +1416,7 @@ func file_chain_proto_rawDescGZIP() []byte {
 	return file_chain_proto_rawDescData
 }
 
-var file_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_chain_proto_goTypes = []any{
 	(*Genesis)(nil),               // 0: pollard.wire.Genesis
 	(*GenesisShard)(nil),          // 1: pollard.wire.GenesisShard
@@ -1370,14 +1428,15 @@ var file_chain_proto_goTypes = []any{
 	(*Placement)(nil),             // 7: pollard.wire.Placement
 	(*TokenConfig)(nil),           // 8: pollard.wire.TokenConfig
 	(*AccountRange)(nil),          // 9: pollard.wire.AccountRange
-	(*Command)(nil),               // 10: pollard.wire.Command
-	(*EpochClaim)(nil),            // 11: pollard.wire.EpochClaim
-	(*BlockList)(nil),             // 12: pollard.wire.BlockList
-	(*BlockID)(nil),               // 13: pollard.wire.BlockID
-	(*ConfigChange)(nil),          // 14: pollard.wire.ConfigChange
-	nil,                           // 15: pollard.wire.Config.ShardLeaderZonesEntry
-	(*Generation)(nil),            // 16: pollard.wire.Generation
-	(*HistoryConfig)(nil),         // 17: pollard.wire.HistoryConfig
+	(*ClockRecord)(nil),           // 10: pollard.wire.ClockRecord
+	(*Command)(nil),               // 11: pollard.wire.Command
+	(*EpochClaim)(nil),            // 12: pollard.wire.EpochClaim
+	(*BlockList)(nil),             // 13: pollard.wire.BlockList
+	(*BlockID)(nil),               // 14: pollard.wire.BlockID
+	(*ConfigChange)(nil),          // 15: pollard.wire.ConfigChange
+	nil,                           // 16: pollard.wire.Config.ShardLeaderZonesEntry
+	(*Generation)(nil),            // 17: pollard.wire.Generation
+	(*HistoryConfig)(nil),         // 18: pollard.wire.HistoryConfig
 }
 var file_chain_proto_depIdxs = []int32{
 	1,  // 0: pollard.wire.Genesis.shards:type_name -> pollard.wire.GenesisShard
@@ -1387,15 +1446,15 @@ var file_chain_proto_depIdxs = []int32{
 	6,  // 4: pollard.wire.Config.provers:type_name -> pollard.wire.ProverConfig
 	7,  // 5: pollard.wire.Config.placements:type_name -> pollard.wire.Placement
 	8,  // 6: pollard.wire.Config.tokens:type_name -> pollard.wire.TokenConfig
-	16, // 7: pollard.wire.Config.generations:type_name -> pollard.wire.Generation
-	17, // 8: pollard.wire.Config.history:type_name -> pollard.wire.HistoryConfig
+	17, // 7: pollard.wire.Config.generations:type_name -> pollard.wire.Generation
+	18, // 8: pollard.wire.Config.history:type_name -> pollard.wire.HistoryConfig
 	3,  // 9: pollard.wire.Config.certificate_revocations:type_name -> pollard.wire.CertificateRevocation
-	15, // 10: pollard.wire.Config.shard_leader_zones:type_name -> pollard.wire.Config.ShardLeaderZonesEntry
+	16, // 10: pollard.wire.Config.shard_leader_zones:type_name -> pollard.wire.Config.ShardLeaderZonesEntry
 	9,  // 11: pollard.wire.TokenConfig.payers:type_name -> pollard.wire.AccountRange
-	11, // 12: pollard.wire.Command.epoch_claim:type_name -> pollard.wire.EpochClaim
-	14, // 13: pollard.wire.Command.config_change:type_name -> pollard.wire.ConfigChange
-	12, // 14: pollard.wire.EpochClaim.adopted:type_name -> pollard.wire.BlockList
-	13, // 15: pollard.wire.BlockList.blocks:type_name -> pollard.wire.BlockID
+	12, // 12: pollard.wire.Command.epoch_claim:type_name -> pollard.wire.EpochClaim
+	15, // 13: pollard.wire.Command.config_change:type_name -> pollard.wire.ConfigChange
+	13, // 14: pollard.wire.EpochClaim.adopted:type_name -> pollard.wire.BlockList
+	14, // 15: pollard.wire.BlockList.blocks:type_name -> pollard.wire.BlockID
 	2,  // 16: pollard.wire.ConfigChange.config:type_name -> pollard.wire.Config
 	17, // [17:17] is the sub-list for method output_type
 	17, // [17:17] is the sub-list for method input_type
@@ -1410,7 +1469,7 @@ func file_chain_proto_init() {
 		return
 	}
 	file_history_proto_init()
-	file_chain_proto_msgTypes[10].OneofWrappers = []any{
+	file_chain_proto_msgTypes[11].OneofWrappers = []any{
 		(*Command_Run)(nil),
 		(*Command_EpochClaim)(nil),
 		(*Command_ConfigChange)(nil),
@@ -1421,7 +1480,7 @@ func file_chain_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chain_proto_rawDesc), len(file_chain_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

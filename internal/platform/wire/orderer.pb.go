@@ -190,7 +190,9 @@ type Proposal struct {
 	// The newest cluster version that the leader understands. The leader sets it.
 	LeaderVersion uint32 `protobuf:"varint,5,opt,name=leader_version,json=leaderVersion,proto3" json:"leader_version,omitempty"`
 	// Increases with each proposal that the node sends or resends.
-	SendSequence  uint64 `protobuf:"varint,6,opt,name=send_sequence,json=sendSequence,proto3" json:"send_sequence,omitempty"`
+	SendSequence uint64 `protobuf:"varint,6,opt,name=send_sequence,json=sendSequence,proto3" json:"send_sequence,omitempty"`
+	// Set instead of command in the leader's own proposals.
+	ClockRecord   *ClockRecord `protobuf:"bytes,7,opt,name=clock_record,json=clockRecord,proto3" json:"clock_record,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -265,6 +267,13 @@ func (x *Proposal) GetSendSequence() uint64 {
 		return x.SendSequence
 	}
 	return 0
+}
+
+func (x *Proposal) GetClockRecord() *ClockRecord {
+	if x != nil {
+		return x.ClockRecord
+	}
+	return nil
 }
 
 // ProposalKey has the fields that identify a Proposal, so that they can be decoded without its command.
@@ -1399,7 +1408,8 @@ type OrdererStatusReply struct {
 	// One line. Empty if the orderer waits for nothing.
 	WaitingFor string `protobuf:"bytes,9,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
 	// The orderers whose state differs from the sender's.
-	DivergedPeers []string `protobuf:"bytes,10,rep,name=diverged_peers,json=divergedPeers,proto3" json:"diverged_peers,omitempty"`
+	DivergedPeers []string   `protobuf:"bytes,10,rep,name=diverged_peers,json=divergedPeers,proto3" json:"diverged_peers,omitempty"`
+	PendingStep   *ClockStep `protobuf:"bytes,20,opt,name=pending_step,json=pendingStep,proto3" json:"pending_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1500,6 +1510,13 @@ func (x *OrdererStatusReply) GetWaitingFor() string {
 func (x *OrdererStatusReply) GetDivergedPeers() []string {
 	if x != nil {
 		return x.DivergedPeers
+	}
+	return nil
+}
+
+func (x *OrdererStatusReply) GetPendingStep() *ClockStep {
+	if x != nil {
+		return x.PendingStep
 	}
 	return nil
 }
@@ -1706,8 +1723,12 @@ type PeerHeartbeat struct {
 	CanLead bool `protobuf:"varint,6,opt,name=can_lead,json=canLead,proto3" json:"can_lead,omitempty"`
 	// The sender's last log entry. Set only while it has no leader.
 	LeaderlessPosition *LogPosition `protobuf:"bytes,7,opt,name=leaderless_position,json=leaderlessPosition,proto3" json:"leaderless_position,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The sender's ledger time, or 0, and the newest one in its log or state, or 0.
+	LedgerTime    uint64     `protobuf:"varint,20,opt,name=ledger_time,json=ledgerTime,proto3" json:"ledger_time,omitempty"`
+	LoggedTime    uint64     `protobuf:"varint,21,opt,name=logged_time,json=loggedTime,proto3" json:"logged_time,omitempty"`
+	PendingStep   *ClockStep `protobuf:"bytes,22,opt,name=pending_step,json=pendingStep,proto3" json:"pending_step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerHeartbeat) Reset() {
@@ -1789,6 +1810,81 @@ func (x *PeerHeartbeat) GetLeaderlessPosition() *LogPosition {
 	return nil
 }
 
+func (x *PeerHeartbeat) GetLedgerTime() uint64 {
+	if x != nil {
+		return x.LedgerTime
+	}
+	return 0
+}
+
+func (x *PeerHeartbeat) GetLoggedTime() uint64 {
+	if x != nil {
+		return x.LoggedTime
+	}
+	return 0
+}
+
+func (x *PeerHeartbeat) GetPendingStep() *ClockStep {
+	if x != nil {
+		return x.PendingStep
+	}
+	return nil
+}
+
+// ClockStep is a difference between the orderers' wall clocks and ledger time. Times are in microseconds.
+type ClockStep struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Positive if the wall clocks are ahead.
+	Size          int64  `protobuf:"zigzag64,1,opt,name=size,proto3" json:"size,omitempty"`
+	Age           uint64 `protobuf:"varint,2,opt,name=age,proto3" json:"age,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockStep) Reset() {
+	*x = ClockStep{}
+	mi := &file_orderer_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockStep) ProtoMessage() {}
+
+func (x *ClockStep) ProtoReflect() protoreflect.Message {
+	mi := &file_orderer_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockStep.ProtoReflect.Descriptor instead.
+func (*ClockStep) Descriptor() ([]byte, []int) {
+	return file_orderer_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ClockStep) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *ClockStep) GetAge() uint64 {
+	if x != nil {
+		return x.Age
+	}
+	return 0
+}
+
 // StateDigest summarizes an orderer's state after one log entry.
 type StateDigest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1803,7 +1899,7 @@ type StateDigest struct {
 
 func (x *StateDigest) Reset() {
 	*x = StateDigest{}
-	mi := &file_orderer_proto_msgTypes[23]
+	mi := &file_orderer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +1911,7 @@ func (x *StateDigest) String() string {
 func (*StateDigest) ProtoMessage() {}
 
 func (x *StateDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[23]
+	mi := &file_orderer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +1924,7 @@ func (x *StateDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateDigest.ProtoReflect.Descriptor instead.
 func (*StateDigest) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{23}
+	return file_orderer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StateDigest) GetPosition() *LogPosition {
@@ -1871,7 +1967,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_orderer_proto_msgTypes[24]
+	mi := &file_orderer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1883,7 +1979,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[24]
+	mi := &file_orderer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1896,7 +1992,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{24}
+	return file_orderer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LogEntry) GetTerm() uint64 {
@@ -1937,7 +2033,7 @@ type RecoveryRequest struct {
 
 func (x *RecoveryRequest) Reset() {
 	*x = RecoveryRequest{}
-	mi := &file_orderer_proto_msgTypes[25]
+	mi := &file_orderer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +2045,7 @@ func (x *RecoveryRequest) String() string {
 func (*RecoveryRequest) ProtoMessage() {}
 
 func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[25]
+	mi := &file_orderer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2058,7 @@ func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryRequest.ProtoReflect.Descriptor instead.
 func (*RecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{25}
+	return file_orderer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RecoveryRequest) GetIncarnation() uint64 {
@@ -2021,14 +2117,16 @@ type RecoveryReply struct {
 	IsLeader    bool `protobuf:"varint,9,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
 	HasLeader   bool `protobuf:"varint,10,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
 	// The sender's configuration, if it is newer than the request's config_version.
-	Config        *Config `protobuf:"bytes,11,opt,name=config,proto3" json:"config,omitempty"`
+	Config *Config `protobuf:"bytes,11,opt,name=config,proto3" json:"config,omitempty"`
+	// A node's ledger time, or 0 if no orderer has reported one since the node started.
+	LedgerTime    uint64 `protobuf:"varint,20,opt,name=ledger_time,json=ledgerTime,proto3" json:"ledger_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryReply) Reset() {
 	*x = RecoveryReply{}
-	mi := &file_orderer_proto_msgTypes[26]
+	mi := &file_orderer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2040,7 +2138,7 @@ func (x *RecoveryReply) String() string {
 func (*RecoveryReply) ProtoMessage() {}
 
 func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[26]
+	mi := &file_orderer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2053,7 +2151,7 @@ func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReply.ProtoReflect.Descriptor instead.
 func (*RecoveryReply) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{26}
+	return file_orderer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RecoveryReply) GetIncarnation() uint64 {
@@ -2133,6 +2231,13 @@ func (x *RecoveryReply) GetConfig() *Config {
 	return nil
 }
 
+func (x *RecoveryReply) GetLedgerTime() uint64 {
+	if x != nil {
+		return x.LedgerTime
+	}
+	return 0
+}
+
 var File_orderer_proto protoreflect.FileDescriptor
 
 const file_orderer_proto_rawDesc = "" +
@@ -2140,7 +2245,7 @@ const file_orderer_proto_rawDesc = "" +
 	"\rorderer.proto\x12\fpollard.wire\x1a\vchain.proto\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xe0\x01\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x9e\x02\n" +
 	"\bProposal\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12/\n" +
@@ -2148,7 +2253,8 @@ const file_orderer_proto_rawDesc = "" +
 	"\bproposer\x18\x03 \x01(\tR\bproposer\x12\x1c\n" +
 	"\ttimestamp\x18\x04 \x01(\x04R\ttimestamp\x12%\n" +
 	"\x0eleader_version\x18\x05 \x01(\rR\rleaderVersion\x12#\n" +
-	"\rsend_sequence\x18\x06 \x01(\x04R\fsendSequence\"H\n" +
+	"\rsend_sequence\x18\x06 \x01(\x04R\fsendSequence\x12<\n" +
+	"\fclock_record\x18\a \x01(\v2\x19.pollard.wire.ClockRecordR\vclockRecord\"H\n" +
 	"\vProposalKey\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1a\n" +
@@ -2253,7 +2359,7 @@ const file_orderer_proto_rawDesc = "" +
 	"\x05error\x18\x04 \x01(\tR\x05error\"5\n" +
 	"\x14OrdererStatusRequest\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x01 \x01(\x04R\trequestId\"\xba\x02\n" +
+	"request_id\x18\x01 \x01(\x04R\trequestId\"\xf6\x02\n" +
 	"\x12OrdererStatusReply\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x12\n" +
@@ -2268,7 +2374,8 @@ const file_orderer_proto_rawDesc = "" +
 	"\vwaiting_for\x18\t \x01(\tR\n" +
 	"waitingFor\x12%\n" +
 	"\x0ediverged_peers\x18\n" +
-	" \x03(\tR\rdivergedPeers\"\xad\x03\n" +
+	" \x03(\tR\rdivergedPeers\x12:\n" +
+	"\fpending_step\x18\x14 \x01(\v2\x17.pollard.wire.ClockStepR\vpendingStep\"\xad\x03\n" +
 	"\x0fOrdererEnvelope\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1d\n" +
 	"\n" +
@@ -2285,7 +2392,7 @@ const file_orderer_proto_rawDesc = "" +
 	"\frecipient_id\x18\x02 \x01(\x04R\vrecipientId\x12\x1f\n" +
 	"\vfirst_index\x18\x03 \x01(\x04R\n" +
 	"firstIndex\x12-\n" +
-	"\x04last\x18\x04 \x01(\v2\x19.pollard.wire.LogPositionR\x04last\"\x99\x02\n" +
+	"\x04last\x18\x04 \x01(\v2\x19.pollard.wire.LogPositionR\x04last\"\x97\x03\n" +
 	"\rPeerHeartbeat\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x04R\bwallTime\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x04R\bsendTime\x12\x1b\n" +
@@ -2293,7 +2400,15 @@ const file_orderer_proto_rawDesc = "" +
 	"\rwrite_latency\x18\x04 \x01(\x04R\fwriteLatency\x12%\n" +
 	"\x0ecommit_latency\x18\x05 \x01(\x04R\rcommitLatency\x12\x19\n" +
 	"\bcan_lead\x18\x06 \x01(\bR\acanLead\x12J\n" +
-	"\x13leaderless_position\x18\a \x01(\v2\x19.pollard.wire.LogPositionR\x12leaderlessPosition\"\xab\x01\n" +
+	"\x13leaderless_position\x18\a \x01(\v2\x19.pollard.wire.LogPositionR\x12leaderlessPosition\x12\x1f\n" +
+	"\vledger_time\x18\x14 \x01(\x04R\n" +
+	"ledgerTime\x12\x1f\n" +
+	"\vlogged_time\x18\x15 \x01(\x04R\n" +
+	"loggedTime\x12:\n" +
+	"\fpending_step\x18\x16 \x01(\v2\x17.pollard.wire.ClockStepR\vpendingStep\"1\n" +
+	"\tClockStep\x12\x12\n" +
+	"\x04size\x18\x01 \x01(\x12R\x04size\x12\x10\n" +
+	"\x03age\x18\x02 \x01(\x04R\x03age\"\xab\x01\n" +
 	"\vStateDigest\x125\n" +
 	"\bposition\x18\x01 \x01(\v2\x19.pollard.wire.LogPositionR\bposition\x12\x1d\n" +
 	"\n" +
@@ -2311,7 +2426,7 @@ const file_orderer_proto_rawDesc = "" +
 	"\n" +
 	"fence_term\x18\x03 \x01(\x04R\tfenceTerm\x12#\n" +
 	"\rreserved_term\x18\x04 \x01(\x04R\freservedTerm\x12%\n" +
-	"\x0econfig_version\x18\x05 \x01(\x04R\rconfigVersion\"\xbb\x03\n" +
+	"\x0econfig_version\x18\x05 \x01(\x04R\rconfigVersion\"\xdc\x03\n" +
 	"\rRecoveryReply\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12-\n" +
@@ -2325,7 +2440,9 @@ const file_orderer_proto_rawDesc = "" +
 	"\n" +
 	"has_leader\x18\n" +
 	" \x01(\bR\thasLeader\x12,\n" +
-	"\x06config\x18\v \x01(\v2\x14.pollard.wire.ConfigR\x06configB7Z5github.com/pollard-pay/pollard/internal/platform/wireb\x06proto3"
+	"\x06config\x18\v \x01(\v2\x14.pollard.wire.ConfigR\x06config\x12\x1f\n" +
+	"\vledger_time\x18\x14 \x01(\x04R\n" +
+	"ledgerTimeB7Z5github.com/pollard-pay/pollard/internal/platform/wireb\x06proto3"
 
 var (
 	file_orderer_proto_rawDescOnce sync.Once
@@ -2340,7 +2457,7 @@ func file_orderer_proto_rawDescGZIP() []byte {
 }
 
 var file_orderer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_orderer_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_orderer_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_orderer_proto_goTypes = []any{
 	(ProposalResult_Code)(0),     // 0: pollard.wire.ProposalResult.Code
 	(ChainQuery_Kind)(0),         // 1: pollard.wire.ChainQuery.Kind
@@ -2367,39 +2484,44 @@ var file_orderer_proto_goTypes = []any{
 	(*OrdererEnvelope)(nil),      // 22: pollard.wire.OrdererEnvelope
 	(*AppendRelay)(nil),          // 23: pollard.wire.AppendRelay
 	(*PeerHeartbeat)(nil),        // 24: pollard.wire.PeerHeartbeat
-	(*StateDigest)(nil),          // 25: pollard.wire.StateDigest
-	(*LogEntry)(nil),             // 26: pollard.wire.LogEntry
-	(*RecoveryRequest)(nil),      // 27: pollard.wire.RecoveryRequest
-	(*RecoveryReply)(nil),        // 28: pollard.wire.RecoveryReply
-	(*Command)(nil),              // 29: pollard.wire.Command
-	(*Config)(nil),               // 30: pollard.wire.Config
+	(*ClockStep)(nil),            // 25: pollard.wire.ClockStep
+	(*StateDigest)(nil),          // 26: pollard.wire.StateDigest
+	(*LogEntry)(nil),             // 27: pollard.wire.LogEntry
+	(*RecoveryRequest)(nil),      // 28: pollard.wire.RecoveryRequest
+	(*RecoveryReply)(nil),        // 29: pollard.wire.RecoveryReply
+	(*Command)(nil),              // 30: pollard.wire.Command
+	(*ClockRecord)(nil),          // 31: pollard.wire.ClockRecord
+	(*Config)(nil),               // 32: pollard.wire.Config
 }
 var file_orderer_proto_depIdxs = []int32{
-	29, // 0: pollard.wire.Proposal.command:type_name -> pollard.wire.Command
-	0,  // 1: pollard.wire.ProposalResult.code:type_name -> pollard.wire.ProposalResult.Code
-	2,  // 2: pollard.wire.OrdererHeartbeat.applied:type_name -> pollard.wire.LogPosition
-	9,  // 3: pollard.wire.StreamUpdate.entries:type_name -> pollard.wire.StreamEntry
-	2,  // 4: pollard.wire.StreamUpdate.commit:type_name -> pollard.wire.LogPosition
-	5,  // 5: pollard.wire.StreamEntry.result:type_name -> pollard.wire.ProposalResult
-	2,  // 6: pollard.wire.ChainSnapshot.position:type_name -> pollard.wire.LogPosition
-	30, // 7: pollard.wire.ChainRecord.config:type_name -> pollard.wire.Config
-	1,  // 8: pollard.wire.ChainQuery.kind:type_name -> pollard.wire.ChainQuery.Kind
-	17, // 9: pollard.wire.ChainReply.records:type_name -> pollard.wire.ChainRecord
-	24, // 10: pollard.wire.OrdererEnvelope.heartbeat:type_name -> pollard.wire.PeerHeartbeat
-	26, // 11: pollard.wire.OrdererEnvelope.entries:type_name -> pollard.wire.LogEntry
-	25, // 12: pollard.wire.OrdererEnvelope.digest:type_name -> pollard.wire.StateDigest
-	23, // 13: pollard.wire.OrdererEnvelope.relay:type_name -> pollard.wire.AppendRelay
-	2,  // 14: pollard.wire.AppendRelay.last:type_name -> pollard.wire.LogPosition
-	2,  // 15: pollard.wire.PeerHeartbeat.leaderless_position:type_name -> pollard.wire.LogPosition
-	2,  // 16: pollard.wire.StateDigest.position:type_name -> pollard.wire.LogPosition
-	2,  // 17: pollard.wire.RecoveryReply.position:type_name -> pollard.wire.LogPosition
-	2,  // 18: pollard.wire.RecoveryReply.required_position:type_name -> pollard.wire.LogPosition
-	30, // 19: pollard.wire.RecoveryReply.config:type_name -> pollard.wire.Config
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	30, // 0: pollard.wire.Proposal.command:type_name -> pollard.wire.Command
+	31, // 1: pollard.wire.Proposal.clock_record:type_name -> pollard.wire.ClockRecord
+	0,  // 2: pollard.wire.ProposalResult.code:type_name -> pollard.wire.ProposalResult.Code
+	2,  // 3: pollard.wire.OrdererHeartbeat.applied:type_name -> pollard.wire.LogPosition
+	9,  // 4: pollard.wire.StreamUpdate.entries:type_name -> pollard.wire.StreamEntry
+	2,  // 5: pollard.wire.StreamUpdate.commit:type_name -> pollard.wire.LogPosition
+	5,  // 6: pollard.wire.StreamEntry.result:type_name -> pollard.wire.ProposalResult
+	2,  // 7: pollard.wire.ChainSnapshot.position:type_name -> pollard.wire.LogPosition
+	32, // 8: pollard.wire.ChainRecord.config:type_name -> pollard.wire.Config
+	1,  // 9: pollard.wire.ChainQuery.kind:type_name -> pollard.wire.ChainQuery.Kind
+	17, // 10: pollard.wire.ChainReply.records:type_name -> pollard.wire.ChainRecord
+	25, // 11: pollard.wire.OrdererStatusReply.pending_step:type_name -> pollard.wire.ClockStep
+	24, // 12: pollard.wire.OrdererEnvelope.heartbeat:type_name -> pollard.wire.PeerHeartbeat
+	27, // 13: pollard.wire.OrdererEnvelope.entries:type_name -> pollard.wire.LogEntry
+	26, // 14: pollard.wire.OrdererEnvelope.digest:type_name -> pollard.wire.StateDigest
+	23, // 15: pollard.wire.OrdererEnvelope.relay:type_name -> pollard.wire.AppendRelay
+	2,  // 16: pollard.wire.AppendRelay.last:type_name -> pollard.wire.LogPosition
+	2,  // 17: pollard.wire.PeerHeartbeat.leaderless_position:type_name -> pollard.wire.LogPosition
+	25, // 18: pollard.wire.PeerHeartbeat.pending_step:type_name -> pollard.wire.ClockStep
+	2,  // 19: pollard.wire.StateDigest.position:type_name -> pollard.wire.LogPosition
+	2,  // 20: pollard.wire.RecoveryReply.position:type_name -> pollard.wire.LogPosition
+	2,  // 21: pollard.wire.RecoveryReply.required_position:type_name -> pollard.wire.LogPosition
+	32, // 22: pollard.wire.RecoveryReply.config:type_name -> pollard.wire.Config
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_orderer_proto_init() }
@@ -2414,7 +2536,7 @@ func file_orderer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_orderer_proto_rawDesc), len(file_orderer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

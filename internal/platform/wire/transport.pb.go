@@ -150,7 +150,9 @@ type ProcessInfo struct {
 	RequestId uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Hello     *Hello                 `protobuf:"bytes,2,opt,name=hello,proto3" json:"hello,omitempty"`
 	// The names and addresses of the orderers, as far as the sender knows them. A name may occur several times.
-	Orderers      []*OrdererConfig `protobuf:"bytes,3,rep,name=orderers,proto3" json:"orderers,omitempty"`
+	Orderers []*OrdererConfig `protobuf:"bytes,3,rep,name=orderers,proto3" json:"orderers,omitempty"`
+	// The sender's wall clock, in Unix microseconds.
+	WallTime      int64 `protobuf:"varint,20,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -204,6 +206,13 @@ func (x *ProcessInfo) GetOrderers() []*OrdererConfig {
 		return x.Orderers
 	}
 	return nil
+}
+
+func (x *ProcessInfo) GetWallTime() int64 {
+	if x != nil {
+		return x.WallTime
+	}
+	return 0
 }
 
 // PeerExited is not sent: the transport delivers it in the name of a peer whose address has begun to refuse
@@ -313,12 +322,13 @@ const file_transport_proto_rawDesc = "" +
 	"maxVersion\"3\n" +
 	"\x12ProcessInfoRequest\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x01 \x01(\x04R\trequestId\"\x90\x01\n" +
+	"request_id\x18\x01 \x01(\x04R\trequestId\"\xad\x01\n" +
 	"\vProcessInfo\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12)\n" +
 	"\x05hello\x18\x02 \x01(\v2\x13.pollard.wire.HelloR\x05hello\x127\n" +
-	"\borderers\x18\x03 \x03(\v2\x1b.pollard.wire.OrdererConfigR\borderers\"\f\n" +
+	"\borderers\x18\x03 \x03(\v2\x1b.pollard.wire.OrdererConfigR\borderers\x12\x1b\n" +
+	"\twall_time\x18\x14 \x01(\x03R\bwallTime\"\f\n" +
 	"\n" +
 	"PeerExited\"~\n" +
 	"\x0eRevocationList\x12E\n" +

@@ -1,0 +1,27 @@
+package state
+
+import "github.com/pollard-pay/pollard/internal/ledger/block"
+
+// DependsOnExpiryAfter reports whether the operation or the linked group could be rejected in the open block only because
+// of an expiry after cutoff: its own, its hold's, or that of a hold which still reserves the payer's money. For the
+// last kind it may also report a hold of another payer.
+func (b *Builder) DependsOnExpiryAfter(group []block.Operation, cutoff block.Timestamp) bool {
+	if cutoff >= b.state.timestamp {
+		return false
+	}
+	isRecent := func(expiresAt block.Timestamp) bool { return expiresAt > cutoff && b.state.hasExpired(expiresAt) }
+	needsHeldMoney := false
+	for index := range group {
+		operation, details := &group[index], group[index].GetDetails()
+		endsHold := operation.Kind == block.KindCapture || operation.Kind == block.KindVoid
+		if isRecent(details.ExpiresAt) || endsHold && isRecent(b.findHold(details.Target).expiresAt) {
+			return true
+		}
+		if operation.Kind.HasPayer() && !endsHold {
+			payer := b.state.GetAccount(operation.From.Index(b.state.shardCount))
+			needsHeldMoney = needsHeldMoney || payer.Held > 0 && operation.Amount <= payer.getSpendable()+payer.Held
+		}
+	}
+	nextExpiry, _ := b.NextHoldExpiry()
+	return needsHeldMoney && b.state.hasExpired(nextExpiry) && b.DependsOnNewCredits(group)
+}

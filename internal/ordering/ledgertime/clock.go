@@ -1,0 +1,186 @@
+// Package ledgertime keeps one orderer's ledger time. All wall clocks can be wrong together, and a timestamp on the chain
+// cannot be undone, so ledger time follows the orderers' monotonic clocks and approaches their wall clocks cautiously.
+// The package is pure. docs/ledger-time.md has the rules.
+package ledgertime
+
+import (
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+)
+
+const (
+	// MaxOffset is the largest difference between two clocks that is not a step.
+	MaxOffset = 2 * time.Second
+	// StepDelay is how long a step of the wall clocks must last before ledger time follows it.
+	StepDelay = 15 * time.Minute
+	// slewDivisor limits the correction of a small offset to 500 ppm.
+	slewDivisor = 2000
+	// slowdownDivisor makes ledger time run at half speed to follow a backward step.
+	slowdownDivisor = 2
+	// tolerance is the difference below which two clocks agree. It exceeds the slowdown between two heartbeats, which
+	// the orderers would otherwise undo for each other.
+	tolerance = 50 * time.Millisecond
+	// maxRestartGap is the longest stop of the whole cluster for which the wall clocks are believed at once.
+	maxRestartGap = time.Hour
+	// peerTimeout is how long a majority of restarted orderers waits for a process that has kept running.
+	peerTimeout = time.Second
+	// maxUpdateInterval keeps a pause of this process from counting as time in which it has observed the clocks.
+	maxUpdateInterval = 500 * time.Millisecond
+)
+
+// Reading is what one orderer has reported.
+type Reading struct {
+	// LedgerTime is 0 if the orderer has none yet. LoggedTime is the newest one on its disk, or 0 on a new chain.
+	WallTime, LedgerTime, LoggedTime block.Timestamp
+	Step                             Step
+	// The report was made at least MinAge and at most MaxAge ago.
+	MinAge, MaxAge time.Duration
+}
+
+// Sample is a ledger time and the monotonic time at which it was valid. The zero value is unset.
+type Sample struct {
+	LedgerTime block.Timestamp
+	At         time.Time
+}
+
+// Extrapolate returns the ledger time at the monotonic time now, or 0 if the sample is unset.
+func (s Sample) Extrapolate(now time.Time) block.Timestamp {
+	if s.LedgerTime == 0 {
+		return 0
+	}
+	return s.LedgerTime + block.Timestamp(now.Sub(s.At).Microseconds())
+}
+
+// ComputeOffset returns how far wallTime is ahead of ledgerTime, or 0 if ledgerTime is.
+func ComputeOffset(wallTime time.Time, ledgerTime block.Timestamp) time.Duration {
+	if ledgerTime == 0 {
+		return 0
+	}
+	return wallTime.Sub(ledgerTime.Time())
+}
+
+// Clock is one orderer's ledger time. Every parameter named now is a monotonic time.
+type Clock struct {
+	// Majority is the number of orderers whose wall clocks can move ledger time.
+	Majority int
+
+	// value is the ledger time at updatedAt, or zero before the start.
+	value, updatedAt time.Time
+	step             Step
+	hasMajority      bool
+	// nodeSample and startWait matter only before the start.
+	nodeSample Sample
+	startWait  time.Duration
+}
+
+// GetTime returns the ledger time, or 0 before the start.
+func (c *Clock) GetTime(now time.Time) block.Timestamp {
+	return Sample{block.NewTimestamp(c.value), c.updatedAt}.Extrapolate(now)
+}
+
+// GetStep returns the pending step.
+func (c *Clock) GetStep() Step { return c.step }
+
+// HasMajority reports whether the last update had the readings of a majority. Without them no step is known.
+func (c *Clock) HasMajority() bool { return c.hasMajority }
+
+// ObserveNode takes the ledger time of a node, which outlasts a restart of all orderers.
+func (c *Clock) ObserveNode(sample Sample) {
+	if sample.LedgerTime > c.nodeSample.Extrapolate(sample.At) {
+		c.nodeSample = sample
+	}
+}
+
+// Update advances the clock. own needs only WallTime and LoggedTime, and peers are the other orderers' recent reports.
+func (c *Clock) Update(now time.Time, own Reading, peers []Reading) {
+	elapsed := now.Sub(c.updatedAt)
+	own.LedgerTime, c.updatedAt = c.GetTime(now), now
+	if own.LedgerTime != 0 {
+		c.value = c.value.Add(elapsed)
+	}
+	readings := append([]Reading{own}, peers...)
+	switch c.hasMajority = len(readings) >= c.Majority; {
+	case !c.hasMajority:
+		c.step = Step{}
+	case own.LedgerTime == 0:
+		c.start(readings, min(elapsed, maxUpdateInterval))
+	default:
+		c.adjust(readings, min(elapsed, maxUpdateInterval))
+	}
+	if logged := own.LoggedTime.Time(); !c.value.IsZero() && c.value.Before(logged) {
+		c.value = logged
+	}
+}
+
+// start takes the time from the running orderers, or else from a node, or else from the log and the wall clocks.
+func (c *Clock) start(readings []Reading, elapsed time.Duration) {
+	origin := time.UnixMicro(0)
+	if ledger := listOffsets(readings, origin, getLedgerTime); len(ledger) > 0 {
+		c.value = origin.Add(findMedian(ledger).low)
+		c.adjust(readings, 0)
+		return
+	}
+	nodeTime := c.nodeSample.Extrapolate(c.updatedAt)
+	known := nodeTime
+	for _, reading := range readings {
+		known = max(known, reading.LoggedTime)
+	}
+	gap := findQuorumRange(listOffsets(readings, known.Time(), getWallTime), c.Majority)
+	isPlausible := known == 0 || gap.low.Abs() <= MaxOffset
+	if c.startWait += elapsed; nodeTime == 0 && c.startWait < peerTimeout && (!isPlausible || gap.high-gap.low > MaxOffset) {
+		return
+	}
+	if c.value = known.Time(); isPlausible || nodeTime == 0 && gap.low > 0 && gap.low <= maxRestartGap {
+		c.value = c.value.Add(gap.low)
+	}
+	c.adjust(readings, 0)
+}
+
+func (c *Clock) adjust(readings []Reading, elapsed time.Duration) {
+	wall := findQuorumRange(listOffsets(readings, c.value, getWallTime), c.Majority)
+	offset := wall.clamp(0)
+	c.trackStep(offset, readings, elapsed)
+	var correction time.Duration
+	switch {
+	case c.step.Size == 0:
+		correction = offsetRange{-elapsed / slewDivisor, elapsed / slewDivisor}.clamp(offset)
+	case c.step.Age >= StepDelay:
+		correction = max(offset, -elapsed/slowdownDivisor)
+	}
+	if ledger := listOffsets(readings, c.value, getLedgerTime); len(ledger) > 0 {
+		correction = reconcileWithPeers(correction, ledger, wall)
+	}
+	c.value = c.value.Add(correction)
+}
+
+// reconcileWithPeers keeps correction near the median ledger time, so that a minority of fast or slow monotonic clocks
+// has no effect. One orderer that is far ahead prevails if the wall clocks confirm it: the others were suspended, or have
+// yet to adopt a step.
+func reconcileWithPeers(correction time.Duration, ledger []offsetRange, wall offsetRange) time.Duration {
+	median := findMedian(ledger)
+	agreed := offsetRange{median.low - tolerance, median.high + tolerance}.clamp(correction)
+	if confirmed := min(max(correction, findQuorumRange(ledger, 1).low), wall.low); confirmed > agreed+MaxOffset/2 {
+		return confirmed
+	}
+	return agreed
+}
+
+// trackStep restarts the age whenever the wall clocks step again. It takes a higher age from a peer that sees the same
+// step, so a restart does not prolong the wait.
+func (c *Clock) trackStep(offset time.Duration, readings []Reading, elapsed time.Duration) {
+	switch {
+	case c.step.isContinuedBy(offset):
+		c.step = Step{offset, c.step.Age + elapsed}
+	case offset.Abs() > MaxOffset:
+		c.step = Step{Size: offset}
+	default:
+		c.step = Step{}
+		return
+	}
+	for _, reading := range readings {
+		if reading.Step.isContinuedBy(offset) {
+			c.step.Age = max(c.step.Age, reading.Step.Age)
+		}
+	}
+}

@@ -1,0 +1,306 @@
+package ledgertime
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+)
+
+const (
+	day          = 24 * time.Hour
+	year         = 365 * day
+	tickInterval = 50 * time.Millisecond
+)
+
+var startTime = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+type host struct {
+	Clock
+	monotonicTime time.Time
+	// extraTick is added to each tick of the monotonic clock.
+	wallOffset, extraTick time.Duration
+	loggedTime            block.Timestamp
+	// A suspended host sends nothing, and its monotonic clock stops.
+	isSuspended bool
+	report      *Reading
+}
+
+// group is five orderers whose reports take one tick, and then delay, which the recipient knows only as a bound.
+type group struct {
+	t     *testing.T
+	hosts []*host
+	now   time.Time
+	delay time.Duration
+}
+
+func newGroup(t *testing.T) *group {
+	g := &group{t: t, now: startTime}
+	for range 5 {
+		g.hosts = append(g.hosts, &host{Clock: Clock{Majority: 3}, monotonicTime: time.Unix(1, 0)})
+	}
+	g.runFor(time.Second)
+	g.requireError(0, 0)
+	return g
+}
+
+func (g *group) runFor(duration time.Duration) {
+	for range duration / tickInterval {
+		g.now = g.now.Add(tickInterval)
+		reports := make([]*Reading, len(g.hosts))
+		for index, h := range g.hosts {
+			if !h.isSuspended {
+				reports[index] = g.updateHost(h)
+			}
+		}
+		for index, h := range g.hosts {
+			h.report = reports[index]
+		}
+	}
+}
+
+func (g *group) updateHost(h *host) *Reading {
+	peers := make([]Reading, 0, len(g.hosts))
+	for _, other := range g.hosts {
+		if other != h && other.report != nil {
+			peers = append(peers, *other.report)
+		}
+	}
+	h.monotonicTime = h.monotonicTime.Add(tickInterval + h.extraTick)
+	h.Update(h.monotonicTime, Reading{WallTime: block.NewTimestamp(g.now.Add(h.wallOffset)), LoggedTime: h.loggedTime}, peers)
+	return &Reading{
+		WallTime: block.NewTimestamp(g.now.Add(h.wallOffset - g.delay)), LedgerTime: h.GetTime(h.monotonicTime.Add(-g.delay)), LoggedTime: h.loggedTime,
+		Step: h.GetStep(), MinAge: tickInterval, MaxAge: tickInterval + 2*g.delay,
+	}
+}
+
+func setWallOffset(offset time.Duration, hosts ...*host) {
+	for _, h := range hosts {
+		h.wallOffset = offset
+	}
+}
+
+func (g *group) restartHosts(hosts ...*host) {
+	for _, h := range hosts {
+		h.Clock, h.report, h.loggedTime = Clock{Majority: 3}, nil, h.GetTime(h.monotonicTime)
+	}
+}
+
+func (g *group) suspendHosts(duration time.Duration, hosts ...*host) {
+	for _, h := range hosts {
+		h.isSuspended = true
+	}
+	g.runFor(duration)
+	for _, h := range hosts {
+		h.isSuspended = false
+	}
+}
+
+// requireError bounds each running host's ledger time minus the true time.
+func (g *group) requireError(minimum, maximum time.Duration) {
+	g.t.Helper()
+	for index, h := range g.hosts {
+		if actual := h.GetTime(h.monotonicTime).Time().Sub(g.now); !h.isSuspended && (actual < minimum || actual > maximum) {
+			g.t.Fatalf("after %v, the ledger time of host %d is off by %v, expected %v to %v", g.now.Sub(startTime), index, actual, minimum, maximum)
+		}
+	}
+}
+
+func (g *group) requireStep(expected time.Duration) {
+	g.t.Helper()
+	if actual := g.hosts[0].GetStep().Size; actual != expected {
+		g.t.Fatalf("after %v, the pending step is %v, expected %v", g.now.Sub(startTime), actual, expected)
+	}
+}
+
+func TestStepOfTenMinutesChangesNothing(t *testing.T) {
+	for _, size := range []time.Duration{3 * time.Second, -3 * time.Second, 30 * time.Minute, day, -day, 100 * year, -50 * year} {
+		for _, hostCount := range []int{2, 3, 5} {
+			t.Run(fmt.Sprint(size, " on ", hostCount), func(t *testing.T) {
+				t.Parallel()
+				g := newGroup(t)
+				// Two such steps do not add up to one of 15 minutes.
+				for range 2 {
+					setWallOffset(size, g.hosts[:hostCount]...)
+					for index := range g.hosts {
+						g.restartHosts(g.hosts[index:min(index+4, len(g.hosts))]...)
+						g.runFor(2 * time.Minute)
+						g.requireError(0, 0)
+					}
+					g.requireStep(size * time.Duration(hostCount/3))
+					setWallOffset(0, g.hosts...)
+					g.runFor(time.Second)
+					g.requireStep(0)
+				}
+			})
+		}
+	}
+}
+
+func TestStepBeyondTheRangeOfADurationIsPending(t *testing.T) {
+	g := newGroup(t)
+	trueTime := g.now
+	g.now = g.now.AddDate(7000, 0, 0)
+	g.runFor(time.Minute)
+	g.now = trueTime.Add(time.Minute)
+	g.requireError(0, 0)
+	g.requireStep(offsetLimit)
+}
+
+func TestSmallOffsetIsSlewedAt500PPM(t *testing.T) {
+	for _, sign := range []time.Duration{1, -1} {
+		g := newGroup(t)
+		setWallOffset(sign*time.Second, g.hosts...)
+		g.runFor(1000 * time.Second)
+		g.requireError(sign*time.Second/2-time.Millisecond, sign*time.Second/2+time.Millisecond)
+		g.runFor(1100 * time.Second)
+		g.requireError(sign*time.Second, sign*time.Second)
+	}
+}
+
+func TestLastingForwardStepIsAdoptedDespiteRestarts(t *testing.T) {
+	g := newGroup(t)
+	setWallOffset(day, g.hosts...)
+	for _, h := range g.hosts {
+		g.runFor(StepDelay/5 - time.Second)
+		g.restartHosts(h)
+	}
+	g.runFor(4 * time.Second)
+	g.requireError(0, 0)
+	g.runFor(2 * time.Second)
+	g.requireError(day, day)
+	g.requireStep(0)
+}
+
+func TestSecondStepDoesNotInheritTheAgeOfTheFirst(t *testing.T) {
+	g := newGroup(t)
+	setWallOffset(time.Hour, g.hosts...)
+	g.runFor(StepDelay - time.Minute)
+	setWallOffset(year, g.hosts...)
+	g.runFor(10 * time.Minute)
+	g.requireError(0, 0)
+}
+
+func TestPauseDoesNotAgeAStep(t *testing.T) {
+	g := newGroup(t)
+	setWallOffset(day, g.hosts...)
+	g.runFor(time.Second)
+	// The reports arrive during the pause, so the host has them at its first update.
+	h, peers := g.hosts[0], []Reading{*g.hosts[1].report, *g.hosts[2].report}
+	for index := range peers {
+		peers[index].MinAge, peers[index].MaxAge = StepDelay, StepDelay
+	}
+	h.Update(h.monotonicTime.Add(StepDelay), Reading{WallTime: block.NewTimestamp(g.now.Add(day + StepDelay))}, peers)
+	if step := h.GetStep(); step.Size != day || step.Age > 2*time.Second {
+		t.Errorf("the pending step is %+v, expected a day with an age of at most 2 s", step)
+	}
+}
+
+func TestLastingBackwardStepIsFollowedAtHalfSpeed(t *testing.T) {
+	g := newGroup(t)
+	setWallOffset(-time.Minute, g.hosts...)
+	g.runFor(StepDelay)
+	g.requireError(0, 0)
+	g.runFor(time.Minute)
+	g.requireError(-30*time.Second, -29*time.Second)
+	g.runFor(time.Minute)
+	g.requireError(-time.Minute, MaxOffset-time.Minute)
+	g.requireStep(0)
+}
+
+func TestTwoWrongWallClocksNeverMoveLedgerTime(t *testing.T) {
+	for _, offset := range []time.Duration{day, -day, time.Second} {
+		g := newGroup(t)
+		g.hosts[3].isSuspended, g.hosts[4].isSuspended = true, true
+		setWallOffset(offset, g.hosts[:2]...)
+		g.runFor(2 * StepDelay)
+		g.requireError(0, 0)
+	}
+}
+
+func TestTwoWrongMonotonicClocksDoNotMoveLedgerTime(t *testing.T) {
+	for _, extraTick := range []time.Duration{tickInterval / 10, -tickInterval / 10} {
+		g := newGroup(t)
+		g.hosts[0].extraTick, g.hosts[1].extraTick = extraTick, extraTick
+		for _, offset := range []time.Duration{0, day, -day} {
+			setWallOffset(offset, g.hosts...)
+			g.runFor(10 * time.Minute)
+			g.requireError(-tolerance, tolerance)
+		}
+	}
+}
+
+func TestDelayedReportsDoNotMoveLedgerTime(t *testing.T) {
+	g := newGroup(t)
+	g.delay = 10 * time.Second
+	g.runFor(time.Minute)
+	g.requireError(0, 0)
+	g.requireStep(0)
+}
+
+func TestSuspendedHostsTakeTheTimeFromOneThatKeptRunning(t *testing.T) {
+	g := newGroup(t)
+	for hostCount := 1; hostCount < len(g.hosts); hostCount++ {
+		g.suspendHosts(time.Minute, g.hosts[:hostCount]...)
+		g.runFor(time.Second)
+		g.requireError(-tolerance, 0)
+	}
+}
+
+func TestSuspendOfAllHostsIsAPendingStep(t *testing.T) {
+	g := newGroup(t)
+	g.suspendHosts(time.Minute, g.hosts...)
+	g.runFor(StepDelay - time.Second)
+	g.requireError(-time.Minute, -time.Minute)
+	g.runFor(2 * time.Second)
+	g.requireError(0, 0)
+}
+
+func TestRestartOfAllHosts(t *testing.T) {
+	for name, test := range map[string]struct {
+		stopTime, wallOffset, expectedError time.Duration
+		hasNode, isNewChain                 bool
+	}{
+		"a short stop":                      {stopTime: 59 * time.Minute},
+		"a long stop":                       {stopTime: 61 * time.Minute, expectedError: -61*time.Minute - peerTimeout - tickInterval},
+		"clocks behind the log":             {wallOffset: -day, expectedError: -peerTimeout - tickInterval},
+		"the first start, long after init":  {stopTime: year, isNewChain: true},
+		"a long stop beside a running node": {stopTime: day, hasNode: true},
+		"a step beside a running node":      {stopTime: time.Minute, wallOffset: 30 * time.Minute, hasNode: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newGroup(t)
+			g.restartHosts(g.hosts...)
+			// One host has lost its disk.
+			g.now, g.hosts[0].loggedTime = g.now.Add(test.stopTime), 0
+			setWallOffset(test.wallOffset, g.hosts...)
+			for _, h := range g.hosts {
+				if test.isNewChain {
+					h.loggedTime = 0
+				}
+			}
+			g.runFor(peerTimeout / 2)
+			for _, h := range g.hosts {
+				if test.hasNode {
+					h.ObserveNode(Sample{block.NewTimestamp(g.now), h.monotonicTime})
+				}
+				h.ObserveNode(Sample{At: h.monotonicTime}) // A node that has restarted too.
+			}
+			g.runFor(peerTimeout)
+			g.requireError(test.expectedError, test.expectedError)
+			setWallOffset(0, g.hosts...)
+			g.runFor(StepDelay)
+			g.requireError(-time.Second, 0)
+		})
+	}
+}
+
+func TestLedgerTimeIsNeverBeforeTheLog(t *testing.T) {
+	g := newGroup(t)
+	for _, h := range g.hosts {
+		h.loggedTime = block.NewTimestamp(g.now.Add(day))
+	}
+	g.runFor(time.Second)
+	g.requireError(day-tickInterval, day)
+}

@@ -1,0 +1,112 @@
+package orderer
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/ordering/ledgertime"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+const (
+	// maxReadingAge is how long the clocks of a silent peer count. They may have been corrected since.
+	maxReadingAge = 5 * time.Second
+	// idleRecordInterval bounds the age of the chain's newest time, from which a restarted cluster measures its stop.
+	idleRecordInterval = time.Minute
+	// recordTimeout is how long the leader expects a record that it has appended to be applied.
+	recordTimeout = time.Second
+	// leadMargin is added to a recorded lead, so that jitter needs no new record.
+	leadMargin = 500 * time.Millisecond
+)
+
+// ledgerClock connects a ledgertime.Clock to the heartbeats and to the chain.
+type ledgerClock struct {
+	*environment
+	peers   *peerSet
+	applier *applier
+
+	clock ledgertime.Clock
+	// unappliedTime is the newest timestamp that the log had at the start.
+	unappliedTime block.Timestamp
+	// takenRecord is the result of takeRecord at takenAt.
+	takenRecord *wire.ClockRecord
+	takenAt     time.Time
+}
+
+func newLedgerClock(env *environment, peers *peerSet, applier *applier, unapplied []*raftpb.Entry) *ledgerClock {
+	c := &ledgerClock{environment: env, peers: peers, applier: applier, clock: ledgertime.Clock{Majority: peers.getMajority()}}
+	for _, entry := range slices.Backward(unapplied) {
+		if proposal := new(wire.Proposal); proto.Unmarshal(entry.GetData(), proposal) == nil && proposal.GetTimestamp() != 0 {
+			c.unappliedTime = block.Timestamp(proposal.GetTimestamp())
+			break
+		}
+	}
+	return c
+}
+
+// getTime returns the ledger time, which is 0 until this orderer has exchanged heartbeats with a majority.
+func (c *ledgerClock) getTime() block.Timestamp { return c.clock.GetTime(c.loop.Now()) }
+
+func (c *ledgerClock) getStep() ledgertime.Step { return c.clock.GetStep() }
+
+func (c *ledgerClock) publishMetrics() {
+	c.metrics.pendingStep.Set(c.getStep().Size.Seconds())
+	c.metrics.clockOffset.Set(ledgertime.ComputeOffset(c.loop.WallTime(), c.getTime()).Seconds())
+}
+
+func (c *ledgerClock) readOwn() ledgertime.Reading {
+	own := ledgertime.Reading{WallTime: block.NewTimestamp(c.loop.WallTime()), LedgerTime: c.getTime(), LoggedTime: c.unappliedTime, Step: c.getStep()}
+	// The time of the genesis does not count: a cluster may first start long after it.
+	if state := c.applier.state; state.Height > 0 || state.Clock != nil {
+		own.LoggedTime = max(own.LoggedTime, state.GetNewestTime())
+	}
+	return own
+}
+
+func (c *ledgerClock) observeNode(reply *wire.RecoveryReply) {
+	c.clock.ObserveNode(ledgertime.Sample{LedgerTime: block.Timestamp(reply.GetLedgerTime()), At: c.loop.Now()})
+}
+
+func (c *ledgerClock) update() {
+	now, readings := c.loop.Now(), make([]ledgertime.Reading, 0, chain.MaxOrderers)
+	for _, other := range c.peers.all {
+		if heartbeat, age := other.heartbeat, now.Sub(other.heardAt); other.hasMaxDelay && age <= maxReadingAge {
+			readings = append(readings, ledgertime.Reading{
+				WallTime: block.Timestamp(heartbeat.GetWallTime()), LedgerTime: block.Timestamp(heartbeat.GetLedgerTime()),
+				LoggedTime: block.Timestamp(heartbeat.GetLoggedTime()), Step: ledgertime.DecodeStep(heartbeat.GetPendingStep()),
+				MinAge: age, MaxAge: age + other.maxDelay,
+			})
+		}
+	}
+	previous := c.getStep()
+	c.clock.Update(now, c.readOwn(), readings)
+	switch step := c.getStep(); {
+	case step.Size != 0 && previous.Size == 0:
+		c.logger.Warn("the orderers' wall clocks differ from ledger time", "offset", step.Size)
+	case step.Size == 0 && previous.Size != 0:
+		c.logger.Info("no clock step is pending any more", "previous_offset", previous.Size, "age", previous.Age)
+	}
+}
+
+// takeRecord returns the record that the leader must append now, or nil.
+func (c *ledgerClock) takeRecord() *wire.ClockRecord {
+	view, now := c.applier.state.View, c.getTime()
+	if c.loop.Now().Sub(c.takenAt) < recordTimeout {
+		view.Clock = c.takenRecord
+	}
+	var lead time.Duration
+	if size := c.getStep().Size; size < 0 {
+		lead = leadMargin - size
+	}
+	isCurrent := (view.GetLead()-lead).Abs() <= leadMargin && now.Time().Sub(view.GetNewestTime().Time()) < idleRecordInterval
+	if isCurrent || !c.clock.HasMajority() {
+		return nil
+	}
+	c.takenRecord, c.takenAt = &wire.ClockRecord{Timestamp: uint64(now), Lead: uint64(lead.Microseconds())}, c.loop.Now()
+	return c.takenRecord
+}
