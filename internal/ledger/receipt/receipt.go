@@ -65,7 +65,8 @@ const (
 	RefusalInboxFull
 	// RefusalDiskFull means that the shard's replicas are short of disk space.
 	RefusalDiskFull
-	// RefusalUnavailable means that the shard has no leader or the chain has no majority.
+	// RefusalUnavailable means that the shard has no leader, the chain has no majority, or the outcome depends on the
+	// lead of ledger time.
 	RefusalUnavailable
 	// RefusalCount is the number of values.
 	RefusalCount

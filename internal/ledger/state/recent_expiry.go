@@ -17,7 +17,7 @@ func (b *Builder) DependsOnExpiryAfter(group []block.Operation, cutoff block.Tim
 		if isRecent(details.ExpiresAt) || endsHold && isRecent(b.findHold(details.Target).expiresAt) {
 			return true
 		}
-		if operation.Kind.HasPayer() && !endsHold {
+		if operation.Kind.HasPayer() && !endsHold && !b.state.hasExpired(details.ExpiresAt) {
 			payer := b.state.GetAccount(operation.From.Index(b.state.shardCount))
 			needsHeldMoney = needsHeldMoney || payer.Held > 0 && operation.Amount <= payer.getSpendable()+payer.Held
 		}

@@ -149,13 +149,13 @@ func TestStepBeyondTheRangeOfADurationIsPending(t *testing.T) {
 }
 
 func TestSmallOffsetIsSlewedAt500PPM(t *testing.T) {
-	for _, sign := range []time.Duration{1, -1} {
+	for _, offset := range []time.Duration{time.Second, -time.Second} {
 		g := newGroup(t)
-		setWallOffset(sign*time.Second, g.hosts...)
+		setWallOffset(offset, g.hosts...)
 		g.runFor(1000 * time.Second)
-		g.requireError(sign*time.Second/2-time.Millisecond, sign*time.Second/2+time.Millisecond)
+		g.requireError(offset/2-time.Millisecond, offset/2+time.Millisecond)
 		g.runFor(1100 * time.Second)
-		g.requireError(sign*time.Second, sign*time.Second)
+		g.requireError(offset, offset)
 	}
 }
 

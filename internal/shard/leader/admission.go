@@ -24,6 +24,7 @@ const (
 	CausePayeeClosed
 	CausePayeeInbox
 	CauseWaitTimeout
+	CauseClockLead
 	CauseDiskLow
 	CauseChainDown
 	CauseBacklogAge
@@ -50,6 +51,7 @@ var causes = [CauseCount]struct {
 	CausePayeeClosed:          {"payee_closed", receipt.RefusalAccountClosed},
 	CausePayeeInbox:           {"payee_inbox", receipt.RefusalInboxFull},
 	CauseWaitTimeout:          {"wait_timeout", receipt.RefusalUnavailable},
+	CauseClockLead:            {"clock_lead", receipt.RefusalUnavailable},
 	CauseDiskLow:              {"disk_low", receipt.RefusalDiskFull},
 	CauseChainDown:            {"chain_down", receipt.RefusalUnavailable},
 	CauseBacklogAge:           {"backlog_age", receipt.RefusalOverloaded},

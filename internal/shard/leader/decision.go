@@ -62,6 +62,9 @@ func (e *executor) decideOperation(current *call, index int, waiting *request) (
 	if !e.sealer.prepareBlock(operations) {
 		return e.refuseForBacklog(current, index), decided
 	}
+	if e.sealer.dependsOnLead(operations) {
+		return e.refuseOperation(current, index, verdict{cause: CauseClockLead}), decided
+	}
 	if kind := operations[0].Kind; kind == block.KindRefund || kind == block.KindCapture {
 		operations = []block.Operation{e.resolveOperation(&operations[0], waiting)}
 	}

@@ -110,6 +110,9 @@ func (e *executor) executeFreshMembers(g *group, fresh []int, answers []receipt.
 	if !slices.ContainsFunc(answers, refusesGroup) && !e.sealer.prepareBlock(operations) {
 		answers[fresh[0]] = e.refuseForBacklog(current, first+fresh[0])
 	}
+	if !slices.ContainsFunc(answers, refusesGroup) && e.sealer.dependsOnLead(operations) {
+		answers[fresh[0]] = e.refuseOperation(current, first+fresh[0], verdict{cause: CauseClockLead})
+	}
 	if slices.ContainsFunc(answers, refusesGroup) {
 		// If this leader is deposed, the group may be final in a later epoch.
 		if !slices.ContainsFunc(answers, isTemporary) && !e.confirmer.isConfirmed(current) {

@@ -64,6 +64,17 @@ func (s *sealer) prepareBlock(operations []block.Operation) bool {
 	return s.openBlock(s.admission.weightLimit)
 }
 
+// dependsOnLead reports whether the open block could reject the operations only because ledger time is ahead of the
+// orderers' wall clocks. Either may be the wrong one, and a rejection is permanent.
+func (s *sealer) dependsOnLead(operations []block.Operation) bool {
+	return s.builder.DependsOnExpiryAfter(operations, s.getExpiryCutoff())
+}
+
+// getExpiryCutoff returns the latest expiry that has passed by both the open block's timestamp and the wall clocks.
+func (s *sealer) getExpiryCutoff() block.Timestamp {
+	return s.env.View.SubtractLead(s.builder.Timestamp())
+}
+
 // executeOperation runs an operation for which prepareBlock has made room.
 func (s *sealer) executeOperation(operation *block.Operation, forward *Forward) receipt.Receipt {
 	s.builder.Execute(operation)
@@ -245,7 +256,7 @@ func (s *sealer) runBackgroundWork() {
 func (s *sealer) expireHolds() {
 	weightLimit := s.admission.getBackgroundWeightLimit()
 	switch expiry, exists := s.builder.NextHoldExpiry(); {
-	case !exists || expiry > s.env.LedgerTime || weightLimit == 0:
+	case !exists || expiry > s.env.View.SubtractLead(s.env.LedgerTime) || weightLimit == 0:
 	case s.builder.IsOpen():
 		s.endExpiredHolds(min(s.builder.Weight()+expiriesPerStep, s.getBlockCapacity()/2))
 	default:
@@ -255,7 +266,10 @@ func (s *sealer) expireHolds() {
 
 // endExpiredHolds ends the holds that are past their expiry, until the open block weighs weightLimit.
 func (s *sealer) endExpiredHolds(weightLimit int) {
-	for s.builder.Weight() < weightLimit && s.builder.ExpireNextHold() {
+	for s.builder.Weight() < weightLimit {
+		if expiry, _ := s.builder.NextHoldExpiry(); expiry > s.getExpiryCutoff() || !s.builder.ExpireNextHold() {
+			return
+		}
 		s.env.chargeWork(1)
 	}
 }
