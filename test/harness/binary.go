@@ -103,7 +103,11 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 		}
 	}
 	path := filepath.Join(cacheDirectory, fmt.Sprint("race-", hasRaceDetector()), "pollard")
-	output, err := exec.Command("go", "build", "-C", root, "-buildvcs=false", fmt.Sprint("-race=", hasRaceDetector()), "-o", path, "./cmd/pollard").CombinedOutput()
+	overlay, err := writeOverlay(root, temporaryDirectory, []Edit{newProofWorkEdit(calibrationFile, hasRaceDetector())})
+	if err != nil {
+		return "", err
+	}
+	output, err := exec.Command("go", "build", "-C", root, "-buildvcs=false", fmt.Sprint("-race=", hasRaceDetector()), overlay, "-o", path, "./cmd/pollard").CombinedOutput()
 	if err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
 	}

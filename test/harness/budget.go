@@ -2,6 +2,7 @@ package harness
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -16,6 +17,8 @@ import (
 const (
 	// DefaultProcessCount is the size of a default cluster: 5 orderers, 3 nodes and 2 provers.
 	DefaultProcessCount = 10
+	// WholeMachine is a process count with which a test runs alone.
+	WholeMachine = math.MaxInt32
 	// clientProcessCount is the cost of a test that only uses the shared cluster.
 	clientProcessCount = 4
 

@@ -13,6 +13,8 @@ import (
 	"testing"
 )
 
+const calibrationFile, releaseCalibrationFile = "ledger/proof/calibrate.go", "proof/calibrate.go"
+
 // Edit replaces the only occurrence of Search in a File under internal/.
 type Edit struct{ File, Search, Replacement string }
 
@@ -42,23 +44,46 @@ func BuildWithEdits(t testing.TB, edits []Edit) string {
 func BuildPackageWithEdits(t testing.TB, packagePath string, edits []Edit) string {
 	t.Helper()
 	WaitForCapacity(t, DefaultProcessCount)
-	root, directory, changedPaths := GetModuleRoot(t), t.TempDir(), map[string]string{}
+	root, directory := GetModuleRoot(t), t.TempDir()
+	overlay, err := writeOverlay(root, directory, append([]Edit{newProofWorkEdit(calibrationFile, false)}, edits...))
+	RequireNoError(t, err)
+	binary := filepath.Join(directory, filepath.Base(packagePath))
+	RequireNoError(t, runTool(root, "go", "build", "-buildvcs=false", overlay, "-o", binary, packagePath))
+	return binary
+}
+
+// writeOverlay writes the edited files into directory, and returns the flag of go build that selects them.
+func writeOverlay(root, directory string, edits []Edit) (string, error) {
+	changedPaths := map[string]string{}
 	for index, edit := range edits {
 		sourcePath := filepath.Join(root, "internal", edit.File)
 		source, err := os.ReadFile(cmp.Or(changedPaths[sourcePath], sourcePath))
-		RequireNoError(t, err)
-		if count := strings.Count(string(source), edit.Search); count != 1 {
-			t.Fatalf("%s has %d occurrences of %q, expected 1: adapt the edit to the code", sourcePath, count, edit.Search)
+		if err != nil {
+			return "", err
 		}
-		changedPaths[sourcePath] = filepath.Join(directory, fmt.Sprint(index, ".go"))
-		RequireNoError(t, os.WriteFile(changedPaths[sourcePath], []byte(strings.Replace(string(source), edit.Search, edit.Replacement, 1)), 0o600))
+		if count := strings.Count(string(source), edit.Search); count != 1 {
+			return "", fmt.Errorf("%s has %d occurrences of %q, expected 1: adapt the edit to the code", sourcePath, count, edit.Search)
+		}
+		changedPaths[sourcePath] = filepath.Join(directory, fmt.Sprint(index, ".edited"))
+		if err := os.WriteFile(changedPaths[sourcePath], []byte(strings.Replace(string(source), edit.Search, edit.Replacement, 1)), 0o600); err != nil {
+			return "", err
+		}
 	}
-	overlayPath, binary := filepath.Join(directory, "overlay.json"), filepath.Join(directory, filepath.Base(packagePath))
+	overlayPath := filepath.Join(directory, "overlay.json")
 	overlay, err := json.Marshal(map[string]any{"Replace": changedPaths})
-	RequireNoError(t, err)
-	RequireNoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-	RequireNoError(t, runTool(root, "go", "build", "-buildvcs=false", "-overlay", overlayPath, "-o", binary, packagePath))
-	return binary
+	return "-overlay=" + overlayPath, cmp.Or(err, os.WriteFile(overlayPath, overlay, 0o600))
+}
+
+// newProofWorkEdit makes the iteration count independent of the machine and its load. The counts are those that
+// proof.Calibrate gives on a fast idle core. A proof time out of range still reaches that function's check.
+func newProofWorkEdit(file string, hasRaceDetector bool) Edit {
+	const signature = "func Calibrate(proofTime time.Duration) (uint64, error) {"
+	iterationsPerMillisecond := 1250
+	if hasRaceDetector {
+		iterationsPerMillisecond = 950
+	}
+	return Edit{file, signature, fmt.Sprintf("%s if proofTime >= MinProofTime && proofTime <= MaxProofTime { return uint64(proofTime.Milliseconds()) * %d, nil }",
+		signature, iterationsPerMillisecond)}
 }
 
 // Release is an earlier commit of this repository.
@@ -79,11 +104,10 @@ func BuildRelease(t testing.TB, commit string) Release {
 	release := Release{SourceDirectory: directory, Binary: filepath.Join(directory, "pollard")}
 	build, _ := releaseBuilds.LoadOrStore(commit, sync.OnceValue(func() error {
 		archive := directory + ".tar"
-		return cmp.Or(
-			runTool(root, "git", "archive", "--prefix", commit+"/", "--output", archive, commit),
-			runTool(temporaryDirectory, "tar", "-xf", archive),
-			// With -trimpath, the build cache does not depend on the temporary directory.
-			runTool(directory, "go", "build", "-buildvcs=false", "-trimpath", "-o", release.Binary, "./cmd/pollard"))
+		extractErr := cmp.Or(runTool(root, "git", "archive", "--prefix", commit+"/", "--output", archive, commit), runTool(temporaryDirectory, "tar", "-xf", archive))
+		overlay, err := writeOverlay(directory, directory, []Edit{newProofWorkEdit(releaseCalibrationFile, false)})
+		// With -trimpath, the build cache does not depend on the temporary directory.
+		return cmp.Or(extractErr, err, runTool(directory, "go", "build", "-buildvcs=false", "-trimpath", overlay, "-o", release.Binary, "./cmd/pollard"))
 	}))
 	RequireNoError(t, build.(func() error)())
 	return release

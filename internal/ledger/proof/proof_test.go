@@ -191,6 +191,12 @@ func TestCalibrationRepeatsIfEveryProbeWasDisturbed(t *testing.T) {
 	}
 }
 
+func TestCalibrateReturnsAValidCount(t *testing.T) {
+	if iterations, err := calibrateOnce(); err != nil || iterations <= 1 || iterations > MaxIterations {
+		t.Errorf("the count is %d with error %v, expected 2 to %d", iterations, err, MaxIterations)
+	}
+}
+
 func TestCalibrateRefusesProofTimeOutOfRange(t *testing.T) {
 	for _, proofTime := range []time.Duration{-1, 0, MinProofTime - 1, MaxProofTime + 1} {
 		if _, err := Calibrate(proofTime); err == nil {
