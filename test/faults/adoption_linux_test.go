@@ -1,7 +1,6 @@
 package faults
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -122,12 +121,14 @@ func adoptSingleCopy(c *testCluster) {
 	before := shards[slices.IndexFunc(shards, func(shard *api.ShardStatus) bool { return shard.Leader == "node-1" })]
 	disk.setDelay(stalledDiskDelay)
 	marker := c.sealMarkers(before.Shard)[0]
+	c.waitForStage(stageBody, marker, "node-2")
 	c.killProcesses("node-1")
 	c.GetProcess("node-1").EraseData(c.t)
 	c.waitForEpochAfter(before)
 	for _, name := range c.listNames("prover") {
 		c.GetProcess(name).Resume(c.t)
 	}
+	c.waitForStage(stageProof, marker, "node-2", slowNode)
 	time.Sleep(2 * faultDuration)
 	if receipt := c.lookUpMarker("node-2", marker); receipt.GetStatus() == api.Status_STATUS_FINAL {
 		c.t.Errorf("a block with a single durable copy was ordered: the receipt is {%v}", receipt)
@@ -139,102 +140,6 @@ func listShards() (shards []uint32) {
 		shards = append(shards, shard)
 	}
 	return shards
-}
-
-func (c *testCluster) submitMarker(node string, shard uint32, timeout time.Duration) (*api.Receipt, error) {
-	ctx, cancel := context.WithTimeout(c.t.Context(), timeout)
-	defer cancel()
-	return c.workload.SubmitMarker(ctx, c.getNodeIndex(node), shard)
-}
-
-// acceptMarkerInIsolation has the leader of shard 0 accept a marker that no other process receives. The provers and the other
-// nodes stay paused, so those claim the epoch only after the marker's block exists. A node refuses operations once it
-// notices its isolation, after 400 ms, so an attempt that comes too late heals the cluster for the next.
-func (c *testCluster) acceptMarkerInIsolation() (shard *api.ShardStatus, marker *api.Receipt) {
-	c.t.Helper()
-	c.waitUntil(func() (err error) {
-		c.pauseProcesses(c.listNames("prover")...)
-		shard = c.getStatus("node-1").Shards[0]
-		c.pauseProcesses(c.listNames("node", shard.Leader)...)
-		c.isolateProcesses(shard.Leader)
-		if marker, err = c.submitMarker(shard.Leader, 0, callTimeout); marker.GetStatus() == api.Status_STATUS_ACCEPTED {
-			return nil
-		}
-		harness.LogStep(c.t, "repeat the isolation after", marker, err)
-		c.healCluster()
-		return fmt.Errorf("a marker has receipt {%v} and error %v, expected STATUS_ACCEPTED", marker, err)
-	})
-	return shard, marker
-}
-
-// acceptMarkersWithoutProvers pauses the provers, and then has one marker accepted on each of shards. A shard whose backlog
-// is already at its cap refuses until it gets proofs, so the provers run between attempts.
-func (c *testCluster) acceptMarkersWithoutProvers(shards ...uint32) (markers []*api.Receipt) {
-	c.t.Helper()
-	c.waitUntil(func() error {
-		c.pauseProcesses(c.listNames("prover")...)
-		markers = nil
-		for _, shard := range shards {
-			receipt, err := c.submitMarker("node-1", shard, callTimeout)
-			if markers = append(markers, receipt); receipt.GetStatus() != api.Status_STATUS_ACCEPTED {
-				for _, name := range c.listNames("prover") {
-					c.GetProcess(name).Resume(c.t)
-				}
-				c.waitForProgress()
-				return fmt.Errorf("a marker has receipt {%v} and error %v, expected STATUS_ACCEPTED", receipt, err)
-			}
-		}
-		return nil
-	})
-	return markers
-}
-
-// sealMarkers pauses the provers, and returns the receipt of one marker for each of shards once its block has
-// had faultDuration to reach the replicas.
-func (c *testCluster) sealMarkers(shards ...uint32) (markers []*api.Receipt) {
-	c.t.Helper()
-	markers = c.acceptMarkersWithoutProvers(shards...)
-	for _, marker := range markers {
-		c.waitUntil(func() error {
-			if shard := c.getStatus("node-1").Shards[marker.Shard]; shard.Number+uint64(shard.UnorderedBlocks) < marker.Number {
-				return fmt.Errorf("shard {%v} has not sealed the block of marker {%v}", shard, marker)
-			}
-			return nil
-		})
-	}
-	time.Sleep(faultDuration)
-	return markers
-}
-
-// lookUpMarker returns nil if the call fails.
-func (c *testCluster) lookUpMarker(node string, marker *api.Receipt) *api.Receipt {
-	ctx, cancel := context.WithTimeout(c.t.Context(), callTimeout)
-	defer cancel()
-	return c.workload.LookUpMarker(ctx, c.getNodeIndex(node), marker)
-}
-
-// waitForStatus waits until a marker is final or dropped, and requires the expected one of the two.
-func (c *testCluster) waitForStatus(node string, marker *api.Receipt, expected api.Status) (receipt *api.Receipt) {
-	c.t.Helper()
-	c.waitUntil(func() error {
-		if receipt = c.lookUpMarker(node, marker); receipt.GetStatus() != api.Status_STATUS_FINAL && receipt.GetStatus() != api.Status_STATUS_DROPPED {
-			return fmt.Errorf("marker {%v} has receipt {%v}, expected %v", marker, receipt, expected)
-		}
-		return nil
-	})
-	if receipt.Status != expected {
-		c.t.Fatalf("marker {%v} has receipt {%v}, expected %v", marker, receipt, expected)
-	}
-	return receipt
-}
-
-func (c *testCluster) requireFinalInSameBlock(markers ...*api.Receipt) {
-	c.t.Helper()
-	for _, marker := range markers {
-		if receipt := c.waitForStatus("node-1", marker, api.Status_STATUS_FINAL); receipt.Epoch != marker.Epoch || receipt.Number != marker.Number {
-			c.t.Errorf("marker {%v} is final in another block: {%v}", marker, receipt)
-		}
-	}
 }
 
 // waitForEpochAfter returns the shard's status in a later epoch, as a running node other than its earlier leader reports it.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -27,8 +28,8 @@ const (
 	zoneCount    = 3
 	// proxyProcessCount is the cost of the proxies and the workload, which run in the test's own process.
 	proxyProcessCount = 2
-	// faultDuration exceeds the cluster's failure detectors and most timeouts of the workload. It is the
-	// length of a fault that has no other end condition, and never a limit on the cluster.
+	// faultDuration exceeds a healthy cluster's failure detectors and most timeouts of the workload. It is the
+	// least length of a fault, which then lasts until its effect is seen, and never a limit on the cluster.
 	faultDuration = 2500 * time.Millisecond
 	callTimeout   = 10 * time.Second
 )
@@ -54,6 +55,9 @@ func (s scenario) countProcesses() int {
 }
 
 func startCluster(t *testing.T, s scenario) *testCluster {
+	if s.runsAlone {
+		harness.WaitForCapacity(t, harness.WholeMachine)
+	}
 	harness.WaitForCapacity(t, s.countProcesses())
 	c := &testCluster{t: t, network: newNetwork(t), isDown: map[string]bool{}}
 	topology := map[string][]map[string]any{}
@@ -214,6 +218,20 @@ func (c *testCluster) requireProgressDuringFault(excluded ...uint32) {
 	c.waitForProgress(excluded...)
 }
 
+// keepLinksBlocked returns after minDuration, and once a blocked link has held data back.
+func (c *testCluster) keepLinksBlocked(minDuration time.Duration) {
+	c.t.Helper()
+	time.Sleep(minDuration)
+	c.waitUntil(func() (err error) {
+		c.updateState(func() {
+			if !c.hasHeldData {
+				err = errors.New("no data has been sent on a blocked link")
+			}
+		})
+		return err
+	})
+}
+
 // getStatus asks a node until it knows an ordering leader.
 func (c *testCluster) getStatus(node string) (status *api.GetStatusResponse) {
 	c.t.Helper()
@@ -227,6 +245,21 @@ func (c *testCluster) getStatus(node string) (status *api.GetStatusResponse) {
 		return err
 	})
 	return status
+}
+
+// waitUntilReachable waits until an orderer or a node has answered node-1.
+func (c *testCluster) waitUntilReachable(name string) {
+	c.t.Helper()
+	c.waitUntil(func() error {
+		ctx, cancel := context.WithTimeout(c.t.Context(), callTimeout)
+		defer cancel()
+		status, err := c.getClient("node-1").GetStatus(ctx, &api.GetStatusRequest{})
+		if slices.ContainsFunc(status.GetOrderers(), func(orderer *api.OrdererStatus) bool { return orderer.Name == name && orderer.Reachable }) ||
+			slices.ContainsFunc(status.GetNodes(), func(node *api.NodeStatus) bool { return node.Name == name && node.Reachable }) {
+			return nil
+		}
+		return fmt.Errorf("node-1 does not reach %s (error: %v)", name, err)
+	})
 }
 
 // listOrderers returns the orderers, the leader first.

@@ -47,7 +47,18 @@ func killDuringRecovery(c *testCluster) {
 	killRepeatedly(c.listNames(""))
 }
 
-func killAll(c *testCluster) { c.killProcesses(c.listNames("")...) }
+// killAll repeats its fault until it has lost an accepted marker, which it does unless the marker's proof is faster than the signals.
+func killAll(c *testCluster) {
+	c.waitUntil(func() error {
+		marker := c.acceptMarker("node-1", 0)
+		c.killProcesses(c.listNames("")...)
+		c.healCluster()
+		if outcome := c.waitUntilSettled("node-1", marker); outcome.Status == api.Status_STATUS_FINAL {
+			return fmt.Errorf("marker {%v} was ordered before the fault", outcome)
+		}
+		return nil
+	})
+}
 
 func killTwoOrderersAndNode(c *testCluster) {
 	c.killProcesses(append(c.listOrderers()[:2], "node-1")...)
@@ -113,16 +124,20 @@ func (c *testCluster) resendUntilFinal(node string, transfer *api.Transfer) {
 
 // pauseLeaders resumes each leader after it has been replaced, with its clients' requests in its sockets.
 func pauseLeaders(c *testCluster) {
+	transfer := c.workload.NewProbeTransfer(0, 1)
+	c.orderTransfer("node-1", transfer)
 	for _, span := range [][2]int{{0, 1}, {1, 2}, {0, 2}} {
 		c.pauseProcesses(c.listLeaders()[span[0]:span[1]]...)
 		c.waitForProgress()
 		c.healCluster()
 	}
+	// The history checker requires that a later leader knows the ID.
+	c.orderTransfer("node-1", transfer)
 }
 
 func pauseAll(c *testCluster) {
 	c.pauseProcesses(c.listNames("")...)
-	time.Sleep(faultDuration)
+	c.requireStall()
 }
 
 // injectRandomFaults overlaps faults on any processes, also beyond a majority, and requires progress only

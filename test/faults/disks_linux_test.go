@@ -85,6 +85,7 @@ func failDiskOfLastHolder(c *testCluster, group []string, prepareFault diskFault
 	c.closeConnections(func(dial link) bool { return c.isBlocked[dial] })
 	c.healLinks()
 	c.startProcesses(damaged)
+	c.waitUntilReachable(damaged)
 	time.Sleep(2 * faultDuration)
 }
 

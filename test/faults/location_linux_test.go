@@ -56,7 +56,7 @@ func interruptLocation(c *testCluster) {
 	harness.RequireNoError(c.t, os.WriteFile(c.location, nil, 0o600))
 	c.requireProgressDuringFault()
 	before := c.getStatus("node-1")
-	killAll(c)
+	c.killProcesses(c.listNames("")...)
 	c.healCluster()
 	c.requireProgressDuringFault()
 	if after := c.getStatus("node-1"); after.GetHistory().GetColdHeight() != before.GetHistory().GetColdHeight() || len(after.GetProblems()) == 0 {

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	api "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/test/harness"
 	"github.com/pollard-pay/pollard/test/history"
 )
 
@@ -96,15 +98,9 @@ func TestCheckerDetectsWrongResponses(t *testing.T) {
 	const minCallCount = 2000
 	runIfSelected(t, true)
 	c := startCluster(t, scenario{})
-	for _, m := range mutations {
-		c.waitUntil(func() error {
-			if _, isChanged := m.mutateCalls(c.workload.ListCalls()); !isChanged {
-				return fmt.Errorf("the record has no response to which %s applies", m.name)
-			}
-			return nil
-		})
-	}
-	// Rule batch-order applies only to some batches.
+	ctx, cancel := context.WithTimeout(t.Context(), *waitTimeout)
+	defer cancel()
+	harness.RequireNoError(t, c.workload.RecordEveryResponse(ctx))
 	c.waitUntil(func() error {
 		if count := len(c.workload.ListCalls()); count < minCallCount {
 			return fmt.Errorf("the record has %d calls, expected at least %d", count, minCallCount)
@@ -124,8 +120,10 @@ func TestCheckerDetectsWrongResponses(t *testing.T) {
 	}
 	for _, m := range mutations {
 		record := *c.workload.Stop()
-		record.Calls, _ = m.mutateCalls(record.Calls)
-		if verdict := history.Check(&record); len(verdict.Violations[m.rule]) == 0 {
+		var isChanged bool
+		if record.Calls, isChanged = m.mutateCalls(record.Calls); !isChanged {
+			t.Errorf("the record has no response to which %s applies", m.name)
+		} else if verdict := history.Check(&record); len(verdict.Violations[m.rule]) == 0 {
 			t.Errorf("%s: no violation of rule %s:\n%v", m.name, m.rule, verdict)
 		}
 	}

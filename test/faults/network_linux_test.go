@@ -35,10 +35,13 @@ type network struct {
 	// the client certificate shows which process has dialed.
 	identities map[string]tls.Certificate
 	proxies    []proxy
+	trace      *blockTrace
 
 	mutex     sync.Mutex
 	isBlocked map[link]bool
-	maxDelay  time.Duration
+	// hasHeldData is set once a blocked link has held data back, until the links heal.
+	hasHeldData bool
+	maxDelay    time.Duration
 	// senderDelays is added to everything that a process sends, to clients too.
 	senderDelays map[string]time.Duration
 	// connections has the function that closes each connection, with the link in the direction of its dial.
@@ -55,7 +58,7 @@ func newNetwork(t testing.TB) *network {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(t.Context()))
 	t.Cleanup(cancel)
 	return &network{
-		t: t, ctx: ctx, identities: map[string]tls.Certificate{}, isBlocked: map[link]bool{},
+		t: t, ctx: ctx, trace: newBlockTrace(), identities: map[string]tls.Certificate{}, isBlocked: map[link]bool{},
 		senderDelays: map[string]time.Duration{}, connections: map[*link]context.CancelFunc{},
 	}
 }
@@ -143,12 +146,15 @@ func (n *network) serveConnection(p proxy, downstream net.Conn) {
 	}
 	n.updateState(func() { n.connections[&dial] = cancel })
 	defer n.updateState(func() { delete(n.connections, &dial) })
-	go func() { defer cancel(); n.forwardData(ctx, dial, downstream, upstream) }()
-	go func() { defer cancel(); n.forwardData(ctx, link{dial.receiver, dial.sender}, upstream, downstream) }()
+	go func() { defer cancel(); n.forwardData(ctx, dial, downstream, upstream, !p.isAPI) }()
+	go func() {
+		defer cancel()
+		n.forwardData(ctx, link{dial.receiver, dial.sender}, upstream, downstream, false)
+	}()
 	<-ctx.Done()
 }
 
-func (n *network) forwardData(ctx context.Context, direction link, source, destination net.Conn) {
+func (n *network) forwardData(ctx context.Context, direction link, source, destination net.Conn, hasFrames bool) {
 	type chunk struct {
 		data   []byte
 		readAt time.Time
@@ -168,7 +174,11 @@ func (n *network) forwardData(ctx context.Context, direction link, source, desti
 			}
 		}
 	}()
+	var partialFrame []byte
 	for next := range chunks {
+		if hasFrames {
+			partialFrame = n.trace.readFrames(direction.receiver, append(partialFrame, next.data...))
+		}
 		isBlocked, delay := n.getConditions(direction)
 		for ; isBlocked && ctx.Err() == nil; isBlocked, delay = n.getConditions(direction) {
 			time.Sleep(linkPollInterval)
@@ -183,9 +193,11 @@ func (n *network) forwardData(ctx context.Context, direction link, source, desti
 	}
 }
 
+// getConditions applies to a chunk that is about to be forwarded.
 func (n *network) getConditions(direction link) (isBlocked bool, delay time.Duration) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	n.hasHeldData = n.hasHeldData || n.isBlocked[direction]
 	return n.isBlocked[direction], n.senderDelays[direction.sender] + rand.N(n.maxDelay+1)
 }
 
@@ -239,5 +251,5 @@ func (n *network) closeConnections(isSelected func(dial link) bool) {
 
 func (n *network) healLinks() {
 	harness.LogStep(n.t, "heal the network")
-	n.updateState(func() { clear(n.isBlocked); clear(n.senderDelays); n.maxDelay = 0 })
+	n.updateState(func() { clear(n.isBlocked); clear(n.senderDelays); n.maxDelay, n.hasHeldData = 0, false })
 }

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -13,8 +14,15 @@ import (
 
 // isolateLeaders leaves the ordering leader and a shard leader connected to each other and to clients.
 func isolateLeaders(c *testCluster) {
-	c.isolateProcesses(c.listLeaders()...)
-	c.requireProgressDuringFault()
+	leaders := c.listLeaders()
+	c.isolateProcesses(leaders...)
+	// The history checker requires that the isolated node does not answer without this payment.
+	c.orderTransfer(c.listNames("node", leaders...)[0], c.workload.NewProbeTransfer(0, 1))
+	ctx, cancel := context.WithTimeout(c.t.Context(), faultDuration)
+	defer cancel()
+	_, _ = c.workload.ReadProbePair(ctx, c.getNodeIndex(leaders[1]))
+	<-ctx.Done()
+	c.waitForProgress()
 }
 
 func isolateEachOrderer(c *testCluster) {
@@ -80,12 +88,37 @@ func delayAndCloseConnections(c *testCluster) {
 // delayChainToNode repeatedly leaves node-1 behind the other nodes, for less than it takes to replace a leader.
 func delayChainToNode(c *testCluster) {
 	const repeatCount, lagDuration, recoveryDuration = 20, 400 * time.Millisecond, 100 * time.Millisecond
+	c.waitUntil(c.spendUnseenCredit)
 	for range repeatCount {
 		c.blockOneWay(c.listNames("orderer"), []string{"node-1"})
-		time.Sleep(lagDuration)
+		c.keepLinksBlocked(lagDuration)
 		c.healLinks()
 		time.Sleep(recoveryDuration)
 	}
+}
+
+// spendUnseenCredit asks a leader to spend a final credit that it has not received. The history checker requires that it does not reject.
+func (c *testCluster) spendUnseenCredit() error {
+	shards := c.getStatus("node-1").Shards
+	sender, lagging := shards[0].Leader, shards[1].Leader
+	ctx := c.t.Context()
+	before, err := c.workload.ReadProbePair(ctx, c.getNodeIndex(sender))
+	if err != nil || sender == lagging {
+		return fmt.Errorf("shards 0 and 1 have the leaders %s and %s, and a read has error %v; expected different leaders", sender, lagging, err)
+	}
+	credit, debit := c.workload.NewProbeTransfer(0, 1), c.workload.NewProbeTransfer(1, before.Accounts[1].Balance+1)
+	accepted, _ := c.workload.SubmitTransfer(ctx, c.getNodeIndex(sender), api.Wait_WAIT_ACCEPTED, credit)
+	err = c.blockAtStage(stageEntry, accepted, c.listNames("orderer"), []string{lagging})
+	if c.orderTransfer(sender, credit); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, faultDuration)
+	defer cancel()
+	receipt, _ := c.workload.SubmitTransfer(ctx, c.getNodeIndex(lagging), api.Wait_WAIT_ACCEPTED, debit)
+	harness.LogStep(c.t, "the lagging leader answers", receipt)
+	c.healLinks()
+	c.orderTransfer(sender, debit)
+	return nil
 }
 
 // loseReplies delivers requests and discards the responses: first of the API, then of node-1 to forwards.
@@ -94,7 +127,7 @@ func loseReplies(c *testCluster) {
 	for range repeatCount {
 		for _, sides := range [][2][]string{{c.listNames("node"), {clientName}}, {{"node-1"}, {"node-2"}}} {
 			c.blockOneWay(sides[0], sides[1])
-			time.Sleep(lossDuration)
+			c.keepLinksBlocked(lossDuration)
 			c.closeConnections(func(dial link) bool { return c.isBlocked[dial] || c.isBlocked[link{dial.receiver, dial.sender}] })
 			c.healCluster()
 		}
@@ -121,29 +154,39 @@ func loseForwardReply(c *testCluster) {
 // transfers dropped. The other replicas restart, so they adopt none of those blocks, and the provers are paused,
 // so the headers still extend the shard's tip.
 func delayDeposedLeader(c *testCluster) {
-	// proposalDuration lets the leader propose some headers before it notices the fault.
+	// proposalDuration lets the leader propose further headers before it notices the fault.
 	const proposalDuration = 800 * time.Millisecond
-	for shard := range zoneCount {
-		before := c.getStatus("node-1").Shards[shard]
-		observer := (c.getNodeIndex(before.Leader) + 1) % zoneCount
-		others := c.listNames("node", before.Leader)
-		c.blockOneWay([]string{before.Leader}, c.listNames("orderer"))
-		c.killProcesses(others...)
-		time.Sleep(proposalDuration)
-		c.pauseProcesses(append(c.listNames("prover"), before.Leader)...)
-		c.startProcesses(others...)
+	for shard := range uint32(zoneCount) {
 		c.waitUntil(func() error {
-			routing, err := c.workload.GetClient(observer).GetRouting(c.t.Context(), &api.GetRoutingRequest{})
-			if err == nil && routing.Shards[shard].Epoch <= before.Epoch {
-				err = fmt.Errorf("shard %d is still in epoch %d", shard, before.Epoch)
+			marker := c.acceptMarker("node-1", shard)
+			before := c.getStatus("node-1").Shards[shard]
+			if err := c.blockAtStage(stageProposal, marker, []string{before.Leader}, c.listNames("orderer")); err != nil {
+				return err
 			}
-			return err
+			others := c.listNames("node", before.Leader)
+			observer := c.getNodeIndex(others[0])
+			c.killProcesses(others...)
+			time.Sleep(proposalDuration)
+			c.pauseProcesses(append(c.listNames("prover"), before.Leader)...)
+			c.startProcesses(others...)
+			c.waitUntil(func() error {
+				routing, err := c.workload.GetClient(observer).GetRouting(c.t.Context(), &api.GetRoutingRequest{})
+				if err == nil && routing.Shards[shard].Epoch <= before.Epoch {
+					err = fmt.Errorf("shard %d is still in epoch %d", shard, before.Epoch)
+				}
+				return err
+			})
+			outcome := c.waitUntilSettled(others[0], marker)
+			c.workload.LookUpPending(c.t.Context(), observer)
+			c.healLinks()
+			time.Sleep(proposalDuration)
+			c.lookUpMarker(others[0], marker)
+			c.workload.LookUpPending(c.t.Context(), observer)
+			if c.healCluster(); outcome.Status == api.Status_STATUS_FINAL {
+				return fmt.Errorf("marker {%v} was ordered by another leader", outcome)
+			}
+			return nil
 		})
-		c.workload.LookUpPending(c.t.Context(), observer)
-		c.healLinks()
-		time.Sleep(proposalDuration)
-		c.workload.LookUpPending(c.t.Context(), observer)
-		c.healCluster()
 	}
 }
 

@@ -20,6 +20,7 @@ type scenario struct {
 	hasPinnedProvers bool
 	// hasLocation gives the cluster a history location with a retention of one second.
 	hasLocation bool
+	runsAlone   bool
 }
 
 var scenarios = []scenario{
@@ -59,6 +60,7 @@ var scenarios = []scenario{
 	{name: "SlowAllDisks", injectFaults: slowAllDisks},
 	{name: "FlappingLinks", injectFaults: flapLeaderLinks},
 	{name: "Overload", injectFaults: overloadCluster},
+	{name: "Starvation", injectFaults: starveProcesses, runsAlone: true},
 
 	{name: "OldDisks", injectFaults: failLeaderDisks(prepareOldDisk)},
 	{name: "EmptyDisks", injectFaults: failLeaderDisks(prepareEmptyDisk), isQuick: true},

@@ -2,9 +2,11 @@ package faults
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/google/uuid"
@@ -49,7 +51,7 @@ func flapLeaderLinks(c *testCluster) {
 	c.requireStableLeadership(func() {
 		for range stabilityDuration / (cutDuration + healedDuration) {
 			c.isolateProcesses(leaders...)
-			time.Sleep(cutDuration)
+			c.keepLinksBlocked(cutDuration)
 			c.healLinks()
 			time.Sleep(healedDuration)
 		}
@@ -60,9 +62,11 @@ func flapLeaderLinks(c *testCluster) {
 func overloadCluster(c *testCluster) {
 	const callersPerNode = 4
 	c.requireStableLeadership(func() {
-		ctx, cancel := context.WithTimeout(c.t.Context(), stabilityDuration)
-		defer cancel()
 		var callers sync.WaitGroup
+		defer callers.Wait()
+		ctx, cancel := context.WithCancel(c.t.Context())
+		defer cancel()
+		var isOverloaded atomic.Bool
 		for _, node := range slices.Repeat(c.listNames("node"), callersPerNode) {
 			callers.Go(func() {
 				for ctx.Err() == nil {
@@ -70,11 +74,20 @@ func overloadCluster(c *testCluster) {
 					for index := range client.MaxBatchSize {
 						request.Transfers = append(request.Transfers, newGenesisTransfer(uint32(index%shardCount)))
 					}
-					_, _ = c.getClient(node).CreateTransfers(ctx, request) // Refusals and timeouts are expected.
+					response, _ := c.getClient(node).CreateTransfers(ctx, request) // Timeouts are expected too.
+					if slices.ContainsFunc(response.GetReceipts(), func(receipt *api.Receipt) bool { return receipt.Reason == "overloaded" }) {
+						isOverloaded.Store(true)
+					}
 				}
 			})
 		}
-		callers.Wait()
+		time.Sleep(stabilityDuration)
+		c.waitUntil(func() error {
+			if !isOverloaded.Load() {
+				return errors.New("no transfer has been refused as overloaded")
+			}
+			return nil
+		})
 	})
 }
 

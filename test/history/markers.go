@@ -22,11 +22,7 @@ func (w *Workload) ResendMarker(ctx context.Context, node int, marker *api.Recei
 func (w *Workload) sendMarker(ctx context.Context, node int, shard uint32, id string) (*api.Receipt, error) {
 	shardCount := min(w.record.ShardCount, maxShards)
 	marker := &api.Transfer{Id: id, From: w.accounts[shard], To: w.accounts[shardCount+uint64(shard)], Amount: 1, Force: true}
-	receipts, err := w.createTransfers(ctx, node, api.Wait_WAIT_ACCEPTED, marker)
-	if err != nil {
-		return &api.Receipt{Id: marker.Id, From: marker.From}, err
-	}
-	return receipts[0], nil
+	return w.SubmitTransfer(ctx, node, api.Wait_WAIT_ACCEPTED, marker)
 }
 
 // LookUpMarker records a lookup with the epoch of the marker's pending receipt. It returns nil if the call fails.

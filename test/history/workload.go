@@ -41,10 +41,13 @@ var callTimeouts = []time.Duration{400 * time.Millisecond, time.Second, 3 * time
 // processes is not repeatable anyway: the Record is the evidence of a failure.
 type Workload struct {
 	*recorder
-	// accounts and closable are Record.Accounts without Record.Pairs.
+	// accounts, closable and scriptedPayer are Record.Accounts without Record.Pairs.
 	accounts, closable []uint64
-	clients            sync.WaitGroup
-	cancel             context.CancelFunc
+	// scriptedPayer belongs to RecordEveryResponse.
+	scriptedPayer uint64
+	probePair     [2]uint64
+	clients       sync.WaitGroup
+	cancel        context.CancelFunc
 	// feedCursor belongs to the client that follows the feed.
 	feedCursor string
 
@@ -87,14 +90,17 @@ func Start(ctx context.Context, config Config, fundingAccount uint64) (*Workload
 	}
 	w.record.Calls = nil
 	clear(w.epochs)
+	if err := w.recordFirstPayment(ctx); err != nil {
+		return nil, fmt.Errorf("make the first payment: %w", err)
+	}
 	w.startClients(status.AccountCount <= maxSampledExportAccounts)
 	return w, nil
 }
 
 func (w *Workload) openAccounts(ctx context.Context) error {
 	shardCount := uint32(min(w.record.ShardCount, maxShards))
-	// The first four accounts are a pair on one shard and a pair on two.
-	shards := []uint32{0, 0, 1 % shardCount, 2 % shardCount}
+	// These are the probe pair, a pair on one shard, a pair on two, and scriptedPayer.
+	shards := []uint32{0, 1 % shardCount, 0, 0, 1 % shardCount, 2 % shardCount, 0}
 	for index := range shardCount*accountsPerShard + closableCount {
 		shards = append(shards, index%shardCount)
 		w.progress[index%shardCount] = 0
@@ -106,8 +112,9 @@ func (w *Workload) openAccounts(ctx context.Context) error {
 	return w.retryOnAnyNode(ctx, func(node int) error {
 		ids, err := w.createAllAccounts(ctx, node, request)
 		if err == nil {
-			w.record.Accounts, w.record.Pairs = ids, [][2]uint64{{ids[0], ids[1]}, {ids[2], ids[3]}}
-			w.accounts, w.closable = ids[4:len(ids)-closableCount], ids[len(ids)-closableCount:]
+			w.record.Accounts, w.record.Pairs = ids, [][2]uint64{{ids[0], ids[1]}, {ids[2], ids[3]}, {ids[4], ids[5]}}
+			w.probePair, w.scriptedPayer = w.record.Pairs[0], ids[6]
+			w.accounts, w.closable = ids[7:len(ids)-closableCount], ids[len(ids)-closableCount:]
 		}
 		return err
 	})
@@ -147,7 +154,10 @@ func (w *Workload) startClients(samplesSupply bool) {
 		startClient(maxCallInterval, func(ctx context.Context) { w.runWrite(ctx, node) })
 		startClient(maxCallInterval, func(ctx context.Context) { w.runRead(ctx, node) })
 	}
-	for _, pair := range w.record.Pairs {
+	for shard := range uint32(min(w.record.ShardCount, maxShards)) {
+		startClient(maxCallInterval, func(context.Context) { w.measureProgress(ctx, shard) })
+	}
+	for _, pair := range w.record.Pairs[1:] {
 		for range writersPerPair {
 			startClient(maxCallInterval, func(context.Context) {
 				payer := rand.IntN(2)
@@ -161,7 +171,7 @@ func (w *Workload) startClients(samplesSupply bool) {
 		}
 	}
 	startClient(maxCallInterval, func(ctx context.Context) { _ = w.followFeed(ctx, w.drawNode(), &w.feedCursor, false) })
-	for _, read := range []func(context.Context, int){w.readStatus, w.findBlockHeight, w.readTransferEvidence, w.readBalanceEvidence, w.listHolds, w.searchPayment} {
+	for _, read := range []func(context.Context, int){w.readStatus, w.findRandomHeight, w.readTransferEvidence, w.readBalanceEvidence, w.listHolds, w.searchPayment} {
 		startClient(maxSampleInterval, func(ctx context.Context) { read(ctx, w.drawNode()) })
 	}
 	if samplesSupply {
@@ -179,6 +189,16 @@ func (w *Workload) Stop() *Record {
 func (w *Workload) stopClients() {
 	w.cancel()
 	w.clients.Wait()
+}
+
+// measureProgress follows one new payment to its outcome, so that progress is seen at any latency.
+func (w *Workload) measureProgress(ctx context.Context, shard uint32) {
+	start, payer := w.GetTime(), w.accounts[shard]
+	if _, err := w.resendUntilOrdered(ctx, &api.Transfer{Id: newID(), From: payer, To: w.drawPayee(payer), Amount: drawAmount()}); err == nil {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		w.progress[shard] = max(w.progress[shard], start)
+	}
 }
 
 // ListStalledShards returns the workload's shards on which no operation that was first sent after since is

@@ -3,6 +3,7 @@ package history
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 
@@ -107,12 +108,17 @@ func (w *Workload) readStatus(ctx context.Context, node int) {
 	_, _ = callUnary(ctx, w.recorder, node, service.GetStatus, &api.GetStatusRequest{})
 }
 
-// findBlockHeight asks for the height at the ordering time of a block, so it depends on no clock.
-func (w *Workload) findBlockHeight(ctx context.Context, node int) {
-	response, _ := callUnary(ctx, w.recorder, w.drawNode(), service.ListBlocks, &api.ListBlocksRequest{FromHeight: w.drawHeight(), Limit: 1})
-	for _, block := range response.GetBlocks() {
-		_, _ = callUnary(ctx, w.recorder, node, service.FindHeight, &api.FindHeightRequest{Time: block.OrderedAt})
+func (w *Workload) findRandomHeight(ctx context.Context, node int) {
+	_ = w.findHeightOfBlock(ctx, node, w.drawHeight())
+}
+
+// findHeightOfBlock asks for the height at the ordering time of a block, so it depends on no clock.
+func (w *Workload) findHeightOfBlock(ctx context.Context, node int, height uint64) error {
+	response, err := callUnary(ctx, w.recorder, w.drawNode(), service.ListBlocks, &api.ListBlocksRequest{FromHeight: height, Limit: 1})
+	if len(response.GetBlocks()) == 0 {
+		return fmt.Errorf("no block at height %d (error: %v)", height, err)
 	}
+	return getError(callUnary(ctx, w.recorder, node, service.FindHeight, &api.FindHeightRequest{Time: response.Blocks[0].OrderedAt}))
 }
 
 func (w *Workload) readTransferEvidence(ctx context.Context, node int) {
