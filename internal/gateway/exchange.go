@@ -9,6 +9,9 @@ import (
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
 )
 
+// maxDiscardedBytes limits what is read of an oversized request beyond admission.MaxRequestBytes.
+const maxDiscardedBytes = 64 << 20
+
 // exchange is the transport's side of one call. As the request's body, it takes memory for each byte that it reads.
 type exchange struct {
 	ctx  context.Context
@@ -19,6 +22,7 @@ type exchange struct {
 	// announcedBytes is the Content-Length of a request with one message, until the first read reserves it.
 	announcedBytes int64
 	isReserved     bool
+	isHTTP1        bool
 }
 
 type exchangeKey struct{}
@@ -48,6 +52,14 @@ func (e *exchange) Read(buffer []byte) (int, error) {
 		}
 	}
 	return count, err
+}
+
+// discardRequest lets an HTTP/1 caller finish its request. Many read no response until then, and would take the closed
+// connection for a temporary fault.
+func (e *exchange) discardRequest() {
+	if e.isHTTP1 {
+		_, _ = io.CopyN(io.Discard, e.body, maxDiscardedBytes) // The call fails in any case.
+	}
 }
 
 // Close discards the rest of the request, and ends a blocked Read.

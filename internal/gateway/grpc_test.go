@@ -26,25 +26,29 @@ func TestGRPCLibraryCallsBothPorts(t *testing.T) {
 	server := f.gateway.NewGRPCServer()
 	defer server.Stop()
 	go func() { _ = server.Serve(listener) }()
-	checkGRPCPort(t, f.server.Listener.Addr(), admission.MaxRequestBytes)
-	checkGRPCPort(t, listener.Addr(), grpcbridge.MaxRequestBytes)
+	checkGRPCPort(t, f.server.Listener.Addr(), admission.MaxRequestBytes, codes.InvalidArgument)
+	// grpc-go sends its own status for an oversized request before the handler can.
+	checkGRPCPort(t, listener.Addr(), grpcbridge.MaxRequestBytes, codes.ResourceExhausted)
 	waitUntil(t, "the calls hold no memory", func() bool { return f.getUsedRatio(t, "submissions") == 0 })
 }
 
-func checkGRPCPort(t *testing.T, address net.Addr, maxRequestBytes int) {
+func checkGRPCPort(t *testing.T, address net.Addr, maxRequestBytes int, oversizedCode codes.Code) {
 	channel, err := grpc.NewClient("passthrough:///"+address.String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
 	requireNoError(t, err)
 	defer channel.Close()
 	ctx := metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer transfer")
-	for expected, transfers := range map[codes.Code][]*pollardv1.Transfer{
-		codes.OK:                newTransfers(slices.Repeat([]uint64{1}, 1000)...),
-		codes.InvalidArgument:   slices.Repeat([]*pollardv1.Transfer{{}}, admission.MaxBatchSize+1),
-		codes.ResourceExhausted: {{Reference: strings.Repeat("x", maxRequestBytes)}},
+	for _, test := range []struct {
+		expected  codes.Code
+		transfers []*pollardv1.Transfer
+	}{
+		{codes.OK, newTransfers(slices.Repeat([]uint64{1}, 1000)...)},
+		{codes.InvalidArgument, slices.Repeat([]*pollardv1.Transfer{{}}, admission.MaxBatchSize+1)},
+		{oversizedCode, []*pollardv1.Transfer{{Reference: strings.Repeat("x", maxRequestBytes)}}},
 	} {
 		var response pollardv1.CreateTransfersResponse
-		err := channel.Invoke(ctx, pollardv1connect.LedgerServiceCreateTransfersProcedure, &pollardv1.CreateTransfersRequest{Transfers: transfers}, &response)
-		if status.Code(err) != expected {
-			t.Errorf("error is %v, expected code %s", err, expected)
+		err := channel.Invoke(ctx, pollardv1connect.LedgerServiceCreateTransfersProcedure, &pollardv1.CreateTransfersRequest{Transfers: test.transfers}, &response)
+		if status.Code(err) != test.expected {
+			t.Errorf("error is %v, expected code %s", err, test.expected)
 		} else if err == nil {
 			requireOutcomes(t, response.GetReceipts()[999:], "FINAL")
 		}

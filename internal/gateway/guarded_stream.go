@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -13,6 +14,13 @@ import (
 
 // sendTimeout ends a call whose caller has stopped reading, so that it cannot hold memory for ever.
 const sendTimeout = 30 * time.Second
+
+var errOversized = connect.Errorf(connect.CodeInvalidArgument, "the request is larger than the limit of %d bytes: split the batch", admission.MaxRequestBytes)
+
+// isOversized recognizes Connect's error for its read limit, which has no type of its own and the code of a temporary overload.
+func isOversized(err error) bool {
+	return connect.CodeOf(err) == connect.CodeResourceExhausted && strings.Contains(err.Error(), "larger than configured max")
+}
 
 // guardedStream checks the token again for each message, since any time can pass between the headers of
 // a call, its request and its response.
@@ -28,6 +36,10 @@ type guardedStream struct {
 // Receive passes no request once the token is revoked or the node stops serving.
 func (s *guardedStream) Receive(message any) error {
 	if err := s.ServerStream.Receive(message); err != nil {
+		if isOversized(err) {
+			s.exchange.discardRequest()
+			return errOversized
+		}
 		// Connect reports a refusal by the codec's limits as a decoding error.
 		if refusal, isRefusal := errors.AsType[*connect.Error](errors.Unwrap(err)); isRefusal {
 			return refusal

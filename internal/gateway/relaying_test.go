@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"connectrpc.com/connect/v2"
+	"google.golang.org/grpc/codes"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
@@ -52,7 +53,7 @@ func TestSlowNodeRelaysEveryProtocolUntilItRecovers(t *testing.T) {
 	if code, answer := slow.postJSON(t, "transfer", "CreateTransfers", wrapTransfer(keyJSON+`"to": 2, "amount": 1`)); !strings.Contains(answer, "STATUS_FINAL") {
 		t.Errorf("answer is %d %s, expected a final receipt", code, answer)
 	}
-	checkGRPCPort(t, slow.server.Listener.Addr(), admission.MaxRequestBytes)
+	checkGRPCPort(t, slow.server.Listener.Addr(), admission.MaxRequestBytes, codes.InvalidArgument)
 	stream := openStalledStream(t, slow)
 	healthy.node.resume()
 	requireNoError(t, stream.CloseSend())

@@ -25,8 +25,20 @@ func newHTTPTransport(ctx context.Context, endpoint *url.URL, options *Options) 
 }
 
 func newConnectTransport(client connecthttp.HTTPClient, endpoint *url.URL, protocol connecthttp.Option) connect.Transport {
-	return connecthttp.NewTransport(client, endpoint.String(), protocol, connecthttp.WithCodecs(codec.Binary, connectproto.NewJSONCodec()),
+	return connecthttp.NewTransport(sizeErrorClient{client}, endpoint.String(), protocol, connecthttp.WithCodecs(codec.Binary, connectproto.NewJSONCodec()),
 		connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(maxResponseBytes))
+}
+
+// sizeErrorClient makes HTTP's refusals of a request's size permanent errors. Connect reports them as unknown, which is resent.
+type sizeErrorClient struct{ connecthttp.HTTPClient }
+
+func (c sizeErrorClient) Do(request *http.Request) (*http.Response, error) {
+	response, err := c.HTTPClient.Do(request)
+	if err != nil || response.StatusCode != http.StatusRequestEntityTooLarge && response.StatusCode != http.StatusRequestHeaderFieldsTooLarge {
+		return response, err
+	}
+	_ = response.Body.Close()
+	return nil, connect.Errorf(connect.CodeInvalidArgument, "%s refused the size of the request with HTTP status %s", request.URL.Host, response.Status)
 }
 
 func startHTTP(ctx context.Context, socket net.Conn, endpoint *url.URL, tlsConfig *tls.Config) (*http.ClientConn, error) {

@@ -1,0 +1,46 @@
+package gateway
+
+import (
+	"bufio"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
+	"github.com/pollard-pay/pollard/internal/gateway/admission"
+)
+
+func TestOversizedRequestGetsAPermanentError(t *testing.T) {
+	f := newFixture(t)
+	for _, protocol := range []connecthttp.Option{
+		connecthttp.WithProtoJSON(), connecthttp.WithSendCodec(connect.CodecNameProto), connecthttp.WithGRPC(), connecthttp.WithGRPCWeb(),
+	} {
+		client := pollardv1connect.NewLedgerServiceClient(connect.NewClient(connecthttp.NewTransport(f.h2c, f.server.URL, protocol)))
+		// The second size also exceeds the token's memory share, which is a temporary error.
+		for _, size := range []int{admission.MaxRequestBytes, testMemoryBytes / 2} {
+			ctx, info := connect.NewClientContext(t.Context())
+			info.RequestHeader().Set("Authorization", "Bearer transfer")
+			_, err := client.CreateTransfers(ctx, &pollardv1.CreateTransfersRequest{Transfers: []*pollardv1.Transfer{{Reference: strings.Repeat("x", size)}}})
+			requireCode(t, err, connect.CodeInvalidArgument)
+		}
+	}
+}
+
+func TestClientThatWritesItsWholeRequestFirstGetsTheSizeError(t *testing.T) {
+	f := newFixture(t)
+	connection, err := net.Dial("tcp", f.server.Listener.Addr().String())
+	requireNoError(t, err)
+	defer connection.Close()
+	request := f.newRequest(t, "transfer", "CreateTransfers", "application/json", strings.NewReader(strings.Repeat(" ", maxDiscardedBytes)))
+	requireNoError(t, request.Write(connection))
+	response, err := http.ReadResponse(bufio.NewReader(connection), request)
+	requireNoError(t, err)
+	if _ = response.Body.Close(); response.StatusCode != http.StatusBadRequest {
+		t.Errorf("status is %d, expected 400", response.StatusCode)
+	}
+}
