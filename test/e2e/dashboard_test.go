@@ -234,6 +234,14 @@ func TestDashboardShowsAnAccountOnAPhone(t *testing.T) {
 	harness.RequireNoError(t, err)
 	page.SubmitForm("#account-form", reference)
 	page.WaitForText("#result", fmt.Sprint("^Account ", created.Account, ` .*None\..*None\.$`))
+	for reference, format := range map[string]string{
+		fmt.Sprint("0712345", account): "^Account %d ", fmt.Sprint("00", account): "^“00[0-9]+” is also the unique reference of another account: %d",
+	} {
+		created, err := ledger.CreateAccount(t.Context(), client.NewAccount{Reference: reference, Unique: true})
+		harness.RequireNoError(t, err)
+		page.SubmitForm("#account-form", reference)
+		page.WaitForText("#result", fmt.Sprintf(format, created.Account))
+	}
 	for _, unknown := range []string{"99999999", "nobody"} {
 		page.SubmitForm("#account-form", unknown)
 		page.WaitForText("#result", "^No account has the number or unique reference “"+unknown)

@@ -4,7 +4,7 @@
 /** @import {Content} from "./elements.js" */
 import { CallError, callMethod } from "./api.js";
 import {
-  createAccountLink, createElement, createFieldList, createPaymentLink, createTable, formatInteger, formatKind, formatTime,
+  createAccountLink, createBanner, createElement, createFieldList, createPaymentLink, createTable, formatInteger, formatKind, formatTime,
 } from "./elements.js";
 import { InputError, parseAccountId } from "./input.js";
 
@@ -20,8 +20,14 @@ export async function* viewAccount(text) {
     const isUnknown = error.code === "not_found" || error.code === "invalid_argument";
     throw isUnknown ? new InputError(`No account has the number or unique reference “${text}”. Check it for a typing error.`) : error;
   };
-  const id = parseAccountId(text) ?? (await callMethod("FindAccounts", { references: [text] }).catch(rethrowError)).ids[0];
-  const { height, accounts: [account] } = await callMethod("GetAccounts", { ids: [id] }).catch(rethrowError);
+  const referenceLookup = callMethod("FindAccounts", { references: [text] }).then(({ ids }) => ids[0]);
+  // A number, such as a phone number, can be a reference too. A failed lookup must not hide the account with that number.
+  const referencedId = referenceLookup.catch(() => "0");
+  const readAccount = (/** @type {string} */ id) => callMethod("GetAccounts", { ids: [id] });
+  const { height, accounts: [account] } = await readAccount(parseAccountId(text) ?? (await referenceLookup.catch(rethrowError)))
+    .catch(async (error) => (error.code === "not_found" && (await referencedId) !== "0" ? readAccount(await referencedId) : Promise.reject(error)))
+    .catch(rethrowError);
+  const { id } = account;
   const readTime = formatTime(Date.now());
   const createSummary = () => [
     createElement("h3", [`Account ${id} at height ${formatInteger(height)}, read ${readTime}`]),
@@ -39,6 +45,12 @@ export async function* viewAccount(text) {
     }),
   ]);
   yield [...createSummary(), ...lists.flat()];
+  const otherId = await referencedId;
+  if (otherId !== "0" && otherId !== id) {
+    const warning = createBanner("warning", `“${text}” is also the unique reference of another account: `);
+    warning.append(createAccountLink(otherId));
+    yield [warning, ...createSummary(), ...lists.flat()];
+  }
 }
 
 /** @param {{balance: string, overdrawn: string}} state */

@@ -22,7 +22,7 @@
  * }} Receipt
  * @typedef {{block?: Block, payments: {to: string, amount: string, shard: number, consumedIn?: Block}[]}} Trace
  * @typedef {{
- *   balance: string, held: string, available: string, overdrawn: string, overdraftLimit: string, dailyDebitLimit?: string,
+ *   id: string, balance: string, held: string, available: string, overdrawn: string, overdraftLimit: string, dailyDebitLimit?: string,
  *   frozen: boolean, closed: boolean, treasury: boolean,
  * }} Account
  * @typedef {{id: string, to: string, amount: string, expiresAt?: string, reference: string}} Hold
