@@ -8,6 +8,7 @@ linters:
     - copyloopvar
     - durationcheck
     - errorlint
+    - forbidigo
     - gocheckcompilerdirectives
     - misspell
     - nilnesserr
@@ -20,6 +21,12 @@ linters:
     errorlint:
       # %v is the way to keep a second error out of errors.Is.
       errorf: false
+    forbidigo:
+      forbid:
+        - pattern: ^(uuid\.Parse(Bytes)?|time\.Parse(Duration|InLocation)?|url\.Parse(RequestURI)?)$
+          msg: use internal/platform/syntax, which reads each value one way
+        - pattern: ^yaml\.(Unmarshal|NewDecoder)$
+          msg: use readYAML of internal/cluster/config
     nolintlint:
       require-explanation: true
       require-specific: true
@@ -27,6 +34,9 @@ linters:
     generated: strict
     presets:
       - std-error-handling
+    rules:
+      - path: _test\.go$|^test/|^internal/platform/syntax/
+        linters: [forbidigo]
     paths:
       - node_modules
 formatters:

@@ -6,19 +6,14 @@ import (
 	"cmp"
 	"context"
 	"crypto/x509"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect/v2"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
 	"github.com/pollard-pay/pollard/internal/platform/nodepool"
@@ -35,37 +30,6 @@ const (
 
 // ErrClosed is the error of every call after Close.
 var ErrClosed = nodepool.ErrClosed
-
-// Config is the content of client.json.
-type Config struct {
-	// Endpoints lists the URLs of some or all nodes. Only a loopback host may use http://.
-	Endpoints []string `json:"endpoints"`
-	Token     string   `json:"token"`
-	// CACertificate is the PEM text of the authority that signed the nodes' HTTPS certificates. If it is
-	// empty, the system's roots apply.
-	CACertificate string `json:"ca_certificate,omitempty"`
-	// ViaProxy sends every call to Endpoints and to no other node, in a form that any HTTP proxy passes. It replaces
-	// ProtocolStream and ProtocolGRPC with unary calls of the Connect protocol.
-	ViaProxy bool `json:"via_proxy,omitempty"`
-}
-
-// LoadConfig reads a client.json file.
-func LoadConfig(path string) (Config, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return Config{}, fmt.Errorf("client config: %w", err)
-	}
-	defer file.Close()
-	decoder := json.NewDecoder(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
-	decoder.DisallowUnknownFields()
-	var config Config
-	if err := decoder.Decode(&config); errors.Is(err, io.EOF) {
-		return Config{}, fmt.Errorf("client config %s: the file is empty", path)
-	} else if err != nil {
-		return Config{}, fmt.Errorf("client config %s: %w", path, err)
-	}
-	return config, nil
-}
 
 // Protocol selects how transfers are sent. All protocols use HTTP/2, unless Config.ViaProxy is set.
 type Protocol int
@@ -189,8 +153,6 @@ func (c *Client) observeHeight(height uint64) {
 	}
 }
 
-// checkBatchSize refuses a batch unsent. Connect reports an oversized message with the code of a temporary
-// overload, so it would be resent until the timeout.
 func checkBatchSize(count int) error {
 	if count > MaxBatchSize {
 		return connect.Errorf(connect.CodeInvalidArgument, "the batch has %d elements, above the limit of %d", count, MaxBatchSize)

@@ -20,10 +20,13 @@ import (
 
 func TestConfigErrorsNameTheCause(t *testing.T) {
 	for text, expected := range map[string]string{
-		"\n":                        "the file is empty",
-		`{"endpoint": []}`:          `unknown field "endpoint"`,
-		"\ufeff" + `{"token": "t"}`: "endpoints is empty",
-		`{"endpoints": []}`:         "token is empty",
+		"\n":                            "the file is empty",
+		`{"endpoint": []}`:              `unknown field "endpoint"`,
+		"\ufeff" + `{"token": "t"}`:     "endpoints is empty",
+		`{"token": "t"} {"token": "u"}`: "further text after",
+		`{"token": "t", "Token": "u"}`:  `duplicate field "token"`,
+		`{"endpoints": ["http://127.0.0.1:99999"], "token": "t"}`: `endpoint "http://127.0.0.1:99999" is not`,
+		`{"endpoints": []}`:                                           "token is empty",
 		`{"endpoints": ["node-1"], "token": "t"}`:                     `endpoint "node-1" is not`,
 		`{"endpoints": [], "token": "t", "ca_certificate": "ca.pem"}`: "ca_certificate is not",
 	} {

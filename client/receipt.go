@@ -8,6 +8,7 @@ import (
 	"github.com/google/uuid"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/platform/syntax"
 )
 
 // Status is the state of an operation. Only StatusFinal and StatusRejected end an ID. After any other
@@ -131,7 +132,7 @@ func (r Receipt) ToProto() *pollardv1.Receipt {
 // setOutcome replaces every field but the identity.
 func (r *Receipt) setOutcome(message *pollardv1.Receipt) {
 	if r.ID == uuid.Nil { // The node derives an account creation's ID from its reference.
-		r.ID, _ = uuid.Parse(message.Id)
+		r.ID, _ = syntax.ParseUUID(message.Id)
 	}
 	r.Status, r.Shard, r.Reason, r.Message = message.Status, message.Shard, message.Reason, message.Message
 	r.Epoch, r.Number, r.Height = message.Epoch, message.Number, message.Height

@@ -11,6 +11,7 @@ import (
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/syntax"
 )
 
 // Kind selects what a Transfer does.
@@ -195,8 +196,8 @@ func (t *Transfer) encode(message *pollardv1.Transfer) *pollardv1.Transfer {
 // ParseTransfer converts the API's message, which must have an ID.
 func ParseTransfer(message *pollardv1.Transfer) (t Transfer, err error) {
 	parseID := func(field, text string, isOptional bool) uuid.UUID {
-		id, parseErr := uuid.Parse(text)
-		if (parseErr != nil || id == uuid.Nil) && (text != "" || !isOptional) {
+		id, ok := syntax.ParseUUID(text)
+		if (!ok || id == uuid.Nil) && (text != "" || !isOptional) {
 			err = fmt.Errorf("%s %.64q is not the UUID of an operation", field, text)
 		}
 		return id
@@ -207,7 +208,10 @@ func ParseTransfer(message *pollardv1.Transfer) (t Transfer, err error) {
 		Refunder: message.Refunder, Linked: message.Linked, Force: message.Force,
 	}
 	if message.ExpiresAt != nil {
-		t.ExpiresAt = message.ExpiresAt.AsTime()
+		// The zero time would mean no expiry. A node reads all times up to 1970 alike.
+		if t.ExpiresAt = message.ExpiresAt.AsTime(); t.ExpiresAt.IsZero() {
+			t.ExpiresAt = time.Unix(0, 0).UTC()
+		}
 	}
 	for _, credit := range message.Credits {
 		t.Credits = append(t.Credits, Credit{To: credit.To, Amount: credit.Amount})

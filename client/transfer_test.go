@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/client"
 	"github.com/pollard-pay/pollard/test/fakeledger"
@@ -258,5 +260,16 @@ func TestOversizedBatchFails(t *testing.T) {
 		if _, err := ledger.CreateTransfers(t.Context(), transfers, client.SubmitOptions{}); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("got %v, expected %q", err, expected)
 		}
+	}
+}
+
+func TestParseTransferReadsFieldsAsANodeDoes(t *testing.T) {
+	id := client.NewID().String()
+	if transfer, err := client.ParseTransfer(&pollardv1.Transfer{Id: "p" + id + "1"}); err == nil {
+		t.Errorf("an enclosed UUID is read as %s, expected an error", transfer.ID)
+	}
+	transfer, err := client.ParseTransfer(&pollardv1.Transfer{Id: id, ExpiresAt: timestamppb.New(time.Time{})})
+	if err != nil || transfer.ExpiresAt.IsZero() || transfer.ExpiresAt.Unix() > 0 {
+		t.Errorf("an expiry in the year 1 is read as %s with error %v, expected a time that has passed", transfer.ExpiresAt, err)
 	}
 }

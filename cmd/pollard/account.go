@@ -3,8 +3,6 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
-	"math"
 	"strings"
 
 	"github.com/google/uuid"
@@ -29,10 +27,10 @@ func init() {
 func newCreateAccountCommand(flags *clientFlags) *cobra.Command {
 	command := &cobra.Command{Use: "create", Short: "Create an empty account", Args: cobra.NoArgs}
 	var account client.NewAccount
-	var shard uint64
+	var shard uint32
 	command.Flags().Var((*uuidValue)(&account.ID), "id", "the request's ID (default: derived from --reference, or a new one)")
 	command.Flags().StringVar(&account.Reference, "reference", "", "your own name for the account")
-	command.Flags().Var((*decimalValue)(&shard), "shard", "the account's shard (default: derived from the ID)")
+	command.Flags().Var(newIntegerValue(&shard), "shard", "the account's shard (default: derived from the ID)")
 	command.Flags().Var((*decimalValue)(&account.Neighbor), "neighbor", "an account whose shard the new account joins")
 	command.Flags().BoolVar(&account.Treasury, "treasury", false, "let only tokens with the treasury scope debit the account")
 	command.Flags().BoolVar(&account.Unique, "unique", false, "return the account that --reference names anywhere in the ledger, if there is one")
@@ -40,11 +38,8 @@ func newCreateAccountCommand(flags *clientFlags) *cobra.Command {
 	refuseZeroFlags(command, "neighbor")
 	command.MarkFlagsMutuallyExclusive("shard", "neighbor")
 	command.RunE = flags.withClient(func(command *cobra.Command, ledger *client.Client, _ []string) error {
-		switch {
-		case shard > math.MaxUint32:
-			return fmt.Errorf("--shard %d does not exist", shard)
-		case command.Flags().Changed("shard"):
-			account.Shard = new(uint32(shard))
+		if command.Flags().Changed("shard") {
+			account.Shard = &shard
 		}
 		receipt, err := ledger.CreateAccount(command.Context(), account)
 		return errors.Join(err, flags.printReceipt(command, receipt))

@@ -14,7 +14,6 @@ import (
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/client"
 	"github.com/pollard-pay/pollard/internal/cluster/genesis"
-	"github.com/pollard-pay/pollard/internal/ledger/evidence"
 	"github.com/pollard-pay/pollard/internal/tools/csv/csvinput"
 	"github.com/pollard-pay/pollard/internal/tools/csv/csvoutput"
 )
@@ -77,11 +76,7 @@ func completeReferences(ctx context.Context, ledger *client.Client, rowCount int
 	if _, err := ledger.FindAccounts(ctx, "any"); connect.CodeOf(err) != connect.CodeFailedPrecondition {
 		return err
 	}
-	chain, err := ledger.GetChain(ctx, nil)
-	if err != nil {
-		return err
-	}
-	opening, err := evidence.DecodeGenesis(chain.GetGenesis())
+	opening, err := readGenesis(ctx, ledger)
 	if err != nil {
 		return err
 	}

@@ -18,25 +18,23 @@ func init() {
 		Long: `Bring the backup at the location up to date, read it back, and then let the nodes delete old block
 bodies for good. An archived ID is never executed again. Its receipt, its refund, and reads below the
 archived height are no longer available from the cluster.` + locationHelp,
-		Example: "  pollard archive --to s3://ledger/production --older-than 2160h",
+		Example: "  pollard archive --to s3://ledger/production --older-than 90d",
 		Args:    cobra.NoArgs,
 	}
 	flags := addClientFlags(command)
 	var heightFlag decimalValue
 	location := command.Flags().String("to", "", "the `location` of the backup")
-	age := command.Flags().Duration("older-than", 0, "archive the blocks that were ordered at least this long ago")
+	var age time.Duration
+	command.Flags().Var((*durationValue)(&age), "older-than", "archive the blocks that were ordered at least this long ago")
 	command.Flags().Var(&heightFlag, "height", "archive the blocks up to this height")
 	requireFlagsOrArguments(command, "to")
 	command.MarkFlagsOneRequired("older-than", "height")
 	command.MarkFlagsMutuallyExclusive("older-than", "height")
 	command.RunE = flags.withClient(func(command *cobra.Command, ledger *client.Client, _ []string) error {
-		if *age < 0 {
-			return fmt.Errorf("--older-than %s is negative", *age)
-		}
 		height := block.Height(heightFlag)
 		options, err := newBackupOptions(command, ledger, *location, flags.timeout)
 		if err == nil && command.Flags().Changed("older-than") {
-			height, err = backup.FindHeight(command.Context(), ledger, time.Now().Add(-*age))
+			height, err = backup.FindHeight(command.Context(), ledger, time.Now().Add(-age))
 		}
 		if err == nil {
 			height, err = backup.Archive(command.Context(), options, height)

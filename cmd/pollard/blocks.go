@@ -14,7 +14,8 @@ func init() {
 	flags := addClientFlags(command)
 	var fromHeight uint64
 	command.Flags().Var((*decimalValue)(&fromHeight), "from-height", "the first height (default: the newest blocks)")
-	limit := command.Flags().Uint32("limit", 20, "the number of blocks, at most 1000")
+	limit := uint32(20)
+	command.Flags().Var(newIntegerValue(&limit), "limit", "the number of blocks, at most 1000")
 	refuseZeroFlags(command, "limit")
 	command.RunE = flags.withClient(func(command *cobra.Command, ledger *client.Client, _ []string) error {
 		if !command.Flags().Changed("from-height") {
@@ -22,9 +23,9 @@ func init() {
 			if err != nil {
 				return err
 			}
-			fromHeight = routing.Height - min(routing.Height, uint64(*limit)) + 1
+			fromHeight = routing.Height - min(routing.Height, uint64(limit)) + 1
 		}
-		response, err := ledger.ListBlocks(command.Context(), fromHeight, *limit)
+		response, err := ledger.ListBlocks(command.Context(), fromHeight, limit)
 		if err != nil {
 			return err
 		}

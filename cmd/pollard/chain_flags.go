@@ -45,9 +45,9 @@ func addChainFlags(command *cobra.Command) *chainFlags {
 	flags.StringVar(&f.genesisPath, "genesis", "", "CSV `file` of opening balances: reference, shard or region, balance, and optionally treasury and frozen")
 	flags.Var(&f.expectedAccounts, "expect-accounts", "fail unless the genesis file has this many accounts")
 	flags.Var(&f.expectedSupply, "expect-supply", "fail unless the genesis file's balances have this sum")
-	flags.IntVar(&f.shardCount, "shards", f.shardCount, "the number of shards, which is permanent")
-	flags.DurationVar(&f.proofTime, "proof-time", f.proofTime, "the duration of one proof on this machine, from 200ms to 3s")
-	flags.Uint32Var(&f.maxBlocksPerProof, "max-blocks-per-proof", 0, "the most blocks under one proof (default: as many as fit)")
+	flags.Var(newIntegerValue(&f.shardCount), "shards", "the number of shards, which is permanent")
+	flags.Var((*durationValue)(&f.proofTime), "proof-time", "the duration of one proof on this machine, from 200ms to 3s")
+	flags.Var(newIntegerValue(&f.maxBlocksPerProof), "max-blocks-per-proof", "the most blocks under one proof (default: as many as fit)")
 	f.history.register(command)
 	refuseZeroFlags(command, "max-blocks-per-proof")
 	command.MarkFlagsMutuallyExclusive("genesis", "accounts")
@@ -141,7 +141,7 @@ func (f *chainFlags) checkCluster(c *config.Cluster) error {
 		"expect-accounts": accountCount, "expect-supply": c.Genesis.GetSupply(),
 		"proof-time": config.GetProofTime(), "max-blocks-per-proof": config.GetMaxBlocksPerProof(),
 		"history-location": cmp.Or(config.GetHistory().GetLocation(), "none"),
-		"local-retention":  new(retentionValue(time.Duration(config.GetHistory().GetRetentionMicros()) * time.Microsecond)),
+		"local-retention":  new(durationValue(time.Duration(config.GetHistory().GetRetentionMicros()) * time.Microsecond)),
 	})
 }
 

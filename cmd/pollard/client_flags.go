@@ -27,13 +27,12 @@ type clientFlags struct {
 
 // addClientFlags adds --client-config, --via-proxy, --json and --timeout to a command and its subcommands.
 func addClientFlags(command *cobra.Command) *clientFlags {
-	flags := &clientFlags{}
+	flags := &clientFlags{timeout: defaultCommandTimeout}
 	command.PersistentFlags().StringVar(&flags.configPath, "client-config", "",
 		"client.json `file` with the endpoints and the token (default $"+clientConfigVariable+")")
 	command.PersistentFlags().BoolVar(&flags.viaProxy, "via-proxy", false, "call only the configured endpoints, in a form that any HTTP proxy passes")
 	command.PersistentFlags().BoolVar(&flags.json, "json", false, "print JSON")
-	command.PersistentFlags().DurationVar(&flags.timeout, "timeout", defaultCommandTimeout,
-		"time limit of one request, with its retries")
+	command.PersistentFlags().Var((*durationValue)(&flags.timeout), "timeout", "time limit of one request, with its retries")
 	return flags
 }
 

@@ -2,12 +2,12 @@ package main
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/client"
+	"github.com/pollard-pay/pollard/internal/platform/syntax"
 	"github.com/pollard-pay/pollard/internal/platform/version"
 )
 
@@ -47,11 +47,11 @@ func revokeProver(command *cobra.Command, ledger *client.Client, arguments []str
 }
 
 func setProofTime(command *cobra.Command, ledger *client.Client, arguments []string) (string, error) {
-	proofTime, err := time.ParseDuration(arguments[0])
-	if err != nil || proofTime < 0 {
+	proofTime, ok := syntax.ParseDuration(arguments[0])
+	if !ok || proofTime < 0 {
 		return "", fmt.Errorf("proof time %q is not a duration such as 200ms or 1.5s", arguments[0])
 	}
-	_, err = callAdmin(command, ledger, adminService.SetProofTime, &pollardv1.SetProofTimeRequest{ProofTimeMicros: uint64(proofTime.Microseconds())})
+	_, err := callAdmin(command, ledger, adminService.SetProofTime, &pollardv1.SetProofTimeRequest{ProofTimeMicros: uint64(proofTime.Microseconds())})
 	return fmt.Sprintf("The proof time is %s.", proofTime), err
 }
 

@@ -3,8 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"strconv"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -16,42 +14,17 @@ import (
 	"github.com/pollard-pay/pollard/client"
 	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore"
+	"github.com/pollard-pay/pollard/internal/platform/syntax"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 const (
-	day                   = 24 * time.Hour
-	defaultLocalRetention = 7 * day
+	defaultLocalRetention = 7 * syntax.Day
 	retentionUsage        = "how long history stays on the local disks, such as 12h or 7d"
 
 	noBackupNotice = "This cluster has no backup, and its disks grow by about 73 bytes per transfer and replica until they are full:\n" +
 		"1.1 TB a day at 60,000 transfers/s. 'pollard status' shows when. 'pollard cluster set-history' solves both.\n"
 )
-
-// retentionValue is a duration that may also be a number of days.
-type retentionValue time.Duration
-
-func (v *retentionValue) Type() string { return "duration" }
-
-func (v *retentionValue) String() string {
-	if duration := time.Duration(*v); duration == 0 || duration%day != 0 {
-		return duration.String()
-	}
-	return fmt.Sprintf("%dd", time.Duration(*v)/day)
-}
-
-func (v *retentionValue) Set(text string) error {
-	duration, err := time.ParseDuration(text)
-	if number, isDays := strings.CutSuffix(text, "d"); isDays {
-		var dayCount uint64
-		dayCount, err = strconv.ParseUint(number, 10, 16)
-		duration = time.Duration(dayCount) * day
-	}
-	if *v = retentionValue(duration); err != nil || duration < 0 {
-		return fmt.Errorf("expected a duration such as 90m, 12h or 7d")
-	}
-	return nil
-}
 
 // locationValue is a location in its normal form.
 type locationValue string
@@ -68,7 +41,7 @@ func (v *locationValue) Set(text string) error {
 func newSetHistoryCommand(flags *clientFlags) *cobra.Command {
 	var target locationValue
 	var shouldReclaim bool
-	retention := retentionValue(defaultLocalRetention)
+	retention := durationValue(defaultLocalRetention)
 	command := newChangeCommand(flags, "set-history --location LOCATION", "Upload history continuously, and keep only a recent part on the local disks", 0,
 		func(command *cobra.Command, ledger *client.Client, _ []string) (string, error) {
 			status, err := ledger.GetStatus(command.Context())
@@ -89,7 +62,7 @@ func newSetHistoryCommand(flags *clientFlags) *cobra.Command {
 				return err
 			})
 			return fmt.Sprintf("The cluster uploads to %s, and keeps %s of history on its disks. 'pollard status' shows the progress.",
-				settings.Location, new(retentionValue(settings.LocalRetention.AsDuration()))), err
+				settings.Location, formatDuration(settings.LocalRetention.AsDuration())), err
 		})
 	command.Long = `Make the nodes upload every block to the location within seconds, and delete local history once it is older
 than the retention and another host has read it back. All history stays readable. An omitted flag keeps its
@@ -103,11 +76,11 @@ current value. A directory must be one that all nodes share. S3 credentials come
 // newHistoryFlags holds the flags that give a new cluster a history location.
 type newHistoryFlags struct {
 	target    locationValue
-	retention retentionValue
+	retention durationValue
 }
 
 func (f *newHistoryFlags) register(command *cobra.Command) {
-	f.retention = retentionValue(defaultLocalRetention)
+	f.retention = durationValue(defaultLocalRetention)
 	command.Flags().Var(&f.target, "history-location", "upload history continuously to this directory, which all nodes share, or to s3://BUCKET/PREFIX")
 	command.Flags().Var(&f.retention, "local-retention", retentionUsage)
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -11,11 +12,19 @@ import (
 
 	"github.com/pollard-pay/pollard/client"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/evidence"
+	"github.com/pollard-pay/pollard/internal/platform/syntax"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
-// orderingTimeMargin exceeds the time from a block's ordering time to its commit, plus the usual difference
-// between two synchronized clocks.
-const orderingTimeMargin = 5 * time.Second
+const (
+	// orderingTimeMargin exceeds the time from a block's ordering time to its commit, plus the usual difference
+	// between two synchronized clocks.
+	orderingTimeMargin = 5 * time.Second
+	heightPollInterval = 250 * time.Millisecond
+)
+
+var errBeforeGenesis = errors.New("the ledger had no balances then")
 
 // optionalHeightValue is a flag whose height is nil unless it is given.
 type optionalHeightValue struct{ height *uint64 }
@@ -28,25 +37,19 @@ func (v *optionalHeightValue) Set(text string) error {
 	return (*decimalValue)(v.height).Set(text)
 }
 
-// periodValue is a flag that takes an instant or a whole day in UTC, and holds its first and last instants.
-type periodValue struct {
-	first, last time.Time
-	isSet       bool
-}
+// periodValue is a flag that takes a time bound, which covers the whole unit in which it is written.
+type periodValue struct{ syntax.Period }
 
+func (v *periodValue) isSet() bool    { return v.Length != 0 }
 func (v *periodValue) Type() string   { return "time" }
 func (v *periodValue) String() string { return "" }
 
 func (v *periodValue) Set(text string) error {
-	if day, err := time.Parse(time.DateOnly, text); err == nil {
-		*v = periodValue{first: day, last: day.AddDate(0, 0, 1).Add(-time.Microsecond), isSet: true}
-		return nil
-	}
-	instant, err := time.Parse(time.RFC3339, strings.Replace(strings.ToUpper(text), " ", "T", 1))
-	if err != nil {
+	period, ok := syntax.ParsePeriod(text)
+	if !ok {
 		return errors.New("expected a UTC date such as 2030-01-31, or a time with its offset such as 2030-01-31T12:00:00+01:00")
 	}
-	*v = periodValue{first: instant, last: instant, isSet: true}
+	v.Period = period
 	return nil
 }
 
@@ -79,29 +82,51 @@ func addHeightFlags(command *cobra.Command) *heightFlags {
 	return flags
 }
 
-// resolveHeight returns nil for the newest height.
+// resolveHeight returns nil for the newest height. With errBeforeGenesis it returns height 0.
 func (f *heightFlags) resolveHeight(command *cobra.Command, ledger *client.Client) (*uint64, error) {
-	if !f.until.isSet {
+	if !f.until.isSet() {
 		return f.height, nil
 	}
-	end := f.until.last.UTC()
-	height, isFinal, err := ledger.LookUpHeight(command.Context(), end)
-	if err != nil || isFinal {
-		return &height, err
-	}
-	if time.Now().Before(end) {
-		return nil, fmt.Errorf("--until ends at %s, which has not passed, so the result would be incomplete: "+
-			"omit --until to include everything so far", end.Format(time.RFC3339Nano))
-	}
-	// An idle ledger orders no block that would make the height final.
-	select {
-	case <-time.After(time.Until(end.Add(orderingTimeMargin))):
-	case <-command.Context().Done():
-		return nil, command.Context().Err()
-	}
-	if height, isFinal, err = ledger.LookUpHeight(command.Context(), end); err == nil && !isFinal {
-		command.PrintErrf("No block was ordered after %s. Height %d is the last one up to that time, unless the clocks of this machine and the orderers differ.\n",
-			end.Format(time.RFC3339Nano), height)
+	end := f.until.GetLastInstant().UTC()
+	height, err := waitForFinalHeight(command, ledger, end)
+	if err == nil && height == 0 {
+		err = checkGenesisTime(command.Context(), ledger, end)
 	}
 	return &height, err
+}
+
+// waitForFinalHeight returns the last height that is ordered up to end.
+func waitForFinalHeight(command *cobra.Command, ledger *client.Client, end time.Time) (uint64, error) {
+	for {
+		remaining := time.Until(end)
+		height, isFinal, err := ledger.LookUpHeight(command.Context(), end)
+		switch {
+		case err != nil || isFinal:
+			return height, err
+		case remaining > time.Second: // The current second, as `date` prints it, is awaited.
+			return 0, fmt.Errorf("--until ends at %s, which has not passed, so the result would be incomplete: "+
+				"omit --until to include everything so far", end.Format(time.RFC3339Nano))
+		case remaining < -orderingTimeMargin: // An idle ledger orders no block that would make the height final.
+			command.PrintErrf("No block was ordered after %s. Height %d is the last one up to that time, unless the clocks of this machine and the orderers differ.\n",
+				end.Format(time.RFC3339Nano), height)
+			return height, nil
+		}
+		time.Sleep(heightPollInterval)
+	}
+}
+
+func checkGenesisTime(ctx context.Context, ledger *client.Client, end time.Time) error {
+	opening, err := readGenesis(ctx, ledger)
+	if createdAt := time.UnixMicro(opening.GetCreatedAt()).UTC(); err == nil && end.Before(createdAt) {
+		return fmt.Errorf("--until ends at %s, before the genesis at %s: %w", end.Format(time.RFC3339Nano), createdAt.Format(time.RFC3339Nano), errBeforeGenesis)
+	}
+	return err
+}
+
+func readGenesis(ctx context.Context, ledger *client.Client) (*wire.Genesis, error) {
+	chain, err := ledger.GetChain(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	return evidence.DecodeGenesis(chain.GetGenesis())
 }

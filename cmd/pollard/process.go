@@ -14,6 +14,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/cluster/config"
 	"github.com/pollard-pay/pollard/internal/cluster/daemon"
 	"github.com/pollard-pay/pollard/internal/cluster/launcher"
+	"github.com/pollard-pay/pollard/internal/platform/syntax"
 	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
@@ -47,14 +48,17 @@ func newProcessCommand(role wire.Role, summary string) *cobra.Command {
 			"also serve small unary gRPC calls on this `address`, at half the CPU time; also $"+launcher.GRPCListenVariable)
 	}
 	if role == wire.RoleProver {
-		command.Flags().IntVar(&workerCount, "workers", 0, "concurrent proofs (default: as in the config, or one per core)")
-		command.Flags().Uint16Var(&firstCore, "first-core", 0, "bind busy workers to consecutive cores from this `index` (default: 0 with one worker per core, else no binding)")
+		command.Flags().Var(newIntegerValue(&workerCount), "workers", "concurrent proofs (default: as in the config, or one per core)")
+		command.Flags().Var(newIntegerValue(&firstCore), "first-core", "bind busy workers to consecutive cores from this `index` (default: 0 with one worker per core, else no binding)")
 		refuseZeroFlags(command, "workers")
 		requireFlagsOrArguments(command, "config")
 	} else {
 		requireFlagsOrArguments(command, "config", "data-dir")
 	}
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if _, _, ok := syntax.ParseAddress(grpcListen); grpcListen != "" && !ok {
+			return fmt.Errorf("--grpc-listen %q is not HOST:PORT or :PORT", grpcListen)
+		}
 		ctx := newStopContext(command.Context())
 		process, err := config.LoadProcess(*configDirectory)
 		if err != nil {

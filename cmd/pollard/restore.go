@@ -23,26 +23,25 @@ old cluster.` + locationHelp,
 	}
 	var height, generation decimalValue
 	local, flags := newUpFlags(nil).local, command.Flags()
+	local.BasePort = config.DefaultBasePort
 	location := flags.String("from", "", "the `location` of the backup")
 	directory := flags.String("data-dir", "", "the `directory` of the new cluster")
 	topologyPath := flags.String("topology", "", "YAML `file` of the hosts and zones, as for 'pollard init'")
 	flags.Var(&height, "height", "the last height to restore (default: the backup's)")
 	isReadOnly := flags.Bool("read-only", false, "make a copy for drills and analytics, which takes no payments and leaves the location alone")
 	flags.Var(&generation, "generation", "a number that no restore of this ledger has had; needed only for a copied or write-protected location")
-	timeout := flags.Duration("timeout", defaultCommandTimeout, "how long a request to the location may stall")
+	timeout := defaultCommandTimeout
+	flags.Var((*durationValue)(&timeout), "timeout", "how long a request to the location may stall")
 	command.MarkFlagsMutuallyExclusive("read-only", "generation")
-	flags.IntVar(&local.NodeCount, "nodes", 0, "the number of local nodes (default: one per replica)")
-	flags.IntVar(&local.ProverCount, "provers", local.ProverCount, "the number of local prover processes")
-	flags.IntVar(&local.BasePort, "base-port", config.DefaultBasePort, "the first local port; 0 selects free ports")
-	refuseZeroFlags(command, "generation", "nodes")
+	flags.Var(newIntegerValue(&local.NodeCount), "nodes", "the number of local nodes (default: one per replica)")
+	flags.Var(newIntegerValue(&local.ProverCount), "provers", "the number of local prover processes")
+	flags.Var(newIntegerValue(&local.BasePort), "base-port", "the first local port; 0 selects free ports")
+	refuseZeroFlags(command, "generation", "nodes", "timeout")
 	requireFlagsOrArguments(command, "from", "data-dir")
 	for _, name := range []string{"nodes", "provers", "base-port"} {
 		command.MarkFlagsMutuallyExclusive("topology", name)
 	}
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		if *timeout <= 0 {
-			return fmt.Errorf("--timeout %s is not positive", *timeout)
-		}
 		options := restore.Options{
 			Height: block.Height(height), Generation: block.Generation(generation), IsReadOnly: *isReadOnly,
 			Progress: newBlockProgress(command), Warn: func(warning string) { fmt.Fprintln(command.ErrOrStderr(), warning) },
@@ -55,7 +54,7 @@ old cluster.` + locationHelp,
 		if err != nil {
 			return err
 		}
-		if options.Head, err = openBackup(command, *location, *timeout); err != nil {
+		if options.Head, err = openBackup(command, *location, timeout); err != nil {
 			return err
 		}
 		if !flags.Changed("height") {

@@ -56,15 +56,20 @@ func init() {
 	command.MarkFlagsMutuallyExclusive("from-height", "since")
 	requireFlagsOrArguments(command, "account")
 	command.RunE = flags.withClient(func(command *cobra.Command, ledger *client.Client, _ []string) (err error) {
-		if since.isSet && heights.until.isSet && since.first.After(heights.until.last) {
-			return fmt.Errorf("--since %s is after --until %s", since.first.Format(time.RFC3339Nano), heights.until.last.Format(time.RFC3339Nano))
+		if since.isSet() && heights.until.isSet() && since.Start.After(heights.until.GetLastInstant()) {
+			return fmt.Errorf("--since %s is after --until %s", since.Start.Format(time.RFC3339Nano), heights.until.GetLastInstant().Format(time.RFC3339Nano))
 		}
-		if request.Height, err = heights.resolveHeight(command, ledger); err != nil {
+		request.Height, err = heights.resolveHeight(command, ledger)
+		// A period before the genesis has an empty list of entries, but no balances.
+		isBeforeGenesis := errors.Is(err, errBeforeGenesis)
+		if isBeforeGenesis && !*isSummary {
+			command.PrintErrln(err)
+		} else if err != nil {
 			return err
 		}
 		// No block precedes the year 1970, and the API refuses a time before the year 1.
-		if since.isSet && since.first.Unix() > 0 {
-			previousHeight, isFinal, err := ledger.LookUpHeight(command.Context(), since.first.Add(-time.Nanosecond))
+		if since.isSet() && since.Start.Unix() > 0 {
+			previousHeight, isFinal, err := ledger.LookUpHeight(command.Context(), since.Start.Add(-time.Nanosecond))
 			if err != nil {
 				return err
 			}
@@ -86,7 +91,7 @@ func init() {
 		if err != nil {
 			return err
 		}
-		if err = output.Flush(); summary != nil && err == nil {
+		if err = output.Flush(); summary != nil && err == nil && !isBeforeGenesis {
 			command.PrintErrln(formatSummary(summary))
 		}
 		return err

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/platform/syntax"
 )
 
 // printHistoryStatus says where the history is, and when the first disk will be full.
@@ -21,7 +22,7 @@ func printHistoryStatus(output io.Writer, status *pollardv1.GetStatusResponse) {
 	case history != nil:
 		fmt.Fprintf(output, "history in %s: uploaded to height %d (lag %s), read back to %d, snapshot at %d; the disks keep %s, from height %d\n",
 			history.GetLocation(), history.GetUploadedHeight(), history.GetUploadLag().AsDuration().Round(100*time.Millisecond), history.GetVerifiedHeight(),
-			history.GetSnapshotHeight(), new(retentionValue(history.GetLocalRetention().AsDuration())), status.GetArchivedHeight()+1)
+			history.GetSnapshotHeight(), formatDuration(history.GetLocalRetention().AsDuration()), status.GetArchivedHeight()+1)
 	case status.GetArchivedHeight() > 0:
 		fmt.Fprintf(output, "no continuous backup; the blocks up to height %d are archived in %s\n", status.GetArchivedHeight(), status.GetArchiveLocation())
 	default:
@@ -42,8 +43,8 @@ func printHistoryStatus(output io.Writer, status *pollardv1.GetStatusResponse) {
 }
 
 func formatForecast(duration time.Duration) string {
-	if duration >= 2*day {
-		return fmt.Sprintf("%d days", duration/day)
+	if duration >= 2*syntax.Day {
+		return fmt.Sprintf("%d days", duration/syntax.Day)
 	}
 	return fmt.Sprintf("%.1f hours", duration.Hours())
 }

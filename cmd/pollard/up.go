@@ -41,13 +41,14 @@ A process that exits is reported and not restarted.`,
 		Example: "  pollard up --data-dir ./ledger --accounts 1000000",
 	}
 	f, flags := newUpFlags(addChainFlags(command)), command.Flags()
+	f.local.BasePort = config.DefaultBasePort
 	flags.StringVar(&f.directory, "data-dir", "", "the `directory` of the whole cluster")
-	flags.IntVar(&f.local.NodeCount, "nodes", 0, "the number of nodes (default: one per replica)")
-	flags.IntVar(&f.local.ReplicaCount, "replicas", f.local.ReplicaCount, "the replicas of each shard: 3 or 5")
-	flags.IntVar(&f.local.ProverCount, "provers", f.local.ProverCount, "the number of prover processes")
-	flags.IntVar(&f.proverWorkers, "prover-workers", 0, "the concurrent proofs of each prover (default: the cores, divided among the provers)")
+	flags.Var(newIntegerValue(&f.local.NodeCount), "nodes", "the number of nodes (default: one per replica)")
+	flags.Var(newIntegerValue(&f.local.ReplicaCount), "replicas", "the replicas of each shard: 3 or 5")
+	flags.Var(newIntegerValue(&f.local.ProverCount), "provers", "the number of prover processes")
+	flags.Var(newIntegerValue(&f.proverWorkers), "prover-workers", "the concurrent proofs of each prover (default: the cores, divided among the provers)")
 	flags.BoolVar(&f.pinProvers, "pin-provers", false, "pin each shard to one prover instead of sharing the provers")
-	flags.IntVar(&f.local.BasePort, "base-port", config.DefaultBasePort, "the first port; a cluster uses 2 per process and 1 more per node; 0 selects free ports")
+	flags.Var(newIntegerValue(&f.local.BasePort), "base-port", "the first port; a cluster uses 2 per process and 1 more per node; 0 selects free ports")
 	refuseZeroFlags(command, "prover-workers")
 	requireFlagsOrArguments(command, "data-dir")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -68,7 +69,7 @@ A process that exits is reported and not restarted.`,
 
 // runCluster starts the cluster, calls use when it is ready, and then stops it.
 func (f *upFlags) runCluster(use func(*config.Cluster) error) error {
-	if f.proverWorkers < 0 || f.proverWorkers > config.MaxWorkers {
+	if f.proverWorkers > config.MaxWorkers {
 		return fmt.Errorf("--prover-workers is %d, expected 1 to %d", f.proverWorkers, config.MaxWorkers)
 	}
 	executable, err := os.Executable()

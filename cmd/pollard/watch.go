@@ -12,6 +12,7 @@ import (
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/client"
+	"github.com/pollard-pay/pollard/internal/platform/syntax"
 )
 
 var errEventCountReached = errors.New("the event count is reached")
@@ -65,14 +66,11 @@ or repeat. The newest cursor also goes to standard error when the command ends.`
 func newListParser[T uint32 | uint64](list *[]T) func(string) error {
 	return func(text string) error {
 		for element := range strings.SplitSeq(text, ",") {
-			var value decimalValue
-			if err := value.Set(strings.TrimSpace(element)); err != nil {
+			value, err := syntax.ParseInteger[T](strings.TrimSpace(element))
+			if err != nil {
 				return err
 			}
-			if uint64(T(value)) != uint64(value) {
-				return fmt.Errorf("%d is out of range", value)
-			}
-			*list = append(*list, T(value))
+			*list = append(*list, value)
 		}
 		return nil
 	}

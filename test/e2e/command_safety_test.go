@@ -15,6 +15,8 @@ import (
 	"github.com/pollard-pay/pollard/test/harness"
 )
 
+const microsecondLayout = "2006-01-02T15:04:05.000000Z07:00"
+
 func TestUntilNeedsAPeriodThatHasEnded(t *testing.T) {
 	t.Parallel()
 	// No other test may order a block here.
@@ -29,13 +31,30 @@ func TestUntilNeedsAPeriodThatHasEnded(t *testing.T) {
 			}
 		}
 	}
-	for until, expected := range map[string][]string{afterPayment: {"93", "107"}, "0001-01-01T00:00:00Z": {"100", "100"}, "1970-01-01": {"100", "100"}} {
-		result := cluster.RunCommand(t, "export", "--until", until)
-		if actual := readCSVColumns(t, result, "balance"); !slices.Equal(actual, expected) {
-			t.Errorf("export --until %s gives %q, expected %q", until, actual, expected)
+	result := cluster.RunCommand(t, "export", "--until", afterPayment)
+	if actual := readCSVColumns(t, result, "balance"); !slices.Equal(actual, []string{"93", "107"}) || !strings.Contains(result.Stderr, "No block was ordered after") {
+		t.Errorf("export --until %s gives %q and printed %q", afterPayment, actual, result.Stderr)
+	}
+	createdAt, paymentTime := time.UnixMicro(cluster.Genesis.GetCreatedAt()), readCSVColumns(t, cluster.RunCommand(t, "statement", "1"), "time")[0]
+	result = cluster.RunCommand(t, "export", "--until", createdAt.Format(microsecondLayout))
+	if actual := readCSVColumns(t, result, "balance"); !slices.Equal(actual, []string{"100", "100"}) || strings.Contains(result.Stderr, "No block") {
+		t.Errorf("export until the genesis gives %q and printed %q", actual, result.Stderr)
+	}
+	// The second and the millisecond of the payment include it.
+	for _, bound := range []string{paymentTime[:19] + "Z", paymentTime[:23] + "Z"} {
+		if actual := readCSVColumns(t, cluster.RunCommand(t, "statement", "1", "--since", bound, "--until", bound), "amount"); !slices.Equal(actual, []string{"-7"}) {
+			t.Errorf("the statement of %s gives %q, expected the payment at %s", bound, actual, paymentTime)
 		}
-		if hasNote := strings.Contains(result.Stderr, "No block was ordered after"); hasNote != (until == afterPayment) {
-			t.Errorf("export --until %s printed %q", until, result.Stderr)
+	}
+	for _, until := range []string{"0001-01-01T00:00:00Z", "1970-01-01", createdAt.Add(-time.Microsecond).Format(microsecondLayout)} {
+		for _, command := range [][]string{{"export"}, {"statement", "1", "--summary"}, {"audit"}} {
+			result := cluster.RunCommand(t, append(command, "--until", until)...)
+			if result.RequireFailure(t, "before the genesis"); result.Stdout != "" {
+				t.Errorf("%s --until %s printed %q", command, until, result.Stdout)
+			}
+		}
+		if result := cluster.RunCommand(t, "statement", "1", "--until", until); len(readCSVColumns(t, result)) > 0 || strings.Contains(result.Stderr, "Opening balance") {
+			t.Errorf("statement --until %s printed %q and %q", until, result.Stdout, result.Stderr)
 		}
 	}
 	for since, expected := range map[string][]string{"0001-01-01": {"-7"}, afterPayment: nil, nextHour.Format(time.RFC3339): nil} {
@@ -44,6 +63,17 @@ func TestUntilNeedsAPeriodThatHasEnded(t *testing.T) {
 		}
 	}
 	cluster.RunCommand(t, "statement", "1", "--since=2002-01-01", "--until=2001-12-31").RequireFailure(t, "is after --until")
+}
+
+func TestUntilAwaitsTheEndOfTheCurrentSecond(t *testing.T) {
+	t.Parallel()
+	cluster := harness.GetShared(t)
+	accounts := cluster.AllocateAccounts(2)
+	harness.RequireFinal(t, cluster.NewClient(t), client.Transfer{From: accounts[0], To: accounts[1], Amount: 7})
+	result := cluster.RunCommand(t, "statement", fmt.Sprint(accounts[1]), "--until", time.Now().Format(time.RFC3339))
+	if actual := readCSVColumns(t, result, "amount"); !slices.Equal(actual, []string{"7"}) {
+		t.Errorf("the amounts are %q, expected 7", actual)
+	}
 }
 
 func TestZeroValueIsNotTakenForAnOmittedFlag(t *testing.T) {

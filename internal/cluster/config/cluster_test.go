@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -90,6 +91,22 @@ func TestTopologyMistakeIsRefusedAndCreatesNothing(t *testing.T) {
 		"port is 0":                         {"p1.test", "p1.test, port: 0"},
 		"workers is 0":                      {"p1.test", "p1.test, workers: 0"},
 		"shards is 0 or empty":              {"p1.test", "p1.test, shards: []"},
+		`port has the value "07410"`:        {"p1.test", "p1.test, port: 07410"},
+		`port has the value "0x1cf2"`:       {"p1.test", "p1.test, zone: &number 0x1cf2, port: *number"},
+		`replicas has the value "3.9"`:      {"nodes:", "replicas: 3.9\nnodes:"},
+		`shards has the value "null"`:       {"p1.test", "p1.test, shards: [null]"},
+		`workers has the value "00"`:        {"p1.test", "p1.test, workers: 00"},
+		"line 13: workers is 0 or empty":    {"p1.test", "p1.test, workers: "},
+		"line 14 starts a second YAML":      {"p1.test}", "p1.test}\n---\nreplicas: 5"},
+		`host is "010.0.0.1"`:               {"p1.test", "010.0.0.1"},
+		`address "10.1:9000"`:               {":9000", "10.1:9000"},
+		`endpoint is "https://api.test:0"`:  {"api.test", "api.test:0"},
+		`"N2.test." is also written`:        {"n3.test", "N2.test."},
+		`"::ffff:a00:1" is also written`:    {"n2.test", "10.0.0.1", "n3.test", `"::ffff:a00:1"`},
+		`zone "A" is also written`:          {"n3.test, zone: c", "n3.test, zone: A"},
+		"both use port 7421":                {":9000", ":07421"},
+		"both use address n2.test:7420":     {"peer.test:443", "n2.test:07420"},
+		"advertises LocalHost:7430":         {"p1.test", "LocalHost"},
 		"replicas is 2":                     {"nodes:", "replicas: 2\nnodes:"},
 		"each of a shard's 5 replicas":      {"nodes:", "replicas: 5\nnodes:"},
 		"workers and shards apply to prove": {"n2.test", "n2.test, workers: 2"},
@@ -101,6 +118,25 @@ func TestTopologyMistakeIsRefusedAndCreatesNothing(t *testing.T) {
 		requireError(t, err, expected)
 		if entries, _ := os.ReadDir(directory); len(entries) > 0 {
 			t.Errorf("%q left %v", expected, entries)
+		}
+	}
+}
+
+func TestTopologyMayHaveDocumentMarkers(t *testing.T) {
+	_, err := createFromText(t, t.TempDir(), "---"+testTopology+"---\n# The end.\n")
+	requireNoError(t, err)
+}
+
+func TestEveryIntegerSettingIsChecked(t *testing.T) {
+	for _, settings := range []any{Topology{}, Process{}, Peer{}} {
+		for _, field := range reflect.VisibleFields(reflect.TypeOf(settings)) {
+			if field.Type.Kind() == reflect.Slice {
+				field.Type = field.Type.Elem()
+			}
+			name, _, _ := strings.Cut(field.Tag.Get("yaml"), ",")
+			if field.IsExported() && field.Type.ConvertibleTo(reflect.TypeFor[int]()) && !slices.Contains(integerSettings, name) {
+				t.Errorf("integerSettings lacks %q of %T", name, settings)
+			}
 		}
 	}
 }

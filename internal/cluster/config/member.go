@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/url"
 	"regexp"
 	"strconv"
 	"strings"
 
+	"github.com/pollard-pay/pollard/internal/platform/syntax"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -26,7 +26,6 @@ var (
 	defaultPorts = map[wire.Role]int{wire.RoleOrderer: 7410, wire.RoleNode: 7420, wire.RoleProver: 7430}
 	// A name is a DNS label in its certificate, and the name of its config directory.
 	namePattern = regexp.MustCompile(`^[a-z]([a-z0-9-]{0,61}[a-z0-9])?$`)
-	hostPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,252}$`)
 )
 
 // Member describes one process. Only Host is required; Resolve derives the addresses from Host and Port.
@@ -94,10 +93,10 @@ func (m *Member) validate() error {
 		return fmt.Errorf("name %q is not a DNS label of lowercase letters, digits and hyphens", m.Name)
 	case defaultPorts[m.Role] == 0:
 		return fmt.Errorf("role is %q, expected orderer, node or prover", m.Role)
-	case !isDialable(m.Host):
+	case !syntax.IsDialableHost(m.Host):
 		return fmt.Errorf("host is %q, expected a DNS name or an IP address, without a port", m.Host)
-	case !isDialable(getHost(m.Advertise)):
-		return fmt.Errorf("advertise is %q, expected the HOST:PORT that peers dial", m.Advertise)
+	case !syntax.IsDialableAddress(m.Advertise):
+		return fmt.Errorf("advertise is %q, expected the HOST:PORT that peers dial, with a port from 1 to 65535", m.Advertise)
 	case m.Role != wire.RoleProver && (m.Workers != 0 || len(m.Shards) > 0):
 		return errors.New("workers and shards apply to provers only")
 	case m.Role != wire.RoleNode && (m.APIListen != "" || m.Endpoint != ""):
@@ -105,8 +104,8 @@ func (m *Member) validate() error {
 	case m.Workers < 0 || m.Workers > MaxWorkers:
 		return fmt.Errorf("workers is %d, expected 1 to %d", m.Workers, MaxWorkers)
 	}
-	for _, address := range append(m.listListenAddresses(), m.Advertise) {
-		if port, err := strconv.ParseUint(getPort(address), 10, 16); err != nil || port == 0 {
+	for _, address := range m.listListenAddresses() {
+		if _, port, ok := syntax.ParseAddress(address); !ok || port == 0 {
 			return fmt.Errorf("address %q is not HOST:PORT with a port from 1 to 65535", address)
 		}
 	}
@@ -117,8 +116,8 @@ func (m *Member) validate() error {
 }
 
 func (m *Member) validateEndpoint() error {
-	endpoint, err := url.Parse(m.Endpoint)
-	if err != nil || !isDialable(endpoint.Hostname()) || (endpoint.Scheme != "http" && endpoint.Scheme != "https") {
+	endpoint, ok := syntax.ParseURL(m.Endpoint)
+	if !ok || !syntax.IsDialableHost(endpoint.Hostname()) {
 		return fmt.Errorf("endpoint is %q, expected a URL such as https://node1.example.com:7422", m.Endpoint)
 	}
 	if endpoint.Scheme == "http" && (!IsLoopback(endpoint.Host) || !IsLoopback(m.APIListen)) {
@@ -137,32 +136,23 @@ func (m *Member) listListenAddresses() []string {
 // listCertificateHosts returns the names under which HTTPS clients reach the process.
 func (m *Member) listCertificateHosts() []string {
 	hosts := []string{m.Host, getHost(m.Advertise)}
-	if endpoint, err := url.Parse(m.Endpoint); err == nil {
+	if endpoint, ok := syntax.ParseURL(m.Endpoint); ok {
 		hosts = append(hosts, endpoint.Hostname())
 	}
 	return hosts
 }
 
 // IsLoopback reports whether address, a HOST:PORT, is reachable from its own machine only.
-func IsLoopback(address string) bool {
-	host := getHost(address)
-	return host == "localhost" || net.ParseIP(host).IsLoopback()
-}
+func IsLoopback(address string) bool { return syntax.IsLoopbackHost(getHost(address)) }
 
-func isDialable(host string) bool {
-	if address := net.ParseIP(host); address != nil {
-		return !address.IsUnspecified()
-	}
-	return hostPattern.MatchString(host)
-}
-
-// getHost and getPort return "" for a malformed address.
+// getHost returns "" for an address without a port.
 func getHost(address string) string {
-	host, _, _ := net.SplitHostPort(address)
+	host, _, _ := syntax.ParseAddress(address)
 	return host
 }
 
+// getPort returns the port without leading zeros.
 func getPort(address string) string {
-	_, port, _ := net.SplitHostPort(address)
-	return port
+	_, port, _ := syntax.ParseAddress(address)
+	return strconv.Itoa(int(port))
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/state"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/syntax"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -50,13 +51,22 @@ func LoadProcess(directory string) (*Process, error) {
 	if err != nil && process.FormatVersion <= formatVersion {
 		return nil, err
 	}
-	if err := cmp.Or(checkFormatVersion(process.FormatVersion), process.Resolve()); err != nil {
+	if err := cmp.Or(checkFormatVersion(process.FormatVersion), process.Resolve(), process.checkPeers()); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	if process.Genesis, err = readGenesis(directory, process.ClusterID); err != nil {
 		return nil, err
 	}
 	return process, nil
+}
+
+func (p *Process) checkPeers() error {
+	for name, peer := range p.Peers {
+		if _, isURL := syntax.ParseURL(peer.Endpoint); !syntax.IsDialableAddress(peer.Address) || peer.Endpoint != "" && !isURL {
+			return fmt.Errorf("peer %s has address %q and endpoint %q, expected HOST:PORT and, for a node, a URL", name, peer.Address, peer.Endpoint)
+		}
+	}
+	return nil
 }
 
 // GetOwner returns the identity that the process's data directory records.

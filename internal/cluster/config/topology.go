@@ -1,17 +1,14 @@
 package config
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
-	"os"
+	"net"
 	"slices"
 
-	"go.yaml.in/yaml/v3"
-
 	"github.com/pollard-pay/pollard/internal/cluster/placement"
+	"github.com/pollard-pay/pollard/internal/platform/syntax"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -65,6 +62,7 @@ func (t *Topology) resolve() error {
 		resolveMembers(t.Orderers, wire.RoleOrderer),
 		resolveMembers(t.Nodes, wire.RoleNode),
 		resolveMembers(t.Provers, wire.RoleProver),
+		checkSpellings(t.ListMembers()),
 		checkDistinct(t.ListMembers()),
 		resolveZones(slices.Concat(t.Orderers, t.Nodes)),
 	)
@@ -83,6 +81,21 @@ func resolveMembers(members []*Member, role wire.Role) error {
 	return nil
 }
 
+// checkSpellings lets the later checks compare hosts and zones as text.
+func checkSpellings(members []*Member) error {
+	var hosts, zones []string
+	for _, member := range members {
+		advertisedHost := getHost(member.Advertise)
+		hosts, zones = append(hosts, member.Host, advertisedHost), append(zones, member.Zone)
+		err := cmp.Or(syntax.CheckSpelling("host", member.Host, hosts), syntax.CheckSpelling("host", advertisedHost, hosts),
+			syntax.CheckSpelling("zone", member.Zone, zones))
+		if err != nil {
+			return fmt.Errorf("%s: %w", member.Name, err)
+		}
+	}
+	return nil
+}
+
 // checkDistinct refuses a name or a socket that is used twice, and loopback addresses among remote ones.
 func checkDistinct(members []*Member) error {
 	users := map[string]string{}
@@ -91,7 +104,7 @@ func checkDistinct(members []*Member) error {
 			return fmt.Errorf("%s advertises %s and %s advertises %s: other machines cannot reach a loopback address",
 				first.Name, first.Advertise, member.Name, member.Advertise)
 		}
-		resources := []string{"name " + member.Name, "address " + member.Advertise}
+		resources := []string{"name " + member.Name, "address " + net.JoinHostPort(getHost(member.Advertise), getPort(member.Advertise))}
 		for _, address := range member.listListenAddresses() {
 			resources = append(resources, fmt.Sprintf("port %s on host %s", getPort(address), member.Host))
 		}
@@ -145,41 +158,4 @@ func (t *Topology) buildConfig(shardCount int) (*wire.Config, error) {
 	var err error
 	config.Placements, err = placement.Plan(config.Nodes, shardCount, t.Replicas)
 	return config, err
-}
-
-// readYAML refuses unknown fields, so that a misspelled setting is not ignored.
-func readYAML(path string, value any) error {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	decoder := yaml.NewDecoder(bytes.NewReader(content))
-	decoder.KnownFields(true)
-	if err := decoder.Decode(value); errors.Is(err, io.EOF) {
-		return fmt.Errorf("parse %s: the file is empty", path)
-	} else if err != nil {
-		return fmt.Errorf("parse %s: %w", path, err)
-	}
-	var document yaml.Node
-	if err := cmp.Or(yaml.Unmarshal(content, &document), checkZeroSettings(&document)); err != nil {
-		return fmt.Errorf("parse %s: %w", path, err)
-	}
-	return nil
-}
-
-// checkZeroSettings refuses the settings whose zero value would select their default.
-func checkZeroSettings(node *yaml.Node) error {
-	for index, child := range node.Content {
-		if node.Kind == yaml.MappingNode && index%2 == 1 {
-			name := node.Content[index-1].Value
-			if slices.Contains([]string{"replicas", "port", "workers"}, name) && child.Value == "0" ||
-				name == "shards" && child.Kind == yaml.SequenceNode && len(child.Content) == 0 {
-				return fmt.Errorf("line %d: %s is 0 or empty: give a value, or omit the setting", child.Line, name)
-			}
-		}
-		if err := checkZeroSettings(child); err != nil {
-			return err
-		}
-	}
-	return nil
 }

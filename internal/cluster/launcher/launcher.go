@@ -9,7 +9,6 @@ import (
 	"io"
 	"log"
 	"net"
-	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -24,6 +23,7 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/cluster/config"
 	"github.com/pollard-pay/pollard/internal/cluster/datadir"
+	"github.com/pollard-pay/pollard/internal/platform/syntax"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -198,7 +198,7 @@ func (l *Launcher) startChild(record ProcessRecord, onExit func(error)) error {
 	defer logFile.Close()
 	command := exec.CommandContext(l.running, record.Argv[0], record.Argv[1:]...)
 	command.Stdout, command.Stderr, command.WaitDelay = logFile, logFile, stopTimeout
-	if endpoint, err := url.Parse(record.Endpoint); err == nil && record.Role == wire.RoleNode {
+	if endpoint, ok := syntax.ParseURL(record.Endpoint); ok && record.Role == wire.RoleNode {
 		// GetRouting tells callers the port that the system has chosen.
 		command.Env = append(os.Environ(), GRPCListenVariable+"="+net.JoinHostPort(endpoint.Hostname(), "0"))
 	}

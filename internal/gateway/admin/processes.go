@@ -1,9 +1,8 @@
 package admin
 
 import (
+	"cmp"
 	"context"
-	"net"
-	"net/url"
 	"slices"
 	"time"
 
@@ -12,13 +11,14 @@ import (
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/syntax"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 // RegisterProcess implements pollard.v1.AdminService.
 func (s *Service) RegisterProcess(ctx context.Context, request *pollardv1.RegisterProcessRequest) (*pollardv1.ChangeResponse, error) {
 	name, address, zone := request.GetName(), request.GetAddress(), request.GetZone()
-	if host, port, err := net.SplitHostPort(address); err != nil || host == "" || port == "" {
+	if !syntax.IsDialableAddress(address) {
 		return nil, connect.Errorf(connect.CodeInvalidArgument, "address %q is not HOST:PORT", address)
 	}
 	if notBefore := request.GetCertificateNotBefore(); notBefore < 0 || notBefore > time.Now().Unix() {
@@ -26,6 +26,9 @@ func (s *Service) RegisterProcess(ctx context.Context, request *pollardv1.Regist
 	}
 	var stoppedAddress string
 	return s.changeConfig(ctx, "register "+name, func(config *wire.Config) error {
+		if err := checkSpellings(config, request); err != nil {
+			return connect.Errorf(connect.CodeInvalidArgument, "%v", err)
+		}
 		if isRemoved(config, name) && request.GetCertificateNotBefore() == 0 {
 			return connect.Errorf(connect.CodeInvalidArgument, "certificateNotBefore is 0, which would restore the certificates of the removed %s", name)
 		}
@@ -39,7 +42,7 @@ func (s *Service) RegisterProcess(ctx context.Context, request *pollardv1.Regist
 			}
 			return putMember(&config.Orderers, request, &wire.OrdererConfig{Name: name, Zone: zone, Address: address})
 		case wire.RoleNode:
-			if endpoint, err := url.Parse(request.GetEndpoint()); err != nil || endpoint.Host == "" {
+			if _, ok := syntax.ParseURL(request.GetEndpoint()); !ok {
 				return connect.Errorf(connect.CodeInvalidArgument, "endpoint %q is not a URL", request.GetEndpoint())
 			}
 			return putMember(&config.Nodes, request, &wire.NodeConfig{
@@ -52,6 +55,24 @@ func (s *Service) RegisterProcess(ctx context.Context, request *pollardv1.Regist
 		}
 		return connect.Errorf(connect.CodeInvalidArgument, `role %q is unknown, expected "orderer", "node" or "prover"`, request.GetRole())
 	})
+}
+
+// checkSpellings compares the host and the zone of request with those of the other orderers and nodes.
+func checkSpellings(config *wire.Config, request *pollardv1.RegisterProcessRequest) error {
+	var hosts, zones []string
+	addMember := func(name, address, zone string) {
+		if host, _, _ := syntax.ParseAddress(address); name != request.GetName() {
+			hosts, zones = append(hosts, host), append(zones, zone)
+		}
+	}
+	for _, orderer := range config.GetOrderers() {
+		addMember(orderer.GetName(), orderer.GetAddress(), orderer.GetZone())
+	}
+	for _, node := range config.GetNodes() {
+		addMember(node.GetName(), node.GetAddress(), node.GetZone())
+	}
+	host, _, _ := syntax.ParseAddress(request.GetAddress())
+	return cmp.Or(syntax.CheckSpelling("host", host, hosts), syntax.CheckSpelling("zone", request.GetZone(), zones))
 }
 
 // checkOldOrdererStopped refuses a replacement while the old orderer answers, since both would vote under one name.

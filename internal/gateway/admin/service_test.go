@@ -40,6 +40,8 @@ func TestUnsafeChangeIsRefusedWithItsCause(t *testing.T) {
 		`"a\nb" has a line break`:            createToken("a\nb", "read"),
 		`"a\x1b[2J" has`:                     createToken("a\x1b[2J", "read"),
 		`"zone-0\u2028" has`:                 register("node", "node-4", "new:1", "zone-0\u2028", false),
+		`"Zone-0" is also written`:           register("node", "node-4", "new:1", "Zone-0", false),
+		`"010.0.0.1:1" is not HOST:PORT`:     register("node", "node-4", "010.0.0.1:1", "zone-0", false),
 		"last with the admin scope":          getError(s.RevokeToken(ctx, &pollardv1.RevokeTokenRequest{Name: "root"})),
 		`token "other" is not in`:            getError(s.RevokeToken(ctx, &pollardv1.RevokeTokenRequest{Name: "other"})),
 		"need 3 nodes that are not draining": getError(s.RemoveNode(ctx, &pollardv1.RemoveNodeRequest{Node: "node-1"})),

@@ -4,11 +4,10 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/google/uuid"
-
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/reference"
+	"github.com/pollard-pay/pollard/internal/platform/syntax"
 )
 
 // This file converts the elements of requests to operations. Each parse function sets the operation's key
@@ -16,9 +15,8 @@ import (
 
 // ParseID parses the UUID in field.
 func ParseID(field, text string) (block.OperationID, error) {
-	id, err := uuid.Parse(text)
-	// Parse ignores the characters that enclose a UUID.
-	if err != nil || (len(text) != uuidTextBytes && uuid.Validate(text) != nil) {
+	id, ok := syntax.ParseUUID(text)
+	if !ok {
 		return block.OperationID{}, fmt.Errorf("%s %.*q is not a UUID", field, MaxQuotedBytes, text)
 	}
 	return block.OperationID(id), nil

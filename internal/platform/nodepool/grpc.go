@@ -17,6 +17,7 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/gateway/codec"
 	"github.com/pollard-pay/pollard/internal/platform/grpcbridge"
+	"github.com/pollard-pay/pollard/internal/platform/syntax"
 )
 
 // receiveWindowBytes is fixed, since grpc-go otherwise estimates it with a ping after nearly every response.
@@ -87,7 +88,7 @@ func (p *Pool) setGRPCPort(node *Node, port uint32) {
 		node.closeGRPCPort()
 	}
 	if node.grpcPort = port; port != 0 {
-		endpoint, _ := url.Parse(node.Endpoint) // It is a result of normalizeEndpoint.
+		endpoint, _ := syntax.ParseURL(node.Endpoint) // It is a result of normalizeEndpoint.
 		endpoint.Host = net.JoinHostPort(endpoint.Hostname(), fmt.Sprint(port))
 		var ctx context.Context
 		ctx, node.closeGRPCPort = context.WithCancel(p.ctx)

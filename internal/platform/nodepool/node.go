@@ -2,13 +2,13 @@ package nodepool
 
 import (
 	"context"
-	"net/url"
 	"strings"
 	"sync/atomic"
 
 	"connectrpc.com/connect/v2"
 
 	"github.com/pollard-pay/pollard/internal/platform/rpc"
+	"github.com/pollard-pay/pollard/internal/platform/syntax"
 )
 
 // maxResponseBytes limits one response message.
@@ -49,7 +49,7 @@ func normalizeEndpoint(endpoint string) (string, error) {
 }
 
 func newNode(ctx context.Context, endpoint string, options *Options) *Node {
-	parsed, _ := url.Parse(endpoint) // It is a result of normalizeEndpoint.
+	parsed, _ := syntax.ParseURL(endpoint) // It is a result of normalizeEndpoint.
 	if options.ViaProxy {
 		client := connect.NewClient(newProxyTransport(ctx, parsed, options))
 		return &Node{Endpoint: endpoint, Calls: client, Streams: client, Submissions: client, probes: client}

@@ -19,6 +19,8 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
+
+	"github.com/pollard-pay/pollard/internal/platform/syntax"
 )
 
 const (
@@ -52,8 +54,8 @@ func getEndpoint() (*url.URL, error) {
 	if os.Getenv(variable) == "" {
 		variable = "AWS_ENDPOINT_URL"
 	}
-	endpoint, err := url.Parse(cmp.Or(os.Getenv(variable), defaultEndpoint))
-	if err != nil || endpoint.Scheme != "https" && endpoint.Scheme != "http" || strings.Trim(endpoint.Path, "/") != "" {
+	endpoint, ok := syntax.ParseURL(cmp.Or(os.Getenv(variable), defaultEndpoint))
+	if !ok || strings.Trim(endpoint.Path, "/") != "" {
 		return nil, fmt.Errorf("%s must have the form https://HOST[:PORT] or http://HOST[:PORT]", variable)
 	}
 	return endpoint, nil

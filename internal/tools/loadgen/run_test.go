@@ -266,6 +266,7 @@ func TestTraceWithRepeatedIDs(t *testing.T) {
 		}
 	}
 	for row, expected := range map[string]string{
+		"1;2;3;p0194f0a2-7c1e-7d3a-9b55-3f2a1c9e8d401;0": "is not a UUID",
 		"1;2;3;x;0":                          `line 7: id "x" is not a UUID`,
 		"1;3001;3;" + first.String() + ";0":  `line 7: to "3001" is not an account`,
 		"1;1;3;" + first.String() + ";0":     "line 7: to 1 is equal to from",

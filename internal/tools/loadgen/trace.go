@@ -9,9 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/google/uuid"
-
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/syntax"
 	"github.com/pollard-pay/pollard/internal/tools/csv/csvinput"
 )
 
@@ -65,7 +64,8 @@ func parsePayment(reader *csvinput.Reader, space *accountSpace) (next payment, e
 		return next, reader.Errorf(columnOffset, "is more than %s after the start of the run", maxTraceOffset)
 	}
 	next.offset = time.Duration(math.Round(milliseconds * float64(time.Millisecond)))
-	if next.id, err = uuid.Parse(reader.GetField(columnID)); err != nil {
+	var isUUID bool
+	if next.id, isUUID = syntax.ParseUUID(reader.GetField(columnID)); !isUUID {
 		return next, reader.Errorf(columnID, "is not a UUID")
 	}
 	if next.from, err = parseAccount(reader, columnFrom, space); err != nil {
