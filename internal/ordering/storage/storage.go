@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"os"
+	"regexp"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -29,6 +30,9 @@ const (
 	identityFile     = "IDENTITY"
 	checkpointFile   = "checkpoint"
 )
+
+// entryNamePattern matches the entries that this package and Pebble write under currentDirectory.
+var entryNamePattern = regexp.MustCompile(`^(log|chain|(IDENTITY|checkpoint)(\.tmp)?|LOCK|(MANIFEST|OPTIONS)-\d+|marker\..+|temporary\.\d+\.dbtmp|\d+\.(log|sst))$`)
 
 // ErrCorrupt marks data that is damaged, truncated or missing.
 var ErrCorrupt = disk.ErrCorrupt
@@ -98,7 +102,7 @@ func (s *Storage) Close() error { return errors.Join(s.Log.close(), s.Chain.clos
 // Quarantine moves closed data to the subdirectory "damaged", which keeps only the latest such copy.
 func Quarantine(fs vfs.FS, directory string) error {
 	target := fs.PathJoin(directory, damagedDirectory)
-	if err := fs.RemoveAll(target); err != nil {
+	if err := disk.RemoveDirectory(fs, target, entryNamePattern); err != nil {
 		return fmt.Errorf("remove %s: %w", target, err)
 	}
 	return disk.Rename(fs, fs.PathJoin(directory, currentDirectory), target)

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"regexp"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,8 +20,6 @@ const (
 	removedSuffix = ".removed"
 )
 
-var fileNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9.-]{0,99}$`)
-
 // Installer writes a copy of a file set beside a store, which may stay open until Finish. Its methods block.
 type Installer struct {
 	fs                 vfs.FS
@@ -37,7 +34,7 @@ type Installer struct {
 // NewInstaller starts an empty copy that is to replace directory.
 func NewInstaller(fs vfs.FS, directory string) (*Installer, error) {
 	installer := &Installer{fs: fs, directory: directory, staging: directory + stagingSuffix, isVerified: map[string]bool{}}
-	if err := fs.RemoveAll(installer.staging); err != nil {
+	if err := removeDirectory(fs, installer.staging); err != nil {
 		return nil, err
 	}
 	return installer, disk.CreateDirectory(fs, installer.staging)
@@ -104,7 +101,7 @@ func (i *Installer) Finish() error {
 // Abort deletes the copy. What it fails to delete, the next Open or NewInstaller does.
 func (i *Installer) Abort() {
 	_ = i.closeFile()
-	_ = i.fs.RemoveAll(i.staging)
+	_ = removeDirectory(i.fs, i.staging)
 }
 
 func (i *Installer) verifyFiles(listed *manifest, isSelected func(name string) bool) error {
@@ -128,7 +125,7 @@ func (i *Installer) verifyFiles(listed *manifest, isSelected func(name string) b
 // interrupted Installer or Remove left behind.
 func completeInstallation(fs vfs.FS, directory string) error {
 	if _, err := fs.Stat(directory + completeSuffix); errors.Is(err, os.ErrNotExist) {
-		return errors.Join(fs.RemoveAll(directory+stagingSuffix), fs.RemoveAll(directory+removedSuffix))
+		return errors.Join(removeDirectory(fs, directory+stagingSuffix), removeDirectory(fs, directory+removedSuffix))
 	} else if err != nil {
 		return err
 	}
@@ -152,11 +149,15 @@ func Remove(fs vfs.FS, directory string) error {
 
 func removeAtomically(fs vfs.FS, directory string) error {
 	removed := directory + removedSuffix
-	if err := fs.RemoveAll(removed); err != nil {
+	if err := removeDirectory(fs, removed); err != nil {
 		return err
 	}
 	if err := disk.Rename(fs, directory, removed); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	return fs.RemoveAll(removed)
+	return removeDirectory(fs, removed)
+}
+
+func removeDirectory(fs vfs.FS, directory string) error {
+	return disk.RemoveDirectory(fs, directory, fileNamePattern)
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"sync"
 
@@ -29,7 +30,10 @@ const (
 	manifestPrefixBytes = 9
 )
 
-// manifest lists the files of a store. A file that it does not list is garbage.
+// fileNamePattern matches the name of every file that a store writes. A store neither reads nor deletes any other entry of its directory.
+var fileNamePattern = regexp.MustCompile(`^(MANIFEST(\.tmp)?|\d{8,}\.log|state-\d+\.snapshot|[a-z]+(-\d+){2,3}(\.\d+)?\.run)$`)
+
+// manifest lists the files of a store. Any other file that matches fileNamePattern is garbage.
 type manifest struct {
 	Version int
 	ChainID string

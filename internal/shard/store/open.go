@@ -44,7 +44,7 @@ func (s *Store) prefetchFilters() {
 	}
 }
 
-// loadManifest reads or creates the manifest, and removes the files that it does not list.
+// loadManifest reads or creates the manifest, and removes the store's files that it does not list.
 func (s *Store) loadManifest() error {
 	fs, directory := s.options.FS, s.options.Directory
 	if err := completeInstallation(fs, directory); err != nil {
@@ -57,6 +57,7 @@ func (s *Store) loadManifest() error {
 	if err != nil {
 		return err
 	}
+	names = slices.DeleteFunc(names, func(name string) bool { return !fileNamePattern.MatchString(name) })
 	slices.Sort(names)
 	empty := newEmptyManifest(&s.options)
 	s.catalog.seed = empty.getSeed()
