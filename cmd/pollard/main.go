@@ -41,8 +41,11 @@ func main() {
 			group.Args, group.RunE = cobra.NoArgs, func(command *cobra.Command, _ []string) error { return command.Help() }
 		}
 	}
-	if err := rootCommand.ExecuteContext(ctx); err != nil {
+	err := rootCommand.ExecuteContext(ctx)
+	if err != nil {
 		rootCommand.PrintErrln("pollard:", err)
+	}
+	if flushOutputs(); err != nil {
 		os.Exit(1)
 	}
 }

@@ -59,7 +59,7 @@ func newProcessCommand(role wire.Role, summary string) *cobra.Command {
 		if _, _, ok := syntax.ParseAddress(grpcListen); grpcListen != "" && !ok {
 			return fmt.Errorf("--grpc-listen %q is not HOST:PORT or :PORT", grpcListen)
 		}
-		ctx := newStopContext(command.Context())
+		ctx, logOutput := newStopContext(command.Context()), queueOutputs()
 		process, err := config.LoadProcess(*configDirectory)
 		if err != nil {
 			return err
@@ -72,9 +72,9 @@ func newProcessCommand(role wire.Role, summary string) *cobra.Command {
 		if err := cmp.Or(process.Resolve(), level.UnmarshalText([]byte(*logLevel))); err != nil {
 			return err
 		}
-		logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
+		logger := installLogger(logOutput, level)
 		logger.Info("starting", "name", process.Name, "version", version.GetRelease())
-		options := daemon.Options{Process: process, DataDirectory: *dataDirectory, GRPCListen: grpcListen, Logger: logger}
+		options := daemon.Options{Process: process, DataDirectory: *dataDirectory, GRPCListen: grpcListen, Logger: logger, CountLostLogLines: logOutput.CountLostLines}
 		if command.Flags().Changed("first-core") {
 			options.FirstCore = new(int(firstCore))
 		}

@@ -69,6 +69,7 @@ A process that exits is reported and not restarted.`,
 
 // runCluster starts the cluster, calls use when it is ready, and then stops it.
 func (f *upFlags) runCluster(use func(*config.Cluster) error) error {
+	queueOutputs()
 	if f.proverWorkers > config.MaxWorkers {
 		return fmt.Errorf("--prover-workers is %d, expected 1 to %d", f.proverWorkers, config.MaxWorkers)
 	}

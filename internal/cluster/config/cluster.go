@@ -99,7 +99,7 @@ func (c *Cluster) loadProcesses() error {
 	}
 	c.Processes = nil
 	for _, entry := range entries {
-		if !entry.IsDir() {
+		if !entry.IsDir() || !namePattern.MatchString(entry.Name()) {
 			continue
 		}
 		process, err := LoadProcess(c.GetPath(configDirectory, entry.Name()))

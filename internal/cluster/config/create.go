@@ -172,7 +172,7 @@ func (c *Cluster) writeProcess(member *Member, peers []*Member) (*Process, error
 		if err != nil {
 			return nil, err
 		}
-		sharedFiles = append(sharedFiles, balanceFiles...)
+		sharedFiles = append(sharedFiles, slices.DeleteFunc(balanceFiles, func(path string) bool { return datadir.IsSystemEntry(filepath.Base(path)) })...)
 	}
 	// Hard links keep each config directory self-contained at the cost of one copy.
 	for _, name := range sharedFiles {

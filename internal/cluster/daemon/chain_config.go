@@ -85,10 +85,12 @@ func (d *daemon) activateVersion(active uint32) error {
 	return nil
 }
 
-// saveChainConfigs writes off the loops. A failure costs only time after a restart, so the process continues.
+// saveChainConfigs writes off the loops. A failed write costs only time after a restart, so the process continues.
 func (d *daemon) saveChainConfigs() {
 	for range d.unsavedConfig {
-		if err := datadir.SaveChainConfig(d.DataDirectory, d.chainConfig.Load()); err != nil {
+		if err := d.data.CheckPresent(); err != nil {
+			d.loop.Fail(err)
+		} else if err := datadir.SaveChainConfig(d.DataDirectory, d.chainConfig.Load()); err != nil {
 			d.Logger.Warn("cannot save the chain's configuration", "error", err)
 		}
 	}

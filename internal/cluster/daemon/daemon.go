@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pollard-pay/pollard/internal/cluster/config"
+	"github.com/pollard-pay/pollard/internal/cluster/datadir"
 	"github.com/pollard-pay/pollard/internal/cluster/discovery"
 	"github.com/pollard-pay/pollard/internal/cluster/pki"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
@@ -34,6 +35,8 @@ type Options struct {
 	// GRPCListen is the address of a node's port for small gRPC calls, or empty.
 	GRPCListen string
 	Logger     *slog.Logger
+	// CountLostLogLines returns the number of lines that did not reach the output of Logger.
+	CountLostLogLines func() uint64
 }
 
 type daemon struct {
@@ -41,6 +44,8 @@ type daemon struct {
 	credentials *pki.Credentials
 	metrics     *prometheus.Registry
 	runtime     *eventloop.Process
+	// data is nil if DataDirectory is empty.
+	data *datadir.Directory
 	// loop runs the daemon's own timers.
 	loop      eventloop.Loop
 	transport *transport.Transport
@@ -72,11 +77,10 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	if options.DataDirectory != "" || process.Role != wire.RoleProver {
-		release, err := process.OpenDataDirectory(options.DataDirectory)
-		if err != nil {
+		if d.data, err = datadir.Open(options.DataDirectory, process.GetOwner()); err != nil {
 			return err
 		}
-		retainedLocks = append(retainedLocks, release)
+		go d.watchDataDirectory()
 		d.registerDiskMetrics()
 	}
 	tuneGarbageCollector(d.loop, process.Role)
@@ -99,9 +103,6 @@ func Run(ctx context.Context, options Options) error {
 	}
 	return nil
 }
-
-// retainedLocks keeps the garbage collector from closing a data directory's lock.
-var retainedLocks []func() error
 
 func (d *daemon) startService() (*service, error) {
 	var err error

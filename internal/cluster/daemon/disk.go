@@ -2,11 +2,24 @@ package daemon
 
 import (
 	"math"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
+
+const dataDirectoryPollInterval = 500 * time.Millisecond
+
+// watchDataDirectory fails a process that has lost its data directory, even if it writes nothing. It never returns, which
+// keeps the garbage collector from closing the directory's lock.
+func (d *daemon) watchDataDirectory() {
+	for range time.Tick(dataDirectoryPollInterval) {
+		if err := d.data.CheckPresent(); err != nil {
+			d.loop.Fail(err)
+		}
+	}
+}
 
 func (d *daemon) registerDiskMetrics() {
 	addGauge := func(name, help string, getBytes func(vfs.DiskUsage) uint64) {

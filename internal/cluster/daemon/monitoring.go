@@ -27,6 +27,9 @@ const (
 func (d *daemon) serveMonitoring(readiness http.Handler) error {
 	d.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewBuildInfoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	promauto.With(d.metrics).NewCounterFunc(prometheus.CounterOpts{
+		Name: "pollard_log_lost_lines_total", Help: "Log lines lost because standard error was blocked, closed or on a full disk.",
+	}, func() float64 { return float64(d.CountLostLogLines()) })
 	address := d.Process.MonitoringListen
 	listener, err := openListener(address, !config.IsLoopback(address), &tls.Config{
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return d.credentials.GetCertificate(), nil },

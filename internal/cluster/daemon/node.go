@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pollard-pay/pollard/internal/cluster/genesis"
@@ -41,7 +40,7 @@ func (d *daemon) startNode() (*service, error) {
 		imported = references
 	}
 	ledgerNode, err := node.New(node.Options{
-		Name: d.Process.Name, Runtime: d.runtime, Network: d.transport, FS: vfs.Default, Directory: d.DataDirectory,
+		Name: d.Process.Name, Runtime: d.runtime, Network: d.transport, FS: d.data, Directory: d.DataDirectory,
 		Genesis: d.Process.Genesis, LoadGenesis: d.Process.LoadGenesisState, OnConfig: d.applyChainConfig, OpenLocation: openLocation,
 		ReadReferences: references.ReadPart, Logger: d.Logger, Metrics: d.metrics,
 	})

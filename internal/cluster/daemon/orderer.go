@@ -5,15 +5,13 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/pollard-pay/pollard/internal/ledger/proof"
 	"github.com/pollard-pay/pollard/internal/ordering/orderer"
 )
 
 func (d *daemon) startOrderer() (*service, error) {
 	member, err := orderer.New(orderer.Options{
-		Name: d.Process.Name, Loop: d.runtime.NewLoop("orderer"), Network: d.transport, FS: vfs.Default, Directory: d.DataDirectory,
+		Name: d.Process.Name, Loop: d.runtime.NewLoop("orderer"), Network: d.transport, FS: d.data, Directory: d.DataDirectory,
 		Genesis: d.Process.Genesis, Verifier: proof.NewVerifier(), OnConfig: d.applyChainConfig, Logger: d.Logger, Metrics: d.metrics,
 	})
 	if err != nil {

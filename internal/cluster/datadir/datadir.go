@@ -9,7 +9,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -17,6 +16,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
 
 	"github.com/pollard-pay/pollard/internal/platform/version"
@@ -60,7 +60,7 @@ func encodeOwner(formatVersion int, owner Owner) []byte {
 
 // Lock creates directory if necessary and locks it until Close or the end of the process. The lock is
 // on the directory itself, so it writes no file.
-func Lock(directory string) (io.Closer, error) {
+func Lock(directory string) (*os.File, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
@@ -98,7 +98,7 @@ func RunLocked(directory string, use func() error) error {
 // Open locks directory and checks that it belongs to owner. An empty directory becomes owner's.
 // It syncs the content, which an operator may just have copied: all later writes depend on those files.
 // The caller must keep the result reachable for as long as it uses the directory.
-func Open(directory string, owner Owner) (io.Closer, error) {
+func Open(directory string, owner Owner) (*Directory, error) {
 	lock, err := Lock(directory)
 	if err != nil {
 		return nil, err
@@ -116,7 +116,7 @@ func Open(directory string, owner Owner) (io.Closer, error) {
 		lock.Close()
 		return nil, fmt.Errorf("data directory %s: %w", directory, err)
 	}
-	return lock, nil
+	return &Directory{FS: vfs.Default, lock: lock}, nil
 }
 
 // RaiseFormatVersion records that the directory of owner, which is open, may from now on hold data of formatVersion.
@@ -168,14 +168,19 @@ func countDifferentBytes(a, b []byte) int {
 	return count
 }
 
+// IsSystemEntry reports whether name is like those that file systems and storage systems add to a directory, such as
+// lost+found, .snapshot, ~snapshot, @eaDir, #recycle and $RECYCLE.BIN. So are the temporary files of WriteFile.
+func IsSystemEntry(name string) bool {
+	return name == "lost+found" || strings.IndexAny(name, ".~@#$") == 0
+}
+
 func claimEmptyDirectory(directory string, owner Owner) error {
 	entries, err := os.ReadDir(directory)
 	if err != nil {
 		return err
 	}
 	for _, entry := range entries {
-		// A mount point has lost+found, and an interrupted claim leaves a temporary file.
-		if name := entry.Name(); name != "lost+found" && !strings.HasPrefix(name, "."+OwnerFile) {
+		if name := entry.Name(); !IsSystemEntry(name) {
 			return fmt.Errorf("holds %q but no %s, expected an empty directory or the data of %s", name, OwnerFile, owner.Name)
 		}
 	}

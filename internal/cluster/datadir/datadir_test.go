@@ -60,8 +60,10 @@ func TestUnknownContentIsRefusedUnchanged(t *testing.T) {
 
 func TestMountPointCountsAsEmpty(t *testing.T) {
 	directory := t.TempDir()
-	if err := os.Mkdir(filepath.Join(directory, "lost+found"), 0o700); err != nil {
-		t.Fatal(err)
+	for _, name := range []string{"lost+found", ".snapshot", "~snapshot", "@eaDir", "#recycle", "$RECYCLE.BIN"} {
+		if err := os.Mkdir(filepath.Join(directory, name), 0o700); err != nil {
+			t.Fatal(err)
+		}
 	}
 	if _, err := Open(directory, testOwner); err != nil {
 		t.Fatal(err)
