@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"time"
 
@@ -34,7 +35,7 @@ archived height are no longer available from the cluster.` + locationHelp,
 		height := block.Height(heightFlag)
 		options, err := newBackupOptions(command, ledger, *location, flags.timeout)
 		if err == nil && command.Flags().Changed("older-than") {
-			height, err = backup.FindHeight(command.Context(), ledger, time.Now().Add(-age))
+			height, err = findHeightByAge(command.Context(), ledger, age)
 		}
 		if err == nil {
 			height, err = backup.Archive(command.Context(), options, height)
@@ -49,4 +50,12 @@ archived height are no longer available from the cluster.` + locationHelp,
 		return err
 	})
 	rootCommand.AddCommand(command)
+}
+
+func findHeightByAge(ctx context.Context, ledger *client.Client, age time.Duration) (block.Height, error) {
+	clock, err := readLedgerTime(ctx, ledger)
+	if err != nil {
+		return 0, err
+	}
+	return backup.FindHeight(ctx, ledger, clock.LedgerTime.Time().Add(-age))
 }

@@ -13,13 +13,13 @@ import (
 	"github.com/pollard-pay/pollard/client"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/evidence"
+	"github.com/pollard-pay/pollard/internal/ordering/ledgertime"
 	"github.com/pollard-pay/pollard/internal/platform/syntax"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 const (
-	// orderingTimeMargin exceeds the time from a block's ordering time to its commit, plus the usual difference
-	// between two synchronized clocks.
+	// orderingTimeMargin exceeds the time from a block's ordering time to its commit, plus the error of a node's ledger time.
 	orderingTimeMargin = 5 * time.Second
 	heightPollInterval = 250 * time.Millisecond
 )
@@ -97,22 +97,35 @@ func (f *heightFlags) resolveHeight(command *cobra.Command, ledger *client.Clien
 
 // waitForFinalHeight returns the last height that is ordered up to end.
 func waitForFinalHeight(command *cobra.Command, ledger *client.Client, end time.Time) (uint64, error) {
+	if height, isFinal, err := ledger.LookUpHeight(command.Context(), end); err != nil || isFinal {
+		return height, err
+	}
+	clock, err := readLedgerTime(command.Context(), ledger)
+	if err != nil {
+		return 0, err
+	}
 	for {
-		remaining := time.Until(end)
+		now := clock.Extrapolate(time.Now()).Time()
+		remaining := end.Sub(now)
 		height, isFinal, err := ledger.LookUpHeight(command.Context(), end)
 		switch {
 		case err != nil || isFinal:
 			return height, err
-		case remaining > time.Second: // The current second, as `date` prints it, is awaited.
-			return 0, fmt.Errorf("--until ends at %s, which has not passed, so the result would be incomplete: "+
-				"omit --until to include everything so far", end.Format(time.RFC3339Nano))
+		case remaining > time.Second+ledgertime.MaxOffset: // The current second, as `date` prints it, is awaited.
+			return 0, fmt.Errorf("--until ends at %s, which has not passed at the ledger time %s, so the result would be incomplete: "+
+				"omit --until to include everything so far", end.Format(time.RFC3339Nano), now.Format(time.RFC3339))
 		case remaining < -orderingTimeMargin: // An idle ledger orders no block that would make the height final.
-			command.PrintErrf("No block was ordered after %s. Height %d is the last one up to that time, unless the clocks of this machine and the orderers differ.\n",
+			command.PrintErrf("No block was ordered after %s. Height %d is the last one up to that time.\n",
 				end.Format(time.RFC3339Nano), height)
 			return height, nil
 		}
 		time.Sleep(heightPollInterval)
 	}
+}
+
+func readLedgerTime(ctx context.Context, ledger *client.Client) (ledgertime.Sample, error) {
+	status, err := ledger.GetStatus(ctx)
+	return ledgertime.Sample{LedgerTime: block.NewTimestamp(status.GetLedgerTime().AsTime()), At: time.Now()}, err
 }
 
 func checkGenesisTime(ctx context.Context, ledger *client.Client, end time.Time) error {

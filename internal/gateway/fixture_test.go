@@ -131,7 +131,10 @@ type fakeChain struct {
 	lacksMajority, isHung atomic.Bool
 	// healthySince is in Unix milliseconds.
 	healthySince atomic.Int64
+	ledgerTime   atomic.Uint64
 }
+
+func (c *fakeChain) LedgerTime() block.Timestamp { return block.Timestamp(c.ledgerTime.Load()) }
 
 func (c *fakeChain) View() *chain.View { return c.view.Load() }
 

@@ -159,6 +159,8 @@ func (b adminBackend) SurveyProcesses(context.Context, []string) map[string]disc
 
 func (b adminBackend) View() *chain.View { return b.node.Ordering().View() }
 
+func (b adminBackend) LedgerTime() block.Timestamp { return b.node.Ordering().LedgerTime() }
+
 func (b adminBackend) ReadIndex(done func(block.Height, error)) {
 	b.awaitCall(func(markDone func()) {
 		b.node.Ordering().ReadIndex(func(height block.Height, err error) { done(height, err); markDone() })

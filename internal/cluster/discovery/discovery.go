@@ -48,8 +48,8 @@ type Service struct {
 }
 
 type answer struct {
-	name  string
-	hello *wire.Hello
+	name    string
+	process Process
 }
 
 // NewService returns the service of the named process.
@@ -80,7 +80,7 @@ func (s *Service) HandleMessage(from wire.Peer, message proto.Message) bool {
 }
 
 func (s *Service) buildInfo(requestID uint64) *wire.ProcessInfo {
-	info := &wire.ProcessInfo{RequestId: requestID, Hello: s.transport.BuildHello()}
+	info := &wire.ProcessInfo{RequestId: requestID, Hello: s.transport.BuildHello(), WallTime: time.Now().UnixMicro()}
 	for name := range s.wasHeard {
 		for _, address := range s.transport.ListAddresses(name) {
 			info.Orderers = append(info.Orderers, &wire.OrdererConfig{Name: name, Address: address})
@@ -98,7 +98,7 @@ func (s *Service) handleInfo(sender string, info *wire.ProcessInfo) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	select {
-	case s.surveys[info.GetRequestId()] <- answer{sender, info.GetHello()}:
+	case s.surveys[info.GetRequestId()] <- answer{sender, Process{Hello: info.GetHello(), ClockOffset: time.Until(time.UnixMicro(info.GetWallTime()))}}:
 	default: // The survey has ended or is behind, and asks again.
 	}
 }
@@ -147,10 +147,12 @@ func ListProcesses(config *wire.Config) (names []string) {
 	return names
 }
 
-// Process is what a survey has found out about one process. At most one field is set.
+// Process is what a survey has found out about one process. At most one of Hello and VersionError is set.
 type Process struct {
 	// Hello is the process's description of itself, if it has answered.
 	Hello *wire.Hello
+	// ClockOffset is its wall clock when it answered, minus this process's when the answer arrived.
+	ClockOffset time.Duration
 	// VersionError says why this process and that one cannot communicate.
 	VersionError error
 }
@@ -173,7 +175,7 @@ func (s *Service) SurveyProcesses(ctx context.Context, names []string) map[strin
 			resend = time.After(resendInterval)
 		case received := <-answers:
 			if index := slices.Index(silent, received.name); index >= 0 {
-				processes[received.name], silent = Process{Hello: received.hello}, slices.Delete(silent, index, index+1)
+				processes[received.name], silent = received.process, slices.Delete(silent, index, index+1)
 			}
 		case <-ctx.Done():
 		}

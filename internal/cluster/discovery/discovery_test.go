@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -21,11 +22,15 @@ type fakeTransport struct {
 	services     map[string]*Service
 	addresses    map[string]string
 	requestCount int
+	clockOffset  time.Duration
 }
 
 func (f *fakeTransport) Send(to string, message proto.Message) {
 	if _, isRequest := message.(*wire.ProcessInfoRequest); isRequest {
 		f.requestCount++
+	}
+	if info, isInfo := message.(*wire.ProcessInfo); isInfo {
+		info.WallTime += f.clockOffset.Microseconds()
 	}
 	if recipient := f.services[to]; recipient != nil {
 		recipient.HandleMessage(wire.Peer{Name: f.name}, message)
@@ -79,6 +84,16 @@ func TestOrderersAreFoundThroughOneProver(t *testing.T) {
 			t.Errorf("with %d orderers heard, a search made %d requests, expected %d", heardCount, node.requestCount, expected)
 		}
 	}
+}
+
+func TestSurveyMeasuresClockOffsets(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, transports := startServices("node-1", "orderer-1")
+		transports[1].clockOffset = time.Hour
+		if offset := transports[0].services["node-1"].SurveyProcesses(t.Context(), []string{"orderer-1"})["orderer-1"].ClockOffset; offset != time.Hour {
+			t.Errorf("the clock offset is %v, expected 1h", offset)
+		}
+	})
 }
 
 func TestSurveyTellsSilenceFromAnotherVersion(t *testing.T) {

@@ -136,6 +136,8 @@ func (m *model) SurveyProcesses(context.Context, []string) map[string]discovery.
 
 func (m *model) View() *chain.View { return m.view }
 
+func (m *model) LedgerTime() block.Timestamp { return m.view.Timestamp }
+
 func (m *model) ReadIndex(done func(block.Height, error)) {
 	m.advanceTime()
 	done(0, nil)

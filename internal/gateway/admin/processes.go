@@ -21,7 +21,7 @@ func (s *Service) RegisterProcess(ctx context.Context, request *pollardv1.Regist
 	if !syntax.IsDialableAddress(address) {
 		return nil, connect.Errorf(connect.CodeInvalidArgument, "address %q is not HOST:PORT", address)
 	}
-	if notBefore := request.GetCertificateNotBefore(); notBefore < 0 || notBefore > time.Now().Unix() {
+	if notBefore := request.GetCertificateNotBefore(); notBefore < 0 || notBefore > max(time.Now().Unix(), s.chain.LedgerTime().Time().Unix()) {
 		return nil, connect.Errorf(connect.CodeInvalidArgument, "certificateNotBefore is %d, expected a past time in Unix seconds", notBefore)
 	}
 	var stoppedAddress string

@@ -34,6 +34,7 @@ type Node interface {
 // Chain is the part of *client.Client that the service uses.
 type Chain interface {
 	View() *chain.View
+	LedgerTime() block.Timestamp
 	ReadIndex(done func(block.Height, error))
 	Propose(command *wire.Command, done func(error))
 }

@@ -13,6 +13,7 @@ import (
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/gateway/auth"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
@@ -100,6 +101,19 @@ func TestTokenCannotCreateOneThatOutlivesIt(t *testing.T) {
 		err := getError(s.CreateToken(ctx, &pollardv1.CreateTokenRequest{Token: &pollardv1.Token{Name: name, Scopes: []string{"read"}, ExpiresAt: expiresAt}}))
 		if (err == nil) != (name == "same") {
 			t.Errorf("the creation of token %q returns %v", name, err)
+		}
+	}
+}
+
+func TestNewTokenMustExpireAfterTheLedgerTime(t *testing.T) {
+	for _, clockOffset := range []time.Duration{24 * time.Hour, -24 * time.Hour} {
+		m, s := newModel(t, 1, 3, 0, 3)
+		m.view.Timestamp = block.NewTimestamp(time.Now().Add(-clockOffset))
+		for _, lifetime := range []time.Duration{0, time.Second} {
+			token := &pollardv1.Token{Name: "brief", Scopes: []string{"read"}, ExpiresAt: timestamppb.New(m.view.Timestamp.Time().Add(lifetime))}
+			if err := getError(s.CreateToken(newAdminContext(t), &pollardv1.CreateTokenRequest{Token: token})); (err == nil) != (lifetime > 0) {
+				t.Errorf("with a clock offset of %v, a lifetime of %v returns %v", clockOffset, lifetime, err)
+			}
 		}
 	}
 }

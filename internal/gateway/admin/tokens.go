@@ -35,7 +35,7 @@ func GenerateSecret() (secret string, hash []byte) {
 // CreateToken implements pollard.v1.AdminService.
 func (s *Service) CreateToken(ctx context.Context, request *pollardv1.CreateTokenRequest) (*pollardv1.CreateTokenResponse, error) {
 	response := new(pollardv1.CreateTokenResponse)
-	token, err := parseToken(request.GetToken())
+	token, err := s.parseToken(request.GetToken())
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +66,7 @@ func (s *Service) CreateToken(ctx context.Context, request *pollardv1.CreateToke
 	return response, err
 }
 
-func parseToken(public *pollardv1.Token) (*wire.TokenConfig, error) {
+func (s *Service) parseToken(public *pollardv1.Token) (*wire.TokenConfig, error) {
 	token := &wire.TokenConfig{Name: public.GetName(), Scopes: public.GetScopes(), RateLimit: public.GetRateLimit()}
 	if count := len(public.GetPayers()); count > maxPayerRanges {
 		return nil, connect.Errorf(connect.CodeInvalidArgument, "payers has %d ranges, above the limit of %d", count, maxPayerRanges)
@@ -80,7 +80,7 @@ func parseToken(public *pollardv1.Token) (*wire.TokenConfig, error) {
 	}
 	token.Payers = auth.MergeRanges(token.Payers)
 	if expiry := public.GetExpiresAt(); expiry != nil {
-		if !expiry.IsValid() || !expiry.AsTime().After(time.Now()) {
+		if !expiry.IsValid() || !expiry.AsTime().After(s.chain.LedgerTime().Time()) {
 			return nil, connect.Errorf(connect.CodeInvalidArgument, "expiresAt %s is not in the future", expiry.AsTime().Format(time.RFC3339))
 		}
 		token.ExpiresAt = expiry.AsTime().UnixMicro()

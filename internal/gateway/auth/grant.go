@@ -88,5 +88,3 @@ func (g *Grant) IsOutlivedBy(other Grant) bool {
 
 // FormatExpiry returns the time of expiry, which must be set.
 func (g *Grant) FormatExpiry() string { return g.expiresAt.Format(time.RFC3339Nano) }
-
-func (g *Grant) hasExpired() bool { return !g.expiresAt.IsZero() && !time.Now().Before(g.expiresAt) }

@@ -2,11 +2,13 @@
 package auth
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect/v2"
 	"golang.org/x/sync/semaphore"
@@ -45,14 +47,22 @@ func WithCaller(ctx context.Context, caller *Caller) context.Context {
 func GetCaller(ctx context.Context) *Caller { return ctx.Value(callerKey{}).(*Caller) }
 
 // checkValid returns the error for a token that is unknown, if c is nil, or that has expired.
-func (c *Caller) checkValid() error {
+func (c *Caller) checkValid(ledger *backend.Ledger) error {
 	switch {
 	case c == nil:
 		return errUnknownToken
-	case c.hasExpired():
-		return connect.Errorf(connect.CodeUnauthenticated, "token %q expired at %s", c.Name, c.FormatExpiry())
+	case c.expiresAt.IsZero():
+		return nil
 	}
-	return nil
+	// A node without a ledger time has heard no orderer since it started, and serves only its status.
+	now := cmp.Or(ledger.Chain.LedgerTime(), block.NewTimestamp(time.Now()))
+	switch view := ledger.Chain.View(); {
+	case now.Time().Before(c.expiresAt):
+		return nil
+	case view != nil && view.SubtractLead(now).Time().Before(c.expiresAt):
+		return connect.Errorf(connect.CodeUnavailable, "token %q expired at %s in ledger time, but the orderers' clocks have not reached that time", c.Name, c.FormatExpiry())
+	}
+	return connect.Errorf(connect.CodeUnauthenticated, "token %q expired at %s", c.Name, c.FormatExpiry())
 }
 
 // tokenCache indexes the tokens of the newest configuration.
@@ -114,7 +124,7 @@ func NewAuthenticator(ledger *backend.Ledger) *Authenticator {
 
 // CheckCaller fails if the token of caller has expired, or the node has learned that it is revoked.
 func (a *Authenticator) CheckCaller(caller *Caller) error {
-	return a.findCaller(caller.hash).checkValid()
+	return a.findCaller(caller.hash).checkValid(a.ledger)
 }
 
 func (a *Authenticator) findCaller(hash tokenHash) *Caller {
@@ -142,7 +152,7 @@ func (a *Authenticator) AuthenticateCaller(ctx context.Context, authorization st
 		}
 		holder = a.findCaller(hash)
 	}
-	if err := holder.checkValid(); err != nil {
+	if err := holder.checkValid(a.ledger); err != nil {
 		return nil, err
 	}
 	return holder, nil

@@ -15,6 +15,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/gateway/backend"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/ordering/ledgertime"
 	"github.com/pollard-pay/pollard/internal/platform/rpc"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
@@ -76,6 +77,9 @@ func (s *Service) GetStatus(ctx context.Context, request *pollardv1.GetStatusReq
 	status.addProvers(s.getProverWorkers())
 	if !status.isPartial() {
 		status.Height, status.ChainHash, status.OrderedAt = uint64(view.Height), view.ChainHash.String(), timestamppb.New(view.Timestamp.Time())
+		now := s.ledger.Chain.LedgerTime()
+		status.LedgerTime = timestamppb.New(now.Time())
+		status.addClockProblems(orderers, ledgertime.ComputeOffset(time.Now(), now))
 		status.addShards(reports)
 		status.addHistory(reports)
 		if request.GetWithActivity() {

@@ -72,10 +72,12 @@ type Options struct {
 
 // Transport connects one process to its peers. It is safe for concurrent use.
 type Transport struct {
-	options    Options
-	ctx        context.Context
-	cancel     context.CancelFunc
-	goroutines sync.WaitGroup
+	options       Options
+	ctx           context.Context
+	cancel        context.CancelFunc
+	goroutines    sync.WaitGroup
+	startTime     time.Time
+	readWallClock func() time.Time
 
 	mutex       sync.RWMutex
 	peers       map[string]*peer
@@ -101,7 +103,7 @@ func New(options Options) *Transport {
 		return promauto.With(options.Metrics).NewCounter(prometheus.CounterOpts{Name: "pollard_transport_" + name, Help: help})
 	}
 	t := &Transport{
-		options: options, peers: make(map[string]*peer),
+		options: options, peers: make(map[string]*peer), startTime: time.Now(), readWallClock: time.Now,
 		sentBytes:          newCounter("sent_bytes_total", "Bytes of the frames sent to peers."),
 		receivedBytes:      newCounter("received_bytes_total", "Bytes of the frames received from peers."),
 		droppedMessages:    newCounter("dropped_messages_total", "Messages dropped because a peer was unreachable or its queue was full."),
@@ -184,5 +186,6 @@ func (t *Transport) newTLSConfig() *tls.Config {
 		MinVersion: tls.VersionTLS13, NextProtos: []string{protocolName}, Certificates: []tls.Certificate{*certificate},
 		RootCAs: roots, ClientCAs: roots, ClientAuth: tls.RequireAndVerifyClientCert,
 		SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
+		Time: func() time.Time { return t.getCertificateTime(certificate.Leaf) },
 	}
 }

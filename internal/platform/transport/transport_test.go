@@ -64,6 +64,7 @@ type endpointOptions struct {
 	issuer, trusted *pki.Authority
 	chainID         block.Hash
 	versions        version.Range
+	clockStepYears  int
 	wrapConnection  func(accepted net.Conn) net.Conn
 }
 
@@ -82,6 +83,7 @@ func startEndpoint(t *testing.T, options endpointOptions) *endpoint {
 		GetCredentials: func() (*tls.Certificate, *x509.CertPool) { return &certificate, roots },
 		Logger:         slog.New(slog.NewTextHandler(e, nil)),
 	})
+	e.readWallClock = func() time.Time { return time.Now().AddDate(options.clockStepYears, 0, 0) }
 	e.Serve(func(from wire.Peer, message proto.Message) bool {
 		e.deliveries <- delivery{from, message}
 		return true
