@@ -59,22 +59,25 @@ type Options struct {
 	GetCondition func() *peers.Condition
 	// NewPeerTLSConfig returns the configuration that verifies another node's public certificate.
 	NewPeerTLSConfig func() *tls.Config
-	Logger           *slog.Logger
-	Metrics          prometheus.Registerer
+	// OnAuthenticated, if not nil, gets the context of each call that has a valid token.
+	OnAuthenticated func(context.Context)
+	Logger          *slog.Logger
+	Metrics         prometheus.Registerer
 }
 
 // Gateway is the http.Handler of the public services, /healthz and /readyz. Streams need HTTP/2.
 type Gateway struct {
-	ledger        *backend.Ledger
-	authenticator *auth.Authenticator
-	admission     *admission.Controller
-	relay         *relay.Relay
-	getCondition  func() *peers.Condition
-	logger        *slog.Logger
-	metrics       *metrics
-	services      *connect.Server
-	mux           *http.ServeMux
-	sendTimeout   time.Duration
+	ledger          *backend.Ledger
+	authenticator   *auth.Authenticator
+	admission       *admission.Controller
+	relay           *relay.Relay
+	getCondition    func() *peers.Condition
+	onAuthenticated func(context.Context)
+	logger          *slog.Logger
+	metrics         *metrics
+	services        *connect.Server
+	mux             *http.ServeMux
+	sendTimeout     time.Duration
 	// peerConfigVersion is the newest configuration version that another node has reported.
 	peerConfigVersion atomic.Uint64
 	// policies has an element for each procedure, and is not modified after New.
@@ -109,7 +112,7 @@ func New(options Options) *Gateway {
 	g := &Gateway{
 		ledger: ledger, authenticator: auth.NewAuthenticator(ledger), sendTimeout: sendTimeout,
 		logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)), metrics: newMetrics(factory),
-		mux: http.NewServeMux(), policies: make(map[string]*policy), getCondition: options.GetCondition,
+		mux: http.NewServeMux(), policies: make(map[string]*policy), getCondition: options.GetCondition, onAuthenticated: options.OnAuthenticated,
 	}
 	g.draining, g.startDraining = context.WithCancelCause(context.Background())
 	g.admission = admission.NewController(g.draining, options.MemoryBytes, factory)

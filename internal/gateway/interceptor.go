@@ -59,6 +59,9 @@ func (g *Gateway) authorizeCaller(ctx context.Context, authorization, action str
 		return nil, err
 	}
 	holder, err := g.authenticator.AuthenticateCaller(ctx, authorization)
+	if err == nil && g.onAuthenticated != nil {
+		g.onAuthenticated(ctx)
+	}
 	if err == nil && holder.Scopes&scopes == 0 {
 		return nil, connect.Errorf(connect.CodePermissionDenied, "%s needs the scope %s, which token %q does not have", action, scopes, holder.Name)
 	}

@@ -2,12 +2,21 @@ package operations
 
 import (
 	"fmt"
+	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/client"
 	"github.com/pollard-pay/pollard/test/harness"
 )
@@ -75,4 +84,52 @@ func TestProcessExitsAndRefillsAfterItsDataDirectoryIsMoved(t *testing.T) {
 	}
 	cluster.WaitUntilReady(t)
 	harness.RequireBalances(t, cluster.NewNodeClient(t, "node-1"), map[uint64]uint64{2: harness.InitialBalance + 1})
+}
+
+// newRoutingCaller returns a function that calls GetRouting with a token, and also returns its connection's local address.
+func newRoutingCaller(t *testing.T, cluster *harness.Cluster, address string) func() (*pollardv1.GetRoutingResponse, string) {
+	connection, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	harness.RequireNoError(t, err)
+	t.Cleanup(func() { connection.Close() })
+	return func() (*pollardv1.GetRoutingResponse, string) {
+		routing, server := new(pollardv1.GetRoutingResponse), new(peer.Peer)
+		ctx := metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer "+cluster.ClientConfig.Token)
+		harness.RequireNoError(t, connection.Invoke(ctx, harness.ServicePath+"GetRouting", &pollardv1.GetRoutingRequest{}, routing, grpc.Peer(server)))
+		return routing, server.LocalAddr.String()
+	}
+}
+
+func TestIdleConnectionsLeaveDescriptorsAndKeepNoCallerOut(t *testing.T) {
+	t.Parallel()
+	const descriptorLimit = 256
+	cluster := harness.Start(t, harness.Options{Shards: 1, Accounts: 10, Provers: 1})
+	node := cluster.GetProcess("node-1")
+	restartInShell(t, node, fmt.Sprintf(`ulimit -n %d && exec "$@" --grpc-listen=127.0.0.1:0`, descriptorLimit))
+	cluster.WaitUntilReady(t)
+	apiAddress := strings.TrimPrefix(node.Endpoint, "http://")
+	routing, _ := newRoutingCaller(t, cluster, apiAddress)()
+	openIdleConnections := func(address, greeting string) {
+		for range descriptorLimit {
+			socket, err := net.Dial("tcp", address)
+			harness.RequireNoError(t, err)
+			t.Cleanup(func() { socket.Close() })
+			_, _ = io.WriteString(socket, greeting) // The node may have closed the connection.
+		}
+	}
+	openIdleConnections(node.Address, "")
+	openIdleConnections(strings.TrimPrefix(node.MonitoringURL, "http://"), "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n")
+	for _, address := range []string{apiAddress, fmt.Sprint("127.0.0.1:", routing.GetGrpcPort())} {
+		const emptySettingsFrame = "\x00\x00\x00\x04\x00\x00\x00\x00\x00"
+		getRouting := newRoutingCaller(t, cluster, address)
+		_, before := getRouting()
+		openIdleConnections(address, http2.ClientPreface+emptySettingsFrame)
+		newRoutingCaller(t, cluster, address)()
+		if _, after := getRouting(); after != before {
+			t.Errorf("the connection from %s to %s was closed, although it has sent a token", before, address)
+		}
+	}
+	harness.RequireFinal(t, cluster.NewNodeClient(t, "node-1"), client.Transfer{From: 1, To: 2, Amount: 1})
+	if count := node.GetMetric(t, "process_open_fds"); count >= descriptorLimit*7/8 {
+		t.Errorf("the node has %v of %d descriptors open, expected an eighth to be free", count, descriptorLimit)
+	}
 }

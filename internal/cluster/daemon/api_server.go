@@ -5,11 +5,9 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
-	"golang.org/x/net/netutil"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
 
@@ -18,6 +16,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/gateway"
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
 	"github.com/pollard-pay/pollard/internal/gateway/dashboard"
+	"github.com/pollard-pay/pollard/internal/platform/connlimit"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -28,8 +27,6 @@ const (
 	leaveDelay = time.Second
 	// openCallTimeout bounds the wait for open API calls after that.
 	openCallTimeout = 10 * time.Second
-	// grpcConnectionDivisor gives the gRPC port a part of the limit on connections, each of which carries many calls.
-	grpcConnectionDivisor = 8
 )
 
 // apiServer serves a node's public ports.
@@ -41,29 +38,32 @@ type apiServer struct {
 }
 
 func (d *daemon) startAPI(options gateway.Options) (*apiServer, error) {
-	listener, err := d.openAPIListener(d.Process.APIListen)
+	listener, err := net.Listen("tcp", d.Process.APIListen)
 	if err != nil {
 		return nil, err
 	}
 	var grpcListener net.Listener
 	if d.GRPCListen != "" {
-		if grpcListener, err = d.openAPIListener(d.GRPCListen); err != nil {
+		if grpcListener, err = net.Listen("tcp", d.GRPCListen); err != nil {
 			return nil, err
 		}
 		options.GRPCPort = grpcListener.Addr().(*net.TCPAddr).Port
 	}
 	budget := applyMemoryBudget(d.Logger)
 	options.MemoryBytes, options.NewPeerTLSConfig = budget.computeCallBytes(0), d.newPeerTLSConfig
+	options.OnAuthenticated = markAuthenticated
 	api := gateway.New(options)
 	budget.followLiveHeap(d.loop, api.Admission().SetMemoryLimit)
 
 	s := &apiServer{gateway: api, grpc: newGRPCServer(api)}
-	if s.http, err = d.newAPIServer(api, budget.computeMaxConnections()); err != nil {
+	if s.http, err = d.newAPIServer(api); err != nil {
 		return nil, err
 	}
-	go d.runServer(listener, s.http.Serve)
+	maxConnections := min(budget.computeMaxConnections(), computeConnectionLimits().api)
+	d.Logger.Info("limit of API connections", "count", maxConnections)
+	go d.runServer(d.wrapAPIListener(listener, api, maxConnections), s.http.Serve)
 	if grpcListener != nil {
-		go d.runServer(netutil.LimitListener(grpcListener, budget.computeMaxConnections()/grpcConnectionDivisor), s.grpc.Serve)
+		go d.runServer(d.wrapAPIListener(grpcListener, api, maxConnections/grpcConnectionDivisor), s.grpc.Serve)
 	}
 	return s, nil
 }
@@ -99,15 +99,16 @@ func (d *daemon) newPeerTLSConfig() *tls.Config {
 	return config
 }
 
-// openAPIListener listens with TLS, unless the API is only for loopback.
-func (d *daemon) openAPIListener(address string) (net.Listener, error) {
-	return openListener(address, d.Process.HasTLSEndpoint(), &tls.Config{
+// wrapAPIListener adds TLS, unless the API is only for loopback.
+func (d *daemon) wrapAPIListener(listener net.Listener, api *gateway.Gateway, maxConnections int) net.Listener {
+	limit := connlimit.Options{Limit: maxConnections, OnLimit: func() { api.Admission().CountLimit(admission.CauseConnections) }}
+	return wrapListener(listener, limit, d.Process.HasTLSEndpoint(), &tls.Config{
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return d.credentials.GetPublicCertificate(), nil },
 	})
 }
 
 // newAPIServer returns the server of every protocol on the API port.
-func (d *daemon) newAPIServer(api *gateway.Gateway, maxConnections int) (*http.Server, error) {
+func (d *daemon) newAPIServer(api *gateway.Gateway) (*http.Server, error) {
 	mux := http.NewServeMux()
 	mux.Handle("/", api)
 	dashboard.Mount(mux)
@@ -116,7 +117,6 @@ func (d *daemon) newAPIServer(api *gateway.Gateway, maxConnections int) (*http.S
 	}
 	server := d.newHTTPServer(countOpenCalls(mux))
 	server.ConnContext, server.Protocols = attachConnection, new(http.Protocols)
-	server.ConnState = limitConnections(maxConnections, func() { api.Admission().CountLimit(admission.CauseConnections) })
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetHTTP2(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
@@ -124,19 +124,6 @@ func (d *daemon) newAPIServer(api *gateway.Gateway, maxConnections int) (*http.S
 	// those with output. A call stays open until it is final: see journal/single-transfer-calls.md.
 	//nolint:staticcheck // net/http has no setting that replaces the deprecated one.
 	return server, http2.ConfigureServer(server, &http2.Server{NewWriteScheduler: http2.NewRandomWriteScheduler})
-}
-
-// limitConnections returns a ConnState hook that closes each connection above limit at once.
-func limitConnections(limit int, onRefusal func()) func(net.Conn, http.ConnState) {
-	var openCount atomic.Int64
-	return func(connection net.Conn, state http.ConnState) {
-		if state == http.StateClosed {
-			openCount.Add(-1)
-		} else if state == http.StateNew && openCount.Add(1) > int64(limit) {
-			onRefusal()
-			_ = connection.Close()
-		}
-	}
 }
 
 func newGRPCServer(api *gateway.Gateway) *grpc.Server {

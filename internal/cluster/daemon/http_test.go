@@ -40,24 +40,6 @@ func TestBodyTimeoutEndsOnlyIncompleteRequests(t *testing.T) {
 	}
 }
 
-func TestConnectionAboveTheLimitIsClosed(t *testing.T) {
-	refusalCount := 0
-	track := limitConnections(1, func() { refusalCount++ })
-	isAccepted := func() bool {
-		connection, _ := net.Pipe()
-		track(connection, http.StateNew)
-		return connection.SetDeadline(time.Time{}) == nil
-	}
-	if !isAccepted() || isAccepted() || refusalCount != 1 {
-		t.Errorf("%d of 2 connections were refused, expected the second", refusalCount)
-	}
-	track(nil, http.StateClosed)
-	track(nil, http.StateClosed)
-	if !isAccepted() {
-		t.Error("a connection was refused after the others had closed")
-	}
-}
-
 func TestConnectionAnnouncesFramesWithinItsMemory(t *testing.T) {
 	server := httptest.NewUnstartedServer(nil)
 	server.Config = (&daemon{Options: Options{Logger: slog.New(slog.DiscardHandler)}}).newHTTPServer(http.NotFoundHandler())

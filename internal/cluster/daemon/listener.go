@@ -6,22 +6,30 @@ import (
 	"net"
 	"net/http"
 
+	"google.golang.org/grpc/peer"
+
 	"github.com/pollard-pay/pollard/internal/cluster/config"
+	"github.com/pollard-pay/pollard/internal/platform/connlimit"
 	"github.com/pollard-pay/pollard/internal/platform/rpc"
 )
 
-// openListener listens on address: with tlsConfig, unless address is on loopback and requiresTLS is false.
-func openListener(address string, requiresTLS bool, tlsConfig *tls.Config) (net.Listener, error) {
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	listener = bufferedListener{listener}
+// wrapListener adds limit and buffers to listener. It also adds TLS, unless listener is on loopback and requiresTLS is false.
+func wrapListener(listener net.Listener, limit connlimit.Options, requiresTLS bool, tlsConfig *tls.Config) net.Listener {
+	listener = bufferedListener{connlimit.NewListener(listener, limit)}
 	if !requiresTLS && config.IsLoopback(listener.Addr().String()) {
-		return listener, nil
+		return listener
 	}
 	tlsConfig.NextProtos = []string{"h2", "http/1.1"}
-	return tls.NewListener(listener, tlsConfig), nil
+	return tls.NewListener(listener, tlsConfig)
+}
+
+// markAuthenticated keeps the limit of wrapListener from closing the connection of an HTTP request or a gRPC call.
+func markAuthenticated(ctx context.Context) {
+	if address, isHTTP := ctx.Value(http.LocalAddrContextKey).(net.Addr); isHTTP {
+		connlimit.MarkAuthenticated(address)
+	} else if caller, isGRPC := peer.FromContext(ctx); isGRPC {
+		connlimit.MarkAuthenticated(caller.LocalAddr)
+	}
 }
 
 // bufferedListener returns each TCP connection as an *rpc.Connection.
@@ -32,7 +40,7 @@ func (l bufferedListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return rpc.NewConnection(connection.(*net.TCPConn)), nil
+	return rpc.NewConnection(connection.(rpc.HalfCloser)), nil
 }
 
 // connectionKey is the context key of a request's *rpc.Connection.

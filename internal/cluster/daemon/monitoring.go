@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/pprof"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/pollard-pay/pollard/internal/cluster/config"
+	"github.com/pollard-pay/pollard/internal/platform/connlimit"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
 )
 
@@ -31,14 +33,15 @@ func (d *daemon) serveMonitoring(readiness http.Handler) error {
 		Name: "pollard_log_lost_lines_total", Help: "Log lines lost because standard error was blocked, closed or on a full disk.",
 	}, func() float64 { return float64(d.CountLostLogLines()) })
 	address := d.Process.MonitoringListen
-	listener, err := openListener(address, !config.IsLoopback(address), &tls.Config{
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return err
+	}
+	listener = wrapListener(listener, connlimit.Options{Limit: computeConnectionLimits().monitoring}, !config.IsLoopback(address), &tls.Config{
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return d.credentials.GetCertificate(), nil },
 		// isMonitor verifies the certificate, since health checks need none.
 		ClientAuth: tls.RequestClientCert,
 	})
-	if err != nil {
-		return err
-	}
 	go d.runServer(listener, d.newHTTPServer(d.newMonitoringHandler(readiness)).Serve)
 	return nil
 }

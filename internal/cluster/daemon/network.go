@@ -24,7 +24,7 @@ func OpenTransport(process *config.Process, credentials *pki.Credentials, logger
 		return nil, err
 	}
 	network := transport.New(transport.Options{
-		Name: process.Name, Role: process.Role, Listener: listener, AdvertiseAddress: process.Advertise,
+		Name: process.Name, Role: process.Role, Listener: listener, AdvertiseAddress: process.Advertise, MaxPendingHandshakes: computeConnectionLimits().peerHandshakes,
 		ChainID: chain.ComputeChainID(process.Genesis), Versions: version.Range{Min: version.Min, Max: version.Max}, Logger: logger, Metrics: metrics,
 		GetCredentials: func() (*tls.Certificate, *x509.CertPool) { return credentials.GetCertificate(), credentials.GetRoots() },
 	})

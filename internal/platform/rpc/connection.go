@@ -40,7 +40,7 @@ type Connection struct {
 }
 
 // NewConnection wraps connection.
-func NewConnection(connection *net.TCPConn) *Connection {
+func NewConnection(connection HalfCloser) *Connection {
 	return &Connection{HalfCloser: connection, reader: bufio.NewReader(connection)}
 }
 

@@ -66,22 +66,25 @@ func TestNewAddressEndsALongHandshake(t *testing.T) {
 	sendUntilDelivered(t, sender, receiver, &wire.Genesis{Supply: 1})
 }
 
-func TestManySilentDialersGetTheShortTimeout(t *testing.T) {
+func TestSilentDialersKeepNoPeerOut(t *testing.T) {
 	t.Parallel()
 	authority := newAuthority(t)
 	receiver := startEndpoint(t, endpointOptions{name: "node-1", issuer: authority, trusted: authority})
-	sockets := make([]net.Conn, maxPendingHandshakes/2+1)
+	sockets := make([]net.Conn, 2*maxPendingHandshakes)
 	for index := range sockets {
 		sockets[index] = mustSucceed(new(net.Dialer).DialContext(t.Context(), "tcp", receiver.options.AdvertiseAddress))
 		defer sockets[index].Close()
 	}
+	sender := startEndpoint(t, endpointOptions{name: "node-2", issuer: authority, trusted: authority})
+	sender.SetAddress("node-1", receiver.options.AdvertiseAddress)
+	sendUntilDelivered(t, sender, receiver, &wire.Genesis{Supply: 1})
 	readWithin := func(socket net.Conn, timeout time.Duration) error {
 		_ = socket.SetReadDeadline(time.Now().Add(timeout))
 		_, err := socket.Read(make([]byte, 1))
 		return err
 	}
-	if last, first := readWithin(sockets[len(sockets)-1], testTimeout), readWithin(sockets[0], redialDelay); !errors.Is(last, io.EOF) || !errors.Is(first, os.ErrDeadlineExceeded) {
-		t.Errorf("reading the last socket returns %v, and then the first %v; expected EOF and a timeout", last, first)
+	if oldErr, newErr := readWithin(sockets[maxPendingHandshakes], testTimeout), readWithin(sockets[len(sockets)-1], redialDelay); !errors.Is(oldErr, io.EOF) || !errors.Is(newErr, os.ErrDeadlineExceeded) {
+		t.Errorf("reading an old socket returns %v, and then the newest %v; expected EOF and a timeout", oldErr, newErr)
 	}
 }
 

@@ -11,14 +11,15 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/pollard-pay/pollard/internal/platform/connlimit"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 func (t *Transport) acceptConnections(handler wire.Handler) {
-	handshakes := make(chan struct{}, maxPendingHandshakes)
+	listener := connlimit.NewListener(t.options.Listener, connlimit.Options{Limit: t.options.MaxPendingHandshakes, ExemptAuthenticated: true})
 	warnings := rate.Sometimes{First: 10, Interval: warningInterval}
 	for t.ctx.Err() == nil {
-		socket, err := t.options.Listener.Accept()
+		socket, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		} else if err != nil {
@@ -26,16 +27,11 @@ func (t *Transport) acceptConnections(handler wire.Handler) {
 			time.Sleep(redialDelay)
 			continue
 		}
-		timeout := inboundTimeout
-		if handshakes <- struct{}{}; len(handshakes) > maxPendingHandshakes/2 {
-			timeout = handshakeTimeout
-		}
 		t.goroutines.Go(func() {
 			ctx, cancel := context.WithCancel(t.ctx)
 			defer cancel()
 			context.AfterFunc(ctx, func() { _ = socket.Close() })
-			inbound, err := t.authenticate(ctx, socket, timeout)
-			<-handshakes
+			inbound, err := t.authenticate(ctx, socket)
 			if err == nil {
 				err = t.deliverMessages(inbound, handler)
 			}
@@ -56,11 +52,12 @@ type inboundConnection struct {
 }
 
 // authenticate completes the TLS handshake and exchanges Hello messages.
-func (t *Transport) authenticate(ctx context.Context, socket net.Conn, timeout time.Duration) (inbound inboundConnection, err error) {
+func (t *Transport) authenticate(ctx context.Context, socket net.Conn) (inbound inboundConnection, err error) {
 	connection := tls.Server(socket, t.newTLSConfig())
-	if inbound.sender, err = performHandshake(ctx, connection, timeout); err != nil {
+	if inbound.sender, err = performHandshake(ctx, connection, inboundTimeout); err != nil {
 		return inbound, fmt.Errorf("TLS handshake: %w", err)
 	}
+	connlimit.MarkAuthenticated(socket.LocalAddr())
 	frame, err := appendFrame(nil, t.BuildHello())
 	if err == nil {
 		_, err = connection.Write(frame)

@@ -46,8 +46,6 @@ const (
 	exitDelay = 5 * time.Millisecond
 	// maxQueuedBytes limits the messages that wait for one connection. Further messages are dropped.
 	maxQueuedBytes = wire.MaxMessageBytes
-	// maxPendingHandshakes limits the connections that have not yet authenticated. Above half of it, a new one gets only handshakeTimeout.
-	maxPendingHandshakes = 1024
 	// revocationGraceTicks (1 s) of sending to a revoked certificate let a removed node learn of its removal.
 	revocationGraceTicks = 5
 	// warningInterval limits how often a failing connection is logged.
@@ -59,6 +57,8 @@ type Options struct {
 	Name     string
 	Role     wire.Role
 	Listener net.Listener
+	// MaxPendingHandshakes limits the connections that have not yet authenticated. Above it the oldest is closed.
+	MaxPendingHandshakes int
 	// AdvertiseAddress is where a peer sends replies if it has no working address for this process.
 	AdvertiseAddress string
 	ChainID          block.Hash

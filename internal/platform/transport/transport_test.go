@@ -23,7 +23,10 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
-const testTimeout = time.Minute
+const (
+	testTimeout          = time.Minute
+	maxPendingHandshakes = 64
+)
 
 func mustSucceed[T any](value T, err error) T {
 	if err != nil {
@@ -80,8 +83,9 @@ func startEndpoint(t *testing.T, options endpointOptions) *endpoint {
 	e := &endpoint{listener: listener, deliveries: make(chan delivery, 10_000), logLines: make(chan string, 1000)}
 	e.Transport = New(Options{
 		Name: options.name, Role: wire.RoleNode, Listener: listener, AdvertiseAddress: listener.Addr().String(), ChainID: options.chainID, Versions: options.versions,
-		GetCredentials: func() (*tls.Certificate, *x509.CertPool) { return &certificate, roots },
-		Logger:         slog.New(slog.NewTextHandler(e, nil)),
+		MaxPendingHandshakes: maxPendingHandshakes,
+		GetCredentials:       func() (*tls.Certificate, *x509.CertPool) { return &certificate, roots },
+		Logger:               slog.New(slog.NewTextHandler(e, nil)),
 	})
 	e.readWallClock = func() time.Time { return time.Now().AddDate(options.clockStepYears, 0, 0) }
 	e.Serve(func(from wire.Peer, message proto.Message) bool {

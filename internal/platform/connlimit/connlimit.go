@@ -1,0 +1,110 @@
+// Package connlimit bounds the connections of a listener, without letting unauthenticated ones keep others out.
+package connlimit
+
+import (
+	"container/list"
+	"net"
+	"sync"
+	"sync/atomic"
+)
+
+// Options configure NewListener.
+type Options struct {
+	// Limit is the greatest number of open connections.
+	Limit int
+	// ExemptAuthenticated counts only unauthenticated connections.
+	ExemptAuthenticated bool
+	// OnLimit, if not nil, is called for each connection that the limit closes.
+	OnLimit func()
+}
+
+type listener struct {
+	net.Listener
+	options Options
+
+	mutex     sync.Mutex
+	openCount int
+	// unauthenticated has elements of type *connection, the oldest first.
+	unauthenticated list.List
+}
+
+// NewListener returns a listener that, for each connection above the limit, closes the oldest one for which
+// MarkAuthenticated was not called. That may be the new one.
+func NewListener(inner net.Listener, options Options) net.Listener {
+	return &listener{Listener: inner, options: options}
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	for {
+		socket, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		accepted := &connection{Conn: socket, listener: l}
+		excess := l.addConnection(accepted)
+		if excess != nil {
+			if l.options.OnLimit != nil {
+				l.options.OnLimit()
+			}
+			_ = excess.Close()
+		}
+		if excess != accepted {
+			return accepted, nil
+		}
+	}
+}
+
+// addConnection returns the connection to close, or nil.
+func (l *listener) addConnection(accepted *connection) *connection {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	accepted.element = l.unauthenticated.PushBack(accepted)
+	if l.openCount++; l.openCount > l.options.Limit {
+		return l.unauthenticated.Front().Value.(*connection)
+	}
+	return nil
+}
+
+type connection struct {
+	net.Conn
+	listener        *listener
+	element         *list.Element
+	isAuthenticated atomic.Bool
+	// isUncounted is guarded by the listener's mutex.
+	isUncounted bool
+}
+
+// unlist removes the connection from the unauthenticated ones, and from the count if stopsCounting is set.
+func (c *connection) unlist(stopsCounting bool) {
+	c.listener.mutex.Lock()
+	defer c.listener.mutex.Unlock()
+	c.listener.unauthenticated.Remove(c.element)
+	if stopsCounting && !c.isUncounted {
+		c.isUncounted = true
+		c.listener.openCount--
+	}
+}
+
+func (c *connection) Close() error {
+	c.unlist(true)
+	return c.Conn.Close()
+}
+
+// CloseWrite requires a TCP connection.
+func (c *connection) CloseWrite() error { return c.Conn.(*net.TCPConn).CloseWrite() }
+
+// localAddress identifies a connection to its handler. It is the one value that crypto/tls, net/http and grpc-go all pass on.
+type localAddress struct {
+	net.Addr
+	connection *connection
+}
+
+func (c *connection) LocalAddr() net.Addr { return localAddress{c.Conn.LocalAddr(), c} }
+
+// MarkAuthenticated keeps the limit from closing the connection whose LocalAddr returned local.
+func MarkAuthenticated(local net.Addr) {
+	if c := local.(localAddress).connection; !c.isAuthenticated.Load() {
+		c.unlist(c.listener.options.ExemptAuthenticated)
+		c.isAuthenticated.Store(true)
+	}
+}

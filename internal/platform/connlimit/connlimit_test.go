@@ -1,0 +1,58 @@
+package connlimit
+
+import (
+	"net"
+	"strings"
+	"testing"
+	"time"
+)
+
+// pipeListener accepts next once.
+type pipeListener struct {
+	net.Listener
+	next net.Conn
+}
+
+func (l *pipeListener) Accept() (socket net.Conn, _ error) {
+	if socket, l.next = l.next, nil; socket == nil {
+		return nil, net.ErrClosed
+	}
+	return socket, nil
+}
+
+func TestLimitClosesTheOldestUnauthenticatedConnection(t *testing.T) {
+	// Each letter is a connection: i stays idle, a authenticates, and c authenticates and is closed. A dash is a closed one.
+	for _, test := range []struct {
+		exemptAuthenticated bool
+		arrivals, expected  string
+	}{
+		{false, "iiii", "--ii"},
+		{false, "aiii", "a--i"},
+		{false, "iiaa", "--aa"},
+		{false, "aaai", "aa--"},
+		{false, "accaa", "a--a-"},
+		{true, "aacaiii", "aa-a-ii"},
+	} {
+		inner, limitCount := &pipeListener{}, 0
+		listener := NewListener(inner, Options{Limit: 2, ExemptAuthenticated: test.exemptAuthenticated, OnLimit: func() { limitCount++ }})
+		sockets := make([]net.Conn, len(test.arrivals))
+		for index, kind := range test.arrivals {
+			sockets[index], _ = net.Pipe()
+			inner.next = sockets[index]
+			if accepted, err := listener.Accept(); err == nil && kind != 'i' {
+				if MarkAuthenticated(accepted.LocalAddr()); kind == 'c' {
+					accepted.Close()
+				}
+			}
+		}
+		actual := []byte(test.arrivals)
+		for index, socket := range sockets {
+			if socket.SetDeadline(time.Time{}) != nil {
+				actual[index] = '-'
+			}
+		}
+		if expectedCount := strings.Count(test.expected, "-") - strings.Count(test.arrivals, "c"); string(actual) != test.expected || limitCount != expectedCount {
+			t.Errorf("%s leaves %s with %d calls of OnLimit, expected %s and %d", test.arrivals, actual, limitCount, test.expected, expectedCount)
+		}
+	}
+}
