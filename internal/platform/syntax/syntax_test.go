@@ -75,7 +75,7 @@ func TestDurationNeedsAUnit(t *testing.T) {
 
 func TestHostHasOneReading(t *testing.T) {
 	for host, expected := range map[string]bool{
-		"node1": true, "Node_1.Example.com.": true, "1.example": true, "10.0.0.1": true, "[2001:db8::1]": true,
+		"host1": true, "Node_1.Example.com.": true, "1.example": true, "10.0.0.1": true, "[2001:db8::1]": true,
 		"010.0.0.1": false, "10.1": false, "167772161": false, "0xa000001": false, "10.0.0.256": false, "10.0.0.1.": false,
 		"": false, "a..b": false, "-a": false, "a b": false, "2001:db8::1": false, strings.Repeat("a", 64): false, strings.Repeat("a.", 127) + "a": false,
 	} {
@@ -83,7 +83,7 @@ func TestHostHasOneReading(t *testing.T) {
 			t.Errorf("the validity of host %q is not %t in both a URL and an address", host, expected)
 		}
 	}
-	for _, address := range []string{"node1:", "node1:0", "node1:65536", "node1:https", "node1:0x50", "node1@node2:1", "node1:1?x", "node1:1#"} {
+	for _, address := range []string{"host1:", "host1:0", "host1:65536", "host1:https", "host1:0x50", "host1@host2:1", "host1:1?x", "host1:1#"} {
 		if _, isURL := ParseURL("https://" + address); isURL || IsDialableAddress(address) {
 			t.Errorf("address %q is accepted", address)
 		}
