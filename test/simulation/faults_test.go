@@ -42,6 +42,8 @@ var faults = []fault{
 	}},
 	{"crashes of successive leaders", (*simulation).crashLeaders},
 	{"clock jump", (*simulation).shiftClock},
+	{"clock step of several", (*simulation).stepRandomClocks},
+	{"suspend of several", func(s *simulation) func() { return s.suspendMachines(s.drawGroup()...) }},
 	{"slow prover", func(s *simulation) func() { return slowProver(drawElement(s.Scheduler, s.provers...)) }},
 	{"proof time change", (*simulation).changeProofTime},
 	{"key revocation", (*simulation).replaceProver},
@@ -199,12 +201,7 @@ func (s *simulation) crashLeaders() func() {
 
 func (s *simulation) shiftClock() func() {
 	m := s.drawVictim()
-	m.wallOffset = drawElement(s.Scheduler, -time.Hour, -time.Second, time.Second, time.Hour)
-	m.applyConditions()
-	return func() {
-		m.wallOffset = 0
-		m.applyConditions()
-	}
+	return stepClocks(drawElement(s.Scheduler, -time.Hour, -time.Second, time.Second, time.Hour), m)
 }
 
 func slowProver(m *machine) func() {

@@ -103,6 +103,7 @@ func (s *simulation) observeEntry(source string, entry *block.Entry) {
 	s.observeChainHash(source, entry.Height, entry.ChainHash)
 	if known := s.entries[entry.Height]; known == nil {
 		s.entries[entry.Height] = new(*entry)
+		s.checkTimestamps(entry)
 		s.logger.Debug("ordered", "height", entry.Height, "shard", entry.Header.Shard, "epoch", entry.Header.Epoch, "number", entry.Header.Number)
 	} else if *known != *entry {
 		s.failf("P2: %s has entry %+v, but %+v was seen at that height", source, entry, known)

@@ -27,6 +27,8 @@ type machine struct {
 	oldDisk    *simulator.Disk
 	clockRate  float64
 	wallOffset time.Duration
+	// hasLostTime is set once the machine's process has been stopped or suspended.
+	hasLostTime bool
 	// diskDelay is added to the disk's latency, and isSlow makes a prover ten times slower.
 	diskDelay time.Duration
 	isSlow    bool
@@ -47,7 +49,7 @@ func (m *machine) isRunning() bool { return !m.process.IsStopped() }
 
 func (s *simulation) addMachines(role wire.Role, existing []*machine, count int) []*machine {
 	for range count {
-		added := &machine{name: formatName(role, s.machineCounts[role]), role: role, disk: s.NewDisk(), clockRate: drawElement(s.Scheduler, 1, 1, 0.98, 1.02)}
+		added := &machine{name: formatName(role, s.machineCounts[role]), role: role, disk: s.NewDisk(), clockRate: drawElement(s.Scheduler, 1, 1, 1-maxClockDrift, 1+maxClockDrift)}
 		s.machineCounts[role]++
 		if role == wire.RoleOrderer {
 			if err := orderer.Bootstrap(added.disk.Mount(s.NewProcess()), dataDirectory, added.name, s.genesis); err != nil {
@@ -141,6 +143,7 @@ func (s *simulation) handleFailure(m *machine, err error) {
 func (s *simulation) killProcess(m *machine) {
 	s.observeNodes()
 	m.process.Kill()
+	m.hasLostTime = true
 	losesPower := s.DrawBool(0.6)
 	s.logger.Debug("killed", "process", m.name, "power_loss", losesPower)
 	if losesPower {

@@ -37,6 +37,8 @@ type simulation struct {
 	budget                   damageBudget
 	generator                *generator
 	areClientsStopped        bool
+	// allowedLead is how far a scenario has moved ledger time ahead of the true time.
+	allowedLead time.Duration
 	// operatorTask names the configuration change in progress, if any.
 	operatorTask string
 	stopOperator func()
@@ -182,6 +184,8 @@ func (s *simulation) observeMessage(from wire.Peer, to string, message proto.Mes
 				}
 			}
 		}
+	case *wire.OrdererHeartbeat:
+		s.checkLedgerTime(from.Name, block.Timestamp(message.GetLedgerTime()))
 	case *wire.BlockBody:
 		s.bodies[block.HashBody(message.GetBody())] = message.GetBody()
 	}

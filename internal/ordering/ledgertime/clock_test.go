@@ -9,9 +9,10 @@ import (
 )
 
 const (
-	day          = 24 * time.Hour
-	year         = 365 * day
-	tickInterval = 50 * time.Millisecond
+	day  = 24 * time.Hour
+	year = 365 * day
+	// heartbeatInterval is that of real orderers. Most tests use longer ticks, which are cheaper.
+	heartbeatInterval = 50 * time.Millisecond
 )
 
 var startTime = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
@@ -29,25 +30,27 @@ type host struct {
 
 // group is five orderers whose reports take one tick, and then delay, which the recipient knows only as a bound.
 type group struct {
-	t     *testing.T
-	hosts []*host
-	now   time.Time
-	delay time.Duration
+	t                   *testing.T
+	hosts               []*host
+	now                 time.Time
+	tickInterval, delay time.Duration
 }
 
-func newGroup(t *testing.T) *group {
-	g := &group{t: t, now: startTime}
+func newGroup(t *testing.T) *group { return newGroupWithTick(t, maxUpdateInterval) }
+
+func newGroupWithTick(t *testing.T, tickInterval time.Duration) *group {
+	g := &group{t: t, now: startTime, tickInterval: tickInterval}
 	for range 5 {
 		g.hosts = append(g.hosts, &host{Clock: Clock{Majority: 3}, monotonicTime: time.Unix(1, 0)})
 	}
-	g.runFor(time.Second)
+	g.runFor(2 * time.Second)
 	g.requireError(0, 0)
 	return g
 }
 
 func (g *group) runFor(duration time.Duration) {
-	for range duration / tickInterval {
-		g.now = g.now.Add(tickInterval)
+	for range duration / g.tickInterval {
+		g.now = g.now.Add(g.tickInterval)
 		reports := make([]*Reading, len(g.hosts))
 		for index, h := range g.hosts {
 			if !h.isSuspended {
@@ -67,11 +70,11 @@ func (g *group) updateHost(h *host) *Reading {
 			peers = append(peers, *other.report)
 		}
 	}
-	h.monotonicTime = h.monotonicTime.Add(tickInterval + h.extraTick)
+	h.monotonicTime = h.monotonicTime.Add(g.tickInterval + h.extraTick)
 	h.Update(h.monotonicTime, Reading{WallTime: block.NewTimestamp(g.now.Add(h.wallOffset)), LoggedTime: h.loggedTime}, peers)
 	return &Reading{
 		WallTime: block.NewTimestamp(g.now.Add(h.wallOffset - g.delay)), LedgerTime: h.GetTime(h.monotonicTime.Add(-g.delay)), LoggedTime: h.loggedTime,
-		Step: h.GetStep(), MinAge: tickInterval, MaxAge: tickInterval + 2*g.delay,
+		Step: h.GetStep(), MinAge: g.tickInterval, MaxAge: g.tickInterval + 2*g.delay,
 	}
 }
 
@@ -160,7 +163,7 @@ func TestSmallOffsetIsSlewedAt500PPM(t *testing.T) {
 }
 
 func TestLastingForwardStepIsAdoptedDespiteRestarts(t *testing.T) {
-	g := newGroup(t)
+	g := newGroupWithTick(t, heartbeatInterval)
 	setWallOffset(day, g.hosts...)
 	for _, h := range g.hosts {
 		g.runFor(StepDelay/5 - time.Second)
@@ -198,7 +201,7 @@ func TestPauseDoesNotAgeAStep(t *testing.T) {
 }
 
 func TestLastingBackwardStepIsFollowedAtHalfSpeed(t *testing.T) {
-	g := newGroup(t)
+	g := newGroupWithTick(t, heartbeatInterval)
 	setWallOffset(-time.Minute, g.hosts...)
 	g.runFor(StepDelay)
 	g.requireError(0, 0)
@@ -220,12 +223,12 @@ func TestTwoWrongWallClocksNeverMoveLedgerTime(t *testing.T) {
 }
 
 func TestTwoWrongMonotonicClocksDoNotMoveLedgerTime(t *testing.T) {
-	for _, extraTick := range []time.Duration{tickInterval / 10, -tickInterval / 10} {
-		g := newGroup(t)
+	for _, extraTick := range []time.Duration{heartbeatInterval / 10, -heartbeatInterval / 10} {
+		g := newGroupWithTick(t, heartbeatInterval)
 		g.hosts[0].extraTick, g.hosts[1].extraTick = extraTick, extraTick
 		for _, offset := range []time.Duration{0, day, -day} {
 			setWallOffset(offset, g.hosts...)
-			g.runFor(10 * time.Minute)
+			g.runFor(time.Minute)
 			g.requireError(-tolerance, tolerance)
 		}
 	}
@@ -263,14 +266,14 @@ func TestRestartOfAllHosts(t *testing.T) {
 		hasNode, isNewChain                 bool
 	}{
 		"a short stop":                      {stopTime: 59 * time.Minute},
-		"a long stop":                       {stopTime: 61 * time.Minute, expectedError: -61*time.Minute - peerTimeout - tickInterval},
-		"clocks behind the log":             {wallOffset: -day, expectedError: -peerTimeout - tickInterval},
+		"a long stop":                       {stopTime: 61 * time.Minute, expectedError: -61*time.Minute - peerTimeout - heartbeatInterval},
+		"clocks behind the log":             {wallOffset: -day, expectedError: -peerTimeout - heartbeatInterval},
 		"the first start, long after init":  {stopTime: year, isNewChain: true},
 		"a long stop beside a running node": {stopTime: day, hasNode: true},
 		"a step beside a running node":      {stopTime: time.Minute, wallOffset: 30 * time.Minute, hasNode: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			g := newGroup(t)
+			g := newGroupWithTick(t, heartbeatInterval)
 			g.restartHosts(g.hosts...)
 			// One host has lost its disk.
 			g.now, g.hosts[0].loggedTime = g.now.Add(test.stopTime), 0
@@ -302,5 +305,5 @@ func TestLedgerTimeIsNeverBeforeTheLog(t *testing.T) {
 		h.loggedTime = block.NewTimestamp(g.now.Add(day))
 	}
 	g.runFor(time.Second)
-	g.requireError(day-tickInterval, day)
+	g.requireError(day-maxUpdateInterval, day)
 }

@@ -41,6 +41,9 @@ type Process struct {
 	isInTask  bool
 	deferred  []func() // the events that became due during the pause
 	err       error
+	// suspendedTime is what the monotonic clock has missed before suspendedAt, which is nil unless it stands still.
+	suspendedTime time.Duration
+	suspendedAt   *time.Duration
 }
 
 // NewProcess returns a running process.
@@ -64,6 +67,13 @@ func (p *Process) Err() error { return p.err }
 // Pause suspends the process like SIGSTOP. Its clocks keep running and its messages queue up.
 func (p *Process) Pause() { p.isPaused = true }
 
+// Suspend is Pause for a suspended machine, whose monotonic clock and timers stop too.
+func (p *Process) Suspend() {
+	if p.isPaused = true; p.suspendedAt == nil {
+		p.suspendedAt = new(p.getElapsed())
+	}
+}
+
 // IsPaused reports whether the process is paused.
 func (p *Process) IsPaused() bool { return p.isPaused }
 
@@ -78,6 +88,7 @@ func (p *Process) Resume() {
 		p.AfterFunc(p.scheduler.DrawDuration(0, maxDelay), task)
 	}
 	p.isPaused, p.deferred = false, nil
+	p.suspendedTime, p.suspendedAt = p.getElapsed()-p.getMonotonicElapsed(), nil
 }
 
 // AfterFunc runs task in the process but on none of its loops, as a request's goroutine would.
@@ -97,6 +108,13 @@ func (p *Process) getElapsed() time.Duration {
 	return time.Duration(float64(p.scheduler.now) * p.ClockRate)
 }
 
+func (p *Process) getMonotonicElapsed() time.Duration {
+	if p.suspendedAt != nil {
+		return *p.suspendedAt - p.suspendedTime
+	}
+	return p.getElapsed() - p.suspendedTime
+}
+
 type loop struct {
 	process *Process
 	tasks   []func()
@@ -105,7 +123,7 @@ type loop struct {
 	work        int
 }
 
-func (l *loop) Now() time.Time { return l.process.origin.Add(l.process.getElapsed()) }
+func (l *loop) Now() time.Time { return l.process.origin.Add(l.process.getMonotonicElapsed()) }
 func (l *loop) Random() uint64 { return l.process.scheduler.Random.Uint64() }
 
 func (l *loop) WallTime() time.Time {
@@ -149,8 +167,20 @@ func (p *Process) checkDiskAccess(path string) {
 	}
 }
 
+// startTimer runs task after delay on the monotonic clock.
+func (p *Process) startTimer(delay time.Duration, task func()) {
+	deadline, suspendedTime := p.getMonotonicElapsed()+delay, p.suspendedTime
+	p.AfterFunc(time.Duration(float64(delay)/p.ClockRate), func() {
+		if remaining := deadline - p.getMonotonicElapsed(); remaining > 0 && p.suspendedTime != suspendedTime {
+			p.startTimer(remaining, task)
+		} else {
+			task()
+		}
+	})
+}
+
 func (l *loop) AfterFunc(delay time.Duration, task func()) func() {
-	l.process.AfterFunc(time.Duration(float64(delay)/l.process.ClockRate), func() {
+	l.process.startTimer(delay, func() {
 		l.Post(func() {
 			if task != nil {
 				task()
