@@ -22,7 +22,6 @@ type exchange struct {
 	// announcedBytes is the Content-Length of a request with one message, until the first read reserves it.
 	announcedBytes int64
 	isReserved     bool
-	isHTTP1        bool
 }
 
 type exchangeKey struct{}
@@ -54,10 +53,10 @@ func (e *exchange) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// discardRequest lets an HTTP/1 caller finish its request. Many read no response until then, and would take the closed
-// connection for a temporary fault.
+// discardRequest lets the caller of a unary method finish its request. Many read no response until then, and would take
+// the reset for a temporary fault.
 func (e *exchange) discardRequest() {
-	if e.isHTTP1 {
+	if e.announcedBytes != 0 { // It is -1 for an unknown length.
 		_, _ = io.CopyN(io.Discard, e.body, maxDiscardedBytes) // The call fails in any case.
 	}
 }

@@ -159,7 +159,7 @@ func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if peer := g.relay.SelectPeer(request, p.isStream); peer != nil && g.relayCall(ctx, p, e, peer, writer, request) {
 		return
 	}
-	if e.body, e.writer, e.isHTTP1 = request.Body, writer, request.ProtoMajor == 1; p.isStream {
+	if e.body, e.writer = request.Body, writer; p.isStream {
 		writer.Header().Set("X-Accel-Buffering", "no") // nginx would otherwise hold back the messages of a stream.
 		ctx = submission.AttachBody(ctx, e)
 	} else {
