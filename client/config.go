@@ -47,6 +47,8 @@ func decodeConfig(source io.Reader) (config Config, err error) {
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&config); errors.Is(err, io.EOF) {
 		return config, errors.New("the file is empty")
+	} else if syntaxError, ok := errors.AsType[*json.SyntaxError](err); ok {
+		return config, fmt.Errorf("line %d: %w", bytes.Count(text.Next(int(syntaxError.Offset)), []byte("\n"))+1, err)
 	} else if err != nil {
 		return config, err
 	}

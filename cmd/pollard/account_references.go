@@ -107,6 +107,9 @@ func loadReferences(parent context.Context, ledger *client.Client, path string) 
 				break
 			}
 			reference, referenceErr := reader.ParseText(referenceColumn)
+			if reference == "" {
+				referenceErr = reader.Errorf(referenceColumn, "is empty")
+			}
 			id, idErr := reader.ParseUint(idColumn)
 			batch, err = append(batch, &pollardv1.AccountReference{Reference: csvoutput.UnescapeFormula(reference), Account: id}), cmp.Or(referenceErr, idErr)
 		}

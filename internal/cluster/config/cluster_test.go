@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -107,6 +108,7 @@ func TestTopologyMistakeIsRefusedAndCreatesNothing(t *testing.T) {
 		"both use port 7421":                {":9000", ":07421"},
 		"both use address n2.test:7420":     {"peer.test:443", "n2.test:07420"},
 		"advertises LocalHost:7430":         {"p1.test", "LocalHost"},
+		"without quotes":                    {"p1.test", `p1.test, port: "7430"`},
 		"replicas is 2":                     {"nodes:", "replicas: 2\nnodes:"},
 		"each of a shard's 5 replicas":      {"nodes:", "replicas: 5\nnodes:"},
 		"workers and shards apply to prove": {"n2.test", "n2.test, workers: 2"},
@@ -125,6 +127,24 @@ func TestTopologyMistakeIsRefusedAndCreatesNothing(t *testing.T) {
 func TestTopologyMayHaveDocumentMarkers(t *testing.T) {
 	_, err := createFromText(t, t.TempDir(), "---"+testTopology+"---\n# The end.\n")
 	requireNoError(t, err)
+}
+
+func TestCertificateIsValidForEverySpellingOfAHost(t *testing.T) {
+	for _, host := range []string{"N2.Test", "n2.test.", "2001:DB8:0::1"} {
+		c, err := createFromText(t, t.TempDir(), strings.ReplaceAll(testTopology, "n2.test", strconv.Quote(host)))
+		requireNoError(t, err)
+		credentials, err := c.FindProcess("node-2").LoadCredentials()
+		requireNoError(t, err)
+		requireNoError(t, credentials.GetCertificate().Leaf.VerifyHostname(host))
+	}
+}
+
+func TestAmbiguousPeerAddressIsRefused(t *testing.T) {
+	process := createTestCluster(t).Processes[0]
+	process.Peers = map[string]Peer{"orderer-2": {Address: "010.0.0.1:7410"}}
+	requireNoError(t, process.Save())
+	_, err := LoadProcess(process.Directory)
+	requireError(t, err, `peer orderer-2 has address "010.0.0.1:7410"`)
 }
 
 func TestEveryIntegerSettingIsChecked(t *testing.T) {

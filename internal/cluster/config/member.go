@@ -94,7 +94,7 @@ func (m *Member) validate() error {
 	case defaultPorts[m.Role] == 0:
 		return fmt.Errorf("role is %q, expected orderer, node or prover", m.Role)
 	case !syntax.IsDialableHost(m.Host):
-		return fmt.Errorf("host is %q, expected a DNS name or an IP address, without a port", m.Host)
+		return fmt.Errorf("host is %q, expected a DNS name or a whole IP address without leading zeros, and without a port", m.Host)
 	case !syntax.IsDialableAddress(m.Advertise):
 		return fmt.Errorf("advertise is %q, expected the HOST:PORT that peers dial, with a port from 1 to 65535", m.Advertise)
 	case m.Role != wire.RoleProver && (m.Workers != 0 || len(m.Shards) > 0):

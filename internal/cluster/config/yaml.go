@@ -81,9 +81,10 @@ func checkIntegers(setting *yaml.Node) error {
 		elements = setting.Content
 	}
 	for _, element := range elements {
-		text := resolveAlias(element).Value
-		if value, err := syntax.ParseInteger[int](text); err != nil || strconv.Itoa(value) != text {
-			return fmt.Errorf("has the value %q, expected an integer in decimal digits without a leading zero", text)
+		element = resolveAlias(element)
+		text, isQuoted := element.Value, element.ShortTag() == "!!str"
+		if value, err := syntax.ParseInteger[int](text); err != nil || strconv.Itoa(value) != text || isQuoted {
+			return fmt.Errorf("has the value %q, expected an integer in decimal digits without quotes or a leading zero", text)
 		}
 	}
 	return nil

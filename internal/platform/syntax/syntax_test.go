@@ -52,6 +52,7 @@ func TestPeriodEndsWhereTheNextStarts(t *testing.T) {
 	expected := time.Date(2030, 2, 1, 0, 0, 0, -1, time.UTC)
 	for _, text := range []string{
 		"2030-01-31", "2030-01-31T23:59Z", "2030-01-31T23:59:59Z", "2030-01-31t23:59:59z", "2030-02-01 00:59:59+01:00",
+		"2030-02-01T05:29:59+0530", "2030-01-31 18:59:59-05",
 		"2030-01-31T23:59:59.9Z", "2030-01-31T23:59:59,999Z", "2030-01-31T23:59:59.999999Z", "2030-01-31T23:59:59.9999999999Z",
 	} {
 		if period, ok := ParsePeriod(text); !ok || !period.GetLastInstant().Equal(expected) {

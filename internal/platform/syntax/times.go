@@ -10,8 +10,8 @@ import (
 // Day is the length of a UTC day.
 const Day = 24 * time.Hour
 
-// timePattern captures the date, the hour and minute, the second, its fraction and the offset.
-var timePattern = regexp.MustCompile(`^(\d{4}-\d\d-\d\d)[T ](\d?\d:\d\d)(?:(:\d\d)([.,]\d+)?)?(Z|[-+](?:[01]\d|2[0-3]):[0-5]\d)$`)
+// timePattern captures the date, the hour and minute, the second, its fraction and the offset's hours and minutes.
+var timePattern = regexp.MustCompile(`^(\d{4}-\d\d-\d\d)[T ](\d?\d:\d\d)(?:(:\d\d)([.,]\d+)?)?(?:Z|([-+](?:[01]\d|2[0-3]))(?::?([0-5]\d))?)$`)
 
 // Period is the unit in which a time is written: a day, a minute, a second or a decimal fraction of a second.
 type Period struct {
@@ -22,7 +22,7 @@ type Period struct {
 // GetLastInstant returns the period's last nanosecond.
 func (p Period) GetLastInstant() time.Time { return p.Start.Add(p.Length - time.Nanosecond) }
 
-// ParsePeriod reads a UTC date, or an RFC 3339 time whose seconds are optional.
+// ParsePeriod reads a UTC date, or an RFC 3339 time whose seconds are optional and whose offset may also be +0100 or +01.
 func ParsePeriod(text string) (period Period, ok bool) {
 	if start, err := time.Parse(time.DateOnly, text); err == nil {
 		return Period{start, Day}, true
@@ -31,7 +31,8 @@ func ParsePeriod(text string) (period Period, ok bool) {
 	if match == nil {
 		return Period{}, false
 	}
-	date, minute, second, fraction, offset := match[1], match[2], match[3], match[4], match[5]
+	date, minute, second, fraction := match[1], match[2], match[3], match[4]
+	offset := cmp.Or(match[5], "+00") + ":" + cmp.Or(match[6], "00")
 	length := time.Second
 	if second == "" {
 		length = time.Minute

@@ -15,7 +15,9 @@ var (
 	decimalCommaPattern = regexp.MustCompile(`^\+?(\d+|[1-9]\d{0,2}(?:[.'’\p{Zs}]\d{3})+)(?:,(\d+))?$`)
 
 	exponentPattern = regexp.MustCompile(`^[\d.,]+[eE][-+]?\d+$`)
-	negativePattern = regexp.MustCompile(`^[-−(]\d|\d-$`)
+	// scientificPattern captures the first digit, the further digits and the exponent.
+	scientificPattern = regexp.MustCompile(`^(\d)[.,](\d+)[eE]\+?(\d\d?)$`)
+	negativePattern   = regexp.MustCompile(`^[-−(]\d|\d-$`)
 )
 
 // ParseUint returns the value as a non-negative integer. Digit grouping and a fraction of zeros are
@@ -64,6 +66,11 @@ func (r *Reader) ParseFloat(column int) (float64, error) {
 // conventions with different values, such as 1,234, is an error unless assumeDecimalPoint is set.
 // Spreadsheets separate fields with commas where the decimal mark is a point.
 func splitNumber(text string, assumeDecimalPoint bool) (integer, fraction string, err error) {
+	if match := scientificPattern.FindStringSubmatch(text); match != nil {
+		if exponent, _ := strconv.Atoi(match[3]); exponent <= len(match[2]) { // No digit is omitted.
+			return match[1] + match[2][:exponent], match[2][exponent:], nil
+		}
+	}
 	match := decimalPointPattern.FindStringSubmatch(text)
 	if match == nil || !assumeDecimalPoint {
 		other := decimalCommaPattern.FindStringSubmatch(text)

@@ -128,3 +128,15 @@ func BenchmarkReadRow(b *testing.B) {
 		}
 	}
 }
+
+func TestScientificNotationIsReadOnlyWithEveryDigit(t *testing.T) {
+	for text, expected := range map[string]uint64{"1.234E+03": 1234, "2.500000e3": 2500, "1.23E+03": 0, "1.2345E+03": 0} {
+		reader, err := NewReader(strings.NewReader("balance\n"+text), Column{Name: "balance"})
+		if err != nil || !reader.Next() {
+			t.Fatalf("%s gives no row, with error %v", text, err)
+		}
+		if actual, err := reader.ParseUint(0); actual != expected || (err == nil) != (expected != 0) {
+			t.Errorf("%s is %d with error %v, expected %d", text, actual, err, expected)
+		}
+	}
+}
