@@ -49,7 +49,7 @@ A process that exits is reported and not restarted.`,
 	flags.Var(newIntegerValue(&f.proverWorkers), "prover-workers", "the concurrent proofs of each prover (default: the cores, divided among the provers)")
 	flags.BoolVar(&f.pinProvers, "pin-provers", false, "pin each shard to one prover instead of sharing the provers")
 	flags.Var(newIntegerValue(&f.local.BasePort), "base-port", "the first port; a cluster uses 2 per process and 1 more per node; 0 selects free ports")
-	refuseZeroFlags(command, "prover-workers")
+	refuseZeroFlags(command, "prover-workers", "replicas")
 	requireFlagsOrArguments(command, "data-dir")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		startTime := time.Now()

@@ -86,12 +86,12 @@ func checkSpellings(members []*Member) error {
 	var hosts, zones []string
 	for _, member := range members {
 		advertisedHost := getHost(member.Advertise)
-		hosts, zones = append(hosts, member.Host, advertisedHost), append(zones, member.Zone)
 		err := cmp.Or(syntax.CheckSpelling("host", member.Host, hosts), syntax.CheckSpelling("host", advertisedHost, hosts),
 			syntax.CheckSpelling("zone", member.Zone, zones))
 		if err != nil {
 			return fmt.Errorf("%s: %w", member.Name, err)
 		}
+		hosts, zones = append(hosts, member.Host, advertisedHost), append(zones, member.Zone)
 	}
 	return nil
 }

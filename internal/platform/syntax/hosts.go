@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"net/url"
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -61,12 +62,15 @@ func ParseURL(text string) (parsed *url.URL, ok bool) {
 	return parsed, true
 }
 
-// CheckSpelling refuses a name of a host or zone that others has in another spelling, since comparisons would count two
-// failure domains. noun describes the name in the error.
+// CheckSpelling refuses a name of a host or zone that others has only in another spelling, since comparisons would count
+// two failure domains. noun describes the name in the error.
 func CheckSpelling(noun, name string, others []string) error {
+	if slices.Contains(others, name) {
+		return nil
+	}
 	normalized := normalizeName(name)
 	for _, other := range others {
-		if other != name && normalizeName(other) == normalized {
+		if normalizeName(other) == normalized {
 			return fmt.Errorf("%s %q is also written as %q: use one spelling for both", noun, name, other)
 		}
 	}
