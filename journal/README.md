@@ -86,6 +86,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [The peer transport](peer-transport.md)
 - [Handshakes that never finish](handshake-livelock.md)
 - [Input that was silently misread](command-input.md)
+- [One reading for every ID, number, time and host name](input-syntax.md)
 - [The live page's data](live-page.md)
 
 ## Tests and measurements

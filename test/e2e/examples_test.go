@@ -1,12 +1,15 @@
 package e2e
 
 import (
+	"bufio"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"strings"
 	"testing"
 
+	"github.com/pollard-pay/pollard/client"
 	"github.com/pollard-pay/pollard/test/harness"
 )
 
@@ -35,4 +38,27 @@ func TestTypeScriptCheckoutExample(t *testing.T) {
 	cluster := harness.GetShared(t)
 	accounts := cluster.AllocateAccounts(2)
 	checkCheckoutExample(t, "node", script, cluster.GetClientConfigPath(), fmt.Sprint(accounts[0]), fmt.Sprint(accounts[1]))
+}
+
+func TestPythonFeedExample(t *testing.T) {
+	t.Parallel()
+	if _, err := exec.LookPath("python3"); err != nil {
+		t.Skip("python3 is not installed")
+	}
+	const script = "../../examples/python/watch.py"
+	cluster := harness.GetShared(t)
+	accounts := cluster.AllocateAccounts(2)
+	receipt := harness.RequireFinal(t, cluster.NewClient(t), client.Transfer{From: accounts[0], To: accounts[1], Amount: 1})
+	command := exec.CommandContext(t.Context(), "python3", script, cluster.GetClientConfigPath())
+	output, err := command.StdoutPipe()
+	harness.RequireNoError(t, errors.Join(err, command.Start()))
+	t.Cleanup(func() { _ = command.Wait() }) // The end of the test kills it.
+	for reader, line := bufio.NewReader(output), ""; !strings.Contains(line, receipt.ID.String()); {
+		line, err = reader.ReadString('\n')
+		harness.RequireNoError(t, err)
+	}
+	refusal, err := exec.CommandContext(t.Context(), "python3", script, cluster.GetClientConfigPath(), "wrong").CombinedOutput()
+	if err == nil || !strings.Contains(string(refusal), "invalid_argument") {
+		t.Errorf("a wrong cursor gives %q and error %v, expected invalid_argument", refusal, err)
+	}
 }
