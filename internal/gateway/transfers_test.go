@@ -23,6 +23,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 const keyJSON = `"id": "` + testID + `", "from": 1, `
@@ -166,6 +167,21 @@ func TestLookupRefusesOnlyTheInvalidKey(t *testing.T) {
 	requireOutcomes(t, found.GetReceipts(), "REFUSED:invalid FINAL")
 	if answer := found.GetReceipts()[1]; answer.GetEpoch() != 9 || answer.GetHoldEnding() != pollardv1.Kind_KIND_VOID {
 		t.Errorf("lookup returned %v, expected epoch 9 and a voided hold", answer)
+	}
+}
+
+func TestLookupOfAnotherPayerNeedsTheReadScope(t *testing.T) {
+	f := newFixture(t)
+	f.chain.commit(func(view *chain.View) {
+		for _, token := range view.Config.GetTokens() {
+			token.Payers = []*wire.AccountRange{{First: 1, Last: 1}}
+		}
+	})
+	f.chain.catchUp()
+	for token, expected := range map[string]string{"read": "FINAL FINAL", "treasury": "FINAL REFUSED:permission_denied"} {
+		found, err := f.newClient(token).GetTransfers(t.Context(), &pollardv1.GetTransfersRequest{Keys: []*pollardv1.TransferKey{{Id: testID, From: 1}, {Id: testID, From: 2}}})
+		requireNoError(t, err)
+		requireOutcomes(t, found.GetReceipts(), expected)
 	}
 }
 

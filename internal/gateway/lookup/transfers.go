@@ -2,9 +2,11 @@ package lookup
 
 import (
 	"context"
+	"fmt"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
+	"github.com/pollard-pay/pollard/internal/gateway/auth"
 	"github.com/pollard-pay/pollard/internal/gateway/backend"
 	"github.com/pollard-pay/pollard/internal/gateway/convert"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
@@ -18,8 +20,7 @@ func (s *Service) GetTransfers(ctx context.Context, request *pollardv1.GetTransf
 	if err := admission.AdmitElements(ctx, "keys", len(keys)); err != nil {
 		return nil, err
 	}
-	// A key is valid exactly if its cancellation is.
-	b, _ := convert.ParseBatch(s.ledger.ShardCount, keys, convert.ParseCancellation, len(keys), nil)
+	b, _ := convert.ParseBatch(s.ledger.ShardCount, keys, newKeyParser(auth.GetCaller(ctx)), len(keys), nil)
 	lookups := make([]receipt.Lookup, len(b.Keys))
 	for position, index := range b.Indexes {
 		lookups[position] = receipt.Lookup{Key: b.Keys[position], Epoch: block.Epoch(keys[index].GetEpoch())}
@@ -35,4 +36,15 @@ func (s *Service) GetTransfers(ctx context.Context, request *pollardv1.GetTransf
 		return response, nil
 	}
 	return response, s.addDetails(ctx, b.Keys, b.Indexes, response.Receipts)
+}
+
+// newKeyParser accepts a key if its cancellation is valid. Without the read scope, caller must also have its payer.
+func newKeyParser(caller *auth.Caller) func(*pollardv1.TransferKey, *block.Operation) error {
+	return func(key *pollardv1.TransferKey, operation *block.Operation) error {
+		if err := convert.ParseCancellation(key, operation); err != nil || caller.HasScope(auth.ScopeRead) || caller.HasPayer(operation.From) {
+			return err
+		}
+		return convert.NewRefusalError(receipt.RefusalPermissionDenied,
+			fmt.Sprintf("account %d is not among the payers of token %q, so its lookup needs the scope read", operation.From, caller.Name))
+	}
 }
