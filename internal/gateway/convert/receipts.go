@@ -90,7 +90,8 @@ func describeRefusal(key *block.Key, answer *receipt.Receipt) string {
 	case receipt.RefusalDiskFull:
 		return "the shard's disks are nearly full"
 	case receipt.RefusalUnavailable:
-		return "the shard has no leader, the orderers have no majority, or the outcome depends on an expiry while their clocks are behind ledger time"
+		return "the shard has no leader or cannot read its disk or the history location, the orderers have no majority, " +
+			"or the outcome depends on an expiry while their clocks are behind ledger time"
 	default:
 		return fmt.Sprintf("shard %d refused the operation as %s", answer.Shard, answer.Refusal)
 	}

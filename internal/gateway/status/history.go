@@ -57,7 +57,7 @@ func (s statusBuilder) addHistory(reports []*wire.ReplicaReport) {
 	lag, verificationDelay := convertMicros(best.GetUploadLagMicros()), convertMicros(best.GetVerificationDelayMicros())
 	s.History = &pollardv1.HistoryStatus{
 		Location: history.GetLocation(), LocalRetention: durationpb.New(convertMicros(history.GetRetentionMicros())),
-		Uploader: best.GetUploader(), UploadedHeight: best.GetUploadedHeight(), UploadLag: durationpb.New(lag),
+		Uploader: best.GetUploader(), UploadedHeight: max(best.GetUploadedHeight(), history.GetVerifiedHeight()), UploadLag: durationpb.New(lag),
 		Verified: history.GetVerifiedManifest() != 0, VerifiedHeight: history.GetVerifiedHeight(),
 		SnapshotHeight: history.GetSnapshot().GetHeight(), ColdHeight: history.GetColdHeight(), Fenced: history.GetIsFenced(),
 	}
