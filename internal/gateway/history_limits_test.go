@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"net/http"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
 	"github.com/pollard-pay/pollard/internal/gateway/backend"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/ordering/client"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
@@ -85,5 +87,37 @@ func TestReadsThatWaitForAShardAreBoundedByTheirMemory(t *testing.T) {
 			cancel()
 			waitUntil(t, "the cancelled calls hold no memory", func() bool { return f.getUsedRatio(t, "queries")+f.getUsedRatio(t, "exports") == 0 })
 		})
+	}
+}
+
+// answeringNode has every operation ordered, and answers each query with one transfer.
+type answeringNode struct{ backend.Node }
+
+func (answeringNode) Lookup(_ []receipt.Lookup, _ query.Options, done func([]receipt.Receipt)) {
+	done([]receipt.Receipt{{Status: receipt.StatusFinal, Height: testHeight}})
+}
+
+func (answeringNode) Query(_ block.ShardID, _ block.Height, _ *wire.ShardQuery, _ query.Options, done func(*wire.ShardAnswer, error)) {
+	transfer := block.Operation{From: 1, To: 2, Amount: 1}
+	done(&wire.ShardAnswer{Operations: [][]byte{transfer.AppendEncoding(nil)}}, nil)
+}
+
+func TestSmallRequestReservesTheMemoryOfItsAnswer(t *testing.T) {
+	for _, test := range []struct {
+		class        admission.Class
+		method, body string
+		expectedCode int
+	}{
+		{admission.ClassHistory, "ListHolds", `{"account": 1}`, http.StatusTooManyRequests},
+		{admission.ClassHistory, "ListBlocks", `{}`, http.StatusTooManyRequests},
+		{admission.ClassLookup, "GetTransfers", `{"keys": [{` + keyJSON + `"epoch": 1}]}`, http.StatusTooManyRequests},
+		{admission.ClassLookup, "GetTransfers", `{"keys": [{` + keyJSON + `"epoch": 1}], "statusOnly": true}`, http.StatusOK},
+	} {
+		f := newFixture(t)
+		f.gateway.ledger.Node = answeringNode{f.node}
+		admission.AdjustMemory(f.admitCancelledCall(t, "read", test.class), testMemoryBytes/2)
+		if code, answer := f.postJSON(t, "read", test.method, test.body); code != test.expectedCode {
+			t.Errorf("a token above its share gets %d %s for %s %s, expected %d", code, answer, test.method, test.body, test.expectedCode)
+		}
 	}
 }

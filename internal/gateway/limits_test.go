@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -159,6 +160,33 @@ func TestUnreadStreamsStopAtTheirShare(t *testing.T) {
 	}
 }
 
+func TestStreamPausesWhileItsOpenOperationsFillItsShare(t *testing.T) {
+	const operationCount = 2048
+	f := newFixture(t)
+	// This leaves room for a stream, but not for its operations.
+	ctx := f.admitCancelledCall(t, "transfer", admission.ClassPaymentStream)
+	for admission.WaitForMemory(ctx) == nil {
+		admission.AdjustMemory(ctx, 64<<10)
+	}
+	admission.AdjustMemory(ctx, -512<<10)
+	stream, err := f.newClient("transfer").SubmitTransfers(t.Context())
+	requireNoError(t, err)
+	for _, payers := range [][]uint64{slices.Repeat([]uint64{stalledAccount}, operationCount), {1}} {
+		requireNoError(t, stream.Send(&pollardv1.SubmitTransfersRequest{Transfers: newTransfers(payers...), Wait: pollardv1.Wait_WAIT_FINAL.Enum()}))
+	}
+	waitUntil(t, "the stream waits for memory", func() bool { return f.getMetric(t, "pollard_api_limited_total", string(admission.CauseMemory)) > 1 })
+	if operations, _ := f.node.takeOperations(); len(operations) != operationCount {
+		t.Errorf("the node received %d operations, expected the first batch's %d", len(operations), operationCount)
+	}
+	f.node.resume()
+	for err = stream.CloseSend(); err == nil; {
+		_, err = stream.Receive()
+	}
+	if !errors.Is(err, io.EOF) {
+		t.Errorf("the stream ended with %v, expected EOF", err)
+	}
+}
+
 func TestFewCallsWithAnUnknownTokenWaitForTheOrderers(t *testing.T) {
 	f := newFixture(t)
 	f.chain.isHung.Store(true)
@@ -186,12 +214,32 @@ func TestUnreadStreamTimesOut(t *testing.T) {
 	})
 }
 
-func TestTokenThatWastesCPUGetsOnlyItsWastedCallsLater(t *testing.T) {
-	f := newFixture(t)
+// admitCancelledCall returns a context through which a test charges the token without waiting.
+func (f *fixture) admitCancelledCall(t *testing.T, token string, class admission.Class) context.Context {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	ctx, e := f.gateway.startExchange(ctx)
-	requireNoError(t, e.call.Admit(admission.Token{Name: "transfer"}, admission.ClassPayment, maps.All(http.Header{})))
+	requireNoError(t, e.call.Admit(admission.Token{Name: token}, class, maps.All(http.Header{})))
+	return ctx
+}
+
+func TestStreamOfATokenThatWastesCPUPauses(t *testing.T) {
+	f := newFixture(t)
+	admission.DelayWaste(f.admitCancelledCall(t, "transfer", admission.ClassPayment), admission.Waste{RefusedCount: 1 << 30})
+	stream, err := f.newClient("transfer").SubmitTransfers(t.Context())
+	requireNoError(t, err)
+	requireNoError(t, stream.Send(&pollardv1.SubmitTransfersRequest{Transfers: newTransfers(0)}))
+	for err = stream.CloseSend(); err == nil; {
+		_, err = stream.Receive()
+	}
+	if count := f.getMetric(t, "pollard_api_limited_total", string(admission.CauseWaste)); count != 2 {
+		t.Errorf("the token was delayed %v times, expected 2 with the stream's refusal", count)
+	}
+}
+
+func TestTokenThatWastesCPUGetsOnlyItsWastedCallsLater(t *testing.T) {
+	f := newFixture(t)
+	ctx := f.admitCancelledCall(t, "transfer", admission.ClassPayment)
 	for _, test := range []struct {
 		token, transfer string
 		height          block.Height
@@ -218,10 +266,7 @@ func TestTokenThatWastesCPUGetsOnlyItsWastedCallsLater(t *testing.T) {
 func TestFloodBesideAnotherTokenIsRefusedUnread(t *testing.T) {
 	f := newFixture(t)
 	f.requirePayment(t, "admin")
-	ctx, cancel := context.WithCancel(t.Context())
-	cancel()
-	ctx, e := f.gateway.startExchange(ctx)
-	requireNoError(t, e.call.Admit(admission.Token{Name: "transfer"}, admission.ClassPayment, maps.All(http.Header{})))
+	ctx := f.admitCancelledCall(t, "transfer", admission.ClassPayment)
 	admission.DelayWaste(ctx, admission.Waste{ResentCount: 1 << 20})
 
 	// A body that is read is invalid. The deadline shortens the delay of the answer.

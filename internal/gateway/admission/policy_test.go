@@ -99,6 +99,17 @@ func TestShortageOfCPURefusesOnlyTheHeaviestToken(t *testing.T) {
 	}
 }
 
+func TestNodeThatIsShortOfCPURefusesWithThatCause(t *testing.T) {
+	p := NewPolicy(testMemoryBytes, 4, func() time.Duration { return 100 * time.Millisecond })
+	var decision Decision
+	for elapsed := time.Duration(0); elapsed < 10*time.Second && decision.Cause == ""; elapsed += time.Millisecond {
+		decision = p.AdmitOperations(testStart.Add(elapsed), Token{}, 1000, keepPrefix)
+	}
+	if expected := (Decision{Cause: CauseCPU, RetryAfter: retryAfterOverload}); decision != expected {
+		t.Errorf("the decision is %+v, expected %+v", decision, expected)
+	}
+}
+
 func TestSurgeGetsOnlySpareCapacityBesideAnotherToken(t *testing.T) {
 	// Rates are per millisecond. The allowance starts at 16.
 	for _, test := range []struct {
