@@ -25,7 +25,19 @@ refuses an alias in any case. One test sends a lost ID through every kind of req
 
 A conditional write of the next manifest, so two restores of one backup differ. A copy of a location cannot know what the original has issued since. A manifest
 therefore records where it was written, and a restore from anywhere else asks for a number. A random generation would need no question, but 1,024 shards leave
-12 bits, which gives two restores a collision chance of 1 in 4,000. Two independent locations of one ledger remain the operator's task, and the manual says so.
+12 bits, which gives two restores a collision chance of 1 in 4,000.
+
+The first version took the next number, and left two independent locations to the operator. An acceptance check then backed one cluster up to two directories,
+as dated backups do, and both restores got generation 1. So did one backup that was unpacked twice to the same path. Nothing can tell either case from a first restore.
+
+| Option | Result |
+| --- | --- |
+| Always require `--generation` | Breaks the documented command, and an operator types 1 both times |
+| The day or hour as the generation | The likeliest case, a second attempt from another backup, falls in the same hour |
+| The chain gives each location a range | Daily locations use the numbers up, and a backup that is unpacked twice still collides |
+| **A random step, within a limit that follows the shard count** | Chosen. One location stays exact. Two collide with a chance of 1 in 2,000 at 64 shards, and 1 in 125 at 1,024, instead of always |
+
+The step is at most a 32nd of the remaining numbers, so each restore raises that chance by about 1.6% of itself.
 
 ## Heights
 

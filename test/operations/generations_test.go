@@ -10,6 +10,7 @@ import (
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/client"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/test/harness"
 )
 
@@ -85,7 +86,9 @@ func TestRestoreGivesNoLostNameANewMeaning(t *testing.T) {
 	copied := filepath.Join(t.TempDir(), "copy")
 	harness.RequireNoError(t, os.CopyFS(copied, os.DirFS(location)))
 	harness.RunCommand(t, "restore", "--from", copied, "--data-dir", t.TempDir()).RequireFailure(t, "is a copy", "--generation")
-	third := restoreCluster(t, copied, "--generation", "7")
+	// The greatest generation has the longest IDs and epochs.
+	generation := fmt.Sprint(block.GetMaxGeneration(2))
+	third := restoreCluster(t, copied, "--generation", generation)
 	ledger = third.NewClient(t)
 	newest, _, _ := createFundedAccount(t, ledger, 1)
 	otherShard, _, _ := createFundedAccount(t, ledger, 0)
@@ -118,6 +121,6 @@ func TestRestoreGivesNoLostNameANewMeaning(t *testing.T) {
 		"GetChain": `{"generation": 0, "height": %d}`,
 	} {
 		requireAnswer(t, third, method, fmt.Sprintf(request, backupHeight+1), "failed_precondition")
-		requireAnswer(t, third, method, fmt.Sprintf(request, backupHeight), `"generation":7`)
+		requireAnswer(t, third, method, fmt.Sprintf(request, backupHeight), `"generation":`+generation)
 	}
 }

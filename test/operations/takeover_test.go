@@ -92,7 +92,10 @@ func TestRestoreTakesTheLocationOverOnlyFromASilentCluster(t *testing.T) {
 	drill.Stop(t)
 
 	// A restored cluster that is never started fences the original until the operator reclaims the location.
-	harness.RunCommand(t, "restore", "--from", location, "--data-dir", t.TempDir(), "--base-port", "0").RequireSuccess(t)
+	var unusedGeneration uint32
+	output := harness.RunCommand(t, "restore", "--from", location, "--data-dir", t.TempDir(), "--base-port", "0").RequireSuccess(t)
+	_, err := fmt.Sscanf(output, "Restored height %d as generation %d", new(uint64), &unusedGeneration)
+	harness.RequireNoError(t, err)
 	original.Reopen(t)
 	requireNoPayments(t, original.Cluster, "taken this ledger over")
 	original.RunCommand(t, "status").RequireFailure(t)
@@ -106,7 +109,7 @@ func TestRestoreTakesTheLocationOverOnlyFromASilentCluster(t *testing.T) {
 	restored := &backedUpLedger{Cluster: restoreCluster(t, location), transfers: original.transfers, receipts: original.receipts}
 	restored.requireFirstOutcomes(t)
 	restored.makePayments(t)
-	if status := waitForStatus(t, restored.Cluster, isSettled); status.GetGeneration() != 2 || len(status.GetProblems()) > 0 ||
+	if status := waitForStatus(t, restored.Cluster, isSettled); status.GetGeneration() <= unusedGeneration || len(status.GetProblems()) > 0 ||
 		status.GetHistory().GetLocalRetention().AsDuration().Hours() != 30*24 {
 		t.Errorf("the restored cluster has generation %d, history %v and problems %q", status.GetGeneration(), status.GetHistory(), status.GetProblems())
 	}

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/cryptotest"
 
 	"google.golang.org/protobuf/proto"
 
@@ -229,21 +230,39 @@ func TestStrayFilesAreIgnored(t *testing.T) {
 func TestEachRestoreGetsItsOwnGeneration(t *testing.T) {
 	objects := objectstoretest.New("original")
 	requireNoError(t, upload(t, objects, locationtest.NewChain(t, 8, 2), 2))
-	for expected := block.Generation(1); expected <= 3; expected++ {
+	var previous block.Generation
+	for range 150 {
 		head := openHead(t, objects)
-		generation, err := head.ChooseGeneration(0)
-		if _, takeErr := head.TakeOver(t.Context(), generation, nil); generation != expected || err != nil || takeErr != nil {
-			t.Fatalf("generation is %d with errors %v and %v, expected %d", generation, err, takeErr, expected)
+		generation, err := head.ChooseGeneration(0, block.MaxShardCount)
+		if _, takeErr := head.TakeOver(t.Context(), generation, nil); generation <= previous || err != nil || takeErr != nil {
+			t.Fatalf("generation is %d with errors %v and %v, expected one above %d", generation, err, takeErr, previous)
 		}
+		previous = generation
 		if _, err := head.TakeOver(t.Context(), generation, nil); !errors.Is(err, location.ErrConflict) {
 			t.Fatalf("a concurrent restore with generation %d got error %v, expected ErrConflict", generation, err)
 		}
 	}
 	copied := openHead(t, objects.Copy("copy"))
-	for requested, expected := range map[block.Generation]string{0: "is a copy of original", 3: "may be in use", 4: "<nil>", block.MaxGeneration + 1: "above the limit"} {
-		if _, err := copied.ChooseGeneration(requested); !strings.Contains(fmt.Sprint(err), expected) {
+	for requested, expected := range map[block.Generation]string{
+		0: "is a copy of original", previous: "may be in use", previous + 1: "<nil>", block.GetMaxGeneration(block.MaxShardCount) + 1: "above the limit",
+	} {
+		if _, err := copied.ChooseGeneration(requested, block.MaxShardCount); !strings.Contains(fmt.Sprint(err), expected) {
 			t.Errorf("generation %d of a copy gives error %v, expected %q", requested, err, expected)
 		}
+	}
+}
+
+func TestSeparateBackupsOfOneLedgerIssueDifferentGenerations(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 1)
+	chain, isIssued := locationtest.NewChain(t, 8, 2), map[block.Generation]bool{}
+	for index := range 7 {
+		objects := objectstoretest.New(fmt.Sprint("backup-", index))
+		requireNoError(t, upload(t, objects, chain, 2))
+		generation, err := openHead(t, objects).ChooseGeneration(0, 64)
+		if err != nil || isIssued[generation] {
+			t.Fatalf("%s gives generation %d and error %v, expected none of %v", objects, generation, err, isIssued)
+		}
+		isIssued[generation] = true
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"math/big"
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
@@ -15,6 +16,10 @@ import (
 // decides only whether a restore is refused. What stops the old cluster is the manifest of TakeOver.
 const ProbeTimeout = 6 * time.Second
 
+// generationRangeDivisor limits a restore's choice to a part of the remaining generations, which leaves enough for
+// hundreds of further restores.
+const generationRangeDivisor = 32
+
 // Probe asks the owner to write the next manifest. An idle cluster writes none otherwise.
 func (h *Head) Probe(ctx context.Context) (*Head, error) {
 	return h.Amend(ctx, func(next *Manifest) { next.IsProbe, next.Nonce = true, rand.Text() })
@@ -23,16 +28,21 @@ func (h *Head) Probe(ctx context.Context) (*Head, error) {
 // IsCopy reports whether the objects were copied from another location, which may have issued more generations since.
 func (h *Head) IsCopy() bool { return h.Location != "" && h.Location != h.objects.String() }
 
-// ChooseGeneration returns the generation of a restore: requested, or for 0 the location's next one.
-func (h *Head) ChooseGeneration(requested block.Generation) (block.Generation, error) {
-	switch next := h.LastGeneration + 1; {
+// ChooseGeneration returns the generation of a restore: requested, or for 0 one above all that the location has
+// issued. That one is random, because another backup of the ledger may have issued generations too.
+func (h *Head) ChooseGeneration(requested block.Generation, shardCount int) (block.Generation, error) {
+	switch next, limit := h.LastGeneration+1, block.GetMaxGeneration(shardCount); {
 	case requested == 0 && h.IsCopy():
 		return 0, fmt.Errorf("%s is a copy of %s, so it cannot tell which account IDs are in use: "+
 			"pass --generation with a number that no restore of this ledger has had, at least %d, or --read-only", h.objects, h.Location, next)
-	case max(requested, next) > block.MaxGeneration:
-		return 0, fmt.Errorf("generation %d is above the limit of %d", max(requested, next), block.MaxGeneration)
+	case max(requested, next) > limit:
+		return 0, fmt.Errorf("generation %d is above the limit of %d", max(requested, next), limit)
 	case requested == 0:
-		return next, nil
+		offset, err := rand.Int(rand.Reader, big.NewInt(int64(limit-next)/generationRangeDivisor+1))
+		if err != nil {
+			return 0, err
+		}
+		return next + block.Generation(offset.Uint64()), nil
 	case requested < next:
 		return 0, fmt.Errorf("generation %d may be in use: %s has issued those up to %d", requested, h.objects, h.LastGeneration)
 	default:

@@ -14,14 +14,17 @@ package block
 type Generation uint64
 
 const (
-	// MaxGeneration keeps account IDs below 2^53 with MaxShardCount shards.
-	MaxGeneration Generation = 4000
+	// MaxGeneration is the greatest result of GetMaxGeneration. It keeps epochs below 2^53.
+	MaxGeneration Generation = 4000 * MaxShardCount
 	// ReadOnlyGeneration belongs to every read-only copy, which creates no account.
 	ReadOnlyGeneration = MaxGeneration + 1
 
 	accountIndexBits    = 31
 	epochsPerGeneration = 1_000_000_000
 )
+
+// GetMaxGeneration returns the limit that keeps the account IDs of shardCount shards below 2^53.
+func GetMaxGeneration(shardCount int) Generation { return MaxGeneration / Generation(shardCount) }
 
 // FirstEpoch returns the epoch in which the generation starts. Like epoch 0, it has no blocks.
 func (g Generation) FirstEpoch() Epoch { return Epoch(g * epochsPerGeneration) }

@@ -50,7 +50,7 @@ func readAccountRanges(reader *codec.Reader, count uint64) (ranges accountRanges
 		reader.Failf("account range count is %d, above the limit of %d", count, block.MaxGeneration)
 		return nil
 	}
-	for range count {
+	for ; count > 0 && reader.Err() == nil; count-- {
 		ranges = append(ranges, accountRange{
 			firstIndex: readWord(reader, "first account index", MaxAccountCount),
 			generation: block.Generation(readWord(reader, "generation", uint64(block.MaxGeneration))),

@@ -35,7 +35,7 @@ func TestLostAccountIDNamesNoAccountOfALaterGeneration(t *testing.T) {
 	_, lost := createInGeneration(t, backup, 0)
 	_, lostAgain := createInGeneration(t, backup, 1)
 	restored, kept := createInGeneration(t, backup, 2)
-	restored, newest := createInGeneration(t, restored, block.MaxGeneration)
+	restored, newest := createInGeneration(t, restored, block.GetMaxGeneration(ledgertest.ShardCount))
 	for id, expected := range map[block.AccountID]bool{1: true, lost: false, lostAgain: false, kept: true, newest: true, newest - ledgertest.ShardCount: false} {
 		if restored.HasAccount(id) != expected || id.Shard(ledgertest.ShardCount) != 1 {
 			t.Errorf("HasAccount(%d) is %t on shard %d, expected %t on shard 1", id, !expected, id.Shard(ledgertest.ShardCount), expected)
@@ -58,8 +58,14 @@ func TestLostAccountIDNamesNoAccountOfALaterGeneration(t *testing.T) {
 }
 
 func TestLargestAccountIDIsExactInJSON(t *testing.T) {
-	if id := block.MaxGeneration.NewAccountID(0, state.MaxAccountCount-1, block.MaxShardCount); id >= 1<<53 ||
-		id.Index(block.MaxShardCount) != state.MaxAccountCount-1 || id.Generation(block.MaxShardCount) != block.MaxGeneration {
-		t.Fatalf("the largest ID is %d, expected one below 2^53 with the largest index and generation", id)
+	for shardCount := 1; shardCount <= block.MaxShardCount; shardCount++ {
+		generation := block.GetMaxGeneration(shardCount)
+		if id := generation.NewAccountID(0, state.MaxAccountCount-1, shardCount); id >= 1<<53 ||
+			id.Index(shardCount) != state.MaxAccountCount-1 || id.Generation(shardCount) != generation {
+			t.Fatalf("the largest ID of %d shards is %d, expected one below 2^53 with the largest index and generation", shardCount, id)
+		}
+	}
+	if epoch := (block.ReadOnlyGeneration + 1).FirstEpoch(); epoch >= 1<<53 {
+		t.Fatalf("the epochs end at %d, expected a number below 2^53", epoch)
 	}
 }

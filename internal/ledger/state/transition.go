@@ -293,7 +293,7 @@ func (s *State) createAccount(details *block.Details, resolved *block.Resolved) 
 		return fmt.Errorf("shard %d with %d accounts cannot create an account of shard %d", s.shard, s.accountCount, details.Shard)
 	}
 	index := s.accountCount
-	if s.generation < s.ranges.getGeneration(index) || s.generation > block.MaxGeneration {
+	if s.generation < s.ranges.getGeneration(index) || s.generation > block.GetMaxGeneration(s.shardCount) {
 		return fmt.Errorf("generation %d cannot create an account after generation %d", s.generation, s.ranges.getGeneration(index))
 	}
 	s.accountCount, s.ranges = index+1, s.ranges.addAccount(index, s.generation)

@@ -108,7 +108,7 @@ func (r *restorer) restoreChain(ctx context.Context, clusterDirectory string) er
 		r.startGeneration(block.ReadOnlyGeneration)
 		return nil
 	}
-	claim, err := beginTakeover(ctx, &r.Options)
+	claim, err := beginTakeover(ctx, &r.Options, int(r.genesis.GetShardCount()))
 	if err != nil {
 		return err
 	}

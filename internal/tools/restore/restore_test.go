@@ -147,7 +147,7 @@ func getGeneration(restored *wire.Config) uint32 {
 func TestInterruptedRestoresNeverShareAGeneration(t *testing.T) {
 	t.Parallel()
 	objects := newLocation(t, nil)
-	var generations []uint32
+	var generations, recorded []uint32
 	for requestLimit := int64(0); len(generations) < 2; requestLimit++ {
 		var requestCount atomic.Int64
 		objects.Hook = func(objectstoretest.Operation, string) error {
@@ -161,10 +161,15 @@ func TestInterruptedRestoresNeverShareAGeneration(t *testing.T) {
 		} else if !strings.Contains(err.Error(), "injected failure") {
 			t.Fatalf("a failure after %d requests gives the error %v", requestLimit, err)
 		}
+		head, err := location.Open(t.Context(), objects.Connect())
+		if err != nil {
+			t.Fatal(err)
+		}
+		recorded = slices.Compact(append(recorded, uint32(head.LastGeneration)))
 	}
-	// One attempt has lost the response to its takeover, and so has used up generation 1.
-	if !slices.Equal(generations, []uint32{2, 3}) {
-		t.Fatalf("the generations are %v, expected 2 and 3", generations)
+	// One attempt has lost the response to its takeover, and so has used up a generation.
+	if !slices.IsSorted(recorded) || !slices.Equal(generations, recorded[2:]) {
+		t.Fatalf("the generations are %v, expected all but the first two of the recorded %v, in ascending order", generations, recorded)
 	}
 }
 
@@ -182,10 +187,10 @@ func TestOnlyTheTipOfAWritableLocationIsContinued(t *testing.T) {
 		isWriteProtected bool
 		expected         string
 	}{
-		"tip":                {Options{}, false, "generation 1, cold height 40, owner 1, 0 warnings"},
-		"earlier height":     {Options{Height: 45}, false, "generation 1, cold height 0, owner 1, 0 warnings"},
+		"tip":                {Options{}, false, "cold height 40, is the owner: true, 0 warnings"},
+		"earlier height":     {Options{Height: 45}, false, "cold height 0, is the owner: true, 0 warnings"},
 		"protected":          {Options{}, true, "pass --generation"},
-		"protected, by hand": {Options{Generation: 9}, true, "generation 9, cold height 0, owner 0, 1 warnings"},
+		"protected, by hand": {Options{Generation: 9}, true, "generation 9, owner 0, cold height 0, is the owner: false, 1 warnings"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -196,7 +201,8 @@ func TestOnlyTheTipOfAWritableLocationIsContinued(t *testing.T) {
 			restored, warnings, err := restoreConfig(t, objects, test.options)
 			actual := fmt.Sprint(err)
 			if head, openErr := location.Open(t.Context(), objects); err == nil && openErr == nil {
-				actual = fmt.Sprintf("generation %d, cold height %d, owner %d, %d warnings", getGeneration(restored), restored.GetHistory().GetColdHeight(), *head.Owner, len(warnings))
+				actual = fmt.Sprintf("generation %d, owner %d, cold height %d, is the owner: %t, %d warnings",
+					getGeneration(restored), *head.Owner, restored.GetHistory().GetColdHeight(), getGeneration(restored) == uint32(*head.Owner), len(warnings))
 				if (restored.GetHistory() != nil) != (name == "tip") || head.Height != 50 || head.Snapshot == "" {
 					t.Errorf("the history is %v, and the location has height %d and snapshot %q", restored.GetHistory(), head.Height, head.Snapshot)
 				}

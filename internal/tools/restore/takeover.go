@@ -19,6 +19,7 @@ type takeover struct {
 	// head is the newest one that the restore knows, and has the blocks that it restores.
 	head       *location.Head
 	generation block.Generation
+	shardCount int
 	// isExplicit allows for a location that cannot be written.
 	isExplicit bool
 	// isProbed means that the location has an owner, and has accepted the probe.
@@ -27,9 +28,9 @@ type takeover struct {
 }
 
 // beginTakeover chooses the generation, and probes the owner if the location has one.
-func beginTakeover(ctx context.Context, options *Options) (_ *takeover, err error) {
-	t := &takeover{head: options.Head, isExplicit: options.Generation != 0, warn: options.Warn}
-	if t.generation, err = t.head.ChooseGeneration(options.Generation); err != nil || t.head.Owner == nil {
+func beginTakeover(ctx context.Context, options *Options, shardCount int) (_ *takeover, err error) {
+	t := &takeover{head: options.Head, shardCount: shardCount, isExplicit: options.Generation != 0, warn: options.Warn}
+	if t.generation, err = t.head.ChooseGeneration(options.Generation, shardCount); err != nil || t.head.Owner == nil {
 		return t, err
 	}
 	probe, err := t.head.Probe(ctx)
@@ -86,7 +87,7 @@ func (t *takeover) finish(ctx context.Context, snapshot *wire.HistorySnapshot) (
 		if !t.isExplicit {
 			t.generation = 0
 		}
-		if t.generation, err = t.head.ChooseGeneration(t.generation); err != nil {
+		if t.generation, err = t.head.ChooseGeneration(t.generation, t.shardCount); err != nil {
 			return nil, err
 		}
 		head, err = t.head.TakeOver(ctx, t.generation, snapshot)
