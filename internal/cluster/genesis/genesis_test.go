@@ -124,6 +124,12 @@ func TestInvalidFileNamesItsLineAndCreatesNothing(t *testing.T) {
 		{text: header + "Total,,1\n", expected: "if this is a total row"},
 		{text: header + "Total,0,1\n", expected: "delete the total row"},
 		{text: "reference,shard,balance,note\nu1,0,1,230,\n", expected: "line 2 has 5 fields and the header has 4"},
+		{text: "reference,shard,balance,note\nu1,0,1,230\nu2,0,5\n", expected: "line 2 has 4 fields and line 3 has 3"},
+		{text: "reference,shard,balance,note\nu1,0,5" + strings.Repeat("\n,,,", 1<<20) + "\nu2,0,1,230\n", expected: "has 4 fields and line 2 has 3"},
+		{text: "reference,shard,balance,frozenAt\na,0,9,2020-01-31\n", expected: `column "frozenAt" may change an account's meaning: name it frozen`},
+		{text: "reference,shard,balance,Held (cents)\na,0,9,4\n", expected: "name it held"},
+		{text: "reference,shard,balance,ACCOUNT_CURRENCY\na,0,9,EUR\n", expected: "name it currency"},
+		{text: "reference,shard,balance,state\na,0,9,Texas\nb,0,9,Frozen\n", expected: `line 3: state "Frozen" cannot be imported`},
 		{text: "reference,shard,balance,frozen\na,0,1,maybe\n", expected: `line 2: frozen "maybe"`},
 		{text: "reference,shard,balance,Held\na,0,9,0\nb,0,9,4\n", expected: `line 3: held "4" cannot be imported`},
 		{text: "reference,shard,balance,available\na,0,9,5\n", expected: `line 2: available "5" differs from the balance`},
@@ -153,6 +159,19 @@ func TestImportNamesWhatItLeavesOut(t *testing.T) {
 	for _, expected := range []string{`Ignoring the columns ["E-Mail" "note"]`, `currency "EUR"`, "1 frozen"} {
 		if err != nil || !strings.Contains(progress.String(), expected) {
 			t.Errorf("got error %v and output %q, expected %q", err, &progress, expected)
+		}
+	}
+}
+
+func TestUnambiguousFurtherColumnsAreIgnored(t *testing.T) {
+	for _, text := range []string{
+		"reference,shard,balance,branch\na,0,1,230\nb,0,5,\n",
+		"reference,shard,balance,note\na,0,1,new\nb,0,5\n",
+		"reference;shard;balance;branch\na;0;1;230\nb;0;5\n",
+		"reference,shard,balance,frozen,frozen_reason,account_holder,threshold\na,0,6,yes,fraud,Ann,5\n",
+	} {
+		if genesis, _, err := importText(t, text, ImportOptions{}); err != nil || genesis.GetSupply() != 6 {
+			t.Errorf("%q has supply %d and error %v, expected 6", text, genesis.GetSupply(), err)
 		}
 	}
 }

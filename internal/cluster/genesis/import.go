@@ -80,6 +80,9 @@ func Import(ctx context.Context, source io.Reader, options ImportOptions) (*wire
 	if !reader.HasColumn(shardColumn) && !reader.HasColumn(regionColumn) {
 		return nil, errors.New("the header has neither a shard nor a region column")
 	}
+	if err := checkIgnoredColumns(reader); err != nil {
+		return nil, err
+	}
 	if ignored := reader.ListIgnoredColumns(); len(ignored) > 0 {
 		fmt.Fprintf(options.Progress, "Ignoring the columns %q\n", ignored)
 	}
@@ -121,7 +124,8 @@ type importer struct {
 	supply                     uint64
 	treasuryCount, frozenCount int
 	// currency is that of the first row.
-	currency currencyValue
+	currency  currencyValue
+	rowWidths rowWidths
 	// regionGroups maps each spelling of a region, and its normalized name, to its row.group.
 	regionGroups map[string]uint32
 	groupSizes   []int
@@ -139,7 +143,7 @@ func (m *importer) reportProgress(format string, current *chunk) {
 // addPart runs the checks that depend on the preceding rows.
 func (m *importer) addPart(part parsedPart) error {
 	part.firstRow, m.chunks = m.rowCount, append(m.chunks, part.chunk)
-	if err := m.currency.checkEqual(part.currency); err != nil {
+	if err := cmp.Or(m.currency.checkEqual(part.currency), m.rowWidths.merge(part.rowWidths)); err != nil {
 		return err
 	}
 	maps.Copy(m.limits, part.limits)

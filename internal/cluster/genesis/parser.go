@@ -19,9 +19,10 @@ type parsedPart struct {
 	// regions lists the spellings of the part's regions in the order of their first rows.
 	regions []string
 	// currency is that of the first row.
-	currency currencyValue
-	limits   lineLimits
-	err      error
+	currency  currencyValue
+	rowWidths rowWidths
+	limits    lineLimits
+	err       error
 }
 
 // lineLimits has the limits of the rows that have any, by line.
@@ -54,6 +55,7 @@ type partParser struct {
 	regionIndexes      map[string]int
 	currency           currencyValue
 	limits             lineLimits
+	rowWidths          rowWidths
 	unsupportedColumns []unsupportedColumn
 }
 
@@ -65,7 +67,9 @@ func parsePart(reader *csvinput.Reader, shardCount int) parsedPart {
 	for err == nil && reader.Next() {
 		err = p.parseRow()
 	}
-	return parsedPart{chunk: p.buffer.takeRows(), regions: p.regions, currency: p.currency, limits: p.limits, err: cmp.Or(err, reader.Err())}
+	return parsedPart{
+		chunk: p.buffer.takeRows(), regions: p.regions, currency: p.currency, rowWidths: p.rowWidths, limits: p.limits, err: cmp.Or(err, reader.Err()),
+	}
 }
 
 func (p *partParser) parseRow() error {
@@ -77,7 +81,7 @@ func (p *partParser) parseRow() error {
 	if groupErr != nil && totalPattern.MatchString(reference) {
 		return fmt.Errorf("%w; if this is a total row, delete it", groupErr)
 	}
-	if err := cmp.Or(referenceErr, balanceErr, treasuryErr, frozenErr, groupErr, p.parseLimits()); err != nil {
+	if err := cmp.Or(referenceErr, balanceErr, treasuryErr, frozenErr, groupErr, p.parseLimits(), p.rowWidths.addRow(p.reader)); err != nil {
 		return err
 	}
 	if reference == "" || len(reference) > block.MaxReferenceBytes {

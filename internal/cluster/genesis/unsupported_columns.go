@@ -1,6 +1,8 @@
 package genesis
 
 import (
+	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -19,6 +21,12 @@ type unsupportedColumn struct {
 
 var unsupportedColumns []unsupportedColumn
 
+var (
+	// wordPattern matches each word of a name in snake case, camel case or plain text.
+	wordPattern      = regexp.MustCompile(`[A-Z]?[a-z]+|[A-Z]+`)
+	restrictionWords = []string{"frozen", "freeze", "blocked", "locked", "suspended", "closed", "inactive", "deleted"}
+)
+
 func init() {
 	addUnsupportedColumns(isZeroOrFalse, "cannot be imported: delete the column, and submit the holds after the import",
 		"held", "hold", "holds", "on_hold", "held_amount", "held_balance", "reserved", "reserved_amount", "reserved_balance",
@@ -32,6 +40,7 @@ func init() {
 	const useFrozen = "cannot be imported: replace the column with a column frozen of true and false"
 	addUnsupportedColumns(isZeroOrFalse, useFrozen, "blocked", "locked", "suspended", "disabled", "inactive", "closed", "deleted", "freeze")
 	addUnsupportedColumns(isActive, useFrozen, "status", "account_status", "active", "enabled")
+	addUnsupportedColumns(namesNoRestriction, useFrozen, "state", "account_state")
 }
 
 func addUnsupportedColumns(isOrdinary func(*csvinput.Reader, int, uint64) bool, remedy string, names ...string) {
@@ -39,6 +48,41 @@ func addUnsupportedColumns(isOrdinary func(*csvinput.Reader, int, uint64) bool, 
 		unsupportedColumns = append(unsupportedColumns, unsupportedColumn{index: len(importColumns), isOrdinary: isOrdinary, remedy: remedy})
 		importColumns = append(importColumns, csvinput.Column{Name: name, Aliases: []string{"is_" + name}, Optional: true})
 	}
+}
+
+// checkIgnoredColumns returns an error for a column such as frozen_at or amount_held, whose name suggests that it
+// changes an account's meaning. Beside the column that holds that meaning, it is only a comment on that column.
+func checkIgnoredColumns(reader *csvinput.Reader) error {
+	for _, meaning := range []struct {
+		columnName string
+		words      []string
+	}{
+		{"frozen", restrictionWords},
+		{"held", []string{"held", "hold", "holds", "reserved"}},
+		{"currency", []string{"currency", "ccy"}},
+		{"treasury", []string{"treasury"}},
+		{"overdrawn", []string{"overdrawn", "debt"}},
+		{"overdraft_limit", []string{"overdraft"}},
+	} {
+		if reader.HasColumn(slices.IndexFunc(importColumns, func(column csvinput.Column) bool { return column.Name == meaning.columnName })) {
+			continue
+		}
+		for _, name := range reader.ListIgnoredColumns() {
+			if hasAnyWord(name, meaning.words) {
+				return fmt.Errorf("the column %q may change an account's meaning: name it %s, or delete it", name, meaning.columnName)
+			}
+		}
+	}
+	return nil
+}
+
+func hasAnyWord(text string, words []string) bool {
+	return slices.ContainsFunc(wordPattern.FindAllString(text, -1), func(word string) bool { return slices.Contains(words, strings.ToLower(word)) })
+}
+
+// namesNoRestriction accepts unknown text, since a state may be part of an address.
+func namesNoRestriction(reader *csvinput.Reader, column int, _ uint64) bool {
+	return !slices.Contains(restrictionWords, strings.ToLower(reader.GetField(column)))
 }
 
 // listUnsupportedColumns returns those that the file has.

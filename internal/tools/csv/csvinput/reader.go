@@ -135,6 +135,20 @@ func (r *Reader) GetField(column int) string {
 	return strings.TrimSpace(r.row[index])
 }
 
+// CountFields returns the number of fields in the current row.
+func (r *Reader) CountFields() int { return len(r.row) }
+
+// MayBeSplitNumber reports whether the column's value and the next field could be the digit groups of one unquoted number.
+func (r *Reader) MayBeSplitNumber(column int) bool {
+	const groupDigitCount = 3
+	next := r.header.fieldIndexes[column] + 1
+	if r.header.separator != ',' || next >= len(r.row) || len(r.GetField(column)) > groupDigitCount {
+		return false
+	}
+	group, _, _ := strings.Cut(r.row[next], ".")
+	return len(group) == groupDigitCount && strings.Trim(group, "0123456789") == ""
+}
+
 // ParseText returns the value, which must be valid UTF-8.
 func (r *Reader) ParseText(column int) (string, error) {
 	text := r.GetField(column)

@@ -1,0 +1,42 @@
+package genesis
+
+import (
+	"fmt"
+
+	"github.com/pollard-pay/pollard/internal/tools/csv/csvinput"
+)
+
+// rowWidths finds an unquoted balance such as 1,230 in a file whose rows omit empty fields at their end. Such a row
+// has no more fields than the header, but more than another row.
+type rowWidths struct {
+	narrowest rowWidth
+	// widestSplit is the widest row whose balance may continue in the next field.
+	widestSplit rowWidth
+}
+
+// rowWidth is the field count of one line. line is 0 if there is none yet.
+type rowWidth struct{ line, fieldCount int }
+
+func (w *rowWidths) addRow(reader *csvinput.Reader) error {
+	row := rowWidths{narrowest: rowWidth{line: reader.Line(), fieldCount: reader.CountFields()}}
+	if reader.MayBeSplitNumber(balanceColumn) {
+		row.widestSplit = row.narrowest
+	}
+	return w.merge(row)
+}
+
+// merge adds the rows of other, and returns an error if a balance is now ambiguous.
+func (w *rowWidths) merge(other rowWidths) error {
+	if w.narrowest.line == 0 || other.narrowest.line != 0 && other.narrowest.fieldCount < w.narrowest.fieldCount {
+		w.narrowest = other.narrowest
+	}
+	if other.widestSplit.fieldCount > w.widestSplit.fieldCount {
+		w.widestSplit = other.widestSplit
+	}
+	if w.widestSplit.fieldCount <= w.narrowest.fieldCount {
+		return nil
+	}
+	return fmt.Errorf("line %d has %d fields and line %d has %d, so its balance may continue after the comma: "+
+		"write balances without digit grouping, and give every row the same number of fields",
+		w.widestSplit.line, w.widestSplit.fieldCount, w.narrowest.line, w.narrowest.fieldCount)
+}
