@@ -5,7 +5,6 @@ import (
 	"errors"
 	"iter"
 	"path"
-	"slices"
 	"sync"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
@@ -184,19 +183,25 @@ func (r *chunkRead) yieldBlocks(ctx context.Context, first, last block.Height, y
 	return true
 }
 
-// CheckPresence returns an error unless every object that a replay from genesis needs exists. It reads no chunk.
+// CheckPresence returns an error unless every object that a replay from genesis needs exists, is not empty and
+// has the recorded size, if there is one. It reads no chunk.
 func (h *Head) CheckPresence(ctx context.Context) error {
 	var listedDirectory string
-	var children []string
-	checkObject := func(name string) (err error) {
+	var children objectstore.Listing
+	checkObject := func(name string, expectedSize int) (err error) {
 		if directory := path.Dir(name); directory != listedDirectory {
 			if children, err = h.objects.ListChildren(ctx, directory); err != nil {
 				return wrapReadError(h.objects, directory, err)
 			}
 			listedDirectory = directory
 		}
-		if _, exists := slices.BinarySearch(children, path.Base(name)); !exists {
+		switch size, exists := children[path.Base(name)]; {
+		case !exists:
 			return newMissingError(h.objects, name)
+		case size == 0:
+			return newDamageError(h.objects, name, "it is empty")
+		case expectedSize != 0 && size != int64(expectedSize):
+			return newDamageError(h.objects, name, "it has %d bytes, expected %d", size, expectedSize)
 		}
 		return nil
 	}
@@ -205,13 +210,13 @@ func (h *Head) CheckPresence(ctx context.Context) error {
 		return err
 	}
 	for _, name := range origin.listObjects() {
-		if err := checkObject(name); err != nil {
+		if err := checkObject(name, 0); err != nil {
 			return err
 		}
 	}
 	for chunk, err := range h.ListChunks(ctx, 1, h.Height) {
 		if err == nil {
-			err = checkObject(chunk.Name)
+			err = checkObject(chunk.Name, chunk.Size)
 		}
 		if err != nil {
 			return err

@@ -29,11 +29,12 @@ type legacyManifest struct {
 
 // openLegacyHead returns the newest manifest of format 1 as one without a number.
 func openLegacyHead(ctx context.Context, objects objectstore.Store) (*Head, error) {
-	names, err := objects.ListChildren(ctx, legacyManifestDirectory)
+	children, err := objects.ListChildren(ctx, legacyManifestDirectory)
 	if err != nil {
 		return nil, fmt.Errorf("list %s: %w", objects, err)
 	}
-	if names = slices.DeleteFunc(names, func(name string) bool { return !legacyManifestPattern.MatchString(name) }); len(names) == 0 {
+	names := slices.DeleteFunc(children.ListNames(), func(name string) bool { return !legacyManifestPattern.MatchString(name) })
+	if len(names) == 0 {
 		return nil, fmt.Errorf("%s %w", objects, ErrNoBackup)
 	}
 	var newest legacyManifest

@@ -156,7 +156,7 @@ func findNewestNumber(ctx context.Context, objects objectstore.Store, directory,
 	if err != nil {
 		return 0, fmt.Errorf("list %s: %w", objects, err)
 	}
-	for _, child := range slices.Backward(children) {
+	for _, child := range slices.Backward(children.ListNames()) {
 		if manifestElementPattern.MatchString(child) {
 			if number, err := findNewestNumber(ctx, objects, path.Join(directory, child), prefix+child, depth-1); number != 0 || err != nil {
 				return number, err

@@ -12,7 +12,6 @@ import (
 	"net/url"
 	"os"
 	"path"
-	"slices"
 	"strings"
 	"time"
 
@@ -179,16 +178,15 @@ func (b *bucketStore) downloadObject(ctx context.Context, name string, options m
 	}
 }
 
-func (b *bucketStore) ListChildren(ctx context.Context, directory string) (names []string, _ error) {
-	prefix := path.Join(b.prefix, directory) + "/"
+func (b *bucketStore) ListChildren(ctx context.Context, directory string) (Listing, error) {
+	children, prefix := Listing{}, path.Join(b.prefix, directory)+"/"
 	for object := range b.client.ListObjectsIter(ctx, b.bucket, minio.ListObjectsOptions{Prefix: prefix}) {
 		if object.Err != nil {
 			return nil, object.Err
 		}
 		if object.Key != prefix {
-			names = append(names, path.Base(object.Key))
+			children[path.Base(object.Key)] = object.Size
 		}
 	}
-	slices.Sort(names)
-	return slices.Compact(names), ctx.Err() // A cancelled listing ends early without an error.
+	return children, ctx.Err() // A cancelled listing ends early without an error.
 }

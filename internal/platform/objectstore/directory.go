@@ -137,15 +137,22 @@ func (d directoryStore) ReadRange(_ context.Context, name string, offset int64, 
 	return data, err
 }
 
-func (d directoryStore) ListChildren(_ context.Context, directory string) (names []string, _ error) {
+func (d directoryStore) ListChildren(_ context.Context, directory string) (Listing, error) {
 	entries, err := os.ReadDir(filepath.Join(string(d), directory))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
+	children := Listing{}
 	for _, entry := range entries {
-		if !strings.HasPrefix(entry.Name(), temporaryPrefix) {
-			names = append(names, entry.Name())
+		if strings.HasPrefix(entry.Name(), temporaryPrefix) {
+			continue
+		}
+		// Unlike entry.Info, os.Stat follows a symbolic link, as a read does.
+		if info, err := os.Stat(filepath.Join(string(d), directory, entry.Name())); err == nil {
+			children[entry.Name()] = info.Size()
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
 		}
 	}
-	return names, err
+	return children, err
 }

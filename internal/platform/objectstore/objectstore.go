@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 )
@@ -27,11 +29,17 @@ type Store interface {
 	ReadObject(ctx context.Context, name string) ([]byte, error)
 	// ReadRange returns exactly size bytes from offset.
 	ReadRange(ctx context.Context, name string, offset int64, size int) ([]byte, error)
-	// ListChildren returns the last element of each object and subdirectory in directory, in ascending order.
-	ListChildren(ctx context.Context, directory string) ([]string, error)
+	// ListChildren returns the objects and subdirectories in directory.
+	ListChildren(ctx context.Context, directory string) (Listing, error)
 	// String returns the location in a normal form. It contains no secret.
 	String() string
 }
+
+// Listing maps the last element of each name in a directory to the object's size. A subdirectory's size is undefined.
+type Listing map[string]int64
+
+// ListNames returns the names in ascending order.
+func (l Listing) ListNames() []string { return slices.Sorted(maps.Keys(l)) }
 
 // Open returns the store at location: a directory, or s3://BUCKET/PREFIX. It accesses nothing yet. A request to
 // a bucket fails once maxAttempts connections have each been silent for stallTimeout.

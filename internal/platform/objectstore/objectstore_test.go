@@ -37,7 +37,7 @@ func TestDirectoryListsOnlyCompleteObjects(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if names, err := objects.ListChildren(t.Context(), "group"); err != nil || !slices.Equal(names, []string{"a", "b"}) {
+	if names, err := objects.ListChildren(t.Context(), "group"); err != nil || !slices.Equal(names.ListNames(), []string{"a", "b"}) {
 		t.Fatalf("children are %v, with error %v", names, err)
 	}
 	if _, err := (objects + "/group").ReadObject(t.Context(), "../other/c"); err == nil {

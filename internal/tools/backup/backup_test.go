@@ -167,6 +167,14 @@ func TestBackupFailsWithoutAnEarlierObjectAndRepairsIt(t *testing.T) {
 		objects.DeleteObject(name)
 		cluster.Extend(index % 2)
 		requireErrorText(t, cluster.writeBackup(t, objects), name+" is missing")
+		// An interrupted copy leaves an empty object, or the start of a chunk.
+		requireNoError(t, objects.WriteObject(t.Context(), name, nil))
+		requireErrorText(t, cluster.writeBackup(t, objects), name+" is damaged")
+		if strings.HasPrefix(name, "blocks/") {
+			data, err := complete.ReadObject(t.Context(), name)
+			requireNoError(t, errors.Join(err, objects.WriteObject(t.Context(), name, data[:len(data)-1])))
+			requireErrorText(t, cluster.writeBackup(t, objects), name+" is damaged")
+		}
 		options := cluster.newOptions(objects)
 		options.Repair = true
 		result, err := Write(t.Context(), options)

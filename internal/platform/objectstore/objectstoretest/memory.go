@@ -131,14 +131,18 @@ func (m *Memory) ReadRange(_ context.Context, name string, offset int64, size in
 }
 
 // ListChildren implements objectstore.Store.
-func (m *Memory) ListChildren(_ context.Context, directory string) (children []string, _ error) {
+func (m *Memory) ListChildren(_ context.Context, directory string) (objectstore.Listing, error) {
 	if err := m.runHook(List, directory); err != nil {
 		return nil, err
 	}
-	for _, name := range m.ListNames(directory + "/") {
-		child, _, _ := strings.Cut(name[len(directory)+1:], "/")
-		children = append(children, child)
+	m.shared.mutex.Lock()
+	defer m.shared.mutex.Unlock()
+	children, prefix := objectstore.Listing{}, directory+"/"
+	for name, data := range m.shared.objects {
+		if relativeName, isInside := strings.CutPrefix(name, prefix); isInside {
+			child, _, _ := strings.Cut(relativeName, "/")
+			children[child] = int64(len(data))
+		}
 	}
-	slices.Sort(children)
-	return slices.Compact(children), nil
+	return children, nil
 }
