@@ -19,12 +19,28 @@ func init() {
 }
 
 func newTransferEvidenceCommand(flags *clientFlags) *cobra.Command {
-	command := &cobra.Command{Use: "transfer --from ACCOUNT --id ID", Short: "Print evidence of an ordered operation"}
+	command := &cobra.Command{
+		Use:   "transfer --from ACCOUNT --id ID",
+		Short: "Print evidence of an ordered operation",
+		Long:  "Print evidence of an ordered operation. One with several payees needs --to or --all-credits.",
+	}
 	key := addKeyFlags(command)
+	var payee uint64
+	command.Flags().Var((*decimalValue)(&payee), "to", "print this payee's evidence, which shows no other payee and no total")
+	showsAllCredits := command.Flags().Bool("all-credits", false, "print the payer's evidence, which shows every payee and amount")
+	command.MarkFlagsMutuallyExclusive("to", "all-credits")
 	var anchor optionalHeightValue
 	command.Flags().Var(&anchor, "anchor-height", "the height whose chain hash the verifier has (default: the operation's)")
-	command.RunE = flags.withClient(func(command *cobra.Command, ledger *client.Client, _ []string) error {
-		result, err := ledger.GetTransferEvidence(command.Context(), *key, anchor.height)
+	command.RunE = flags.withClient(func(command *cobra.Command, ledger *client.Client, _ []string) (err error) {
+		var result *pollardv1.Evidence
+		switch {
+		case command.Flags().Changed("to"):
+			result, err = ledger.GetPayeeEvidence(command.Context(), *key, payee, anchor.height)
+		case *showsAllCredits:
+			result, err = ledger.GetPayerEvidence(command.Context(), *key, anchor.height)
+		default:
+			result, err = ledger.GetTransferEvidence(command.Context(), *key, anchor.height)
+		}
 		if err != nil {
 			return err
 		}
@@ -141,6 +157,9 @@ func printFact(command *cobra.Command, fact *evidence.Fact, isJSON bool) error {
 			{"payments", payments}, {"reference", operation.GetReference()},
 		}
 		fields = append(fields, listOptionalFields(operation)...)
+	}
+	if fact.IsPayeeView {
+		fields = append(fields, namedValue{"payee_only", true})
 	}
 	fields = append(fields, namedValue{"height", fact.Height})
 	if fact.Height != 0 {

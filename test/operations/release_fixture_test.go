@@ -69,15 +69,20 @@ var fileKinds = map[int]map[string]string{
 
 func TestReleaseFixtureHasEveryKindOfFile(t *testing.T) { runOnEachRelease(t, checkFixtureFileKinds) }
 
-func checkFixtureFileKinds(t *testing.T, fixture releaseFixture) {
+func (f releaseFixture) readFormat(t *testing.T) int {
 	var owner struct {
 		FormatVersion int `json:"format_version"`
 	}
-	harness.RequireNoError(t, json.Unmarshal([]byte(fixture.readFile(t, "data/node-1/owner.json")), &owner))
-	if len(fileKinds[owner.FormatVersion]) == 0 {
-		t.Fatalf("fileKinds has no element for format %d", owner.FormatVersion)
+	harness.RequireNoError(t, json.Unmarshal([]byte(f.readFile(t, "data/node-1/owner.json")), &owner))
+	return owner.FormatVersion
+}
+
+func checkFixtureFileKinds(t *testing.T, fixture releaseFixture) {
+	format := fixture.readFormat(t)
+	if len(fileKinds[format]) == 0 {
+		t.Fatalf("fileKinds has no element for format %d", format)
 	}
-	for pattern, expectedContent := range fileKinds[owner.FormatVersion] {
+	for pattern, expectedContent := range fileKinds[format] {
 		minCount := 3 // One file for each node, or more.
 		if strings.HasPrefix(pattern, "backup/") || strings.HasPrefix(pattern, "history/") {
 			minCount = 1
@@ -97,7 +102,14 @@ func checkFixtureFileKinds(t *testing.T, fixture releaseFixture) {
 func TestReleaseFixtureDataOpensWhole(t *testing.T) { runOnEachRelease(t, checkFixtureData) }
 
 func checkFixtureData(t *testing.T, fixture releaseFixture) {
+	format := fixture.readFormat(t) // Opening the cluster upgrades it.
 	cluster := harness.Open(t, fixture.directory)
+	cluster.RunCommand(t, "evidence", "transfer", "3", formatFixtureID(3), "--all-credits").RequireSuccess(t)
+	if result := cluster.RunCommand(t, "evidence", "transfer", "3", formatFixtureID(3), "--to=5"); format >= 3 {
+		result.RequireSuccess(t)
+	} else {
+		result.RequireFailure(t, "cannot hide other accounts from payee 5")
+	}
 	for name, expectedStatus := range map[string]int{"reader": 200, "revoked": 401} {
 		token := fixture.readFile(t, "expected/"+name+"-token")
 		if status, body := harness.PostJSON(t, cluster.ClientConfig.Endpoints[0], token, "GetAccounts", `{"ids":[1]}`); status != expectedStatus {
@@ -134,7 +146,11 @@ func (f releaseFixture) checkRestore(t *testing.T, location string, flags ...str
 func TestReleaseFixtureEvidenceVerifies(t *testing.T) { runOnEachRelease(t, checkFixtureEvidence) }
 
 func checkFixtureEvidence(t *testing.T, fixture releaseFixture) {
-	for _, name := range []string{"transfer", "split", "refund", "capture", "rejected", "balance"} {
+	names := []string{"transfer", "split", "refund", "capture", "rejected", "balance"}
+	if fixture.readFormat(t) >= 3 {
+		names = append(names, "payee")
+	}
+	for _, name := range names {
 		var expected struct {
 			ChainHash string `json:"chain_hash"`
 			Verified  map[string]any

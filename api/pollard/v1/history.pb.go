@@ -1274,13 +1274,19 @@ func (x *RawBlock) GetConfig() []byte {
 	return nil
 }
 
+// An operation with several payees needs either to or all_credits.
 type GetTransferEvidenceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	From  uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
 	// The height whose chain hash the evidence leads to, at most 65,536 above the operation's. The
 	// default is the operation's height.
-	AnchorHeight  *uint64 `protobuf:"varint,3,opt,name=anchor_height,json=anchorHeight,proto3,oneof" json:"anchor_height,omitempty"`
+	AnchorHeight *uint64 `protobuf:"varint,3,opt,name=anchor_height,json=anchorHeight,proto3,oneof" json:"anchor_height,omitempty"`
+	// Selects this payee's evidence, which shows no other payee and no total. The call fails with
+	// failed_precondition if an earlier release wrote the block in a format that cannot give it.
+	To *uint64 `protobuf:"varint,4,opt,name=to,proto3,oneof" json:"to,omitempty"`
+	// Selects the payer's evidence, which shows every payee and amount.
+	AllCredits    bool `protobuf:"varint,5,opt,name=all_credits,json=allCredits,proto3" json:"all_credits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1334,6 +1340,20 @@ func (x *GetTransferEvidenceRequest) GetAnchorHeight() uint64 {
 		return *x.AnchorHeight
 	}
 	return 0
+}
+
+func (x *GetTransferEvidenceRequest) GetTo() uint64 {
+	if x != nil && x.To != nil {
+		return *x.To
+	}
+	return 0
+}
+
+func (x *GetTransferEvidenceRequest) GetAllCredits() bool {
+	if x != nil {
+		return x.AllCredits
+	}
+	return false
 }
 
 type GetTransferEvidenceResponse struct {
@@ -1661,12 +1681,16 @@ const file_pollard_v1_history_proto_rawDesc = "" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12\x14\n" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\x12\x12\n" +
 	"\x04body\x18\x03 \x01(\fR\x04body\x12\x16\n" +
-	"\x06config\x18\x04 \x01(\fR\x06config\"|\n" +
+	"\x06config\x18\x04 \x01(\fR\x06config\"\xb9\x01\n" +
 	"\x1aGetTransferEvidenceRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12(\n" +
-	"\ranchor_height\x18\x03 \x01(\x04H\x00R\fanchorHeight\x88\x01\x01B\x10\n" +
-	"\x0e_anchor_height\"O\n" +
+	"\ranchor_height\x18\x03 \x01(\x04H\x00R\fanchorHeight\x88\x01\x01\x12\x13\n" +
+	"\x02to\x18\x04 \x01(\x04H\x01R\x02to\x88\x01\x01\x12\x1f\n" +
+	"\vall_credits\x18\x05 \x01(\bR\n" +
+	"allCreditsB\x10\n" +
+	"\x0e_anchor_heightB\x05\n" +
+	"\x03_to\"O\n" +
 	"\x1bGetTransferEvidenceResponse\x120\n" +
 	"\bevidence\x18\x01 \x01(\v2\x14.pollard.v1.EvidenceR\bevidence\"5\n" +
 	"\x19GetBalanceEvidenceRequest\x12\x18\n" +

@@ -2,6 +2,7 @@ package history
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -31,24 +32,48 @@ func (s *Service) GetTransferEvidence(ctx context.Context, request *pollardv1.Ge
 	if err != nil {
 		return nil, err
 	}
+	if request.To != nil {
+		if _, err := convert.ParseAccountID("to", request.GetTo()); err != nil {
+			return nil, err
+		}
+		if request.GetAllCredits() {
+			return nil, connect.Errorf(connect.CodeInvalidArgument, "to %d and allCredits are both set, expected at most one", request.GetTo())
+		}
+	}
 	anchor, err := s.ledger.ResolveHeight(ctx, request.AnchorHeight)
 	if err != nil {
 		return nil, err
 	}
 	answer, err := s.ledger.QueryShard(ctx, from.Shard(s.ledger.ShardCount), anchor, &wire.ShardQuery{Query: &wire.ShardQuery_OperationPath{
-		OperationPath: &wire.OperationQuery{From: request.GetFrom(), Id: id[:]},
+		OperationPath: &wire.OperationQuery{From: request.GetFrom(), Id: id[:], Payee: request.GetTo(), IsPayer: request.GetAllCredits()},
 	}})
 	if err != nil {
 		return nil, err
 	}
 	if answer.GetPath() == nil {
-		return nil, connect.Errorf(connect.CodeNotFound, "operation %s from %d is not ordered at or below height %d", id, from, anchor)
+		return nil, newMissingPathError(answer.GetEvidenceRefusal(), block.Key{From: from, ID: id}, request.GetTo(), anchor)
 	}
 	if request.AnchorHeight == nil {
 		anchor = block.Height(answer.GetPath().GetHeight())
 	}
 	result, err := s.buildEvidence(ctx, 0, answer.GetPath(), anchor)
 	return &pollardv1.GetTransferEvidenceResponse{Evidence: result}, err
+}
+
+func newMissingPathError(refusal wire.EvidenceRefusal, key block.Key, payee uint64, anchor block.Height) error {
+	subject := fmt.Sprintf("operation %s from %d", key.ID, key.From)
+	switch refusal {
+	case wire.EvidenceRefusal_EVIDENCE_REFUSAL_SEVERAL_PAYEES:
+		return connect.Errorf(connect.CodeInvalidArgument,
+			"%s has several payees: set to (--to) for one payee's evidence, or allCredits (--all-credits) for the payer's", subject)
+	case wire.EvidenceRefusal_EVIDENCE_REFUSAL_NOT_A_PAYEE:
+		return connect.Errorf(connect.CodeNotFound, "to %d is not a payee of %s", payee, subject)
+	case wire.EvidenceRefusal_EVIDENCE_REFUSAL_OLD_FORMAT:
+		return connect.Errorf(connect.CodeFailedPrecondition,
+			"%s is in a block of an earlier format, whose evidence cannot hide other accounts from payee %d; allCredits (--all-credits) gives the payer's", subject, payee)
+	default:
+		return connect.Errorf(connect.CodeNotFound, "%s is not ordered at or below height %d", subject, anchor)
+	}
 }
 
 // GetBalanceEvidence implements LedgerService.

@@ -106,10 +106,10 @@ func TestOperationPathsLeadToRoot(t *testing.T) {
 		operations = append(operations, Operation{Amount: uint64(count)})
 		for position := range operations {
 			root, salt, path := ProveOperation(&Body{Format: Format3, Salt: Salt{1}, Operations: operations}, position)
-			if ComputeRootFromPath(&operations[position], salt, position, count, path) != root {
+			if ComputeRootFromPath(operations[position].HashLeaf(Format3, salt), position, count, path) != root {
 				t.Fatalf("path of position %d of %d does not lead to the root", position, count)
 			}
-			if ComputeRootFromPath(&Operation{}, salt, position, count, path) == root {
+			if ComputeRootFromPath(new(Operation).HashLeaf(Format3, salt), position, count, path) == root {
 				t.Fatalf("path of position %d of %d accepts another operation", position, count)
 			}
 		}

@@ -28,8 +28,12 @@ func ProveOperation(body *Body, position int) (root Hash, salt []byte, path []Ha
 	saltBytes := body.deriveOperationSalts(level)
 	salt = slices.Clone(level[position*size:][:saltBytes])
 	for index := range operations {
-		leaf := level[index*size:]
-		*(*Hash)(leaf) = operations[index].hashLeaf(leaf[:saltBytes])
+		if operation, leaf := &operations[index], level[index*size:]; operation.Details == nil {
+			*(*Hash)(leaf) = operation.hashEncoding(leaf[:saltBytes])
+		} else {
+			redacted := operation.Redact(body.Format)
+			*(*Hash)(leaf) = redacted.HashLeaf(body.Format, leaf[:saltBytes])
+		}
 	}
 	for ; len(level) > size; position /= 2 {
 		level = append(level, make([]byte, len(level)%(2*size))...)
@@ -40,13 +44,13 @@ func ProveOperation(body *Body, position int) (root Hash, salt []byte, path []Ha
 	return extendHash(domainOperations, Hash{}, Hash(level), uint64(len(operations))), salt, path
 }
 
-// ComputeRootFromPath returns the operations root that path implies for an operation at position
+// ComputeRootFromPath returns the operations root that path implies for a leaf at position
 // among count operations. It returns the zero hash if path cannot belong to that position and count.
-func ComputeRootFromPath(operation *Operation, salt []byte, position, count int, path []Hash) Hash {
+func ComputeRootFromPath(leaf Hash, position, count int, path []Hash) Hash {
 	if position < 0 || position >= count || len(path) != bits.Len(uint(count-1)) {
 		return Hash{}
 	}
-	node := operation.hashLeaf(salt)
+	node := leaf
 	for _, sibling := range path {
 		left, right := node, sibling
 		if position%2 == 1 {
@@ -58,7 +62,32 @@ func ComputeRootFromPath(operation *Operation, salt []byte, position, count int,
 	return extendHash(domainOperations, Hash{}, node, uint64(count))
 }
 
-func (o *Operation) hashLeaf(salt []byte) Hash {
+// Redact returns the operation as its leaf commits to it. From Format3 on, that is without the fields that
+// describe other operations, which only Header.BodyHash covers.
+func (o *Operation) Redact(format Format) Operation {
+	redacted := *o
+	if format >= Format3 && o.Details != nil {
+		redacted.Details = new(o.Details.redact())
+	}
+	return redacted
+}
+
+func (d Details) redact() Details {
+	d.Extension = d.getRequestFields()
+	d.Resolved.HoldSlot, d.Resolved.PaidAmount, d.Resolved.RefundedAmount = 0, 0, 0
+	return d
+}
+
+// HashLeaf returns the leaf of a result of Redact.
+func (o *Operation) HashLeaf(format Format, salt []byte) Hash {
+	if !o.HasPayeeTree(format) {
+		return o.hashEncoding(salt)
+	}
+	root, _ := o.buildPayeeTree(salt, 0)
+	return root
+}
+
+func (o *Operation) hashEncoding(salt []byte) Hash {
 	var scratch [256]byte
 	return sha256.Sum256(o.AppendEncoding(append(append(scratch[:0], domainOperation), salt...)))
 }

@@ -70,6 +70,8 @@ const (
 	domainChain
 	domainHeaderFields
 	domainSalt
+	domainPayeeSecret
+	domainPayeeNode
 )
 
 func (h Hash) String() string         { return hex.EncodeToString(h[:]) }

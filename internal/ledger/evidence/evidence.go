@@ -82,38 +82,3 @@ func decodeEvidence(data []byte) (*Evidence, error) {
 	}
 	return e, nil
 }
-
-// ProveOperation returns the operation at position with its salt and its Merkle path to the operations root.
-func ProveOperation(body *block.Body, position int) []byte {
-	_, salt, siblings := block.ProveOperation(body, position)
-	buffer := append(body.Operations[position].AppendEncoding(nil), salt...)
-	for _, value := range [...]int{position, len(body.Operations), len(siblings)} {
-		buffer = binary.AppendUvarint(buffer, uint64(value))
-	}
-	for _, sibling := range siblings {
-		buffer = append(buffer, sibling[:]...)
-	}
-	return buffer
-}
-
-func verifyOperation(header block.HeaderCommitment, path []byte) (*block.Operation, error) {
-	operation, reader := new(block.Operation), codec.NewReader(path)
-	operation.Decode(reader)
-	var salt []byte
-	if header.Format.IsSalted() {
-		salt = make([]byte, len(block.Salt{}))
-		reader.ReadFixed(salt)
-	}
-	position, count := reader.ReadBounded("position", block.MaxWeight), reader.ReadBounded("operation count", block.MaxWeight)
-	siblings := make([]block.Hash, reader.ReadCount("sibling count", count))
-	for index := range siblings {
-		reader.ReadFixed(siblings[index][:])
-	}
-	if err := reader.Finish(); err != nil {
-		return nil, fmt.Errorf("decode the operation's path: %w", err)
-	}
-	if actual := block.ComputeRootFromPath(operation, salt, position, count, siblings); actual != header.OperationsRoot || actual == (block.Hash{}) {
-		return nil, fmt.Errorf("the operation's path leads to root %s, expected %s", actual, header.OperationsRoot)
-	}
-	return operation, nil
-}

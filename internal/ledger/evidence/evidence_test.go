@@ -26,6 +26,11 @@ func requireNoError(t testing.TB, err error) {
 	}
 }
 
+func proveForPayer(body *block.Body, position int) []byte {
+	path, _ := ProveOperation(body, position, Recipient{IsPayer: true})
+	return path
+}
+
 // newBlockEvidence returns evidence without a subject, from testHeight to anchorHeight.
 func newBlockEvidence(t testing.TB) (*ledgertest.Chain, Evidence) {
 	chain := ledgertest.NewChain(t, rand.New(rand.NewPCG(8, 8)).IntN)
@@ -45,11 +50,12 @@ func TestOperationEvidence(t *testing.T) {
 	chain, e := newBlockEvidence(t)
 	operations, trusted := chain.Blocks[testHeight-1].Body.Operations, chain.GetChainHash(anchorHeight)
 	for position := range operations {
-		e.Path = ProveOperation(chain.Blocks[testHeight-1].Body, position)
+		e.Path = proveForPayer(chain.Blocks[testHeight-1].Body, position)
 		fact, err := Verify(e.Encode(), trusted)
 		requireNoError(t, err)
-		if !bytes.Equal(fact.Operation.AppendEncoding(nil), operations[position].AppendEncoding(nil)) || fact.Height != testHeight || fact.AnchorHeight != anchorHeight {
-			t.Fatalf("the evidence shows %+v, expected %+v", fact, operations[position])
+		expected := operations[position].Redact(e.Entry.Header.Format)
+		if !bytes.Equal(fact.Operation.AppendEncoding(nil), expected.AppendEncoding(nil)) || fact.Height != testHeight || fact.AnchorHeight != anchorHeight {
+			t.Fatalf("the evidence shows %+v, expected %+v", fact, expected)
 		}
 	}
 	encoded := e.Encode()
@@ -79,7 +85,7 @@ func TestEvidenceConfirmsNoGuessOfAnotherPayment(t *testing.T) {
 		return builder.Seal()
 	}
 	actual, guessed := sealBlock(state.SaltKey{1}), sealBlock(state.SaltKey{2})
-	encoded := (&Evidence{Entry: block.Entry{Header: actual.Header}, Path: ProveOperation(actual.Body, 0)}).Encode()
+	encoded := (&Evidence{Entry: block.Entry{Header: actual.Header}, Path: proveForPayer(actual.Body, 0)}).Encode()
 
 	_, neighborSalt, _ := block.ProveOperation(actual.Body, 1)
 	_, _, siblings := block.ProveOperation(guessed.Body, 0)
@@ -143,7 +149,7 @@ func TestAccountEvidence(t *testing.T) {
 
 func FuzzVerify(f *testing.F) {
 	testChain, e := newBlockEvidence(f)
-	e.Path = ProveOperation(testChain.Blocks[testHeight-1].Body, 0)
+	e.Path = proveForPayer(testChain.Blocks[testHeight-1].Body, 0)
 	expected, err := Verify(e.Encode(), testChain.GetChainHash(anchorHeight))
 	requireNoError(f, err)
 	f.Add(e.Encode())

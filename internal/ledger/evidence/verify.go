@@ -19,8 +19,10 @@ type Fact struct {
 	ProverKey []byte
 	// Operation is nil if the evidence is about AccountID.
 	Operation *block.Operation
-	AccountID block.AccountID
-	Account   state.Account
+	// IsPayeeView means that Operation has only the credits to Operation.To, and their sum as its Amount.
+	IsPayeeView bool
+	AccountID   block.AccountID
+	Account     state.Account
 }
 
 // Verify checks encoded evidence against the chain hash of its anchor height.
@@ -47,7 +49,7 @@ func Verify(data []byte, trustedChainHash block.Hash) (*Fact, error) {
 		return nil, fmt.Errorf("the evidence leads to chain hash %s at height %d, expected %s", chainHash, fact.AnchorHeight, trustedChainHash)
 	}
 	if e.Account == 0 {
-		fact.Operation, err = verifyOperation(e.header, e.Path)
+		fact.Operation, fact.IsPayeeView, err = verifyOperation(e.header, e.Path)
 	} else {
 		fact.Account, err = state.VerifyAccount(stateRoot, e.Account, e.Path)
 	}

@@ -21,6 +21,60 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type EvidenceRefusal int32
+
+const (
+	EvidenceRefusal_EVIDENCE_REFUSAL_NONE EvidenceRefusal = 0
+	// The query has neither payee nor is_payer.
+	EvidenceRefusal_EVIDENCE_REFUSAL_SEVERAL_PAYEES EvidenceRefusal = 1
+	EvidenceRefusal_EVIDENCE_REFUSAL_NOT_A_PAYEE    EvidenceRefusal = 2
+	// The block's format cannot hide other accounts from the payee.
+	EvidenceRefusal_EVIDENCE_REFUSAL_OLD_FORMAT EvidenceRefusal = 3
+)
+
+// Enum value maps for EvidenceRefusal.
+var (
+	EvidenceRefusal_name = map[int32]string{
+		0: "EVIDENCE_REFUSAL_NONE",
+		1: "EVIDENCE_REFUSAL_SEVERAL_PAYEES",
+		2: "EVIDENCE_REFUSAL_NOT_A_PAYEE",
+		3: "EVIDENCE_REFUSAL_OLD_FORMAT",
+	}
+	EvidenceRefusal_value = map[string]int32{
+		"EVIDENCE_REFUSAL_NONE":           0,
+		"EVIDENCE_REFUSAL_SEVERAL_PAYEES": 1,
+		"EVIDENCE_REFUSAL_NOT_A_PAYEE":    2,
+		"EVIDENCE_REFUSAL_OLD_FORMAT":     3,
+	}
+)
+
+func (x EvidenceRefusal) Enum() *EvidenceRefusal {
+	p := new(EvidenceRefusal)
+	*p = x
+	return p
+}
+
+func (x EvidenceRefusal) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (EvidenceRefusal) Descriptor() protoreflect.EnumDescriptor {
+	return file_query_proto_enumTypes[0].Descriptor()
+}
+
+func (EvidenceRefusal) Type() protoreflect.EnumType {
+	return &file_query_proto_enumTypes[0]
+}
+
+func (x EvidenceRefusal) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use EvidenceRefusal.Descriptor instead.
+func (EvidenceRefusal) EnumDescriptor() ([]byte, []int) {
+	return file_query_proto_rawDescGZIP(), []int{0}
+}
+
 // ShardQuery is a read of one shard's final state. Its envelope names the shard and the height.
 type ShardQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -251,6 +305,8 @@ type ShardAnswer struct {
 	// For each payment of a RefundsQuery, what its payee has refunded.
 	RefundedAmounts []uint64   `protobuf:"varint,11,rep,packed,name=refunded_amounts,json=refundedAmounts,proto3" json:"refunded_amounts,omitempty"`
 	Holds           *HoldsPage `protobuf:"bytes,12,opt,name=holds,proto3" json:"holds,omitempty"`
+	// Replaces the path of an operation that exists.
+	EvidenceRefusal EvidenceRefusal `protobuf:"varint,13,opt,name=evidence_refusal,json=evidenceRefusal,proto3,enum=pollard.wire.EvidenceRefusal" json:"evidence_refusal,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -353,6 +409,13 @@ func (x *ShardAnswer) GetHolds() *HoldsPage {
 		return x.Holds
 	}
 	return nil
+}
+
+func (x *ShardAnswer) GetEvidenceRefusal() EvidenceRefusal {
+	if x != nil {
+		return x.EvidenceRefusal
+	}
+	return EvidenceRefusal_EVIDENCE_REFUSAL_NONE
 }
 
 type AccountsQuery struct {
@@ -845,9 +908,12 @@ func (x *StatementEntry) GetTargetId() []byte {
 }
 
 type OperationQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	Id            []byte                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	Id    []byte                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// For operation_path: the fields of evidence.Recipient.
+	Payee         uint64 `protobuf:"varint,3,opt,name=payee,proto3" json:"payee,omitempty"`
+	IsPayer       bool   `protobuf:"varint,4,opt,name=is_payer,json=isPayer,proto3" json:"is_payer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -894,6 +960,20 @@ func (x *OperationQuery) GetId() []byte {
 		return x.Id
 	}
 	return nil
+}
+
+func (x *OperationQuery) GetPayee() uint64 {
+	if x != nil {
+		return x.Payee
+	}
+	return 0
+}
+
+func (x *OperationQuery) GetIsPayer() bool {
+	if x != nil {
+		return x.IsPayer
+	}
+	return false
 }
 
 // AccountPathQuery is answered at the replica's newest block, which may be above the query's height.
@@ -1365,7 +1445,7 @@ const file_query_proto_rawDesc = "" +
 	"operations\x126\n" +
 	"\arefunds\x18\v \x01(\v2\x1a.pollard.wire.RefundsQueryH\x00R\arefunds\x120\n" +
 	"\x05holds\x18\f \x01(\v2\x18.pollard.wire.HoldsQueryH\x00R\x05holdsB\a\n" +
-	"\x05query\"\xa3\x03\n" +
+	"\x05query\"\xed\x03\n" +
 	"\vShardAnswer\x12\x1a\n" +
 	"\baccounts\x18\x01 \x01(\fR\baccounts\x12\x16\n" +
 	"\x06bodies\x18\x02 \x03(\fR\x06bodies\x129\n" +
@@ -1380,7 +1460,8 @@ const file_query_proto_rawDesc = "" +
 	" \x03(\fR\n" +
 	"operations\x12)\n" +
 	"\x10refunded_amounts\x18\v \x03(\x04R\x0frefundedAmounts\x12-\n" +
-	"\x05holds\x18\f \x01(\v2\x17.pollard.wire.HoldsPageR\x05holds\")\n" +
+	"\x05holds\x18\f \x01(\v2\x17.pollard.wire.HoldsPageR\x05holds\x12H\n" +
+	"\x10evidence_refusal\x18\r \x01(\x0e2\x1d.pollard.wire.EvidenceRefusalR\x0fevidenceRefusal\")\n" +
 	"\rAccountsQuery\x12\x18\n" +
 	"\aindexes\x18\x01 \x03(\x04R\aindexes\"J\n" +
 	"\x11AccountRangeQuery\x12\x1f\n" +
@@ -1421,10 +1502,12 @@ const file_query_proto_rawDesc = "" +
 	"\toverdrawn\x18\v \x01(\x04R\toverdrawn\x12\x1c\n" +
 	"\treference\x18\t \x01(\tR\treference\x12\x1b\n" +
 	"\ttarget_id\x18\n" +
-	" \x01(\fR\btargetId\"4\n" +
+	" \x01(\fR\btargetId\"e\n" +
 	"\x0eOperationQuery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\fR\x02id\",\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
+	"\x05payee\x18\x03 \x01(\x04R\x05payee\x12\x19\n" +
+	"\bis_payer\x18\x04 \x01(\bR\aisPayer\",\n" +
 	"\x10AccountPathQuery\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\"8\n" +
 	"\n" +
@@ -1455,7 +1538,12 @@ const file_query_proto_rawDesc = "" +
 	"\x06amount\x18\x03 \x01(\x04R\x06amount\x12\x1d\n" +
 	"\n" +
 	"expires_at\x18\x04 \x01(\x04R\texpiresAt\x12\x1c\n" +
-	"\treference\x18\x05 \x01(\tR\treferenceB7Z5github.com/pollard-pay/pollard/internal/platform/wireb\x06proto3"
+	"\treference\x18\x05 \x01(\tR\treference*\x94\x01\n" +
+	"\x0fEvidenceRefusal\x12\x19\n" +
+	"\x15EVIDENCE_REFUSAL_NONE\x10\x00\x12#\n" +
+	"\x1fEVIDENCE_REFUSAL_SEVERAL_PAYEES\x10\x01\x12 \n" +
+	"\x1cEVIDENCE_REFUSAL_NOT_A_PAYEE\x10\x02\x12\x1f\n" +
+	"\x1bEVIDENCE_REFUSAL_OLD_FORMAT\x10\x03B7Z5github.com/pollard-pay/pollard/internal/platform/wireb\x06proto3"
 
 var (
 	file_query_proto_rawDescOnce sync.Once
@@ -1469,53 +1557,56 @@ func file_query_proto_rawDescGZIP() []byte {
 	return file_query_proto_rawDescData
 }
 
+var file_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_query_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_query_proto_goTypes = []any{
-	(*ShardQuery)(nil),        // 0: pollard.wire.ShardQuery
-	(*ShardAnswer)(nil),       // 1: pollard.wire.ShardAnswer
-	(*AccountsQuery)(nil),     // 2: pollard.wire.AccountsQuery
-	(*AccountRangeQuery)(nil), // 3: pollard.wire.AccountRangeQuery
-	(*BodiesQuery)(nil),       // 4: pollard.wire.BodiesQuery
-	(*StatementQuery)(nil),    // 5: pollard.wire.StatementQuery
-	(*StatementCursor)(nil),   // 6: pollard.wire.StatementCursor
-	(*StatementPage)(nil),     // 7: pollard.wire.StatementPage
-	(*StatementEntry)(nil),    // 8: pollard.wire.StatementEntry
-	(*OperationQuery)(nil),    // 9: pollard.wire.OperationQuery
-	(*AccountPathQuery)(nil),  // 10: pollard.wire.AccountPathQuery
-	(*MerklePath)(nil),        // 11: pollard.wire.MerklePath
-	(*RecordedPayment)(nil),   // 12: pollard.wire.RecordedPayment
-	(*OperationsQuery)(nil),   // 13: pollard.wire.OperationsQuery
-	(*RefundsQuery)(nil),      // 14: pollard.wire.RefundsQuery
-	(*HoldsQuery)(nil),        // 15: pollard.wire.HoldsQuery
-	(*HoldsPage)(nil),         // 16: pollard.wire.HoldsPage
-	(*OpenHold)(nil),          // 17: pollard.wire.OpenHold
+	(EvidenceRefusal)(0),      // 0: pollard.wire.EvidenceRefusal
+	(*ShardQuery)(nil),        // 1: pollard.wire.ShardQuery
+	(*ShardAnswer)(nil),       // 2: pollard.wire.ShardAnswer
+	(*AccountsQuery)(nil),     // 3: pollard.wire.AccountsQuery
+	(*AccountRangeQuery)(nil), // 4: pollard.wire.AccountRangeQuery
+	(*BodiesQuery)(nil),       // 5: pollard.wire.BodiesQuery
+	(*StatementQuery)(nil),    // 6: pollard.wire.StatementQuery
+	(*StatementCursor)(nil),   // 7: pollard.wire.StatementCursor
+	(*StatementPage)(nil),     // 8: pollard.wire.StatementPage
+	(*StatementEntry)(nil),    // 9: pollard.wire.StatementEntry
+	(*OperationQuery)(nil),    // 10: pollard.wire.OperationQuery
+	(*AccountPathQuery)(nil),  // 11: pollard.wire.AccountPathQuery
+	(*MerklePath)(nil),        // 12: pollard.wire.MerklePath
+	(*RecordedPayment)(nil),   // 13: pollard.wire.RecordedPayment
+	(*OperationsQuery)(nil),   // 14: pollard.wire.OperationsQuery
+	(*RefundsQuery)(nil),      // 15: pollard.wire.RefundsQuery
+	(*HoldsQuery)(nil),        // 16: pollard.wire.HoldsQuery
+	(*HoldsPage)(nil),         // 17: pollard.wire.HoldsPage
+	(*OpenHold)(nil),          // 18: pollard.wire.OpenHold
 }
 var file_query_proto_depIdxs = []int32{
-	2,  // 0: pollard.wire.ShardQuery.accounts:type_name -> pollard.wire.AccountsQuery
-	3,  // 1: pollard.wire.ShardQuery.account_range:type_name -> pollard.wire.AccountRangeQuery
-	4,  // 2: pollard.wire.ShardQuery.bodies:type_name -> pollard.wire.BodiesQuery
-	5,  // 3: pollard.wire.ShardQuery.statement:type_name -> pollard.wire.StatementQuery
-	9,  // 4: pollard.wire.ShardQuery.operation_path:type_name -> pollard.wire.OperationQuery
-	10, // 5: pollard.wire.ShardQuery.account_path:type_name -> pollard.wire.AccountPathQuery
-	9,  // 6: pollard.wire.ShardQuery.payments:type_name -> pollard.wire.OperationQuery
-	13, // 7: pollard.wire.ShardQuery.operations:type_name -> pollard.wire.OperationsQuery
-	14, // 8: pollard.wire.ShardQuery.refunds:type_name -> pollard.wire.RefundsQuery
-	15, // 9: pollard.wire.ShardQuery.holds:type_name -> pollard.wire.HoldsQuery
-	7,  // 10: pollard.wire.ShardAnswer.statement:type_name -> pollard.wire.StatementPage
-	11, // 11: pollard.wire.ShardAnswer.path:type_name -> pollard.wire.MerklePath
-	12, // 12: pollard.wire.ShardAnswer.payments:type_name -> pollard.wire.RecordedPayment
-	16, // 13: pollard.wire.ShardAnswer.holds:type_name -> pollard.wire.HoldsPage
-	6,  // 14: pollard.wire.StatementQuery.cursor:type_name -> pollard.wire.StatementCursor
-	8,  // 15: pollard.wire.StatementPage.entries:type_name -> pollard.wire.StatementEntry
-	6,  // 16: pollard.wire.StatementPage.next:type_name -> pollard.wire.StatementCursor
-	9,  // 17: pollard.wire.OperationsQuery.keys:type_name -> pollard.wire.OperationQuery
-	9,  // 18: pollard.wire.RefundsQuery.keys:type_name -> pollard.wire.OperationQuery
-	17, // 19: pollard.wire.HoldsPage.holds:type_name -> pollard.wire.OpenHold
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	3,  // 0: pollard.wire.ShardQuery.accounts:type_name -> pollard.wire.AccountsQuery
+	4,  // 1: pollard.wire.ShardQuery.account_range:type_name -> pollard.wire.AccountRangeQuery
+	5,  // 2: pollard.wire.ShardQuery.bodies:type_name -> pollard.wire.BodiesQuery
+	6,  // 3: pollard.wire.ShardQuery.statement:type_name -> pollard.wire.StatementQuery
+	10, // 4: pollard.wire.ShardQuery.operation_path:type_name -> pollard.wire.OperationQuery
+	11, // 5: pollard.wire.ShardQuery.account_path:type_name -> pollard.wire.AccountPathQuery
+	10, // 6: pollard.wire.ShardQuery.payments:type_name -> pollard.wire.OperationQuery
+	14, // 7: pollard.wire.ShardQuery.operations:type_name -> pollard.wire.OperationsQuery
+	15, // 8: pollard.wire.ShardQuery.refunds:type_name -> pollard.wire.RefundsQuery
+	16, // 9: pollard.wire.ShardQuery.holds:type_name -> pollard.wire.HoldsQuery
+	8,  // 10: pollard.wire.ShardAnswer.statement:type_name -> pollard.wire.StatementPage
+	12, // 11: pollard.wire.ShardAnswer.path:type_name -> pollard.wire.MerklePath
+	13, // 12: pollard.wire.ShardAnswer.payments:type_name -> pollard.wire.RecordedPayment
+	17, // 13: pollard.wire.ShardAnswer.holds:type_name -> pollard.wire.HoldsPage
+	0,  // 14: pollard.wire.ShardAnswer.evidence_refusal:type_name -> pollard.wire.EvidenceRefusal
+	7,  // 15: pollard.wire.StatementQuery.cursor:type_name -> pollard.wire.StatementCursor
+	9,  // 16: pollard.wire.StatementPage.entries:type_name -> pollard.wire.StatementEntry
+	7,  // 17: pollard.wire.StatementPage.next:type_name -> pollard.wire.StatementCursor
+	10, // 18: pollard.wire.OperationsQuery.keys:type_name -> pollard.wire.OperationQuery
+	10, // 19: pollard.wire.RefundsQuery.keys:type_name -> pollard.wire.OperationQuery
+	18, // 20: pollard.wire.HoldsPage.holds:type_name -> pollard.wire.OpenHold
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_query_proto_init() }
@@ -1540,13 +1631,14 @@ func file_query_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_query_proto_rawDesc), len(file_query_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_query_proto_goTypes,
 		DependencyIndexes: file_query_proto_depIdxs,
+		EnumInfos:         file_query_proto_enumTypes,
 		MessageInfos:      file_query_proto_msgTypes,
 	}.Build()
 	File_query_proto = out.File

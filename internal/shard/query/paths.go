@@ -22,18 +22,22 @@ func (r *reader) visitOwnRecords(query *wire.OperationQuery, visit func(store.Re
 	})
 }
 
-// proveOperation returns nil if no operation with the query's key is ordered at the reader's height.
-func (r *reader) proveOperation(query *wire.OperationQuery) (*wire.MerklePath, error) {
+// proveOperation answers without a path if no operation with the query's key is ordered at the reader's height.
+func (r *reader) proveOperation(query *wire.OperationQuery) (*wire.ShardAnswer, error) {
 	var found *store.Record
 	err := r.visitOwnRecords(query, func(record store.Record) { found = &record })
 	if err != nil || found == nil {
-		return nil, err
+		return new(wire.ShardAnswer), err
 	}
 	_, body, err := r.view.decodeBlock(found.Number)
 	if err != nil {
 		return nil, err
 	}
-	return &wire.MerklePath{Height: uint64(found.Height), Path: evidence.ProveOperation(body, found.Position)}, nil
+	path, refusal := evidence.ProveOperation(body, found.Position, evidence.Recipient{Payee: block.AccountID(query.GetPayee()), IsPayer: query.GetIsPayer()})
+	if path == nil {
+		return &wire.ShardAnswer{EvidenceRefusal: refusal}, nil
+	}
+	return &wire.ShardAnswer{Path: &wire.MerklePath{Height: uint64(found.Height), Path: path}}, nil
 }
 
 // hasUnconsumedCredit reports whether the view's inbox still has a credit to account that is ordered at

@@ -75,7 +75,7 @@ func dispatchQuery(view View, height block.Height, request *wire.ShardQuery) (*w
 	case *wire.ShardQuery_Statement:
 		answer.Statement, err = r.readStatement(query.Statement)
 	case *wire.ShardQuery_OperationPath:
-		answer.Path, err = r.proveOperation(query.OperationPath)
+		answer, err = r.proveOperation(query.OperationPath)
 	case *wire.ShardQuery_AccountPath:
 		account := block.AccountID(query.AccountPath.GetAccount())
 		if answer.HasIncoming = r.hasUnconsumedCredit(account); !answer.HasIncoming {

@@ -256,8 +256,9 @@ func TestBodiesAndPaths(t *testing.T) {
 			if operation.Kind == block.KindExpireHold {
 				continue
 			}
-			request := &wire.ShardQuery{Query: &wire.ShardQuery_OperationPath{OperationPath: &wire.OperationQuery{From: uint64(operation.From), Id: operation.ID[:]}}}
-			expected := &wire.MerklePath{Height: uint64(height), Path: evidence.ProveOperation(ordered.Body, position)}
+			request := &wire.ShardQuery{Query: &wire.ShardQuery_OperationPath{OperationPath: &wire.OperationQuery{From: uint64(operation.From), Id: operation.ID[:], IsPayer: true}}}
+			path, _ := evidence.ProveOperation(ordered.Body, position, evidence.Recipient{IsPayer: true})
+			expected := &wire.MerklePath{Height: uint64(height), Path: path}
 			if !proto.Equal(f.getAnswer(shard, f.Height(), request).GetPath(), expected) || f.getAnswer(shard, height-1, request).GetPath() != nil {
 				t.Fatalf("the path of operation %d of height %d is wrong, or is served at the height before", position, height)
 			}
