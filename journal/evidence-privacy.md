@@ -87,6 +87,38 @@ transfers, timed alone, took 195, 191 and 185 ns per transfer before, and 253, 1
 | 300 | 3606, 2996, 3766 | 3840, 3724, 4107 | 3209, 2681, 3448 | 3663, 3362, 3706 |
 | 8,192 | 2945, 1623, 2423 | 2075, 2769, 1869 | 2199, 1551, 2259 | 1686, 2469, 1675 |
 
+## Splits
+
+A leaf was a whole operation, so a split's evidence listed every payee and amount: with payroll paid in splits, one salary's
+receipt showed 63 others. The tests above had looked only for other operations' data, never inside the one that was proven.
+
+| Option | Outcome |
+| --- | --- |
+| Prove the credit in the payee's shard | A credit within one shard is in no inbox, and a rejected split has none. |
+| One leaf of the operations tree for each credit | In a block with one split, the leaf count is the number of payees, and the position is the payee's row in the payroll. |
+| Hash a list of 64 salted commitments, padded | Hides both, but a split of two pays for 64, and its evidence grows by 2 KB. |
+| A subtree of fixed depth under the operation's leaf | Built. An absent subtree is one pseudorandom hash, and pairs are sorted, so a path is 7 hashes without a position. |
+
+Nothing is stored: each salt and padding hash derives from the operation's salt, which only the payer's evidence has. A plain
+transfer has the same leaf as before. The root takes 16 more SHA-256 calls for a split of 2 credits and 192 more for one of 64, on the
+leader and the prover, and no more allocations. Those are counts; `go test ./internal/ledger/block -run '^$' -bench OperationsRoot` has
+not been timed on a quiet machine.
+
+A request that names no recipient could return the whole split as before, which keeps the leak in every existing program, or
+a view without credits, which is silently a useless receipt. It is refused instead, and only if there are several payees.
+
+The same reading of everything else that one party gets:
+
+| Where | Found | Now |
+| --- | --- | --- |
+| A refund's evidence | What the payment had paid, which for a `refunder` is the split's total, and the earlier refunds | Not in a format 3 leaf. The body hash still covers them, so this needs no further hash |
+| A hold's, capture's or void's | The hold's slot, which tells how many holds the shard has had open | The same |
+| A linked operation's | Its position in the group and the group's size | Only whether a next one follows |
+| A capture whose one credit goes to a third account | The hold's payee | Counts as several payees. The first version took that account for a payee with a view, and panicked in its test |
+| `GetTransfers` | A merchant's token without `read` got all credits of any split whose ID it knew | Details only for the token's own payers |
+| Statements, balance evidence | Nothing | |
+| The feed | Whole operations, also with an account filter | Kept: it needs `read`, which covers all accounts |
+
 ## What still leaks
 
 A Merkle path shows the size of its tree, and two paths show whether a sibling subtree is unchanged. Hiding the latter

@@ -10,10 +10,12 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/evidence"
 )
 
-// checkTransferEvidence requires a valid proof of each sampled outcome, at the outcome's height.
+// checkTransferEvidence requires a valid proof of each sampled outcome, at the outcome's height. A payee's must show no
+// other credit.
 func (c *checker) checkTransferEvidence() {
 	for call, response := range selectResponses[*api.GetTransferEvidenceResponse](c.record) {
-		key := getKey(call.Request.Message.(*api.GetTransferEvidenceRequest))
+		request := call.Request.Message.(*api.GetTransferEvidenceRequest)
+		key := getKey(request)
 		fact := c.verifyEvidence(call, response.Evidence)
 		if fact == nil {
 			continue
@@ -22,6 +24,12 @@ func (c *checker) checkTransferEvidence() {
 		if event == nil || operation == nil || key != (operationKey{uint64(operation.From), uuid.UUID(operation.ID).String()}) ||
 			uint64(fact.Height) != event.Height || operation.Result.String() != cmp.Or(event.Reason, "ok") {
 			c.reportViolation(RuleEvidence, "%v: the evidence shows %+v at height %d, but the chain has {%v}", call, operation, fact.Height, event)
+			continue
+		}
+		for _, leg := range operation.GetDetails().Legs {
+			if request.To != nil && uint64(leg.To) != request.GetTo() {
+				c.reportViolation(RuleEvidence, "%v: the evidence of payee %d shows the credit %+v", call, request.GetTo(), leg)
+			}
 		}
 	}
 }

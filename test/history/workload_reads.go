@@ -123,7 +123,11 @@ func (w *Workload) findHeightOfBlock(ctx context.Context, node int, height uint6
 
 func (w *Workload) readTransferEvidence(ctx context.Context, node int) {
 	if transfer := drawRecent(w, &w.payments); transfer != nil {
-		_, _ = callUnary(ctx, w.recorder, node, service.GetTransferEvidence, &api.GetTransferEvidenceRequest{Id: transfer.Id, From: transfer.From})
+		request := &api.GetTransferEvidenceRequest{Id: transfer.Id, From: transfer.From, AllCredits: rand.IntN(2) == 0}
+		if len(transfer.Credits) > 0 && !request.AllCredits {
+			request.To = new(drawElement(transfer.Credits).To)
+		}
+		_, _ = callUnary(ctx, w.recorder, node, service.GetTransferEvidence, request)
 	}
 }
 
