@@ -26,11 +26,13 @@ func ProveOperation(body *block.Body, position int, recipient Recipient) ([]byte
 	payees, holdPayee := listPayees(&operation), operation.GetDetails().Resolved.Account
 	// A capture also names its hold's payee, even if no credit goes to it.
 	hasSeveralPayees := len(payees) > 1 || holdPayee != 0 && holdPayee != payees[0]
+	// The record of a cancelled payment, or of a capture that found no hold, does not say whom it would have paid.
+	isPayeeUnknown := payees[0] == 0 && (operation.Kind == block.KindCancel || operation.Kind == block.KindCapture)
 	switch {
 	case recipient == Recipient{} && hasSeveralPayees:
 		return nil, wire.EvidenceRefusal_EVIDENCE_REFUSAL_SEVERAL_PAYEES
 	case recipient.Payee == 0:
-	case !slices.Contains(payees, recipient.Payee):
+	case !isPayeeUnknown && !slices.Contains(payees, recipient.Payee):
 		return nil, wire.EvidenceRefusal_EVIDENCE_REFUSAL_NOT_A_PAYEE
 	case !body.Format.IsSalted(), hasSeveralPayees && !operation.HasPayeeTree(body.Format):
 		return nil, wire.EvidenceRefusal_EVIDENCE_REFUSAL_OLD_FORMAT
