@@ -47,6 +47,9 @@ func printStatus(command *cobra.Command, status *pollardv1.GetStatusResponse, li
 			status.Supply, time.Duration(status.ProofTimeMicros)*time.Microsecond, status.ClusterVersion)
 		printHistoryStatus(table, status)
 	}
+	if expiry := status.CertificateExpiresAt; expiry != nil {
+		fmt.Fprintf(table, "first certificate expiry: %s\n", expiry.AsTime().Format(time.RFC3339))
+	}
 	printProcessStatuses(table, status)
 	if listShards {
 		printShardStatuses(table, status.Shards)

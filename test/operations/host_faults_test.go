@@ -1,6 +1,11 @@
 package operations
 
 import (
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -9,6 +14,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc"
@@ -18,6 +24,9 @@ import (
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/client"
+	"github.com/pollard-pay/pollard/internal/cluster/config"
+	"github.com/pollard-pay/pollard/internal/cluster/datadir"
+	"github.com/pollard-pay/pollard/internal/cluster/launcher"
 	"github.com/pollard-pay/pollard/test/harness"
 )
 
@@ -131,5 +140,60 @@ func TestIdleConnectionsLeaveDescriptorsAndKeepNoCallerOut(t *testing.T) {
 	harness.RequireFinal(t, cluster.NewNodeClient(t, "node-1"), client.Transfer{From: 1, To: 2, Amount: 1})
 	if count := node.GetMetric(t, "process_open_fds"); count >= descriptorLimit*7/8 {
 		t.Errorf("the node has %v of %d descriptors open, expected an eighth to be free", count, descriptorLimit)
+	}
+}
+
+func TestCopyOfARunningProcessExitsAndIsNamed(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Shards: 1, Accounts: 10, Provers: 1})
+	directory := cluster.LoadDirectory(t)
+	for _, name := range []string{"orderer-1", "node-1"} {
+		settings, configDirectory := directory.FindProcess(name), t.TempDir()
+		port, err := config.FindFreePorts(3)
+		harness.RequireNoError(t, errors.Join(err, os.CopyFS(configDirectory, os.DirFS(settings.Directory))))
+		for offset, address := range []*string{&settings.Listen, &settings.MonitoringListen, &settings.APIListen} {
+			if *address != "" {
+				*address = fmt.Sprint("127.0.0.1:", port+offset)
+			}
+		}
+		settings.Directory = configDirectory
+		harness.RequireNoError(t, settings.Save())
+		duplicate := &harness.Process{ProcessRecord: launcher.ProcessRecord{
+			Name: name + "-copy", LogFile: directory.GetPath("logs", name+"-copy.log"),
+			Argv: []string{harness.GetBinary(t), string(settings.Role), "--config", configDirectory, "--data-dir", t.TempDir()},
+		}}
+		// The status names a copy only for a while, so it is restarted as by a service manager.
+		harness.WaitUntil(t, func() error {
+			duplicate.Start(t)
+			requireExitWith(t, duplicate, "another running process with the identity "+name)
+			if status := cluster.RunCommand(t, "status").Stdout; !strings.Contains(status, "two processes have the identity "+name) {
+				return fmt.Errorf("the status does not name the copy of %s:\n%s", name, status)
+			}
+			return nil
+		})
+	}
+	cluster.WaitUntilReady(t)
+}
+
+func TestStatusNamesAnExpiringAuthorityUntilItIsReplaced(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Shards: 1, Accounts: 10, Provers: 1})
+	directory := cluster.LoadDirectory(t)
+	path, expiry := directory.GetPath("authority", "current.pem"), time.Now().UTC().AddDate(0, 0, 60)
+	content, readErr := os.ReadFile(path)
+	authority, err := tls.X509KeyPair(content, content)
+	harness.RequireNoError(t, errors.Join(readErr, err))
+	authority.Leaf.NotAfter = expiry
+	certificate, key := pem.Decode(content)
+	certificate.Bytes, err = x509.CreateCertificate(rand.Reader, authority.Leaf, authority.Leaf, authority.Leaf.PublicKey, authority.PrivateKey)
+	harness.RequireNoError(t, errors.Join(err, datadir.WriteFile(path, append(pem.EncodeToMemory(certificate), key...)), directory.AddAuthority()))
+
+	waitForStatusText(t, cluster, "the certificate authority of node-1, node-2, node-3, orderer-1, orderer-2, orderer-3, orderer-4, orderer-5, prover-1 expires on "+expiry.Format(time.DateOnly))
+	if seconds := cluster.GetProcess("prover-1").GetMetric(t, "pollard_certificate_authority_expiry_timestamp_seconds"); int64(seconds) != expiry.Unix() {
+		t.Errorf("the metric is %v, expected %d", seconds, expiry.Unix())
+	}
+	harness.RequireNoError(t, directory.SwitchAuthority())
+	if status := waitForStatusText(t, cluster, "no problems").Stdout; !strings.Contains(status, "first certificate expiry: ") {
+		t.Errorf("the status lacks the first expiry:\n%s", status)
 	}
 }

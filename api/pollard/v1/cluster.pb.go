@@ -351,6 +351,8 @@ type GetStatusResponse struct {
 	OrderedAt *timestamppb.Timestamp `protobuf:"bytes,17,opt,name=ordered_at,json=orderedAt,proto3" json:"ordered_at,omitempty"`
 	// The current ledger time, which decides every expiry and date.
 	LedgerTime *timestamppb.Timestamp `protobuf:"bytes,18,opt,name=ledger_time,json=ledgerTime,proto3" json:"ledger_time,omitempty"`
+	// The first expiry among the certificates and authorities of the processes that answered.
+	CertificateExpiresAt *timestamppb.Timestamp `protobuf:"bytes,19,opt,name=certificate_expires_at,json=certificateExpiresAt,proto3" json:"certificate_expires_at,omitempty"`
 	// The active cluster version, which determines the formats and the peer messages in use.
 	ClusterVersion uint32 `protobuf:"varint,30,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Unset if the cluster has no continuous backup.
@@ -520,6 +522,13 @@ func (x *GetStatusResponse) GetOrderedAt() *timestamppb.Timestamp {
 func (x *GetStatusResponse) GetLedgerTime() *timestamppb.Timestamp {
 	if x != nil {
 		return x.LedgerTime
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetCertificateExpiresAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.CertificateExpiresAt
 	}
 	return nil
 }
@@ -1698,7 +1707,7 @@ const file_pollard_v1_cluster_proto_rawDesc = "" +
 	"\x17_original_account_count\"\\\n" +
 	"\x10GetStatusRequest\x12#\n" +
 	"\rallow_partial\x18\x01 \x01(\bR\fallowPartial\x12#\n" +
-	"\rwith_activity\x18\x02 \x01(\bR\fwithActivity\"\x81\b\n" +
+	"\rwith_activity\x18\x02 \x01(\bR\fwithActivity\"\xd3\b\n" +
 	"\x11GetStatusResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12'\n" +
 	"\x0fordering_leader\x18\x02 \x01(\tR\x0eorderingLeader\x12/\n" +
@@ -1722,7 +1731,8 @@ const file_pollard_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"ordered_at\x18\x11 \x01(\v2\x1a.google.protobuf.TimestampR\torderedAt\x12;\n" +
 	"\vledger_time\x18\x12 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"ledgerTime\x12'\n" +
+	"ledgerTime\x12P\n" +
+	"\x16certificate_expires_at\x18\x13 \x01(\v2\x1a.google.protobuf.TimestampR\x14certificateExpiresAt\x12'\n" +
 	"\x0fcluster_version\x18\x1e \x01(\rR\x0eclusterVersion\x123\n" +
 	"\ahistory\x18( \x01(\v2\x19.pollard.v1.HistoryStatusR\ahistory\x12)\n" +
 	"\x10archive_location\x18) \x01(\tR\x0farchiveLocation\x12'\n" +
@@ -1889,21 +1899,22 @@ var file_pollard_v1_cluster_proto_depIdxs = []int32{
 	10, // 5: pollard.v1.GetStatusResponse.provers:type_name -> pollard.v1.ProverStatus
 	16, // 6: pollard.v1.GetStatusResponse.ordered_at:type_name -> google.protobuf.Timestamp
 	16, // 7: pollard.v1.GetStatusResponse.ledger_time:type_name -> google.protobuf.Timestamp
-	14, // 8: pollard.v1.GetStatusResponse.history:type_name -> pollard.v1.HistoryStatus
-	5,  // 9: pollard.v1.GetStatusResponse.activity:type_name -> pollard.v1.Activity
-	16, // 10: pollard.v1.Activity.time:type_name -> google.protobuf.Timestamp
-	7,  // 11: pollard.v1.ShardStatus.replicas:type_name -> pollard.v1.ReplicaStatus
-	17, // 12: pollard.v1.NodeStatus.disk_full_in:type_name -> google.protobuf.Duration
-	13, // 13: pollard.v1.ListBlocksResponse.blocks:type_name -> pollard.v1.Block
-	16, // 14: pollard.v1.Block.executed_at:type_name -> google.protobuf.Timestamp
-	16, // 15: pollard.v1.Block.ordered_at:type_name -> google.protobuf.Timestamp
-	17, // 16: pollard.v1.HistoryStatus.local_retention:type_name -> google.protobuf.Duration
-	17, // 17: pollard.v1.HistoryStatus.upload_lag:type_name -> google.protobuf.Duration
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	16, // 8: pollard.v1.GetStatusResponse.certificate_expires_at:type_name -> google.protobuf.Timestamp
+	14, // 9: pollard.v1.GetStatusResponse.history:type_name -> pollard.v1.HistoryStatus
+	5,  // 10: pollard.v1.GetStatusResponse.activity:type_name -> pollard.v1.Activity
+	16, // 11: pollard.v1.Activity.time:type_name -> google.protobuf.Timestamp
+	7,  // 12: pollard.v1.ShardStatus.replicas:type_name -> pollard.v1.ReplicaStatus
+	17, // 13: pollard.v1.NodeStatus.disk_full_in:type_name -> google.protobuf.Duration
+	13, // 14: pollard.v1.ListBlocksResponse.blocks:type_name -> pollard.v1.Block
+	16, // 15: pollard.v1.Block.executed_at:type_name -> google.protobuf.Timestamp
+	16, // 16: pollard.v1.Block.ordered_at:type_name -> google.protobuf.Timestamp
+	17, // 17: pollard.v1.HistoryStatus.local_retention:type_name -> google.protobuf.Duration
+	17, // 18: pollard.v1.HistoryStatus.upload_lag:type_name -> google.protobuf.Duration
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_pollard_v1_cluster_proto_init() }

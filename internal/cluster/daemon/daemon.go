@@ -109,7 +109,8 @@ func (d *daemon) startService() (*service, error) {
 	if d.transport, err = OpenTransport(d.Process, d.credentials, d.Logger, d.metrics); err != nil {
 		return nil, err
 	}
-	d.discovery = discovery.NewService(d.Process.Name, d.Process.Genesis.GetConfig().GetOrderers(), d.transport)
+	d.watchDuplicates()
+	d.discovery = discovery.NewService(d.Process.Name, d.Process.Genesis.GetConfig().GetOrderers(), d.transport, d.buildHostReport)
 	d.loadChainConfig()
 	role, err := map[wire.Role]func() (*service, error){
 		wire.RoleOrderer: d.startOrderer, wire.RoleNode: d.startNode, wire.RoleProver: d.startProver,
@@ -128,4 +129,8 @@ func (d *daemon) startService() (*service, error) {
 	}
 	d.watchCredentials()
 	return role, d.serveMonitoring(role.readiness)
+}
+
+func (d *daemon) buildHostReport() *wire.HostReport {
+	return &wire.HostReport{CertificateExpiries: d.credentials.GetExpiries(), Duplicates: d.transport.ListDuplicates()}
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"maps"
 	"net"
 	"net/http"
 	"net/http/pprof"
@@ -17,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/pollard-pay/pollard/internal/cluster/config"
+	"github.com/pollard-pay/pollard/internal/cluster/pki"
 	"github.com/pollard-pay/pollard/internal/platform/connlimit"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
 )
@@ -116,9 +118,10 @@ func (d *daemon) watchCredentials() {
 	factory := promauto.With(d.metrics)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "pollard_certificate_expiry_timestamp_seconds", Help: "Unix time at which the first certificate in use expires.",
-	}, func() float64 {
-		return float64(min(d.credentials.GetCertificate().Leaf.NotAfter.Unix(), d.credentials.GetPublicCertificate().Leaf.NotAfter.Unix()))
-	})
+	}, func() float64 { return float64(slices.Min(slices.Collect(maps.Values(d.credentials.GetExpiries())))) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "pollard_certificate_authority_expiry_timestamp_seconds", Help: "Unix time at which the authority of the process's certificate expires.",
+	}, func() float64 { return float64(d.credentials.GetExpiries()[pki.TrustFile]) })
 	reloads := factory.NewCounter(prometheus.CounterOpts{
 		Name: "pollard_certificate_reloads_total", Help: "Changes of the certificate files that were loaded.",
 	})

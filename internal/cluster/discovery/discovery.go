@@ -30,13 +30,14 @@ type Transport interface {
 	BuildHello() *wire.Hello
 	ListAddresses(name string) []string
 	SuggestAddress(name, address string)
-	GetVersionError(name string) error
+	GetExclusionError(name string) error
 }
 
 // Service asks and answers for one process. It is safe for concurrent use.
 type Service struct {
-	name      string
-	transport Transport
+	name            string
+	transport       Transport
+	buildHostReport func() *wire.HostReport
 	// wasHeard has an element for each orderer, whose names never change. SearchOrderers clears the values.
 	wasHeard map[string]*atomic.Bool
 
@@ -53,8 +54,8 @@ type answer struct {
 }
 
 // NewService returns the service of the named process.
-func NewService(name string, orderers []*wire.OrdererConfig, transport Transport) *Service {
-	s := &Service{name: name, transport: transport, wasHeard: map[string]*atomic.Bool{}, surveys: map[uint64]chan<- answer{}}
+func NewService(name string, orderers []*wire.OrdererConfig, transport Transport, buildHostReport func() *wire.HostReport) *Service {
+	s := &Service{name: name, transport: transport, buildHostReport: buildHostReport, wasHeard: map[string]*atomic.Bool{}, surveys: map[uint64]chan<- answer{}}
 	for _, orderer := range orderers {
 		s.wasHeard[orderer.GetName()] = new(atomic.Bool)
 	}
@@ -80,7 +81,7 @@ func (s *Service) HandleMessage(from wire.Peer, message proto.Message) bool {
 }
 
 func (s *Service) buildInfo(requestID uint64) *wire.ProcessInfo {
-	info := &wire.ProcessInfo{RequestId: requestID, Hello: s.transport.BuildHello(), WallTime: time.Now().UnixMicro()}
+	info := &wire.ProcessInfo{RequestId: requestID, Hello: s.transport.BuildHello(), Host: s.buildHostReport(), WallTime: time.Now().UnixMicro()}
 	for name := range s.wasHeard {
 		for _, address := range s.transport.ListAddresses(name) {
 			info.Orderers = append(info.Orderers, &wire.OrdererConfig{Name: name, Address: address})
@@ -98,7 +99,7 @@ func (s *Service) handleInfo(sender string, info *wire.ProcessInfo) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	select {
-	case s.surveys[info.GetRequestId()] <- answer{sender, Process{Hello: info.GetHello(), ClockOffset: time.Until(time.UnixMicro(info.GetWallTime()))}}:
+	case s.surveys[info.GetRequestId()] <- answer{sender, Process{Hello: info.GetHello(), Host: info.GetHost(), ClockOffset: time.Until(time.UnixMicro(info.GetWallTime()))}}:
 	default: // The survey has ended or is behind, and asks again.
 	}
 }
@@ -147,14 +148,15 @@ func ListProcesses(config *wire.Config) (names []string) {
 	return names
 }
 
-// Process is what a survey has found out about one process. At most one of Hello and VersionError is set.
+// Process is what a survey has found out about one process. At most one of Hello and ExclusionError is set.
 type Process struct {
-	// Hello is the process's description of itself, if it has answered.
+	// Hello and Host are the process's description of itself, if it has answered.
 	Hello *wire.Hello
+	Host  *wire.HostReport
 	// ClockOffset is its wall clock when it answered, minus this process's when the answer arrived.
 	ClockOffset time.Duration
-	// VersionError says why this process and that one cannot communicate.
-	VersionError error
+	// ExclusionError says why this process and that one cannot communicate.
+	ExclusionError error
 }
 
 // SurveyProcesses returns an element for each name, once all have answered, or else after a second or the end of ctx.
@@ -181,7 +183,7 @@ func (s *Service) SurveyProcesses(ctx context.Context, names []string) map[strin
 		}
 	}
 	for _, name := range silent {
-		processes[name] = Process{VersionError: s.transport.GetVersionError(name)}
+		processes[name] = Process{ExclusionError: s.transport.GetExclusionError(name)}
 	}
 	return processes
 }

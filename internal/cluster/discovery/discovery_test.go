@@ -44,7 +44,7 @@ func (f *fakeTransport) ListAddresses(name string) []string {
 	return slices.DeleteFunc([]string{f.addresses[name]}, func(address string) bool { return address == "" })
 }
 
-func (f *fakeTransport) GetVersionError(name string) error {
+func (f *fakeTransport) GetExclusionError(name string) error {
 	return map[string]error{"orderer-2": errOldRelease}[name]
 }
 
@@ -58,7 +58,7 @@ func startServices(names ...string) (*wire.Config, []*fakeTransport) {
 	services := map[string]*Service{}
 	for _, name := range names {
 		transport := &fakeTransport{name: name, services: services, addresses: map[string]string{}}
-		transports, services[name] = append(transports, transport), NewService(name, config.GetOrderers(), transport)
+		transports, services[name] = append(transports, transport), NewService(name, config.GetOrderers(), transport, func() *wire.HostReport { return nil })
 	}
 	return config, transports
 }
@@ -100,7 +100,7 @@ func TestSurveyTellsSilenceFromAnotherVersion(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, transports := startServices("node-1", "orderer-1")
 		processes := transports[0].services["node-1"].SurveyProcesses(t.Context(), []string{"orderer-1", "orderer-2", "prover-1"})
-		if processes["orderer-1"].Hello.GetRelease() != "of orderer-1" || processes["orderer-2"] != (Process{VersionError: errOldRelease}) || processes["prover-1"] != (Process{}) {
+		if processes["orderer-1"].Hello.GetRelease() != "of orderer-1" || processes["orderer-2"] != (Process{ExclusionError: errOldRelease}) || processes["prover-1"] != (Process{}) {
 			t.Errorf("the survey found %v, expected a release, a version error and nothing", processes)
 		}
 	})

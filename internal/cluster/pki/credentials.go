@@ -34,6 +34,7 @@ type credentialSet struct {
 	content                  []byte
 	roots                    *x509.CertPool
 	identity, publicIdentity tls.Certificate
+	expiries                 map[string]int64
 }
 
 // LoadCredentials reads the credential files in directory, which must identify name and role.
@@ -56,6 +57,10 @@ func (c *Credentials) GetPublicCertificate() *tls.Certificate {
 // GetRoots returns the trusted authorities.
 func (c *Credentials) GetRoots() *x509.CertPool { return c.current.Load().roots }
 
+// GetExpiries returns a Unix time for each credential file that exists. That of TrustFile is the expiry of the authority
+// that signed the process's certificate. The caller must not modify the result.
+func (c *Credentials) GetExpiries() map[string]int64 { return c.current.Load().expiries }
+
 // Reload reads the files again and reports whether they changed. After an error, such as a partly
 // copied file, the previous credentials stay in use.
 func (c *Credentials) Reload() (bool, error) {
@@ -74,26 +79,44 @@ func (c *Credentials) Reload() (bool, error) {
 	}
 	next.roots.AppendCertsFromPEM(trust)
 	var err error
-	if next.identity, err = c.parseIdentity(identity, next.roots); err != nil {
+	if err = c.parseIdentity(identity, next); err != nil {
 		return false, fmt.Errorf("%s: %w", filepath.Join(c.directory, IdentityFile), err)
 	}
 	if next.publicIdentity, err = tls.X509KeyPair(publicIdentity, publicIdentity); err != nil {
 		return false, fmt.Errorf("%s: %w", filepath.Join(c.directory, PublicIdentityFile), err)
 	}
+	if !bytes.Equal(publicIdentity, identity) {
+		next.expiries[PublicIdentityFile] = findFirstExpiry(next.publicIdentity)
+	}
 	c.current.Store(next)
 	return true, nil
 }
 
-func (c *Credentials) parseIdentity(content []byte, roots *x509.CertPool) (tls.Certificate, error) {
+// findFirstExpiry also covers the intermediate certificates of keyPair.
+func findFirstExpiry(keyPair tls.Certificate) int64 {
+	expiry := keyPair.Leaf.NotAfter.Unix()
+	for _, encoded := range keyPair.Certificate[1:] {
+		if intermediate, err := x509.ParseCertificate(encoded); err == nil {
+			expiry = min(expiry, intermediate.NotAfter.Unix())
+		}
+	}
+	return expiry
+}
+
+// parseIdentity verifies content against the roots of next, and sets its identity and expiries.
+func (c *Credentials) parseIdentity(content []byte, next *credentialSet) error {
 	keyPair, err := tls.X509KeyPair(content, content)
 	if err != nil {
-		return keyPair, err
+		return err
 	}
 	if subject := keyPair.Leaf.Subject; subject.CommonName != c.name || !slices.Equal(subject.OrganizationalUnit, []string{c.role}) {
-		return keyPair, fmt.Errorf("the certificate belongs to %s %v, expected %s [%s]", subject.CommonName, subject.OrganizationalUnit, c.name, c.role)
+		return fmt.Errorf("the certificate belongs to %s %v, expected %s [%s]", subject.CommonName, subject.OrganizationalUnit, c.name, c.role)
 	}
-	if _, err := keyPair.Leaf.Verify(x509.VerifyOptions{Roots: roots}); err != nil {
-		return keyPair, fmt.Errorf("the certificate is not valid under %s: %w", TrustFile, err)
+	chains, err := keyPair.Leaf.Verify(x509.VerifyOptions{Roots: next.roots})
+	if err != nil {
+		return fmt.Errorf("the certificate is not valid under %s: %w", TrustFile, err)
 	}
-	return keyPair, nil
+	authority := chains[0][len(chains[0])-1]
+	next.identity, next.expiries = keyPair, map[string]int64{IdentityFile: keyPair.Leaf.NotAfter.Unix(), TrustFile: authority.NotAfter.Unix()}
+	return nil
 }

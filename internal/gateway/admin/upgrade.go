@@ -27,8 +27,8 @@ func (s *Service) FinishUpgrade(ctx context.Context, request *pollardv1.FinishUp
 		var obstacles []string
 		for _, name := range names {
 			switch process := processes[name]; {
-			case process.VersionError != nil:
-				obstacles = append(obstacles, fmt.Sprintf("%s is excluded: %v", name, process.VersionError))
+			case process.ExclusionError != nil:
+				obstacles = append(obstacles, fmt.Sprintf("%s is excluded: %v", name, process.ExclusionError))
 			case process.Hello == nil:
 				obstacles = append(obstacles, name+" does not answer")
 			case process.Hello.GetMaxVersion() < target:

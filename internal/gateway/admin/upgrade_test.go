@@ -27,7 +27,7 @@ func TestUpgradeFinishesOnlyOnceEveryProcessIsNew(t *testing.T) {
 	}{
 		{discovery.Process{Hello: &wire.Hello{Release: "v1", MaxVersion: 3}}, 0, "version 4, but prover-1 runs the older release v1"},
 		{discovery.Process{}, 0, "prover-1 does not answer"},
-		{discovery.Process{VersionError: errors.New("too old")}, 0, "prover-1 is excluded: too old"},
+		{discovery.Process{ExclusionError: errors.New("too old")}, 0, "prover-1 is excluded: too old"},
 		{upgraded, 5, "version 5, but orderer-1 runs the older release"},
 	} {
 		m.processes["prover-1"] = test.prover

@@ -14,8 +14,8 @@ import (
 // addProcessProblems adds the problems that any role can have. address is the one on the chain.
 func (s statusBuilder) addProcessProblems(name, address string, isReachable bool) {
 	switch process := s.processes[name]; {
-	case process.VersionError != nil:
-		s.addProblem("%s is excluded: %v", name, process.VersionError)
+	case process.ExclusionError != nil:
+		s.addProblem("%s is excluded: %v", name, process.ExclusionError)
 	case !isReachable:
 		s.addProblem("%s is unreachable", name)
 	case process.Hello != nil && process.Hello.GetAdvertiseAddress() != address:

@@ -75,6 +75,7 @@ func (s *Service) GetStatus(ctx context.Context, request *pollardv1.GetStatusReq
 	status.addOrderers(s.ledger.Chain.Health(), orderers)
 	status.addNodes(reports)
 	status.addProvers(s.getProverWorkers())
+	status.addDuplicates()
 	if !status.isPartial() {
 		status.Height, status.ChainHash, status.OrderedAt = uint64(view.Height), view.ChainHash.String(), timestamppb.New(view.Timestamp.Time())
 		now := s.ledger.Chain.LedgerTime()
@@ -86,6 +87,7 @@ func (s *Service) GetStatus(ctx context.Context, request *pollardv1.GetStatusReq
 			status.addActivity(reports, requestTime)
 		}
 	}
+	status.addCertificates(time.Now())
 	return status.GetStatusResponse, nil
 }
 

@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
@@ -28,10 +29,12 @@ func (e *versionMismatchError) Error() string {
 	return fmt.Sprintf("it runs release %s with %s, expected one with %s", e.Hello.GetRelease(), getVersions(e.Hello), e.Local)
 }
 
-// GetVersionError returns nil unless the last connection to a peer failed for its versions.
-func (t *Transport) GetVersionError(name string) error {
-	if err := t.getPeer(name).versionError.Load(); err != nil {
-		return err
+func isVersionMismatch(err error) bool { return errors.As(err, new(*versionMismatchError)) }
+
+// GetExclusionError returns nil unless the last connection to a peer failed for its versions or for an expired certificate.
+func (t *Transport) GetExclusionError(name string) error {
+	if err := t.getPeer(name).lastError.Load(); err != nil && (isVersionMismatch(*err) || errors.As(*err, new(x509.CertificateInvalidError))) {
+		return *err
 	}
 	return nil
 }
@@ -43,7 +46,7 @@ func (t *Transport) SetActiveVersion(active uint32) { t.activeVersion.Store(acti
 func (t *Transport) BuildHello() *wire.Hello {
 	versions := t.getVersions()
 	return &wire.Hello{
-		ChainId: t.options.ChainID[:], AdvertiseAddress: t.options.AdvertiseAddress,
+		ChainId: t.options.ChainID[:], AdvertiseAddress: t.options.AdvertiseAddress, InstanceId: t.instanceID,
 		Release: version.GetRelease(), MinVersion: versions.Min, MaxVersion: versions.Max,
 	}
 }
@@ -54,6 +57,14 @@ func (t *Transport) getVersions() version.Range {
 
 func getVersions(hello *wire.Hello) version.Range {
 	return version.Range{Min: hello.GetMinVersion(), Max: hello.GetMaxVersion()}
+}
+
+func (t *Transport) writeHello(connection net.Conn) error {
+	frame, err := appendFrame(nil, t.BuildHello())
+	if err == nil {
+		_, err = connection.Write(frame)
+	}
+	return err
 }
 
 func (t *Transport) readHello(frames *frameReader) (*wire.Hello, error) {

@@ -11,15 +11,15 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
-// waitForVersionError sends to a peer until the sender has found that their versions differ.
-func waitForVersionError(t *testing.T, sender *endpoint, peerName, expected string) {
+// waitForExclusionError sends to a peer until the sender has found that their versions differ.
+func waitForExclusionError(t *testing.T, sender *endpoint, peerName, expected string) {
 	t.Helper()
-	for deadline := time.Now().Add(testTimeout); sender.GetVersionError(peerName) == nil; time.Sleep(redialDelay) {
+	for deadline := time.Now().Add(testTimeout); sender.GetExclusionError(peerName) == nil; time.Sleep(redialDelay) {
 		if sender.Send(peerName, &wire.ReportRequest{}); time.Now().After(deadline) {
 			t.Fatalf("%s has no version error for %s", sender.options.Name, peerName)
 		}
 	}
-	if err := sender.GetVersionError(peerName); !strings.Contains(err.Error(), expected) {
+	if err := sender.GetExclusionError(peerName); !strings.Contains(err.Error(), expected) {
 		t.Errorf("version error is %q, expected %q", err, expected)
 	}
 }
@@ -35,8 +35,8 @@ func TestProcessesTalkOnlyInACommonVersion(t *testing.T) {
 			from.SetAddress(to.options.Name, to.options.AdvertiseAddress)
 		}
 	}
-	waitForVersionError(t, oldest, "node-3", "with cluster versions 4 to 5, expected one with cluster version 3")
-	waitForVersionError(t, newest, "node-1", "with cluster version 3, expected one with cluster versions 4 to 5")
+	waitForExclusionError(t, oldest, "node-3", "with cluster versions 4 to 5, expected one with cluster version 3")
+	waitForExclusionError(t, newest, "node-1", "with cluster version 3, expected one with cluster versions 4 to 5")
 	if count := len(oldest.deliveries) + len(newest.deliveries); count > 0 {
 		t.Errorf("%d messages were delivered, expected none", count)
 	}
@@ -56,7 +56,7 @@ func TestProcessesTalkOnlyInACommonVersion(t *testing.T) {
 			oldest.SendBulk("node-2", &wire.ReportRequest{Id: 3})
 		}
 	}
-	waitForVersionError(t, adjacent, "node-1", "expected one with cluster version 4")
+	waitForExclusionError(t, adjacent, "node-1", "expected one with cluster version 4")
 	sendUntilDelivered(t, adjacent, newest, &wire.ReportRequest{Id: 4})
 }
 
@@ -74,5 +74,17 @@ func TestReleaseWithoutVersionsIsNamed(t *testing.T) {
 		}
 	}()
 	sender.SetAddress("node-2", listener.Addr().String())
-	waitForVersionError(t, sender, "node-2", "before cluster version 3")
+	waitForExclusionError(t, sender, "node-2", "before cluster version 3")
+}
+
+func TestExpiredCertificateIsReportedAsTheCauseOfExclusion(t *testing.T) {
+	authority := newAuthority(t)
+	sender := startEndpoint(t, endpointOptions{name: "node-1", issuer: authority, trusted: authority, clockStepYears: 2})
+	own, _ := sender.options.GetCredentials()
+	own.Leaf.NotAfter = own.Leaf.NotAfter.AddDate(2, 0, 0) // Only the sender has renewed its certificate.
+	receiver := startEndpoint(t, endpointOptions{name: "node-2", issuer: authority, trusted: authority})
+	sendUntil(t, sender, receiver, func() bool {
+		err := sender.GetExclusionError("node-2")
+		return err != nil && strings.Contains(err.Error(), "certificate has expired")
+	})
 }

@@ -46,23 +46,22 @@ func (t *Transport) acceptConnections(handler wire.Handler) {
 
 // inboundConnection is a connection whose handshake is complete.
 type inboundConnection struct {
-	sender identity
-	hello  *wire.Hello
-	frames *frameReader
+	connection net.Conn
+	acceptTime time.Time
+	sender     identity
+	hello      *wire.Hello
+	frames     *frameReader
 }
 
 // authenticate completes the TLS handshake and exchanges Hello messages.
 func (t *Transport) authenticate(ctx context.Context, socket net.Conn) (inbound inboundConnection, err error) {
 	connection := tls.Server(socket, t.newTLSConfig())
+	inbound.connection, inbound.acceptTime = connection, time.Now()
 	if inbound.sender, err = performHandshake(ctx, connection, inboundTimeout); err != nil {
 		return inbound, fmt.Errorf("TLS handshake: %w", err)
 	}
 	connlimit.MarkAuthenticated(socket.LocalAddr())
-	frame, err := appendFrame(nil, t.BuildHello())
-	if err == nil {
-		_, err = connection.Write(frame)
-	}
-	if err != nil {
+	if err := t.writeHello(connection); err != nil {
 		return inbound, fmt.Errorf("send the first message: %w", err)
 	}
 	inbound.frames = &frameReader{source: &acknowledgingReader{connection: connection, transport: t}}
@@ -74,11 +73,12 @@ func (t *Transport) authenticate(ctx context.Context, socket net.Conn) (inbound 
 // The connection of a sender that is not admitted stays open, since the sender would dial again at once.
 func (t *Transport) deliverMessages(inbound inboundConnection, handler wire.Handler) error {
 	sender, address := inbound.sender, inbound.hello.GetAdvertiseAddress()
-	addresses := &t.getPeer(sender.Name).addresses
+	source := t.getPeer(sender.Name)
+	addresses := &source.addresses
 	if t.checkRevocation(sender) == nil {
 		addresses.setAdvertised(address)
 	}
-	warnings := rate.Sometimes{Interval: warningInterval}
+	warnings, probes := rate.Sometimes{Interval: warningInterval}, rate.Sometimes{Interval: duplicateProbeInterval}
 	for {
 		message, err := inbound.frames.readMessage()
 		if errors.Is(err, errMalformedFrame) {
@@ -90,7 +90,19 @@ func (t *Transport) deliverMessages(inbound inboundConnection, handler wire.Hand
 			warnings.Do(func() { t.options.Logger.Warn("ignoring a peer", "peer", sender.Name, "cause", err) })
 			continue
 		}
-		handler(sender.Peer, message)
+		switch reached, id := source.control.reached.Load(), inbound.hello.GetInstanceId(); {
+		case reached == nil && source.isProvenDuplicate(id):
+			source.control.wake() // The new connection decides which instance is heard.
+		case reached == nil || reached.id == id || t.checkRevocation(reached.identity) != nil:
+			handler(sender.Peer, message)
+		case reached.helloTime.Before(inbound.acceptTime):
+			warnings.Do(func() {
+				t.options.Logger.Warn("ignoring a second instance of a peer", "peer", sender.Name, "address", inbound.connection.RemoteAddr())
+			})
+			probes.Do(func() { t.resolveInstances(source, inbound, reached) })
+		default:
+			return nil // The message may be a late one from before a restart. A sender that still runs dials again.
+		}
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -27,6 +28,8 @@ type outboundQueue struct {
 	start     sync.Once
 	warnings  rate.Sometimes
 	backoff   timeoutBackoff
+	// reached is nil unless the connection is open and has received a Hello.
+	reached atomic.Pointer[reachedInstance]
 	// These belong to run. A handshake sets them all, and peerRole stays until the peer's exit is reported.
 	connectedAt      time.Time
 	connectedAddress string
@@ -101,9 +104,8 @@ func (q *outboundQueue) run() {
 		if t.ctx.Err() != nil {
 			return
 		}
-		versionError, _ := errors.AsType[*versionMismatchError](err)
-		target.versionError.Store(versionError)
-		if q.connectedAt.IsZero() && versionError == nil {
+		target.lastError.Store(&err)
+		if q.connectedAt.IsZero() && !isVersionMismatch(err) {
 			target.addresses.noteFailure(address)
 		}
 		t.connectionFailures.Inc()
@@ -169,7 +171,7 @@ func (q *outboundQueue) connectAndSend(target *peer, address string) error {
 	}
 	// Sending does not wait for the recipient's Hello, since the recipient checks the versions too.
 	t.startGoroutine(func() {
-		err := q.readAcknowledgements(target, connection)
+		err := q.readAcknowledgements(target, connection, &reachedInstance{identity: recipient, address: address, disconnect: cancel})
 		q.backoff.noteError(err)
 		cancel(err)
 	})
@@ -250,7 +252,7 @@ func (q *outboundQueue) appendFrames(buffer []byte, messages []proto.Message) ([
 
 // readAcknowledgements returns when the peer has closed the connection, has stopped reading it, or has no cluster
 // version in common with this process.
-func (q *outboundQueue) readAcknowledgements(target *peer, connection net.Conn) error {
+func (q *outboundQueue) readAcknowledgements(target *peer, connection net.Conn, recipient *reachedInstance) error {
 	t := q.transport
 	if err := connection.SetReadDeadline(time.Now().Add(q.backoff.scaleTimeout(silenceTimeout))); err != nil {
 		return err
@@ -259,18 +261,23 @@ func (q *outboundQueue) readAcknowledgements(target *peer, connection net.Conn) 
 	if err != nil {
 		return err
 	}
+	recipient.id, recipient.helloTime = hello.GetInstanceId(), time.Now()
+	q.reached.Store(recipient)
+	defer q.reached.CompareAndSwap(recipient, nil)
 	var buffer [16]byte
 	for {
 		if err := t.checkVersions(hello); err != nil {
 			return err
 		}
-		target.versionError.Store(nil)
+		target.lastError.Store(nil)
 		start := time.Now()
 		if err := connection.SetReadDeadline(start.Add(q.backoff.scaleTimeout(silenceTimeout))); err != nil {
 			return err
 		}
-		if _, err := connection.Read(buffer[:]); err != nil {
+		if count, err := connection.Read(buffer[:]); err != nil {
 			return fmt.Errorf("wait for an acknowledgement: %w", err)
+		} else if slices.Contains(buffer[:count], duplicateNotice) {
+			t.handleDuplicateNotice(recipient.identity)
 		}
 		q.backoff.noteAcknowledgement(time.Since(start))
 	}

@@ -3,7 +3,7 @@
 // A process dials two connections to each peer that it sends to, one for small messages and one for
 // bulk data. Both ends first send a wire.Hello, and no message is delivered unless they have a cluster version
 // in common. After that, a connection carries frames in one direction and acknowledgement bytes in the other,
-// which serve only to detect a dead peer. TLS provides the checksum.
+// which serve to detect a dead or duplicate peer. TLS provides the checksum.
 package transport
 
 import (
@@ -12,6 +12,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -76,8 +77,12 @@ type Transport struct {
 	ctx           context.Context
 	cancel        context.CancelFunc
 	goroutines    sync.WaitGroup
+	instanceID    uint64
 	startTime     time.Time
 	readWallClock func() time.Time
+	// duplicated ends when an orderer has found that this process is a copy.
+	duplicated      context.Context
+	reportDuplicate context.CancelCauseFunc
 
 	mutex       sync.RWMutex
 	peers       map[string]*peer
@@ -92,8 +97,9 @@ type Transport struct {
 type peer struct {
 	addresses     addressList
 	control, bulk *outboundQueue
-	// versionError is set if the last attempt to connect found no common cluster version.
-	versionError atomic.Pointer[versionMismatchError]
+	// lastError ended the last outbound connection. It is nil once one works.
+	lastError atomic.Pointer[error]
+	duplicate atomic.Pointer[duplicateRecord]
 }
 
 // New returns a transport that can send. It receives once Serve has been called.
@@ -103,7 +109,7 @@ func New(options Options) *Transport {
 		return promauto.With(options.Metrics).NewCounter(prometheus.CounterOpts{Name: "pollard_transport_" + name, Help: help})
 	}
 	t := &Transport{
-		options: options, peers: make(map[string]*peer), startTime: time.Now(), readWallClock: time.Now,
+		options: options, instanceID: rand.Uint64(), peers: make(map[string]*peer), startTime: time.Now(), readWallClock: time.Now,
 		sentBytes:          newCounter("sent_bytes_total", "Bytes of the frames sent to peers."),
 		receivedBytes:      newCounter("received_bytes_total", "Bytes of the frames received from peers."),
 		droppedMessages:    newCounter("dropped_messages_total", "Messages dropped because a peer was unreachable or its queue was full."),
@@ -111,6 +117,7 @@ func New(options Options) *Transport {
 	}
 	t.SetRevocations(nil)
 	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.duplicated, t.reportDuplicate = context.WithCancelCause(context.Background())
 	return t
 }
 

@@ -65,10 +65,12 @@ type endpointOptions struct {
 	name, address   string
 	role            wire.Role
 	issuer, trusted *pki.Authority
-	chainID         block.Hash
-	versions        version.Range
-	clockStepYears  int
-	wrapConnection  func(accepted net.Conn) net.Conn
+	// certificate, if not nil, replaces a new one from issuer.
+	certificate    *tls.Certificate
+	chainID        block.Hash
+	versions       version.Range
+	clockStepYears int
+	wrapConnection func(accepted net.Conn) net.Conn
 }
 
 func startEndpoint(t *testing.T, options endpointOptions) *endpoint {
@@ -76,6 +78,7 @@ func startEndpoint(t *testing.T, options endpointOptions) *endpoint {
 	identity := mustSucceed(options.issuer.IssueIdentity(options.name, string(cmp.Or(options.role, wire.RoleNode))))
 	certificate, roots := mustSucceed(tls.X509KeyPair(identity, identity)), x509.NewCertPool()
 	roots.AppendCertsFromPEM(options.trusted.EncodeCertificate())
+	certificate = *cmp.Or(options.certificate, &certificate)
 	if options.address == "" {
 		options.address = "127.0.0.1:0"
 	}

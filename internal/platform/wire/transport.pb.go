@@ -28,8 +28,10 @@ type Hello struct {
 	AdvertiseAddress string                 `protobuf:"bytes,2,opt,name=advertise_address,json=advertiseAddress,proto3" json:"advertise_address,omitempty"`
 	Release          string                 `protobuf:"bytes,3,opt,name=release,proto3" json:"release,omitempty"`
 	// The cluster versions in which the sender can run. min_version is at least the active version that it knows.
-	MinVersion    uint32 `protobuf:"varint,4,opt,name=min_version,json=minVersion,proto3" json:"min_version,omitempty"`
-	MaxVersion    uint32 `protobuf:"varint,5,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
+	MinVersion uint32 `protobuf:"varint,4,opt,name=min_version,json=minVersion,proto3" json:"min_version,omitempty"`
+	MaxVersion uint32 `protobuf:"varint,5,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
+	// A random number that identifies this start of the sender.
+	InstanceId    uint64 `protobuf:"fixed64,6,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -99,6 +101,13 @@ func (x *Hello) GetMaxVersion() uint32 {
 	return 0
 }
 
+func (x *Hello) GetInstanceId() uint64 {
+	if x != nil {
+		return x.InstanceId
+	}
+	return 0
+}
+
 // ProcessInfoRequest goes from any process to any other.
 type ProcessInfoRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -151,6 +160,7 @@ type ProcessInfo struct {
 	Hello     *Hello                 `protobuf:"bytes,2,opt,name=hello,proto3" json:"hello,omitempty"`
 	// The names and addresses of the orderers, as far as the sender knows them. A name may occur several times.
 	Orderers []*OrdererConfig `protobuf:"bytes,3,rep,name=orderers,proto3" json:"orderers,omitempty"`
+	Host     *HostReport      `protobuf:"bytes,4,opt,name=host,proto3" json:"host,omitempty"`
 	// The sender's wall clock, in Unix microseconds.
 	WallTime      int64 `protobuf:"varint,20,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -208,11 +218,73 @@ func (x *ProcessInfo) GetOrderers() []*OrdererConfig {
 	return nil
 }
 
+func (x *ProcessInfo) GetHost() *HostReport {
+	if x != nil {
+		return x.Host
+	}
+	return nil
+}
+
 func (x *ProcessInfo) GetWallTime() int64 {
 	if x != nil {
 		return x.WallTime
 	}
 	return 0
+}
+
+// HostReport is what only the sender can tell `pollard status`.
+type HostReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each credential file, the Unix time in seconds at which its certificate in use expires.
+	CertificateExpiries map[string]int64 `protobuf:"bytes,1,rep,name=certificate_expiries,json=certificateExpiries,proto3" json:"certificate_expiries,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// For each peer of which two instances have recently run at once, their description.
+	Duplicates    map[string]string `protobuf:"bytes,2,rep,name=duplicates,proto3" json:"duplicates,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostReport) Reset() {
+	*x = HostReport{}
+	mi := &file_transport_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostReport) ProtoMessage() {}
+
+func (x *HostReport) ProtoReflect() protoreflect.Message {
+	mi := &file_transport_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostReport.ProtoReflect.Descriptor instead.
+func (*HostReport) Descriptor() ([]byte, []int) {
+	return file_transport_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *HostReport) GetCertificateExpiries() map[string]int64 {
+	if x != nil {
+		return x.CertificateExpiries
+	}
+	return nil
+}
+
+func (x *HostReport) GetDuplicates() map[string]string {
+	if x != nil {
+		return x.Duplicates
+	}
+	return nil
 }
 
 // PeerExited is not sent: the transport delivers it in the name of a peer whose address has begun to refuse
@@ -225,7 +297,7 @@ type PeerExited struct {
 
 func (x *PeerExited) Reset() {
 	*x = PeerExited{}
-	mi := &file_transport_proto_msgTypes[3]
+	mi := &file_transport_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -237,7 +309,7 @@ func (x *PeerExited) String() string {
 func (*PeerExited) ProtoMessage() {}
 
 func (x *PeerExited) ProtoReflect() protoreflect.Message {
-	mi := &file_transport_proto_msgTypes[3]
+	mi := &file_transport_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -250,7 +322,7 @@ func (x *PeerExited) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerExited.ProtoReflect.Descriptor instead.
 func (*PeerExited) Descriptor() ([]byte, []int) {
-	return file_transport_proto_rawDescGZIP(), []int{3}
+	return file_transport_proto_rawDescGZIP(), []int{4}
 }
 
 // RevocationList goes from each orderer to each prover at intervals, since a prover does not follow the chain.
@@ -265,7 +337,7 @@ type RevocationList struct {
 
 func (x *RevocationList) Reset() {
 	*x = RevocationList{}
-	mi := &file_transport_proto_msgTypes[4]
+	mi := &file_transport_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -277,7 +349,7 @@ func (x *RevocationList) String() string {
 func (*RevocationList) ProtoMessage() {}
 
 func (x *RevocationList) ProtoReflect() protoreflect.Message {
-	mi := &file_transport_proto_msgTypes[4]
+	mi := &file_transport_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -290,7 +362,7 @@ func (x *RevocationList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationList.ProtoReflect.Descriptor instead.
 func (*RevocationList) Descriptor() ([]byte, []int) {
-	return file_transport_proto_rawDescGZIP(), []int{4}
+	return file_transport_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RevocationList) GetRevocations() []*CertificateRevocation {
@@ -311,7 +383,7 @@ var File_transport_proto protoreflect.FileDescriptor
 
 const file_transport_proto_rawDesc = "" +
 	"\n" +
-	"\x0ftransport.proto\x12\fpollard.wire\x1a\vchain.proto\"\xab\x01\n" +
+	"\x0ftransport.proto\x12\fpollard.wire\x1a\vchain.proto\"\xcc\x01\n" +
 	"\x05Hello\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\fR\achainId\x12+\n" +
 	"\x11advertise_address\x18\x02 \x01(\tR\x10advertiseAddress\x12\x18\n" +
@@ -319,16 +391,31 @@ const file_transport_proto_rawDesc = "" +
 	"\vmin_version\x18\x04 \x01(\rR\n" +
 	"minVersion\x12\x1f\n" +
 	"\vmax_version\x18\x05 \x01(\rR\n" +
-	"maxVersion\"3\n" +
+	"maxVersion\x12\x1f\n" +
+	"\vinstance_id\x18\x06 \x01(\x06R\n" +
+	"instanceId\"3\n" +
 	"\x12ProcessInfoRequest\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x01 \x01(\x04R\trequestId\"\xad\x01\n" +
+	"request_id\x18\x01 \x01(\x04R\trequestId\"\xdb\x01\n" +
 	"\vProcessInfo\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12)\n" +
 	"\x05hello\x18\x02 \x01(\v2\x13.pollard.wire.HelloR\x05hello\x127\n" +
-	"\borderers\x18\x03 \x03(\v2\x1b.pollard.wire.OrdererConfigR\borderers\x12\x1b\n" +
-	"\twall_time\x18\x14 \x01(\x03R\bwallTime\"\f\n" +
+	"\borderers\x18\x03 \x03(\v2\x1b.pollard.wire.OrdererConfigR\borderers\x12,\n" +
+	"\x04host\x18\x04 \x01(\v2\x18.pollard.wire.HostReportR\x04host\x12\x1b\n" +
+	"\twall_time\x18\x14 \x01(\x03R\bwallTime\"\xc3\x02\n" +
+	"\n" +
+	"HostReport\x12d\n" +
+	"\x14certificate_expiries\x18\x01 \x03(\v21.pollard.wire.HostReport.CertificateExpiriesEntryR\x13certificateExpiries\x12H\n" +
+	"\n" +
+	"duplicates\x18\x02 \x03(\v2(.pollard.wire.HostReport.DuplicatesEntryR\n" +
+	"duplicates\x1aF\n" +
+	"\x18CertificateExpiriesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a=\n" +
+	"\x0fDuplicatesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\f\n" +
 	"\n" +
 	"PeerExited\"~\n" +
 	"\x0eRevocationList\x12E\n" +
@@ -347,25 +434,31 @@ func file_transport_proto_rawDescGZIP() []byte {
 	return file_transport_proto_rawDescData
 }
 
-var file_transport_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_transport_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_transport_proto_goTypes = []any{
 	(*Hello)(nil),                 // 0: pollard.wire.Hello
 	(*ProcessInfoRequest)(nil),    // 1: pollard.wire.ProcessInfoRequest
 	(*ProcessInfo)(nil),           // 2: pollard.wire.ProcessInfo
-	(*PeerExited)(nil),            // 3: pollard.wire.PeerExited
-	(*RevocationList)(nil),        // 4: pollard.wire.RevocationList
-	(*OrdererConfig)(nil),         // 5: pollard.wire.OrdererConfig
-	(*CertificateRevocation)(nil), // 6: pollard.wire.CertificateRevocation
+	(*HostReport)(nil),            // 3: pollard.wire.HostReport
+	(*PeerExited)(nil),            // 4: pollard.wire.PeerExited
+	(*RevocationList)(nil),        // 5: pollard.wire.RevocationList
+	nil,                           // 6: pollard.wire.HostReport.CertificateExpiriesEntry
+	nil,                           // 7: pollard.wire.HostReport.DuplicatesEntry
+	(*OrdererConfig)(nil),         // 8: pollard.wire.OrdererConfig
+	(*CertificateRevocation)(nil), // 9: pollard.wire.CertificateRevocation
 }
 var file_transport_proto_depIdxs = []int32{
 	0, // 0: pollard.wire.ProcessInfo.hello:type_name -> pollard.wire.Hello
-	5, // 1: pollard.wire.ProcessInfo.orderers:type_name -> pollard.wire.OrdererConfig
-	6, // 2: pollard.wire.RevocationList.revocations:type_name -> pollard.wire.CertificateRevocation
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	8, // 1: pollard.wire.ProcessInfo.orderers:type_name -> pollard.wire.OrdererConfig
+	3, // 2: pollard.wire.ProcessInfo.host:type_name -> pollard.wire.HostReport
+	6, // 3: pollard.wire.HostReport.certificate_expiries:type_name -> pollard.wire.HostReport.CertificateExpiriesEntry
+	7, // 4: pollard.wire.HostReport.duplicates:type_name -> pollard.wire.HostReport.DuplicatesEntry
+	9, // 5: pollard.wire.RevocationList.revocations:type_name -> pollard.wire.CertificateRevocation
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_transport_proto_init() }
@@ -380,7 +473,7 @@ func file_transport_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_transport_proto_rawDesc), len(file_transport_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,62 @@
+package status
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/pollard-pay/pollard/internal/cluster/pki"
+)
+
+const day = 24 * time.Hour
+
+// certificateKinds have the same warning periods as the alert rules.
+var certificateKinds = []struct {
+	file, subject, remedy string
+	warningPeriod         time.Duration
+}{
+	{pki.TrustFile, "certificate authority", "replace it, starting with 'pollard certificates add-authority'", 90 * day},
+	{pki.IdentityFile, "certificate", "run 'pollard certificates renew'", 30 * day},
+	{pki.PublicIdentityFile, "API certificate", "replace " + pki.PublicIdentityFile, 30 * day},
+}
+
+// addCertificates gives processes whose certificates expire on the same day one problem.
+func (s statusBuilder) addCertificates(now time.Time) {
+	for _, kind := range certificateKinds {
+		namesByEvent := map[string][]string{}
+		for _, name := range slices.Sorted(maps.Keys(s.processes)) {
+			seconds, isReported := s.processes[name].Host.GetCertificateExpiries()[kind.file]
+			if !isReported {
+				continue
+			}
+			expiry, verb := time.Unix(seconds, 0).UTC(), "expires"
+			if s.CertificateExpiresAt == nil || expiry.Before(s.CertificateExpiresAt.AsTime()) {
+				s.CertificateExpiresAt = timestamppb.New(expiry)
+			}
+			if expiry.Before(now) {
+				verb = "expired"
+			}
+			if event := fmt.Sprint(verb, " on ", expiry.Format(time.DateOnly)); expiry.Sub(now) < kind.warningPeriod {
+				namesByEvent[event] = append(namesByEvent[event], name)
+			}
+		}
+		for _, event := range slices.Sorted(maps.Keys(namesByEvent)) {
+			s.addProblem("the %s of %s %s: %s", kind.subject, strings.Join(namesByEvent[event], ", "), event, kind.remedy)
+		}
+	}
+}
+
+func (s statusBuilder) addDuplicates() {
+	var problems []string
+	for _, process := range s.processes {
+		for name, description := range process.Host.GetDuplicates() {
+			problems = append(problems, fmt.Sprintf("two processes have the identity %s: %s", name, description))
+		}
+	}
+	slices.Sort(problems)
+	s.Problems = append(s.Problems, slices.Compact(problems)...)
+}
