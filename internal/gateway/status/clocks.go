@@ -14,9 +14,9 @@ const maxClockOffset = 5 * time.Second
 // addClockProblems names a pending step, and each clock that agrees neither with it nor with ledger time. ownOffset is
 // this node's wall clock minus ledger time.
 func (s statusBuilder) addClockProblems(orderers []client.OrdererStatus, ownOffset time.Duration) {
-	var step ledgertime.Step
+	step := ledgertime.Step{Size: -s.view.GetLead()}
 	for _, orderer := range orderers {
-		if orderer.Name == s.OrderingLeader {
+		if orderer.Name == s.OrderingLeader && orderer.PendingStep.Size != 0 {
 			step = orderer.PendingStep
 		}
 	}

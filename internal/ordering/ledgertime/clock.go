@@ -21,6 +21,8 @@ const (
 	// tolerance is the difference below which two clocks agree. It exceeds the slowdown between two heartbeats, which
 	// the orderers would otherwise undo for each other.
 	tolerance = 50 * time.Millisecond
+	// leadMargin is added to a recorded lead, so that jitter needs no new record.
+	leadMargin = 500 * time.Millisecond
 	// maxRestartGap is the longest stop of the whole cluster for which the wall clocks are believed at once.
 	maxRestartGap = time.Hour
 	// peerTimeout is how long a majority of restarted orderers waits for a process that has kept running.
@@ -68,7 +70,8 @@ type Clock struct {
 	// value is the ledger time at updatedAt, or zero before the start.
 	value, updatedAt time.Time
 	step             Step
-	hasMajority      bool
+	// maxLead is how far ledger time may be ahead of the wall clocks.
+	maxLead time.Duration
 	// nodeSample and startWait matter only before the start.
 	nodeSample Sample
 	startWait  time.Duration
@@ -82,8 +85,19 @@ func (c *Clock) GetTime(now time.Time) block.Timestamp {
 // GetStep returns the pending step.
 func (c *Clock) GetStep() Step { return c.step }
 
-// HasMajority reports whether the last update had the readings of a majority. Without them no step is known.
-func (c *Clock) HasMajority() bool { return c.hasMajority }
+// ReviseLead returns the lead that the chain should have instead of recorded. It changes only on evidence: missing or
+// delayed reports neither start a lead nor end one.
+func (c *Clock) ReviseLead(recorded time.Duration) time.Duration {
+	switch minLead := -c.step.Size; {
+	case minLead > recorded:
+		return minLead + leadMargin
+	case minLead <= 0 && c.maxLead <= MaxOffset:
+		return 0
+	case c.maxLead+2*leadMargin < recorded:
+		return c.maxLead + leadMargin
+	}
+	return recorded
+}
 
 // ObserveNode takes the ledger time of a node, which outlasts a restart of all orderers.
 func (c *Clock) ObserveNode(sample Sample) {
@@ -99,10 +113,9 @@ func (c *Clock) Update(now time.Time, own Reading, peers []Reading) {
 	if own.LedgerTime != 0 {
 		c.value = c.value.Add(elapsed)
 	}
-	readings := append([]Reading{own}, peers...)
-	switch c.hasMajority = len(readings) >= c.Majority; {
-	case !c.hasMajority:
-		c.step = Step{}
+	switch readings := append([]Reading{own}, peers...); {
+	case len(readings) < c.Majority:
+		c.step, c.maxLead = Step{}, offsetLimit
 	case own.LedgerTime == 0:
 		c.start(readings, min(elapsed, maxUpdateInterval))
 	default:
@@ -140,6 +153,7 @@ func (c *Clock) start(readings []Reading, elapsed time.Duration) {
 func (c *Clock) adjust(readings []Reading, elapsed time.Duration) {
 	wall := findQuorumRange(listOffsets(readings, c.value, getWallTime), c.Majority)
 	offset := wall.clamp(0)
+	c.maxLead = -wall.low
 	c.trackStep(offset, readings, elapsed)
 	var correction time.Duration
 	switch {

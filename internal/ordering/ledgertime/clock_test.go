@@ -307,3 +307,48 @@ func TestLedgerTimeIsNeverBeforeTheLog(t *testing.T) {
 	g.runFor(time.Second)
 	g.requireError(day-maxUpdateInterval, day)
 }
+
+func TestFirstStartWaitsForMoreClocksIfAMajorityDisagrees(t *testing.T) {
+	g := newGroupWithTick(t, heartbeatInterval)
+	for _, h := range g.hosts {
+		h.Clock, h.report = Clock{Majority: 3}, nil
+	}
+	setWallOffset(-year, g.hosts[0])
+	g.suspendHosts(peerTimeout/2, g.hosts[3:]...)
+	g.runFor(peerTimeout)
+	g.requireError(0, 0)
+}
+
+func TestStepNearTheLimitStaysPendingDespiteJitter(t *testing.T) {
+	g := newGroup(t)
+	for _, offset := range []time.Duration{MaxOffset + tolerance, MaxOffset - tolerance} {
+		setWallOffset(offset, g.hosts...)
+		g.runFor(time.Second)
+		g.requireStep(offset)
+	}
+}
+
+func TestLeadChangesOnlyOnEvidence(t *testing.T) {
+	g := newGroup(t)
+	var lead time.Duration
+	for _, stage := range []struct {
+		wallOffset, delay, expected time.Duration
+		silentCount                 int
+	}{
+		{delay: time.Hour},
+		{wallOffset: -time.Minute, expected: time.Minute + leadMargin},
+		{wallOffset: -time.Minute - leadMargin/2, expected: time.Minute + leadMargin},
+		{wallOffset: -time.Minute + leadMargin/2, expected: time.Minute + leadMargin},
+		{wallOffset: -time.Minute, delay: time.Hour, expected: time.Minute + leadMargin},
+		{silentCount: 3, expected: time.Minute + leadMargin},
+		{wallOffset: -time.Minute / 2, expected: time.Minute/2 + leadMargin},
+		{wallOffset: time.Minute},
+	} {
+		g.delay = stage.delay
+		setWallOffset(stage.wallOffset, g.hosts...)
+		g.suspendHosts(2*time.Second, g.hosts[:stage.silentCount]...)
+		if lead = g.hosts[4].ReviseLead(lead); lead != stage.expected {
+			t.Fatalf("the lead is %v in the stage %+v", lead, stage)
+		}
+	}
+}

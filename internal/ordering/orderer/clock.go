@@ -20,8 +20,6 @@ const (
 	idleRecordInterval = time.Minute
 	// recordTimeout is how long the leader expects a record that it has appended to be applied.
 	recordTimeout = time.Second
-	// leadMargin is added to a recorded lead, so that jitter needs no new record.
-	leadMargin = 500 * time.Millisecond
 )
 
 // ledgerClock connects a ledgertime.Clock to the heartbeats and to the chain.
@@ -99,12 +97,8 @@ func (c *ledgerClock) takeRecord() *wire.ClockRecord {
 	if c.loop.Now().Sub(c.takenAt) < recordTimeout {
 		view.Clock = c.takenRecord
 	}
-	var lead time.Duration
-	if size := c.getStep().Size; size < 0 {
-		lead = leadMargin - size
-	}
-	isCurrent := (view.GetLead()-lead).Abs() <= leadMargin && now.Time().Sub(view.GetNewestTime().Time()) < idleRecordInterval
-	if isCurrent || !c.clock.HasMajority() {
+	lead := c.clock.ReviseLead(view.GetLead())
+	if lead == view.GetLead() && now.Time().Sub(view.GetNewestTime().Time()) < idleRecordInterval {
 		return nil
 	}
 	c.takenRecord, c.takenAt = &wire.ClockRecord{Timestamp: uint64(now), Lead: uint64(lead.Microseconds())}, c.loop.Now()

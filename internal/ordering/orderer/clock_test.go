@@ -107,9 +107,44 @@ func TestLeadIsRecordedWhileTheClocksAreBehind(t *testing.T) {
 	c.waitForConvergence()
 	c.requireLead(day, day+time.Second)
 
+	for _, host := range c.orderers {
+		host.process.Pause()
+		c.AfterFunc(10*time.Second, host.process.Resume)
+	}
+	c.RunUntil(11*time.Second, func() bool {
+		c.requireLead(day, day+time.Second)
+		return false
+	})
+
 	c.setWallOffset(0, c.orderers...)
 	c.RunFor(200 * time.Millisecond)
 	c.requireLead(0, 0)
+}
+
+func TestSlowDisksDoNotMultiplyARecord(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.waitForConvergence()
+	for _, host := range c.orderers {
+		host.process.MaxWorkDelay, host.process.WallOffset = 200*time.Millisecond, -day
+	}
+	updateCount := len(c.nodes[0].updates)
+	c.RunFor(3 * time.Second)
+	if updates := c.nodes[0].updates[updateCount:]; len(updates) != 1 || len(updates[0].Events) != 1 {
+		t.Errorf("the updates are %+v, expected one with one record", updates)
+	}
+}
+
+func TestNodeHasTheLedgerTimeWithItsFirstView(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.cutPower(c.listMachines()...)
+	c.RunFor(time.Minute)
+	c.startMachines(c.listMachines()...)
+	c.waitUntil("a view", func() bool { return c.nodes[0].client.View() != nil })
+	if lag := simulator.StartTime.Add(c.Now()).Sub(c.nodes[0].client.LedgerTime().Time()); lag > time.Second {
+		t.Errorf("the node's ledger time lags by %v, expected at most 1 s", lag)
+	}
 }
 
 func TestLedgerTimeIsRightFifteenMinutesAfterALongStop(t *testing.T) {
@@ -128,6 +163,19 @@ func TestLedgerTimeIsRightFifteenMinutesAfterALongStop(t *testing.T) {
 	c.requirePendingStep(day, 2*time.Second)
 	c.RunFor(3 * time.Second)
 	c.requireTimeOffset(0, 20*time.Millisecond)
+}
+
+func TestStopIsMeasuredBeforeTheLogIsReplayed(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.cutPower(c.listMachines()...)
+	c.setWallOffset(day, c.listMachines()...)
+	for _, host := range c.orderers {
+		host.process.MaxWorkDelay = 10 * time.Second
+		c.AfterFunc(time.Second, func() { host.process.MaxWorkDelay = simulator.DefaultMaxWorkDelay })
+	}
+	c.RunFor(10 * time.Second)
+	c.requireTimeOffset(0, 2*time.Second)
 }
 
 func TestIdleTimeDoesNotCountAsAStop(t *testing.T) {
