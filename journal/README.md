@@ -26,6 +26,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [An orderer that returns with an old or empty disk](orderer-recovery.md)
 - [Ordering failover within 0.6 s, without spurious elections](ordering-failover.md)
 - [Finding the orderers](finding-the-orderers.md)
+- [Ledger time when every clock is wrong](ledger-time.md)
 - [The ordering path at millions of transfers a second](ordering-throughput.md)
 - [One busy shard](one-busy-shard.md)
 

@@ -125,6 +125,18 @@ groups:
         annotations:
           summary: "An fsync on {{ $labels.instance }} takes more than 100 ms at p99."
           runbook: docs/runbook.md#pollardslowdisk
+      - alert: PollardClockStepPending
+        expr: max(abs(pollard_orderer_pending_clock_step_seconds)) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The clocks of an ordering majority differ from ledger time by {{ $value | humanizeDuration }}. It follows them after 15 minutes."
+          runbook: docs/runbook.md#pollardclocksteppending
+      - alert: PollardClockWrong
+        expr: abs(pollard_orderer_clock_offset_seconds) > 5 or abs(pollard_follower_clock_offset_seconds) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} differs from ledger time by {{ $value | humanizeDuration }}."
+          runbook: docs/runbook.md#pollardclockwrong
       - alert: PollardCertificateProblem
         expr: pollard_certificate_expiry_timestamp_seconds - time() < 30 * 86400 or pollard_certificate_files_invalid == 1
         for: 10m

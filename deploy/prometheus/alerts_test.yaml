@@ -29,6 +29,23 @@ tests:
           - {labels: '{alertname="PollardShardWithoutLeader", severity="critical"}', value: 1}
       - {expr: *firing, eval_time: 3h, exp_samples: *stopped}
 
+  - name: the clocks step a day ahead, are corrected, and then step an hour back
+    interval: 1m
+    input_series:
+      - {series: 'pollard_follower_healthy{instance="node-1"}', values: 1x3}
+      - {series: 'pollard_orderer_pending_clock_step_seconds{instance="orderer-1"}', values: 0 86400 0 -3600}
+      - {series: 'pollard_orderer_clock_offset_seconds{instance="orderer-1"}', values: 1 86400 -1 -3600}
+      - {series: 'pollard_follower_clock_offset_seconds{instance="node-1"}', values: 1 86400 -1 -3600}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 0m, exp_samples: []}
+      - expr: *firing
+        eval_time: 1m
+        exp_samples: &stepped
+          - {labels: '{alertname="PollardClockStepPending", severity="critical"}', value: 1}
+          - {labels: '{alertname="PollardClockWrong", severity="warning"}', value: 2}
+      - {expr: *firing, eval_time: 2m, exp_samples: []}
+      - {expr: *firing, eval_time: 3m, exp_samples: *stepped}
+
   - name: no node was ever scraped
     promql_expr_test:
       - expr: *firing

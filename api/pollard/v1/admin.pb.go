@@ -140,7 +140,7 @@ type Token struct {
 	RateLimit uint64 `protobuf:"varint,3,opt,name=rate_limit,json=rateLimit,proto3" json:"rate_limit,omitempty"`
 	// The accounts that the token may debit or control, in at most 1,024 ranges. Empty means all.
 	Payers []*AccountRange `protobuf:"bytes,4,rep,name=payers,proto3" json:"payers,omitempty"`
-	// From this time on, by each node's clock, the token is refused. Unset means never.
+	// From this ledger time on, the token is refused. Unset means never.
 	ExpiresAt     *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
