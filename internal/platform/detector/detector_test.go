@@ -83,3 +83,38 @@ func TestOutlierNeedsBothRatioAndMargin(t *testing.T) {
 		}
 	}
 }
+
+func TestTimeoutsWidenOnlyWhileMostPeersHaveRepeatedOutages(t *testing.T) {
+	var peers []*Silence
+	for range 3 {
+		peers = append(peers, &Silence{MinTimeout: 100 * time.Millisecond, MaxTimeout: 400 * time.Millisecond})
+	}
+	// In each round, the first stalledCount peers send one message, and the others one on each tick.
+	for _, step := range []struct {
+		stalledCount, roundCount int
+		roundTime, expected      time.Duration
+	}{
+		{0, 1, time.Second, 0},
+		{1, 20, time.Second, 0},
+		{3, 1, time.Second, 0},
+		{2, 20, time.Second, 3200 * time.Millisecond},
+		{3, 20, 9 * time.Second, 6400 * time.Millisecond},
+		{0, 9, time.Second, 6400 * time.Millisecond},
+		{0, 2, time.Second, 0},
+	} {
+		for range step.roundCount {
+			for index, peer := range peers {
+				for range step.roundTime / tick {
+					if peer.Tick(tick); index >= step.stalledCount {
+						peer.Observe()
+					}
+				}
+				peer.Observe()
+			}
+		}
+		widened := WidenTimeouts(peers, func(peer *Silence) *Silence { return peer })
+		if timeout := peers[2].GetTimeout(); widened != step.expected || timeout != max(widened, peers[2].MinTimeout) {
+			t.Errorf("after %+v, WidenTimeouts returns %v and the last peer's timeout is %v", step, widened, timeout)
+		}
+	}
+}

@@ -8,6 +8,8 @@ import (
 const (
 	defaultMaxDoublingCount = 6
 	maxJitterPercent        = 25
+	// RecoveryTime of timely waits restores a timeout that guards a continuous exchange, which never completes.
+	RecoveryTime = 10 * time.Second
 )
 
 // ProgressTimer is the timeout of work that is abandoned or repeated on expiry. Each expiry doubles it, so work that
@@ -20,7 +22,7 @@ type ProgressTimer struct {
 	// Random, if set, lengthens each doubled timeout by up to a quarter, so that peers do not retry in step.
 	Random func() uint64
 
-	elapsed                      time.Duration
+	elapsed, timelyTime          time.Duration
 	doublingCount, jitterPercent int
 }
 
@@ -41,7 +43,7 @@ func (t *ProgressTimer) Tick(interval, base time.Duration) (hasExpired bool) {
 
 // Expire restarts the timer with a doubled timeout.
 func (t *ProgressTimer) Expire() {
-	t.elapsed, t.doublingCount = 0, min(t.doublingCount+1, cmp.Or(t.MaxDoublingCount, defaultMaxDoublingCount))
+	t.elapsed, t.timelyTime, t.doublingCount = 0, 0, min(t.doublingCount+1, cmp.Or(t.MaxDoublingCount, defaultMaxDoublingCount))
 	if t.Random != nil {
 		t.jitterPercent = int(t.Random() % (maxJitterPercent + 1))
 	}
@@ -53,3 +55,15 @@ func (t *ProgressTimer) Renew() { t.elapsed = 0 }
 
 // Reset restarts the timer with the base timeout. It is for completed work, such as a commit.
 func (t *ProgressTimer) Reset() { t.elapsed, t.doublingCount, t.jitterPercent = 0, 0, 0 }
+
+// ObserveWait records a wait that ended before the timeout. Timely waits of RecoveryTime in a row call Reset.
+func (t *ProgressTimer) ObserveWait(waitTime time.Duration, isTimely bool) {
+	if t.timelyTime += waitTime; !isTimely {
+		t.timelyTime = 0
+	} else if t.timelyTime >= RecoveryTime {
+		t.Reset()
+	}
+}
+
+// UndoExpiry halves a doubled timeout, once an expiry has turned out to have another cause than slowness.
+func (t *ProgressTimer) UndoExpiry() { t.doublingCount = max(t.doublingCount-1, 0) }

@@ -3,16 +3,24 @@
 // resumes from a pause, widens its timeouts by as much before it blames a peer.
 package detector
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
-// gapHalfLife is the time in which the memory of a long gap halves.
-const gapHalfLife = 15 * time.Second
+const (
+	// gapHalfLife is the time in which the memory of a long gap halves.
+	gapHalfLife = 15 * time.Second
+	// maxOutageDoublingCount lets repeated outages widen a timeout to 64 times MinTimeout.
+	maxOutageDoublingCount = 7
+)
 
 // Silence detects a silent peer, with a timeout that follows the gaps between its recent messages. It depends on
 // jitter and not on distance, so the same bounds suit one rack and several regions. A peer that has never been
 // observed is silent.
 type Silence struct {
-	// MinTimeout and MaxTimeout bound the timeout. A gap above MaxTimeout is an outage, and does not raise it.
+	// MinTimeout and MaxTimeout bound the timeout. A gap above MaxTimeout is an outage, and does not raise it
+	// unless most peers keep having outages: see WidenTimeouts.
 	MinTimeout, MaxTimeout time.Duration
 
 	isObserved bool
@@ -22,6 +30,9 @@ type Silence struct {
 	// recoveryTime counts down from the end of an outage. While connections are reopened, old messages arrive before
 	// new ones, and the gap between them says nothing about the peer's jitter.
 	recoveryTime time.Duration
+	// outages expires with each outage that its timeout does not cover twice, and widenedTimeout is from WidenTimeouts.
+	outages        ProgressTimer
+	widenedTimeout time.Duration
 }
 
 // Tick accounts for one tick of the owner's timer.
@@ -32,6 +43,9 @@ func (s *Silence) Tick(interval time.Duration) {
 
 // Observe records a message from the peer.
 func (s *Silence) Observe() {
+	if s.isObserved {
+		s.countOutage()
+	}
 	switch {
 	case !s.isObserved:
 	case s.elapsed > s.MaxTimeout:
@@ -44,12 +58,53 @@ func (s *Silence) Observe() {
 	s.isObserved, s.elapsed = true, 0
 }
 
+func (s *Silence) countOutage() {
+	if isOutage := s.elapsed > s.MaxTimeout; isOutage && 2*s.elapsed > s.GetOutageTimeout() {
+		s.outages.MaxDoublingCount = maxOutageDoublingCount
+		s.outages.Expire()
+	} else {
+		s.outages.ObserveWait(s.elapsed, !isOutage)
+	}
+}
+
+// GetOutageTimeout returns the timeout that the recent outages call for. It exceeds MinTimeout from the second outage on.
+func (s *Silence) GetOutageTimeout() time.Duration { return s.outages.GetTimeout(s.MinTimeout / 2) }
+
+// WidenTimeouts raises the timeouts of peers, also above MaxTimeout, while most of the running ones have repeated outages.
+// This process or the whole cluster is then slow, and replacing a peer would gain nothing. It returns the least timeout
+// that it has set, or 0. The owner calls it on each tick.
+func WidenTimeouts[Peer any](peers []Peer, getSilence func(Peer) *Silence) (widenedTimeout time.Duration) {
+	timeouts := make([]time.Duration, 0, 16)
+	for _, peer := range peers {
+		if s := getSilence(peer); s.isObserved && s.elapsed < RecoveryTime {
+			timeouts = append(timeouts, s.GetOutageTimeout())
+		}
+	}
+	median := ComputeLowerMedian(timeouts)
+	for _, peer := range peers {
+		s := getSilence(peer)
+		if median > s.MinTimeout {
+			widenedTimeout = median
+		}
+		s.widenedTimeout = widenedTimeout
+	}
+	return widenedTimeout
+}
+
+// ComputeLowerMedian sorts values. It returns 0 if there are none.
+func ComputeLowerMedian(values []time.Duration) time.Duration {
+	if slices.Sort(values); len(values) == 0 {
+		return 0
+	}
+	return values[(len(values)-1)/2]
+}
+
 // Expire makes the peer silent until its next message, as when its process is known to have exited.
 func (s *Silence) Expire() { s.isObserved = false }
 
 // GetTimeout returns the current timeout.
 func (s *Silence) GetTimeout() time.Duration {
-	return min(max(2*s.peakGap, s.MinTimeout), s.MaxTimeout)
+	return max(min(2*s.peakGap, s.MaxTimeout), s.MinTimeout, s.widenedTimeout)
 }
 
 // IsSilent reports whether the timeout has passed since the last message.

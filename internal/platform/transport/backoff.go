@@ -5,28 +5,23 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/pollard-pay/pollard/internal/platform/detector"
 )
 
-const (
-	maxDoublingCount = 3
-	// recoveryTime of acknowledgements, each within half of silenceTimeout, restores the initial timeouts.
-	recoveryTime = 10 * time.Second
-)
+const maxDoublingCount = 3
 
-// timeoutBackoff doubles the timeouts of a queue's connections each time that one expires. With fixed timeouts, processes
-// that are short of CPU abandon every handshake, and the repeated handshakes keep them short of CPU.
-// It never delays a dial.
+// timeoutBackoff is the ProgressTimer that a queue's goroutines share. With fixed timeouts, processes that are short of CPU
+// abandon every handshake, and the repeated handshakes keep them short of CPU. It never delays a dial.
 type timeoutBackoff struct {
-	mutex         sync.Mutex
-	doublingCount int
-	// healthyTime is the sum of the waits for acknowledgements since the last long one.
-	healthyTime time.Duration
+	mutex sync.Mutex
+	timer detector.ProgressTimer
 }
 
 func (b *timeoutBackoff) scaleTimeout(initial time.Duration) time.Duration {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return initial << b.doublingCount
+	return b.timer.GetTimeout(initial)
 }
 
 // noteError ignores any err that is not a timeout.
@@ -34,7 +29,8 @@ func (b *timeoutBackoff) noteError(err error) {
 	if cause, ok := errors.AsType[net.Error](err); ok && cause.Timeout() {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
-		b.doublingCount, b.healthyTime = min(b.doublingCount+1, maxDoublingCount), 0
+		b.timer.MaxDoublingCount = maxDoublingCount
+		b.timer.Expire()
 	}
 }
 
@@ -42,15 +38,11 @@ func (b *timeoutBackoff) noteError(err error) {
 func (b *timeoutBackoff) noteFailedDial() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.doublingCount = max(b.doublingCount-1, 0)
+	b.timer.UndoExpiry()
 }
 
 func (b *timeoutBackoff) noteAcknowledgement(waitTime time.Duration) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.healthyTime += waitTime; waitTime > silenceTimeout/2 {
-		b.healthyTime = 0
-	} else if b.healthyTime >= recoveryTime {
-		b.doublingCount = 0
-	}
+	b.timer.ObserveWait(waitTime, waitTime <= silenceTimeout/2)
 }

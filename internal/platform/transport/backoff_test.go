@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pollard-pay/pollard/internal/platform/detector"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -59,7 +60,11 @@ func TestNewAddressEndsALongHandshake(t *testing.T) {
 	defer hung.Close()
 	sender.SetAddress("node-2", hung.Addr().String())
 	// This makes the handshake timeout far longer than testTimeout.
-	sender.getPeer("node-2").bulk.backoff.doublingCount = 10
+	timer := &sender.getPeer("node-2").bulk.backoff.timer
+	timer.MaxDoublingCount = 10
+	for range timer.MaxDoublingCount {
+		timer.Expire()
+	}
 	sender.SendBulk("node-2", &wire.Genesis{})
 	defer mustSucceed(hung.Accept()).Close()
 	sender.SetAddress("node-2", receiver.options.AdvertiseAddress)
@@ -112,9 +117,9 @@ func TestTimeoutsDoubleUpToALimitAndRecover(t *testing.T) {
 	requireTimeout("many timeouts", 8*time.Second)
 	backoff.noteFailedDial()
 	requireTimeout("a failed dial", 4*time.Second)
-	acknowledgeFor(recoveryTime - time.Second)
+	acknowledgeFor(detector.RecoveryTime - time.Second)
 	backoff.noteAcknowledgement(silenceTimeout)
-	acknowledgeFor(recoveryTime - time.Second)
+	acknowledgeFor(detector.RecoveryTime - time.Second)
 	requireTimeout("a late acknowledgement", 4*time.Second)
 	acknowledgeFor(2 * time.Second)
 	requireTimeout("timely acknowledgements", time.Second)

@@ -28,6 +28,7 @@ type outboundQueue struct {
 	start     sync.Once
 	warnings  rate.Sometimes
 	backoff   timeoutBackoff
+	dialer    dialer
 	// reached is nil unless the connection is open and has received a Hello.
 	reached atomic.Pointer[reachedInstance]
 	// These belong to run. A handshake sets them all, and peerRole stays until the peer's exit is reported.
@@ -41,7 +42,10 @@ type outboundQueue struct {
 }
 
 func newOutboundQueue(transport *Transport, peerName string) *outboundQueue {
-	return &outboundQueue{transport: transport, peerName: peerName, wakeup: make(chan struct{}, 1), warnings: rate.Sometimes{Interval: warningInterval}}
+	return &outboundQueue{
+		transport: transport, peerName: peerName, wakeup: make(chan struct{}, 1), warnings: rate.Sometimes{Interval: warningInterval},
+		dialer: dialer{dialContext: new(net.Dialer).DialContext},
+	}
 }
 
 func (q *outboundQueue) enqueue(message proto.Message) {
@@ -142,7 +146,7 @@ func (q *outboundQueue) connectAndSend(target *peer, address string) error {
 	addresses := target.addresses.listAll()
 	ctx, cancel := context.WithCancelCause(t.ctx)
 	defer cancel(nil)
-	socket, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", address)
+	socket, err := q.dialer.dialAddress(t.ctx, address)
 	if err != nil {
 		q.backoff.noteFailedDial()
 		return err
@@ -152,7 +156,9 @@ func (q *outboundQueue) connectAndSend(target *peer, address string) error {
 	config.ServerName = q.peerName
 	coalescing := &coalescingConn{Conn: socket}
 	connection := tls.Client(coalescing, config)
+	startTime := time.Now()
 	recipient, err := q.performHandshake(ctx, connection, &target.addresses, addresses)
+	handshakeTime := time.Since(startTime)
 	if isProtocolRefusal(err) {
 		return &versionMismatchError{Local: t.getVersions()}
 	} else if err != nil {
@@ -171,7 +177,7 @@ func (q *outboundQueue) connectAndSend(target *peer, address string) error {
 	}
 	// Sending does not wait for the recipient's Hello, since the recipient checks the versions too.
 	t.startGoroutine(func() {
-		err := q.readAcknowledgements(target, connection, &reachedInstance{identity: recipient, address: address, disconnect: cancel})
+		err := q.readAcknowledgements(target, connection, &reachedInstance{identity: recipient, address: address, disconnect: cancel}, handshakeTime)
 		q.backoff.noteError(err)
 		cancel(err)
 	})
@@ -251,10 +257,10 @@ func (q *outboundQueue) appendFrames(buffer []byte, messages []proto.Message) ([
 }
 
 // readAcknowledgements returns when the peer has closed the connection, has stopped reading it, or has no cluster
-// version in common with this process.
-func (q *outboundQueue) readAcknowledgements(target *peer, connection net.Conn, recipient *reachedInstance) error {
+// version in common with this process. The peer's Hello takes a round trip, as the handshake did.
+func (q *outboundQueue) readAcknowledgements(target *peer, connection net.Conn, recipient *reachedInstance, handshakeTime time.Duration) error {
 	t := q.transport
-	if err := connection.SetReadDeadline(time.Now().Add(q.backoff.scaleTimeout(silenceTimeout))); err != nil {
+	if err := connection.SetReadDeadline(time.Now().Add(handshakeTime + q.backoff.scaleTimeout(silenceTimeout))); err != nil {
 		return err
 	}
 	hello, err := t.readHello(&frameReader{source: connection})
