@@ -62,8 +62,8 @@ func (n *Node) createRoutes() {
 		created := router.New(router.Options{
 			Name: n.options.Name, Incarnation: n.incarnation, Shard: block.ShardID(shard), Loop: loop, Network: n.network,
 			Chain: n.ordering, Logger: n.options.Logger, StartTicking: loop.startTicking,
-			ListImpairedNodes: func() []string { return n.monitor.GetCondition().ImpairedNodes },
-			OnOverload:        func(count int) { n.shardMetrics.RecordRefusals(leader.CauseUnansweredOperations, count) },
+			GetStepDelay: n.ordering.GetStepDelay, ListImpairedNodes: func() []string { return n.monitor.GetCondition().ImpairedNodes },
+			OnOverload: func(count int) { n.shardMetrics.RecordRefusals(leader.CauseUnansweredOperations, count) },
 		})
 		loop.routers, n.routes = append(loop.routers, created), append(n.routes, route{loop, created})
 	}

@@ -3,7 +3,8 @@
 //
 // A seed draws a cluster and runs clients against it through rounds of faults. After each round it heals
 // the cluster and requires progress. At the end it replays the chain on an independent model, and checks
-// every receipt and read that a client got against that model.
+// every receipt and read that a client got against that model. Other seeds slow down every machine, and require progress
+// while that lasts.
 //
 //	go test ./test/simulation                       # a quick set of seeds
 //	go test ./test/simulation -run TestSeeds -v -seed 17 -seeds 1 -log   # one seed, with all logs

@@ -33,6 +33,7 @@ type machine struct {
 	diskDelay time.Duration
 	isSlow    bool
 	location  locationFaults
+	slowdown  *slowdown
 
 	// process is the newest one, which may have stopped. node or orderer belongs to it.
 	process *simulator.Process
@@ -49,7 +50,7 @@ func (m *machine) isRunning() bool { return !m.process.IsStopped() }
 
 func (s *simulation) addMachines(role wire.Role, existing []*machine, count int) []*machine {
 	for range count {
-		added := &machine{name: formatName(role, s.machineCounts[role]), role: role, disk: s.NewDisk(), clockRate: drawElement(s.Scheduler, 1, 1, 1-maxClockDrift, 1+maxClockDrift)}
+		added := &machine{name: formatName(role, s.machineCounts[role]), role: role, disk: s.NewDisk(), clockRate: drawElement(s.Scheduler, 1, 1, 1-maxClockDrift, 1+maxClockDrift), slowdown: &s.slowdown}
 		s.machineCounts[role]++
 		if role == wire.RoleOrderer {
 			if err := orderer.Bootstrap(added.disk.Mount(s.NewProcess()), dataDirectory, added.name, s.genesis); err != nil {
@@ -99,7 +100,8 @@ func (m *machine) closeDatabases() {
 }
 
 func (m *machine) applyConditions() {
-	m.process.WallOffset, m.process.MaxWorkDelay = m.wallOffset, simulator.DefaultMaxWorkDelay+m.diskDelay
+	m.process.WallOffset, m.process.MaxWorkDelay = m.wallOffset, simulator.DefaultMaxWorkDelay+m.diskDelay+m.slowdown.maxWorkDelay
+	m.process.SyncDelay, m.process.MaxTaskTime = m.slowdown.syncDelay, m.slowdown.maxTaskTime
 }
 
 func (s *simulation) startOrderer(m *machine, endpoint *simulator.Endpoint) (err error) {

@@ -35,6 +35,7 @@ type simulation struct {
 
 	orderers, nodes, provers []*machine
 	budget                   damageBudget
+	slowdown                 slowdown
 	generator                *generator
 	areClientsStopped        bool
 	// allowedLead is how far a scenario has moved ledger time ahead of the true time.

@@ -96,11 +96,12 @@ func (s *simulation) beginCall(target *machine) invocation {
 // requireAnswer fails the simulation unless isAnswered holds after timeout, on a node that kept running.
 func (s *simulation) requireAnswer(target *machine, call invocation, timeout time.Duration, isAnswered func() bool) {
 	pauseCount := target.pauseCount
-	if target.process.IsPaused() {
+	// A loop that is short of CPU runs its timers late.
+	if target.process.IsPaused() || s.slowdown.maxTaskTime > 0 {
 		return
 	}
 	target.process.AfterFunc(time.Duration(float64(timeout+5*time.Millisecond)/target.process.ClockRate), func() {
-		if target.pauseCount == pauseCount && !isAnswered() {
+		if target.pauseCount == pauseCount && s.slowdown.maxTaskTime == 0 && !isAnswered() {
 			s.failf("%v has no answer after its timeout of %v", call, timeout)
 		}
 	})

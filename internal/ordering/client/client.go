@@ -16,6 +16,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/ordering/ledgertime"
+	"github.com/pollard-pay/pollard/internal/platform/detector"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
@@ -24,8 +25,10 @@ const (
 	tickInterval = 25 * time.Millisecond
 	// maxLeaderlessTicks (400 ms) without a source that has a leader make the node unhealthy. An election is shorter.
 	maxLeaderlessTicks = 16
-	// requestTimeout bounds a proposal and a ReadIndex call. It covers several ordering failovers.
+	// requestTimeout bounds a proposal and a ReadIndex call on healthy machines. It covers several ordering failovers.
 	requestTimeout = 2 * time.Second
+	// requestSteps replace requestTimeout and queryTimeout on slow machines.
+	requestSteps = 8
 	// maxPendingRequests limits proposals, reads and queries, each separately.
 	maxPendingRequests = 1 << 18
 )
@@ -83,6 +86,7 @@ type Client struct {
 	health     atomic.Pointer[Health]
 	clock      atomic.Pointer[ledgertime.Sample]
 	isElecting atomic.Bool
+	stepDelay  atomic.Int64
 
 	// The remaining fields belong to the loop.
 	isStarted     bool
@@ -114,7 +118,7 @@ func New(options Options) (*Client, error) {
 		queries:       map[uint64]*query{},
 		statusPolls:   map[uint64]*statusPoll{},
 	}
-	c.proposer = &proposer{loop: c.loop, network: c.network, seconds: c.metrics.proposalSeconds, chooseTarget: c.chooseTarget}
+	c.proposer = &proposer{loop: c.loop, network: c.network, seconds: c.metrics.proposalSeconds, chooseTarget: c.chooseTarget, getStepDelay: c.GetStepDelay}
 	var err error
 	c.positions, err = openPositionFile(options.Loop, options.FS, options.Directory, chain.ComputeChainID(options.Genesis), c.metrics.fsyncSeconds)
 	if err != nil {
@@ -141,6 +145,14 @@ func (c *Client) Health() Health { return *c.health.Load() }
 
 // IsElecting reports whether the node hears a majority of the orderers, but none that has a working leader. Every node then waits for the chain.
 func (c *Client) IsElecting() bool { return c.isElecting.Load() }
+
+// GetStepDelay returns the time of a round trip to the ordering majority and a write to this node's disk. The node's timeouts follow it.
+func (c *Client) GetStepDelay() detector.StepDelay { return detector.StepDelay(c.stepDelay.Load()) }
+
+// getMessageDelay is the part of GetStepDelay that the network causes. The measured round trip is the lowest recent one, hence the margin.
+func (c *Client) getMessageDelay() time.Duration {
+	return c.reads.roundTrip.Get()*3/2 + c.routes.widenedTimeout
+}
 
 // LedgerTime returns the ledger time that an orderer last reported, plus the time since then.
 func (c *Client) LedgerTime() block.Timestamp {
@@ -195,6 +207,8 @@ func (c *Client) HandleMessage(from wire.Peer, message proto.Message) bool {
 func (c *Client) handleTick() bool {
 	c.leaderlessTicks++
 	c.routes.tick()
+	c.reads.roundTrip.Tick(tickInterval)
+	c.stepDelay.Store(int64(detector.NewStepDelay(c.getMessageDelay() + c.positions.writeDelay.GetTimeout(0))))
 	c.checkStreamProgress()
 	c.updateRoutes()
 	c.publishHealth()
@@ -248,7 +262,7 @@ func (c *Client) updateRoutes() {
 }
 
 func (c *Client) publishHealth() {
-	if c.leaderlessTicks >= maxLeaderlessTicks {
+	if c.leaderlessTicks >= max(maxLeaderlessTicks, c.stream.delayTicks) {
 		c.leaderName = ""
 	}
 	current := c.health.Load()

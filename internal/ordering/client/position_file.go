@@ -12,6 +12,7 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/platform/codec"
+	"github.com/pollard-pay/pollard/internal/platform/detector"
 	"github.com/pollard-pay/pollard/internal/platform/disk"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
 	"github.com/pollard-pay/pollard/internal/platform/groupcommit"
@@ -82,10 +83,11 @@ type positionFile struct {
 	writeSeconds prometheus.Observer
 
 	// record includes changes that are not durable yet.
-	record    positionRecord
-	isDirty   bool
-	nextSlot  int
-	committer *groupcommit.Committer
+	record     positionRecord
+	isDirty    bool
+	nextSlot   int
+	committer  *groupcommit.Committer
+	writeDelay detector.DelayEstimator
 }
 
 func openPositionFile(loop eventloop.Loop, fs vfs.FS, directory string, chainID block.Hash, writeSeconds prometheus.Observer) (*positionFile, error) {
@@ -153,7 +155,9 @@ func (p *positionFile) writeRecord(done func()) {
 			p.loop.Fail(fmt.Errorf("write the position file: %w", err))
 			return
 		}
-		p.writeSeconds.Observe(p.loop.Now().Sub(startedAt).Seconds())
+		duration := p.loop.Now().Sub(startedAt)
+		p.writeSeconds.Observe(duration.Seconds())
+		p.writeDelay.Observe(duration)
 		done()
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/detector"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
@@ -37,6 +38,7 @@ type proposer struct {
 	seconds prometheus.Observer
 	// chooseTarget may return nil.
 	chooseTarget func(retryCount int) *orderer
+	getStepDelay func() detector.StepDelay
 
 	// pending is in the order of submission, since a run depends on its predecessor.
 	pending          []*proposal
@@ -99,13 +101,13 @@ func (p *proposer) resendAll() { p.resendBefore(math.MaxUint64, p.chooseTarget(0
 
 func (p *proposer) tick() {
 	now := p.loop.Now()
-	sinceProgress := now.Sub(p.progressTime)
-	for len(p.pending) > 0 && min(now.Sub(p.pending[0].createdAt), sinceProgress) >= requestTimeout {
-		p.pending[0].done(fmt.Errorf("%w: a proposal had no result within %v", ErrUnavailable, requestTimeout))
+	sinceProgress, timeout := now.Sub(p.progressTime), p.getStepDelay().GetTimeout(requestTimeout, requestSteps)
+	for len(p.pending) > 0 && min(now.Sub(p.pending[0].createdAt), sinceProgress) >= timeout {
+		p.pending[0].done(fmt.Errorf("%w: a proposal had no result within %v", ErrUnavailable, timeout))
 		p.pending[0], p.pending = nil, p.pending[1:]
 	}
 	if len(p.pending) > 0 {
-		if oldest := p.pending[0]; min(now.Sub(oldest.sentAt), sinceProgress) >= proposalRetryInterval<<oldest.retryCount {
+		if oldest := p.pending[0]; min(now.Sub(oldest.sentAt), sinceProgress) >= p.getStepDelay().GetTimeout(proposalRetryInterval, 1)<<oldest.retryCount {
 			p.sendCopy(oldest, p.chooseTarget(oldest.retryCount+1), oldest.retryCount+1)
 		}
 	}

@@ -31,7 +31,7 @@ type ChainRecord struct {
 
 type query struct {
 	message      *wire.ChainQuery
-	deadline     time.Time
+	startTime    time.Time
 	ordererIndex int
 	lastError    string
 	cancelRetry  func()
@@ -107,7 +107,7 @@ func appendRecords(records []ChainRecord, stored []*wire.ChainRecord) ([]ChainRe
 // fetchPages appends the answer to message to records, and continues after a truncated reply.
 func (c *Client) fetchPages(message *wire.ChainQuery, records []ChainRecord, done func([]ChainRecord, error)) {
 	message.RequestId = c.allocateRequestID()
-	pending := &query{message: message, deadline: c.loop.Now().Add(queryTimeout), lastError: "no reply"}
+	pending := &query{message: message, startTime: c.loop.Now(), lastError: "no reply"}
 	pending.ordererIndex = max(slices.Index(c.routes.orderers, c.stream.source), 0)
 	pending.done = func(reply *wire.ChainReply, err error) {
 		if err == nil {
@@ -133,14 +133,14 @@ func (c *Client) fetchPages(message *wire.ChainQuery, records []ChainRecord, don
 
 func (c *Client) sendQuery(pending *query) {
 	c.network.Send(c.routes.orderers[pending.ordererIndex].name, pending.message)
-	c.scheduleQueryRetry(pending, queryRetryInterval)
+	c.scheduleQueryRetry(pending, max(queryRetryInterval, c.getMessageDelay()))
 }
 
 func (c *Client) scheduleQueryRetry(pending *query, delay time.Duration) {
 	pending.cancelRetry = c.loop.AfterFunc(delay, func() {
-		if c.loop.Now().After(pending.deadline) {
+		if timeout := c.GetStepDelay().GetTimeout(queryTimeout, requestSteps); c.loop.Now().Sub(pending.startTime) > timeout {
 			delete(c.queries, pending.message.GetRequestId())
-			pending.done(nil, fmt.Errorf("%w: a chain query failed for %v: %s", ErrUnavailable, queryTimeout, pending.lastError))
+			pending.done(nil, fmt.Errorf("%w: a chain query failed for %v: %s", ErrUnavailable, timeout, pending.lastError))
 			return
 		}
 		pending.ordererIndex = (pending.ordererIndex + 1) % len(c.routes.orderers)

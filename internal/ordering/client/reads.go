@@ -7,19 +7,22 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/detector"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 const (
-	readRetryInterval = 75 * time.Millisecond
+	// readRetryInterval doubles each time that all orderers have been asked, since a retry costs a slow leader a round of heartbeats.
+	readRetryInterval     = 75 * time.Millisecond
+	maxReadRetryDoublings = 4
 	// maxReadRounds limits the rounds in flight, and so a node's load on each orderer.
 	maxReadRounds = 4
 )
 
-var errReadTimeout = fmt.Errorf("%w: no majority confirmed the chain's height within %v", ErrUnavailable, requestTimeout)
+var errReadTimeout = fmt.Errorf("%w: no majority confirmed the chain's height for %v or longer", ErrUnavailable, requestTimeout)
 
 type read struct {
-	deadline time.Time
+	startTime time.Time
 	// A round serves the read if its request ID is above previousRequestID.
 	previousRequestID uint64
 	// index is the log index that the node must expose before done runs.
@@ -37,10 +40,13 @@ type reads struct {
 	// progressTime is that of the last confirmation or retry, or of the start of the only round.
 	progressTime time.Time
 	retryCount   int
+	// roundTrip is the time in which a majority answers a round.
+	roundTrip detector.Latency
 }
 
 type readRound struct {
 	requestID uint64
+	startTime time.Time
 	replies   []termReply
 }
 
@@ -58,7 +64,7 @@ func (c *Client) ReadIndex(done func(block.Height, error)) {
 			done(0, fmt.Errorf("%w: %d reads are pending", ErrUnavailable, len(r.unconfirmed)))
 			return
 		}
-		r.unconfirmed = append(r.unconfirmed, read{deadline: c.loop.Now().Add(requestTimeout), previousRequestID: c.lastRequestID, done: done})
+		r.unconfirmed = append(r.unconfirmed, read{startTime: c.loop.Now(), previousRequestID: c.lastRequestID, done: done})
 		r.hasQueuedCall = true
 		c.maybeStartRound()
 	})
@@ -81,7 +87,7 @@ func (c *Client) maybeStartRound() {
 		r.progressTime = c.loop.Now()
 	}
 	request := &wire.TermRequest{RequestId: c.allocateRequestID()}
-	r.rounds, r.hasQueuedCall = append(r.rounds, &readRound{requestID: request.GetRequestId()}), false
+	r.rounds, r.hasQueuedCall = append(r.rounds, &readRound{requestID: request.GetRequestId(), startTime: c.loop.Now()}), false
 	for _, member := range c.routes.orderers {
 		c.network.Send(member.name, request)
 	}
@@ -94,14 +100,17 @@ func (c *Client) handleTermReply(sender *orderer, reply *wire.TermReply) {
 	if round == nil || slices.ContainsFunc(round.replies, func(other termReply) bool { return other.sender == sender }) {
 		return
 	}
-	round.replies = append(round.replies, termReply{sender, reply})
+	majority := chain.ComputeMajority(len(c.routes.orderers))
+	if round.replies = append(round.replies, termReply{sender, reply}); len(round.replies) == majority {
+		c.reads.roundTrip.Observe(c.loop.Now().Sub(round.startTime))
+	}
 	replyCount, commitIndex := 0, uint64(0)
 	for _, other := range round.replies {
 		if other.GetTerm() == reply.GetTerm() {
 			replyCount, commitIndex = replyCount+1, max(commitIndex, other.GetCommitIndex())
 		}
 	}
-	if commitIndex != 0 && replyCount >= chain.ComputeMajority(len(c.routes.orderers)) {
+	if commitIndex != 0 && replyCount >= majority {
 		c.confirmRound(round.requestID, reply.GetTerm(), commitIndex)
 	}
 }
@@ -161,14 +170,15 @@ func (c *Client) completeReads() {
 }
 
 func (c *Client) retryReads() {
-	r, now := &c.reads, c.loop.Now()
+	r, now, delay := &c.reads, c.loop.Now(), c.GetStepDelay()
 	for _, list := range []*[]read{&r.confirmed, &r.unconfirmed} {
-		for ; len(*list) > 0 && !now.Before((*list)[0].deadline); *list = (*list)[1:] {
+		for ; len(*list) > 0 && now.Sub((*list)[0].startTime) >= delay.GetTimeout(requestTimeout, requestSteps); *list = (*list)[1:] {
 			(*list)[0].done(0, errReadTimeout)
 		}
 	}
 	c.maybeStartRound()
-	if len(r.rounds) > 0 && now.Sub(r.progressTime) >= readRetryInterval {
+	interval := readRetryInterval << min(r.retryCount/len(c.routes.orderers), maxReadRetryDoublings)
+	if len(r.rounds) > 0 && now.Sub(r.progressTime) >= max(interval, r.roundTrip.Get()) {
 		c.requestReadIndex(r.retryCount + 1)
 	}
 }

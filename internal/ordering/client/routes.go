@@ -60,6 +60,8 @@ type routes struct {
 	fenceTerm uint64
 	// progress has, for each recent tick, the second highest applied index.
 	progress []uint64
+	// widenedTimeout is above 0 while the heartbeats of most orderers keep stalling.
+	widenedTimeout time.Duration
 }
 
 func newRoutes(config *wire.Config, nodeName string) *routes {
@@ -131,6 +133,7 @@ func (r *routes) handleHeartbeat(sender *orderer, heartbeat *wire.OrdererHeartbe
 }
 
 func (r *routes) tick() {
+	r.widenedTimeout = detector.WidenTimeouts(r.orderers, func(member *orderer) *detector.Silence { return &member.silence })
 	var highest, secondHighest uint64
 	for _, member := range r.orderers {
 		member.silence.Tick(tickInterval)

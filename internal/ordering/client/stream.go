@@ -45,6 +45,8 @@ type stream struct {
 
 	// waitTicks counts while the stream stands still, and stallCount the moves since it last advanced.
 	waitTicks, stallCount int
+	// delayTicks is the observed delay of messages, below which no timeout of the stream falls.
+	delayTicks int
 
 	// minSnapshotIndex, unless 0, means that the node needs a snapshot at this index or later.
 	minSnapshotIndex uint64
@@ -78,7 +80,7 @@ func (c *Client) renewSubscription() {
 }
 
 // checkStreamProgress moves a stream that stands still although an orderer has more, or whose source does not hear this
-// node. Both timeouts double while no move helps, so they fit any round trip.
+// node. Both timeouts grow while no move helps.
 func (c *Client) checkStreamProgress() {
 	s := &c.stream
 	if s.source == nil {
@@ -94,11 +96,12 @@ func (c *Client) checkStreamProgress() {
 		s.waitTicks = 0
 	}
 	s.ticksSinceAcknowledged++
+	s.delayTicks = int(c.getMessageDelay() / tickInterval)
 	switch {
-	case s.waitTicks > stallTicks<<s.stallCount:
+	case s.waitTicks > max(stallTicks, s.delayTicks)<<s.stallCount:
 		s.stallCount = min(s.stallCount+1, maxStallDoublings)
 		c.moveStream()
-	case s.unacknowledgedTicks >= min(max(minUnacknowledgedTicks, s.ticksSinceAcknowledged*2/3), maxUnacknowledgedTicks):
+	case s.unacknowledgedTicks >= max(minUnacknowledgedTicks, min(s.ticksSinceAcknowledged*2/3, maxUnacknowledgedTicks), s.delayTicks):
 		c.moveStream()
 	}
 }
@@ -109,7 +112,7 @@ func (c *Client) moveStream() {
 }
 
 func (s *stream) isStalled() bool {
-	return s.ticksSinceAcknowledged >= maxUnacknowledgedTicks || s.stallCount >= unhealthyStallCount
+	return s.ticksSinceAcknowledged >= max(maxUnacknowledgedTicks, 2*s.delayTicks) || s.stallCount >= unhealthyStallCount
 }
 
 func (c *Client) handleStreamUpdate(sender *orderer, update *wire.StreamUpdate) {

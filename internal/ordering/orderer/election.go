@@ -7,15 +7,17 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/pollard-pay/pollard/internal/ordering/recovery"
+	"github.com/pollard-pay/pollard/internal/platform/detector"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 const (
-	// minCandidateSpacing, plus two round trips to a majority, separates the first campaigns of two orderers. The time
-	// between one's campaigns is longer, and doubles for each term that elects nobody, so that an election also
-	// completes on slow disks.
+	// minCandidateSpacing, or the time of a log write, plus two round trips to a majority, separates the first campaigns of two orderers. The time
+	// between one's campaigns is longer, and doubles for each term that commits nothing.
 	minCandidateSpacing  = 50 * time.Millisecond
 	maxCampaignDoublings = 5
+	// minQuorumTimeout is the least period in which a leader must hear from a majority, and in which a handover must end.
+	minQuorumTimeout = 500 * time.Millisecond
 	// minHandoverTicks (2 s) separates the attempts of one leader, since it takes no proposals during one.
 	minHandoverTicks = 80
 )
@@ -32,11 +34,15 @@ type election struct {
 	isStopping bool
 	// ticksSinceLeaderMessage detects a former leader that follows one which this orderer does not hear.
 	ticksSinceLeaderMessage int
-	leaderlessTime          time.Duration
+	// leaderSilence observes the messages of all leaders as those of one peer.
+	leaderSilence  detector.Silence
+	leaderlessTime time.Duration
 	// backoff counts down to the next campaign.
-	backoff           time.Duration
-	campaignDoublings int
-	nextHandoverTick  int
+	backoff       time.Duration
+	campaignTimer detector.ProgressTimer
+	// quorumTime counts down to this leader's next check of its majority.
+	quorumTime       time.Duration
+	nextHandoverTick int
 	// lastLeaderTerm is the newest term in which this orderer has known a leader.
 	lastLeaderID, lastLeaderTerm uint64
 	// earlyPreVote is the last one that raft ignored because this orderer still had its leader.
@@ -44,6 +50,14 @@ type election struct {
 	// hasYielded means that a rival with a lower ID and a log as long has appeared during this orderer's pre-vote. Both
 	// would pass it, and then split the votes.
 	hasYielded bool
+}
+
+func newElection(env *environment, node *raftNode, recovery *recovery.Recovery, succession succession) *election {
+	return &election{
+		environment: env, raft: node, recovery: recovery, succession: succession,
+		leaderSilence: detector.Silence{MinTimeout: minPeerTimeout, MaxTimeout: maxPeerTimeout},
+		campaignTimer: detector.ProgressTimer{MaxDoublingCount: maxCampaignDoublings},
+	}
 }
 
 // hasRequiredEntries reports whether the log permits a campaign. An empty one never does.
@@ -55,22 +69,49 @@ func (e *election) hasRequiredEntries() bool {
 func (e *election) canLead() bool { return !e.isStopping && e.hasRequiredEntries() }
 
 func (e *election) noteLeaderMessage(leader *peer) {
-	e.ticksSinceLeaderMessage, e.leaderlessTime, e.backoff, e.campaignDoublings, e.lastLeaderID = 0, 0, 0, 0, leader.id
+	e.ticksSinceLeaderMessage, e.leaderlessTime, e.backoff, e.lastLeaderID = 0, 0, 0, leader.id
+	e.leaderSilence.Observe()
+	if status := e.raft.BasicStatus(); e.raft.log.getPosition(status.GetCommit()).GetTerm() == status.GetTerm() {
+		e.campaignTimer.Reset()
+	}
 }
 
 func (e *election) tick() {
+	e.leaderSilence.Tick(tickInterval)
 	switch leader := e.raft.getLeader(); {
 	case e.raft.isLeader():
 		e.noteLeaderMessage(leader)
+		e.checkQuorum()
 		e.raft.Tick()
 		e.maybeHandOver()
 	case leader == nil:
 		e.leaderlessTime, e.backoff = e.leaderlessTime+tickInterval, e.backoff-tickInterval
 		e.maybeCampaign()
 	default:
-		if e.ticksSinceLeaderMessage++; leader.silence.IsSilent() || e.ticksSinceLeaderMessage > int(maxPeerTimeout/tickInterval) {
+		if e.ticksSinceLeaderMessage++; e.hasLostLeader(leader) {
 			e.suspectPeer(leader)
 		}
+	}
+}
+
+// hasLostLeader waits longer after repeated outages of the leadership and after terms that committed nothing. On overloaded
+// machines, whoever leads has the most work and falls silent in turn.
+func (e *election) hasLostLeader(leader *peer) bool {
+	elapsed := time.Duration(e.ticksSinceLeaderMessage) * tickInterval
+	return (leader.silence.IsSilent() || elapsed > max(maxPeerTimeout, leader.silence.GetTimeout())) &&
+		elapsed > max(e.leaderSilence.GetOutageTimeout(), e.campaignTimer.GetTimeout(minPeerTimeout/2))
+}
+
+func (e *election) restartQuorumTimer() {
+	e.quorumTime = max(minQuorumTimeout, e.raft.peers.getResponseTimeout())
+}
+
+// checkQuorum abandons a handover at the end of each period, and steps down unless a majority has answered in it.
+func (e *election) checkQuorum() {
+	if e.quorumTime -= tickInterval; e.quorumTime <= 0 {
+		e.restartQuorumTimer()
+		e.raft.TransferLeader(e.raft.peers.self.id)
+		e.raft.stepMessage(&raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
 	}
 }
 
@@ -99,7 +140,10 @@ func (e *election) suspectPeer(suspect *peer) {
 
 func (e *election) getCandidateSpacing() time.Duration {
 	roundTrip := e.raft.peers.measureMajorityLatency(func(*peer) time.Duration { return 0 })
-	return minCandidateSpacing + 2*min(roundTrip, maxPeerTimeout)
+	if roundTrip == unknownLatency {
+		roundTrip = maxPeerTimeout
+	}
+	return e.raft.log.writeDelay.GetTimeout(minCandidateSpacing) + 2*roundTrip
 }
 
 func (e *election) maybeCampaign() {
@@ -116,7 +160,7 @@ func (e *election) maybeCampaign() {
 }
 
 func (e *election) getCampaignTime() time.Duration {
-	return (minCandidateSpacing + e.getCandidateSpacing()) << e.campaignDoublings
+	return e.campaignTimer.GetTimeout(e.raft.log.writeDelay.GetTimeout(minCandidateSpacing)+e.getCandidateSpacing()) + e.raft.peers.widenedTimeout
 }
 
 func (e *election) delayCampaign() {
@@ -128,7 +172,7 @@ func (e *election) delayCampaign() {
 // applies again, so that a split vote does not repeat.
 func (e *election) noteNewTerm() {
 	e.backoff, e.leaderlessTime = 0, -e.getCampaignTime()
-	e.campaignDoublings = min(e.campaignDoublings+1, maxCampaignDoublings)
+	e.campaignTimer.Expire()
 }
 
 // handleVoteRequest passes a request to raft only if a vote would be safe whatever this orderer's disk has lost.
@@ -186,6 +230,7 @@ func (e *election) maybeHandOver() {
 	if transferee, reason := e.succession.chooseTransferee(e.isStopping); transferee != nil {
 		e.logger.Info("handing over the ordering leadership", "to", transferee.name, "reason", reason)
 		e.nextHandoverTick = e.tickCount + minHandoverTicks
+		e.restartQuorumTimer()
 		e.raft.TransferLeader(transferee.id)
 		e.raft.scheduleReady()
 	}
@@ -196,6 +241,7 @@ func (e *election) handleRoleChange(role raft.StateType) {
 		e.logger.Info("campaigning for the ordering leadership", "term", e.raft.getTerm())
 		e.noteNewTerm()
 	}
+	e.restartQuorumTimer()
 	if leader, term := e.raft.getLeader(), e.raft.getTerm(); leader != nil && term > e.lastLeaderTerm {
 		e.lastLeaderTerm, e.earlyPreVote = term, nil
 		e.metrics.elections.Inc()

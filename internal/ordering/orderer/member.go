@@ -79,7 +79,7 @@ func newMember(options Options, env *environment, data *storage.Storage) (*membe
 		Loop: env.loop, Network: env.network, Logger: env.logger, Raft: m.raft,
 		Incarnation: m.peers.self.incarnation, Peers: m.peers.listOtherNames(), GetConfig: getConfig, OnConfig: m.publishConfig,
 	})
-	m.election = &election{environment: env, raft: m.raft, recovery: m.recovery, succession: succession{m.peers, getConfig}}
+	m.election = newElection(env, m.raft, m.recovery, succession{m.peers, getConfig})
 	m.clock = newLedgerClock(env, m.peers, m.applier, log.listEntriesAfter(m.applier.position.GetIndex()))
 	m.proposals = &proposalQueue{environment: env, raft: m.raft, clock: m.clock, expiryTicks: map[proposalKey]int{}}
 	m.backfill = &backfill{environment: env, records: m.records, peerNames: m.peers.listOtherNames()}

@@ -65,6 +65,8 @@ type peerSet struct {
 	self *peer
 	// origin is the zero of this orderer's send_time.
 	origin time.Time
+	// widenedTimeout is above 0 while the messages of most orderers keep stalling. Their round trips then understate the delay.
+	widenedTimeout time.Duration
 }
 
 func newPeerSet(env *environment, config *wire.Config, ownName string) *peerSet {
@@ -114,6 +116,7 @@ func (s *peerSet) tick() {
 		other.roundTrip.Tick(tickInterval)
 	}
 	s.self.silence.Observe()
+	s.widenedTimeout = detector.WidenTimeouts(s.all, func(other *peer) *detector.Silence { return &other.silence })
 	for _, other := range s.all {
 		if other.slowTicks++; !s.isSlow(other, 0) {
 			other.slowTicks = 0
@@ -129,8 +132,16 @@ func (s *peerSet) canLead(candidate *peer) bool {
 // isSlow reports whether another orderer would commit much faster than candidate with penalty added.
 func (s *peerSet) isSlow(candidate *peer, penalty time.Duration) bool {
 	return slices.ContainsFunc(s.all, func(other *peer) bool {
-		return s.canLead(other) && detector.IsOutlier(candidate.getCommitLatency()+penalty, other.getCommitLatency())
+		return s.canLead(other) && detector.IsOutlier(candidate.getCommitLatency()+penalty, other.getCommitLatency()+s.widenedTimeout)
 	})
+}
+
+// getResponseTimeout returns the time within which a majority answers a message that needs no disk write, or 0 if no majority is heard.
+func (s *peerSet) getResponseTimeout() time.Duration {
+	if timeout := s.measureMajorityLatency(func(other *peer) time.Duration { return other.silence.GetTimeout() }); timeout != unknownLatency {
+		return timeout
+	}
+	return 0
 }
 
 // measureMajorityLatency returns how long this orderer waits for a majority to answer, if each peer needs getDelay.

@@ -33,6 +33,7 @@ type raftLog struct {
 	// writeStartTime is zero while no write is in progress.
 	writeStartTime time.Time
 	writeLatency   detector.Latency
+	writeDelay     detector.DelayEstimator
 }
 
 func newRaftLog(env *environment, stored *storage.Log, content storage.LogContent, peers *peerSet) (*raftLog, error) {
@@ -132,6 +133,7 @@ func (l *raftLog) startWrite(done func()) {
 		duration := l.loop.Now().Sub(l.writeStartTime)
 		l.metrics.logWriteSeconds.Observe(duration.Seconds())
 		l.writeLatency.Observe(duration)
+		l.writeDelay.Observe(duration)
 		l.writeStartTime = time.Time{}
 		done()
 	})

@@ -21,8 +21,8 @@ const (
 	maxInflightBytes    = 16 << 20
 	maxUncommittedBytes = 256 << 20
 	maxApplyingBytes    = 32 << 20
-	// checkQuorumTicks (500 ms) is the period in which a leader must hear from a majority, and the limit of a handover.
-	checkQuorumTicks = 20
+	// unusedElectionTicks (310 days) disables raft's own timer, whose period is fixed. The type election has the timers.
+	unusedElectionTicks = 1 << 30
 	// repeatedAppendTicks (100 ms) is the least interval between appends to one peer at the same index.
 	repeatedAppendTicks = 4
 	// placeholderID is a raft ID that no orderer has.
@@ -70,7 +70,7 @@ type sentMessageKey struct {
 func newRaftNode(env *environment, log *raftLog, peers *peerSet, listener raftListener) (*raftNode, error) {
 	raw, err := raft.NewRawNode(&raft.Config{
 		ID: peers.self.id, Storage: log, Applied: log.getCompactedIndex(), Logger: newRaftLogger(env.logger),
-		ElectionTick: checkQuorumTicks, HeartbeatTick: heartbeatTicks,
+		ElectionTick: unusedElectionTicks, HeartbeatTick: heartbeatTicks,
 		AsyncStorageWrites: true, PreVote: true, CheckQuorum: true, ReadOnlyOption: raft.ReadOnlySafe,
 		// The leader stamps each proposal, so orderers forward proposals outside raft.
 		DisableProposalForwarding: true,

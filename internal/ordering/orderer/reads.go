@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// readTicks (1 s) is how long a batch waits for raft, which drops requests silently.
+	// readTicks (1 s) is the least time that a batch waits for raft, which drops requests silently.
 	readTicks      = 40
 	maxReadBatches = 4096
 )
@@ -63,5 +63,7 @@ func (r *readServer) completeBatch(state raft.ReadState) {
 }
 
 func (r *readServer) tick() {
-	r.batches = slices.DeleteFunc(r.batches, func(batch readBatch) bool { return r.tickCount-batch.startTick > readTicks })
+	// A follower's read takes a round trip to the leader, and one from there to a majority.
+	timeoutTicks := max(readTicks, int(2*r.raft.peers.getResponseTimeout()/tickInterval))
+	r.batches = slices.DeleteFunc(r.batches, func(batch readBatch) bool { return r.tickCount-batch.startTick > timeoutTicks })
 }

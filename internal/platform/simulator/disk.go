@@ -51,6 +51,8 @@ func (d *Disk) Mount(process *Process) vfs.FS {
 			return errProcessStopped
 		case d.IsFull && (kind == errorfs.OpCreate || kind == errorfs.OpFileWrite || kind == errorfs.OpFileWriteAt):
 			return syscall.ENOSPC
+		case kind == errorfs.OpFileSync || kind == errorfs.OpFileSyncData:
+			process.syncCount++
 		}
 		return nil
 	}

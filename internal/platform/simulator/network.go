@@ -22,6 +22,8 @@ type Network struct {
 	// overtake a delayed one, and a duplicate is always delayed.
 	LossProbability, DuplicateProbability, DelayProbability float64
 	MaxDelay                                                time.Duration
+	// MaxStallTime bounds a random time for which each connection holds back its messages, again and again.
+	MaxStallTime time.Duration
 	// SendDelays is added to the latency of each message that the named process sends.
 	SendDelays map[string]time.Duration
 	// GetLinkDelay, if set, is added too. It models the distance between two processes. The first message of
@@ -132,6 +134,9 @@ func (e *Endpoint) send(to string, message proto.Message, isBulk bool) {
 		if latency += linkDelay; network.lastArrivals[route] == 0 && network.lastArrivals[connection{link: route.link}] == 0 {
 			latency += 4 * linkDelay
 		}
+	}
+	if network.MaxStallTime > 0 && scheduler.now+latency > network.lastArrivals[route] {
+		latency += scheduler.DrawDuration(0, network.MaxStallTime)
 	}
 	arrival := max(scheduler.now+latency, network.lastArrivals[route])
 	network.lastArrivals[route] = arrival

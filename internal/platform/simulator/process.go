@@ -24,6 +24,10 @@ const (
 type Process struct {
 	// MaxWorkDelay bounds the random time before the work of Loop.Go runs. Raise it for a slow disk.
 	MaxWorkDelay time.Duration
+	// SyncDelay is added to that time for each fsync of the work.
+	SyncDelay time.Duration
+	// MaxTaskTime bounds a random time for which each task keeps its loop busy. Raise it for a slow CPU.
+	MaxTaskTime time.Duration
 	// WallOffset is the error of the calendar clock. It may change at any time.
 	WallOffset time.Duration
 	// ClockRate is the speed of the process's clocks and timers, 1 by default. Set it before NewLoop.
@@ -39,6 +43,7 @@ type Process struct {
 	isStopped bool
 	isPaused  bool
 	isInTask  bool
+	syncCount int
 	deferred  []func() // the events that became due during the pause
 	err       error
 	// suspendedTime is what the monotonic clock has missed before suspendedAt, which is nil unless it stands still.
@@ -147,14 +152,17 @@ func (l *loop) RecordWork(count int) {
 
 // runTasks runs the queued tasks. After one that records work, the loop is busy for that long.
 func (l *loop) runTasks() {
-	for count := len(l.tasks); count > 0 && l.work == 0 && !l.process.isStopped; count-- {
+	var busyTime time.Duration
+	for count := len(l.tasks); count > 0 && busyTime == 0 && !l.process.isStopped; count-- {
 		task := l.tasks[0]
 		l.tasks[0], l.tasks = nil, l.tasks[1:]
 		l.process.isInTask = true
 		task()
 		l.process.isInTask = false
+		if busyTime = time.Duration(l.work) * workUnitTime; l.process.MaxTaskTime > 0 {
+			busyTime += l.process.scheduler.DrawDuration(0, l.process.MaxTaskTime)
+		}
 	}
-	busyTime := time.Duration(l.work) * workUnitTime
 	if l.work, l.isScheduled = 0, len(l.tasks) > 0 || busyTime > 0; l.isScheduled {
 		l.process.AfterFunc(busyTime+l.process.scheduler.DrawDuration(time.Microsecond, maxWakeupDelay), l.runTasks)
 	}
@@ -193,8 +201,13 @@ func (l *loop) AfterFunc(delay time.Duration, task func()) func() {
 func (l *loop) Go(work, done func()) {
 	process := l.process
 	process.AfterFunc(process.scheduler.DrawDuration(0, process.MaxWorkDelay), func() {
+		process.syncCount = 0
 		work()
-		if done != nil {
+		switch syncTime := time.Duration(process.syncCount) * process.SyncDelay; {
+		case done == nil:
+		case syncTime > 0:
+			l.AfterFunc(syncTime, done)
+		default:
 			l.Post(done)
 		}
 	})

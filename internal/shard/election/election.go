@@ -30,6 +30,8 @@ const (
 	firstEpochRankTicks = 50
 	// claimRetryTicks is the wait before a claim is repeated.
 	claimRetryTicks = 3
+	// On slow machines, graceSteps of Input.StepDelay replace graceTicks, and claimSteps the waits between claims.
+	graceSteps, claimSteps = 4, 2
 	// stableTicks is how long an epoch must last to reset the backoff, and how long a replica must have been
 	// healthy to get its shard back.
 	stableTicks = 50
@@ -48,6 +50,7 @@ type Input struct {
 	IsStopping bool
 	// IsChainElecting means that no claim can be ordered now, so the absence of one says nothing about a better candidate.
 	IsChainElecting bool
+	StepDelay       detector.StepDelay
 }
 
 // Decision is what the replica should publish and do.
@@ -112,12 +115,12 @@ func (e *Election) Step(input *Input) Decision {
 	if !e.hasMajority || input.IsChainElecting {
 		e.hasMajority, e.majorityTick = true, e.ticks
 	}
-	delayPerRank := rankTicks
+	delayPerRank := input.StepDelay.GetTicks(TickInterval, rankTicks, claimSteps)
 	if e.epoch == 0 {
-		delayPerRank = firstEpochRankTicks
+		delayPerRank = max(delayPerRank, firstEpochRankTicks)
 	}
 	if e.ticks >= max(e.majorityTick+rank*delayPerRank, e.nextClaimTick) {
-		decision.ShouldClaim, decision.Supporters, e.nextClaimTick = true, supporters, e.ticks+claimRetryTicks
+		decision.ShouldClaim, decision.Supporters, e.nextClaimTick = true, supporters, e.ticks+input.StepDelay.GetTicks(TickInterval, claimRetryTicks, claimSteps)
 	}
 	return decision
 }
@@ -175,9 +178,13 @@ func findNamedSuccessor(input *Input) string { return findHolderStatus(input).Ge
 // isInGracePeriod reports whether the votes may still be about the previous epoch. An epoch that is known to have no
 // leader needs no such wait, unless epochs keep ending quickly without a handover.
 func (e *Election) isInGracePeriod(input *Input) bool {
-	holder := findHolderStatus(input)
-	isVacant := input.findVoter(input.Shard.Leader) < 0 || holder != nil && !holder.GetLeading()
-	return e.ticks-e.epochTick < graceTicks<<e.backoffShift && (!isVacant || e.backoffShift > 0 && holder.GetSuccessor() == "")
+	holder, index, periodTicks := findHolderStatus(input), input.findVoter(input.Shard.Leader), graceTicks<<e.backoffShift
+	// A leader that is connected may be slow to learn of its epoch.
+	if holder == nil && index >= 0 && input.Voters[index].IsConnected {
+		periodTicks = input.StepDelay.GetTicks(TickInterval, periodTicks, graceSteps)
+	}
+	isVacant := index < 0 || holder != nil && !holder.GetLeading()
+	return e.ticks-e.epochTick < periodTicks && (!isVacant || e.backoffShift > 0 && holder.GetSuccessor() == "")
 }
 
 // computeRank returns the number of better candidates, or -1 if this replica is no candidate. With prefersWarm,

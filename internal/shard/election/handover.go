@@ -13,8 +13,11 @@ import (
 //   - Each time that a running replica loses the shard to a less preferred one, its wait for the next turn doubles.
 
 const (
-	// advantageTicks is how long another replica must have been far better.
+	// advantageTicks is how long another replica must have been far better. If that replica is often slow itself, it is
+	// advantageSteps times its mean latency, which is sampled every sampleTicks.
 	advantageTicks = 5
+	advantageSteps = 4
+	sampleTicks    = 10
 	// demotionMemoryTicks without a demotion reset a replica's backoff.
 	demotionMemoryTicks = 1800
 )
@@ -24,8 +27,13 @@ type record struct {
 	incarnation uint64
 	// The voter has been able to lead as well as this replica for fitTicks, and far better for betterTicks.
 	fitTicks, betterTicks int
+	latency               detector.DelayEstimator
 	// demotionCount demotions happened in a row, the last one at demotionTick.
 	demotionCount, demotionTick int
+}
+
+func (r *record) isLastinglyBetter() bool {
+	return r.betterTicks >= detector.NewStepDelay(r.latency.GetMean()).GetTicks(TickInterval, advantageTicks, advantageSteps)
 }
 
 func (e *Election) getRecord(voter *peers.Member) *record {
@@ -35,6 +43,8 @@ func (e *Election) getRecord(voter *peers.Member) *record {
 	current := e.records[voter.Name]
 	if current == nil || current.incarnation != voter.Incarnation {
 		current = &record{incarnation: voter.Incarnation}
+		// The latency of a starting process must not become the mean at once.
+		current.latency.Observe(0)
 		e.records[voter.Name] = current
 	}
 	return current
@@ -55,6 +65,9 @@ func (e *Election) observeVoters(input *Input) {
 	for index := range input.Voters {
 		voter := &input.Voters[index]
 		current := e.getRecord(voter)
+		if e.ticks%sampleTicks == 0 {
+			current.latency.Observe(voter.Latency)
+		}
 		current.fitTicks++
 		current.betterTicks++
 		switch {
@@ -97,7 +110,7 @@ func (e *Election) findSuccessor(input *Input) string {
 		current := e.getRecord(voter)
 		isInBackoff := current.demotionCount > 0 && e.ticks-current.demotionTick < stableTicks<<min(current.demotionCount-1, maxBackoffShift)
 		isDueReturn := index < ownIndex && min(current.fitTicks, e.ticks-e.epochTick) >= stableTicks
-		if mustLeave || !isInBackoff && (isDueReturn || current.betterTicks >= advantageTicks) {
+		if mustLeave || !isInBackoff && (isDueReturn || current.isLastinglyBetter()) {
 			return voter.Name
 		}
 	}

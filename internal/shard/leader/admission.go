@@ -104,6 +104,10 @@ func (a *admission) updateLimits() {
 	a.limits = computeBacklogLimits(a.env.View.Config.GetProofTime(), a.env.ProofSlowdown)
 	weight := max(a.limits.weight, min(int(float64(a.orderedWeightRate)*a.limits.age.Seconds()), maxScaledWeight))
 	a.weightLimit, a.blockLimit = weight+weight/callerShareRatio, a.limits.blockCount+(weight-a.limits.weight)/block.MaxSegmentCredits
+	// Slow links or disks allow older and more blocks, but no more weight.
+	extraAge := min(a.env.StepDelay.GetTimeout(minOrderingTime, orderingSteps), maxOrderingTime) - minOrderingTime
+	a.limits.age += extraAge
+	a.blockLimit = max(a.blockLimit, min(a.blockLimit+int(extraAge/BlockInterval), maxDelayedBlocks))
 	if a.recentViews[0] == nil {
 		a.recentViews = [2]*chain.View{a.env.View, a.env.View}
 	} else if a.env.ticks%ticksPerSecond == 0 {

@@ -285,7 +285,7 @@ func (e *executor) expireCalls() {
 	e.heldCalls = slices.DeleteFunc(e.heldCalls, func(current *call) bool {
 		if current.heldCount == 0 {
 			current.held = nil
-		} else if !current.isExpired && e.env.ticks-current.startTick > waitTicks {
+		} else if !current.isExpired && e.env.ticks-current.startTick > e.env.StepDelay.GetTicks(TickInterval, waitTicks, waitSteps) {
 			current.isExpired = true
 			for _, waiting := range current.held {
 				e.wakeRequest(waiting)

@@ -17,6 +17,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/ledger/state"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/detector"
 	"github.com/pollard-pay/pollard/internal/shard/peers"
 )
 
@@ -45,6 +46,7 @@ type Conditions struct {
 	Voters, Learners []peers.Member
 	// ProofSlowdown is the measured proof time over the configured one.
 	ProofSlowdown float64
+	StepDelay     detector.StepDelay
 
 	AreDisksLow, IsChainDown, AreProversCongested bool
 }

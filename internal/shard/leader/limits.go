@@ -11,12 +11,13 @@ const (
 	BlockInterval = 250 * time.Millisecond
 	// TickInterval is the time between calls of Leader.Tick.
 	TickInterval = 100 * time.Millisecond
-	// resendTicks is the wait before a body that lacks a majority is sent again.
-	resendTicks = 3
+	// resendTicks is the wait before a body that lacks a majority is sent again. On slow machines, a number of
+	// Conditions.StepDelay steps replaces the ticks.
+	resendTicks, resendSteps = 3, 2
 	// prefixDelay is the time for which a proven run waits for the copies of its last blocks before its first are proposed alone.
 	prefixDelay = time.Second
 	// waitTicks limits an operation's wait for a disk read or for its payer's credits.
-	waitTicks = 30
+	waitTicks, waitSteps = 30, 8
 )
 
 const (
@@ -40,6 +41,12 @@ const (
 	maxScaledWeight = 64 * block.MaxWeight
 	// maxProofSlowdown limits how far provers that are slower than configured raise the caps on the backlog.
 	maxProofSlowdown = 3
+	// The cap on the backlog's age allows orderingSteps for replication and ordering, within these bounds.
+	orderingSteps   = 10
+	minOrderingTime = 3 * time.Second
+	maxOrderingTime = 30 * time.Second
+	// maxDelayedBlocks limits how far that time raises the cap on blocks: to the cap at the longest proof time.
+	maxDelayedBlocks = 49
 	// callerShareRatio lets a caller hold this many times the backlog's free weight, so one caller never fills it.
 	callerShareRatio = 8
 )
@@ -64,7 +71,7 @@ func computeBacklogLimits(configuredProofTime time.Duration, slowdown float64) b
 	return backlogLimits{
 		blockCount: blockCount,
 		weight:     min(countProvingBlocks(proofTime)+4, blockCount) * block.MaxWeight,
-		age:        2*proofTime + 3*time.Second,
+		age:        2*proofTime + minOrderingTime,
 		// All payers apply the same cap, so it ignores slowdown. Credits in unordered blocks still count.
 		inboxCredits: uint64((configuredCount + 8) * block.MaxWeight),
 	}

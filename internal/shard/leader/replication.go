@@ -60,7 +60,7 @@ func replicateBlock(env *environment, sealed *Block) {
 			next.Recipients = append(next.Recipients, member.Name)
 		}
 	}
-	sealed.resendTick = env.ticks + resendTicks<<min(sealed.resendCount, 2)
+	sealed.resendTick = env.ticks + env.StepDelay.GetTicks(TickInterval, resendTicks, resendSteps)<<min(sealed.resendCount, 2)
 	sealed.resendCount++
 	env.ready.Copies = append(env.ready.Copies, next)
 }

@@ -112,7 +112,7 @@ func (m *Monitor) measureLinks() time.Duration {
 			roundTrips = append(roundTrips, current.roundTrip.Get())
 		}
 	}
-	return computeLowerMedian(roundTrips)
+	return detector.ComputeLowerMedian(roundTrips)
 }
 
 // measureReplicas takes the median of the replicas that save bodies, since each has few samples. A hang counts by itself.
@@ -130,13 +130,5 @@ func (m *Monitor) measureReplicas() time.Duration {
 			saveTimes = append(saveTimes, published.diskLatency)
 		}
 	}
-	return max(hangTime, computeLowerMedian(saveTimes))
-}
-
-// computeLowerMedian sorts values. It returns 0 if there are none.
-func computeLowerMedian(values []time.Duration) time.Duration {
-	if slices.Sort(values); len(values) == 0 {
-		return 0
-	}
-	return values[(len(values)-1)/2]
+	return max(hangTime, detector.ComputeLowerMedian(saveTimes))
 }

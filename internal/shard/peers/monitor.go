@@ -17,6 +17,7 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/detector"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
@@ -190,7 +191,10 @@ func (m *Monitor) HandleMessage(from string, message proto.Message) bool {
 
 func (m *Monitor) tick() bool {
 	m.ticks.Add(1)
-	for _, current := range *m.remotes.Load() {
+	remotes := *m.remotes.Load()
+	detector.WidenTimeouts(remotes, func(r *remote) *detector.Silence { return &r.inbound })
+	detector.WidenTimeouts(remotes, func(r *remote) *detector.Silence { return &r.mutual })
+	for _, current := range remotes {
 		wasSilent := current.mutual.IsSilent()
 		current.tick()
 		if !wasSilent && current.mutual.IsSilent() {

@@ -79,7 +79,7 @@ func (r *remote) computeEcho(now time.Duration) time.Duration {
 func (r *remote) publishState(onChange func(block.ShardID)) {
 	next := remoteState{
 		heartbeat: r.heartbeat, isConnected: !r.mutual.IsSilent(), roundTrip: r.roundTrip.Get(),
-		isRecent: r.heartbeat != nil && time.Duration(r.silentTicks)*heartbeatInterval <= maxSilenceTimeout,
+		isRecent: r.heartbeat != nil && time.Duration(r.silentTicks)*heartbeatInterval <= max(maxSilenceTimeout, r.inbound.GetTimeout()),
 	}
 	previous := r.state.Load()
 	if next == *previous {

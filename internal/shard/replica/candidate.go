@@ -81,7 +81,10 @@ func (c *candidate) runElection(step func(*election.Input) election.Decision) el
 	env.condition = env.GetCondition(env.Shard)
 	status := c.newStatus()
 	env.refreshMembers(status)
-	decision := step(&election.Input{Shard: env.getStatus(), Own: env.own, Voters: env.voters, IsStopping: env.condition.Stopping, IsChainElecting: env.Chain.IsElecting()})
+	decision := step(&election.Input{
+		Shard: env.getStatus(), Own: env.own, Voters: env.voters, IsStopping: env.condition.Stopping, IsChainElecting: env.Chain.IsElecting(),
+		StepDelay: env.Chain.GetStepDelay(),
+	})
 	if status.TrustedEpoch = uint64(decision.TrustedEpoch); decision.TrustedEpoch < env.getStatus().Epoch {
 		status.Held = c.cache.listUnordered()
 	}

@@ -173,7 +173,7 @@ func (c *committer) readBodies() {
 
 func (c *committer) fetchBodies() {
 	first := &c.entries[0].Header
-	isRequested := first.Number <= c.requestedNumber && c.env.ticks-c.requestTick <= resendTicks
+	isRequested := first.Number <= c.requestedNumber && c.env.ticks-c.requestTick <= c.env.getTimeoutTicks(resendTicks, 1)
 	if isRequested || c.storage.isSaving(first.BodyHash) || c.maybeReadExpiredBlocks() || c.repairer.maybeStart() {
 		return
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/ordering/client"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/shard/election"
 	"github.com/pollard-pay/pollard/internal/shard/peers"
 )
 
@@ -53,6 +54,11 @@ func (e *environment) tick() {
 	if e.proverOutageTicks++; e.condition.HasProver {
 		e.proverOutageTicks = 0
 	}
+}
+
+// getTimeoutTicks returns floorTicks or, on slow machines, the ticks of stepCount steps.
+func (e *environment) getTimeoutTicks(floorTicks, stepCount int) int {
+	return e.Chain.GetStepDelay().GetTicks(election.TickInterval, floorTicks, stepCount)
 }
 
 // applyUpdate calls onEntry with each ordered entry of the shard.

@@ -9,6 +9,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/ledger/state"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/detector"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/prover/dispatcher"
 	"github.com/pollard-pay/pollard/internal/shard/leader"
@@ -41,7 +42,9 @@ func (t *tenure) updateConditions(l *leader.Leader) {
 	*l.Conditions() = leader.Conditions{
 		Now: env.Loop.Now(), LedgerTime: env.Chain.LedgerTime(), View: env.view, Inbox: env.inbox, Voters: env.voters, Learners: env.learners,
 		ProofSlowdown: provers.Slowdown, AreProversCongested: provers.CongestedShards[env.Shard],
-		AreDisksLow: env.areDisksLow(), IsChainDown: env.chainOutageTicks >= chainOutageTicks,
+		AreDisksLow: env.areDisksLow(), IsChainDown: env.chainOutageTicks >= env.getTimeoutTicks(chainOutageTicks, chainOutageSteps),
+		// A block's save is the first step to show that the disks have become slow.
+		StepDelay: max(env.Chain.GetStepDelay(), detector.NewStepDelay(t.storage.saveLatency.Get())),
 	}
 }
 

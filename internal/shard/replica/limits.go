@@ -8,17 +8,18 @@ import (
 )
 
 // Timeouts count ticks of election.TickInterval instead of reading a clock, so a pause of the process expires none.
+// On slow machines, a number of detector.StepDelay steps replaces the ticks.
 const (
 	// resendTicks is the wait before an unanswered request for bodies is repeated.
 	resendTicks = 3
 	// waitTicks limits a read's wait for a height.
-	waitTicks = 30
+	waitTicks, waitSteps = 30, 8
 	// chainOutageTicks without the orderers make a leader refuse operations. It exceeds an ordering failover.
-	chainOutageTicks = 30
+	chainOutageTicks, chainOutageSteps = 30, 8
 	// proverOutageTicks without a prover make a replica a poor leader.
 	proverOutageTicks = 10
 	// adoptionTicks limits a new leader's wait for the next adopted block, after which it resigns.
-	adoptionTicks = 10
+	adoptionTicks, adoptionSteps = 10, 3
 	// replicationTicks limits a handover's wait for a majority of copies. The successor fetches what it lacks.
 	replicationTicks = 4
 	// copyRetryTicks is the wait after a copy of a store has found too little disk space.

@@ -133,10 +133,10 @@ func (t *tenure) collectAdopted() (missing [][]byte) {
 
 func (t *tenure) requestAdopted(missing [][]byte) {
 	switch current := t.current; {
-	case t.env.ticks-current.waitTick > adoptionTicks:
+	case t.env.ticks-current.waitTick > t.env.getTimeoutTicks(adoptionTicks, adoptionSteps):
 		t.env.Logger.Warn("no reachable replica has an adopted block; giving up the epoch", "missing_blocks", len(missing))
 		t.resign()
-	case current.requestTick == 0 || t.env.ticks-current.requestTick >= resendTicks:
+	case current.requestTick == 0 || t.env.ticks-current.requestTick >= t.env.getTimeoutTicks(resendTicks, 1):
 		current.requestTick = t.env.ticks
 		for _, member := range t.env.listPeers() {
 			if member.IsConnected {

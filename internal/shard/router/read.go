@@ -119,7 +119,7 @@ func (r *Router) tryNextReplica(current *read, now time.Time) {
 	}
 	next := attempt{id: r.allocateID(), target: current.targets[0], wasImpaired: r.isImpaired(current.targets[0])}
 	current.attempts, current.targets, r.attempts[next.id] = append(current.attempts, next), current.targets[1:], current
-	current.retryTime = now.Add(max(computeRetryDelay(current.roundCount-1), current.options.Timeout/maxRetriesPerTimeout))
+	current.retryTime = now.Add(max(r.computeRetryDelay(current.roundCount-1), current.options.Timeout/maxRetriesPerTimeout))
 	r.Network.Send(next.target, current.newMessage(next.id))
 }
 

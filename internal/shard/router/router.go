@@ -17,6 +17,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/ordering/client"
+	"github.com/pollard-pay/pollard/internal/platform/detector"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
@@ -28,7 +29,7 @@ const (
 	TickInterval = 25 * time.Millisecond
 	// maxScanInterval bounds how long a cancelled submission lives on.
 	maxScanInterval = time.Second
-	// firstRetryDelay is the wait for a reply. It doubles up to maxRetryShift times, so that an overloaded
+	// firstRetryDelay is the least wait for a reply. It doubles up to maxRetryShift times, so that an overloaded
 	// replica is not sent more work.
 	firstRetryDelay = 200 * time.Millisecond
 	maxRetryShift   = 3
@@ -50,6 +51,8 @@ type Options struct {
 	StartTicking func()
 	// ListImpairedNodes returns the nodes that reads should try last.
 	ListImpairedNodes func() []string
+	// GetStepDelay lengthens the retries on slow machines.
+	GetStepDelay func() detector.StepDelay
 	// OnOverload counts the operations that the router itself has refused.
 	OnOverload func(count int)
 }
@@ -153,8 +156,8 @@ func (r *Router) allocateID() uint64 {
 	return r.lastID
 }
 
-func computeRetryDelay(attemptCount int) time.Duration {
-	return firstRetryDelay << min(attemptCount, maxRetryShift)
+func (r *Router) computeRetryDelay(attemptCount int) time.Duration {
+	return r.GetStepDelay().GetTimeout(firstRetryDelay, 1) << min(attemptCount, maxRetryShift)
 }
 
 // Tick handles timeouts and retries, and reports whether the router still has requests.

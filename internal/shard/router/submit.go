@@ -126,7 +126,7 @@ func (r *Router) forwardSubmission(current *submission, now time.Time) {
 	}
 	delete(r.forwards, current.forwardID)
 	id := r.allocateID()
-	current.forwardID, current.retryTime = id, now.Add(computeRetryDelay(current.attemptCount))
+	current.forwardID, current.retryTime = id, now.Add(r.computeRetryDelay(current.attemptCount))
 	current.attemptCount++
 	r.forwards[id] = current
 	r.Network.SendBulk(r.status.Leader, &wire.ForwardRequest{

@@ -10,6 +10,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/detector"
 	"github.com/pollard-pay/pollard/internal/platform/simulator"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
@@ -26,7 +27,7 @@ func TestForwardIsResentOnlyOnceTheLeaderHasPassedIt(t *testing.T) {
 	const forwardCount, lostIndex = 20, 10
 	scheduler, network := simulator.NewScheduler(1), &forwardRecorder{}
 	loop := scheduler.NewProcess().NewLoop("")
-	r := New(Options{Incarnation: 2, Loop: loop, Network: network, StartTicking: func() {}})
+	r := New(Options{Incarnation: 2, Loop: loop, Network: network, StartTicking: func() {}, GetStepDelay: getZeroDelay})
 	r.status = &chain.ShardStatus{Epoch: 1, Leader: "node-1"}
 	for range forwardCount {
 		r.Submit([]block.Operation{{From: 1, To: 2, Amount: 1}}, []int32{0}, receipt.Options{Timeout: time.Minute}, func([]receipt.Update) {})
@@ -51,7 +52,7 @@ func TestForwardIsResentOnlyOnceTheLeaderHasPassedIt(t *testing.T) {
 func TestGroupWithARefusedMemberIsNotResent(t *testing.T) {
 	network := &forwardRecorder{}
 	loop := simulator.NewScheduler(1).NewProcess().NewLoop("")
-	r := New(Options{Incarnation: 2, Loop: loop, Network: network, StartTicking: func() {}})
+	r := New(Options{Incarnation: 2, Loop: loop, Network: network, StartTicking: func() {}, GetStepDelay: getZeroDelay})
 	r.status = &chain.ShardStatus{Epoch: 1, Leader: "node-1"}
 	group := make([]block.Operation, 2)
 	for index := range group {
@@ -76,3 +77,5 @@ func TestGroupWithARefusedMemberIsNotResent(t *testing.T) {
 		t.Errorf("got %d forwards and the statuses %v, expected 1 and %v", len(network.ids), statuses, expected)
 	}
 }
+
+func getZeroDelay() detector.StepDelay { return 0 }

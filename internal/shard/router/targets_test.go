@@ -36,7 +36,7 @@ func TestReadsPreferTheirZoneAndAvoidASilentReplica(t *testing.T) {
 	var impaired []string
 	r := New(Options{
 		Name: "own", Loop: scheduler.NewProcess().NewLoop("router"), Network: network,
-		StartTicking: func() {}, ListImpairedNodes: func() []string { return impaired },
+		StartTicking: func() {}, GetStepDelay: getZeroDelay, ListImpairedNodes: func() []string { return impaired },
 	})
 	eventloop.Repeat(r.Loop, TickInterval, func() bool { return r.Tick(r.Loop.Now()) || true })
 	network.router = r

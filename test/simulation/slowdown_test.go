@@ -1,0 +1,188 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/ordering/orderer"
+)
+
+// The tests in this file slow down every machine for good, and require progress while that lasts.
+
+const (
+	// adaptationTime is how long a new slowdown may cause elections.
+	adaptationTime  = 30 * time.Second
+	paymentInterval = 100 * time.Millisecond
+	paymentTimeout  = 3 * time.Minute
+)
+
+// slowdown applies to all machines.
+type slowdown struct {
+	// A message takes linkDelay longer, and a random part of linkJitter.
+	linkDelay, linkJitter time.Duration
+	// maxStallTime is the field of simulator.Network.
+	maxStallTime time.Duration
+	// These are the fields of simulator.Process.
+	syncDelay, maxWorkDelay, maxTaskTime time.Duration
+}
+
+func (s *simulation) setSlowdown(next slowdown) {
+	s.logger.Debug(fmt.Sprintf("slowdown: %+v", next))
+	s.slowdown, s.network.MaxStallTime = next, next.maxStallTime
+	s.network.MaxLatency, s.network.GetLinkDelay = s.maxLatency+next.linkJitter, func(string, string) time.Duration { return next.linkDelay }
+	for _, m := range s.listMachines() {
+		m.applyConditions()
+	}
+}
+
+// submitPayments submits a cross-shard transfer every paymentInterval for duration, from each shard in turn.
+func (s *simulation) submitPayments(duration time.Duration) (payments []*attempt) {
+	for index := range int(duration / paymentInterval) {
+		if target := s.drawRunningNode(); target != nil {
+			payer := block.NewAccountID(block.ShardID(index%s.shardCount), 2, s.shardCount)
+			transfer := &block.Operation{ID: s.generator.drawID(), From: payer, To: payer + 1, Amount: 1}
+			payments = append(payments, s.submitBatch(target, []*block.Operation{transfer}, receipt.Options{Timeout: paymentTimeout})...)
+		}
+		s.runFor(paymentInterval)
+	}
+	return payments
+}
+
+type paymentResult struct {
+	orderedCounts map[block.ShardID]int
+	failureCounts map[string]int
+	maxLatency    time.Duration
+}
+
+func (s *simulation) awaitPayments(payments []*attempt) paymentResult {
+	result := paymentResult{orderedCounts: map[block.ShardID]int{}, failureCounts: map[string]int{}}
+	for _, payment := range payments {
+		if s.runUntil(paymentTimeout, func() bool { return payment.isFinished }); !payment.isFinished {
+			result.failureCounts["no receipt"]++
+		} else if last := payment.receipts[0]; last.Status.IsOrdered() {
+			result.orderedCounts[last.Shard]++
+			result.maxLatency = max(result.maxLatency, (last.time - payment.startTime).Round(time.Millisecond))
+		} else {
+			result.failureCounts[last.Status.String()+" "+last.Refusal.String()]++
+		}
+	}
+	return result
+}
+
+func (s *simulation) countElections() int {
+	return s.coverage["campaigning for the ordering leadership"] + s.coverage["leading"]
+}
+
+type slowdownCase struct {
+	name string
+	slowdown
+	// refusesNothing requires that every payment is ordered, and not only some of each shard.
+	refusesNothing bool
+	// maxElectionCount limits the ordering campaigns and new shard epochs after adaptationTime.
+	maxElectionCount int
+}
+
+var slowdownCases = []slowdownCase{
+	{name: "links of 300 ms", slowdown: slowdown{linkDelay: 300 * time.Millisecond}, refusesNothing: true},
+	{name: "links of 1 s", slowdown: slowdown{linkDelay: time.Second}, refusesNothing: true},
+	{name: "fsyncs of 1.2 s", slowdown: slowdown{syncDelay: 1200 * time.Millisecond}, refusesNothing: true},
+	{name: "tasks of 0 to 4 s", slowdown: slowdown{maxWorkDelay: 4 * time.Second}, maxElectionCount: 2},
+	{name: "stalls of 0 to 2 s", slowdown: slowdown{maxStallTime: 2 * time.Second}, maxElectionCount: 10},
+	{name: "loop tasks of 0 to 20 ms", slowdown: slowdown{maxTaskTime: 20 * time.Millisecond}, maxElectionCount: 5},
+}
+
+// runSlowdownCases runs only the first case under the race detector.
+func runSlowdownCases(t *testing.T, script func(*testing.T, *simulation, slowdownCase)) {
+	for _, current := range slowdownCases[:min(len(slowdownCases), int(getDefaultSeedCount()/2))] {
+		t.Run(current.name, func(t *testing.T) {
+			s := newSimulation(*firstSeed, getLogOutput(), func(p *parameters) {
+				*p = parameters{
+					shardCount: 3, nodeCount: 3, replicaCount: 3, proverCount: 2, workerCount: 8, proofTime: 200 * time.Millisecond,
+					timeOrderedIDShare: 1, maxLatency: time.Millisecond, ordererTuning: orderer.Tuning{DisableBackgroundWork: true},
+				}
+			})
+			if err := s.run(func() {
+				script(t, s, current)
+				s.setSlowdown(slowdown{})
+			}); err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
+}
+
+func TestSlowClusterFinalizesPaymentsAndKeepsItsLeaders(t *testing.T) {
+	runSlowdownCases(t, func(t *testing.T, s *simulation, current slowdownCase) {
+		s.requireRecovery()
+		s.runFor(2 * time.Second)
+		s.setSlowdown(current.slowdown)
+		early, earlyElectionCount := s.submitPayments(adaptationTime), s.countElections()
+		late, electionCount := s.submitPayments(time.Minute), s.countElections()-earlyElectionCount
+		earlyResult, lateResult := s.awaitPayments(early), s.awaitPayments(late)
+		t.Logf("%+v, and after %v %+v with %d elections", earlyResult, adaptationTime, lateResult, electionCount)
+		if len(lateResult.orderedCounts) < s.shardCount {
+			t.Error("a shard ordered no payment")
+		}
+		if current.refusesNothing && len(earlyResult.failureCounts)+len(lateResult.failureCounts) > 0 {
+			t.Error("some payments were not ordered")
+		}
+		if electionCount > current.maxElectionCount {
+			t.Errorf("%d elections happened, expected at most %d", electionCount, current.maxElectionCount)
+		}
+	})
+}
+
+func TestSlowClusterStartsAndReplacesItsLeaders(t *testing.T) {
+	runSlowdownCases(t, func(t *testing.T, s *simulation, current slowdownCase) {
+		s.setSlowdown(current.slowdown)
+		s.requireFinality(s.nodes[0], s.listShards())
+		startDuration := s.Now()
+		s.requireFailover()
+		t.Logf("the start took %v and the failovers %v, with %d elections", startDuration, s.Now()-startDuration, s.countElections())
+	})
+}
+
+// requireFailover requires progress without the ordering leader and a node, and then with them but without another node.
+func (s *simulation) requireFailover() {
+	restart := s.crash(s.findOrderingLeader(), s.nodes[0])
+	s.requireFinality(s.nodes[1], s.listShards())
+	restart()
+	restart = s.crash(s.nodes[1])
+	s.requireFinality(s.nodes[2], s.listShards())
+	restart()
+}
+
+func TestSeedsOnSlowMachines(t *testing.T) {
+	for offset := range (*seedCount + 2) / 3 {
+		seed := *firstSeed + offset
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			// With the small chunks of other seeds, the copy of a store would take hundreds of slow steps. With one block per
+			// proof, the load would exceed the slow provers' capacity, and the shards would rightly refuse most probes.
+			s := newSimulation(seed, getLogOutput(), func(p *parameters) { p.shardTuning.ChunkBytes, p.maxBlocksPerProof = 0, 0 })
+			if err := s.run(s.runSlowRound); err != nil {
+				t.Errorf("seed %d with %+v: %v\nreplay: go test ./test/simulation -run TestSeedsOnSlowMachines -seed %d -seeds 1 -log", seed, s.slowdown, err, seed)
+			}
+		})
+	}
+}
+
+// runSlowRound makes every link, disk and loop 10 to 100 times slower than an ordinary one.
+func (s *simulation) runSlowRound() {
+	drawDelay := func(ordinary time.Duration) time.Duration { return s.DrawDuration(10*ordinary, 100*ordinary) }
+	if s.startClients(); s.DrawBool(0.5) {
+		s.requireRecovery()
+	}
+	s.setSlowdown(slowdown{
+		linkDelay: drawDelay(s.maxLatency / 2), linkJitter: drawDelay(s.maxLatency),
+		syncDelay: drawDelay(2 * time.Millisecond), maxWorkDelay: drawDelay(5 * time.Millisecond), maxTaskTime: drawDelay(40 * time.Microsecond),
+	})
+	s.runFor(s.DrawDuration(0, 10*time.Second))
+	s.requireFinality(drawElement(s.Scheduler, s.nodes...), s.listShards())
+	s.requireFailover()
+	if s.failure == nil {
+		s.setSlowdown(slowdown{})
+	}
+}
