@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 )
@@ -27,6 +28,9 @@ func (c *Client) GetPayerEvidence(ctx context.Context, key Key, anchorHeight *ui
 func (c *Client) requestEvidence(ctx context.Context, key Key, request *pollardv1.GetTransferEvidenceRequest) (*pollardv1.Evidence, error) {
 	request.Id, request.From = key.ID.String(), key.From
 	response, err := callUnary(ctx, c, key.From, service.GetTransferEvidence, request)
+	if err == nil && request.To != nil && response.To == nil {
+		return nil, fmt.Errorf("the cluster's release cannot limit evidence to payee %d: upgrade the cluster", request.GetTo())
+	}
 	return response.GetEvidence(), err
 }
 

@@ -268,3 +268,8 @@ func (n *Node) ListBlocks(_ context.Context, request *pollardv1.ListBlocksReques
 	}
 	return response, nil
 }
+
+// GetTransferEvidence ignores the request's payee, as release 73e1cfb does.
+func (*Node) GetTransferEvidence(context.Context, *pollardv1.GetTransferEvidenceRequest) (*pollardv1.GetTransferEvidenceResponse, error) {
+	return &pollardv1.GetTransferEvidenceResponse{Evidence: &pollardv1.Evidence{Data: []byte("every credit")}}, nil
+}

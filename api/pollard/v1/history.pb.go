@@ -1357,8 +1357,10 @@ func (x *GetTransferEvidenceRequest) GetAllCredits() bool {
 }
 
 type GetTransferEvidenceResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Evidence      *Evidence              `protobuf:"bytes,1,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Evidence *Evidence              `protobuf:"bytes,1,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	// The request's `to`. A release that does not know that field omits this one, and returns the payer's evidence.
+	To            *uint64 `protobuf:"varint,2,opt,name=to,proto3,oneof" json:"to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1398,6 +1400,13 @@ func (x *GetTransferEvidenceResponse) GetEvidence() *Evidence {
 		return x.Evidence
 	}
 	return nil
+}
+
+func (x *GetTransferEvidenceResponse) GetTo() uint64 {
+	if x != nil && x.To != nil {
+		return *x.To
+	}
+	return 0
 }
 
 // The evidence shows the account in the newest block of its shard. The call waits until that block has
@@ -1690,9 +1699,11 @@ const file_pollard_v1_history_proto_rawDesc = "" +
 	"\vall_credits\x18\x05 \x01(\bR\n" +
 	"allCreditsB\x10\n" +
 	"\x0e_anchor_heightB\x05\n" +
-	"\x03_to\"O\n" +
+	"\x03_to\"k\n" +
 	"\x1bGetTransferEvidenceResponse\x120\n" +
-	"\bevidence\x18\x01 \x01(\v2\x14.pollard.v1.EvidenceR\bevidence\"5\n" +
+	"\bevidence\x18\x01 \x01(\v2\x14.pollard.v1.EvidenceR\bevidence\x12\x13\n" +
+	"\x02to\x18\x02 \x01(\x04H\x00R\x02to\x88\x01\x01B\x05\n" +
+	"\x03_to\"5\n" +
 	"\x19GetBalanceEvidenceRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\"N\n" +
 	"\x1aGetBalanceEvidenceResponse\x120\n" +
@@ -1777,6 +1788,7 @@ func file_pollard_v1_history_proto_init() {
 	file_pollard_v1_history_proto_msgTypes[9].OneofWrappers = []any{}
 	file_pollard_v1_history_proto_msgTypes[11].OneofWrappers = []any{}
 	file_pollard_v1_history_proto_msgTypes[16].OneofWrappers = []any{}
+	file_pollard_v1_history_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

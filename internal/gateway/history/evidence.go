@@ -57,7 +57,7 @@ func (s *Service) GetTransferEvidence(ctx context.Context, request *pollardv1.Ge
 		anchor = block.Height(answer.GetPath().GetHeight())
 	}
 	result, err := s.buildEvidence(ctx, 0, answer.GetPath(), anchor)
-	return &pollardv1.GetTransferEvidenceResponse{Evidence: result}, err
+	return &pollardv1.GetTransferEvidenceResponse{Evidence: result, To: request.To}, err
 }
 
 func newMissingPathError(refusal wire.EvidenceRefusal, key block.Key, payee uint64, anchor block.Height) error {
