@@ -31,6 +31,7 @@ func Start(t *testing.T, flags ...chromedp.ExecAllocatorOption) *Page {
 		t.Skip("chromium is not installed")
 	}
 	harness.WaitForCapacity(t, harness.DefaultProcessCount+chromiumProcessCount)
+	harness.AddProcesses(t, chromiumProcessCount)
 	flags = append(flags, chromedp.ExecPath(path), chromedp.Flag("no-sandbox", os.Geteuid() == 0), chromedp.Flag("disable-component-update", true),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"), chromedp.WSURLReadTimeout(harness.Timeout))
 	allocator, cancelAllocator := chromedp.NewExecAllocator(context.WithoutCancel(t.Context()), append(chromedp.DefaultExecAllocatorOptions[:], flags...)...)

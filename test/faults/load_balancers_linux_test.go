@@ -22,6 +22,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	api "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/cluster/config"
 	"github.com/pollard-pay/pollard/test/harness"
 )
 
@@ -49,10 +50,9 @@ func failNodesBehind(startLoadBalancer loadBalancerStarter) func(*testCluster) {
 }
 
 func (c *testCluster) findFreeAddress() string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	port, err := config.FindFreePorts(1)
 	harness.RequireNoError(c.t, err)
-	defer listener.Close()
-	return listener.Addr().String()
+	return fmt.Sprint("127.0.0.1:", port)
 }
 
 func (c *testCluster) newPlainClient() *http.Client {

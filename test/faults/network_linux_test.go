@@ -176,8 +176,9 @@ func (n *network) forwardData(ctx context.Context, direction link, source, desti
 	}()
 	var partialFrame []byte
 	for next := range chunks {
+		var blocks []blockStage
 		if hasFrames {
-			partialFrame = n.trace.readFrames(direction.receiver, append(partialFrame, next.data...))
+			blocks, partialFrame = n.trace.readFrames(append(partialFrame, next.data...))
 		}
 		isBlocked, delay := n.getConditions(direction)
 		for ; isBlocked && ctx.Err() == nil; isBlocked, delay = n.getConditions(direction) {
@@ -190,6 +191,7 @@ func (n *network) forwardData(ctx context.Context, direction link, source, desti
 		if _, err := destination.Write(next.data); err != nil {
 			return
 		}
+		n.trace.recordDelivery(direction.receiver, blocks)
 	}
 }
 

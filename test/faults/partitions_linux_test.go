@@ -114,6 +114,10 @@ func (c *testCluster) spendUnseenCredit() error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, faultDuration)
 	defer cancel()
+	if routing, err := c.getClient(sender).GetRouting(ctx, &api.GetRoutingRequest{}); err != nil || routing.Shards[1].Epoch != shards[1].Epoch {
+		c.healCluster()
+		return fmt.Errorf("%s was replaced before it got the debit (error: %v)", lagging, err)
+	}
 	receipt, _ := c.workload.SubmitTransfer(ctx, c.getNodeIndex(lagging), api.Wait_WAIT_ACCEPTED, debit)
 	harness.LogStep(c.t, "the lagging leader answers", receipt)
 	c.healLinks()
@@ -180,10 +184,11 @@ func delayDeposedLeader(c *testCluster) {
 			c.workload.LookUpPending(c.t.Context(), observer)
 			c.healLinks()
 			time.Sleep(proposalDuration)
+			isDelivered := len(c.trace.listReceivers(newMarkerStage(stageProposal, marker))) > 0
 			c.lookUpMarker(others[0], marker)
 			c.workload.LookUpPending(c.t.Context(), observer)
-			if c.healCluster(); outcome.Status == api.Status_STATUS_FINAL {
-				return fmt.Errorf("marker {%v} was ordered by another leader", outcome)
+			if c.healCluster(); outcome.Status == api.Status_STATUS_FINAL || !isDelivered {
+				return fmt.Errorf("a marker has outcome {%v}, and the delivery of its header is %t; expected a drop and then a delivery", outcome, isDelivered)
 			}
 			return nil
 		})

@@ -50,7 +50,8 @@ var tracedMessages = func() map[uint32]proto.Message {
 
 // blockTrace follows blocks through the proxies, so that a scenario acts at a step of the protocol and not after a delay.
 type blockTrace struct {
-	mutex     sync.Mutex
+	mutex sync.Mutex
+	// receivers has a key once a proxy has read such a message, and an element for each delivery.
 	receivers map[blockStage][]string
 	// jobs has the blocks of each proof job.
 	jobs     map[uint64][]blockStage
@@ -61,7 +62,7 @@ func newBlockTrace() *blockTrace {
 	return &blockTrace{receivers: map[blockStage][]string{}, jobs: map[uint64][]blockStage{}, triggers: map[blockStage]func(){}}
 }
 
-// listReceivers returns the processes to which a block has been sent.
+// listReceivers returns the processes to which a block has been delivered.
 func (t *blockTrace) listReceivers(key blockStage) []string {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -73,11 +74,12 @@ func (t *blockTrace) setTrigger(key blockStage, action func()) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.triggers[key] = action
-	return len(t.receivers[key]) == 0
+	_, isSeen := t.receivers[key]
+	return !isSeen
 }
 
-// readFrames records the complete frames in data, and returns the rest. Package transport defines their format.
-func (t *blockTrace) readFrames(receiver string, data []byte) []byte {
+// readFrames returns the blocks in the complete frames of data, and the other bytes. Package transport defines the format.
+func (t *blockTrace) readFrames(data []byte) (keys []blockStage, rest []byte) {
 	const headerBytes = 8
 	for len(data) >= headerBytes {
 		end := headerBytes + int(binary.LittleEndian.Uint32(data))
@@ -85,20 +87,31 @@ func (t *blockTrace) readFrames(receiver string, data []byte) []byte {
 			break
 		}
 		if message := proto.Clone(tracedMessages[binary.LittleEndian.Uint32(data[4:])]); message != nil && proto.Unmarshal(data[headerBytes:end], message) == nil {
-			t.recordMessage(receiver, message)
+			keys = append(keys, t.recordMessage(message)...)
 		}
 		data = data[end:]
 	}
-	return data
+	return keys, data
 }
 
-func (t *blockTrace) recordMessage(receiver string, message proto.Message) {
+func (t *blockTrace) recordMessage(message proto.Message) []blockStage {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, key := range t.listBlocks(message) {
-		if action := t.triggers[key]; action != nil && len(t.receivers[key]) == 0 {
-			action()
+	keys := t.listBlocks(message)
+	for _, key := range keys {
+		if _, isSeen := t.receivers[key]; !isSeen {
+			if t.receivers[key] = nil; t.triggers[key] != nil {
+				t.triggers[key]()
+			}
 		}
+	}
+	return keys
+}
+
+func (t *blockTrace) recordDelivery(receiver string, keys []blockStage) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, key := range keys {
 		t.receivers[key] = append(t.receivers[key], receiver)
 	}
 }

@@ -41,8 +41,8 @@ func WaitForCapacity(t testing.TB, processCount int) {
 	t.Cleanup(machineBudget.admit(t.Name(), processCount))
 }
 
-// addProcesses counts processes that the test starts. Those beyond its reservation delay other tests.
-func addProcesses(t testing.TB, count int) {
+// AddProcesses counts processes that the test starts. Those beyond its reservation delay other tests.
+func AddProcesses(t testing.TB, count int) {
 	WaitForCapacity(t, count)
 	machineBudget.addRunning(t.Name(), count)
 	t.Cleanup(func() { machineBudget.addRunning(t.Name(), -count) })

@@ -100,7 +100,7 @@ func Open(t testing.TB, directory string, arguments ...string) *Cluster {
 }
 
 func newTestCluster(t testing.TB, directory string, processCount int) *Cluster {
-	addProcesses(t, processCount)
+	AddProcesses(t, processCount)
 	c := newCluster(directory)
 	c.addToReport(t)
 	t.Cleanup(func() {
@@ -243,7 +243,7 @@ func (c *Cluster) AddProcess(t testing.TB, role wire.Role, name string) *config.
 	config, err := directory.IssueProcess(member, orderers)
 	RequireNoError(t, err)
 	if !slices.ContainsFunc(c.Processes, func(process *Process) bool { return process.Name == name }) {
-		addProcesses(t, 1)
+		AddProcesses(t, 1)
 		c.Processes = append(c.Processes, &Process{ProcessRecord: launcher.ProcessRecord{Name: name}})
 	}
 	process := c.GetProcess(name)

@@ -42,7 +42,7 @@ func (w *Workload) recordFirstPayment(ctx context.Context) error {
 // RecordEveryResponse causes a response for each rule to check. It repeats a step that a failover interrupts.
 func (w *Workload) RecordEveryResponse(ctx context.Context) error {
 	for index, step := range []func(context.Context, int) error{w.recordAcceptedBatch, w.recordFailedGroup, w.recordOpenHold, w.recordCreations, w.recordReads} {
-		if err := w.retryOnAnyNode(ctx, func(node int) error { return step(ctx, node) }); err != nil {
+		if err := w.retryOnAnyNode(ctx, func(node int) error { return step(withoutAttemptTimeout(ctx), node) }); err != nil {
 			return fmt.Errorf("step %d: %w", index, err)
 		}
 	}

@@ -105,12 +105,22 @@ func (r *recorder) endCall(call Call, response proto.Message, err error) {
 	r.record.Calls = append(r.record.Calls, &call)
 }
 
+type unlimitedAttemptsKey struct{}
+
+// withoutAttemptTimeout lets each call last as long as ctx, so that it succeeds on a cluster of any latency.
+func withoutAttemptTimeout(ctx context.Context) context.Context {
+	return context.WithValue(ctx, unlimitedAttemptsKey{}, true)
+}
+
 // callUnary makes one attempt and records it.
 func callUnary[Request, Response proto.Message](ctx context.Context, r *recorder, node int,
 	method func(service, context.Context, Request) (Response, error), request Request,
 ) (Response, error) {
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
-	defer cancel()
+	if ctx.Value(unlimitedAttemptsKey{}) == nil {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, attemptTimeout)
+		defer cancel()
+	}
 	call := r.beginCall(node, request)
 	response, err := method(r.nodes[node], ctx, request)
 	r.endCall(call, response, err)

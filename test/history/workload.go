@@ -155,7 +155,9 @@ func (w *Workload) startClients(samplesSupply bool) {
 		startClient(maxCallInterval, func(ctx context.Context) { w.runRead(ctx, node) })
 	}
 	for shard := range uint32(min(w.record.ShardCount, maxShards)) {
-		startClient(maxCallInterval, func(context.Context) { w.measureProgress(ctx, shard) })
+		for node := range w.nodes {
+			startClient(maxSampleInterval, func(context.Context) { w.measureProgress(ctx, node, shard) })
+		}
 	}
 	for _, pair := range w.record.Pairs[1:] {
 		for range writersPerPair {
@@ -191,13 +193,17 @@ func (w *Workload) stopClients() {
 	w.clients.Wait()
 }
 
-// measureProgress follows one new payment to its outcome, so that progress is seen at any latency.
-func (w *Workload) measureProgress(ctx context.Context, shard uint32) {
+// measureProgress waits for the outcome of one new payment, however long that takes.
+func (w *Workload) measureProgress(ctx context.Context, node int, shard uint32) {
 	start, payer := w.GetTime(), w.accounts[shard]
-	if _, err := w.resendUntilOrdered(ctx, &api.Transfer{Id: newID(), From: payer, To: w.drawPayee(payer), Amount: drawAmount()}); err == nil {
-		w.mutex.Lock()
-		defer w.mutex.Unlock()
-		w.progress[shard] = max(w.progress[shard], start)
+	payment := &api.Transfer{Id: newID(), From: payer, To: w.drawPayee(payer), Amount: drawAmount()}
+	for ctx = withoutAttemptTimeout(ctx); ctx.Err() == nil; time.Sleep(retryInterval) {
+		if receipt, _ := w.SubmitTransfer(ctx, node, api.Wait_WAIT_FINAL, payment); isOrdered(receipt.Status) {
+			w.mutex.Lock()
+			w.progress[shard] = max(w.progress[shard], start)
+			w.mutex.Unlock()
+			return
+		}
 	}
 }
 

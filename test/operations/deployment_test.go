@@ -150,6 +150,9 @@ func TestEmptyOrderersDoNotStartAChain(t *testing.T) {
 		for _, orderer := range orderers {
 			_, healthErr := orderer.FetchMonitoringPage("/healthz")
 			err = errors.Join(err, healthErr)
+			if _, cause := orderer.FetchMonitoringPage("/readyz"); cause != nil && (!strings.Contains(cause.Error(), "empty:") || strings.Contains(cause.Error(), "no reply from orderer")) {
+				err = errors.Join(err, fmt.Errorf("%s has not heard from all its peers: %w", orderer.Name, cause))
+			}
 		}
 		return err
 	})

@@ -34,8 +34,23 @@ func (l *importedLedger) run(token, arguments string) harness.Result {
 }
 
 func (l *importedLedger) createToken(creator, name, flags string) {
+	l.saveToken(name, l.run(creator, "token create "+name+" "+flags))
+}
+
+// createExpiringToken doubles lifetime if it ends before the node sees the request, as on a slow machine.
+func (l *importedLedger) createExpiringToken(name string, lifetime time.Duration) {
+	start := time.Now()
+	result := l.run("admin", fmt.Sprint("token create ", name, " --scopes admin --expires-at ", lifetime))
+	if time.Since(start) >= lifetime && strings.Contains(result.Stderr, "not in the future") {
+		l.createExpiringToken(name, 2*lifetime)
+	} else {
+		l.saveToken(name, result)
+	}
+}
+
+func (l *importedLedger) saveToken(name string, creation harness.Result) {
 	config := l.ClientConfig
-	config.Token = strings.TrimSpace(l.run(creator, "token create "+name+" "+flags).RequireSuccess(l.t))
+	config.Token = strings.TrimSpace(creation.RequireSuccess(l.t))
 	encoded, err := json.Marshal(config)
 	harness.RequireNoError(l.t, err)
 	l.configs[name] = filepath.Join(l.t.TempDir(), "client.json")
@@ -108,7 +123,7 @@ func TestImportedLedgerWithLeastPrivilege(t *testing.T) {
 		{"backups", "token list", denied},
 		{"backups", "backup --to " + backupPath, ""},
 	}...)
-	l.createToken("admin", "brief", "--scopes admin --expires-at 5s")
+	l.createExpiringToken("brief", 5*time.Second)
 	l.requireSteps([3]string{"admin", "token revoke admin", "is the last"}, [3]string{"admin", "token create past --scopes read --expires-at -1s", "not in the future"})
 
 	checkLedger := func(l *importedLedger) {

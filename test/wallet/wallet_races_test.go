@@ -45,18 +45,30 @@ func (w *walletTest) waitUntilHoldsEnd() {
 	})
 }
 
+// placeHolds returns count holds with one expiry. It doubles lifetime if one expires before it runs, as on a slow machine.
+func (w *walletTest) placeHolds(count int, amount uint64, lifetime time.Duration) (keys []client.Key, expiresAt time.Time) {
+	var holds []client.Transfer
+	for expiresAt = time.Now().Add(lifetime); len(holds) < count; {
+		hold := client.NewHold(w.shopper, w.merchant, amount, expiresAt)
+		holds, keys = append(holds, hold), append(keys, client.Key{ID: hold.ID, From: w.shopper})
+	}
+	if w.countFinal(w.startTransfers(w.cluster.NewClient(w.t), holds...), "expired") == count {
+		return keys, expiresAt
+	}
+	if remaining := time.Until(expiresAt); remaining > 0 {
+		w.t.Fatalf("a hold was rejected %s before its expiry", remaining)
+	}
+	w.waitUntilHoldsEnd()
+	return w.placeHolds(count, amount, 2*lifetime)
+}
+
 // Each hold gets two captures and a void at once. These races are spread from before the holds' common
 // expiry until after it.
 func TestHoldHasExactlyOneEnding(t *testing.T) {
 	w := startWalletTest(t, "sdk")
 	const holdCount, raceInterval = 90, 10 * time.Millisecond
-	clients, expiresAt := w.openRacingClients(), time.Now().Add(6*time.Second)
-	holds, keys := make([]client.Transfer, holdCount), make([]client.Key, holdCount)
-	for index := range holds {
-		holds[index] = client.NewHold(w.shopper, w.merchant, 100, expiresAt)
-		keys[index] = client.Key{ID: holds[index].ID, From: w.shopper}
-	}
-	w.countFinal(w.startTransfers(clients[0], holds...), "")
+	clients := w.openRacingClients()
+	keys, expiresAt := w.placeHolds(holdCount, 100, 6*time.Second)
 	var races [holdCount][]*client.Submission
 	for index, key := range keys {
 		time.Sleep(time.Until(expiresAt.Add(time.Duration(index-holdCount*2/3) * raceInterval)))
@@ -88,13 +100,12 @@ func TestHoldHasExactlyOneEnding(t *testing.T) {
 func TestHoldExpiresOnIdleCluster(t *testing.T) {
 	cluster := harness.Start(t, harness.Options{Shards: 2})
 	w := &walletTest{walletInterface: sdkWallet{t, cluster.NewClient(t)}, t: t, cluster: cluster, shopper: 1, merchant: 2}
-	expiresAt := time.Now().Add(3 * time.Second)
-	hold := w.requireFinal(client.NewHold(w.shopper, w.merchant, 500, expiresAt))
+	keys, expiresAt := w.placeHolds(1, 500, 3*time.Second)
 	w.waitUntilHoldsEnd()
 	if remaining := time.Until(expiresAt); remaining > 0 {
 		t.Errorf("the hold ended %s before its expiry", remaining)
 	}
-	w.requireRejected(client.NewFullCapture(hold), "hold_not_open")
+	w.requireRejected(client.NewFullCapture(keys[0]), "hold_not_open")
 	w.requireBalance(w.shopper, 0, 0)
 }
 
