@@ -58,7 +58,10 @@ func TestSecondInstanceIsIgnoredAndReported(t *testing.T) {
 			waitForProbe := func() {
 				record := &observer.getPeer("node-1").duplicate
 				previous := record.Load()
-				sendUntil(t, second, observer, func() bool { return record.Load() != previous && (second.duplicated.Err() != nil || !test.isStopped) })
+				sendUntil(t, second, observer, func() bool {
+					observer.Send("node-1", &wire.ReportRequest{})
+					return record.Load() != previous && (second.duplicated.Err() != nil || !test.isStopped)
+				})
 			}
 			waitForProbe()
 			// A connection that timed out before the first probe has let messages through.
