@@ -86,6 +86,8 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [Revoking certificates](certificate-revocation.md)
 - [The peer transport](peer-transport.md)
 - [Handshakes that never finish](handshake-livelock.md)
+- [Faults of the host that nothing reported](host-faults.md)
+- [A copy of a running process](duplicate-identity.md)
 - [Input that was silently misread](command-input.md)
 - [One reading for every ID, number, time and host name](input-syntax.md)
 - [The live page's data](live-page.md)

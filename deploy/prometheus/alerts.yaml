@@ -144,3 +144,22 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 30 days, or its files are invalid."
           runbook: docs/runbook.md#pollardcertificateproblem
+      - alert: PollardAuthorityExpiring
+        expr: min(pollard_certificate_authority_expiry_timestamp_seconds) - time() < 90 * 86400
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster's certificate authority expires within 90 days."
+          runbook: docs/runbook.md#pollardauthorityexpiring
+      - alert: PollardDuplicateIdentity
+        expr: sum(increase(pollard_transport_duplicate_detections_total[10m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Two processes have run with the same identity."
+          runbook: docs/runbook.md#pollardduplicateidentity
+      - alert: PollardLogLinesLost
+        expr: increase(pollard_log_lost_lines_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its log."
+          runbook: docs/runbook.md#pollardloglineslost

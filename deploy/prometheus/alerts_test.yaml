@@ -137,3 +137,34 @@ tests:
           - {labels: '{alertname="PollardBackupBehind", severity="critical"}', value: 1}
           - {labels: '{alertname="PollardHistoryFailing", severity="warning"}', value: 3}
           - {labels: '{alertname="PollardClusterFenced", severity="critical"}', value: 1}
+
+  - name: the authority's alert comes 60 days before a certificate's
+    interval: 1m
+    input_series:
+      # 90 days and 20 minutes, and 30 days and 40 minutes.
+      - {series: 'pollard_certificate_authority_expiry_timestamp_seconds{instance="node-1"}', values: 7777200x60}
+      - {series: 'pollard_certificate_authority_expiry_timestamp_seconds{instance="node-2"}', values: 315360000x60}
+      - {series: 'pollard_certificate_expiry_timestamp_seconds{instance="node-2"}', values: 2594400x60}
+      - {series: 'pollard_follower_healthy{instance="node-1"}', values: 1x60}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 29m, exp_samples: []}
+      - expr: *firing
+        eval_time: 31m
+        exp_samples: [&authority {labels: '{alertname="PollardAuthorityExpiring", severity="warning"}', value: 1}]
+      - expr: *firing
+        eval_time: 51m
+        exp_samples: [*authority, {labels: '{alertname="PollardCertificateProblem", severity="warning"}', value: 1}]
+
+  - name: one start of a copy and one lost log line each fire for a while
+    interval: 1m
+    input_series:
+      - {series: 'pollard_transport_duplicate_detections_total{instance="orderer-1"}', values: 0 1x20}
+      - {series: 'pollard_log_lost_lines_total{instance="node-1"}', values: 0 1x20}
+      - {series: 'pollard_follower_healthy{instance="node-1"}', values: 1x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="PollardDuplicateIdentity", severity="critical"}', value: 1}
+          - {labels: '{alertname="PollardLogLinesLost", severity="warning"}', value: 1}
+      - {expr: *firing, eval_time: 20m, exp_samples: []}

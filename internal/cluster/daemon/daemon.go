@@ -109,7 +109,7 @@ func (d *daemon) startService() (*service, error) {
 	if d.transport, err = OpenTransport(d.Process, d.credentials, d.Logger, d.metrics); err != nil {
 		return nil, err
 	}
-	d.watchDuplicates()
+	d.transport.WatchDuplicate(d.loop.Fail)
 	d.discovery = discovery.NewService(d.Process.Name, d.Process.Genesis.GetConfig().GetOrderers(), d.transport, d.buildHostReport)
 	d.loadChainConfig()
 	role, err := map[wire.Role]func() (*service, error){

@@ -7,7 +7,6 @@ import (
 	"net"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/pollard-pay/pollard/internal/cluster/config"
 	"github.com/pollard-pay/pollard/internal/cluster/pki"
@@ -31,14 +30,6 @@ func OpenTransport(process *config.Process, credentials *pki.Credentials, logger
 	})
 	setAddresses(network, process.ApplyPeers(process.Genesis.GetConfig()))
 	return network, nil
-}
-
-// watchDuplicates fails this process if it is a copy of a running one, and exports the number of peers that have a copy.
-func (d *daemon) watchDuplicates() {
-	d.transport.WatchDuplicate(d.loop.Fail)
-	promauto.With(d.metrics).NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "pollard_transport_duplicate_peers", Help: "Peers of which two instances have recently run at once.",
-	}, func() float64 { return float64(len(d.transport.ListDuplicates())) })
 }
 
 func setAddresses(network *transport.Transport, config *wire.Config) {

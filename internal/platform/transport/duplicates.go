@@ -64,6 +64,7 @@ func (t *Transport) resolveInstances(source *peer, inbound inboundConnection, re
 	case hello.GetInstanceId() != reached.id:
 		reached.disconnect(errors.New("another instance answers at its address"))
 	default:
+		t.duplicateDetections.Inc()
 		host, _, _ := net.SplitHostPort(inbound.connection.RemoteAddr().String())
 		description := fmt.Sprintf("the one at %s is in use, and one on host %s is refused", reached.address, host)
 		source.duplicate.Store(&duplicateRecord{inbound.hello.GetInstanceId(), description, time.Now()})

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -60,7 +62,7 @@ func TestSecondInstanceIsIgnoredAndReported(t *testing.T) {
 				previous := record.Load()
 				sendUntil(t, second, observer, func() bool {
 					observer.Send("node-1", &wire.ReportRequest{})
-					return record.Load() != previous && (second.duplicated.Err() != nil || !test.isStopped)
+					return record.Load() != previous && testutil.ToFloat64(observer.duplicateDetections) > 0 && (second.duplicated.Err() != nil || !test.isStopped)
 				})
 			}
 			waitForProbe()

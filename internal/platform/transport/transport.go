@@ -91,7 +91,7 @@ type Transport struct {
 	// activeVersion is the newest value that SetActiveVersion has received.
 	activeVersion atomic.Uint32
 
-	sentBytes, receivedBytes, droppedMessages, connectionFailures prometheus.Counter
+	sentBytes, receivedBytes, droppedMessages, connectionFailures, duplicateDetections prometheus.Counter
 }
 
 type peer struct {
@@ -110,10 +110,11 @@ func New(options Options) *Transport {
 	}
 	t := &Transport{
 		options: options, instanceID: rand.Uint64(), peers: make(map[string]*peer), startTime: time.Now(), readWallClock: time.Now,
-		sentBytes:          newCounter("sent_bytes_total", "Bytes of the frames sent to peers."),
-		receivedBytes:      newCounter("received_bytes_total", "Bytes of the frames received from peers."),
-		droppedMessages:    newCounter("dropped_messages_total", "Messages dropped because a peer was unreachable or its queue was full."),
-		connectionFailures: newCounter("connection_failures_total", "Outbound connections that failed or could not be made."),
+		sentBytes:           newCounter("sent_bytes_total", "Bytes of the frames sent to peers."),
+		receivedBytes:       newCounter("received_bytes_total", "Bytes of the frames received from peers."),
+		droppedMessages:     newCounter("dropped_messages_total", "Messages dropped because a peer was unreachable or its queue was full."),
+		connectionFailures:  newCounter("connection_failures_total", "Outbound connections that failed or could not be made."),
+		duplicateDetections: newCounter("duplicate_detections_total", "Probes that found two running instances of one peer."),
 	}
 	t.SetRevocations(nil)
 	t.ctx, t.cancel = context.WithCancel(context.Background())
