@@ -39,7 +39,7 @@ var ledgerAccess = map[string]access{
 	"GetRouting":          {auth.AllScopes, admission.ClassAdmin},
 	"GetTransfers":        {auth.ScopeRead | submitScopes, admission.ClassLookup},
 	"GetAccounts":         {auth.ScopeRead, admission.ClassLookup},
-	"GetStatus":           {auth.ScopeRead | auth.ScopeCluster, admission.ClassHistory},
+	"GetStatus":           {auth.ScopeRead | auth.ScopeCluster, admission.ClassStatus},
 	"ListBlocks":          {auth.ScopeRead, admission.ClassHistory},
 	"ListEntries":         {auth.ScopeRead, admission.ClassHistory},
 	"FindHeight":          {auth.ScopeRead, admission.ClassHistory},

@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"path"
 	"regexp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -159,6 +160,10 @@ func TestDashboardExplainsHoldsAndUnknownPayments(t *testing.T) {
 	findPayment(page, void)
 	requireNoPayment(`^This void operation is final. No money moved.*Hold\s+` + hold.ID.String() + `.*Ordered`)
 
+	hold = harness.RequireFinal(t, ledger, client.NewHold(payer, payee, 90, time.Time{}))
+	findPayment(page, harness.RequireFinal(t, ledger, client.NewFullCapture(hold.Key())))
+	page.WaitForText("#result", fmt.Sprintf(`^Paid: this capture is final.*Amount\s+90\s.*Payee\s+%d\s`, payee))
+
 	// On a slow machine a hold can expire before it runs.
 	for lifetime := time.Second; ; lifetime *= 2 {
 		receipt, err := ledger.Transfer(t.Context(), client.NewHold(payer, payee, 70, time.Now().Add(lifetime)))
@@ -245,6 +250,20 @@ func TestDashboardShowsAnAccountOnAPhone(t *testing.T) {
 	for _, unknown := range []string{"99999999", "nobody"} {
 		page.SubmitForm("#account-form", unknown)
 		page.WaitForText("#result", "^No account has the number or unique reference “"+unknown)
+	}
+}
+
+func TestStatusAnswersATokenWhoseLookupsAreAtItsRateLimit(t *testing.T) {
+	t.Parallel()
+	cluster := harness.GetShared(t)
+	accounts, endpoint := cluster.AllocateAccounts(2), cluster.ClientConfig.Endpoints[0]
+	harness.RequireFinal(t, cluster.NewClient(t), client.NewSplit(accounts[0], slices.Repeat([]client.Credit{{To: accounts[1], Amount: 1}}, 64)...))
+	token := strings.TrimSpace(cluster.RunCommand(t, "token", "create", fmt.Sprint("support-", accounts[0]), "--scopes=read", "--rate-limit=1").RequireSuccess(t))
+	// The statement's entries use the token's reads of a minute.
+	for _, call := range [][2]string{{"ListEntries", fmt.Sprintf(`{"account": %d}`, accounts[0])}, {"GetStatus", "{}"}} {
+		if code, body := harness.PostJSON(t, endpoint, token, call[0], call[1]); code != http.StatusOK {
+			t.Fatalf("%s has HTTP status %d and body %s, expected 200", call[0], code, body)
+		}
 	}
 }
 

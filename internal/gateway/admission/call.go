@@ -75,7 +75,7 @@ func (c *Call) Admit(token Token, class Class, headers iter.Seq2[string, []strin
 }
 
 func (c *Call) admitReads(count int) error {
-	retryAfter := c.controller.policy.AdmitReads(time.Now(), c.token, count, false)
+	retryAfter := c.controller.policy.AdmitReads(time.Now(), c.token, c.class, count, false)
 	if retryAfter == 0 {
 		return nil
 	}
@@ -254,7 +254,7 @@ func AdmitElements(ctx context.Context, field string, elementCount int) error {
 // ChargeRead counts the elements of a page against the caller's rate limit. Admit counted the first.
 func ChargeRead(ctx context.Context, elementCount int) {
 	c := getCall(ctx)
-	c.controller.policy.AdmitReads(time.Now(), c.token, max(elementCount-1, 0), true)
+	c.controller.policy.AdmitReads(time.Now(), c.token, c.class, max(elementCount-1, 0), true)
 }
 
 // AdmitOperations is Policy.AdmitOperations for the caller.

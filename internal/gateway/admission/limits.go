@@ -47,6 +47,7 @@ const (
 	ClassPayment
 	ClassPaymentStream
 	ClassLookup
+	ClassStatus
 	ClassHistory
 	ClassFeed
 	ClassExport
@@ -74,6 +75,7 @@ var classes = [classCount]classLimits{
 	ClassPayment:       {"submissions", callBytes, 2, 1. / 32},
 	ClassPaymentStream: {"submit_streams", 2*callBytes + ReceiveWindowBytes, 1, 1. / 32},
 	ClassLookup:        {"reads", callBytes, 1. / 2, 1. / 8},
+	ClassStatus:        {"status_calls", callBytes, 1. / 4, 1. / 4},
 	ClassHistory:       {"queries", callBytes, 1. / 4, 1. / 4},
 	ClassFeed:          {"read_streams", 2 * callBytes, 1. / 8, 3. / 8},
 	ClassExport:        {"exports", 2 * callBytes, 1. / 8, 3. / 8},

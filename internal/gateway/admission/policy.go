@@ -62,12 +62,12 @@ func (b *bucket) computeWait(maxDeficit, perSecond float64) time.Duration {
 type account struct {
 	// calls and data are separate, so that the open calls of a class leave memory for their own requests.
 	calls, data [classCount]memoryShare
-	// reads and operations each get the token's whole rate, so that its polling cannot block its payments.
-	reads, operations bucket
-	waste             bucket
-	load              tokenLoad
-	surge             tokenSurge
-	slots             tokenSlots
+	// Each of these gets the token's whole rate, so that its reads block neither its payments nor the live page.
+	reads, statusReads, operations bucket
+	waste                          bucket
+	load                           tokenLoad
+	surge                          tokenSurge
+	slots                          tokenSlots
 	// largeRequestCount is the number of large submissions between their first bytes and their admission.
 	largeRequestCount atomic.Int64
 }
@@ -119,13 +119,17 @@ func (p *Policy) getAccount(name string) *account {
 	return found.(*account)
 }
 
-// AdmitReads takes count elements from the token's rate of reads and returns 0, or takes none and returns the
+// AdmitReads takes count elements from the token's rate for class and returns 0, or takes none and returns the
 // time until the rate allows them. With isForced it always takes them.
-func (p *Policy) AdmitReads(now time.Time, token Token, count int, isForced bool) (retryAfter time.Duration) {
+func (p *Policy) AdmitReads(now time.Time, token Token, class Class, count int, isForced bool) (retryAfter time.Duration) {
 	if token.RateLimit == 0 {
 		return 0
 	}
-	reads, rate := &p.getAccount(token.Name).reads, float64(token.RateLimit)
+	reader := p.getAccount(token.Name)
+	reads, rate := &reader.reads, float64(token.RateLimit)
+	if class == ClassStatus {
+		reads = &reader.statusReads
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	reads.refill(now, rate)

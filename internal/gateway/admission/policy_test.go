@@ -73,7 +73,7 @@ func TestRateLimitAdmitsOnlyAPrefix(t *testing.T) {
 			t.Errorf("%d operations at %s get %+v, expected %+v", step.count, step.offset, actual, step.expected)
 		}
 	}
-	if retryAfter := p.AdmitReads(testStart.Add(2*time.Hour), token, 10, false); retryAfter != 0 {
+	if retryAfter := p.AdmitReads(testStart.Add(2*time.Hour), token, ClassLookup, 10, false); retryAfter != 0 {
 		t.Errorf("reads wait %s after submissions, expected a rate of their own", retryAfter)
 	}
 }

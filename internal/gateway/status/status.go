@@ -153,6 +153,7 @@ func describeShardProblem(shard *pollardv1.ShardStatus) string {
 	}
 	switch {
 	case len(replicas)-len(unreachable) < chain.ComputeMajority(len(replicas)):
+		slices.Sort(unreachable) // The live page groups shards by this text.
 		return fmt.Sprintf("its %d replicas have no majority, because %v are unreachable", len(replicas), unreachable)
 	case leader == nil:
 		return "no replica has claimed the first epoch"

@@ -14,7 +14,7 @@ func TestStatusNamesEachStuckShardAndItsReason(t *testing.T) {
 	view := &chain.View{Config: new(wire.Config)}
 	var reports []*wire.ReplicaReport
 	// The first replica leads. Only a and b report.
-	for shard, replicas := range [][]string{{"a", "b", "c"}, {"a", "c", "d"}, {"c", "a", "b"}, {"b", "a", "c"}} {
+	for shard, replicas := range [][]string{{"a", "b", "c"}, {"a", "d", "c"}, {"c", "a", "b"}, {"b", "a", "c"}} {
 		view.Config.Placements = append(view.Config.Placements, &wire.Placement{Replicas: replicas})
 		view.Shards = append(view.Shards, chain.ShardStatus{Leader: replicas[0], TotalMoney: 10})
 		for _, name := range []string{"a", "b"} {

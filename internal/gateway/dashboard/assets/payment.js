@@ -67,7 +67,7 @@ function createView(receipt, trace) {
   const [severity, text] = describeOutcome(receipt);
   const isExecuted = isOrdered(receipt) || receipt.status === "STATUS_ACCEPTED" || receipt.status === "STATUS_REJECTION_PENDING";
   const stages = isExecuted ? [createElement("ol", createStageTiles(receipt, trace, severity), "tiles")] : [];
-  return [createBanner(severity, text), createDetails(receipt), ...stages];
+  return [createBanner(severity, text), createDetails(receipt, trace), ...stages];
 }
 
 /**
@@ -113,15 +113,20 @@ function describeFinalOperation({ kind, amount, to }, holdEnding) {
   return ["idle", `This ${formatKind(kind)} operation is final. No money moved.`];
 }
 
-/** @param {Receipt} receipt */
-function createDetails({ id, from, transfer, refundedAmount, caller }) {
-  const amount = BigInt(transfer?.amount ?? 0) || transfer?.credits.reduce((sum, credit) => sum + BigInt(credit.amount), 0n);
+/**
+ * @param {Receipt} receipt
+ * @param {Trace | undefined} trace It has the amount and payee that a capture takes from its hold.
+ */
+function createDetails({ id, from, transfer, refundedAmount, caller }, trace) {
+  const credits = trace?.payments.length ? trace.payments : (transfer?.credits ?? []);
+  const amount = BigInt(transfer?.amount ?? 0) || credits.reduce((sum, credit) => sum + BigInt(credit.amount), 0n);
+  const payee = credits.length === 1 ? credits[0].to : (transfer?.to ?? "0");
   return createFieldList({
     ID: id,
     Kind: transfer && formatKind(transfer.kind),
     Amount: amount ? formatInteger(amount) : undefined,
     Payer: createAccountLink(from),
-    Payee: transfer && transfer.to !== "0" && createAccountLink(transfer.to),
+    Payee: payee !== "0" && createAccountLink(payee),
     Reference: transfer?.reference,
     Expiry: transfer?.expiresAt && formatTime(transfer.expiresAt),
     Hold: transfer?.holdId && createPaymentLink(transfer.holdId, from),
