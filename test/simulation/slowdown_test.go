@@ -5,9 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/ordering/orderer"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 // The tests in this file slow down every machine for good, and require progress while that lasts.
@@ -38,12 +41,16 @@ func (s *simulation) setSlowdown(next slowdown) {
 	}
 }
 
-// submitPayments submits a cross-shard transfer every paymentInterval for duration, from each shard in turn.
+// submitPayments submits a cross-shard transfer every paymentInterval for duration, from each shard in turn. Every
+// seventh exceeds its payer's balance, so its rejection needs a read that the orderers confirm.
 func (s *simulation) submitPayments(duration time.Duration) (payments []*attempt) {
 	for index := range int(duration / paymentInterval) {
 		if target := s.drawRunningNode(); target != nil {
 			payer := block.NewAccountID(block.ShardID(index%s.shardCount), 2, s.shardCount)
 			transfer := &block.Operation{ID: s.generator.drawID(), From: payer, To: payer + 1, Amount: 1}
+			if index%7 == 0 {
+				transfer.From, transfer.Amount = payer+block.AccountID(s.shardCount), treasuryBalance
+			}
 			payments = append(payments, s.submitBatch(target, []*block.Operation{transfer}, receipt.Options{Timeout: paymentTimeout})...)
 		}
 		s.runFor(paymentInterval)
@@ -79,19 +86,21 @@ func (s *simulation) countElections() int {
 type slowdownCase struct {
 	name string
 	slowdown
-	// refusesNothing requires that every payment is ordered, and not only some of each shard.
-	refusesNothing bool
+	// isSteady requires that every payment is ordered, and not only some of each shard, and that no timeout expires after adaptationTime.
+	isSteady bool
 	// maxElectionCount limits the ordering campaigns and new shard epochs after adaptationTime.
 	maxElectionCount int
+	// maxFailoverElectionCount limits those of a start and two failovers, which need 8.
+	maxFailoverElectionCount int
 }
 
 var slowdownCases = []slowdownCase{
-	{name: "links of 300 ms", slowdown: slowdown{linkDelay: 300 * time.Millisecond}, refusesNothing: true},
-	{name: "links of 1 s", slowdown: slowdown{linkDelay: time.Second}, refusesNothing: true},
-	{name: "fsyncs of 1.2 s", slowdown: slowdown{syncDelay: 1200 * time.Millisecond}, refusesNothing: true},
-	{name: "tasks of 0 to 4 s", slowdown: slowdown{maxWorkDelay: 4 * time.Second}, maxElectionCount: 2},
-	{name: "stalls of 0 to 2 s", slowdown: slowdown{maxStallTime: 2 * time.Second}, maxElectionCount: 10},
-	{name: "loop tasks of 0 to 20 ms", slowdown: slowdown{maxTaskTime: 20 * time.Millisecond}, maxElectionCount: 5},
+	{name: "links of 300 ms", slowdown: slowdown{linkDelay: 300 * time.Millisecond}, isSteady: true, maxFailoverElectionCount: 20},
+	{name: "links of 1 s", slowdown: slowdown{linkDelay: time.Second}, isSteady: true, maxFailoverElectionCount: 20},
+	{name: "fsyncs of 1.2 s", slowdown: slowdown{syncDelay: 1200 * time.Millisecond}, isSteady: true, maxFailoverElectionCount: 20},
+	{name: "tasks of 0 to 4 s", slowdown: slowdown{maxWorkDelay: 4 * time.Second}, maxElectionCount: 2, maxFailoverElectionCount: 25},
+	{name: "stalls of 0 to 2 s", slowdown: slowdown{maxStallTime: 2 * time.Second}, maxElectionCount: 10, maxFailoverElectionCount: 40},
+	{name: "loop tasks of 0 to 20 ms", slowdown: slowdown{maxTaskTime: 20 * time.Millisecond}, maxElectionCount: 3, maxFailoverElectionCount: 20},
 }
 
 // runSlowdownCases runs only the first case under the race detector.
@@ -120,14 +129,32 @@ func TestSlowClusterFinalizesPaymentsAndKeepsItsLeaders(t *testing.T) {
 		s.runFor(2 * time.Second)
 		s.setSlowdown(current.slowdown)
 		early, earlyElectionCount := s.submitPayments(adaptationTime), s.countElections()
+		countExpiries := func() int { return s.coverage["read: no read index"] + s.coverage["ordering health changed"] }
+		earlyExpiryCount, earlyBodyCount, copyCount := countExpiries(), len(s.bodies), 0
+		s.network.Filter = func(from wire.Peer, to string, message proto.Message) bool {
+			if _, isBody := message.(*wire.BlockBody); isBody {
+				copyCount++
+			}
+			return s.observeMessage(from, to, message)
+		}
 		late, electionCount := s.submitPayments(time.Minute), s.countElections()-earlyElectionCount
+		expiryCount := countExpiries() - earlyExpiryCount + copyCount - (s.replicaCount-1)*(len(s.bodies)-earlyBodyCount)
+		if actual, expected := time.Duration(s.nodes[0].node.Ordering().GetStepDelay()), current.linkDelay+current.syncDelay; actual < expected {
+			t.Errorf("the step delay is %v, expected at least %v", actual, expected)
+		}
 		earlyResult, lateResult := s.awaitPayments(early), s.awaitPayments(late)
 		t.Logf("%+v, and after %v %+v with %d elections", earlyResult, adaptationTime, lateResult, electionCount)
 		if len(lateResult.orderedCounts) < s.shardCount {
 			t.Error("a shard ordered no payment")
 		}
-		if current.refusesNothing && len(earlyResult.failureCounts)+len(lateResult.failureCounts) > 0 {
+		if current.isSteady && len(earlyResult.failureCounts)+len(lateResult.failureCounts) > 0 {
 			t.Error("some payments were not ordered")
+		}
+		if current.isSteady && lateResult.maxLatency > adaptationTime {
+			t.Errorf("a payment took %v, expected at most %v", lateResult.maxLatency, adaptationTime)
+		}
+		if current.isSteady && expiryCount > 0 {
+			t.Errorf("%d reads, streams or copies of bodies timed out, expected none", expiryCount)
 		}
 		if electionCount > current.maxElectionCount {
 			t.Errorf("%d elections happened, expected at most %d", electionCount, current.maxElectionCount)
@@ -142,6 +169,29 @@ func TestSlowClusterStartsAndReplacesItsLeaders(t *testing.T) {
 		startDuration := s.Now()
 		s.requireFailover()
 		t.Logf("the start took %v and the failovers %v, with %d elections", startDuration, s.Now()-startDuration, s.countElections())
+		if s.countElections() > current.maxFailoverElectionCount {
+			t.Errorf("expected at most %d elections", current.maxFailoverElectionCount)
+		}
+	})
+}
+
+func TestNewLeaderFetchesAdoptedBlocksOverSlowLinks(t *testing.T) {
+	runScenario(t, func(s *simulation, leader, other *machine) {
+		s.setSlowdown(slowdown{linkDelay: time.Second})
+		s.runFor(2 * adaptationTime)
+		s.network.Filter = func(from wire.Peer, to string, message proto.Message) bool {
+			_, isBody := message.(*wire.BlockBody)
+			return s.observeMessage(from, to, message) && (!isBody || from.Name != leader.name || to != other.name)
+		}
+		s.submitBatch(leader, s.newTransfer(1, 5), receipt.Options{Timeout: time.Second})
+		s.runFor(time.Second)
+		restart := s.crash(leader)
+		s.requireFinality(other, []block.ShardID{0})
+		if count := s.coverage["no reachable replica has an adopted block; giving up the epoch"]; count > 0 {
+			t.Errorf("%d epochs were given up, expected none", count)
+		}
+		restart()
+		s.setSlowdown(slowdown{})
 	})
 }
 

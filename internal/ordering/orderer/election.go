@@ -94,12 +94,12 @@ func (e *election) tick() {
 	}
 }
 
-// hasLostLeader waits longer after repeated outages of the leadership and after terms that committed nothing. On overloaded
-// machines, whoever leads has the most work and falls silent in turn.
+// hasLostLeader waits longer after repeated outages of the leadership. On overloaded machines, whoever leads has
+// the most work and falls silent in turn.
 func (e *election) hasLostLeader(leader *peer) bool {
 	elapsed := time.Duration(e.ticksSinceLeaderMessage) * tickInterval
 	return (leader.silence.IsSilent() || elapsed > max(maxPeerTimeout, leader.silence.GetTimeout())) &&
-		elapsed > max(e.leaderSilence.GetOutageTimeout(), e.campaignTimer.GetTimeout(minPeerTimeout/2))
+		elapsed > e.leaderSilence.GetOutageTimeout()
 }
 
 func (e *election) restartQuorumTimer() {

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/datadriven"
 
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/detector"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/peers"
 )
@@ -20,6 +21,7 @@ type testReplica struct {
 	member      peers.Member
 	isDown      bool
 	isStopping  bool
+	isStalled   bool
 	lacksChain  bool
 	isCutOffTo  []string
 	hasResigned bool
@@ -31,6 +33,7 @@ type testShard struct {
 	replicas        []*testReplica
 	ticks           int
 	isChainElecting bool
+	stepDelay       time.Duration
 	output          strings.Builder
 }
 
@@ -43,12 +46,16 @@ func (s *testShard) logEvent(format string, arguments ...any) {
 }
 
 func (s *testShard) runReplica(r *testReplica, step func(*Input) Decision) {
+	// A stalled replica stays connected, but learns of no new epoch.
 	status := r.member.Status
+	if r.isStalled && status.GetEpoch() != uint64(s.status.Epoch) {
+		return
+	}
 	if status.GetEpoch() != uint64(s.status.Epoch) {
 		status.Epoch, status.Successor, status.Warm, r.hasResigned = uint64(s.status.Epoch), "", false, false
 	}
 	status.Leading = s.status.Leader == r.member.Name && s.status.Incarnation == r.member.Incarnation && !r.hasResigned
-	input := &Input{Shard: &s.status, Own: r.member, IsStopping: r.isStopping, IsChainElecting: s.isChainElecting}
+	input := &Input{Shard: &s.status, Own: r.member, IsStopping: r.isStopping, IsChainElecting: s.isChainElecting, StepDelay: detector.NewStepDelay(s.stepDelay)}
 	for _, other := range s.replicas {
 		member := other.member
 		member.IsConnected = !other.isDown && !slices.Contains(r.isCutOffTo, member.Name) && !slices.Contains(other.isCutOffTo, r.member.Name)
@@ -92,8 +99,8 @@ func (s *testShard) run(duration time.Duration) string {
 // TestScenarios runs the files in testdata. Each command may have these arguments, and then runs for=DURATION:
 //
 //	start replicas=(a,b,c)   creates the shard, the preferred leader first
-//	set NAME down | up | restart | stopping | no-chain | warm | latency=D | lacks-prover=B | eligible=B | cut=(NAMES)
-//	wait [chain-electing=B]
+//	set NAME down | up | restart | stopping | stalled | no-chain | warm | latency=D | lacks-prover=B | eligible=B | cut=(NAMES)
+//	wait [chain-electing=B] [step-delay=D]
 func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		var s *testShard
@@ -119,6 +126,10 @@ func TestScenarios(t *testing.T) {
 					r.member.Status.Warm = true
 				case "chain-electing":
 					s.isChainElecting = argument.Vals[0] == "true"
+				case "step-delay":
+					data.ScanArgs(t, "step-delay", &s.stepDelay)
+				case "stalled":
+					r.isStalled = true
 				case "no-chain":
 					r.lacksChain = true
 				case "latency":

@@ -13,7 +13,7 @@ const (
 	TickInterval = 100 * time.Millisecond
 	// resendTicks is the wait before a body that lacks a majority is sent again. On slow machines, a number of
 	// Conditions.StepDelay steps replaces the ticks.
-	resendTicks, resendSteps = 3, 2
+	resendTicks, resendSteps = 3, 3
 	// prefixDelay is the time for which a proven run waits for the copies of its last blocks before its first are proposed alone.
 	prefixDelay = time.Second
 	// waitTicks limits an operation's wait for a disk read or for its payer's credits.

@@ -8,12 +8,12 @@ import (
 )
 
 // Timeouts count ticks of election.TickInterval instead of reading a clock, so a pause of the process expires none.
-// On slow machines, a number of detector.StepDelay steps replaces the ticks.
+// On slow machines, a number of detector.StepDelay steps replaces those ticks whose expiry repeats or discards work.
 const (
 	// resendTicks is the wait before an unanswered request for bodies is repeated.
 	resendTicks = 3
 	// waitTicks limits a read's wait for a height.
-	waitTicks, waitSteps = 30, 8
+	waitTicks = 30
 	// chainOutageTicks without the orderers make a leader refuse operations. It exceeds an ordering failover.
 	chainOutageTicks, chainOutageSteps = 30, 8
 	// proverOutageTicks without a prover make a replica a poor leader.

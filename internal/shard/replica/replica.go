@@ -254,7 +254,7 @@ func (r *Replica) tick() bool {
 		r.repairer.maybeStart()
 	}
 	r.reader.failWaiters(func(waiter heightWaiter) bool {
-		return r.env.ticks-waiter.startTick > r.env.getTimeoutTicks(waitTicks, waitSteps)
+		return r.env.ticks-waiter.startTick > waitTicks
 	})
 	r.tenure.tick()
 	r.updateGauges()
