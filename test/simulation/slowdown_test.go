@@ -175,6 +175,56 @@ func TestSlowClusterStartsAndReplacesItsLeaders(t *testing.T) {
 	})
 }
 
+// The leader has the most work, so on overloaded machines it falls silent although the same orderer was a timely follower.
+func TestOrderersKeepALeaderIfEveryLeaderStalls(t *testing.T) {
+	runScenario(t, func(s *simulation, _, _ *machine) {
+		var earlyElectionCount int
+		for round := range 50 {
+			if round == 25 {
+				earlyElectionCount = s.countElections()
+			}
+			resume := s.pause(s.findOrderingLeader())
+			s.runFor(time.Second)
+			resume()
+			s.runFor(100 * time.Millisecond)
+		}
+		if count := s.countElections() - earlyElectionCount; count > 0 {
+			t.Errorf("%d and then %d elections happened, expected none of the latter", earlyElectionCount, count)
+		}
+	})
+}
+
+func TestUnansweredReadsAreRetriedEverMoreRarely(t *testing.T) {
+	runScenario(t, func(s *simulation, leader, _ *machine) {
+		requestCount := 0
+		s.network.Filter = func(from wire.Peer, to string, message proto.Message) bool {
+			_, isRead := message.(*wire.TermRequest)
+			if _, isRetry := message.(*wire.ReadIndexRequest); (isRead || isRetry) && from.Name == leader.name {
+				requestCount++
+				return false
+			}
+			return s.observeMessage(from, to, message)
+		}
+		s.runFor(20 * time.Second)
+		if s.network.Filter = s.observeMessage; requestCount > 80 {
+			t.Errorf("%d requests were sent in 20 s, expected at most 80", requestCount)
+		}
+	})
+}
+
+func TestSlowClusterRefusesNothingDuringAShortOrderingOutage(t *testing.T) {
+	runScenario(t, func(s *simulation, leader, _ *machine) {
+		s.setSlowdown(slowdown{linkDelay: time.Second})
+		s.runFor(adaptationTime)
+		s.AfterFunc(9*time.Second, s.pause(s.orderers...))
+		s.runFor(9 * time.Second)
+		if result := s.awaitPayments(s.submitBatch(leader, s.newTransfer(1, 5), receipt.Options{Timeout: paymentTimeout})); len(result.failureCounts) > 0 {
+			t.Errorf("the payment ended with %v, expected it to be ordered", result.failureCounts)
+		}
+		s.setSlowdown(slowdown{})
+	})
+}
+
 func TestNewLeaderFetchesAdoptedBlocksOverSlowLinks(t *testing.T) {
 	runScenario(t, func(s *simulation, leader, other *machine) {
 		s.setSlowdown(slowdown{linkDelay: time.Second})

@@ -207,8 +207,7 @@ func (c *Client) HandleMessage(from wire.Peer, message proto.Message) bool {
 func (c *Client) handleTick() bool {
 	c.leaderlessTicks++
 	c.routes.tick()
-	c.reads.roundTrip.Tick(tickInterval)
-	c.stepDelay.Store(int64(detector.NewStepDelay(c.getMessageDelay() + c.positions.writeDelay.GetTimeout(0))))
+	c.updateDelays()
 	c.checkStreamProgress()
 	c.updateRoutes()
 	c.publishHealth()
@@ -216,6 +215,13 @@ func (c *Client) handleTick() bool {
 	c.retryReads()
 	c.proposer.tick()
 	return true
+}
+
+func (c *Client) updateDelays() {
+	c.reads.roundTrip.Tick(tickInterval)
+	c.reads.confirmationTime.Tick(tickInterval)
+	delay := max(c.getMessageDelay(), c.reads.confirmationTime.Get()) + c.positions.writeDelay.GetTimeout(0)
+	c.stepDelay.Store(int64(detector.NewStepDelay(delay)))
 }
 
 func (c *Client) handleHeartbeat(sender *orderer, heartbeat *wire.OrdererHeartbeat) {

@@ -40,8 +40,8 @@ type reads struct {
 	// progressTime is that of the last confirmation or retry, or of the start of the only round.
 	progressTime time.Time
 	retryCount   int
-	// roundTrip is the time in which a majority answers a round.
-	roundTrip detector.Latency
+	// roundTrip is the time in which a majority answers a round. confirmationTime includes the leader, which may be far busier.
+	roundTrip, confirmationTime detector.Latency
 }
 
 type readRound struct {
@@ -111,6 +111,7 @@ func (c *Client) handleTermReply(sender *orderer, reply *wire.TermReply) {
 		}
 	}
 	if commitIndex != 0 && replyCount >= majority {
+		c.reads.confirmationTime.Observe(c.loop.Now().Sub(round.startTime))
 		c.confirmRound(round.requestID, reply.GetTerm(), commitIndex)
 	}
 }
@@ -178,7 +179,7 @@ func (c *Client) retryReads() {
 	}
 	c.maybeStartRound()
 	interval := readRetryInterval << min(r.retryCount/len(c.routes.orderers), maxReadRetryDoublings)
-	if len(r.rounds) > 0 && now.Sub(r.progressTime) >= max(interval, r.roundTrip.Get()) {
+	if len(r.rounds) > 0 && now.Sub(r.progressTime) >= max(interval, r.confirmationTime.Get()) {
 		c.requestReadIndex(r.retryCount + 1)
 	}
 }
