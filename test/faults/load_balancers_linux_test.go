@@ -134,8 +134,9 @@ func (c *testCluster) payThroughLoadBalancer(address string, transferCount int) 
 
 func startHAProxy(c *testCluster, address string, replacements ...string) waitForHealthChecks {
 	statsAddress := c.findFreeAddress()
-	// On a slow machine, every check of 100 ms could fail.
-	c.startServer("haproxy", "-f", c.adaptConfiguration("haproxy/haproxy.cfg", append(replacements, ":8443", address, " 100ms", " 1s",
+	// On a slow machine, every check could fail: the handshakes have the shorter of inter and timeout connect, and the answer has timeout check.
+	c.startServer("haproxy", "-f", c.adaptConfiguration("haproxy/haproxy.cfg", append(replacements, ":8443", address,
+		"inter 60ms", "inter 1s", "timeout connect 500ms", "timeout connect 1s", "timeout check 100ms", "timeout check 1s",
 		"maxconn 10000", "maxconn 100\nstats socket "+statsAddress)...))
 	readyPattern := regexp.MustCompile(`(?m)^ready_nodes,(node-\d),.*,UP,.*,L7OK,`)
 	return func(readyNodes ...string) {
@@ -180,6 +181,11 @@ func startNginx(c *testCluster, address string, replacements ...string) waitForH
 func (c *testCluster) adaptConfiguration(name string, replacements ...string) string {
 	content, err := os.ReadFile(filepath.Join("../../deploy", name))
 	harness.RequireNoError(c.t, err)
+	for pair := range slices.Chunk(replacements, 2) {
+		if !bytes.Contains(content, []byte(pair[0])) {
+			c.t.Fatalf("%s lacks %q: adapt the replacement to the file", name, pair[0])
+		}
+	}
 	configDirectory := "/etc/" + filepath.Dir(name)
 	replacements = append(replacements, configDirectory+"/ca.pem", filepath.Join(c.Directory, "monitoring", "ca.pem"),
 		configDirectory+"/pollard.pem", filepath.Join(c.Directory, "config", "node-1", "identity.pem"))
