@@ -2,8 +2,8 @@
 // and each prover process a worker.Server; there is no central scheduler.
 //
 // Provers pull their jobs. A dispatcher queues a small demand at a few provers, and at more as they turn
-// out to be busy. A prover offers each free worker to the node with the oldest waiting block. Only then does
-// that node choose the job's blocks, so that the proof covers all that have accumulated. Every message
+// out to be busy. A prover offers each worker to the node with the oldest waiting block, one round trip before it is free.
+// Only then does that node choose the job's blocks, so that the proof covers all that have accumulated. Every message
 // expires or is repeated: losing one costs time only.
 //
 // A job is named by its header hashes and belongs to no node. Nodes subscribe to it and get its intermediate values
@@ -24,6 +24,8 @@ const (
 	MaxReportTicks = 2
 	// MaxDemandRuns limits the runs in one demand.
 	MaxDemandRuns = 32
-	// OfferTimeout is how long a worker stays reserved for a node that does not answer.
+	// OfferTimeout is how long, beyond its round trip, a worker stays reserved for a node that does not answer.
 	OfferTimeout = 150 * time.Millisecond
+	// MaxLinkDelay limits the round trip and the jitter that timeouts allow for.
+	MaxLinkDelay = 8 * time.Second
 )

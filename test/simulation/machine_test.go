@@ -44,6 +44,8 @@ type machine struct {
 	pauseCount  int
 	// mayFail is set if the process has had a disk error. Any other process that fails has found a bug.
 	mayFail bool
+	// stepDelay is added to each step of a prover.
+	stepDelay time.Duration
 }
 
 func (m *machine) isRunning() bool { return !m.process.IsStopped() }

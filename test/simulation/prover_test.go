@@ -29,7 +29,7 @@ func (s *simulation) startProver(m *machine, endpoint *simulator.Endpoint) {
 			if m.isSlow {
 				delay *= 10
 			}
-			loop.AfterFunc(delay, func() {
+			loop.AfterFunc(delay+m.stepDelay, func() {
 				work()
 				done()
 			})

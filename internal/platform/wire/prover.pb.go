@@ -22,7 +22,7 @@ const (
 )
 
 // ProofJob asks a prover for one proof of consecutive blocks. The prover answers with a ProverReport if
-// it starts the job, and with a ProofResult when the job ends or cannot start.
+// it starts or queues the job, and with a ProofResult when the job ends or cannot start.
 type ProofJob struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A hash of the iteration count and the header hashes, so every node gives a job the same ID.
@@ -271,7 +271,7 @@ type ProofResult_Refusal struct {
 }
 
 type ProofResult_Busy struct {
-	// No worker was free.
+	// No worker was free, and the queue was full.
 	Busy bool `protobuf:"varint,4,opt,name=busy,proto3,oneof"`
 }
 
@@ -336,7 +336,11 @@ type WorkerDemand struct {
 	// The jobs that the sender expects from this prover. Listing a job renews the sender's lease on it.
 	Subscriptions []*ProofSubscription `protobuf:"bytes,3,rep,name=subscriptions,proto3" json:"subscriptions,omitempty"`
 	// The sender's clock.
-	SendMicros    int64 `protobuf:"varint,4,opt,name=send_micros,json=sendMicros,proto3" json:"send_micros,omitempty"`
+	SendMicros int64 `protobuf:"varint,4,opt,name=send_micros,json=sendMicros,proto3" json:"send_micros,omitempty"`
+	// The lowest recent time from a demand to its answer. The prover offers a worker that long before it is free.
+	RoundTripMicros uint32 `protobuf:"varint,5,opt,name=round_trip_micros,json=roundTripMicros,proto3" json:"round_trip_micros,omitempty"`
+	// How much longer the sender's messages may take at times. It extends the demand and the leases.
+	JitterMicros  uint32 `protobuf:"varint,6,opt,name=jitter_micros,json=jitterMicros,proto3" json:"jitter_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -399,6 +403,20 @@ func (x *WorkerDemand) GetSendMicros() int64 {
 	return 0
 }
 
+func (x *WorkerDemand) GetRoundTripMicros() uint32 {
+	if x != nil {
+		return x.RoundTripMicros
+	}
+	return 0
+}
+
+func (x *WorkerDemand) GetJitterMicros() uint32 {
+	if x != nil {
+		return x.JitterMicros
+	}
+	return 0
+}
+
 // ProofSubscription asks for the progress and the result of one job.
 type ProofSubscription struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -453,7 +471,7 @@ func (x *ProofSubscription) GetResendOffset() uint64 {
 	return 0
 }
 
-// WorkerOffer tells a node that one worker is reserved for it for a short time.
+// WorkerOffer tells a node that one worker is reserved for it, for a round trip and a short time.
 type WorkerOffer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -592,8 +610,10 @@ type ProofProgress struct {
 	ElapsedMicros uint64 `protobuf:"varint,6,opt,name=elapsed_micros,json=elapsedMicros,proto3" json:"elapsed_micros,omitempty"`
 	// The recent speed of the job's worker, or 0 if it is unknown.
 	IterationsPerSecond uint64 `protobuf:"varint,7,opt,name=iterations_per_second,json=iterationsPerSecond,proto3" json:"iterations_per_second,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Whether the job waits for a worker.
+	IsQueued      bool `protobuf:"varint,8,opt,name=is_queued,json=isQueued,proto3" json:"is_queued,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProofProgress) Reset() {
@@ -673,6 +693,13 @@ func (x *ProofProgress) GetIterationsPerSecond() uint64 {
 		return x.IterationsPerSecond
 	}
 	return 0
+}
+
+func (x *ProofProgress) GetIsQueued() bool {
+	if x != nil {
+		return x.IsQueued
+	}
+	return false
 }
 
 // ProofAdoption asks a prover for its jobs that start with one of the blocks that the sender adopts, and subscribes the
@@ -946,14 +973,16 @@ const file_prover_proto_rawDesc = "" +
 	"\x06report\x18\x05 \x01(\v2\x1a.pollard.wire.ProverReportR\x06reportB\t\n" +
 	"\aoutcome\"*\n" +
 	"\x11ProofCancellation\x12\x15\n" +
-	"\x06job_id\x18\x01 \x01(\x04R\x05jobId\"\xbc\x01\n" +
+	"\x06job_id\x18\x01 \x01(\x04R\x05jobId\"\x8d\x02\n" +
 	"\fWorkerDemand\x12\x1d\n" +
 	"\n" +
 	"age_micros\x18\x01 \x03(\x04R\tageMicros\x12%\n" +
 	"\x0edeclines_offer\x18\x02 \x01(\bR\rdeclinesOffer\x12E\n" +
 	"\rsubscriptions\x18\x03 \x03(\v2\x1f.pollard.wire.ProofSubscriptionR\rsubscriptions\x12\x1f\n" +
 	"\vsend_micros\x18\x04 \x01(\x03R\n" +
-	"sendMicros\"f\n" +
+	"sendMicros\x12*\n" +
+	"\x11round_trip_micros\x18\x05 \x01(\rR\x0froundTripMicros\x12#\n" +
+	"\rjitter_micros\x18\x06 \x01(\rR\fjitterMicros\"f\n" +
 	"\x11ProofSubscription\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\x04R\x05jobId\x12(\n" +
 	"\rresend_offset\x18\x02 \x01(\x04H\x00R\fresendOffset\x88\x01\x01B\x10\n" +
@@ -967,7 +996,7 @@ const file_prover_proto_rawDesc = "" +
 	"\x15iterations_per_second\x18\x04 \x01(\x04R\x13iterationsPerSecond\x12/\n" +
 	"\x04jobs\x18\x05 \x03(\v2\x1b.pollard.wire.ProofProgressR\x04jobs\x12\x1f\n" +
 	"\vecho_micros\x18\x06 \x01(\x03R\n" +
-	"echoMicros\"\xe2\x01\n" +
+	"echoMicros\"\xff\x01\n" +
 	"\rProofProgress\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\x04R\x05jobId\x12\x1a\n" +
 	"\bfraction\x18\x02 \x01(\x01R\bfraction\x12\x1d\n" +
@@ -976,7 +1005,8 @@ const file_prover_proto_rawDesc = "" +
 	"\x03log\x18\x04 \x01(\fR\x03log\x12\x12\n" +
 	"\x04head\x18\x05 \x01(\fR\x04head\x12%\n" +
 	"\x0eelapsed_micros\x18\x06 \x01(\x04R\relapsedMicros\x122\n" +
-	"\x15iterations_per_second\x18\a \x01(\x04R\x13iterationsPerSecond\"J\n" +
+	"\x15iterations_per_second\x18\a \x01(\x04R\x13iterationsPerSecond\x12\x1b\n" +
+	"\tis_queued\x18\b \x01(\bR\bisQueued\"J\n" +
 	"\rProofAdoption\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
 	"\rheader_hashes\x18\x02 \x03(\fR\fheaderHashes\"\xa8\x01\n" +

@@ -3,6 +3,7 @@ package dispatcher
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
@@ -34,18 +35,20 @@ func (d *Dispatcher) Adopt(shard block.ShardID, headerHashes []block.Hash) {
 	request := &wire.ProofAdoption{Shard: uint32(shard), HeaderHashes: prover.EncodeHashes(added.hashes)}
 	d.ReleaseShard(shard)
 	d.postChange(func() {
+		var maxRoundTrip time.Duration
 		for _, asked := range d.provers {
 			if asked.isReachable && asked.config.ServesShard(uint32(shard)) {
 				d.options.Network.Send(asked.config.GetName(), request)
 				if !d.isAnswerLate(asked, silenceTicks) {
-					added.unanswered = append(added.unanswered, asked)
+					added.unanswered, maxRoundTrip = append(added.unanswered, asked), max(maxRoundTrip, asked.link.roundTrip.Get())
 				}
 			}
 		}
 		if len(added.hashes) == 0 {
 			return
 		}
-		added.askedCount, added.startTick, added.deadlineTick = len(added.unanswered), d.ticks, d.ticks+maxAdoptionTicks
+		added.askedCount, added.startTick = len(added.unanswered), d.ticks
+		added.deadlineTick = d.ticks + max(maxAdoptionTicks, countTicks(maxRoundTrip)+silenceTicks)
 		d.adoptions = append(d.adoptions, added)
 		for _, record := range d.copies.ListAdoptedRecords(request) {
 			d.addFoundJob(record)
@@ -67,8 +70,8 @@ func (d *Dispatcher) addFoundJob(record *wire.ProofJobRecord) *job {
 		if d.findAdoption(block.ShardID(record.GetShard())) == nil || !d.isAllowed(record) {
 			return nil
 		}
-		found = &job{record: prover.CopyJobRecord(record, nil, nil), isResumed: true}
-		d.jobs = append(d.jobs, found)
+		found = newJob(prover.CopyJobRecord(record, nil, nil))
+		found.isResumed, d.jobs = true, append(d.jobs, found)
 	}
 	found.progress, _ = prover.MergeProgress(found.progress, record.GetProgress())
 	if record.GetProof() != nil {

@@ -80,7 +80,7 @@ func (d *Dispatcher) shouldUse(prover *remoteProver, blocks run) bool {
 	if d.isHealthy(prover) {
 		return true
 	}
-	if job := blocks[0].job; job != nil && slices.ContainsFunc(job.attempts, func(a *attempt) bool { return !a.isOverdue }) {
+	if job := blocks[0].job; job != nil && slices.ContainsFunc(job.attempts, func(a *attempt) bool { return !a.isOverdue && !a.isStalled }) {
 		return false
 	}
 	return !slices.ContainsFunc(d.provers, func(other *remoteProver) bool { return d.isHealthy(other) && canProve(other, blocks) })
@@ -144,6 +144,7 @@ func (d *Dispatcher) CheckProvers() {
 func (d *Dispatcher) sendDemand(prover *remoteProver, demand []time.Time, declinesOffer bool) {
 	message, now := &wire.WorkerDemand{DeclinesOffer: declinesOffer, Subscriptions: d.listSubscriptions(prover)}, d.options.Loop.Now()
 	message.SendMicros = d.readClock().Microseconds()
+	message.RoundTripMicros, message.JitterMicros = uint32(prover.link.getDistance().Microseconds()), uint32(d.poolJitter.Microseconds())
 	for _, openTime := range demand {
 		message.AgeMicros = append(message.AgeMicros, uint64(now.Sub(openTime).Microseconds()))
 	}

@@ -24,6 +24,13 @@ type attempt struct {
 	hasGap bool
 	// isOverdue means that the reports have stopped.
 	isOverdue bool
+	// isQueued means that the job waits for a worker of the prover.
+	isQueued bool
+	// A milestone is the first report, each further 1/slowRatio of the proof, and the result. isStalled means that the
+	// next one is overdue, so neither a report nor a trickle of progress keeps a job on one prover.
+	milestoneTick     int
+	milestoneFraction float64
+	isStalled         bool
 	// isLagging means that another prover would finish notably sooner.
 	isLagging bool
 	// isLate means that the job should move if a faster prover has a free worker.
@@ -41,7 +48,10 @@ func (d *Dispatcher) recordProgress(sender *remoteProver, update *wire.ProofProg
 		return
 	}
 	reported := d.confirmAttempt(job, sender)
-	reported.fraction, reported.iterationsPerSecond = update.GetFraction(), update.GetIterationsPerSecond()
+	reported.fraction, reported.iterationsPerSecond, reported.isQueued = update.GetFraction(), update.GetIterationsPerSecond(), update.GetIsQueued()
+	if reported.fraction >= reported.milestoneFraction+1.0/slowRatio {
+		reported.milestoneTick, reported.milestoneFraction, reported.isStalled = d.ticks, reported.fraction, false
+	}
 	if job.progress, reported.hasGap = prover.MergeProgress(job.progress, update); reported.hasGap {
 		sender.nextPollTick = d.ticks
 	}
@@ -60,6 +70,9 @@ func (d *Dispatcher) confirmAttempt(job *job, prover *remoteProver) *attempt {
 	}
 	if !confirmed.isStarted || confirmed.isOverdue {
 		confirmed.startTick = d.ticks
+	}
+	if !confirmed.isStarted {
+		confirmed.milestoneTick, confirmed.milestoneFraction = d.ticks, job.progress.GetFraction()
 	}
 	confirmed.reportTick, confirmed.isStarted, confirmed.isOverdue = d.ticks, true, false
 	return confirmed
@@ -83,10 +96,14 @@ func (d *Dispatcher) listSubscriptions(prover *remoteProver) (subscriptions []*w
 func (d *Dispatcher) assessAttempt(job *job, a *attempt) bool {
 	// Only a slowdown beyond the 2 of a shared physical core suggests that reports wait for the CPU too.
 	timeoutTicks := d.getReportTicks() + int(silenceTicks*min(max(d.poolSlowdown-1, 1), maxTimeoutFactor))
-	if !a.isStarted {
+	if a.isStarted {
+		timeoutTicks = max(timeoutTicks, d.getReportTicks()+countTicks(d.poolJitter))
+		d.detectStall(job, a, timeoutTicks)
+	} else {
 		timeoutTicks += (job.byteCount + len(job.progress.GetLog())) / transferBytesPerTick
 		// A job may wait behind others on a saturated link, where each duplicate displaces a proof.
-		timeoutTicks = max(timeoutTicks*min(1+job.lossCount, maxTimeoutFactor), timeoutTicks+int(2*max(a.prover.link.deliveryTime, a.prover.link.roundTrip.Get())/tickInterval))
+		roundTrip := a.prover.link.roundTrip.Get()
+		timeoutTicks = max(job.getTimeoutTicks(timeoutTicks), timeoutTicks+countTicks(2*max(a.prover.link.deliveryTime, roundTrip)), countTicks(roundTrip+d.poolJitter))
 	}
 	a.isOverdue, a.isLagging = d.ticks-a.reportTick >= timeoutTicks, d.isLagging(a)
 	switch {
@@ -99,6 +116,7 @@ func (d *Dispatcher) assessAttempt(job *job, a *attempt) bool {
 		if !a.isStarted {
 			a.prover.link.recordLoss(d.options.Loop.Now().Sub(a.sendTime))
 		}
+		job.timer.Expire()
 		job.lossCount++
 		if job.lossCount > 1 {
 			a.prover.avoidUntilTick = d.ticks + avoidTicks
@@ -106,6 +124,21 @@ func (d *Dispatcher) assessAttempt(job *job, a *attempt) bool {
 		return false
 	}
 	return true
+}
+
+func (j *job) getTimeoutTicks(baseTicks int) int {
+	return countTicks(j.timer.GetTimeout(time.Duration(baseTicks) * tickInterval))
+}
+
+// detectStall allows each milestone the time of a whole proof on the median prover, plus slackTicks. A stalled attempt
+// continues beside its duplicate.
+func (d *Dispatcher) detectStall(job *job, a *attempt, slackTicks int) {
+	baseTicks := countTicks(d.milestoneTime.GetTimeout(d.getPoolProofTime())) + slackTicks
+	if !a.isStalled && !a.isOverdue && d.ticks-a.milestoneTick >= job.getTimeoutTicks(baseTicks) {
+		d.metrics.failures.WithLabelValues("stalled").Inc()
+		a.isStalled, a.prover.avoidUntilTick = true, d.ticks+avoidTicks
+		job.timer.Expire()
+	}
 }
 
 func (d *Dispatcher) isLagging(a *attempt) bool {
@@ -123,18 +156,21 @@ func (d *Dispatcher) estimateRemainingTime(a *attempt, slowdown float64) time.Du
 
 // cancelOvertakenAttempts keeps, of the attempts that have run long enough to be compared, the one that will finish first.
 func (d *Dispatcher) cancelOvertakenAttempts(job *job) {
-	isComparable := func(a *attempt) bool { return a.isStarted && !a.isOverdue && a.reportTick-a.startTick >= sampleTicks }
+	isComparable := func(a *attempt) bool {
+		// After the last step only the witness check remains, whose end is unknown and which cannot be interrupted.
+		return a.isStarted && !a.isOverdue && a.fraction < 1 && a.reportTick-a.startTick >= sampleTicks
+	}
 	estimate := func(a *attempt) time.Duration {
 		return d.estimateRemainingTime(a, d.computeSlowdown(a.iterationsPerSecond))
 	}
 	var best *attempt
 	for _, a := range job.attempts {
-		if isComparable(a) && (best == nil || estimate(a) < estimate(best)) {
+		if isComparable(a) && !a.isQueued && !a.isStalled && (best == nil || estimate(a) < estimate(best)) {
 			best = a
 		}
 	}
 	job.attempts = slices.DeleteFunc(job.attempts, func(a *attempt) bool {
-		if a == best || !isComparable(a) {
+		if best == nil || a == best || !isComparable(a) {
 			return false
 		}
 		d.sendCancellation(a.prover, job)

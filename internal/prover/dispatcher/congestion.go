@@ -32,7 +32,7 @@ func (d *Dispatcher) assessCongestion() map[block.ShardID]bool {
 	}) {
 		d.shortUntilTick = d.ticks + shortageTicks
 	}
-	maxWait := baseQueueWait + time.Duration(d.poolSlowdown*float64(d.getProofTime()))
+	maxWait := baseQueueWait + d.getPoolProofTime()
 	d.serviceRate.recordTick(len(runs) > 0, maxWait)
 	if d.serviceRate.estimateWait(len(runs)) <= maxWait {
 		return nil

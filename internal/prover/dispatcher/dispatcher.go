@@ -14,6 +14,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/proof"
 	"github.com/pollard-pay/pollard/internal/ledger/state"
+	"github.com/pollard-pay/pollard/internal/platform/detector"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/prover"
@@ -63,6 +64,10 @@ type Dispatcher struct {
 	provers []*remoteProver
 	// poolSlowdown is the median prover's proof time over the configured one, at least 1.
 	poolSlowdown float64
+	// poolJitter is the median link's jitter. One prover that pauses therefore lengthens no timeout.
+	poolJitter time.Duration
+	// milestoneTime is the time of an attempt's last milestone, which also waits for the witness check.
+	milestoneTime detector.DelayEstimator
 	// blocks are in the order of Enqueue. Each shard's backlog cap limits them.
 	blocks    []*queuedBlock
 	jobs      []*job

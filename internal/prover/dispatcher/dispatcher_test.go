@@ -219,10 +219,8 @@ func TestOvertakenAttemptIsCancelled(t *testing.T) {
 	}
 }
 
-func TestJobOfOneSlowWorkerIsDuplicated(t *testing.T) {
-	t.Parallel()
-	c := newTestCluster(t, clusterOptions{shardCount: 1, proverCount: 2, workerCount: 1})
-	// The prover reports a normal speed, as it would if its other workers were fast.
+// hideProverSpeeds makes each prover report a normal speed, as it would if its other workers were fast.
+func (c *testCluster) hideProverSpeeds() {
 	c.network.Filter = func(from wire.Peer, to string, message proto.Message) bool {
 		report, isReport := message.(*wire.ProverReport)
 		if isReport {
@@ -231,6 +229,12 @@ func TestJobOfOneSlowWorkerIsDuplicated(t *testing.T) {
 		}
 		return !isReport && c.countMessage(from, to, message)
 	}
+}
+
+func TestJobOfOneSlowWorkerIsDuplicated(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, clusterOptions{shardCount: 1, proverCount: 2, workerCount: 1})
+	c.hideProverSpeeds()
 	c.enqueueBlock(c.sealBlock(0, 1))
 	c.RunFor(dispatchTime)
 	c.provers[c.lastJobProver].slowdown = 10

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/detector"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/prover"
 )
@@ -27,12 +28,18 @@ type job struct {
 	proof []byte
 	// lossCount counts the attempts that a reachable prover did not report.
 	lossCount int
+	// timer doubles the timeouts of the attempts with each loss and each stall.
+	timer detector.ProgressTimer
 	// verifyingCount counts the proofs that are being verified.
 	verifyingCount int
 	// overtaken has the provers whose attempts were cancelled, so that their last reports revive none.
 	overtaken []*remoteProver
 	refusers  []*remoteProver
 	refusal   error
+}
+
+func newJob(record *wire.ProofJobRecord) *job {
+	return &job{record: record, timer: detector.ProgressTimer{MaxDoublingCount: maxTimeoutDoublings}}
 }
 
 func (j *job) getShard() block.ShardID { return block.ShardID(j.record.GetShard()) }
@@ -54,8 +61,17 @@ func (j *job) removeAttempt(prover *remoteProver) {
 }
 
 func (j *job) needsAttempt() bool {
-	return j.verifyingCount == 0 && len(j.attempts) < maxAttempts &&
-		!slices.ContainsFunc(j.attempts, func(a *attempt) bool { return !a.isOverdue && !a.isLagging })
+	activeCount := 0
+	for _, a := range j.attempts {
+		switch {
+		case a.isStalled:
+		case a.isOverdue || a.isLagging:
+			activeCount++
+		default:
+			return false
+		}
+	}
+	return j.verifyingCount == 0 && activeCount < maxAttempts
 }
 
 // shouldMove reports whether the job's only attempt works, but should move to a faster prover.
@@ -73,7 +89,7 @@ func (j *job) setBlocks(blocks run) {
 }
 
 func (d *Dispatcher) addJob(blocks run) *job {
-	added := &job{record: prover.NewJobRecord(blocks[0].header.Shard, blocks.listHashes(), d.config.GetProofIterations())}
+	added := newJob(prover.NewJobRecord(blocks[0].header.Shard, blocks.listHashes(), d.config.GetProofIterations()))
 	added.setBlocks(blocks)
 	d.jobs = append(d.jobs, added)
 	return added

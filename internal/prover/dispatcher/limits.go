@@ -31,16 +31,17 @@ const (
 	shortageTicks = 20
 	// copyTicks separates the copies of intermediate values to the shards' next leaders.
 	copyTicks = 2
-	// maxAdoptionTicks limits a new leader's wait for the provers' answers. Once half have answered, the others get
-	// the same time again and adoptionSlackTicks.
+	// maxAdoptionTicks limits a new leader's wait for the provers' answers, unless a round trip takes longer. Once half
+	// have answered, the others get the same time again and adoptionSlackTicks.
 	maxAdoptionTicks   = 10
 	adoptionSlackTicks = 2
 	// enqueueTimeoutTicks ends the wait for further adopted blocks.
 	enqueueTimeoutTicks = 20
 	// transferBytesPerTick (20 MB/s) extends the wait for the first report of a large job.
 	transferBytesPerTick = 512 << 10
-	// maxTimeoutFactor limits how far a slow pool, and separately repeated losses, extend that timeout.
-	maxTimeoutFactor = 8
+	// maxTimeoutFactor limits how far a slow pool extends that timeout, and maxTimeoutDoublings how far losses and stalls do.
+	maxTimeoutFactor    = 8
+	maxTimeoutDoublings = 3
 )
 
 const (
@@ -72,7 +73,7 @@ const (
 	MinRunRemainder = 128
 	// initialExtraWindow is the first value of link.extraWindow.
 	initialExtraWindow = 3
-	// maxAttempts limits the provers that work on one job at a time.
+	// maxAttempts limits the provers that work on one job at a time. Stalled ones do not count.
 	maxAttempts = 3
 	// refusalQuorum is the number of distinct provers whose refusals are final.
 	refusalQuorum = 2

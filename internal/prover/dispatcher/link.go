@@ -10,12 +10,27 @@ import (
 // link limits the jobs that are on their way to one prover. A job holds a witness of up to megabytes, so the network can
 // saturate before the workers do. Jobs would then queue in it, time out and be sent again. The window works like TCP's.
 type link struct {
-	// roundTrip is the time from a demand to its answer.
+	// roundTrip and delay both measure the time from a demand to its answer.
 	roundTrip detector.Latency
+	delay     detector.DelayEstimator
 	// deliveryTime is the moving average of the time from sending a job to its first report.
 	deliveryTime time.Duration
 	// undeliveredCount counts the attempts without a report. It may exceed 1 by extraWindow.
 	undeliveredCount, extraWindow int
+}
+
+func (l *link) recordRoundTrip(elapsed time.Duration) {
+	elapsed = min(elapsed, prover.MaxLinkDelay)
+	l.roundTrip.Observe(elapsed)
+	l.delay.Observe(elapsed)
+}
+
+// getDistance returns the round trip, which is 0 within one region.
+func (l *link) getDistance() time.Duration { return l.roundTrip.Get().Truncate(distanceStep) }
+
+// getJitter returns how much longer than usual a message may take.
+func (l *link) getJitter() time.Duration {
+	return min(l.delay.GetTimeout(0)-l.delay.GetMean(), prover.MaxLinkDelay)
 }
 
 func (l *link) hasRoom() bool { return l.undeliveredCount <= l.extraWindow }
@@ -24,7 +39,7 @@ func (l *link) hasRoom() bool { return l.undeliveredCount <= l.extraWindow }
 func (l *link) recordDelivery(elapsed time.Duration) {
 	l.undeliveredCount = max(l.undeliveredCount-1, 0)
 	l.deliveryTime += (min(elapsed, maxDeliveryTime) - l.deliveryTime) / 4
-	if elapsed > prover.OfferTimeout {
+	if elapsed > l.roundTrip.Get()+prover.OfferTimeout {
 		l.extraWindow /= 2
 	} else {
 		l.extraWindow = min(l.extraWindow+1, maxDemandRuns)

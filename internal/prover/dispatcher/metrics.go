@@ -17,7 +17,7 @@ func newDispatcherMetrics(registerer prometheus.Registerer) dispatcherMetrics {
 	factory := prover.NewMetricFactory(registerer, "pollard_dispatcher_")
 	return dispatcherMetrics{
 		attempts:         factory.NewCounters("attempts_total", "Jobs sent to provers.", "kind", "first", "duplicate", "move", "probe"),
-		failures:         factory.NewCounters("failures_total", "Attempts that gave no proof.", "cause", "busy", "lost", "unreachable", "refused", "invalid"),
+		failures:         factory.NewCounters("failures_total", "Attempts that gave no proof.", "cause", "busy", "lost", "stalled", "unreachable", "refused", "invalid"),
 		adoptedJobs:      factory.NewCounter("adopted_jobs_total", "Jobs of an earlier shard leader that were continued."),
 		provenBlocks:     factory.NewCounter("proven_blocks_total", "Blocks under verified proofs."),
 		provenWeight:     factory.NewCounter("proven_weight_total", "Proof capacity that verified proofs used."),

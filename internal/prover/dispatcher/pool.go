@@ -2,6 +2,7 @@ package dispatcher
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -68,7 +69,7 @@ func (d *Dispatcher) handleReport(prover *remoteProver, report *wire.ProverRepor
 	prover.workerCount, prover.freeWorkerCount = int(report.GetWorkerCount()), int(report.GetFreeWorkerCount())
 	prover.iterationsPerSecond, prover.isAwaited = report.GetIterationsPerSecond(), false
 	if echo := time.Duration(report.GetEchoMicros()) * time.Microsecond; echo != 0 {
-		prover.link.roundTrip.Observe(min(d.readClock()-echo, maxDeliveryTime))
+		prover.link.recordRoundTrip(d.readClock() - echo)
 	}
 	for _, progress := range report.GetJobs() {
 		d.recordProgress(prover, progress)
@@ -78,26 +79,33 @@ func (d *Dispatcher) handleReport(prover *remoteProver, report *wire.ProverRepor
 // assessProvers updates which provers are unreachable or slow. Slowness is relative to the pool, so
 // provers that are all equally slow cause no duplicates.
 func (d *Dispatcher) assessProvers() {
-	slowdowns := make([]float64, 0, len(d.provers))
+	slowdowns, jitters := make([]float64, 0, len(d.provers)), make([]time.Duration, 0, len(d.provers))
 	for _, prover := range d.provers {
 		prover.link.roundTrip.Tick(tickInterval)
-		if prover.isReachable && d.ticks-prover.reportTick > unreachableTicks {
+		if prover.isReachable && d.ticks-prover.reportTick > unreachableTicks+countTicks(d.poolJitter) {
 			prover.isReachable = false
 			d.options.Logger.Warn("prover is unreachable", "prover", prover.config.GetName())
 		}
 		if prover.isReachable {
-			slowdowns = append(slowdowns, d.computeSlowdown(prover.iterationsPerSecond))
+			slowdowns, jitters = append(slowdowns, d.computeSlowdown(prover.iterationsPerSecond)), append(jitters, prover.link.getJitter())
 		}
 	}
 	if len(slowdowns) == 0 {
 		return
 	}
-	slices.Sort(slowdowns)
-	d.poolSlowdown = slowdowns[(len(slowdowns)-1)/2]
+	d.poolSlowdown, d.poolJitter = findMedian(slowdowns), findMedian(jitters)
 	for _, prover := range d.provers {
 		prover.isSlow = d.computeSlowdown(prover.iterationsPerSecond) > slowRatio*d.poolSlowdown
 	}
 }
+
+// findMedian sorts values and returns the lower median.
+func findMedian[T cmp.Ordered](values []T) T {
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
+}
+
+func countTicks(duration time.Duration) int { return int(duration / tickInterval) }
 
 // computeSlowdown returns the proof time at a reported speed over the configured one, at least 1.
 func (d *Dispatcher) computeSlowdown(iterationsPerSecond uint64) float64 {
@@ -109,7 +117,7 @@ func (d *Dispatcher) computeSlowdown(iterationsPerSecond uint64) float64 {
 
 // isAnswerLate reports whether a demand has been unanswered for more than the prover's round trip plus slackTicks.
 func (d *Dispatcher) isAnswerLate(prover *remoteProver, slackTicks int) bool {
-	return prover.isAwaited && d.ticks-prover.awaitTick > int(prover.link.roundTrip.Get()/tickInterval)+slackTicks
+	return prover.isAwaited && d.ticks-prover.awaitTick > countTicks(prover.link.roundTrip.Get())+slackTicks
 }
 
 func (d *Dispatcher) isHealthy(prover *remoteProver) bool {
@@ -118,6 +126,11 @@ func (d *Dispatcher) isHealthy(prover *remoteProver) bool {
 
 func (d *Dispatcher) getProofTime() time.Duration {
 	return max(d.config.GetProofTime(), proof.MinProofTime)
+}
+
+// getPoolProofTime returns the proof time of the median prover.
+func (d *Dispatcher) getPoolProofTime() time.Duration {
+	return time.Duration(d.poolSlowdown * float64(d.getProofTime()))
 }
 
 func (d *Dispatcher) getReportTicks() int {

@@ -25,7 +25,7 @@ func (d *Dispatcher) rankProvers() []*remoteProver {
 		}
 		// The offer and the job take a round trip each.
 		speed := float64(cmp.Or(prover.iterationsPerSecond, unknownSpeed))
-		return float64(d.config.GetProofIterations())/speed + 2*prover.link.roundTrip.Get().Truncate(distanceStep).Seconds()
+		return float64(d.config.GetProofIterations())/speed + 2*prover.link.getDistance().Seconds()
 	}
 	slices.SortStableFunc(ranked, func(a, b *remoteProver) int { return cmp.Compare(estimateSeconds(a), estimateSeconds(b)) })
 	return ranked

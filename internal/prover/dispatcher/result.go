@@ -3,6 +3,7 @@ package dispatcher
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/proof"
@@ -20,6 +21,9 @@ func (d *Dispatcher) handleResult(prover *remoteProver, result *wire.ProofResult
 	// A prover repeats a proof for each demand that crossed it.
 	if job.findAttempt(prover) == nil && job.verifyingCount > 0 {
 		return
+	}
+	if ended := job.findAttempt(prover); ended != nil && ended.isStarted {
+		d.milestoneTime.Observe(time.Duration(d.ticks-ended.milestoneTick) * tickInterval)
 	}
 	job.removeAttempt(prover)
 	switch outcome := result.GetOutcome().(type) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/prover"
 )
 
@@ -12,7 +13,8 @@ type demandQueue []*nodeDemand
 
 type nodeDemand struct {
 	node       string
-	updateTime time.Time
+	expiryTime time.Time
+	roundTrip  time.Duration
 	// openTimes has the time, on the server's clock, at which each waiting run was opened, oldest first.
 	openTimes []time.Time
 	// offerTimes has one element per reserved worker. The offers stand for the first elements of openTimes.
@@ -28,8 +30,8 @@ func (q *demandQueue) findDemand(node string) *nodeDemand {
 	return nil
 }
 
-func (q *demandQueue) setDemand(node string, ageMicros []uint64, now time.Time) {
-	demand := q.findDemand(node)
+func (q *demandQueue) setDemand(node string, request *wire.WorkerDemand, now time.Time) {
+	demand, ageMicros := q.findDemand(node), request.GetAgeMicros()
 	if demand == nil {
 		if len(ageMicros) == 0 {
 			return
@@ -37,27 +39,27 @@ func (q *demandQueue) setDemand(node string, ageMicros []uint64, now time.Time) 
 		demand = &nodeDemand{node: node}
 		*q = append(*q, demand)
 	}
-	demand.updateTime, demand.openTimes = now, demand.openTimes[:0]
+	demand.expiryTime = now.Add(demandTimeout + decodeLinkDelay(request.GetJitterMicros()))
+	demand.roundTrip, demand.openTimes = decodeLinkDelay(request.GetRoundTripMicros()), demand.openTimes[:0]
 	for _, age := range ageMicros[:min(len(ageMicros), prover.MaxDemandRuns)] {
 		age = min(age, uint64(maxDemandAge.Microseconds()))
 		demand.openTimes = append(demand.openTimes, now.Add(-time.Duration(age)*time.Microsecond))
 	}
 }
 
-// addOffer reserves a worker for the node with the oldest run that has no offer yet.
-func (q *demandQueue) addOffer(now time.Time) (node string, exists bool) {
-	var oldest *nodeDemand
+func decodeLinkDelay(micros uint32) time.Duration {
+	return min(time.Duration(micros)*time.Microsecond, prover.MaxLinkDelay)
+}
+
+// findOldestDemand returns the node with the oldest run that has no offer yet, or nil.
+func (q *demandQueue) findOldestDemand() (oldest *nodeDemand) {
 	for _, demand := range *q {
 		if next := len(demand.offerTimes); next < len(demand.openTimes) &&
 			(oldest == nil || demand.openTimes[next].Before(oldest.openTimes[len(oldest.offerTimes)])) {
 			oldest = demand
 		}
 	}
-	if oldest == nil {
-		return "", false
-	}
-	oldest.offerTimes = append(oldest.offerTimes, now)
-	return oldest.node, true
+	return oldest
 }
 
 func (q *demandQueue) releaseOffer(node string) {
@@ -84,6 +86,6 @@ func (q *demandQueue) countWaitingRuns() (count int) {
 // removeExpired forgets each node that has ignored an offer or stopped renewing its demand.
 func (q *demandQueue) removeExpired(now time.Time) {
 	*q = slices.DeleteFunc(*q, func(demand *nodeDemand) bool {
-		return now.Sub(demand.updateTime) > demandTimeout || len(demand.offerTimes) > 0 && now.Sub(demand.offerTimes[0]) > prover.OfferTimeout
+		return now.After(demand.expiryTime) || len(demand.offerTimes) > 0 && now.Sub(demand.offerTimes[0]) > demand.roundTrip+prover.OfferTimeout
 	})
 }

@@ -11,12 +11,15 @@ import (
 	"github.com/pollard-pay/pollard/internal/prover"
 )
 
-// runningJob occupies one worker of a Server.
+// runningJob occupies one worker of a Server, or waits for one.
 type runningJob struct {
 	record     *wire.ProofJobRecord
 	evaluation proof.Evaluation
-	// startTime lies before the job's arrival by the time that earlier provers took for its first steps.
-	startTime time.Time
+	// verifyBlocks re-executes the blocks.
+	verifyBlocks func() error
+	// startTime is zero while the job is queued. resumedTime is what earlier provers took for its first steps.
+	startTime   time.Time
+	resumedTime time.Duration
 	// workerIndex is unique among the running jobs, and below Options.Workers.
 	workerIndex int
 	subscribers []*subscriber
@@ -26,6 +29,16 @@ type runningJob struct {
 	// progress and isStopped are shared with the work that runs off the loop.
 	progress  atomic.Pointer[proof.Progress]
 	isStopped atomic.Bool
+}
+
+func (j *runningJob) isQueued() bool { return j.startTime.IsZero() }
+
+// getWorkTime returns the time that all provers together have worked on the job.
+func (j *runningJob) getWorkTime(now time.Time) time.Duration {
+	if j.isQueued() {
+		return j.resumedTime
+	}
+	return j.resumedTime + now.Sub(j.startTime)
 }
 
 func (j *runningJob) hasNextStep() bool { return j.progress.Load().Fraction < 1 && !j.isStopped.Load() }
@@ -40,9 +53,11 @@ func (j *runningJob) buildProgress(logOffset int, now time.Time) *wire.ProofProg
 	progress := j.progress.Load()
 	update := prover.SliceProgress(&wire.ProofProgress{
 		JobId: j.record.GetId(), Fraction: progress.Fraction, Log: progress.Log, Head: progress.Head,
-		ElapsedMicros: uint64(now.Sub(j.startTime).Microseconds()),
+		ElapsedMicros: uint64(j.getWorkTime(now).Microseconds()),
 	}, logOffset)
-	update.IterationsPerSecond = j.speed.getSpeed(progress.Fraction, now)
+	if update.IsQueued = j.isQueued(); !j.isQueued() {
+		update.IterationsPerSecond = j.speed.getSpeed(progress.Fraction, now)
+	}
 	return update
 }
 
@@ -52,22 +67,19 @@ func (s *Server) resumeJob(job *runningJob, progress *wire.ProofProgress) {
 		s.options.Logger.Warn("cannot resume a job from its intermediate values", "error", err)
 		return
 	}
-	job.startTime = job.startTime.Add(-time.Duration(progress.GetElapsedMicros()) * time.Microsecond)
+	job.resumedTime = time.Duration(progress.GetElapsedMicros()) * time.Microsecond
 }
 
-// startJob re-executes the blocks and evaluates the delay function concurrently, so the witness check
-// adds no latency. Nothing is signed until both have ended, whichever prover began the evaluation.
-func (s *Server) startJob(node string, request *wire.ProofJob) error {
+func (s *Server) addJob(node string, request *wire.ProofJob) error {
 	headers, hashes, err := decodeHeaders(request, s.options.ChainID)
 	if err != nil {
 		return err
 	}
-	now := s.options.Loop.Now()
 	job := &runningJob{
-		record: prover.NewJobRecord(headers[0].Shard, hashes, request.GetIterations()), startTime: now,
-		workerIndex: s.findFreeWorker(),
-		evaluation:  s.options.Prover.Begin(hashes, request.GetIterations()),
-		reportTicks: int(min(max(request.GetReportIntervalMicros()/uint64(prover.TickInterval.Microseconds()), 1), prover.MaxReportTicks)),
+		record:       prover.NewJobRecord(headers[0].Shard, hashes, request.GetIterations()),
+		verifyBlocks: func() error { return verifyBlocks(request, headers) },
+		evaluation:   s.options.Prover.Begin(hashes, request.GetIterations()),
+		reportTicks:  int(min(max(request.GetReportIntervalMicros()/uint64(prover.TickInterval.Microseconds()), 1), prover.MaxReportTicks)),
 	}
 	if job.record.GetId() != request.GetId() {
 		return fmt.Errorf("job has ID %d, expected %d for its headers", request.GetId(), job.record.GetId())
@@ -76,9 +88,33 @@ func (s *Server) startJob(node string, request *wire.ProofJob) error {
 		s.resumeJob(job, request.GetProgress())
 	}
 	job.progress.Store(new(job.evaluation.GetProgress()))
+	job.renewLease(node, s.options.Loop.Now())
+	if len(s.jobs) == 0 {
+		s.progressTime = s.options.Loop.Now()
+	}
+	s.jobs, s.iterations = append(s.jobs, job), request.GetIterations()
+	s.startQueuedJobs()
+	return nil
+}
+
+// startQueuedJobs gives the free workers to the oldest queued jobs that are not stopped.
+func (s *Server) startQueuedJobs() {
+	s.jobs = slices.DeleteFunc(s.jobs, func(job *runningJob) bool { return job.isQueued() && job.isStopped.Load() })
+	for _, job := range s.listStartedJobs() {
+		if job.isQueued() {
+			s.startJob(job)
+		}
+	}
+}
+
+func (s *Server) listStartedJobs() []*runningJob { return s.jobs[:min(len(s.jobs), s.options.Workers)] }
+
+// startJob re-executes the blocks and evaluates the delay function concurrently, so the witness check
+// adds no latency. Nothing is signed until both have ended, whichever prover began the evaluation.
+func (s *Server) startJob(job *runningJob) {
+	now := s.options.Loop.Now()
+	job.workerIndex, job.startTime = s.findFreeWorker(), now
 	s.startSpeedMeter(job)
-	job.renewLease(node, now)
-	s.jobs = append(s.jobs, job)
 	s.metrics.busyWorkers.Inc()
 
 	var refusal error
@@ -90,19 +126,20 @@ func (s *Server) startJob(node string, request *wire.ProofJob) error {
 		}
 	}
 	s.options.Loop.Go(func() {
-		if refusal = verifyBlocks(request, headers); refusal != nil {
+		if refusal = job.verifyBlocks(); refusal != nil {
 			job.isStopped.Store(true)
 		}
 		s.metrics.witnessSeconds.Add(s.options.Loop.Now().Sub(now).Seconds())
 	}, finishPart)
 	s.runSteps(job, finishPart)
-	return nil
 }
 
 func (s *Server) findFreeWorker() int {
 	isBusy := make([]bool, s.options.Workers)
 	for _, job := range s.jobs {
-		isBusy[job.workerIndex] = true
+		if !job.isQueued() {
+			isBusy[job.workerIndex] = true
+		}
 	}
 	return slices.Index(isBusy, false)
 }
@@ -140,10 +177,11 @@ func (s *Server) finishJob(job *runningJob, refusal error) {
 		job.subscribers = nil
 	default:
 		s.metrics.proofs.Inc()
-		encoded := job.evaluation.Finish(s.options.Loop.Now().Sub(job.startTime))
+		encoded := job.evaluation.Finish(job.getWorkTime(s.options.Loop.Now()))
 		result.Outcome = &wire.ProofResult_Proof{Proof: encoded}
 		s.endedJobs.PutRecord(prover.CopyJobRecord(job.record, nil, encoded))
 	}
+	s.startQueuedJobs()
 	s.offerWorkers()
 	for _, receiver := range job.subscribers {
 		s.sendResult(receiver.node, result)

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"runtime"
 	"slices"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/protobuf/proto"
@@ -35,11 +36,11 @@ type Options struct {
 	Metrics    prometheus.Registerer
 }
 
-// Server proves the jobs that nodes send. It keeps no ledger state and queues no blocks.
+// Server proves the jobs that nodes send. It keeps no ledger state.
 type Server struct {
 	options Options
 	metrics serverMetrics
-	// jobs has one element per busy worker.
+	// jobs has one element per busy worker, and then at most as many that wait for a worker.
 	jobs  []*runningJob
 	queue demandQueue
 	// endedJobs has the proofs, and the intermediate values of stopped orphans.
@@ -48,7 +49,11 @@ type Server struct {
 	speed float64
 	// sampleIterations is the progress in the last sample of any job, and so at least one step.
 	sampleIterations float64
-	isTicking        bool
+	// iterations is the size of the last job.
+	iterations uint64
+	// progressTime is the time of the last sample of any job, or else the end of the last idle period.
+	progressTime time.Time
+	isTicking    bool
 }
 
 // NewServer returns a server that is ready for HandleMessage.
@@ -86,9 +91,9 @@ func (s *Server) handleDemand(node string, demand *wire.WorkerDemand) {
 	if demand.GetDeclinesOffer() {
 		s.queue.releaseOffer(node)
 	}
-	s.queue.setDemand(node, demand.GetAgeMicros(), s.options.Loop.Now())
+	s.queue.setDemand(node, demand, s.options.Loop.Now())
 	for _, subscription := range demand.GetSubscriptions() {
-		s.handleSubscription(node, subscription)
+		s.handleSubscription(node, subscription, decodeLinkDelay(demand.GetJitterMicros()))
 	}
 	s.offerWorkers()
 	report := s.buildReport(node)
@@ -102,14 +107,14 @@ func (s *Server) handleJob(node string, request *wire.ProofJob) {
 		job.renewLease(node, s.options.Loop.Now())
 		s.offerWorkers()
 	} else {
-		// A job whose offer has expired may take a worker that is reserved for another. Otherwise no job
+		// A job whose offer has expired is queued too, or takes a worker that is reserved for another. Otherwise no job
 		// would ever start on a network where every transfer outlasts prover.OfferTimeout.
-		if len(s.jobs) >= s.options.Workers {
+		if len(s.jobs) >= 2*s.options.Workers {
 			s.metrics.rejections.Inc()
 			s.sendResult(node, &wire.ProofResult{JobId: request.GetId(), Outcome: &wire.ProofResult_Busy{Busy: true}})
 			return
 		}
-		if err := s.startJob(node, request); err != nil {
+		if err := s.addJob(node, request); err != nil {
 			s.offerWorkers()
 			s.sendResult(node, s.recordRefusal(request.GetId(), err))
 			return
@@ -130,16 +135,6 @@ func (s *Server) countFreeWorkers() int {
 	return max(s.options.Workers-len(s.jobs)-s.queue.countOffers(), 0)
 }
 
-func (s *Server) offerWorkers() {
-	for range s.countFreeWorkers() {
-		node, exists := s.queue.addOffer(s.options.Loop.Now())
-		if !exists {
-			return
-		}
-		s.options.Network.Send(node, &wire.WorkerOffer{})
-	}
-}
-
 func (s *Server) recordRefusal(jobID uint64, err error) *wire.ProofResult {
 	s.options.Logger.Error("refused to prove an invalid block", "error", err)
 	s.metrics.refusals.Inc()
@@ -153,11 +148,11 @@ func (s *Server) sendResult(node string, result *wire.ProofResult) {
 
 // buildReport returns the report for node and records that node's jobs as reported.
 func (s *Server) buildReport(node string) *wire.ProverReport {
+	now := s.options.Loop.Now()
 	report := &wire.ProverReport{
-		PublicKey: s.options.Prover.PublicKey(), IterationsPerSecond: uint64(s.speed),
+		PublicKey: s.options.Prover.PublicKey(), IterationsPerSecond: s.getSpeed(now),
 		WorkerCount: uint32(s.options.Workers), FreeWorkerCount: uint32(s.countFreeWorkers()),
 	}
-	now := s.options.Loop.Now()
 	for _, job := range s.jobs {
 		if receiver := job.findSubscriber(node); receiver != nil && receiver.hasLease(now) && !job.isStopped.Load() {
 			update := job.buildProgress(receiver.sentLogBytes, now)
@@ -177,6 +172,7 @@ func (s *Server) scheduleTick() {
 	s.options.Loop.AfterFunc(prover.TickInterval, func() {
 		s.isTicking = false
 		s.queue.removeExpired(s.options.Loop.Now())
+		s.startQueuedJobs()
 		s.offerWorkers()
 		s.stopOrphanedJobs()
 		s.reportProgress()

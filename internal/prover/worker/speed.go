@@ -3,11 +3,17 @@ package worker
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 )
 
-// minStallTime is the time without a step from which a worker counts as stalled.
-const minStallTime = 50 * time.Millisecond
+const (
+	// minStallTime is the time without a step from which a worker counts as stalled, and minServerStallTime that for all workers together.
+	minStallTime       = 50 * time.Millisecond
+	minServerStallTime = 150 * time.Millisecond
+	// unknownProofTime stands for the proof time before the first sample. It exceeds every round trip.
+	unknownProofTime = time.Hour
+)
 
 // speedMeter measures one job in iterations per second. It divides by elapsed time, not CPU time, so that a
 // process that is throttled or paused repeatedly reports itself as slow.
@@ -44,7 +50,25 @@ func (s *Server) sampleSpeed(job *runningJob) {
 	meter.sampleIterations = (fraction - meter.sampleFraction) * float64(job.record.GetIterations())
 	meter.sampleTime, meter.sampleFraction, s.sampleIterations = now, fraction, meter.sampleIterations
 	meter.average = addSpeedSample(meter.average, meter.sampleIterations/seconds, seconds)
-	s.speed = addSpeedSample(s.speed, meter.sampleIterations/seconds, seconds/float64(len(s.jobs)))
+	s.speed = addSpeedSample(s.speed, meter.sampleIterations/seconds, seconds/float64(len(s.listStartedJobs())))
+	s.progressTime = now
+}
+
+// getSpeed returns the speed that a new job can expect, or 0 if it is unknown. It falls while no job makes progress.
+func (s *Server) getSpeed(now time.Time) uint64 {
+	speed, hasStepped := s.speed, func(job *runningJob) bool { return job.progress.Load().Fraction != job.speed.sampleFraction }
+	if elapsed := now.Sub(s.progressTime); len(s.jobs) > 0 && elapsed >= minServerStallTime && !slices.ContainsFunc(s.listStartedJobs(), hasStepped) {
+		speed = min(speed, max(s.sampleIterations/elapsed.Seconds(), 1))
+	}
+	return uint64(speed)
+}
+
+func (s *Server) estimateProofTime(now time.Time) time.Duration {
+	speed := s.getSpeed(now)
+	if speed == 0 {
+		return unknownProofTime
+	}
+	return time.Duration(float64(s.iterations) / float64(speed) * float64(time.Second))
 }
 
 // getSpeed returns the speed of a job that has reached fraction, or 0 if it is unknown. A worker that gets no CPU gives no samples, but it is

@@ -43,9 +43,9 @@ func (j *runningJob) isOrphaned(now time.Time) bool {
 	return !slices.ContainsFunc(j.subscribers, func(s *subscriber) bool { return s.hasLease(now) })
 }
 
-func (s *Server) handleSubscription(node string, subscription *wire.ProofSubscription) {
+func (s *Server) handleSubscription(node string, subscription *wire.ProofSubscription, jitter time.Duration) {
 	if job := s.findJob(subscription.GetJobId()); job != nil {
-		renewed := job.renewLease(node, s.options.Loop.Now())
+		renewed := job.renewLease(node, s.options.Loop.Now().Add(jitter))
 		if subscription.ResendOffset != nil {
 			renewed.sentLogBytes = int(min(subscription.GetResendOffset(), uint64(renewed.sentLogBytes)))
 		}

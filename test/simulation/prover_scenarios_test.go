@@ -1,0 +1,122 @@
+package simulation
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+// runPoolScenario runs script on a healthy cluster of 8 shards, 4 nodes and 4 provers, and then makes all the usual checks.
+func runPoolScenario(t *testing.T, workerCount int, script func(*simulation)) {
+	s := newSimulation(*firstSeed, getLogOutput(), func(p *parameters) {
+		*p = parameters{
+			shardCount: 8, nodeCount: 4, replicaCount: 3, proverCount: 4, workerCount: workerCount, proofTime: 200 * time.Millisecond,
+			timeOrderedIDShare: 1, maxLatency: time.Millisecond,
+		}
+		p.ordererTuning.DisableBackgroundWork = true
+	})
+	if err := s.run(func() {
+		s.requireRecovery()
+		script(s)
+		clear(s.network.SendDelays)
+	}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// loadEveryShard gives each shard five transfers a second, so that it seals a block in every interval.
+func (s *simulation) loadEveryShard(duration time.Duration) (payments []*attempt) {
+	interval := 200 * time.Millisecond / time.Duration(s.shardCount)
+	for index := range int(duration / interval) {
+		payer := block.NewAccountID(block.ShardID(index%s.shardCount), 2, s.shardCount)
+		transfer := &block.Operation{ID: s.generator.drawID(), From: payer, To: payer + 1, Amount: 1}
+		payments = append(payments, s.submitBatch(s.nodes[3], []*block.Operation{transfer}, receipt.Options{Timeout: time.Minute})...)
+		s.runFor(interval)
+	}
+	return payments
+}
+
+// findWorstLatency counts a payment that is not ordered as lasting until now.
+func (s *simulation) findWorstLatency(payments []*attempt) (worst time.Duration) {
+	for _, payment := range payments {
+		endTime := s.Now()
+		if payment.isFinished && payment.receipts[0].Status.IsOrdered() {
+			endTime = payment.receipts[0].time
+		}
+		worst = max(worst, endTime-payment.startTime)
+	}
+	return worst
+}
+
+func TestProverThatReportsButStopsComputing(t *testing.T) {
+	for name, stall := range map[string]func(*machine){
+		"no step":            func(m *machine) { m.stepDelay = time.Hour },
+		"trickle":            func(m *machine) { m.stepDelay = 150 * time.Millisecond },
+		"hung witness check": func(m *machine) { m.process.MaxWorkDelay = 1000 * time.Hour },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runPoolScenario(t, 16, func(s *simulation) {
+				healthy := s.loadEveryShard(time.Second)
+				stall(s.findNextProver())
+				early, late := s.loadEveryShard(time.Second), s.loadEveryShard(3*time.Second)
+				s.runFor(2 * time.Second)
+				baseline := s.findWorstLatency(healthy[:len(healthy)/2])
+				earlyExcess, lateExcess := s.findWorstLatency(slices.Concat(healthy, early))-baseline, s.findWorstLatency(late)-baseline
+				t.Logf("the worst latency of %v rose by %v in the first second, and then by %v", baseline, earlyExcess, lateExcess)
+				if earlyExcess > s.proofTime+500*time.Millisecond || lateExcess > 300*time.Millisecond {
+					t.Error("expected at most a proof time plus 500 ms, and then 300 ms")
+				}
+			})
+		})
+	}
+}
+
+// findNextProver returns the receiver of the next job.
+func (s *simulation) findNextProver() (receiver *machine) {
+	s.network.Filter = func(from wire.Peer, to string, message proto.Message) bool {
+		if _, isJob := message.(*wire.ProofJob); isJob {
+			receiver = s.provers[slices.IndexFunc(s.provers, func(m *machine) bool { return m.name == to })]
+		}
+		return s.observeMessage(from, to, message)
+	}
+	s.runUntil(time.Second, func() bool { return receiver != nil })
+	s.network.Filter = s.observeMessage
+	return receiver
+}
+
+func TestShardsOfANodeWithSlowLinksKeepTheirShareOfProvers(t *testing.T) {
+	const delay = 200 * time.Millisecond
+	for name, slowDown := range map[string]func(*simulation){
+		"all links": func(s *simulation) { s.delayPackets(s.nodes[0], delay) },
+		// The node then keeps its shards.
+		"links to provers": func(s *simulation) {
+			s.network.GetLinkDelay = func(from, to string) time.Duration {
+				if from == s.nodes[0].name && strings.HasPrefix(to, string(wire.RoleProver)) {
+					return delay
+				}
+				return 0
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runPoolScenario(t, 1, func(s *simulation) {
+				healthy := s.loadEveryShard(3 * time.Second)
+				baseline := s.findWorstLatency(healthy)
+				slowDown(s)
+				s.loadEveryShard(3 * time.Second)
+				worst := s.findWorstLatency(s.loadEveryShard(4 * time.Second))
+				// A proof needs two messages of the node: the demand and the job.
+				if t.Logf("the worst latency rose from %v to %v", baseline, worst); worst > baseline+2*delay {
+					t.Errorf("expected a rise of at most %v", 2*delay)
+				}
+			})
+		})
+	}
+}
