@@ -29,8 +29,8 @@ type Account struct {
 	// Counts every transfer that is ordered at or below the height. It includes incoming and held. It is 0
 	// while the account is overdrawn.
 	Balance uint64 `protobuf:"varint,2,opt,name=balance,proto3" json:"balance,omitempty"`
-	// The part of balance that other shards have sent and this account's shard has not yet consumed.
-	// It is final and spendable.
+	// What other shards have sent and this account's shard has not yet consumed.
+	// It is final, and balance and overdrawn already count it.
 	Incoming uint64 `protobuf:"varint,3,opt,name=incoming,proto3" json:"incoming,omitempty"`
 	// The sum of the account's open holds.
 	Held uint64 `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
