@@ -31,6 +31,20 @@ Profiles of three nodes with 16 shards of 625,000 accounts at 60,000 transfers/s
 13.4 s after. Of the difference, the [standby](warm-successor.md) is 0.8 s, scheduling 0.4 s and the monitor 0.2 s. The same
 step also replaced the gRPC server.
 
+## A flood that reaches the shard
+
+The gateway's surge limit stops most floods, and so hid three faults of the shard's shares. They showed on 2 shards with 4 prover workers and nodes of
+2 threads, on a busy machine, where 200 unread streams or 2,000 full batches ran beside 1,000 payments/s of another token. A flood that starts first is no surge.
+
+| Why the light token was refused | Change |
+| --- | --- |
+| A share counts sealed blocks, and the ninth that it leaves free is less than the open block | A far heavier token's weight does not count against a light one. The backlog stays below twice its limit |
+| The limit follows the rate of ordering, and falls below the backlog between two proofs | The same |
+| The flood's credits from another shard congested the provers, so no token here was the heavy one | Credits count as one more token |
+
+Counting the open block would have fixed only the first. Of 6,000 payments per run, with the flood starting first, the old code refused 13 in one run of 8. With the first change, 3 runs
+of 20 still had 83 to 286 refusals; logging them in one found the third cause. With both, 16 runs had none. That sample is small, and each cause has a unit test.
+
 ## Mistakes and limits
 
 - A token with a small backlog was first exempt from the provers' congestion whenever another token had eight times as much.
@@ -40,3 +54,5 @@ step also replaced the gRPC server.
 - Checking every open submission for cancellation four times a second took 3% of a node. It is now once a second.
 - A page fault in a mapped table blocks its thread without releasing the Go scheduler's slot. A hung disk can therefore still
   stop a whole process at its next garbage collection. Its peers then see a silent node.
+- "Each limit has a test" held for the policies, but not for their callers. Of 17 checks in the gateway that were disabled in turn, 10 failed none of its tests, and neither did a replica's
+  four bounds on its queues fail the simulation. All now have a test.

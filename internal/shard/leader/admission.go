@@ -136,21 +136,34 @@ func (a *admission) checkCaller(caller string) Cause {
 		return CauseBacklogAge
 	case a.env.AreProversCongested && !a.isLightCaller(callerWeight):
 		return CauseProverWait
-	case callerWeight > 0 && callerWeight >= callerShareRatio*(a.weightLimit-a.backlog.weight):
+	case callerWeight > 0 && callerWeight >= callerShareRatio*(a.getWeightLimit(caller)-a.backlog.weight):
 		return CauseCallerShare
 	}
 	return CauseNone
 }
 
-// isLightCaller reports whether another caller fills whole proofs, and far more of the backlog. Small blocks congest the
-// provers by their number, whoever sends them.
+// isLightCaller reports whether another caller, or credits, fill whole proofs and far more of the backlog. Small blocks
+// congest the provers by their number, whoever sends them.
 func (a *admission) isLightCaller(callerWeight int) bool {
+	unattributedWeight := a.backlog.weight
 	for _, weight := range a.backlog.callerWeights {
-		if weight >= block.MaxWeight && weight > callerShareRatio*callerWeight {
-			return true
-		}
+		unattributedWeight -= weight
 	}
-	return false
+	maxWeight := max(a.getMaxCallerWeight(), unattributedWeight)
+	return maxWeight >= block.MaxWeight && maxWeight > callerShareRatio*callerWeight
+}
+
+func (a *admission) getMaxCallerWeight() (maxWeight int) {
+	for _, weight := range a.backlog.callerWeights {
+		maxWeight = max(maxWeight, weight)
+	}
+	return maxWeight
+}
+
+// getWeightLimit returns the backlog's cap for caller. A far heavier caller's blocks do not count against it: they can
+// exceed weightLimit, by the block that was open at the last check or because that limit has fallen since.
+func (a *admission) getWeightLimit(caller string) int {
+	return a.weightLimit + max(a.getMaxCallerWeight()-block.MaxWeight-callerShareRatio*a.backlog.callerWeights[caller], 0)
 }
 
 // checkNewBlock returns the cause for which no block may open while the backlog is capped at weightLimit, if any.

@@ -2,6 +2,7 @@ package leader
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -117,6 +118,47 @@ func TestCongestionRefusesOnlyTheHeavyCaller(t *testing.T) {
 	f.env.AreProversCongested = true
 	f.requireStatus(f.submit("quiet", f.newTransfers(1, 2, 4)...), receipt.StatusAccepted)
 	f.requireCause(f.submit("noisy", f.newTransfers(1, 2, 4)...), CauseProverWait)
+}
+
+func TestCongestionByCreditsRefusesNoLightCaller(t *testing.T) {
+	f := newFixture(t)
+	f.env.View.Height = 3
+	for height := range f.env.View.Height {
+		f.env.Inbox = append(f.env.Inbox, block.InboxSegment{Height: height + 1, Credits: slices.Repeat([]block.Credit{{From: 3, To: 2, Amount: 1}}, block.MaxSegmentCredits)})
+	}
+	f.advance(2 * BlockInterval)
+	f.env.AreProversCongested = true
+	f.requireStatus(f.submit("quiet", f.newTransfers(1, 2, 4)...), receipt.StatusAccepted)
+	f.requireCause(f.fillBacklog("noisy"), CauseProverWait)
+}
+
+func TestHeavyCallerAboveTheWeightLimitRefusesNoLightOne(t *testing.T) {
+	for name, overfill := range map[string]func(*fixture){
+		"by its open block": func(f *fixture) {
+			f.submit("noisy", f.newTransfers(block.MaxWeight-1000, 2, 4)...)
+			f.step(f.sealer.sealBlock)
+			f.fillBacklog("noisy")
+		},
+		"as the limit falls": func(f *fixture) {
+			f.admission.recordOrderedWeight(3 * block.MaxWeight)
+			f.admission.updateLimits()
+			f.fillBacklog("noisy")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			overfill(f)
+			for range 3 {
+				f.advance(BlockInterval)
+				f.requireStatus(f.submit("quiet", slices.Concat(f.newTransfers(1, 2, 4), f.newGroup(2, 6))...), receipt.StatusAccepted)
+				f.requireStatus(f.submit("noisy", f.newTransfers(1, 2, 4)...), receipt.StatusRefused)
+			}
+			maxWeight := 2 * f.backlog.weight
+			if f.fillBacklog(strings.Split("abcdefghijklmnopqrstuvwxyz", "")...); f.backlog.weight > maxWeight {
+				t.Errorf("light callers raised the backlog's weight to %d, expected at most %d", f.backlog.weight, maxWeight)
+			}
+		})
+	}
 }
 
 func TestAdoptedBlocksKeepTheirAge(t *testing.T) {

@@ -59,7 +59,7 @@ func (e *executor) decideOperation(current *call, index int, waiting *request) (
 		return answer, result
 	}
 	operations := current.Operations[index : index+1]
-	if !e.sealer.prepareBlock(operations) {
+	if !e.sealer.prepareBlock(operations, current.Caller) {
 		return e.refuseForBacklog(current, index), decided
 	}
 	if e.sealer.dependsOnLead(operations) {
@@ -108,7 +108,7 @@ func (e *executor) admitOperation(current *call, index int, waiting *request) (r
 }
 
 func (e *executor) refuseForBacklog(current *call, index int) receipt.Receipt {
-	return e.refuseOperation(current, index, verdict{cause: e.admission.checkNewBlock(e.admission.weightLimit)})
+	return e.refuseOperation(current, index, verdict{cause: e.admission.checkNewBlock(e.admission.getWeightLimit(current.Caller))})
 }
 
 // findHoldReference returns the reference that a capture takes from its hold, unless that needs a read.

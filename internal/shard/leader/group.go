@@ -107,7 +107,7 @@ func (e *executor) decideGroup(g *group) progress {
 func (e *executor) executeFreshMembers(g *group, fresh []int, answers []receipt.Receipt) progress {
 	current, first := g.members[0].call, g.members[0].index
 	operations := slices.Clone(current.Operations[first : first+len(g.members)])
-	if !slices.ContainsFunc(answers, refusesGroup) && !e.sealer.prepareBlock(operations) {
+	if !slices.ContainsFunc(answers, refusesGroup) && !e.sealer.prepareBlock(operations, current.Caller) {
 		answers[fresh[0]] = e.refuseForBacklog(current, first+fresh[0])
 	}
 	if !slices.ContainsFunc(answers, refusesGroup) && e.sealer.dependsOnLead(operations) {

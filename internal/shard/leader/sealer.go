@@ -47,7 +47,7 @@ type sealer struct {
 }
 
 // prepareBlock makes sure that an open block can take all of the operations. It returns false at the backlog's cap.
-func (s *sealer) prepareBlock(operations []block.Operation) bool {
+func (s *sealer) prepareBlock(operations []block.Operation, caller string) bool {
 	if s.builder.IsOpen() {
 		weight, hasFreshTime := s.builder.Weight(), true
 		for index := range operations {
@@ -61,7 +61,7 @@ func (s *sealer) prepareBlock(operations []block.Operation) bool {
 		}
 		s.sealBlock()
 	}
-	return s.openBlock(s.admission.weightLimit)
+	return s.openBlock(s.admission.getWeightLimit(caller))
 }
 
 // dependsOnLead reports whether the open block could reject the operations only because ledger time is ahead of the
