@@ -3,6 +3,7 @@ package wallet
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -89,9 +90,34 @@ func submitBenchmarkStep(b *testing.B, ledger *client.Client, previous []client.
 	return receipts, acceptance
 }
 
-// BenchmarkAccountOperations times one call of each operation that is not a transfer, until its last outcome.
+// BenchmarkAccountOperations times one call of each operation that is not a transfer, until its last outcome,
+// and the totals of the account that has received the whole history.
 func BenchmarkAccountOperations(b *testing.B) {
-	ledger := harness.Start(b, harness.Options{Accounts: client.MaxBatchSize}).NewClient(b)
+	const merchant = client.MaxBatchSize + 1
+	for _, batchCount := range []int{1, 256} {
+		paymentCount := batchCount * client.MaxBatchSize
+		b.Run(fmt.Sprint("history=", paymentCount), func(b *testing.B) {
+			cluster := harness.Start(b, harness.Options{Accounts: merchant, Shards: 2})
+			ledger := cluster.NewClient(b)
+			for range batchCount {
+				_, err := ledger.CreateTransfers(b.Context(), buildElements(client.MaxBatchSize, func(_ string, payer uint64) client.Transfer {
+					return client.Transfer{From: payer, To: merchant, Amount: 1}
+				}), client.SubmitOptions{})
+				harness.RequireNoError(b, err)
+			}
+			b.Run("totals", func(b *testing.B) {
+				for b.Loop() {
+					if output := cluster.RunCommand(b, "statement", fmt.Sprint(merchant), "--summary").RequireSuccess(b); !strings.Contains(output, fmt.Sprint(" ", paymentCount)) {
+						b.Fatalf("the summary is %q, expected credits of %d", output, paymentCount)
+					}
+				}
+			})
+			runAccountBenchmarks(b, ledger)
+		})
+	}
+}
+
+func runAccountBenchmarks(b *testing.B, ledger *client.Client) {
 	type service = pollardv1connect.LedgerServiceClient
 	type response interface{ GetReceipts() []*pollardv1.Receipt }
 	for _, size := range []int{1, client.MaxBatchSize} {
@@ -123,9 +149,25 @@ func BenchmarkAccountOperations(b *testing.B) {
 				return &pollardv1.FreezeChange{Id: id, Account: account}
 			})})
 		})
-		runCalls("create", client.StatusFinal, func(ctx context.Context, s service) (response, error) {
-			return s.CreateAccounts(ctx, &pollardv1.CreateAccountsRequest{Accounts: buildElements(size, func(id string, _ uint64) *pollardv1.NewAccount {
-				return &pollardv1.NewAccount{Reference: id}
+		runCalls("limit", client.StatusFinal, func(ctx context.Context, s service) (response, error) {
+			return s.SetAccountLimits(ctx, &pollardv1.SetAccountLimitsRequest{Changes: buildElements(size, func(id string, account uint64) *pollardv1.LimitChange {
+				return &pollardv1.LimitChange{Id: id, Account: account, DailyDebitLimit: &account}
+			})})
+		})
+		for _, isUnique := range []bool{false, true} {
+			runCalls(fmt.Sprint("create/unique=", isUnique), client.StatusFinal, func(ctx context.Context, s service) (response, error) {
+				return s.CreateAccounts(ctx, &pollardv1.CreateAccountsRequest{Accounts: buildElements(size, func(id string, _ uint64) *pollardv1.NewAccount {
+					return &pollardv1.NewAccount{Reference: id, Unique: isUnique}
+				})})
+			})
+		}
+		runCalls("create+close", client.StatusFinal, func(ctx context.Context, s service) (response, error) {
+			created, err := ledger.CreateAccounts(ctx, make([]client.NewAccount, size))
+			if err != nil {
+				return nil, err
+			}
+			return s.CloseAccounts(ctx, &pollardv1.CloseAccountsRequest{Changes: buildElements(size, func(id string, ordinal uint64) *pollardv1.FreezeChange {
+				return &pollardv1.FreezeChange{Id: id, Account: created[ordinal-1].Account}
 			})})
 		})
 	}
