@@ -44,7 +44,7 @@ var mutations = []mutation{
 	})},
 	{"OtherAccountOfReference", history.RuleAccountCreation, editResponse(func(r *api.FindAccountsResponse) { r.Ids[0] *= 2 })},
 	{"WrongHold", history.RuleBalance, editEach((*api.ListHoldsResponse).GetHolds, func(h *api.Hold) { h.Amount++ })},
-	{"LongBacklog", history.RuleBacklog, editEach((*api.GetStatusResponse).GetShards, func(s *api.ShardStatus) { s.UnorderedBlocks = 27 })},
+	{"LongBacklog", history.RuleBacklog, editEach((*api.GetStatusResponse).GetShards, func(s *api.ShardStatus) { s.UnorderedBlocks = 50 })},
 	{"CreatedMoney", history.RuleSupply, editEach((*api.GetStatusResponse).GetShards, func(s *api.ShardStatus) { s.TotalMoney++ })},
 	{"WrongHeightOfTime", history.RuleChain, editResponse(func(r *api.FindHeightResponse) { r.Height, r.Final = r.Height+1, true })},
 	{"WrongTransferEvidence", history.RuleEvidence, editResponse(func(r *api.GetTransferEvidenceResponse) { r.Evidence.Data[10]++ })},
