@@ -14,8 +14,9 @@ const longDialTimeout = 3 * time.Second
 // dialer opens the connections of one queue. A call ends after dialTimeout, so that a peer that returns or moves is soon
 // found. One attempt at a time continues beside the later calls, so that a longer round trip connects too.
 type dialer struct {
-	dialContext func(ctx context.Context, network, address string) (net.Conn, error)
-	longAttempt dialAttempt
+	dialContext  func(ctx context.Context, network, address string) (net.Conn, error)
+	widenTimeout func(time.Duration) time.Duration
+	longAttempt  dialAttempt
 }
 
 type dialAttempt struct {
@@ -31,7 +32,7 @@ type dialResult struct {
 }
 
 func (d *dialer) startAttempt(ctx context.Context, address string, timeout time.Duration) dialAttempt {
-	attempt := dialAttempt{address: address, results: make(chan dialResult), deadline: time.Now().Add(timeout)}
+	attempt := dialAttempt{address: address, results: make(chan dialResult), deadline: time.Now().Add(d.widenTimeout(timeout))}
 	go func() {
 		ctx, cancel := context.WithDeadline(ctx, attempt.deadline)
 		defer cancel()
@@ -65,7 +66,7 @@ func (d *dialer) dialAddress(ctx context.Context, address string) (net.Conn, err
 		return result.socket, result.err
 	case <-ctx.Done():
 		return nil, ctx.Err()
-	case <-time.After(dialTimeout):
+	case <-time.After(d.widenTimeout(dialTimeout)):
 		return nil, fmt.Errorf("dial %s: %w", address, os.ErrDeadlineExceeded)
 	}
 }

@@ -15,7 +15,7 @@ func TestDialerConnectsSoonAfterAnOutage(t *testing.T) {
 	for roundTrip, limit := range map[time.Duration]time.Duration{0: outage + dialTimeout, 2 * time.Second: longDialTimeout + dialTimeout + 2*time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			startTime := time.Now()
-			d := dialer{dialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			d := dialer{widenTimeout: new(schedulingDelay).widenTimeout, dialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
 				var answer <-chan time.Time
 				if time.Since(startTime) >= outage {
 					answer = time.After(roundTrip)

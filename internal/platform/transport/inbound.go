@@ -57,7 +57,7 @@ type inboundConnection struct {
 func (t *Transport) authenticate(ctx context.Context, socket net.Conn) (inbound inboundConnection, err error) {
 	connection := tls.Server(socket, t.newTLSConfig())
 	inbound.connection, inbound.acceptTime = connection, time.Now()
-	if inbound.sender, err = performHandshake(ctx, connection, inboundTimeout); err != nil {
+	if inbound.sender, err = performHandshake(ctx, connection, t.scheduling.widenTimeout(inboundTimeout)); err != nil {
 		return inbound, fmt.Errorf("TLS handshake: %w", err)
 	}
 	connlimit.MarkAuthenticated(socket.LocalAddr())
@@ -119,10 +119,10 @@ func (r *acknowledgingReader) Read(buffer []byte) (int, error) {
 	if time.Since(r.lastTime) >= acknowledgementInterval {
 		r.transport.receivedBytes.Add(float64(r.byteCount))
 		r.byteCount, r.lastTime = 0, time.Now()
-		if err := r.connection.SetDeadline(r.lastTime.Add(inboundTimeout)); err != nil {
+		if err := r.connection.SetDeadline(r.lastTime.Add(r.transport.scheduling.widenTimeout(inboundTimeout))); err != nil {
 			return 0, err
 		}
-		if _, err := r.connection.Write([]byte{0}); err != nil {
+		if _, err := r.connection.Write([]byte{r.transport.scheduling.encodeAcknowledgement()}); err != nil {
 			return 0, err
 		}
 	}

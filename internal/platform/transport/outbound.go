@@ -22,13 +22,14 @@ import (
 
 // outboundQueue is the queue and the connection for one class of messages to one peer.
 type outboundQueue struct {
-	transport *Transport
-	peerName  string
-	wakeup    chan struct{}
-	start     sync.Once
-	warnings  rate.Sometimes
-	backoff   timeoutBackoff
-	dialer    dialer
+	transport      *Transport
+	peerName       string
+	wakeup         chan struct{}
+	start          sync.Once
+	warnings       rate.Sometimes
+	backoff        timeoutBackoff
+	peerScheduling schedulingDelay
+	dialer         dialer
 	// reached is nil unless the connection is open and has received a Hello.
 	reached atomic.Pointer[reachedInstance]
 	// These belong to run. A handshake sets them all, and peerRole stays until the peer's exit is reported.
@@ -44,7 +45,7 @@ type outboundQueue struct {
 func newOutboundQueue(transport *Transport, peerName string) *outboundQueue {
 	return &outboundQueue{
 		transport: transport, peerName: peerName, wakeup: make(chan struct{}, 1), warnings: rate.Sometimes{Interval: warningInterval},
-		dialer: dialer{dialContext: new(net.Dialer).DialContext},
+		dialer: dialer{dialContext: new(net.Dialer).DialContext, widenTimeout: transport.scheduling.widenTimeout},
 	}
 }
 
@@ -154,11 +155,13 @@ func (q *outboundQueue) connectAndSend(target *peer, address string) error {
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
 	config := t.newTLSConfig()
 	config.ServerName = q.peerName
-	coalescing := &coalescingConn{Conn: socket}
+	timed := &timedConn{Conn: socket, timeout: handshakeTimeout, scaleTimeout: q.scaleTimeout}
+	coalescing := &coalescingConn{Conn: timed}
 	connection := tls.Client(coalescing, config)
 	startTime := time.Now()
 	recipient, err := q.performHandshake(ctx, connection, &target.addresses, addresses)
-	handshakeTime := time.Since(startTime)
+	// The peer's Hello takes a round trip, as the handshake did.
+	timed.timeout = silenceTimeout + time.Since(startTime)
 	if isProtocolRefusal(err) {
 		return &versionMismatchError{Local: t.getVersions()}
 	} else if err != nil {
@@ -177,7 +180,7 @@ func (q *outboundQueue) connectAndSend(target *peer, address string) error {
 	}
 	// Sending does not wait for the recipient's Hello, since the recipient checks the versions too.
 	t.startGoroutine(func() {
-		err := q.readAcknowledgements(target, connection, &reachedInstance{identity: recipient, address: address, disconnect: cancel}, handshakeTime)
+		err := q.readAcknowledgements(target, connection, &reachedInstance{identity: recipient, address: address, disconnect: cancel}, timed)
 		q.backoff.noteError(err)
 		cancel(err)
 	})
@@ -221,6 +224,10 @@ func (q *outboundQueue) connectAndSend(target *peer, address string) error {
 	}
 }
 
+func (q *outboundQueue) scaleTimeout(initial time.Duration) time.Duration {
+	return q.transport.scheduling.widenTimeout(q.peerScheduling.widenTimeout(q.backoff.scaleTimeout(initial)))
+}
+
 // performHandshake waits longer than handshakeTimeout only while the peer's addresses equal initialAddresses, since a hung
 // process may have been replaced. Messages that have waited that long are dropped, as after a failure.
 func (q *outboundQueue) performHandshake(ctx context.Context, connection *tls.Conn, addresses *addressList, initialAddresses []string) (identity, error) {
@@ -240,7 +247,7 @@ func (q *outboundQueue) performHandshake(ctx context.Context, connection *tls.Co
 			}
 		}
 	})
-	recipient, err := performHandshake(ctx, connection, q.backoff.scaleTimeout(handshakeTimeout))
+	recipient, err := performHandshake(ctx, connection, q.transport.scheduling.widenTimeout(inboundTimeout))
 	q.backoff.noteError(err)
 	return recipient, err
 }
@@ -257,12 +264,9 @@ func (q *outboundQueue) appendFrames(buffer []byte, messages []proto.Message) ([
 }
 
 // readAcknowledgements returns when the peer has closed the connection, has stopped reading it, or has no cluster
-// version in common with this process. The peer's Hello takes a round trip, as the handshake did.
-func (q *outboundQueue) readAcknowledgements(target *peer, connection net.Conn, recipient *reachedInstance, handshakeTime time.Duration) error {
+// version in common with this process.
+func (q *outboundQueue) readAcknowledgements(target *peer, connection net.Conn, recipient *reachedInstance, timed *timedConn) error {
 	t := q.transport
-	if err := connection.SetReadDeadline(time.Now().Add(handshakeTime + q.backoff.scaleTimeout(silenceTimeout))); err != nil {
-		return err
-	}
 	hello, err := t.readHello(&frameReader{source: connection})
 	if err != nil {
 		return err
@@ -270,6 +274,7 @@ func (q *outboundQueue) readAcknowledgements(target *peer, connection net.Conn, 
 	recipient.id, recipient.helloTime = hello.GetInstanceId(), time.Now()
 	q.reached.Store(recipient)
 	defer q.reached.CompareAndSwap(recipient, nil)
+	timed.timeout = silenceTimeout
 	var buffer [16]byte
 	for {
 		if err := t.checkVersions(hello); err != nil {
@@ -277,13 +282,14 @@ func (q *outboundQueue) readAcknowledgements(target *peer, connection net.Conn, 
 		}
 		target.lastError.Store(nil)
 		start := time.Now()
-		if err := connection.SetReadDeadline(start.Add(q.backoff.scaleTimeout(silenceTimeout))); err != nil {
-			return err
-		}
-		if count, err := connection.Read(buffer[:]); err != nil {
+		count, err := connection.Read(buffer[:])
+		if err != nil {
 			return fmt.Errorf("wait for an acknowledgement: %w", err)
 		} else if slices.Contains(buffer[:count], duplicateNotice) {
 			t.handleDuplicateNotice(recipient.identity)
+		}
+		for _, value := range buffer[:count] {
+			q.peerScheduling.decodeAcknowledgement(value)
 		}
 		q.backoff.noteAcknowledgement(time.Since(start))
 	}

@@ -77,6 +77,7 @@ type Transport struct {
 	ctx           context.Context
 	cancel        context.CancelFunc
 	goroutines    sync.WaitGroup
+	scheduling    schedulingDelay
 	instanceID    uint64
 	startTime     time.Time
 	readWallClock func() time.Time
@@ -119,6 +120,7 @@ func New(options Options) *Transport {
 	t.SetRevocations(nil)
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.duplicated, t.reportDuplicate = context.WithCancelCause(context.Background())
+	t.startGoroutine(func() { t.scheduling.run(t.ctx) })
 	return t
 }
 
