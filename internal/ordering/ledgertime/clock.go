@@ -25,7 +25,7 @@ const (
 	leadMargin = 500 * time.Millisecond
 	// maxRestartGap is the longest stop of the whole cluster for which the wall clocks are believed at once.
 	maxRestartGap = time.Hour
-	// peerTimeout is how long a majority of restarted orderers waits for a process that has kept running.
+	// peerTimeout is how long a majority of restarted orderers waits for a running process that confirms their wall clocks.
 	peerTimeout = time.Second
 	// maxUpdateInterval keeps a pause of this process from counting as time in which it has observed the clocks.
 	maxUpdateInterval = 500 * time.Millisecond
@@ -141,7 +141,7 @@ func (c *Clock) start(readings []Reading, elapsed time.Duration) {
 	}
 	gap := findQuorumRange(listOffsets(readings, known.Time(), getWallTime), c.Majority)
 	isPlausible := known == 0 || gap.low.Abs() <= MaxOffset
-	if c.startWait += elapsed; nodeTime == 0 && c.startWait < peerTimeout && (!isPlausible || gap.high-gap.low > MaxOffset) {
+	if c.startWait += elapsed; c.startWait < peerTimeout && (!isPlausible || gap.high-gap.low > MaxOffset) {
 		return
 	}
 	if c.value = known.Time(); isPlausible || nodeTime == 0 && gap.low > 0 && gap.low <= maxRestartGap {

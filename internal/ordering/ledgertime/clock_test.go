@@ -299,6 +299,20 @@ func TestRestartOfAllHosts(t *testing.T) {
 	}
 }
 
+func TestRestartWaitsForMoreNodesIfTheFirstDisagreesWithTheClocks(t *testing.T) {
+	g := newGroupWithTick(t, heartbeatInterval)
+	g.restartHosts(g.hosts...)
+	g.now = g.now.Add(time.Minute)
+	// The first node was suspended, or has read an old heartbeat after a pause.
+	for _, lag := range []time.Duration{30 * time.Second, 0} {
+		for _, h := range g.hosts {
+			h.ObserveNode(Sample{block.NewTimestamp(g.now.Add(-lag)), h.monotonicTime})
+		}
+		g.runFor(peerTimeout / 2)
+	}
+	g.requireError(0, 0)
+}
+
 func TestLedgerTimeIsNeverBeforeTheLog(t *testing.T) {
 	g := newGroup(t)
 	for _, h := range g.hosts {
