@@ -79,7 +79,7 @@ func (c *Client) FindHeight(ctx context.Context, at time.Time) (uint64, error) {
 	return height, err
 }
 
-// LookUpHeight is like FindHeight. isFinal is true once a block with a later time is ordered, which makes
+// LookUpHeight is like FindHeight. isFinal is true once the chain has recorded a later time, which makes
 // the height permanent.
 func (c *Client) LookUpHeight(ctx context.Context, at time.Time) (height uint64, isFinal bool, err error) {
 	response, err := callUnary(ctx, c, rand.Uint64(), service.FindHeight, &pollardv1.FindHeightRequest{Time: timestamppb.New(at)})

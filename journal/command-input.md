@@ -34,8 +34,8 @@ generated clients was rejected: an earlier node ignores an unknown field, and wo
 ## `--until`
 
 Requiring `FindHeight`'s `final` was the first idea. It needs a later block, and an idle ledger orders none, so yesterday's export
-would fail all weekend. A read token cannot force a block. Without a later block the command therefore trusts the clocks after a margin
-of 5 s, and says so.
+would fail all weekend. A read token cannot force a block. Without a later block the command therefore trusted the clocks after a margin
+of 5 s. Since an idle chain [records its time](ledger-time.md#restarts), the command does require `final`.
 
 ## Control characters
 

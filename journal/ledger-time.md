@@ -41,6 +41,13 @@ The design let a restarted orderer ask its peers. Three gaps appeared:
   a record after a minute without a block. It is no block, so heights and chain hashes do not change. After a long stop, ledger time can still resume up to that minute early.
 - `init` may be days before the first start. A chain without any block or record takes the wall clocks.
 
+That minute gave a wrong answer, which a review found. `--until` took a period as complete 5 s after its end. If the cluster then stopped for the weekend,
+its next blocks were dated inside that period, 30 s before its end in the test, and so were on no statement. `FindHeight` is now final after a later record,
+and the command waits for that. A read shortens the minute to 5 s; doing so always would make an idle cluster write twelve times as often.
+
+The same review found that the first node to answer decided alone. One that had been suspended for 30 s made a quick restart lag for 15 minutes. The orderers
+now wait out the second unless a node confirms their wall clocks.
+
 The newest time is read from the log and not only from the checkpoint, which on an idle chain is up to 17 hours old.
 
 ## A lead

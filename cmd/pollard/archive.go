@@ -53,9 +53,9 @@ archived height are no longer available from the cluster.` + locationHelp,
 }
 
 func findHeightByAge(ctx context.Context, ledger *client.Client, age time.Duration) (block.Height, error) {
-	clock, err := readLedgerTime(ctx, ledger)
+	now, err := readLedgerTime(ctx, ledger)
 	if err != nil {
 		return 0, err
 	}
-	return backup.FindHeight(ctx, ledger, clock.LedgerTime.Time().Add(-age))
+	return backup.FindHeight(ctx, ledger, now.Add(-age))
 }

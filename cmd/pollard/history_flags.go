@@ -18,11 +18,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
-const (
-	// orderingTimeMargin exceeds the time from a block's ordering time to its commit, plus the error of a node's ledger time.
-	orderingTimeMargin = 5 * time.Second
-	heightPollInterval = 250 * time.Millisecond
-)
+const heightPollInterval = 250 * time.Millisecond
 
 var errBeforeGenesis = errors.New("the ledger had no balances then")
 
@@ -88,44 +84,37 @@ func (f *heightFlags) resolveHeight(command *cobra.Command, ledger *client.Clien
 		return f.height, nil
 	}
 	end := f.until.GetLastInstant().UTC()
-	height, err := waitForFinalHeight(command, ledger, end)
+	height, err := waitForFinalHeight(command.Context(), ledger, end)
 	if err == nil && height == 0 {
 		err = checkGenesisTime(command.Context(), ledger, end)
 	}
 	return &height, err
 }
 
-// waitForFinalHeight returns the last height that is ordered up to end.
-func waitForFinalHeight(command *cobra.Command, ledger *client.Client, end time.Time) (uint64, error) {
-	if height, isFinal, err := ledger.LookUpHeight(command.Context(), end); err != nil || isFinal {
+// waitForFinalHeight returns the last height that is ordered up to end, once the chain has a later time.
+func waitForFinalHeight(ctx context.Context, ledger *client.Client, end time.Time) (uint64, error) {
+	height, isFinal, err := ledger.LookUpHeight(ctx, end)
+	if err != nil || isFinal {
 		return height, err
 	}
-	clock, err := readLedgerTime(command.Context(), ledger)
-	if err != nil {
-		return 0, err
+	now, err := readLedgerTime(ctx, ledger)
+	if err == nil && end.Sub(now) > time.Second+ledgertime.MaxOffset { // The current second, as `date` prints it, is awaited.
+		return 0, fmt.Errorf("--until ends at %s, which has not passed at the ledger time %s, so the result would be incomplete: "+
+			"omit --until to include everything so far", end.Format(time.RFC3339Nano), now.Format(time.RFC3339))
 	}
-	for {
-		now := clock.Extrapolate(time.Now()).Time()
-		remaining := end.Sub(now)
-		height, isFinal, err := ledger.LookUpHeight(command.Context(), end)
-		switch {
-		case err != nil || isFinal:
-			return height, err
-		case remaining > time.Second+ledgertime.MaxOffset: // The current second, as `date` prints it, is awaited.
-			return 0, fmt.Errorf("--until ends at %s, which has not passed at the ledger time %s, so the result would be incomplete: "+
-				"omit --until to include everything so far", end.Format(time.RFC3339Nano), now.Format(time.RFC3339))
-		case remaining < -orderingTimeMargin: // An idle ledger orders no block that would make the height final.
-			command.PrintErrf("No block was ordered after %s. Height %d is the last one up to that time.\n",
-				end.Format(time.RFC3339Nano), height)
-			return height, nil
-		}
+	for err == nil && !isFinal {
 		time.Sleep(heightPollInterval)
+		height, isFinal, err = ledger.LookUpHeight(ctx, end)
 	}
+	return height, err
 }
 
-func readLedgerTime(ctx context.Context, ledger *client.Client) (ledgertime.Sample, error) {
+func readLedgerTime(ctx context.Context, ledger *client.Client) (time.Time, error) {
 	status, err := ledger.GetStatus(ctx)
-	return ledgertime.Sample{LedgerTime: block.NewTimestamp(status.GetLedgerTime().AsTime()), At: time.Now()}, err
+	if err == nil && status.GetLedgerTime() == nil {
+		err = errors.New("the cluster runs an earlier release, which reports no ledger time: upgrade it, or pass --height")
+	}
+	return status.GetLedgerTime().AsTime(), err
 }
 
 func checkGenesisTime(ctx context.Context, ledger *client.Client, end time.Time) error {

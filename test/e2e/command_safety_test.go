@@ -22,7 +22,8 @@ func TestUntilNeedsAPeriodThatHasEnded(t *testing.T) {
 	// No other test may order a block here.
 	cluster := harness.Start(t, harness.Options{Shards: 1, Accounts: 2, InitialBalance: 100, Provers: 1})
 	harness.RequireFinal(t, cluster.NewClient(t), client.Transfer{From: 1, To: 2, Amount: 7})
-	afterPayment, nextHour := time.Now().Format(time.RFC3339Nano), time.Now().Add(time.Hour).UTC()
+	periodEnd := time.Now()
+	afterPayment, nextHour := periodEnd.Format(time.RFC3339Nano), time.Now().Add(time.Hour).UTC()
 	for _, command := range [][]string{{"export"}, {"statement", "1"}, {"audit"}} {
 		for _, until := range []string{nextHour.Format(time.DateOnly), nextHour.Format(time.RFC3339)} {
 			result := cluster.RunCommand(t, append(command, "--until", until)...)
@@ -32,12 +33,15 @@ func TestUntilNeedsAPeriodThatHasEnded(t *testing.T) {
 		}
 	}
 	result := cluster.RunCommand(t, "export", "--until", afterPayment)
-	if actual := readCSVColumns(t, result, "balance"); !slices.Equal(actual, []string{"93", "107"}) || !strings.Contains(result.Stderr, "No block was ordered after") {
+	if actual := readCSVColumns(t, result, "balance"); !slices.Equal(actual, []string{"93", "107"}) {
 		t.Errorf("export --until %s gives %q and printed %q", afterPayment, actual, result.Stderr)
+	}
+	if height, isFinal, err := cluster.NewClient(t).LookUpHeight(t.Context(), periodEnd); height != 1 || !isFinal {
+		t.Errorf("after the export, LookUpHeight returns %d, %t and error %v, expected the final height 1", height, isFinal, err)
 	}
 	createdAt, paymentTime := time.UnixMicro(cluster.Genesis.GetCreatedAt()), readCSVColumns(t, cluster.RunCommand(t, "statement", "1"), "time")[0]
 	result = cluster.RunCommand(t, "export", "--until", createdAt.Format(microsecondLayout))
-	if actual := readCSVColumns(t, result, "balance"); !slices.Equal(actual, []string{"100", "100"}) || strings.Contains(result.Stderr, "No block") {
+	if actual := readCSVColumns(t, result, "balance"); !slices.Equal(actual, []string{"100", "100"}) {
 		t.Errorf("export until the genesis gives %q and printed %q", actual, result.Stderr)
 	}
 	// The second and the millisecond of the payment include it.

@@ -273,3 +273,8 @@ func (n *Node) ListBlocks(_ context.Context, request *pollardv1.ListBlocksReques
 func (*Node) GetTransferEvidence(context.Context, *pollardv1.GetTransferEvidenceRequest) (*pollardv1.GetTransferEvidenceResponse, error) {
 	return &pollardv1.GetTransferEvidenceResponse{Evidence: &pollardv1.Evidence{Data: []byte("every credit")}}, nil
 }
+
+// GetStatus has no ledger time, like that of an earlier release.
+func (n *Node) GetStatus(context.Context, *pollardv1.GetStatusRequest) (*pollardv1.GetStatusResponse, error) {
+	return new(pollardv1.GetStatusResponse), nil
+}

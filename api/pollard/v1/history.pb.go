@@ -749,7 +749,7 @@ func (x *FindHeightRequest) GetTime() *timestamppb.Timestamp {
 type FindHeightResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	// True once a block with a later time is ordered. Until then the same request may give a greater height.
+	// True once the chain has recorded a later time. Until then the same request may give a greater height.
 	Final bool `protobuf:"varint,2,opt,name=final,proto3" json:"final,omitempty"`
 	// The cluster's generation, which changes with each restore.
 	Generation    uint32 `protobuf:"varint,15,opt,name=generation,proto3" json:"generation,omitempty"`

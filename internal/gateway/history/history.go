@@ -70,12 +70,12 @@ func (s *Service) FindHeight(ctx context.Context, request *pollardv1.FindHeightR
 		return nil, connect.Errorf(connect.CodeInvalidArgument, "time is missing or not in the years 1 to 9999")
 	}
 	at := block.NewTimestamp(request.GetTime().AsTime())
-	if s.ledger.Chain.View().Timestamp <= at {
+	if s.ledger.Chain.View().GetNewestTime() <= at {
 		if _, err := s.ledger.ReadCurrentHeight(ctx); err != nil {
 			return nil, err
 		}
 	}
-	isFinal := s.ledger.Chain.View().Timestamp > at
+	isFinal := s.ledger.Chain.View().GetNewestTime() > at
 	height, err := rpc.Await(ctx, func(done func(block.Height, error)) { s.ledger.Chain.FindHeight(at, done) })
 	return &pollardv1.FindHeightResponse{Height: uint64(height), Final: isFinal, Generation: s.ledger.GetGeneration()}, err
 }

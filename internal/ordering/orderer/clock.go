@@ -18,6 +18,8 @@ const (
 	maxReadingAge = 5 * time.Second
 	// idleRecordInterval bounds the age of the chain's newest time, from which a restarted cluster measures its stop.
 	idleRecordInterval = time.Minute
+	// readRecordInterval replaces it while nodes read. Only a record or a block ends a period for good.
+	readRecordInterval = 5 * time.Second
 	// recordTimeout is how long the leader expects a record that it has appended to be applied.
 	recordTimeout = time.Second
 )
@@ -34,6 +36,8 @@ type ledgerClock struct {
 	// takenRecord is the result of takeRecord at takenAt.
 	takenRecord *wire.ClockRecord
 	takenAt     time.Time
+	// readTime is the ledger time of the newest read by a node.
+	readTime block.Timestamp
 }
 
 func newLedgerClock(env *environment, peers *peerSet, applier *applier, unapplied []*raftpb.Entry) *ledgerClock {
@@ -70,6 +74,8 @@ func (c *ledgerClock) observeNode(reply *wire.RecoveryReply) {
 	c.clock.ObserveNode(ledgertime.Sample{LedgerTime: block.Timestamp(reply.GetLedgerTime()), At: c.loop.Now()})
 }
 
+func (c *ledgerClock) observeRead() { c.readTime = c.getTime() }
+
 func (c *ledgerClock) update() {
 	now, readings := c.loop.Now(), make([]ledgertime.Reading, 0, chain.MaxOrderers)
 	for _, other := range c.peers.all {
@@ -97,8 +103,8 @@ func (c *ledgerClock) takeRecord() *wire.ClockRecord {
 	if c.loop.Now().Sub(c.takenAt) < recordTimeout {
 		view.Clock = c.takenRecord
 	}
-	lead := c.clock.ReviseLead(view.GetLead())
-	if lead == view.GetLead() && now.Time().Sub(view.GetNewestTime().Time()) < idleRecordInterval {
+	lead, newestTime := c.clock.ReviseLead(view.GetLead()), view.GetNewestTime().Time()
+	if lead == view.GetLead() && now.Time().Sub(newestTime) < idleRecordInterval && c.readTime.Time().Sub(newestTime) < readRecordInterval {
 		return nil
 	}
 	c.takenRecord, c.takenAt = &wire.ClockRecord{Timestamp: uint64(now), Lead: uint64(lead.Microseconds())}, c.loop.Now()

@@ -189,6 +189,30 @@ func TestIdleTimeDoesNotCountAsAStop(t *testing.T) {
 	c.requireTimeOffset(0, 20*time.Millisecond)
 }
 
+func TestLongStopReopensNoPeriodThatAReaderHasSeenEnd(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.orderBlocks(1)
+	c.RunFor(30 * time.Second)
+	reader := c.nodes[0]
+	periodEnd, updateCount := reader.client.LedgerTime(), len(reader.updates)
+	for range 24 {
+		reader.client.ReadIndex(func(block.Height, error) {})
+		c.RunFor(250 * time.Millisecond)
+	}
+	c.RunFor(10 * time.Second)
+	if recordCount := len(reader.updates) - updateCount; recordCount > 2 {
+		t.Errorf("6 s of reads caused %d records, expected at most 2", recordCount)
+	}
+	c.cutPower(c.listMachines()...)
+	c.RunFor(2 * day)
+	c.startMachines(c.listMachines()...)
+	c.orderBlocks(1)
+	if timestamp := reader.client.View().Timestamp; timestamp <= periodEnd {
+		t.Errorf("a new block is dated %v, expected a time after %v", timestamp.Time(), periodEnd.Time())
+	}
+}
+
 func TestFirstStartLongAfterTheGenesisTakesTheWallClocks(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1)

@@ -36,7 +36,10 @@ func (m *member) routeMessage(from wire.Peer, message proto.Message) (task func(
 	case *wire.ReadIndexRequest:
 		return func() { m.reads.handleRequest(from.Name, message) }, isNode
 	case *wire.TermRequest:
-		return func() { m.handleTermRequest(from.Name, message) }, isNode
+		return func() {
+			m.clock.observeRead()
+			m.handleTermRequest(from.Name, message)
+		}, isNode
 	case *wire.OrdererStatusRequest:
 		if status := m.status.Load(); isNode && status.GetRole() == roleHalted { // The loop then runs no task.
 			status = proto.CloneOf(status)
