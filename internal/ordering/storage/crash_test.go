@@ -11,6 +11,19 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
+// exclusiveReuseFS holds cloneMutex during ReuseForWrite. MemFS takes its read lock twice there, which deadlocks if
+// CrashClone asks for the write lock in between.
+type exclusiveReuseFS struct {
+	vfs.FS
+	cloneMutex *sync.Mutex
+}
+
+func (fs exclusiveReuseFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	fs.cloneMutex.Lock()
+	defer fs.cloneMutex.Unlock()
+	return fs.FS.ReuseForWrite(oldName, newName, category)
+}
+
 // The simulation disables background work, so only this test loses power during a flush.
 func TestPowerLossAtAnyFileOperationKeepsAcknowledgedEntries(t *testing.T) {
 	type crashImage struct {
@@ -22,7 +35,7 @@ func TestPowerLossAtAnyFileOperationKeepsAcknowledgedEntries(t *testing.T) {
 	var mutex sync.Mutex
 	var acknowledgedIndex atomic.Uint64
 	fs, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
-	options := buildOptions(errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	options := buildOptions(errorfs.Wrap(exclusiveReuseFS{fs, &mutex}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		if index := acknowledgedIndex.Load(); index > 0 && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
