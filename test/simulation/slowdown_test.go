@@ -9,6 +9,7 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/ordering/client"
 	"github.com/pollard-pay/pollard/internal/ordering/orderer"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
@@ -220,6 +221,19 @@ func TestSlowClusterRefusesNothingDuringAShortOrderingOutage(t *testing.T) {
 		s.runFor(9 * time.Second)
 		if result := s.awaitPayments(s.submitBatch(leader, s.newTransfer(1, 5), receipt.Options{Timeout: paymentTimeout})); len(result.failureCounts) > 0 {
 			t.Errorf("the payment ended with %v, expected it to be ordered", result.failureCounts)
+		}
+		s.setSlowdown(slowdown{})
+	})
+}
+
+func TestStatusWaitsForDistantOrderers(t *testing.T) {
+	runScenario(t, func(s *simulation, leader, _ *machine) {
+		s.setSlowdown(slowdown{linkDelay: 300 * time.Millisecond})
+		s.runFor(5 * time.Second)
+		isReachable := false
+		leader.node.Ordering().GetOrdererStatuses(func(statuses []client.OrdererStatus) { isReachable = statuses[0].Reachable })
+		if s.runFor(time.Second); !isReachable {
+			t.Error("orderer-1 is not reported as reachable")
 		}
 		s.setSlowdown(slowdown{})
 	})

@@ -9,7 +9,8 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
-const statusTimeout = 300 * time.Millisecond
+// A poll waits two round trips, within these bounds.
+const minStatusTimeout, maxStatusTimeout = 300 * time.Millisecond, 3 * time.Second
 
 // OrdererStatus is one orderer's report about itself.
 type OrdererStatus struct {
@@ -41,7 +42,7 @@ func (c *Client) GetOrdererStatuses(done func([]OrdererStatus)) {
 			poll.statuses = append(poll.statuses, OrdererStatus{Name: member.name, Role: "unreachable"})
 			c.network.Send(member.name, &wire.OrdererStatusRequest{RequestId: requestID})
 		}
-		c.loop.AfterFunc(statusTimeout, func() { c.finishStatusPoll(requestID) })
+		c.loop.AfterFunc(min(max(2*c.reads.roundTrip.Get(), minStatusTimeout), maxStatusTimeout), func() { c.finishStatusPoll(requestID) })
 	})
 }
 
