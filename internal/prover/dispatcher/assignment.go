@@ -125,7 +125,7 @@ func (d *Dispatcher) updateDemands() {
 func (d *Dispatcher) pollProvers() {
 	runs := d.listWaitingRuns()
 	for _, prover := range d.provers {
-		if d.ticks >= prover.nextPollTick {
+		if d.ticks >= prover.nextPollTick || d.options.Loop.Now().After(prover.pollDeadline) {
 			d.sendDemand(prover, d.computeDemand(prover, runs), false)
 		}
 	}
@@ -144,16 +144,20 @@ func (d *Dispatcher) CheckProvers() {
 func (d *Dispatcher) sendDemand(prover *remoteProver, demand []time.Time, declinesOffer bool) {
 	message, now := &wire.WorkerDemand{DeclinesOffer: declinesOffer, Subscriptions: d.listSubscriptions(prover)}, d.options.Loop.Now()
 	message.SendMicros = d.readClock().Microseconds()
-	message.RoundTripMicros, message.JitterMicros = uint32(prover.link.getDistance().Microseconds()), uint32(d.poolJitter.Microseconds())
+	jitter := d.poolJitter + lateTicksPerRenewal*d.tickLateness.GetTimeout(0)
+	message.RoundTripMicros, message.JitterMicros = uint32(prover.link.getDistance().Microseconds()), uint32(jitter.Microseconds())
 	for _, openTime := range demand {
 		message.AgeMicros = append(message.AgeMicros, uint64(now.Sub(openTime).Microseconds()))
 	}
 	if !prover.isAwaited {
 		prover.isAwaited, prover.awaitTick = true, d.ticks
 	}
-	prover.demand, prover.nextPollTick = demand, d.ticks+idlePollTicks
+	pollTicks := idlePollTicks
 	if len(demand) > 0 || !prover.isReachable {
-		prover.nextPollTick = d.ticks + demandPollTicks
+		pollTicks = demandPollTicks
 	}
+	prover.demand, prover.nextPollTick = demand, d.ticks+pollTicks
+	// Leases end by the prover's clock, so late ticks must not delay their renewal.
+	prover.pollDeadline = now.Add(time.Duration(pollTicks) * tickInterval)
 	d.options.Network.Send(prover.config.GetName(), message)
 }

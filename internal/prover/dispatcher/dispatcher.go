@@ -66,6 +66,9 @@ type Dispatcher struct {
 	poolSlowdown float64
 	// poolJitter is the median link's jitter. One prover that pauses therefore lengthens no timeout.
 	poolJitter time.Duration
+	// tickLateness is the time between ticks beyond two intervals. The last tick came at tickTime of readClock.
+	tickLateness detector.DelayEstimator
+	tickTime     time.Duration
 	// milestoneTime is the time of an attempt's last milestone, which also waits for the witness check.
 	milestoneTime detector.DelayEstimator
 	// blocks are in the order of Enqueue. Each shard's backlog cap limits them.
@@ -97,6 +100,8 @@ func New(options Options) *Dispatcher {
 	d.status.Store(&Status{Slowdown: 1})
 	eventloop.Repeat(options.Loop, tickInterval, func() bool {
 		d.ticks++
+		d.tickLateness.Observe(max(0, d.readClock()-d.tickTime-2*tickInterval))
+		d.tickTime = d.readClock()
 		d.updateCount = 0
 		d.assessProvers()
 		d.endAdoptions()

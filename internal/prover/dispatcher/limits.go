@@ -16,6 +16,8 @@ const (
 	demandPollTicks = prover.DemandPollTicks
 	// unreachableTicks without a report, which is more than two polls, make a prover unreachable.
 	unreachableTicks = 50
+	// lateTicksPerRenewal times the lateness of this node's ticks extend its demands and leases.
+	lateTicksPerRenewal = 4
 	// avoidTicks is how long a prover is avoided after it lost a resent job or returned an invalid proof.
 	avoidTicks = 40
 	// probeTicks separates the redundant jobs that measure a slow, idle prover again.

@@ -18,6 +18,7 @@ type remoteProver struct {
 	iterationsPerSecond              uint64
 	reportTick                       int
 
+	pollDeadline                                time.Time
 	nextPollTick, nextProbeTick, avoidUntilTick int
 	link                                        link
 	// isAwaited means that the prover has not reported since the demand of awaitTick.

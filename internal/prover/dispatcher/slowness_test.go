@@ -159,3 +159,19 @@ func TestSlowLinksCauseFewDuplicates(t *testing.T) {
 		})
 	}
 }
+
+func TestNodesWithLateTicksKeepTheirJobs(t *testing.T) {
+	t.Parallel()
+	const pauseTime = 300 * time.Millisecond
+	c := newTestCluster(t, clusterOptions{nodeCount: 3, shardCount: 6, proverCount: 2, workerCount: 1, proofTime: 3 * time.Second})
+	for _, node := range c.nodes {
+		for start := c.DrawDuration(0, pauseTime); start < time.Minute; start += pauseTime + 5*time.Millisecond {
+			c.AfterFunc(start, node.Pause)
+			c.AfterFunc(start+pauseTime, node.Resume)
+		}
+	}
+	c.measureLoad(time.Minute)
+	if proofCount := len(c.results) + c.countRunningJobs(); c.jobCount > proofCount+1 {
+		t.Errorf("%d jobs were sent for %d proofs, expected at most one more", c.jobCount, proofCount)
+	}
+}

@@ -88,7 +88,7 @@ func (s *Server) addJob(node string, request *wire.ProofJob) error {
 		s.resumeJob(job, request.GetProgress())
 	}
 	job.progress.Store(new(job.evaluation.GetProgress()))
-	job.renewLease(node, s.options.Loop.Now())
+	s.renewLease(job, node)
 	if len(s.jobs) == 0 {
 		s.progressTime = s.options.Loop.Now()
 	}

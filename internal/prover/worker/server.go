@@ -38,6 +38,8 @@ type Options struct {
 
 // Server proves the jobs that nodes send. It keeps no ledger state.
 type Server struct {
+	// jitters has the value of each node's last demand, which extends its leases.
+	jitters map[string]time.Duration
 	options Options
 	metrics serverMetrics
 	// jobs has one element per busy worker, and then at most as many that wait for a worker.
@@ -60,7 +62,7 @@ type Server struct {
 func NewServer(options Options) *Server {
 	options.Workers = cmp.Or(options.Workers, runtime.NumCPU())
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	return &Server{options: options, metrics: newServerMetrics(options.Metrics, options.Workers)}
+	return &Server{jitters: map[string]time.Duration{}, options: options, metrics: newServerMetrics(options.Metrics, options.Workers)}
 }
 
 // HandleMessage implements wire.Handler.
@@ -92,8 +94,9 @@ func (s *Server) handleDemand(node string, demand *wire.WorkerDemand) {
 		s.queue.releaseOffer(node)
 	}
 	s.queue.setDemand(node, demand, s.options.Loop.Now())
+	s.jitters[node] = decodeLinkDelay(demand.GetJitterMicros())
 	for _, subscription := range demand.GetSubscriptions() {
-		s.handleSubscription(node, subscription, decodeLinkDelay(demand.GetJitterMicros()))
+		s.handleSubscription(node, subscription)
 	}
 	s.offerWorkers()
 	report := s.buildReport(node)
@@ -104,7 +107,7 @@ func (s *Server) handleDemand(node string, demand *wire.WorkerDemand) {
 func (s *Server) handleJob(node string, request *wire.ProofJob) {
 	s.queue.releaseOffer(node)
 	if job := s.findJob(request.GetId()); job != nil {
-		job.renewLease(node, s.options.Loop.Now())
+		s.renewLease(job, node)
 		s.offerWorkers()
 	} else {
 		// A job whose offer has expired is queued too, or takes a worker that is reserved for another. Otherwise no job

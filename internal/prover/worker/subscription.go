@@ -28,13 +28,13 @@ func (j *runningJob) findSubscriber(node string) *subscriber {
 }
 
 // renewLease subscribes node if necessary. A new subscriber asks for the part of the log that it lacks.
-func (j *runningJob) renewLease(node string, now time.Time) *subscriber {
+func (s *Server) renewLease(j *runningJob, node string) *subscriber {
 	renewed := j.findSubscriber(node)
 	if renewed == nil {
 		renewed = &subscriber{node: node, sentLogBytes: len(j.progress.Load().Log)}
 		j.subscribers = append(j.subscribers, renewed)
 	}
-	renewed.leaseEnd = now.Add(leaseTimeout)
+	renewed.leaseEnd = s.options.Loop.Now().Add(leaseTimeout + s.jitters[node])
 	return renewed
 }
 
@@ -43,9 +43,9 @@ func (j *runningJob) isOrphaned(now time.Time) bool {
 	return !slices.ContainsFunc(j.subscribers, func(s *subscriber) bool { return s.hasLease(now) })
 }
 
-func (s *Server) handleSubscription(node string, subscription *wire.ProofSubscription, jitter time.Duration) {
+func (s *Server) handleSubscription(node string, subscription *wire.ProofSubscription) {
 	if job := s.findJob(subscription.GetJobId()); job != nil {
-		renewed := job.renewLease(node, s.options.Loop.Now().Add(jitter))
+		renewed := s.renewLease(job, node)
 		if subscription.ResendOffset != nil {
 			renewed.sentLogBytes = int(min(subscription.GetResendOffset(), uint64(renewed.sentLogBytes)))
 		}
@@ -76,7 +76,7 @@ func (s *Server) handleAdoption(node string, adoption *wire.ProofAdoption) {
 			former.leaseEnd = now
 		}
 		if prover.IsAdopted(job.record, adoption) {
-			job.renewLease(node, now)
+			s.renewLease(job, node)
 			reply.RunningJobs = append(reply.RunningJobs, job.record)
 		}
 	}
