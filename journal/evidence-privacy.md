@@ -115,7 +115,7 @@ The same reading of everything else that one party gets:
 | A hold's, capture's or void's | The hold's slot, which tells how many holds the shard has had open | The same |
 | A linked operation's | Its position in the group and the group's size | Only whether a next one follows |
 | A capture whose one credit goes to a third account | The hold's payee | Counts as several payees. The first version took that account for a payee with a view, and panicked in its test |
-| `GetTransfers` | A merchant's token without `read` got all credits of any split whose ID it knew | Details only for the token's own payers |
+| `GetTransfers` | A merchant's token without `read` got all credits of any split whose ID it knew | A key outside the token's payers is refused |
 | Statements, balance evidence | Nothing | |
 | The feed | Whole operations, also with an account filter | Kept: it needs `read`, which covers all accounts |
 

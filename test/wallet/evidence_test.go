@@ -57,7 +57,11 @@ func TestLookupShowsAnOperationOnlyToItsPayerOrAReader(t *testing.T) {
 		var response pollardv1.GetTransfersResponse
 		caller.callMethod("GetTransfers", "keys", map[string]any{"id": split.ID, "from": split.From}, &response)
 		found := response.GetReceipts()[0]
-		w.requireStatus(found, client.StatusFinal, "")
+		if test.hasDetails {
+			w.requireStatus(found, client.StatusFinal, "")
+		} else {
+			w.requireStatus(found, client.StatusRefused, "permission_denied")
+		}
 		if hasDetails := found.Transfer != nil || found.RefundedAmount != nil || found.Caller != nil; hasDetails != test.hasDetails {
 			t.Errorf("the token %+v got %v", test, found)
 		}

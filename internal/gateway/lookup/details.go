@@ -7,7 +7,6 @@ import (
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
-	"github.com/pollard-pay/pollard/internal/gateway/auth"
 	"github.com/pollard-pay/pollard/internal/gateway/backend"
 	"github.com/pollard-pay/pollard/internal/gateway/convert"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
@@ -25,15 +24,13 @@ const (
 )
 
 // addDetails sets Transfer, Caller and RefundedAmount in the ordered ones of receipts, as far as it can read them.
-// receipts[indexes[i]] is about keys[i]. A token without the read scope gets them only for its own payers, since a payee
-// knows the key of a split and must not see its other credits.
+// receipts[indexes[i]] is about keys[i].
 func (s *Service) addDetails(ctx context.Context, keys []block.Key, indexes []uint32, receipts []*pollardv1.Receipt) error {
 	var ordered []*pollardv1.Receipt
 	var orderedKeys []backend.ShardKey
 	var height block.Height
-	caller := auth.GetCaller(ctx)
 	for position, key := range keys {
-		if answer := receipts[indexes[position]]; answer.GetHeight() != 0 && (caller.HasScope(auth.ScopeRead) || caller.HasPayer(key.From)) {
+		if answer := receipts[indexes[position]]; answer.GetHeight() != 0 {
 			ordered, height = append(ordered, answer), max(height, block.Height(answer.GetHeight()))
 			orderedKeys = append(orderedKeys, backend.ShardKey{Key: key, Shard: key.From.Shard(s.ledger.ShardCount)})
 		}
