@@ -71,7 +71,8 @@ func runTests(m *testing.M) (exitCode int, err error) {
 	return exitCode, errors.Join(err, os.RemoveAll(temporaryDirectory), unlock())
 }
 
-func hasRaceDetector() bool {
+// HasRaceDetector reports whether the test, and so the binary from GetBinary, was built with -race.
+func HasRaceDetector() bool {
 	info, ok := debug.ReadBuildInfo()
 	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
@@ -102,12 +103,12 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 			return "", err
 		}
 	}
-	path := filepath.Join(cacheDirectory, fmt.Sprint("race-", hasRaceDetector()), "pollard")
-	overlay, err := writeOverlay(root, temporaryDirectory, []Edit{newProofWorkEdit(calibrationFile, hasRaceDetector())})
+	path := filepath.Join(cacheDirectory, fmt.Sprint("race-", HasRaceDetector()), "pollard")
+	overlay, err := writeOverlay(root, temporaryDirectory, []Edit{newProofWorkEdit(calibrationFile, HasRaceDetector())})
 	if err != nil {
 		return "", err
 	}
-	output, err := exec.Command("go", "build", "-C", root, "-buildvcs=false", fmt.Sprint("-race=", hasRaceDetector()), overlay, "-o", path, "./cmd/pollard").CombinedOutput()
+	output, err := exec.Command("go", "build", "-C", root, "-buildvcs=false", fmt.Sprint("-race=", HasRaceDetector()), overlay, "-o", path, "./cmd/pollard").CombinedOutput()
 	if err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
 	}

@@ -112,7 +112,7 @@ func findEnclosingTest[Value any](tests map[string]Value, testName string) (stri
 // computeCapacity returns the number of processes for which this machine has cores and memory.
 func computeCapacity() int {
 	cores, bytes := coresPerProcess, uint64(bytesPerProcess)
-	if hasRaceDetector() {
+	if HasRaceDetector() {
 		cores, bytes = coresPerRaceProcess, bytesPerRaceProcess
 	}
 	capacity := int(float64(runtime.GOMAXPROCS(0)) / cores)
