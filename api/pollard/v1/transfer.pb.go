@@ -549,8 +549,7 @@ type Receipt struct {
 	// Set in a lookup of a hold whose ending is final: KIND_CAPTURE, KIND_VOID or KIND_EXPIRE_HOLD.
 	HoldEnding *Kind `protobuf:"varint,12,opt,name=hold_ending,json=holdEnding,proto3,enum=pollard.v1.Kind,oneof" json:"hold_ending,omitempty"`
 	// The next three fields are set by GetTransfers, for STATUS_FINAL and STATUS_REJECTED. One that cannot be read
-	// within a second is left out, since the status must not wait for it. A token without the read scope gets
-	// them only for its own payers.
+	// within a second is left out, since the status must not wait for it.
 	//
 	// The operation as it was submitted.
 	Transfer *Transfer `protobuf:"bytes,20,opt,name=transfer,proto3" json:"transfer,omitempty"`
