@@ -53,12 +53,7 @@ func TestSlowPeerIsReached(t *testing.T) {
 
 func TestNewAddressEndsALongHandshake(t *testing.T) {
 	t.Parallel()
-	authority := newAuthority(t)
-	sender := startEndpoint(t, endpointOptions{name: "node-1", issuer: authority, trusted: authority})
-	receiver := startEndpoint(t, endpointOptions{name: "node-2", issuer: authority, trusted: authority})
-	hung := mustSucceed(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
-	defer hung.Close()
-	sender.SetAddress("node-2", hung.Addr().String())
+	sender, receiver, hung := startPairWithHungListener(t)
 	// This makes the handshake timeout far longer than testTimeout.
 	timer := &sender.getPeer("node-2").bulk.backoff.timer
 	timer.MaxDoublingCount = 10

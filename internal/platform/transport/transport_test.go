@@ -185,13 +185,19 @@ func TestForeignPeersAreRefused(t *testing.T) {
 	}
 }
 
-func TestSilentConnectionIsReplaced(t *testing.T) {
+// startPairWithHungListener gives sender the address of hung, which nothing serves, instead of that of receiver.
+func startPairWithHungListener(t *testing.T) (sender, receiver *endpoint, hung net.Listener) {
 	authority := newAuthority(t)
-	sender := startEndpoint(t, endpointOptions{name: "node-1", issuer: authority, trusted: authority})
-	receiver := startEndpoint(t, endpointOptions{name: "node-2", issuer: authority, trusted: authority})
-	listener := mustSucceed(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
-	defer listener.Close()
-	sender.SetAddress("node-2", listener.Addr().String())
+	sender = startEndpoint(t, endpointOptions{name: "node-1", issuer: authority, trusted: authority})
+	receiver = startEndpoint(t, endpointOptions{name: "node-2", issuer: authority, trusted: authority})
+	hung = mustSucceed(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
+	t.Cleanup(func() { hung.Close() })
+	sender.SetAddress("node-2", hung.Addr().String())
+	return sender, receiver, hung
+}
+
+func TestSilentConnectionIsReplaced(t *testing.T) {
+	sender, receiver, listener := startPairWithHungListener(t)
 	sender.SendBulk("node-2", &wire.Genesis{})
 	// This connection completes its handshake and then stays open without reading, as after a power loss.
 	silent := tls.Server(mustSucceed(listener.Accept()), receiver.newTLSConfig())
