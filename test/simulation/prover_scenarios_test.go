@@ -14,13 +14,14 @@ import (
 )
 
 // runPoolScenario runs script on a healthy cluster of 8 shards, 4 nodes and 4 provers, and then makes all the usual checks.
-func runPoolScenario(t *testing.T, workerCount int, script func(*simulation)) {
+func runPoolScenario(t *testing.T, override func(*parameters), script func(*simulation)) {
 	s := newSimulation(*firstSeed, getLogOutput(), func(p *parameters) {
 		*p = parameters{
-			shardCount: 8, nodeCount: 4, replicaCount: 3, proverCount: 4, workerCount: workerCount, proofTime: 200 * time.Millisecond,
+			shardCount: 8, nodeCount: 4, replicaCount: 3, proverCount: 4, workerCount: 16, proofTime: 200 * time.Millisecond,
 			timeOrderedIDShare: 1, maxLatency: time.Millisecond,
 		}
 		p.ordererTuning.DisableBackgroundWork = true
+		override(p)
 	})
 	if err := s.run(func() {
 		s.requireRecovery()
@@ -62,7 +63,7 @@ func TestProverThatReportsButStopsComputing(t *testing.T) {
 		"hung witness check": func(m *machine) { m.process.MaxWorkDelay = 1000 * time.Hour },
 	} {
 		t.Run(name, func(t *testing.T) {
-			runPoolScenario(t, 16, func(s *simulation) {
+			runPoolScenario(t, func(*parameters) {}, func(s *simulation) {
 				healthy := s.loadEveryShard(time.Second)
 				stall(s.findNextProver())
 				early, late := s.loadEveryShard(time.Second), s.loadEveryShard(3*time.Second)
@@ -106,7 +107,7 @@ func TestShardsOfANodeWithSlowLinksKeepTheirShareOfProvers(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runPoolScenario(t, 1, func(s *simulation) {
+			runPoolScenario(t, func(p *parameters) { p.workerCount = 1 }, func(s *simulation) {
 				healthy := s.loadEveryShard(3 * time.Second)
 				baseline := s.findWorstLatency(healthy)
 				slowDown(s)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/chunked"
+	"github.com/pollard-pay/pollard/internal/platform/detector"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
@@ -36,21 +37,23 @@ type Download struct {
 	IsAcknowledged bool
 
 	loop   eventloop.Loop
+	timer  *detector.ProgressTimer
 	chunks *chunked.Download[uint64]
 	data   []byte
 	// done is nil once the download has ended.
 	done func(Result, error)
 }
 
-// Start begins a download from source. done runs once on loop, unless Cancel is called first.
-func Start(loop eventloop.Loop, network wire.Network, source string, done func(Result, error)) *Download {
-	d := &Download{Source: source, loop: loop, done: done}
+// Start begins a download from source. done runs once on loop, unless Cancel is called first. The caller passes
+// the same timer to each of its downloads.
+func Start(loop eventloop.Loop, network wire.Network, source string, timer *detector.ProgressTimer, done func(Result, error)) *Download {
+	d := &Download{Source: source, loop: loop, timer: timer, done: done}
 	d.chunks = chunked.StartDownload(chunked.DownloadOptions[uint64]{
-		Loop: loop, RetryInterval: retryInterval, Timeout: chunkTimeout,
-		RequestChunk: func(id, offset uint64) {
-			network.Send(source, &wire.ChainSnapshotRequest{DownloadId: id, Offset: offset})
+		Loop: loop, RetryInterval: retryInterval, Timeout: chunkTimeout, Timer: timer,
+		RequestChunk: func(id, offset, probeNumber uint64) {
+			network.Send(source, &wire.ChainSnapshotRequest{DownloadId: id, Offset: offset, ProbeNumber: probeNumber})
 		},
-		OnTimeout: func() { d.finish(Result{}, fmt.Errorf("%s sent no snapshot chunk for %v", source, chunkTimeout)) },
+		OnTimeout: func() { d.finish(Result{}, fmt.Errorf("a snapshot chunk from %s timed out", source)) },
 	})
 	return d
 }
@@ -64,6 +67,7 @@ func (d *Download) Cancel() {
 // HandleChunk takes the next chunk, and ignores any other.
 func (d *Download) HandleChunk(chunk *wire.ChainSnapshotChunk) {
 	d.IsAcknowledged = d.IsAcknowledged || d.chunks.IsExpected(chunk.GetDownloadId(), chunk.GetOffset())
+	d.chunks.HandleProbeReply(chunk.GetDownloadId(), chunk.GetProbeNumber())
 	if len(chunk.GetData()) == 0 || !d.chunks.AcceptChunk(chunk.GetDownloadId(), chunk.GetOffset()) {
 		return
 	}
@@ -71,6 +75,7 @@ func (d *Download) HandleChunk(chunk *wire.ChainSnapshotChunk) {
 	case len(d.data) >= maxSnapshotBytes:
 		d.finish(Result{}, fmt.Errorf("snapshot from %s exceeds the limit of %d bytes", d.Source, maxSnapshotBytes))
 	case chunk.GetIsLast():
+		d.timer.Reset()
 		var result Result
 		var err error
 		d.loop.Go(func() { result, err = Decode(d.data) }, func() { d.finish(result, err) })

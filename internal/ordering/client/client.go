@@ -97,6 +97,7 @@ type Client struct {
 	reads         reads
 	proposer      *proposer
 	queries       map[uint64]*query
+	catchUpTimer  detector.ProgressTimer
 	statusPolls   map[uint64]*statusPoll
 	// target and targetTerm are those for which pending requests were last sent.
 	target          *orderer

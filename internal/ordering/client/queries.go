@@ -19,6 +19,8 @@ const (
 	// queryRefusalDelay is the wait after a refusal. An orderer refuses until it has the node's height.
 	queryRefusalDelay = 5 * time.Millisecond
 	queryTimeout      = 3 * time.Second
+	// catchUpTimeout replaces queryTimeout while a replica waits for the entries of a running orderer.
+	catchUpTimeout = 10 * time.Second
 )
 
 // ChainRecord is an ordered header and the proof that covers it.
@@ -128,23 +130,36 @@ func (c *Client) fetchPages(message *wire.ChainQuery, records []ChainRecord, don
 		}
 	}
 	c.queries[message.GetRequestId()] = pending
-	c.sendQuery(pending)
+	c.sendQuery(pending, message)
 }
 
-func (c *Client) sendQuery(pending *query) {
-	c.network.Send(c.routes.orderers[pending.ordererIndex].name, pending.message)
-	c.scheduleQueryRetry(pending, max(queryRetryInterval, c.getMessageDelay()))
+func (c *Client) sendQuery(pending *query, message *wire.ChainQuery) {
+	c.network.Send(c.routes.orderers[pending.ordererIndex].name, message)
+	// The replicas of an emptied node together ask for megabytes, so a late reply may only be queued on a slow link.
+	isCatchUp := pending.message.GetKind() == wire.ChainQuery_KIND_SHARD && pending.message.GetLimit() > 1
+	c.scheduleQueryRetry(pending, max(queryRetryInterval, c.getMessageDelay()), isCatchUp)
 }
 
-func (c *Client) scheduleQueryRetry(pending *query, delay time.Duration) {
+func (c *Client) scheduleQueryRetry(pending *query, delay time.Duration, mayProbe bool) {
 	pending.cancelRetry = c.loop.AfterFunc(delay, func() {
-		if timeout := c.GetStepDelay().GetTimeout(queryTimeout, requestSteps); c.loop.Now().Sub(pending.startTime) > timeout {
+		shouldProbe, timeout := mayProbe && !c.routes.orderers[pending.ordererIndex].silence.IsSilent(), queryTimeout
+		if shouldProbe {
+			timeout = c.catchUpTimer.GetTimeout(catchUpTimeout)
+		}
+		if timeout = c.GetStepDelay().GetTimeout(timeout, requestSteps); c.loop.Now().Sub(pending.startTime) > timeout {
+			if shouldProbe {
+				c.catchUpTimer.Expire()
+			}
 			delete(c.queries, pending.message.GetRequestId())
 			pending.done(nil, fmt.Errorf("%w: a chain query failed for %v: %s", ErrUnavailable, timeout, pending.lastError))
 			return
 		}
+		if shouldProbe {
+			c.sendQuery(pending, &wire.ChainQuery{RequestId: pending.message.GetRequestId(), IsProbe: true})
+			return
+		}
 		pending.ordererIndex = (pending.ordererIndex + 1) % len(c.routes.orderers)
-		c.sendQuery(pending)
+		c.sendQuery(pending, pending.message)
 	})
 }
 
@@ -154,11 +169,13 @@ func (c *Client) handleChainReply(sender *orderer, reply *wire.ChainReply) {
 	case pending == nil:
 	case reply.GetError() == "":
 		pending.cancelRetry()
-		delete(c.queries, reply.GetRequestId())
+		if delete(c.queries, reply.GetRequestId()); len(c.queries) == 0 {
+			c.catchUpTimer.Reset()
+		}
 		pending.done(reply, nil)
 	case sender == c.routes.orderers[pending.ordererIndex]:
 		pending.cancelRetry()
 		pending.lastError = sender.name + ": " + reply.GetError()
-		c.scheduleQueryRetry(pending, queryRefusalDelay)
+		c.scheduleQueryRetry(pending, queryRefusalDelay, false)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/ordering/chainsnapshot"
+	"github.com/pollard-pay/pollard/internal/platform/detector"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -51,7 +52,8 @@ type stream struct {
 	// minSnapshotIndex, unless 0, means that the node needs a snapshot at this index or later.
 	minSnapshotIndex uint64
 	// While download is set, updates are ignored, so that the stream does not pass the snapshot.
-	download *chainsnapshot.Download
+	download      *chainsnapshot.Download
+	downloadTimer detector.ProgressTimer
 	// snapshot is downloaded, and waits until the stream reaches it or turns out to be compacted.
 	snapshot *chainsnapshot.Result
 }
@@ -238,7 +240,7 @@ func (c *Client) maybeStartDownload() {
 		return
 	}
 	s.waitTicks = 0
-	s.download = chainsnapshot.Start(c.loop, c.network, s.source.name, func(result chainsnapshot.Result, err error) {
+	s.download = chainsnapshot.Start(c.loop, c.network, s.source.name, &s.downloadTimer, func(result chainsnapshot.Result, err error) {
 		source := s.source
 		if err != nil || result.Message.GetPosition().GetIndex() < max(s.minSnapshotIndex, s.index) {
 			c.logger.Info("chain snapshot is unavailable or too old", "orderer", source.name, "error", err)

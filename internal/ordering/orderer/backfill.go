@@ -2,8 +2,10 @@ package orderer
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/detector"
 	"github.com/pollard-pay/pollard/internal/platform/disk"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
@@ -11,16 +13,17 @@ import (
 const (
 	// backfillRecords bounds one reply, whose hashes the loop verifies in about a millisecond.
 	backfillRecords = 1024
-	// backfillTicks (500 ms) is the wait for one peer.
-	backfillTicks = 20
+	// backfillTicks (500 ms) is the wait before each probe, or for a silent peer. backfillTimeout is the wait for any other peer.
+	backfillTicks   = 20
+	backfillTimeout = 10 * time.Second
 )
 
 // backfill verifies that the stored records lead to the state's chain hash, and copies from peers those
 // that a snapshot skipped. It runs while the orderer votes and applies.
 type backfill struct {
 	*environment
-	records   *chainStore
-	peerNames []string
+	records *chainStore
+	peers   []*peer
 
 	// target is the records' unverifiedTip when the work in progress began. The work is void once they differ.
 	target *chainTip
@@ -28,7 +31,9 @@ type backfill struct {
 	tip       *chainTip
 	requestID uint64
 	peerIndex int
+	isRefused bool
 	retryTick int
+	timer     detector.ProgressTimer
 }
 
 func (b *backfill) isWaitingForPeer() bool {
@@ -42,9 +47,19 @@ func (b *backfill) tick() {
 	if b.target != b.records.unverifiedTip {
 		b.target, b.tip = b.records.unverifiedTip, nil
 		b.loadTip(b.target)
-	} else if b.tip != nil && b.tickCount >= b.retryTick {
-		b.peerIndex++
+	} else if b.tip != nil && b.tickCount >= b.retryTick && len(b.peers) > 0 {
+		b.retryRequest()
+	}
+}
+
+// retryRequest only probes a running peer, whose reply may be queued on a slow link.
+func (b *backfill) retryRequest() {
+	if source := b.peers[b.peerIndex]; b.isRefused || source.silence.IsSilent() || b.timer.Tick(backfillTicks*tickInterval, backfillTimeout) {
+		b.peerIndex = (b.peerIndex + 1) % len(b.peers)
 		b.sendRequest()
+	} else {
+		b.retryTick = b.tickCount + backfillTicks
+		b.network.Send(source.name, &wire.ChainQuery{RequestId: b.requestID, IsProbe: true})
 	}
 }
 
@@ -78,6 +93,7 @@ func (b *backfill) advanceTip(target *chainTip, tip chainTip) {
 		b.tip, b.requestID = &tip, b.drawNonce()
 		b.sendRequest()
 	case tip == *target:
+		b.timer.Reset()
 		b.target, b.records.unverifiedTip, b.records.completeHeight = nil, nil, b.records.lastHeight
 	default:
 		b.restartCopy(fmt.Errorf("height %d has chain hashes %s and %s", tip.height, tip.hash, target.hash))
@@ -85,8 +101,9 @@ func (b *backfill) advanceTip(target *chainTip, tip chainTip) {
 }
 
 func (b *backfill) sendRequest() {
-	if b.retryTick = b.tickCount + backfillTicks; len(b.peerNames) > 0 {
-		b.network.Send(b.peerNames[b.peerIndex%len(b.peerNames)], &wire.ChainQuery{
+	b.timer.Renew()
+	if b.isRefused, b.retryTick = false, b.tickCount+backfillTicks; len(b.peers) > 0 {
+		b.network.Send(b.peers[b.peerIndex].name, &wire.ChainQuery{
 			RequestId: b.requestID, From: uint64(b.tip.height) + 1, MaxHeight: uint64(b.target.height), Limit: backfillRecords, WithProofs: true,
 		})
 	}
@@ -97,7 +114,7 @@ func (b *backfill) handleReply(reply *wire.ChainReply) {
 		return
 	}
 	if len(reply.GetRecords()) == 0 {
-		b.retryTick = b.tickCount
+		b.isRefused, b.retryTick = true, b.tickCount
 		return
 	}
 	target, tip := b.target, *b.tip

@@ -124,6 +124,9 @@ func (c *chainStore) runQuery(query *wire.ChainQuery, done func(*wire.ChainReply
 // verifies them. refusal, unless empty, is a reason not to answer.
 func (c *chainStore) handleQuery(from wire.Peer, query *wire.ChainQuery, refusal string) {
 	switch {
+	case query.GetIsProbe():
+		c.network.SendBulk(from.Name, &wire.ChainReply{RequestId: query.GetRequestId(), Error: "no reply"})
+		return
 	case c.runningQueryCount >= maxRunningQueries:
 		refusal = fmt.Sprintf("%d queries are running", maxRunningQueries)
 	case query.GetMaxHeight() > uint64(c.lastHeight):

@@ -82,7 +82,7 @@ func newMember(options Options, env *environment, data *storage.Storage) (*membe
 	m.election = newElection(env, m.raft, m.recovery, succession{m.peers, getConfig})
 	m.clock = newLedgerClock(env, m.peers, m.applier, log.listEntriesAfter(m.applier.position.GetIndex()))
 	m.proposals = &proposalQueue{environment: env, raft: m.raft, clock: m.clock, expiryTicks: map[proposalKey]int{}}
-	m.backfill = &backfill{environment: env, records: m.records, peerNames: m.peers.listOtherNames()}
+	m.backfill = &backfill{environment: env, records: m.records, peers: m.peers.listOthers()}
 	m.expiry = &expiry{environment: env, records: m.records}
 	m.streams = &streamServer{environment: env, applier: m.applier, canServeState: m.canServeState}
 	m.reads = &readServer{environment: env, raft: m.raft}

@@ -99,11 +99,13 @@ func (s *peerSet) findByID(id uint64) *peer {
 	return s.all[id-1]
 }
 
+func (s *peerSet) listOthers() []*peer {
+	return slices.DeleteFunc(slices.Clone(s.all), func(other *peer) bool { return other == s.self })
+}
+
 func (s *peerSet) listOtherNames() (names []string) {
-	for _, other := range s.all {
-		if other != s.self {
-			names = append(names, other.name)
-		}
+	for _, other := range s.listOthers() {
+		names = append(names, other.name)
 	}
 	return names
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/ordering/chainsnapshot"
+	"github.com/pollard-pay/pollard/internal/platform/detector"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -13,8 +14,9 @@ type snapshotReceiver struct {
 	*environment
 	raft *raftNode
 	// onReceived gets the offer, changed to describe the downloaded state.
-	onReceived func(offer *raftpb.Message, checkpoint *wire.ChainSnapshot, state *chain.State)
-	download   *chainsnapshot.Download
+	onReceived    func(offer *raftpb.Message, checkpoint *wire.ChainSnapshot, state *chain.State)
+	download      *chainsnapshot.Download
+	downloadTimer detector.ProgressTimer
 }
 
 func (s *snapshotReceiver) handleChunk(chunk *wire.ChainSnapshotChunk) {
@@ -35,7 +37,7 @@ func (s *snapshotReceiver) handleOffer(leader *peer, offer *raftpb.Message) {
 		s.download.Cancel()
 	}
 	incarnation := leader.incarnation
-	s.download = chainsnapshot.Start(s.loop, s.network, leader.name, func(result chainsnapshot.Result, err error) {
+	s.download = chainsnapshot.Start(s.loop, s.network, leader.name, &s.downloadTimer, func(result chainsnapshot.Result, err error) {
 		download := s.download
 		var state *chain.State
 		s.loop.Go(func() {

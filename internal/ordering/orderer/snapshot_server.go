@@ -51,14 +51,21 @@ func (s *snapshotServer) handleRequest(from wire.Peer, request *wire.ChainSnapsh
 	}, func() {
 		*data = encoded
 		s.applier.history.minByteCount = min(logBytesPerSnapshotByte*len(encoded), maxSnapshotLogBytes)
-		s.sendChunk(from.Name, request, encoded)
+		s.sendChunk(from.Name, &wire.ChainSnapshotRequest{DownloadId: request.GetDownloadId()}, encoded)
 	})
 }
 
+// sendChunk only acknowledges the request while data is nil.
 func (s *snapshotServer) sendChunk(recipient string, request *wire.ChainSnapshotRequest, data []byte) {
-	rest := data[min(request.GetOffset(), uint64(len(data))):]
-	size := min(len(rest), s.tuning.SnapshotChunkBytes)
-	s.network.SendBulk(recipient, &wire.ChainSnapshotChunk{
-		DownloadId: request.GetDownloadId(), Offset: request.GetOffset(), Data: rest[:size], IsLast: size == len(rest),
-	})
+	chunk := &wire.ChainSnapshotChunk{DownloadId: request.GetDownloadId(), Offset: request.GetOffset()}
+	if data == nil {
+		s.network.Send(recipient, chunk)
+		return
+	}
+	if chunk.ProbeNumber = request.GetProbeNumber(); chunk.GetProbeNumber() == 0 {
+		rest := data[min(request.GetOffset(), uint64(len(data))):]
+		size := min(len(rest), s.tuning.SnapshotChunkBytes)
+		chunk.Data, chunk.IsLast = rest[:size], size == len(rest)
+	}
+	s.network.SendBulk(recipient, chunk)
 }

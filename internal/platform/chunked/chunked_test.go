@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pollard-pay/pollard/internal/platform/detector"
 	"github.com/pollard-pay/pollard/internal/platform/simulator"
 )
 
@@ -14,8 +15,8 @@ func TestDownloadRetriesAndTimesOutOnlyWhileItWaits(t *testing.T) {
 	var requests []int
 	timeoutCount := 0
 	download := StartDownload(DownloadOptions[int]{
-		Loop: scheduler.NewProcess().NewLoop(""), RetryInterval: time.Second, Timeout: 3 * time.Second,
-		RequestChunk: func(downloadID uint64, cursor int) { id, requests = downloadID, append(requests, cursor) },
+		Loop: scheduler.NewProcess().NewLoop(""), RetryInterval: time.Second, Timeout: 3 * time.Second, Timer: new(detector.ProgressTimer),
+		RequestChunk: func(downloadID uint64, cursor int, _ uint64) { id, requests = downloadID, append(requests, cursor) },
 		OnTimeout:    func() { timeoutCount++ },
 	})
 	scheduler.RunFor(1500 * time.Millisecond)
@@ -28,6 +29,56 @@ func TestDownloadRetriesAndTimesOutOnlyWhileItWaits(t *testing.T) {
 	download.RequestNext(8)
 	if expected := []int{0, 0, 7, 7, 7}; !slices.Equal(requests, expected) || timeoutCount != 1 || download.AcceptChunk(id, 8) {
 		t.Errorf("requests are %v with %d timeouts, expected %v, 1 timeout and no further chunk", requests, timeoutCount, expected)
+	}
+}
+
+func TestOnlyAnOvertakingProbeRepeatsARequest(t *testing.T) {
+	scheduler := simulator.NewScheduler(1)
+	var id, lastProbe uint64
+	requestCount := 0
+	download := StartDownload(DownloadOptions[int]{
+		Loop: scheduler.NewProcess().NewLoop(""), RetryInterval: time.Second, Timeout: time.Hour, Timer: new(detector.ProgressTimer),
+		RequestChunk: func(downloadID uint64, _ int, probeNumber uint64) {
+			if id = downloadID; probeNumber == 0 {
+				requestCount++
+			} else {
+				lastProbe = probeNumber
+			}
+		},
+	})
+	if scheduler.RunFor(time.Minute); requestCount != 1 {
+		t.Errorf("requestCount is %d before any reply, expected 1", requestCount)
+	}
+	download.HandleProbeReply(id, lastProbe)
+	if download.HandleProbeReply(id, lastProbe); requestCount != 2 {
+		t.Errorf("requestCount is %d after two replies for one request, expected 2", requestCount)
+	}
+}
+
+func TestTransferCompletesWhenEachStepOutlastsBothTimeouts(t *testing.T) {
+	const timeout, stepTime, chunkCount = time.Second, 3 * time.Second, 3
+	scheduler := simulator.NewScheduler(1)
+	loop, timer := scheduler.NewProcess().NewLoop(""), new(detector.ProgressTimer)
+	uploads, isComplete := NewUploads[bool](loop, timeout, nil), false
+	var download *Download[int]
+	options := DownloadOptions[int]{Loop: loop, RetryInterval: timeout / 2, Timeout: timeout, Timer: timer}
+	options.OnTimeout = func() { download = StartDownload(options) }
+	// A chunk travels for stepTime, and its receiver then writes it for as long.
+	options.RequestChunk = func(id uint64, cursor int, probeNumber uint64) {
+		if _, exists := uploads.Renew("peer", id); probeNumber != 0 || !exists && cursor > 0 {
+			return
+		} else if !exists {
+			uploads.Add("peer", id, true)
+		}
+		loop.AfterFunc(stepTime, func() {
+			if download.AcceptChunk(id, cursor) {
+				isComplete = cursor == chunkCount-1
+				loop.AfterFunc(stepTime, func() { download.RequestNext(cursor + 1) })
+			}
+		})
+	}
+	if download = StartDownload(options); !scheduler.RunUntil(5*time.Minute, func() bool { return isComplete }) {
+		t.Error("the transfer is incomplete after 5 minutes")
 	}
 }
 

@@ -4,17 +4,24 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pollard-pay/pollard/internal/platform/detector"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
 )
 
 // maxUploadsPerRecipient lets a download survive a delayed request of an earlier one.
 const maxUploadsPerRecipient = 2
 
+// maxIdleDoublings bounds the time for which an abandoned upload holds its content.
+const maxIdleDoublings = 3
+
 // Uploads is the sending end. It holds the Content of each transfer while its recipient requests chunks.
 type Uploads[Content any] struct {
 	loop        eventloop.Loop
 	idleTimeout time.Duration
 	release     func(Content)
+	// timer doubles idleTimeout when a recipient asks for its upload in expiredIDs, and so was only slow.
+	timer      detector.ProgressTimer
+	expiredIDs map[string]uint64
 	// uploads is in the order of creation.
 	uploads []*upload[Content]
 }
@@ -29,7 +36,10 @@ type upload[Content any] struct {
 // NewUploads returns an empty table. release, which may be nil, runs once for each upload: after idleTimeout without
 // a request, when newer uploads to its recipient replace it, or in ReleaseAll.
 func NewUploads[Content any](loop eventloop.Loop, idleTimeout time.Duration, release func(Content)) *Uploads[Content] {
-	return &Uploads[Content]{loop: loop, idleTimeout: idleTimeout, release: release}
+	return &Uploads[Content]{
+		loop: loop, idleTimeout: idleTimeout, release: release,
+		timer: detector.ProgressTimer{MaxDoublingCount: maxIdleDoublings}, expiredIDs: map[string]uint64{},
+	}
 }
 
 // Renew returns the content of an upload, if it exists, and restarts its idle timeout.
@@ -40,6 +50,10 @@ func (u *Uploads[Content]) Renew(recipient string, id uint64) (content Content, 
 			u.startTimeout(existing)
 			return existing.content, true
 		}
+	}
+	if expiredID, exists := u.expiredIDs[recipient]; exists && expiredID == id {
+		delete(u.expiredIDs, recipient)
+		u.timer.Expire()
 	}
 	return content, false
 }
@@ -63,7 +77,10 @@ func (u *Uploads[Content]) ReleaseAll() {
 }
 
 func (u *Uploads[Content]) startTimeout(idle *upload[Content]) {
-	idle.cancelTimeout = u.loop.AfterFunc(u.idleTimeout, func() { u.removeUpload(idle) })
+	idle.cancelTimeout = u.loop.AfterFunc(u.timer.GetTimeout(u.idleTimeout), func() {
+		u.expiredIDs[idle.recipient] = idle.id
+		u.removeUpload(idle)
+	})
 }
 
 func (u *Uploads[Content]) removeUpload(removed *upload[Content]) {

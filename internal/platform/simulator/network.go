@@ -29,6 +29,8 @@ type Network struct {
 	// GetLinkDelay, if set, is added too. It models the distance between two processes. The first message of
 	// a connection then also waits two round trips, for the TCP and TLS handshakes. A bulk connection opens with the other one.
 	GetLinkDelay func(from, to string) time.Duration
+	// BulkRates limits the bytes a second of bulk messages that the named process receives. They queue without a limit.
+	BulkRates map[string]int
 	// Filter, if set, sees every message that is sent, and drops it by returning false.
 	Filter func(from wire.Peer, to string, message proto.Message) bool
 
@@ -37,6 +39,8 @@ type Network struct {
 	blockCounts  map[link]int
 	lastArrivals map[connection]time.Duration
 	traceHash    uint32
+	// idleTimes has the time at which each link of BulkRates has carried its queue.
+	idleTimes map[string]time.Duration
 }
 
 type link struct{ from, to string }
@@ -60,8 +64,8 @@ type Endpoint struct {
 func (s *Scheduler) NewNetwork() *Network {
 	return &Network{
 		MinLatency: 100 * time.Microsecond, MaxLatency: 500 * time.Microsecond, MaxDelay: time.Second, scheduler: s,
-		SendDelays: map[string]time.Duration{},
-		endpoints:  map[string]*Endpoint{}, blockCounts: map[link]int{}, lastArrivals: map[connection]time.Duration{},
+		SendDelays: map[string]time.Duration{}, BulkRates: map[string]int{}, idleTimes: map[string]time.Duration{},
+		endpoints: map[string]*Endpoint{}, blockCounts: map[link]int{}, lastArrivals: map[connection]time.Duration{},
 	}
 }
 
@@ -137,6 +141,10 @@ func (e *Endpoint) send(to string, message proto.Message, isBulk bool) {
 	}
 	if network.MaxStallTime > 0 && scheduler.now+latency > network.lastArrivals[route] {
 		latency += scheduler.DrawDuration(0, network.MaxStallTime)
+	}
+	if rate := network.BulkRates[to]; isBulk && rate > 0 {
+		network.idleTimes[to] = max(network.idleTimes[to], scheduler.now) + time.Duration(len(encoded))*time.Second/time.Duration(rate)
+		latency += network.idleTimes[to] - scheduler.now
 	}
 	arrival := max(scheduler.now+latency, network.lastArrivals[route])
 	network.lastArrivals[route] = arrival

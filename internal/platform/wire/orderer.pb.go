@@ -993,8 +993,10 @@ func (x *ChainSnapshot) GetIsConfigRecorded() bool {
 type ChainSnapshotRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A new value, with offset 0, makes the orderer take a snapshot.
-	DownloadId    uint64 `protobuf:"varint,1,opt,name=download_id,json=downloadId,proto3" json:"download_id,omitempty"`
-	Offset        uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	DownloadId uint64 `protobuf:"varint,1,opt,name=download_id,json=downloadId,proto3" json:"download_id,omitempty"`
+	Offset     uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	// Unless 0, the chunk was requested before. Once it is sent, the answer has this number and no data.
+	ProbeNumber   uint64 `protobuf:"varint,3,opt,name=probe_number,json=probeNumber,proto3" json:"probe_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1043,6 +1045,13 @@ func (x *ChainSnapshotRequest) GetOffset() uint64 {
 	return 0
 }
 
+func (x *ChainSnapshotRequest) GetProbeNumber() uint64 {
+	if x != nil {
+		return x.ProbeNumber
+	}
+	return 0
+}
+
 // ChainSnapshotChunk answers a ChainSnapshotRequest.
 type ChainSnapshotChunk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1050,6 +1059,7 @@ type ChainSnapshotChunk struct {
 	Offset        uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
 	IsLast        bool                   `protobuf:"varint,4,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	ProbeNumber   uint64                 `protobuf:"varint,5,opt,name=probe_number,json=probeNumber,proto3" json:"probe_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1110,6 +1120,13 @@ func (x *ChainSnapshotChunk) GetIsLast() bool {
 		return x.IsLast
 	}
 	return false
+}
+
+func (x *ChainSnapshotChunk) GetProbeNumber() uint64 {
+	if x != nil {
+		return x.ProbeNumber
+	}
+	return 0
 }
 
 // ChainRecord is what the orderers store for one height.
@@ -1186,7 +1203,9 @@ type ChainQuery struct {
 	WithProofs bool                   `protobuf:"varint,6,opt,name=with_proofs,json=withProofs,proto3" json:"with_proofs,omitempty"`
 	MaxHeight  uint64                 `protobuf:"varint,7,opt,name=max_height,json=maxHeight,proto3" json:"max_height,omitempty"`
 	// The sender's chain hash at max_height. An orderer answers a node only if it has the same one.
-	ChainHash     []byte `protobuf:"bytes,8,opt,name=chain_hash,json=chainHash,proto3" json:"chain_hash,omitempty"`
+	ChainHash []byte `protobuf:"bytes,8,opt,name=chain_hash,json=chainHash,proto3" json:"chain_hash,omitempty"`
+	// A probe has only the request_id of an earlier query. It is refused behind any records that are on their way.
+	IsProbe       bool `protobuf:"varint,9,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1275,6 +1294,13 @@ func (x *ChainQuery) GetChainHash() []byte {
 		return x.ChainHash
 	}
 	return nil
+}
+
+func (x *ChainQuery) GetIsProbe() bool {
+	if x != nil {
+		return x.IsProbe
+	}
+	return false
 }
 
 // ChainReply answers a ChainQuery.
@@ -2316,21 +2342,23 @@ const file_orderer_proto_rawDesc = "" +
 	"\rChainSnapshot\x125\n" +
 	"\bposition\x18\x01 \x01(\v2\x19.pollard.wire.LogPositionR\bposition\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12,\n" +
-	"\x12is_config_recorded\x18\x03 \x01(\bR\x10isConfigRecorded\"O\n" +
+	"\x12is_config_recorded\x18\x03 \x01(\bR\x10isConfigRecorded\"r\n" +
 	"\x14ChainSnapshotRequest\x12\x1f\n" +
 	"\vdownload_id\x18\x01 \x01(\x04R\n" +
 	"downloadId\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"z\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12!\n" +
+	"\fprobe_number\x18\x03 \x01(\x04R\vprobeNumber\"\x9d\x01\n" +
 	"\x12ChainSnapshotChunk\x12\x1f\n" +
 	"\vdownload_id\x18\x01 \x01(\x04R\n" +
 	"downloadId\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x17\n" +
-	"\ais_last\x18\x04 \x01(\bR\x06isLast\"g\n" +
+	"\ais_last\x18\x04 \x01(\bR\x06isLast\x12!\n" +
+	"\fprobe_number\x18\x05 \x01(\x04R\vprobeNumber\"g\n" +
 	"\vChainRecord\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12\x14\n" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\x12,\n" +
-	"\x06config\x18\x03 \x01(\v2\x14.pollard.wire.ConfigR\x06config\"\xc1\x02\n" +
+	"\x06config\x18\x03 \x01(\v2\x14.pollard.wire.ConfigR\x06config\"\xdc\x02\n" +
 	"\n" +
 	"ChainQuery\x12\x1d\n" +
 	"\n" +
@@ -2344,7 +2372,8 @@ const file_orderer_proto_rawDesc = "" +
 	"\n" +
 	"max_height\x18\a \x01(\x04R\tmaxHeight\x12\x1d\n" +
 	"\n" +
-	"chain_hash\x18\b \x01(\fR\tchainHash\"B\n" +
+	"chain_hash\x18\b \x01(\fR\tchainHash\x12\x19\n" +
+	"\bis_probe\x18\t \x01(\bR\aisProbe\"B\n" +
 	"\x04Kind\x12\x10\n" +
 	"\fKIND_HEIGHTS\x10\x00\x12\x0e\n" +
 	"\n" +

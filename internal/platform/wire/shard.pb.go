@@ -518,6 +518,67 @@ func (x *BodyRequest) GetHashes() [][]byte {
 	return nil
 }
 
+// BodyProbe is returned behind the bodies that its receiver has sent. A body that has not arrived by then is not on its way.
+type BodyProbe struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	ProbeNumber   uint64                 `protobuf:"varint,2,opt,name=probe_number,json=probeNumber,proto3" json:"probe_number,omitempty"`
+	IsReply       bool                   `protobuf:"varint,3,opt,name=is_reply,json=isReply,proto3" json:"is_reply,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BodyProbe) Reset() {
+	*x = BodyProbe{}
+	mi := &file_shard_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BodyProbe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BodyProbe) ProtoMessage() {}
+
+func (x *BodyProbe) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BodyProbe.ProtoReflect.Descriptor instead.
+func (*BodyProbe) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *BodyProbe) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *BodyProbe) GetProbeNumber() uint64 {
+	if x != nil {
+		return x.ProbeNumber
+	}
+	return 0
+}
+
+func (x *BodyProbe) GetIsReply() bool {
+	if x != nil {
+		return x.IsReply
+	}
+	return false
+}
+
 // BodyArchived answers a BodyRequest for a block that has left the sender's disk.
 type BodyArchived struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -529,7 +590,7 @@ type BodyArchived struct {
 
 func (x *BodyArchived) Reset() {
 	*x = BodyArchived{}
-	mi := &file_shard_proto_msgTypes[6]
+	mi := &file_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +602,7 @@ func (x *BodyArchived) String() string {
 func (*BodyArchived) ProtoMessage() {}
 
 func (x *BodyArchived) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[6]
+	mi := &file_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +615,7 @@ func (x *BodyArchived) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BodyArchived.ProtoReflect.Descriptor instead.
 func (*BodyArchived) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{6}
+	return file_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BodyArchived) GetShard() uint32 {
@@ -573,18 +634,20 @@ func (x *BodyArchived) GetNumber() uint64 {
 
 // StoreChunkRequest asks for one chunk of a peer's store. The first request of a transfer_id pins its files.
 type StoreChunkRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	TransferId    uint64                 `protobuf:"varint,2,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
-	FileIndex     uint32                 `protobuf:"varint,3,opt,name=file_index,json=fileIndex,proto3" json:"file_index,omitempty"`
-	Offset        int64                  `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Shard      uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	TransferId uint64                 `protobuf:"varint,2,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
+	FileIndex  uint32                 `protobuf:"varint,3,opt,name=file_index,json=fileIndex,proto3" json:"file_index,omitempty"`
+	Offset     int64                  `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
+	// Unless 0, the chunk was requested before. Once it is sent, the answer has only this number, shard and transfer_id.
+	ProbeNumber   uint64 `protobuf:"varint,5,opt,name=probe_number,json=probeNumber,proto3" json:"probe_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreChunkRequest) Reset() {
 	*x = StoreChunkRequest{}
-	mi := &file_shard_proto_msgTypes[7]
+	mi := &file_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +659,7 @@ func (x *StoreChunkRequest) String() string {
 func (*StoreChunkRequest) ProtoMessage() {}
 
 func (x *StoreChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[7]
+	mi := &file_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +672,7 @@ func (x *StoreChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreChunkRequest.ProtoReflect.Descriptor instead.
 func (*StoreChunkRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{7}
+	return file_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StoreChunkRequest) GetShard() uint32 {
@@ -640,6 +703,13 @@ func (x *StoreChunkRequest) GetOffset() int64 {
 	return 0
 }
 
+func (x *StoreChunkRequest) GetProbeNumber() uint64 {
+	if x != nil {
+		return x.ProbeNumber
+	}
+	return 0
+}
+
 // StoreChunk answers a StoreChunkRequest.
 type StoreChunk struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -656,14 +726,15 @@ type StoreChunk struct {
 	// Random for each set of pinned files. A duplicated first request can create a second one for a transfer_id.
 	FileSetId uint64 `protobuf:"varint,10,opt,name=file_set_id,json=fileSetId,proto3" json:"file_set_id,omitempty"`
 	// The size of all files, less that of the earlier chunks.
-	RemainingBytes int64 `protobuf:"varint,11,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
+	RemainingBytes int64  `protobuf:"varint,11,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
+	ProbeNumber    uint64 `protobuf:"varint,12,opt,name=probe_number,json=probeNumber,proto3" json:"probe_number,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StoreChunk) Reset() {
 	*x = StoreChunk{}
-	mi := &file_shard_proto_msgTypes[8]
+	mi := &file_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -675,7 +746,7 @@ func (x *StoreChunk) String() string {
 func (*StoreChunk) ProtoMessage() {}
 
 func (x *StoreChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[8]
+	mi := &file_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -688,7 +759,7 @@ func (x *StoreChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreChunk.ProtoReflect.Descriptor instead.
 func (*StoreChunk) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{8}
+	return file_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StoreChunk) GetShard() uint32 {
@@ -768,6 +839,13 @@ func (x *StoreChunk) GetRemainingBytes() int64 {
 	return 0
 }
 
+func (x *StoreChunk) GetProbeNumber() uint64 {
+	if x != nil {
+		return x.ProbeNumber
+	}
+	return 0
+}
+
 // ForwardRequest passes operations to the leader of exactly this epoch. The leader ignores a request
 // whose id is not above the last one of that incarnation, so each request runs at most once.
 type ForwardRequest struct {
@@ -791,7 +869,7 @@ type ForwardRequest struct {
 
 func (x *ForwardRequest) Reset() {
 	*x = ForwardRequest{}
-	mi := &file_shard_proto_msgTypes[9]
+	mi := &file_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +881,7 @@ func (x *ForwardRequest) String() string {
 func (*ForwardRequest) ProtoMessage() {}
 
 func (x *ForwardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[9]
+	mi := &file_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +894,7 @@ func (x *ForwardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardRequest.ProtoReflect.Descriptor instead.
 func (*ForwardRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{9}
+	return file_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ForwardRequest) GetShard() uint32 {
@@ -895,7 +973,7 @@ type ForwardReply struct {
 
 func (x *ForwardReply) Reset() {
 	*x = ForwardReply{}
-	mi := &file_shard_proto_msgTypes[10]
+	mi := &file_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +985,7 @@ func (x *ForwardReply) String() string {
 func (*ForwardReply) ProtoMessage() {}
 
 func (x *ForwardReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[10]
+	mi := &file_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +998,7 @@ func (x *ForwardReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardReply.ProtoReflect.Descriptor instead.
 func (*ForwardReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{10}
+	return file_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ForwardReply) GetShard() uint32 {
@@ -958,7 +1036,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_shard_proto_msgTypes[11]
+	mi := &file_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1048,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[11]
+	mi := &file_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1061,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{11}
+	return file_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LookupRequest) GetShard() uint32 {
@@ -1027,7 +1105,7 @@ type LookupReply struct {
 
 func (x *LookupReply) Reset() {
 	*x = LookupReply{}
-	mi := &file_shard_proto_msgTypes[12]
+	mi := &file_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1117,7 @@ func (x *LookupReply) String() string {
 func (*LookupReply) ProtoMessage() {}
 
 func (x *LookupReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[12]
+	mi := &file_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1130,7 @@ func (x *LookupReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupReply.ProtoReflect.Descriptor instead.
 func (*LookupReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{12}
+	return file_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LookupReply) GetShard() uint32 {
@@ -1090,7 +1168,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_shard_proto_msgTypes[13]
+	mi := &file_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1180,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[13]
+	mi := &file_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1193,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{13}
+	return file_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *QueryRequest) GetShard() uint32 {
@@ -1164,7 +1242,7 @@ type ReadCancellation struct {
 
 func (x *ReadCancellation) Reset() {
 	*x = ReadCancellation{}
-	mi := &file_shard_proto_msgTypes[14]
+	mi := &file_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1254,7 @@ func (x *ReadCancellation) String() string {
 func (*ReadCancellation) ProtoMessage() {}
 
 func (x *ReadCancellation) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[14]
+	mi := &file_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1267,7 @@ func (x *ReadCancellation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCancellation.ProtoReflect.Descriptor instead.
 func (*ReadCancellation) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{14}
+	return file_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadCancellation) GetShard() uint32 {
@@ -1219,7 +1297,7 @@ type QueryReply struct {
 
 func (x *QueryReply) Reset() {
 	*x = QueryReply{}
-	mi := &file_shard_proto_msgTypes[15]
+	mi := &file_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1309,7 @@ func (x *QueryReply) String() string {
 func (*QueryReply) ProtoMessage() {}
 
 func (x *QueryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[15]
+	mi := &file_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1322,7 @@ func (x *QueryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryReply.ProtoReflect.Descriptor instead.
 func (*QueryReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{15}
+	return file_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *QueryReply) GetShard() uint32 {
@@ -1286,7 +1364,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_shard_proto_msgTypes[16]
+	mi := &file_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1376,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[16]
+	mi := &file_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1389,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{16}
+	return file_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReportRequest) GetId() uint64 {
@@ -1339,7 +1417,7 @@ type ReportReply struct {
 
 func (x *ReportReply) Reset() {
 	*x = ReportReply{}
-	mi := &file_shard_proto_msgTypes[17]
+	mi := &file_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1429,7 @@ func (x *ReportReply) String() string {
 func (*ReportReply) ProtoMessage() {}
 
 func (x *ReportReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[17]
+	mi := &file_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1442,7 @@ func (x *ReportReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportReply.ProtoReflect.Descriptor instead.
 func (*ReportReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{17}
+	return file_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReportReply) GetId() uint64 {
@@ -1411,7 +1489,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_shard_proto_msgTypes[18]
+	mi := &file_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1501,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[18]
+	mi := &file_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1514,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{18}
+	return file_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReplicaReport) GetNode() string {
@@ -1543,7 +1621,7 @@ type ActivityReport struct {
 
 func (x *ActivityReport) Reset() {
 	*x = ActivityReport{}
-	mi := &file_shard_proto_msgTypes[19]
+	mi := &file_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1633,7 @@ func (x *ActivityReport) String() string {
 func (*ActivityReport) ProtoMessage() {}
 
 func (x *ActivityReport) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[19]
+	mi := &file_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1646,7 @@ func (x *ActivityReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityReport.ProtoReflect.Descriptor instead.
 func (*ActivityReport) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{19}
+	return file_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ActivityReport) GetFirstSecond() int64 {
@@ -1599,7 +1677,7 @@ type ActivitySecond struct {
 
 func (x *ActivitySecond) Reset() {
 	*x = ActivitySecond{}
-	mi := &file_shard_proto_msgTypes[20]
+	mi := &file_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +1689,7 @@ func (x *ActivitySecond) String() string {
 func (*ActivitySecond) ProtoMessage() {}
 
 func (x *ActivitySecond) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[20]
+	mi := &file_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +1702,7 @@ func (x *ActivitySecond) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivitySecond.ProtoReflect.Descriptor instead.
 func (*ActivitySecond) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{20}
+	return file_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ActivitySecond) GetSecond() int64 {
@@ -1707,17 +1785,22 @@ const file_shard_proto_rawDesc = "" +
 	"\vBodyRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12!\n" +
 	"\ffirst_number\x18\x02 \x01(\x04R\vfirstNumber\x12\x16\n" +
-	"\x06hashes\x18\x03 \x03(\fR\x06hashes\"<\n" +
+	"\x06hashes\x18\x03 \x03(\fR\x06hashes\"_\n" +
+	"\tBodyProbe\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12!\n" +
+	"\fprobe_number\x18\x02 \x01(\x04R\vprobeNumber\x12\x19\n" +
+	"\bis_reply\x18\x03 \x01(\bR\aisReply\"<\n" +
 	"\fBodyArchived\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\"\x81\x01\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"\xa4\x01\n" +
 	"\x11StoreChunkRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x04R\n" +
 	"transferId\x12\x1d\n" +
 	"\n" +
 	"file_index\x18\x03 \x01(\rR\tfileIndex\x12\x16\n" +
-	"\x06offset\x18\x04 \x01(\x03R\x06offset\"\xcf\x02\n" +
+	"\x06offset\x18\x04 \x01(\x03R\x06offset\x12!\n" +
+	"\fprobe_number\x18\x05 \x01(\x04R\vprobeNumber\"\xf2\x02\n" +
 	"\n" +
 	"StoreChunk\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
@@ -1735,7 +1818,8 @@ const file_shard_proto_rawDesc = "" +
 	"\x04data\x18\t \x01(\fR\x04data\x12\x1e\n" +
 	"\vfile_set_id\x18\n" +
 	" \x01(\x04R\tfileSetId\x12'\n" +
-	"\x0fremaining_bytes\x18\v \x01(\x03R\x0eremainingBytes\"\x80\x02\n" +
+	"\x0fremaining_bytes\x18\v \x01(\x03R\x0eremainingBytes\x12!\n" +
+	"\fprobe_number\x18\f \x01(\x04R\vprobeNumber\"\x80\x02\n" +
 	"\x0eForwardRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x0e\n" +
@@ -1820,7 +1904,7 @@ func file_shard_proto_rawDescGZIP() []byte {
 	return file_shard_proto_rawDescData
 }
 
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_shard_proto_goTypes = []any{
 	(*NodeHeartbeat)(nil),       // 0: pollard.wire.NodeHeartbeat
 	(*ReplicaStatus)(nil),       // 1: pollard.wire.ReplicaStatus
@@ -1828,35 +1912,36 @@ var file_shard_proto_goTypes = []any{
 	(*AdoptedBlockRequest)(nil), // 3: pollard.wire.AdoptedBlockRequest
 	(*BodySaved)(nil),           // 4: pollard.wire.BodySaved
 	(*BodyRequest)(nil),         // 5: pollard.wire.BodyRequest
-	(*BodyArchived)(nil),        // 6: pollard.wire.BodyArchived
-	(*StoreChunkRequest)(nil),   // 7: pollard.wire.StoreChunkRequest
-	(*StoreChunk)(nil),          // 8: pollard.wire.StoreChunk
-	(*ForwardRequest)(nil),      // 9: pollard.wire.ForwardRequest
-	(*ForwardReply)(nil),        // 10: pollard.wire.ForwardReply
-	(*LookupRequest)(nil),       // 11: pollard.wire.LookupRequest
-	(*LookupReply)(nil),         // 12: pollard.wire.LookupReply
-	(*QueryRequest)(nil),        // 13: pollard.wire.QueryRequest
-	(*ReadCancellation)(nil),    // 14: pollard.wire.ReadCancellation
-	(*QueryReply)(nil),          // 15: pollard.wire.QueryReply
-	(*ReportRequest)(nil),       // 16: pollard.wire.ReportRequest
-	(*ReportReply)(nil),         // 17: pollard.wire.ReportReply
-	(*ReplicaReport)(nil),       // 18: pollard.wire.ReplicaReport
-	(*ActivityReport)(nil),      // 19: pollard.wire.ActivityReport
-	(*ActivitySecond)(nil),      // 20: pollard.wire.ActivitySecond
-	(*BlockList)(nil),           // 21: pollard.wire.BlockList
-	(*ShardQuery)(nil),          // 22: pollard.wire.ShardQuery
-	(*ShardAnswer)(nil),         // 23: pollard.wire.ShardAnswer
-	(*StorageReport)(nil),       // 24: pollard.wire.StorageReport
+	(*BodyProbe)(nil),           // 6: pollard.wire.BodyProbe
+	(*BodyArchived)(nil),        // 7: pollard.wire.BodyArchived
+	(*StoreChunkRequest)(nil),   // 8: pollard.wire.StoreChunkRequest
+	(*StoreChunk)(nil),          // 9: pollard.wire.StoreChunk
+	(*ForwardRequest)(nil),      // 10: pollard.wire.ForwardRequest
+	(*ForwardReply)(nil),        // 11: pollard.wire.ForwardReply
+	(*LookupRequest)(nil),       // 12: pollard.wire.LookupRequest
+	(*LookupReply)(nil),         // 13: pollard.wire.LookupReply
+	(*QueryRequest)(nil),        // 14: pollard.wire.QueryRequest
+	(*ReadCancellation)(nil),    // 15: pollard.wire.ReadCancellation
+	(*QueryReply)(nil),          // 16: pollard.wire.QueryReply
+	(*ReportRequest)(nil),       // 17: pollard.wire.ReportRequest
+	(*ReportReply)(nil),         // 18: pollard.wire.ReportReply
+	(*ReplicaReport)(nil),       // 19: pollard.wire.ReplicaReport
+	(*ActivityReport)(nil),      // 20: pollard.wire.ActivityReport
+	(*ActivitySecond)(nil),      // 21: pollard.wire.ActivitySecond
+	(*BlockList)(nil),           // 22: pollard.wire.BlockList
+	(*ShardQuery)(nil),          // 23: pollard.wire.ShardQuery
+	(*ShardAnswer)(nil),         // 24: pollard.wire.ShardAnswer
+	(*StorageReport)(nil),       // 25: pollard.wire.StorageReport
 }
 var file_shard_proto_depIdxs = []int32{
 	1,  // 0: pollard.wire.NodeHeartbeat.replicas:type_name -> pollard.wire.ReplicaStatus
-	21, // 1: pollard.wire.ReplicaStatus.held:type_name -> pollard.wire.BlockList
-	22, // 2: pollard.wire.QueryRequest.query:type_name -> pollard.wire.ShardQuery
-	23, // 3: pollard.wire.QueryReply.answer:type_name -> pollard.wire.ShardAnswer
-	18, // 4: pollard.wire.ReportReply.reports:type_name -> pollard.wire.ReplicaReport
-	24, // 5: pollard.wire.ReplicaReport.storage:type_name -> pollard.wire.StorageReport
-	19, // 6: pollard.wire.ReplicaReport.activity:type_name -> pollard.wire.ActivityReport
-	20, // 7: pollard.wire.ActivityReport.seconds:type_name -> pollard.wire.ActivitySecond
+	22, // 1: pollard.wire.ReplicaStatus.held:type_name -> pollard.wire.BlockList
+	23, // 2: pollard.wire.QueryRequest.query:type_name -> pollard.wire.ShardQuery
+	24, // 3: pollard.wire.QueryReply.answer:type_name -> pollard.wire.ShardAnswer
+	19, // 4: pollard.wire.ReportReply.reports:type_name -> pollard.wire.ReplicaReport
+	25, // 5: pollard.wire.ReplicaReport.storage:type_name -> pollard.wire.StorageReport
+	20, // 6: pollard.wire.ReplicaReport.activity:type_name -> pollard.wire.ActivityReport
+	21, // 7: pollard.wire.ActivityReport.seconds:type_name -> pollard.wire.ActivitySecond
 	8,  // [8:8] is the sub-list for method output_type
 	8,  // [8:8] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
@@ -1878,7 +1963,7 @@ func file_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

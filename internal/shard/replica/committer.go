@@ -31,10 +31,8 @@ type progress struct {
 	entries                            []block.Entry
 	isFetchingEntries, isReadingBodies bool
 	// work is the weight committed since the last yield. It outlasts a call, since one task may apply many updates of the chain.
-	work int
-	// Bodies up to requestedNumber were requested at requestTick.
-	requestedNumber block.Number
-	requestTick     int
+	work   int
+	bodies bodyFetcher
 	// No read of the location starts before locationRetryTick.
 	isReadingLocation bool
 	locationRetryTick int
@@ -173,24 +171,10 @@ func (c *committer) readBodies() {
 
 func (c *committer) fetchBodies() {
 	first := &c.entries[0].Header
-	isRequested := first.Number <= c.requestedNumber && c.env.ticks-c.requestTick <= c.env.getTimeoutTicks(resendTicks, 1)
-	if isRequested || c.storage.isSaving(first.BodyHash) || c.maybeReadExpiredBlocks() || c.repairer.maybeStart() {
+	if c.storage.isSaving(first.BodyHash) || c.bodies.pollRequest(c.env, first.Number) || c.maybeReadExpiredBlocks() || c.repairer.maybeStart() {
 		return
 	}
-	// A peer that has not committed the block may still have saved its body.
-	sources := c.env.listSources(func(status *wire.ReplicaStatus) bool { return status.GetNumber() >= uint64(first.Number) })
-	if len(sources) == 0 {
-		sources = c.env.listSources(func(status *wire.ReplicaStatus) bool { return status.GetStoreId() != 0 })
-	}
-	if len(sources) == 0 {
-		return
-	}
-	request := &wire.BodyRequest{Shard: uint32(c.env.Shard), FirstNumber: uint64(first.Number)}
-	for _, hash := range c.listHashes(false) {
-		request.Hashes = append(request.Hashes, hash[:])
-	}
-	c.requestedNumber, c.requestTick = first.Number+block.Number(len(request.Hashes))-1, c.env.ticks
-	c.env.Network.Send(sources[0], request)
+	c.bodies.sendRequest(c.env, first.Number, c.listHashes(false))
 }
 
 func (c *committer) handleBlockBody(from string, message *wire.BlockBody) {
@@ -215,7 +199,7 @@ func (c *committer) handleBlockBody(from string, message *wire.BlockBody) {
 		if c.entries[index].Header.BodyHash != received.bodyHash {
 			return
 		}
-		c.requestTick = c.env.ticks
+		c.bodies.progressTick = c.env.ticks
 	}
 	c.cache.add(received)
 	c.storage.saveBody(received.bodyHash, received.body, func() {

@@ -31,7 +31,7 @@ const (
 const (
 	// resubmitDelay is the wait after a failed proposal.
 	resubmitDelay = 20 * time.Millisecond
-	// chunkRetryInterval and chunkTimeout apply to each chunk of a store's copy.
+	// chunkRetryInterval and chunkTimeout apply to each chunk of a store's copy, and the latter to each requested body.
 	chunkRetryInterval = 600 * time.Millisecond
 	chunkTimeout       = 10 * time.Second
 	// The times after which a running read counts as hung: one of a few records, one of many blocks, and one of a whole state.

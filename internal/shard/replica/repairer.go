@@ -6,6 +6,7 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/platform/chunked"
+	"github.com/pollard-pay/pollard/internal/platform/detector"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/store"
 )
@@ -17,6 +18,7 @@ type repairer struct {
 	storage *storage
 
 	current *storeCopy
+	timer   detector.ProgressTimer
 	// failureCounts has the copies that each source has failed since the last complete one.
 	failureCounts map[string]int
 	// archivedNumber is a block whose body a peer no longer has.
@@ -102,9 +104,11 @@ func (r *repairer) maybeStart() bool {
 	}
 	r.env.Logger.Info("copying a peer's store", "from", source, "missing_blocks", r.storage.countMissingBlocks())
 	r.current = &storeCopy{source: source, startTick: r.env.ticks, finishChunk: func(bool) {}, download: chunked.StartDownload(chunked.DownloadOptions[chunkCursor]{
-		Loop: r.env.Loop, RetryInterval: chunkRetryInterval, Timeout: chunkTimeout,
-		RequestChunk: func(id uint64, cursor chunkCursor) {
-			r.env.Network.Send(source, &wire.StoreChunkRequest{Shard: uint32(r.env.Shard), TransferId: id, FileIndex: cursor.fileIndex, Offset: cursor.offset})
+		Loop: r.env.Loop, RetryInterval: chunkRetryInterval, Timeout: chunkTimeout, Timer: &r.timer,
+		RequestChunk: func(id uint64, cursor chunkCursor, probeNumber uint64) {
+			r.env.Network.Send(source, &wire.StoreChunkRequest{
+				Shard: uint32(r.env.Shard), TransferId: id, FileIndex: cursor.fileIndex, Offset: cursor.offset, ProbeNumber: probeNumber,
+			})
 		},
 		OnTimeout: func() {
 			r.env.Logger.Warn("the copy of a peer's store timed out", "from", source)
@@ -133,6 +137,10 @@ func (r *repairer) abort(hasSourceFailed bool) {
 
 func (r *repairer) handleChunk(chunk *wire.StoreChunk) {
 	env, current, cursor := r.env, r.current, chunkCursor{chunk.GetFileIndex(), chunk.GetOffset()}
+	if current != nil && chunk.GetProbeNumber() != 0 {
+		current.download.HandleProbeReply(chunk.GetTransferId(), chunk.GetProbeNumber())
+		return
+	}
 	if current == nil || !current.download.AcceptChunk(chunk.GetTransferId(), cursor) {
 		return
 	}
@@ -185,6 +193,7 @@ func (r *repairer) handleChunk(chunk *wire.StoreChunk) {
 			env.Metrics.storeCopies.Inc()
 			env.CopyWindow.FinishDownload(current.source, false)
 			clear(r.failureCounts)
+			r.timer.Reset()
 			r.current, r.isFresh, r.copyTicks, r.locationTick = nil, true, env.ticks-current.startTick, env.ticks
 			r.storage.close(func() { r.storage.open(current.installer.Finish) })
 		}

@@ -187,6 +187,13 @@ func (r *Replica) handleMemberMessage(from string, message proto.Message) {
 		r.tenure.handleBodySaved(from, message)
 	case *wire.BodyRequest:
 		r.supplier.handleBodyRequest(from, message)
+	case *wire.BodyProbe:
+		if message.GetIsReply() {
+			r.committer.bodies.handleProbeReply(message)
+			r.committer.advance()
+		} else {
+			r.supplier.handleBodyProbe(from, message)
+		}
 	case *wire.AdoptedBlockRequest:
 		r.supplier.handleAdoptedBlockRequest(from, message)
 	case *wire.StoreChunkRequest:

@@ -96,6 +96,10 @@ func (s *supplier) handleBodyRequest(from string, request *wire.BodyRequest) {
 	})
 }
 
+func (s *supplier) handleBodyProbe(from string, probe *wire.BodyProbe) {
+	s.env.Network.SendBulk(from, &wire.BodyProbe{Shard: uint32(s.env.Shard), ProbeNumber: probe.GetProbeNumber(), IsReply: true})
+}
+
 func (s *supplier) handleAdoptedBlockRequest(from string, request *wire.AdoptedBlockRequest) {
 	for _, hash := range decodeHashes(request.GetHeaderHashes()) {
 		if cached := s.cache.findByHeader(hash); cached != nil {
@@ -121,7 +125,7 @@ func (s *supplier) handleChunkRequest(from string, request *wire.StoreChunkReque
 		case current.isReleased:
 			current.release()
 		default:
-			s.sendChunk(from, current, request)
+			s.sendChunk(from, current, &wire.StoreChunkRequest{TransferId: request.GetTransferId()})
 		}
 	})
 }
@@ -129,6 +133,10 @@ func (s *supplier) handleChunkRequest(from string, request *wire.StoreChunkReque
 func (s *supplier) sendChunk(to string, current *upload, request *wire.StoreChunkRequest) {
 	files, storeID := current.files, s.storage.id
 	if files == nil || current.isReading || int(request.GetFileIndex()) >= len(files.Files) {
+		return
+	}
+	if request.GetProbeNumber() != 0 {
+		s.env.Network.SendBulk(to, &wire.StoreChunk{Shard: uint32(s.env.Shard), TransferId: request.GetTransferId(), ProbeNumber: request.GetProbeNumber()})
 		return
 	}
 	file := files.Files[request.GetFileIndex()]

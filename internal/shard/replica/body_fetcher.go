@@ -1,0 +1,72 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/detector"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/shard/election"
+	"github.com/pollard-pay/pollard/internal/shard/peers"
+)
+
+// bodyFetcher requests the bodies of ordered blocks from peers. Like a chunked.Download, it probes before it repeats a
+// request, since the bodies may only be queued on a slow link.
+type bodyFetcher struct {
+	// The open request asked source for the bodies up to lastNumber, which is 0 without one.
+	source     string
+	lastNumber block.Number
+	// requestCount is the number of the open request's probes.
+	requestCount uint64
+	// progressTick is the time of the request or of the last body.
+	progressTick, probeTick int
+	timer                   detector.ProgressTimer
+}
+
+func (f *bodyFetcher) sendRequest(env *environment, first block.Number, hashes []block.Hash) {
+	// A peer that has not committed the block may still have saved its body.
+	sources := env.listSources(func(status *wire.ReplicaStatus) bool { return status.GetNumber() >= uint64(first) })
+	if len(sources) == 0 {
+		sources = env.listSources(func(status *wire.ReplicaStatus) bool { return status.GetStoreId() != 0 })
+	}
+	if len(sources) == 0 {
+		return
+	}
+	request := &wire.BodyRequest{Shard: uint32(env.Shard), FirstNumber: uint64(first)}
+	for _, hash := range hashes {
+		request.Hashes = append(request.Hashes, hash[:])
+	}
+	if f.lastNumber != 0 && first > f.lastNumber {
+		f.timer.Reset()
+	}
+	f.requestCount++
+	f.source, f.lastNumber, f.progressTick = sources[0], first+block.Number(len(hashes))-1, env.ticks
+	env.Network.Send(f.source, request)
+}
+
+// pollRequest reports whether the body of number may be on its way, and sends a probe if it is late.
+func (f *bodyFetcher) pollRequest(env *environment, number block.Number) bool {
+	probeTicks := env.getTimeoutTicks(resendTicks, 1)
+	if number > f.lastNumber || env.ticks-max(f.progressTick, f.probeTick) <= probeTicks {
+		return number <= f.lastNumber
+	}
+	// Payments wait for a new leader, so it tries another source at once.
+	isConnected := slices.ContainsFunc(env.listPeers(), func(member peers.Member) bool { return member.Name == f.source && member.IsConnected })
+	if !isConnected || env.getStatus().Leader == env.Name && env.getStatus().Incarnation == env.Incarnation {
+		return false
+	}
+	if time.Duration(env.ticks-f.progressTick)*election.TickInterval > f.timer.GetTimeout(chunkTimeout) {
+		f.timer.Expire()
+		return false
+	}
+	f.probeTick = env.ticks
+	env.Network.Send(f.source, &wire.BodyProbe{Shard: uint32(env.Shard), ProbeNumber: f.requestCount})
+	return true
+}
+
+func (f *bodyFetcher) handleProbeReply(reply *wire.BodyProbe) {
+	if reply.GetProbeNumber() == f.requestCount {
+		f.lastNumber = 0
+	}
+}
