@@ -239,6 +239,24 @@ func TestStatusWaitsForDistantOrderers(t *testing.T) {
 	})
 }
 
+func TestNodesDownloadLongSnapshotsOverIrregularLinks(t *testing.T) {
+	s := newSimulation(*firstSeed, getLogOutput(), func(p *parameters) { p.ordererTuning.SnapshotChunkBytes = 50 })
+	if err := s.run(func() {
+		s.setSlowdown(slowdown{linkDelay: 250 * time.Millisecond, linkJitter: 750 * time.Millisecond})
+		s.waitUntilResolved(func() string {
+			for _, m := range s.nodes {
+				if m.node.Ordering().View() == nil {
+					return m.name + " has no snapshot"
+				}
+			}
+			return ""
+		})
+		s.setSlowdown(slowdown{})
+	}); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestNewLeaderFetchesAdoptedBlocksOverSlowLinks(t *testing.T) {
 	runScenario(t, func(s *simulation, leader, other *machine) {
 		s.setSlowdown(slowdown{linkDelay: time.Second})

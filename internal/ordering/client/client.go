@@ -254,7 +254,7 @@ func (c *Client) chooseTarget(retryCount int) *orderer {
 func (c *Client) updateRoutes() {
 	c.routes.fenceTerm = c.positions.record.fenceTerm
 	c.isElecting.Store(c.routes.isElecting())
-	if source := c.routes.chooseSource(c.stream.source, c.stream.download == nil); source != c.stream.source {
+	if source := c.routes.chooseSource(c.stream.source, c.stream.download == nil); source != c.stream.source && !c.stream.isDownloadAdvancing() {
 		c.openStream(source)
 	}
 	target := c.chooseTarget(0)

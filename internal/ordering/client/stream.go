@@ -113,6 +113,12 @@ func (c *Client) moveStream() {
 	c.openStream(c.routes.chooseSource(c.stream.source, false))
 }
 
+// isDownloadAdvancing reports whether a chunk has arrived within two round trips. A move would then discard progress,
+// and over irregular links every source seems faulty at times.
+func (s *stream) isDownloadAdvancing() bool {
+	return s.download != nil && s.ticksSinceAcknowledged < 2*s.delayTicks
+}
+
 func (s *stream) isStalled() bool {
 	return s.ticksSinceAcknowledged >= max(maxUnacknowledgedTicks, 2*s.delayTicks) || s.stallCount >= unhealthyStallCount
 }

@@ -7,7 +7,6 @@ import (
 
 const (
 	defaultMaxDoublingCount = 6
-	maxJitterPercent        = 25
 	// RecoveryTime of timely waits restores a timeout that guards a continuous exchange, which never completes.
 	RecoveryTime = 10 * time.Second
 )
@@ -19,17 +18,14 @@ const (
 type ProgressTimer struct {
 	// MaxDoublingCount limits the doublings. If it is 0, the timeout grows to 64 times its base.
 	MaxDoublingCount int
-	// Random, if set, lengthens each doubled timeout by up to a quarter, so that peers do not retry in step.
-	Random func() uint64
 
-	elapsed, timelyTime          time.Duration
-	doublingCount, jitterPercent int
+	elapsed, timelyTime time.Duration
+	doublingCount       int
 }
 
 // GetTimeout returns base, doubled for each expiry since the last Reset.
 func (t *ProgressTimer) GetTimeout(base time.Duration) time.Duration {
-	timeout := base << t.doublingCount
-	return timeout + timeout/100*time.Duration(t.jitterPercent)
+	return base << t.doublingCount
 }
 
 // Tick accounts for one tick of the owner's timer. If the timeout has passed, it calls Expire and returns true.
@@ -44,9 +40,6 @@ func (t *ProgressTimer) Tick(interval, base time.Duration) (hasExpired bool) {
 // Expire restarts the timer with a doubled timeout.
 func (t *ProgressTimer) Expire() {
 	t.elapsed, t.timelyTime, t.doublingCount = 0, 0, min(t.doublingCount+1, cmp.Or(t.MaxDoublingCount, defaultMaxDoublingCount))
-	if t.Random != nil {
-		t.jitterPercent = int(t.Random() % (maxJitterPercent + 1))
-	}
 }
 
 // Renew restarts the timer with the same timeout. It is for progress, such as more bytes or a higher log index, and not
@@ -54,7 +47,7 @@ func (t *ProgressTimer) Expire() {
 func (t *ProgressTimer) Renew() { t.elapsed = 0 }
 
 // Reset restarts the timer with the base timeout. It is for completed work, such as a commit.
-func (t *ProgressTimer) Reset() { t.elapsed, t.doublingCount, t.jitterPercent = 0, 0, 0 }
+func (t *ProgressTimer) Reset() { t.elapsed, t.doublingCount = 0, 0 }
 
 // ObserveWait records a wait that ended before the timeout. Timely waits of RecoveryTime in a row call Reset.
 func (t *ProgressTimer) ObserveWait(waitTime time.Duration, isTimely bool) {

@@ -1,10 +1,8 @@
 package detector
 
 import (
-	"math/rand/v2"
 	"slices"
 	"testing"
-	"time"
 )
 
 func countTicksToExpiry(timer *ProgressTimer) int {
@@ -26,21 +24,5 @@ func TestProgressTimerDoublesUpToItsLimitUntilReset(t *testing.T) {
 	}
 	if expected := []int{2, 4, 8, 8, 8, 2}; !slices.Equal(counts, expected) {
 		t.Errorf("the timer expires after %v ticks, expected %v", counts, expected)
-	}
-}
-
-func TestProgressTimerAddsJitterOnlyAfterExpiry(t *testing.T) {
-	timer := &ProgressTimer{Random: rand.NewPCG(1, 1).Uint64}
-	var timeouts []time.Duration
-	for range 200 {
-		timer.Expire()
-		timeouts = append(timeouts, timer.GetTimeout(time.Second))
-	}
-	timeouts = timeouts[defaultMaxDoublingCount:]
-	if lowest, highest := slices.Min(timeouts), slices.Max(timeouts); lowest != 64*time.Second || highest != 80*time.Second {
-		t.Errorf("at the limit, timeouts range from %v to %v, expected 64s to 80s", lowest, highest)
-	}
-	if timer.Reset(); timer.GetTimeout(time.Second) != time.Second {
-		t.Errorf("after Reset the timeout is %v, expected 1s", timer.GetTimeout(time.Second))
 	}
 }
