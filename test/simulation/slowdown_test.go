@@ -291,9 +291,11 @@ func TestSeedsOnSlowMachines(t *testing.T) {
 	for offset := range (*seedCount + 2) / 3 {
 		seed := *firstSeed + offset
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			// With the small chunks of other seeds, the copy of a store would take hundreds of slow steps. With one block per
+			// With the small chunks and files of other seeds, each copy would take dozens of slow steps. With one block per
 			// proof, the load would exceed the slow provers' capacity, and the shards would rightly refuse most probes.
-			s := newSimulation(seed, getLogOutput(), func(p *parameters) { p.shardTuning.ChunkBytes, p.maxBlocksPerProof = 0, 0 })
+			s := newSimulation(seed, getLogOutput(), func(p *parameters) {
+				p.shardTuning.ChunkBytes, p.shardTuning.Store.SegmentBytes, p.ordererTuning.SnapshotChunkBytes, p.maxBlocksPerProof = 0, 0, 0, 0
+			})
 			if err := s.run(s.runSlowRound); err != nil {
 				t.Errorf("seed %d with %+v: %v\nreplay: go test ./test/simulation -run TestSeedsOnSlowMachines -seed %d -seeds 1 -log", seed, s.slowdown, err, seed)
 			}
