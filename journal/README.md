@@ -86,6 +86,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [Revoking certificates](certificate-revocation.md)
 - [The peer transport](peer-transport.md)
 - [Handshakes that never finish](handshake-livelock.md)
+- [Timeouts on slow machines](slow-machines.md)
 - [Faults of the host that nothing reported](host-faults.md)
 - [A copy of a running process](duplicate-identity.md)
 - [Input that was silently misread](command-input.md)

@@ -37,7 +37,7 @@ The same five clusters on 8 cores, with only this change:
 | Beside 16 busy loops | 0 of 5, on one machine | 4 of 5 on one. On the other, three waits ran out, and the run was cut off after 12 minutes |
 
 The second row is about four times the demand that the cores can serve. There the connections come up and the chain grows, to height 591 in one
-failure, but the orderers had reached their 31st term and had no leader when it ended. Election and proof timeouts are still fixed, and are the next suspects.
+failure, but the orderers had reached their 31st term and had no leader when it ended. Election and proof timeouts were still fixed: see [slow machines](slow-machines.md).
 
 ## What the first version got wrong
 
