@@ -91,8 +91,10 @@ func printProcessStatuses(table io.Writer, status *pollardv1.GetStatusResponse) 
 		state := fmt.Sprintf("workers: %d", prover.WorkerCount)
 		if prover.Revoked {
 			state = "revoked"
+		} else if prover.Stopped {
+			state = "stopped"
 		}
-		printRow(prover, "", prover.Reachable || prover.Revoked, state)
+		printRow(prover, "", prover.Reachable || prover.Revoked || prover.Stopped, state)
 	}
 	if upgradedCount > 0 {
 		fmt.Fprintf(table, "\nprocesses that understand a newer cluster version: %d; once all do, run 'pollard cluster finish-upgrade'\n", upgradedCount)

@@ -104,7 +104,7 @@ func New(options Options) (*Node, error) {
 	}
 	n.dispatcher = dispatcher.New(dispatcher.Options{
 		Name: options.Name, Loop: options.Runtime.NewLoop("dispatcher"), Network: options.Network,
-		Logger: options.Logger, Metrics: options.Metrics,
+		Propose: n.ordering.Propose, Logger: options.Logger, Metrics: options.Metrics,
 		SealOpenBlock: func(id block.ShardID, done func()) {
 			n.hosts[id].postToReplica(func(shardReplica *replica.Replica) { shardReplica.SealOpenBlock(done) })
 		},

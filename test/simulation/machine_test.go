@@ -10,6 +10,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/objectstore"
 	"github.com/pollard-pay/pollard/internal/platform/simulator"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/prover/worker"
 )
 
 const (
@@ -35,10 +36,11 @@ type machine struct {
 	location  locationFaults
 	slowdown  *slowdown
 
-	// process is the newest one, which may have stopped. node or orderer belongs to it.
+	// process is the newest one, which may have stopped. node, orderer or prover belongs to it.
 	process *simulator.Process
 	node    *node.Node
 	orderer *orderer.Orderer
+	prover  *worker.Server
 	// outageCount is the number of faults that keep the machine down.
 	outageCount int
 	pauseCount  int

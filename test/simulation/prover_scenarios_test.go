@@ -79,16 +79,22 @@ func TestProverThatReportsButStopsComputing(t *testing.T) {
 	}
 }
 
-// findNextProver returns the receiver of the next job.
-func (s *simulation) findNextProver() (receiver *machine) {
+func (s *simulation) observeJobs(observe func(prover string, shard block.ShardID)) {
 	s.network.Filter = func(from wire.Peer, to string, message proto.Message) bool {
-		if _, isJob := message.(*wire.ProofJob); isJob {
-			receiver = s.provers[slices.IndexFunc(s.provers, func(m *machine) bool { return m.name == to })]
+		if job, isJob := message.(*wire.ProofJob); isJob {
+			body, _ := block.PeekBody(job.GetBlocks()[0].GetBody())
+			observe(to, body.Shard)
 		}
 		return s.observeMessage(from, to, message)
 	}
+}
+
+// findNextProver returns the receiver of the next job.
+func (s *simulation) findNextProver() (receiver *machine) {
+	s.observeJobs(func(prover string, _ block.ShardID) {
+		receiver = s.provers[slices.IndexFunc(s.provers, func(m *machine) bool { return m.name == prover })]
+	})
 	s.runUntil(time.Second, func() bool { return receiver != nil })
-	s.network.Filter = s.observeMessage
 	return receiver
 }
 
@@ -112,12 +118,59 @@ func TestShardsOfANodeWithSlowLinksKeepTheirShareOfProvers(t *testing.T) {
 				baseline := s.findWorstLatency(healthy)
 				slowDown(s)
 				s.loadEveryShard(3 * time.Second)
+				jobCounts := make([]int, s.shardCount)
+				s.observeJobs(func(_ string, shard block.ShardID) { jobCounts[shard]++ })
 				worst := s.findWorstLatency(s.loadEveryShard(4 * time.Second))
-				// A proof needs two messages of the node: the demand and the job.
-				if t.Logf("the worst latency rose from %v to %v", baseline, worst); worst > baseline+2*delay {
-					t.Errorf("expected a rise of at most %v", 2*delay)
+				if t.Logf("jobs per shard: %v", jobCounts); slices.Min(jobCounts) < 5 {
+					t.Error("expected at least 5 jobs for each shard, whose equal share is 10")
+				}
+				// The demand and the job are delayed, and the job may then wait for the prover's only worker.
+				maxRise := 2*delay + s.proofTime
+				if t.Logf("the worst latency rose from %v to %v", baseline, worst); worst > baseline+maxRise {
+					t.Errorf("expected a rise of at most %v", maxRise)
 				}
 			})
 		})
 	}
+}
+
+func TestDrainedProversLeaveAndRejoin(t *testing.T) {
+	runPoolScenario(t, func(*parameters) {}, func(s *simulation) {
+		requireStoppedCount := func(expected int) {
+			t.Helper()
+			s.observeNodes()
+			running := slices.DeleteFunc(slices.Clone(s.config.GetProvers()), (*wire.ProverConfig).GetStopped)
+			if count := len(s.provers) - len(running); count != expected {
+				t.Errorf("the chain has %d stopped provers, expected %d", count, expected)
+			}
+		}
+		var restarts []func()
+		for _, m := range s.provers[1:] {
+			s.AfterFunc(500*time.Millisecond, func() {
+				m.prover.Drain(func() {
+					restarts = append(restarts, s.crash(m))
+				})
+			})
+		}
+		payments := s.loadEveryShard(3 * time.Second)
+		if len(restarts) != 3 {
+			t.Fatalf("%d provers have exited, expected 3", len(restarts))
+		}
+		requireStoppedCount(3)
+		// This node never sees the return, and must not undo its record.
+		defer s.blockLinks(s.nodes[:1], s.provers[1:], 1, 1)()
+		for _, restart := range restarts {
+			restart()
+		}
+		s.runFor(time.Second)
+		requireStoppedCount(0)
+		version := s.config.GetVersion()
+		s.runFor(2 * time.Second)
+		if requireStoppedCount(0); s.config.GetVersion() != version {
+			t.Errorf("the config's version rose from %d to %d after the return", version, s.config.GetVersion())
+		}
+		if worst, limit := s.findWorstLatency(payments), s.proofTime+300*time.Millisecond; worst > limit {
+			t.Errorf("the worst latency is %v, expected at most %v", worst, limit)
+		}
+	})
 }

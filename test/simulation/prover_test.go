@@ -21,7 +21,7 @@ func setProofTime(config *wire.Config, proofTime time.Duration) {
 
 func (s *simulation) startProver(m *machine, endpoint *simulator.Endpoint) {
 	loop := m.process.NewLoop("prover")
-	endpoint.Handler = worker.NewServer(worker.Options{
+	m.prover = worker.NewServer(worker.Options{
 		Name: m.name, Loop: loop, Network: endpoint, ChainID: s.chainID, Workers: s.workerCount,
 		Prover: steppedProver{proof.NewProver(deriveProverKey(m.name))}, Logger: s.logger.With("process", m.name),
 		RunStep: func(work, done func()) {
@@ -34,7 +34,8 @@ func (s *simulation) startProver(m *machine, endpoint *simulator.Endpoint) {
 				done()
 			})
 		},
-	}).HandleMessage
+	})
+	endpoint.Handler = m.prover.HandleMessage
 }
 
 // steppedProver takes one step for each iteration.

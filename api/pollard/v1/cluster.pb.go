@@ -1158,6 +1158,8 @@ type ProverStatus struct {
 	// The shards that the prover is pinned to. It is empty if the prover serves all.
 	Shards      []uint32 `protobuf:"varint,4,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	WorkerCount uint32   `protobuf:"varint,5,opt,name=worker_count,json=workerCount,proto3" json:"worker_count,omitempty"`
+	// Whether the prover has left the pool after SIGTERM. It is then no problem that it is unreachable.
+	Stopped bool `protobuf:"varint,6,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	// The process's release, and the newest cluster version that it understands. Both are unset unless it has answered.
 	Version           string `protobuf:"bytes,30,opt,name=version,proto3" json:"version,omitempty"`
 	MaxClusterVersion uint32 `protobuf:"varint,31,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
@@ -1228,6 +1230,13 @@ func (x *ProverStatus) GetWorkerCount() uint32 {
 		return x.WorkerCount
 	}
 	return 0
+}
+
+func (x *ProverStatus) GetStopped() bool {
+	if x != nil {
+		return x.Stopped
+	}
+	return false
 }
 
 func (x *ProverStatus) GetVersion() string {
@@ -1798,13 +1807,14 @@ const file_pollard_v1_cluster_proto_rawDesc = "" +
 	"\x13max_cluster_version\x18\x1f \x01(\rR\x11maxClusterVersion\x12&\n" +
 	"\x0ffree_disk_bytes\x18( \x01(\x04R\rfreeDiskBytes\x12;\n" +
 	"\fdisk_full_in\x18) \x01(\v2\x19.google.protobuf.DurationR\n" +
-	"diskFullIn\"\xdf\x01\n" +
+	"diskFullIn\"\xf9\x01\n" +
 	"\fProverStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x12\x18\n" +
 	"\arevoked\x18\x03 \x01(\bR\arevoked\x12\x16\n" +
 	"\x06shards\x18\x04 \x03(\rR\x06shards\x12!\n" +
 	"\fworker_count\x18\x05 \x01(\rR\vworkerCount\x12\x18\n" +
+	"\astopped\x18\x06 \x01(\bR\astopped\x12\x18\n" +
 	"\aversion\x18\x1e \x01(\tR\aversion\x12.\n" +
 	"\x13max_cluster_version\x18\x1f \x01(\rR\x11maxClusterVersion\"J\n" +
 	"\x11ListBlocksRequest\x12\x1f\n" +

@@ -22,7 +22,7 @@ import (
 )
 
 // ErrHandOver, as the cause with which Run's context is cancelled, makes a node hand over its shards and
-// finish its open calls before it stops.
+// finish its open calls before it stops. A prover finishes its jobs and leaves the pool.
 var ErrHandOver = errors.New("stopping after a handover")
 
 // Options configure Run.

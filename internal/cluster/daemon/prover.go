@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"cmp"
+	"context"
 	"runtime"
 	"sync"
 
@@ -35,6 +36,9 @@ func (d *daemon) startProver() (*service, error) {
 		}
 	}
 	ordererCount := len(d.Process.Genesis.GetConfig().GetOrderers())
-	handleMessage := newRevocationHandler(ordererCount, d.applyRevocations, worker.NewServer(options).HandleMessage)
-	return &service{handleMessage: handleMessage, readiness: newCheckHandler(func() error { return nil })}, nil
+	server := worker.NewServer(options)
+	handleMessage := newRevocationHandler(ordererCount, d.applyRevocations, server.HandleMessage)
+	return &service{handleMessage: handleMessage, readiness: newCheckHandler(func() error { return nil }), handOver: func(ctx context.Context) {
+		d.waitForHandOver(ctx, server.Drain)
+	}}, nil
 }

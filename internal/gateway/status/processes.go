@@ -84,6 +84,7 @@ func (s statusBuilder) addNodes(reports []*wire.ReplicaReport) {
 }
 
 func (s statusBuilder) addProvers(workerCounts map[string]int) {
+	unservedShards := s.listUnservedShards()
 	for _, member := range s.view.Config.GetProvers() {
 		name := member.GetName()
 		hello := s.processes[name].Hello
@@ -91,10 +92,28 @@ func (s statusBuilder) addProvers(workerCounts map[string]int) {
 		isReachable = isReachable || hello != nil && s.isPartial()
 		s.Provers = append(s.Provers, &pollardv1.ProverStatus{
 			Name: name, Reachable: isReachable, Revoked: member.GetRevoked(), Shards: member.GetShards(), WorkerCount: uint32(workerCount),
-			Version: hello.GetRelease(), MaxClusterVersion: hello.GetMaxVersion(),
+			Stopped: member.GetStopped(), Version: hello.GetRelease(), MaxClusterVersion: hello.GetMaxVersion(),
 		})
-		if !member.GetRevoked() {
+		switch {
+		case member.GetRevoked():
+		case !member.GetStopped() || s.processes[name].ExclusionError != nil:
 			s.addProcessProblems(name, member.GetAddress(), isReachable)
+		default:
+			if index := slices.IndexFunc(unservedShards, member.ServesShard); index >= 0 {
+				s.addProblem("%s is stopped, and shard %d has no prover left", name, unservedShards[index])
+			}
 		}
 	}
+}
+
+// listUnservedShards returns the shards whose provers are all revoked or stopped.
+func (s statusBuilder) listUnservedShards() (shards []uint32) {
+	for shard := range uint32(len(s.view.Config.GetPlacements())) {
+		if !slices.ContainsFunc(s.view.Config.GetProvers(), func(member *wire.ProverConfig) bool {
+			return !member.GetRevoked() && !member.GetStopped() && member.ServesShard(shard)
+		}) {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
 }

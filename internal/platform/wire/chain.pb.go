@@ -600,7 +600,9 @@ type ProverConfig struct {
 	// The shards that it is pinned to. Empty if it serves all.
 	Shards []uint32 `protobuf:"varint,4,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	// Orderers refuse the proofs of a revoked key.
-	Revoked       bool `protobuf:"varint,5,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	Revoked bool `protobuf:"varint,5,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	// The prover has left the pool, and has not been seen since. Nodes set and clear this, and only status depends on it.
+	Stopped       bool `protobuf:"varint,6,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -666,6 +668,13 @@ func (x *ProverConfig) GetShards() []uint32 {
 func (x *ProverConfig) GetRevoked() bool {
 	if x != nil {
 		return x.Revoked
+	}
+	return false
+}
+
+func (x *ProverConfig) GetStopped() bool {
+	if x != nil {
+		return x.Stopped
 	}
 	return false
 }
@@ -1351,14 +1360,15 @@ const file_chain_proto_rawDesc = "" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1a\n" +
 	"\bendpoint\x18\x04 \x01(\tR\bendpoint\x12\x1a\n" +
-	"\bdraining\x18\x05 \x01(\bR\bdraining\"\x8d\x01\n" +
+	"\bdraining\x18\x05 \x01(\bR\bdraining\"\xa7\x01\n" +
 	"\fProverConfig\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x03 \x01(\fR\tpublicKey\x12\x16\n" +
 	"\x06shards\x18\x04 \x03(\rR\x06shards\x12\x18\n" +
-	"\arevoked\x18\x05 \x01(\bR\arevoked\"\x82\x01\n" +
+	"\arevoked\x18\x05 \x01(\bR\arevoked\x12\x18\n" +
+	"\astopped\x18\x06 \x01(\bR\astopped\"\x82\x01\n" +
 	"\tPlacement\x12\x1a\n" +
 	"\breplicas\x18\x01 \x03(\tR\breplicas\x12\x1a\n" +
 	"\blearners\x18\x02 \x03(\tR\blearners\x12\x1a\n" +

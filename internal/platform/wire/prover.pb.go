@@ -340,9 +340,11 @@ type WorkerDemand struct {
 	// The lowest recent time from a demand to its answer. The prover offers a worker that long before it is free.
 	RoundTripMicros uint32 `protobuf:"varint,5,opt,name=round_trip_micros,json=roundTripMicros,proto3" json:"round_trip_micros,omitempty"`
 	// How much longer the sender's messages may take at times. It extends the demand and the leases.
-	JitterMicros  uint32 `protobuf:"varint,6,opt,name=jitter_micros,json=jitterMicros,proto3" json:"jitter_micros,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	JitterMicros uint32 `protobuf:"varint,6,opt,name=jitter_micros,json=jitterMicros,proto3" json:"jitter_micros,omitempty"`
+	// Whether the chain has the receiver as stopped.
+	IsStopRecorded bool `protobuf:"varint,7,opt,name=is_stop_recorded,json=isStopRecorded,proto3" json:"is_stop_recorded,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WorkerDemand) Reset() {
@@ -415,6 +417,13 @@ func (x *WorkerDemand) GetJitterMicros() uint32 {
 		return x.JitterMicros
 	}
 	return 0
+}
+
+func (x *WorkerDemand) GetIsStopRecorded() bool {
+	if x != nil {
+		return x.IsStopRecorded
+	}
+	return false
 }
 
 // ProofSubscription asks for the progress and the result of one job.
@@ -519,7 +528,9 @@ type ProverReport struct {
 	IterationsPerSecond uint64           `protobuf:"varint,4,opt,name=iterations_per_second,json=iterationsPerSecond,proto3" json:"iterations_per_second,omitempty"`
 	Jobs                []*ProofProgress `protobuf:"bytes,5,rep,name=jobs,proto3" json:"jobs,omitempty"`
 	// The send_micros of the WorkerDemand that this report answers, or 0.
-	EchoMicros    int64 `protobuf:"varint,6,opt,name=echo_micros,json=echoMicros,proto3" json:"echo_micros,omitempty"`
+	EchoMicros int64 `protobuf:"varint,6,opt,name=echo_micros,json=echoMicros,proto3" json:"echo_micros,omitempty"`
+	// The prover only finishes its jobs, and then exits.
+	IsStopping    bool `protobuf:"varint,7,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -594,6 +605,13 @@ func (x *ProverReport) GetEchoMicros() int64 {
 		return x.EchoMicros
 	}
 	return 0
+}
+
+func (x *ProverReport) GetIsStopping() bool {
+	if x != nil {
+		return x.IsStopping
+	}
+	return false
 }
 
 // ProofProgress is the state of one job's evaluation.
@@ -973,7 +991,7 @@ const file_prover_proto_rawDesc = "" +
 	"\x06report\x18\x05 \x01(\v2\x1a.pollard.wire.ProverReportR\x06reportB\t\n" +
 	"\aoutcome\"*\n" +
 	"\x11ProofCancellation\x12\x15\n" +
-	"\x06job_id\x18\x01 \x01(\x04R\x05jobId\"\x8d\x02\n" +
+	"\x06job_id\x18\x01 \x01(\x04R\x05jobId\"\xb7\x02\n" +
 	"\fWorkerDemand\x12\x1d\n" +
 	"\n" +
 	"age_micros\x18\x01 \x03(\x04R\tageMicros\x12%\n" +
@@ -982,12 +1000,13 @@ const file_prover_proto_rawDesc = "" +
 	"\vsend_micros\x18\x04 \x01(\x03R\n" +
 	"sendMicros\x12*\n" +
 	"\x11round_trip_micros\x18\x05 \x01(\rR\x0froundTripMicros\x12#\n" +
-	"\rjitter_micros\x18\x06 \x01(\rR\fjitterMicros\"f\n" +
+	"\rjitter_micros\x18\x06 \x01(\rR\fjitterMicros\x12(\n" +
+	"\x10is_stop_recorded\x18\a \x01(\bR\x0eisStopRecorded\"f\n" +
 	"\x11ProofSubscription\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\x04R\x05jobId\x12(\n" +
 	"\rresend_offset\x18\x02 \x01(\x04H\x00R\fresendOffset\x88\x01\x01B\x10\n" +
 	"\x0e_resend_offset\"\r\n" +
-	"\vWorkerOffer\"\x82\x02\n" +
+	"\vWorkerOffer\"\xa3\x02\n" +
 	"\fProverReport\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12!\n" +
@@ -996,7 +1015,9 @@ const file_prover_proto_rawDesc = "" +
 	"\x15iterations_per_second\x18\x04 \x01(\x04R\x13iterationsPerSecond\x12/\n" +
 	"\x04jobs\x18\x05 \x03(\v2\x1b.pollard.wire.ProofProgressR\x04jobs\x12\x1f\n" +
 	"\vecho_micros\x18\x06 \x01(\x03R\n" +
-	"echoMicros\"\xff\x01\n" +
+	"echoMicros\x12\x1f\n" +
+	"\vis_stopping\x18\a \x01(\bR\n" +
+	"isStopping\"\xff\x01\n" +
 	"\rProofProgress\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\x04R\x05jobId\x12\x1a\n" +
 	"\bfraction\x18\x02 \x01(\x01R\bfraction\x12\x1d\n" +

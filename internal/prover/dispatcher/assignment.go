@@ -62,10 +62,10 @@ func (d *Dispatcher) assignRun(prover *remoteProver, blocks run) {
 	d.probeIdleProver(job, prover)
 }
 
-// canProve reports whether prover is reachable, serves the shard, and has neither started nor refused the run.
+// canProve reports whether prover takes jobs, serves the shard, and has neither started nor refused the run.
 func canProve(prover *remoteProver, blocks run) bool {
 	job := blocks[0].job
-	return prover.isReachable && prover.config.ServesShard(uint32(blocks[0].header.Shard)) &&
+	return prover.isReachable && !prover.isStopping && prover.config.ServesShard(uint32(blocks[0].header.Shard)) &&
 		(job == nil || job.findAttempt(prover) == nil && !slices.Contains(job.refusers, prover))
 }
 
@@ -143,7 +143,7 @@ func (d *Dispatcher) CheckProvers() {
 
 func (d *Dispatcher) sendDemand(prover *remoteProver, demand []time.Time, declinesOffer bool) {
 	message, now := &wire.WorkerDemand{DeclinesOffer: declinesOffer, Subscriptions: d.listSubscriptions(prover)}, d.options.Loop.Now()
-	message.SendMicros = d.readClock().Microseconds()
+	message.SendMicros, message.IsStopRecorded = d.readClock().Microseconds(), prover.config.GetStopped()
 	jitter := d.poolJitter + lateTicksPerRenewal*d.tickLateness.GetTimeout(0)
 	message.RoundTripMicros, message.JitterMicros = uint32(prover.link.getDistance().Microseconds()), uint32(jitter.Microseconds())
 	for _, openTime := range demand {

@@ -33,8 +33,10 @@ type Options struct {
 	// SealOpenBlock, if set, runs on Loop when provers are short and a worker is reserved for the shard's newest
 	// blocks. A block that is enqueued before done is called, on any loop, joins their proof if it fits.
 	SealOpenBlock func(shard block.ShardID, done func())
-	Logger        *slog.Logger
-	Metrics       prometheus.Registerer
+	// Propose, if set, submits a command to the orderers.
+	Propose func(command *wire.Command, done func(error))
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
 }
 
 // Result is the verified proof of consecutive blocks, or their refusal.
@@ -62,6 +64,8 @@ type Dispatcher struct {
 
 	config  *wire.Config
 	provers []*remoteProver
+	// configTime is the value of readClock at the last SetConfig.
+	configTime time.Duration
 	// poolSlowdown is the median prover's proof time over the configured one, at least 1.
 	poolSlowdown float64
 	// poolJitter is the median link's jitter. One prover that pauses therefore lengthens no timeout.
@@ -86,6 +90,8 @@ type Dispatcher struct {
 	shortUntilTick int
 	// nextProbeTick limits the probes of provers that are only a little slower than others.
 	nextProbeTick int
+	// nextProposalTick lies ahead while a proposal is pending.
+	nextProposalTick int
 	// updateCount counts the demand corrections of this tick.
 	updateCount int
 }
@@ -120,7 +126,7 @@ func New(options Options) *Dispatcher {
 // SetConfig sets the provers and the proof policy. Jobs that the new policy would refuse start again.
 func (d *Dispatcher) SetConfig(config *wire.Config) {
 	d.postChange(func() {
-		d.config = config
+		d.config, d.configTime = config, d.readClock()
 		d.replaceProvers()
 		for _, job := range slices.Clone(d.jobs) {
 			if !d.isAllowed(job.record) {

@@ -3,8 +3,11 @@ package dispatcher
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/pollard-pay/pollard/internal/ledger/proof"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
@@ -21,6 +24,10 @@ type remoteProver struct {
 	pollDeadline                                time.Time
 	nextPollTick, nextProbeTick, avoidUntilTick int
 	link                                        link
+	// isStopping means that the prover only finishes its jobs.
+	isStopping bool
+	// hasAnsweredSinceConfig means that the prover has answered a demand that is newer than the config.
+	hasAnsweredSinceConfig bool
 	// isAwaited means that the prover has not reported since the demand of awaitTick.
 	isAwaited bool
 	awaitTick int
@@ -49,7 +56,7 @@ func (d *Dispatcher) replaceProvers() {
 		if prover == nil || !bytes.Equal(prover.config.GetPublicKey(), config.GetPublicKey()) {
 			prover = &remoteProver{link: link{extraWindow: initialExtraWindow}}
 		}
-		prover.config = config
+		prover.config, prover.hasAnsweredSinceConfig = config, false
 		provers = append(provers, prover)
 	}
 	for _, prover := range d.provers {
@@ -70,11 +77,35 @@ func (d *Dispatcher) handleReport(prover *remoteProver, report *wire.ProverRepor
 	prover.workerCount, prover.freeWorkerCount = int(report.GetWorkerCount()), int(report.GetFreeWorkerCount())
 	prover.iterationsPerSecond, prover.isAwaited = report.GetIterationsPerSecond(), false
 	if echo := time.Duration(report.GetEchoMicros()) * time.Microsecond; echo != 0 {
+		prover.hasAnsweredSinceConfig = echo >= d.configTime
 		prover.link.recordRoundTrip(d.readClock() - echo)
+	}
+	prover.isStopping = report.GetIsStopping()
+	if prover.isStopping != prover.config.GetStopped() && prover.hasAnsweredSinceConfig {
+		d.proposePoolChange()
 	}
 	for _, progress := range report.GetJobs() {
 		d.recordProgress(prover, progress)
 	}
+}
+
+// proposePoolChange records on the chain which provers have left or rejoined the pool, so that every node knows, also after a
+// restart. Only reports that are newer than the config count, so no node undoes another's change with older knowledge.
+func (d *Dispatcher) proposePoolChange() {
+	if d.options.Propose == nil || d.ticks < d.nextProposalTick {
+		return
+	}
+	d.nextProposalTick = math.MaxInt
+	next := proto.CloneOf(d.config)
+	for _, config := range next.GetProvers() {
+		if prover := d.findProver(config.GetName()); prover != nil && prover.isReachable && prover.hasAnsweredSinceConfig {
+			config.Stopped = prover.isStopping
+		}
+	}
+	change := &wire.ConfigChange{PreviousVersion: d.config.GetVersion(), Config: next}
+	d.options.Propose(&wire.Command{Command: &wire.Command_ConfigChange{ConfigChange: change}}, func(error) {
+		d.options.Loop.Post(func() { d.nextProposalTick = d.ticks + 1 })
+	})
 }
 
 // assessProvers updates which provers are unreachable or slow. Slowness is relative to the pool, so

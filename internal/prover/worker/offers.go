@@ -27,7 +27,7 @@ func (d *nodeDemand) getLeadTime() time.Duration {
 // offerWorkers serves the waiting runs, oldest first, for as long as a worker will be free when the job arrives.
 func (s *Server) offerWorkers() {
 	now := s.options.Loop.Now()
-	for {
+	for s.drain == nil {
 		oldest := s.queue.findOldestDemand()
 		if oldest == nil || !s.hasFreeWorkerAfter(oldest.getLeadTime(), now) {
 			return

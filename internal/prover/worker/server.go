@@ -55,7 +55,9 @@ type Server struct {
 	iterations uint64
 	// progressTime is the time of the last sample of any job, or else the end of the last idle period.
 	progressTime time.Time
-	isTicking    bool
+	// drain is nil until Drain.
+	drain     *drain
+	isTicking bool
 }
 
 // NewServer returns a server that is ready for HandleMessage.
@@ -90,6 +92,9 @@ func (s *Server) HandleMessage(from wire.Peer, message proto.Message) bool {
 }
 
 func (s *Server) handleDemand(node string, demand *wire.WorkerDemand) {
+	if s.drain != nil {
+		s.drain.recordDemand(demand, s.options.Loop.Now())
+	}
 	if demand.GetDeclinesOffer() {
 		s.queue.releaseOffer(node)
 	}
@@ -153,7 +158,7 @@ func (s *Server) sendResult(node string, result *wire.ProofResult) {
 func (s *Server) buildReport(node string) *wire.ProverReport {
 	now := s.options.Loop.Now()
 	report := &wire.ProverReport{
-		PublicKey: s.options.Prover.PublicKey(), IterationsPerSecond: s.getSpeed(now),
+		PublicKey: s.options.Prover.PublicKey(), IterationsPerSecond: s.getSpeed(now), IsStopping: s.drain != nil,
 		WorkerCount: uint32(s.options.Workers), FreeWorkerCount: uint32(s.countFreeWorkers()),
 	}
 	for _, job := range s.jobs {
@@ -166,9 +171,9 @@ func (s *Server) buildReport(node string) *wire.ProverReport {
 	return report
 }
 
-// scheduleTick keeps a timer running while there are jobs or demands.
+// scheduleTick keeps a timer running while there are jobs or demands, or the server drains.
 func (s *Server) scheduleTick() {
-	if s.isTicking || len(s.jobs) == 0 && len(s.queue) == 0 {
+	if s.isTicking || len(s.jobs) == 0 && len(s.queue) == 0 && s.drain == nil {
 		return
 	}
 	s.isTicking = true
@@ -179,6 +184,7 @@ func (s *Server) scheduleTick() {
 		s.offerWorkers()
 		s.stopOrphanedJobs()
 		s.reportProgress()
+		s.maybeFinishDrain()
 		s.scheduleTick()
 	})
 }

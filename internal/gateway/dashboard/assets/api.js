@@ -9,7 +9,7 @@
  *   proofTimeMicros: string, readOnly: boolean, problems: string[], shards: Shard[], activity: Activity[],
  *   orderers: (Process & {role: string, term: string, waitingFor: string})[],
  *   nodes: (Process & {endpoint: string, draining: boolean, replicaCount: number, leaderCount: number})[],
- *   provers: (Process & {revoked: boolean, workerCount: number})[],
+ *   provers: (Process & {revoked: boolean, stopped: boolean, workerCount: number})[],
  * }} Status
  * @typedef {{height: string, orderedAt: string, proofDurationMicros: string, proofBlockCount: number}} Block
  * @typedef {{

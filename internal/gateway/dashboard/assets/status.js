@@ -26,7 +26,9 @@ export function renderStatus(status) {
   setChildren("processes", [
     ...status.orderers.map((orderer) => createProcessTile(orderer, `${orderer.role} in term ${orderer.term}`, orderer.waitingFor)),
     ...status.nodes.map((node) => createProcessTile(node, `leads ${node.leaderCount} of ${node.replicaCount}`, node.draining ? "draining" : "")),
-    ...status.provers.filter((prover) => !prover.revoked).map((prover) => createProcessTile(prover, `${prover.workerCount} workers`, "")),
+    ...status.provers
+      .filter((prover) => !prover.revoked && !prover.stopped)
+      .map((prover) => createProcessTile(prover, `${prover.workerCount} workers`, "")),
   ]);
 }
 
