@@ -221,6 +221,7 @@ func (c *Client) handleTick() bool {
 func (c *Client) updateDelays() {
 	c.reads.roundTrip.Tick(tickInterval)
 	c.reads.confirmationTime.Tick(tickInterval)
+	c.positions.writeDelay.Tick(tickInterval)
 	delay := max(c.getMessageDelay(), c.reads.confirmationTime.Get()) + c.positions.writeDelay.GetTimeout(0)
 	c.stepDelay.Store(int64(detector.NewStepDelay(delay)))
 }

@@ -96,6 +96,7 @@ func (n *raftNode) isLeader() bool { return n.getLeader() == n.peers.self }
 
 func (n *raftNode) runPeriodicWork() {
 	n.log.writeLatency.Tick(tickInterval)
+	n.log.writeDelay.Tick(tickInterval)
 	n.relay.tick()
 	if n.tickCount%backgroundTicks == 0 && n.isLeader() {
 		// This repeats the offer to a peer that has yet to acknowledge a snapshot.
