@@ -39,6 +39,8 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [Cutting blocks to fit their proof](cutting-blocks-to-fit-proofs.md)
 - [Proofs that outlive their node and their prover](proofs-in-flight.md)
 - [Choosing provers by their speed](choosing-provers-by-speed.md)
+- [Stalled provers and slow links](stalled-and-distant-provers.md)
+- [Provers that leave the pool](leaving-the-pool.md)
 
 ## State and storage
 
@@ -48,6 +50,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [Scrubbing](scrubbing.md)
 - [Memory over time](memory.md)
 - [Pacing merges and copies](pacing.md)
+- [Copying over a slow link](probing-bulk-copies.md)
 - [Merges and the low-disk reserve](disk-reserve.md)
 
 ## History and backup
