@@ -68,6 +68,8 @@ The slowest payments of `TestFailovers` stayed within 40 ms of their earlier val
   queue grew to 20 s. With the leader's reply included, 0 of 24 seeds left a shard without payments, against 2.
 - The simulator has no dials. The real transport abandoned each after 500 ms, so processes 300 ms apart could never have connected. One dial now continues for 3 s beside the later ones.
 - A random seed found a node without a snapshot for 40 s. Over irregular links every orderer seems faulty at times, and each move restarted the download.
+- Two estimates outlived their cause. Idle nodes kept a step of 1.6 to 2.3 s for 30 s after slow fsyncs had ended, so samples now expire. One long pause of a process
+  raised its connections' timeouts to 64 s, so a sample of the scheduling delay now counts for at most the present estimate.
 
 ## Real processes without CPU
 
@@ -89,6 +91,9 @@ its own late ticks, while the prover ended them by its clock. The 51 s are from 
 A starved node's profile of 20 s had no hot spot: 42% in the race detector, 15% in the shards' loops, 12% in the ordering client and 10% in API handlers.
 
 ## Limits
+
+The history checker cannot see a node's step. It allows 49 unordered blocks instead of 26 after any read above 300 ms, which most fault scenarios have.
+With a fixed cap of 26, payments over links of 1 s are refused.
 
 Of 200 random seeds with every link, disk and loop 10 to 100 times slower, 47 made no progress before, and 2 afterwards. One of those was copying a store of 29 tiny files, at a round trip each.
 The other had snapshot chunks of 500 bytes and 8 retained entries, and a node needed one snapshot after another. The slow seeds now use production sizes of chunks and segments, and 300 of 300 pass.

@@ -21,11 +21,14 @@ const (
 
 // schedulingDelay is how long the goroutines of a process wait for a core. No connection is blamed for that time, since
 // its replacement would cost that process a handshake.
-type schedulingDelay struct{ stepDelay atomic.Int64 }
+type schedulingDelay struct {
+	stepDelay atomic.Int64
+	// estimator belongs to run.
+	estimator detector.DelayEstimator
+}
 
 // run measures the delay of this process.
 func (d *schedulingDelay) run(ctx context.Context) {
-	var estimator detector.DelayEstimator
 	for {
 		now := time.Now()
 		dueTime := now.Add(eventloop.ComputeTickDelay(now, pingInterval/2))
@@ -36,9 +39,14 @@ func (d *schedulingDelay) run(ctx context.Context) {
 		}
 		// A timer's goroutine runs ahead of the queue in which those of the connections wait.
 		runtime.Gosched()
-		estimator.Observe(time.Since(dueTime))
-		d.stepDelay.Store(int64(detector.NewStepDelay(estimator.GetTimeout(0))))
+		d.observeDelay(time.Since(dueTime))
 	}
+}
+
+// observeDelay limits sample to the present estimate. Lasting delays double that with each tick, and one long pause only once.
+func (d *schedulingDelay) observeDelay(sample time.Duration) {
+	d.estimator.Observe(min(sample, d.estimator.GetTimeout(pingInterval)))
+	d.stepDelay.Store(int64(detector.NewStepDelay(d.estimator.GetTimeout(0))))
 }
 
 func (d *schedulingDelay) widenTimeout(timeout time.Duration) time.Duration {

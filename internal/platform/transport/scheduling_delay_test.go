@@ -54,3 +54,17 @@ func TestReadTimeoutExcludesTheReadersOwnDelay(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyLastingDelaysWidenTimeoutsFar(t *testing.T) {
+	var delay schedulingDelay
+	delay.observeDelay(time.Millisecond)
+	if delay.observeDelay(time.Minute); delay.widenTimeout(dialTimeout) > 4*time.Second {
+		t.Errorf("after one pause, a dial may take %s, expected at most 4s", delay.widenTimeout(dialTimeout))
+	}
+	for range 4 {
+		delay.observeDelay(2 * time.Second)
+	}
+	if timeout := delay.widenTimeout(dialTimeout); timeout < schedulingSteps*2*time.Second {
+		t.Errorf("after repeated delays of 2s, a dial may take %s, expected %d such delays", timeout, schedulingSteps)
+	}
+}
