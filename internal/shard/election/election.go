@@ -119,8 +119,10 @@ func (e *Election) Step(input *Input) Decision {
 	if e.epoch == 0 {
 		delayPerRank = max(delayPerRank, firstEpochRankTicks)
 	}
+	retryTick := e.ticks + input.StepDelay.GetTicks(TickInterval, claimRetryTicks, claimSteps)
+	e.nextClaimTick = min(e.nextClaimTick, retryTick) // The step delay may have fallen.
 	if e.ticks >= max(e.majorityTick+rank*delayPerRank, e.nextClaimTick) {
-		decision.ShouldClaim, decision.Supporters, e.nextClaimTick = true, supporters, e.ticks+input.StepDelay.GetTicks(TickInterval, claimRetryTicks, claimSteps)
+		decision.ShouldClaim, decision.Supporters, e.nextClaimTick = true, supporters, retryTick
 	}
 	return decision
 }

@@ -34,6 +34,7 @@ type fixture struct {
 	timers        []time.Time
 	sealed        []*state.SealedBlock
 	runs          []*Run
+	copies        []Copy
 	// committed has the number of each committed key, and isRandom makes every key a candidate, as random IDs are.
 	committed map[block.Key]block.Number
 	isRandom  bool
@@ -91,6 +92,7 @@ func (f *fixture) step(call func()) {
 	}
 	f.reads, f.confirmations = append(f.reads, ready.Reads...), append(f.confirmations, ready.Confirmations...)
 	f.timers, f.runs = append(f.timers, ready.Timers...), append(f.runs, ready.Runs...)
+	f.copies = append(f.copies, ready.Copies...)
 	for _, closed := range ready.ToHash {
 		f.sealed = append(f.sealed, closed.Hash())
 		f.step(func() { f.HandleHashed(f.sealed[len(f.sealed)-1]) })

@@ -194,7 +194,7 @@ func (l *Leader) Tick() {
 	l.env.ticks++
 	l.admission.updateLimits()
 	for _, sealed := range l.backlog.listUnordered() {
-		if sealed.isHashed() && l.env.ticks >= sealed.resendTick && !sealed.isDurable(l.env) {
+		if sealed.isHashed() && sealed.isResendDue(l.env) && !sealed.isDurable(l.env) {
 			replicateBlock(l.env, sealed)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/platform/detector"
 )
 
 func TestLargeForwardsDoNotDelayAnotherCaller(t *testing.T) {
@@ -166,5 +167,17 @@ func TestResendsOfAllRegionsShareOneBlock(t *testing.T) {
 	}
 	if len(f.sealed) != 1 || f.sealed[0].Header.Weight != 2 {
 		t.Errorf("%d blocks were sealed, expected both resends in one", len(f.sealed))
+	}
+}
+
+func TestBodyIsResentOnceTheStepDelayHasFallen(t *testing.T) {
+	f := newFixture(t)
+	f.env.StepDelay = detector.NewStepDelay(5 * time.Second)
+	f.submit("", f.newTransfers(1, 2, 4)...)
+	for expected := 1; expected <= 2; expected++ {
+		if f.advance(700 * time.Millisecond); len(f.copies) != expected {
+			t.Fatalf("at a step delay of %v, the body has been sent %d times, expected %d", time.Duration(f.env.StepDelay), len(f.copies), expected)
+		}
+		f.env.StepDelay = detector.NewStepDelay(200 * time.Millisecond)
 	}
 }

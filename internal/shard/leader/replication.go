@@ -16,9 +16,9 @@ type Copy struct {
 // replication tracks the copies of one block.
 type replication struct {
 	copies []savedCopy
-	// The body is sent again at resendTick if it is not durable by then. A replica fetches any other missing body
+	// The body was last sent at sendTick, and is sent again until it is durable. A replica fetches any other missing body
 	// itself when it sees the block ordered.
-	resendTick, resendCount int
+	sendTick, sendCount int
 }
 
 // savedCopy is an acknowledgement. It lapses when that replica opens a store again, since the new store may be an
@@ -43,6 +43,11 @@ func (r *replication) isDurable(env *environment) bool {
 	return count >= chain.ComputeMajority(len(env.Voters))
 }
 
+// isResendDue uses the present step delay. That at sendTick may have been the length of a partition that has just ended.
+func (r *replication) isResendDue(env *environment) bool {
+	return r.sendCount == 0 || env.ticks-r.sendTick >= env.StepDelay.GetTicks(TickInterval, resendTicks, resendSteps)<<min(r.sendCount-1, 2)
+}
+
 func (b *Block) recordCopy(env *environment, saved savedCopy) {
 	if !slices.Contains(b.copies, saved) {
 		b.copies = append(b.copies, saved)
@@ -60,7 +65,7 @@ func replicateBlock(env *environment, sealed *Block) {
 			next.Recipients = append(next.Recipients, member.Name)
 		}
 	}
-	sealed.resendTick = env.ticks + env.StepDelay.GetTicks(TickInterval, resendTicks, resendSteps)<<min(sealed.resendCount, 2)
-	sealed.resendCount++
+	sealed.sendTick = env.ticks
+	sealed.sendCount++
 	env.ready.Copies = append(env.ready.Copies, next)
 }

@@ -72,6 +72,8 @@ type Router struct {
 	unansweredCounts map[string]*int
 	// scanTime is at or before the next deadline or retry of any submission.
 	scanTime time.Time
+	// maxRetryDelay is that of the last tick.
+	maxRetryDelay time.Duration
 	// forwards has the submissions that wait for a reply, by the ID of their newest forward.
 	forwards map[uint64]*submission
 	// oldestAnsweredID is the lowest forward ID among the recent replies, the last of which came at oldestAnsweredTime.
@@ -163,9 +165,30 @@ func (r *Router) computeRetryDelay(attemptCount int) time.Duration {
 // Tick handles timeouts and retries, and reports whether the router still has requests.
 func (r *Router) Tick(now time.Time) bool {
 	r.checkWatches()
+	r.shortenRetries(now)
 	r.tickSubmissions(now)
 	r.tickReads(now)
 	return len(r.submissions)+len(r.reads) > 0
+}
+
+// shortenRetries limits the waits that began under a longer step delay than the present one.
+func (r *Router) shortenRetries(now time.Time) {
+	previous := r.maxRetryDelay
+	if r.maxRetryDelay = r.computeRetryDelay(maxRetryShift); r.maxRetryDelay >= previous {
+		return
+	}
+	limitWait := func(retryTime *time.Time, delay time.Duration) {
+		if retryTime.Sub(now) > delay {
+			*retryTime = now.Add(delay)
+		}
+	}
+	for _, current := range r.submissions {
+		limitWait(&current.retryTime, r.maxRetryDelay)
+		r.scheduleScan(current)
+	}
+	for _, current := range r.reads {
+		limitWait(&current.retryTime, max(r.maxRetryDelay, current.options.Timeout/maxRetriesPerTimeout))
+	}
 }
 
 func isClosed(done <-chan struct{}) bool {

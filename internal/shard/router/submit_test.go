@@ -79,3 +79,20 @@ func TestGroupWithARefusedMemberIsNotResent(t *testing.T) {
 }
 
 func getZeroDelay() detector.StepDelay { return 0 }
+
+func TestForwardIsResentOnceTheStepDelayHasFallen(t *testing.T) {
+	scheduler, network, delay := simulator.NewScheduler(1), &forwardRecorder{}, detector.NewStepDelay(time.Minute)
+	loop := scheduler.NewProcess().NewLoop("")
+	r := New(Options{Incarnation: 2, Loop: loop, Network: network, StartTicking: func() {}, GetStepDelay: func() detector.StepDelay { return delay }})
+	r.status = &chain.ShardStatus{Epoch: 1, Leader: "node-1"}
+	r.Submit([]block.Operation{{From: 1, To: 2, Amount: 1}}, []int32{0}, receipt.Options{Timeout: time.Minute}, func([]receipt.Update) {})
+	for expected := 1; expected <= 2; expected, delay = expected+1, 0 {
+		for range (firstRetryDelay<<maxRetryShift + firstRetryDelay) / TickInterval {
+			scheduler.RunFor(TickInterval)
+			r.Tick(loop.Now())
+		}
+		if len(network.ids) != expected {
+			t.Fatalf("at a step delay of %v, %d forwards have been sent, expected %d", time.Duration(delay), len(network.ids), expected)
+		}
+	}
+}
