@@ -25,6 +25,8 @@ const (
 	leadMargin = 500 * time.Millisecond
 	// maxRestartGap is the longest stop of the whole cluster for which the wall clocks are believed at once.
 	maxRestartGap = time.Hour
+	// maxStartDelay limits how much of a difference between clocks a start attributes to slow messages.
+	maxStartDelay = 10 * time.Second
 	// peerTimeout is how long a majority of restarted orderers waits for a running process that confirms their wall clocks.
 	peerTimeout = time.Second
 	// maxUpdateInterval keeps a pause of this process from counting as time in which it has observed the clocks.
@@ -136,11 +138,17 @@ func (c *Clock) start(readings []Reading, elapsed time.Duration) {
 	}
 	nodeTime := c.nodeSample.Extrapolate(c.updatedAt)
 	known := nodeTime
+	var maxDelay time.Duration
 	for _, reading := range readings {
-		known = max(known, reading.LoggedTime)
+		known, maxDelay = max(known, reading.LoggedTime), max(maxDelay, min(reading.MaxAge-reading.MinAge, maxStartDelay))
 	}
-	gap := findQuorumRange(listOffsets(readings, known.Time(), getWallTime), c.Majority)
-	isPlausible := known == 0 || gap.low.Abs() <= MaxOffset
+	offsets := listOffsets(readings, known.Time(), getWallTime)
+	gap := findQuorumRange(offsets, c.Majority)
+	// Only this orderer's own reading has no delay. A start that lags by the others' delay would be followed by a step.
+	if own := offsets[0].low; own > gap.low && own-gap.low <= maxDelay {
+		gap.low = own
+	}
+	isPlausible := known == 0 || gap.low >= -MaxOffset && gap.low <= MaxOffset+maxDelay
 	if c.startWait += elapsed; c.startWait < peerTimeout && (!isPlausible || gap.high-gap.low > MaxOffset) {
 		return
 	}

@@ -366,3 +366,22 @@ func TestLeadChangesOnlyOnEvidence(t *testing.T) {
 		}
 	}
 }
+
+func TestRestartWithSlowReportsLeavesNoStep(t *testing.T) {
+	for _, hasNode := range []bool{false, true} {
+		g := newGroup(t)
+		g.restartHosts(g.hosts...)
+		g.suspendHosts(time.Minute, g.hosts...)
+		g.delay = 3 * time.Second
+		for _, h := range g.hosts {
+			if hasNode {
+				h.ObserveNode(Sample{block.NewTimestamp(g.now.Add(-g.delay)), h.monotonicTime})
+			}
+		}
+		g.runFor(5 * time.Second)
+		g.delay = 0
+		g.runFor(5 * time.Second)
+		g.requireStep(0)
+		g.requireError(-tolerance, tolerance)
+	}
+}
