@@ -17,6 +17,9 @@ type bodyFetcher struct {
 	// The open request asked source for the bodies up to lastNumber, which is 0 without one.
 	source     string
 	lastNumber block.Number
+	// The body of firstNumber has been requested since firstTick.
+	firstNumber block.Number
+	firstTick   int
 	// requestCount is the number of the open request's probes.
 	requestCount uint64
 	// progressTick is the time of the request or of the last body.
@@ -25,6 +28,9 @@ type bodyFetcher struct {
 }
 
 func (f *bodyFetcher) sendRequest(env *environment, first block.Number, hashes []block.Hash) {
+	if first != f.firstNumber {
+		f.firstNumber, f.firstTick = first, env.ticks
+	}
 	// A peer that has not committed the block may still have saved its body.
 	sources := env.listSources(func(status *wire.ReplicaStatus) bool { return status.GetNumber() >= uint64(first) })
 	if len(sources) == 0 {
@@ -63,6 +69,10 @@ func (f *bodyFetcher) pollRequest(env *environment, number block.Number) bool {
 	f.probeTick = env.ticks
 	env.Network.Send(f.source, &wire.BodyProbe{Shard: uint32(env.Shard), ProbeNumber: f.requestCount})
 	return true
+}
+
+func (f *bodyFetcher) isOverdue(env *environment, number block.Number) bool {
+	return number == f.firstNumber && env.ticks-f.firstTick > waitTicks
 }
 
 func (f *bodyFetcher) handleProbeReply(reply *wire.BodyProbe) {

@@ -260,9 +260,7 @@ func (r *Replica) tick() bool {
 	if r.storage.store == nil {
 		r.repairer.maybeStart()
 	}
-	r.reader.failWaiters(func(waiter heightWaiter) bool {
-		return r.env.ticks-waiter.startTick > waitTicks
-	})
+	r.reader.failWaiters(func(waiter heightWaiter) bool { return r.env.ticks-waiter.startTick > waitTicks })
 	r.tenure.tick()
 	r.updateGauges()
 	return true
