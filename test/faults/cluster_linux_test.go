@@ -66,7 +66,7 @@ func startCluster(t *testing.T, s scenario) *testCluster {
 			fields := c.addProcess(fmt.Sprint(role, "-", index+1), role == "node")
 			if role != "prover" {
 				fields["zone"] = fmt.Sprint("zone-", index%zoneCount)
-			} else if fields["workers"] = 1; s.hasPinnedProvers {
+			} else if fields["workers"] = cmp.Or(s.workersPerProver, 1); s.hasPinnedProvers {
 				fields["shards"] = listPinnedShards(index)
 			}
 			topology[role+"s"] = append(topology[role+"s"], fields)

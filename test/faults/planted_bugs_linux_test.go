@@ -70,7 +70,8 @@ var plantedBugs = []plantedBug{
 	{
 		name: "IDForgottenAtFailover",
 		edits: []edit{
-			{"shard/leader/decision.go", "case input != nil && input.Recorded != nil:", "case input != nil && input.Recorded != nil && input.Outcome.Epoch == e.env.Epoch:"},
+			// Only transfers are forgotten, since a repeated hold stops the node before the checker sees it.
+			{"shard/leader/decision.go", "case input != nil && input.Recorded != nil:", "case input != nil && input.Recorded != nil && (input.Outcome.Epoch == e.env.Epoch || operation.Kind != block.KindTransfer):"},
 			{"shard/leader/decision.go", "case input != nil && input.Outcome != receipt.Receipt{}:", "case input != nil && input.Recorded == nil && input.Outcome != receipt.Receipt{}:"},
 		},
 		scenario: "PauseLeaders", expected: "violations of rule identity",

@@ -17,6 +17,7 @@ type scenario struct {
 	injectFaults     func(*testCluster)
 	isQuick          bool
 	nodeCount        int
+	workersPerProver int
 	hasPinnedProvers bool
 	// hasLocation gives the cluster a history location with a retention of one second.
 	hasLocation bool
@@ -79,8 +80,9 @@ var scenarios = []scenario{
 	{name: "OldDisksWithExpiry", injectFaults: afterExpiry(failLeaderDisks(prepareOldDisk)), hasLocation: true},
 	{name: "EmptyDisksWithExpiry", injectFaults: afterExpiry(failLeaderDisks(prepareEmptyDisk)), hasLocation: true},
 
-	{name: "HAProxy", injectFaults: failNodesBehind(startHAProxy)},
-	{name: "Nginx", injectFaults: failNodesBehind(startNginx)},
+	// These need a series of calls without a refusal or a timeout, so no shard may wait for a worker.
+	{name: "HAProxy", injectFaults: failNodesBehind(startHAProxy), workersPerProver: 3},
+	{name: "Nginx", injectFaults: failNodesBehind(startNginx), workersPerProver: 3},
 
 	{name: "SlowProver", injectFaults: throttleProver},
 	{name: "SlowPinnedProver", injectFaults: throttleProver, hasPinnedProvers: true},
