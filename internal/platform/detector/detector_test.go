@@ -118,3 +118,14 @@ func TestTimeoutsWidenOnlyWhileMostPeersHaveRepeatedOutages(t *testing.T) {
 		}
 	}
 }
+
+func TestSecondFalseTimeoutDoublesTheMargin(t *testing.T) {
+	s := Silence{MinTimeout: 125 * time.Millisecond, MaxTimeout: 2 * time.Second}
+	s.Observe()
+	for _, step := range []struct{ gap, expected time.Duration }{{150 * time.Millisecond, 300 * time.Millisecond}, {400 * time.Millisecond, 1600 * time.Millisecond}} {
+		s.Tick(step.gap)
+		if s.Observe(); s.GetTimeout() != step.expected {
+			t.Errorf("after a gap of %v the timeout is %v, expected %v", step.gap, s.GetTimeout(), step.expected)
+		}
+	}
+}

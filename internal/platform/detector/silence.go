@@ -52,6 +52,9 @@ func (s *Silence) Observe() {
 		s.recoveryTime = s.MaxTimeout
 	case s.recoveryTime > 0:
 		s.recoveryTime -= s.elapsed
+	case s.IsSilent() && 2*s.peakGap > s.MinTimeout:
+		// A timeout that had already followed the gaps has expired for a running peer, so they have a long tail.
+		s.peakGap = min(2*s.elapsed, s.MaxTimeout)
 	default:
 		s.peakGap = max(s.peakGap, s.elapsed)
 	}
