@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	api "github.com/pollard-pay/pollard/api/pollard/v1"
 )
 
@@ -41,12 +43,13 @@ func (w *Workload) recordFirstPayment(ctx context.Context) error {
 
 // RecordEveryResponse causes a response for each rule to check. It repeats a step that a failover interrupts.
 func (w *Workload) RecordEveryResponse(ctx context.Context) error {
-	for index, step := range []func(context.Context, int) error{w.recordAcceptedBatch, w.recordFailedGroup, w.recordOpenHold, w.recordCreations, w.recordReads} {
-		if err := w.retryOnAnyNode(ctx, func(node int) error { return step(withoutAttemptTimeout(ctx), node) }); err != nil {
-			return fmt.Errorf("step %d: %w", index, err)
-		}
+	var steps errgroup.Group
+	for _, step := range []func(context.Context, int) error{w.recordAcceptedBatch, w.recordFailedGroup, w.recordOpenHold, w.recordCreations, w.recordReads} {
+		steps.Go(func() error {
+			return w.retryOnAnyNode(ctx, func(node int) error { return step(withoutAttemptTimeout(ctx), node) })
+		})
 	}
-	return nil
+	return steps.Wait()
 }
 
 // recordAcceptedBatch has two transfers of one payer accepted in one block, and looks them up after they are known to be final.
