@@ -102,6 +102,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [The outside check](outside-check.md)
 - [Tests on a busy machine](tests-on-a-busy-machine.md)
 - [One budget for all test clusters](test-budget.md)
+- [Tests that cause what they check](causing-faults.md)
 - [The code against its libraries' contracts](library-review.md)
 - [The baseline](baseline.md)
 - [CPU time of nodes and orderers at 60,000 transfers/s](cpu-at-the-peak.md)

@@ -50,6 +50,9 @@ now wait out the second unless a node confirms their wall clocks.
 
 The newest time is read from the log and not only from the checkpoint, which on an idle chain is up to 17 hours old.
 
+A start first took the earliest time that the peers' reports allowed. On a real machine that stalled during a restart, those reports were 2.5 s old, so ledger time began that far
+behind and a step was pending for 15 minutes. An orderer now takes its own wall clock if the reports' delay, up to 10 s, explains the difference.
+
 ## A lead
 
 The design never slewed toward a backward step. A real lead would then last for ever, with wrong dates and a failing `status`; at 500 ppm a day takes 5.5 years.

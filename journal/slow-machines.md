@@ -70,6 +70,20 @@ The slowest payments of `TestFailovers` stayed within 40 ms of their earlier val
 - A random seed found a node without a snapshot for 40 s. Over irregular links every orderer seems faulty at times, and each move restarted the download.
 - Two estimates outlived their cause. Idle nodes kept a step of 1.6 to 2.3 s for 30 s after slow fsyncs had ended, so samples now expire. One long pause of a process
   raised its connections' timeouts to 64 s, so a sample of the scheduling delay now counts for at most the present estimate.
+- A timeout that follows the step must be computed when it is checked. A body's resend was scheduled when it was sent. On a real cluster, the first reply after a partition of 5.8 s
+  counted as a round trip, so the next resend came 3 × 4 × 5.8 s later, and the shard was stuck for 70 s with a healthy leader. 600 seeds had not shown it. Resends of bodies, claims, forwards and reads now shorten when the step falls.
+- Twice the longest gap is too little where gaps have a long tail. One virtual machine stalled for 0.2 to 0.5 s every few seconds, and a shard changed its leader five times in 30 s.
+  A timeout that expires falsely although it has already grown now becomes four times the gap. The first false timeout costs no more than before. The gain was not measured by itself, since 1 run in 20 had such a machine.
+
+## Cost without a fault
+
+Alternating runs of 20 s at 60,000 transfers/s on one idle machine of 32 cores, with 40 million accounts. The later commit also has ledger time, the provers' queues and the check of the data directory.
+
+| | 9a5979e | 0697c7f |
+| --- | --- | --- |
+| Final p99 | 1,280, 1,254, 1,208 ms | 1,225, 1,212, 1,239 ms |
+| Accepted p99 | 12.4, 11.0, 11.0 ms | 10.8, 10.6, 11.0 ms |
+| CPU time of the nodes; of the orderers | 101, 88, 85 s; 31, 26, 26 s | 88, 85, 90 s; 27, 27, 27 s |
 
 ## Real processes without CPU
 

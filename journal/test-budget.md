@@ -59,7 +59,4 @@ The failed run was of 3bef30c, which had two links to this entry but not the ent
 `TestRelativeLinksResolve` fails 20 of 20 times at 3bef30c and passes 20 of 20 with this file added. That test reads the journal, so a change to the journal alone
 still needs `go test ./cmd/pollard`.
 
-## Still open
-
-`TestCheckerDetectsWrongResponses` waits for its random workload to produce each kind of response. That wait ran out once, with five clusters on 8 busy cores, which the budget
-no longer allows. The work of a proof is still calibrated when a test's cluster is created. No scenario starves a cluster on purpose.
+[The next entry](causing-faults.md) removes the waits for chance, and has the later counts.
