@@ -47,12 +47,15 @@ func (w *Workload) settleOperations(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			for _, receipt := range receipts {
+			// Only the open operations are looked up again, since a slow cluster may never answer a whole page in time.
+			for index, receipt := range receipts {
 				if !isOrdered(receipt.Status) && receipt.Status != api.Status_STATUS_DROPPED && receipt.Status != api.Status_STATUS_NOT_FOUND {
-					return fmt.Errorf("receipt {%v} is not settled", receipt)
+					unsettled, err = append(unsettled, page[index]), fmt.Errorf("receipt {%v} is not settled", receipt)
 				}
 			}
-			unsettled = unsettled[len(page):]
+			if unsettled = unsettled[len(page):]; err != nil {
+				return err
+			}
 		}
 		return nil
 	})
