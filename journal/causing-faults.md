@@ -49,6 +49,7 @@ The separate machines have 8 cores and run with the race detector. Half of the r
 | The fault suite at 9c14383, stopped after about three quarters of 20 times | 4 failures |
 | `TestCheckerDetectsWrongResponses` at 0697c7f | 17 of 17 |
 | `.ci/run` on 16 of 32 cores, beside other work | Failed at d18a48e, where two changes had closed one leak in different ways. Passed at d8b54b7, in 46 minutes |
+| `.ci/run` on 32 idle cores at dc7195a | Passed, in 31 minutes |
 | The README's two commands in a fresh clone of 9c14383, on 2 cores | Both pass. The tests take 22 minutes |
 | `scripts/simulate 1000` at 9c14383 | No failure |
 | 60,000 transfers/s for 180 s on 40 million accounts and one machine, at af9a629 | No wrong answer and no refusal; p99 1,265 ms |

@@ -87,3 +87,6 @@ The seeded simulation now steps any group of clocks by up to 27 years in either 
 With steps adopted at once, as before, 4 of 60 seeds fail. With these faults and crashes of groups added to every round, none of 600 does.
 
 I removed or disabled 26 rules and limits one at a time. The first tests missed six of them, and writing the test for one of those exposed the shrinking lead above. All 26 now fail a test.
+
+One run used a real clock: a whole cluster on one virtual machine, set a day ahead for 9 s, with the ordering leader killed meanwhile. Transfers that expired in 60 s became final,
+a hold of one hour was captured afterwards, the statement had the right date, and `status` named the step.
