@@ -155,7 +155,7 @@ func (c *Client) getMessageDelay() time.Duration {
 	return c.reads.roundTrip.Get()*3/2 + c.routes.widenedTimeout
 }
 
-// LedgerTime returns the ledger time that an orderer last reported, plus the time since then.
+// LedgerTime returns the node's estimate of ledger time, which a delayed heartbeat does not set back.
 func (c *Client) LedgerTime() block.Timestamp {
 	now := c.clock.Load().Extrapolate(c.loop.Now())
 	if view := c.View(); view != nil {
@@ -232,8 +232,7 @@ func (c *Client) handleHeartbeat(sender *orderer, heartbeat *wire.OrdererHeartbe
 		c.stream.unacknowledgedTicks, c.stream.ticksSinceAcknowledged = 0, 0
 	}
 	if heartbeat.GetLedgerTime() != 0 && (sender == c.target || c.clock.Load().LedgerTime == 0) {
-		c.clock.Store(&ledgertime.Sample{LedgerTime: block.Timestamp(heartbeat.GetLedgerTime()), At: c.loop.Now()})
-		c.metrics.clockOffset.Set(ledgertime.ComputeOffset(c.loop.WallTime(), c.LedgerTime()).Seconds())
+		c.updateClock(heartbeat)
 	}
 	if heartbeat.GetLeader() == "" || heartbeat.GetApplied().GetTerm() < c.positions.record.fenceTerm {
 		// The next leader needs a term that passes this node's fence and a log that reaches its position.
@@ -244,6 +243,16 @@ func (c *Client) handleHeartbeat(sender *orderer, heartbeat *wire.OrdererHeartbe
 		c.leaderName, c.leaderlessTicks = heartbeat.GetLeader(), 0
 	}
 	c.publishHealth()
+}
+
+func (c *Client) updateClock(heartbeat *wire.OrdererHeartbeat) {
+	var lead time.Duration
+	if view := c.stream.view; view != nil {
+		lead = view.GetLead()
+	}
+	report := ledgertime.Sample{LedgerTime: block.Timestamp(heartbeat.GetLedgerTime()), At: c.loop.Now()}
+	c.clock.Store(new(c.clock.Load().MergeReport(report, lead)))
+	c.metrics.clockOffset.Set(ledgertime.ComputeOffset(c.loop.WallTime(), c.LedgerTime()).Seconds())
 }
 
 func (c *Client) chooseTarget(retryCount int) *orderer {

@@ -31,6 +31,8 @@ const (
 	peerTimeout = time.Second
 	// maxUpdateInterval keeps a pause of this process from counting as time in which it has observed the clocks.
 	maxUpdateInterval = 500 * time.Millisecond
+	// maxSampleInterval does the same for a node. It spans two heartbeats.
+	maxSampleInterval = 100 * time.Millisecond
 )
 
 // Reading is what one orderer has reported.
@@ -54,6 +56,18 @@ func (s Sample) Extrapolate(now time.Time) block.Timestamp {
 		return 0
 	}
 	return s.LedgerTime + block.Timestamp(now.Sub(s.At).Microseconds())
+}
+
+// MergeReport returns the sample that follows s once report has arrived. The report's delay is unknown and can only make
+// it too low, so it slows the estimate to half speed at most. A gap in the reports counts only up to lead, the lead on
+// the chain: without one, ledger time cannot have run at half speed meanwhile.
+func (s Sample) MergeReport(report Sample, lead time.Duration) Sample {
+	if s.LedgerTime != 0 {
+		elapsed := report.At.Sub(s.At)
+		slowdown := min(elapsed, maxSampleInterval)/slowdownDivisor + min(elapsed/slowdownDivisor, lead)
+		report.LedgerTime = max(report.LedgerTime, s.Extrapolate(report.At.Add(-slowdown)))
+	}
+	return report
 }
 
 // ComputeOffset returns how far wallTime is ahead of ledgerTime, or 0 if ledgerTime is.

@@ -220,3 +220,26 @@ func TestFirstStartLongAfterTheGenesisTakesTheWallClocks(t *testing.T) {
 	c.startChain()
 	c.requireTimeOffset(0, 20*time.Millisecond)
 }
+
+func TestHeartbeatsThatWaitedOutANodePauseDoNotLowerLedgerTime(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.orderBlocks(1)
+	for _, node := range c.nodes {
+		node.process.Pause()
+	}
+	c.RunFor(500 * time.Millisecond)
+	c.cutPower(c.orderers...)
+	c.RunFor(18 * time.Second)
+	for _, node := range c.nodes {
+		node.process.Resume()
+	}
+	c.RunUntil(time.Second, func() bool {
+		if lag := simulator.StartTime.Add(c.Now()).Sub(c.nodes[0].client.LedgerTime().Time()); lag > 100*time.Millisecond {
+			t.Fatalf("the node's ledger time lags by %v, expected at most 100 ms", lag)
+		}
+		return false
+	})
+	c.startMachines(c.orderers...)
+	c.requireTimeOffset(0, 100*time.Millisecond)
+}
