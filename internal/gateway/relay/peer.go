@@ -2,6 +2,9 @@ package relay
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -16,17 +19,21 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/rpc"
 )
 
+var errUntrusted = errors.New("the certificate of the open connection is no longer valid")
+
 // peer is one node that calls are relayed to.
 type peer struct {
 	proxy   httputil.ReverseProxy
 	isReady atomic.Bool
+	// isUntrusted is set once the certificate of an open connection fails verification.
+	isUntrusted atomic.Bool
 	// calls ends once the peer is impaired. streams also ends with the relay, since nothing watches the peer after that.
 	calls, streams       context.Context
 	endCalls, endStreams context.CancelFunc
 }
 
 // startPeer probes endpoint until the peer's streams end.
-func startPeer(endpoint string, transport http.RoundTripper, logger *slog.Logger) *peer {
+func startPeer(endpoint string, transport http.RoundTripper, newTLSConfig func() *tls.Config, logger *slog.Logger) *peer {
 	p := new(peer)
 	p.calls, p.endCalls = context.WithCancel(context.Background())
 	p.streams, p.endStreams = context.WithCancel(p.calls)
@@ -48,7 +55,11 @@ func startPeer(endpoint string, transport http.RoundTripper, logger *slog.Logger
 	}
 	go func() {
 		for ticks := time.Tick(probeInterval); p.streams.Err() == nil; <-ticks {
-			err := checkReadiness(p.streams, transport, target)
+			err := checkReadiness(p.streams, transport, target, newTLSConfig)
+			if errors.Is(err, errUntrusted) {
+				p.isUntrusted.Store(true)
+				p.endCalls()
+			}
 			if p.isReady.Store(err == nil); err != nil {
 				logger.Debug("cannot relay to a peer", "endpoint", endpoint, "error", err)
 			}
@@ -57,7 +68,7 @@ func startPeer(endpoint string, transport http.RoundTripper, logger *slog.Logger
 	return p
 }
 
-func checkReadiness(ctx context.Context, transport http.RoundTripper, endpoint *url.URL) error {
+func checkReadiness(ctx context.Context, transport http.RoundTripper, endpoint *url.URL, newTLSConfig func() *tls.Config) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, endpoint.JoinPath("readyz").String(), nil)
@@ -68,10 +79,27 @@ func checkReadiness(ctx context.Context, transport http.RoundTripper, endpoint *
 	if err != nil {
 		return err
 	}
-	if _ = response.Body.Close(); response.StatusCode != http.StatusOK {
+	if _ = response.Body.Close(); response.TLS != nil {
+		if err := verifyConnection(response.TLS, newTLSConfig()); err != nil {
+			return fmt.Errorf("%w: %w", errUntrusted, err)
+		}
+	}
+	if response.StatusCode != http.StatusOK {
 		return fmt.Errorf("/readyz has status %d", response.StatusCode)
 	}
 	return nil
+}
+
+// verifyConnection repeats the checks of a handshake whose result can change: expiry, authority and revocation.
+func verifyConnection(state *tls.ConnectionState, config *tls.Config) error {
+	options := x509.VerifyOptions{Roots: config.RootCAs, Intermediates: x509.NewCertPool()}
+	for _, intermediate := range state.PeerCertificates[1:] {
+		options.Intermediates.AddCert(intermediate)
+	}
+	if _, err := state.PeerCertificates[0].Verify(options); err != nil || config.VerifyConnection == nil {
+		return err
+	}
+	return config.VerifyConnection(*state)
 }
 
 func (p *peer) newHandler(isStream bool) http.Handler {

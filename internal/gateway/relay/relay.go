@@ -96,6 +96,9 @@ func (r *Relay) relayWhileSlow(ctx context.Context, ticks <-chan time.Time) {
 	peers := map[string]*peer{}
 	// The condition outlasts short recoveries, and so does a peer, since each start of the relay ends the node's streams.
 	for condition := r.GetCondition(); condition.IsSlow && ctx.Err() == nil; condition = r.GetCondition() {
+		if slices.ContainsFunc(slices.Collect(maps.Values(peers)), func(p *peer) bool { return p.isUntrusted.Load() }) {
+			break // The next call makes new connections under the current authorities.
+		}
 		for _, endpoint := range condition.Impaired {
 			if impaired := peers[endpoint]; impaired != nil {
 				impaired.endCalls()
@@ -104,7 +107,7 @@ func (r *Relay) relayWhileSlow(ctx context.Context, ticks <-chan time.Time) {
 		}
 		for _, endpoint := range condition.Faster {
 			if peers[endpoint] == nil && len(peers) < maxPeers {
-				peers[endpoint] = startPeer(endpoint, transport, r.Logger)
+				peers[endpoint] = startPeer(endpoint, transport, r.NewTLSConfig, r.Logger)
 			}
 		}
 		r.setPeers(slices.DeleteFunc(slices.Collect(maps.Values(peers)), func(p *peer) bool { return !p.isReady.Load() }))

@@ -31,9 +31,10 @@ func (e *versionMismatchError) Error() string {
 
 func isVersionMismatch(err error) bool { return errors.As(err, new(*versionMismatchError)) }
 
-// GetExclusionError returns nil unless the last connection to a peer failed for its versions or for an expired certificate.
+// GetExclusionError returns nil unless the last connection to a peer failed for its versions or for an expired or untrusted certificate.
 func (t *Transport) GetExclusionError(name string) error {
-	if err := t.getPeer(name).lastError.Load(); err != nil && (isVersionMismatch(*err) || errors.As(*err, new(x509.CertificateInvalidError))) {
+	if err := t.getPeer(name).lastError.Load(); err != nil &&
+		(isVersionMismatch(*err) || errors.As(*err, new(x509.CertificateInvalidError)) || errors.As(*err, new(x509.UnknownAuthorityError))) {
 		return *err
 	}
 	return nil

@@ -64,12 +64,13 @@ func (t *Transport) authenticate(ctx context.Context, socket net.Conn) (inbound 
 	if err := t.writeHello(connection); err != nil {
 		return inbound, fmt.Errorf("send the first message: %w", err)
 	}
-	inbound.frames = &frameReader{source: &acknowledgingReader{connection: connection, transport: t}}
+	trust := trustCheck{transport: t, certificate: inbound.sender.certificate}
+	inbound.frames = &frameReader{source: &acknowledgingReader{connection: connection, transport: t, trust: trust}}
 	inbound.hello, err = t.readHello(inbound.frames)
 	return inbound, err
 }
 
-// deliverMessages returns an error only for a malformed frame. The sender reports a broken connection.
+// deliverMessages returns an error only for a malformed frame or an outdated certificate. The sender reports a broken connection.
 // The connection of a sender that is not admitted stays open, since the sender would dial again at once.
 func (t *Transport) deliverMessages(inbound inboundConnection, handler wire.Handler) error {
 	sender, address := inbound.sender, inbound.hello.GetAdvertiseAddress()
@@ -81,7 +82,7 @@ func (t *Transport) deliverMessages(inbound inboundConnection, handler wire.Hand
 	warnings, probes := rate.Sometimes{Interval: warningInterval}, rate.Sometimes{Interval: duplicateProbeInterval}
 	for {
 		message, err := inbound.frames.readMessage()
-		if errors.Is(err, errMalformedFrame) {
+		if errors.Is(err, errMalformedFrame) || errors.Is(err, errOutdatedCertificate) {
 			return err
 		} else if message == nil {
 			return nil
@@ -106,10 +107,11 @@ func (t *Transport) deliverMessages(inbound inboundConnection, handler wire.Hand
 	}
 }
 
-// acknowledgingReader tells the sender that its bytes are being read.
+// acknowledgingReader tells the sender that its bytes are being read. It passes none on once the sender is no longer trusted.
 type acknowledgingReader struct {
 	connection net.Conn
 	transport  *Transport
+	trust      trustCheck
 	// byteCount bytes were read since the acknowledgement at lastTime.
 	byteCount int
 	lastTime  time.Time
@@ -127,6 +129,9 @@ func (r *acknowledgingReader) Read(buffer []byte) (int, error) {
 		}
 	}
 	count, err := r.connection.Read(buffer)
+	if err := r.trust.verifyPeer(); err != nil {
+		return 0, err
+	}
 	r.byteCount += count
 	return count, err
 }

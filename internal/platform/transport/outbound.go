@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"runtime"
 	"slices"
@@ -109,6 +110,10 @@ func (q *outboundQueue) run() {
 		if t.ctx.Err() != nil {
 			return
 		}
+		if errors.Is(err, errOutdatedCertificate) {
+			q.wake() // The queue is kept, since the next handshake succeeds if both sides have current certificates.
+			continue
+		}
 		target.lastError.Store(&err)
 		if q.connectedAt.IsZero() && !isVersionMismatch(err) {
 			target.addresses.noteFailure(address)
@@ -189,6 +194,7 @@ func (q *outboundQueue) connectAndSend(target *peer, address string) error {
 	defer ticker.Stop()
 	batch := append([]proto.Message{t.BuildHello()}, q.takeQueue(nil)...)
 	var buffer []byte
+	trust, renewalTicks := trustCheck{transport: t, certificate: recipient.certificate}, 1+rand.IntN(maxRenewalTicks)
 	for idleTicks, revokedTicks := 0, 0; ; {
 		for unsent := batch; (len(unsent) > 0 || len(buffer) > 0) && ctx.Err() == nil; {
 			buffer, unsent = q.appendFrames(buffer, unsent)
@@ -214,6 +220,15 @@ func (q *outboundQueue) connectAndSend(target *peer, address string) error {
 			if err := t.checkRevocation(recipient); err != nil {
 				if revokedTicks++; revokedTicks == revocationGraceTicks {
 					return err
+				}
+			}
+			if err := trust.verifyPeer(); err != nil {
+				return err
+			}
+			// The peer judges this connection by the certificate of its handshake, which may be revoked or retired next.
+			if own, _ := t.options.GetCredentials(); !own.Leaf.Equal(config.Certificates[0].Leaf) {
+				if renewalTicks--; renewalTicks == 0 {
+					return errOutdatedCertificate
 				}
 			}
 			if idleTicks++; idleTicks == 2 {

@@ -49,6 +49,8 @@ const (
 	maxQueuedBytes = wire.MaxMessageBytes
 	// revocationGraceTicks (1 s) of sending to a revoked certificate let a removed node learn of its removal.
 	revocationGraceTicks = 5
+	// maxRenewalTicks (1 s) spread the reconnections after a change of the process's certificate, so that its peers do not all miss it at once.
+	maxRenewalTicks = 5
 	// warningInterval limits how often a failing connection is logged.
 	warningInterval = 10 * time.Second
 )
@@ -65,7 +67,8 @@ type Options struct {
 	ChainID          block.Hash
 	// Versions are the cluster versions in which this process can run.
 	Versions version.Range
-	// GetCredentials is called for each handshake, so certificates can change without a restart.
+	// GetCredentials is called for each handshake and each read, so certificates can change without a restart. It must
+	// return the same pool until the trusted authorities change.
 	GetCredentials func() (*tls.Certificate, *x509.CertPool)
 	Logger         *slog.Logger
 	Metrics        prometheus.Registerer

@@ -54,6 +54,10 @@ type endpoint struct {
 	listener   *countingListener
 	deliveries chan delivery
 	logLines   chan string
+	// certificate and roots are the results of GetCredentials.
+	certificate    atomic.Pointer[tls.Certificate]
+	roots          atomic.Pointer[x509.CertPool]
+	clockStepYears atomic.Int32
 }
 
 func (e *endpoint) Write(line []byte) (int, error) {
@@ -84,13 +88,16 @@ func startEndpoint(t *testing.T, options endpointOptions) *endpoint {
 	}
 	listener := &countingListener{Listener: mustSucceed(new(net.ListenConfig).Listen(t.Context(), "tcp", options.address)), wrapConnection: options.wrapConnection}
 	e := &endpoint{listener: listener, deliveries: make(chan delivery, 10_000), logLines: make(chan string, 1000)}
+	e.certificate.Store(&certificate)
+	e.roots.Store(roots)
+	e.clockStepYears.Store(int32(options.clockStepYears))
 	e.Transport = New(Options{
 		Name: options.name, Role: wire.RoleNode, Listener: listener, AdvertiseAddress: listener.Addr().String(), ChainID: options.chainID, Versions: options.versions,
 		MaxPendingHandshakes: maxPendingHandshakes,
-		GetCredentials:       func() (*tls.Certificate, *x509.CertPool) { return &certificate, roots },
+		GetCredentials:       func() (*tls.Certificate, *x509.CertPool) { return e.certificate.Load(), e.roots.Load() },
 		Logger:               slog.New(slog.NewTextHandler(e, nil)),
 	})
-	e.readWallClock = func() time.Time { return time.Now().AddDate(options.clockStepYears, 0, 0) }
+	e.readWallClock = func() time.Time { return time.Now().AddDate(int(e.clockStepYears.Load()), 0, 0) }
 	e.Serve(func(from wire.Peer, message proto.Message) bool {
 		e.deliveries <- delivery{from, message}
 		return true
