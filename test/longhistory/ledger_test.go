@@ -19,6 +19,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore"
 	"github.com/pollard-pay/pollard/internal/platform/parallel"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/query"
 	"github.com/pollard-pay/pollard/internal/shard/store"
@@ -165,7 +166,7 @@ func (l *ledger) appendChunk() *block.Operation {
 		for id, next := range sealed[round] {
 			var config *wire.Config
 			if l.tip.Height == 0 {
-				config = &wire.Config{Placements: make([]*wire.Placement, shardCount)}
+				config = &wire.Config{ActiveVersion: version.Max, Placements: make([]*wire.Placement, shardCount)}
 			}
 			height, timestamp := l.tip.Height+1, block.NewTimestamp(l.now)+block.Timestamp(id)
 			l.tip = block.Entry{Header: next.Header, Height: height, Timestamp: timestamp, ChainHash: block.ExtendChainHash(l.tip.ChainHash, height, timestamp, next.Header.Hash())}

@@ -11,6 +11,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/ordering/orderer"
 	"github.com/pollard-pay/pollard/internal/platform/simulator"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/replica"
 	"github.com/pollard-pay/pollard/internal/shard/store"
@@ -101,7 +102,7 @@ func (p *parameters) newGenesisState(id block.ShardID) *state.State {
 }
 
 func (p *parameters) newGenesis() *wire.Genesis {
-	config := &wire.Config{Version: 1, MaxBlocksPerProof: p.maxBlocksPerProof}
+	config := &wire.Config{Version: 1, ActiveVersion: version.Max, MaxBlocksPerProof: p.maxBlocksPerProof}
 	setProofTime(config, p.proofTime)
 	if p.hasLocation {
 		config.History = &wire.HistoryConfig{Location: locationName, RetentionMicros: uint64(p.localRetention.Microseconds())}

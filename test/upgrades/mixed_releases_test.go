@@ -18,6 +18,7 @@ import (
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/ordering/storage"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/test/harness"
 )
@@ -99,7 +100,7 @@ func checkExclusion(t *testing.T, earlierBinary string, left []string) {
 
 	upgraded := c.GetProcess(left[0])
 	upgraded.Kill(t)
-	harness.RunBinary(t, earlierBinary, upgraded.Argv[1:]...).RequireFailure(t, "format version 3")
+	harness.RunBinary(t, earlierBinary, upgraded.Argv[1:]...).RequireFailure(t, fmt.Sprint("format version ", version.Max))
 }
 
 // The two earlier releases did communicate, and an orderer of the first skipped the blocks of the second.

@@ -11,6 +11,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/ledgertest"
 	"github.com/pollard-pay/pollard/internal/ledger/state"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -34,7 +35,7 @@ func (c *Chain) Extend(blockCount int) *Chain {
 	for _, ordered := range c.Blocks[len(c.Raw):] {
 		var config *wire.Config
 		if len(c.Raw) == 0 {
-			config = &wire.Config{Placements: make([]*wire.Placement, ledgertest.ShardCount)}
+			config = &wire.Config{ActiveVersion: version.Max, Placements: make([]*wire.Placement, ledgertest.ShardCount)}
 		}
 		raw, err := location.NewRawBlock(&ordered.Entry, fmt.Append(nil, "proof ", len(c.Raw)), ordered.EncodedBody, config)
 		if err != nil {

@@ -18,9 +18,11 @@ const (
 	// Format3 adds debt, limits, closures, callers, linked operations and the credits' details. A refund
 	// can no longer be refunded.
 	Format3
+	// Format4 has the execution rules of cluster version 4.
+	Format4
 
 	// NewestFormat is the newest format that this release reads and writes.
-	NewestFormat = Format3
+	NewestFormat = Format4
 )
 
 // NewFormat returns the format whose encodings start with version.

@@ -14,7 +14,10 @@ const (
 	// Min is the oldest cluster version in which this release can run. It still reads the data of every earlier one.
 	Min = 3
 	// Max is the newest cluster version that this release understands. A new cluster starts in it.
-	Max = 3
+	Max = 4
+
+	// V4 is the first cluster version with the rules that docs/upgrades.md lists for it.
+	V4 = 4
 )
 
 // release is set by scripts/release with -ldflags -X.
