@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"crypto/subtle"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
@@ -49,8 +50,8 @@ func (d *daemon) serveMonitoring(readiness http.Handler) error {
 }
 
 // newMonitoringHandler serves health checks to anyone, metrics to loopback and to the monitoring
-// certificate, and profiles to loopback. Some proxies cannot be told from a local caller, so nothing here may show an
-// account, an amount or a secret.
+// certificate, and profiles to a loopback caller that can read the process's key. Some proxies cannot be told from a local
+// caller, so nothing here may show an account, an amount or a secret.
 func (d *daemon) newMonitoringHandler(readiness http.Handler) http.Handler {
 	profiles := http.NewServeMux()
 	profiles.Handle("/debug/pprof/", restrictHandler(http.HandlerFunc(pprof.Index), "debug must be 0 or 1: a full dump shows the values of arguments",
@@ -65,7 +66,10 @@ func (d *daemon) newMonitoringHandler(readiness http.Handler) http.Handler {
 	mux.Handle("GET /readyz", readiness)
 	mux.Handle("GET /metrics", restrictHandler(d.newMetricsHandler(), "metrics need the monitoring certificate",
 		func(request *http.Request) bool { return isLocal(request) || d.isMonitor(request) }))
-	mux.Handle("GET /debug/pprof/", restrictHandler(profiles, "profiles are served to loopback only", isLocal))
+	mux.Handle("GET /debug/pprof/", restrictHandler(profiles, "profiles are served to loopback only, with the SHA-256 hash of "+pki.IdentityFile+" as the bearer token",
+		func(request *http.Request) bool {
+			return isLocal(request) && subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte("Bearer "+d.credentials.GetIdentityHash())) == 1
+		}))
 	return mux
 }
 

@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -70,6 +71,9 @@ func TestMonitoringAccess(t *testing.T) {
 		if test.isLocal {
 			request.RemoteAddr, request.Host = "127.0.0.1:1234", "localhost:7401"
 		}
+		if strings.HasPrefix(test.path, "/debug/") {
+			request.Header.Set("Authorization", "Bearer "+node.GetIdentityHash())
+		}
 		if test.caller != nil {
 			request.TLS = &tls.ConnectionState{PeerCertificates: []*x509.Certificate{test.caller.GetCertificate().Leaf}}
 		}
@@ -91,6 +95,22 @@ func TestProxyOnLoopbackIsNotLocal(t *testing.T) {
 		}
 		if forward(request); isLocal(request) {
 			t.Errorf("a request with a proxy's %s is local", name)
+		}
+	}
+}
+
+func TestLocalCallerNeedsTheCredentialForProfiles(t *testing.T) {
+	issued := issueCredentials(t, "node", "prover")
+	handler := (&daemon{credentials: issued[0], metrics: prometheus.NewRegistry()}).newMonitoringHandler(http.NotFoundHandler())
+	for authorization, expected := range map[string]int{
+		"": http.StatusForbidden, "Bearer ": http.StatusForbidden,
+		"Bearer " + issued[1].GetIdentityHash(): http.StatusForbidden, "Bearer " + issued[0].GetIdentityHash(): http.StatusOK,
+	} {
+		request, response := httptest.NewRequest(http.MethodGet, "http://127.0.0.1:7401/debug/pprof/heap", nil), httptest.NewRecorder()
+		request.RemoteAddr = "127.0.0.1:1234"
+		request.Header.Set("Authorization", authorization)
+		if handler.ServeHTTP(response, request); response.Code != expected {
+			t.Errorf("the authorization %q has status %d, expected %d", authorization, response.Code, expected)
 		}
 	}
 }

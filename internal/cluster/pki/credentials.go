@@ -2,6 +2,7 @@ package pki
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -35,6 +36,7 @@ type credentialSet struct {
 	roots                    *x509.CertPool
 	identity, publicIdentity tls.Certificate
 	expiries                 map[string]int64
+	identityHash             string
 }
 
 // LoadCredentials reads the credential files in directory, which must identify name and role.
@@ -53,6 +55,9 @@ func (c *Credentials) GetCertificate() *tls.Certificate { return &c.current.Load
 func (c *Credentials) GetPublicCertificate() *tls.Certificate {
 	return &c.current.Load().publicIdentity
 }
+
+// GetIdentityHash returns the SHA-256 hash of IdentityFile in hexadecimal. It is a secret, since the file includes the key.
+func (c *Credentials) GetIdentityHash() string { return c.current.Load().identityHash }
 
 // GetRoots returns the trusted authorities.
 func (c *Credentials) GetRoots() *x509.CertPool { return c.current.Load().roots }
@@ -78,6 +83,7 @@ func (c *Credentials) Reload() (bool, error) {
 		return false, nil
 	}
 	next.roots.AppendCertsFromPEM(trust)
+	next.identityHash = fmt.Sprintf("%x", sha256.Sum256(identity))
 	var err error
 	if err = c.parseIdentity(identity, next); err != nil {
 		return false, fmt.Errorf("%s: %w", filepath.Join(c.directory, IdentityFile), err)
