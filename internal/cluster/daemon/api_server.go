@@ -59,11 +59,11 @@ func (d *daemon) startAPI(options gateway.Options) (*apiServer, error) {
 	if s.http, err = d.newAPIServer(api); err != nil {
 		return nil, err
 	}
-	maxConnections := min(budget.computeMaxConnections(), computeConnectionLimits().api)
-	d.Logger.Info("limit of API connections", "count", maxConnections)
-	go d.runServer(d.wrapAPIListener(listener, api, maxConnections), s.http.Serve)
+	getMaxConnections := func() int { return min(budget.computeMaxConnections(), computeConnectionLimits().api) }
+	d.Logger.Info("limit of API connections", "count", getMaxConnections())
+	go d.runServer(d.wrapAPIListener(listener, api, getMaxConnections), s.http.Serve)
 	if grpcListener != nil {
-		go d.runServer(d.wrapAPIListener(grpcListener, api, maxConnections/grpcConnectionDivisor), s.grpc.Serve)
+		go d.runServer(d.wrapAPIListener(grpcListener, api, func() int { return getMaxConnections() / grpcConnectionDivisor }), s.grpc.Serve)
 	}
 	return s, nil
 }
@@ -100,8 +100,8 @@ func (d *daemon) newPeerTLSConfig() *tls.Config {
 }
 
 // wrapAPIListener adds TLS, unless the API is only for loopback.
-func (d *daemon) wrapAPIListener(listener net.Listener, api *gateway.Gateway, maxConnections int) net.Listener {
-	limit := connlimit.Options{Limit: maxConnections, OnLimit: func() { api.Admission().CountLimit(admission.CauseConnections) }}
+func (d *daemon) wrapAPIListener(listener net.Listener, api *gateway.Gateway, getMaxConnections func() int) net.Listener {
+	limit := connlimit.Options{GetLimit: getMaxConnections, OnLimit: func() { api.Admission().CountLimit(admission.CauseConnections) }}
 	return wrapListener(listener, limit, d.Process.HasTLSEndpoint(), &tls.Config{
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return d.credentials.GetPublicCertificate(), nil },
 	})

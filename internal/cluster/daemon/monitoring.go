@@ -40,7 +40,7 @@ func (d *daemon) serveMonitoring(readiness http.Handler) error {
 	if err != nil {
 		return err
 	}
-	listener = wrapListener(listener, connlimit.Options{Limit: computeConnectionLimits().monitoring}, !config.IsLoopback(address), &tls.Config{
+	listener = wrapListener(listener, connlimit.Options{GetLimit: func() int { return computeConnectionLimits().monitoring }}, !config.IsLoopback(address), &tls.Config{
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return d.credentials.GetCertificate(), nil },
 		// isMonitor verifies the certificate, since health checks need none.
 		ClientAuth: tls.RequestClientCert,

@@ -24,8 +24,9 @@ func OpenTransport(process *config.Process, credentials *pki.Credentials, logger
 		return nil, err
 	}
 	network := transport.New(transport.Options{
-		Name: process.Name, Role: process.Role, Listener: listener, AdvertiseAddress: process.Advertise, MaxPendingHandshakes: computeConnectionLimits().peerHandshakes,
-		ChainID: chain.ComputeChainID(process.Genesis), Versions: version.Range{Min: version.Min, Max: version.Max}, Logger: logger, Metrics: metrics,
+		Name: process.Name, Role: process.Role, Listener: listener, AdvertiseAddress: process.Advertise,
+		GetMaxPendingHandshakes: func() int { return computeConnectionLimits().peerHandshakes },
+		ChainID:                 chain.ComputeChainID(process.Genesis), Versions: version.Range{Min: version.Min, Max: version.Max}, Logger: logger, Metrics: metrics,
 		GetCredentials: func() (*tls.Certificate, *x509.CertPool) { return credentials.GetCertificate(), credentials.GetRoots() },
 	})
 	setAddresses(network, process.ApplyPeers(process.Genesis.GetConfig()))

@@ -10,8 +10,8 @@ import (
 
 // Options configure NewListener.
 type Options struct {
-	// Limit is the greatest number of open connections.
-	Limit int
+	// GetLimit returns the greatest number of open connections. It is called for each new one.
+	GetLimit func() int
 	// ExemptAuthenticated counts only unauthenticated connections.
 	ExemptAuthenticated bool
 	// OnLimit, if not nil, is called for each connection that the limit closes.
@@ -41,25 +41,33 @@ func (l *listener) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		accepted := &connection{Conn: socket, listener: l}
-		excess := l.addConnection(accepted)
-		if excess != nil {
+		l.addConnection(accepted)
+		limit, isOpen := l.options.GetLimit(), true
+		for excess := l.findExcess(limit); excess != nil; excess = l.findExcess(limit) {
 			if l.options.OnLimit != nil {
 				l.options.OnLimit()
 			}
 			_ = excess.Close()
+			isOpen = isOpen && excess != accepted
 		}
-		if excess != accepted {
+		if isOpen {
 			return accepted, nil
 		}
 	}
 }
 
-// addConnection returns the connection to close, or nil.
-func (l *listener) addConnection(accepted *connection) *connection {
+func (l *listener) addConnection(accepted *connection) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	accepted.element = l.unauthenticated.PushBack(accepted)
-	if l.openCount++; l.openCount > l.options.Limit {
+	l.openCount++
+}
+
+// findExcess returns the next connection to close, or nil.
+func (l *listener) findExcess(limit int) *connection {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.openCount > limit && l.unauthenticated.Len() > 0 {
 		return l.unauthenticated.Front().Value.(*connection)
 	}
 	return nil

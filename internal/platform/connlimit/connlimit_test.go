@@ -34,7 +34,7 @@ func TestLimitClosesTheOldestUnauthenticatedConnection(t *testing.T) {
 		{true, "aacaiii", "aa-a-ii"},
 	} {
 		inner, limitCount := &pipeListener{}, 0
-		listener := NewListener(inner, Options{Limit: 2, ExemptAuthenticated: test.exemptAuthenticated, OnLimit: func() { limitCount++ }})
+		listener := NewListener(inner, Options{GetLimit: func() int { return 2 }, ExemptAuthenticated: test.exemptAuthenticated, OnLimit: func() { limitCount++ }})
 		sockets := make([]net.Conn, len(test.arrivals))
 		for index, kind := range test.arrivals {
 			sockets[index], _ = net.Pipe()
@@ -53,6 +53,27 @@ func TestLimitClosesTheOldestUnauthenticatedConnection(t *testing.T) {
 		}
 		if expectedCount := strings.Count(test.expected, "-") - strings.Count(test.arrivals, "c"); string(actual) != test.expected || limitCount != expectedCount {
 			t.Errorf("%s leaves %s with %d calls of OnLimit, expected %s and %d", test.arrivals, actual, limitCount, test.expected, expectedCount)
+		}
+	}
+}
+
+func TestLoweredLimitAppliesAtTheNextConnection(t *testing.T) {
+	inner, limit := &pipeListener{}, 5
+	listener := NewListener(inner, Options{GetLimit: func() int { return limit }})
+	sockets := make([]net.Conn, 5)
+	for index := range sockets {
+		if index == 4 {
+			limit = 2
+		}
+		sockets[index], _ = net.Pipe()
+		inner.next = sockets[index]
+		if _, err := listener.Accept(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for index, socket := range sockets {
+		if isOpen := socket.SetDeadline(time.Time{}) == nil; isOpen != (index >= 3) {
+			t.Errorf("connection %d has isOpen %t, expected only the last two to be open", index, isOpen)
 		}
 	}
 }

@@ -16,7 +16,7 @@ import (
 )
 
 func (t *Transport) acceptConnections(handler wire.Handler) {
-	listener := connlimit.NewListener(t.options.Listener, connlimit.Options{Limit: t.options.MaxPendingHandshakes, ExemptAuthenticated: true})
+	listener := connlimit.NewListener(t.options.Listener, connlimit.Options{GetLimit: t.options.GetMaxPendingHandshakes, ExemptAuthenticated: true})
 	warnings := rate.Sometimes{First: 10, Interval: warningInterval}
 	for t.ctx.Err() == nil {
 		socket, err := listener.Accept()

@@ -60,8 +60,8 @@ type Options struct {
 	Name     string
 	Role     wire.Role
 	Listener net.Listener
-	// MaxPendingHandshakes limits the connections that have not yet authenticated. Above it the oldest is closed.
-	MaxPendingHandshakes int
+	// GetMaxPendingHandshakes limits the connections that have not yet authenticated. Above it the oldest is closed.
+	GetMaxPendingHandshakes func() int
 	// AdvertiseAddress is where a peer sends replies if it has no working address for this process.
 	AdvertiseAddress string
 	ChainID          block.Hash

@@ -93,9 +93,9 @@ func startEndpoint(t *testing.T, options endpointOptions) *endpoint {
 	e.clockStepYears.Store(int32(options.clockStepYears))
 	e.Transport = New(Options{
 		Name: options.name, Role: wire.RoleNode, Listener: listener, AdvertiseAddress: listener.Addr().String(), ChainID: options.chainID, Versions: options.versions,
-		MaxPendingHandshakes: maxPendingHandshakes,
-		GetCredentials:       func() (*tls.Certificate, *x509.CertPool) { return e.certificate.Load(), e.roots.Load() },
-		Logger:               slog.New(slog.NewTextHandler(e, nil)),
+		GetMaxPendingHandshakes: func() int { return maxPendingHandshakes },
+		GetCredentials:          func() (*tls.Certificate, *x509.CertPool) { return e.certificate.Load(), e.roots.Load() },
+		Logger:                  slog.New(slog.NewTextHandler(e, nil)),
 	})
 	e.readWallClock = func() time.Time { return time.Now().AddDate(int(e.clockStepYears.Load()), 0, 0) }
 	e.Serve(func(from wire.Peer, message proto.Message) bool {
