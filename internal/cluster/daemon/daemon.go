@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"strings"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -16,8 +17,10 @@ import (
 	"github.com/pollard-pay/pollard/internal/cluster/datadir"
 	"github.com/pollard-pay/pollard/internal/cluster/discovery"
 	"github.com/pollard-pay/pollard/internal/cluster/pki"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
 	"github.com/pollard-pay/pollard/internal/platform/transport"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -55,6 +58,8 @@ type daemon struct {
 	chainConfig atomic.Pointer[wire.Config]
 	// unsavedConfig has an element while chainConfig may be newer than its file.
 	unsavedConfig chan struct{}
+	// reloadError is the result of the last reload of credentials.
+	reloadError atomic.Pointer[error]
 }
 
 // service is the part of a process that depends on its role.
@@ -132,5 +137,13 @@ func (d *daemon) startService() (*service, error) {
 }
 
 func (d *daemon) buildHostReport() *wire.HostReport {
-	return &wire.HostReport{CertificateExpiries: d.credentials.GetExpiries(), Duplicates: d.transport.ListDuplicates()}
+	report := &wire.HostReport{CertificateExpiries: d.credentials.GetExpiries(), Duplicates: d.transport.ListDuplicates()}
+	if err := d.reloadError.Load(); err != nil && *err != nil && d.getActiveVersion() >= version.V4 {
+		report.CredentialError = strings.ToValidUTF8((*err).Error(), "?")
+	}
+	return report
+}
+
+func (d *daemon) getActiveVersion() uint32 {
+	return chain.GetActiveVersion(d.chainConfig.Load())
 }

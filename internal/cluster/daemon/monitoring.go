@@ -142,6 +142,7 @@ func (d *daemon) watchCredentials() {
 			d.Logger.Error("cannot load the changed certificates; the previous ones stay in use", "error", err)
 		}
 		wasValid = err == nil
+		d.reloadError.Store(&err)
 		if hasChanged {
 			reloads.Inc()
 			leaf := d.credentials.GetCertificate().Leaf

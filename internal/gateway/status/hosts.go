@@ -26,6 +26,11 @@ var certificateKinds = []struct {
 
 // addCertificates gives processes whose certificates expire on the same day one problem.
 func (s statusBuilder) addCertificates(now time.Time) {
+	for _, name := range slices.Sorted(maps.Keys(s.processes)) {
+		if cause := s.processes[name].Host.GetCredentialError(); cause != "" {
+			s.addProblem("%s cannot restart with its certificate files: %s", name, cause)
+		}
+	}
 	for _, kind := range certificateKinds {
 		namesByEvent := map[string][]string{}
 		for _, name := range slices.Sorted(maps.Keys(s.processes)) {

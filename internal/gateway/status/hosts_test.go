@@ -8,6 +8,7 @@ import (
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/cluster/discovery"
 	"github.com/pollard-pay/pollard/internal/cluster/pki"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -33,5 +34,19 @@ func TestStatusNamesExpiringCertificatesAndDuplicatesOnce(t *testing.T) {
 	}
 	if first := status.GetCertificateExpiresAt().AsTime(); !slices.Equal(status.GetProblems(), expected) || !first.Equal(now.Add(-day)) {
 		t.Errorf("the first expiry is %v and problems are %q, expected a day before %v and %q", first, status.GetProblems(), now, expected)
+	}
+}
+
+func TestStatusNamesInvalidCertificateFilesAndAShardWithoutAProver(t *testing.T) {
+	status := statusBuilder{
+		GetStatusResponse: &pollardv1.GetStatusResponse{},
+		processes:         map[string]discovery.Process{"node-1": {Host: &wire.HostReport{CredentialError: "identity.pem is truncated"}}},
+		view:              &chain.View{Config: &wire.Config{Placements: []*wire.Placement{{}, {}}, Provers: []*wire.ProverConfig{{Name: "prover-1", Revoked: true}}}},
+	}
+	status.addCertificates(time.Now())
+	status.addProvers(nil)
+	expected := []string{"node-1 cannot restart with its certificate files: identity.pem is truncated", "shard 0 has no prover left"}
+	if !slices.Equal(status.GetProblems(), expected) {
+		t.Errorf("problems are %q, expected %q", status.GetProblems(), expected)
 	}
 }

@@ -104,6 +104,13 @@ func (s statusBuilder) addProvers(workerCounts map[string]int) {
 			}
 		}
 	}
+	for _, shard := range unservedShards {
+		// A shard with a stopped prover has its problem already.
+		if !slices.ContainsFunc(s.view.Config.GetProvers(), func(member *wire.ProverConfig) bool { return !member.GetRevoked() && member.ServesShard(shard) }) {
+			s.addProblem("shard %d has no prover left", shard)
+			break
+		}
+	}
 }
 
 // listUnservedShards returns the shards whose provers are all revoked or stopped.
