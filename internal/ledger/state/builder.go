@@ -47,7 +47,7 @@ func newBuilder(state *State, chainID block.Hash, epoch block.Epoch, tipNumber b
 		tip.trees[position], array.isRecording = merkle.NewTree(array, workerCount), true
 	}
 	tip.setSummary(state.summary)
-	state.expiries = &expiryQueue{positions: make(map[uint64]int)}
+	state.expiries = newExpiryIndex()
 	state.visitOpenHolds(state.expiries.addHold)
 	return &Builder{
 		state: state, epoch: epoch, closedNumber: tipNumber, closedTimestamp: state.timestamp, tip: tip,
@@ -163,36 +163,6 @@ func (b *Builder) NeedsHoldReference(request *block.Operation) bool {
 	return open.amount != 0 && open.referenceDigest != emptyReferenceDigest
 }
 
-// DependsOnNewCredits reports whether a credit on its way to the shard could change the outcome of the operation
-// or the linked group. It may also report that where none could.
-func (b *Builder) DependsOnNewCredits(group []block.Operation) bool {
-	for index := range group {
-		operation := &group[index]
-		switch operation.Kind {
-		case block.KindCloseAccount:
-			return true
-		case block.KindRefund:
-			if operation.Details.Resolved.PaidAmount == 0 {
-				return true
-			}
-		case block.KindTransfer, block.KindSplit, block.KindHold:
-		default:
-			continue
-		}
-		payer := b.state.GetAccount(operation.From.Index(b.state.shardCount))
-		spendable := payer.getSpendable()
-		for earlier := range index + 1 {
-			if member := &group[earlier]; member.From == operation.From {
-				if member.Amount > spendable {
-					return true
-				}
-				spendable -= member.Amount
-			}
-		}
-	}
-	return false
-}
-
 // Execute runs a request and appends a copy of it, with Result and Resolved set, to the open block.
 // The copy is valid until the Builder next changes. A member of a linked group is rejected: see ExecuteGroup.
 //
@@ -269,10 +239,10 @@ func (b *Builder) ConsumeSegment(segment block.InboxSegment) {
 
 // NextHoldExpiry returns the earliest expiry of an open hold, and false if none has an expiry.
 func (b *Builder) NextHoldExpiry() (block.Timestamp, bool) {
-	if b.state.expiries.Len() == 0 {
+	if b.state.expiries.all.Len() == 0 {
 		return 0, false
 	}
-	return b.state.expiries.entries[0].at, true
+	return b.state.expiries.all.entries[0].at, true
 }
 
 // ExpireNextHold appends a KindExpireHold for the hold of NextHoldExpiry. It does nothing and returns
@@ -281,9 +251,13 @@ func (b *Builder) ExpireNextHold() bool {
 	if expiresAt, _ := b.NextHoldExpiry(); !b.state.hasExpired(expiresAt) || b.weight == block.MaxWeight {
 		return false
 	}
-	key := b.state.expiries.entries[0].key
-	b.Execute(&block.Operation{Kind: block.KindExpireHold, From: key.From, Details: &block.Details{Target: key}})
+	b.ExpireHold(b.state.expiries.all.entries[0].key)
 	return true
+}
+
+// ExpireHold appends a KindExpireHold for the hold with key, which must have expired by the open block's Timestamp.
+func (b *Builder) ExpireHold(key block.Key) {
+	b.Execute(&block.Operation{Kind: block.KindExpireHold, From: key.From, Details: &block.Details{Target: key}})
 }
 
 // CloseBlock closes the open block. It hashes nothing, and the caller must seal the result.

@@ -6,7 +6,15 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 )
 
-// expiryQueue is a min-heap of the open holds that have an expiry, ordered by expiry and then slot.
+// expiryIndex has the open holds that have an expiry: all in one queue, and again in one queue per payer.
+type expiryIndex struct {
+	all     expiryQueue
+	byPayer map[block.AccountID]*expiryQueue
+	// payerPositions is the positions map that the queues of byPayer share.
+	payerPositions map[uint64]int
+}
+
+// expiryQueue is a min-heap of holds, ordered by expiry and then slot.
 type expiryQueue struct {
 	entries   []expiry
 	positions map[uint64]int // from slot to index in entries
@@ -18,16 +26,43 @@ type expiry struct {
 	key  block.Key
 }
 
-func (q *expiryQueue) addHold(slot uint64, open hold) {
-	if open.expiresAt != 0 {
-		heap.Push(q, expiry{at: open.expiresAt, slot: slot, key: open.key})
+func newExpiryIndex() *expiryIndex {
+	return &expiryIndex{
+		all:     expiryQueue{positions: make(map[uint64]int)},
+		byPayer: make(map[block.AccountID]*expiryQueue), payerPositions: make(map[uint64]int),
 	}
 }
 
-func (q *expiryQueue) removeHold(slot uint64) {
-	if position, ok := q.positions[slot]; ok {
-		heap.Remove(q, position)
+func (x *expiryIndex) addHold(slot uint64, open hold) {
+	if open.expiresAt == 0 {
+		return
 	}
+	queue := x.byPayer[open.key.From]
+	if queue == nil {
+		queue = &expiryQueue{positions: x.payerPositions}
+		x.byPayer[open.key.From] = queue
+	}
+	entry := expiry{at: open.expiresAt, slot: slot, key: open.key}
+	heap.Push(&x.all, entry)
+	heap.Push(queue, entry)
+}
+
+func (x *expiryIndex) removeHold(slot uint64) {
+	position, exists := x.all.positions[slot]
+	if !exists {
+		return
+	}
+	payer := x.all.entries[position].key.From
+	heap.Remove(&x.all, position)
+	queue := x.byPayer[payer]
+	if heap.Remove(queue, x.payerPositions[slot]); queue.Len() == 0 {
+		delete(x.byPayer, payer)
+	}
+}
+
+// hasExpiryBy reports whether the first hold expires at or before cutoff. The queue may be nil.
+func (q *expiryQueue) hasExpiryBy(cutoff block.Timestamp) bool {
+	return q != nil && len(q.entries) > 0 && q.entries[0].at <= cutoff
 }
 
 func (q *expiryQueue) Len() int { return len(q.entries) }

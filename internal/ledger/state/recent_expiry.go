@@ -18,7 +18,7 @@ func (b *Builder) DependsOnExpiryAfter(group []block.Operation, cutoff block.Tim
 			return true
 		}
 		if operation.Kind.HasPayer() && !endsHold && !b.state.hasExpired(details.ExpiresAt) {
-			payer := b.state.GetAccount(operation.From.Index(b.state.shardCount))
+			payer := b.getPayer(operation)
 			needsHeldMoney = needsHeldMoney || payer.Held > 0 && operation.Amount <= payer.getSpendable()+payer.Held
 		}
 	}

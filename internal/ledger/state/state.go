@@ -41,7 +41,7 @@ type State struct {
 	visitAccount    func(index uint64, before Account)
 	visitedAccounts *indexSet
 	// expiries is nil unless a Builder owns the state.
-	expiries *expiryQueue
+	expiries *expiryIndex
 }
 
 // NewState returns a genesis state. It calls getAccount for each index in ascending order, and

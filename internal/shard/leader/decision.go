@@ -13,6 +13,8 @@ const (
 	needsRead
 	needsConfirmation
 	needsBudget
+	// needsNextBlock means that the open block's timestamp is too old for the operation.
+	needsNextBlock
 	// needsMembers means that other members of the request's group have started a read.
 	needsMembers
 	// needsExecution is internal to a decision: the operation is new, and nothing has answered it yet.
@@ -59,8 +61,10 @@ func (e *executor) decideOperation(current *call, index int, waiting *request) (
 		return answer, result
 	}
 	operations := current.Operations[index : index+1]
-	if !e.sealer.prepareBlock(operations, current.Caller) {
+	if result := e.sealer.prepareBlock(operations, current); result == decided {
 		return e.refuseForBacklog(current, index), decided
+	} else if result != needsExecution {
+		return receipt.Receipt{}, result
 	}
 	if e.sealer.dependsOnLead(operations) {
 		return e.refuseOperation(current, index, verdict{cause: CauseClockLead}), decided

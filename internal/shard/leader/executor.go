@@ -11,8 +11,8 @@ import (
 // executor schedules operations; decision.go has the rules for one operation.
 //
 // Forwards run in slices, and callers take turns. Most operations are decided at once, because memory alone shows that
-// their ID is new. The others become requests, which wait for a disk read or a confirmation. Only the later operations
-// of the same caller and payer wait behind them, which keeps that payer's order and delays nobody else.
+// their ID is new. The others become requests, which wait for a disk read, a confirmation or a block. Only the later
+// operations of the same caller and payer wait behind them, which keeps that payer's order and delays nobody else.
 type executor struct {
 	env       *environment
 	backlog   *backlog
@@ -26,6 +26,9 @@ type executor struct {
 	// callers has those with a waiting request, and heldCalls their calls, oldest first.
 	callers   map[string]*heldRequests
 	heldCalls []*call
+	// deferred wait for the end of the block that was opened at deferredTimestamp.
+	deferred          []*request
+	deferredTimestamp block.Timestamp
 
 	// answeredCalls have updates that are not yet in a Reply, and read is the Read that is being collected.
 	answeredCalls []*call
@@ -63,7 +66,7 @@ func (e *executor) queueForward(forward *Forward) {
 	e.lastForwardIDs[forward.Incarnation] = forward.ID
 	e.confirmer.arrived++
 	count := len(forward.Operations)
-	current := &call{Forward: forward, sequence: e.confirmer.arrived, startTick: e.env.ticks}
+	current := &call{Forward: forward, sequence: e.confirmer.arrived, startTick: e.env.ticks, arrivalTime: e.env.LedgerTime}
 	// After a failover, a caller resends its operations in the backlog at once, with those that have waited for a leader.
 	if e.queue.GetCost(forward.Caller) >= maxQueuedOperations+2*e.backlog.weight {
 		for index := range count {
@@ -84,7 +87,7 @@ func (e *executor) queueForward(forward *Forward) {
 // run works until the queue is empty or the budget ends.
 func (e *executor) run() {
 	e.confirmer.advance(e.wakeRequest)
-	for !e.queue.IsEmpty() && e.env.hasBudget() {
+	for e.wakeDeferred(); !e.queue.IsEmpty() && e.env.hasBudget(); e.wakeDeferred() {
 		if next, _ := e.queue.Pop(nil); next.request != nil {
 			e.runRequests(next.request)
 		} else {
@@ -124,8 +127,10 @@ func (e *executor) runSlice(current *call, first, end int) {
 		}
 		mustRead := e.isCandidate[offset] || operation.Kind == block.KindRefund
 		isBlocked := held != nil && held.newest[operation.From] != nil
+		var result progress
 		if !mustRead && !isBlocked {
-			answer, result := e.decideOperation(current, index, nil)
+			var answer receipt.Receipt
+			answer, result = e.decideOperation(current, index, nil)
 			if mustRead = result == needsRead; result == decided {
 				e.answerOperation(current, index, answer)
 				continue
@@ -136,7 +141,7 @@ func (e *executor) runSlice(current *call, first, end int) {
 		case mustRead:
 			e.requestRead(waiting)
 		case !isBlocked:
-			e.confirmer.addRequest(waiting)
+			e.suspendRequest(waiting, result)
 		}
 		held = e.callers[current.Caller]
 	}
@@ -209,19 +214,40 @@ func (e *executor) runRequests(next *request) {
 		if e.env.hasBudget() {
 			result = e.answerRequest(next)
 		}
-		switch result {
-		case decided:
+		if result == decided {
 			next = e.finishRequest(next)
-		case needsMembers, needsExecution:
-		case needsRead:
-			e.requestRead(next)
-		case needsConfirmation:
-			e.confirmer.addRequest(next)
-		case needsBudget:
-			next.isQueued = true
-			e.queue.PushFront(next.call.Caller, task{request: next}, 1)
+		} else {
+			e.suspendRequest(next, result)
 		}
 	}
+}
+
+// suspendRequest makes the request wait for what it lacks.
+func (e *executor) suspendRequest(waiting *request, lacking progress) {
+	switch lacking {
+	case decided, needsMembers, needsExecution:
+	case needsRead:
+		e.requestRead(waiting)
+	case needsConfirmation:
+		e.confirmer.addRequest(waiting)
+	case needsNextBlock:
+		waiting.isDeferred, e.deferred, e.deferredTimestamp = true, append(e.deferred, waiting), e.sealer.openTimestamp
+	case needsBudget:
+		waiting.isQueued = true
+		e.queue.PushFront(waiting.call.Caller, task{request: waiting}, 1)
+	}
+}
+
+// wakeDeferred resumes the deferred requests if their block has ended.
+func (e *executor) wakeDeferred() {
+	if e.sealer.builder.IsOpen() && e.sealer.openTimestamp == e.deferredTimestamp {
+		return
+	}
+	for _, waiting := range e.deferred {
+		waiting.isDeferred = false
+		e.wakeRequest(waiting)
+	}
+	e.deferred = nil
 }
 
 // answerRequest returns decided once the request has its answer.

@@ -58,7 +58,9 @@ type call struct {
 	// sequence counts the forwards of the epoch, from 1.
 	sequence  Confirmation
 	startTick int
-	updates   []receipt.Update
+	// arrivalTime is the ledger time at which the leader received the forward.
+	arrivalTime block.Timestamp
+	updates     []receipt.Update
 	// held has the requests that have ever waited, and heldCount is the number that still do.
 	held      []*request
 	heldCount int
@@ -81,6 +83,8 @@ type request struct {
 	next      *request
 	// isReading and isConfirming are set while the request waits for a Read or a Confirmation.
 	isReading, isConfirming bool
+	// isDeferred is set while the request waits for the end of the open block.
+	isDeferred bool
 	// isQueued is set while the executor's queue has the request.
 	isQueued, isFinished bool
 
@@ -105,4 +109,6 @@ func (r *request) isRunnable() bool {
 }
 
 // hasInputs reports whether the request waits for nothing but its turn.
-func (r *request) hasInputs() bool { return r.call.isExpired || !r.isReading && !r.isConfirming }
+func (r *request) hasInputs() bool {
+	return r.call.isExpired || !r.isReading && !r.isConfirming && !r.isDeferred
+}

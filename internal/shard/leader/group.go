@@ -107,8 +107,12 @@ func (e *executor) decideGroup(g *group) progress {
 func (e *executor) executeFreshMembers(g *group, fresh []int, answers []receipt.Receipt) progress {
 	current, first := g.members[0].call, g.members[0].index
 	operations := slices.Clone(current.Operations[first : first+len(g.members)])
-	if !slices.ContainsFunc(answers, refusesGroup) && !e.sealer.prepareBlock(operations, current.Caller) {
-		answers[fresh[0]] = e.refuseForBacklog(current, first+fresh[0])
+	if !slices.ContainsFunc(answers, refusesGroup) {
+		if result := e.sealer.prepareBlock(operations, current); result == decided {
+			answers[fresh[0]] = e.refuseForBacklog(current, first+fresh[0])
+		} else if result != needsExecution {
+			return result
+		}
 	}
 	if !slices.ContainsFunc(answers, refusesGroup) && e.sealer.dependsOnLead(operations) {
 		answers[fresh[0]] = e.refuseOperation(current, first+fresh[0], verdict{cause: CauseClockLead})

@@ -207,7 +207,10 @@ func (l *Leader) Tick() {
 }
 
 // HandleTimer is called at an element of Ready.Timers.
-func (l *Leader) HandleTimer(at time.Time) { l.sealer.handleTimer(at) }
+func (l *Leader) HandleTimer(at time.Time) {
+	l.sealer.handleTimer(at)
+	l.runOperations()
+}
 
 // HandleRead takes a read whose Inputs are set.
 func (l *Leader) HandleRead(read *Read) {

@@ -46,22 +46,54 @@ type sealer struct {
 	shouldDrain, isDraining bool
 }
 
-// prepareBlock makes sure that an open block can take all of the operations. It returns false at the backlog's cap.
-func (s *sealer) prepareBlock(operations []block.Operation, caller string) bool {
-	if s.builder.IsOpen() {
-		weight, hasFreshTime := s.builder.Weight(), true
-		for index := range operations {
-			// An operation that has just expired needs a block whose timestamp shows that.
-			expiresAt := operations[index].GetDetails().ExpiresAt
-			hasFreshTime = hasFreshTime && (expiresAt <= s.openTimestamp || expiresAt > s.env.LedgerTime)
-			weight += operations[index].Weight()
+// prepareBlock makes sure that an open block can take all of the operations, and that no expired hold reserves money which
+// they need. It returns needsExecution then, decided at the backlog's cap, or else what the operations must wait for.
+func (s *sealer) prepareBlock(operations []block.Operation, current *call) progress {
+	for s.ensureCapacity(operations, current.Caller) {
+		key, isBlocked := s.builder.FindBlockingHold(operations, s.getExpiryCutoff())
+		switch {
+		case !isBlocked && s.needsLaterTimestamp(operations, current.arrivalTime):
+			return needsNextBlock
+		case !isBlocked:
+			return needsExecution
+		case !s.env.hasBudget():
+			return needsBudget
 		}
-		if hasFreshTime && s.builder.HasRoomForGroup(operations) && (s.builder.Weight() == 0 || weight <= s.getBlockCapacity()) {
+		s.builder.ExpireHold(key)
+		s.env.chargeWork(len(operations))
+	}
+	return decided
+}
+
+// ensureCapacity makes sure that an open block can take all of the operations. It returns false at the backlog's cap.
+func (s *sealer) ensureCapacity(operations []block.Operation, caller string) bool {
+	weight := 0
+	for index := range operations {
+		weight += operations[index].Weight()
+	}
+	if s.builder.IsOpen() {
+		if s.builder.HasRoomForGroup(operations) && (s.builder.Weight() == 0 || s.builder.Weight()+weight <= s.getBlockCapacity()) {
 			return true
 		}
 		s.sealBlock()
 	}
-	return s.openBlock(s.admission.getWeightLimit(caller))
+	return s.openBlock(s.admission.getWeightLimit(caller), weight)
+}
+
+// needsLaterTimestamp reports whether the outcome of the operations could depend on an expiry, or a change of the UTC day,
+// since the block was opened. Sealing early for them would let a few operations fill the backlog's cap on blocks.
+func (s *sealer) needsLaterTimestamp(operations []block.Operation, arrivalTime block.Timestamp) bool {
+	for index := range operations {
+		if expiresAt := operations[index].GetDetails().ExpiresAt; s.openTimestamp < expiresAt && expiresAt <= s.env.LedgerTime {
+			return true
+		}
+	}
+	now := min(arrivalTime, s.env.LedgerTime)
+	if now <= s.builder.Timestamp() {
+		return false
+	}
+	_, isBlocked := s.builder.FindBlockingHold(operations, now)
+	return isBlocked || s.builder.DependsOnDay(operations, now)
 }
 
 // dependsOnLead reports whether the open block could reject the operations only because ledger time is ahead of the
@@ -117,8 +149,8 @@ func (s *sealer) sealBy(deadline time.Time) {
 }
 
 // openBlock opens a block unless the backlog has reached weightLimit. The inbox gets the first half of the block, so
-// neither credits nor operations can starve the other.
-func (s *sealer) openBlock(weightLimit int) bool {
+// neither credits nor operations can starve the other. reservedWeight, at most the other half, stays free.
+func (s *sealer) openBlock(weightLimit, reservedWeight int) bool {
 	if s.isDraining || s.admission.checkNewBlock(weightLimit) != CauseNone {
 		return false
 	}
@@ -126,7 +158,7 @@ func (s *sealer) openBlock(weightLimit int) bool {
 	s.builder.Configure(state.Settings{Format: chain.GetBlockFormat(s.env.View.Config), DebtLimit: s.env.DebtLimit})
 	s.builder.OpenBlock(s.openTimestamp)
 	s.consumeInbox(s.getBlockCapacity() / 2)
-	s.endExpiredHolds(s.builder.Weight() + expiriesPerStep)
+	s.endExpiredHolds(min(s.builder.Weight()+expiriesPerStep, block.MaxWeight-reservedWeight))
 	s.scheduleTurn()
 	return true
 }
@@ -236,7 +268,7 @@ func (s *sealer) consumeInboxThrough(height block.Height, weightLimit int) bool 
 		return len(segments) > 0 && segments[0].Height <= height
 	}
 	for hasWork() {
-		if !s.env.hasBudget() || !s.builder.IsOpen() && !s.openBlock(weightLimit) {
+		if !s.env.hasBudget() || !s.builder.IsOpen() && !s.openBlock(weightLimit, 0) {
 			return false
 		}
 		if s.consumeInbox(block.MaxWeight); hasWork() {
@@ -260,7 +292,7 @@ func (s *sealer) expireHolds() {
 	case s.builder.IsOpen():
 		s.endExpiredHolds(min(s.builder.Weight()+expiriesPerStep, s.getBlockCapacity()/2))
 	default:
-		s.openBlock(weightLimit)
+		s.openBlock(weightLimit, 0)
 	}
 }
 

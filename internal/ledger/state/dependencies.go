@@ -1,0 +1,102 @@
+package state
+
+import "github.com/pollard-pay/pollard/internal/ledger/block"
+
+// A rejection ends an ID for ever, so it must not follow from state that is out of date. The methods in this file tell a
+// leader what to bring up to date before it executes group, which is one operation or a linked group. Each may also
+// report a dependency that would not change the outcome.
+
+// DependsOnNewCredits reports whether a credit on its way to the shard could change the outcome of group.
+func (b *Builder) DependsOnNewCredits(group []block.Operation) bool {
+	for index := range group {
+		if operation := &group[index]; operation.Kind == block.KindRefund && operation.Details.Resolved.PaidAmount == 0 || b.dependsOnFunds(group, index) {
+			return true
+		}
+	}
+	return b.mayExceedDebtLimit(group)
+}
+
+// FindBlockingHold returns an open hold that expires at or before cutoff, and whose end could change the outcome of group.
+func (b *Builder) FindBlockingHold(group []block.Operation, cutoff block.Timestamp) (key block.Key, exists bool) {
+	expiries := b.state.expiries
+	for index := 0; index < len(group) && expiries.all.hasExpiryBy(cutoff); index++ {
+		if queue := expiries.byPayer[group[index].From]; queue.hasExpiryBy(cutoff) && b.dependsOnFunds(group, index) {
+			return queue.entries[0].key, true
+		}
+	}
+	return block.Key{}, false
+}
+
+// DependsOnDay reports whether a payer of group has a daily limit, and now is on a later UTC day than the open block.
+func (b *Builder) DependsOnDay(group []block.Operation, now block.Timestamp) bool {
+	for index := 0; index < len(group) && computeDay(now) > computeDay(b.state.timestamp); index++ {
+		if b.getPayer(&group[index]).HasDailyLimit {
+			return true
+		}
+	}
+	return false
+}
+
+// getPayer returns the zero Account if the payer does not exist, as for a member of a group that was never admitted.
+func (b *Builder) getPayer(operation *block.Operation) Account {
+	if !b.state.HasAccount(operation.From) {
+		return Account{}
+	}
+	return b.state.GetAccount(operation.From.Index(b.state.shardCount))
+}
+
+// dependsOnFunds reports whether group[index] is a closure, or a debit for which its payer may lack the money.
+func (b *Builder) dependsOnFunds(group []block.Operation, index int) bool {
+	operation := &group[index]
+	switch operation.Kind {
+	case block.KindTransfer, block.KindSplit, block.KindHold, block.KindRefund:
+	default:
+		return operation.Kind == block.KindCloseAccount
+	}
+	payer := b.getPayer(operation)
+	spendable := payer.getSpendable()
+	for earlier := range index + 1 {
+		if member := &group[earlier]; member.From == operation.From {
+			if member.Amount > spendable {
+				return true
+			}
+			spendable -= member.Amount
+		}
+	}
+	return false
+}
+
+// mayExceedDebtLimit reports whether the debits of group could take the shard's debt above its limit.
+func (b *Builder) mayExceedDebtLimit(group []block.Operation) bool {
+	debt := b.state.totalDebt
+	for index := range group {
+		operation := &group[index]
+		amount := b.getDebitAmount(operation)
+		if amount == 0 {
+			continue
+		}
+		balance := b.getPayer(operation).Balance
+		for earlier := range index {
+			if member := &group[earlier]; member.From == operation.From {
+				balance -= min(b.getDebitAmount(member), balance)
+			}
+		}
+		if amount > balance {
+			if debt += amount - balance; debt > b.state.settings.DebtLimit {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// getDebitAmount returns what the operation takes from its payer's balance if it succeeds.
+func (b *Builder) getDebitAmount(operation *block.Operation) uint64 {
+	switch {
+	case operation.Kind == block.KindHold:
+		return 0
+	case operation.Kind == block.KindCapture && operation.Amount == 0:
+		return b.findHold(operation.Details.Target).amount
+	}
+	return operation.Amount
+}
