@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"regexp"
 	"slices"
 	"sync"
@@ -201,7 +202,9 @@ func (c *catalog) removeObsoleteFiles() (err error) {
 		if slices.ContainsFunc(c.fileSets, func(fileSet *FileSet) bool { return fileSet.findFile(name) >= 0 }) {
 			return false
 		}
-		err = errors.Join(err, c.fs.Remove(c.getPath(name)))
+		if removeErr := c.fs.Remove(c.getPath(name)); !errors.Is(removeErr, os.ErrNotExist) {
+			err = errors.Join(err, removeErr)
+		}
 		return true
 	})
 	return err
