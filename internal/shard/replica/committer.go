@@ -36,6 +36,8 @@ type progress struct {
 	// No read of the location starts before locationRetryTick.
 	isReadingLocation bool
 	locationRetryTick int
+	// noSourceTick, if not 0, is the time since which no peer could supply an expired block.
+	noSourceTick int
 	// verifiedNumber is the tip whose hash was last compared with the chain's.
 	verifiedNumber block.Number
 	// discardedEpoch is the epoch in which the excluded bodies were last discarded.
@@ -121,6 +123,7 @@ func (c *committer) fetchEntries() {
 			if c.isFetchingEntries = false; err != nil || len(entries) == 0 {
 				c.env.Logger.Debug("no chain entries for catch-up; retrying on the next tick", "error", err)
 				c.copyIfEntriesExpired()
+				c.readLocationIfNoSource()
 				return
 			}
 			for index := range entries {
@@ -175,6 +178,7 @@ func (c *committer) fetchBodies() {
 		return
 	}
 	c.bodies.sendRequest(c.env, first.Number, c.listHashes(false))
+	c.readLocationIfNoSource()
 }
 
 func (c *committer) handleBlockBody(from string, message *wire.BlockBody) {

@@ -10,7 +10,7 @@ import (
 
 // The orderers and the peers delete the blocks below the cold height. A replica that lacks such blocks copies a peer's
 // store. If that copy outlasts the retention, it ends below the cold height too, and the replica reads the remaining
-// blocks from the history location. See journal/pacing.md.
+// blocks from the history location. See journal/pacing.md. It also reads them there while no peer has a store to copy.
 
 // findExpiredSnapshot returns the snapshot that covers the store's next block if that may have expired, and otherwise nil.
 func (c *committer) findExpiredSnapshot() *wire.ShardSnapshot {
@@ -26,14 +26,32 @@ func (c *committer) findExpiredSnapshot() *wire.ShardSnapshot {
 
 // maybeReadExpiredBlocks reports whether the store's next block comes from the location.
 func (c *committer) maybeReadExpiredBlocks() bool {
-	snapshot := c.findExpiredSnapshot()
-	if snapshot == nil || !c.repairer.isFresh {
+	if c.findExpiredSnapshot() == nil || !c.repairer.isFresh {
 		return false
 	}
-	if c.isReadingLocation || c.env.ticks < c.locationRetryTick {
-		return true
+	c.readExpiredBlocks()
+	return true
+}
+
+// readLocationIfNoSource reads the store's next block from the location if it may have expired, and no peer has had a store
+// to copy for waitTicks. A copy is far faster, and a node that has just started is not yet connected to its peers.
+func (c *committer) readLocationIfNoSource() {
+	switch {
+	case c.findExpiredSnapshot() == nil || c.repairer.isCopying() || len(c.repairer.listCopySources()) > 0:
+		c.noSourceTick = 0
+	case c.noSourceTick == 0:
+		c.noSourceTick = c.env.ticks
+	case c.env.ticks-c.noSourceTick > waitTicks:
+		c.readExpiredBlocks()
 	}
-	first, storeID := c.storage.tip.Header.Number+1, c.storage.id
+}
+
+// readExpiredBlocks requires a result of findExpiredSnapshot.
+func (c *committer) readExpiredBlocks() {
+	if c.isReadingLocation || c.env.ticks < c.locationRetryTick {
+		return
+	}
+	snapshot, first, storeID := c.findExpiredSnapshot(), c.storage.tip.Header.Number+1, c.storage.id
 	var blocks []store.ExportedBlock
 	read := newColdRead(historyReadTimeout, func(source *store.Store) (err error) {
 		blocks, err = source.ReadExportedBlocks(snapshot, first, maxBodiesPerRequest)
@@ -45,7 +63,6 @@ func (c *committer) maybeReadExpiredBlocks() bool {
 			c.handleExpiredBlocks(first, blocks, err)
 		}
 	})
-	return true
 }
 
 func (c *committer) handleExpiredBlocks(first block.Number, blocks []store.ExportedBlock, err error) {

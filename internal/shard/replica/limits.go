@@ -12,7 +12,7 @@ import (
 const (
 	// resendTicks is the wait before an unanswered request for bodies is repeated.
 	resendTicks = 3
-	// waitTicks limits a read's wait for a height.
+	// waitTicks limits a read's wait for a height, and a replica's wait for a peer that has an expired block.
 	waitTicks = 30
 	// chainOutageTicks without the orderers make a leader refuse operations. It exceeds an ordering failover.
 	chainOutageTicks, chainOutageSteps = 30, 8

@@ -65,7 +65,7 @@ func (r *repairer) prefersCopy() bool {
 func (r *repairer) recordLocationResult(err error) {
 	if err == nil {
 		r.locationTick = r.env.ticks
-	} else if r.env.ticks-r.locationTick > r.copyTicks {
+	} else if r.isFresh && r.env.ticks-r.locationTick > r.copyTicks {
 		r.env.Logger.Warn("gave up on reading expired blocks from the history location", "error", err)
 		r.isFresh = false
 	}
@@ -87,14 +87,19 @@ func (r *repairer) hasBodyAbove(number block.Number) bool {
 	})
 }
 
+// listCopySources returns the connected peers whose store could replace this one.
+func (r *repairer) listCopySources() []string {
+	return r.env.listSources(func(status *wire.ReplicaStatus) bool {
+		return status.GetStoreId() != 0 && r.isCoveredBy(block.Number(status.GetNumber()))
+	})
+}
+
 // maybeStart reports whether it has started a copy, or waits for the node's other copies.
 func (r *repairer) maybeStart() bool {
 	if r.isCopying() || r.storage.isChanging || r.env.ticks < r.retryTick || r.storage.store != nil && !r.prefersCopy() {
 		return false
 	}
-	candidates := r.env.listSources(func(status *wire.ReplicaStatus) bool {
-		return status.GetStoreId() != 0 && r.isCoveredBy(block.Number(status.GetNumber()))
-	})
+	candidates := r.listCopySources()
 	if len(candidates) == 0 {
 		return false
 	}

@@ -14,7 +14,8 @@ import (
 	"github.com/pollard-pay/pollard/internal/shard/store"
 )
 
-// idleDiskTicks without a save make the disk's latency unknown again.
+// idleDiskTicks without a save make the disk's latency unknown again. The commits then get an fsync of their own, since
+// the orderers' copies of their entries expire.
 const idleDiskTicks = 10
 
 // storage owns the replica's store: it opens and closes it, saves bodies, and runs its reads off the loop.
@@ -161,5 +162,8 @@ func (s *storage) tick() {
 		s.saveLatency.ObservePending(s.measureSave(s.saves[0]))
 	} else if s.env.ticks-s.lastSaveTick > idleDiskTicks {
 		s.saveLatency = detector.Latency{}
+		if s.store != nil {
+			s.store.SyncCommits()
+		}
 	}
 }

@@ -20,7 +20,7 @@ type commitBuffers struct {
 var commitBufferPool = sync.Pool{New: func() any { return new(commitBuffers) }}
 
 // Commit applies and indexes the next ordered block, for which HasBody must be true. body is the decoded
-// body, or nil. The commit becomes durable with the next SaveBody, flush, file set or Close.
+// body, or nil. The commit becomes durable with the next SaveBody, SyncCommits, flush, file set or Close.
 func (s *Store) Commit(entry *block.Entry, body *block.Body) error {
 	return s.CommitEncoded(entry, body, nil)
 }
@@ -39,6 +39,13 @@ func (s *Store) CommitEncoded(entry *block.Entry, body *block.Body, encoded []by
 	}
 	s.maybeStartFlush()
 	return nil
+}
+
+// SyncCommits starts to make all commits durable. It writes nothing if they are.
+func (s *Store) SyncCommits() {
+	if s.log.open.data != nil {
+		s.log.sync(func() {})
+	}
 }
 
 // applyBlock is Commit and its replay. logCommit is called once the block has been applied, and returns
