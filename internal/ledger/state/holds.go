@@ -188,6 +188,8 @@ type OpenHold struct {
 	To        block.AccountID
 	Amount    uint64
 	ExpiresAt block.Timestamp
+	// MayHaveReference is false if the hold's reference is known to be empty.
+	MayHaveReference bool
 }
 
 // AppendOpenHolds appends the holds of payer among up to slotCount slots from firstSlot, which counts from 1. It
@@ -198,7 +200,10 @@ func (s *State) AppendOpenHolds(holds []OpenHold, payer block.AccountID, firstSl
 		record := (*holdRecord)(s.holds.getRecordAt(int(slot - 1)))
 		if binary.LittleEndian.Uint64(record[len(block.OperationID{}):]) == uint64(payer) {
 			open := decodeHold(record)
-			holds = append(holds, OpenHold{Slot: slot, ID: open.key.ID, To: open.to, Amount: open.amount, ExpiresAt: open.expiresAt})
+			holds = append(holds, OpenHold{
+				Slot: slot, ID: open.key.ID, To: open.to, Amount: open.amount, ExpiresAt: open.expiresAt,
+				MayHaveReference: open.referenceDigest != emptyReferenceDigest,
+			})
 		}
 	}
 	if slot > s.holdSlotCount {

@@ -129,16 +129,16 @@ func (e *executor) executeFreshMembers(g *group, fresh []int, answers []receipt.
 		}
 		return decided
 	}
+	for _, position := range fresh {
+		if kind := operations[position].Kind; kind == block.KindRefund || kind == block.KindCapture {
+			operations[position] = e.resolveOperation(&operations[position], g.members[position])
+		}
+	}
 	if len(fresh) < len(operations) {
 		for _, position := range fresh {
 			answers[position] = e.sealer.executeOperation(&operations[position], current.Forward) // It rejects a lone member.
 		}
 		return decided
-	}
-	for position, member := range g.members {
-		if kind := operations[position].Kind; kind == block.KindRefund || kind == block.KindCapture {
-			operations[position] = e.resolveOperation(member.getOperation(), member)
-		}
 	}
 	if !e.confirmer.isConfirmed(current) && e.sealer.builder.DependsOnNewCredits(operations) {
 		return needsConfirmation

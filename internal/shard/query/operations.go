@@ -98,8 +98,14 @@ func (r *reader) listHolds(query *wire.HoldsQuery) (*wire.HoldsPage, error) {
 		page.Holds[keyIndex].Reference = operation.Reference
 	})
 	if errors.Is(err, store.ErrArchived) {
-		err = r.view.Store.ForEachRead(len(keys), func(index int) (err error) {
-			page.Holds[index].Reference, err = r.view.Store.GetHoldReference(keys[index])
+		err = r.view.Store.ForEachRead(len(keys), func(index int) error {
+			if !holds[index].MayHaveReference {
+				return nil
+			}
+			reference, err := r.view.Store.GetHoldReference(keys[index])
+			if reference != nil {
+				page.Holds[index].Reference = *reference
+			}
 			return err
 		})
 	}

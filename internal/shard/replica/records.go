@@ -66,22 +66,10 @@ func readInputs(source *store.Store, shard block.ShardID, read *leader.Read) err
 				input.PaymentRefusal, err = receipt.RefusalArchived, nil
 			}
 		case operation.Kind == block.KindCapture && operation.Reference == "":
-			err = readHoldReference(source, operation.Details.Target, input)
+			if input.HoldReference, err = source.GetHoldReference(operation.Details.Target); errors.Is(err, store.ErrArchived) {
+				input.PaymentRefusal, err = receipt.RefusalArchived, nil
+			}
 		}
-	}
-	return err
-}
-
-// readHoldReference sets input.HoldReference if the store has the hold.
-func readHoldReference(source *store.Store, hold block.Key, input *leader.Input) error {
-	err := source.FindRecords([]block.Key{hold}, func(_ int, record store.Record) {
-		if isOwnRecord(record, hold) {
-			input.HoldReference = &record.Operation.Reference
-		}
-	})
-	if errors.Is(err, store.ErrArchived) {
-		input.HoldReference = new(string)
-		*input.HoldReference, err = source.GetHoldReference(hold)
 	}
 	return err
 }

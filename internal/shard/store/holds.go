@@ -1,7 +1,9 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
+	"errors"
 	"math"
 	"slices"
 
@@ -56,9 +58,26 @@ func (s *Store) appendHoldEntries(entries []index.Entry, body *block.Body) []ind
 	return entries
 }
 
-// GetHoldReference returns the reference of a committed hold without reading its block. It returns "" for an unknown
-// hold, and for one that an earlier release has indexed.
-func (s *Store) GetHoldReference(hold block.Key) (string, error) {
+// GetHoldReference returns the reference of the operation with the key hold, or nil if none is committed. It fails with
+// ErrArchived if the block is archived and the index has no copy: the hold has no reference, or an earlier release indexed it.
+func (s *Store) GetHoldReference(hold block.Key) (reference *string, _ error) {
+	err := s.FindRecords([]block.Key{hold}, func(_ int, record Record) {
+		if record.Operation != nil && record.Operation.Key() == hold {
+			reference = &record.Operation.Reference
+		}
+	})
+	if !errors.Is(err, ErrArchived) {
+		return reference, err
+	}
+	indexed, indexErr := s.readIndexedReference(hold)
+	if indexed == "" {
+		return nil, cmp.Or(indexErr, err)
+	}
+	return &indexed, nil
+}
+
+// readIndexedReference returns the history tree's copy of a hold's reference, or "" if it has none.
+func (s *Store) readIndexedReference(hold block.Key) (string, error) {
 	var encoded []byte
 	err := s.trees[historyTree].ScanEntries(index.Query{Key: s.computeHoldKey(hold), Last: math.MaxUint64}, func(part index.Entry) bool {
 		encoded = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(encoded, part.Values[0]), part.Values[1])

@@ -1,10 +1,13 @@
 package store
 
 import (
+	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 func TestHoldReferencesAreReadFromTheIndex(t *testing.T) {
@@ -26,8 +29,19 @@ func TestHoldReferencesAreReadFromTheIndex(t *testing.T) {
 	requireNoError(t, f.openStore())
 	f.commitThrough(len(h.blocks))
 	for key, expected := range references {
-		if actual, err := f.store.GetHoldReference(key); err != nil || actual != expected {
+		if actual, err := f.store.readIndexedReference(key); err != nil || actual != expected {
 			t.Errorf("hold %v has reference %q and error %v, expected %q", key, actual, err, expected)
+		}
+	}
+	f.store.SetHistory(&wire.Config{ArchivedHeight: uint64(len(h.blocks) / 2)})
+	f.scheduler.RunFor(time.Second)
+	if _, err := f.store.GetHoldReference(h.blocks[0].body.Operations[0].Key()); !errors.Is(err, ErrArchived) {
+		t.Errorf("an archived hold without an indexed reference has error %v, expected ErrArchived", err)
+	}
+	for _, committed := range h.blocks[1:] {
+		hold := &committed.body.Operations[0]
+		if actual, err := f.store.GetHoldReference(hold.Key()); actual == nil || *actual != hold.Reference {
+			t.Errorf("after the archive, hold %s has reference %v and error %v, expected %q", hold.ID, actual, err, hold.Reference)
 		}
 	}
 }
