@@ -11,6 +11,7 @@ import (
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/client"
 	"github.com/pollard-pay/pollard/internal/cluster/config"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -29,7 +30,7 @@ func loadRegistration(command *cobra.Command) (*pollardv1.RegisterProcessRequest
 		return nil, err
 	}
 	request := &pollardv1.RegisterProcessRequest{
-		Role: string(process.Role), Name: process.Name, Address: process.Advertise, Zone: process.Zone,
+		Role: string(process.Role), Name: process.Name, Address: process.Advertise, Zone: process.Zone, ClusterId: process.ClusterID,
 		Endpoint: process.Endpoint, Shards: process.Shards, CertificateNotBefore: credentials.GetCertificate().Leaf.NotBefore.Unix(),
 	}
 	if process.Role == wire.RoleProver {
@@ -44,13 +45,37 @@ func loadRegistration(command *cobra.Command) (*pollardv1.RegisterProcessRequest
 
 func addProcess(command *cobra.Command, ledger *client.Client, _ []string) (string, error) {
 	request, err := loadRegistration(command)
-	if err == nil {
-		_, err = callAdmin(command, ledger, adminService.RegisterProcess, request)
+	if err != nil {
+		return "", err
 	}
+	registration, err := callAdmin(command, ledger, adminService.RegisterProcess, request)
 	if err == nil && wire.Role(request.GetRole()) == wire.RoleNode {
-		_, err = rebalanceNodes(command, ledger, nil)
+		if _, err = rebalanceNodes(command, ledger, nil); err == nil {
+			err = checkNodeInService(command, ledger, request.GetName(), registration)
+		}
 	}
 	return request.GetName() + " is in the cluster.", err
+}
+
+// checkNodeInService follows the moves to a new node, which also end if another command drains or removes it.
+func checkNodeInService(command *cobra.Command, ledger *client.Client, name string, registration *pollardv1.ChangeResponse) error {
+	return repeatStep(command, func() (string, error) {
+		status, err := ledger.GetStatus(command.Context())
+		if status.GetConfigVersion() < registration.GetConfigVersion() {
+			return "waiting for a status that has " + name, err
+		}
+		if node := findNodeStatus(status, name); err == nil && (node == nil || node.GetDraining()) {
+			return "", fmt.Errorf("%s takes no replica, because another command has drained or removed it", name)
+		}
+		return "", err
+	})
+}
+
+func findNodeStatus(status *pollardv1.GetStatusResponse, name string) *pollardv1.NodeStatus {
+	if index := slices.IndexFunc(status.GetNodes(), func(node *pollardv1.NodeStatus) bool { return node.GetName() == name }); index >= 0 {
+		return status.GetNodes()[index]
+	}
+	return nil
 }
 
 func replaceProcess(command *cobra.Command, ledger *client.Client, arguments []string) (string, error) {
@@ -62,10 +87,15 @@ func replaceProcess(command *cobra.Command, ledger *client.Client, arguments []s
 	if !request.GetReplace() && wire.Role(request.GetRole()) != wire.RoleNode {
 		return "", fmt.Errorf("--config is that of %s, expected that of %s: only a node's replacement can have another name", request.GetName(), arguments[0])
 	}
-	if _, err := callAdmin(command, ledger, adminService.RegisterProcess, request); err != nil || request.GetReplace() {
+	registration, err := callAdmin(command, ledger, adminService.RegisterProcess, request)
+	if err != nil || request.GetReplace() {
 		return fmt.Sprintf("%s is now at %s. 'pollard status' shows when it is in service.", request.GetName(), request.GetAddress()), err
 	}
-	return removeNode(command, ledger, arguments)
+	message, err := removeNode(command, ledger, arguments)
+	if err == nil {
+		err = checkNodeInService(command, ledger, request.GetName(), registration)
+	}
+	return message, err
 }
 
 func removeNode(command *cobra.Command, ledger *client.Client, arguments []string) (string, error) {
@@ -98,14 +128,42 @@ func drainNode(command *cobra.Command, ledger *client.Client, arguments []string
 	if err != nil {
 		return "", err
 	}
-	return node + " leads no shard.", repeatStep(command, func() (string, error) {
+	var stoppedShards []uint32
+	err = repeatStep(command, func() (string, error) {
 		status, err := ledger.GetStatus(command.Context())
-		if status.GetConfigVersion() < change.GetConfigVersion() ||
-			slices.ContainsFunc(status.GetShards(), func(shard *pollardv1.ShardStatus) bool { return shard.GetLeader() == node }) {
+		isWaiting := status.GetConfigVersion() < change.GetConfigVersion()
+		stoppedShards = nil
+		for _, shard := range status.GetShards() {
+			switch {
+			case shard.GetLeader() != node:
+			case findNodeStatus(status, node).GetReachable() || hasReachableMajority(status, shard):
+				isWaiting = true
+			default:
+				stoppedShards = append(stoppedShards, shard.GetShard())
+			}
+		}
+		if isWaiting {
 			return "waiting for " + node + " to hand over its shards", err
 		}
 		return "", err
 	})
+	if len(stoppedShards) > 0 {
+		return fmt.Sprintf("%s is draining and unreachable. Shards %v have no majority to elect another leader: start or remove their unreachable nodes.", node, stoppedShards), err
+	}
+	return node + " leads no shard.", err
+}
+
+func hasReachableMajority(status *pollardv1.GetStatusResponse, shard *pollardv1.ShardStatus) bool {
+	voterCount, reachableCount := 0, 0
+	for _, replica := range shard.GetReplicas() {
+		if !replica.GetLearner() {
+			voterCount++
+			if findNodeStatus(status, replica.GetNode()).GetReachable() {
+				reachableCount++
+			}
+		}
+	}
+	return reachableCount >= chain.ComputeMajority(voterCount)
 }
 
 func undrainNode(command *cobra.Command, ledger *client.Client, arguments []string) (string, error) {

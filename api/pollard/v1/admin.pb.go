@@ -508,8 +508,10 @@ type RegisterProcessRequest struct {
 	// The notBefore time of the process's certificate, in Unix seconds. If the name was used before, its
 	// earlier certificates are revoked. It is required for the name of a removed node.
 	CertificateNotBefore int64 `protobuf:"varint,9,opt,name=certificate_not_before,json=certificateNotBefore,proto3" json:"certificate_not_before,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The cluster_id of the process's config directory. If it is set and is another cluster's, the call is refused.
+	ClusterId     string `protobuf:"bytes,10,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegisterProcessRequest) Reset() {
@@ -603,6 +605,13 @@ func (x *RegisterProcessRequest) GetCertificateNotBefore() int64 {
 		return x.CertificateNotBefore
 	}
 	return 0
+}
+
+func (x *RegisterProcessRequest) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
 }
 
 type SetDrainingRequest struct {
@@ -1057,7 +1066,7 @@ const file_pollard_v1_admin_proto_rawDesc = "" +
 	"\x12ListTokensResponse\x12)\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x11.pollard.v1.TokenR\x06tokens\"(\n" +
 	"\x12RevokeTokenRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x91\x02\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xb0\x02\n" +
 	"\x16RegisterProcessRequest\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1068,7 +1077,10 @@ const file_pollard_v1_admin_proto_rawDesc = "" +
 	"public_key\x18\x06 \x01(\fR\tpublicKey\x12\x16\n" +
 	"\x06shards\x18\a \x03(\rR\x06shards\x12\x18\n" +
 	"\areplace\x18\b \x01(\bR\areplace\x124\n" +
-	"\x16certificate_not_before\x18\t \x01(\x03R\x14certificateNotBefore\"D\n" +
+	"\x16certificate_not_before\x18\t \x01(\x03R\x14certificateNotBefore\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\n" +
+	" \x01(\tR\tclusterId\"D\n" +
 	"\x12SetDrainingRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\"\x12\n" +

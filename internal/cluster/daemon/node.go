@@ -51,6 +51,7 @@ func (d *daemon) startNode() (*service, error) {
 		d.publishPinnedAddresses(ledgerNode.Ordering())
 	}
 	adminService := admin.NewService(adminNode{ledgerNode, d}, ledgerNode.Ordering(), d.Logger)
+	adminService.ClusterID = d.Process.ClusterID
 	backupService := &admin.BackupService{
 		Admin: adminService, ListEntries: ledgerNode.Ordering().ListEntries, LoadGenesis: d.Process.LoadGenesisState, OpenLocation: openLocation,
 		ReadReferences: references.ReadPart,

@@ -77,7 +77,7 @@ func (m *model) advanceTime() {
 	m.view = m.view.Clone()
 	for index := range m.shards {
 		shard, tip := &m.shards[index], &m.view.Shards[index]
-		if preferred := m.listLiveReplicas(m.view.Config, index)[0]; preferred != tip.Leader && m.drawOneIn(8) {
+		if preferred := m.findPreferredLeader(index); preferred != tip.Leader && m.drawOneIn(8) {
 			tip.Leader, tip.Epoch, shard.blocks, shard.leaderConfig = preferred, tip.Epoch+1, shard.blocks[:tip.Number], m.view.Config
 		}
 		if m.drawOneIn(8) {
@@ -86,8 +86,7 @@ func (m *model) advanceTime() {
 		if m.drawOneIn(8) {
 			tip.Number = block.Number(len(shard.blocks))
 		}
-		if !m.isDead[tip.Leader] && m.drawOneIn(4) {
-			holders := m.listLiveReplicas(shard.leaderConfig, index)
+		if holders := m.listLiveReplicas(shard.leaderConfig, index); !m.isDead[tip.Leader] && len(holders) >= m.getMajority() && m.drawOneIn(4) {
 			m.random.Shuffle(len(holders), func(a, b int) { holders[a], holders[b] = holders[b], holders[a] })
 			shard.blocks = append(shard.blocks, modelBlock{shard.leaderConfig.GetVersion(), holders[:m.getMajority()]})
 		}
@@ -97,6 +96,15 @@ func (m *model) advanceTime() {
 			}
 		}
 	}
+}
+
+// findPreferredLeader returns the current leader unless a majority is live, and one of it is not draining.
+func (m *model) findPreferredLeader(shard int) string {
+	live := m.listLiveReplicas(m.view.Config, shard)
+	if index := slices.IndexFunc(live, func(node string) bool { return !isDraining(m.view.Config, node) }); index >= 0 && len(live) >= m.getMajority() {
+		return live[index]
+	}
+	return m.view.Shards[shard].Leader
 }
 
 func (m *model) getMajority() int {

@@ -18,6 +18,9 @@ import (
 // RegisterProcess implements pollard.v1.AdminService.
 func (s *Service) RegisterProcess(ctx context.Context, request *pollardv1.RegisterProcessRequest) (*pollardv1.ChangeResponse, error) {
 	name, address, zone := request.GetName(), request.GetAddress(), request.GetZone()
+	if clusterID := request.GetClusterId(); clusterID != "" && clusterID != s.ClusterID {
+		return nil, connect.Errorf(connect.CodeInvalidArgument, "the config directory of %s belongs to another cluster: its cluster_id is %s, expected %s", name, clusterID, s.ClusterID)
+	}
 	if !syntax.IsDialableAddress(address) {
 		return nil, connect.Errorf(connect.CodeInvalidArgument, "address %q is not HOST:PORT", address)
 	}

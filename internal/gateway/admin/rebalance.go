@@ -75,7 +75,7 @@ func (s *Service) stepRebalance(ctx context.Context, config *wire.Config, last *
 		}
 		progress.WaitingFor = advanceMoves(config, last.observations)
 	}
-	remainingCount, err := planMoves(config)
+	remainingCount, err := planMoves(config, s.chain.View().Shards)
 	if err != nil {
 		return nil, err
 	}

@@ -82,6 +82,35 @@ func TestMovesKeepAMajorityOfCopiesAndConverge(t *testing.T) {
 	}
 }
 
+func TestLeaderLeavesAfterTheOtherDrainingReplicas(t *testing.T) {
+	for name, test := range map[string]struct{ dead, drained []string }{
+		"dead majority":     {dead: []string{"node-1", "node-2"}, drained: []string{"node-2"}},
+		"drained followers": {drained: []string{"node-2", "node-3"}},
+	} {
+		for _, hasEarlierMoves := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ",hasEarlierMoves=", hasEarlierMoves), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					m, service := newModel(t, 1, 3, 3, 3)
+					for _, node := range test.dead {
+						m.isDead[node] = true
+					}
+					for index := range 3 {
+						addNode(t, service, newModelNode(3+index, 3))
+					}
+					if placements := m.view.Config.GetPlacements(); hasEarlierMoves {
+						shard := slices.IndexFunc(m.view.Shards, func(tip chain.ShardStatus) bool { return tip.Leader == "node-1" })
+						placements[shard] = newMove(placements[shard].GetReplicas(), "node-1", "node-4")
+					}
+					for _, node := range test.drained {
+						chain.FindNode(m.view.Config, node).Draining = true
+					}
+					removeNode(t, m, service, "node-1")
+				})
+			})
+		}
+	}
+}
+
 func TestRemovingANodeThatNeverStartedCancelsItsMoves(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m, service := newModel(t, 1, 3, 0, 3)

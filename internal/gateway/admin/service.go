@@ -41,6 +41,9 @@ type Chain interface {
 
 // Service implements pollard.v1.AdminService. The gateway authorizes its calls.
 type Service struct {
+	// ClusterID is the cluster_id of the node's config directory. Set it before the first call.
+	ClusterID string
+
 	node   Node
 	chain  Chain
 	logger *slog.Logger
