@@ -94,7 +94,8 @@ func loadReferences(parent context.Context, ledger *client.Client, path string) 
 		return 0, err
 	}
 	defer file.Close()
-	reader, err := csvinput.NewReader(file, csvinput.Column{Name: "reference", Aliases: []string{"ref"}}, csvinput.Column{Name: "id", Aliases: []string{"account", "account_id"}})
+	reader, err := csvinput.NewReader(file, csvinput.Column{Name: "reference", Aliases: []string{"ref"}},
+		csvinput.Column{Name: "id", Aliases: []string{"account", "account_id"}, IsNumeric: true})
 	if err != nil {
 		return 0, err
 	}

@@ -128,6 +128,17 @@ func TestInvalidFileNamesItsLineAndCreatesNothing(t *testing.T) {
 		{text: "reference,shard,balance,note\nu1,0,5" + strings.Repeat("\n,,,", 1<<20) + "\nu2,0,1,230\n", expected: "has 4 fields and line 2 has 3"},
 		{text: "reference,shard,balance,frozenAt\na,0,9,2020-01-31\n", expected: `column "frozenAt" may change an account's meaning: name it frozen`},
 		{text: "reference,shard,balance,Held (cents)\na,0,9,4\n", expected: "name it held"},
+		{text: "reference,shard,balance,wallet_status\na,0,9,frozen\n", expected: "name it status"},
+		{text: "reference,shard,balance,status,wallet_status\na,0,9,active,frozen\n", expected: "name it status"},
+		{text: "reference,shard,balance,state,walletState\na,0,9,Texas,frozen\n", expected: "name it state"},
+		{text: "reference,shard,balance,frozen,closed_at\na,0,9,no,2020-01-31\n", expected: "name it closed"},
+		{text: "reference,shard,balance,account_active\na,0,9,false\n", expected: "name it active"},
+		{text: "reference,shard,balance,amount_pending\na,0,9,4\n", expected: "name it pending"},
+		{text: "reference,shard,balance,available_funds\na,0,9,4\n", expected: "name it available"},
+		{text: "reference,shard,balance,spending_limit\na,0,9,4\n", expected: "name it limit"},
+		{text: "Accounts\nalice,0,700\nreference,shard,balance\nzoe,0,100\n", expected: "line 2 may be a data row, but the header is on line 3"},
+		{text: "alice;0;1.700,00\r\nreference;shard;balance;note\r\nzoe;0;100\r\n", expected: "line 1 may be a data row"},
+		{text: "reference,shard,balance,note\nu1,0,1,230\nu2,0,5,new\n", expected: "line 2: the balance may continue after the comma"},
 		{text: "reference,shard,balance,ACCOUNT_CURRENCY\na,0,9,EUR\n", expected: "name it currency"},
 		{text: "reference,shard,balance,state\na,0,9,Texas\nb,0,9,Frozen\n", expected: `line 3: state "Frozen" cannot be imported`},
 		{text: "reference,shard,balance,frozen\na,0,1,maybe\n", expected: `line 2: frozen "maybe"`},
@@ -166,12 +177,22 @@ func TestImportNamesWhatItLeavesOut(t *testing.T) {
 func TestUnambiguousFurtherColumnsAreIgnored(t *testing.T) {
 	for _, text := range []string{
 		"reference,shard,balance,branch\na,0,1,230\nb,0,5,\n",
+		"Accounts,,\nExported,on,2020-01-31\nreference,shard,balance,status,status_changed_at\na,0,6,active,2020-01-31\n",
 		"reference,shard,balance,note\na,0,1,new\nb,0,5\n",
 		"reference;shard;balance;branch\na;0;1;230\nb;0;5\n",
 		"reference,shard,balance,frozen,frozen_reason,account_holder,threshold\na,0,6,yes,fraud,Ann,5\n",
 	} {
 		if genesis, _, err := importText(t, text, ImportOptions{}); err != nil || genesis.GetSupply() != 6 {
 			t.Errorf("%q has supply %d and error %v, expected 6", text, genesis.GetSupply(), err)
+		}
+	}
+}
+
+func TestThreeDigitColumnAfterBalanceIsAcceptedIfUnambiguous(t *testing.T) {
+	const rows = "reference,shard,balance,branch\na,0,1,230\n"
+	for text, options := range map[string]ImportOptions{rows: {ExpectedSupply: new(uint64(1))}, rows + "b,0,1000,231\n": {}} {
+		if _, _, err := importText(t, text, options); err != nil {
+			t.Errorf("%q: %v", text, err)
 		}
 	}
 }

@@ -44,7 +44,7 @@ const (
 // importColumns continues with unsupportedColumns.
 var importColumns = []csvinput.Column{
 	referenceColumn:       {Name: "reference", Aliases: []string{"ref"}},
-	balanceColumn:         {Name: "balance", Aliases: []string{"opening_balance"}},
+	balanceColumn:         {Name: "balance", Aliases: []string{"opening_balance"}, IsNumeric: true},
 	shardColumn:           {Name: "shard", Optional: true},
 	regionColumn:          {Name: "region", Optional: true},
 	treasuryColumn:        {Name: "treasury", Aliases: []string{"is_treasury"}, Optional: true},
@@ -209,6 +209,9 @@ func (m *importer) findRegionGroup(region string, line int) (uint32, error) {
 }
 
 func (m *importer) checkTable() error {
+	if err := m.rowWidths.checkFile(); err != nil && m.ExpectedSupply == nil {
+		return err
+	}
 	switch first, hasDuplicate := m.findDuplicate(); {
 	case hasDuplicate:
 		repeated, reference := m.getRow(first.repeated)

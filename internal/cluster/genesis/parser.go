@@ -81,7 +81,7 @@ func (p *partParser) parseRow() error {
 	if groupErr != nil && totalPattern.MatchString(reference) {
 		return fmt.Errorf("%w; if this is a total row, delete it", groupErr)
 	}
-	if err := cmp.Or(referenceErr, balanceErr, treasuryErr, frozenErr, groupErr, p.parseLimits(), p.rowWidths.addRow(p.reader)); err != nil {
+	if err := cmp.Or(referenceErr, balanceErr, treasuryErr, frozenErr, groupErr, p.parseLimits(), p.rowWidths.addRow(p.reader, balance)); err != nil {
 		return err
 	}
 	if reference == "" || len(reference) > block.MaxReferenceBytes {

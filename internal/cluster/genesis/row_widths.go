@@ -12,13 +12,19 @@ type rowWidths struct {
 	narrowest rowWidth
 	// widestSplit is the widest row whose balance may continue in the next field.
 	widestSplit rowWidth
+	// hasUnambiguousRow means that a row ends with an empty field, or has a balance of several digit groups in one field.
+	hasUnambiguousRow bool
 }
+
+// minGroupedBalance is the lowest balance with two digit groups.
+const minGroupedBalance = 1000
 
 // rowWidth is the field count of one line. line is 0 if there is none yet.
 type rowWidth struct{ line, fieldCount int }
 
-func (w *rowWidths) addRow(reader *csvinput.Reader) error {
+func (w *rowWidths) addRow(reader *csvinput.Reader, balance uint64) error {
 	row := rowWidths{narrowest: rowWidth{line: reader.Line(), fieldCount: reader.CountFields()}}
+	row.hasUnambiguousRow = balance >= minGroupedBalance || reader.EndsWithEmptyField()
 	if reader.MayBeSplitNumber(balanceColumn) {
 		row.widestSplit = row.narrowest
 	}
@@ -27,6 +33,7 @@ func (w *rowWidths) addRow(reader *csvinput.Reader) error {
 
 // merge adds the rows of other, and returns an error if a balance is now ambiguous.
 func (w *rowWidths) merge(other rowWidths) error {
+	w.hasUnambiguousRow = w.hasUnambiguousRow || other.hasUnambiguousRow
 	if w.narrowest.line == 0 || other.narrowest.line != 0 && other.narrowest.fieldCount < w.narrowest.fieldCount {
 		w.narrowest = other.narrowest
 	}
@@ -39,4 +46,13 @@ func (w *rowWidths) merge(other rowWidths) error {
 	return fmt.Errorf("line %d has %d fields and line %d has %d, so its balance may continue after the comma: "+
 		"write balances without digit grouping, and give every row the same number of fields",
 		w.widestSplit.line, w.widestSplit.fieldCount, w.narrowest.line, w.narrowest.fieldCount)
+}
+
+// checkFile follows the last row. It returns an error if the rows have one width, but could all have lost their last field.
+func (w *rowWidths) checkFile() error {
+	if w.widestSplit.line == 0 || w.hasUnambiguousRow {
+		return nil
+	}
+	return fmt.Errorf("line %d: the balance may continue after the comma: write balances without digit grouping, or confirm their sum with --expect-supply",
+		w.widestSplit.line)
 }

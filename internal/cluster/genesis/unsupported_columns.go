@@ -24,7 +24,7 @@ var unsupportedColumns []unsupportedColumn
 var (
 	// wordPattern matches each word of a name in snake case, camel case or plain text.
 	wordPattern      = regexp.MustCompile(`[A-Z]?[a-z]+|[A-Z]+`)
-	restrictionWords = []string{"frozen", "freeze", "blocked", "locked", "suspended", "closed", "inactive", "deleted"}
+	restrictionWords = []string{"frozen", "freeze", "blocked", "locked", "suspended", "closed", "inactive", "disabled", "deleted"}
 )
 
 func init() {
@@ -50,34 +50,33 @@ func addUnsupportedColumns(isOrdinary func(*csvinput.Reader, int, uint64) bool, 
 	}
 }
 
-// checkIgnoredColumns returns an error for a column such as frozen_at or amount_held, whose name suggests that it
-// changes an account's meaning. Beside the column that holds that meaning, it is only a comment on that column.
+// checkIgnoredColumns returns an error for a column such as frozen_at or wallet_status, whose name includes that of a
+// column that changes an account's meaning. A name such as frozen_reason, which starts with that of another column of
+// the file, is only a comment on that column.
 func checkIgnoredColumns(reader *csvinput.Reader) error {
-	for _, meaning := range []struct {
-		columnName string
-		words      []string
-	}{
-		{"frozen", restrictionWords},
-		{"held", []string{"held", "hold", "holds", "reserved"}},
-		{"currency", []string{"currency", "ccy"}},
-		{"treasury", []string{"treasury"}},
-		{"overdrawn", []string{"overdrawn", "debt"}},
-		{"overdraft_limit", []string{"overdraft"}},
-	} {
-		if reader.HasColumn(slices.IndexFunc(importColumns, func(column csvinput.Column) bool { return column.Name == meaning.columnName })) {
-			continue
+	for _, name := range reader.ListIgnoredColumns() {
+		words := strings.Fields(strings.ToLower(strings.Join(wordPattern.FindAllString(name, -1), " ")))
+		isComment := false
+		for wordCount := range words {
+			index := findPropertyColumn(strings.Join(words[:wordCount], "_"))
+			isComment = isComment || index >= 0 && reader.HasColumn(index)
 		}
-		for _, name := range reader.ListIgnoredColumns() {
-			if hasAnyWord(name, meaning.words) {
-				return fmt.Errorf("the column %q may change an account's meaning: name it %s, or delete it", name, meaning.columnName)
+		for _, word := range words {
+			if index := findPropertyColumn(word); index >= 0 && !isComment {
+				return fmt.Errorf("the column %q may change an account's meaning: name it %s, or delete it", name, importColumns[index].Name)
 			}
 		}
 	}
 	return nil
 }
 
-func hasAnyWord(text string, words []string) bool {
-	return slices.ContainsFunc(wordPattern.FindAllString(text, -1), func(word string) bool { return slices.Contains(words, strings.ToLower(word)) })
+// findPropertyColumn returns the index in importColumns of the named column if it changes an account's meaning, or -1.
+func findPropertyColumn(name string) int {
+	index := slices.IndexFunc(importColumns, func(column csvinput.Column) bool { return column.Name == name || slices.Contains(column.Aliases, name) })
+	if slices.Contains([]int{referenceColumn, balanceColumn, shardColumn, regionColumn}, index) {
+		return -1
+	}
+	return index
 }
 
 // namesNoRestriction accepts unknown text, since a state may be part of an address.

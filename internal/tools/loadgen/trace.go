@@ -32,7 +32,7 @@ const (
 func readTrace(source io.Reader, space *accountSpace) ([]payment, error) {
 	reader, err := csvinput.NewReader(source, []csvinput.Column{
 		columnOffset: {Name: "offset_ms"}, columnID: {Name: "id"}, columnFrom: {Name: "from"},
-		columnTo: {Name: "to"}, columnAmount: {Name: "amount"},
+		columnTo: {Name: "to"}, columnAmount: {Name: "amount", IsNumeric: true},
 	}...)
 	if err != nil {
 		return nil, err

@@ -3,12 +3,16 @@ package csvinput
 import (
 	"encoding/csv"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
 )
 
 const separators = ",;\t|"
+
+// numberPattern matches a number in any notation, also one that ParseUint refuses, but no date with hyphens or slashes.
+var numberPattern = regexp.MustCompile(`^[-+−(]?\d[\d.,'’\p{Zs}]*([eE][-+]?\d+)?[-)]?$`)
 
 // header is one line of a file, interpreted as a header with one separator.
 type header struct {
@@ -54,10 +58,32 @@ func findHeader(preamble string, columns []Column) (header, error) {
 	return header{}, fmt.Errorf("line %d: the header lacks the required columns: %s", closest.line, missing)
 }
 
-func matchHeader(text string, separator rune, columns []Column) header {
+// checkTitleRows returns an error if a line of preamble above the header could be a data row, as in a file that was
+// sorted together with its header.
+func (h header) checkTitleRows(preamble string, columns []Column) error {
+	for index, text := range slices.Collect(strings.Lines(preamble))[:h.line-1] {
+		row := Reader{header: h, row: splitLine(text, h.separator)}
+		isDataRow := slices.ContainsFunc(columns, func(column Column) bool { return column.IsNumeric })
+		for columnIndex, column := range columns {
+			field := row.GetField(columnIndex)
+			isDataRow = isDataRow && (column.Optional || field != "") && (!column.IsNumeric || numberPattern.MatchString(field))
+		}
+		if isDataRow {
+			return fmt.Errorf("line %d may be a data row, but the header is on line %d: move the header to the top, or delete the line", index+1, h.line)
+		}
+	}
+	return nil
+}
+
+func splitLine(text string, separator rune) []string {
 	reader := csv.NewReader(strings.NewReader(text))
 	reader.Comma, reader.LazyQuotes = separator, true
 	fields, _ := reader.Read() // A line that does not parse has no fields, so it is not the header.
+	return fields
+}
+
+func matchHeader(text string, separator rune, columns []Column) header {
+	fields := splitLine(text, separator)
 	result := header{separator: separator, fieldCount: len(fields), fieldIndexes: slices.Repeat([]int{-1}, len(columns))}
 	for fieldIndex, field := range fields {
 		if hasText(field) {

@@ -31,6 +31,8 @@ type Column struct {
 	Name     string
 	Aliases  []string
 	Optional bool
+	// IsNumeric tells a data row above the header, which has a number in this required column, from a title.
+	IsNumeric bool
 }
 
 // Reader iterates over the data rows of a file. A column argument is an index into the columns that
@@ -59,6 +61,9 @@ func NewReader(source io.Reader, columns ...Column) (*Reader, error) {
 	}
 	found, err := findHeader(headerText, columns)
 	if err != nil {
+		return nil, err
+	}
+	if err := found.checkTitleRows(headerText, columns); err != nil {
 		return nil, err
 	}
 	if _, err := text.Discard(found.endOffset); err != nil {
@@ -137,6 +142,9 @@ func (r *Reader) GetField(column int) string {
 
 // CountFields returns the number of fields in the current row.
 func (r *Reader) CountFields() int { return len(r.row) }
+
+// EndsWithEmptyField reports whether the current row's last field has no text.
+func (r *Reader) EndsWithEmptyField() bool { return !hasText(r.row[len(r.row)-1]) }
 
 // MayBeSplitNumber reports whether the column's value and the next field could be the digit groups of one unquoted number.
 func (r *Reader) MayBeSplitNumber(column int) bool {
