@@ -151,9 +151,10 @@ func printFact(command *cobra.Command, fact *evidence.Fact, isJSON bool) error {
 		if isRejection(fact) {
 			status = pollardv1.Status_STATUS_REJECTED
 		}
+		to, amount := operation.GetResolvedPayment()
 		fields = []namedValue{
 			{"status", status.String()}, {"result", operation.Result.String()}, {"kind", operation.Kind.String()},
-			{"id", operation.ID.String()}, {"from", operation.From}, {"to", operation.To}, {"amount", operation.Amount},
+			{"id", operation.ID.String()}, {"from", operation.From}, {"to", to}, {"amount", amount},
 			{"payments", payments}, {"reference", operation.GetReference()},
 		}
 		fields = append(fields, listOptionalFields(operation)...)
@@ -163,7 +164,7 @@ func printFact(command *cobra.Command, fact *evidence.Fact, isJSON bool) error {
 	}
 	fields = append(fields, namedValue{"height", fact.Height})
 	if fact.Height != 0 {
-		fields = append(fields, namedValue{"time", fact.Timestamp.Time()}, namedValue{"prover_key", fmt.Sprintf("%x", fact.ProverKey)})
+		fields = append(fields, namedValue{"time", fact.Timestamp.Time()})
 	}
 	if isJSON {
 		object := map[string]any{"anchor_height": fact.AnchorHeight}

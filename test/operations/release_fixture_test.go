@@ -160,6 +160,11 @@ func checkFixtureEvidence(t *testing.T, fixture releaseFixture) {
 			"--chain-hash", expected.ChainHash, "--allow-rejected", "--json").RequireSuccess(t)
 		var actual map[string]any
 		harness.RequireNoError(t, json.Unmarshal([]byte(output), &actual))
+		// The releases up to 1a356d4 printed a prover key that nothing had verified, and no payee for a capture.
+		expected.Verified["prover_key"] = nil
+		if name == "capture" {
+			expected.Verified["to"] = 4.0
+		}
 		for field, value := range expected.Verified {
 			if !reflect.DeepEqual(actual[field], value) {
 				t.Errorf("evidence %s shows %s = %v, expected %v", name, field, actual[field], value)

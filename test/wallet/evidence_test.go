@@ -43,6 +43,23 @@ func TestPayeeEvidenceShowsNoOtherCredit(t *testing.T) {
 	}
 }
 
+func TestEvidenceOfAHoldEndingShowsOnlyVerifiedAndCompleteFacts(t *testing.T) {
+	w := startWalletTest(t, "sdk")
+	for expectedAmount, ending := range map[float64]client.Transfer{
+		120: client.NewFullCapture(w.requireFinal(w.newHold(120))),
+		50:  client.NewPartialCapture(w.requireFinal(w.newHold(70)), 50),
+		30:  client.NewVoid(w.requireFinal(w.newHold(30))),
+	} {
+		fact := w.verifyEvidence("transfer", fmt.Sprint(w.shopper), w.requireFinal(ending).ID.String(), "--to", fmt.Sprint(w.merchant))
+		if fact["to"] != float64(w.merchant) || fact["amount"] != expectedAmount {
+			t.Errorf("the evidence shows %v, expected %v to account %d", fact, expectedAmount, w.merchant)
+		}
+		if key, exists := fact["prover_key"]; exists {
+			t.Errorf("verify prints the prover key %v, which the chain hash does not cover", key)
+		}
+	}
+}
+
 func TestLookupShowsAnOperationOnlyToItsPayerOrAReader(t *testing.T) {
 	w := startWalletTest(t, "sdk")
 	split := w.requireFinal(client.NewSplit(w.shopper, w.listCheckoutCredits()...))

@@ -97,12 +97,8 @@ func addEventDetails(event *pollardv1.TransferEvent, operation *block.Operation)
 	transfer, details := event.GetTransfer(), operation.Details
 	switch operation.Kind {
 	case block.KindCapture, block.KindVoid, block.KindExpireHold:
-		if transfer.Reference = operation.GetReference(); len(details.Legs) == 0 {
-			transfer.To = uint64(details.Resolved.Account)
-		}
-		if transfer.Amount == 0 {
-			transfer.Amount = details.Resolved.HoldAmount
-		}
+		to, amount := operation.GetResolvedPayment()
+		transfer.Reference, transfer.To, transfer.Amount = operation.GetReference(), uint64(to), amount
 	case block.KindSetLimits:
 		event.Limits = convert.BuildLimitChange(operation)
 	case block.KindCreateAccount:

@@ -15,8 +15,6 @@ type Fact struct {
 	Timestamp block.Timestamp
 	// AnchorHeight is the height of the trusted chain hash.
 	AnchorHeight block.Height
-	// ProverKey signed the block's proof. The chain hash does not cover it.
-	ProverKey []byte
 	// Operation is nil if the evidence is about AccountID.
 	Operation *block.Operation
 	// IsPayeeView means that Operation has only the credits to Operation.To, and their sum as its Amount.
@@ -34,7 +32,7 @@ func Verify(data []byte, trustedChainHash block.Hash) (*Fact, error) {
 	fact := &Fact{Height: e.Entry.Height, Timestamp: e.Entry.Timestamp, AnchorHeight: e.Entry.Height, AccountID: e.Account}
 	chainHash, stateRoot := e.Entry.ChainHash, e.header.NewRoot
 	if len(e.Genesis) == 0 {
-		fact.ProverKey, err = e.verifyEntry()
+		err = e.verifyEntry()
 	} else {
 		chainHash, stateRoot, err = e.readGenesis()
 	}
@@ -59,16 +57,17 @@ func Verify(data []byte, trustedChainHash block.Hash) (*Fact, error) {
 	return fact, nil
 }
 
-func (e *Evidence) verifyEntry() (proverKey []byte, err error) {
+// verifyEntry accepts a proof by any key, since the chain hash does not cover it. So a Fact has nothing of the proof.
+func (e *Evidence) verifyEntry() error {
 	entry, hash := &e.Entry, e.header.Hash
 	if expected := block.ExtendChainHash(e.PreviousChainHash, entry.Height, entry.Timestamp, hash); entry.ChainHash != expected {
-		return nil, fmt.Errorf("the block has chain hash %s, expected %s", entry.ChainHash, expected)
+		return fmt.Errorf("the block has chain hash %s, expected %s", entry.ChainHash, expected)
 	}
 	run, err := VerifyProof(e.Proof)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return run.PublicKey, run.CheckCoverage(hash)
+	return run.CheckCoverage(hash)
 }
 
 func (e *Evidence) readGenesis() (chainID, stateRoot block.Hash, err error) {
