@@ -24,6 +24,9 @@ func (s statusBuilder) addActivity(reports []*wire.ReplicaReport, now time.Time)
 	totals := map[int64]*wire.ActivitySecond{}
 	for _, shardReports := range wire.IndexReports(reports, len(s.view.Shards)) {
 		firstSecond, seconds := mergeReplicaActivity(shardReports)
+		if firstSecond == 0 {
+			return // A sum without this shard would be too low.
+		}
 		start = max(start, firstSecond)
 		for second, sums := range seconds {
 			total := totals[second]

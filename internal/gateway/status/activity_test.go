@@ -34,3 +34,11 @@ func TestActivityCountsEachBlockOnceAndOmitsUnknownSeconds(t *testing.T) {
 		}
 	}
 }
+
+func TestActivityIsOmittedIfAShardHasNoReport(t *testing.T) {
+	status := statusBuilder{view: &chain.View{Shards: make([]chain.ShardStatus, 2)}, GetStatusResponse: &pollardv1.GetStatusResponse{OrderingLeader: "orderer-1"}}
+	status.addActivity([]*wire.ReplicaReport{{Node: "a", Shard: 1, Activity: &wire.ActivityReport{FirstSecond: 1}}}, time.UnixMilli(1_000_500))
+	if len(status.GetActivity()) > 0 {
+		t.Errorf("the activity has %d seconds without a report of shard 0, expected none", len(status.GetActivity()))
+	}
+}

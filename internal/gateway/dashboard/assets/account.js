@@ -11,29 +11,51 @@ import { InputError, parseAccountId } from "./input.js";
 const maxRowCount = 20;
 
 /**
+ * Returns the account whose unique reference is text, or else text without surrounding spaces. "0" means that there is none.
+ * @param {string} text
+ */
+async function findReferencedAccount(text) {
+  for (const reference of new Set([text, text.trim()])) {
+    const { ids: [id] } = await callMethod("FindAccounts", { references: [reference] })
+      .catch((/** @type {CallError} */ error) => (error.code === "invalid_argument" ? { ids: ["0"] } : Promise.reject(error)));
+    if (id !== "0") {
+      return id;
+    }
+  }
+  return "0";
+}
+
+/**
+ * Returns undefined only if the account is known not to exist.
+ * @param {string} id
+ */
+export async function readAccount(id) {
+  return id === "0" ? undefined : callMethod("GetAccounts", { ids: [id] })
+    .catch((/** @type {CallError} */ error) => (["not_found", "invalid_argument"].includes(error.code) ? undefined : Promise.reject(error)));
+}
+
+/**
  * Yields the balance, and then the same with the two lists.
  * @param {string} text An account number or a unique reference.
  * @returns {AsyncGenerator<Content[]>}
  */
 export async function* viewAccount(text) {
-  const rethrowError = (/** @type {CallError} */ error) => {
-    const isUnknown = error.code === "not_found" || error.code === "invalid_argument";
-    throw isUnknown ? new InputError(`No account has the number or unique reference “${text}”. Check it for a typing error.`) : error;
-  };
-  const referenceLookup = callMethod("FindAccounts", { references: [text] }).then(({ ids }) => ids[0]);
   // A number, such as a phone number, can be a reference too. A failed lookup must not hide the account with that number.
-  const referencedId = referenceLookup.catch(() => "0");
-  const readAccount = (/** @type {string} */ id) => callMethod("GetAccounts", { ids: [id] });
-  const { height, accounts: [account] } = await readAccount(parseAccountId(text) ?? (await referenceLookup.catch(rethrowError)))
-    .catch(async (error) => (error.code === "not_found" && (await referencedId) !== "0" ? readAccount(await referencedId) : Promise.reject(error)))
-    .catch(rethrowError);
+  const referenceLookup = findReferencedAccount(text);
+  const referenceResult = referenceLookup.catch((/** @type {CallError} */ error) => error);
+  const response = (await readAccount(parseAccountId(text.trim()) ?? "0")) ?? (await readAccount(await referenceLookup));
+  if (!response) {
+    throw new InputError(`No account has the number or unique reference “${text}”. Check it for a typing error.`);
+  }
+  const { height, accounts: [account] } = response;
   const { id } = account;
   const readTime = formatTime(Date.now());
   const createSummary = () => [
     createElement("h3", [`Account ${id} at height ${formatInteger(height)}, read ${readTime}`]),
     createFigures(account),
   ];
-  yield createSummary();
+  const pendingNotice = createBanner("idle", `Checking whether “${text}” is the unique reference of another account…`);
+  yield [pendingNotice, ...createSummary()];
   const lists = await Promise.all([
     createList("Open holds", async (pageToken) => {
       const page = await callMethod("ListHolds", { account: id, limit: maxRowCount, pageToken });
@@ -44,13 +66,26 @@ export async function* viewAccount(text) {
       return [page.entries.map(createEntryRow), page.nextPageToken];
     }),
   ]);
-  yield [...createSummary(), ...lists.flat()];
-  const otherId = await referencedId;
-  if (otherId !== "0" && otherId !== id) {
-    const warning = createBanner("warning", `“${text}” is also the unique reference of another account: `);
-    warning.append(createAccountLink(otherId));
-    yield [warning, ...createSummary(), ...lists.flat()];
+  yield [pendingNotice, ...createSummary(), ...lists.flat()];
+  const warnings = createReferenceWarnings(text, id, await referenceResult);
+  yield [...warnings, ...createSummary(), ...lists.flat()];
+}
+
+/**
+ * @param {string} text
+ * @param {string} shownId
+ * @param {string | CallError} referencedId
+ */
+function createReferenceWarnings(text, shownId, referencedId) {
+  if (referencedId instanceof CallError) {
+    return [createBanner("warning", `“${text}” may also be the unique reference of another account: ${referencedId.message}. Show the account again to retry.`)];
   }
+  if (referencedId === "0" || referencedId === shownId) {
+    return [];
+  }
+  const warning = createBanner("warning", `“${text}” is also the unique reference of another account: `);
+  warning.append(createAccountLink(referencedId));
+  return [warning];
 }
 
 /** @param {{balance: string, overdrawn: string}} state */

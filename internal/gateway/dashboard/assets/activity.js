@@ -33,7 +33,7 @@ export function renderActivity(activity) {
   const payments = formatInteger(sumValues(activity, (second) => second.paymentCount));
   const rejections = formatInteger(sumValues(activity, (second) => second.rejectionCount));
   const longest = Math.max(0, ...activity.map((second) => Number(second.maxLatencyMicros)));
-  setChildren("throughput-summary", [activity.length ? `Payments: ${payments}. Rejections: ${rejections}. Last ${activity.length} s.` : "No data from this node."]);
+  setChildren("throughput-summary", [activity.length ? `Payments: ${payments}. Rejections: ${rejections}. Last ${activity.length} s.` : "No data, since this node does not hear from every shard."]);
   setChildren("latency-summary", [`From a block's opening to its ordering.${longest ? ` Longest: ${formatMillis(longest)}.` : ""}`]);
 
   const labels = activity.map((second) => formatTimeOfDay(second.time));

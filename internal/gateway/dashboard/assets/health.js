@@ -77,6 +77,8 @@ export function renderHealth(status) {
     setHealthLine("error", `Payments are stuck on ${stuckCount} of ${status.shards.length} shards: ${summary}`, false);
   } else if (!status.orderingLeader) {
     setHealthLine("error", `No payment can become final through this node: ${summary}`, false);
+  } else if (!status.readOnly && !status.provers.some((prover) => prover.reachable && !prover.revoked && !prover.stopped)) {
+    setHealthLine("error", `No payment can become final without a prover: ${summary}`, false);
   } else {
     setHealthLine("warning", `Degraded: ${summary}`, false);
   }

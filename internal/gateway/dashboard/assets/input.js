@@ -7,7 +7,7 @@ const maxAccountId = 2n ** 64n - 1n;
 
 /** @param {string} text */
 export function parsePaymentId(text) {
-  const digits = text.replace(/[\s"'“”‘’{}-]/g, "").toLowerCase();
+  const digits = text.replace(/[\s"'“”‘’{}-]/g, "").toLowerCase().replace(/^urn:uuid:/, "");
   if (!/^[0-9a-f]{32}$/.test(digits) || /^0+$/.test(digits)) {
     throw new InputError(`“${text}” is not a payment ID. Copy the whole ID, which looks like 0194f0a2-7c1e-7d3a-9b55-3f2a1c9e8d40.`);
   }

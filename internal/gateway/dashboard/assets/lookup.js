@@ -21,7 +21,7 @@ export async function startLookup() {
   cancelLookup();
   const lookupNumber = lookupCount;
   const parameters = new URLSearchParams(location.hash.slice(1));
-  const getParameter = (/** @type {string} */ name) => parameters.get(name)?.trim() ?? "";
+  const getParameter = (/** @type {string} */ name) => parameters.get(name) ?? "";
   for (const input of forms.flatMap((form) => [...form.querySelectorAll("input")])) {
     input.value = getParameter(input.name);
   }
@@ -45,7 +45,7 @@ export async function startLookup() {
   };
   while (lookupNumber === lookupCount) {
     try {
-      const views = parameters.has("payment") ? followPayment(getParameter("payment"), getParameter("from")) : viewAccount(getParameter("account"));
+      const views = parameters.has("payment") ? followPayment(getParameter("payment").trim(), getParameter("from").trim()) : viewAccount(getParameter("account"));
       for await (const view of views) {
         if (!showView(view)) {
           break;
@@ -67,7 +67,7 @@ export async function startLookup() {
 for (const form of forms) {
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    const fragment = `#${new URLSearchParams([...form.querySelectorAll("input")].map((input) => [input.name, input.value.trim()]))}`;
+    const fragment = `#${new URLSearchParams([...form.querySelectorAll("input")].map((input) => [input.name, input.value]))}`;
     if (fragment !== location.hash) {
       history.pushState(null, "", fragment);
     }

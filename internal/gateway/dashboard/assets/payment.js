@@ -2,6 +2,7 @@
 
 /** @import {Block, Receipt, Trace, Transfer} from "./api.js" */
 /** @import {Content, Severity} from "./elements.js" */
+import { readAccount } from "./account.js";
 import { callMethod, sleep } from "./api.js";
 import {
   createAccountLink, createBanner, createElement, createFieldList, createPaymentLink, createTile, formatInteger, formatKind, formatTime,
@@ -9,6 +10,8 @@ import {
 import { InputError, parseAccountId, parsePaymentId } from "./input.js";
 
 const pollIntervalMillis = 1000;
+const refundableKinds = ["KIND_TRANSFER", "KIND_SPLIT", "KIND_CAPTURE"];
+const unreadableText = "cannot be read now";
 const resendAdvice = "The sender can resend it with the same ID, or cancel it. Paying under a new ID could pay twice.";
 
 /** @type {Record<string, string>} */
@@ -35,6 +38,10 @@ export async function* followPayment(idText, fromText) {
   let trace;
   for (; ; await sleep(pollIntervalMillis)) {
     const [receipt] = (await callMethod("GetTransfers", { keys: [{ ...key, epoch }] })).receipts;
+    // The receipt stays on the page if the account cannot be read.
+    if (receipt.status === "STATUS_NOT_FOUND" && !(await readAccount(key.from).catch(() => true))) {
+      throw new InputError(`No account has the number ${key.from}. Enter the number of the account that paid.`);
+    }
     epoch = receipt.epoch === "0" ? epoch : receipt.epoch;
     yield createView(receipt, trace);
     if (isOrdered(receipt) && !isConsumed(trace)) {
@@ -43,7 +50,7 @@ export async function* followPayment(idText, fromText) {
       yield createView(receipt, trace);
     }
     const isOpenHold = receipt.status === "STATUS_FINAL" && receipt.transfer?.kind === "KIND_HOLD" && !receipt.holdEnding;
-    if (isConsumed(trace) && receipt.transfer && !isOpenHold) {
+    if (isConsumed(trace) && receipt.transfer && !isOpenHold && !lacksRefundedAmount(receipt)) {
       return;
     }
   }
@@ -52,6 +59,11 @@ export async function* followPayment(idText, fromText) {
 /** @param {Receipt} receipt */
 function isOrdered({ status }) {
   return status === "STATUS_FINAL" || status === "STATUS_REJECTED";
+}
+
+/** @param {Receipt} receipt */
+function lacksRefundedAmount({ status, transfer, refundedAmount }) {
+  return status === "STATUS_FINAL" && refundableKinds.includes(transfer?.kind ?? "") && refundedAmount === undefined;
 }
 
 /** @param {Trace | undefined} trace */
@@ -107,7 +119,7 @@ function describeFinalOperation({ kind, amount, to }, holdEnding) {
     const ending = holdEnding ? holdEndings[holdEnding] : "open. The amount is reserved. No money has moved.";
     return ["idle", `Hold of ${formatInteger(amount)} for account ${to}: ${ending}`];
   }
-  if (["KIND_TRANSFER", "KIND_SPLIT", "KIND_CAPTURE", "KIND_REFUND"].includes(kind)) {
+  if ([...refundableKinds, "KIND_REFUND"].includes(kind)) {
     return ["ok", `Paid: this ${formatKind(kind)} is final.`];
   }
   return ["idle", `This ${formatKind(kind)} operation is final. No money moved.`];
@@ -117,21 +129,23 @@ function describeFinalOperation({ kind, amount, to }, holdEnding) {
  * @param {Receipt} receipt
  * @param {Trace | undefined} trace It has the amount and payee that a capture takes from its hold.
  */
-function createDetails({ id, from, transfer, refundedAmount, caller }, trace) {
+function createDetails(receipt, trace) {
+  const { id, from, transfer, refundedAmount, caller } = receipt;
+  const missingText = receipt.status === "STATUS_FINAL" && transfer?.kind === "KIND_CAPTURE" && !transfer.credits.length && unreadableText;
   const credits = trace?.payments.length ? trace.payments : (transfer?.credits ?? []);
   const amount = BigInt(transfer?.amount ?? 0) || credits.reduce((sum, credit) => sum + BigInt(credit.amount), 0n);
   const payee = credits.length === 1 ? credits[0].to : (transfer?.to ?? "0");
   return createFieldList({
     ID: id,
     Kind: transfer && formatKind(transfer.kind),
-    Amount: amount ? formatInteger(amount) : undefined,
+    Amount: amount ? formatInteger(amount) : missingText,
     Payer: createAccountLink(from),
-    Payee: payee !== "0" && createAccountLink(payee),
+    Payee: payee !== "0" ? createAccountLink(payee) : missingText,
     Reference: transfer?.reference,
     Expiry: transfer?.expiresAt && formatTime(transfer.expiresAt),
     Hold: transfer?.holdId && createPaymentLink(transfer.holdId, from),
     "Refund of": transfer?.paymentId && createPaymentLink(transfer.paymentId, transfer.to),
-    Refunded: refundedAmount && refundedAmount !== "0" && formatInteger(refundedAmount),
+    Refunded: lacksRefundedAmount(receipt) ? unreadableText : refundedAmount && refundedAmount !== "0" && formatInteger(refundedAmount),
     "Sent by token": caller,
   });
 }
