@@ -13,7 +13,10 @@ import (
 	"testing"
 )
 
-const calibrationFile, releaseCalibrationFile = "ledger/proof/calibrate.go", "proof/calibrate.go"
+const calibrationFile = "ledger/proof/calibrate.go"
+
+// releaseCalibrationFiles has the commits whose file is not calibrationFile.
+var releaseCalibrationFiles = map[string]string{"b282e22": "proof/calibrate.go", "73e1cfb": "proof/calibrate.go"}
 
 // Edit replaces the only occurrence of Search in a File under internal/.
 type Edit struct{ File, Search, Replacement string }
@@ -105,7 +108,7 @@ func BuildRelease(t testing.TB, commit string) Release {
 	build, _ := releaseBuilds.LoadOrStore(commit, sync.OnceValue(func() error {
 		archive := directory + ".tar"
 		extractErr := cmp.Or(runTool(root, "git", "archive", "--prefix", commit+"/", "--output", archive, commit), runTool(temporaryDirectory, "tar", "-xf", archive))
-		overlay, err := writeOverlay(directory, directory, []Edit{newProofWorkEdit(releaseCalibrationFile, false)})
+		overlay, err := writeOverlay(directory, directory, []Edit{newProofWorkEdit(cmp.Or(releaseCalibrationFiles[commit], calibrationFile), false)})
 		// With -trimpath, the build cache does not depend on the temporary directory.
 		return cmp.Or(extractErr, err, runTool(directory, "go", "build", "-buildvcs=false", "-trimpath", overlay, "-o", release.Binary, "./cmd/pollard"))
 	}))

@@ -6,14 +6,22 @@ import (
 	"flag"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/pollard-pay/pollard/test/harness"
 )
 
-// earlierReleases has the commit of each earlier release, oldest first.
-var earlierReleases = []string{"b282e22", "73e1cfb"}
+// previousRelease is the commit of the release whose newest cluster version is version.Max-1.
+const previousRelease = "1a356d4"
+
+var (
+	// fullStopReleases has the commits of the releases that cannot run beside this one, oldest first.
+	fullStopReleases = []string{"b282e22", "73e1cfb"}
+	// earlierReleases has the commit of each earlier release, oldest first.
+	earlierReleases = slices.Concat(fullStopReleases, []string{previousRelease})
+)
 
 var runsAll = flag.Bool("all", false, "also run the tests that build earlier releases, and restart one process at a time in the rolling upgrade")
 

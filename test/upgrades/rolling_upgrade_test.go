@@ -21,11 +21,13 @@ const (
 	newFramingLine = "received a frame of the next cluster version"
 )
 
+var releaseNameEdit = harness.Edit{File: "platform/version/version.go", Search: "var release string", Replacement: fmt.Sprintf("var release = %q", nextRelease)}
+
 // nextReleaseEdits make a release whose cluster version adds a field to each header and body, and changes the type ID
 // of each peer message. This release can decode none of them.
 var nextReleaseEdits = []harness.Edit{
 	{File: "platform/version/version.go", Search: fmt.Sprint("Max = ", version.Max), Replacement: fmt.Sprint("Max = ", version.Max+1)},
-	{File: "platform/version/version.go", Search: "var release string", Replacement: fmt.Sprintf("var release = %q", nextRelease)},
+	releaseNameEdit,
 
 	{File: "ledger/block/format.go", Search: "NewestFormat = Format", Replacement: "NewestFormat = 1 + Format"},
 	{File: "ledger/block/format.go", Search: "func readFormat(", Replacement: `
@@ -78,6 +80,10 @@ type upgradeTest struct {
 	load     *harness.Load
 	// accounts are those of load.
 	accounts []uint64
+	// earlierVersion is the cluster version before the upgrade.
+	earlierVersion int
+	// hasNewFraming means that the later release logs newFramingLine.
+	hasNewFraming bool
 }
 
 // waitForProgress returns once each shard has ordered an operation that was sent after the call.
@@ -146,10 +152,23 @@ func (u *upgradeTest) requireVersions(expectedActive int, upgraded []*harness.Pr
 
 func TestRollingUpgradeForwardBackAndForward(t *testing.T) {
 	t.Parallel()
-	current, next := harness.GetBinary(t), harness.BuildWithEdits(t, nextReleaseEdits)
-	// The checker verifies evidence, so it too must be of the next release.
-	nextChecker := harness.BuildPackageWithEdits(t, "./test/history/cmd/historycheck", nextReleaseEdits)
-	u := &upgradeTest{Cluster: harness.Start(t, harness.Options{Shards: 3}), t: t}
+	u := &upgradeTest{t: t, earlierVersion: version.Max, hasNewFraming: true}
+	u.rollForwardBackAndForward(harness.GetBinary(t), nextReleaseEdits)
+}
+
+func TestRollingUpgradeFromThePreviousRelease(t *testing.T) {
+	t.Parallel()
+	u := &upgradeTest{t: t, earlierVersion: version.Max - 1}
+	u.rollForwardBackAndForward(buildRelease(t, previousRelease).Binary, []harness.Edit{releaseNameEdit})
+}
+
+// rollForwardBackAndForward upgrades a cluster of the binary earlier to this source tree with laterEdits.
+func (u *upgradeTest) rollForwardBackAndForward(earlier string, laterEdits []harness.Edit) {
+	t := u.t
+	later := harness.BuildWithEdits(t, laterEdits)
+	// The checker verifies evidence, so it too must be of the later release.
+	checker := harness.BuildPackageWithEdits(t, "./test/history/cmd/historycheck", laterEdits)
+	u.Cluster = harness.StartWithBinary(t, earlier, harness.Options{Shards: 3})
 	config, err := history.LoadConfig(u.GetClientConfigPath())
 	harness.RequireNoError(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
@@ -163,38 +182,40 @@ func TestRollingUpgradeForwardBackAndForward(t *testing.T) {
 	// The last pass has the reverse order, so that each process is both older and newer than the others.
 	hosts := u.listHosts()
 	last := len(hosts) - 1
-	u.restartInTurn(next, hosts[:last]...)
-	u.requireVersions(version.Max, slices.Concat(hosts[:last]...))
+	u.restartInTurn(later, hosts[:last]...)
+	u.requireVersions(u.earlierVersion, slices.Concat(hosts[:last]...))
 	u.RunCommand(t, "cluster", "finish-upgrade").RequireFailure(t, hosts[last][0].Name+" runs the older release")
-	u.restartInTurn(next, hosts[last])
-	u.requireVersions(version.Max, u.Processes)
+	u.restartInTurn(later, hosts[last])
+	u.requireVersions(u.earlierVersion, u.Processes)
 
-	u.restartInTurn(current, hosts...)
-	u.requireVersions(version.Max, nil)
+	u.restartInTurn(earlier, hosts...)
+	u.requireVersions(u.earlierVersion, nil)
 	u.RunCommand(t, "audit").RequireSuccess(t)
 
 	slices.Reverse(hosts)
-	u.restartInTurn(next, hosts...)
+	u.restartInTurn(later, hosts...)
 	for _, process := range u.Processes {
 		if strings.Contains(process.ReadLogTail(math.MaxInt), newFramingLine) {
 			t.Errorf("%s has received the next protocol before finish-upgrade", process.Name)
 		}
 	}
-	u.Binary = next
+	u.Binary = later
 	u.RunCommand(t, "cluster", "finish-upgrade").RequireSuccess(t)
-	u.requireVersions(version.Max+1, u.Processes)
+	u.requireVersions(u.earlierVersion+1, u.Processes)
 	u.waitForProgress()
-	for _, process := range u.Processes {
-		waitForLogLine(t, process, newFramingLine)
+	if u.hasNewFraming {
+		for _, process := range u.Processes {
+			waitForLogLine(t, process, newFramingLine)
+		}
 	}
 	// Restarts read both formats from the disks, and a leader of the new format hands over.
-	u.restartInTurn(next, []*harness.Process{u.GetProcess("orderer-1"), u.GetProcess("node-1")})
+	u.restartInTurn(later, []*harness.Process{u.GetProcess("orderer-1"), u.GetProcess("node-1")})
 
-	u.checkLoads(nextChecker)
+	u.checkLoads(checker)
 	u.RunCommand(t, "audit").RequireSuccess(t)
-	harness.RunCommand(t, "audit", "--client-config", u.GetClientConfigPath()).RequireFailure(t, fmt.Sprint("format version is ", version.Max+1))
+	harness.RunBinary(t, earlier, "audit", "--client-config", u.GetClientConfigPath()).RequireFailure(t, fmt.Sprint("format version is ", u.earlierVersion+1))
 	for _, name := range []string{"orderer-2", "node-2"} {
-		u.requireNoWayBack(current, u.GetProcess(name))
+		u.requireNoWayBack(earlier, u.GetProcess(name))
 	}
 }
 
@@ -218,10 +239,10 @@ func (u *upgradeTest) checkLoads(checker string) {
 func (u *upgradeTest) requireNoWayBack(earlierBinary string, process *harness.Process) {
 	t := u.t
 	process.Terminate(t)
-	harness.RunBinary(t, earlierBinary, process.Argv[1:]...).RequireFailure(t, fmt.Sprint("format version ", version.Max+1))
+	harness.RunBinary(t, earlierBinary, process.Argv[1:]...).RequireFailure(t, fmt.Sprint("format version ", u.earlierVersion+1))
 	process.EraseData(t)
 	process.StartWithBinary(t, earlierBinary)
-	waitForProblems(t, u.Cluster, fmt.Sprintf("%s is excluded: it runs release .* expected one with cluster version %d", process.Name, version.Max+1))
+	waitForProblems(t, u.Cluster, fmt.Sprintf("%s is excluded: it runs release .* expected one with cluster version %d", process.Name, u.earlierVersion+1))
 	process.Kill(t)
 	process.StartWithBinary(t, u.Binary)
 	waitForProblems(t, u.Cluster, "")
