@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 	"unicode/utf8"
@@ -50,6 +51,8 @@ type Transfer struct {
 	Linked bool
 	// Force debits past a freeze, a closure, the limits and a zero balance. It needs the account_control scope.
 	Force bool
+	// WholeHold makes a capture pay all of its hold. A capture without it, an Amount or Credits is refused.
+	WholeHold bool
 }
 
 // Credit is one payee's part of a split or a capture.
@@ -75,17 +78,19 @@ func NewPartialCapture(hold Key, amount uint64) Transfer {
 }
 
 // NewFullCapture returns a transfer that pays the whole hold.
-func NewFullCapture(hold Key) Transfer { return NewCapture(hold, 0) }
+func NewFullCapture(hold Key) Transfer {
+	return Transfer{ID: NewID(), Kind: KindCapture, From: hold.From, HoldID: hold.ID, WholeHold: true}
+}
 
-// NewCapture returns a transfer that pays amount (0 for all) of a hold and releases the rest.
+// NewCapture returns a transfer that pays amount of a hold and releases the rest. With amount 0 it is refused.
 //
-// Deprecated: a computed amount of 0 pays the whole hold. Use NewPartialCapture or NewFullCapture.
+// Deprecated: Use NewPartialCapture or NewFullCapture.
 func NewCapture(hold Key, amount uint64) Transfer {
 	return Transfer{ID: NewID(), Kind: KindCapture, From: hold.From, HoldID: hold.ID, Amount: amount}
 }
 
 // NewSplitCapture returns a transfer that pays a hold out to up to 64 payees, such as the merchant and a fee account, and
-// releases the rest.
+// releases the rest. Without credits it is refused, and the hold stays open.
 func NewSplitCapture(hold Key, credits ...Credit) Transfer {
 	return Transfer{ID: NewID(), Kind: KindCapture, From: hold.From, HoldID: hold.ID, Credits: credits}
 }
@@ -161,8 +166,11 @@ func (c *Client) CancelTransfers(ctx context.Context, keys ...Key) ([]Receipt, e
 }
 
 // checkEncodable finds the faults that would fail a whole request, and with it other callers'
-// transfers. The node validates everything else.
+// transfers, and the one that a node before cluster version 4 would misread. The node validates everything else.
 func (t *Transfer) checkEncodable() error {
+	if t.Kind == KindCapture && t.Amount == 0 && len(t.Credits) == 0 && !t.WholeHold {
+		return errors.New("the capture has amount 0 and no credits: use NewFullCapture to capture the whole hold, or NewVoid to capture nothing")
+	}
 	if len(t.Credits) > block.MaxLegs {
 		return fmt.Errorf("a split has %d credits, expected 1 to %d", len(t.Credits), block.MaxLegs)
 	}
@@ -183,7 +191,10 @@ func (t *Transfer) encode(message *pollardv1.Transfer) *pollardv1.Transfer {
 	message.Reference, message.Kind = t.Reference, t.Kind
 	message.HoldId, message.PaymentId = formatOptionalID(t.HoldID), formatOptionalID(t.PaymentID)
 	message.Refunder, message.Linked, message.Force = t.Refunder, t.Linked, t.Force
-	message.ExpiresAt, message.Credits = nil, nil
+	message.ExpiresAt, message.Credits, message.WholeHold = nil, nil, nil
+	if t.WholeHold {
+		message.WholeHold = new(true)
+	}
 	if !t.ExpiresAt.IsZero() {
 		message.ExpiresAt = timestamppb.New(t.ExpiresAt)
 	}
@@ -205,7 +216,7 @@ func ParseTransfer(message *pollardv1.Transfer) (t Transfer, err error) {
 	t = Transfer{
 		ID: parseID("id", message.Id, false), From: message.From, To: message.To, Amount: message.Amount, Reference: message.Reference, Kind: message.Kind,
 		HoldID: parseID("holdId", message.HoldId, true), PaymentID: parseID("paymentId", message.PaymentId, true),
-		Refunder: message.Refunder, Linked: message.Linked, Force: message.Force,
+		Refunder: message.Refunder, Linked: message.Linked, Force: message.Force, WholeHold: message.GetWholeHold(),
 	}
 	if message.ExpiresAt != nil {
 		// The zero time would mean no expiry. A node reads all times up to 1970 alike.

@@ -98,6 +98,7 @@ func (c *transferCommand) submitTransfer(command *cobra.Command, ledger *client.
 	if c.wait != "final" && c.wait != "accepted" {
 		return fmt.Errorf("--wait %q is not final or accepted", c.wait)
 	}
+	c.transfer.WholeHold = c.transfer.Kind == client.KindCapture && !c.Flags().Changed("amount") && !c.Flags().Changed("credit")
 	receipts, err := ledger.CreateTransfers(command.Context(), []client.Transfer{c.transfer},
 		client.SubmitOptions{WaitAccepted: c.wait == "accepted"})
 	receipt := receipts[0]

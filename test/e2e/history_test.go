@@ -186,7 +186,7 @@ func TestWatchCommandFiltersAndResumes(t *testing.T) {
 	harness.RequireFinal(t, ledger, hold)
 	first := watchOneEvent("--from-height", "0")
 	harness.RequireFinal(t, ledger, client.Transfer{ID: client.NewID(), From: accounts[0], To: accounts[2], Amount: 1})
-	harness.RequireFinal(t, ledger, client.Transfer{ID: client.NewID(), Kind: client.KindCapture, From: accounts[0], HoldID: hold.ID})
+	harness.RequireFinal(t, ledger, client.NewFullCapture(client.Key{ID: hold.ID, From: accounts[0]}))
 	second := watchOneEvent("--cursor", first.Cursor)
 	if first.Kind != "KIND_HOLD" || second.Kind != "KIND_CAPTURE" || second.To != accounts[1] || second.Amount != 70 {
 		t.Errorf("the events are %+v and %+v, expected the hold and its capture", first, second)

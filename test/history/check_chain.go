@@ -140,7 +140,7 @@ func (c *checker) findCause(event *api.TransferEvent) *submission {
 func (c *checker) matchesEvent(request *api.Transfer, event *api.TransferEvent) bool {
 	if request.HoldId != "" {
 		request = proto.CloneOf(request)
-		request.To, request.Amount = event.Transfer.To, cmp.Or(request.Amount, event.Transfer.Amount)
+		request.To, request.Amount, request.WholeHold = event.Transfer.To, cmp.Or(request.Amount, event.Transfer.Amount), nil
 		if request.Kind == api.Kind_KIND_CAPTURE && event.Status == api.Status_STATUS_FINAL {
 			hold := c.outcomes[operationKey{request.From, request.HoldId}]
 			request.Reference = cmp.Or(request.Reference, hold.GetTransfer().GetReference())

@@ -113,6 +113,8 @@ func (w *Workload) drawTransfer() *api.Transfer {
 		if rand.IntN(3) == 0 {
 			transfer.Amount = 0
 			w.addCredits(transfer, hold.Amount)
+		} else if transfer.Amount == 0 {
+			transfer.WholeHold = new(true)
 		}
 	case percentile < 25 && hold != nil:
 		transfer = &api.Transfer{Kind: api.Kind_KIND_VOID, From: hold.From, HoldId: hold.Id}

@@ -32,7 +32,7 @@ const (
 	Kind_KIND_SPLIT Kind = 1
 	// Reserves amount of the payer's balance for the payee.
 	Kind_KIND_HOLD Kind = 2
-	// Ends the hold hold_id: pays amount (0 for all) to its payee, or pays credits, and releases the rest.
+	// Ends the hold hold_id: pays amount or, with whole_hold, all of it to its payee, or pays credits, and releases the rest.
 	Kind_KIND_CAPTURE Kind = 3
 	// Ends the hold hold_id and releases all of it.
 	Kind_KIND_VOID Kind = 4
@@ -253,7 +253,7 @@ type Transfer struct {
 	From uint64 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
 	// The payee's account. Unset for a split, capture or void.
 	To uint64 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
-	// Minor units, from 1 to 2^63 - 1. A split may omit it; a capture omits it to capture the whole hold.
+	// Minor units, from 1 to 2^63 - 1. A split may omit it, as may a capture with credits. A capture with whole_hold has none.
 	Amount uint64 `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
 	// The caller's text, at most 128 bytes. Both parties' statements show it. A capture without one has its hold's.
 	Reference string `protobuf:"bytes,5,opt,name=reference,proto3" json:"reference,omitempty"`
@@ -274,7 +274,10 @@ type Transfer struct {
 	// account_control scope.
 	Force bool `protobuf:"varint,12,opt,name=force,proto3" json:"force,omitempty"`
 	// For a split or capture: the payee of exactly one of credits, which alone may refund, up to the whole amount.
-	Refunder      uint64 `protobuf:"varint,13,opt,name=refunder,proto3" json:"refunder,omitempty"`
+	Refunder uint64 `protobuf:"varint,13,opt,name=refunder,proto3" json:"refunder,omitempty"`
+	// For a capture without amount and credits: pays the whole hold. Binary protobuf needs it, since it transmits neither
+	// an amount of 0 nor an empty list. JSON that has none of the three fields implies it.
+	WholeHold     *bool `protobuf:"varint,14,opt,name=whole_hold,json=wholeHold,proto3,oneof" json:"whole_hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -398,6 +401,13 @@ func (x *Transfer) GetRefunder() uint64 {
 		return x.Refunder
 	}
 	return 0
+}
+
+func (x *Transfer) GetWholeHold() bool {
+	if x != nil && x.WholeHold != nil {
+		return *x.WholeHold
+	}
+	return false
 }
 
 // Credit is one payee's part of a split.
@@ -528,7 +538,7 @@ type Receipt struct {
 	// payment_not_found, exceeds_payment, exceeds_debit_limit, exceeds_debt_limit, linked_operation_failed,
 	// account_closed, account_not_empty.
 	// Permanent refusals: invalid, conflict, unknown_account, treasury_requires_admin, permission_denied,
-	// account_closed, linked_operation_failed.
+	// account_closed, linked_operation_failed, amount_missing.
 	// Temporary refusals, which have retry_after_ms: overloaded, inbox_full, disk_full, unavailable,
 	// rate_limited.
 	Reason string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
@@ -1196,7 +1206,7 @@ var File_pollard_v1_transfer_proto protoreflect.FileDescriptor
 const file_pollard_v1_transfer_proto_rawDesc = "" +
 	"\n" +
 	"\x19pollard/v1/transfer.proto\x12\n" +
-	"pollard.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x85\x03\n" +
+	"pollard.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb8\x03\n" +
 	"\bTransfer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1213,7 +1223,10 @@ const file_pollard_v1_transfer_proto_rawDesc = "" +
 	" \x01(\tR\tpaymentId\x12\x16\n" +
 	"\x06linked\x18\v \x01(\bR\x06linked\x12\x14\n" +
 	"\x05force\x18\f \x01(\bR\x05force\x12\x1a\n" +
-	"\brefunder\x18\r \x01(\x04R\brefunder\"0\n" +
+	"\brefunder\x18\r \x01(\x04R\brefunder\x12\"\n" +
+	"\n" +
+	"whole_hold\x18\x0e \x01(\bH\x00R\twholeHold\x88\x01\x01B\r\n" +
+	"\v_whole_hold\"0\n" +
 	"\x06Credit\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x04R\x02to\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x04R\x06amount\"G\n" +
@@ -1370,6 +1383,7 @@ func file_pollard_v1_transfer_proto_init() {
 	if File_pollard_v1_transfer_proto != nil {
 		return
 	}
+	file_pollard_v1_transfer_proto_msgTypes[0].OneofWrappers = []any{}
 	file_pollard_v1_transfer_proto_msgTypes[3].OneofWrappers = []any{}
 	file_pollard_v1_transfer_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}

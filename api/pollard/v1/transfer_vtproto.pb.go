@@ -50,6 +50,16 @@ func (m *Transfer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WholeHold != nil {
+		i--
+		if *m.WholeHold {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.Refunder != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Refunder))
 		i--
@@ -664,6 +674,9 @@ func (m *Transfer) SizeVT() (n int) {
 	if m.Refunder != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Refunder))
 	}
+	if m.WholeHold != nil {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1214,6 +1227,27 @@ func (m *Transfer) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WholeHold", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.WholeHold = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

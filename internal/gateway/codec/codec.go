@@ -60,7 +60,7 @@ func (c jsonCodec) UnmarshalRead(ctx context.Context, source io.Reader, message 
 				return err
 			}
 		}
-		return checkCaptureAmounts(data, message)
+		return resolveWholeCaptures(data, message)
 	})
 }
 

@@ -1,6 +1,7 @@
 package codec
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -8,25 +9,33 @@ import (
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 )
 
-// checkCaptureAmounts refuses a capture whose amount is written as 0. message is the decoded form of data, in
-// which that amount looks omitted and would capture the whole hold.
-func checkCaptureAmounts(data []byte, message any) error {
+// resolveWholeCaptures sets WholeHold in each capture that does not say what it pays. It refuses one that writes 0, an
+// empty list or null instead. message is the decoded form of data, in which such a field looks omitted.
+func resolveWholeCaptures(data []byte, message any) error {
 	request, hasTransfers := message.(interface{ GetTransfers() []*pollardv1.Transfer })
-	if !hasTransfers || !slices.ContainsFunc(request.GetTransfers(), capturesWholeHold) {
+	if !hasTransfers || !slices.ContainsFunc(request.GetTransfers(), IsEmptyCapture) {
 		return nil
 	}
-	var written struct{ Transfers []struct{ Amount any } }
+	var written struct{ Transfers []map[string]json.RawMessage }
 	if err := json.Unmarshal(data, &written); err != nil {
 		return err
 	}
 	for index, transfer := range request.GetTransfers() {
-		if capturesWholeHold(transfer) && written.Transfers[index].Amount != nil {
-			return fmt.Errorf("transfers[%d] is a capture with amount 0: omit amount to capture the whole hold, or void the hold to capture nothing", index)
+		if !IsEmptyCapture(transfer) {
+			continue
 		}
+		for _, field := range []string{"amount", "credits", "wholeHold", "whole_hold"} {
+			if value, isWritten := written.Transfers[index][field]; isWritten {
+				return fmt.Errorf("transfers[%d] is a capture with %s %.20s: set wholeHold to true to capture the whole hold, or void the hold to capture nothing",
+					index, field, bytes.Trim(value, `"`))
+			}
+		}
+		transfer.WholeHold = new(true)
 	}
 	return nil
 }
 
-func capturesWholeHold(transfer *pollardv1.Transfer) bool {
-	return transfer.GetKind() == pollardv1.Kind_KIND_CAPTURE && transfer.GetAmount() == 0 && len(transfer.GetCredits()) == 0
+// IsEmptyCapture reports whether transfer is a capture with no amount, no credits and no WholeHold.
+func IsEmptyCapture(transfer *pollardv1.Transfer) bool {
+	return transfer.GetKind() == pollardv1.Kind_KIND_CAPTURE && transfer.GetAmount() == 0 && len(transfer.GetCredits()) == 0 && !transfer.GetWholeHold()
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -32,6 +33,11 @@ func NewRefusalError(refusal receipt.Refusal, message string) *RefusalError {
 	return err
 }
 
+func isTemporary(err error) bool {
+	refusal, isRefusal := errors.AsType[*RefusalError](err)
+	return isRefusal && refusal.RetryAfter > 0
+}
+
 // Element is one member of a request's list.
 type Element interface{ GetId() string }
 
@@ -46,12 +52,12 @@ type Batch struct {
 }
 
 // ParseBatch returns the valid elements as operations. It refuses those from admittedCount on with denial. It refuses
-// linked transfers together.
+// linked transfers together. After a temporary refusal by parse it refuses that payer's later elements, which keeps their order.
 func ParseBatch[T Element](shardCount int, elements []T, parse func(T, *block.Operation) error, admittedCount int, denial error) (Batch, []block.Operation) {
 	b := Batch{Keys: make([]block.Key, 0, len(elements)), Indexes: make([]uint32, 0, len(elements))}
 	operations := make([]block.Operation, len(elements))
 	transfers, _ := any(elements).([]*pollardv1.Transfer)
-	errs := make([]error, 1)
+	errs, payerRefusals := make([]error, 1), map[block.AccountID]error{}
 	for first, end := 0, 0; first < len(elements); first = end {
 		for end++; end < len(transfers) && transfers[end-1].GetLinked(); {
 			end++
@@ -61,7 +67,7 @@ func ParseBatch[T Element](shardCount int, elements []T, parse func(T, *block.Op
 		for position := range group {
 			err := parse(elements[first+position], &group[position])
 			if err == nil {
-				err = group[position].Validate()
+				err = cmp.Or(group[position].Validate(), payerRefusals[group[position].From])
 			}
 			errs, hasFailed = append(errs, err), hasFailed || err != nil
 		}
@@ -76,6 +82,9 @@ func ParseBatch[T Element](shardCount int, elements []T, parse func(T, *block.Op
 			}
 			b.Refusals = append(b.Refusals, buildRefusal(shardCount, elements[index].GetId(), operation, cmp.Or(errs[position], denial)))
 			b.RefusedIndexes = append(b.RefusedIndexes, uint32(index))
+			if operation.From != 0 && isTemporary(errs[position]) {
+				payerRefusals[operation.From] = errs[position]
+			}
 			*operation = block.Operation{}
 		}
 	}
@@ -109,6 +118,8 @@ func linkGroup(group []block.Operation, errs []error, isUnterminated bool, shard
 		err = errors.New("the last transfer of the request has linked true, but no transfer follows")
 	case len(group) > block.MaxLinkedOperations:
 		err = fmt.Errorf("%d transfers are linked, above the limit of %d", len(group), block.MaxLinkedOperations)
+	case slices.ContainsFunc(errs, isTemporary):
+		err = errs[slices.IndexFunc(errs, isTemporary)]
 	case cmp.Or(errs...) != nil:
 		err = NewRefusalError(receipt.RefusalLinked, linkedRefusalMessage)
 	default:

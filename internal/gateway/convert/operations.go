@@ -34,6 +34,10 @@ func ParseTransfer(transfer *pollardv1.Transfer, operation *block.Operation) err
 		return err
 	}
 	operation.To, operation.Amount, operation.Reference = block.AccountID(transfer.GetTo()), transfer.GetAmount(), transfer.GetReference()
+	if transfer.GetWholeHold() && (transfer.GetKind() != pollardv1.Kind_KIND_CAPTURE || operation.Amount != 0 || len(transfer.GetCredits()) > 0) {
+		return fmt.Errorf("wholeHold needs kind KIND_CAPTURE without amount and credits, not %s with amount %d and %d credits",
+			transfer.GetKind(), operation.Amount, len(transfer.GetCredits()))
+	}
 	switch kind := transfer.GetKind(); kind {
 	case pollardv1.Kind_KIND_TRANSFER:
 		if len(transfer.GetCredits()) > 0 {

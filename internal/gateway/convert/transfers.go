@@ -7,7 +7,16 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 )
 
-// FillTransfer is the inverse of ParseTransfer, for an operation of any kind. transfer must be empty.
+// BuildRequest is the inverse of ParseTransfer, for an operation of any kind.
+func (b *ReceiptBuilder) BuildRequest(operation *block.Operation) *pollardv1.Transfer {
+	transfer := new(pollardv1.Transfer)
+	if b.FillTransfer(transfer, operation); operation.Kind == block.KindCapture && operation.Amount == 0 {
+		transfer.WholeHold = new(true)
+	}
+	return transfer
+}
+
+// FillTransfer sets the fields that the operation's request and its event in the feed share. transfer must be empty.
 func (b *ReceiptBuilder) FillTransfer(transfer *pollardv1.Transfer, operation *block.Operation) {
 	if operation.Kind != block.KindExpireHold {
 		transfer.Id = b.FormatID(&operation.ID)

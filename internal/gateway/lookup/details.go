@@ -56,8 +56,7 @@ func (s *Service) addDetails(ctx context.Context, keys []block.Key, indexes []ui
 		if operation == nil {
 			continue
 		}
-		ordered[index].Transfer = new(pollardv1.Transfer)
-		builder.FillTransfer(ordered[index].Transfer, operation)
+		ordered[index].Transfer = builder.BuildRequest(operation)
 		if int(operation.Caller) <= len(names) {
 			ordered[index].Caller = new(names.GetName(operation.Caller))
 		}

@@ -46,7 +46,7 @@ func NewService(draining context.Context, ledger *backend.Ledger, metrics promau
 
 // CreateTransfers implements pollard.v1.LedgerService.
 func (s *Service) CreateTransfers(ctx context.Context, request *pollardv1.CreateTransfersRequest) (*pollardv1.CreateTransfersResponse, error) {
-	receipts, err := runBatch(ctx, s, "transfers", request.GetTransfers(), request.GetWait(), convert.ParseTransfer)
+	receipts, err := runBatch(ctx, s, "transfers", request.GetTransfers(), request.GetWait(), s.newTransferParser(ctx, request.GetTransfers()))
 	return &pollardv1.CreateTransfersResponse{Receipts: receipts}, err
 }
 

@@ -123,7 +123,8 @@ func (s *submitStream) receiveBatches(ctx context.Context) error {
 		if err := s.openBatch(len(request.GetTransfers())); err != nil {
 			return err
 		}
-		parsed, operations := admitBatch(ctx, s.service, request.GetTransfers(), convert.ParseTransfer, request.GetOmitKeys())
+		parse := s.service.newTransferParser(ctx, request.GetTransfers())
+		parsed, operations := admitBatch(ctx, s.service, request.GetTransfers(), parse, request.GetOmitKeys())
 		current := &streamBatch{Batch: parsed, id: request.GetBatchId(), omitKeys: request.GetOmitKeys()}
 		if len(current.Refusals) > 0 {
 			s.queueGroup(ctx, current, nil, tally{len(current.Refusals), admission.Waste{RefusedCount: len(current.Refusals)}})

@@ -1,0 +1,83 @@
+package submission
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/gateway/auth"
+	"github.com/pollard-pay/pollard/internal/gateway/backend"
+	"github.com/pollard-pay/pollard/internal/gateway/codec"
+	"github.com/pollard-pay/pollard/internal/gateway/convert"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/rpc"
+	"github.com/pollard-pay/pollard/internal/platform/version"
+)
+
+// captureLookupTimeout bounds how long empty captures delay their batch, and the later batches of their stream.
+const captureLookupTimeout = time.Second
+
+var (
+	// errAmountMissing does not have the reason "invalid", which tells a caller that every earlier attempt was refused too.
+	errAmountMissing = &convert.RefusalError{
+		Reason:  "amount_missing",
+		Message: "the capture has amount 0 and no credits: set wholeHold to capture the whole hold, or void the hold to capture nothing",
+	}
+	errCaptureUnsettled = convert.NewRefusalError(receipt.RefusalUnavailable,
+		"a capture of this payer has no amount, credits or wholeHold, and the outcome of its id is not known yet")
+)
+
+func (s *Service) isVersionActive(minimum uint32) bool {
+	return chain.GetActiveVersion(s.ledger.Chain.View().Config) >= minimum
+}
+
+// newTransferParser returns the parser of transfers. A shard would pay the whole hold for an empty capture, so from cluster
+// version 4 on one passes only if its ID has ended: the shard then answers with the recorded outcome, or a conflict.
+func (s *Service) newTransferParser(ctx context.Context, transfers []*pollardv1.Transfer) func(*pollardv1.Transfer, *block.Operation) error {
+	requiresWholeHold := s.isVersionActive(version.V4)
+	needsOutcome := func(transfer *pollardv1.Transfer) bool {
+		return codec.IsEmptyCapture(transfer) && (requiresWholeHold || transfer.WholeHold != nil)
+	}
+	if !slices.ContainsFunc(transfers, needsOutcome) {
+		return convert.ParseTransfer
+	}
+	var lookups []receipt.Lookup
+	for _, transfer := range transfers {
+		var operation block.Operation
+		if needsOutcome(transfer) && convert.ParseTransfer(transfer, &operation) == nil && operation.Validate() == nil &&
+			auth.GetCaller(ctx).HasPayer(operation.From) {
+			lookups = append(lookups, receipt.Lookup{Key: operation.Key()})
+		}
+	}
+	outcomes := s.lookUpOutcomes(ctx, lookups)
+	return func(transfer *pollardv1.Transfer, operation *block.Operation) error {
+		if err := convert.ParseTransfer(transfer, operation); err != nil || !needsOutcome(transfer) {
+			return err
+		}
+		switch outcome, wasLookedUp := outcomes[operation.Key()]; {
+		case !wasLookedUp || outcome.Status == receipt.StatusNotFound:
+			return errAmountMissing
+		case !outcome.Status.IsOrdered() && outcome.Refusal != receipt.RefusalArchived:
+			return errCaptureUnsettled
+		}
+		return nil
+	}
+}
+
+// lookUpOutcomes returns the receipt of each key of lookups, which is unknown if ctx ends.
+func (s *Service) lookUpOutcomes(ctx context.Context, lookups []receipt.Lookup) map[block.Key]receipt.Receipt {
+	answers, err := rpc.AwaitValue(ctx, func(done func([]receipt.Receipt)) {
+		s.ledger.Node.Lookup(lookups, backend.NewReadOptions(ctx, captureLookupTimeout), done)
+	})
+	if err != nil {
+		answers = make([]receipt.Receipt, len(lookups))
+	}
+	outcomes := make(map[block.Key]receipt.Receipt, len(lookups))
+	for index, lookup := range lookups {
+		outcomes[lookup.Key] = answers[index]
+	}
+	return outcomes
+}
