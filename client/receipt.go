@@ -131,7 +131,7 @@ func (r Receipt) ToProto() *pollardv1.Receipt {
 
 // setOutcome replaces every field but the identity.
 func (r *Receipt) setOutcome(message *pollardv1.Receipt) {
-	if r.ID == uuid.Nil { // The node derives an account creation's ID from its reference.
+	if r.From == 0 && message.Id != "" { // The node derives an account creation's ID from its reference and its reservation.
 		r.ID, _ = syntax.ParseUUID(message.Id)
 	}
 	r.Status, r.Shard, r.Reason, r.Message = message.Status, message.Shard, message.Reason, message.Message

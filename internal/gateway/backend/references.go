@@ -78,7 +78,7 @@ func (l *Ledger) FindAccounts(ctx context.Context, references []string) ([]uint6
 	var indexes []int
 	for index, binding := range bindings {
 		if ids[index] = uint64(binding.Account); binding.IsReserved && binding.Account == 0 {
-			keys, indexes = append(keys, ShardKey{block.Key{ID: reference.DeriveCreationID(references[index])}, binding.Shard}), append(indexes, index)
+			keys, indexes = append(keys, ShardKey{block.Key{ID: binding.GetCreationID(references[index])}, binding.Shard}), append(indexes, index)
 		}
 	}
 	creations, err := l.ReadOperations(ctx, height, keys)

@@ -164,7 +164,9 @@ func ParseNewAccount(account *pollardv1.NewAccount, shardCount int, operation *b
 	switch {
 	case account.GetUnique() && account.GetReference() == "":
 		return errors.New("unique true needs a reference")
-	case account.GetId() != "" && !account.GetUnique():
+	case account.GetUnique():
+		operation.ID = reference.DeriveUniqueID(account.GetReference())
+	case account.GetId() != "":
 		if err := parseKey(account.GetId(), 0, operation); err != nil {
 			return err
 		}

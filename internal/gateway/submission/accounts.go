@@ -23,21 +23,23 @@ const closureTimeout = time.Second
 // CreateAccounts implements pollard.v1.LedgerService.
 func (s *Service) CreateAccounts(ctx context.Context, request *pollardv1.CreateAccountsRequest) (*pollardv1.CreateAccountsResponse, error) {
 	accounts := request.GetAccounts()
-	if err := admission.CheckBatchSize("accounts", len(accounts)); err != nil {
-		return nil, err
-	}
-	parse, receipts := s.newAccountParser(ctx), make([]*pollardv1.Receipt, len(accounts))
-	reservedShards, err := s.reserveReferences(ctx, accounts, parse, receipts)
-	if err != nil {
-		return nil, err
-	}
-	err = fillReceipts(ctx, s, accounts, receipts, func(account *pollardv1.NewAccount, operation *block.Operation) error {
-		err := parse(account, operation)
-		if shard, isReserved := reservedShards[account]; isReserved && err == nil {
-			operation.Details.Shard = shard
+	if slices.ContainsFunc(accounts, (*pollardv1.NewAccount).GetUnique) {
+		if err := s.ledger.CheckReferencesLoaded(ctx); err != nil {
+			return nil, err
 		}
-		return err
-	})
+	}
+	receipts, err := runBatchWith(ctx, s, "accounts", accounts, pollardv1.Wait_WAIT_FINAL, s.newAccountParser(ctx),
+		func(b convert.Batch, operations []block.Operation, _ receipt.Wait) ([]receipt.Receipt, admission.Waste) {
+			creations, answers := make([]*creation, len(operations)), make([]receipt.Receipt, len(operations))
+			for position, operation := range operations {
+				creations[position] = &creation{operation: operation, isUnique: accounts[b.Indexes[position]].GetUnique()}
+			}
+			waste := s.runCreations(ctx, creations)
+			for position, current := range creations {
+				b.Keys[position], answers[position] = current.operation.Key(), *current.answer
+			}
+			return answers, waste
+		})
 	ids := make([]uint64, len(receipts))
 	for index, answer := range receipts {
 		if answer.GetStatus() == pollardv1.Status_STATUS_FINAL {
@@ -45,25 +47,6 @@ func (s *Service) CreateAccounts(ctx context.Context, request *pollardv1.CreateA
 		}
 	}
 	return &pollardv1.CreateAccountsResponse{Ids: ids, Receipts: receipts}, err
-}
-
-// fillReceipts submits the elements whose receipts are nil, and waits until they are final.
-func fillReceipts[T convert.Element](ctx context.Context, s *Service, elements []T, receipts []*pollardv1.Receipt, parse func(T, *block.Operation) error) error {
-	var open []T
-	var indexes []int
-	for index, answer := range receipts {
-		if answer == nil {
-			open, indexes = append(open, elements[index]), append(indexes, index)
-		}
-	}
-	if len(open) == 0 {
-		return nil
-	}
-	answers, err := runBatch(ctx, s, "accounts", open, pollardv1.Wait_WAIT_FINAL, parse)
-	for position, answer := range answers {
-		receipts[indexes[position]] = answer
-	}
-	return err
 }
 
 type accountParser = func(*pollardv1.NewAccount, *block.Operation) error

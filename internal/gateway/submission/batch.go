@@ -112,6 +112,15 @@ func (s *Service) submitOperations(ctx context.Context, operations []block.Opera
 func runBatch[T convert.Element](ctx context.Context, s *Service, field string, elements []T, publicWait pollardv1.Wait,
 	parse func(T, *block.Operation) error,
 ) ([]*pollardv1.Receipt, error) {
+	return runBatchWith(ctx, s, field, elements, publicWait, parse, func(_ convert.Batch, operations []block.Operation, wait receipt.Wait) ([]receipt.Receipt, admission.Waste) {
+		return s.collectAnswers(ctx, operations, wait)
+	})
+}
+
+// runBatchWith is runBatch with collect in place of collectAnswers.
+func runBatchWith[T convert.Element](ctx context.Context, s *Service, field string, elements []T, publicWait pollardv1.Wait,
+	parse func(T, *block.Operation) error, collect func(convert.Batch, []block.Operation, receipt.Wait) ([]receipt.Receipt, admission.Waste),
+) ([]*pollardv1.Receipt, error) {
 	if err := cmp.Or(admission.CheckBatchSize(field, len(elements)), s.ledger.CheckWritable()); err != nil {
 		return nil, err
 	}
@@ -123,7 +132,7 @@ func runBatch[T convert.Element](ctx context.Context, s *Service, field string, 
 	var answers []receipt.Receipt
 	var waste admission.Waste
 	if len(operations) > 0 {
-		answers, waste = s.collectAnswers(ctx, operations, wait)
+		answers, waste = collect(b, operations, wait)
 	}
 	waste.RefusedCount += len(b.Refusals)
 	waste.IsWholeCall = waste.RefusedCount+waste.ResentCount == len(elements)
@@ -172,7 +181,11 @@ func (s *Service) collectAnswers(ctx context.Context, operations []block.Operati
 	// The node answers within timeout unless a shard's loop is blocked. The timer covers that case.
 	timer := time.NewTimer(timeout + margin/4)
 	defer timer.Stop()
-	s.submitOperations(ctx, operations, newOptions(ctx, wait, timeout), c.recordUpdates)
+	options := newOptions(ctx, wait, timeout)
+	if operations[0].Kind == block.KindCancel && auth.GetCaller(ctx).HasScope(auth.ScopeAccountControl) {
+		options.TreasuryOnly = false // The token may force a debit of any account, so it may also cancel one.
+	}
+	s.submitOperations(ctx, operations, options, c.recordUpdates)
 	select {
 	case <-c.complete:
 	case <-timer.C:

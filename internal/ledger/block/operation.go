@@ -105,6 +105,8 @@ type Extension struct {
 	Link          Link
 	// Force debits past a freeze, a closure, the limits and a zero balance.
 	Force bool
+	// UsesUniqueID tells which ID the creation of a reserved reference has: see package reference. It needs Format4.
+	UsesUniqueID bool
 }
 
 // NoLimit is the value of a daily debit limit that removes it.

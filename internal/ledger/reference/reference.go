@@ -21,6 +21,7 @@ const LoadedMarker = ""
 // Changing a namespace would create a second account for a resent reference.
 var (
 	creationNamespace    = uuid.MustParse("6f1d0b52-93c4-4e0a-8a57-d2b7c41e5f38")
+	uniqueNamespace      = uuid.MustParse("3b8e5c17-d042-4a69-b7f3-95e1a60c2d84")
 	reservationNamespace = uuid.MustParse("c2a9e7d4-5b31-4f86-9d0e-7a41f3b86c25")
 )
 
@@ -32,6 +33,11 @@ func deriveID(namespace uuid.UUID, reference string) block.OperationID {
 // DeriveCreationID returns the ID of a creation that has a reference and no ID of its own.
 func DeriveCreationID(reference string) block.OperationID {
 	return deriveID(creationNamespace, reference)
+}
+
+// DeriveUniqueID returns the ID of a unique reference's creation, which no creation without unique derives.
+func DeriveUniqueID(reference string) block.OperationID {
+	return deriveID(uniqueNamespace, reference)
 }
 
 // DeriveShard returns the shard of an operation without a payer or a placement.
@@ -55,6 +61,16 @@ type Binding struct {
 	// Shard is that of the account. If Account is 0, a creation there makes or has made it.
 	Shard   block.ShardID
 	Account block.AccountID
+	// UsesUniqueID is false for a reservation from before cluster version 4.
+	UsesUniqueID bool
+}
+
+// GetCreationID returns the ID of the creation that makes the account of reference.
+func (b Binding) GetCreationID(reference string) block.OperationID {
+	if b.UsesUniqueID {
+		return DeriveUniqueID(reference)
+	}
+	return DeriveCreationID(reference)
 }
 
 // NewBinding interprets the operation that has the key of a reservation, or nil.
@@ -62,5 +78,6 @@ func NewBinding(recorded *block.Operation) Binding {
 	if recorded == nil || recorded.Kind != block.KindReserveReference {
 		return Binding{}
 	}
-	return Binding{IsReserved: true, Shard: recorded.GetDetails().ReservedShard, Account: recorded.To}
+	details := recorded.GetDetails()
+	return Binding{IsReserved: true, Shard: details.ReservedShard, Account: recorded.To, UsesUniqueID: details.UsesUniqueID}
 }
