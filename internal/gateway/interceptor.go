@@ -18,7 +18,7 @@ import (
 
 // interceptCall surrounds every call, before its request is read.
 func (g *Gateway) interceptCall(next connect.ServerFunc) connect.ServerFunc {
-	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
+	return g.interceptReplay(func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
 		p, e := g.policies[spec.Procedure], getExchange(ctx)
 		err := g.serveCall(ctx, p, e, spec, stream, next)
 		if err == nil {
@@ -29,7 +29,7 @@ func (g *Gateway) interceptCall(next connect.ServerFunc) connect.ServerFunc {
 			e.call.DelayError(ctx, min(e.announcedBytes, admission.ReceiveWindowBytes))
 		}
 		return err
-	}
+	})
 }
 
 func (g *Gateway) serveCall(ctx context.Context, p *policy, e *exchange, spec connect.Spec, stream connect.ServerStream, next connect.ServerFunc) error {

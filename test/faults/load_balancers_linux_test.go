@@ -88,6 +88,9 @@ func (c *testCluster) requireSingleDelivery(startLoadBalancer loadBalancerStarte
 			return
 		}
 		deliveryCount.Add(1)
+		if mark := request.Header.Get("Pollard-Replay"); mark != "possible" {
+			c.t.Errorf("a node got Pollard-Replay %q, expected possible", mark)
+		}
 		status, err := strconv.Atoi(request.URL.Path[1:])
 		if err != nil {
 			panic(http.ErrAbortHandler)

@@ -552,7 +552,8 @@ type Receipt struct {
 	Number uint64 `protobuf:"varint,8,opt,name=number,proto3" json:"number,omitempty"`
 	// For a refusal, a sentence that names the field and value. Its wording may change.
 	Message string `protobuf:"bytes,9,opt,name=message,proto3" json:"message,omitempty"`
-	// Positive exactly for a temporary refusal: the delay after which to resend the same request.
+	// Positive exactly for a temporary refusal: the delay after which to resend the same request. For a request with the
+	// header "Pollard-Replay: possible", such a receipt has STATUS_UNKNOWN.
 	RetryAfterMs uint32 `protobuf:"varint,10,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// The new account of a final creation, or the account that a refusal is about.
 	Account *uint64 `protobuf:"varint,11,opt,name=account,proto3,oneof" json:"account,omitempty"`

@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect/v2/connectproto"
 
 	"github.com/pollard-pay/pollard/internal/gateway/codec"
+	"github.com/pollard-pay/pollard/internal/platform/rpc"
 )
 
 // newHTTPTransport returns a transport on the HTTP/2 client of net/http.
@@ -25,8 +26,18 @@ func newHTTPTransport(ctx context.Context, endpoint *url.URL, options *Options) 
 }
 
 func newConnectTransport(client connecthttp.HTTPClient, endpoint *url.URL, protocol connecthttp.Option) connect.Transport {
-	return connecthttp.NewTransport(sizeErrorClient{client}, endpoint.String(), protocol, connecthttp.WithCodecs(codec.Binary, connectproto.NewJSONCodec()),
+	return connecthttp.NewTransport(sizeErrorClient{singleAttemptClient{client}}, endpoint.String(), protocol, connecthttp.WithCodecs(codec.Binary, connectproto.NewJSONCodec()),
 		connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(maxResponseBytes))
+}
+
+// singleAttemptClient keeps net/http from replaying a request, as it would after REFUSED_STREAM. HAProxy sends that code
+// also for a call that a node has received, so only the SDK may resend: it then knows that the outcome is in doubt.
+type singleAttemptClient struct{ connecthttp.HTTPClient }
+
+func (c singleAttemptClient) Do(request *http.Request) (*http.Response, error) {
+	request.GetBody = nil
+	request.Header.Set(rpc.ReplayHeader, rpc.ReplayNever)
+	return c.HTTPClient.Do(request)
 }
 
 // sizeErrorClient makes HTTP's refusals of a request's size permanent errors. Connect reports them as unknown, which is resent.
