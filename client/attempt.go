@@ -65,7 +65,11 @@ func (r *Receipt) forgetOutcome() {
 // applyReceipt handles the receipt for a position of the request. The submission is locked.
 func (a *attempt) applyReceipt(position int, message *pollardv1.Receipt, last bool) {
 	s, index := a.submission, a.indexes[position]
-	if index == answeredIndex || s.states[index].ended {
+	if index == answeredIndex {
+		return
+	}
+	if state := &s.states[index]; state.ended {
+		state.isTentative = state.isTentative && message.Height == 0
 		return
 	}
 	if last {
@@ -80,7 +84,7 @@ func (a *attempt) applyReceipt(position int, message *pollardv1.Receipt, last bo
 		s.reportReceipt(index, true)
 	case StatusAccepted, StatusRejectionPending:
 		receipt.setOutcome(message)
-		state.inDoubt = state.inDoubt || last
+		state.inDoubt, state.isTentative = state.inDoubt || last, s.options.WaitAccepted
 		s.reportReceipt(index, s.options.WaitAccepted)
 	case StatusDropped:
 		receipt.setOutcome(message)

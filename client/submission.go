@@ -18,11 +18,11 @@ const reasonInvalid = "invalid"
 
 // SubmitOptions control one submission.
 type SubmitOptions struct {
-	// WaitAccepted ends each transfer with its pending receipt. Nothing resends it if a failover then
-	// drops it, so the caller must look it up later.
+	// WaitAccepted ends each transfer with its pending receipt. A failover can then drop it, so the
+	// caller must look it up later.
 	WaitAccepted bool
 	// ReturnRefusals ends a transfer at a temporary refusal instead of resending it after the hint. A
-	// transfer that an earlier attempt may have executed is still resent.
+	// transfer that an earlier attempt may have executed is still resent, unless it would overtake a refused one of its payer.
 	ReturnRefusals bool
 	// OnUpdates, if set, gets each receipt as it arrives. Calls for one submission do not overlap. It
 	// must not block or keep the slice.
@@ -79,6 +79,8 @@ type operationState struct {
 	// inDoubt is set once an attempt has ended that may have executed the operation, or still may. A
 	// refusal describes one attempt only, so from then on none is reported.
 	inDoubt bool
+	// isTentative is set if the operation has ended with a pending receipt, until an attempt learns its outcome.
+	isTentative bool
 	// isLinked is the operation's Transfer.Linked.
 	isLinked bool
 }
@@ -208,7 +210,7 @@ func (s *Submission) abort(cause error) {
 }
 
 // scheduleResend queues an operation for another attempt after at least delay. All queued operations
-// are resent together, which keeps each payer's in order.
+// are resent together, unless order.go delays some.
 func (s *Submission) scheduleResend(index int32, delay time.Duration) {
 	if len(s.resendIndexes) == 0 {
 		time.AfterFunc(max(rpc.AddJitter(delay), nodepool.ComputeBackoff(s.resendCount)), s.dispatch)
@@ -257,15 +259,20 @@ func (s *Submission) createAttempts(routes *nodepool.Routes, routingError error)
 	if failedNode == nil {
 		s.lastFailure = nil
 	}
+	slices.Sort(indexes)
+	if s.resendCount > 0 {
+		indexes = s.selectResends(indexes)
+	}
 	if s.hasLinks {
-		slices.Sort(indexes)
 		indexes = s.completeGroups(indexes)
+	}
+	if s.resendCount > 0 && s.options.WaitAccepted {
+		indexes = s.addTentative(indexes)
 	}
 	if len(indexes) == 1 {
 		target := routes.Targets[routes.SelectTarget(s.receipts[indexes[0]].From, failedNode)]
 		return []*attempt{{submission: s, target: target, indexes: indexes}}
 	}
-	slices.Sort(indexes)
 	attempts := make([]*attempt, len(routes.Targets))
 	var selected int
 	for _, index := range indexes {

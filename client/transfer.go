@@ -118,8 +118,8 @@ func (c *Client) CreateTransfers(ctx context.Context, transfers []Transfer, opti
 
 // Submit starts up to MaxBatchSize transfers and does not block. It writes a new ID into each element
 // that has none, so submitting the same slice again is safe. The caller must not change the slice until
-// the submission ends. The batch is not atomic, except for Linked transfers. One payer's transfers run in order, except that one which
-// is resent after a temporary refusal runs after those that were admitted.
+// the submission ends. The batch is not atomic, except for Linked transfers. One payer's transfers run in order, also when
+// some are resent.
 func (c *Client) Submit(ctx context.Context, transfers []Transfer, options SubmitOptions) *Submission {
 	s, creditCount := c.newSubmission(len(transfers), options), 0
 	for index := range transfers {

@@ -21,13 +21,12 @@ const (
 
 // slot is the progress of one operation.
 type slot struct {
+	// pending is the newest receipt, also once the slot is finished.
 	pending receipt.Receipt
 	state   slotState
 	// wasForwarded and wasResent record the first and any later forward. After a resend, a temporary
 	// refusal says nothing about the earlier forward, so it is not passed on.
 	wasForwarded, wasResent bool
-	// forbidsResend is set if the last receipt would become false if the operation ran in a later forward.
-	forbidsResend bool
 }
 
 // submission is the part of one call that belongs to this shard.
@@ -85,11 +84,12 @@ func (r *Router) forwardSubmission(current *submission, now time.Time) {
 	// An operation whose block's number is ordered may yet turn out to need a resend, ahead of its payer's later ones. One in
 	// an adopted block cannot be dropped without them.
 	if current.unansweredCount < current.unfinishedCount && slices.ContainsFunc(current.slots, func(other slot) bool {
-		pending := &other.pending
-		return other.state == slotPending && pending.Epoch < r.status.Epoch &&
-			(pending.Number <= r.status.Number || r.status.IsExcluded(pending.Epoch, pending.Number))
+		return other.state == slotPending && r.mayBeDropped(&other.pending)
 	}) {
 		return
+	}
+	if current.unfinishedCount < len(current.slots) {
+		r.finishUnforwardable(current)
 	}
 	operations := current.operations
 	current.forwardedPositions = nil
@@ -104,16 +104,8 @@ func (r *Router) forwardSubmission(current *submission, now time.Time) {
 		if isPartial && !slices.ContainsFunc(current.slots[first:end], func(member slot) bool { return member.state == slotUnanswered }) {
 			continue
 		}
-		// A refused member could run after all: its cause, such as a conflict with a dropped request, may have gone.
-		forbidsResend := isPartial && slices.ContainsFunc(current.slots[first:end], func(member slot) bool { return member.forbidsResend })
 		for position := first; position < end; position++ {
 			slot := &current.slots[position]
-			if forbidsResend {
-				if slot.state == slotUnanswered {
-					r.finishOperation(current, position, &receipt.Receipt{Status: receipt.StatusUnknown, Shard: r.Shard})
-				}
-				continue
-			}
 			slot.wasForwarded, slot.wasResent = true, slot.wasForwarded
 			if isPartial {
 				operations = append(operations, current.operations[position])
@@ -187,7 +179,7 @@ func (r *Router) setState(current *submission, position int, state slotState) {
 
 func (r *Router) finishOperation(current *submission, position int, answer *receipt.Receipt) {
 	r.setState(current, position, slotFinished)
-	current.slots[position].forbidsResend = !answer.Status.IsOrdered() && answer.Status != receipt.StatusUnknown
+	current.slots[position].pending = *answer
 	r.queueUpdate(current, position, answer)
 }
 

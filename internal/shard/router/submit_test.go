@@ -96,3 +96,25 @@ func TestForwardIsResentOnceTheStepDelayHasFallen(t *testing.T) {
 		}
 	}
 }
+
+func TestOperationIsNotForwardedAheadOfOneThatItsCallerMustResend(t *testing.T) {
+	accepted := receipt.Receipt{Status: receipt.StatusAccepted, Epoch: 1, Number: 1}
+	for wait, firstAnswer := range map[receipt.Wait]receipt.Receipt{
+		receipt.WaitOutcome: accepted, receipt.WaitAccepted: accepted, receipt.WaitFinal: receipt.NewRefused(0, receipt.RefusalInboxFull),
+	} {
+		network := &forwardRecorder{}
+		loop := simulator.NewScheduler(1).NewProcess().NewLoop("")
+		r := New(Options{Incarnation: 2, Loop: loop, Network: network, StartTicking: func() {}, GetStepDelay: getZeroDelay})
+		r.status = &chain.ShardStatus{Epoch: 1, Leader: "node-1"}
+		operations := []block.Operation{{From: 1, To: 3, Amount: 1}, {From: 1, To: 3, Amount: 2}, {From: 2, To: 3, Amount: 3}}
+		r.Submit(operations, []int32{0, 1, 2}, receipt.Options{Wait: wait, Timeout: time.Minute}, func([]receipt.Update) {})
+		r.handleForwardReply(network.ids[0], []receipt.Update{{Receipt: firstAnswer}})
+		r.status = &chain.ShardStatus{Epoch: 2, Leader: "node-2"}
+		r.checkWatches()
+		current := r.submissions[0]
+		r.forwardSubmission(current, loop.Now())
+		if !slices.Equal(current.forwardedPositions, []int{2}) || current.unfinishedCount != 1 {
+			t.Errorf("wait %d: forwarded the positions %v with %d unfinished, expected only that of the other payer", wait, current.forwardedPositions, current.unfinishedCount)
+		}
+	}
+}

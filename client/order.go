@@ -1,0 +1,77 @@
+package client
+
+import "slices"
+
+// A node keeps each payer's order within one request. This file keeps it across the attempts of a submission.
+
+// resendRule says what becomes of a payer's queued operations. A greater one takes precedence.
+type resendRule uint8
+
+const (
+	resendNow resendRule = iota
+	// resendLater applies while an earlier operation is in an attempt, which may yet end with a drop or a refusal.
+	resendLater
+	// resendNever applies once an earlier operation has ended with a temporary refusal, so that only the caller resends it.
+	resendNever
+)
+
+// selectResends returns those of the ascending queued indexes that cannot overtake an earlier operation of their payer.
+// It queues the others again, or ends them.
+func (s *Submission) selectResends(queued []int32) (selected []int32) {
+	rules := make(map[uint64]resendRule)
+	for next := int32(0); len(queued) > 0; {
+		first, end := s.findGroup(next)
+		memberCount, _ := slices.BinarySearch(queued, end)
+		members, rule := queued[:memberCount], resendNow
+		next, queued = end, queued[memberCount:]
+		for index := first; index < end && memberCount > 0; index++ {
+			rule = max(rule, rules[s.receipts[index].From])
+		}
+		for _, index := range members {
+			switch {
+			case rule == resendNow:
+				selected = append(selected, index)
+			case s.states[index].ended:
+			case rule == resendLater:
+				s.scheduleResend(index, 0)
+			default:
+				s.receipts[index].Message = "not resent, because an earlier operation of its payer was refused: resend both, in order"
+				s.reportReceipt(index, true)
+			}
+		}
+		for index := first; index < end; index++ {
+			receipt, memberRule := &s.receipts[index], rule
+			if hasEnded := s.states[index].ended; hasEnded && receipt.RetryAfter > 0 {
+				memberRule = resendNever
+			} else if !hasEnded && memberCount == 0 {
+				memberRule = resendLater
+			}
+			if receipt.From != 0 && memberRule > rules[receipt.From] {
+				rules[receipt.From] = memberRule
+			}
+		}
+	}
+	return selected
+}
+
+// addTentative adds to the ascending indexes of a resend, which are whole groups, their payers' earlier operations that have
+// ended with a pending receipt. If a failover has dropped one, it then still runs first.
+func (s *Submission) addTentative(indexes []int32) []int32 {
+	var completed []int32
+	payers := make(map[uint64]bool)
+	for end := int32(len(s.states)); end > 0; {
+		first, _ := s.findGroup(end - 1)
+		_, isResent := slices.BinarySearch(indexes, first)
+		group := s.receipts[first:end]
+		if isResent || slices.ContainsFunc(s.states[first:end], func(state operationState) bool { return state.isTentative }) &&
+			slices.ContainsFunc(group, func(member Receipt) bool { return payers[member.From] }) &&
+			!slices.ContainsFunc(group, func(member Receipt) bool { return member.Status == StatusRefused }) {
+			for index := end - 1; index >= first; index-- {
+				completed, payers[s.receipts[index].From] = append(completed, index), true
+			}
+		}
+		end = first
+	}
+	slices.Reverse(completed)
+	return completed
+}

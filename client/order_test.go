@@ -1,0 +1,56 @@
+package client_test
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/client"
+	"github.com/pollard-pay/pollard/test/fakeledger"
+)
+
+func TestResendDoesNotOvertakeAnEarlierTransferOfItsPayer(t *testing.T) {
+	// The amounts identify the transfers. All go to one node, and the resend of the last one ends the test.
+	const transferCount = 3
+	for name, test := range map[string]struct {
+		options         client.SubmitOptions
+		firstAnswers    answers
+		expectedResends []uint64
+	}{
+		"the earlier one may yet be dropped": {client.SubmitOptions{}, answers{accepted, nil}, []uint64{3}},
+		"the earlier one is dropped":         {client.SubmitOptions{}, answers{accepted, dropped}, []uint64{1, 2, 3}},
+		"the earlier one is final":           {client.SubmitOptions{}, answers{accepted, final}, []uint64{2, 3}},
+		"its refusal is returned":            {client.SubmitOptions{ReturnRefusals: true}, answers{overloaded}, []uint64{3}},
+		"its acceptance is returned":         {client.SubmitOptions{WaitAccepted: true}, answers{accepted, nil}, []uint64{1, 2, 3}},
+		"its acceptance has become final":    {client.SubmitOptions{WaitAccepted: true}, answers{accepted, final}, []uint64{2, 3}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			var amounts []uint64
+			resends := make(chan []uint64, 1)
+			cluster := fakeledger.Start(t, fakeledger.Hooks{Submit: func(_ *fakeledger.Cluster, _ int, transfer *pollardv1.Transfer) answers {
+				switch amounts = append(amounts, transfer.Amount); {
+				case len(amounts) == 1:
+					return test.firstAnswers
+				case len(amounts) <= transferCount:
+					return answers{unknown}
+				case transfer.Amount == transferCount && ctx.Err() == nil:
+					resends <- slices.Clone(amounts[transferCount:])
+					cancel()
+				}
+				return answers{nil}
+			}})
+			config := client.Config{Endpoints: cluster.Config.Endpoints[:1], Token: cluster.Config.Token}
+			transfers := []client.Transfer{{From: 1, To: 9, Amount: 1}, {From: 1, To: 9, Amount: 2}, {From: 2, To: 9, Amount: 3}}
+			receipts, err := openClient(t, config, client.Options{DisableDiscovery: true}).CreateTransfers(ctx, transfers, test.options)
+			if len(resends) == 0 {
+				t.Fatalf("got %v, %v, expected a resend", receipts, err)
+			}
+			if actual := <-resends; !slices.Equal(actual, test.expectedResends) {
+				t.Errorf("resent the amounts %v, expected %v", actual, test.expectedResends)
+			}
+		})
+	}
+}
