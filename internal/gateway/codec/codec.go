@@ -5,6 +5,7 @@ package codec
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"io"
 	"slices"
 	"sync"
@@ -58,6 +59,10 @@ func (c jsonCodec) UnmarshalRead(ctx context.Context, source io.Reader, message 
 		if request, isBatch := message.(*pollardv1.CreateTransfersRequest); !isBatch || !scanRequest(string(data), request) {
 			if err := c.Codec.UnmarshalRead(ctx, bytes.NewBuffer(data), message); err != nil {
 				return err
+			}
+			// protojson accepts some text that is not JSON, such as an exponent without digits.
+			if !json.Valid(data) {
+				return json.Unmarshal(data, new(json.RawMessage))
 			}
 		}
 		return resolveWholeCaptures(data, message)

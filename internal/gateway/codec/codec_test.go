@@ -2,9 +2,12 @@ package codec
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"math"
+	"math/rand/v2"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -53,6 +56,30 @@ func FuzzJSONRequestMatchesProtojson(f *testing.F) {
 	})
 }
 
+func TestOnlyValidJSONIsDecoded(t *testing.T) {
+	const alphabet = `eE+-.0 ",:{}[]\`
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, request := range []struct {
+		text    string
+		message proto.Message
+	}{
+		{mixedRequest, new(pollardv1.CreateTransfersRequest)},
+		{mixedRequest, new(pollardv1.SubmitTransfersRequest)},
+		{`{"ids": [1, 20], "height": 3.0}`, new(pollardv1.GetAccountsRequest)},
+	} {
+		for range 5000 {
+			text := []byte(request.text)
+			for range 1 + random.IntN(2) {
+				text = slices.Insert(text, random.IntN(len(text)+1), alphabet[random.IntN(len(alphabet))])
+			}
+			if JSON.UnmarshalRead(t.Context(), bytes.NewReader(text), request.message) == nil && !json.Valid(text) {
+				t.Errorf("decoded %s as %T, expected an error", text, request.message)
+				break
+			}
+		}
+	}
+}
+
 func TestJSONReceiptsMatchProtojson(t *testing.T) {
 	full := &pollardv1.Receipt{
 		Id: "a", From: math.MaxUint64, Status: pollardv1.Status_STATUS_FINAL, Reason: "é", Shard: math.MaxUint32, Epoch: 2, Height: 3,
@@ -90,7 +117,7 @@ func addMutations(f *testing.F, text string) {
 func compareDecoders(t *testing.T, text string, actual, expected proto.Message) error {
 	t.Helper()
 	err := JSON.UnmarshalRead(t.Context(), strings.NewReader(text), actual)
-	expectedErr := protojson.Unmarshal([]byte(text), expected)
+	expectedErr := cmp.Or(protojson.Unmarshal([]byte(text), expected), json.Unmarshal([]byte(text), new(json.RawMessage)))
 	if (err == nil) != (expectedErr == nil) || (err == nil && !proto.Equal(actual, expected)) {
 		t.Errorf("decoded %v with error %v, expected %v with error %v", actual, err, expected, expectedErr)
 	}

@@ -1,6 +1,7 @@
 package codec
 
 import (
+	"encoding/json"
 	"strings"
 	"unicode/utf8"
 
@@ -18,7 +19,7 @@ const (
 
 // scanner reads the subset of JSON of plain transfers: no escape, null, sign, fraction,
 // exponent or repeated field. It never reports an error. Whatever it does not recognize is left to
-// protojson, which alone defines the language and words the errors.
+// protojson and encoding/json, which define the language and word the errors.
 type scanner struct {
 	rest string
 }
@@ -94,7 +95,8 @@ func (s *scanner) scanTransfer(transfer *pollardv1.Transfer) bool {
 	// One hold or escaped reference must not slow the rest of its batch.
 	length := measureObject(start)
 	s.rest = start[length:]
-	return protojson.Unmarshal([]byte(start[:length]), transfer) == nil
+	object := []byte(start[:length])
+	return json.Valid(object) && protojson.Unmarshal(object, transfer) == nil
 }
 
 // measureObject returns the length of the object that text starts with, if that is valid JSON.
