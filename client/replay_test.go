@@ -50,7 +50,7 @@ func TestRefusedStreamOfAnExecutedCallLeavesItInDoubt(t *testing.T) {
 	}))
 	proxy.EnableHTTP2 = true
 	proxy.Config.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){"h2": func(_ *http.Server, connection *tls.Conn, handler http.Handler) {
-		new(http2.Server).ServeConn(refusingConnection{connection}, &http2.ServeConnOpts{Handler: handler})
+		new(http2.Server).ServeConn(refusingConnection{connection}, &http2.ServeConnOpts{Handler: handler}) //nolint:staticcheck // http.Server cannot wrap a connection above TLS.
 	}}
 	proxy.StartTLS()
 	t.Cleanup(proxy.Close)
