@@ -141,7 +141,7 @@ func (c *checker) matchesEvent(request *api.Transfer, event *api.TransferEvent) 
 	if request.HoldId != "" {
 		request = proto.CloneOf(request)
 		request.To, request.Amount, request.WholeHold = event.Transfer.To, cmp.Or(request.Amount, event.Transfer.Amount), nil
-		if request.Kind == api.Kind_KIND_CAPTURE && event.Status == api.Status_STATUS_FINAL {
+		if request.Kind == api.Kind_KIND_CAPTURE && (event.Status == api.Status_STATUS_FINAL || event.Transfer.To != 0 || event.Transfer.Reference != "") {
 			hold := c.outcomes[operationKey{request.From, request.HoldId}]
 			request.Reference = cmp.Or(request.Reference, hold.GetTransfer().GetReference())
 		}
