@@ -109,7 +109,7 @@ func buildTransfersRequest(transfers []client.Transfer) map[string]any {
 	var elements []any
 	for _, transfer := range transfers {
 		fields := listTransferFields(transfer, "holdId", "paymentId", "expiresAt")
-		fields["kind"] = transfer.Kind.String()
+		fields["kind"], fields["wholeHold"] = transfer.Kind.String(), transfer.WholeHold
 		credits := []map[string]uint64{}
 		for _, credit := range transfer.Credits {
 			credits = append(credits, map[string]uint64{"to": credit.To, "amount": credit.Amount})
