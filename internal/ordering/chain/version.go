@@ -26,3 +26,20 @@ func checkActiveVersionKept(before, after *wire.Config) error {
 	}
 	return nil
 }
+
+// unversionedTokenScopes lists the scopes of the releases before firstVersion, whose log entries have no leader version.
+var unversionedTokenScopes = []string{"read", "transfer", "admin"}
+
+// CheckRulesOfLeader refuses a command that is valid today, but not in the release whose leader appended it to the log.
+// A log keeps refused commands, and every later replay must refuse them too.
+func CheckRulesOfLeader(command *wire.Command, leaderVersion uint32) error {
+	if leaderVersion >= firstVersion {
+		return nil
+	}
+	for _, token := range command.GetConfigChange().GetConfig().GetTokens() {
+		if unknown := subtractNames(token.GetScopes(), unversionedTokenScopes); len(unknown) > 0 {
+			return fmt.Errorf("%w: token %q has the scopes %q, which the release of the ordering leader did not have", ErrInvalid, token.GetName(), unknown)
+		}
+	}
+	return nil
+}

@@ -41,7 +41,8 @@ func (b *backfill) isWaitingForPeer() bool {
 }
 
 func (b *backfill) tick() {
-	if b.records.isDeleting {
+	// Until a snapshot is durable, a restart would compare the copied records with the log that it has superseded.
+	if b.records.isDeleting || b.records.installCount > 0 {
 		return
 	}
 	if b.target != b.records.unverifiedTip {
@@ -95,6 +96,7 @@ func (b *backfill) advanceTip(target *chainTip, tip chainTip) {
 	case tip == *target:
 		b.timer.Reset()
 		b.target, b.records.unverifiedTip, b.records.completeHeight = nil, nil, b.records.lastHeight
+		b.records.isDirty = b.records.isDirty || b.records.completeHeight != b.records.syncedHeight
 	default:
 		b.restartCopy(fmt.Errorf("height %d has chain hashes %s and %s", tip.height, tip.hash, target.hash))
 	}
@@ -126,7 +128,8 @@ func (b *backfill) handleReply(reply *wire.ChainReply) {
 		}
 		b.records.queueRecord(record, tip.height)
 	}
-	b.records.committer.Commit(func() { b.advanceTip(target, tip) })
+	// These records are below the checkpoint, so no restart rewrites them.
+	b.records.runWhenDurable(func() { b.advanceTip(target, tip) })
 }
 
 // restartCopy copies the chain again from the start, since the stored records do not lead to the state's chain hash. A

@@ -14,6 +14,8 @@ const (
 	// maxChainBacklog limits the records that wait for the disk. At the limit, applying pauses.
 	maxChainBacklog   = 4096
 	maxRunningQueries = 64
+	// chainSyncTicks (1 s) bounds how long a record stays unsynced, so that the next start can compare its replay with it.
+	chainSyncTicks = 5 * backgroundTicks
 )
 
 // chainTip is a height and its chain hash.
@@ -45,6 +47,11 @@ type chainStore struct {
 	// queued and needsSync describe the next write.
 	queued    []*wire.ChainRecord
 	needsSync bool
+	// isDirty is set while a change waits for a synced write to start. syncedHeight is the completeHeight of the last one.
+	isDirty      bool
+	syncedHeight block.Height
+	// installCount counts the snapshots that have replaced the state, but not yet the stored log.
+	installCount int
 	// base precedes the first record that is kept. isDeleting is set until the storage knows it.
 	base       chainTip
 	isDeleting bool
@@ -60,7 +67,7 @@ type chainStore struct {
 func newChainStore(env *environment, stored *storage.Chain, chainID block.Hash) (*chainStore, error) {
 	completeHeight, err := stored.LoadCompleteHeight()
 	expired, expiryErr := stored.LoadExpiry()
-	c := &chainStore{environment: env, storage: stored, completeHeight: completeHeight, base: getColdBase(expired, chainID)}
+	c := &chainStore{environment: env, storage: stored, completeHeight: completeHeight, syncedHeight: completeHeight, base: getColdBase(expired, chainID)}
 	c.committer = groupcommit.New(c.startWrite)
 	return c, cmp.Or(err, expiryErr)
 }
@@ -76,7 +83,15 @@ func (c *chainStore) queueRecord(record *wire.ChainRecord, height block.Height) 
 	if c.unverifiedTip == nil || height <= c.unverifiedTip.height {
 		c.completeHeight = height
 	}
-	c.queued, c.lastHeight = append(c.queued, record), max(c.lastHeight, height)
+	c.queued, c.lastHeight, c.isDirty = append(c.queued, record), max(c.lastHeight, height), true
+}
+
+// countMissingRecords counts a copied record until it is durable, since the log cannot supply it again.
+func (c *chainStore) countMissingRecords() block.Height {
+	if c.unverifiedTip == nil {
+		return 0
+	}
+	return c.lastHeight - min(c.completeHeight, c.syncedHeight)
 }
 
 // runWhenDurable runs callback once all queued records are durable.
@@ -86,6 +101,9 @@ func (c *chainStore) runWhenDurable(callback func()) {
 }
 
 func (c *chainStore) tick() {
+	if c.tickCount%chainSyncTicks == 0 && c.isDirty {
+		c.needsSync = true
+	}
 	if c.tickCount%backgroundTicks == 0 && c.committer.CountWaiting() == 0 {
 		c.committer.Commit(func() {})
 	}
@@ -98,9 +116,12 @@ func (c *chainStore) startWrite(done func()) {
 		done()
 		return
 	}
-	c.queued, c.needsSync = nil, false
+	c.queued, c.needsSync, c.isDirty = nil, false, c.isDirty && !needsSync
 	c.runOffLoop(func() error { return c.storage.Write(records, completeHeight, needsSync) }, func() {
 		c.metrics.chainWriteSeconds.Observe(c.loop.Now().Sub(startTime).Seconds())
+		if needsSync {
+			c.syncedHeight = completeHeight
+		}
 		done()
 	})
 }

@@ -3,6 +3,8 @@ package orderer
 import (
 	"fmt"
 
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/disk"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -55,4 +57,12 @@ func (c *checkpointer) compactLog(index uint64) {
 		return
 	}
 	c.raft.RunWhenDurable(func() { c.isWriting = false })
+}
+
+func decodeCheckpoint(checkpoint *wire.ChainSnapshot) (*chain.State, error) {
+	state, err := chain.DecodeState(checkpoint.GetState())
+	if err != nil {
+		return nil, disk.NewCorruptionError("checkpoint: %w", err)
+	}
+	return state, nil
 }

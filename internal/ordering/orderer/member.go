@@ -10,7 +10,6 @@ import (
 	"github.com/pollard-pay/pollard/internal/ordering/recovery"
 	"github.com/pollard-pay/pollard/internal/ordering/storage"
 	"github.com/pollard-pay/pollard/internal/platform/chunked"
-	"github.com/pollard-pay/pollard/internal/platform/disk"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
@@ -56,16 +55,19 @@ func newMember(options Options, env *environment, data *storage.Storage) (*membe
 	if err != nil {
 		return nil, err
 	}
+	if err := checkReplay(content, data.Chain, options.Verifier); err != nil {
+		return nil, err
+	}
 	state := chain.NewState(options.Genesis)
 	if content.Checkpoint != nil {
-		if state, err = chain.DecodeState(content.Checkpoint.GetState()); err != nil {
-			return nil, disk.NewCorruptionError("checkpoint: %w", err)
+		if state, err = decodeCheckpoint(content.Checkpoint); err != nil {
+			return nil, err
 		}
 	}
 	if m.records, err = newChainStore(env, data.Chain, state.ChainID); err != nil {
 		return nil, err
 	}
-	log, err := newRaftLog(env, data.Log, content, m.peers)
+	log, err := newRaftLog(env, data.Log, content, m.peers, m.records)
 	if err != nil {
 		return nil, err
 	}
@@ -146,6 +148,8 @@ func (m *member) installSnapshot(offer *raftpb.Message, checkpoint *wire.ChainSn
 		m.logger.Info("installing a snapshot", "index", checkpoint.GetPosition().GetIndex(), "height", state.Height)
 		m.checkpointer.resetCounts()
 		m.resetState(state, checkpoint)
+		m.records.installCount++
+		m.raft.log.committer.Commit(func() { m.records.installCount-- })
 		m.publishConfig(state.Config)
 		m.applier.applyCommitted()
 	}

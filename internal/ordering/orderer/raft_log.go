@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -24,6 +25,7 @@ type raftLog struct {
 	*environment
 	*raft.MemoryStorage
 	storage *storage.Log
+	records *chainStore
 	// voters never changes: a replacement orderer takes over the name and ID of its predecessor.
 	voters *raftpb.ConfState
 
@@ -36,8 +38,8 @@ type raftLog struct {
 	writeDelay     detector.DelayEstimator
 }
 
-func newRaftLog(env *environment, stored *storage.Log, content storage.LogContent, peers *peerSet) (*raftLog, error) {
-	l := &raftLog{environment: env, MemoryStorage: raft.NewMemoryStorage(), storage: stored, voters: &raftpb.ConfState{}}
+func newRaftLog(env *environment, stored *storage.Log, content storage.LogContent, peers *peerSet, records *chainStore) (*raftLog, error) {
+	l := &raftLog{environment: env, MemoryStorage: raft.NewMemoryStorage(), storage: stored, records: records, voters: &raftpb.ConfState{}}
 	l.committer = groupcommit.New(l.startWrite)
 	for _, voter := range peers.all {
 		l.voters.Voters = append(l.voters.Voters, voter.id)
@@ -129,6 +131,17 @@ func (l *raftLog) startWrite(done func()) {
 		return
 	}
 	l.changes, l.writeStartTime = nil, l.loop.Now()
+	if !slices.ContainsFunc(changes, func(change storage.LogChange) bool { return change.Checkpoint != nil }) {
+		l.writeChanges(changes, done)
+		return
+	}
+	// A snapshot deletes the entries from which a restart would rewrite the unsynced records. The task is posted so that
+	// the sync includes the complete height as the snapshot's state limits it.
+	l.loop.Post(func() { l.records.runWhenDurable(func() { l.writeChanges(changes, done) }) })
+}
+
+func (l *raftLog) writeChanges(changes []storage.LogChange, done func()) {
+	l.writeStartTime = l.loop.Now()
 	l.runOffLoop(func() error { return l.storage.Write(changes) }, func() {
 		duration := l.loop.Now().Sub(l.writeStartTime)
 		l.metrics.logWriteSeconds.Observe(duration.Seconds())

@@ -74,7 +74,7 @@ func (m *member) publishStatus() {
 	status := m.buildStatus(0)
 	m.status.Store(status)
 	m.metrics.height.Set(float64(status.GetHeight()))
-	m.metrics.missingRecords.Set(float64(m.applier.state.Height - m.records.completeHeight))
+	m.metrics.missingRecords.Set(float64(m.records.countMissingRecords()))
 	m.clock.publishMetrics()
 	setFlag(m.metrics.isLeader, status.GetRole() == roleLeader)
 	setFlag(m.metrics.hasLeader, status.GetLeader() != "")

@@ -51,6 +51,9 @@ func prepareCommand(proposal *wire.Proposal, verifier proof.Verifier) (*chain.Pr
 	if record := proposal.GetClockRecord(); record != nil {
 		return chain.PrepareClockRecord(record), nil
 	}
+	if err := chain.CheckRulesOfLeader(proposal.GetCommand(), proposal.GetLeaderVersion()); err != nil {
+		return nil, err
+	}
 	return chain.Prepare(proposal.GetCommand(), verifier)
 }
 

@@ -32,6 +32,18 @@ func (c *Chain) LoadCompleteHeight() (block.Height, error) {
 	return block.Height(height.GetValue()), err
 }
 
+// LoadRecords returns those records from first to last that are stored.
+func (c *Chain) LoadRecords(first, last block.Height) (map[block.Height]*wire.ChainRecord, error) {
+	records := map[block.Height]*wire.ChainRecord{}
+	return records, c.readSnapshot(func(r *reader) {
+		r.scanRange(encodeKey(prefixRecord, uint64(first)), encodeKey(prefixRecord, uint64(max(first, last+1))), func(value []byte) bool {
+			record, entry := (&chainScan{reader: r}).decodeRecord(value)
+			records[entry.Height] = record
+			return true
+		})
+	})
+}
+
 // Write stores records, and notes that no record up to completeHeight is missing. If isSynced, this
 // write and all earlier ones are durable on return.
 func (c *Chain) Write(records []*wire.ChainRecord, completeHeight block.Height, isSynced bool) error {
