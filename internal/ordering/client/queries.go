@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -33,11 +34,38 @@ type ChainRecord struct {
 
 type query struct {
 	message      *wire.ChainQuery
+	view         *chain.View
 	startTime    time.Time
 	ordererIndex int
 	lastError    string
 	cancelRetry  func()
 	done         func(*wire.ChainReply, error)
+	// emptySenders have none of the requested entries of a shard.
+	emptySenders []*orderer
+}
+
+// checkPage returns an error if reply ends before both its limit and the view's chain, as one from a damaged orderer may.
+// A shard's entries are empty if the first has expired, which the node believes once a majority says so.
+func (q *query) checkPage(sender *orderer, reply *wire.ChainReply) error {
+	count, last := len(reply.GetRecords()), uint64(q.view.Height)
+	switch shard := int(q.message.GetShard()); {
+	case reply.GetError() != "":
+		return errors.New(reply.GetError())
+	case q.message.GetKind() == wire.ChainQuery_KIND_TIMESTAMP || reply.GetIsTruncated() || count >= int(q.message.GetLimit()):
+		return nil
+	case q.message.GetKind() == wire.ChainQuery_KIND_SHARD:
+		tip, coldHeight := &q.view.Shards[shard], chain.GetColdHeight(q.view.Config)
+		if last = uint64(tip.Number); count == 0 && coldHeight > 0 && !slices.Contains(q.emptySenders, sender) {
+			q.emptySenders = append(q.emptySenders, sender)
+		}
+		if tip.Height < coldHeight || len(q.emptySenders) >= chain.ComputeMajority(len(q.view.Config.GetOrderers())) {
+			return nil
+		}
+	}
+	if next := max(q.message.GetFrom(), 1) + uint64(count); next <= last {
+		return fmt.Errorf("its page ends before %d, expected it to continue to %d", next, last)
+	}
+	return nil
 }
 
 // ListEntries returns up to limit records from height from. Like every query, it sees the chain up to
@@ -90,7 +118,7 @@ func (c *Client) listRecords(view *chain.View, message *wire.ChainQuery, limit i
 			done(nil, nil)
 		default:
 			message.Limit, message.MaxHeight, message.ChainHash = uint32(min(limit, math.MaxInt32)), uint64(view.Height), view.ChainHash[:]
-			c.fetchPages(message, nil, done)
+			c.fetchPages(view, message, nil, done)
 		}
 	})
 }
@@ -107,9 +135,9 @@ func appendRecords(records []ChainRecord, stored []*wire.ChainRecord) ([]ChainRe
 }
 
 // fetchPages appends the answer to message to records, and continues after a truncated reply.
-func (c *Client) fetchPages(message *wire.ChainQuery, records []ChainRecord, done func([]ChainRecord, error)) {
+func (c *Client) fetchPages(view *chain.View, message *wire.ChainQuery, records []ChainRecord, done func([]ChainRecord, error)) {
 	message.RequestId = c.allocateRequestID()
-	pending := &query{message: message, startTime: c.loop.Now(), lastError: "no reply"}
+	pending := &query{message: message, view: view, startTime: c.loop.Now(), lastError: "no reply"}
 	pending.ordererIndex = max(slices.Index(c.routes.orderers, c.stream.source), 0)
 	pending.done = func(reply *wire.ChainReply, err error) {
 		if err == nil {
@@ -126,7 +154,7 @@ func (c *Client) fetchPages(message *wire.ChainQuery, records []ChainRecord, don
 			if next.GetKind() == wire.ChainQuery_KIND_SHARD {
 				next.From = uint64(last.Header.Number) + 1
 			}
-			c.fetchPages(next, records, done)
+			c.fetchPages(view, next, records, done)
 		}
 	}
 	c.queries[message.GetRequestId()] = pending
@@ -165,9 +193,11 @@ func (c *Client) scheduleQueryRetry(pending *query, delay time.Duration, mayProb
 
 func (c *Client) handleChainReply(sender *orderer, reply *wire.ChainReply) {
 	pending := c.queries[reply.GetRequestId()]
-	switch {
-	case pending == nil:
-	case reply.GetError() == "":
+	if pending == nil {
+		return
+	}
+	switch refusal := pending.checkPage(sender, reply); {
+	case refusal == nil:
 		pending.cancelRetry()
 		if delete(c.queries, reply.GetRequestId()); len(c.queries) == 0 {
 			c.catchUpTimer.Reset()
@@ -175,7 +205,7 @@ func (c *Client) handleChainReply(sender *orderer, reply *wire.ChainReply) {
 		pending.done(reply, nil)
 	case sender == c.routes.orderers[pending.ordererIndex]:
 		pending.cancelRetry()
-		pending.lastError = sender.name + ": " + reply.GetError()
+		pending.lastError = sender.name + ": " + refusal.Error()
 		c.scheduleQueryRetry(pending, queryRefusalDelay, false)
 	}
 }

@@ -187,7 +187,7 @@ func (a *applier) applyEntry(p *preparation) {
 			if !a.isConfigRecorded {
 				record.Config, a.isConfigRecorded = a.state.Config, true
 			}
-			a.records.queueRecord(record, event.Block.Entry.Height)
+			a.records.queueRecord(record, chainTip{event.Block.Entry.Height, event.Block.Entry.ChainHash})
 		case event.Config != nil:
 			a.isConfigRecorded = false
 		}

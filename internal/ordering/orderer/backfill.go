@@ -6,7 +6,6 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/platform/detector"
-	"github.com/pollard-pay/pollard/internal/platform/disk"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -81,8 +80,8 @@ func (b *backfill) loadTip(target *chainTip) {
 		}
 		if entry, err := block.DecodeEntry(encoded); err == nil {
 			b.advanceTip(target, chainTip{entry.Height, entry.ChainHash})
-		} else if height > uint64(b.records.base.height) { // Otherwise it has expired meanwhile, and the work is void.
-			b.fail(disk.NewCorruptionError("chain record %d: %w", height, err))
+		} else if b.target == target { // The read has failed, or the record has expired. The next tick starts again.
+			b.target = nil
 		}
 	})
 }
@@ -95,10 +94,10 @@ func (b *backfill) advanceTip(target *chainTip, tip chainTip) {
 		b.sendRequest()
 	case tip == *target:
 		b.timer.Reset()
-		b.target, b.records.unverifiedTip, b.records.completeHeight = nil, nil, b.records.lastHeight
+		b.target, b.records.unverifiedTip, b.records.completeHeight = nil, nil, b.records.lastTip.height
 		b.records.isDirty = b.records.isDirty || b.records.completeHeight != b.records.syncedHeight
-	default:
-		b.restartCopy(fmt.Errorf("height %d has chain hashes %s and %s", tip.height, tip.hash, target.hash))
+	default: // A recovery through the nodes has superseded the records, or they are from a diverged state.
+		b.records.restartCopy(fmt.Errorf("height %d has chain hashes %s and %s", tip.height, tip.hash, target.hash))
 	}
 }
 
@@ -123,18 +122,11 @@ func (b *backfill) handleReply(reply *wire.ChainReply) {
 	b.tip = nil
 	for _, record := range reply.GetRecords() {
 		if err := tip.appendRecord(record); err != nil {
-			b.restartCopy(err)
+			b.records.restartCopy(err)
 			return
 		}
-		b.records.queueRecord(record, tip.height)
+		b.records.queueRecord(record, tip)
 	}
 	// These records are below the checkpoint, so no restart rewrites them.
 	b.records.runWhenDurable(func() { b.advanceTip(target, tip) })
-}
-
-// restartCopy copies the chain again from the start, since the stored records do not lead to the state's chain hash. A
-// recovery through the nodes has superseded them, or they are from a diverged state.
-func (b *backfill) restartCopy(cause error) {
-	b.logger.Warn("copying the chain again because the stored records do not lead to the state", "cause", cause)
-	b.records.completeHeight, b.records.unverifiedTip = 0, new(*b.target)
 }

@@ -2,6 +2,7 @@ package orderer
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
@@ -58,9 +59,9 @@ type chainStore struct {
 	// completeHeight is the height up to which no record above base is missing, counting queued ones.
 	completeHeight block.Height
 	// unverifiedTip is set until the records up to the last installed state are known to lead to its chain hash. A
-	// backfill clears it. lastHeight is the state's height.
+	// backfill clears it. lastTip is the state's.
 	unverifiedTip     *chainTip
-	lastHeight        block.Height
+	lastTip           chainTip
 	runningQueryCount int
 }
 
@@ -74,16 +75,26 @@ func newChainStore(env *environment, stored *storage.Chain, chainID block.Hash) 
 
 // resetTip notes that the state was replaced by one whose chain ends at tip.
 func (c *chainStore) resetTip(tip chainTip) {
-	c.completeHeight, c.unverifiedTip, c.lastHeight = min(c.completeHeight, tip.height), &tip, tip.height
+	c.completeHeight, c.unverifiedTip, c.lastTip = min(c.completeHeight, tip.height), &tip, tip
 }
 
 func (c *chainStore) isBacklogFull() bool { return len(c.queued) >= maxChainBacklog }
 
-func (c *chainStore) queueRecord(record *wire.ChainRecord, height block.Height) {
-	if c.unverifiedTip == nil || height <= c.unverifiedTip.height {
-		c.completeHeight = height
+func (c *chainStore) queueRecord(record *wire.ChainRecord, tip chainTip) {
+	if c.unverifiedTip == nil || tip.height <= c.unverifiedTip.height {
+		c.completeHeight = tip.height
 	}
-	c.queued, c.lastHeight, c.isDirty = append(c.queued, record), max(c.lastHeight, height), true
+	if c.queued, c.isDirty = append(c.queued, record), true; tip.height > c.lastTip.height {
+		c.lastTip = tip
+	}
+}
+
+// restartCopy makes the backfill copy the chain again from the start. The stored records stay until they are overwritten,
+// so peers with other gaps can still copy them.
+func (c *chainStore) restartCopy(cause error) {
+	c.logger.Warn("copying the chain again because the stored records do not lead to the state", "cause", cause)
+	c.completeHeight, c.unverifiedTip = 0, new(c.lastTip)
+	c.runWhenDurable(func() {})
 }
 
 // countMissingRecords counts a copied record until it is durable, since the log cannot supply it again.
@@ -91,7 +102,7 @@ func (c *chainStore) countMissingRecords() block.Height {
 	if c.unverifiedTip == nil {
 		return 0
 	}
-	return c.lastHeight - min(c.completeHeight, c.syncedHeight)
+	return c.lastTip.height - min(c.completeHeight, c.syncedHeight)
 }
 
 // runWhenDurable runs callback once all queued records are durable.
@@ -126,19 +137,32 @@ func (c *chainStore) startWrite(done func()) {
 	})
 }
 
-// runQuery reads the stored chain off the loop.
+// runQuery reads the stored chain off the loop. A failed read gives a refusal.
 func (c *chainStore) runQuery(query *wire.ChainQuery, done func(*wire.ChainReply)) {
 	c.runningQueryCount++
 	c.committer.Commit(func() {
 		var reply *wire.ChainReply
-		c.runOffLoop(func() (err error) {
-			reply, err = c.storage.Query(query)
-			return err
-		}, func() {
-			c.runningQueryCount--
+		var err error
+		c.loop.Go(func() { reply, err = c.storage.Query(query) }, func() {
+			if c.runningQueryCount--; err != nil {
+				c.handleReadError(err)
+				reply = &wire.ChainReply{RequestId: query.GetRequestId(), Error: err.Error()}
+			}
 			done(reply)
 		})
 	})
+}
+
+// handleReadError starts the repair that cause calls for. A lack of descriptors or memory needs none.
+func (c *chainStore) handleReadError(cause error) {
+	switch {
+	case errors.Is(cause, storage.ErrGap):
+		c.restartCopy(cause)
+	case !errors.Is(cause, storage.ErrCorrupt):
+		c.logger.Warn("a read of the stored chain has failed", "error", cause)
+	case !c.isTransientReadError(cause):
+		c.fail(cause)
+	}
 }
 
 // handleQuery answers a node only from a complete chain. An orderer gets whatever records are stored, since it
@@ -150,8 +174,8 @@ func (c *chainStore) handleQuery(from wire.Peer, query *wire.ChainQuery, refusal
 		return
 	case c.runningQueryCount >= maxRunningQueries:
 		refusal = fmt.Sprintf("%d queries are running", maxRunningQueries)
-	case query.GetMaxHeight() > uint64(c.lastHeight):
-		refusal = fmt.Sprintf("it is at height %d, below %d", c.lastHeight, query.GetMaxHeight())
+	case query.GetMaxHeight() > uint64(c.lastTip.height):
+		refusal = fmt.Sprintf("it is at height %d, below %d", c.lastTip.height, query.GetMaxHeight())
 	case from.Role == wire.RoleNode && c.unverifiedTip != nil:
 		refusal = fmt.Sprintf("it has copied the chain only up to height %d", c.completeHeight)
 	case refusal == "":

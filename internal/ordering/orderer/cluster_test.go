@@ -8,9 +8,11 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
@@ -50,6 +52,15 @@ type machine struct {
 	orderer *orderer.Orderer
 	client  *client.Client
 	updates []client.Update
+	// readError, if set, fails each read of an orderer's tables.
+	readError error
+}
+
+func (m *machine) injectReadError(operation errorfs.Op) error {
+	if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".sst") {
+		return m.readError
+	}
+	return nil
 }
 
 // cluster runs orderers and clients on simulated time. It fails the test if a node exposes two chain
@@ -193,7 +204,8 @@ func (c *cluster) startOrderer(host *machine) {
 	endpoint := c.network.Attach(host.process, wire.Peer{Name: host.name, Role: wire.RoleOrderer})
 	var err error
 	host.orderer, err = orderer.New(orderer.Options{
-		Name: host.name, Loop: host.process.NewLoop(""), Network: endpoint, FS: host.disk.Mount(host.process), Directory: dataDirectory,
+		Name: host.name, Loop: host.process.NewLoop(""), Network: endpoint,
+		FS: errorfs.Wrap(host.disk.Mount(host.process), errorfs.InjectorFunc(host.injectReadError)), Directory: dataDirectory,
 		Genesis: c.genesis, Verifier: fixedVerifier{}, Logger: c.newLogger(host.name),
 		Tuning: orderer.Tuning{CheckpointEntries: 16, RetainedEntries: 24, SnapshotChunkBytes: 300, RelayBytesPerSecond: c.relayBytesPerSecond, DisableBackgroundWork: true},
 	})

@@ -26,12 +26,18 @@ type environment struct {
 	metrics *metrics
 	tuning  Tuning
 	// fail ends the member.
-	fail      func(error)
-	tickCount int
+	fail       func(error)
+	tickCount  int
+	readErrors readErrorFilter
 }
 
 // drawNonce returns a random number other than 0.
 func (e *environment) drawNonce() uint64 { return e.loop.Random() | 1 }
+
+// drawTicks returns from minimum to twice as many ticks, so that the orderers do not act at once.
+func (e *environment) drawTicks(minimum int) int {
+	return minimum + int(e.loop.Random()%uint64(minimum))
+}
 
 // runOffLoop runs work off the loop and then done on it. An error ends the member instead.
 func (e *environment) runOffLoop(work func() error, done func()) {

@@ -36,6 +36,7 @@ type member struct {
 	records   *chainStore
 	backfill  *backfill
 	expiry    *expiry
+	scrubber  *scrubber
 	streams   *streamServer
 	reads     *readServer
 
@@ -86,6 +87,7 @@ func newMember(options Options, env *environment, data *storage.Storage) (*membe
 	m.proposals = &proposalQueue{environment: env, raft: m.raft, clock: m.clock, expiryTicks: map[proposalKey]int{}}
 	m.backfill = &backfill{environment: env, records: m.records, peers: m.peers.listOthers()}
 	m.expiry = &expiry{environment: env, records: m.records}
+	m.scrubber = newScrubber(env, m.records, m.peers)
 	m.streams = &streamServer{environment: env, applier: m.applier, canServeState: m.canServeState}
 	m.reads = &readServer{environment: env, raft: m.raft}
 	m.checkpointer = &checkpointer{environment: env, raft: m.raft, applier: m.applier}
@@ -114,6 +116,7 @@ func (m *member) handleTick() bool {
 	m.records.tick()
 	m.expiry.tick(m.applier.state)
 	m.backfill.tick()
+	m.scrubber.tick()
 	m.reads.tick()
 	m.streams.tick()
 	m.raft.processReady()

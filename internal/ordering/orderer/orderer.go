@@ -174,7 +174,7 @@ func (o *Orderer) openEmptyMember(cause error) (*member, error) {
 // handleStorageError ignores the storage of a member that is still opening or has failed to open. A failed write
 // fails every later call of that storage, and the next read of damaged data reports it again.
 func (o *Orderer) handleStorageError(memberLoop *stoppableLoop, cause error) {
-	if current := o.member.Load(); current != nil && current.loop == memberLoop {
+	if current := o.member.Load(); current != nil && current.loop == memberLoop && !current.isTransientReadError(cause) {
 		o.handleError(cause)
 	}
 }

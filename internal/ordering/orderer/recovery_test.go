@@ -277,3 +277,22 @@ func TestFencedNodeIgnoresADelayedUpdate(t *testing.T) {
 		t.Errorf("%s exposed height %d, which the new leader lacks", node.name, c.exposedHeight)
 	}
 }
+
+func TestLastReplyOfADeadPeerDoesNotBlockRecovery(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.orderBlocks(2)
+	leader, followers := c.waitForLeader()
+	restarted, dead := followers[0], followers[1]
+	c.partitionNetwork([]*machine{restarted}, []*machine{leader})
+	c.restartWithDisk(restarted, restarted.disk.Clone())
+	c.RunFor(time.Second)
+	c.cutPower(dead)
+	c.RunFor(2 * time.Second)
+	c.requireWaitingFor(restarted, dead.name)
+	c.cutPower(leader)
+	c.network.Heal()
+	if c.orderBlocks(1); c.exposedHeight != 3 {
+		t.Errorf("height is %d, expected 3", c.exposedHeight)
+	}
+}

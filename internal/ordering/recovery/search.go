@@ -9,8 +9,12 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
-// maxNamesInStatus limits a list of processes in a status line.
-const maxNamesInStatus = 5
+const (
+	// maxNamesInStatus limits a list of processes in a status line.
+	maxNamesInStatus = 5
+	// maxUnansweredRequests (1 s) make a process silent, whatever it has replied earlier in the round.
+	maxUnansweredRequests = 20
+)
 
 // search finds the required position. It is pure; model/recovery.pml checks its rules.
 //
@@ -36,6 +40,9 @@ type search struct {
 
 	round             uint64
 	current, previous map[string]*wire.RecoveryReply
+	// requestCount counts the calls of visitRequests, and repliedAt has its value at each sender's last reply.
+	requestCount int
+	repliedAt    map[string]int
 
 	// peerFence, once set, is above every term in which an earlier incarnation followed a leader.
 	peerFence uint64
@@ -53,7 +60,7 @@ type searchResult struct {
 }
 
 func newSearch(peers []string, firstRound uint64, isRepeated bool) *search {
-	return &search{peers: peers, round: firstRound, isRepeated: isRepeated, current: map[string]*wire.RecoveryReply{}}
+	return &search{peers: peers, round: firstRound, isRepeated: isRepeated, current: map[string]*wire.RecoveryReply{}, repliedAt: map[string]int{}}
 }
 
 // countTolerated returns how many orderers a majority can lack.
@@ -75,6 +82,7 @@ func (s *search) adoptNodes(config *wire.Config) bool {
 
 // visitRequests yields the requests of the current round.
 func (s *search) visitRequests(visit func(recipient string, request *wire.RecoveryRequest)) {
+	s.requestCount++
 	var rangeFence uint64
 	if s.isRangeReserved {
 		rangeFence = s.rangeTerm
@@ -92,8 +100,22 @@ func (s *search) addReply(sender string, reply *wire.RecoveryReply) bool {
 	if reply.GetRound() != s.round {
 		return false
 	}
-	s.current[sender] = reply
+	s.current[sender], s.repliedAt[sender] = reply, s.requestCount
 	return true
+}
+
+func (s *search) isSilent(name string) bool {
+	return s.current[name] == nil || s.requestCount-s.repliedAt[name] > maxUnansweredRequests
+}
+
+// isLeaderReported reports whether a fence could depose a working leader. It affects only liveness. A silent peer may
+// have died since its report, which therefore counts only until a majority, this orderer included, is heard.
+func (s *search) isLeaderReported() bool {
+	senders := slices.DeleteFunc(slices.Clone(s.peers), s.isSilent)
+	if len(senders)+1 < chain.ComputeMajority(len(s.peers)+1) {
+		senders = s.peers
+	}
+	return slices.ContainsFunc(senders, func(name string) bool { return s.current[name].GetHasLeader() })
 }
 
 // replySet holds the qualifying replies of the current round. Those in stable also qualified in the previous one.
@@ -172,7 +194,7 @@ func (s *search) tryPeerQuorum(own *wire.RecoveryReply) (result *searchResult, i
 			return mergeReplies("the leader", []*wire.RecoveryReply{reply}), true
 		}
 	}
-	if s.peerFence == 0 && !slices.ContainsFunc(confirmed.current, (*wire.RecoveryReply).GetHasLeader) {
+	if s.peerFence == 0 && !s.isLeaderReported() {
 		s.peerFence = max(result.term, own.GetTerm()) + 1
 	}
 	fenced := s.selectReplies(s.peers, func(reply *wire.RecoveryReply) bool { return reply.GetIsConfirmed() && reply.GetTerm() >= s.peerFence })
@@ -206,7 +228,7 @@ func (s *search) areRepliesSufficient(orderers, nodes []*wire.RecoveryReply) boo
 func (s *search) tryNodes(own *wire.RecoveryReply) (result *searchResult, isRoundComplete bool) {
 	if !s.isRangeReserved {
 		orderers, nodes := append(s.selectReplies(s.peers, acceptAny).current, own), s.selectReplies(s.nodes, acceptAny).current
-		if s.mayUseNodes && s.areRepliesSufficient(orderers, nodes) && !slices.ContainsFunc(orderers, (*wire.RecoveryReply).GetHasLeader) {
+		if s.mayUseNodes && s.areRepliesSufficient(orderers, nodes) && !own.GetHasLeader() && !s.isLeaderReported() {
 			s.reserveRange(orderers, nodes)
 		}
 		return nil, false
@@ -238,7 +260,7 @@ func (s *search) describeWait() string {
 	var silent, empty, recovering, restarted []string
 	for _, name := range slices.Concat(s.peers, s.nodes) {
 		switch reply := s.current[name]; {
-		case reply == nil:
+		case s.isSilent(name):
 			silent = append(silent, name)
 		case slices.Contains(s.peers, name) && reply.GetPosition().GetIndex() == 0:
 			empty = append(empty, name)

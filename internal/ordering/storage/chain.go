@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"sort"
@@ -59,19 +60,17 @@ func (c *Chain) Write(records []*wire.ChainRecord, completeHeight block.Height, 
 	})
 }
 
-// Query answers query. It compares the query's chain hash, if there is one, with the stored one.
+// Query answers query. It compares the query's chain hash, if there is one, with the stored one. A missing record ends a
+// page only above the complete height, and is otherwise an ErrGap.
 func (c *Chain) Query(query *wire.ChainQuery) (*wire.ChainReply, error) {
-	reply := &wire.ChainReply{RequestId: query.GetRequestId()}
-	err := c.readSnapshot(func(r *reader) {
-		scan := &chainScan{reader: r, query: query, reply: reply, next: max(query.GetFrom(), 1)}
+	return c.runScan(query, func(scan *chainScan) {
 		if scan.isExpired() {
-			reply.Error = "those records have moved to the history location"
+			scan.reply.Error = "those records have moved to the history location"
 			return
 		}
 		if len(query.GetChainHash()) > 0 {
-			_, entry := scan.getRecord(encodeKey(prefixRecord, query.GetMaxHeight()))
-			if string(entry.ChainHash[:]) != string(query.GetChainHash()) {
-				reply.Error = fmt.Sprintf("height %d has chain hash %s, not %x", query.GetMaxHeight(), entry.ChainHash, query.GetChainHash())
+			if _, entry := scan.requireRecord(query.GetMaxHeight()); string(entry.ChainHash[:]) != string(query.GetChainHash()) {
+				scan.reply.Error = fmt.Sprintf("height %d has chain hash %s, not %x", query.GetMaxHeight(), entry.ChainHash, query.GetChainHash())
 				return
 			}
 		}
@@ -83,10 +82,9 @@ func (c *Chain) Query(query *wire.ChainQuery) (*wire.ChainReply, error) {
 		case wire.ChainQuery_KIND_TIMESTAMP:
 			scan.searchTimestamp()
 		default:
-			reply.Error = fmt.Sprintf("query kind %d is unknown", query.GetKind())
+			scan.reply.Error = fmt.Sprintf("query kind %d is unknown", query.GetKind())
 		}
 	})
-	return reply, err
 }
 
 // chainScan builds one reply. An index key can outlive a record that was overwritten, so each scan
@@ -98,6 +96,8 @@ type chainScan struct {
 	replyBytes int
 	// next is the height or block number that the next record must have.
 	next uint64
+	// Every record from coldHeight to completeHeight must exist. missingHeight, unless 0, is in or after a gap.
+	coldHeight, completeHeight, missingHeight uint64
 }
 
 func (s *chainScan) scanHeights() {
@@ -105,24 +105,47 @@ func (s *chainScan) scanHeights() {
 		record, entry := s.decodeRecord(value)
 		return uint64(entry.Height) == s.next && s.addRecord(record, &entry)
 	})
+	if !s.reply.GetIsTruncated() && len(s.reply.GetRecords()) < int(s.query.GetLimit()) && s.next <= s.query.GetMaxHeight() {
+		s.noteMissing(s.next)
+	}
 }
 
+// scanShard cannot know the shard's first unexpired block or its last one, so the node checks both ends of the page.
 func (s *chainScan) scanShard() {
-	shard := uint64(s.query.GetShard())
+	shard, isPastColdHeight := uint64(s.query.GetShard()), s.coldHeight == 0
 	s.scanRange(encodeKey(prefixShardIndex, shard, s.next), encodeKey(prefixShardIndex, shard+1), func(key []byte) bool {
 		record, entry := s.getRecord(key)
-		return uint64(entry.Header.Shard) == shard && uint64(entry.Header.Number) == s.next && s.addRecord(record, &entry)
+		isInShard := uint64(entry.Header.Shard) == shard
+		if record == nil || isInShard && uint64(entry.Header.Number) > s.next && isPastColdHeight {
+			s.noteMissing(binary.BigEndian.Uint64(key[1:]))
+			return false
+		}
+		isPastColdHeight = uint64(entry.Height) >= s.coldHeight
+		return isInShard && uint64(entry.Header.Number) == s.next && s.addRecord(record, &entry)
 	})
 }
 
 func (s *chainScan) searchTimestamp() {
 	height := sort.Search(int(s.query.GetMaxHeight()), func(index int) bool {
-		_, entry := s.getRecord(encodeKey(prefixRecord, uint64(index)+1))
+		if uint64(index)+1 < s.coldHeight {
+			return false
+		}
+		_, entry := s.requireRecord(uint64(index) + 1)
 		return uint64(entry.Timestamp) > s.query.GetFrom()
 	})
-	if record, entry := s.getRecord(encodeKey(prefixRecord, uint64(height))); record != nil {
+	if record, entry := s.getRecord(encodeKey(prefixRecord, uint64(height))); record != nil && s.reply.GetError() == "" {
 		s.addRecord(record, &entry)
 	}
+}
+
+// requireRecord is getRecord for a record without which the query has no answer.
+func (s *chainScan) requireRecord(height uint64) (*wire.ChainRecord, block.Entry) {
+	record, entry := s.getRecord(encodeKey(prefixRecord, height))
+	if record == nil {
+		s.noteMissing(height)
+		s.reply.Error = fmt.Sprintf("the record of height %d is missing", height)
+	}
+	return record, entry
 }
 
 // getRecord returns nil and a zero entry if the record is missing.

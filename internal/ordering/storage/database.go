@@ -5,10 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"os"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pollard-pay/pollard/internal/platform/disk"
@@ -40,6 +43,8 @@ type database struct {
 	path              string
 	onError           func(error)
 	hasBackgroundWork bool
+	// readErrorReports limits the reports of a background read, which Pebble repeats without a delay.
+	readErrorReports rate.Sometimes
 
 	// mutex is held for reading by each call, and for writing by close.
 	mutex    sync.RWMutex
@@ -52,6 +57,7 @@ type database struct {
 
 func openDatabase(options Options, path string, memtableBytes uint64, level0Threshold int) (*database, error) {
 	d := &database{path: path, onError: options.OnError, hasBackgroundWork: !options.DisableBackgroundWork, failed: make(chan struct{})}
+	d.readErrorReports.Interval = 100 * time.Millisecond
 	if d.onError == nil || options.DisableBackgroundWork {
 		d.onError = func(error) {}
 	}
@@ -102,10 +108,12 @@ func (d *database) Fatalf(format string, arguments ...any) {
 }
 
 func (d *database) handleBackgroundError(err error) {
-	switch {
+	switch pathError, _ := errors.AsType[*os.PathError](err); {
 	case errors.Is(err, pebble.ErrCancelledCompaction):
 	case pebble.IsCorruptionError(err):
 		d.onError(d.classifyReadError(err))
+	case pathError != nil && (pathError.Op == "read" || pathError.Op == "open"): // fatalFS takes the failed creations.
+		d.readErrorReports.Do(func() { d.onError(d.classifyReadError(err)) })
 	default:
 		d.Fatalf("%v", err)
 	}

@@ -53,16 +53,15 @@ func (c *Chain) DeleteExpired(history *wire.HistoryConfig, shardCount int) error
 // isExpired reports whether the answer to query could depend on a deleted record. A query by shard is not refused, but
 // finds no expired block.
 func (s *chainScan) isExpired() bool {
-	expiry := new(wire.HistoryConfig)
-	if !s.getMessage(encodeKey(prefixExpiry), expiry) {
+	if s.coldHeight == 0 {
 		return false
 	}
 	switch s.query.GetKind() {
 	case wire.ChainQuery_KIND_HEIGHTS:
-		return s.next < expiry.GetColdHeight()
+		return s.next < s.coldHeight
 	case wire.ChainQuery_KIND_TIMESTAMP:
-		record, first := s.getRecord(encodeKey(prefixRecord, expiry.GetColdHeight()))
-		return record == nil || s.query.GetMaxHeight() < expiry.GetColdHeight() || s.query.GetFrom() < uint64(first.Timestamp)
+		record, first := s.requireRecord(s.coldHeight)
+		return record == nil || s.query.GetMaxHeight() < s.coldHeight || s.query.GetFrom() < uint64(first.Timestamp)
 	default:
 		return false
 	}

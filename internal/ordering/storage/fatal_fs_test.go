@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"errors"
+	"os"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -34,4 +36,30 @@ func TestFullDiskDuringLogRotationIsAnError(t *testing.T) {
 			t.Errorf("a failed %s gave the error %v, expected %v", name, err, syscall.ENOSPC)
 		}
 	}
+}
+
+func TestUnreadableTableInACompactionIsDamage(t *testing.T) {
+	var isUnreadable atomic.Bool
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if isUnreadable.Load() && op.Kind == errorfs.OpFileReadAt {
+			return &os.PathError{Op: "read", Path: op.Path, Err: syscall.EIO}
+		}
+		return nil
+	}))
+	reports := make(chan error, 1)
+	opened, err := openDatabase(Options{FS: fs, OnError: func(err error) {
+		if isUnreadable.Swap(false) {
+			reports <- err
+		}
+	}}, "database", 1<<20, 1)
+	requireNoError(t, err)
+	isUnreadable.Store(true)
+	for range 2 {
+		requireNoError(t, opened.writeBatch(true, func(w *writer) { w.setValue(encodeKey(1), nil) }))
+		requireNoError(t, opened.runIfOpen(opened.pebble.Flush))
+	}
+	if err := <-reports; !errors.Is(err, ErrCorrupt) || !errors.Is(err, syscall.EIO) {
+		t.Fatalf("error is %v, expected ErrCorrupt and %v", err, syscall.EIO)
+	}
+	requireNoError(t, opened.close())
 }

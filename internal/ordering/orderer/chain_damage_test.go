@@ -1,0 +1,143 @@
+package orderer_test
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/client"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+const damagedChainHeight = 20
+
+// startCheckpointedCluster returns an idle cluster whose first 10 records are below the checkpoint, and all records.
+func startCheckpointedCluster(t *testing.T) (*cluster, []client.ChainRecord) {
+	c := startCluster(t, 1)
+	c.orderBlocks(damagedChainHeight)
+	c.RunFor(2 * time.Second)
+	return c, c.listRecords()
+}
+
+type errorLogger struct{ pebble.Logger }
+
+func (errorLogger) Infof(string, ...any) {}
+
+// restartWithoutKey removes a key from the chain database, as a damaged MANIFEST does with the keys of a table.
+func (c *cluster) restartWithoutKey(host *machine, prefix byte, values ...uint64) {
+	c.cutPower(host)
+	key, err := binary.Append([]byte{prefix}, binary.BigEndian, values)
+	c.requireNoError(err)
+	database, err := pebble.Open(dataDirectory+"/current/chain", &pebble.Options{
+		FS: host.disk.Mount(c.NewProcess()), DisableAutomaticCompactions: true, DisableTableStats: true, Logger: errorLogger{pebble.DefaultLogger},
+	})
+	c.requireNoError(err)
+	c.requireNoError(database.Delete(key, pebble.Sync))
+	c.requireNoError(database.Close())
+	c.startMachines(host)
+	c.waitForConvergence()
+}
+
+func (c *cluster) requireShardEntries(from block.Number) {
+	c.t.Helper()
+	entries, err := waitForResult(c, func(done func([]block.Entry, error)) { c.nodes[0].client.ListShardEntries(0, from, 100, done) })
+	if expected := damagedChainHeight + 1 - int(from); err != nil || len(entries) != expected {
+		c.t.Errorf("there are %d entries from block %d with error %v, expected %d", len(entries), from, err, expected)
+	}
+}
+
+func TestOrdererWithAGapInItsChainAnswersRightlyAndRepairsIt(t *testing.T) {
+	t.Parallel()
+	c, records := startCheckpointedCluster(t)
+	host := c.orderers[0]
+	allowOnlyHost := func(from wire.Peer, to string, message proto.Message) bool {
+		query, isQuery := message.(*wire.ChainQuery)
+		if isQuery && from.Role == wire.RoleNode && to != host.name {
+			c.nodes[0].client.HandleMessage(wire.Peer{Name: to, Role: wire.RoleOrderer}, &wire.ChainReply{RequestId: query.GetRequestId(), Error: "busy"})
+			return false
+		}
+		return true
+	}
+	for _, missing := range []uint64{5, 6} {
+		c.restartWithoutKey(host, 'r', missing)
+		c.network.Filter = allowOnlyHost
+		height, err := waitForResult(c, func(done func(block.Height, error)) { c.nodes[0].client.FindHeight(records[4].Entry.Timestamp, done) })
+		if err != nil || height != 5 {
+			t.Errorf("without record %d, FindHeight returned %d and error %v, expected 5", missing, height, err)
+		}
+	}
+	c.restartWithoutKey(host, 's', 0, 3)
+	c.requireShardEntries(1)
+	c.restartWithoutKey(host, 'r', 4)
+	c.requireStoredChain(host)
+	if hasQuarantinedData(host) {
+		t.Error("the intact records were moved aside")
+	}
+}
+
+func TestNodeAsksAnotherOrdererAfterAShortPage(t *testing.T) {
+	t.Parallel()
+	c, _ := startCheckpointedCluster(t)
+	for _, recordCount := range []int{0, 3} {
+		var shortenedIDs []uint64
+		c.network.Filter = func(from wire.Peer, _ string, message proto.Message) bool {
+			reply, _ := message.(*wire.ChainReply)
+			if len(reply.GetRecords()) == 0 || slices.Contains(shortenedIDs, reply.GetRequestId()) {
+				return true
+			}
+			shortenedIDs = append(shortenedIDs, reply.GetRequestId())
+			c.nodes[0].client.HandleMessage(from, &wire.ChainReply{RequestId: reply.GetRequestId(), Records: reply.GetRecords()[:recordCount]})
+			return false
+		}
+		if count := len(c.listRecords()); count != damagedChainHeight {
+			t.Errorf("there are %d records, expected %d", count, damagedChainHeight)
+		}
+		c.requireShardEntries(2)
+	}
+}
+
+func TestScrubRepairsADifferentGapOnEachOrderer(t *testing.T) {
+	t.Parallel()
+	c, _ := startCheckpointedCluster(t)
+	for index, host := range c.orderers {
+		c.restartWithoutKey(host, 'r', uint64(index+2))
+	}
+	c.RunFor(30 * time.Second)
+	for _, host := range c.orderers {
+		c.requireDurableRecords(host, damagedChainHeight)
+	}
+}
+
+func TestOnlyALastingReadErrorDiscardsAnOrderersData(t *testing.T) {
+	t.Parallel()
+	c, _ := startCheckpointedCluster(t)
+	// A restart empties the block caches.
+	c.cutPower(c.orderers...)
+	c.startMachines(c.orderers...)
+	c.waitForConvergence()
+	for _, readError := range []error{syscall.EMFILE, syscall.EIO} {
+		for _, host := range c.orderers {
+			host.readError = readError
+		}
+		_, err := waitForResult(c, func(done func([]client.ChainRecord, error)) { c.nodes[0].client.ListEntries(1, 1, true, done) })
+		if !errors.Is(err, client.ErrUnavailable) || slices.ContainsFunc(c.orderers, hasQuarantinedData) {
+			t.Fatalf("with %v on every orderer the error is %v, expected ErrUnavailable and no data in \"damaged\"", readError, err)
+		}
+	}
+	for _, host := range c.orderers[1:] {
+		host.readError = nil
+	}
+	damaged := c.orderers[0]
+	if !c.RunUntil(time.Minute, func() bool { return damaged.orderer.Status().GetRole() == "recovering" }) || !hasQuarantinedData(damaged) {
+		t.Fatal("the scrub did not move the unreadable data aside")
+	}
+	damaged.readError = nil
+	c.requireStoredChain(damaged)
+}
