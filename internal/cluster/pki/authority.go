@@ -70,6 +70,9 @@ func (a *Authority) IssueIdentity(name, role string, hosts ...string) ([]byte, e
 	return generateKeyPair(&a.keyPair, template)
 }
 
+// ComputeNotBefore returns the start of validity of a certificate that is issued at issueTime.
+func ComputeNotBefore(issueTime time.Time) time.Time { return issueTime.Add(-maxClockLag) }
+
 // generateKeyPair signs template for a new key. A nil issuer makes the certificate self-signed.
 func generateKeyPair(issuer *tls.Certificate, template *x509.Certificate) ([]byte, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
@@ -79,7 +82,7 @@ func generateKeyPair(issuer *tls.Certificate, template *x509.Certificate) ([]byt
 	if issuer == nil {
 		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}
-	template.NotBefore, template.BasicConstraintsValid = time.Now().Add(-maxClockLag), true
+	template.NotBefore, template.BasicConstraintsValid = ComputeNotBefore(time.Now()), true
 	certificate, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, key.Public(), issuer.PrivateKey)
 	if err != nil {
 		return nil, fmt.Errorf("sign the certificate of %s: %w", template.Subject.CommonName, err)

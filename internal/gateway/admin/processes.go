@@ -35,6 +35,9 @@ func (s *Service) RegisterProcess(ctx context.Context, request *pollardv1.Regist
 		if isRemoved(config, name) && request.GetCertificateNotBefore() == 0 {
 			return connect.Errorf(connect.CodeInvalidArgument, "certificateNotBefore is 0, which would restore the certificates of the removed %s", name)
 		}
+		if err := preserveRevocations(config, request); err != nil {
+			return err
+		}
 		if isRemoved(config, name) || request.GetReplace() && request.GetCertificateNotBefore() != 0 {
 			revokeCertificates(config, name, request.GetCertificateNotBefore())
 		}

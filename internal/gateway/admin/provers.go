@@ -20,8 +20,10 @@ func (s *Service) RevokeProver(ctx context.Context, request *pollardv1.RevokePro
 		}
 		prover.Revoked = true
 		for shard := range uint32(len(config.GetPlacements())) {
-			canProve := func(other *wire.ProverConfig) bool { return !other.GetRevoked() && other.ServesShard(shard) }
-			if !request.GetForce() && !slices.ContainsFunc(config.GetProvers(), canProve) {
+			canProve := func(other *wire.ProverConfig) bool {
+				return !other.GetRevoked() && (!other.GetStopped() || prover.GetStopped()) && other.ServesShard(shard)
+			}
+			if !request.GetForce() && prover.ServesShard(shard) && !slices.ContainsFunc(config.GetProvers(), canProve) {
 				return connect.Errorf(connect.CodeFailedPrecondition,
 					"without %s, shard %d has no prover and would stop: add a prover first, or set force", prover.GetName(), shard)
 			}

@@ -47,7 +47,7 @@ func (s *Service) RemoveNode(ctx context.Context, request *pollardv1.RemoveNodeR
 		node.Draining = true
 		if progress, err = s.stepRebalance(ctx, config, &last); progress.GetDone() {
 			config.Nodes = removeElement(config.GetNodes(), node)
-			revokeCertificates(config, node.GetName(), allCertificates)
+			s.revokeAllCertificates(config, node.GetName())
 		}
 		return err
 	})

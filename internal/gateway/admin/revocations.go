@@ -1,8 +1,18 @@
 package admin
 
 import (
+	"bytes"
 	"math"
+	"slices"
+	"time"
 
+	"connectrpc.com/connect/v2"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/cluster/pki"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -17,6 +27,41 @@ func revokeCertificates(config *wire.Config, name string, minNotBefore int64) {
 		config.CertificateRevocations = append(config.CertificateRevocations, revocation)
 	}
 	revocation.MinNotBefore = minNotBefore
+}
+
+// revokeAllCertificates revokes the certificates of a removed process, and records which of them stay revoked if it is added again.
+func (s *Service) revokeAllCertificates(config *wire.Config, name string) {
+	previous := getRevocationBound(config, name)
+	if revokeCertificates(config, name, allCertificates); chain.GetActiveVersion(config) >= version.V4 {
+		// The earlier of the two times keeps one wrong clock from blocking the name.
+		now := min(block.NewTimestamp(time.Now()), s.chain.LedgerTime())
+		findRevocation(config, name).MinRejoinNotBefore = max(previous, pki.ComputeNotBefore(now.Time()).Unix())
+	}
+}
+
+// getRevocationBound returns the start of validity below which the certificates of name are revoked for good.
+func getRevocationBound(config *wire.Config, name string) int64 {
+	if isRemoved(config, name) {
+		return findRevocation(config, name).GetMinRejoinNotBefore()
+	}
+	return findRevocation(config, name).GetMinNotBefore()
+}
+
+// preserveRevocations refuses a request with a revoked certificate or key. It records the revoked key that request replaces.
+func preserveRevocations(config *wire.Config, request *pollardv1.RegisterProcessRequest) error {
+	name, notBefore := request.GetName(), request.GetCertificateNotBefore()
+	isRequestKey := func(key []byte) bool { return bytes.Equal(key, request.GetPublicKey()) }
+	if notBefore != 0 && notBefore < getRevocationBound(config, name) {
+		return connect.Errorf(connect.CodeFailedPrecondition, "this certificate of %s is revoked: get a new one with 'pollard issue --replace'", name)
+	}
+	if slices.ContainsFunc(config.GetRevokedProverKeys(), isRequestKey) {
+		return connect.Errorf(connect.CodeInvalidArgument, "public_key of %s was revoked and cannot be used again", name)
+	}
+	old, _ := findMember(config.GetProvers(), "prover", name) // It is nil if there is none.
+	if old.GetRevoked() && !isRequestKey(old.GetPublicKey()) && chain.GetActiveVersion(config) >= version.V4 {
+		config.RevokedProverKeys = append(config.RevokedProverKeys, old.GetPublicKey())
+	}
+	return nil
 }
 
 // isRemoved reports whether a process with the name was removed and has not been added again.

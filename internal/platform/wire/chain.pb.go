@@ -225,9 +225,11 @@ type Config struct {
 	// The cluster version whose formats and messages are in use. It never decreases. Read it with chain.GetActiveVersion.
 	ActiveVersion uint32 `protobuf:"varint,40,opt,name=active_version,json=activeVersion,proto3" json:"active_version,omitempty"`
 	// The name of every token that has existed, which only grows. Read it with chain.ListCallerNames.
-	CallerNames   []string `protobuf:"bytes,41,rep,name=caller_names,json=callerNames,proto3" json:"caller_names,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CallerNames []string `protobuf:"bytes,41,rep,name=caller_names,json=callerNames,proto3" json:"caller_names,omitempty"`
+	// The public keys of revoked provers that have been replaced. Set only from cluster version 4 on.
+	RevokedProverKeys [][]byte `protobuf:"bytes,50,rep,name=revoked_prover_keys,json=revokedProverKeys,proto3" json:"revoked_prover_keys,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Config) Reset() {
@@ -393,14 +395,23 @@ func (x *Config) GetCallerNames() []string {
 	return nil
 }
 
+func (x *Config) GetRevokedProverKeys() [][]byte {
+	if x != nil {
+		return x.RevokedProverKeys
+	}
+	return nil
+}
+
 // Peers and clients refuse a process whose certificate has this name and an earlier start of validity.
 type CertificateRevocation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// In Unix seconds. The largest value revokes every certificate of a removed process.
-	MinNotBefore  int64 `protobuf:"varint,2,opt,name=min_not_before,json=minNotBefore,proto3" json:"min_not_before,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MinNotBefore int64 `protobuf:"varint,2,opt,name=min_not_before,json=minNotBefore,proto3" json:"min_not_before,omitempty"`
+	// The least min_not_before with which a removed process can be added again. Set only from cluster version 4 on.
+	MinRejoinNotBefore int64 `protobuf:"varint,3,opt,name=min_rejoin_not_before,json=minRejoinNotBefore,proto3" json:"min_rejoin_not_before,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CertificateRevocation) Reset() {
@@ -443,6 +454,13 @@ func (x *CertificateRevocation) GetName() string {
 func (x *CertificateRevocation) GetMinNotBefore() int64 {
 	if x != nil {
 		return x.MinNotBefore
+	}
+	return 0
+}
+
+func (x *CertificateRevocation) GetMinRejoinNotBefore() int64 {
+	if x != nil {
+		return x.MinRejoinNotBefore
 	}
 	return 0
 }
@@ -1320,7 +1338,7 @@ const file_chain_proto_rawDesc = "" +
 	"\vtotal_money\x18\x02 \x01(\x04R\n" +
 	"totalMoney\x12\x1d\n" +
 	"\n" +
-	"state_root\x18\x03 \x01(\fR\tstateRoot\"\xa5\b\n" +
+	"state_root\x18\x03 \x01(\fR\tstateRoot\"\xd5\b\n" +
 	"\x06Config\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x127\n" +
 	"\borderers\x18\x02 \x03(\v2\x1b.pollard.wire.OrdererConfigR\borderers\x12.\n" +
@@ -1343,13 +1361,15 @@ const file_chain_proto_rawDesc = "" +
 	"\x14ordering_leader_zone\x18\x14 \x01(\tR\x12orderingLeaderZone\x12X\n" +
 	"\x12shard_leader_zones\x18\x15 \x03(\v2*.pollard.wire.Config.ShardLeaderZonesEntryR\x10shardLeaderZones\x12%\n" +
 	"\x0eactive_version\x18( \x01(\rR\ractiveVersion\x12!\n" +
-	"\fcaller_names\x18) \x03(\tR\vcallerNames\x1aC\n" +
+	"\fcaller_names\x18) \x03(\tR\vcallerNames\x12.\n" +
+	"\x13revoked_prover_keys\x182 \x03(\fR\x11revokedProverKeys\x1aC\n" +
 	"\x15ShardLeaderZonesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"Q\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x84\x01\n" +
 	"\x15CertificateRevocation\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12$\n" +
-	"\x0emin_not_before\x18\x02 \x01(\x03R\fminNotBefore\"Q\n" +
+	"\x0emin_not_before\x18\x02 \x01(\x03R\fminNotBefore\x121\n" +
+	"\x15min_rejoin_not_before\x18\x03 \x01(\x03R\x12minRejoinNotBefore\"Q\n" +
 	"\rOrdererConfig\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x18\n" +

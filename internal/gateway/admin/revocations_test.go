@@ -1,0 +1,56 @@
+package admin
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+	"time"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/cluster/pki"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/version"
+)
+
+func requireRevoked(t *testing.T, err error) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), "revoked") {
+		t.Errorf("error is %v, expected one about a revocation", err)
+	}
+}
+
+func TestRegistrationRestoresNoRevokedCertificate(t *testing.T) {
+	m, s := newModel(t, 1, 3, 0, 3)
+	now := time.Now()
+	m.view.Config.ActiveVersion, m.view.Timestamp = version.V4, block.NewTimestamp(now)
+	register := func(issueOffset time.Duration, replace bool) error {
+		return getError(s.RegisterProcess(t.Context(), &pollardv1.RegisterProcessRequest{
+			Role: "node", Name: "node-4", Address: "new:1", Endpoint: "https://new:2", Replace: replace,
+			CertificateNotBefore: pki.ComputeNotBefore(now.Add(issueOffset)).Unix(),
+		}))
+	}
+	requireNoError(t, register(-2*time.Hour, false))
+	for range 2 {
+		requireNoError(t, register(-time.Hour, true))
+	}
+	requireRevoked(t, register(-2*time.Hour, true))
+	for step := 0; step < 1000 && !isRemoved(m.view.Config, "node-4"); step++ {
+		requireNoError(t, getError(s.RemoveNode(t.Context(), &pollardv1.RemoveNodeRequest{Node: "node-4"})))
+	}
+	requireRevoked(t, register(-time.Hour, false))
+	requireNoError(t, register(0, false))
+}
+
+func TestRevokedProverKeyOutlastsItsReplacement(t *testing.T) {
+	m, s := newModel(t, 1, 3, 0, 3)
+	m.view.Config.ActiveVersion = version.V4
+	register := func(name string, keyByte byte) error {
+		return getError(s.RegisterProcess(t.Context(), &pollardv1.RegisterProcessRequest{
+			Role: "prover", Name: name, Address: "new:1", Replace: name == "prover-1", PublicKey: bytes.Repeat([]byte{keyByte}, 32),
+		}))
+	}
+	requireNoError(t, getError(s.RevokeProver(t.Context(), &pollardv1.RevokeProverRequest{Prover: "prover-1", Force: true})))
+	requireNoError(t, register("prover-1", 2))
+	requireRevoked(t, register("prover-2", 1))
+	requireRevoked(t, register("prover-1", 1))
+}
