@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"path/filepath"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -97,6 +99,12 @@ func (f *newHistoryFlags) buildConfig(command *cobra.Command) (*wire.HistoryConf
 	var head *location.Head
 	if err == nil {
 		head, err = location.OpenOrEmpty(command.Context(), objects)
+	}
+	// A directory cannot ignore the condition, and a write would create it for this user instead of the nodes'.
+	if err == nil && head.IsEmpty() && !filepath.IsAbs(objects.String()) {
+		if err = location.CheckConditionalWrites(command.Context(), objects); errors.Is(err, location.ErrUnconditionalWrites) {
+			return nil, err
+		}
 	}
 	if err != nil {
 		fmt.Fprintf(command.ErrOrStderr(), "The history location cannot be checked from here: %v\n", err)

@@ -78,6 +78,9 @@ func restoreCluster(command *cobra.Command, directory string, options restore.Op
 	if c.BasePort == 0 {
 		return cmp.Or(c.WriteClientConfig(), printDeployment(command, c))
 	}
+	if !options.IsReadOnly && c.Genesis.GetConfig().GetHistory() == nil {
+		fmt.Fprint(command.OutOrStdout(), "\n"+noBackupNotice)
+	}
 	_, err = fmt.Fprintf(command.OutOrStdout(), "\n  pollard up --data-dir %s\n", directory)
 	return err
 }

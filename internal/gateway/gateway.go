@@ -30,7 +30,9 @@ import (
 	"github.com/pollard-pay/pollard/internal/gateway/relay"
 	"github.com/pollard-pay/pollard/internal/gateway/status"
 	"github.com/pollard-pay/pollard/internal/gateway/submission"
+	"github.com/pollard-pay/pollard/internal/history/liveness"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/grpcbridge"
 	"github.com/pollard-pay/pollard/internal/platform/rpc"
 	"github.com/pollard-pay/pollard/internal/shard/peers"
@@ -138,7 +140,14 @@ func New(options Options) *Gateway {
 		connecthttp.WithCodecs(codec.LimitElements(codec.Binary, requestLimits), codec.LimitElements(codec.JSON, requestLimits)),
 		connecthttp.WithCompressors(),
 		connecthttp.WithReadMaxBytes(admission.MaxRequestBytes))
-	g.mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
+	chainID := chain.ComputeChainID(g.ledger.Node.Genesis()).String()
+	g.mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, request *http.Request) {
+		// A node without a view accepts operations as soon as it reaches the orderers.
+		if g.ledger.Chain.View() == nil || g.ledger.CheckWritable() == nil {
+			liveness.MarkWritable(writer, request, chainID)
+		}
+		fmt.Fprintln(writer, "ok")
+	})
 	g.mux.HandleFunc("GET /readyz", g.serveReadiness)
 	go g.pollPeerConfigs()
 	return g

@@ -140,6 +140,8 @@ func TestImportedFrozenAccountCannotPay(t *testing.T) {
 	cluster.RunCommand(t, "transfer", "1", "2", "5").RequireSuccess(t)
 	cluster.RunCommand(t, "audit").RequireSuccess(t)
 	cluster.RunCommand(t, "backup", "--to", backupDirectory).RequireSuccess(t)
+	harness.RunCommand(t, "restore", "--from", backupDirectory, "--data-dir", restoredDirectory, "--base-port=0").RequireFailure(t, "live cluster", cluster.ClientConfig.Endpoints[0])
+	cluster.Stop(t)
 	harness.RunCommand(t, "restore", "--from", backupDirectory, "--data-dir", restoredDirectory, "--base-port=0").RequireSuccess(t)
 }
 

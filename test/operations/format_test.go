@@ -2,12 +2,17 @@ package operations
 
 import (
 	"archive/zip"
+	"encoding/json"
 	"errors"
+	"fmt"
+	"net"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 
 	"github.com/pollard-pay/pollard/client"
+	"github.com/pollard-pay/pollard/internal/cluster/config"
 	"github.com/pollard-pay/pollard/internal/cluster/pki"
 	"github.com/pollard-pay/pollard/test/harness"
 )
@@ -53,5 +58,20 @@ func extractFixture(t *testing.T, path string) string {
 	authority, err := pki.GenerateAuthority()
 	harness.RequireNoError(t, errors.Join(err, os.CopyFS(directory, archive), archive.Close(),
 		os.WriteFile(filepath.Join(directory, "authority", "current.pem"), authority, 0o600)))
+	reserveFixturePorts(t, directory)
 	return directory
+}
+
+// fixtureReservations keeps the sockets of reserveFixturePorts open.
+var fixtureReservations sync.Map
+
+// reserveFixturePorts keeps config.FindFreePorts from returning the ports that the fixture's backups record. A restore
+// refuses while a copy of the fixture, which another test may run, answers there.
+func reserveFixturePorts(t *testing.T, directory string) {
+	var manifest config.Manifest
+	content, err := os.ReadFile(filepath.Join(directory, "cluster.json"))
+	harness.RequireNoError(t, errors.Join(err, json.Unmarshal(content, &manifest)))
+	if socket, err := net.ListenPacket("udp", fmt.Sprint("127.0.0.1:", manifest.BasePort)); err == nil {
+		fixtureReservations.Store(manifest.BasePort, socket)
+	}
 }

@@ -121,6 +121,7 @@ func checkFixtureData(t *testing.T, fixture releaseFixture) {
 	// This release continues the release's backup.
 	location := filepath.Join(fixture.directory, "backup")
 	cluster.RunCommand(t, "backup", "--verify", "--to", location).RequireSuccess(t)
+	cluster.Stop(t)
 	harness.RunCommand(t, "restore", "--from", location, "--data-dir", t.TempDir(), "--base-port=0").RequireSuccess(t)
 }
 

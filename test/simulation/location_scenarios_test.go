@@ -150,8 +150,8 @@ func TestIdleClusterAnswersAProbeAndIsFencedByATakeover(t *testing.T) {
 			return
 		}
 		restart()
-		_, staleErr := probe.TakeOver(context.Background(), 1, nil)
-		taken, err := s.openLocation().TakeOver(context.Background(), 1, s.config.GetHistory().GetSnapshot())
+		_, staleErr := probe.TakeOver(context.Background(), 1, location.RestoredCluster{})
+		taken, err := s.openLocation().TakeOver(context.Background(), 1, location.RestoredCluster{Snapshot: s.config.GetHistory().GetSnapshot()})
 		if s.runFor(2 * time.Second); err != nil || !errors.Is(staleErr, location.ErrConflict) || slices.ContainsFunc(s.nodes, func(m *machine) bool {
 			return !m.node.Ordering().View().Config.GetHistory().GetIsFenced()
 		}) {

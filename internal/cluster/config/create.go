@@ -38,6 +38,8 @@ type CreateOptions struct {
 	BuildGenesis func(staged *Cluster, config *wire.Config) (*wire.Genesis, error)
 	// InitializeData writes the first data of an orderer or a node.
 	InitializeData func(process *Process, dataDirectory string) error
+	// BeforeCommit, if not nil, runs once all data is durable. Its error discards the cluster.
+	BeforeCommit func() error
 }
 
 // Create makes a new cluster in directory, which the caller has locked with datadir.Lock.
@@ -88,6 +90,11 @@ func (c *Cluster) writeNewCluster(options CreateOptions) error {
 	}
 	if err := cmp.Or(c.writeMonitoringCredentials(), c.writeScrapeTargets(), syncDirectories(c.Directory)); err != nil {
 		return err
+	}
+	if options.BeforeCommit != nil {
+		if err := options.BeforeCommit(); err != nil {
+			return err
+		}
 	}
 	return datadir.WriteJSON(c.GetPath(manifestFile), c.Manifest)
 }

@@ -26,7 +26,8 @@ func (l *Ledger) CheckWritable() error {
 	case view.Generation() == block.ReadOnlyGeneration:
 		return connect.NewError(connect.CodeFailedPrecondition, "this cluster is a read-only copy, and accepts no operations")
 	case view.Config.GetHistory().GetIsFenced():
-		return connect.NewError(connect.CodeFailedPrecondition, "a restored cluster has taken this ledger over, so this one accepts no operations")
+		return connect.NewError(connect.CodeFailedPrecondition,
+			"a restored cluster has taken this ledger over, or its backup has final blocks that this cluster lacks, so this one accepts no operations")
 	}
 	return nil
 }

@@ -63,7 +63,7 @@ func (s statusBuilder) addHistory(reports []*wire.ReplicaReport) {
 	}
 	switch {
 	case history.GetIsFenced():
-		s.addProblem("a restored cluster has taken %s over, so this one accepts no operations: stop it", history.GetLocation())
+		s.addProblem("a restored cluster has taken %s over, or that location has final blocks that this cluster lacks, so it accepts no operations: stop it", history.GetLocation())
 	case lag > maxUploadLag:
 		s.addProblem("%s lacks the transfers of the last %s", history.GetLocation(), lag.Round(time.Second))
 	case verificationDelay > maxVerificationDelay:

@@ -81,6 +81,19 @@ func (h *Head) Refresh(ctx context.Context) (*Head, error) {
 	return Open(ctx, h.objects)
 }
 
+// CheckStored returns an error unless the location still has h's manifest, which Refresh does not read. The error wraps
+// ErrDamaged if that is missing, damaged or replaced.
+func (h *Head) CheckStored(ctx context.Context) error {
+	if h.Number == 0 {
+		return nil
+	}
+	stored, err := OpenManifest(ctx, h.objects, h.Number)
+	if err == nil && (stored.ChainHash != h.ChainHash || stored.Nonce != h.Nonce) {
+		return newDamageError(h.objects, formatManifestName(h.Number), "its content has changed")
+	}
+	return err
+}
+
 // Amend creates the next manifest, which is h's as change modifies it. It returns ErrConflict unless h is the newest.
 func (h *Head) Amend(ctx context.Context, change func(*Manifest)) (*Head, error) {
 	next := &Head{Manifest: h.Manifest, objects: h.objects}
@@ -118,6 +131,17 @@ func (h *Head) prepareSuccessor(ctx context.Context, next *Manifest) (err error)
 // of which outlives the iteration.
 func (h *Head) ReadBlocks(ctx context.Context, first, last block.Height) iter.Seq2[*pollardv1.RawBlock, error] {
 	return func(yield func(*pollardv1.RawBlock, error) bool) {
+		for read := range h.readChunks(ctx, first, last) {
+			if !read.yieldBlocks(ctx, first, last, yield) {
+				return
+			}
+		}
+	}
+}
+
+// readChunks yields, in order, the reads of the chunks that hold the heights from first to last. It reads ahead.
+func (h *Head) readChunks(ctx context.Context, first, last block.Height) iter.Seq[chunkRead] {
+	return func(yield func(chunkRead) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		var readers sync.WaitGroup
 		defer readers.Wait()
@@ -127,7 +151,7 @@ func (h *Head) ReadBlocks(ctx context.Context, first, last block.Height) iter.Se
 		yieldOldest := func() bool {
 			read := <-reads[0]
 			reads, pendingBytes = reads[1:], pendingBytes-read.chunk.estimateSize()
-			return read.yieldBlocks(ctx, first, last, yield)
+			return yield(read)
 		}
 		for chunk, err := range h.ListChunks(ctx, first, last) {
 			result := make(chan chunkRead, 1)

@@ -234,11 +234,11 @@ func TestEachRestoreGetsItsOwnGeneration(t *testing.T) {
 	for range 150 {
 		head := openHead(t, objects)
 		generation, err := head.ChooseGeneration(0, block.MaxShardCount)
-		if _, takeErr := head.TakeOver(t.Context(), generation, nil); generation <= previous || err != nil || takeErr != nil {
+		if _, takeErr := head.TakeOver(t.Context(), generation, location.RestoredCluster{}); generation <= previous || err != nil || takeErr != nil {
 			t.Fatalf("generation is %d with errors %v and %v, expected one above %d", generation, err, takeErr, previous)
 		}
 		previous = generation
-		if _, err := head.TakeOver(t.Context(), generation, nil); !errors.Is(err, location.ErrConflict) {
+		if _, err := head.TakeOver(t.Context(), generation, location.RestoredCluster{}); !errors.Is(err, location.ErrConflict) {
 			t.Fatalf("a concurrent restore with generation %d got error %v, expected ErrConflict", generation, err)
 		}
 	}
@@ -286,5 +286,40 @@ func TestLargeStepIsSplitIntoChunks(t *testing.T) {
 		if expected := chain.Blocks[chunk.Last-1].Entry.Timestamp; chunk.LastTime != expected {
 			t.Errorf("chunk %v does not end at the time %d", chunk, expected)
 		}
+	}
+}
+
+func TestRangeOfATruncatedObjectIsDamage(t *testing.T) {
+	objects, err := objectstore.Open(t.TempDir(), 0)
+	requireNoError(t, err)
+	requireNoError(t, upload(t, objects, locationtest.NewChain(t, 1, 2), 2))
+	head := openHead(t, objects)
+	data, err := objects.ReadObject(t.Context(), head.Spans[0].Name)
+	requireNoError(t, err)
+	for _, size := range []int{0, len(data) - 1} {
+		requireNoError(t, objects.WriteObject(t.Context(), head.Spans[0].Name, data[:size]))
+		if _, _, err := head.NewReader().ReadBlock(t.Context(), 2); !errors.Is(err, location.ErrDamaged) {
+			t.Errorf("a chunk of %d bytes gives the error %v, expected ErrDamaged", size, err)
+		}
+	}
+}
+
+func newNodeReader(objects objectstore.Store, verifiedManifest, verifiedHeight uint64) *location.Reader {
+	reader := location.NewReader(func(string) (objectstore.Store, error) { return objects, nil }, location.DefaultCacheBytes)
+	reader.SetConfig(&wire.HistoryConfig{Location: objects.String(), VerifiedManifest: verifiedManifest, VerifiedHeight: verifiedHeight})
+	return reader
+}
+
+func TestLaterManifestReplacesALostVerifiedOne(t *testing.T) {
+	objects, chain := objectstoretest.New("memory"), locationtest.NewChain(t, 1, 6)
+	requireNoError(t, upload(t, objects, chain, 2))
+	manifests := objects.ListNames("manifests/numbered/")
+	objects.DeleteObject(manifests[1])
+	if entry, _, err := newNodeReader(objects, 2, 4).ReadBlock(t.Context(), 4); err != nil || entry != chain.Blocks[3].Entry {
+		t.Errorf("height 4 has the entry %+v with error %v", entry, err)
+	}
+	objects.DeleteObject(manifests[2])
+	if err := newNodeReader(objects, 2, 4).LoadManifest(t.Context()); !strings.Contains(fmt.Sprint(err), manifests[1]) {
+		t.Errorf("without a later manifest the error is %v, expected it to name %s", err, manifests[1])
 	}
 }

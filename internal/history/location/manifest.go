@@ -30,6 +30,8 @@ var (
 	ErrNoBackup = errors.New("holds no backup")
 	// ErrConflict means that another writer has created the next manifest.
 	ErrConflict = errors.New("another process has written to the location")
+	// ErrUnconditionalWrites means that a store replaces an object that it is asked only to create.
+	ErrUnconditionalWrites = errors.New("ignores the header If-None-Match, which continuous upload needs: upgrade the server")
 
 	manifestElementPattern = regexp.MustCompile(`^([0-9]{3}|[0-9]{6})$`)
 )
@@ -61,11 +63,15 @@ type Manifest struct {
 
 	// LastGeneration is the greatest generation that the location knows of.
 	LastGeneration block.Generation
+	// Restores has the height that each generation was restored at, also if that generation has uploaded no block.
+	Restores map[block.Generation]block.Height `json:",omitempty"`
 	// Owner is the generation that alone may upload. It is nil if no cluster has ever uploaded continuously.
 	Owner *block.Generation `json:",omitempty"`
 	// Uploader is the node that has last written blocks, and UploaderHost its host.
 	Uploader     string `json:",omitempty"`
 	UploaderHost string `json:",omitempty"`
+	// Endpoints are the API addresses of the cluster that has last uploaded or been restored.
+	Endpoints []string `json:",omitempty"`
 	// IsProbe asks the owner, if it is alive, to write the next manifest.
 	IsProbe bool `json:",omitempty"`
 	// Nonce distinguishes the manifests of concurrent restores.
@@ -177,5 +183,5 @@ func CheckConditionalWrites(ctx context.Context, objects objectstore.Store) erro
 			return fmt.Errorf("write %s/%s: %w", objects, name, err)
 		}
 	}
-	return fmt.Errorf("%s ignores the header If-None-Match, which continuous upload needs: upgrade the server", objects)
+	return fmt.Errorf("%s %w", objects, ErrUnconditionalWrites)
 }

@@ -42,6 +42,8 @@ func wrapReadError(objects objectstore.Store, name string, err error) error {
 		return nil
 	case errors.Is(err, objectstore.ErrNotFound):
 		return newMissingError(objects, name)
+	case errors.Is(err, objectstore.ErrTruncated):
+		return newDamageError(objects, name, "%v", err)
 	default:
 		return fmt.Errorf("read %s/%s: %w", objects, name, err)
 	}

@@ -135,12 +135,16 @@ func (r *Reader) ReadRange(ctx context.Context, name string, offset int64, size 
 }
 
 // LoadManifest reads the verified manifest unless the reader has one that covers every cold block, which spares the next
-// cold read that request. A failure is left for that read to report.
-func (r *Reader) LoadManifest(ctx context.Context) {
+// cold read that request.
+func (r *Reader) LoadManifest(ctx context.Context) error {
 	r.mutex.Lock()
-	height := r.config.GetVerifiedHeight()
+	config := r.config
 	r.mutex.Unlock()
-	_, _ = r.getHead(ctx, block.Height(height))
+	if config.GetVerifiedManifest() == 0 {
+		return nil
+	}
+	_, err := r.getHead(ctx, block.Height(config.GetVerifiedHeight()))
+	return err
 }
 
 // getHead returns a verified manifest that covers height.
@@ -156,7 +160,7 @@ func (r *Reader) getHead(ctx context.Context, height block.Height) (*Head, error
 	}
 	key := cacheKey{name: config.GetLocation(), offset: int64(config.GetVerifiedManifest()), size: -1}
 	return fetchCached(ctx, r, key, func(ctx context.Context, objects objectstore.Store) (*Head, int, error) {
-		head, err := OpenManifest(ctx, objects, config.GetVerifiedManifest())
+		head, err := openVerified(ctx, objects, config)
 		if err != nil {
 			return nil, 0, err
 		}

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"math/big"
 	"time"
 
@@ -50,10 +51,19 @@ func (h *Head) ChooseGeneration(requested block.Generation, shardCount int) (blo
 	}
 }
 
+// RestoredCluster describes the result of a restore.
+type RestoredCluster struct {
+	Height block.Height
+	// Snapshot is the one that the cluster continues, or nil.
+	Snapshot  *wire.HistorySnapshot
+	Endpoints []string
+}
+
 // TakeOver records that generation is in use and, if a cluster uploads to the location, makes it the owner. That
-// fences the old cluster. snapshot is the one that the restored cluster continues, or nil. It returns ErrConflict
-// unless h is the newest head.
-func (h *Head) TakeOver(ctx context.Context, generation block.Generation, snapshot *wire.HistorySnapshot) (*Head, error) {
+// fences the old cluster. It returns ErrConflict unless h is the newest head.
+func (h *Head) TakeOver(ctx context.Context, generation block.Generation, restored RestoredCluster) (*Head, error) {
+	snapshot, restores := restored.Snapshot, map[block.Generation]block.Height{generation: restored.Height}
+	maps.Copy(restores, h.Restores)
 	// The new owner relies on this manifest, and a restore has read every other object that it adds to the snapshot.
 	chainState := h.ChainState
 	if _, err := h.ReadChainState(ctx, chainState); errors.Is(err, ErrDamaged) {
@@ -63,6 +73,7 @@ func (h *Head) TakeOver(ctx context.Context, generation block.Generation, snapsh
 	}
 	return h.Amend(ctx, func(next *Manifest) {
 		next.LastGeneration, next.Nonce, next.ChainState = generation, rand.Text(), chainState
+		next.Restores, next.Endpoints = restores, restored.Endpoints
 		if next.Owner != nil {
 			next.Owner, next.Uploader, next.UploaderHost = &generation, "", ""
 			next.Snapshot, next.PendingSnapshot, next.RepairedManifest = snapshot.GetName(), "", 0

@@ -66,8 +66,8 @@ func OpenWriter(ctx context.Context, head, base *Head) (_ *Writer, err error) {
 	if base.ChainState == "" {
 		w.Next.Spans, w.Next.Weight = nil, 0
 	}
-	for chunk, err := range base.ListChunks(ctx, w.state.Height+1, base.Height) {
-		read := base.readListedChunk(ctx, chunk, err)
+	for read := range base.readChunks(ctx, w.state.Height+1, base.Height) {
+		chunk := read.chunk
 		if err = read.err; err == nil && base.ChainState == "" {
 			err = w.AdoptChunk(ctx, chunk, read.blocks)
 		} else if err == nil {
@@ -88,6 +88,7 @@ func OpenWriter(ctx context.Context, head, base *Head) (_ *Writer, err error) {
 func (w *Writer) setBase(base Manifest) {
 	w.Next = base
 	w.Next.IsProbe, w.Next.Nonce, w.Next.Owner, w.Next.LastGeneration = false, "", w.head.Owner, w.head.LastGeneration
+	w.Next.Restores, w.Next.Endpoints = w.head.Restores, w.head.Endpoints
 }
 
 // Head returns the result of the last Commit, or else the head that the writer was opened at.

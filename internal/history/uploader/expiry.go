@@ -3,7 +3,9 @@ package uploader
 import (
 	"time"
 
+	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/objectstore"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -22,6 +24,8 @@ type expiry struct {
 	*session
 	isBusy   bool
 	lastTime time.Time
+	// err is why the location has not shown that it holds the blocks that are due to expire.
+	err error
 }
 
 func (e *expiry) tick() {
@@ -30,9 +34,12 @@ func (e *expiry) tick() {
 	if history.GetRequestedHeight() > history.GetColdHeight() {
 		interval = minExpiryInterval
 	}
-	isHealthy := e.monitor.err == nil && e.upload.err == nil && e.monitor.getLag() < maxExpiryLag && !e.upload.needsRepair(&head.Manifest)
-	if e.isBusy || head.Uploader != e.Name || !isHealthy || history.GetColdHeight() >= history.GetSnapshot().GetHeight() ||
-		e.Loop.Now().Sub(e.lastTime) < interval {
+	if history.GetColdHeight() >= history.GetSnapshot().GetHeight() {
+		e.err = nil
+		return
+	}
+	isHealthy := e.monitor.getError() == nil && e.upload.err == nil && e.monitor.getLag() < maxExpiryLag && !e.upload.needsRepair(&head.Manifest)
+	if e.isBusy || head.Uploader != e.Name || !isHealthy || e.Loop.Now().Sub(e.lastTime) < interval {
 		return
 	}
 	e.isBusy, e.lastTime = true, e.Loop.Now()
@@ -40,11 +47,24 @@ func (e *expiry) tick() {
 		e.post(func() {
 			height := min(max(uint64(expired), history.GetRequestedHeight()), history.GetSnapshot().GetHeight())
 			if e.isBusy = err == nil && height > history.GetColdHeight(); e.isBusy {
-				e.readEntry(block.Height(height), func(entry *block.Entry, parentHash block.Hash, err error) {
-					if e.isBusy = err == nil; e.isBusy {
-						e.proposeColdHeight(history, entry, parentHash)
-					}
-				})
+				e.expireHeight(head.Objects(), history, block.Height(height))
+			} else if err == nil {
+				e.err = nil
+			}
+		})
+	})
+}
+
+// expireHeight proposes height as the cold height if the location holds what the cluster would then delete.
+func (e *expiry) expireHeight(objects objectstore.Store, history *wire.HistoryConfig, height block.Height) {
+	e.readEntry(height, func(entry *block.Entry, parentHash block.Hash, err error) {
+		if e.isBusy = err == nil; !e.isBusy {
+			return
+		}
+		e.runBlocking(func() error { return location.CheckExpirable(e.ctx, objects, history, height) }, func(err error) {
+			e.recordResult("expiry", &e.err, err)
+			if e.isBusy = err == nil; e.isBusy {
+				e.proposeColdHeight(history, entry, parentHash)
 			}
 		})
 	})

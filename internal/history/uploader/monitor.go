@@ -1,11 +1,15 @@
 package uploader
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/ordering/client"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -16,18 +20,25 @@ const (
 	pollInterval        = 2 * time.Second
 )
 
+var errDiverged = errors.New("the location has final blocks that the cluster lacks")
+
 // monitor keeps the node's knowledge of the newest manifest.
 type monitor struct {
 	*session
 	// head is nil until a poll has found a usable location. changeTime is when it last changed.
 	head       *location.Head
 	changeTime time.Time
-	err        error
+	// These are the results of the last poll, comparison with the chain, and read of the verified manifest.
+	err, chainErr, loadErr error
+	// divergedNumber is a manifest of this generation whose last block the cluster lacks, or 0.
+	divergedNumber uint64
 	// caughtUpTime is the ledger time at which the location last had every block that the node knew.
 	caughtUpTime block.Timestamp
 
-	nextPollTime         time.Time
-	isPolling, isFencing bool
+	nextPollTime time.Time
+	// rereadTime is when a poll last read the known manifest again, to tell an idle location from an emptied one.
+	rereadTime                        time.Time
+	isPolling, isComparing, isFencing bool
 	// shouldRelist makes the next poll find the newest manifest anew, in case the known one is gone.
 	shouldRelist bool
 }
@@ -39,46 +50,138 @@ func (m *monitor) tick() {
 	if !m.isPolling && !m.Loop.Now().Before(m.nextPollTime) {
 		m.poll()
 	}
-	if m.isTakenOver() && !m.getHistory().GetIsFenced() && !m.isFencing {
-		m.Logger.Error("a restored cluster has taken the history location over, so this one accepts no more operations",
-			"location", m.location, "generation", *m.head.Owner)
+	if cause := m.getFencingCause(); cause != nil && !m.getHistory().GetIsFenced() && !m.isFencing {
+		m.Logger.Error("this cluster accepts no more operations", "location", m.location, "cause", cause)
 		m.isFencing = true
 		m.changeConfig(func(config *wire.Config) bool {
 			config.History.IsFenced = true
-			return m.head.Number >= config.History.GetFirstOwnedManifest()
+			return m.getFencingCause() != nil
 		}, func() { m.Loop.AfterFunc(tickInterval, func() { m.isFencing = false }) })
 	}
 }
 
 func (m *monitor) poll() {
 	m.isPolling = true
-	head, verifiedNumber := m.head, m.getHistory().GetVerifiedManifest()
 	if m.shouldRelist {
-		m.head, head, m.shouldRelist = nil, nil, false
+		m.head, m.shouldRelist = nil, false
 	}
-	m.runBlocking(func() error {
-		objects, err := m.Reader.OpenStore()
-		if err == nil && objects.String() != m.location {
-			err = fmt.Errorf("the location is changing from %s to %s", objects, m.location)
-		} else if err == nil && head == nil {
-			head, err = location.OpenOrEmpty(m.ctx, objects)
-		} else if err == nil {
-			head, err = head.Refresh(m.ctx)
+	known, view, now := m.head, m.Chain.View(), m.Loop.Now()
+	shouldReread := now.Sub(m.changeTime) >= pollInterval && now.Sub(m.rereadTime) >= pollInterval
+	if shouldReread {
+		m.rereadTime = now
+	}
+	var head *location.Head
+	var loadErr error
+	m.runBlocking(func() (err error) {
+		if head, err = m.readHead(known); err == nil {
+			head, err = m.answerProbe(head, view)
+		}
+		if err == nil && head == known && shouldReread {
+			err = head.CheckStored(m.ctx)
 		}
 		if err == nil {
-			m.Reader.LoadManifest(m.ctx)
+			loadErr = m.Reader.LoadManifest(m.ctx)
 		}
 		return err
 	}, func(err error) {
-		m.isPolling = false
+		m.isPolling, m.loadErr = false, loadErr
+		m.shouldRelist = m.shouldRelist || errors.Is(err, location.ErrDamaged)
 		if err == nil {
-			err = m.checkHead(head, verifiedNumber)
+			err = m.checkHead(head, view.Config.GetHistory().GetVerifiedManifest())
 		}
 		if m.recordResult("poll", &m.err, err); err == nil {
-			m.setHead(head)
+			m.adoptHead(head)
 		}
 		m.schedulePoll()
 	})
+}
+
+// readHead runs off the loop. It returns the newest head. known may be nil.
+func (m *monitor) readHead(known *location.Head) (*location.Head, error) {
+	switch objects, err := m.Reader.OpenStore(); {
+	case err != nil:
+		return nil, err
+	case objects.String() != m.location:
+		return nil, fmt.Errorf("the location is changing from %s to %s", objects, m.location)
+	case known == nil:
+		return location.OpenOrEmpty(m.ctx, objects)
+	default:
+		return known.Refresh(m.ctx)
+	}
+}
+
+// answerProbe runs off the loop. If head is a probe of this cluster, it returns a successor. Every node answers, and
+// needs neither a writer nor the orderers for it, so the time does not depend on the upload's backlog.
+func (m *monitor) answerProbe(head *location.Head, view *chain.View) (*location.Head, error) {
+	if !head.IsProbe || head.ChainID != view.ChainID.String() || head.IsOwnedByOther(view.Generation()) || view.Config.GetHistory().GetIsFenced() {
+		return head, nil
+	}
+	answer, err := head.Amend(m.ctx, func(*location.Manifest) {})
+	if errors.Is(err, location.ErrConflict) {
+		return head.Refresh(m.ctx)
+	}
+	return answer, err
+}
+
+// adoptHead makes head the known one once its last block has proven to be this cluster's. Polls continue meanwhile.
+func (m *monitor) adoptHead(head *location.Head) {
+	if head.Height == 0 || head.IsOwnedByOther(m.Chain.View().Generation()) || m.head != nil && m.head.ChainHash == head.ChainHash {
+		m.chainErr, m.divergedNumber = nil, 0
+		m.setHead(head)
+		return
+	}
+	if m.isComparing {
+		return
+	}
+	m.isComparing = true
+	m.checkChainHash(head, func(err error) {
+		m.isComparing = false
+		switch m.recordResult("comparison", &m.chainErr, err); {
+		case err == nil:
+			m.divergedNumber = 0
+			m.setHead(head)
+		case errors.Is(err, errDiverged):
+			// Without an owner, the blocks may be those of another generation's backup.
+			if m.head = nil; head.Owner != nil {
+				m.divergedNumber = head.Number
+			}
+		}
+	})
+}
+
+// checkChainHash calls done on the loop, with an error unless head ends in one of the cluster's own blocks.
+func (m *monitor) checkChainHash(head *location.Head, done func(error)) {
+	compareHash := func(hash block.Hash) {
+		if hash.String() == head.ChainHash {
+			done(nil)
+		} else {
+			done(fmt.Errorf("%w: %s has chain hash %s at height %d, but the cluster has %s", errDiverged, m.location, head.ChainHash, head.Height, hash))
+		}
+	}
+	switch view := m.Chain.View(); {
+	case head.Height == view.Height:
+		compareHash(view.ChainHash)
+	case head.Height < view.Height:
+		m.Chain.ListEntries(head.Height, 1, false, func(records []client.ChainRecord, err error) {
+			m.post(func() {
+				if len(records) == 0 {
+					done(cmp.Or(err, client.ErrUnavailable))
+				} else {
+					compareHash(records[0].Entry.ChainHash)
+				}
+			})
+		})
+	default: // Only final blocks are uploaded, so a current view has them all.
+		m.Chain.ReadIndex(func(height block.Height, err error) {
+			m.post(func() {
+				if err == nil && height >= head.Height {
+					m.checkChainHash(head, done)
+				} else {
+					done(cmp.Or(err, fmt.Errorf("%w: %s has height %d, but the cluster has %d", errDiverged, m.location, head.Height, height)))
+				}
+			})
+		})
+	}
 }
 
 // checkHead returns an error unless head, which was read after the chain recorded verifiedNumber, is this cluster's.
@@ -108,11 +211,20 @@ func (m *monitor) setHead(head *location.Head) {
 	}
 }
 
-func (m *monitor) isTakenOver() bool {
-	return m.head != nil && m.head.IsOwnedByOther(m.Chain.View().Generation()) && m.head.Number >= m.getHistory().GetFirstOwnedManifest()
+func (m *monitor) getError() error { return cmp.Or(m.err, m.chainErr, m.loadErr) }
+
+// getFencingCause returns nil unless the location shows that the cluster must accept no operation.
+func (m *monitor) getFencingCause() error {
+	switch firstOwned := m.getHistory().GetFirstOwnedManifest(); {
+	case m.head != nil && m.head.IsOwnedByOther(m.Chain.View().Generation()) && m.head.Number >= firstOwned:
+		return fmt.Errorf("%w as generation %d", location.ErrTakenOver, *m.head.Owner)
+	case m.divergedNumber >= max(firstOwned, 1):
+		return errDiverged
+	}
+	return nil
 }
 
-func (m *monitor) isFenced() bool { return m.getHistory().GetIsFenced() || m.isTakenOver() }
+func (m *monitor) isFenced() bool { return m.getHistory().GetIsFenced() || m.getFencingCause() != nil }
 
 // isWritable reports whether, as far as the node knows, the cluster may write to the location.
 func (m *monitor) isWritable() bool {

@@ -1,7 +1,7 @@
 // Package uploader moves a cluster's history to its location, and decides what may be deleted locally. Every node
 // runs the same parts, on one loop:
 //
-//	monitor   reads the newest manifest, and fences the cluster if a restore has taken the location over
+//	monitor   reads the newest manifest, answers probes, and fences the cluster if another history has the location
 //	upload    writes blocks and manifests, on the node that wrote the last one
 //	round     collects a snapshot of every shard from the replicas, which an exporter on each node serves
 //	verifier  reads all of that back on another host, and records it on the chain
@@ -38,6 +38,7 @@ type Chain interface {
 	LedgerTime() block.Timestamp
 	ListEntries(from block.Height, limit int, withProofs bool, done func([]client.ChainRecord, error))
 	FindHeight(at block.Timestamp, done func(block.Height, error))
+	ReadIndex(done func(block.Height, error))
 	Propose(command *wire.Command, done func(error))
 }
 
@@ -66,7 +67,7 @@ type Options struct {
 
 // Status is what one node knows about the location.
 type Status struct {
-	// IsFenced means that a restored cluster has taken the location over.
+	// IsFenced means that a restored cluster has taken the location over, or that it has final blocks which the cluster lacks.
 	IsFenced       bool
 	Uploader       string
 	UploadedHeight block.Height
@@ -161,7 +162,7 @@ func (s *Service) handleTick() bool {
 	}
 	status := &Status{
 		IsFenced: current.monitor.isFenced(), UploadLag: current.monitor.getLag(), VerificationDelay: current.verifier.getDelay(),
-		Err: cmp.Or(current.monitor.err, current.upload.getError(), current.verifier.err),
+		Err: cmp.Or(current.monitor.getError(), current.upload.getError(), current.verifier.err, current.expiry.err),
 	}
 	if head := current.monitor.head; head != nil {
 		status.Uploader, status.UploadedHeight = head.Uploader, head.Height

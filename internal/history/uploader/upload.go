@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/history/liveness"
 	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
@@ -99,7 +100,7 @@ func (u *upload) tick() {
 
 func (u *upload) needsManifest(head *location.Head) bool {
 	view := u.Chain.View()
-	return head.Height < view.Height || head.IsProbe || head.Uploader == "" || head.Settings.ConfigVersion < view.Config.GetVersion() ||
+	return head.Height < view.Height || head.Uploader == "" || head.Settings.ConfigVersion < view.Config.GetVersion() ||
 		u.needsRepair(&head.Manifest) || u.round != nil || u.isSnapshotDue(&head.Manifest)
 }
 
@@ -125,7 +126,10 @@ func (u *upload) openWriter() {
 		if shouldRewind && history.GetVerifiedManifest() != 0 {
 			base, err = location.OpenManifest(u.ctx, head.Objects(), history.GetVerifiedManifest())
 		} else if shouldRewind || head.IsEmpty() {
-			writer, err = location.CreateWriter(u.ctx, head, u.Origin)
+			// `pollard init` may have had no access to the location.
+			if err = location.CheckConditionalWrites(u.ctx, head.Objects()); err == nil {
+				writer, err = location.CreateWriter(u.ctx, head, u.Origin)
+			}
 			return err
 		}
 		if err == nil {
@@ -165,8 +169,7 @@ func (u *upload) startStep() {
 	}
 	u.isBusy, u.nextStepTime = true, u.Loop.Now().Add(uploadInterval)
 	u.fetchBlocks(u.writer.Next.Height+1, func(blocks []*pollardv1.RawBlock, hasMore bool, fetchErr error) {
-		// A step without blocks still answers a probe.
-		if head := u.monitor.head; fetchErr != nil && (head == nil || !head.IsProbe) {
+		if fetchErr != nil {
 			u.isBusy, u.nextStepTime = false, u.Loop.Now().Add(retryInterval)
 			u.recordResult("upload", &u.err, fetchErr)
 			return
@@ -225,6 +228,7 @@ func (u *upload) describeCluster(next *location.Manifest) {
 	if config.GetVersion() < next.Settings.ConfigVersion {
 		return
 	}
+	next.Endpoints = liveness.ListEndpoints(config)
 	next.Settings = location.Settings{
 		ConfigVersion: config.GetVersion(), ProofIterations: config.GetProofIterations(),
 		ProofTime: time.Duration(config.GetProofTimeMicros()) * time.Microsecond, MaxBlocksPerProof: config.GetMaxBlocksPerProof(),

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/history/location"
-	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/store"
 )
@@ -91,32 +90,12 @@ func (v *verifier) getRank(head *location.Head) int {
 func (v *verifier) startReadBack(head *location.Head, history *wire.HistoryConfig) {
 	v.isBusy = true
 	snapshot := history.GetSnapshot()
-	v.checkChainHash(head, func(err error) {
-		if err != nil {
-			v.finishReadBack(head, nil, err)
-			return
+	v.runBlocking(func() (err error) {
+		if err = v.readBlocks(head); err == nil && head.PendingSnapshot != "" && head.PendingSnapshot != snapshot.GetName() {
+			snapshot, err = v.readSnapshot(head, snapshot)
 		}
-		v.runBlocking(func() (err error) {
-			if err = v.readBlocks(head); err == nil && head.PendingSnapshot != "" && head.PendingSnapshot != snapshot.GetName() {
-				snapshot, err = v.readSnapshot(head, snapshot)
-			}
-			return err
-		}, func(err error) { v.finishReadBack(head, snapshot, err) })
-	})
-}
-
-// checkChainHash calls done on the loop, with an error unless head ends in one of the cluster's own blocks.
-func (v *verifier) checkChainHash(head *location.Head, done func(error)) {
-	if head.Height == 0 {
-		done(nil)
-		return
-	}
-	v.readEntry(head.Height, func(entry *block.Entry, _ block.Hash, err error) {
-		if err == nil && entry.ChainHash.String() != head.ChainHash {
-			err = fmt.Errorf("%s has chain hash %s at height %d, but the cluster has %s", v.location, head.ChainHash, head.Height, entry.ChainHash)
-		}
-		done(err)
-	})
+		return err
+	}, func(err error) { v.finishReadBack(head, snapshot, err) })
 }
 
 // readBlocks runs off the loop.

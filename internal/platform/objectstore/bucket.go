@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"net/url"
@@ -154,17 +153,29 @@ func (b *bucketStore) ReadRange(ctx context.Context, name string, offset int64, 
 		return nil, err
 	}
 	data, err := b.downloadObject(ctx, name, options)
+	if err == nil && len(data) < size || hasErrorCode(err, minio.InvalidRange) {
+		return nil, ErrTruncated
+	}
 	if err == nil && len(data) != size {
-		return nil, fmt.Errorf("the response has %d bytes from offset %d, expected %d: %w", len(data), offset, size, io.ErrUnexpectedEOF)
+		return nil, fmt.Errorf("the response has %d bytes from offset %d, expected %d", len(data), offset, size)
 	}
 	return data, err
 }
+
+// hasErrorCode reports whether err is an S3 error document with code. minio-go also derives a code from the HTTP status
+// of any other response, such as a proxy's 404, which says nothing about the object.
+func hasErrorCode(err error, code string) bool {
+	response, _ := errors.AsType[minio.ErrorResponse](err)
+	return response.Code == code && response.XMLName.Local != ""
+}
+
+func isAccessDenied(err error) bool { return hasErrorCode(err, minio.AccessDenied) }
 
 // downloadObject repeats a download whose body is cut. minio-go repeats only a request that gets no response.
 func (b *bucketStore) downloadObject(ctx context.Context, name string, options minio.GetObjectOptions) ([]byte, error) {
 	for attempt := 1; ; attempt++ {
 		body, info, _, err := b.client.GetObject(ctx, b.bucket, path.Join(b.prefix, name), options)
-		if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		if hasErrorCode(err, minio.NoSuchKey) {
 			return nil, ErrNotFound
 		} else if err != nil {
 			return nil, err

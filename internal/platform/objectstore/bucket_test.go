@@ -105,3 +105,24 @@ func TestConflictingCreationIsRepeated(t *testing.T) {
 		t.Errorf("after %d conflicts the error is %v, expected the last conflict", maxAttempts, err)
 	}
 }
+
+func TestOnlyAnErrorDocumentDescribesAnObject(t *testing.T) {
+	for status, test := range map[int]struct {
+		code       string
+		isDefinite func(error) bool
+	}{
+		http.StatusNotFound:                     {"NoSuchKey", func(err error) bool { return errors.Is(err, ErrNotFound) }},
+		http.StatusRequestedRangeNotSatisfiable: {"InvalidRange", func(err error) bool { return errors.Is(err, ErrTruncated) }},
+		http.StatusForbidden:                    {"AccessDenied", IsWriteProtected},
+	} {
+		for body, expected := range map[string]bool{"": false, "<html><body>proxy</body></html>": false, "<Error><Code>" + test.code + "</Code></Error>": true} {
+			bucket := openTestBucket(t, time.Minute, func(writer http.ResponseWriter, _ *http.Request) {
+				writer.WriteHeader(status)
+				_, _ = io.WriteString(writer, body)
+			})
+			if _, err := bucket.ReadRange(t.Context(), "name", 1, 2); err == nil || test.isDefinite(err) != expected {
+				t.Errorf("status %d with body %q gives the error %v, expected a definite one: %t", status, body, err, expected)
+			}
+		}
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -23,6 +24,8 @@ const (
 	temporaryPrefix = "."
 	// claimPrefix and claimFileName belong to createWithoutLink.
 	claimPrefix, claimFileName = temporaryPrefix + "claim-", "data"
+	// ownerDirectory is created by a location's first writer, whereas the location itself may be a mount point of root.
+	ownerDirectory = "manifests"
 )
 
 type directoryStore string
@@ -53,7 +56,7 @@ func (d directoryStore) createWithoutLink(name string, data []byte) error {
 	parent := filepath.Dir(filepath.Join(string(d), name))
 	staging, claim := filepath.Join(parent, temporaryPrefix+rand.Text()), filepath.Join(parent, claimPrefix+filepath.Base(name))
 	defer os.RemoveAll(staging)
-	if err := directoryStore(staging).publishObject(claimFileName, data, os.Rename); err != nil {
+	if err := d.publishObject(path.Join(path.Dir(name), filepath.Base(staging), claimFileName), data, os.Rename); err != nil {
 		return err
 	}
 	claimErr := os.Rename(staging, claim)
@@ -77,7 +80,7 @@ func (d directoryStore) publishObject(name string, data []byte, publish func(tem
 	}
 	target := filepath.Join(string(d), name)
 	directory := filepath.Dir(target)
-	if err := createDirectories(directory); err != nil {
+	if err := d.createDirectories(directory); err != nil {
 		return err
 	}
 	temporary := filepath.Join(directory, temporaryPrefix+rand.Text())
@@ -85,6 +88,9 @@ func (d directoryStore) publishObject(name string, data []byte, publish func(tem
 		_, err := writer.Write(data)
 		return err
 	})
+	if err == nil {
+		err = d.assignOwner(temporary)
+	}
 	if err == nil {
 		err = publish(temporary, target)
 	}
@@ -95,14 +101,42 @@ func (d directoryStore) publishObject(name string, data []byte, publish func(tem
 }
 
 // createDirectories creates directory and its missing ancestors, durably.
-func createDirectories(directory string) error {
+func (d directoryStore) createDirectories(directory string) error {
 	if _, err := os.Stat(directory); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err := createDirectories(filepath.Dir(directory)); err != nil {
+	if err := d.createDirectories(filepath.Dir(directory)); err != nil {
 		return err
 	}
-	return disk.CreateDirectory(vfs.Default, directory)
+	if err := disk.CreateDirectory(vfs.Default, directory); err != nil {
+		return err
+	}
+	if err := d.assignOwner(directory); err != nil {
+		return errors.Join(err, os.Remove(directory))
+	}
+	return nil
+}
+
+// assignOwner gives a new file or directory to the location's user, who could not read it otherwise. That is the owner of
+// ownerDirectory. Until that exists, root writes for the owner of the location itself, and other users for themselves.
+func (d directoryStore) assignOwner(newPath string) error {
+	reference, err := os.Stat(filepath.Join(string(d), ownerDirectory))
+	if errors.Is(err, fs.ErrNotExist) || newPath == filepath.Join(string(d), ownerDirectory) {
+		if reference, err = os.Stat(string(d)); errors.Is(err, fs.ErrNotExist) || os.Geteuid() != 0 {
+			return nil
+		}
+	}
+	// A file system may map users, so the process's user ID does not tell who owns newPath.
+	created, createdErr := os.Lstat(newPath)
+	if err = cmp.Or(err, createdErr); err != nil {
+		return err
+	}
+	owner := reference.Sys().(*syscall.Stat_t)
+	if created.Sys().(*syscall.Stat_t).Uid != owner.Uid && os.Lchown(newPath, int(owner.Uid), int(owner.Gid)) != nil {
+		return fmt.Errorf("%s belongs to user %d, who could not read what user %d writes: run as that user, or change the owner of the whole directory",
+			d, owner.Uid, os.Geteuid())
+	}
+	return nil
 }
 
 func (d directoryStore) ReadObject(_ context.Context, name string) ([]byte, error) {
@@ -134,6 +168,9 @@ func (d directoryStore) ReadRange(_ context.Context, name string, offset int64, 
 	defer file.Close()
 	data := make([]byte, size)
 	_, err = io.ReadFull(io.NewSectionReader(file.(io.ReaderAt), offset, int64(size)), data)
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return nil, ErrTruncated
+	}
 	return data, err
 }
 

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 )
 
@@ -18,7 +19,15 @@ var (
 	ErrNotFound = fs.ErrNotExist
 	// ErrExists means that CreateObject has found an object of that name.
 	ErrExists = fs.ErrExist
+	// ErrTruncated means that the store has answered, and the object ends before the requested range does.
+	ErrTruncated = errors.New("the object ends before the requested range")
 )
+
+// IsWriteProtected reports whether err, the result of a write, is a refusal by the store itself. A failure or a proxy's
+// refusal is none.
+func IsWriteProtected(err error) bool {
+	return errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || isAccessDenied(err)
+}
 
 // Store holds objects under slash-separated names. It is safe for concurrent use.
 type Store interface {
@@ -27,7 +36,7 @@ type Store interface {
 	// CreateObject is WriteObject, but never replaces. After a retry, ErrExists may be about the call's own object.
 	CreateObject(ctx context.Context, name string, data []byte) error
 	ReadObject(ctx context.Context, name string) ([]byte, error)
-	// ReadRange returns exactly size bytes from offset.
+	// ReadRange returns exactly size bytes from offset, or an error.
 	ReadRange(ctx context.Context, name string, offset int64, size int) ([]byte, error)
 	// ListChildren returns the objects and subdirectories in directory.
 	ListChildren(ctx context.Context, directory string) (Listing, error)

@@ -32,7 +32,8 @@ func VerifySnapshots(ctx context.Context, head *location.Head, report ProgressFu
 			isVerified[name], name = true, snapshot.GetPrevious()
 		}
 	}
-	return nil
+	_, err = head.ReadChainState(ctx, head.ChainState) // The next writer starts from it.
+	return err
 }
 
 // verifySnapshot reads the objects that snapshot adds to the previous one.

@@ -17,6 +17,7 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/cluster/config"
 	"github.com/pollard-pay/pollard/internal/cluster/genesis"
+	"github.com/pollard-pay/pollard/internal/history/liveness"
 	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/state"
@@ -56,6 +57,8 @@ type restorer struct {
 	// snapshot is nil if the restore starts from the genesis. coldParentHash precedes its height.
 	snapshot       *wire.HistorySnapshot
 	coldParentHash block.Hash
+	// claim is nil for a read-only copy.
+	claim *takeover
 }
 
 // CreateCluster rebuilds the chain up to Height into a new cluster in directory, which the caller has locked. The
@@ -73,7 +76,7 @@ func CreateCluster(ctx context.Context, directory string, options Options) (_ *c
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(r.workDirectory)) }()
 	settings := r.Head.Settings
-	return config.Create(directory, config.CreateOptions{
+	cluster, err := config.Create(directory, config.CreateOptions{
 		Topology: options.Topology, ShardCount: int(r.genesis.GetShardCount()),
 		ProofTime: settings.ProofTime, ProofIterations: settings.ProofIterations, MaxBlocksPerProof: settings.MaxBlocksPerProof,
 		BuildGenesis: func(staged *config.Cluster, chainConfig *wire.Config) (*wire.Genesis, error) {
@@ -89,7 +92,18 @@ func CreateCluster(ctx context.Context, directory string, options Options) (_ *c
 			}
 			return r.copyStores(ctx, process.Name, dataDirectory)
 		},
+		BeforeCommit: func() error {
+			// The removal frees the space for the cluster's last file.
+			if err := os.RemoveAll(r.workDirectory); err != nil || r.claim == nil || !r.claim.isProbed {
+				return err
+			}
+			return r.claim.changeOwner(ctx, r.describeCluster())
+		},
 	})
+	if err != nil && r.claim != nil && r.claim.mayHaveFenced {
+		err = fmt.Errorf("%w; the location may have been taken over: repeat the restore, or run 'pollard cluster set-history --reclaim' on the old cluster", err)
+	}
+	return cluster, err
 }
 
 func (r *restorer) clearWorkDirectory() error {
@@ -103,7 +117,7 @@ func (r *restorer) restoreChain(ctx context.Context, clusterDirectory string) er
 			return err
 		}
 		if r.snapshot != nil {
-			r.continueHistory(r.Head)
+			r.continueHistory(r.Head.Number)
 		}
 		r.startGeneration(block.ReadOnlyGeneration)
 		return nil
@@ -112,27 +126,39 @@ func (r *restorer) restoreChain(ctx context.Context, clusterDirectory string) er
 	if err != nil {
 		return err
 	}
+	r.claim = claim
 	// A cluster that does not continue the location must not depend on it.
 	continuesLocation := claim.isProbed && r.Height == r.Head.Height
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return claim.waitForSilence(groupContext) })
-	group.Go(func() error { return r.rebuildData(groupContext, clusterDirectory, continuesLocation) })
+	group.Go(func() error {
+		if err := r.rebuildData(groupContext, clusterDirectory, continuesLocation); err != nil {
+			return err
+		}
+		return r.checkOldClusterStopped(groupContext)
+	})
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	snapshot := r.snapshot
-	if !continuesLocation && r.Head.Snapshot != "" {
-		snapshot = &wire.HistorySnapshot{Name: r.Head.Snapshot}
-	}
-	head, err := claim.finish(ctx, snapshot)
-	if err != nil {
-		return err
+	if r.Head.Owner == nil {
+		if err := claim.recordGeneration(ctx, r.describeCluster()); err != nil {
+			return err
+		}
 	}
 	if continuesLocation {
-		r.continueHistory(head)
+		r.continueHistory(claim.head.Number + 1) // The takeover follows the probe, or fails.
 	}
 	r.startGeneration(claim.generation)
 	return nil
+}
+
+func (r *restorer) describeCluster() location.RestoredCluster {
+	config := r.genesis.GetConfig()
+	restored := location.RestoredCluster{Height: r.Height, Snapshot: r.snapshot, Endpoints: liveness.ListEndpoints(config)}
+	if config.GetHistory() == nil && r.Head.Snapshot != "" {
+		restored.Snapshot = &wire.HistorySnapshot{Name: r.Head.Snapshot}
+	}
+	return restored
 }
 
 // startGeneration gives state the new cluster's configuration, with what that keeps of the old one.

@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -211,5 +212,56 @@ func TestOnlyTheTipOfAWritableLocationIsContinued(t *testing.T) {
 				t.Errorf("got %q, expected %q", actual, test.expected)
 			}
 		})
+	}
+}
+
+func TestFailedWriteIsNotTakenForWriteProtection(t *testing.T) {
+	t.Parallel()
+	for _, owner := range []*block.Generation{nil, new(block.Generation)} {
+		objects := newLocation(t, owner)
+		var hasFailed atomic.Bool
+		objects.Hook = func(operation objectstoretest.Operation, name string) error {
+			if operation == objectstoretest.BeforeWrite && strings.HasPrefix(name, "manifests/") && !hasFailed.Swap(true) {
+				return errors.New("injected failure")
+			}
+			return nil
+		}
+		if _, _, err := restoreConfig(t, objects, Options{Generation: 7}); !strings.Contains(fmt.Sprint(err), "injected failure") {
+			t.Errorf("with an owner: %t, the error is %v, expected the failed write", owner != nil, err)
+		}
+	}
+}
+
+func TestRestoreThatFailsWhileWritingTheClusterFencesNothing(t *testing.T) {
+	t.Parallel()
+	objects := newLocation(t, new(block.Generation))
+	head, err := location.Open(t.Context(), objects)
+	requireNoError(t, err)
+	topology, err := config.NewLocalTopology(config.LocalOptions{NodeCount: 3, ReplicaCount: 3, ProverCount: 1, BasePort: config.DefaultBasePort})
+	requireNoError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	_, restoreErr := CreateCluster(ctx, t.TempDir(), Options{Head: head, Height: head.Height, Topology: topology, Progress: func(action string, _, _ block.Height) {
+		if strings.HasPrefix(action, "Gave ") {
+			cancel()
+		}
+	}})
+	head, err = location.Open(t.Context(), objects)
+	if requireNoError(t, err); !errors.Is(restoreErr, context.Canceled) || *head.Owner != 0 {
+		t.Errorf("the restore has the error %v and the location the owner %d, expected a cancellation and 0", restoreErr, *head.Owner)
+	}
+}
+
+// unconditionalStore is a server that ignores If-None-Match.
+type unconditionalStore struct{ objectstore.Store }
+
+func (s unconditionalStore) CreateObject(ctx context.Context, name string, data []byte) error {
+	return s.WriteObject(ctx, name, data)
+}
+
+func TestTakeoverNeedsConditionalWrites(t *testing.T) {
+	t.Parallel()
+	if _, _, err := restoreConfig(t, unconditionalStore{newLocation(t, new(block.Generation))}, Options{}); !strings.Contains(fmt.Sprint(err), "If-None-Match") {
+		t.Errorf("the error is %v, expected it to name If-None-Match", err)
 	}
 }

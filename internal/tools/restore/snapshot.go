@@ -48,14 +48,14 @@ func (r *restorer) installSnapshot(ctx context.Context, snapshot *wire.HistorySn
 	return err
 }
 
-// continueHistory makes the new cluster use the location of head. All that its snapshot covers is cold from the start.
-func (r *restorer) continueHistory(head *location.Head) {
-	config := r.genesis.GetConfig()
+// continueHistory makes the new cluster use the location, from the manifest verifiedNumber. All that its snapshot covers is cold from the start.
+func (r *restorer) continueHistory(verifiedNumber uint64) {
+	head, config := r.Head, r.genesis.GetConfig()
 	history := &wire.HistoryConfig{Location: head.Objects().String(), RetentionMicros: uint64(head.Settings.LocalRetention.Microseconds())}
 	if config.History = history; r.snapshot == nil {
 		return
 	}
-	history.VerifiedManifest, history.VerifiedHeight, history.Snapshot = head.Number, uint64(r.Height), r.snapshot
+	history.VerifiedManifest, history.VerifiedHeight, history.Snapshot = verifiedNumber, uint64(r.Height), r.snapshot
 	history.ColdHeight, history.ColdTimestamp, history.ColdParentHash = r.snapshot.GetHeight(), r.snapshot.GetTimestamp(), r.coldParentHash[:]
 	config.ArchiveLocation, config.ArchivedHeight = history.GetLocation(), history.GetColdHeight()
 }

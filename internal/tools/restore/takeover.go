@@ -4,17 +4,23 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
+	"github.com/pollard-pay/pollard/internal/history/liveness"
 	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
-	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/platform/objectstore"
 )
 
-const probePollInterval = 250 * time.Millisecond
+const (
+	probePollInterval = 250 * time.Millisecond
+	liveClusterAdvice = "stop every process of that cluster first, or pass --read-only for a copy that takes no payments"
+)
 
 // takeover gets a restore its generation, and fences the old cluster. The probe runs while the data is rebuilt, and
-// the location changes hands only afterwards, so a restore that fails or is refused stops nothing.
+// the location changes hands only once every process's data is durable, so a restore that fails or is refused stops nothing.
 type takeover struct {
 	// head is the newest one that the restore knows, and has the blocks that it restores.
 	head       *location.Head
@@ -24,7 +30,9 @@ type takeover struct {
 	isExplicit bool
 	// isProbed means that the location has an owner, and has accepted the probe.
 	isProbed bool
-	warn     func(string)
+	// mayHaveFenced means that the manifest which changes the owner may have been written.
+	mayHaveFenced bool
+	warn          func(string)
 }
 
 // beginTakeover chooses the generation, and probes the owner if the location has one.
@@ -32,6 +40,11 @@ func beginTakeover(ctx context.Context, options *Options, shardCount int) (_ *ta
 	t := &takeover{head: options.Head, shardCount: shardCount, isExplicit: options.Generation != 0, warn: options.Warn}
 	if t.generation, err = t.head.ChooseGeneration(options.Generation, shardCount); err != nil || t.head.Owner == nil {
 		return t, err
+	}
+	if err := location.CheckConditionalWrites(ctx, t.head.Objects()); errors.Is(err, location.ErrUnconditionalWrites) {
+		return nil, fmt.Errorf("%w, or restore from a copy of its objects", err)
+	} else if err != nil && !objectstore.IsWriteProtected(err) {
+		return nil, err
 	}
 	probe, err := t.head.Probe(ctx)
 	if err == nil {
@@ -41,15 +54,17 @@ func beginTakeover(ctx context.Context, options *Options, shardCount int) (_ *ta
 }
 
 func (t *takeover) newLiveError() error {
-	return fmt.Errorf("a live cluster or another restore is writing to %s: stop every process of that cluster first, or pass --read-only for a copy that takes no payments",
-		t.head.Objects())
+	return fmt.Errorf("a live cluster or another restore is writing to %s: %s", t.head.Objects(), liveClusterAdvice)
 }
 
 func (t *takeover) explainWriteError(err error) error {
 	switch {
 	case errors.Is(err, location.ErrConflict):
 		return t.newLiveError()
-	case err == nil || t.isExplicit && !t.isProbed:
+	case t.isProbed || !objectstore.IsWriteProtected(err):
+		return err
+	case t.isExplicit:
+		t.warn(fmt.Sprintf("The location does not record generation %d, and the old cluster is not fenced: %v", t.generation, err))
 		return nil
 	default:
 		return fmt.Errorf("record generation %d: %w; for a location that cannot be written, pass --generation with a number that no restore of this ledger has had",
@@ -73,28 +88,50 @@ func (t *takeover) waitForSilence(ctx context.Context) error {
 	return nil
 }
 
-// finish returns the head that records the generation, or nil if the location cannot be written.
-func (t *takeover) finish(ctx context.Context, snapshot *wire.HistorySnapshot) (*location.Head, error) {
-	head, err := t.head.TakeOver(ctx, t.generation, snapshot)
-	// Without an owner, the other writer is a backup or another restore, and neither is an obstacle.
-	for errors.Is(err, location.ErrConflict) && t.head.Owner == nil {
+// changeOwner fences the old cluster. The probe must have been written.
+func (t *takeover) changeOwner(ctx context.Context, restored location.RestoredCluster) error {
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	_, err := t.head.TakeOver(ctx, t.generation, restored)
+	t.mayHaveFenced = !errors.Is(err, location.ErrConflict)
+	return t.explainWriteError(err)
+}
+
+// recordGeneration is for a location without an owner, and may choose another generation.
+func (t *takeover) recordGeneration(ctx context.Context, restored location.RestoredCluster) error {
+	_, err := t.head.TakeOver(ctx, t.generation, restored)
+	// The other writer is a backup or another restore, and neither is an obstacle.
+	for errors.Is(err, location.ErrConflict) {
 		if t.head, err = t.head.Refresh(ctx); err != nil {
-			return nil, err
+			return err
 		}
 		if t.head.Owner != nil {
-			return nil, t.newLiveError()
+			return t.newLiveError()
 		}
 		if !t.isExplicit {
 			t.generation = 0
 		}
 		if t.generation, err = t.head.ChooseGeneration(t.generation, t.shardCount); err != nil {
-			return nil, err
+			return err
 		}
-		head, err = t.head.TakeOver(ctx, t.generation, snapshot)
+		_, err = t.head.TakeOver(ctx, t.generation, restored)
 	}
-	if fatal := t.explainWriteError(err); fatal != nil || err == nil {
-		return head, fatal
+	return t.explainWriteError(err)
+}
+
+// checkOldClusterStopped returns an error if a node that may accept operations answers at an address that the backup
+// records. That also finds a cluster that no probe reaches.
+func (r *restorer) checkOldClusterStopped(ctx context.Context) error {
+	endpoints := slices.Concat(r.Head.Endpoints, liveness.ListEndpoints(r.state.Config))
+	// The nodes may have moved after the restored height.
+	if recent, err := r.Head.ReadChainState(ctx, r.Head.ChainState); err == nil {
+		endpoints = append(endpoints, liveness.ListEndpoints(recent.Config)...)
+	} else if !errors.Is(err, location.ErrDamaged) {
+		return err
 	}
-	t.warn(fmt.Sprintf("The location does not record generation %d, and the old cluster is not fenced: %v", t.generation, err))
-	return nil, nil
+	if live := liveness.FindWritable(ctx, endpoints, r.Head.ChainID); len(live) > 0 {
+		return fmt.Errorf("a live cluster of this ledger answers at %s: %s", strings.Join(live, ", "), liveClusterAdvice)
+	}
+	return context.Cause(ctx)
 }

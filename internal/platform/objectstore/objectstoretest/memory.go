@@ -3,7 +3,6 @@ package objectstoretest
 
 import (
 	"context"
-	"io"
 	"maps"
 	"slices"
 	"strings"
@@ -120,7 +119,7 @@ func (m *Memory) ReadRange(_ context.Context, name string, offset int64, size in
 	case !exists:
 		return nil, objectstore.ErrNotFound
 	case int(offset)+size > len(data):
-		return nil, io.ErrUnexpectedEOF
+		return nil, objectstore.ErrTruncated
 	case size >= 0:
 		data = data[offset:][:size]
 	}

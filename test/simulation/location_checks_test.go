@@ -1,0 +1,106 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/history/location"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+// waitForIdleLocation stops the clients, and returns the last manifest that the cluster then writes.
+func (s *simulation) waitForIdleLocation() *location.Head {
+	s.areClientsStopped = true
+	s.runFor(30 * time.Second) // Open holds expire.
+	s.requireExpiry()
+	s.runFor(3 * time.Second)
+	return s.openLocation()
+}
+
+func (s *simulation) waitForHistory(expected string, isReached func(*wire.HistoryConfig) bool) {
+	s.waitUntilResolved(func() string {
+		if s.observeNodes(); !isReached(s.config.GetHistory()) {
+			return fmt.Sprintf("the history is %v, expected %s", s.config.GetHistory(), expected)
+		}
+		return ""
+	})
+}
+
+// deleteObjects removes the objects that start with prefix, and returns a function that puts them back.
+func (s *simulation) deleteObjects(prefix string) func() {
+	saved := s.location.Copy(locationName)
+	for _, name := range saved.ListNames(prefix) {
+		s.location.DeleteObject(name)
+	}
+	return func() {
+		for _, name := range saved.ListNames(prefix) {
+			data, _ := saved.ReadObject(context.Background(), name) // Without hooks, no request fails.
+			_ = s.location.WriteObject(context.Background(), name, data)
+		}
+	}
+}
+
+func TestProbeIsAnsweredFromTheManifestAlone(t *testing.T) {
+	runLocationScenario(t, func(s *simulation) {
+		head := s.waitForIdleLocation()
+		defer s.deleteObjects("chain/")() // No writer can be opened.
+		probe, err := head.Probe(context.Background())
+		if s.runFor(time.Second); err != nil || s.openLocation().Number == probe.Number {
+			s.failf("no node has answered the probe, with error %v", err)
+		}
+	})
+}
+
+func TestClusterThatLacksAnUploadedBlockIsFenced(t *testing.T) {
+	for name, heightOffset := range map[string]int{"location ahead": 5, "same height": 0, "cluster ahead": -1} {
+		t.Run(name, func(t *testing.T) {
+			runLocationScenario(t, func(s *simulation) {
+				diverged, err := s.waitForIdleLocation().Amend(context.Background(), func(next *location.Manifest) {
+					next.Height, next.ChainHash = block.Height(int(next.Height)+heightOffset), strings.Repeat("0", len(next.ChainHash))
+				})
+				s.runFor(2 * time.Second)
+				if s.observeNodes(); err != nil || !s.config.GetHistory().GetIsFenced() || s.openLocation().Number != diverged.Number {
+					s.failf("the history is %v at manifest %d, with error %v, expected fencing and no upload", s.config.GetHistory(), s.openLocation().Number, err)
+				}
+				s.hasLocation = false
+			}, func(p *parameters) { p.localRetention = time.Hour })
+		})
+	}
+}
+
+func TestIdleClusterExpiresNothingThatTheLocationHasLost(t *testing.T) {
+	for name, prefix := range map[string]string{"all objects": "", "chunks": "blocks/", "snapshots": "snapshots/"} {
+		t.Run(name, func(t *testing.T) {
+			const retention = 20 * time.Second
+			runLocationScenario(t, func(s *simulation) {
+				s.runFor(retention/2 - s.Now())
+				s.areClientsStopped = true
+				s.waitForHistory("a snapshot", func(history *wire.HistoryConfig) bool { return history.GetSnapshot() != nil })
+				undo := s.deleteObjects(prefix)
+				s.runFor(500 * time.Millisecond) // A proposal may be in flight.
+				coldHeight := s.getColdHeight()
+				if s.runFor(retention); s.getColdHeight() != coldHeight || uint64(coldHeight) == s.config.GetHistory().GetSnapshot().GetHeight() {
+					s.failf("the history is %v, expected the cold height to stay at %d, below the snapshot", s.config.GetHistory(), coldHeight)
+				}
+				undo()
+				s.waitForColdHeight(coldHeight + 1)
+			}, func(p *parameters) { p.localRetention = retention })
+		})
+	}
+}
+
+func TestIdleClusterReportsAnEmptiedLocation(t *testing.T) {
+	const message = "a history task failed and will be retried"
+	runLocationScenario(t, func(s *simulation) {
+		s.waitForIdleLocation()
+		previousCount := s.coverage[message]
+		defer s.deleteObjects("")()
+		if s.runFor(5 * time.Second); s.coverage[message] < previousCount+len(s.nodes) {
+			s.failf("%d nodes have reported %d failures, expected one each", len(s.nodes), s.coverage[message]-previousCount)
+		}
+	})
+}
