@@ -104,3 +104,35 @@ func TestIdleClusterReportsAnEmptiedLocation(t *testing.T) {
 		}
 	})
 }
+
+// truncateNewestManifest damages that manifest, as a power failure can.
+func (s *simulation) truncateNewestManifest() {
+	names := s.location.ListNames("manifests/numbered/")
+	_ = s.location.WriteObject(context.Background(), names[len(names)-1], nil) // Without hooks, no request fails.
+}
+
+func TestRestartedClusterUploadsPastADamagedManifest(t *testing.T) {
+	runLocationScenario(t, func(s *simulation) {
+		damaged := s.waitForIdleLocation()
+		s.truncateNewestManifest()
+		s.crash(s.nodes...)()
+		if s.runFor(15 * time.Second); s.openLocation().Number <= damaged.Number || s.openLocation().Height < damaged.Height {
+			s.failf("manifest %d of height %d has no successor", damaged.Number, damaged.Height)
+		}
+	}, func(p *parameters) { p.localRetention = time.Hour })
+}
+
+func TestDamagedSuccessorOfAProbeFences(t *testing.T) {
+	runLocationScenario(t, func(s *simulation) {
+		probe, err := s.waitForIdleLocation().Probe(context.Background())
+		if err == nil {
+			_, err = probe.TakeOver(context.Background(), 1, location.RestoredCluster{})
+		}
+		s.truncateNewestManifest()
+		s.runFor(5 * time.Second)
+		if s.observeNodes(); err != nil || !s.config.GetHistory().GetIsFenced() || uint64(len(s.location.ListNames("manifests/numbered/"))) != probe.Number+1 {
+			s.failf("the history is %v with error %v, expected fencing and no upload", s.config.GetHistory(), err)
+		}
+		s.hasLocation = false
+	})
+}

@@ -485,7 +485,7 @@ func (*SetArchiveResponse) Descriptor() ([]byte, []int) {
 type SetHistoryRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Settings *HistorySettings       `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
-	// Takes the location back from a restored cluster that has uploaded no block, and ends the fencing.
+	// Takes the location back from a restored cluster that has uploaded no client's operation, and ends the fencing.
 	Reclaim       bool `protobuf:"varint,2,opt,name=reclaim,proto3" json:"reclaim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -73,14 +73,15 @@ func (s *BackupService) prepareLocation(ctx context.Context, target string, shou
 	if err != nil {
 		return nil, err
 	}
-	generation := view.Generation()
-	err = head.CheckContinuation(location.Cluster{
-		ChainID: view.ChainID.String(), Height: view.Height, Generation: generation,
+	cluster := location.Cluster{
+		ChainID: view.ChainID.String(), Height: view.Height, Generation: view.Generation(),
 		ReadChainHash: func(height block.Height) (string, error) { return s.readChainHash(ctx, view, height) },
-	})
+	}
+	if shouldReclaim && head.IsOwnedByOther(cluster.Generation) {
+		return head.Reclaim(ctx, cluster)
+	}
+	err = head.CheckContinuation(cluster)
 	switch isTakenOver := errors.Is(err, location.ErrTakenOver); {
-	case isTakenOver && shouldReclaim:
-		return head.Amend(ctx, func(next *location.Manifest) { next.Owner = &generation })
 	case err != nil && !isTakenOver:
 		return nil, err
 	case !shouldReclaim && (isTakenOver || view.Config.GetHistory().GetIsFenced()):
@@ -89,10 +90,13 @@ func (s *BackupService) prepareLocation(ctx context.Context, target string, shou
 	return head, location.CheckConditionalWrites(ctx, objects)
 }
 
-// continueHistory keeps what config records as verified if head has it, and otherwise starts anew. It returns an error
-// if that would lose blocks which the nodes have deleted.
+// continueHistory keeps what config records as verified if head has it, and otherwise goes back to the location's own
+// snapshot, or starts anew. It returns an error if that would lose blocks which the nodes have deleted.
 func continueHistory(ctx context.Context, config *wire.Config, head *location.Head) error {
 	history, objects := config.GetHistory(), head.Objects()
+	if history != nil {
+		history.FirstOwnedManifest = min(history.GetFirstOwnedManifest(), head.Number) // A later takeover must fence.
+	}
 	if number := history.GetVerifiedManifest(); number != 0 {
 		verified, err := location.OpenManifest(ctx, objects, number)
 		if snapshot := history.GetSnapshot(); err == nil && snapshot != nil {
@@ -105,8 +109,18 @@ func continueHistory(ctx context.Context, config *wire.Config, head *location.He
 			return err
 		}
 	}
+	if chain.GetColdHeight(config) > 0 {
+		base, snapshot, err := head.FindVerifiedBase(ctx, history, block.Height(config.GetArchivedHeight()))
+		if err != nil {
+			return err
+		}
+		if base != nil {
+			history.VerifiedManifest, history.VerifiedHeight, history.Snapshot, history.DamagedManifest = base.Number, uint64(base.Height), snapshot, 0
+			return nil
+		}
+	}
 	if chain.GetColdHeight(config) > 0 || uint64(head.Height) < config.GetArchivedHeight() {
-		return fmt.Errorf("the blocks up to height %d are only in %s: copy all its objects to %s first", config.GetArchivedHeight(), config.GetArchiveLocation(), objects)
+		return fmt.Errorf("the blocks up to height %d, or their snapshot, are only in %s: copy all its objects to %s first", config.GetArchivedHeight(), config.GetArchiveLocation(), objects)
 	}
 	config.History = &wire.HistoryConfig{IsFenced: history.GetIsFenced()}
 	return nil

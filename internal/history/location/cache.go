@@ -11,7 +11,8 @@ import (
 // entryOverheadBytes approximates the memory of a cache entry apart from its value.
 const entryOverheadBytes = 320
 
-// cacheKey names a range of an object. A size of -1 is the object's decoded content.
+// cacheKey names a range of an object. A size of -1 is the object's decoded content. Without a name, it is the
+// block whose height is offset.
 type cacheKey struct {
 	name   string
 	offset int64

@@ -10,6 +10,8 @@ import (
 // ErrTakenOver means that a restored cluster owns the location.
 var ErrTakenOver = errors.New("a restored cluster has taken the location over")
 
+var errDiverged = errors.New("their histories have diverged: use another location")
+
 // Cluster describes a cluster that is about to write to a location.
 type Cluster struct {
 	ChainID    string
@@ -39,8 +41,7 @@ func (h *Head) CheckContinuation(cluster Cluster) error {
 	}
 	switch {
 	case chainHash != h.ChainHash:
-		return fmt.Errorf("the cluster does not have the block at height %d of the backup in %s, so their histories have diverged: use another location",
-			h.Height, h.objects)
+		return fmt.Errorf("the cluster does not have the block at height %d of the backup in %s, so %w", h.Height, h.objects, errDiverged)
 	case h.IsOwnedByOther(cluster.Generation):
 		return fmt.Errorf("%w: %s belongs to generation %d, and this cluster has generation %d", ErrTakenOver, h.objects, *h.Owner, cluster.Generation)
 	}

@@ -23,7 +23,9 @@ const (
 // Head is a location as one manifest describes it. It is immutable, and its methods block.
 type Head struct {
 	Manifest
-	objects objectstore.Store
+	// IsDamaged means that the manifest of Number is unreadable, and that the other fields are those of its predecessor.
+	IsDamaged bool
+	objects   objectstore.Store
 	// legacyOrigin is set for a manifest of format 1, which holds its origin itself.
 	legacyOrigin *Origin
 }
@@ -47,6 +49,25 @@ func OpenOrEmpty(ctx context.Context, objects objectstore.Store) (*Head, error) 
 		return &Head{objects: objects}, nil
 	}
 	return head, err
+}
+
+// OpenBeforeDamage is Open, but stands in for a damaged newest manifest with its predecessor. A takeover always follows
+// a probe, so the owner is still the result's unless that has IsProbe, or the location was reclaimed.
+func OpenBeforeDamage(ctx context.Context, objects objectstore.Store) (*Head, error) {
+	number, err := findNewestNumber(ctx, objects, manifestDirectory, "", manifestDepth)
+	if err != nil || number <= 1 {
+		return OpenOrEmpty(ctx, objects)
+	}
+	head, err := OpenManifest(ctx, objects, number)
+	if !errors.Is(err, ErrDamaged) {
+		return head, err
+	}
+	previous, previousErr := OpenManifest(ctx, objects, number-1)
+	if previousErr != nil {
+		return nil, err
+	}
+	previous.Number, previous.IsDamaged = number, true
+	return previous, nil
 }
 
 // IsEmpty reports whether the location holds no backup.
@@ -82,16 +103,21 @@ func (h *Head) Refresh(ctx context.Context) (*Head, error) {
 }
 
 // CheckStored returns an error unless the location still has h's manifest, which Refresh does not read. The error wraps
-// ErrDamaged if that is missing, damaged or replaced.
+// ErrDamaged if that is missing or replaced. A damaged checksum is none, since the next manifest supersedes it.
 func (h *Head) CheckStored(ctx context.Context) error {
 	if h.Number == 0 {
 		return nil
 	}
-	stored, err := OpenManifest(ctx, h.objects, h.Number)
-	if err == nil && (stored.ChainHash != h.ChainHash || stored.Nonce != h.Nonce) {
+	switch stored, err := readManifest(ctx, h.objects, h.Number); {
+	case errors.Is(err, objectstore.ErrNotFound):
+		return newMissingError(h.objects, formatManifestName(h.Number))
+	case errors.Is(err, ErrDamaged):
+		return nil
+	case err == nil && (stored.ChainHash != h.ChainHash || stored.Nonce != h.Nonce):
 		return newDamageError(h.objects, formatManifestName(h.Number), "its content has changed")
+	default:
+		return err
 	}
-	return err
 }
 
 // Amend creates the next manifest, which is h's as change modifies it. It returns ErrConflict unless h is the newest.
@@ -119,12 +145,7 @@ func (h *Head) prepareSuccessor(ctx context.Context, next *Manifest) (err error)
 		return writeVersionMarker(ctx, h.objects)
 	}
 	// A directory whose file system is no longer mounted accepts writes. They must not continue the sequence there.
-	if _, err = readManifest(ctx, h.objects, h.Number); errors.Is(err, objectstore.ErrNotFound) {
-		return newMissingError(h.objects, formatManifestName(h.Number))
-	} else if errors.Is(err, ErrDamaged) {
-		return nil // The successor replaces it.
-	}
-	return err
+	return h.CheckStored(ctx)
 }
 
 // ReadBlocks yields the blocks from height first to last. An error ends the sequence. It makes concurrent requests, none

@@ -1,10 +1,12 @@
 package location
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sort"
 	"sync"
 	"time"
@@ -14,6 +16,7 @@ import (
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore"
+	"github.com/pollard-pay/pollard/internal/platform/parallel"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -24,6 +27,8 @@ const (
 	readTimeout = 4 * time.Second
 	// maxRequests limits concurrent reads, and so the threads that a hung file system can block.
 	maxRequests = 256
+	// maxConcurrentRangeBytes limits the chunks that one ListRecords reads at a time.
+	maxConcurrentRangeBytes = 8 << 20
 	// spanBytes approximates the memory of a decoded Span.
 	spanBytes = 160
 )
@@ -31,7 +36,7 @@ const (
 var errNotConfigured = errors.New("the cluster has no history location")
 
 // Reader is a node's access to the location that the chain names. It reads small ranges through a bounded cache. It is
-// safe for concurrent use, and starts no goroutine. All methods but SetConfig block.
+// safe for concurrent use, and no goroutine outlives a call. All methods but SetConfig block.
 type Reader struct {
 	open     func(location string) (objectstore.Store, error)
 	cache    *cache
@@ -64,6 +69,8 @@ func (r *Reader) SetConfig(config *wire.HistoryConfig) {
 	defer r.mutex.Unlock()
 	if config.GetLocation() != r.config.GetLocation() {
 		r.objects, r.head = nil, nil
+	} else if config.GetVerifiedManifest() < r.config.GetVerifiedManifest() {
+		r.head = nil // It lists objects that the location has lost.
 	}
 	r.config = config
 }
@@ -134,8 +141,7 @@ func (r *Reader) ReadRange(ctx context.Context, name string, offset int64, size 
 	})
 }
 
-// LoadManifest reads the verified manifest unless the reader has one that covers every cold block, which spares the next
-// cold read that request.
+// LoadManifest reads the verified manifest unless the reader has it, which spares the next cold read that request.
 func (r *Reader) LoadManifest(ctx context.Context) error {
 	r.mutex.Lock()
 	config := r.config
@@ -143,7 +149,7 @@ func (r *Reader) LoadManifest(ctx context.Context) error {
 	if config.GetVerifiedManifest() == 0 {
 		return nil
 	}
-	_, err := r.getHead(ctx, block.Height(config.GetVerifiedHeight()))
+	_, err := r.fetchVerified(ctx, config)
 	return err
 }
 
@@ -158,19 +164,25 @@ func (r *Reader) getHead(ctx context.Context, height block.Height) (*Head, error
 	if config.GetVerifiedManifest() == 0 {
 		return nil, fmt.Errorf("height %d has not been read back from the history location yet", height)
 	}
-	key := cacheKey{name: config.GetLocation(), offset: int64(config.GetVerifiedManifest()), size: -1}
-	return fetchCached(ctx, r, key, func(ctx context.Context, objects objectstore.Store) (*Head, int, error) {
+	return r.fetchVerified(ctx, config)
+}
+
+func (r *Reader) fetchVerified(ctx context.Context, config *wire.HistoryConfig) (*Head, error) {
+	// A location that has lost its last manifests uses their numbers again.
+	key := cacheKey{name: fmt.Sprint(config.GetLocation(), "@", config.GetVerifiedHeight()), offset: int64(config.GetVerifiedManifest()), size: -1}
+	head, err := fetchCached(ctx, r, key, func(ctx context.Context, objects objectstore.Store) (*Head, int, error) {
 		head, err := openVerified(ctx, objects, config)
 		if err != nil {
 			return nil, 0, err
 		}
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		if r.objects == objects {
-			r.head = head
-		}
 		return head, len(head.Spans) * spanBytes, nil
 	})
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if err == nil && r.config == config {
+		r.head = head
+	}
+	return head, err
 }
 
 func (r *Reader) readPage(ctx context.Context, page Span) ([]Span, error) {
@@ -223,33 +235,75 @@ func (r *Reader) readChunkRange(ctx context.Context, head *Head, chunk Span, fir
 
 // ReadBlock returns the entry at height and its encoded body, which the caller must not modify.
 func (r *Reader) ReadBlock(ctx context.Context, height block.Height) (block.Entry, []byte, error) {
-	blocks, err := r.ListBlocks(ctx, height, height)
-	if err != nil {
-		return block.Entry{}, nil, err
+	type verifiedBlock struct {
+		entry block.Entry
+		body  []byte
 	}
-	entry, err := block.DecodeEntry(blocks[0].GetEntry())
-	if err == nil && (entry.Height != height || block.HashBody(blocks[0].GetBody()) != entry.Header.BodyHash) {
-		return block.Entry{}, nil, fmt.Errorf("%w: the location has a block of height %d for height %d, or its body does not match", ErrDamaged, entry.Height, height)
-	}
-	return entry, blocks[0].GetBody(), err
+	// Each record of a block is read on its own, and must not cost the hash of the whole body.
+	verified, err := loadCached(ctx, r.cache, cacheKey{offset: int64(height), size: -1}, func() (verifiedBlock, int, error) {
+		blocks, err := r.ListBlocks(ctx, height, height)
+		if err != nil {
+			return verifiedBlock{}, 0, err
+		}
+		body := blocks[0].GetBody()
+		entry, err := block.DecodeEntry(blocks[0].GetEntry())
+		if err == nil && (entry.Height != height || block.HashBody(body) != entry.Header.BodyHash) {
+			return verifiedBlock{}, 0, fmt.Errorf("%w: the location has a block of height %d for height %d, or its body does not match", ErrDamaged, entry.Height, height)
+		}
+		return verifiedBlock{entry, body}, len(blocks[0].GetEntry()) + cap(body), err
+	})
+	return verified.entry, verified.body, err
 }
 
-// ListRecords returns the orderers' records of the heights from first to last.
-func (r *Reader) ListRecords(ctx context.Context, first, last block.Height) (records []*wire.ChainRecord, _ error) {
-	for next := first; next <= last; next = first + block.Height(len(records)) {
-		blocks, err := r.ListBlocks(ctx, next, last)
+// ListRecords returns the orderers' records of the heights from first to last. It reads their chunks concurrently.
+func (r *Reader) ListRecords(ctx context.Context, first, last block.Height) ([]*wire.ChainRecord, error) {
+	if first > last {
+		return nil, nil
+	}
+	head, err := r.getHead(ctx, last)
+	if err != nil {
+		return nil, err
+	}
+	r.prefetchRange(ctx, head.Spans, first, last)
+	var chunks []Span
+	concurrency := maxPrefetchedChunks
+	for chunk, err := range head.walkSpans(ctx, first, last, r.readPage) {
 		if err != nil {
 			return nil, err
 		}
-		for _, raw := range blocks {
-			record, err := DecodeRecord(raw)
-			if err != nil {
-				return nil, err
-			}
-			records = append(records, record)
+		chunks, concurrency = append(chunks, chunk), min(concurrency, max(maxConcurrentRangeBytes/chunk.estimateSize(), 1))
+	}
+	records := make([]*wire.ChainRecord, last-first+1)
+	// After one timeout, the other chunks must not each wait for their own.
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	err = parallel.ForEach(len(chunks), concurrency, func(index int) error {
+		start := max(first, chunks[index].First)
+		blocks, err := r.readChunkRange(ctx, head, chunks[index], int(start-chunks[index].First), int(min(last, chunks[index].Last)-chunks[index].First)+1)
+		for offset := 0; err == nil && offset < len(blocks); offset++ {
+			records[int(start-first)+offset], err = DecodeRecord(blocks[offset])
 		}
+		if errors.Is(err, context.DeadlineExceeded) {
+			cancel(err)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
 	}
 	return records, nil
+}
+
+// prefetchRange caches the pages below spans that lead to the heights from first to last, one level at a time.
+func (r *Reader) prefetchRange(ctx context.Context, spans []Span, first, last block.Height) {
+	pages := slices.DeleteFunc(slices.Clone(spans), func(span Span) bool { return span.Level == 0 || span.Last < first || span.First > last })
+	children := make([][]Span, len(pages))
+	if err := parallel.ForEach(len(pages), maxPrefetchedChunks, func(index int) (err error) {
+		children[index], err = r.readPage(ctx, pages[index])
+		return err
+	}); err == nil && len(pages) > 0 {
+		r.prefetchRange(ctx, slices.Concat(children...), first, last)
+	}
 }
 
 // FindHeight returns the newest height up to limit that was ordered at or before at, or 0.

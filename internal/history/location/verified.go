@@ -50,3 +50,36 @@ func CheckExpirable(ctx context.Context, objects objectstore.Store, history *wir
 		return wrapReadError(objects, object.Name, err)
 	})
 }
+
+// FindVerifiedBase is for a location that lacks the newest read-backs of history, such as a copy. It returns the newest
+// verified snapshot that the location lists, and the first manifest of at least minHeight that does. The read-back of that
+// snapshot has covered the manifest's objects. Both are nil if the snapshot is below the cold height.
+func (h *Head) FindVerifiedBase(ctx context.Context, history *wire.HistoryConfig, minHeight block.Height) (*Head, *wire.HistorySnapshot, error) {
+	name := h.Snapshot
+	if h.PendingSnapshot == history.GetSnapshot().GetName() {
+		name = h.PendingSnapshot
+	}
+	if name == "" || h.Height < minHeight {
+		return nil, nil, nil
+	}
+	snapshot, err := h.ReadSnapshot(ctx, name)
+	if err != nil || snapshot.GetHeight() < history.GetColdHeight() {
+		return nil, nil, err
+	}
+	base := h
+	for first := snapshot.GetManifest() + 1; first < base.Number; {
+		number := (first + base.Number) / 2
+		candidate, err := OpenManifest(ctx, h.objects, number)
+		switch {
+		case err != nil && !errors.Is(err, ErrDamaged):
+			return nil, nil, err
+		// A manifest from before a repair may list damaged chunks.
+		case err == nil && (candidate.Snapshot == name || candidate.PendingSnapshot == name) && candidate.Height >= minHeight &&
+			candidate.RepairedManifest == h.RepairedManifest && candidate.LastGeneration == h.LastGeneration:
+			base = candidate
+		default:
+			first = number + 1
+		}
+	}
+	return base, snapshot, nil
+}

@@ -32,6 +32,8 @@ type monitor struct {
 	err, chainErr, loadErr error
 	// divergedNumber is a manifest of this generation whose last block the cluster lacks, or 0.
 	divergedNumber uint64
+	// damageCount is the number of polls that have found damage since the newest manifest was last intact.
+	damageCount int
 	// caughtUpTime is the ledger time at which the location last had every block that the node knew.
 	caughtUpTime block.Timestamp
 
@@ -70,10 +72,11 @@ func (m *monitor) poll() {
 	if shouldReread {
 		m.rereadTime = now
 	}
+	isDamagePersistent := m.damageCount >= damageAttempts
 	var head *location.Head
 	var loadErr error
 	m.runBlocking(func() (err error) {
-		if head, err = m.readHead(known); err == nil {
+		if head, err = m.readHead(known, view, isDamagePersistent); err == nil {
 			head, err = m.answerProbe(head, view)
 		}
 		if err == nil && head == known && shouldReread {
@@ -85,7 +88,12 @@ func (m *monitor) poll() {
 		return err
 	}, func(err error) {
 		m.isPolling, m.loadErr = false, loadErr
-		m.shouldRelist = m.shouldRelist || errors.Is(err, location.ErrDamaged)
+		if errors.Is(err, location.ErrDamaged) {
+			m.shouldRelist = true
+			m.damageCount++
+		} else if err == nil && !head.IsDamaged {
+			m.damageCount = 0
+		}
 		if err == nil {
 			err = m.checkHead(head, view.Config.GetHistory().GetVerifiedManifest())
 		}
@@ -97,12 +105,19 @@ func (m *monitor) poll() {
 }
 
 // readHead runs off the loop. It returns the newest head. known may be nil.
-func (m *monitor) readHead(known *location.Head) (*location.Head, error) {
+func (m *monitor) readHead(known *location.Head, view *chain.View, isDamagePersistent bool) (*location.Head, error) {
 	switch objects, err := m.Reader.OpenStore(); {
 	case err != nil:
 		return nil, err
 	case objects.String() != m.location:
 		return nil, fmt.Errorf("the location is changing from %s to %s", objects, m.location)
+	case isDamagePersistent:
+		head, err := location.OpenBeforeDamage(m.ctx, objects)
+		// The damaged manifest may be the one that gave the location to this cluster.
+		if err == nil && head.IsDamaged && (head.Owner == nil || *head.Owner < view.Generation() || head.Number == view.Config.GetHistory().GetFirstOwnedManifest()) {
+			return location.Open(m.ctx, objects)
+		}
+		return head, err
 	case known == nil:
 		return location.OpenOrEmpty(m.ctx, objects)
 	default:
@@ -113,7 +128,7 @@ func (m *monitor) readHead(known *location.Head) (*location.Head, error) {
 // answerProbe runs off the loop. If head is a probe of this cluster, it returns a successor. Every node answers, and
 // needs neither a writer nor the orderers for it, so the time does not depend on the upload's backlog.
 func (m *monitor) answerProbe(head *location.Head, view *chain.View) (*location.Head, error) {
-	if !head.IsProbe || head.ChainID != view.ChainID.String() || head.IsOwnedByOther(view.Generation()) || view.Config.GetHistory().GetIsFenced() {
+	if !head.IsProbe || head.IsDamaged || head.ChainID != view.ChainID.String() || head.IsOwnedByOther(view.Generation()) || view.Config.GetHistory().GetIsFenced() {
 		return head, nil
 	}
 	answer, err := head.Amend(m.ctx, func(*location.Manifest) {})
@@ -191,7 +206,8 @@ func (m *monitor) checkHead(head *location.Head, verifiedNumber uint64) error {
 		return fmt.Errorf("%s holds a backup of chain %s, but the cluster runs chain %s", m.location, head.ChainID, chainID)
 	case head.Number < verifiedNumber:
 		m.head = nil
-		return fmt.Errorf("%s ends at manifest %d on %s, but had manifest %d: it is not mounted, or has lost objects", m.location, head.Number, m.Name, verifiedNumber)
+		return fmt.Errorf("%s ends at manifest %d on %s, but had manifest %d: mount it, or if it has lost objects for good, run 'pollard cluster set-history'",
+			m.location, head.Number, m.Name, verifiedNumber)
 	}
 	return nil
 }
@@ -218,6 +234,8 @@ func (m *monitor) getFencingCause() error {
 	switch firstOwned := m.getHistory().GetFirstOwnedManifest(); {
 	case m.head != nil && m.head.IsOwnedByOther(m.Chain.View().Generation()) && m.head.Number >= firstOwned:
 		return fmt.Errorf("%w as generation %d", location.ErrTakenOver, *m.head.Owner)
+	case m.head != nil && m.head.IsDamaged && m.head.IsProbe && m.head.Number >= firstOwned:
+		return fmt.Errorf("manifest %d is damaged and follows a probe, so it may be a takeover", m.head.Number)
 	case m.divergedNumber >= max(firstOwned, 1):
 		return errDiverged
 	}
@@ -228,7 +246,7 @@ func (m *monitor) isFenced() bool { return m.getHistory().GetIsFenced() || m.get
 
 // isWritable reports whether, as far as the node knows, the cluster may write to the location.
 func (m *monitor) isWritable() bool {
-	return m.head != nil && !m.head.IsOwnedByOther(m.Chain.View().Generation()) && !m.getHistory().GetIsFenced()
+	return m.head != nil && !m.head.IsOwnedByOther(m.Chain.View().Generation()) && !m.isFenced()
 }
 
 func (m *monitor) getLag() time.Duration {

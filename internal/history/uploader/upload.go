@@ -100,7 +100,7 @@ func (u *upload) tick() {
 
 func (u *upload) needsManifest(head *location.Head) bool {
 	view := u.Chain.View()
-	return head.Height < view.Height || head.Uploader == "" || head.Settings.ConfigVersion < view.Config.GetVersion() ||
+	return head.Height < view.Height || head.IsDamaged || head.Uploader == "" || head.Settings.ConfigVersion < view.Config.GetVersion() ||
 		u.needsRepair(&head.Manifest) || u.round != nil || u.isSnapshotDue(&head.Manifest)
 }
 

@@ -57,7 +57,7 @@ func (v *verifier) tick() {
 		v.dueTime = now
 	}
 	// The uploader's next manifest may be one that repairs, and this node's view may be behind the location.
-	isReady := head.Uploader != "" && head.RepairedManifest >= history.GetDamagedManifest() && head.Height <= v.Chain.View().Height
+	isReady := !head.IsDamaged && head.Uploader != "" && head.RepairedManifest >= history.GetDamagedManifest() && head.Height <= v.Chain.View().Height
 	if v.dueTime.IsZero() || !isReady || now.Before(v.retryTime) {
 		return
 	}

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -61,6 +62,11 @@ func (v *View) SharesHeight(generation block.Generation, height block.Height) bo
 		if ancestor == generation {
 			return uint64(height) <= successor.GetParentHeight()
 		}
+		for _, sibling := range successor.GetSiblings() {
+			if block.Generation(sibling.GetNumber()) == generation {
+				return uint64(height) <= sibling.GetParentHeight()
+			}
+		}
 		ancestor = block.Generation(successor.GetNumber())
 	}
 	return ancestor == generation
@@ -79,6 +85,17 @@ func (s *State) StartGeneration(generation block.Generation, config *wire.Config
 	ancestors := slices.DeleteFunc(config.GetGenerations(), func(later *wire.Generation) bool { return later.GetParentHeight() > uint64(s.Height) })
 	config.Generations = append(ancestors, started)
 	s.Config = config
+}
+
+// RecordSiblings follows StartGeneration. restores has the height of each earlier restore of the backup. Those that the
+// restored blocks do not name have had no block in it, or none up to the restored height.
+func (s *State) RecordSiblings(restores map[block.Generation]block.Height) {
+	started := s.Config.GetGenerations()[len(s.Config.GetGenerations())-1]
+	for _, generation := range slices.Sorted(maps.Keys(restores)) {
+		if !s.SharesHeight(generation, 0) {
+			started.Siblings = append(started.Siblings, &wire.Generation{Number: uint32(generation), ParentHeight: uint64(min(restores[generation], s.Height))})
+		}
+	}
 }
 
 func checkGenerationsKept(before, after *wire.Config) error {

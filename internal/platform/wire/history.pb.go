@@ -29,6 +29,9 @@ type Generation struct {
 	ParentHeight uint64 `protobuf:"varint,2,opt,name=parent_height,json=parentHeight,proto3" json:"parent_height,omitempty"`
 	// The accounts of each shard at parent_height.
 	AccountCounts []uint64 `protobuf:"varint,3,rep,packed,name=account_counts,json=accountCounts,proto3" json:"account_counts,omitempty"`
+	// The restores of the same backup that this history does not descend from. Each has a number, and as its parent_height
+	// the greatest height that it shares with this history.
+	Siblings      []*Generation `protobuf:"bytes,4,rep,name=siblings,proto3" json:"siblings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -80,6 +83,13 @@ func (x *Generation) GetParentHeight() uint64 {
 func (x *Generation) GetAccountCounts() []uint64 {
 	if x != nil {
 		return x.AccountCounts
+	}
+	return nil
+}
+
+func (x *Generation) GetSiblings() []*Generation {
+	if x != nil {
+		return x.Siblings
 	}
 	return nil
 }
@@ -636,12 +646,13 @@ var File_history_proto protoreflect.FileDescriptor
 
 const file_history_proto_rawDesc = "" +
 	"\n" +
-	"\rhistory.proto\x12\fpollard.wire\"p\n" +
+	"\rhistory.proto\x12\fpollard.wire\"\xa6\x01\n" +
 	"\n" +
 	"Generation\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12#\n" +
 	"\rparent_height\x18\x02 \x01(\x04R\fparentHeight\x12%\n" +
-	"\x0eaccount_counts\x18\x03 \x03(\x04R\raccountCounts\"\xfe\x03\n" +
+	"\x0eaccount_counts\x18\x03 \x03(\x04R\raccountCounts\x124\n" +
+	"\bsiblings\x18\x04 \x03(\v2\x18.pollard.wire.GenerationR\bsiblings\"\xfe\x03\n" +
 	"\rHistoryConfig\x12\x1a\n" +
 	"\blocation\x18\x01 \x01(\tR\blocation\x12)\n" +
 	"\x10retention_micros\x18\x02 \x01(\x04R\x0fretentionMicros\x12+\n" +
@@ -715,15 +726,16 @@ var file_history_proto_goTypes = []any{
 	(*StorageReport)(nil),        // 6: pollard.wire.StorageReport
 }
 var file_history_proto_depIdxs = []int32{
-	2, // 0: pollard.wire.HistoryConfig.snapshot:type_name -> pollard.wire.HistorySnapshot
-	3, // 1: pollard.wire.HistorySnapshot.shards:type_name -> pollard.wire.ShardSnapshot
-	3, // 2: pollard.wire.ShardSnapshotRequest.previous:type_name -> pollard.wire.ShardSnapshot
-	3, // 3: pollard.wire.ShardSnapshotReply.snapshot:type_name -> pollard.wire.ShardSnapshot
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	0, // 0: pollard.wire.Generation.siblings:type_name -> pollard.wire.Generation
+	2, // 1: pollard.wire.HistoryConfig.snapshot:type_name -> pollard.wire.HistorySnapshot
+	3, // 2: pollard.wire.HistorySnapshot.shards:type_name -> pollard.wire.ShardSnapshot
+	3, // 3: pollard.wire.ShardSnapshotRequest.previous:type_name -> pollard.wire.ShardSnapshot
+	3, // 4: pollard.wire.ShardSnapshotReply.snapshot:type_name -> pollard.wire.ShardSnapshot
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_history_proto_init() }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"reflect"
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
@@ -49,6 +50,9 @@ func (s *Store) SetHistory(config *wire.Config) {
 	}
 	if d := &s.deleter; limit.coldHeight > d.limit.coldHeight || limit.archivedHeight > d.limit.archivedHeight {
 		d.limit, d.mayForceSnapshot = limit, true
+		d.schedule()
+	} else if limit.coldHeight > 0 && limit.coldHeight == d.limit.coldHeight && limit.snapshot.GetName() != d.limit.snapshot.GetName() {
+		d.limit.snapshot = limit.snapshot
 		d.schedule()
 	}
 }
@@ -105,10 +109,17 @@ func (s *Store) deleteUpTo(limit deletionLimit) (needsSnapshot bool, _ error) {
 		if cold, err = s.prepareColdInfo(limit.snapshot, coldNumber); err != nil {
 			return false, err
 		}
+	} else if cold.Number > 0 && uint64(cold.Number) <= limit.snapshot.GetNumber() {
+		// The spans may be those of a snapshot that a moved or rolled-back location lacks.
+		descriptor, err := readDescriptor(s.ctx, s.options.Location, s.options.ChainID, limit.snapshot)
+		if err != nil {
+			return false, err
+		}
+		cold.Spans = descriptor.Spans
 	}
 	lastNumber := max(cold.Number, archivedNumber)
 	dropCount, isBlocked := listed.countObsoleteSegments(lastNumber)
-	if dropCount == 0 && cold.Number == listed.Cold.Number {
+	if dropCount == 0 && reflect.DeepEqual(cold, listed.Cold) {
 		return needsSnapshot || isBlocked, nil
 	}
 	return needsSnapshot || isBlocked, s.catalog.updateManifest(func(next *manifest) {

@@ -166,6 +166,7 @@ func (r *restorer) startGeneration(generation block.Generation) {
 	next := r.genesis.GetConfig()
 	next.Generations, next.CallerNames = r.state.Config.GetGenerations(), chain.ListCallerNames(r.state.Config)
 	r.state.StartGeneration(generation, next)
+	r.state.RecordSiblings(r.Head.Restores)
 }
 
 // rebuildData writes the opening states to clusterDirectory, and fills workDirectory and state.

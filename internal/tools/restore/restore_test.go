@@ -18,6 +18,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/ledgertest"
 	"github.com/pollard-pay/pollard/internal/ledger/state"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore/objectstoretest"
@@ -263,5 +264,21 @@ func TestTakeoverNeedsConditionalWrites(t *testing.T) {
 	t.Parallel()
 	if _, _, err := restoreConfig(t, unconditionalStore{newLocation(t, new(block.Generation))}, Options{}); !strings.Contains(fmt.Sprint(err), "If-None-Match") {
 		t.Errorf("the error is %v, expected it to name If-None-Match", err)
+	}
+}
+
+func TestHeightsOfAGenerationWithoutBlocksAreKept(t *testing.T) {
+	t.Parallel()
+	objects := newLocation(t, nil)
+	var view chain.View
+	for index, height := range []block.Height{50, 10, 30} {
+		var err error
+		view.Config, _, err = restoreConfig(t, objects, Options{Generation: block.Generation(index + 1), Height: height})
+		requireNoError(t, err)
+	}
+	for generation, lastHeight := range map[block.Generation]block.Height{0: 30, 1: 30, 2: 10} {
+		if !view.SharesHeight(generation, lastHeight) || view.SharesHeight(generation, lastHeight+1) {
+			t.Errorf("the generations are %v, expected generation %d to share the heights up to %d", view.Config.GetGenerations(), generation, lastHeight)
+		}
 	}
 }

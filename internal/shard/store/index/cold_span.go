@@ -7,8 +7,10 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"weak"
 
 	"github.com/cespare/xxhash/v2"
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/pollard-pay/pollard/internal/platform/disk"
 )
@@ -82,13 +84,26 @@ func (c *coldClient) readExtent(name string, extent Extent) ([]byte, error) {
 	return data, wrapObjectError(name, err)
 }
 
+// decodedDescriptors lets the operations of a batch, each of which has its own client, share one decoding. A name has
+// the hash of its content.
+var decodedDescriptors, _ = lru.New[string, weak.Pointer[spanDescriptor]](4096) // The size is positive.
+
+// readDescriptor returns a descriptor that the caller must not modify.
 func (c *coldClient) readDescriptor(span *Span) (*spanDescriptor, error) {
 	data, err := c.readExtent(span.Name, span.Extent)
 	if err != nil {
 		return nil, err
 	}
-	descriptor := new(spanDescriptor)
-	return descriptor, wrapObjectError(span.Name, json.Unmarshal(data, descriptor))
+	reference, _ := decodedDescriptors.Get(span.Name)
+	descriptor := reference.Value()
+	if descriptor == nil {
+		descriptor = new(spanDescriptor)
+		if err := json.Unmarshal(data, descriptor); err != nil {
+			return nil, wrapObjectError(span.Name, err)
+		}
+		decodedDescriptors.Add(span.Name, weak.Make(descriptor))
+	}
+	return descriptor, nil
 }
 
 // getDescriptor is readDescriptor, and keeps the result for the client's later calls.

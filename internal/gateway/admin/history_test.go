@@ -1,0 +1,49 @@
+package admin
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/pollard-pay/pollard/internal/history/location"
+	"github.com/pollard-pay/pollard/internal/history/locationtest"
+	"github.com/pollard-pay/pollard/internal/platform/objectstore/objectstoretest"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+func TestLocationWithoutTheLastReadBackIsContinuedFromItsSnapshot(t *testing.T) {
+	ctx, objects, chain := t.Context(), objectstoretest.New("original"), locationtest.NewChain(t, 1, 8)
+	empty, openErr := location.OpenOrEmpty(ctx, objects)
+	writer, err := location.CreateWriter(ctx, empty, chain.GetOrigin())
+	name, snapshotErr := empty.WriteSnapshot(ctx, &wire.HistorySnapshot{Height: 2, Manifest: 2})
+	err = errors.Join(err, openErr, snapshotErr)
+	for index := 0; err == nil && index < len(chain.Raw); index++ {
+		switch index {
+		case 3:
+			writer.Next.PendingSnapshot = name
+		case 5:
+			writer.Next.PendingSnapshot, writer.Next.Snapshot = "", name
+		}
+		err = errors.Join(writer.AppendBlocks(ctx, chain.Raw[index:index+1]), writer.Commit(ctx))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, target := range []string{"original", "copy"} {
+		head, err := location.Open(ctx, objects.Copy(target))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for coldHeight, isCovered := range map[uint64]bool{2: true, 3: false} {
+			history := &wire.HistoryConfig{
+				Location: "original", VerifiedManifest: 20, VerifiedHeight: 20, FirstOwnedManifest: 15, ColdHeight: coldHeight,
+				Snapshot: &wire.HistorySnapshot{Name: "snapshots/lost", Height: 12},
+			}
+			err := continueHistory(ctx, &wire.Config{History: history, ArchivedHeight: coldHeight}, head)
+			isContinued := history.GetVerifiedManifest() == 4 && history.GetVerifiedHeight() == 4 && history.GetSnapshot().GetName() == name &&
+				history.GetFirstOwnedManifest() <= head.Number
+			if (err == nil) != isCovered || isContinued != isCovered {
+				t.Errorf("%s with cold height %d gives the history %v and error %v", target, coldHeight, history, err)
+			}
+		}
+	}
+}

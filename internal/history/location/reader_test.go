@@ -1,0 +1,41 @@
+package location_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/history/locationtest"
+	"github.com/pollard-pay/pollard/internal/platform/objectstore/objectstoretest"
+)
+
+func TestRecordsOfManyChunksTakeFewRoundTrips(t *testing.T) {
+	objects, chain := objectstoretest.New("memory"), locationtest.NewChain(t, 1, 200)
+	requireNoError(t, upload(t, objects, chain, 2))
+	head := openHead(t, objects)
+	synctest.Test(t, func(t *testing.T) {
+		objects.Hook = func(objectstoretest.Operation, string) error { time.Sleep(time.Second); return nil }
+		start := time.Now()
+		records, err := head.NewReader().ListRecords(t.Context(), 2, 199)
+		if requireNoError(t, err); len(records) != 198 || time.Since(start) > 6*time.Second {
+			t.Fatalf("got %d records after %.0f round trips, expected 198 after at most 6", len(records), time.Since(start).Seconds())
+		}
+		for index, record := range records {
+			if string(record.GetEntry()) != string(chain.Raw[index+1].GetEntry()) {
+				t.Fatalf("record %d has another entry", index)
+			}
+		}
+	})
+}
+
+func TestRepeatedReadOfABlockDecodesItOnce(t *testing.T) {
+	objects := objectstoretest.New("memory")
+	requireNoError(t, upload(t, objects, locationtest.NewChain(t, 1, 2), 2))
+	reader := openHead(t, objects).NewReader()
+	_, first, err := reader.ReadBlock(t.Context(), 2)
+	requireNoError(t, err)
+	_, second, err := reader.ReadBlock(t.Context(), 2)
+	if requireNoError(t, err); &first[0] != &second[0] {
+		t.Error("the second read has decoded the body again")
+	}
+}
