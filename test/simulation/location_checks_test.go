@@ -80,6 +80,7 @@ func TestIdleClusterExpiresNothingThatTheLocationHasLost(t *testing.T) {
 				s.runFor(retention/2 - s.Now())
 				s.areClientsStopped = true
 				s.waitForHistory("a snapshot", func(history *wire.HistoryConfig) bool { return history.GetSnapshot() != nil })
+				s.runFor(3 * time.Second) // The manifest that names it follows.
 				undo := s.deleteObjects(prefix)
 				s.runFor(500 * time.Millisecond) // A proposal may be in flight.
 				coldHeight := s.getColdHeight()
