@@ -202,14 +202,8 @@ func (r *record) wasAcceptedBefore(deadline time.Duration, attempts []*attempt) 
 	})
 }
 
-// hasAccounts reports whether every account that the operation names exists at height.
-func (m *model) hasAccounts(operation *block.Operation, height block.Height) bool {
-	named := append([]block.Leg{{To: operation.From}, {To: operation.To}}, operation.GetDetails().Legs...)
-	return !slices.ContainsFunc(named, func(leg block.Leg) bool { return leg.To != 0 && !m.states[height][leg.To].exists })
-}
-
-// checkBatchOrder checks that each payer's operations ran in the order of the batch. Those in mayRunLate may follow later ones.
-func (m *model) checkBatchOrder(keys []block.Key, mayRunLate map[block.Key]bool) error {
+// checkBatchOrder checks that each payer's operations ran in the order of the batch.
+func (m *model) checkBatchOrder(keys []block.Key) error {
 	previous := map[block.AccountID]*record{}
 	for _, key := range keys {
 		ordered := m.records[key]
@@ -220,9 +214,7 @@ func (m *model) checkBatchOrder(keys []block.Key, mayRunLate map[block.Key]bool)
 			return fmt.Errorf("%s ran at height %d, before %s at height %d, which precedes it in its batch",
 				describeOperation(ordered.operation), ordered.entry.Height, describeOperation(earlier.operation), earlier.entry.Height)
 		}
-		if !mayRunLate[key] {
-			previous[key.From] = ordered
-		}
+		previous[key.From] = ordered
 	}
 	return nil
 }

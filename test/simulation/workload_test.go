@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
@@ -120,7 +119,6 @@ func (s *simulation) submitBatch(target *machine, operations []*block.Operation,
 	}
 	s.attempts = append(s.attempts, attempts...)
 	process, finishedCount := target.process, 0
-	var hasArchiveAtEnd bool
 	target.node.Submit(requests, options, func(updates []receipt.Update) {
 		if process.IsStopped() {
 			return
@@ -129,30 +127,19 @@ func (s *simulation) submitBatch(target *machine, operations []*block.Operation,
 			s.recordUpdate(attempts[update.Index], update)
 			if update.Last {
 				finishedCount++
-				hasArchiveAtEnd = s.archivedHeight > 0
 			}
 		}
 	})
 	s.requireAnswer(target, call, options.Timeout, func() bool { return finishedCount == len(attempts) })
 	s.deferCheck(func(reference *model) error {
-		// A refusal that is lost with its reply leaves no trace. If its cause has gone by the node's resend, the operation and its
-		// linked group get an outcome after their payers' later ones; see journal/simulation.md.
 		var keys []block.Key
-		mayRunLate := map[block.Key]bool{}
-		for index, operation := range operations {
-			link, ordered := operation.GetDetails().Link, reference.records[operation.Key()]
-			isRejectedAsLinked := ordered != nil && ordered.operation.Result == block.ResultLinkedOperationFailed
-			mayLoseItsCause := func(member *block.Operation) bool {
-				return !reference.hasAccounts(member, call.knownHeight) ||
-					member.Kind == block.KindRefund && (hasArchiveAtEnd || !attempts[index].isFinished) && reference.isArchived(member.Details.Target) ||
-					isRejectedAsLinked && len(s.attemptsByKey[member.Key()]) > 1
-			}
+		for _, operation := range operations {
+			// Another call with the same key could have run it.
 			if len(s.attemptsByKey[operation.Key()]) == 1 {
-				mayRunLate[operation.Key()] = slices.ContainsFunc(operations[index-int(link.Index):][:max(1, link.Count)], mayLoseItsCause)
 				keys = append(keys, operation.Key())
 			}
 		}
-		return reference.checkBatchOrder(keys, mayRunLate)
+		return reference.checkBatchOrder(keys)
 	})
 	return attempts
 }

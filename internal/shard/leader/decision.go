@@ -61,6 +61,9 @@ func (e *executor) decideOperation(current *call, index int, waiting *request) (
 		return answer, result
 	}
 	operations := current.Operations[index : index+1]
+	if current.mustWithhold(operations) {
+		return withheld, decided
+	}
 	if result := e.sealer.prepareBlock(operations, current); result == decided {
 		return e.refuseForBacklog(current, index), decided
 	} else if result != needsExecution {

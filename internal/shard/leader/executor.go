@@ -322,6 +322,11 @@ func (e *executor) expireCalls() {
 }
 
 func (e *executor) answerOperation(current *call, index int, answer receipt.Receipt) {
+	if operation := &current.Operations[index]; mayRunInResend(operation, &answer) {
+		if current.withholdPayer(operation.From); answer == withheld {
+			return
+		}
+	}
 	if current.updates == nil {
 		current.updates = make([]receipt.Update, 0, min(len(current.Operations), sliceOperations))
 		e.answeredCalls = append(e.answeredCalls, current)

@@ -70,6 +70,8 @@ type call struct {
 	// keeps each payer's order. cause applies to every payer.
 	cause         Cause
 	refusedPayers map[block.AccountID]verdict
+	// withheldPayers belongs to withholding.go.
+	withheldPayers map[block.AccountID]bool
 }
 
 // request is an operation that has to wait.

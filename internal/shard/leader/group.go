@@ -108,6 +108,12 @@ func (e *executor) executeFreshMembers(g *group, fresh []int, answers []receipt.
 	current, first := g.members[0].call, g.members[0].index
 	operations := slices.Clone(current.Operations[first : first+len(g.members)])
 	if !slices.ContainsFunc(answers, refusesGroup) {
+		if current.mustWithhold(operations) {
+			for position := range answers {
+				answers[position] = withheld
+			}
+			return decided
+		}
 		if result := e.sealer.prepareBlock(operations, current); result == decided {
 			answers[fresh[0]] = e.refuseForBacklog(current, first+fresh[0])
 		} else if result != needsExecution {
