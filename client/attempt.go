@@ -139,15 +139,15 @@ func (a *attempt) handleError(err error) {
 	}
 }
 
-// unaryRequest sends an encoded request and returns its receipts in request order.
-type unaryRequest func(context.Context, *connect.Client) ([]*pollardv1.Receipt, error)
+// unaryResponse has its receipts in request order.
+type unaryResponse interface{ GetReceipts() []*pollardv1.Receipt }
 
-func newUnaryRequest[Request any, Response interface{ GetReceipts() []*pollardv1.Receipt }](
-	method func(service, context.Context, Request) (Response, error), request Request,
-) unaryRequest {
-	return func(ctx context.Context, connection *connect.Client) ([]*pollardv1.Receipt, error) {
-		response, err := method(pollardv1connect.NewLedgerServiceClient(connection), ctx, request)
-		return response.GetReceipts(), err
+// unaryRequest sends an encoded request.
+type unaryRequest func(context.Context, *connect.Client) (unaryResponse, error)
+
+func newUnaryRequest[Request any, Response unaryResponse](method func(service, context.Context, Request) (Response, error), request Request) unaryRequest {
+	return func(ctx context.Context, connection *connect.Client) (unaryResponse, error) {
+		return method(pollardv1connect.NewLedgerServiceClient(connection), ctx, request)
 	}
 }
 
@@ -165,13 +165,16 @@ func (a *attempt) sendUnary() {
 		return
 	}
 	var receipts []*pollardv1.Receipt
-	err := a.target.Submit(s.deadline, len(a.indexes) == 1, func(ctx context.Context, connection *connect.Client) (err error) {
+	err := a.target.Submit(s.deadline, len(a.indexes) == 1, func(ctx context.Context, connection *connect.Client) error {
 		if len(a.indexes) == 1 {
 			ctx = localDeadlineContext{ctx}
 		}
-		if receipts, err = request(ctx, connection); err != nil {
+		response, err := request(ctx, connection)
+		if err != nil {
 			return err
 		}
+		s.client.observeResponse(response)
+		receipts = response.GetReceipts()
 		return checkResponseLength(len(receipts), len(a.indexes))
 	})
 	// A node that is at a limit fails the call before it decodes it.

@@ -15,6 +15,7 @@ import (
 
 	"connectrpc.com/connect/v2"
 
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
 	"github.com/pollard-pay/pollard/internal/platform/nodepool"
 )
@@ -134,6 +135,9 @@ func callUnary[Request, Response any](ctx context.Context, c *Client, account ui
 		response, err = method(pollardv1connect.NewLedgerServiceClient(connection), ctx, request)
 		return err
 	})
+	if err == nil {
+		c.observeResponse(response)
+	}
 	return response, err
 }
 
@@ -142,6 +146,20 @@ func (c *Client) computeDeadline(ctx context.Context, now time.Time) time.Time {
 		return deadline
 	}
 	return now.Add(c.options.Timeout)
+}
+
+// observeResponse makes GetRecentAccounts include what response shows.
+func (c *Client) observeResponse(response any) {
+	switch response := response.(type) {
+	case interface{ GetHeight() uint64 }:
+		c.observeHeight(response.GetHeight())
+	case interface{ GetEvidence() *pollardv1.Evidence }:
+		c.observeHeight(response.GetEvidence().GetAnchorHeight())
+	case *pollardv1.WatchTransfersResponse:
+		if events := response.GetEvents(); len(events) > 0 {
+			c.observeHeight(events[len(events)-1].GetHeight())
+		}
+	}
 }
 
 func (c *Client) observeHeight(height uint64) {

@@ -94,6 +94,9 @@ func (c *Client) GetChain(ctx context.Context, height *uint64) (*pollardv1.GetCh
 // ListRawBlocks returns from 1 to limit consecutive blocks in their canonical encodings.
 func (c *Client) ListRawBlocks(ctx context.Context, fromHeight uint64, limit uint32) ([]*pollardv1.RawBlock, error) {
 	response, err := callUnary(ctx, c, rand.Uint64(), service.ListRawBlocks, &pollardv1.ListRawBlocksRequest{FromHeight: fromHeight, Limit: limit})
+	if count := uint64(len(response.GetBlocks())); count > 0 {
+		c.observeHeight(max(fromHeight, 1) + count - 1)
+	}
 	return response.GetBlocks(), err
 }
 
@@ -156,6 +159,7 @@ func receiveStream[Request, Response any, Stream responseStream[Response]](ctx c
 				response, err := stream.Receive()
 				switch {
 				case err == nil:
+					c.observeResponse(response)
 					handlerError = handle(response)
 				case errors.Is(err, io.EOF):
 					return nil

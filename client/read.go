@@ -81,7 +81,6 @@ func (c *Client) readAccounts(ctx context.Context, request *pollardv1.GetAccount
 	if err != nil {
 		return nil, err
 	}
-	c.observeHeight(response.Height)
 	accounts := make([]Account, len(response.Accounts))
 	for index, account := range response.Accounts {
 		accounts[index] = newAccount(account, response.Height)

@@ -349,7 +349,9 @@ type CreateAccountsResponse struct {
 	// The accounts' IDs in request order. An element is 0 unless its receipt has STATUS_FINAL.
 	Ids []uint64 `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
 	// In request order. To learn an outcome that is still open, resend the request.
-	Receipts      []*Receipt `protobuf:"bytes,2,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	Receipts []*Receipt `protobuf:"bytes,2,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	// Set if an imported or loaded reference has given a receipt without a height: a height at which its account exists.
+	Height        *uint64 `protobuf:"varint,3,opt,name=height,proto3,oneof" json:"height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -396,6 +398,13 @@ func (x *CreateAccountsResponse) GetReceipts() []*Receipt {
 		return x.Receipts
 	}
 	return nil
+}
+
+func (x *CreateAccountsResponse) GetHeight() uint64 {
+	if x != nil && x.Height != nil {
+		return *x.Height
+	}
+	return 0
 }
 
 // Without height and min_height the read is linearizable, which needs an ordering majority.
@@ -864,6 +873,8 @@ type ListHoldsResponse struct {
 	Holds []*Hold                `protobuf:"bytes,1,rep,name=holds,proto3" json:"holds,omitempty"`
 	// It is empty exactly on the last page.
 	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// A height that includes everything that this response shows.
+	Height        *uint64 `protobuf:"varint,3,opt,name=height,proto3,oneof" json:"height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -910,6 +921,13 @@ func (x *ListHoldsResponse) GetNextPageToken() string {
 		return x.NextPageToken
 	}
 	return ""
+}
+
+func (x *ListHoldsResponse) GetHeight() uint64 {
+	if x != nil && x.Height != nil {
+		return *x.Height
+	}
+	return 0
 }
 
 // Hold is an open hold.
@@ -1038,7 +1056,9 @@ func (x *FindAccountsRequest) GetReferences() []string {
 type FindAccountsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The account of each unique reference in request order, or 0.
-	Ids           []uint64 `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	Ids []uint64 `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	// A height that includes everything that this response shows.
+	Height        *uint64 `protobuf:"varint,2,opt,name=height,proto3,oneof" json:"height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1078,6 +1098,13 @@ func (x *FindAccountsResponse) GetIds() []uint64 {
 		return x.Ids
 	}
 	return nil
+}
+
+func (x *FindAccountsResponse) GetHeight() uint64 {
+	if x != nil && x.Height != nil {
+		return *x.Height
+	}
+	return 0
 }
 
 // AccountReference gives an existing account a unique reference.
@@ -1192,7 +1219,9 @@ type LoadReferencesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In request order: the account that each reference names now. It differs from the request's if the reference was
 	// taken, and is 0 if the account of an earlier creation does not exist yet.
-	Ids           []uint64 `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	Ids []uint64 `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	// A height that includes everything that this response shows.
+	Height        *uint64 `protobuf:"varint,2,opt,name=height,proto3,oneof" json:"height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1232,6 +1261,13 @@ func (x *LoadReferencesResponse) GetIds() []uint64 {
 		return x.Ids
 	}
 	return nil
+}
+
+func (x *LoadReferencesResponse) GetHeight() uint64 {
+	if x != nil && x.Height != nil {
+		return *x.Height
+	}
+	return 0
 }
 
 // LimitChange replaces the limits that it sets, and leaves the others. Its identity is (account, id), in the same
@@ -1553,10 +1589,12 @@ const file_pollard_v1_account_proto_rawDesc = "" +
 	"\x06unique\x18\x06 \x01(\bR\x06uniqueB\v\n" +
 	"\tplacement\"K\n" +
 	"\x15CreateAccountsRequest\x122\n" +
-	"\baccounts\x18\x01 \x03(\v2\x16.pollard.v1.NewAccountR\baccounts\"[\n" +
+	"\baccounts\x18\x01 \x03(\v2\x16.pollard.v1.NewAccountR\baccounts\"\x83\x01\n" +
 	"\x16CreateAccountsResponse\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12/\n" +
-	"\breceipts\x18\x02 \x03(\v2\x13.pollard.v1.ReceiptR\breceipts\"\xb5\x01\n" +
+	"\breceipts\x18\x02 \x03(\v2\x13.pollard.v1.ReceiptR\breceipts\x12\x1b\n" +
+	"\x06height\x18\x03 \x01(\x04H\x00R\x06height\x88\x01\x01B\t\n" +
+	"\a_height\"\xb5\x01\n" +
 	"\x12GetAccountsRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12\x1b\n" +
 	"\x06height\x18\x02 \x01(\x04H\x00R\x06height\x88\x01\x01\x12\"\n" +
@@ -1592,10 +1630,12 @@ const file_pollard_v1_account_proto_rawDesc = "" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x03 \x01(\tR\tpageToken\"c\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\"\x8b\x01\n" +
 	"\x11ListHoldsResponse\x12&\n" +
 	"\x05holds\x18\x01 \x03(\v2\x10.pollard.v1.HoldR\x05holds\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x97\x01\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x1b\n" +
+	"\x06height\x18\x03 \x01(\x04H\x00R\x06height\x88\x01\x01B\t\n" +
+	"\a_height\"\x97\x01\n" +
 	"\x04Hold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x16\n" +
@@ -1606,9 +1646,11 @@ const file_pollard_v1_account_proto_rawDesc = "" +
 	"\x13FindAccountsRequest\x12\x1e\n" +
 	"\n" +
 	"references\x18\x01 \x03(\tR\n" +
-	"references\"(\n" +
+	"references\"P\n" +
 	"\x14FindAccountsResponse\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\x04R\x03ids\"J\n" +
+	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12\x1b\n" +
+	"\x06height\x18\x02 \x01(\x04H\x00R\x06height\x88\x01\x01B\t\n" +
+	"\a_height\"J\n" +
 	"\x10AccountReference\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\x04R\aaccount\"q\n" +
@@ -1616,9 +1658,11 @@ const file_pollard_v1_account_proto_rawDesc = "" +
 	"\n" +
 	"references\x18\x01 \x03(\v2\x1c.pollard.v1.AccountReferenceR\n" +
 	"references\x12\x1a\n" +
-	"\bcomplete\x18\x02 \x01(\bR\bcomplete\"*\n" +
+	"\bcomplete\x18\x02 \x01(\bR\bcomplete\"R\n" +
 	"\x16LoadReferencesResponse\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\x04R\x03ids\"\x97\x02\n" +
+	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12\x1b\n" +
+	"\x06height\x18\x02 \x01(\x04H\x00R\x06height\x88\x01\x01B\t\n" +
+	"\a_height\"\x97\x02\n" +
 	"\vLimitChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\x04R\aaccount\x12,\n" +
@@ -1718,7 +1762,11 @@ func file_pollard_v1_account_proto_init() {
 		(*NewAccount_Shard)(nil),
 		(*NewAccount_Neighbor)(nil),
 	}
+	file_pollard_v1_account_proto_msgTypes[3].OneofWrappers = []any{}
 	file_pollard_v1_account_proto_msgTypes[4].OneofWrappers = []any{}
+	file_pollard_v1_account_proto_msgTypes[12].OneofWrappers = []any{}
+	file_pollard_v1_account_proto_msgTypes[15].OneofWrappers = []any{}
+	file_pollard_v1_account_proto_msgTypes[18].OneofWrappers = []any{}
 	file_pollard_v1_account_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

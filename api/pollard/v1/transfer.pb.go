@@ -1160,7 +1160,10 @@ func (x *GetTransfersRequest) GetStatusOnly() bool {
 type GetTransfersResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In request order.
-	Receipts      []*Receipt `protobuf:"bytes,1,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	Receipts []*Receipt `protobuf:"bytes,1,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	// Set if a receipt shows the ending of a hold or a refund: a height that includes those. Without an ordering
+	// majority it is the newest height that the node has seen.
+	Height        *uint64 `protobuf:"varint,2,opt,name=height,proto3,oneof" json:"height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1200,6 +1203,13 @@ func (x *GetTransfersResponse) GetReceipts() []*Receipt {
 		return x.Receipts
 	}
 	return nil
+}
+
+func (x *GetTransfersResponse) GetHeight() uint64 {
+	if x != nil && x.Height != nil {
+		return *x.Height
+	}
+	return 0
 }
 
 var File_pollard_v1_transfer_proto protoreflect.FileDescriptor
@@ -1286,9 +1296,11 @@ const file_pollard_v1_transfer_proto_rawDesc = "" +
 	"\x13GetTransfersRequest\x12+\n" +
 	"\x04keys\x18\x01 \x03(\v2\x17.pollard.v1.TransferKeyR\x04keys\x12\x1f\n" +
 	"\vstatus_only\x18\x02 \x01(\bR\n" +
-	"statusOnly\"G\n" +
+	"statusOnly\"o\n" +
 	"\x14GetTransfersResponse\x12/\n" +
-	"\breceipts\x18\x01 \x03(\v2\x13.pollard.v1.ReceiptR\breceipts*\x97\x02\n" +
+	"\breceipts\x18\x01 \x03(\v2\x13.pollard.v1.ReceiptR\breceipts\x12\x1b\n" +
+	"\x06height\x18\x02 \x01(\x04H\x00R\x06height\x88\x01\x01B\t\n" +
+	"\a_height*\x97\x02\n" +
 	"\x04Kind\x12\x11\n" +
 	"\rKIND_TRANSFER\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1387,6 +1399,7 @@ func file_pollard_v1_transfer_proto_init() {
 	file_pollard_v1_transfer_proto_msgTypes[0].OneofWrappers = []any{}
 	file_pollard_v1_transfer_proto_msgTypes[3].OneofWrappers = []any{}
 	file_pollard_v1_transfer_proto_msgTypes[6].OneofWrappers = []any{}
+	file_pollard_v1_transfer_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

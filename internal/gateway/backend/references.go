@@ -63,15 +63,15 @@ func (l *Ledger) ReadBindings(ctx context.Context, height block.Height, referenc
 	return bindings, nil
 }
 
-// FindAccounts returns the account of each unique reference, or 0. The read is linearizable.
-func (l *Ledger) FindAccounts(ctx context.Context, references []string) ([]uint64, error) {
+// FindAccounts returns the account of each unique reference, or 0, and the height of the read. The read is linearizable.
+func (l *Ledger) FindAccounts(ctx context.Context, references []string) ([]uint64, block.Height, error) {
 	height, err := l.ReadCurrentHeight(ctx)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	bindings, err := l.ReadBindings(ctx, height, references)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	ids := make([]uint64, len(references))
 	var keys []ShardKey
@@ -87,5 +87,5 @@ func (l *Ledger) FindAccounts(ctx context.Context, references []string) ([]uint6
 			ids[index] = uint64(creation.GetDetails().Resolved.Account)
 		}
 	}
-	return ids, err
+	return ids, height, err
 }

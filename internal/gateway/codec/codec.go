@@ -75,7 +75,7 @@ func (c jsonCodec) MarshalWrite(ctx context.Context, destination io.Writer, mess
 	case *pollardv1.CreateTransfersResponse:
 		receipts = message.GetReceipts()
 	case *pollardv1.GetTransfersResponse:
-		if receipts = message.GetReceipts(); slices.ContainsFunc(receipts, hasDetails) {
+		if receipts = message.GetReceipts(); message.Height != nil || slices.ContainsFunc(receipts, hasDetails) {
 			return c.Codec.MarshalWrite(ctx, destination, message)
 		}
 	default:

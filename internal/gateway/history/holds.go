@@ -45,7 +45,11 @@ func (s *Service) ListHolds(ctx context.Context, request *pollardv1.ListHoldsReq
 	if err != nil {
 		return nil, err
 	}
-	response := new(pollardv1.ListHoldsResponse)
+	// The replica has answered from its newest block, which may be above height.
+	if height, err = s.ledger.ReadCurrentHeight(ctx); err != nil {
+		return nil, err
+	}
+	response := &pollardv1.ListHoldsResponse{Height: new(uint64(height))}
 	for _, open := range answer.GetHolds().GetHolds() {
 		response.Holds = append(response.Holds, &pollardv1.Hold{
 			Id: block.OperationID(open.GetId()).String(), To: open.GetTo(), Amount: open.GetAmount(),

@@ -74,6 +74,6 @@ func (s *Service) FindAccounts(ctx context.Context, request *pollardv1.FindAccou
 	if err := s.ledger.CheckReferencesLoaded(ctx); err != nil {
 		return nil, err
 	}
-	ids, err := s.ledger.FindAccounts(ctx, request.GetReferences())
-	return &pollardv1.FindAccountsResponse{Ids: ids}, err
+	ids, height, err := s.ledger.FindAccounts(ctx, request.GetReferences())
+	return &pollardv1.FindAccountsResponse{Ids: ids, Height: new(uint64(height))}, err
 }

@@ -3,6 +3,7 @@ package lookup
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
@@ -32,10 +33,27 @@ func (s *Service) GetTransfers(ctx context.Context, request *pollardv1.GetTransf
 		return nil, err
 	}
 	response := &pollardv1.GetTransfersResponse{Receipts: b.MergeReceipts(answers)}
-	if request.GetStatusOnly() {
-		return response, nil
+	if !request.GetStatusOnly() {
+		err = s.addDetails(ctx, b.Keys, b.Indexes, response.Receipts)
 	}
-	return response, s.addDetails(ctx, b.Keys, b.Indexes, response.Receipts)
+	if slices.ContainsFunc(response.Receipts, showsLaterOperation) {
+		response.Height = new(uint64(s.readNewestHeight(ctx)))
+	}
+	return response, err
+}
+
+func showsLaterOperation(answer *pollardv1.Receipt) bool {
+	return answer.HoldEnding != nil || answer.GetRefundedAmount() > 0
+}
+
+// readNewestHeight returns the current height or, if the orderers do not answer in time, that of the node's view.
+func (s *Service) readNewestHeight(ctx context.Context) (height block.Height) {
+	if s.ledger.Chain.Health().Healthy {
+		ctx, cancel := context.WithTimeout(ctx, rpc.ComputeTimeout(ctx, detailsTimeout))
+		defer cancel()
+		height, _ = s.ledger.ReadCurrentHeight(ctx) // A failed read leaves 0.
+	}
+	return max(height, s.ledger.Chain.View().Height)
 }
 
 // newKeyParser accepts a key if its cancellation is valid. Without the read scope, caller must also have its payer.

@@ -28,6 +28,7 @@ func (s *Service) CreateAccounts(ctx context.Context, request *pollardv1.CreateA
 			return nil, err
 		}
 	}
+	response := new(pollardv1.CreateAccountsResponse)
 	receipts, err := runBatchWith(ctx, s, "accounts", accounts, pollardv1.Wait_WAIT_FINAL, s.newAccountParser(ctx),
 		func(b convert.Batch, operations []block.Operation, _ receipt.Wait) ([]receipt.Receipt, admission.Waste) {
 			creations, answers := make([]*creation, len(operations)), make([]receipt.Receipt, len(operations))
@@ -37,6 +38,9 @@ func (s *Service) CreateAccounts(ctx context.Context, request *pollardv1.CreateA
 			waste := s.runCreations(ctx, creations)
 			for position, current := range creations {
 				b.Keys[position], answers[position] = current.operation.Key(), *current.answer
+				if height := uint64(current.readHeight); height > response.GetHeight() {
+					response.Height = &height
+				}
 			}
 			return answers, waste
 		})
@@ -46,7 +50,8 @@ func (s *Service) CreateAccounts(ctx context.Context, request *pollardv1.CreateA
 			ids[index] = answer.GetAccount()
 		}
 	}
-	return &pollardv1.CreateAccountsResponse{Ids: ids, Receipts: receipts}, err
+	response.Ids, response.Receipts = ids, receipts
+	return response, err
 }
 
 type accountParser = func(*pollardv1.NewAccount, *block.Operation) error

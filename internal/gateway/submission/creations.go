@@ -28,6 +28,8 @@ type creation struct {
 	mayHaveReserved bool
 	// answer is nil until a step ends the creation.
 	answer *receipt.Receipt
+	// readHeight is the height at which the account of an imported or loaded reference was read.
+	readHeight block.Height
 }
 
 func (c *creation) getAccountShard() block.ShardID     { return c.operation.Details.Shard }
@@ -215,6 +217,7 @@ func (c *creationCall) readLoadedAccounts(creations []*creation, height block.He
 		case accounts[index].Treasury != current.operation.Details.Treasury:
 			current.setConflict(ids[index])
 		default:
+			current.readHeight = height
 			current.setAnswer(receipt.Receipt{Status: receipt.StatusFinal, Shard: current.getAccountShard(), Account: ids[index]})
 		}
 	}

@@ -64,13 +64,13 @@ func (s *Service) LoadReferences(ctx context.Context, request *pollardv1.LoadRef
 	}
 	var ids []uint64
 	if err == nil {
-		ids, err = s.ledger.FindAccounts(ctx, references)
+		ids, height, err = s.ledger.FindAccounts(ctx, references)
 	}
 	if err != nil {
 		// Most other codes would tell the caller that the call had no effect.
 		return nil, connect.Errorf(connect.CodeUnavailable, "some references may have been loaded, so repeat the call: %v", err)
 	}
-	return &pollardv1.LoadReferencesResponse{Ids: ids}, nil
+	return &pollardv1.LoadReferencesResponse{Ids: ids, Height: new(uint64(height))}, nil
 }
 
 // listUnreserved returns those of requests whose references are free at height.
