@@ -1,9 +1,11 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 
 	"connectrpc.com/connect/v2"
@@ -62,5 +64,36 @@ func TestRecentReadIncludesEveryEarlierRead(t *testing.T) {
 		if accounts, err := ledger.GetRecentAccounts(ctx, 1); err != nil || accounts[0].Height != shownHeight {
 			t.Errorf("after the %s, got %+v, %v, expected a read at height %d", name, accounts, err, shownHeight)
 		}
+	}
+}
+
+// ExportAccounts fails after one account of generation 7. A resumed export meets generation 8, which has lost its height.
+func (historyNode) ExportAccounts(_ context.Context, request *pollardv1.ExportAccountsRequest, stream pollardv1connect.LedgerServiceExportAccountsServerStream) error {
+	response := &pollardv1.ExportAccountsResponse{Height: shownHeight, Generation: 7, Ids: []uint64{1}, Balances: []uint64{5}}
+	switch {
+	case request.FromId == 0:
+		return cmp.Or[error](stream.Send(response), connect.NewError(connect.CodeUnavailable, "the node stops"))
+	case request.GetGeneration() == 7:
+		return connect.NewError(connect.CodeFailedPrecondition, "the height was lost in a restore")
+	}
+	response.Generation, response.Ids[0] = 8, request.FromId
+	return stream.Send(response)
+}
+
+func TestExportDoesNotResumeInAnotherHistory(t *testing.T) {
+	var generations []uint32
+	_, err := openHistoryClient(t).ExportAccounts(t.Context(), nil, func(accounts []client.Account) error {
+		generations = append(generations, accounts[0].Generation)
+		return nil
+	})
+	if connect.CodeOf(err) != connect.CodeFailedPrecondition || !slices.Equal(generations, []uint32{7}) {
+		t.Errorf("got the generations %v and error %v, expected only 7 and failed_precondition", generations, err)
+	}
+}
+
+func TestAccountHasTheGenerationOfItsHeight(t *testing.T) {
+	cluster := fakeledger.Start(t, fakeledger.Hooks{Read: func(response *pollardv1.GetAccountsResponse) { response.Generation = 7 }})
+	if account, err := openClient(t, cluster.Config, client.Options{}).GetAccount(t.Context(), 1); err != nil || account.Generation != 7 {
+		t.Errorf("got %+v, %v, expected generation 7", account, err)
 	}
 }

@@ -113,20 +113,20 @@ func (c *Client) WatchTransfers(ctx context.Context, request *pollardv1.WatchTra
 
 // ExportAccounts calls handle with batches of all accounts at height, in ascending order of ID, and
 // returns that height. A nil height is the current one. handle must not keep the slice. After a
-// node's failure the export resumes on another.
+// node's failure the export resumes on another, and fails if a restore has lost its height.
 func (c *Client) ExportAccounts(ctx context.Context, height *uint64, handle func([]Account) error) (uint64, error) {
 	request := &pollardv1.ExportAccountsRequest{Height: height, Compact: true}
 	var accounts []Account
 	err := receiveStream(ctx, c, service.ExportAccounts, request, func(response *pollardv1.ExportAccountsResponse) error {
-		request.Height, accounts = proto.Uint64(response.GetHeight()), accounts[:0]
+		request.Height, request.Generation, accounts = new(response.GetHeight()), new(response.GetGeneration()), accounts[:0]
 		if err := checkResponseLength(len(response.GetBalances()), len(response.GetIds())); err != nil {
 			return err
 		}
 		detailed := response.GetAccounts()
 		for index, id := range response.GetIds() {
-			account := Account{ID: id, Height: response.Height, Balance: response.Balances[index], Available: response.Balances[index]}
+			account := Account{ID: id, Height: response.Height, Generation: response.Generation, Balance: response.Balances[index], Available: response.Balances[index]}
 			if len(detailed) > 0 && detailed[0].GetId() == id {
-				account, detailed = newAccount(detailed[0], response.Height), detailed[1:]
+				account, detailed = newAccount(detailed[0], response.Height, response.Generation), detailed[1:]
 			}
 			accounts, request.FromId = append(accounts, account), id+1
 		}

@@ -14,6 +14,8 @@ const outcomePollInterval = 50 * time.Millisecond
 // Account is an account's state at Height.
 type Account struct {
 	ID, Height uint64
+	// Generation is that of Height. It changes with each restore.
+	Generation uint32
 	// Balance counts every transfer that is ordered at or below Height. It includes Incoming and Held.
 	Balance uint64
 	// Incoming is final, spendable money from other shards that the account's shard has not yet consumed.
@@ -29,9 +31,9 @@ type Account struct {
 	Frozen, Treasury, Closed, HasDailyDebitLimit bool
 }
 
-func newAccount(account *pollardv1.Account, height uint64) Account {
+func newAccount(account *pollardv1.Account, height uint64, generation uint32) Account {
 	return Account{
-		ID: account.Id, Height: height, Balance: account.Balance, Incoming: account.Incoming,
+		ID: account.Id, Height: height, Generation: generation, Balance: account.Balance, Incoming: account.Incoming,
 		Held: account.Held, Available: account.Available, Frozen: account.Frozen, Treasury: account.Treasury, Closed: account.Closed,
 		Overdrawn: account.Overdrawn, OverdraftLimit: account.OverdraftLimit, DailyDebits: account.DailyDebits, DailyDebitsDay: account.DailyDebitsDay,
 		DailyDebitLimit: account.GetDailyDebitLimit(), HasDailyDebitLimit: account.DailyDebitLimit != nil,
@@ -83,7 +85,7 @@ func (c *Client) readAccounts(ctx context.Context, request *pollardv1.GetAccount
 	}
 	accounts := make([]Account, len(response.Accounts))
 	for index, account := range response.Accounts {
-		accounts[index] = newAccount(account, response.Height)
+		accounts[index] = newAccount(account, response.Height, response.Generation)
 	}
 	return accounts, checkResponseLength(len(accounts), len(request.Ids))
 }

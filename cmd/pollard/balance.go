@@ -38,7 +38,7 @@ func init() {
 
 func printAccounts(command *cobra.Command, flags *clientFlags, accounts []client.Account) error {
 	if flags.json {
-		response := &pollardv1.GetAccountsResponse{Height: accounts[0].Height}
+		response := &pollardv1.GetAccountsResponse{Height: accounts[0].Height, Generation: accounts[0].Generation}
 		for _, a := range accounts {
 			response.Accounts = append(response.Accounts, a.ToProto())
 		}
