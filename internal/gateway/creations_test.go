@@ -57,9 +57,8 @@ func (n *recordingNode) Query(shard block.ShardID, _ block.Height, request *wire
 	done(answer, nil)
 }
 
-// requireCreations calls CreateAccounts in cluster version 3, under a simulated clock.
-func (n *recordingNode) requireCreations(t *testing.T, expected string, accounts ...*pollardv1.NewAccount) {
-	t.Helper()
+// runSubmissionCall runs test as one call of the admin token in cluster version 3, under a simulated clock.
+func runSubmissionCall(t *testing.T, node backend.Node, test func(context.Context, *testing.T, *submission.Service)) {
 	f := newFixture(t)
 	caller, err := f.gateway.authenticator.AuthenticateCaller(t.Context(), "Bearer admin")
 	requireNoError(t, err)
@@ -67,8 +66,13 @@ func (n *recordingNode) requireCreations(t *testing.T, expected string, accounts
 		ctx, call := f.gateway.admission.NewCall(t.Context())
 		requireNoError(t, call.Admit(admission.Token{Name: "admin"}, admission.ClassPayment, func(func(string, []string) bool) {}))
 		defer call.End()
-		service := submission.NewService(context.Background(), backend.NewLedger(n, f.chain), promauto.With(nil))
-		response, err := service.CreateAccounts(auth.WithCaller(ctx, caller), &pollardv1.CreateAccountsRequest{Accounts: accounts})
+		test(auth.WithCaller(ctx, caller), t, submission.NewService(context.Background(), backend.NewLedger(node, f.chain), promauto.With(nil)))
+	})
+}
+
+func (n *recordingNode) requireCreations(t *testing.T, expected string, accounts ...*pollardv1.NewAccount) {
+	runSubmissionCall(t, n, func(ctx context.Context, t *testing.T, service *submission.Service) {
+		response, err := service.CreateAccounts(ctx, &pollardv1.CreateAccountsRequest{Accounts: accounts})
 		requireNoError(t, err)
 		requireOutcomes(t, response.GetReceipts(), expected)
 	})

@@ -5,20 +5,14 @@ import (
 	"crypto/rand"
 	"slices"
 	"sync"
-	"time"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
 	"github.com/pollard-pay/pollard/internal/gateway/auth"
-	"github.com/pollard-pay/pollard/internal/gateway/backend"
 	"github.com/pollard-pay/pollard/internal/gateway/convert"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
-	"github.com/pollard-pay/pollard/internal/platform/rpc"
 )
-
-// closureTimeout bounds how long a final closure waits for a leader that is slow or down.
-const closureTimeout = time.Second
 
 // CreateAccounts implements pollard.v1.LedgerService.
 func (s *Service) CreateAccounts(ctx context.Context, request *pollardv1.CreateAccountsRequest) (*pollardv1.CreateAccountsResponse, error) {
@@ -108,21 +102,33 @@ func (s *Service) SetAccountLimits(ctx context.Context, request *pollardv1.SetAc
 // CloseAccounts implements pollard.v1.LedgerService.
 func (s *Service) CloseAccounts(ctx context.Context, request *pollardv1.CloseAccountsRequest) (*pollardv1.CloseAccountsResponse, error) {
 	receipts, err := runBatch(ctx, s, "changes", request.GetChanges(), request.GetWait(), convert.NewChangeParser(block.KindCloseAccount))
-	if slices.ContainsFunc(receipts, func(answer *pollardv1.Receipt) bool { return answer.GetStatus() == pollardv1.Status_STATUS_FINAL }) {
-		s.waitForLeaders(ctx)
+	isFinal := func(answer *pollardv1.Receipt) bool { return answer.GetStatus() == pollardv1.Status_STATUS_FINAL }
+	if slices.ContainsFunc(receipts, isFinal) && !s.waitForLeaders(ctx) {
+		// A leader that has not seen a closure would still pay the account.
+		for index, answer := range receipts {
+			if isFinal(answer) {
+				receipts[index] = &pollardv1.Receipt{
+					Id: answer.GetId(), From: answer.GetFrom(), Shard: answer.GetShard(), Status: pollardv1.Status_STATUS_UNKNOWN,
+					Message: "not every shard's leader has confirmed the closure: resend the request",
+				}
+			}
+		}
 	}
 	return &pollardv1.CloseAccountsResponse{Receipts: receipts}, err
 }
 
-// waitForLeaders returns once every shard's leader has seen what is ordered now, or after closureTimeout. Only such a
-// leader answers the lookup of an unused ID.
-func (s *Service) waitForLeaders(ctx context.Context) {
+// waitForLeaders reports whether every shard's leader has seen what is ordered now, before the caller's deadline. Only
+// such a leader answers the lookup of an unused ID.
+func (s *Service) waitForLeaders(ctx context.Context) bool {
 	lookups := make([]receipt.Lookup, s.ledger.ShardCount)
 	for index := range lookups {
 		lookups[index].Key.From = block.AccountID(index + 1)
 		rand.Read(lookups[index].Key.ID[:])
 	}
-	_, _ = rpc.AwaitValue(ctx, func(done func([]receipt.Receipt)) { // The closure is final in any case.
-		s.ledger.Node.Lookup(lookups, backend.NewReadOptions(ctx, closureTimeout), done)
-	})
+	for _, outcome := range s.lookUpOutcomes(ctx, lookups, defaultSubmitTimeout) {
+		if outcome.Status == receipt.StatusUnknown {
+			return false
+		}
+	}
+	return true
 }

@@ -52,7 +52,7 @@ func (s *Service) newTransferParser(ctx context.Context, transfers []*pollardv1.
 			lookups = append(lookups, receipt.Lookup{Key: operation.Key()})
 		}
 	}
-	outcomes := s.lookUpOutcomes(ctx, lookups)
+	outcomes := s.lookUpOutcomes(ctx, lookups, captureLookupTimeout)
 	return func(transfer *pollardv1.Transfer, operation *block.Operation) error {
 		if err := convert.ParseTransfer(transfer, operation); err != nil || !needsOutcome(transfer) {
 			return err
@@ -68,9 +68,9 @@ func (s *Service) newTransferParser(ctx context.Context, transfers []*pollardv1.
 }
 
 // lookUpOutcomes returns the receipt of each key of lookups, which is unknown if ctx ends.
-func (s *Service) lookUpOutcomes(ctx context.Context, lookups []receipt.Lookup) map[block.Key]receipt.Receipt {
+func (s *Service) lookUpOutcomes(ctx context.Context, lookups []receipt.Lookup, timeout time.Duration) map[block.Key]receipt.Receipt {
 	answers, err := rpc.AwaitValue(ctx, func(done func([]receipt.Receipt)) {
-		s.ledger.Node.Lookup(lookups, backend.NewReadOptions(ctx, captureLookupTimeout), done)
+		s.ledger.Node.Lookup(lookups, backend.NewReadOptions(ctx, timeout), done)
 	})
 	if err != nil {
 		answers = make([]receipt.Receipt, len(lookups))
