@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -83,6 +84,21 @@ func TestNewClientWaitsForNodesWhoseFirstProbesTimeOut(t *testing.T) {
 	// This call sees at least one more probe of each node time out.
 	time.AfterFunc(4*time.Second, func() { setPaused(false) })
 	if _, err := ledger.Transfer(t.Context(), payment); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestUnreachableGRPCPortIsNotUsed(t *testing.T) {
+	// The port accepts connections and never answers.
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	cluster := fakeledger.Start(t, fakeledger.Hooks{Route: func(_ int, response *pollardv1.GetRoutingResponse) {
+		response.GrpcPort = uint32(listener.Addr().(*net.TCPAddr).Port)
+	}})
+	if _, err := openClient(t, cluster.Config, client.Options{Protocol: client.ProtocolGRPC}).Transfer(t.Context(), payment); err != nil {
 		t.Error(err)
 	}
 }

@@ -55,12 +55,15 @@ func (t Target) Call(ctx context.Context, request func(context.Context, *connect
 func (t Target) Submit(deadline time.Time, isSmall bool, request func(context.Context, *connect.Client) error) error {
 	ctx, cancel := context.WithDeadline(t.Available, deadline)
 	defer cancel()
-	client := t.Submissions
-	if isSmall {
-		client = cmp.Or(t.smallSubmissions.Load(), client)
+	client, optional := t.Submissions, t.smallSubmissions.Load()
+	usesOptional := isSmall && optional != nil && optional.checkReachable()
+	if usesOptional {
+		client = optional.client
 	}
-	err := t.runRequest(ctx, client, request)
-	if err != nil {
+	if err := t.runRequest(ctx, client, request); err != nil {
+		if usesOptional && !IsPermanent(err) && connect.CodeOf(err) != connect.CodeResourceExhausted {
+			optional.isReachable.Store(false)
+		}
 		return cmp.Or(t.CheckAvailable(), err)
 	}
 	return nil

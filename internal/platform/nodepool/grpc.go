@@ -92,6 +92,6 @@ func (p *Pool) setGRPCPort(node *Node, port uint32) {
 		endpoint.Host = net.JoinHostPort(endpoint.Hostname(), fmt.Sprint(port))
 		var ctx context.Context
 		ctx, node.closeGRPCPort = context.WithCancel(p.ctx)
-		node.smallSubmissions.Store(connect.NewClient(newGRPCTransport(ctx, endpoint, &p.options)))
+		node.smallSubmissions.Store(&optionalClient{ctx: ctx, client: connect.NewClient(newGRPCTransport(ctx, endpoint, &p.options))})
 	}
 }

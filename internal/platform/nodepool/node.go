@@ -21,7 +21,7 @@ type Node struct {
 	// submissions delay a read, and no backlog delays a probe.
 	Calls, Streams, Submissions, probes *connect.Client
 	// smallSubmissions is the client of the node's gRPC port, or nil.
-	smallSubmissions atomic.Pointer[connect.Client]
+	smallSubmissions atomic.Pointer[optionalClient]
 	// grpcPort and closeGRPCPort belong to smallSubmissions. Pool.mutex guards them.
 	grpcPort      uint32
 	closeGRPCPort context.CancelFunc
