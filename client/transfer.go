@@ -174,6 +174,9 @@ func (t *Transfer) checkEncodable() error {
 	if len(t.Credits) > block.MaxLegs {
 		return fmt.Errorf("a split has %d credits, expected 1 to %d", len(t.Credits), block.MaxLegs)
 	}
+	if !t.ExpiresAt.IsZero() && !timestamppb.New(t.ExpiresAt).IsValid() {
+		return fmt.Errorf("the expiry %s is not a time in the years 1 to 9999", t.ExpiresAt)
+	}
 	return checkReference(t.Reference)
 }
 

@@ -273,3 +273,12 @@ func TestParseTransferReadsFieldsAsANodeDoes(t *testing.T) {
 		t.Errorf("an expiry in the year 1 is read as %s with error %v, expected a time that has passed", transfer.ExpiresAt, err)
 	}
 }
+
+func TestExpiryOutOfRangeIsRefusedAlone(t *testing.T) {
+	ledger := openClient(t, fakeledger.Start(t, fakeledger.Hooks{}).Config, client.Options{Protocol: client.ProtocolJSON})
+	transfers := []client.Transfer{{From: 1, To: 2, Amount: 1, ExpiresAt: time.Unix(1<<40, 0)}, payment}
+	receipts, err := ledger.CreateTransfers(t.Context(), transfers, client.SubmitOptions{})
+	if err != nil || receipts[0].Reason != "invalid" || receipts[1].Status != client.StatusFinal {
+		t.Errorf("got %v, %v, expected a refusal and a final receipt", receipts, err)
+	}
+}
