@@ -111,13 +111,15 @@ type TransferRecord struct {
 	// RefundedAmount is the sum of the final refunds of a final payment. It is nil for another operation, or if the
 	// node could not read it in time.
 	RefundedAmount *uint64
+	// Limits accompanies the Transfer of a change of limits.
+	Limits *pollardv1.ChangedLimits
 }
 
 // ToProto returns the record as the API's message.
 func (r TransferRecord) ToProto() *pollardv1.Receipt {
 	message := r.Receipt.ToProto()
 	if message.RefundedAmount = r.RefundedAmount; r.Transfer != nil {
-		message.Transfer, message.Caller = r.Transfer.encode(new(pollardv1.Transfer)), &r.Caller
+		message.Transfer, message.Caller, message.Limits = r.Transfer.encode(new(pollardv1.Transfer)), &r.Caller, r.Limits
 	}
 	return message
 }
@@ -127,7 +129,7 @@ func (c *Client) DescribeTransfers(ctx context.Context, keys ...Key) ([]Transfer
 	receipts, messages, err := c.lookUpTransfers(ctx, keys, false)
 	var records []TransferRecord
 	for index, message := range messages {
-		record := TransferRecord{Receipt: receipts[index], Caller: message.GetCaller(), RefundedAmount: message.RefundedAmount}
+		record := TransferRecord{Receipt: receipts[index], Caller: message.GetCaller(), RefundedAmount: message.RefundedAmount, Limits: message.Limits}
 		if message.Transfer != nil {
 			transfer, err := ParseTransfer(message.Transfer)
 			if err != nil {

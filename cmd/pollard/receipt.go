@@ -3,6 +3,8 @@ package main
 import (
 	"errors"
 	"fmt"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -26,7 +28,7 @@ func newReceiptCommand() *cobra.Command {
 				return err
 			}
 			if !receipt.IsOrdered() {
-				return flags.printReceipt(command, receipt)
+				return errors.Join(checkLookup(receipt), flags.printReceipt(command, receipt))
 			}
 		}
 		records, err := ledger.DescribeTransfers(command.Context(), *key)
@@ -34,12 +36,20 @@ func newReceiptCommand() *cobra.Command {
 			return err
 		}
 		if flags.json {
-			return printJSON(command, records[0].ToProto())
+			return errors.Join(checkLookup(records[0].Receipt), printJSON(command, records[0].ToProto()))
 		}
 		_, err = fmt.Fprintln(command.OutOrStdout(), describeRecord(records[0]))
-		return err
+		return errors.Join(checkLookup(records[0].Receipt), err)
 	})
 	return command
+}
+
+// checkLookup returns an error if the lookup itself was refused, which says nothing about the operation.
+func checkLookup(receipt client.Receipt) error {
+	if receipt.Status == client.StatusRefused {
+		return fmt.Errorf("the lookup was refused as %s: %s", receipt.Reason, receipt.Message)
+	}
+	return nil
 }
 
 // describeRecord returns the receipt, and on a second line the operation.
@@ -48,7 +58,13 @@ func describeRecord(record client.TransferRecord) string {
 		return record.String()
 	}
 	line := newEventLine(&pollardv1.TransferEvent{Transfer: record.ToProto().GetTransfer(), Caller: record.Caller})
+	if limits := record.Limits; limits != nil {
+		line.OverdraftLimit, line.DailyDebitLimit, line.RemoveDailyDebitLimit = limits.OverdraftLimit, limits.DailyDebitLimit, limits.RemoveDailyDebitLimit
+	}
 	text := line.appendFields(fmt.Appendf(nil, "%s\n%s", record.Receipt, formatKind(record.Transfer.Kind)))
+	if record.Transfer.WholeHold {
+		text = append(text, " whole_hold=true"...)
+	}
 	if record.RefundedAmount != nil {
 		text = fmt.Appendf(text, " refunded_amount=%d", *record.RefundedAmount)
 	}
@@ -80,10 +96,16 @@ func addKeyFlags(command *cobra.Command) *client.Key {
 	return key
 }
 
-func (f *clientFlags) printReceipt(command *cobra.Command, receipt client.Receipt) error {
+// printReceipt puts the receipt into its error if standard output fails, since it may hold the only copy of the ID.
+func (f *clientFlags) printReceipt(command *cobra.Command, receipt client.Receipt) (err error) {
+	signal.Ignore(syscall.SIGPIPE) // A closed pipe would end the process without a message.
 	if f.json {
-		return printJSON(command, receipt.ToProto())
+		err = printJSON(command, receipt.ToProto())
+	} else {
+		_, err = fmt.Fprintln(command.OutOrStdout(), receipt)
 	}
-	_, err := fmt.Fprintln(command.OutOrStdout(), receipt)
-	return err
+	if err != nil {
+		return fmt.Errorf("cannot print the receipt %q: %w", receipt, err)
+	}
+	return nil
 }

@@ -67,6 +67,10 @@ func init() {
 		} else if err != nil {
 			return err
 		}
+		// A period that starts directly after its last height is empty, and has that height's balances.
+		if request.Height != nil && max(request.FromHeight, 1)-1 > request.GetHeight() {
+			return fmt.Errorf("--from-height %d is after the statement's last height, %d", request.FromHeight, request.GetHeight())
+		}
 		// No block precedes the year 1970, and the API refuses a time before the year 1.
 		if since.isSet() && since.Start.Unix() > 0 {
 			previousHeight, isFinal, err := ledger.LookUpHeight(command.Context(), since.Start.Add(-time.Nanosecond))

@@ -25,6 +25,9 @@ prints the receipts and fails unless all succeeded. Repeating it returns the fir
 		if err := readJSONFile(command.InOrStdin(), arguments[0], "a CreateTransfers request", &request); err != nil {
 			return err
 		}
+		if len(request.GetTransfers()) == 0 {
+			return fmt.Errorf("%s has no transfers, expected at least 1", arguments[0])
+		}
 		transfers := make([]client.Transfer, len(request.GetTransfers()))
 		for index, message := range request.GetTransfers() {
 			var err error

@@ -567,7 +567,9 @@ type Receipt struct {
 	// For a final transfer, split or capture: the sum of its final refunds. It needs an ordering majority.
 	RefundedAmount *uint64 `protobuf:"varint,21,opt,name=refunded_amount,json=refundedAmount,proto3,oneof" json:"refunded_amount,omitempty"`
 	// The name of the token that submitted the operation. It is empty for an operation of an earlier release.
-	Caller        *string `protobuf:"bytes,22,opt,name=caller,proto3,oneof" json:"caller,omitempty"`
+	Caller *string `protobuf:"bytes,22,opt,name=caller,proto3,oneof" json:"caller,omitempty"`
+	// Set with transfer, for KIND_SET_LIMITS.
+	Limits        *ChangedLimits `protobuf:"bytes,23,opt,name=limits,proto3" json:"limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -707,6 +709,74 @@ func (x *Receipt) GetCaller() string {
 	return ""
 }
 
+func (x *Receipt) GetLimits() *ChangedLimits {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
+// ChangedLimits has the fields of a LimitChange that Transfer lacks.
+type ChangedLimits struct {
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	OverdraftLimit        *uint64                `protobuf:"varint,1,opt,name=overdraft_limit,json=overdraftLimit,proto3,oneof" json:"overdraft_limit,omitempty"`
+	DailyDebitLimit       *uint64                `protobuf:"varint,2,opt,name=daily_debit_limit,json=dailyDebitLimit,proto3,oneof" json:"daily_debit_limit,omitempty"`
+	RemoveDailyDebitLimit bool                   `protobuf:"varint,3,opt,name=remove_daily_debit_limit,json=removeDailyDebitLimit,proto3" json:"remove_daily_debit_limit,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *ChangedLimits) Reset() {
+	*x = ChangedLimits{}
+	mi := &file_pollard_v1_transfer_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangedLimits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangedLimits) ProtoMessage() {}
+
+func (x *ChangedLimits) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_transfer_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangedLimits.ProtoReflect.Descriptor instead.
+func (*ChangedLimits) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_transfer_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ChangedLimits) GetOverdraftLimit() uint64 {
+	if x != nil && x.OverdraftLimit != nil {
+		return *x.OverdraftLimit
+	}
+	return 0
+}
+
+func (x *ChangedLimits) GetDailyDebitLimit() uint64 {
+	if x != nil && x.DailyDebitLimit != nil {
+		return *x.DailyDebitLimit
+	}
+	return 0
+}
+
+func (x *ChangedLimits) GetRemoveDailyDebitLimit() bool {
+	if x != nil {
+		return x.RemoveDailyDebitLimit
+	}
+	return false
+}
+
 type CreateTransfersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From 1 to 8,192 elements.
@@ -718,7 +788,7 @@ type CreateTransfersRequest struct {
 
 func (x *CreateTransfersRequest) Reset() {
 	*x = CreateTransfersRequest{}
-	mi := &file_pollard_v1_transfer_proto_msgTypes[4]
+	mi := &file_pollard_v1_transfer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +800,7 @@ func (x *CreateTransfersRequest) String() string {
 func (*CreateTransfersRequest) ProtoMessage() {}
 
 func (x *CreateTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_transfer_proto_msgTypes[4]
+	mi := &file_pollard_v1_transfer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +813,7 @@ func (x *CreateTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTransfersRequest.ProtoReflect.Descriptor instead.
 func (*CreateTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_transfer_proto_rawDescGZIP(), []int{4}
+	return file_pollard_v1_transfer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CreateTransfersRequest) GetTransfers() []*Transfer {
@@ -770,7 +840,7 @@ type CreateTransfersResponse struct {
 
 func (x *CreateTransfersResponse) Reset() {
 	*x = CreateTransfersResponse{}
-	mi := &file_pollard_v1_transfer_proto_msgTypes[5]
+	mi := &file_pollard_v1_transfer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +852,7 @@ func (x *CreateTransfersResponse) String() string {
 func (*CreateTransfersResponse) ProtoMessage() {}
 
 func (x *CreateTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_transfer_proto_msgTypes[5]
+	mi := &file_pollard_v1_transfer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +865,7 @@ func (x *CreateTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTransfersResponse.ProtoReflect.Descriptor instead.
 func (*CreateTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_transfer_proto_rawDescGZIP(), []int{5}
+	return file_pollard_v1_transfer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CreateTransfersResponse) GetReceipts() []*Receipt {
@@ -826,7 +896,7 @@ type SubmitTransfersRequest struct {
 
 func (x *SubmitTransfersRequest) Reset() {
 	*x = SubmitTransfersRequest{}
-	mi := &file_pollard_v1_transfer_proto_msgTypes[6]
+	mi := &file_pollard_v1_transfer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -838,7 +908,7 @@ func (x *SubmitTransfersRequest) String() string {
 func (*SubmitTransfersRequest) ProtoMessage() {}
 
 func (x *SubmitTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_transfer_proto_msgTypes[6]
+	mi := &file_pollard_v1_transfer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -851,7 +921,7 @@ func (x *SubmitTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitTransfersRequest.ProtoReflect.Descriptor instead.
 func (*SubmitTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_transfer_proto_rawDescGZIP(), []int{6}
+	return file_pollard_v1_transfer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SubmitTransfersRequest) GetTransfers() []*Transfer {
@@ -899,7 +969,7 @@ type SubmitTransfersResponse struct {
 
 func (x *SubmitTransfersResponse) Reset() {
 	*x = SubmitTransfersResponse{}
-	mi := &file_pollard_v1_transfer_proto_msgTypes[7]
+	mi := &file_pollard_v1_transfer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +981,7 @@ func (x *SubmitTransfersResponse) String() string {
 func (*SubmitTransfersResponse) ProtoMessage() {}
 
 func (x *SubmitTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_transfer_proto_msgTypes[7]
+	mi := &file_pollard_v1_transfer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +994,7 @@ func (x *SubmitTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitTransfersResponse.ProtoReflect.Descriptor instead.
 func (*SubmitTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_transfer_proto_rawDescGZIP(), []int{7}
+	return file_pollard_v1_transfer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SubmitTransfersResponse) GetBatches() []*BatchReceipts {
@@ -949,7 +1019,7 @@ type BatchReceipts struct {
 
 func (x *BatchReceipts) Reset() {
 	*x = BatchReceipts{}
-	mi := &file_pollard_v1_transfer_proto_msgTypes[8]
+	mi := &file_pollard_v1_transfer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1031,7 @@ func (x *BatchReceipts) String() string {
 func (*BatchReceipts) ProtoMessage() {}
 
 func (x *BatchReceipts) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_transfer_proto_msgTypes[8]
+	mi := &file_pollard_v1_transfer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1044,7 @@ func (x *BatchReceipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchReceipts.ProtoReflect.Descriptor instead.
 func (*BatchReceipts) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_transfer_proto_rawDescGZIP(), []int{8}
+	return file_pollard_v1_transfer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BatchReceipts) GetReceipts() []*Receipt {
@@ -1016,7 +1086,7 @@ type CancelTransfersRequest struct {
 
 func (x *CancelTransfersRequest) Reset() {
 	*x = CancelTransfersRequest{}
-	mi := &file_pollard_v1_transfer_proto_msgTypes[9]
+	mi := &file_pollard_v1_transfer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1098,7 @@ func (x *CancelTransfersRequest) String() string {
 func (*CancelTransfersRequest) ProtoMessage() {}
 
 func (x *CancelTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_transfer_proto_msgTypes[9]
+	mi := &file_pollard_v1_transfer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1111,7 @@ func (x *CancelTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelTransfersRequest.ProtoReflect.Descriptor instead.
 func (*CancelTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_transfer_proto_rawDescGZIP(), []int{9}
+	return file_pollard_v1_transfer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CancelTransfersRequest) GetKeys() []*TransferKey {
@@ -1068,7 +1138,7 @@ type CancelTransfersResponse struct {
 
 func (x *CancelTransfersResponse) Reset() {
 	*x = CancelTransfersResponse{}
-	mi := &file_pollard_v1_transfer_proto_msgTypes[10]
+	mi := &file_pollard_v1_transfer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +1150,7 @@ func (x *CancelTransfersResponse) String() string {
 func (*CancelTransfersResponse) ProtoMessage() {}
 
 func (x *CancelTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_transfer_proto_msgTypes[10]
+	mi := &file_pollard_v1_transfer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1163,7 @@ func (x *CancelTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelTransfersResponse.ProtoReflect.Descriptor instead.
 func (*CancelTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_transfer_proto_rawDescGZIP(), []int{10}
+	return file_pollard_v1_transfer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CancelTransfersResponse) GetReceipts() []*Receipt {
@@ -1115,7 +1185,7 @@ type GetTransfersRequest struct {
 
 func (x *GetTransfersRequest) Reset() {
 	*x = GetTransfersRequest{}
-	mi := &file_pollard_v1_transfer_proto_msgTypes[11]
+	mi := &file_pollard_v1_transfer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1197,7 @@ func (x *GetTransfersRequest) String() string {
 func (*GetTransfersRequest) ProtoMessage() {}
 
 func (x *GetTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_transfer_proto_msgTypes[11]
+	mi := &file_pollard_v1_transfer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1210,7 @@ func (x *GetTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransfersRequest.ProtoReflect.Descriptor instead.
 func (*GetTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_transfer_proto_rawDescGZIP(), []int{11}
+	return file_pollard_v1_transfer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetTransfersRequest) GetKeys() []*TransferKey {
@@ -1170,7 +1240,7 @@ type GetTransfersResponse struct {
 
 func (x *GetTransfersResponse) Reset() {
 	*x = GetTransfersResponse{}
-	mi := &file_pollard_v1_transfer_proto_msgTypes[12]
+	mi := &file_pollard_v1_transfer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1252,7 @@ func (x *GetTransfersResponse) String() string {
 func (*GetTransfersResponse) ProtoMessage() {}
 
 func (x *GetTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_transfer_proto_msgTypes[12]
+	mi := &file_pollard_v1_transfer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1265,7 @@ func (x *GetTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransfersResponse.ProtoReflect.Descriptor instead.
 func (*GetTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_transfer_proto_rawDescGZIP(), []int{12}
+	return file_pollard_v1_transfer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetTransfersResponse) GetReceipts() []*Receipt {
@@ -1244,7 +1314,7 @@ const file_pollard_v1_transfer_proto_rawDesc = "" +
 	"\vTransferKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\x9c\x04\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xcf\x04\n" +
 	"\aReceipt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12*\n" +
@@ -1262,12 +1332,19 @@ const file_pollard_v1_transfer_proto_rawDesc = "" +
 	"holdEnding\x88\x01\x01\x120\n" +
 	"\btransfer\x18\x14 \x01(\v2\x14.pollard.v1.TransferR\btransfer\x12,\n" +
 	"\x0frefunded_amount\x18\x15 \x01(\x04H\x02R\x0erefundedAmount\x88\x01\x01\x12\x1b\n" +
-	"\x06caller\x18\x16 \x01(\tH\x03R\x06caller\x88\x01\x01B\n" +
+	"\x06caller\x18\x16 \x01(\tH\x03R\x06caller\x88\x01\x01\x121\n" +
+	"\x06limits\x18\x17 \x01(\v2\x19.pollard.v1.ChangedLimitsR\x06limitsB\n" +
 	"\n" +
 	"\b_accountB\x0e\n" +
 	"\f_hold_endingB\x12\n" +
 	"\x10_refunded_amountB\t\n" +
-	"\a_caller\"r\n" +
+	"\a_caller\"\xd1\x01\n" +
+	"\rChangedLimits\x12,\n" +
+	"\x0foverdraft_limit\x18\x01 \x01(\x04H\x00R\x0eoverdraftLimit\x88\x01\x01\x12/\n" +
+	"\x11daily_debit_limit\x18\x02 \x01(\x04H\x01R\x0fdailyDebitLimit\x88\x01\x01\x127\n" +
+	"\x18remove_daily_debit_limit\x18\x03 \x01(\bR\x15removeDailyDebitLimitB\x12\n" +
+	"\x10_overdraft_limitB\x14\n" +
+	"\x12_daily_debit_limit\"r\n" +
 	"\x16CreateTransfersRequest\x122\n" +
 	"\ttransfers\x18\x01 \x03(\v2\x14.pollard.v1.TransferR\ttransfers\x12$\n" +
 	"\x04wait\x18\x02 \x01(\x0e2\x10.pollard.v1.WaitR\x04wait\"J\n" +
@@ -1345,7 +1422,7 @@ func file_pollard_v1_transfer_proto_rawDescGZIP() []byte {
 }
 
 var file_pollard_v1_transfer_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_pollard_v1_transfer_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_pollard_v1_transfer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_pollard_v1_transfer_proto_goTypes = []any{
 	(Kind)(0),                       // 0: pollard.v1.Kind
 	(Status)(0),                     // 1: pollard.v1.Status
@@ -1354,41 +1431,43 @@ var file_pollard_v1_transfer_proto_goTypes = []any{
 	(*Credit)(nil),                  // 4: pollard.v1.Credit
 	(*TransferKey)(nil),             // 5: pollard.v1.TransferKey
 	(*Receipt)(nil),                 // 6: pollard.v1.Receipt
-	(*CreateTransfersRequest)(nil),  // 7: pollard.v1.CreateTransfersRequest
-	(*CreateTransfersResponse)(nil), // 8: pollard.v1.CreateTransfersResponse
-	(*SubmitTransfersRequest)(nil),  // 9: pollard.v1.SubmitTransfersRequest
-	(*SubmitTransfersResponse)(nil), // 10: pollard.v1.SubmitTransfersResponse
-	(*BatchReceipts)(nil),           // 11: pollard.v1.BatchReceipts
-	(*CancelTransfersRequest)(nil),  // 12: pollard.v1.CancelTransfersRequest
-	(*CancelTransfersResponse)(nil), // 13: pollard.v1.CancelTransfersResponse
-	(*GetTransfersRequest)(nil),     // 14: pollard.v1.GetTransfersRequest
-	(*GetTransfersResponse)(nil),    // 15: pollard.v1.GetTransfersResponse
-	(*timestamppb.Timestamp)(nil),   // 16: google.protobuf.Timestamp
+	(*ChangedLimits)(nil),           // 7: pollard.v1.ChangedLimits
+	(*CreateTransfersRequest)(nil),  // 8: pollard.v1.CreateTransfersRequest
+	(*CreateTransfersResponse)(nil), // 9: pollard.v1.CreateTransfersResponse
+	(*SubmitTransfersRequest)(nil),  // 10: pollard.v1.SubmitTransfersRequest
+	(*SubmitTransfersResponse)(nil), // 11: pollard.v1.SubmitTransfersResponse
+	(*BatchReceipts)(nil),           // 12: pollard.v1.BatchReceipts
+	(*CancelTransfersRequest)(nil),  // 13: pollard.v1.CancelTransfersRequest
+	(*CancelTransfersResponse)(nil), // 14: pollard.v1.CancelTransfersResponse
+	(*GetTransfersRequest)(nil),     // 15: pollard.v1.GetTransfersRequest
+	(*GetTransfersResponse)(nil),    // 16: pollard.v1.GetTransfersResponse
+	(*timestamppb.Timestamp)(nil),   // 17: google.protobuf.Timestamp
 }
 var file_pollard_v1_transfer_proto_depIdxs = []int32{
 	0,  // 0: pollard.v1.Transfer.kind:type_name -> pollard.v1.Kind
-	16, // 1: pollard.v1.Transfer.expires_at:type_name -> google.protobuf.Timestamp
+	17, // 1: pollard.v1.Transfer.expires_at:type_name -> google.protobuf.Timestamp
 	4,  // 2: pollard.v1.Transfer.credits:type_name -> pollard.v1.Credit
 	1,  // 3: pollard.v1.Receipt.status:type_name -> pollard.v1.Status
 	0,  // 4: pollard.v1.Receipt.hold_ending:type_name -> pollard.v1.Kind
 	3,  // 5: pollard.v1.Receipt.transfer:type_name -> pollard.v1.Transfer
-	3,  // 6: pollard.v1.CreateTransfersRequest.transfers:type_name -> pollard.v1.Transfer
-	2,  // 7: pollard.v1.CreateTransfersRequest.wait:type_name -> pollard.v1.Wait
-	6,  // 8: pollard.v1.CreateTransfersResponse.receipts:type_name -> pollard.v1.Receipt
-	3,  // 9: pollard.v1.SubmitTransfersRequest.transfers:type_name -> pollard.v1.Transfer
-	2,  // 10: pollard.v1.SubmitTransfersRequest.wait:type_name -> pollard.v1.Wait
-	11, // 11: pollard.v1.SubmitTransfersResponse.batches:type_name -> pollard.v1.BatchReceipts
-	6,  // 12: pollard.v1.BatchReceipts.receipts:type_name -> pollard.v1.Receipt
-	5,  // 13: pollard.v1.CancelTransfersRequest.keys:type_name -> pollard.v1.TransferKey
-	2,  // 14: pollard.v1.CancelTransfersRequest.wait:type_name -> pollard.v1.Wait
-	6,  // 15: pollard.v1.CancelTransfersResponse.receipts:type_name -> pollard.v1.Receipt
-	5,  // 16: pollard.v1.GetTransfersRequest.keys:type_name -> pollard.v1.TransferKey
-	6,  // 17: pollard.v1.GetTransfersResponse.receipts:type_name -> pollard.v1.Receipt
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	7,  // 6: pollard.v1.Receipt.limits:type_name -> pollard.v1.ChangedLimits
+	3,  // 7: pollard.v1.CreateTransfersRequest.transfers:type_name -> pollard.v1.Transfer
+	2,  // 8: pollard.v1.CreateTransfersRequest.wait:type_name -> pollard.v1.Wait
+	6,  // 9: pollard.v1.CreateTransfersResponse.receipts:type_name -> pollard.v1.Receipt
+	3,  // 10: pollard.v1.SubmitTransfersRequest.transfers:type_name -> pollard.v1.Transfer
+	2,  // 11: pollard.v1.SubmitTransfersRequest.wait:type_name -> pollard.v1.Wait
+	12, // 12: pollard.v1.SubmitTransfersResponse.batches:type_name -> pollard.v1.BatchReceipts
+	6,  // 13: pollard.v1.BatchReceipts.receipts:type_name -> pollard.v1.Receipt
+	5,  // 14: pollard.v1.CancelTransfersRequest.keys:type_name -> pollard.v1.TransferKey
+	2,  // 15: pollard.v1.CancelTransfersRequest.wait:type_name -> pollard.v1.Wait
+	6,  // 16: pollard.v1.CancelTransfersResponse.receipts:type_name -> pollard.v1.Receipt
+	5,  // 17: pollard.v1.GetTransfersRequest.keys:type_name -> pollard.v1.TransferKey
+	6,  // 18: pollard.v1.GetTransfersResponse.receipts:type_name -> pollard.v1.Receipt
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_pollard_v1_transfer_proto_init() }
@@ -1398,15 +1477,16 @@ func file_pollard_v1_transfer_proto_init() {
 	}
 	file_pollard_v1_transfer_proto_msgTypes[0].OneofWrappers = []any{}
 	file_pollard_v1_transfer_proto_msgTypes[3].OneofWrappers = []any{}
-	file_pollard_v1_transfer_proto_msgTypes[6].OneofWrappers = []any{}
-	file_pollard_v1_transfer_proto_msgTypes[12].OneofWrappers = []any{}
+	file_pollard_v1_transfer_proto_msgTypes[4].OneofWrappers = []any{}
+	file_pollard_v1_transfer_proto_msgTypes[7].OneofWrappers = []any{}
+	file_pollard_v1_transfer_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pollard_v1_transfer_proto_rawDesc), len(file_pollard_v1_transfer_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

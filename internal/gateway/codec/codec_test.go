@@ -87,6 +87,7 @@ func TestJSONReceiptsMatchProtojson(t *testing.T) {
 	}
 	detailed := proto.CloneOf(full)
 	detailed.Transfer, detailed.RefundedAmount, detailed.Caller = &pollardv1.Transfer{Id: "b"}, new(uint64(0)), new("shop")
+	detailed.Limits = &pollardv1.ChangedLimits{RemoveDailyDebitLimit: true}
 	requireAllFields(t, detailed)
 	for _, message := range []proto.Message{
 		&pollardv1.CreateTransfersResponse{Receipts: []*pollardv1.Receipt{full, {}, {Status: 99}}}, &pollardv1.GetTransfersResponse{},

@@ -57,6 +57,12 @@ func (s *Service) addDetails(ctx context.Context, keys []block.Key, indexes []ui
 			continue
 		}
 		ordered[index].Transfer = builder.BuildRequest(operation)
+		if operation.Kind == block.KindSetLimits {
+			change := convert.BuildLimitChange(operation)
+			ordered[index].Limits = &pollardv1.ChangedLimits{
+				OverdraftLimit: change.OverdraftLimit, DailyDebitLimit: change.DailyDebitLimit, RemoveDailyDebitLimit: change.RemoveDailyDebitLimit,
+			}
+		}
 		if int(operation.Caller) <= len(names) {
 			ordered[index].Caller = new(names.GetName(operation.Caller))
 		}
