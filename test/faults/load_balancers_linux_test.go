@@ -153,7 +153,9 @@ func startHAProxy(c *testCluster, address string, replacements ...string) waitFo
 			table, err := io.ReadAll(connection)
 			var actual []string
 			for _, match := range readyPattern.FindAllSubmatch(table, -1) {
-				actual = append(actual, string(match[1]))
+				if actual = append(actual, string(match[1])); !regexp.MustCompile(`(?m)^all_nodes,` + string(match[1]) + `,.*,L7OK,`).Match(table) {
+					return fmt.Errorf("the fallback backend has no passed check of %s", match[1])
+				}
 			}
 			if !slices.Equal(actual, readyNodes) {
 				return fmt.Errorf("the checks of %v pass (error: %v), expected %v", actual, err, readyNodes)
