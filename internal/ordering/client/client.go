@@ -85,6 +85,7 @@ type Client struct {
 	view       atomic.Pointer[chain.View]
 	health     atomic.Pointer[Health]
 	clock      atomic.Pointer[ledgertime.Sample]
+	maxLag     atomic.Int64
 	isElecting atomic.Bool
 	stepDelay  atomic.Int64
 
@@ -163,6 +164,10 @@ func (c *Client) LedgerTime() block.Timestamp {
 	}
 	return now
 }
+
+// GetMaxLag returns how far a later result of LedgerTime may be behind the true time. It is 0 unless the orderers
+// cannot tell a stop of theirs from wrong clocks.
+func (c *Client) GetMaxLag() time.Duration { return time.Duration(c.maxLag.Load()) }
 
 // HandleMessage implements wire.Handler.
 func (c *Client) HandleMessage(from wire.Peer, message proto.Message) bool {
@@ -252,6 +257,7 @@ func (c *Client) updateClock(heartbeat *wire.OrdererHeartbeat) {
 	}
 	report := ledgertime.Sample{LedgerTime: block.Timestamp(heartbeat.GetLedgerTime()), At: c.loop.Now()}
 	c.clock.Store(new(c.clock.Load().MergeReport(report, lead)))
+	c.maxLag.Store(int64(time.Duration(heartbeat.GetMaxLag()) * time.Microsecond))
 	c.metrics.clockOffset.Set(ledgertime.ComputeOffset(c.loop.WallTime(), c.LedgerTime()).Seconds())
 }
 
@@ -315,7 +321,7 @@ func (c *Client) handleRecoveryRequest(sender *orderer, request *wire.RecoveryRe
 		reply.Config = view.Config
 	}
 	c.positions.runWhenDurable(func() {
-		reply.LedgerTime = uint64(c.clock.Load().Extrapolate(c.loop.Now()))
+		reply.LedgerTime, reply.MaxLag = uint64(c.clock.Load().Extrapolate(c.loop.Now())), uint64(c.GetMaxLag().Microseconds())
 		c.network.Send(sender.name, reply)
 	})
 }

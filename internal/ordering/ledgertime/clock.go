@@ -40,6 +40,8 @@ type Reading struct {
 	// LedgerTime is 0 if the orderer has none yet. LoggedTime is the newest one on its disk, or 0 on a new chain.
 	WallTime, LedgerTime, LoggedTime block.Timestamp
 	Step                             Step
+	// MaxLag is the orderer's GetMaxLag.
+	MaxLag time.Duration
 	// The report was made at least MinAge and at most MaxAge ago.
 	MinAge, MaxAge time.Duration
 }
@@ -88,9 +90,10 @@ type Clock struct {
 	step             Step
 	// maxLead is how far ledger time may be ahead of the wall clocks.
 	maxLead time.Duration
-	// nodeSample and startWait matter only before the start.
-	nodeSample Sample
-	startWait  time.Duration
+	lag     lag
+	// nodeSample, nodeLag and startWait matter only before the start.
+	nodeSample         Sample
+	nodeLag, startWait time.Duration
 }
 
 // GetTime returns the ledger time, or 0 before the start.
@@ -115,10 +118,10 @@ func (c *Clock) ReviseLead(recorded time.Duration) time.Duration {
 	return recorded
 }
 
-// ObserveNode takes the ledger time of a node, which outlasts a restart of all orderers.
-func (c *Clock) ObserveNode(sample Sample) {
+// ObserveNode takes the ledger time and the maxLag of a node, which outlast a restart of all orderers.
+func (c *Clock) ObserveNode(sample Sample, maxLag time.Duration) {
 	if sample.LedgerTime > c.nodeSample.Extrapolate(sample.At) {
-		c.nodeSample = sample
+		c.nodeSample, c.nodeLag = sample, maxLag
 	}
 }
 
@@ -147,6 +150,10 @@ func (c *Clock) start(readings []Reading, elapsed time.Duration) {
 	origin := time.UnixMicro(0)
 	if ledger := listOffsets(readings, origin, getLedgerTime); len(ledger) > 0 {
 		c.value = origin.Add(findMedian(ledger).low)
+		for _, reading := range readings {
+			c.lag.maxSize = max(c.lag.maxSize, reading.MaxLag)
+		}
+		c.lag.isUnconfirmed = c.lag.maxSize > 0
 		c.adjust(readings, 0)
 		return
 	}
@@ -165,6 +172,9 @@ func (c *Clock) start(readings []Reading, elapsed time.Duration) {
 	isPlausible := known == 0 || gap.low >= -MaxOffset && gap.low <= MaxOffset+maxDelay
 	if c.startWait += elapsed; c.startWait < peerTimeout && (!isPlausible || gap.high-gap.low > MaxOffset) {
 		return
+	}
+	if known != 0 && (c.nodeLag > 0 || known.Time().Sub(nodeTime.Time()) > MaxOffset) {
+		c.lag.isUnconfirmed, c.lag.maxSize = true, c.nodeLag
 	}
 	if c.value = known.Time(); isPlausible || nodeTime == 0 && gap.low > 0 && gap.low <= maxRestartGap {
 		c.value = c.value.Add(gap.low)
@@ -188,6 +198,7 @@ func (c *Clock) adjust(readings []Reading, elapsed time.Duration) {
 		correction = reconcileWithPeers(correction, ledger, wall)
 	}
 	c.value = c.value.Add(correction)
+	c.trackLag(wall, correction, readings)
 }
 
 // reconcileWithPeers keeps correction near the median ledger time, so that a minority of fast or slow monotonic clocks

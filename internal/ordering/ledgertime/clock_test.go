@@ -74,7 +74,7 @@ func (g *group) updateHost(h *host) *Reading {
 	h.Update(h.monotonicTime, Reading{WallTime: block.NewTimestamp(g.now.Add(h.wallOffset)), LoggedTime: h.loggedTime}, peers)
 	return &Reading{
 		WallTime: block.NewTimestamp(g.now.Add(h.wallOffset - g.delay)), LedgerTime: h.GetTime(h.monotonicTime.Add(-g.delay)), LoggedTime: h.loggedTime,
-		Step: h.GetStep(), MinAge: g.tickInterval, MaxAge: g.tickInterval + 2*g.delay,
+		Step: h.GetStep(), MaxLag: h.GetMaxLag(), MinAge: g.tickInterval, MaxAge: g.tickInterval + 2*g.delay,
 	}
 }
 
@@ -286,9 +286,9 @@ func TestRestartOfAllHosts(t *testing.T) {
 			g.runFor(peerTimeout / 2)
 			for _, h := range g.hosts {
 				if test.hasNode {
-					h.ObserveNode(Sample{block.NewTimestamp(g.now), h.monotonicTime})
+					h.ObserveNode(Sample{block.NewTimestamp(g.now), h.monotonicTime}, 0)
 				}
-				h.ObserveNode(Sample{At: h.monotonicTime}) // A node that has restarted too.
+				h.ObserveNode(Sample{At: h.monotonicTime}, 0) // A node that has restarted too.
 			}
 			g.runFor(peerTimeout)
 			g.requireError(test.expectedError, test.expectedError)
@@ -306,7 +306,7 @@ func TestRestartWaitsForMoreNodesIfTheFirstDisagreesWithTheClocks(t *testing.T) 
 	// The first node was suspended, or has read an old heartbeat after a pause.
 	for _, lag := range []time.Duration{30 * time.Second, 0} {
 		for _, h := range g.hosts {
-			h.ObserveNode(Sample{block.NewTimestamp(g.now.Add(-lag)), h.monotonicTime})
+			h.ObserveNode(Sample{block.NewTimestamp(g.now.Add(-lag)), h.monotonicTime}, 0)
 		}
 		g.runFor(peerTimeout / 2)
 	}
@@ -375,7 +375,7 @@ func TestRestartWithSlowReportsLeavesNoStep(t *testing.T) {
 		g.delay = 3 * time.Second
 		for _, h := range g.hosts {
 			if hasNode {
-				h.ObserveNode(Sample{block.NewTimestamp(g.now.Add(-g.delay)), h.monotonicTime})
+				h.ObserveNode(Sample{block.NewTimestamp(g.now.Add(-g.delay)), h.monotonicTime}, 0)
 			}
 		}
 		g.runFor(5 * time.Second)

@@ -10,12 +10,11 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/ordering/ledgertime"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 const (
-	// maxReadingAge is how long the clocks of a silent peer count. They may have been corrected since.
-	maxReadingAge = 5 * time.Second
 	// idleRecordInterval bounds the age of the chain's newest time, from which a restarted cluster measures its stop.
 	idleRecordInterval = time.Minute
 	// readRecordInterval replaces it while nodes read. Only a record or a block ends a period for good.
@@ -27,6 +26,7 @@ const (
 // ledgerClock connects a ledgertime.Clock to the heartbeats and to the chain.
 type ledgerClock struct {
 	*environment
+	options Options
 	peers   *peerSet
 	applier *applier
 
@@ -38,10 +38,12 @@ type ledgerClock struct {
 	takenAt     time.Time
 	// readTime is the ledger time of the newest read by a node.
 	readTime block.Timestamp
+	// suspendedTime is the highest result of ReadSuspendedTime.
+	suspendedTime time.Duration
 }
 
-func newLedgerClock(env *environment, peers *peerSet, applier *applier, unapplied []*raftpb.Entry) *ledgerClock {
-	c := &ledgerClock{environment: env, peers: peers, applier: applier, clock: ledgertime.Clock{Majority: peers.getMajority()}}
+func newLedgerClock(options Options, env *environment, peers *peerSet, applier *applier, unapplied []*raftpb.Entry) *ledgerClock {
+	c := &ledgerClock{environment: env, options: options, peers: peers, applier: applier, clock: ledgertime.Clock{Majority: peers.getMajority()}}
 	for _, entry := range slices.Backward(unapplied) {
 		if proposal := new(wire.Proposal); proto.Unmarshal(entry.GetData(), proposal) == nil && proposal.GetTimestamp() != 0 {
 			c.unappliedTime = block.Timestamp(proposal.GetTimestamp())
@@ -56,13 +58,31 @@ func (c *ledgerClock) getTime() block.Timestamp { return c.clock.GetTime(c.loop.
 
 func (c *ledgerClock) getStep() ledgertime.Step { return c.clock.GetStep() }
 
+// getMaxLag returns the lag that messages may state, which is 0 before cluster version 4.
+func (c *ledgerClock) getMaxLag() time.Duration {
+	if max(c.options.SavedVersion, chain.GetActiveVersion(c.applier.state.Config)) < version.V4 {
+		return 0
+	}
+	return c.clock.GetMaxLag()
+}
+
+func (c *ledgerClock) detectSuspend() {
+	if c.options.ReadSuspendedTime == nil {
+		return
+	}
+	previous := c.suspendedTime
+	if c.suspendedTime = max(previous, c.options.ReadSuspendedTime()); c.getTime() != 0 {
+		c.clock.ObserveSuspend(c.loop.Now(), c.suspendedTime-previous)
+	}
+}
+
 func (c *ledgerClock) publishMetrics() {
 	c.metrics.pendingStep.Set(c.getStep().Size.Seconds())
 	c.metrics.clockOffset.Set(ledgertime.ComputeOffset(c.loop.WallTime(), c.getTime()).Seconds())
 }
 
 func (c *ledgerClock) readOwn() ledgertime.Reading {
-	own := ledgertime.Reading{WallTime: block.NewTimestamp(c.loop.WallTime()), LedgerTime: c.getTime(), LoggedTime: c.unappliedTime, Step: c.getStep()}
+	own := ledgertime.Reading{WallTime: block.NewTimestamp(c.loop.WallTime()), LedgerTime: c.getTime(), LoggedTime: c.unappliedTime, Step: c.getStep(), MaxLag: c.getMaxLag()}
 	// The time of the genesis does not count: a cluster may first start long after it.
 	if state := c.applier.state; state.Height > 0 || state.Clock != nil {
 		own.LoggedTime = max(own.LoggedTime, state.GetNewestTime())
@@ -71,19 +91,20 @@ func (c *ledgerClock) readOwn() ledgertime.Reading {
 }
 
 func (c *ledgerClock) observeNode(reply *wire.RecoveryReply) {
-	c.clock.ObserveNode(ledgertime.Sample{LedgerTime: block.Timestamp(reply.GetLedgerTime()), At: c.loop.Now()})
+	c.clock.ObserveNode(ledgertime.Sample{LedgerTime: block.Timestamp(reply.GetLedgerTime()), At: c.loop.Now()}, time.Duration(reply.GetMaxLag())*time.Microsecond)
 }
 
 func (c *ledgerClock) observeRead() { c.readTime = c.getTime() }
 
 func (c *ledgerClock) update() {
+	c.detectSuspend()
 	now, readings := c.loop.Now(), make([]ledgertime.Reading, 0, chain.MaxOrderers)
 	for _, other := range c.peers.all {
-		if heartbeat, age := other.heartbeat, now.Sub(other.heardAt); other.hasMaxDelay && age <= maxReadingAge {
+		if heartbeat, age := other.heartbeat, now.Sub(other.heardAt); other.hasMaxDelay && age <= ledgertime.MaxReadingAge {
 			readings = append(readings, ledgertime.Reading{
 				WallTime: block.Timestamp(heartbeat.GetWallTime()), LedgerTime: block.Timestamp(heartbeat.GetLedgerTime()),
 				LoggedTime: block.Timestamp(heartbeat.GetLoggedTime()), Step: ledgertime.DecodeStep(heartbeat.GetPendingStep()),
-				MinAge: age, MaxAge: age + other.maxDelay,
+				MaxLag: time.Duration(heartbeat.GetMaxLag()) * time.Microsecond, MinAge: age, MaxAge: age + other.maxDelay,
 			})
 		}
 	}

@@ -83,7 +83,7 @@ func newMember(options Options, env *environment, data *storage.Storage) (*membe
 		Incarnation: m.peers.self.incarnation, Peers: m.peers.listOtherNames(), GetConfig: getConfig, OnConfig: m.publishConfig,
 	})
 	m.election = newElection(env, m.raft, m.recovery, succession{m.peers, getConfig})
-	m.clock = newLedgerClock(env, m.peers, m.applier, log.listEntriesAfter(m.applier.position.GetIndex()))
+	m.clock = newLedgerClock(options, env, m.peers, m.applier, log.listEntriesAfter(m.applier.position.GetIndex()))
 	m.proposals = &proposalQueue{environment: env, raft: m.raft, clock: m.clock, expiryTicks: map[proposalKey]int{}}
 	m.backfill = &backfill{environment: env, records: m.records, peers: m.peers.listOthers()}
 	m.expiry = &expiry{environment: env, records: m.records}
@@ -222,6 +222,7 @@ func (m *member) getServingTerm() uint64 {
 
 func (m *member) sendNodeHeartbeats() {
 	heartbeat := &wire.OrdererHeartbeat{Applied: m.applier.position, LedgerTime: uint64(m.clock.getTime()), IsStopping: m.election.isStopping}
+	heartbeat.MaxLag = uint64(m.clock.getMaxLag().Microseconds())
 	if m.announcedTerm = m.getServingTerm(); m.announcedTerm != 0 {
 		heartbeat.Leader = m.raft.getLeader().name
 	}

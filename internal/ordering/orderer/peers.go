@@ -186,6 +186,7 @@ func (s *peerSet) sendHeartbeats(own ownCondition) {
 	for _, recipient := range s.all {
 		heartbeat := &wire.PeerHeartbeat{
 			WallTime: uint64(own.clocks.WallTime), LedgerTime: uint64(own.clocks.LedgerTime), LoggedTime: uint64(own.clocks.LoggedTime), PendingStep: own.clocks.Step.Encode(),
+			MaxLag:   uint64(own.clocks.MaxLag.Microseconds()),
 			SendTime: uint64(now.Sub(s.origin).Microseconds()), CanLead: own.canLead, LeaderlessPosition: own.leaderlessPosition,
 			WriteLatency: uint64(own.writeLatency.Microseconds()), CommitLatency: uint64(commitLatency.Microseconds()),
 		}

@@ -414,7 +414,9 @@ type OrdererHeartbeat struct {
 	// The sender is about to exit.
 	IsStopping bool `protobuf:"varint,6,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	// The sender leads a log that grows so fast that streams should come from the other orderers.
-	IsBusy        bool `protobuf:"varint,7,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
+	IsBusy bool `protobuf:"varint,7,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
+	// How far ledger_time may be behind the true time after a stop, in microseconds. Set only from cluster version 4 on.
+	MaxLag        uint64 `protobuf:"varint,23,opt,name=max_lag,json=maxLag,proto3" json:"max_lag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -496,6 +498,13 @@ func (x *OrdererHeartbeat) GetIsBusy() bool {
 		return x.IsBusy
 	}
 	return false
+}
+
+func (x *OrdererHeartbeat) GetMaxLag() uint64 {
+	if x != nil {
+		return x.MaxLag
+	}
+	return 0
 }
 
 // StreamRequest opens, acknowledges and renews a node's subscription.
@@ -1750,9 +1759,11 @@ type PeerHeartbeat struct {
 	// The sender's last log entry. Set only while it has no leader.
 	LeaderlessPosition *LogPosition `protobuf:"bytes,7,opt,name=leaderless_position,json=leaderlessPosition,proto3" json:"leaderless_position,omitempty"`
 	// The sender's ledger time, or 0, and the newest one in its log or state, or 0.
-	LedgerTime    uint64     `protobuf:"varint,20,opt,name=ledger_time,json=ledgerTime,proto3" json:"ledger_time,omitempty"`
-	LoggedTime    uint64     `protobuf:"varint,21,opt,name=logged_time,json=loggedTime,proto3" json:"logged_time,omitempty"`
-	PendingStep   *ClockStep `protobuf:"bytes,22,opt,name=pending_step,json=pendingStep,proto3" json:"pending_step,omitempty"`
+	LedgerTime  uint64     `protobuf:"varint,20,opt,name=ledger_time,json=ledgerTime,proto3" json:"ledger_time,omitempty"`
+	LoggedTime  uint64     `protobuf:"varint,21,opt,name=logged_time,json=loggedTime,proto3" json:"logged_time,omitempty"`
+	PendingStep *ClockStep `protobuf:"bytes,22,opt,name=pending_step,json=pendingStep,proto3" json:"pending_step,omitempty"`
+	// As in OrdererHeartbeat.
+	MaxLag        uint64 `protobuf:"varint,23,opt,name=max_lag,json=maxLag,proto3" json:"max_lag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1855,6 +1866,13 @@ func (x *PeerHeartbeat) GetPendingStep() *ClockStep {
 		return x.PendingStep
 	}
 	return nil
+}
+
+func (x *PeerHeartbeat) GetMaxLag() uint64 {
+	if x != nil {
+		return x.MaxLag
+	}
+	return 0
 }
 
 // ClockStep is a difference between the orderers' wall clocks and ledger time. Times are in microseconds.
@@ -2145,7 +2163,9 @@ type RecoveryReply struct {
 	// The sender's configuration, if it is newer than the request's config_version.
 	Config *Config `protobuf:"bytes,11,opt,name=config,proto3" json:"config,omitempty"`
 	// A node's ledger time, or 0 if no orderer has reported one since the node started.
-	LedgerTime    uint64 `protobuf:"varint,20,opt,name=ledger_time,json=ledgerTime,proto3" json:"ledger_time,omitempty"`
+	LedgerTime uint64 `protobuf:"varint,20,opt,name=ledger_time,json=ledgerTime,proto3" json:"ledger_time,omitempty"`
+	// The last OrdererHeartbeat.max_lag that the node has taken.
+	MaxLag        uint64 `protobuf:"varint,23,opt,name=max_lag,json=maxLag,proto3" json:"max_lag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2264,6 +2284,13 @@ func (x *RecoveryReply) GetLedgerTime() uint64 {
 	return 0
 }
 
+func (x *RecoveryReply) GetMaxLag() uint64 {
+	if x != nil {
+		return x.MaxLag
+	}
+	return 0
+}
+
 var File_orderer_proto protoreflect.FileDescriptor
 
 const file_orderer_proto_rawDesc = "" +
@@ -2295,7 +2322,7 @@ const file_orderer_proto_rawDesc = "" +
 	"\fCODE_APPLIED\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x16\n" +
 	"\x12CODE_INVALID_PROOF\x10\x02\x12\x11\n" +
-	"\rCODE_CONFLICT\x10\x03\"\x80\x02\n" +
+	"\rCODE_CONFLICT\x10\x03\"\x99\x02\n" +
 	"\x10OrdererHeartbeat\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x123\n" +
 	"\aapplied\x18\x02 \x01(\v2\x19.pollard.wire.LogPositionR\aapplied\x12\x1f\n" +
@@ -2306,7 +2333,8 @@ const file_orderer_proto_rawDesc = "" +
 	"leaderTerm\x12\x1f\n" +
 	"\vis_stopping\x18\x06 \x01(\bR\n" +
 	"isStopping\x12\x17\n" +
-	"\ais_busy\x18\a \x01(\bR\x06isBusy\"q\n" +
+	"\ais_busy\x18\a \x01(\bR\x06isBusy\x12\x17\n" +
+	"\amax_lag\x18\x17 \x01(\x04R\x06maxLag\"q\n" +
 	"\rStreamRequest\x12'\n" +
 	"\x0fsubscription_id\x18\x01 \x01(\x04R\x0esubscriptionId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12!\n" +
@@ -2421,7 +2449,7 @@ const file_orderer_proto_rawDesc = "" +
 	"\frecipient_id\x18\x02 \x01(\x04R\vrecipientId\x12\x1f\n" +
 	"\vfirst_index\x18\x03 \x01(\x04R\n" +
 	"firstIndex\x12-\n" +
-	"\x04last\x18\x04 \x01(\v2\x19.pollard.wire.LogPositionR\x04last\"\x97\x03\n" +
+	"\x04last\x18\x04 \x01(\v2\x19.pollard.wire.LogPositionR\x04last\"\xb0\x03\n" +
 	"\rPeerHeartbeat\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x04R\bwallTime\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x04R\bsendTime\x12\x1b\n" +
@@ -2434,7 +2462,8 @@ const file_orderer_proto_rawDesc = "" +
 	"ledgerTime\x12\x1f\n" +
 	"\vlogged_time\x18\x15 \x01(\x04R\n" +
 	"loggedTime\x12:\n" +
-	"\fpending_step\x18\x16 \x01(\v2\x17.pollard.wire.ClockStepR\vpendingStep\"1\n" +
+	"\fpending_step\x18\x16 \x01(\v2\x17.pollard.wire.ClockStepR\vpendingStep\x12\x17\n" +
+	"\amax_lag\x18\x17 \x01(\x04R\x06maxLag\"1\n" +
 	"\tClockStep\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x12R\x04size\x12\x10\n" +
 	"\x03age\x18\x02 \x01(\x04R\x03age\"\xab\x01\n" +
@@ -2455,7 +2484,7 @@ const file_orderer_proto_rawDesc = "" +
 	"\n" +
 	"fence_term\x18\x03 \x01(\x04R\tfenceTerm\x12#\n" +
 	"\rreserved_term\x18\x04 \x01(\x04R\freservedTerm\x12%\n" +
-	"\x0econfig_version\x18\x05 \x01(\x04R\rconfigVersion\"\xdc\x03\n" +
+	"\x0econfig_version\x18\x05 \x01(\x04R\rconfigVersion\"\xf5\x03\n" +
 	"\rRecoveryReply\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12-\n" +
@@ -2471,7 +2500,8 @@ const file_orderer_proto_rawDesc = "" +
 	" \x01(\bR\thasLeader\x12,\n" +
 	"\x06config\x18\v \x01(\v2\x14.pollard.wire.ConfigR\x06config\x12\x1f\n" +
 	"\vledger_time\x18\x14 \x01(\x04R\n" +
-	"ledgerTimeB7Z5github.com/pollard-pay/pollard/internal/platform/wireb\x06proto3"
+	"ledgerTime\x12\x17\n" +
+	"\amax_lag\x18\x17 \x01(\x04R\x06maxLagB7Z5github.com/pollard-pay/pollard/internal/platform/wireb\x06proto3"
 
 var (
 	file_orderer_proto_rawDescOnce sync.Once
