@@ -156,15 +156,36 @@ func (c *Cluster) BuildClientConfig() (client.Config, error) {
 	return config, err
 }
 
-// WriteClientConfig writes ClientFile. It keeps the token of an existing file, since the operator may
-// have replaced the first one.
-func (c *Cluster) WriteClientConfig() error {
+// WriteClientConfig writes ClientFile. In an existing file it updates only the authorities, since the operator may
+// have replaced the token or deleted the endpoint of a removed node.
+func (c *Cluster) WriteClientConfig() error { return c.updateClientConfig(func(*client.Config) {}) }
+
+// writeClientEndpoint is WriteClientConfig that also lists a newly issued node, instead of replaced if that is not nil.
+func (c *Cluster) writeClientEndpoint(issued, replaced *Process) error {
+	return c.updateClientConfig(func(config *client.Config) {
+		previousCount := len(config.Endpoints)
+		config.Endpoints = slices.DeleteFunc(config.Endpoints, func(endpoint string) bool {
+			return replaced != nil && endpoint == replaced.Endpoint && endpoint != issued.Endpoint
+		})
+		listsNodes := !config.ViaProxy || len(config.Endpoints) < previousCount
+		if issued.Role == wire.RoleNode && listsNodes && !slices.Contains(config.Endpoints, issued.Endpoint) {
+			config.Endpoints = append(config.Endpoints, issued.Endpoint)
+		}
+	})
+}
+
+// updateClientConfig applies change only to an existing file.
+func (c *Cluster) updateClientConfig(change func(*client.Config)) error {
 	config, err := c.BuildClientConfig()
 	if err != nil {
 		return err
 	}
 	if existing, err := client.LoadConfig(c.GetPath(ClientFile)); err == nil {
-		config.Token = existing.Token
+		existing.CACertificate = cmp.Or(config.CACertificate, existing.CACertificate)
+		config = existing
+		change(&config)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	return datadir.WriteJSON(c.GetPath(ClientFile), config)
 }

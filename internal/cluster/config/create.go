@@ -154,10 +154,11 @@ func (c *Cluster) IssueProcess(member *Member, peers []*Member) (*Process, error
 	if err != nil {
 		return nil, err
 	}
+	replaced := c.FindProcess(member.Name)
 	if err := c.loadProcesses(); err != nil {
 		return nil, err
 	}
-	return process, cmp.Or(c.writeScrapeTargets(), c.WriteClientConfig())
+	return process, cmp.Or(c.writeScrapeTargets(), c.writeClientEndpoint(process, replaced))
 }
 
 func (c *Cluster) writeProverKey(name string) ([]byte, error) {
