@@ -40,6 +40,9 @@ func (v *accountVersion) setLimits(change *api.LimitChange) {
 	if change.DailyDebitLimit != nil || change.RemoveDailyDebitLimit {
 		v.dailyLimit, v.hasDailyLimit = change.GetDailyDebitLimit(), !change.RemoveDailyDebitLimit
 	}
+	if !v.hasDailyLimit {
+		v.dailyDebits, v.debitDay = 0, ""
+	}
 }
 
 // newAccount returns what a read shows of v.

@@ -314,7 +314,7 @@ func (a *modelAccount) setLimits(change block.LimitChange) {
 		a.overdraftLimit = change.Overdraft
 	}
 	if change.SetsDailyDebit && change.DailyDebit == block.NoLimit {
-		a.hasDailyLimit, a.dailyLimit = false, 0
+		a.hasDailyLimit, a.dailyLimit, a.dailyDebits, a.debitDay = false, 0, 0, 0
 	} else if change.SetsDailyDebit {
 		a.hasDailyLimit, a.dailyLimit = true, change.DailyDebit
 	}

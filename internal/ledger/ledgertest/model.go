@@ -182,7 +182,7 @@ func (a *Account) setLimits(change block.LimitChange) {
 	switch {
 	case !change.SetsDailyDebit:
 	case change.DailyDebit == block.NoLimit:
-		a.HasDailyLimit, a.DailyDebitLimit = false, 0
+		a.HasDailyLimit, a.DailyDebitLimit, a.DailyDebits, a.DebitDay = false, 0, 0, 0
 	default:
 		a.HasDailyLimit, a.DailyDebitLimit = true, change.DailyDebit
 	}

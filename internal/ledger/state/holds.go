@@ -146,13 +146,36 @@ func (s *State) endHold(operation *block.Operation, index uint64, resolved *bloc
 		return block.ResultOK, nil
 	}
 	if s.settings.Format >= block.Format3 {
-		reference := operation.Details.Resolved.HoldReference
-		if reference != "" && target.referenceDigest != 0 && target.referenceDigest != digestReference(reference) {
-			return 0, fmt.Errorf("hold %s does not have the reference %q", target.key.ID, reference)
+		resolved.SendsTarget = true
+		if err := target.resolveReference(operation, resolved); err != nil {
+			return 0, err
 		}
-		resolved.SendsTarget, resolved.HoldReference = true, reference
 	}
 	return block.ResultOK, s.payOut(operation, target.to, captured)
+}
+
+// resolveReference checks and records the leader's claim of the hold's reference.
+func (h hold) resolveReference(operation *block.Operation, resolved *block.Resolved) error {
+	reference := operation.Details.Resolved.HoldReference
+	if reference != "" && h.referenceDigest != 0 && h.referenceDigest != digestReference(reference) {
+		return fmt.Errorf("hold %s does not have the reference %q", h.key.ID, reference)
+	}
+	resolved.HoldReference = reference
+	return nil
+}
+
+// describeOpenHold records the hold that a rejected capture or void leaves open, so that the hold's payee sees the rejection.
+func (s *State) describeOpenHold(rejected *block.Operation, resolved *block.Resolved) error {
+	if s.settings.Format < block.Format4 || rejected.Kind != block.KindCapture && rejected.Kind != block.KindVoid {
+		return nil
+	}
+	slot := rejected.Details.Resolved.HoldSlot
+	target, err := s.readClaimedHold(rejected.Details.Target, slot)
+	if err != nil || slot == 0 {
+		return err
+	}
+	resolved.HoldSlot, resolved.Account, resolved.HoldAmount = slot, target.to, target.amount
+	return target.resolveReference(rejected, resolved)
 }
 
 // readClaimedHold checks the leader's claim that the hold with key is in slot, or is not open if slot

@@ -33,6 +33,12 @@ func (s *State) executeGroup(group []block.Operation, prepare func(*block.Operat
 		if result == block.ResultOK {
 			continue
 		}
+		for rejected := index; rejected < len(group); rejected++ {
+			prepare(&group[rejected])
+			if err := s.describeOpenHold(&group[rejected], &outcomes[rejected].resolved); err != nil {
+				return nil, fmt.Errorf("linked operation %d: %w", rejected, err)
+			}
+		}
 		s.isLinking = false
 		for _, undo := range slices.Backward(s.undoSteps) {
 			undo()

@@ -112,10 +112,10 @@ func (o *outcome) compareRecorded(operation *block.Operation) error {
 func (s *State) executeAlone(operation *block.Operation, actual *outcome) (err error) {
 	if operation.Details != nil && operation.Details.Link != (block.Link{}) {
 		actual.result = block.ResultLinkedOperationFailed
-		return nil
+	} else if actual.result, err = s.executeOperation(operation, &actual.resolved); err != nil || actual.result == block.ResultOK {
+		return err
 	}
-	actual.result, err = s.executeOperation(operation, &actual.resolved)
-	return err
+	return s.describeOpenHold(operation, &actual.resolved)
 }
 
 // executeOperation runs a valid operation and fills resolved, which must be zero. Of the operation's
@@ -170,7 +170,7 @@ func (s *State) controlAccount(operation *block.Operation, index uint64) block.R
 	case account.Closed:
 		return block.ResultAccountClosed
 	case kind == block.KindSetLimits:
-		account.applyLimitChange(&operation.Details.Limits)
+		account.applyLimitChange(&operation.Details.Limits, s.settings.Format)
 	case account.Balance|account.Overdrawn|account.Held != 0:
 		return block.ResultAccountNotEmpty
 	default:
@@ -180,11 +180,15 @@ func (s *State) controlAccount(operation *block.Operation, index uint64) block.R
 	return block.ResultOK
 }
 
-func (a *Account) applyLimitChange(change *block.LimitChange) {
+func (a *Account) applyLimitChange(change *block.LimitChange, format block.Format) {
 	if change.SetsOverdraft {
 		a.OverdraftLimit = change.Overdraft
 	}
 	if change.SetsDailyDebit {
+		// Earlier formats keep the sum of a removed limit, so an account without a limit may still have one.
+		if format >= block.Format4 && (!a.HasDailyLimit || change.DailyDebit == block.NoLimit) {
+			a.DailyDebits, a.DebitDay = 0, 0
+		}
 		if a.HasDailyLimit, a.DailyDebitLimit = change.DailyDebit != block.NoLimit, 0; a.HasDailyLimit {
 			a.DailyDebitLimit = change.DailyDebit
 		}

@@ -1,0 +1,93 @@
+package state_test
+
+import (
+	"testing"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/state"
+)
+
+// runBlock calls execute in a new block of the format, and verifies that block.
+func runBlock(t *testing.T, builder *state.Builder, format block.Format, execute func()) {
+	t.Helper()
+	builder.Configure(state.Settings{Format: format})
+	builder.OpenBlock(24 * 60 * 60 * 1e6)
+	execute()
+	sealed := builder.Seal()
+	if err := state.VerifyBlock(&sealed.Header, sealed.EncodedBody, sealed.Witness); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestNewDailyLimitCountsNoEarlierDebit(t *testing.T) {
+	for _, test := range []struct {
+		changeFormat, lastFormat  block.Format
+		changedLimit, expectedSum uint64
+	}{
+		{block.Format4, block.Format4, block.NoLimit, 0},
+		{block.Format3, block.Format4, block.NoLimit, 0},
+		{block.Format3, block.Format3, block.NoLimit, 900},
+		{block.Format4, block.Format4, 2000, 900},
+	} {
+		builder := newRichBuilder(40)
+		setLimit := func(limit uint64) {
+			executeLimitChange(builder, block.LimitChange{SetsDailyDebit: true, DailyDebit: limit})
+		}
+		runBlock(t, builder, test.changeFormat, func() {
+			setLimit(1000)
+			executeTransfer(builder, 1, 2, 900)
+			setLimit(test.changedLimit)
+		})
+		runBlock(t, builder, test.lastFormat, func() { setLimit(500) })
+		if actual := builder.GetAccount(0).DailyDebits; actual != test.expectedSum {
+			t.Errorf("DailyDebits is %d in the case %+v", actual, test)
+		}
+	}
+}
+
+func TestRejectedCaptureRecordsItsHold(t *testing.T) {
+	freeze := func(b *state.Builder) {
+		b.Execute(&block.Operation{ID: block.OperationID{6}, Kind: block.KindFreeze, From: 65})
+	}
+	executeLinked := func(b *state.Builder, capture *block.Operation, index int) *block.Operation {
+		freeze(b)
+		group := make([]block.Operation, 2)
+		group[index], group[1-index] = *capture, block.Operation{ID: block.OperationID{4}, From: 65, To: 2, Amount: 1, Details: new(block.Details)}
+		group[0].Details.Link, group[1].Details.Link = block.Link{Count: 2}, block.Link{Index: 1, Count: 2}
+		return &b.ExecuteGroup(group)[index]
+	}
+	for name, reject := range map[string]func(*state.Builder, *block.Operation) *block.Operation{
+		"frozen": func(b *state.Builder, capture *block.Operation) *block.Operation {
+			freeze(b)
+			return b.Execute(capture)
+		},
+		"above the hold": func(b *state.Builder, capture *block.Operation) *block.Operation {
+			capture.Amount = 41
+			return b.Execute(capture)
+		},
+		"expired": func(b *state.Builder, capture *block.Operation) *block.Operation {
+			capture.Details.ExpiresAt = 1
+			return b.Execute(capture)
+		},
+		"lone member": func(b *state.Builder, capture *block.Operation) *block.Operation {
+			capture.Details.Link = block.Link{Count: 2}
+			return b.Execute(capture)
+		},
+		"failing member":    func(b *state.Builder, capture *block.Operation) *block.Operation { return executeLinked(b, capture, 0) },
+		"unexecuted member": func(b *state.Builder, capture *block.Operation) *block.Operation { return executeLinked(b, capture, 1) },
+	} {
+		for format, expected := range map[block.Format]block.Resolved{block.Format3: {}, block.Format4: {Account: 2, HoldAmount: 40, HoldReference: "order 18"}} {
+			builder := newRichBuilder(40)
+			hold := block.Operation{ID: block.OperationID{7}, Kind: block.KindHold, From: 65, To: 2, Amount: 40, Reference: "order 18"}
+			runBlock(t, builder, format, func() { builder.Execute(&hold) })
+			runBlock(t, builder, format, func() {
+				details := &block.Details{Target: hold.Key(), Resolved: block.Resolved{HoldReference: hold.Reference}}
+				rejected := reject(builder, &block.Operation{ID: block.OperationID{2}, Kind: block.KindCapture, From: 65, Details: details})
+				actual := rejected.Details.Resolved
+				if actual.HoldSlot = 0; rejected.Result == block.ResultOK || actual != expected {
+					t.Errorf("%s, format %s: the result is %s with %+v, expected a rejection with %+v", name, format, rejected.Result, actual, expected)
+				}
+			})
+		}
+	}
+}
