@@ -2,10 +2,8 @@ package store
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"math"
-	"slices"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/state"
@@ -31,11 +29,8 @@ func (s *Store) ListOpenHolds(payer block.AccountID, firstSlot uint64, limit int
 }
 
 // A capture takes its hold's reference, also after an archive has taken the hold's block. So the history tree, which an
-// archive leaves on disk, has a copy: its length and its bytes, in consecutive entries under a hash of the hold's key.
-const (
-	firstHoldKey   = 1 << 60
-	holdEntryBytes = 16
-)
+// archive leaves on disk, has a copy under a hash of the hold's key.
+const firstHoldKey = 1 << 60
 
 func (s *Store) computeHoldKey(hold block.Key) uint64 {
 	return firstHoldKey | s.hashTerm(hold.From, string(hold.ID[:]))>>5
@@ -47,13 +42,7 @@ func (s *Store) appendHoldEntries(entries []index.Entry, body *block.Body) []ind
 		if hold.Kind != block.KindHold || hold.Result != block.ResultOK || hold.Reference == "" {
 			continue
 		}
-		key := s.computeHoldKey(hold.Key())
-		for part := range slices.Chunk(append([]byte{byte(len(hold.Reference))}, hold.Reference...), holdEntryBytes) {
-			var padded [holdEntryBytes]byte
-			copy(padded[:], part)
-			values := [2]uint64{binary.LittleEndian.Uint64(padded[:]), binary.LittleEndian.Uint64(padded[8:])}
-			entries = append(entries, index.Entry{Key: key, Number: uint64(body.Number), Values: values})
-		}
+		entries = appendByteEntries(entries, s.computeHoldKey(hold.Key()), body.Number, []byte(hold.Reference))
 	}
 	return entries
 }
@@ -78,13 +67,6 @@ func (s *Store) GetHoldReference(hold block.Key) (reference *string, _ error) {
 
 // readIndexedReference returns the history tree's copy of a hold's reference, or "" if it has none.
 func (s *Store) readIndexedReference(hold block.Key) (string, error) {
-	var encoded []byte
-	err := s.trees[historyTree].ScanEntries(index.Query{Key: s.computeHoldKey(hold), Last: math.MaxUint64}, func(part index.Entry) bool {
-		encoded = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(encoded, part.Values[0]), part.Values[1])
-		return len(encoded) <= int(encoded[0])
-	})
-	if err != nil || len(encoded) == 0 || len(encoded) <= int(encoded[0]) {
-		return "", err
-	}
-	return string(encoded[1:][:encoded[0]]), nil
+	data, err := s.readByteEntries(index.Query{Key: s.computeHoldKey(hold), Last: math.MaxUint64})
+	return string(data), err
 }

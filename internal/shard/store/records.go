@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -231,9 +232,12 @@ func (s *Store) readIndexedRecord(entry index.Entry, buffer []byte) (Record, err
 	}
 	offset := int(entry.Values[0] >> offsetShift)
 	start, data := info.bodyStart.add(recordHeaderBytes+hashBytes+offset), buffer[:min(maxRecordBytes, info.bodySize-offset)]
-	if err := s.log.readAt(data, start); s.isInLocation(err, &info) {
+	if err = s.log.readAt(data, start); s.isInLocation(err, &info) {
 		return s.readColdRecord(entry, info.height)
-	} else if err != nil {
+	} else if errors.Is(err, ErrArchived) {
+		data, err = s.readRecordCopy(entry)
+	}
+	if err != nil {
 		return Record{}, err
 	}
 	record, size := decodeRecord(entry, info.height, info.epoch, data)

@@ -47,7 +47,7 @@ func (s *Store) computeTermKey(account block.AccountID, term string) uint64 {
 
 // appendSearchEntries appends the terms of body, which follows the tip.
 func (s *Store) appendSearchEntries(entries []index.Entry, body *block.Body) []index.Entry {
-	entries = s.appendHoldEntries(entries, body)
+	entries = appendReferenceEntries(s.appendHoldEntries(entries, body), body)
 	if body.Format < block.Format3 {
 		return entries
 	}

@@ -1,0 +1,38 @@
+package store
+
+import (
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/reference"
+	"github.com/pollard-pay/pollard/internal/shard/store/index"
+)
+
+// A unique reference names its account for ever, also after an archive has taken the blocks that bound it. So the history
+// tree has a copy of each reservation, and of each creation whose ID derives from its reference. The key of a copy is
+// firstCopyKey plus the operation's position in its block. Its encoding has fewer than 256 bytes.
+const firstCopyKey = firstHoldKey | 1<<59
+
+func appendReferenceEntries(entries []index.Entry, body *block.Body) []index.Entry {
+	for position := range body.Operations {
+		if operation := &body.Operations[position]; mayBindReference(operation) {
+			entries = appendByteEntries(entries, firstCopyKey+uint64(position), body.Number, operation.AppendEncoding(nil))
+		}
+	}
+	return entries
+}
+
+func mayBindReference(operation *block.Operation) bool {
+	return operation.Kind == block.KindReserveReference || operation.Kind == block.KindCreateAccount &&
+		(operation.ID == reference.DeriveUniqueID(operation.Reference) || operation.ID == reference.DeriveCreationID(operation.Reference))
+}
+
+// readRecordCopy returns the encoding of the archived record that an entry of the ID tree names, or ErrArchived.
+func (s *Store) readRecordCopy(entry index.Entry) ([]byte, error) {
+	if entry.Values[0]&creditFlag != 0 {
+		return nil, ErrArchived
+	}
+	data, err := s.readByteEntries(index.Query{Key: firstCopyKey + entry.Values[0]%creditFlag, First: entry.Number, Last: entry.Number})
+	if err == nil && data == nil {
+		return nil, ErrArchived
+	}
+	return data, err
+}
