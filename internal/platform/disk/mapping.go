@@ -100,7 +100,7 @@ func GuardReads[T any](owner T, read func() error) (err error) {
 		switch cause := recover().(type) {
 		case nil:
 		case interface{ Addr() uintptr }:
-			err = NewCorruptionError("mapped file is unreadable at address %#x", cause.Addr())
+			err = NewCorruptionError("mapped file is unreadable at address %#x: %w", cause.Addr(), unix.EIO)
 		default:
 			panic(cause)
 		}

@@ -23,6 +23,8 @@ type Disk struct {
 	IsLow bool
 	// IsFull makes each write and file creation fail with ENOSPC.
 	IsFull bool
+	// ReadError, if set, is the result of each ReadAt of a file.
+	ReadError error
 	// BeforeWrite, if set, is called before each operation that changes or syncs the disk. The operation
 	// fails if it returns an error or kills the process.
 	BeforeWrite func(operation errorfs.Op) error
@@ -38,6 +40,9 @@ func (s *Scheduler) NewDisk() *Disk { return &Disk{scheduler: s, memory: vfs.New
 func (d *Disk) Mount(process *Process) vfs.FS {
 	injectError := func(operation errorfs.Op) error {
 		if process.checkDiskAccess(operation.Path); operation.Kind.ReadOrWrite() == errorfs.OpIsRead {
+			if operation.Kind == errorfs.OpFileReadAt {
+				return d.ReadError
+			}
 			return nil
 		}
 		if d.BeforeWrite != nil && !process.isStopped {

@@ -48,6 +48,8 @@ type Input struct {
 	Voters []peers.Member
 	// IsStopping means that the process is about to exit.
 	IsStopping bool
+	// UnreplicatedTicks is how long one block of this leader has been the oldest that lacks a majority of copies.
+	UnreplicatedTicks int
 	// IsChainElecting means that no claim can be ordered now, so the absence of one says nothing about a better candidate.
 	IsChainElecting bool
 	StepDelay       detector.StepDelay
@@ -62,6 +64,8 @@ type Decision struct {
 	Supporters  []peers.Member
 	// Successor is the replica to which this leader should hand over, or "".
 	Successor string
+	// IsStalled means that this leader cannot get its blocks copied to a majority.
+	IsStalled bool
 	// IsFirstCandidate means that this replica would be the first to claim, now or once it is warm. IsSuccessor means that
 	// the leader has named it.
 	IsFirstCandidate, IsSuccessor bool
@@ -101,7 +105,7 @@ func (e *Election) Step(input *Input) Decision {
 	}
 	decision := Decision{TrustedEpoch: findTrustedEpoch(input)}
 	if input.Own.Status.GetLeading() {
-		decision.Successor = e.findSuccessor(input)
+		decision.Successor, decision.IsStalled = e.findSuccessor(input), input.UnreplicatedTicks >= input.getStallTicks()
 		e.successor = decision.Successor
 		return decision
 	}

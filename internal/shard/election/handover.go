@@ -20,6 +20,9 @@ const (
 	sampleTicks    = 10
 	// demotionMemoryTicks without a demotion reset a replica's backoff.
 	demotionMemoryTicks = 1800
+	// stallTicks is how long a block may lack a majority of copies while another replica is fit to lead. On slow machines,
+	// stallSteps of Input.StepDelay replace it.
+	stallTicks, stallSteps = 30, 20
 )
 
 // record is the recent history of one start of a voter.
@@ -56,8 +59,10 @@ func isAvailable(voter *peers.Member) bool {
 
 // isFit reports whether voter would lead about as well as own, or better.
 func isFit(voter, own *peers.Member) bool {
-	return isAvailable(voter) && (!voter.Status.GetLacksProver() || own.Status.GetLacksProver()) &&
-		!detector.IsOutlier(voter.Latency*3/2, own.Latency)
+	if lacksProver := voter.Status.GetLacksProver(); lacksProver != own.Status.GetLacksProver() {
+		return isAvailable(voter) && !lacksProver
+	}
+	return isAvailable(voter) && !detector.IsOutlier(voter.Latency*3/2, own.Latency)
 }
 
 func (e *Election) observeVoters(input *Input) {
@@ -98,6 +103,10 @@ func (e *Election) recordDemotion(voter *peers.Member) {
 	current.demotionCount, current.demotionTick = current.demotionCount+1, e.ticks
 }
 
+func (input *Input) getStallTicks() int {
+	return max(input.StepDelay, detector.NewStepDelay(input.Own.Latency)).GetTicks(TickInterval, stallTicks, stallSteps)
+}
+
 // findSuccessor returns the most preferred voter that should lead instead of this replica, or "".
 func (e *Election) findSuccessor(input *Input) string {
 	own, ownIndex := &input.Own, input.findVoter(input.Own.Name)
@@ -110,15 +119,26 @@ func (e *Election) findSuccessor(input *Input) string {
 		current := e.getRecord(voter)
 		isInBackoff := current.demotionCount > 0 && e.ticks-current.demotionTick < stableTicks<<min(current.demotionCount-1, maxBackoffShift)
 		isDueReturn := index < ownIndex && min(current.fitTicks, e.ticks-e.epochTick) >= stableTicks
-		if mustLeave || !isInBackoff && (isDueReturn || current.isLastinglyBetter()) {
+		isStalled := min(input.UnreplicatedTicks, current.fitTicks) >= input.getStallTicks()
+		if mustLeave || isStalled || !isInBackoff && (isDueReturn || current.isLastinglyBetter()) {
 			return voter.Name
 		}
 	}
-	// A leader that is about to exit loses its open block otherwise, so any successor is better than none.
-	for index := 0; index < len(input.Voters) && input.IsStopping; index++ {
-		if index != ownIndex && isAvailable(&input.Voters[index]) {
-			return input.Voters[index].Name
+	if !mustLeave {
+		return ""
+	}
+	return findFastestVoter(input)
+}
+
+// findFastestVoter returns the other voter with the lowest latency that can lead, or "". A leader that is about to exit
+// loses its open block without a successor, so it also accepts one that lacks a prover.
+func findFastestVoter(input *Input) string {
+	var fastest peers.Member
+	for _, voter := range input.Voters {
+		losesProver := voter.Status.GetLacksProver() && !input.Own.Status.GetLacksProver()
+		if voter.Name != input.Own.Name && isAvailable(&voter) && (input.IsStopping || !losesProver) && (fastest.Name == "" || voter.Latency < fastest.Latency) {
+			fastest = voter
 		}
 	}
-	return ""
+	return fastest.Name
 }

@@ -275,16 +275,6 @@ func (l *Leader) SetDraining(shouldDrain bool) {
 // IsDraining reports whether the leader has stopped executing and all its blocks are hashed.
 func (l *Leader) IsDraining() bool { return l.sealer.isDraining && !l.IsHashing() }
 
-// IsReplicated reports whether a majority has saved every unordered block.
-func (l *Leader) IsReplicated() bool {
-	for _, sealed := range l.backlog.listUnordered() {
-		if !sealed.isDurable(l.env) {
-			return false
-		}
-	}
-	return true
-}
-
 // Describe answers a lookup of a key that the store does not have. The caller has confirmed the epoch.
 func (l *Leader) Describe(lookup receipt.Lookup) receipt.Receipt {
 	if executed, pending := l.backlog.findPending(lookup.Key); executed != nil {

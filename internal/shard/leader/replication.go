@@ -3,6 +3,7 @@ package leader
 import (
 	"slices"
 
+	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/shard/peers"
 )
@@ -68,4 +69,14 @@ func replicateBlock(env *environment, sealed *Block) {
 	sealed.sendTick = env.ticks
 	sealed.sendCount++
 	env.ready.Copies = append(env.ready.Copies, next)
+}
+
+// FindUnreplicated returns the oldest unordered block that no majority has saved, or 0.
+func (l *Leader) FindUnreplicated() block.Number {
+	for _, sealed := range l.backlog.listUnordered() {
+		if !sealed.isDurable(l.env) {
+			return sealed.Number
+		}
+	}
+	return 0
 }

@@ -83,12 +83,13 @@ func (c *candidate) runElection(step func(*election.Input) election.Decision) el
 	env.refreshMembers(status)
 	decision := step(&election.Input{
 		Shard: env.getStatus(), Own: env.own, Voters: env.voters, IsStopping: env.condition.Stopping, IsChainElecting: env.Chain.IsElecting(),
-		StepDelay: env.Chain.GetStepDelay(),
+		StepDelay: env.Chain.GetStepDelay(), UnreplicatedTicks: c.tenure.getUnreplicatedTicks(),
 	})
 	if status.TrustedEpoch = uint64(decision.TrustedEpoch); decision.TrustedEpoch < env.getStatus().Epoch {
 		status.Held = c.cache.listUnordered()
 	}
 	if status.GetLeading() {
+		c.tenure.recordStall(decision.IsStalled && decision.Successor != "")
 		c.tenure.setSuccessor(decision.Successor)
 	}
 	status.Successor = c.tenure.successor
@@ -109,7 +110,7 @@ func (c *candidate) newStatus() *wire.ReplicaStatus {
 		Shard: uint32(env.Shard), StoreId: c.storage.id, Epoch: uint64(env.getStatus().Epoch), Number: uint64(c.storage.tip.Header.Number),
 		Leading: c.tenure.isLeading(), Successor: c.tenure.successor, RefusedHash: c.tenure.refusal.hash, Warm: c.standby.isWarm(),
 		Eligible:      c.storage.store != nil && !c.repairer.isCopying() && c.storage.countMissingBlocks() <= maxEligibleLag && !c.tenure.isHalted(),
-		AvoidsLeading: env.condition.Stopping || env.condition.DiskLow || chain.FindNode(env.view.Config, env.Name).GetDraining(),
+		AvoidsLeading: env.condition.Stopping || env.condition.DiskLow || chain.FindNode(env.view.Config, env.Name).GetDraining() || c.tenure.hasStalledRecently(),
 		LacksProver:   env.proverOutageTicks >= proverOutageTicks, DiskLow: env.condition.DiskLow,
 	}
 }

@@ -22,6 +22,10 @@ const (
 	adoptionTicks, adoptionSteps = 10, 3
 	// replicationTicks limits a handover's wait for a majority of copies. The successor fetches what it lacks.
 	replicationTicks = 4
+	// stallPenaltyTicks is how long a replica avoids leading after it could not get its blocks copied.
+	stallPenaltyTicks = 300
+	// reopenTicks is the wait for a peer's copy after a read error, before the store is opened again.
+	reopenTicks = 20
 	// copyRetryTicks is the wait after a copy of a store has found too little disk space.
 	copyRetryTicks = 30
 	// successionTicks limits a stopping node's wait for its successor's claim.

@@ -257,8 +257,8 @@ func (r *Replica) tick() bool {
 	r.storage.tick()
 	r.candidate.tick()
 	r.committer.advance()
-	if r.storage.store == nil {
-		r.repairer.maybeStart()
+	if r.storage.store == nil && !r.repairer.isCopying() && !r.repairer.maybeStart() {
+		r.storage.maybeReopen()
 	}
 	r.reader.failWaiters(func(waiter heightWaiter) bool { return r.env.ticks-waiter.startTick > waitTicks })
 	r.tenure.tick()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
@@ -32,10 +33,11 @@ type storage struct {
 	applied query.View
 	// isChanging is set while work off the loop changes the directory.
 	isChanging bool
-	// damage is the reason why the store was closed, until a peer's copy has replaced it. damageNumber is the shard's
-	// ordered tip at that time.
+	// damage is the reason why the store was closed, until it is open again. damageNumber is the shard's
+	// ordered tip at that time, damageTick.
 	damage       error
 	damageNumber block.Number
+	damageTick   int
 
 	saves        []pendingSave
 	saveLatency  detector.Latency
@@ -101,8 +103,16 @@ func (s *storage) handleError(id uint64, err error) {
 	} else {
 		s.env.Loop.Fail(fmt.Errorf("store of shard %d: %w", s.env.Shard, err))
 	}
-	s.damage, s.damageNumber = err, s.env.getStatus().Number
+	s.damage, s.damageNumber, s.damageTick = err, s.env.getStatus().Number, s.env.ticks
 	s.close(func() {})
+}
+
+// maybeReopen opens a store again that an I/O error has closed. The error may have passed, and each read verifies its data.
+func (s *storage) maybeReopen() {
+	if !s.isChanging && errors.Is(s.damage, store.ErrCorrupt) && errors.Is(s.damage, syscall.EIO) && s.env.ticks-s.damageTick >= reopenTicks {
+		s.env.Logger.Warn("no peer can supply a copy; opening the store again after an I/O error", "error", s.damage)
+		s.open(func() error { return nil })
+	}
 }
 
 // countMissingBlocks returns the number of ordered blocks that the store lacks.

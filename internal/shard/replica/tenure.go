@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
@@ -25,6 +26,10 @@ type tenure struct {
 	successor  string
 	resignTick int
 	refusal    refusal
+	// stallTick, if not 0, is the time at which this replica was last handing over because it could not replicate.
+	stallTick int
+	// missingHash is the adopted block for whose lack this replica last gave up an epoch.
+	missingHash []byte
 	// earlyForwards arrived before the replica had started to lead their epoch.
 	earlyForwards       []*leader.Forward
 	earlyOperationCount int
@@ -39,6 +44,9 @@ type term struct {
 	// missingCount adopted blocks have been missing since waitTick, and were last requested at requestTick.
 	missingCount          int
 	requestTick, waitTick int
+	// unreplicatedNumber, if not 0, has been the oldest block without a majority of copies for unreplicatedTicks.
+	unreplicatedNumber block.Number
+	unreplicatedTicks  int
 	// drainTick is the tick at which the leader stopped executing for a handover, or 0.
 	drainTick int
 	// onEnqueued, if set, is called once the dispatcher has every sealed block.
@@ -135,6 +143,11 @@ func (t *tenure) requestAdopted(missing [][]byte) {
 	switch current := t.current; {
 	case t.env.ticks-current.waitTick > t.env.getTimeoutTicks(adoptionTicks, adoptionSteps):
 		t.env.Logger.Warn("no reachable replica has an adopted block; giving up the epoch", "missing_blocks", len(missing))
+		// The block's only holder may be connected and still unable to send it, so that each claim would adopt it again.
+		if bytes.Equal(t.missingHash, missing[0]) {
+			t.refusal.hash = missing[0]
+		}
+		t.missingHash = missing[0]
 		t.resign()
 	case current.requestTick == 0 || t.env.ticks-current.requestTick >= t.env.getTimeoutTicks(resendTicks, 1):
 		current.requestTick = t.env.ticks
@@ -181,6 +194,31 @@ func (t *tenure) releaseBlock(entry *block.Entry, body []byte) *block.Body {
 func (t *tenure) tick() {
 	t.load()
 	t.step(t.current, (*leader.Leader).Tick)
+	if l := t.getLeader(); l != nil {
+		t.current.unreplicatedTicks++
+		if number := l.FindUnreplicated(); number == 0 || number != t.current.unreplicatedNumber {
+			t.current.unreplicatedNumber, t.current.unreplicatedTicks = number, 0
+		}
+	}
+}
+
+func (t *tenure) getUnreplicatedTicks() int {
+	if t.current == nil {
+		return 0
+	}
+	return t.current.unreplicatedTicks
+}
+
+// recordStall is called in each step of a leader's election.
+func (t *tenure) recordStall(isLeavingStalled bool) {
+	if t.stallTick = 0; isLeavingStalled {
+		t.stallTick = t.env.ticks
+	}
+}
+
+// hasStalledRecently reports whether the replica should rank last, because it has given up the shard for a stall.
+func (t *tenure) hasStalledRecently() bool {
+	return t.stallTick != 0 && !t.isLeading() && t.env.ticks-t.stallTick < stallPenaltyTicks
 }
 
 // setSuccessor starts, continues or, with an empty name, abandons a handover.
@@ -208,7 +246,7 @@ func (t *tenure) completeHandover(current *term) {
 	if current.drainTick == 0 {
 		current.drainTick = t.env.ticks
 	}
-	if current.leader.IsReplicated() || t.env.ticks-current.drainTick >= replicationTicks {
+	if current.leader.FindUnreplicated() == 0 || t.env.ticks-current.drainTick >= replicationTicks {
 		t.resign()
 	}
 }
