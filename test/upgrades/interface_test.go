@@ -161,7 +161,10 @@ func TestGoExampleOfEarlierReleasesWorksWithEitherSDK(t *testing.T) {
 			command := exec.CommandContext(t.Context(), "go", "run", "-C", moduleRoot, "-trimpath",
 				filepath.Join(release.SourceDirectory, "examples", "go", "checkout", "main.go"),
 				"-client-config", c.GetClientConfigPath(), "-shopper", fmt.Sprint(accounts[0]), "-merchant", fmt.Sprint(accounts[1]))
-			const expected = "shopper 996500, merchant 1003500, held 0\n"
+			expected := "shopper 996500, merchant 1003400, held 0\n"
+			if slices.Contains(fullStopReleases, commit) { // Their example pays no fee.
+				expected = "shopper 996500, merchant 1003500, held 0\n"
+			}
 			if output, err := command.CombinedOutput(); err != nil || !strings.HasSuffix(string(output), expected) {
 				t.Errorf("the example of %s with the SDK in %s prints %q with error %v, expected %q", commit, moduleRoot, output, err, expected)
 			}
