@@ -72,6 +72,7 @@ func (d *Dispatcher) confirmAttempt(job *job, prover *remoteProver) *attempt {
 		confirmed.startTick = d.ticks
 	}
 	if !confirmed.isStarted {
+		prover.losesJobs = false
 		confirmed.milestoneTick, confirmed.milestoneFraction = d.ticks, job.progress.GetFraction()
 	}
 	confirmed.reportTick, confirmed.isStarted, confirmed.isOverdue = d.ticks, true, false
@@ -115,6 +116,7 @@ func (d *Dispatcher) assessAttempt(job *job, a *attempt) bool {
 		d.metrics.failures.WithLabelValues("lost").Inc()
 		if !a.isStarted {
 			a.prover.link.recordLoss(d.options.Loop.Now().Sub(a.sendTime))
+			d.recordLostJob(a.prover)
 		}
 		job.timer.Expire()
 		job.lossCount++

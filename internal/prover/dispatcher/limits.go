@@ -20,6 +20,10 @@ const (
 	lateTicksPerRenewal = 4
 	// avoidTicks is how long a prover is avoided after it lost a resent job or returned an invalid proof.
 	avoidTicks = 40
+	// A prover that has received none of this node's jobs for jobLossTicks does not count as reachable for its shards, so
+	// they move to a replica that does reach one. That verdict ends jobLossMemoryTicks after the last loss.
+	jobLossTicks       = 200
+	jobLossMemoryTicks = 400
 	// probeTicks separates the redundant jobs that measure a slow, idle prover again.
 	probeTicks = 40
 	// reportsPerProof sets the report interval, between one tick and maxReportTicks.

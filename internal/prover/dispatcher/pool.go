@@ -24,6 +24,10 @@ type remoteProver struct {
 	pollDeadline                                time.Time
 	nextPollTick, nextProbeTick, avoidUntilTick int
 	link                                        link
+	// losesJobs means that the jobs from firstLossTick to lastLossTick did not arrive, and no later one has. The prover may
+	// answer all the same, as when a link drops only large packets.
+	losesJobs                   bool
+	firstLossTick, lastLossTick int
 	// isStopping means that the prover only finishes its jobs.
 	isStopping bool
 	// hasAnsweredSinceConfig means that the prover has answered a demand that is newer than the config.
@@ -153,7 +157,19 @@ func (d *Dispatcher) isAnswerLate(prover *remoteProver, slackTicks int) bool {
 }
 
 func (d *Dispatcher) isHealthy(prover *remoteProver) bool {
-	return !prover.isSlow && d.ticks >= prover.avoidUntilTick
+	return !prover.isSlow && !prover.losesJobs && d.ticks >= prover.avoidUntilTick
+}
+
+func (d *Dispatcher) recordLostJob(prover *remoteProver) {
+	if !prover.losesJobs {
+		prover.losesJobs, prover.firstLossTick = true, d.ticks
+		d.options.Logger.Warn("prover answers, but has not received its job", "prover", prover.config.GetName())
+	}
+	prover.lastLossTick = d.ticks
+}
+
+func (d *Dispatcher) receivesNoJobs(prover *remoteProver) bool {
+	return prover.losesJobs && prover.lastLossTick-prover.firstLossTick >= jobLossTicks && d.ticks-prover.lastLossTick < jobLossMemoryTicks
 }
 
 func (d *Dispatcher) getProofTime() time.Duration {

@@ -32,13 +32,14 @@ func (d *Dispatcher) rankProvers() []*remoteProver {
 }
 
 // probeIdleProver gives a redundant copy of job to the idle prover that was probed longest ago, if it seems slower than the
-// chosen one. That renews its measured speed, and no block waits for it.
+// chosen one or loses jobs. That renews the measurement, and no block waits for it.
 func (d *Dispatcher) probeIdleProver(job *job, chosen *remoteProver) {
 	var probed *remoteProver
 	for _, prover := range d.provers {
 		isPassedOver := prover.isSlow || d.ticks >= d.nextProbeTick &&
 			d.computeSlowdown(prover.iterationsPerSecond) > probeRatio*d.computeSlowdown(chosen.iterationsPerSecond)
-		if isPassedOver && prover.freeWorkerCount == prover.workerCount && d.ticks >= prover.nextProbeTick && canProve(prover, job.blocks) &&
+		needsProbe := isPassedOver && prover.freeWorkerCount == prover.workerCount || prover.losesJobs && prover.freeWorkerCount > 0
+		if needsProbe && d.ticks >= prover.nextProbeTick && canProve(prover, job.blocks) &&
 			(probed == nil || prover.nextProbeTick < probed.nextProbeTick) {
 			probed = prover
 		}

@@ -24,11 +24,15 @@ type ProverStatus struct {
 	Reachable bool
 	Workers   int
 	config    *wire.ProverConfig
+
+	receivesNoJobs bool
 }
 
-// HasProver reports whether a reachable prover serves shard.
+// HasProver reports whether a prover that receives jobs serves shard.
 func (s Status) HasProver(shard block.ShardID) bool {
-	return slices.ContainsFunc(s.Provers, func(prover ProverStatus) bool { return prover.Reachable && prover.config.ServesShard(uint32(shard)) })
+	return slices.ContainsFunc(s.Provers, func(prover ProverStatus) bool {
+		return prover.Reachable && !prover.receivesNoJobs && prover.config.ServesShard(uint32(shard))
+	})
 }
 
 // Status returns the state at the last tick. The caller must not modify it.
@@ -40,7 +44,7 @@ func (d *Dispatcher) publishStatus(congestedShards map[block.ShardID]bool) {
 	for index, prover := range d.provers {
 		status.Provers[index] = ProverStatus{
 			Name: prover.config.GetName(), Reachable: prover.isReachable,
-			Workers: prover.workerCount, config: prover.config,
+			Workers: prover.workerCount, config: prover.config, receivesNoJobs: d.receivesNoJobs(prover),
 		}
 		if prover.isReachable {
 			status.ReachableProvers++
