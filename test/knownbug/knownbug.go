@@ -1,0 +1,31 @@
+// Package knownbug marks the tests of the README's known issues as expected failures. Such a test runs its real
+// assertions and passes their error here.
+package knownbug
+
+import (
+	"regexp"
+	"testing"
+)
+
+// ExpectFailure fails the test unless err matches the regular expression symptom. So a fix must remove the mark.
+func ExpectFailure(t testing.TB, symptom string, err error) {
+	t.Helper()
+	if err == nil {
+		t.Errorf("the known issue with the symptom %q is gone: remove this mark and the issue in README.md", symptom)
+		return
+	}
+	ExpectIntermittentFailure(t, symptom, err)
+}
+
+// ExpectIntermittentFailure is ExpectFailure for a bug that depends on timing. A nil err is logged, and is no failure.
+func ExpectIntermittentFailure(t testing.TB, symptom string, err error) {
+	t.Helper()
+	switch {
+	case err == nil:
+		t.Logf("the known issue with the symptom %q did not show in this run", symptom)
+	case regexp.MustCompile(symptom).MatchString(err.Error()):
+		t.Logf("failed as expected: %v", err)
+	default:
+		t.Errorf("the failure is %q, expected the known symptom %q", err, symptom)
+	}
+}
