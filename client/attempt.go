@@ -24,6 +24,9 @@ const (
 	overloadRetryAfterMs = 250
 )
 
+// reasonUnavailable is the refusal of a node that is cut off.
+const reasonUnavailable = "unavailable"
+
 // attempt is one transmission of some of a submission's operations to one node.
 type attempt struct {
 	submission *Submission
@@ -114,6 +117,9 @@ func (a *attempt) applyReceipt(position int, message *pollardv1.Receipt, last bo
 		}
 	}
 	if last && !state.ended {
+		if s.client.attemptTimeout != 0 && (message.Status != StatusRefused || message.Reason == reasonUnavailable) {
+			s.failedNode = a.target.Node
+		}
 		s.scheduleResend(index, retryAfter)
 	}
 }
@@ -165,7 +171,11 @@ func (a *attempt) sendUnary() {
 		return
 	}
 	var receipts []*pollardv1.Receipt
-	err := a.target.Submit(s.deadline, len(a.indexes) == 1, func(ctx context.Context, connection *connect.Client) error {
+	deadline := s.deadline
+	if timeout := s.client.attemptTimeout; timeout != 0 && time.Until(deadline) > timeout {
+		deadline = time.Now().Add(timeout)
+	}
+	err := a.target.Submit(deadline, len(a.indexes) == 1, func(ctx context.Context, connection *connect.Client) error {
 		if len(a.indexes) == 1 {
 			ctx = localDeadlineContext{ctx}
 		}

@@ -102,3 +102,23 @@ func TestUnreachableGRPCPortIsNotUsed(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestClientWithoutDiscoveryLeavesANodeThatGivesNoOutcome(t *testing.T) {
+	unavailable := &pollardv1.Receipt{Status: client.StatusRefused, Reason: "unavailable", RetryAfterMs: 1}
+	runWithEachProtocol(t, func(t *testing.T, options client.Options) {
+		options.DisableDiscovery = true
+		for _, answer := range (answers{unknown, unavailable}) {
+			partitionedNode := -1
+			cluster := fakeledger.Start(t, fakeledger.Hooks{Submit: func(_ *fakeledger.Cluster, node int, _ *pollardv1.Transfer) answers {
+				if partitionedNode < 0 || node == partitionedNode {
+					partitionedNode = node
+					return answers{answer}
+				}
+				return answers{final}
+			}})
+			if _, err := openClient(t, cluster.Config, options).Transfer(t.Context(), payment); err != nil {
+				t.Errorf("after {%v}: %v", answer, err)
+			}
+		}
+	})
+}

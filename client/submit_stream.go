@@ -141,7 +141,7 @@ func (s *submitStream) exchangeMessages() error {
 
 func (s *submitStream) sendBatches(ctx context.Context, stream pollardv1connect.LedgerServiceSubmitTransfersClientStream) error {
 	// Send has encoded the request when it returns, so the request and its elements are reused.
-	request := &pollardv1.SubmitTransfersRequest{OmitKeys: true}
+	request := &pollardv1.SubmitTransfersRequest{OmitKeys: true, TimeoutMs: uint32(s.client.attemptTimeout.Milliseconds())}
 	for {
 		batch := s.fillRequest(request)
 		if batch == nil {
