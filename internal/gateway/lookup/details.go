@@ -43,13 +43,9 @@ func (s *Service) addDetails(ctx context.Context, keys []block.Key, indexes []ui
 	view := s.ledger.Chain.View()
 	operations, _ := s.ledger.ReadOperations(ctx, max(height, view.Height), orderedKeys) // A failed read leaves nil.
 	var builder convert.ReceiptBuilder
-	names, creditCount := convert.CallerNames(chain.ListCallerNames(s.ledger.GetConfig())), 0
-	for _, operation := range operations {
-		if operation != nil {
-			creditCount += operation.Weight()
-		}
-	}
-	if err := admission.Reserve(ctx, int64(creditCount)*creditBytes); err != nil {
+	names := convert.CallerNames(chain.ListCallerNames(s.ledger.GetConfig()))
+	operations, err := reserveDetails(ctx, operations)
+	if err != nil {
 		return err
 	}
 	for index, operation := range operations {
@@ -69,6 +65,24 @@ func (s *Service) addDetails(ctx context.Context, keys []block.Key, indexes []ui
 	}
 	s.addRefundedAmounts(ctx, operations, ordered)
 	return nil
+}
+
+// reserveDetails returns the prefix of operations whose details fit the token's share of memory. It fails only if none
+// does: those of a whole request can exceed the share, and no retry would help.
+func reserveDetails(ctx context.Context, operations []*block.Operation) ([]*block.Operation, error) {
+	hasReserved := false
+	for index, operation := range operations {
+		if operation == nil {
+			continue
+		}
+		if err := admission.Reserve(ctx, int64(operation.Weight())*creditBytes); err != nil && hasReserved {
+			return operations[:index], nil
+		} else if err != nil {
+			return nil, err
+		}
+		hasReserved = true
+	}
+	return operations, nil
 }
 
 // refundedPayment is one refundable part of the operation at index.
