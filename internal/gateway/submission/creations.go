@@ -122,8 +122,9 @@ func (c *creationCall) createUniqueAccounts(creations []*creation) {
 	if !c.usesUniqueID {
 		runStep(free, (*creation).isUnreserved, (*creation).getAccountShard, c.refuseUsedIDs)
 	}
-	runStep(free, (*creation).isUnreserved, (*creation).getReservationShard, func(part []*creation) { height = c.reserveReferences(part) })
-	c.completeCreations(free, max(height, c.ledger.Chain.View().Height))
+	var reservationHeight block.Height
+	runStep(free, (*creation).isUnreserved, (*creation).getReservationShard, func(part []*creation) { reservationHeight = c.reserveReferences(part) })
+	c.completeCreations(free, max(reservationHeight, c.ledger.Chain.View().Height))
 }
 
 // readBindings directs each creation whose reference is reserved at height to the shard and the ID of that reservation.
