@@ -116,5 +116,6 @@ func TestRestoreTakesTheLocationOverOnlyFromASilentCluster(t *testing.T) {
 	original.Reopen(t)
 	requireNoPayments(t, original.Cluster, "taken this ledger over")
 	original.RunCommand(t, "cluster", "set-history", "--reclaim").RequireFailure(t, "diverged")
+	original.RunCommand(t, "cluster", "set-history", "--reclaim", "--location", t.TempDir()).RequireFailure(t, "has fenced this cluster")
 	restored.RunCommand(t, "audit").RequireSuccess(t)
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
@@ -63,7 +65,8 @@ func TestClusterThatLacksAnUploadedBlockIsFenced(t *testing.T) {
 					next.Height, next.ChainHash = block.Height(int(next.Height)+heightOffset), strings.Repeat("0", len(next.ChainHash))
 				})
 				s.runFor(2 * time.Second)
-				if s.observeNodes(); err != nil || !s.config.GetHistory().GetIsFenced() || s.openLocation().Number != diverged.Number {
+				if s.observeNodes(); err != nil || !s.config.GetHistory().GetIsFenced() || s.openLocation().Number != diverged.Number ||
+					s.config.GetHistory().GetFirstOwnedManifest() != diverged.Number {
 					s.failf("the history is %v at manifest %d, with error %v, expected fencing and no upload", s.config.GetHistory(), s.openLocation().Number, err)
 				}
 				s.hasLocation = false
@@ -136,4 +139,22 @@ func TestDamagedSuccessorOfAProbeFences(t *testing.T) {
 		}
 		s.hasLocation = false
 	})
+}
+
+func TestIsolatedUploaderWithAnOpenSnapshotRoundIsReplaced(t *testing.T) {
+	runLocationScenario(t, func(s *simulation) {
+		s.network.Filter = func(from wire.Peer, to string, message proto.Message) bool {
+			_, isReply := message.(*wire.ShardSnapshotReply)
+			return s.observeMessage(from, to, message) && !isReply
+		}
+		s.requireRecovery()
+		s.areClientsStopped = true
+		s.runFor(30 * time.Second) // Open holds expire.
+		uploader := s.drawUploader()
+		undo := s.isolate(uploader)
+		s.requireFinality(excludeMachines(s.nodes, []*machine{uploader})[0], s.listShards())
+		s.requireRecoveryPoint(time.Second)
+		undo()
+		s.network.Filter = s.observeMessage
+	}, func(p *parameters) { p.shardCount, p.nodeCount, p.replicaCount = 4, 5, 3 })
 }

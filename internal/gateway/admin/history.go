@@ -32,7 +32,11 @@ func (s *BackupService) SetHistory(ctx context.Context, request *pollardv1.SetHi
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err.Error())
 	}
 	_, err = s.Admin.changeConfig(ctx, "set history", func(config *wire.Config) error {
-		if err := continueHistory(ctx, config, head); err != nil {
+		err := checkFenceLocation(config.GetHistory(), head)
+		if err == nil {
+			err = continueHistory(ctx, config, head)
+		}
+		if err != nil {
 			return connect.NewError(connect.CodeFailedPrecondition, err.Error())
 		}
 		history := config.History
@@ -73,6 +77,9 @@ func (s *BackupService) prepareLocation(ctx context.Context, target string, shou
 	if err != nil {
 		return nil, err
 	}
+	if err := checkFenceLocation(view.Config.GetHistory(), head); err != nil {
+		return nil, err
+	}
 	cluster := location.Cluster{
 		ChainID: view.ChainID.String(), Height: view.Height, Generation: view.Generation(),
 		ReadChainHash: func(height block.Height) (string, error) { return s.readChainHash(ctx, view, height) },
@@ -88,6 +95,19 @@ func (s *BackupService) prepareLocation(ctx context.Context, target string, shou
 		return nil, fmt.Errorf("%w; if that cluster has never accepted a payment and never will, pass --reclaim", location.ErrTakenOver)
 	}
 	return head, location.CheckConditionalWrites(ctx, objects)
+}
+
+// checkFenceLocation returns an error if the cluster is fenced, and head cannot show what another cluster has done since.
+func checkFenceLocation(history *wire.HistoryConfig, head *location.Head) error {
+	switch fencingNumber := max(history.GetFirstOwnedManifest(), 1); {
+	case !history.GetIsFenced():
+		return nil
+	case head.Objects().String() != history.GetLocation():
+		return fmt.Errorf("%s has fenced this cluster, and only --reclaim with that location ends the fencing", history.GetLocation())
+	case head.Number < fencingNumber:
+		return fmt.Errorf("%s ends at manifest %d, before the one that has fenced this cluster: it is not mounted, or has lost objects", history.GetLocation(), head.Number)
+	}
+	return nil
 }
 
 // continueHistory keeps what config records as verified if head has it, and otherwise goes back to the location's own

@@ -47,3 +47,18 @@ func TestLocationWithoutTheLastReadBackIsContinuedFromItsSnapshot(t *testing.T) 
 		}
 	}
 }
+
+func TestFencedClusterNeedsTheManifestThatFencedIt(t *testing.T) {
+	fenced := &wire.HistoryConfig{Location: "original", IsFenced: true, FirstOwnedManifest: 5}
+	for _, target := range []string{"original", "other"} {
+		head, err := location.OpenOrEmpty(t.Context(), objectstoretest.New(target))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, head.Number = range []uint64{0, 4, 5} {
+			if err := checkFenceLocation(fenced, head); (err == nil) != (target == "original" && head.Number == 5) {
+				t.Errorf("manifest %d of %s gives the error %v", head.Number, target, err)
+			}
+		}
+	}
+}

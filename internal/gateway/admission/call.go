@@ -189,6 +189,14 @@ func Reserve(ctx context.Context, bytes int64) error {
 	return nil
 }
 
+// Release returns memory of a successful Reserve before the call ends.
+func Release(ctx context.Context, bytes int64) {
+	if c := getCall(ctx); c != nil {
+		c.dataBytes.Add(-bytes)
+		c.account.data[c.class].add(-bytes)
+	}
+}
+
 func (c *Call) reserve(bytes int64) error {
 	if bytes > 0 && !c.account.data[c.class].tryAdd(bytes) {
 		c.controller.CountLimit(CauseMemory)

@@ -142,11 +142,16 @@ func (s *Service) addChainEvidence(ctx context.Context, result *evidence.Evidenc
 		return err
 	}
 	result.Entry, result.Proof = records[0].Entry, records[0].Proof
-	records, err = s.readRecords(ctx, height+1, anchor, false)
-	for index := range records {
-		entry := &records[index].Entry
-		result.Links = append(result.Links, evidence.Link{Timestamp: entry.Timestamp, HeaderHash: entry.Header.Hash()})
+	// linkBytes covers a link and its encoding.
+	const linkBytes, recordsPerRead = 96, 1024
+	if err := admission.Reserve(ctx, int64(anchor-height)*linkBytes); err != nil {
+		return err
 	}
-	admission.ChargeRead(ctx, 1+len(records))
+	for first := height + 1; err == nil && first <= anchor; first += recordsPerRead {
+		err = s.visitEntries(ctx, first, min(first+recordsPerRead-1, anchor), func(entry *block.Entry) {
+			result.Links = append(result.Links, evidence.Link{Timestamp: entry.Timestamp, HeaderHash: entry.Header.Hash()})
+		})
+	}
+	admission.ChargeRead(ctx, 1+len(result.Links))
 	return err
 }

@@ -154,6 +154,19 @@ func (s *Service) readRecords(ctx context.Context, first, last block.Height, wit
 	return records, err
 }
 
+// visitEntries calls visit with the entries of the heights first to last, and holds their memory only meanwhile.
+func (s *Service) visitEntries(ctx context.Context, first, last block.Height, visit func(*block.Entry)) error {
+	records, err := s.readRecords(ctx, first, last, false)
+	if err != nil {
+		return err
+	}
+	defer admission.Release(ctx, int64(len(records))*recordBytes)
+	for index := range records {
+		visit(&records[index].Entry)
+	}
+	return nil
+}
+
 func (s *Service) readChainHash(ctx context.Context, height block.Height) (block.Hash, error) {
 	switch view := s.ledger.Chain.View(); height {
 	case 0:

@@ -6,6 +6,7 @@ import (
 
 	"connectrpc.com/connect/v2"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
@@ -22,6 +23,8 @@ const (
 	maxRecordGap = 8
 	// maxTimeRequests limits the concurrent requests to the orderers for one page.
 	maxTimeRequests = 16
+	// maxTimeRecords limits the records of those requests, so that they fit beside a full page in the least share of memory.
+	maxTimeRecords = 512
 )
 
 // ListEntries implements LedgerService.
@@ -136,20 +139,23 @@ func (s *Service) readTimestamps(ctx context.Context, heights []block.Height) ([
 	timestamps := make([]block.Timestamp, len(heights))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxTimeRequests)
+	openRecords := semaphore.NewWeighted(maxTimeRecords)
 	for start, end := 0, 0; start < len(heights); start = end {
-		for end++; end < len(heights) && heights[end]-heights[end-1] <= maxRecordGap; {
+		for end++; end < len(heights) && heights[end]-heights[end-1] <= maxRecordGap && heights[end]-heights[start] < maxTimeRecords; {
 			end++
 		}
 		span, spanTimestamps := heights[start:end], timestamps[start:end]
 		group.Go(func() error {
-			records, err := s.readRecords(ctx, span[0], span[len(span)-1], false)
-			if err != nil {
+			first, last := span[0], span[len(span)-1]
+			if err := openRecords.Acquire(ctx, int64(last-first+1)); err != nil {
 				return err
 			}
-			for index, height := range span {
-				spanTimestamps[index] = records[height-span[0]].Entry.Timestamp
-			}
-			return nil
+			defer openRecords.Release(int64(last - first + 1))
+			return s.visitEntries(ctx, first, last, func(entry *block.Entry) {
+				if index, isNeeded := slices.BinarySearch(span, entry.Height); isNeeded {
+					spanTimestamps[index] = entry.Timestamp
+				}
+			})
 		})
 	}
 	return timestamps, group.Wait()

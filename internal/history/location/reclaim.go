@@ -51,7 +51,8 @@ func (h *Head) checkNoClientOperation(ctx context.Context, first block.Height) e
 			return err
 		}
 		if slices.ContainsFunc(body.Operations, func(operation block.Operation) bool { return operation.Kind != block.KindExpireHold }) {
-			return fmt.Errorf("%s has a client's operation of generation %d that the cluster lacks, so %w", h.objects, *h.Owner, errDiverged)
+			return fmt.Errorf("%s has a client's operation of generation %d that this cluster lacks: their histories have diverged, so it stays fenced",
+				h.objects, *h.Owner)
 		}
 	}
 	return nil

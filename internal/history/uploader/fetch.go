@@ -27,7 +27,8 @@ const (
 func (u *upload) fetchBlocks(first block.Height, done func(blocks []*pollardv1.RawBlock, hasMore bool, err error)) {
 	limit := cmp.Or(u.stepBlockLimit, maxStepBlocks)
 	if first > u.Chain.View().Height {
-		done(nil, false, nil)
+		// A manifest without blocks keeps the other nodes from taking over, so a node that is cut off must write none.
+		u.Chain.ReadIndex(func(_ block.Height, err error) { u.post(func() { done(nil, false, err) }) })
 		return
 	}
 	u.Chain.ListEntries(first, limit, true, func(records []client.ChainRecord, err error) {

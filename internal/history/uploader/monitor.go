@@ -52,12 +52,12 @@ func (m *monitor) tick() {
 	if !m.isPolling && !m.Loop.Now().Before(m.nextPollTime) {
 		m.poll()
 	}
-	if cause := m.getFencingCause(); cause != nil && !m.getHistory().GetIsFenced() && !m.isFencing {
+	if number, cause := m.getFencingCause(); cause != nil && !m.getHistory().GetIsFenced() && !m.isFencing {
 		m.Logger.Error("this cluster accepts no more operations", "location", m.location, "cause", cause)
 		m.isFencing = true
 		m.changeConfig(func(config *wire.Config) bool {
-			config.History.IsFenced = true
-			return m.getFencingCause() != nil
+			config.History.IsFenced, config.History.FirstOwnedManifest = true, number
+			return true
 		}, func() { m.Loop.AfterFunc(tickInterval, func() { m.isFencing = false }) })
 	}
 }
@@ -229,20 +229,24 @@ func (m *monitor) setHead(head *location.Head) {
 
 func (m *monitor) getError() error { return cmp.Or(m.err, m.chainErr, m.loadErr) }
 
-// getFencingCause returns nil unless the location shows that the cluster must accept no operation.
-func (m *monitor) getFencingCause() error {
+// getFencingCause returns no cause unless the location shows that the cluster must accept no operation. number is the
+// manifest that the location must still have for a reclaim.
+func (m *monitor) getFencingCause() (number uint64, cause error) {
 	switch firstOwned := m.getHistory().GetFirstOwnedManifest(); {
 	case m.head != nil && m.head.IsOwnedByOther(m.Chain.View().Generation()) && m.head.Number >= firstOwned:
-		return fmt.Errorf("%w as generation %d", location.ErrTakenOver, *m.head.Owner)
+		return m.head.Number, fmt.Errorf("%w as generation %d", location.ErrTakenOver, *m.head.Owner)
 	case m.head != nil && m.head.IsDamaged && m.head.IsProbe && m.head.Number >= firstOwned:
-		return fmt.Errorf("manifest %d is damaged and follows a probe, so it may be a takeover", m.head.Number)
+		return m.head.Number - 1, fmt.Errorf("manifest %d is damaged and follows a probe, so it may be a takeover", m.head.Number)
 	case m.divergedNumber >= max(firstOwned, 1):
-		return errDiverged
+		return m.divergedNumber, errDiverged
 	}
-	return nil
+	return 0, nil
 }
 
-func (m *monitor) isFenced() bool { return m.getHistory().GetIsFenced() || m.getFencingCause() != nil }
+func (m *monitor) isFenced() bool {
+	_, cause := m.getFencingCause()
+	return m.getHistory().GetIsFenced() || cause != nil
+}
 
 // isWritable reports whether, as far as the node knows, the cluster may write to the location.
 func (m *monitor) isWritable() bool {
