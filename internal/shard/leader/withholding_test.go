@@ -1,10 +1,12 @@
 package leader
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 func TestPayerRunsNothingBehindARefusalThatMayBeLost(t *testing.T) {
@@ -16,4 +18,20 @@ func TestPayerRunsNothingBehindARefusalThatMayBeLost(t *testing.T) {
 	f.requireStatus(answers[1:4], receipt.StatusUnknown)
 	f.requireStatus(answers[4:], receipt.StatusAccepted)
 	f.requireStatus(f.submit("", operations[1:4]...), receipt.StatusAccepted)
+}
+
+func TestSecondCallDoesNotRunARefusedOperationAfterItsPayersLaterOnes(t *testing.T) {
+	f := newFixture(t)
+	operations := slices.Concat(f.newTransfers(1, 2, 2*testAccountCount+1), f.newTransfers(1, 2, 4))
+	first := f.submit("", operations...)
+	f.confirm()
+	f.requireStatus(first[:1], receipt.StatusRefused)
+	f.requireStatus(f.submit("", operations[1]), receipt.StatusAccepted)
+	// The response to the client is lost, and the payee is created before it resends the batch.
+	f.env.View.Shards[1].AccountCount++
+	var err error
+	if f.submit("", operations...)[0].Status == receipt.StatusAccepted {
+		err = errors.New("the first transfer ran after the second")
+	}
+	knownbug.ExpectFailure(t, "ran after the second", err)
 }
