@@ -1,0 +1,65 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/history/location"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/test/knownbug"
+)
+
+func TestKnownBugClusterThatCannotReadItsLocationIsNotFenced(t *testing.T) {
+	var err error
+	runLocationScenario(t, func(s *simulation) {
+		s.waitForColdHeight(1)
+		defer s.setLocationFaults(locationFaults{isDown: true}, s.nodes...)()
+		_, err = s.openLocation().TakeOver(context.Background(), 1, location.RestoredCluster{})
+		s.runFor(5 * time.Second)
+		if s.observeNodes(); err == nil && !s.config.GetHistory().GetIsFenced() {
+			err = errors.New("the old cluster is not fenced")
+		}
+		s.hasLocation = false
+	})
+	knownbug.ExpectFailure(t, "is not fenced", err)
+}
+
+func TestKnownBugTwoDamagedManifestsStopTheUpload(t *testing.T) {
+	var err error
+	runLocationScenario(t, func(s *simulation) {
+		s.waitForIdleLocation()
+		names := s.location.ListNames("manifests/numbered/")
+		for _, name := range names[len(names)-2:] {
+			defer s.deleteObjects(name)()
+			_ = s.location.WriteObject(context.Background(), name, nil) // Without hooks, no request fails.
+		}
+		s.crash(s.nodes...)()
+		s.runFor(15 * time.Second)
+		_, err = location.Open(context.Background(), s.location)
+	}, func(p *parameters) { p.localRetention = time.Hour })
+	knownbug.ExpectFailure(t, "is damaged", err)
+}
+
+func TestKnownBugExpiryMissesLostIndexTables(t *testing.T) {
+	const retention = 20 * time.Second
+	var err error
+	runLocationScenario(t, func(s *simulation) {
+		s.runFor(retention/2 - s.Now())
+		s.areClientsStopped = true
+		s.waitForHistory("a snapshot", func(history *wire.HistoryConfig) bool { return history.GetSnapshot() != nil })
+		for _, name := range s.location.ListNames("shards/") {
+			if strings.Contains(name, "-table") {
+				defer s.deleteObjects(name)()
+			}
+		}
+		s.runFor(500 * time.Millisecond) // A proposal may be in flight.
+		coldHeight := s.getColdHeight()
+		if s.runFor(retention / 2); s.getColdHeight() > coldHeight {
+			err = errors.New("history has expired without its index tables")
+		}
+	}, func(p *parameters) { p.localRetention = retention })
+	knownbug.ExpectFailure(t, "has expired", err)
+}
