@@ -191,6 +191,21 @@ func TestForeignOrNewerConfigIsRefused(t *testing.T) {
 	requireError(t, err, "format_version 2")
 }
 
+func TestReplacementUpdatesThePinnedAddresses(t *testing.T) {
+	c := createTestCluster(t)
+	c.BasePort = DefaultBasePort
+	requireNoError(t, c.MoveToPorts(DefaultBasePort+100))
+	member, orderers, err := c.NewLocalMember(wire.RoleNode, "node-2")
+	requireNoError(t, err)
+	_, err = c.IssueProcess(member, orderers)
+	requireNoError(t, err)
+	other, err := LoadProcess(c.FindProcess("node-1").Directory)
+	requireNoError(t, err)
+	if node := other.ApplyPeers(c.Genesis.GetConfig()).GetNodes()[1]; node.GetAddress() != member.Advertise || node.GetEndpoint() != member.Endpoint {
+		t.Errorf("node-1 would publish %v, expected the address %s and the endpoint %s", node, member.Advertise, member.Endpoint)
+	}
+}
+
 func TestInterruptedCreationIsCompleted(t *testing.T) {
 	c := createTestCluster(t)
 	requireNoError(t, os.Mkdir(c.GetPath(stagingDirectory), 0o700))

@@ -158,7 +158,7 @@ func (c *Cluster) IssueProcess(member *Member, peers []*Member) (*Process, error
 	if err := c.loadProcesses(); err != nil {
 		return nil, err
 	}
-	return process, cmp.Or(c.writeScrapeTargets(), c.writeClientEndpoint(process, replaced))
+	return process, cmp.Or(c.updatePinnedPeer(member), c.writeScrapeTargets(), c.writeClientEndpoint(process, replaced))
 }
 
 func (c *Cluster) writeProverKey(name string) ([]byte, error) {

@@ -3,6 +3,7 @@ package config
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"net"
 	"strconv"
@@ -103,6 +104,19 @@ func (c *Cluster) MoveToPorts(basePort int) error {
 		}
 	}
 	return cmp.Or(c.writeScrapeTargets(), datadir.WriteJSON(c.GetPath(manifestFile), c.Manifest))
+}
+
+// updatePinnedPeer replaces the address that MoveToPorts pinned for member's name, which the next start would put back on the chain.
+func (c *Cluster) updatePinnedPeer(member *Member) error {
+	for _, process := range c.Processes {
+		if _, hasPeer := process.Peers[member.Name]; hasPeer && process.PinPeers {
+			maps.Copy(process.Peers, mapPeers([]*Member{member}))
+			if err := process.Save(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // assignLocalPorts gives out the nodes' API ports, and then two ports per process. It returns the first port.

@@ -36,8 +36,8 @@ func (e *unreadyShardsError) Error() string {
 }
 
 // WaitUntilReady returns once each endpoint of config reports that every shard has a leader and all its
-// replicas, that every orderer votes and that a prover answers. It calls reportProgress every few seconds until then.
-// It skips the endpoint of a node that the chain does not list.
+// replicas, that every orderer votes and that a prover answers, unless all are revoked. It calls reportProgress every few
+// seconds until then. It skips the endpoint of a node that the chain does not list.
 func WaitUntilReady(ctx context.Context, config client.Config, reportProgress func(reason error)) error {
 	nextReport := time.Now().Add(progressInterval)
 	for remaining := slices.Clone(config.Endpoints); len(remaining) > 0; {
@@ -116,7 +116,9 @@ func checkStatus(status *pollardv1.GetStatusResponse) error {
 			return fmt.Errorf("%s waits for %s", orderer.GetName(), orderer.GetWaitingFor())
 		}
 	}
-	if !slices.ContainsFunc(status.GetProvers(), (*pollardv1.ProverStatus).GetReachable) {
+	// If every prover is revoked, a new one can be added only through the running cluster.
+	hasProver := slices.ContainsFunc(status.GetProvers(), func(prover *pollardv1.ProverStatus) bool { return !prover.GetRevoked() })
+	if hasProver && !slices.ContainsFunc(status.GetProvers(), (*pollardv1.ProverStatus).GetReachable) {
 		return errors.New("no prover is reachable")
 	}
 	return checkShards(status.GetShards())
