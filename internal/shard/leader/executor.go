@@ -275,11 +275,12 @@ func (e *executor) answerRequest(waiting *request) progress {
 }
 
 func (e *executor) requestRead(waiting *request) {
-	if e.read != nil && (e.read.Caller != waiting.call.Caller || len(e.read.requests) == sliceOperations) {
+	if e.read != nil && (e.read.requests[0].call != waiting.call || len(e.read.requests) == maxReadOperations) {
 		e.flushRead()
 	}
 	if e.read == nil {
 		e.read = &Read{Caller: waiting.call.Caller, Number: e.backlog.getCommittedNumber()}
+		waiting.call.reads = append(waiting.call.reads, e.read)
 	}
 	operation := waiting.getOperation()
 	if operation.Kind == block.KindRefund {
@@ -306,16 +307,26 @@ func (e *executor) completeRead(read *Read) {
 	}
 }
 
-// expireCalls ends the waits that have lasted waitTicks.
+// expireCalls ends the waits that have lasted waitTicks. Each large call that waits gets an empty reply, which keeps its
+// router from resending it: a resend would void the replies that are due, and repeat the reads. For small calls,
+// these replies would cost a slow loop more than the resends do.
 func (e *executor) expireCalls() {
 	e.heldCalls = slices.DeleteFunc(e.heldCalls, func(current *call) bool {
-		if current.heldCount == 0 {
-			current.held = nil
-		} else if !current.isExpired && e.env.ticks-current.startTick > e.env.StepDelay.GetTicks(TickInterval, waitTicks, waitSteps) {
+		switch {
+		case current.heldCount == 0:
+			current.held, current.reads = nil, nil
+		case !current.isExpired && e.env.ticks-current.startTick > e.env.StepDelay.GetTicks(TickInterval, waitTicks, waitSteps):
 			current.isExpired = true
+			for _, read := range current.reads {
+				if read.Cancel != nil {
+					read.Cancel()
+				}
+			}
 			for _, waiting := range current.held {
 				e.wakeRequest(waiting)
 			}
+		case len(current.held) > maxReadOperations:
+			e.env.ready.Replies = append(e.env.ready.Replies, Reply{Forward: current.Forward})
 		}
 		return current.held == nil
 	})

@@ -22,7 +22,8 @@ type Forward struct {
 	Operations []block.Operation
 }
 
-// Reply answers some operations of a forward. Each operation is in at most one reply.
+// Reply answers some operations of a forward. Each operation is in at most one reply. A reply without Updates says that
+// the forward is still in progress.
 type Reply struct {
 	Forward *Forward
 	Updates []receipt.Update
@@ -35,6 +36,8 @@ type Read struct {
 	Operations []*block.Operation
 	// Inputs is for the reader to set, with one element per operation.
 	Inputs []Input
+	// Cancel is for the owner to set, if it can. The leader calls it when the operations time out.
+	Cancel func()
 
 	requests []*request
 }
@@ -64,6 +67,7 @@ type call struct {
 	// held has the requests that have ever waited, and heldCount is the number that still do.
 	held      []*request
 	heldCount int
+	reads     []*Read
 	isExpired bool
 
 	// After a temporary refusal, the later operations of the same payer are refused too, so that a caller who resends

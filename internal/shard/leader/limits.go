@@ -25,6 +25,8 @@ const (
 	taskWork = 1024
 	// sliceOperations is the part of a forward that runs before another caller's turn.
 	sliceOperations = 256
+	// maxReadOperations keeps one Read well within waitTicks on a disk that takes milliseconds for each access.
+	maxReadOperations = 32
 	// maxHashedBlocks are hashed in one job, in about 40 ms.
 	maxHashedBlocks = 4
 	// expiriesPerStep holds end at each tick and at the start of each block. A mass expiry thus fills less than half

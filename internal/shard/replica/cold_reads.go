@@ -91,7 +91,7 @@ func (t *tenure) startInputRead(current *term, read *leader.Read) {
 	shard, local := t.env.Shard, []*leader.Read{read}
 	var cold []*leader.Read
 	// If the pool refuses a read, its operations time out.
-	t.storage.startRead(workpool.ClassPayment, read.Caller, pointReadTimeout, func(source *store.Store) error {
+	job := t.storage.startRead(workpool.ClassPayment, read.Caller, pointReadTimeout, func(source *store.Store) error {
 		if err := readInputs(source, shard, read); !errors.Is(err, store.ErrUnavailable) {
 			return err
 		}
@@ -114,6 +114,9 @@ func (t *tenure) startInputRead(current *term, read *leader.Read) {
 			}
 		})
 	})
+	if job != nil {
+		read.Cancel = job.Cancel
+	}
 }
 
 func (t *tenure) startColdInputRead(current *term, single *leader.Read) {

@@ -114,7 +114,9 @@ func (r *Router) HandleReply(from string, message proto.Message) {
 	var err error
 	switch message := message.(type) {
 	case *wire.ForwardReply:
-		if updates, err = receipt.DecodeUpdates(message.GetUpdates()); err == nil {
+		if updates, err = receipt.DecodeUpdates(message.GetUpdates()); err == nil && len(updates) == 0 {
+			r.postponeResend(message.GetId())
+		} else if err == nil {
 			r.handleForwardReply(message.GetId(), updates)
 		}
 	case *wire.LookupReply:
@@ -126,6 +128,14 @@ func (r *Router) HandleReply(from string, message proto.Message) {
 	}
 	if err != nil {
 		r.Logger.Warn("ignored a malformed reply", "from", from, "error", err)
+	}
+}
+
+// postponeResend handles a leader's report that the forward with id is still in progress.
+func (r *Router) postponeResend(id uint64) {
+	// A zero retryTime belongs to a dropped operation, which no reply will answer.
+	if current := r.forwards[id]; current != nil && !current.retryTime.IsZero() {
+		current.retryTime = r.Loop.Now().Add(r.computeRetryDelay(current.attemptCount))
 	}
 }
 
