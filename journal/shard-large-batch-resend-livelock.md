@@ -8,7 +8,7 @@ the earlier ones, which nothing cancelled, so the newest forward always waited l
 
 **Fix.** On each tick the leader sends an empty reply for each forward in which over 32 operations had to wait, and the router postpones that forward's resend. A forward that times out at the leader
 cancels its queued reads. A read has at most 32 operations of one forward instead of 256, so that some finish within the 3 s timeout on a slow disk. The rest
-is refused as `unavailable`, and the caller resends it. The two batches now end in 3.9 s and 11.7 s, in one run each on a busy machine.
+is refused as `unavailable`, and the caller resends it. The two batches now end in 3.3 s and 10.6 s, in one run each on a busy machine.
 
 **A failed attempt** sent those replies for every waiting forward. Then 3 of 160 seeds on slow machines made no progress, against 0 before, and their busiest nodes answered no request for a report.
 
