@@ -10,6 +10,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -228,7 +229,9 @@ func (u *upload) describeCluster(next *location.Manifest) {
 	if config.GetVersion() < next.Settings.ConfigVersion {
 		return
 	}
-	next.Endpoints = liveness.ListEndpoints(config)
+	if chain.GetActiveVersion(config) >= version.V4 {
+		next.Endpoints = liveness.ListEndpoints(config)
+	}
 	next.Settings = location.Settings{
 		ConfigVersion: config.GetVersion(), ProofIterations: config.GetProofIterations(),
 		ProofTime: time.Duration(config.GetProofTimeMicros()) * time.Microsecond, MaxBlocksPerProof: config.GetMaxBlocksPerProof(),
