@@ -17,8 +17,8 @@ func init() {
 		Use:   "archive --to LOCATION (--older-than DURATION | --height HEIGHT)",
 		Short: "Move old block bodies from the nodes to a backup",
 		Long: `Bring the backup at the location up to date, read it back, and then let the nodes delete old block
-bodies for good. An archived ID is never executed again. Its receipt, its refund, and reads below the
-archived height are no longer available from the cluster.` + locationHelp,
+bodies for good. An archived ID is never executed again. Unless the cluster has a history location,
+its receipt, its refund, and reads below the archived height are no longer available from the cluster.` + locationHelp,
 		Example: "  pollard archive --to s3://ledger/production --older-than 90d",
 		Args:    cobra.NoArgs,
 	}

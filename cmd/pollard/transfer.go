@@ -61,7 +61,7 @@ func newTransferCommand(kind client.Kind, use, short, fromUsage string) *transfe
 	c := &transferCommand{transfer: client.Transfer{Kind: kind}, Command: &cobra.Command{
 		Use: use, Short: short,
 		Long: short + ".\n\nThe command prints the receipt and fails unless the operation succeeded. Repeating it with the\n" +
-			"same --id returns the first outcome and changes nothing.",
+			"same --id and values returns the first outcome and changes nothing. For that, give an expiry as a time.",
 	}}
 	c.clientFlags = addClientFlags(c.Command)
 	c.Flags().Var((*decimalValue)(&c.transfer.From), "from", fromUsage)

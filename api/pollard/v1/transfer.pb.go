@@ -533,12 +533,12 @@ type Receipt struct {
 	Id     string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	From   uint64 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
 	Status Status `protobuf:"varint,3,opt,name=status,proto3,enum=pollard.v1.Status" json:"status,omitempty"`
-	// The machine-readable cause of a rejection or refusal, and empty otherwise.
+	// The machine-readable cause of a rejection or refusal, or of STATUS_UNKNOWN if it is known. Otherwise it is empty.
 	// Rejections: insufficient_funds, account_frozen, expired, cancelled, hold_not_open, exceeds_hold,
 	// payment_not_found, exceeds_payment, exceeds_debit_limit, exceeds_debt_limit, linked_operation_failed,
 	// account_closed, account_not_empty.
 	// Permanent refusals: invalid, conflict, unknown_account, treasury_requires_admin, permission_denied,
-	// account_closed, linked_operation_failed, amount_missing.
+	// account_closed, linked_operation_failed, amount_missing, archived.
 	// Temporary refusals, which have retry_after_ms: overloaded, inbox_full, disk_full, unavailable,
 	// rate_limited.
 	Reason string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`

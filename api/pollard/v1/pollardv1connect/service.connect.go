@@ -307,7 +307,8 @@ type LedgerServiceClient interface {
 	CloseAccounts(context.Context, *v1.CloseAccountsRequest) (*v1.CloseAccountsResponse, error)
 	// Returns each shard's leader from the node's memory; the answer may be stale. Scope: any.
 	GetRouting(context.Context, *v1.GetRoutingRequest) (*v1.GetRoutingResponse, error)
-	// Asks every process for its state. It answers without an ordering majority too. Scope: read.
+	// Asks every process for its state. Once the node has reached the orderers, it answers without an ordering
+	// majority too. Scope: read or cluster.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
 	// Lists ordered blocks by ascending height. Scope: read.
 	ListBlocks(context.Context, *v1.ListBlocksRequest) (*v1.ListBlocksResponse, error)
@@ -452,7 +453,8 @@ type LedgerServiceHandler interface {
 	CloseAccounts(context.Context, *v1.CloseAccountsRequest) (*v1.CloseAccountsResponse, error)
 	// Returns each shard's leader from the node's memory; the answer may be stale. Scope: any.
 	GetRouting(context.Context, *v1.GetRoutingRequest) (*v1.GetRoutingResponse, error)
-	// Asks every process for its state. It answers without an ordering majority too. Scope: read.
+	// Asks every process for its state. Once the node has reached the orderers, it answers without an ordering
+	// majority too. Scope: read or cluster.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
 	// Lists ordered blocks by ascending height. Scope: read.
 	ListBlocks(context.Context, *v1.ListBlocksRequest) (*v1.ListBlocksResponse, error)
