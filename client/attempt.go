@@ -27,10 +27,16 @@ const (
 // reasonUnavailable is the refusal of a node that is cut off.
 const reasonUnavailable = "unavailable"
 
+// indirectAttemptTimeout is how long a node that forwards to a shard's leader may hold an attempt, since its probes do
+// not show whether it reaches that. It is above the time to a final receipt with 3 s proofs.
+const indirectAttemptTimeout = 10 * time.Second
+
 // attempt is one transmission of some of a submission's operations to one node.
 type attempt struct {
 	submission *Submission
 	target     nodepool.Target
+	// isIndirect is set if Routes.IsIndirect holds for any of the operations.
+	isIndirect bool
 	// indexes maps a position in the request to an operation. It and sent are guarded by the
 	// submission's mutex.
 	indexes []int32
@@ -117,7 +123,7 @@ func (a *attempt) applyReceipt(position int, message *pollardv1.Receipt, last bo
 		}
 	}
 	if last && !state.ended {
-		if s.client.attemptTimeout != 0 && (message.Status != StatusRefused || message.Reason == reasonUnavailable) {
+		if message.Status == StatusUnknown || message.Reason == reasonUnavailable || a.isIndirect && message.Status != StatusRefused {
 			s.failedNode = a.target.Node
 		}
 		s.scheduleResend(index, retryAfter)
@@ -172,8 +178,8 @@ func (a *attempt) sendUnary() {
 	}
 	var receipts []*pollardv1.Receipt
 	deadline := s.deadline
-	if timeout := s.client.attemptTimeout; timeout != 0 && time.Until(deadline) > timeout {
-		deadline = time.Now().Add(timeout)
+	if a.isIndirect && time.Until(deadline) > indirectAttemptTimeout {
+		deadline = time.Now().Add(indirectAttemptTimeout)
 	}
 	err := a.target.Submit(deadline, len(a.indexes) == 1, func(ctx context.Context, connection *connect.Client) error {
 		if len(a.indexes) == 1 {

@@ -27,8 +27,6 @@ const (
 	MaxBatchSize = 8192
 	// MaxBatchCredits is the most credits that the splits of one call have in total.
 	MaxBatchCredits = 16384
-	// indirectAttemptTimeout is above the time to a final receipt with 3 s proofs.
-	indirectAttemptTimeout = 10 * time.Second
 )
 
 // ErrClosed is the error of every call after Close.
@@ -61,9 +59,6 @@ type Options struct {
 type Client struct {
 	options Options
 	pool    *nodepool.Pool
-	// attemptTimeout, if not 0, is how long a node may hold an attempt before another gets it. Without discovery a node
-	// forwards to the shard's leader, and its probes do not show whether it reaches that.
-	attemptTimeout time.Duration
 	// streams maps each *nodepool.Node to its open *submitStream.
 	streams sync.Map
 	// observedHeight is the greatest height of any receipt or read.
@@ -110,9 +105,6 @@ func New(config Config, options Options) (*Client, error) {
 	options.Timeout = cmp.Or(options.Timeout, DefaultTimeout)
 	options.MaxMergedTransfers = min(cmp.Or(options.MaxMergedTransfers, MaxBatchSize), MaxBatchSize)
 	c := &Client{options: options, pool: pool}
-	if (options.DisableDiscovery || config.ViaProxy) && len(config.Endpoints) > 1 {
-		c.attemptTimeout = indirectAttemptTimeout
-	}
 	c.accountReads.pool, c.accountReads.readAll = pool, c.GetAccounts
 	c.receiptReads.pool, c.receiptReads.readAll = pool, c.GetTransfers
 	return c, nil

@@ -271,7 +271,7 @@ func (s *Submission) createAttempts(routes *nodepool.Routes, routingError error)
 	}
 	if len(indexes) == 1 {
 		target := routes.Targets[routes.SelectTarget(s.receipts[indexes[0]].From, failedNode)]
-		return []*attempt{{submission: s, target: target, indexes: indexes}}
+		return []*attempt{{submission: s, target: target, indexes: indexes, isIndirect: routes.IsIndirect(s.receipts[indexes[0]].From, target.Node)}}
 	}
 	attempts := make([]*attempt, len(routes.Targets))
 	var selected int
@@ -284,7 +284,8 @@ func (s *Submission) createAttempts(routes *nodepool.Routes, routingError error)
 				submission: s, target: routes.Targets[selected], indexes: make([]int32, 0, 2*len(indexes)/len(attempts)),
 			}
 		}
-		attempts[selected].indexes = append(attempts[selected].indexes, index)
+		a := attempts[selected]
+		a.indexes, a.isIndirect = append(a.indexes, index), a.isIndirect || routes.IsIndirect(s.receipts[index].From, a.target.Node)
 	}
 	return slices.DeleteFunc(attempts, func(a *attempt) bool { return a == nil })
 }

@@ -141,7 +141,7 @@ func (s *submitStream) exchangeMessages() error {
 
 func (s *submitStream) sendBatches(ctx context.Context, stream pollardv1connect.LedgerServiceSubmitTransfersClientStream) error {
 	// Send has encoded the request when it returns, so the request and its elements are reused.
-	request := &pollardv1.SubmitTransfersRequest{OmitKeys: true, TimeoutMs: uint32(s.client.attemptTimeout.Milliseconds())}
+	request := &pollardv1.SubmitTransfersRequest{OmitKeys: true}
 	for {
 		batch := s.fillRequest(request)
 		if batch == nil {
@@ -171,6 +171,7 @@ func (s *submitStream) sendBatches(ctx context.Context, stream pollardv1connect.
 func (s *submitStream) fillRequest(request *pollardv1.SubmitTransfersRequest) *streamBatch {
 	var batch *streamBatch
 	messages, creditCount := request.Transfers[:0], 0
+	request.TimeoutMs = 0
 	for creditCount < maxMergedCredits {
 		a := s.dequeue(len(messages))
 		if a == nil {
@@ -193,6 +194,9 @@ func (s *submitStream) fillRequest(request *pollardv1.SubmitTransfersRequest) *s
 		}
 		batch.attempts, batch.ends = append(batch.attempts, a), append(batch.ends, len(messages))
 		batch.openCount = len(messages)
+		if a.isIndirect {
+			request.TimeoutMs = uint32(indirectAttemptTimeout.Milliseconds())
+		}
 	}
 	request.Transfers = messages
 	return batch

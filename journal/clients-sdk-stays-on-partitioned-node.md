@@ -1,4 +1,4 @@
-# Without discovery, the SDK kept resending to a partitioned node
+# The SDK kept resending to a partitioned node
 
 **Found by** an independent test of the clients.
 
@@ -7,9 +7,11 @@
 **Cause.** Such a node still answers probes. The SDK chose another node only after a failed call, and this one answered with
 `STATUS_UNKNOWN` after 30 s, or refused as `unavailable`.
 
-**Fix.** A client with several endpoints and no discovery gives a node 10 s for an attempt, and resends through the next one unless it gets
+**Fix.** A client that knows several nodes gives one that does not lead the shard 10 s for an attempt, and resends through another unless it gets
 an outcome or another kind of refusal.
 
-**Cost.** Such a client resends a transfer that takes over 10 s to become final. Each payment that starts at the partitioned node can wait those 10 s.
+**Failed attempt.** The first fix covered only clients without discovery. One with discovery also sends its first payment to the node that answers first.
+
+**Cost.** The client resends a forwarded transfer that takes over 10 s to become final. Each payment that starts at the partitioned node can wait those 10 s.
 
 **Test.** `TestClientWithoutDiscoveryLeavesANodeThatGivesNoOutcome`.

@@ -77,6 +77,10 @@ type Routes struct {
 	Targets []Target
 	// leaders has an index into Targets for each shard: its leader or, failing that, a node that forwards.
 	leaders []int
+	// leaderNodes has each shard's leader, or nil if the pool has no connection to that.
+	leaderNodes []*Node
+	// nodeCount includes the nodes that are not available yet.
+	nodeCount int
 }
 
 // ShardCount returns the number of shards.
@@ -90,6 +94,11 @@ func (r *Routes) SelectTarget(account uint64, excluded *Node) int {
 		return (index + 1) % len(r.Targets)
 	}
 	return index
+}
+
+// IsIndirect reports whether node has to forward the operations of account, and the pool has another node to try.
+func (r *Routes) IsIndirect(account uint64, node *Node) bool {
+	return r.nodeCount > 1 && r.leaderNodes[account%uint64(len(r.leaderNodes))] != node
 }
 
 // New starts to connect in the background.
@@ -195,7 +204,7 @@ func (p *Pool) mergeRouting(routing *pollardv1.GetRoutingResponse) error {
 }
 
 func (p *Pool) publishRoutes() {
-	routes := &Routes{leaders: make([]int, len(p.shards))}
+	routes := &Routes{leaders: make([]int, len(p.shards)), leaderNodes: make([]*Node, len(p.shards)), nodeCount: len(p.nodes)}
 	indexes := map[*Node]int{}
 	// An avoided node keeps its open requests, and gets new ones only if there is no other.
 	hasPreferred := slices.ContainsFunc(p.nodes, func(node *Node) bool { return node.isAvailable() && !node.isAvoided })
@@ -214,7 +223,7 @@ func (p *Pool) publishRoutes() {
 		if !ok {
 			index = shard % len(routes.Targets)
 		}
-		routes.leaders[shard] = index
+		routes.leaders[shard], routes.leaderNodes[shard] = index, p.byEndpoint[route.Endpoint]
 	}
 	p.routes.Store(routes)
 }
