@@ -99,6 +99,14 @@ func newListTokensCommand(flags *clientFlags) *cobra.Command {
 }
 
 func revokeToken(command *cobra.Command, ledger *client.Client, arguments []string) (string, error) {
-	_, err := callAdmin(command, ledger, adminService.RevokeToken, &pollardv1.RevokeTokenRequest{Name: arguments[0]})
-	return fmt.Sprintf("Token %q is revoked.", arguments[0]), err
+	change, err := callAdmin(command, ledger, adminService.RevokeToken, &pollardv1.RevokeTokenRequest{Name: arguments[0]})
+	if err != nil {
+		return "", err
+	}
+	select {
+	case <-time.After(time.Duration(change.GetPendingMicros()) * time.Microsecond):
+		return fmt.Sprintf("Token %q is revoked.", arguments[0]), nil
+	case <-command.Context().Done():
+		return "", fmt.Errorf("token %q is revoked, but the wait for a node that has not confirmed it was interrupted", arguments[0])
+	}
 }

@@ -132,6 +132,9 @@ type fakeChain struct {
 	// healthySince is in Unix milliseconds.
 	healthySince atomic.Int64
 	ledgerTime   atomic.Uint64
+	// staleness applies while the chain is healthy.
+	staleness atomic.Int64
+	maxLag    atomic.Int64
 }
 
 func (c *fakeChain) LedgerTime() block.Timestamp { return block.Timestamp(c.ledgerTime.Load()) }
@@ -140,6 +143,15 @@ func (c *fakeChain) View() *chain.View { return c.view.Load() }
 
 func (c *fakeChain) Health() client.Health {
 	return client.Health{Healthy: !c.lacksMajority.Load(), Since: time.UnixMilli(c.healthySince.Load())}
+}
+
+func (c *fakeChain) GetMaxLag() time.Duration { return time.Duration(c.maxLag.Load()) }
+
+func (c *fakeChain) GetStaleness() time.Duration {
+	if health := c.Health(); !health.Healthy {
+		return time.Since(health.Since)
+	}
+	return time.Duration(c.staleness.Load())
 }
 
 func (c *fakeChain) ReadIndex(done func(block.Height, error)) {

@@ -150,6 +150,7 @@ func New(options Options) *Gateway {
 	})
 	g.mux.HandleFunc("GET /readyz", g.serveReadiness)
 	go g.pollPeerConfigs()
+	go g.authenticator.WatchTokens(g.draining)
 	return g
 }
 

@@ -29,8 +29,9 @@ type guardedStream struct {
 	ctx      context.Context
 	gateway  *Gateway
 	policy   *policy
-	holder   *auth.Caller
 	exchange *exchange
+	// hasRequest is set once the handler of a unary call has its request.
+	hasRequest bool
 }
 
 // Receive passes no request once the token is revoked or the node stops serving.
@@ -51,17 +52,30 @@ func (s *guardedStream) Receive(message any) error {
 			return err
 		}
 	}
-	if err := s.gateway.authenticator.CheckCaller(s.holder); err != nil {
+	if err := auth.CheckCaller(s.ctx); err != nil {
 		return err
 	}
+	s.hasRequest = !s.policy.isStream
 	return s.gateway.checkServingMethod(s.policy.method)
+}
+
+// explainError replaces the error of a unary handler whose token has ended during the call.
+func (s *guardedStream) explainError(err error) error {
+	switch cause := context.Cause(s.ctx); {
+	case err == nil || cause == nil || connect.CodeOf(cause) != connect.CodeUnauthenticated:
+		return err
+	case s.hasRequest && !s.policy.class.IsRead():
+		return auth.ErrInterrupted
+	default:
+		return cause
+	}
 }
 
 // Send passes nothing once the token is revoked, except the response of a unary call that may have had
 // an effect: "unauthenticated" would state that it had none.
 func (s *guardedStream) Send(message any) error {
 	if s.policy.isStream || s.policy.class.IsRead() {
-		if err := s.gateway.authenticator.CheckCaller(s.holder); err != nil {
+		if err := auth.CheckCaller(s.ctx); err != nil {
 			return err
 		}
 	}

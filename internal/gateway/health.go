@@ -10,6 +10,7 @@ import (
 
 	"connectrpc.com/connect/v2"
 
+	"github.com/pollard-pay/pollard/internal/gateway/auth"
 	"github.com/pollard-pay/pollard/internal/gateway/backend"
 	"github.com/pollard-pay/pollard/internal/gateway/relay"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
@@ -95,7 +96,7 @@ func (g *Gateway) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
 // Such a node still forwards lookups and submissions to its peers. It returns when the gateway drains.
 func (g *Gateway) pollPeerConfigs() {
 	for ticks := time.Tick(peerPollInterval); g.draining.Err() == nil; <-ticks {
-		if g.ledger.Chain.View() == nil || g.ledger.Chain.Health().Healthy {
+		if g.ledger.Chain.View() == nil || g.ledger.Chain.Health().Healthy && g.ledger.Chain.GetStaleness() <= auth.MaxTokenStaleness {
 			continue
 		}
 		// The only error is the end of the context.

@@ -44,11 +44,17 @@ func (g *Gateway) serveCall(ctx context.Context, p *policy, e *exchange, spec co
 		return err
 	}
 	ctx = auth.WithCaller(ctx, holder)
-	stream = &guardedStream{ServerStream: stream, ctx: ctx, gateway: g, policy: p, holder: holder, exchange: e}
-	if p.isStream {
-		return g.serveStream(ctx, spec, stream, next)
+	// A token may revoke itself, and that call still has to wait for the other nodes.
+	if spec.Procedure != pollardv1connect.AdminServiceRevokeTokenProcedure {
+		var release func()
+		ctx, release = holder.BindContext(ctx)
+		defer release()
 	}
-	err = next(ctx, spec, stream)
+	guarded := &guardedStream{ServerStream: stream, ctx: ctx, gateway: g, policy: p, exchange: e}
+	if p.isStream {
+		return g.serveStream(ctx, spec, guarded, next)
+	}
+	err = guarded.explainError(next(ctx, spec, guarded))
 	p.duration.Observe(time.Since(start).Seconds())
 	return err
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -12,6 +13,7 @@ import (
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
+	"github.com/pollard-pay/pollard/internal/gateway/auth"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 )
 
@@ -80,4 +82,91 @@ func TestCutOffNodeServesUntilAPeerHasANewerConfig(t *testing.T) {
 	f.chain.catchUp()
 	_, err = client.GetTransfers(t.Context(), testLookup)
 	requireNoError(t, err)
+}
+
+func TestOpenStreamDoesNotPassToANewTokenWithTheSameSecret(t *testing.T) {
+	f := newFixture(t)
+	stream, err := f.newClient("transfer").SubmitTransfers(t.Context())
+	requireNoError(t, err)
+	request := &pollardv1.SubmitTransfersRequest{Transfers: newTransfers(1), Wait: pollardv1.Wait_WAIT_FINAL.Enum()}
+	requireNoError(t, stream.Send(request))
+	_, err = stream.Receive()
+	requireNoError(t, err)
+	f.chain.commit(func(view *chain.View) {
+		view.Config.Tokens[1].Name, view.Config.Tokens[1].Scopes = "narrowed", []string{"read"}
+	})
+	f.chain.catchUp()
+	_ = stream.Send(request) // The stream may have ended already.
+	_, err = stream.Receive()
+	requireCode(t, err, connect.CodeUnauthenticated)
+}
+
+func TestWaitingSubmissionEndsWithItsToken(t *testing.T) {
+	for name, endToken := range map[string]func(*fakeChain){
+		"revocation": (*fakeChain).revokeTokens,
+		"expiry":     func(c *fakeChain) { c.ledgerTime.Store(2) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.chain.ledgerTime.Store(1)
+			f.chain.commit(func(view *chain.View) { view.Config.Tokens[1].ExpiresAt = 2 })
+			f.chain.catchUp()
+			stream, err := f.newClient("transfer").SubmitTransfers(t.Context())
+			requireNoError(t, err)
+			requireNoError(t, stream.Send(&pollardv1.SubmitTransfersRequest{Transfers: newTransfers(stalledAccount)}))
+			_, err = stream.Receive()
+			requireNoError(t, err)
+			_, options := f.node.takeOperations()
+
+			f.chain.commit(func(view *chain.View) { view.Config.Tokens = view.Config.GetTokens()[:2] })
+			f.chain.catchUp()
+			requireNoError(t, stream.Send(&pollardv1.SubmitTransfersRequest{Transfers: newTransfers(stalledAccount)}))
+			_, err = stream.Receive()
+			requireNoError(t, err)
+
+			endToken(f.chain)
+			f.chain.catchUp()
+			select {
+			case <-options.Done:
+			case <-time.After(time.Minute):
+				t.Fatal("the submission is still open after its token has ended")
+			}
+			_, err = stream.Receive()
+			requireCode(t, err, connect.CodeUnauthenticated)
+		})
+	}
+}
+
+// revokingService sees the revocation of every token while it serves Rebalance.
+type revokingService struct {
+	pollardv1connect.UnimplementedAdminServiceHandler
+	chains chan *fakeChain
+}
+
+func (s revokingService) Rebalance(ctx context.Context, _ *pollardv1.RebalanceRequest) (*pollardv1.StepResponse, error) {
+	ordering := <-s.chains
+	ordering.revokeTokens()
+	ordering.catchUp()
+	<-ctx.Done()
+	return nil, context.Cause(ctx)
+}
+
+func TestInterruptedChangeDoesNotClaimToHaveHadNoEffect(t *testing.T) {
+	service := revokingService{chains: make(chan *fakeChain, 1)}
+	f := newFixture(t, func(server *connect.Server) { pollardv1connect.RegisterAdminServiceHandler(server, service) })
+	service.chains <- f.chain
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err := pollardv1connect.NewAdminServiceClient(f.dialGRPC("admin")).Rebalance(ctx, &pollardv1.RebalanceRequest{})
+	requireCode(t, err, connect.CodeUnavailable)
+}
+
+func TestStaleNodeConfirmsTheTokenAlthoughItSeemsHealthy(t *testing.T) {
+	f := newFixture(t)
+	f.chain.staleness.Store(int64(auth.MaxTokenStaleness + 1))
+	f.requirePayment(t, "transfer")
+	f.chain.revokeTokens()
+	response, err := f.newClient("transfer").CreateTransfers(t.Context(), &pollardv1.CreateTransfersRequest{Transfers: newTransfers(1)})
+	requireNoError(t, err)
+	requireOutcomes(t, response.GetReceipts(), "REFUSED:unavailable")
 }

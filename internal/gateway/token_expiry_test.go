@@ -28,3 +28,17 @@ func TestTokenExpiresByLedgerTimeAndNotByTheNodesClock(t *testing.T) {
 		requireCode(t, callAt(expiry+10, 10), connect.CodeUnauthenticated)
 	}
 }
+
+func TestTokenThatMayHaveExpiredDuringAStopIsUnavailable(t *testing.T) {
+	f := newFixture(t)
+	f.chain.ledgerTime.Store(1e6)
+	f.chain.commit(func(view *chain.View) { view.Config.Tokens[0].ExpiresAt = 11e6 })
+	f.chain.catchUp()
+	f.chain.maxLag.Store(int64(10 * time.Second))
+	_, err := f.newClient("read").GetTransfers(t.Context(), testLookup)
+	requireCode(t, err, connect.CodeUnavailable)
+	f.requirePayment(t, "transfer")
+	f.chain.maxLag.Store(int64(9 * time.Second))
+	_, err = f.newClient("read").GetTransfers(t.Context(), testLookup)
+	requireNoError(t, err)
+}

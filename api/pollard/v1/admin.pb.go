@@ -26,6 +26,8 @@ type ChangeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A version of the configuration that includes the change.
 	ConfigVersion uint64 `protobuf:"varint,1,opt,name=config_version,json=configVersion,proto3" json:"config_version,omitempty"`
+	// Only from RevokeToken, if the call's deadline ended its wait: how much longer a node may accept the token's operations.
+	PendingMicros uint64 `protobuf:"varint,2,opt,name=pending_micros,json=pendingMicros,proto3" json:"pending_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -63,6 +65,13 @@ func (*ChangeResponse) Descriptor() ([]byte, []int) {
 func (x *ChangeResponse) GetConfigVersion() uint64 {
 	if x != nil {
 		return x.ConfigVersion
+	}
+	return 0
+}
+
+func (x *ChangeResponse) GetPendingMicros() uint64 {
+	if x != nil {
+		return x.PendingMicros
 	}
 	return 0
 }
@@ -1037,9 +1046,10 @@ var File_pollard_v1_admin_proto protoreflect.FileDescriptor
 const file_pollard_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x16pollard/v1/admin.proto\x12\n" +
-	"pollard.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"7\n" +
+	"pollard.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"^\n" +
 	"\x0eChangeResponse\x12%\n" +
-	"\x0econfig_version\x18\x01 \x01(\x04R\rconfigVersion\"l\n" +
+	"\x0econfig_version\x18\x01 \x01(\x04R\rconfigVersion\x12%\n" +
+	"\x0epending_micros\x18\x02 \x01(\x04R\rpendingMicros\"l\n" +
 	"\fStepResponse\x12\x12\n" +
 	"\x04done\x18\x01 \x01(\bR\x04done\x12'\n" +
 	"\x0fremaining_moves\x18\x02 \x01(\rR\x0eremainingMoves\x12\x1f\n" +

@@ -16,6 +16,7 @@ import (
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
 	"github.com/pollard-pay/pollard/internal/cluster/discovery"
+	"github.com/pollard-pay/pollard/internal/gateway/auth"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/rpc"
@@ -84,6 +85,10 @@ func (s *Service) changeConfig(ctx context.Context, action string, change func(c
 		}
 		if proto.Equal(config, view.Config) {
 			return &pollardv1.ChangeResponse{ConfigVersion: version}, nil
+		}
+		// The proposal depends on this view, so it cannot follow the revocation of its own token.
+		if auth.CheckCaller(ctx) != nil {
+			return nil, auth.ErrInterrupted
 		}
 		command := &wire.Command{Command: &wire.Command_ConfigChange{ConfigChange: &wire.ConfigChange{PreviousVersion: version, Config: config}}}
 		refusal, err := rpc.AwaitValue(ctx, func(done func(error)) { s.chain.Propose(command, done) })

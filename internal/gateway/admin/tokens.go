@@ -16,6 +16,7 @@ import (
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/gateway/auth"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/rpc"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -24,6 +25,12 @@ const maxRevokedTokenNames = 256
 
 // maxPayerRanges keeps the check of an operation's payer at ten comparisons.
 const maxPayerRanges = 1024
+
+const (
+	// maxRevocationDelay has a margin for a node whose monotonic clock is slower than this one's.
+	maxRevocationDelay    = auth.MaxTokenStaleness * 21 / 20
+	revocationPollTimeout = time.Second
+)
 
 // GenerateSecret returns the text of a new token, and the hash that the chain stores.
 func GenerateSecret() (secret string, hash []byte) {
@@ -46,6 +53,9 @@ func (s *Service) CreateToken(ctx context.Context, request *pollardv1.CreateToke
 	if caller.IsOutlivedBy(grant) {
 		return nil, connect.Errorf(connect.CodePermissionDenied, "token %q expires at %s, so expiresAt must be at most that", caller.Name, caller.FormatExpiry())
 	}
+	if limit := token.GetRateLimit(); caller.RateLimit != 0 && (limit == 0 || limit > caller.RateLimit) && !caller.IsUnrestricted() {
+		return nil, connect.Errorf(connect.CodePermissionDenied, "token %q has a rate limit, so rateLimit must be 1 to %d", caller.Name, caller.RateLimit)
+	}
 	if token.Hash = request.GetSecretHash(); len(token.Hash) == 0 {
 		response.Secret, token.Hash = GenerateSecret()
 	}
@@ -60,7 +70,13 @@ func (s *Service) CreateToken(ctx context.Context, request *pollardv1.CreateToke
 				return connect.Errorf(connect.CodeAlreadyExists, "secretHash is that of token %q", other.GetName())
 			}
 		}
+		if !caller.IsUnrestricted() && slices.Contains(config.GetCallerNames(), token.GetName()) {
+			return connect.Errorf(connect.CodePermissionDenied,
+				"operations are recorded under the revoked token %q, so only an admin token without payers or an expiry can reuse that name", token.GetName())
+		}
 		config.Tokens = append(config.Tokens, token)
+		// With the name stored now, the revocation only shrinks the configuration, and cannot exceed its size limit.
+		config.CallerNames = chain.ListCallerNames(config)
 		return nil
 	})
 	return response, err
@@ -126,7 +142,7 @@ func (s *Service) ListTokens(ctx context.Context, _ *pollardv1.ListTokensRequest
 
 // RevokeToken implements pollard.v1.AdminService.
 func (s *Service) RevokeToken(ctx context.Context, request *pollardv1.RevokeTokenRequest) (*pollardv1.ChangeResponse, error) {
-	return s.changeConfig(ctx, "revoke token "+request.GetName(), func(config *wire.Config) error {
+	response, err := s.changeConfig(ctx, "revoke token "+request.GetName(), func(config *wire.Config) error {
 		token, err := findMember(config.GetTokens(), "token", request.GetName())
 		if err != nil && slices.Contains(config.GetRevokedTokenNames(), request.GetName()) {
 			return nil
@@ -145,4 +161,33 @@ func (s *Service) RevokeToken(ctx context.Context, request *pollardv1.RevokeToke
 		}
 		return nil
 	})
+	if err == nil {
+		response.PendingMicros = uint64(s.waitForNodes(ctx, response.GetConfigVersion()).Microseconds())
+	}
+	return response, err
+}
+
+// waitForNodes waits until each node has the committed configVersion, or else must have stopped submitting. If the deadline
+// of ctx comes first, it returns the rest of that time.
+func (s *Service) waitForNodes(ctx context.Context, configVersion uint64) time.Duration {
+	endTime, awaited := time.Now().Add(maxRevocationDelay), slices.Clone(s.chain.View().Config.GetNodes())
+	ctx, cancel := context.WithTimeout(ctx, rpc.ComputeTimeout(ctx, maxRevocationDelay))
+	defer cancel()
+	for startTime := time.Now(); ; {
+		// The only error is the end of the context.
+		reports, _ := rpc.AwaitValue(ctx, func(done func([]*wire.ReplicaReport)) { s.node.GetReplicaReports(revocationPollTimeout, done) })
+		for _, report := range reports {
+			if report.GetConfigVersion() >= configVersion {
+				awaited = slices.DeleteFunc(awaited, func(node *wire.NodeConfig) bool { return node.GetName() == report.GetNode() })
+			}
+		}
+		if len(awaited) == 0 {
+			return 0
+		}
+		select {
+		case <-time.After(time.Millisecond + time.Since(startTime)/16): // The first polls usually succeed.
+		case <-ctx.Done():
+			return max(time.Until(endTime), 0)
+		}
+	}
 }

@@ -2,7 +2,6 @@
 package auth
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"strings"
@@ -12,6 +11,7 @@ import (
 
 	"connectrpc.com/connect/v2"
 	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
 	"github.com/pollard-pay/pollard/internal/gateway/backend"
@@ -27,44 +27,6 @@ var (
 
 type tokenHash = [sha256.Size]byte
 
-// Caller is the holder of one token.
-type Caller struct {
-	Grant
-	Name      string
-	ID        block.CallerID
-	hash      tokenHash
-	RateLimit uint64
-}
-
-type callerKey struct{}
-
-// WithCaller returns the context of a handler that serves caller.
-func WithCaller(ctx context.Context, caller *Caller) context.Context {
-	return context.WithValue(ctx, callerKey{}, caller)
-}
-
-// GetCaller returns the caller of a handler's context.
-func GetCaller(ctx context.Context) *Caller { return ctx.Value(callerKey{}).(*Caller) }
-
-// checkValid returns the error for a token that is unknown, if c is nil, or that has expired.
-func (c *Caller) checkValid(ledger *backend.Ledger) error {
-	switch {
-	case c == nil:
-		return errUnknownToken
-	case c.expiresAt.IsZero():
-		return nil
-	}
-	// A node without a ledger time has heard no orderer since it started, and serves only its status.
-	now := cmp.Or(ledger.Chain.LedgerTime(), block.NewTimestamp(time.Now()))
-	switch view := ledger.Chain.View(); {
-	case now.Time().Before(c.expiresAt):
-		return nil
-	case view != nil && view.SubtractLead(now).Time().Before(c.expiresAt):
-		return connect.Errorf(connect.CodeUnavailable, "token %q expired at %s in ledger time, but the orderers' clocks have not reached that time", c.Name, c.FormatExpiry())
-	}
-	return connect.Errorf(connect.CodeUnauthenticated, "token %q expired at %s", c.Name, c.FormatExpiry())
-}
-
 // tokenCache indexes the tokens of the newest configuration.
 type tokenCache struct {
 	current atomic.Pointer[tokenIndex]
@@ -75,22 +37,29 @@ type tokenCache struct {
 type tokenIndex struct {
 	configVersion uint64
 	callers       map[tokenHash]*Caller
+	// expiring has the callers whose tokens have an expiry.
+	expiring []*Caller
 }
 
-// findCaller returns the holder of the token in config or a newer configuration, or nil.
-func (c *tokenCache) findCaller(config *wire.Config, hash tokenHash) *Caller {
-	index := c.current.Load()
+// getIndex returns the index of config or of a newer configuration.
+func (a *Authenticator) getIndex(config *wire.Config) *tokenIndex {
+	index := a.tokens.current.Load()
 	if index == nil || index.configVersion < config.GetVersion() {
-		index = c.updateIndex(config)
+		index = a.updateIndex(config)
 	}
-	return index.callers[hash]
+	return index
 }
 
-func (c *tokenCache) updateIndex(config *wire.Config) *tokenIndex {
+// updateIndex keeps the Caller of each unchanged token, and ends all others.
+func (a *Authenticator) updateIndex(config *wire.Config) *tokenIndex {
+	c := &a.tokens
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	var previous map[tokenHash]*Caller
 	if index := c.current.Load(); index != nil && index.configVersion >= config.GetVersion() {
 		return index
+	} else if index != nil {
+		previous = index.callers
 	}
 	index := &tokenIndex{configVersion: config.GetVersion(), callers: make(map[tokenHash]*Caller)}
 	ids := make(map[string]block.CallerID)
@@ -98,10 +67,19 @@ func (c *tokenCache) updateIndex(config *wire.Config) *tokenIndex {
 		ids[name] = block.CallerID(position + 1)
 	}
 	for _, token := range config.GetTokens() {
-		holder := &Caller{
-			Grant: NewGrant(token), Name: token.GetName(), ID: ids[token.GetName()], hash: tokenHash(token.GetHash()), RateLimit: token.GetRateLimit(),
+		hash, id := tokenHash(token.GetHash()), ids[token.GetName()]
+		holder := previous[hash]
+		if holder == nil || holder.ID != id || !proto.Equal(holder.token, token) {
+			holder = newCaller(a, token, id)
 		}
-		index.callers[holder.hash] = holder
+		if index.callers[hash] = holder; !holder.expiresAt.IsZero() {
+			index.expiring = append(index.expiring, holder)
+		}
+	}
+	for hash, holder := range previous {
+		if index.callers[hash] != holder {
+			holder.endLifetime(errUnknownToken)
+		}
 	}
 	c.current.Store(index)
 	return index
@@ -109,6 +87,9 @@ func (c *tokenCache) updateIndex(config *wire.Config) *tokenIndex {
 
 // maxTokenRefreshes limits the calls with an unknown token that wait for the newest configuration.
 const maxTokenRefreshes = 256
+
+// watchInterval bounds the time for which a waiting call outlasts its token.
+const watchInterval = 50 * time.Millisecond
 
 // Authenticator finds the callers of one node.
 type Authenticator struct {
@@ -122,13 +103,19 @@ func NewAuthenticator(ledger *backend.Ledger) *Authenticator {
 	return &Authenticator{ledger: ledger, refreshes: semaphore.NewWeighted(maxTokenRefreshes)}
 }
 
-// CheckCaller fails if the token of caller has expired, or the node has learned that it is revoked.
-func (a *Authenticator) CheckCaller(caller *Caller) error {
-	return a.findCaller(caller.hash).checkValid(a.ledger)
+// WatchTokens ends the open calls of each token that is revoked or has expired. It returns when ctx ends.
+func (a *Authenticator) WatchTokens(ctx context.Context) {
+	for ticks := time.Tick(watchInterval); ctx.Err() == nil; <-ticks {
+		if view := a.ledger.Chain.View(); view != nil && a.tokens.current.Load() != nil {
+			for _, holder := range a.getIndex(view.Config).expiring {
+				_ = holder.checkExpiry() // The calls get the error.
+			}
+		}
+	}
 }
 
 func (a *Authenticator) findCaller(hash tokenHash) *Caller {
-	return a.tokens.findCaller(a.ledger.GetConfig(), hash)
+	return a.getIndex(a.ledger.GetConfig()).callers[hash]
 }
 
 // AuthenticateCaller returns the holder of the token in authorization, the value of a call's Authorization header.
@@ -152,7 +139,9 @@ func (a *Authenticator) AuthenticateCaller(ctx context.Context, authorization st
 		}
 		holder = a.findCaller(hash)
 	}
-	if err := holder.checkValid(a.ledger); err != nil {
+	if holder == nil {
+		return nil, errUnknownToken
+	} else if err := holder.checkExpiry(); err != nil {
 		return nil, err
 	}
 	return holder, nil

@@ -37,6 +37,8 @@ type Chain interface {
 	View() *chain.View
 	ReadIndex(done func(block.Height, error))
 	Health() client.Health
+	GetStaleness() time.Duration
+	GetMaxLag() time.Duration
 	LedgerTime() block.Timestamp
 	ListEntries(from block.Height, limit int, withProofs bool, done func([]client.ChainRecord, error))
 	FindHeight(at block.Timestamp, done func(block.Height, error))

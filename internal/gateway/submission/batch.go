@@ -3,14 +3,16 @@ package submission
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
 
+	"connectrpc.com/connect/v2"
+
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
 	"github.com/pollard-pay/pollard/internal/gateway/auth"
-	"github.com/pollard-pay/pollard/internal/gateway/backend"
 	"github.com/pollard-pay/pollard/internal/gateway/convert"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
@@ -55,8 +57,8 @@ func isLinked(element any) bool {
 
 // admitOperations returns how many of count operations may enter, and the refusal of the others.
 func (s *Service) admitOperations(ctx context.Context, count int, extendPrefix func(int) int) (admittedCount int, denial error) {
-	if health := s.ledger.Chain.Health(); !health.Healthy && time.Since(health.Since) > maxTokenStaleness {
-		return 0, convert.NewRefusalError(receipt.RefusalUnavailable, backend.ErrNoMajority.Message())
+	if failure, hasFailed := errors.AsType[*connect.Error](auth.ConfirmCaller(ctx, s.ledger)); hasFailed {
+		return 0, convert.NewRefusalError(receipt.RefusalUnavailable, failure.Message())
 	}
 	switch decision, caller := admission.AdmitOperations(ctx, count, extendPrefix), auth.GetCaller(ctx); {
 	case decision.Count == count:

@@ -17,9 +17,6 @@ const (
 	// defaultSubmitTimeout applies without a deadline. It covers a failover and several 3 s proofs.
 	defaultSubmitTimeout = 30 * time.Second
 	maxSubmitTimeout     = 2 * time.Minute
-	// maxTokenStaleness is how long a node that is cut off from the orderers goes on submitting. It could still
-	// reach the shards' leaders, and would not see a token's revocation.
-	maxTokenStaleness = 10 * time.Second
 )
 
 // Service implements the methods of pollard.v1.LedgerService that submit operations.

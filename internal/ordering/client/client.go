@@ -88,6 +88,8 @@ type Client struct {
 	maxLag     atomic.Int64
 	isElecting atomic.Bool
 	stepDelay  atomic.Int64
+	// confirmedAt is the loop time before which view lacks nothing that was committed.
+	confirmedAt atomic.Pointer[time.Time]
 
 	// The remaining fields belong to the loop.
 	isStarted     bool
@@ -128,6 +130,7 @@ func New(options Options) (*Client, error) {
 	}
 	c.health.Store(&Health{Since: c.loop.Now()})
 	c.clock.Store(new(ledgertime.Sample))
+	c.confirmedAt.Store(new(time.Time))
 	return c, nil
 }
 
@@ -145,6 +148,12 @@ func (c *Client) View() *chain.View { return c.view.Load() }
 // Health returns the state of the connection to the orderers.
 func (c *Client) Health() Health { return *c.health.Load() }
 
+// GetStaleness returns the age of the oldest change that View may lack. Unlike Health, it includes pauses and follows no adaptive timeout.
+func (c *Client) GetStaleness() time.Duration {
+	confirmedAt := *c.confirmedAt.Load()
+	return c.loop.Now().Sub(confirmedAt)
+}
+
 // IsElecting reports whether the node hears a majority of the orderers, but none that has a working leader. Every node then waits for the chain.
 func (c *Client) IsElecting() bool { return c.isElecting.Load() }
 
@@ -153,7 +162,7 @@ func (c *Client) GetStepDelay() detector.StepDelay { return detector.StepDelay(c
 
 // getMessageDelay is the part of GetStepDelay that the network causes. The measured round trip is the lowest recent one, hence the margin.
 func (c *Client) getMessageDelay() time.Duration {
-	return c.reads.roundTrip.Get()*3/2 + c.routes.widenedTimeout
+	return time.Duration(detector.NewStepDelay(c.reads.roundTrip.Get()*3/2 + c.routes.widenedTimeout))
 }
 
 // LedgerTime returns the node's estimate of ledger time, which a delayed heartbeat does not set back.
@@ -224,6 +233,9 @@ func (c *Client) handleTick() bool {
 }
 
 func (c *Client) updateDelays() {
+	for _, round := range c.reads.rounds {
+		round.tickCount++
+	}
 	c.reads.roundTrip.Tick(tickInterval)
 	c.reads.confirmationTime.Tick(tickInterval)
 	c.positions.writeDelay.Tick(tickInterval)

@@ -47,6 +47,8 @@ type reads struct {
 type readRound struct {
 	requestID uint64
 	startTime time.Time
+	// tickCount measures the round's age without the pauses of this process.
+	tickCount int
 	replies   []termReply
 }
 
@@ -102,7 +104,7 @@ func (c *Client) handleTermReply(sender *orderer, reply *wire.TermReply) {
 	}
 	majority := chain.ComputeMajority(len(c.routes.orderers))
 	if round.replies = append(round.replies, termReply{sender, reply}); len(round.replies) == majority {
-		c.reads.roundTrip.Observe(c.loop.Now().Sub(round.startTime))
+		c.reads.roundTrip.Observe(min(c.loop.Now().Sub(round.startTime), time.Duration(round.tickCount+1)*tickInterval))
 	}
 	replyCount, commitIndex := 0, uint64(0)
 	for _, other := range round.replies {
@@ -164,6 +166,9 @@ func (c *Client) completeReads() {
 	c.reads.confirmed = slices.DeleteFunc(c.reads.confirmed, func(pending read) bool {
 		isExposed := pending.index <= c.stream.exposedIndex && c.View() != nil
 		if isExposed {
+			if pending.startTime.After(*c.confirmedAt.Load()) {
+				c.confirmedAt.Store(new(pending.startTime))
+			}
 			pending.done(c.View().Height, nil)
 		}
 		return isExposed
@@ -179,7 +184,7 @@ func (c *Client) retryReads() {
 	}
 	c.maybeStartRound()
 	interval := readRetryInterval << min(r.retryCount/len(c.routes.orderers), maxReadRetryDoublings)
-	if len(r.rounds) > 0 && now.Sub(r.progressTime) >= max(interval, r.confirmationTime.Get()) {
+	if len(r.rounds) > 0 && now.Sub(r.progressTime) >= max(interval, time.Duration(detector.NewStepDelay(r.confirmationTime.Get()))) {
 		c.requestReadIndex(r.retryCount + 1)
 	}
 }

@@ -79,3 +79,33 @@ func TestReadNeedsOnlyOneReachableOrderer(t *testing.T) {
 		t.Errorf("ReadIndex returned height %d and error %v, expected height %d", height, err, c.exposedHeight)
 	}
 }
+
+func TestReplyThatWaitedOutAPauseKeepsNoNodeHealthy(t *testing.T) {
+	t.Parallel()
+	const pause = 12 * time.Second
+	c := startCluster(t, 1)
+	c.orderBlocks(1)
+	c.RunFor(5 * time.Second)
+	node := c.nodes[1]
+	for _, host := range c.orderers {
+		host.process.Pause()
+		c.AfterFunc(60*time.Millisecond, host.process.Resume)
+	}
+	node.client.ReadIndex(func(block.Height, error) {})
+	c.RunFor(50 * time.Millisecond)
+	node.process.Pause()
+	c.RunFor(pause)
+	c.partitionNetwork([]*machine{node}, c.orderers)
+	node.process.Resume()
+	if c.RunFor(3 * time.Second); node.client.Health().Healthy {
+		t.Error("the node is healthy 3 s after it has resumed without any orderer")
+	}
+	if staleness := node.client.GetStaleness(); staleness < pause+3*time.Second {
+		t.Errorf("the staleness is %v, expected it to include the pause of %v", staleness, pause)
+	}
+	c.network.Heal()
+	c.waitForConvergence()
+	if _, err := waitForResult(c, node.client.ReadIndex); err != nil || node.client.GetStaleness() > time.Second {
+		t.Errorf("the staleness is %v after a read with the error %v, expected at most 1 s", node.client.GetStaleness(), err)
+	}
+}

@@ -135,7 +135,8 @@ type AdminServiceClient interface {
 	CreateToken(context.Context, *v1.CreateTokenRequest) (*v1.CreateTokenResponse, error)
 	ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error)
 	// Also ends the token's open streams. The token must be within the caller's scopes and payers. The last
-	// admin token without payers or an expiry cannot be revoked.
+	// admin token without payers or an expiry cannot be revoked. The call waits until no node accepts the token's
+	// operations, which takes 10.5 s if a node does not answer.
 	RevokeToken(context.Context, *v1.RevokeTokenRequest) (*v1.ChangeResponse, error)
 	// Adds a node or a prover, or records a process's move to another machine. A new node hosts no
 	// replica until Rebalance runs.
@@ -171,7 +172,8 @@ type AdminServiceHandler interface {
 	CreateToken(context.Context, *v1.CreateTokenRequest) (*v1.CreateTokenResponse, error)
 	ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error)
 	// Also ends the token's open streams. The token must be within the caller's scopes and payers. The last
-	// admin token without payers or an expiry cannot be revoked.
+	// admin token without payers or an expiry cannot be revoked. The call waits until no node accepts the token's
+	// operations, which takes 10.5 s if a node does not answer.
 	RevokeToken(context.Context, *v1.RevokeTokenRequest) (*v1.ChangeResponse, error)
 	// Adds a node or a prover, or records a process's move to another machine. A new node hosts no
 	// replica until Rebalance runs.

@@ -1,0 +1,70 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/gateway/auth"
+)
+
+func createReadToken(ctx context.Context, s *Service, name string, rateLimit uint64) error {
+	return getError(s.CreateToken(ctx, &pollardv1.CreateTokenRequest{Token: &pollardv1.Token{Name: name, Scopes: []string{"read"}, RateLimit: rateLimit}}))
+}
+
+func TestRevocationWaitsOutANodeThatDoesNotConfirmIt(t *testing.T) {
+	for _, test := range []struct {
+		isNodeSilent bool
+		timeout      time.Duration
+	}{{false, time.Minute}, {true, time.Minute}, {true, time.Second}} {
+		synctest.Test(t, func(t *testing.T) {
+			m, s := newModel(t, 1, 3, 0, 3)
+			ctx, cancel := context.WithTimeout(newAdminContext(t), test.timeout)
+			defer cancel()
+			requireNoError(t, createReadToken(ctx, s, "shop", 0))
+			m.isDead["node-2"] = test.isNodeSilent
+			startTime := time.Now()
+			response, err := s.RevokeToken(ctx, &pollardv1.RevokeTokenRequest{Name: "shop"})
+			requireNoError(t, err)
+			requireNoError(t, ctx.Err())
+			elapsed, pending := time.Since(startTime), time.Duration(response.GetPendingMicros())*time.Microsecond
+			if (elapsed+pending > auth.MaxTokenStaleness) != test.isNodeSilent || (pending > 0) != (test.timeout < auth.MaxTokenStaleness) {
+				t.Errorf("with %+v, the call took %v of simulated time and left %v pending", test, elapsed, pending)
+			}
+		})
+	}
+}
+
+func TestTokenCannotCreateOneWithAHigherRateOrARevokedName(t *testing.T) {
+	_, s := newModel(t, 1, 3, 0, 3)
+	requireNoError(t, createReadToken(newAdminContext(t), s, "shop", 0))
+	requireNoError(t, getError(s.RevokeToken(newAdminContext(t), &pollardv1.RevokeTokenRequest{Name: "shop"})))
+	ctx := auth.WithCaller(t.Context(), &auth.Caller{Grant: auth.Grant{Scopes: auth.ScopeRead | auth.ScopeToken}, RateLimit: 5})
+	for name, rateLimit := range map[string]uint64{"unlimited": 0, "faster": 6, "shop": 5} {
+		if err := createReadToken(ctx, s, name, rateLimit); err == nil || connect.CodeOf(err) != connect.CodePermissionDenied {
+			t.Errorf("the creation of token %q returns %v, expected permission_denied", name, err)
+		}
+	}
+	requireNoError(t, createReadToken(ctx, s, "equal", 5))
+	requireNoError(t, createReadToken(newAdminContext(t), s, "shop", 0))
+}
+
+func TestRevocationDoesNotGrowTheConfiguration(t *testing.T) {
+	m, s := newModel(t, 1, 3, 0, 3)
+	prefix := strings.Repeat("a", 100)
+	for index := range 3 {
+		requireNoError(t, createReadToken(newAdminContext(t), s, fmt.Sprint(prefix, index), 0))
+	}
+	previousSize := proto.Size(m.view.Config)
+	requireNoError(t, getError(s.RevokeToken(newAdminContext(t), &pollardv1.RevokeTokenRequest{Name: prefix + "0"})))
+	if size := proto.Size(m.view.Config); size > previousSize {
+		t.Errorf("the configuration has grown from %d to %d bytes", previousSize, size)
+	}
+}

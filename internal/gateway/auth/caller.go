@@ -1,0 +1,108 @@
+package auth
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"github.com/pollard-pay/pollard/internal/gateway/backend"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+// MaxTokenStaleness is how long a node that is cut off from the orderers goes on submitting. It could still
+// reach the shards' leaders, and would not see a token's revocation.
+const MaxTokenStaleness = 10 * time.Second
+
+// ErrInterrupted ends a call that may have had an effect: "unauthenticated" would state that it had none.
+var ErrInterrupted = connect.NewError(connect.CodeUnavailable, "the token was revoked or expired during the call, which may have had an effect")
+
+// Caller is the holder of one token.
+type Caller struct {
+	Grant
+	Name      string
+	ID        block.CallerID
+	RateLimit uint64
+
+	// The remaining fields are zero unless the caller comes from an Authenticator.
+	authenticator *Authenticator
+	token         *wire.TokenConfig
+	// lifetime ends once the node has seen the token's revocation or expiry. Its cause is an "unauthenticated" error.
+	lifetime    context.Context
+	endLifetime context.CancelCauseFunc
+}
+
+func newCaller(authenticator *Authenticator, token *wire.TokenConfig, id block.CallerID) *Caller {
+	c := &Caller{Grant: NewGrant(token), Name: token.GetName(), ID: id, RateLimit: token.GetRateLimit(), authenticator: authenticator, token: token}
+	c.lifetime, c.endLifetime = context.WithCancelCause(context.Background())
+	return c
+}
+
+type callerKey struct{}
+
+// WithCaller returns the context of a handler that serves caller.
+func WithCaller(ctx context.Context, caller *Caller) context.Context {
+	return context.WithValue(ctx, callerKey{}, caller)
+}
+
+// GetCaller returns the caller of a handler's context.
+func GetCaller(ctx context.Context) *Caller { return ctx.Value(callerKey{}).(*Caller) }
+
+// BindContext returns a context that also ends at the token's revocation or expiry, and the function that releases it.
+func (c *Caller) BindContext(ctx context.Context) (context.Context, func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	stop := context.AfterFunc(c.lifetime, func() { cancel(context.Cause(c.lifetime)) })
+	return ctx, func() {
+		stop()
+		cancel(nil)
+	}
+}
+
+// CheckCaller fails if ctx has a caller whose token has expired, or is revoked as far as the node knows.
+func CheckCaller(ctx context.Context) error {
+	c, _ := ctx.Value(callerKey{}).(*Caller)
+	switch {
+	case c == nil || c.authenticator == nil:
+		return nil
+	case c.authenticator.findCaller(tokenHash(c.token.GetHash())) != c: // A later token may have the same secret.
+		return errUnknownToken
+	}
+	return c.checkExpiry()
+}
+
+// ConfirmCaller is CheckCaller against a configuration that is at most MaxTokenStaleness old. Every error is a *connect.Error.
+func ConfirmCaller(ctx context.Context, ledger *backend.Ledger) error {
+	if ledger.Chain.GetStaleness() > MaxTokenStaleness {
+		if !ledger.Chain.Health().Healthy {
+			return backend.ErrNoMajority
+		} else if _, err := ledger.ReadCurrentHeight(ctx); err != nil {
+			return backend.ErrNoMajority
+		}
+	}
+	return CheckCaller(ctx)
+}
+
+// checkExpiry returns the error for a token that has expired, and ends its lifetime if that is certain.
+func (c *Caller) checkExpiry() error {
+	if c.expiresAt.IsZero() {
+		return nil
+	}
+	ordering := c.authenticator.ledger.Chain
+	view, maxLag, ledgerTime := ordering.View(), ordering.GetMaxLag(), ordering.LedgerTime()
+	// A node without a ledger time has heard no orderer since it started, and serves only its status.
+	switch now := cmp.Or(ledgerTime, block.NewTimestamp(time.Now())); {
+	case now.Time().Add(maxLag).Before(c.expiresAt):
+		return context.Cause(c.lifetime) // The estimate of ledger time can step back by a little.
+	case now.Time().Before(c.expiresAt):
+		return connect.Errorf(connect.CodeUnavailable, "token %q expired at %s by the orderers' clocks, but ledger time has not followed them since a stop", c.Name, c.FormatExpiry())
+	case view != nil && view.SubtractLead(now).Time().Before(c.expiresAt):
+		return connect.Errorf(connect.CodeUnavailable, "token %q expired at %s in ledger time, but the orderers' clocks have not reached that time", c.Name, c.FormatExpiry())
+	}
+	err := connect.Errorf(connect.CodeUnauthenticated, "token %q expired at %s", c.Name, c.FormatExpiry())
+	if view != nil && ledgerTime != 0 {
+		c.endLifetime(err)
+	}
+	return err
+}
