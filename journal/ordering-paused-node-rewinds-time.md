@@ -18,6 +18,6 @@ the estimate to half speed, and counts at most 100 ms between two reports for th
 **Cost.** A node whose estimate is ahead, as after a suspend of all orderers, returns at half speed instead of at once.
 
 **What remains.** While the chain has a lead, ledger time may really have run at half speed during the pause, so a report may lower the
-estimate by half the pause, up to the lead.
+estimate by half the pause, up to the lead. That concerns only expiries that the wall clocks have not reached.
 
 **Test.** `TestHeartbeatsThatWaitedOutANodePauseDoNotLowerLedgerTime` had a lag of 18.3 s before the fix, and requires at most 100 ms.

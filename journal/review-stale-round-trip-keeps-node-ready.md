@@ -6,12 +6,10 @@ After a pause of 20 s, a revoked token paid for 31 s instead of at most 10.
 **Cause.** A round trip that spanned the pause became the message delay, which had no cap and which every health timeout follows. The 10 s
 began only when the node turned unhealthy.
 
-**Fix.** A round trip counts ticks, and the delay has the cap of the other timeouts. The 10 s run on the monotonic clock, from the start of the
-node's last confirmed read. Beyond them, a node that still seems healthy makes such a read for each batch; refusing outright would
+**Fix.** A round trip counts ticks, and the delay has the cap of the other timeouts. The 10 s run from the start of the
+node's last confirmed read, by the monotonic clock or, to cover a suspend, the wall clock. Beyond them, a node that still seems healthy makes such a read for each batch; refusing outright would
 have turned slow machines into unavailable ones.
 
 **Cost.** Without orderers, submissions are refused slightly earlier: the 10 s no longer follow the health timeout.
-
-**What remains.** The monotonic clock leaves out a suspend of the node's machine.
 
 **Tests.** `TestReplyThatWaitedOutAPauseKeepsNoNodeHealthy`, `TestStaleNodeConfirmsTheTokenAlthoughItSeemsHealthy`.

@@ -166,3 +166,33 @@ func TestSuspendedMajorityTakesTheTimeFromTheOtherOrderers(t *testing.T) {
 		s.requireResult(s.newExpiring(block.KindTransfer, 1, -5*time.Second), block.ResultExpired)
 	})
 }
+
+func TestNothingThatExpiredDuringALongStopPays(t *testing.T) {
+	runScenario(t, func(s *simulation, _, _ *machine) {
+		hold, lastingHold := s.newExpiring(block.KindHold, 10, time.Hour), s.newExpiring(block.KindHold, 10, 2*day)
+		limit := &block.Details{Extension: block.Extension{Limits: block.LimitChange{SetsDailyDebit: true, DailyDebit: 30}}}
+		s.requireResult(&block.Operation{Kind: block.KindSetLimits, ID: s.generator.drawID(), From: hold.From, Details: limit}, block.ResultOK)
+		s.requireResult(hold, block.ResultOK)
+		s.requireResult(lastingHold, block.ResultOK)
+		// To the cluster, this is a stop of a day.
+		restart := s.crash(s.listMachines()...)
+		correctClocks := stepClocks(day, s.listMachines()...)
+		restart()
+		s.requireRecovery()
+
+		s.requireUnavailable(s.newCapture(hold))
+		s.requireUnavailable(s.newExpiring(block.KindTransfer, 1, time.Hour))
+		s.requireUnavailable(s.newExpiring(block.KindTransfer, 11, 2*day))
+		s.requireResult(s.newExpiring(block.KindTransfer, 31, 2*day), block.ResultExceedsDebitLimit)
+		s.requireResult(s.newExpiring(block.KindTransfer, 1, 2*day), block.ResultOK)
+		s.requireResult(s.newExpiring(block.KindTransfer, 1, -time.Hour), block.ResultExpired)
+		s.requireResult(s.newCapture(lastingHold), block.ResultOK)
+
+		s.crash(s.orderers...)()
+		s.requireRecovery()
+		s.requireUnavailable(s.newCapture(hold))
+		correctClocks()
+		s.runFor(time.Second)
+		s.requireResult(s.newCapture(hold), block.ResultOK)
+	})
+}

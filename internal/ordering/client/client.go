@@ -88,8 +88,8 @@ type Client struct {
 	maxLag     atomic.Int64
 	isElecting atomic.Bool
 	stepDelay  atomic.Int64
-	// confirmedAt is the loop time before which view lacks nothing that was committed.
-	confirmedAt atomic.Pointer[time.Time]
+	// confirmedAt is the time before which view lacks nothing that was committed.
+	confirmedAt atomic.Pointer[clockReading]
 
 	// The remaining fields belong to the loop.
 	isStarted     bool
@@ -130,7 +130,7 @@ func New(options Options) (*Client, error) {
 	}
 	c.health.Store(&Health{Since: c.loop.Now()})
 	c.clock.Store(new(ledgertime.Sample))
-	c.confirmedAt.Store(new(time.Time))
+	c.confirmedAt.Store(new(clockReading))
 	return c, nil
 }
 
@@ -150,8 +150,9 @@ func (c *Client) Health() Health { return *c.health.Load() }
 
 // GetStaleness returns the age of the oldest change that View may lack. Unlike Health, it includes pauses and follows no adaptive timeout.
 func (c *Client) GetStaleness() time.Duration {
-	confirmedAt := *c.confirmedAt.Load()
-	return c.loop.Now().Sub(confirmedAt)
+	confirmedAt := c.confirmedAt.Load()
+	// Only the wall clock shows a suspend. A step of it counts until the next read.
+	return max(c.loop.Now().Sub(confirmedAt.monotonicTime), c.loop.WallTime().Sub(confirmedAt.wallTime))
 }
 
 // IsElecting reports whether the node hears a majority of the orderers, but none that has a working leader. Every node then waits for the chain.

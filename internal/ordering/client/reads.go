@@ -21,8 +21,10 @@ const (
 
 var errReadTimeout = fmt.Errorf("%w: no majority confirmed the chain's height for %v or longer", ErrUnavailable, requestTimeout)
 
+type clockReading struct{ monotonicTime, wallTime time.Time }
+
 type read struct {
-	startTime time.Time
+	startTime, startWallTime time.Time
 	// A round serves the read if its request ID is above previousRequestID.
 	previousRequestID uint64
 	// index is the log index that the node must expose before done runs.
@@ -66,7 +68,7 @@ func (c *Client) ReadIndex(done func(block.Height, error)) {
 			done(0, fmt.Errorf("%w: %d reads are pending", ErrUnavailable, len(r.unconfirmed)))
 			return
 		}
-		r.unconfirmed = append(r.unconfirmed, read{startTime: c.loop.Now(), previousRequestID: c.lastRequestID, done: done})
+		r.unconfirmed = append(r.unconfirmed, read{startTime: c.loop.Now(), startWallTime: c.loop.WallTime(), previousRequestID: c.lastRequestID, done: done})
 		r.hasQueuedCall = true
 		c.maybeStartRound()
 	})
@@ -166,8 +168,8 @@ func (c *Client) completeReads() {
 	c.reads.confirmed = slices.DeleteFunc(c.reads.confirmed, func(pending read) bool {
 		isExposed := pending.index <= c.stream.exposedIndex && c.View() != nil
 		if isExposed {
-			if pending.startTime.After(*c.confirmedAt.Load()) {
-				c.confirmedAt.Store(new(pending.startTime))
+			if pending.startTime.After(c.confirmedAt.Load().monotonicTime) {
+				c.confirmedAt.Store(&clockReading{pending.startTime, pending.startWallTime})
 			}
 			pending.done(c.View().Height, nil)
 		}

@@ -108,4 +108,9 @@ func TestReplyThatWaitedOutAPauseKeepsNoNodeHealthy(t *testing.T) {
 	if _, err := waitForResult(c, node.client.ReadIndex); err != nil || node.client.GetStaleness() > time.Second {
 		t.Errorf("the staleness is %v after a read with the error %v, expected at most 1 s", node.client.GetStaleness(), err)
 	}
+	node.process.Suspend()
+	c.RunFor(pause)
+	if node.process.Resume(); node.client.GetStaleness() < pause {
+		t.Errorf("the staleness is %v, expected it to include the suspend of %v", node.client.GetStaleness(), pause)
+	}
 }

@@ -39,7 +39,9 @@ type Options struct {
 type Conditions struct {
 	Now        time.Time
 	LedgerTime block.Timestamp
-	View       *chain.View
+	// MaxLag is how far LedgerTime may be behind the true time after a stop of all orderers.
+	MaxLag time.Duration
+	View   *chain.View
 	// Inbox has the segments that no ordered block has consumed.
 	Inbox []block.InboxSegment
 	// Voters are the placement's replicas, and Learners its other members.

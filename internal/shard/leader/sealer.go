@@ -97,9 +97,10 @@ func (s *sealer) needsLaterTimestamp(operations []block.Operation, arrivalTime b
 }
 
 // dependsOnLead reports whether the open block could reject the operations only because ledger time is ahead of the
-// orderers' wall clocks. Either may be the wrong one, and a rejection is permanent.
+// orderers' wall clocks, or could decide them otherwise because it lags after a stop. Either time may be the wrong one.
 func (s *sealer) dependsOnLead(operations []block.Operation) bool {
-	return s.builder.DependsOnExpiryAfter(operations, s.getExpiryCutoff())
+	return s.builder.DependsOnExpiryAfter(operations, s.getExpiryCutoff()) ||
+		s.env.MaxLag > 0 && s.builder.DependsOnTimeUntil(operations, s.env.LedgerTime+block.Timestamp(s.env.MaxLag.Microseconds()))
 }
 
 // getExpiryCutoff returns the latest expiry that has passed by both the open block's timestamp and the wall clocks.

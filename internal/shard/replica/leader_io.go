@@ -40,7 +40,8 @@ func (t *tenure) step(expected *term, call func(*leader.Leader)) {
 func (t *tenure) updateConditions(l *leader.Leader) {
 	env, provers := t.env, t.env.Dispatcher.Status()
 	*l.Conditions() = leader.Conditions{
-		Now: env.Loop.Now(), LedgerTime: env.Chain.LedgerTime(), View: env.view, Inbox: env.inbox, Voters: env.voters, Learners: env.learners,
+		Now: env.Loop.Now(), MaxLag: env.Chain.GetMaxLag(), LedgerTime: env.Chain.LedgerTime(),
+		View: env.view, Inbox: env.inbox, Voters: env.voters, Learners: env.learners,
 		ProofSlowdown: provers.Slowdown, AreProversCongested: provers.CongestedShards[env.Shard],
 		AreDisksLow: env.areDisksLow(), IsChainDown: env.chainOutageTicks >= env.getTimeoutTicks(chainOutageTicks, chainOutageSteps),
 		// A block's save is the first step to show that the disks have become slow.

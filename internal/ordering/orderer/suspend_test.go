@@ -1,0 +1,41 @@
+package orderer_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/ordering/ledgertime"
+	"github.com/pollard-pay/pollard/internal/platform/simulator"
+	"github.com/pollard-pay/pollard/test/knownbug"
+)
+
+// checkLagIsKnown fails if the first node would accept something that has expired by the true time.
+func (c *cluster) checkLagIsKnown() error {
+	node := c.nodes[0].client
+	if lag := simulator.StartTime.Add(c.Now()).Sub(node.LedgerTime().Time()); lag > node.GetMaxLag()+ledgertime.MaxOffset {
+		return fmt.Errorf("the node's ledger time lags by %v unnoticed", lag)
+	}
+	return nil
+}
+
+func TestNodeNoticesItsSuspendBeforeTheNextHeartbeat(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.nodes[0].process.Suspend()
+	c.RunFor(5 * time.Second)
+	c.nodes[0].process.Resume()
+	knownbug.ExpectFailure(t, "unnoticed", c.checkLagIsKnown())
+}
+
+// These orderers have no ReadSuspendedTime, like those in a virtual machine that is frozen without its kernel's knowledge.
+func TestSuspendThatNoKernelSeesCountsAsALag(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	for _, host := range c.listMachines() {
+		host.process.Suspend()
+		c.AfterFunc(time.Minute, host.process.Resume)
+	}
+	c.RunFor(time.Minute + 3*time.Second)
+	knownbug.ExpectFailure(t, "unnoticed", c.checkLagIsKnown())
+}
