@@ -78,7 +78,7 @@ func (r *Router) Submit(operations []block.Operation, indexes []int32, options r
 
 // forwardSubmission sends the unanswered operations to the leader of the current epoch.
 func (r *Router) forwardSubmission(current *submission, now time.Time) {
-	if current.unansweredCount == 0 || r.status.Epoch == 0 {
+	if current.unansweredCount == 0 || r.status.Epoch == 0 || isClosed(current.options.Done) {
 		return
 	}
 	// An operation whose block's number is ordered may yet turn out to need a resend, ahead of its payer's later ones. One in

@@ -118,3 +118,16 @@ func TestOperationIsNotForwardedAheadOfOneThatItsCallerMustResend(t *testing.T) 
 		}
 	}
 }
+
+func TestEndedCallIsNotForwarded(t *testing.T) {
+	network, loop, done := &forwardRecorder{}, simulator.NewScheduler(1).NewProcess().NewLoop(""), make(chan struct{})
+	r := New(Options{Incarnation: 2, Loop: loop, Network: network, StartTicking: func() {}, GetStepDelay: getZeroDelay})
+	r.status = &chain.ShardStatus{Epoch: 1, Leader: "node-1"}
+	close(done)
+	var status receipt.Status
+	r.Submit([]block.Operation{{From: 1, To: 2, Amount: 1}}, []int32{0}, receipt.Options{Timeout: time.Minute, Done: done},
+		func(updates []receipt.Update) { status = updates[0].Status })
+	if r.tickSubmissions(loop.Now()); len(network.ids) != 0 || status != receipt.StatusRefused {
+		t.Errorf("got %d forwards and the status %v, expected none and a refusal", len(network.ids), status)
+	}
+}
