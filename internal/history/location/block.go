@@ -16,7 +16,8 @@ import (
 func NewRawBlock(entry *block.Entry, proof, body []byte, config *wire.Config) (raw *pollardv1.RawBlock, err error) {
 	raw = &pollardv1.RawBlock{Entry: entry.AppendEncoding(nil), Proof: proof, Body: body}
 	if config != nil {
-		raw.Config, err = proto.Marshal(chain.RemoveTokens(config))
+		// A repair depends on equal blocks having equal encodings, and the configuration has a map.
+		raw.Config, err = proto.MarshalOptions{Deterministic: true}.Marshal(chain.RemoveTokens(config))
 	}
 	return raw, err
 }

@@ -5,8 +5,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/history/locationtest"
+	"github.com/pollard-pay/pollard/internal/platform/objectstore"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore/objectstoretest"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 func TestRecordsOfManyChunksTakeFewRoundTrips(t *testing.T) {
@@ -37,5 +40,22 @@ func TestRepeatedReadOfABlockDecodesItOnce(t *testing.T) {
 	_, second, err := reader.ReadBlock(t.Context(), 2)
 	if requireNoError(t, err); &first[0] != &second[0] {
 		t.Error("the second read has decoded the body again")
+	}
+}
+
+func TestReaderFollowsALocationThatIsUploadedAgain(t *testing.T) {
+	objects, chain := objectstoretest.New("memory"), locationtest.NewChain(t, 1, 12)
+	reader := location.NewReader(func(string) (objectstore.Store, error) { return objects, nil }, location.DefaultCacheBytes)
+	for _, chunkBlocks := range []int{3, 4} {
+		for _, name := range objects.ListNames("") {
+			objects.DeleteObject(name)
+		}
+		reader.SetConfig(&wire.HistoryConfig{Location: "memory"})
+		requireNoError(t, upload(t, objects, chain, chunkBlocks))
+		reader.SetConfig(&wire.HistoryConfig{Location: "memory", VerifiedManifest: openHead(t, objects).Number, VerifiedHeight: 12})
+		requireNoError(t, reader.LoadManifest(t.Context()))
+	}
+	if records, err := reader.ListRecords(t.Context(), 1, 12); err != nil || len(records) != 12 {
+		t.Errorf("got %d records and error %v, expected 12", len(records), err)
 	}
 }

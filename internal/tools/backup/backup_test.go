@@ -28,6 +28,7 @@ type fakeCluster struct {
 	pollardv1connect.UnimplementedBackupServiceHandler
 	*locationtest.Chain
 	archived *pollardv1.SetArchiveRequest
+	history  *pollardv1.HistorySettings
 }
 
 func newFakeCluster(t *testing.T, seed uint64, blockCount int) *fakeCluster {
@@ -68,7 +69,7 @@ func (c *fakeCluster) ReadImportedReferences(_ context.Context, request *pollard
 }
 
 func (c *fakeCluster) GetBackupSettings(context.Context, *pollardv1.GetBackupSettingsRequest) (*pollardv1.GetBackupSettingsResponse, error) {
-	return &pollardv1.GetBackupSettingsResponse{ProofIterations: 1, ArchiveLocation: c.archived.GetLocation(), ArchivedHeight: c.archived.GetHeight()}, nil
+	return &pollardv1.GetBackupSettingsResponse{ProofIterations: 1, History: c.history, ArchiveLocation: c.archived.GetLocation(), ArchivedHeight: c.archived.GetHeight()}, nil
 }
 
 func (c *fakeCluster) SetArchive(_ context.Context, request *pollardv1.SetArchiveRequest) (*pollardv1.SetArchiveResponse, error) {
