@@ -48,6 +48,8 @@ type Reader struct {
 	objects objectstore.Store
 	// head is a verified manifest of objects, or nil. An old one serves all heights that it covers.
 	head *Head
+	// rewindCount counts the falls of the verified manifest's number.
+	rewindCount int
 }
 
 // NewReader returns a reader without a location. open must not block.
@@ -71,6 +73,7 @@ func (r *Reader) SetConfig(config *wire.HistoryConfig) {
 		r.objects, r.head = nil, nil
 	} else if config.GetVerifiedManifest() < r.config.GetVerifiedManifest() {
 		r.head = nil // It lists objects that the location has lost.
+		r.rewindCount++
 	}
 	r.config = config
 }
@@ -168,8 +171,11 @@ func (r *Reader) getHead(ctx context.Context, height block.Height) (*Head, error
 }
 
 func (r *Reader) fetchVerified(ctx context.Context, config *wire.HistoryConfig) (*Head, error) {
+	r.mutex.Lock()
+	rewindCount := r.rewindCount
+	r.mutex.Unlock()
 	// A location that has lost its last manifests uses their numbers again.
-	key := cacheKey{name: fmt.Sprint(config.GetLocation(), "@", config.GetVerifiedHeight()), offset: int64(config.GetVerifiedManifest()), size: -1}
+	key := cacheKey{name: fmt.Sprint(config.GetLocation(), "@", config.GetVerifiedHeight(), "#", rewindCount), offset: int64(config.GetVerifiedManifest()), size: -1}
 	head, err := fetchCached(ctx, r, key, func(ctx context.Context, objects objectstore.Store) (*Head, int, error) {
 		head, err := openVerified(ctx, objects, config)
 		if err != nil {

@@ -46,7 +46,8 @@ func TestRepeatedReadOfABlockDecodesItOnce(t *testing.T) {
 func TestReaderFollowsALocationThatIsUploadedAgain(t *testing.T) {
 	objects, chain := objectstoretest.New("memory"), locationtest.NewChain(t, 1, 12)
 	reader := location.NewReader(func(string) (objectstore.Store, error) { return objects, nil }, location.DefaultCacheBytes)
-	for _, chunkBlocks := range []int{3, 4} {
+	// Both uploads end with the same manifest number and height.
+	for _, chunkBlocks := range []int{6, 7} {
 		for _, name := range objects.ListNames("") {
 			objects.DeleteObject(name)
 		}
