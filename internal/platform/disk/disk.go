@@ -45,6 +45,8 @@ func WrapReadError(path string, err error) error {
 		return nil
 	case errors.Is(err, os.ErrNotExist), errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF), errors.Is(err, syscall.EIO):
 		return NewCorruptionError("read %s: %w", path, err)
+	case slices.ContainsFunc(metadataErrors, func(code error) bool { return errors.Is(err, code) }):
+		return NewCorruptionError("read %s: %w: %w", path, syscall.EIO, err)
 	default:
 		return fmt.Errorf("read %s: %w", path, err)
 	}

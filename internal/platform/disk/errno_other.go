@@ -1,0 +1,7 @@
+//go:build !linux
+
+package disk
+
+import "syscall"
+
+var metadataErrors = []error{syscall.EBADMSG}
