@@ -1,8 +1,10 @@
 package leader
 
 import (
+	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
@@ -25,4 +27,18 @@ func TestRejectionCountsACreditThatIsOrderedBeforeAnEarlierDebit(t *testing.T) {
 		err = fmt.Errorf("the second transfer has the result %s, although its payer has the amount at every height", answers[1].Result)
 	}
 	knownbug.ExpectFailure(t, "insufficient_funds", err)
+}
+
+// A daily limit uses the day of a block's execution, and a statement that of its ordering.
+func TestDebitsThatAreOrderedOnOneDayStayWithinTheDailyLimit(t *testing.T) {
+	f := newFixture(t)
+	f.env.LedgerTime = block.Timestamp((24*time.Hour - BlockInterval).Microseconds())
+	f.setLimits(block.LimitChange{SetsDailyDebit: true, DailyDebit: 1})
+	f.requireResult(f.submit("", f.newTransfers(1, 2, 4)...), block.ResultOK)
+	f.advance(2 * BlockInterval)
+	var err error
+	if f.submit("", f.newTransfers(1, 2, 4)...)[0].Status == receipt.StatusAccepted {
+		err = errors.New("two debits of the whole limit are accepted and unordered after midnight")
+	}
+	knownbug.ExpectFailure(t, "two debits", err)
 }

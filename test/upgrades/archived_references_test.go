@@ -1,0 +1,38 @@
+package upgrades
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"testing"
+
+	"github.com/pollard-pay/pollard/test/harness"
+	"github.com/pollard-pay/pollard/test/knownbug"
+)
+
+// See journal/archive-breaks-unique-references.md.
+func TestUniqueReferenceOfThePreviousReleaseOutlivesAnArchive(t *testing.T) {
+	t.Parallel()
+	earlierBinary := buildRelease(t, previousRelease).Binary
+	c := harness.StartWithBinary(t, earlierBinary, harness.Options{Accounts: 10, Shards: 1})
+	c.RunCommand(t, "account", "create", "--unique", "--reference=customer-1").RequireSuccess(t)
+	restartOnBinary(t, c, earlierBinary) // A restart seals the first log segment.
+	c.WaitUntilReady(t)
+	pay(t, c)
+	c.RunCommand(t, "archive", "--to", t.TempDir(), "--height=2").RequireSuccess(t)
+	harness.WaitUntil(t, func() error {
+		segments, err := filepath.Glob(filepath.Join(c.Directory, "data", "node-*", "shard-*", "00000001.log"))
+		if len(segments) > 0 {
+			return fmt.Errorf("the archived segments %v still exist", segments)
+		}
+		return err
+	})
+	restartOnBinary(t, c, harness.GetBinary(t))
+	c.WaitUntilReady(t)
+	var err error
+	if found := c.RunCommand(t, "account", "find", "customer-1"); found.ExitCode != 0 {
+		err = errors.New(found.Stderr)
+	}
+	// A replica that saved the block only after the restart still has it.
+	knownbug.ExpectIntermittentFailure(t, "moved to the archive", err)
+}
