@@ -91,9 +91,12 @@ type Clock struct {
 	// maxLead is how far ledger time may be ahead of the wall clocks.
 	maxLead time.Duration
 	lag     lag
-	// nodeSample, nodeLag and startWait matter only before the start.
-	nodeSample         Sample
-	nodeLag, startWait time.Duration
+	// startError is how much too low ledger time may still be because all reports at its start were slow.
+	startError time.Duration
+	// The remaining fields matter only before the start.
+	nodeSample                     Sample
+	nodeLag, startWait, reportWait time.Duration
+	maxReportDelay                 time.Duration
 }
 
 // GetTime returns the ledger time, or 0 before the start.
@@ -134,7 +137,7 @@ func (c *Clock) Update(now time.Time, own Reading, peers []Reading) {
 	}
 	switch readings := append([]Reading{own}, peers...); {
 	case len(readings) < c.Majority:
-		c.step, c.maxLead = Step{}, offsetLimit
+		c.step, c.maxLead, c.reportWait = Step{}, offsetLimit, 0
 	case own.LedgerTime == 0:
 		c.start(readings, min(elapsed, maxUpdateInterval))
 	default:
@@ -149,7 +152,10 @@ func (c *Clock) Update(now time.Time, own Reading, peers []Reading) {
 func (c *Clock) start(readings []Reading, elapsed time.Duration) {
 	origin := time.UnixMicro(0)
 	if ledger := listOffsets(readings, origin, getLedgerTime); len(ledger) > 0 {
-		c.value = origin.Add(findMedian(ledger).low)
+		median := findMedian(ledger)
+		if !c.startAt(origin.Add(median.low), median.high-median.low, readings[0], elapsed) {
+			return
+		}
 		for _, reading := range readings {
 			c.lag.maxSize = max(c.lag.maxSize, reading.MaxLag)
 		}
@@ -161,25 +167,44 @@ func (c *Clock) start(readings []Reading, elapsed time.Duration) {
 	known := nodeTime
 	var maxDelay time.Duration
 	for _, reading := range readings {
-		known, maxDelay = max(known, reading.LoggedTime), max(maxDelay, min(reading.MaxAge-reading.MinAge, maxStartDelay))
+		known, maxDelay = max(known, reading.LoggedTime), max(maxDelay, reading.MaxAge-reading.MinAge)
 	}
 	offsets := listOffsets(readings, known.Time(), getWallTime)
 	gap := findQuorumRange(offsets, c.Majority)
-	// Only this orderer's own reading has no delay. A start that lags by the others' delay would be followed by a step.
-	if own := offsets[0].low; own > gap.low && own-gap.low <= maxDelay {
+	// Only this orderer's own reading has no delay, but one clock may not cause a step.
+	if own := offsets[0].low; own > gap.low && own-gap.low <= min(maxDelay, MaxOffset) {
 		gap.low = own
 	}
-	isPlausible := known == 0 || gap.low >= -MaxOffset && gap.low <= MaxOffset+maxDelay
+	// A node's report may be as old as any that has been replaced since.
+	c.maxReportDelay = max(c.maxReportDelay, maxDelay)
+	isPlausible := known == 0 || gap.low >= -MaxOffset && gap.low <= MaxOffset+min(c.maxReportDelay, maxStartDelay)
 	if c.startWait += elapsed; c.startWait < peerTimeout && (!isPlausible || gap.high-gap.low > MaxOffset) {
+		return
+	}
+	value := known.Time()
+	if isPlausible || nodeTime == 0 && gap.low > 0 && gap.low <= maxRestartGap {
+		value = value.Add(gap.low)
+	}
+	if !c.startAt(value, c.maxReportDelay, readings[0], elapsed) {
 		return
 	}
 	if known != 0 && (c.nodeLag > 0 || known.Time().Sub(nodeTime.Time()) > MaxOffset) {
 		c.lag.isUnconfirmed, c.lag.maxSize = true, c.nodeLag
 	}
-	if c.value = known.Time(); isPlausible || nodeTime == 0 && gap.low > 0 && gap.low <= maxRestartGap {
-		c.value = c.value.Add(gap.low)
-	}
 	c.adjust(readings, 0)
+}
+
+// startAt sets the first ledger time to value, which delayed reports may have made up to maxDelay too low. If the own wall
+// clock suggests that they have, it returns false until those reports have been replaced or have expired.
+func (c *Clock) startAt(value time.Time, maxDelay time.Duration, own Reading, elapsed time.Duration) bool {
+	if min(maxDelay, own.WallTime.Time().Sub(value)) > MaxOffset {
+		if c.reportWait += elapsed; c.reportWait < MaxReadingAge+peerTimeout {
+			return false
+		}
+		c.startError = min(maxDelay, maxRestartGap)
+	}
+	c.value = value
+	return true
 }
 
 func (c *Clock) adjust(readings []Reading, elapsed time.Duration) {
@@ -191,13 +216,16 @@ func (c *Clock) adjust(readings []Reading, elapsed time.Duration) {
 	switch {
 	case c.step.Size == 0:
 		correction = offsetRange{-elapsed / slewDivisor, elapsed / slewDivisor}.clamp(offset)
-	case c.step.Age >= StepDelay:
+	case c.step.Age >= StepDelay, offset > 0 && offset <= c.startError:
 		correction = max(offset, -elapsed/slowdownDivisor)
 	}
 	if ledger := listOffsets(readings, c.value, getLedgerTime); len(ledger) > 0 {
 		correction = reconcileWithPeers(correction, ledger, wall)
 	}
 	c.value = c.value.Add(correction)
+	if c.startError = min(c.startError-max(correction, 0), wall.high-correction); c.startError <= MaxOffset {
+		c.startError = 0
+	}
 	c.trackLag(wall, correction, readings)
 }
 

@@ -18,8 +18,8 @@ type lag struct {
 	confirmableAt time.Time
 }
 
-// GetMaxLag returns how far ledger time may be behind the true time because of a stop or a suspend, or 0.
-func (c *Clock) GetMaxLag() time.Duration { return c.lag.maxSize }
+// GetMaxLag returns how far ledger time may be behind the true time because of a stop, a suspend or a slow start, or 0.
+func (c *Clock) GetMaxLag() time.Duration { return max(c.lag.maxSize, c.startError) }
 
 // ObserveSuspend records that the monotonic clock has just stood still for duration.
 func (c *Clock) ObserveSuspend(now time.Time, duration time.Duration) {
