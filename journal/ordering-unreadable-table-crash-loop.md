@@ -10,6 +10,6 @@ That alone, and the new scrub, would have been dangerous: a short outage of shar
 so, since a node asks each orderer in turn. So `EIO` counts only if it recurs after a random 3 to 6 s, and the scrub runs only while all orderers are healthy. A
 query that lacks a descriptor or memory is refused; it used to stop the process.
 
-**Cost.** The repair of a bad sector begins 3 to 6 s later. Queries or compactions that fail on every orderer for longer than that still move the data of all to `damaged`.
+**Cost.** The repair of a bad sector begins 3 to 6 s later. For longer errors, see [ordering-chain-damage-empties-orderers.md](ordering-chain-damage-empties-orderers.md).
 
 **Tests.** `TestUnreadableTableInACompactionIsDamage` fails without the fix. `TestOnlyALastingReadErrorDiscardsAnOrderersData` covers short errors and the scrub.

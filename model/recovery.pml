@@ -5,6 +5,9 @@
  * one round trip (internal/ordering/client/reads.go) starts at any time and counts the replies of that term. Its result
  * must contain everything that was exposed before it started.
  *
+ * With REACHABLE_NODES, a recovery from all orderers hears every node before its timeout. That protects what the nodes
+ * have exposed even if a majority of the orderers' disks fails. It assumes that no update of term 1 is in flight at a restart.
+ *
  * Abstractions:
  * - A leader appends one entry, named by its term. A log is a bit set of entries, so comparing two logs as
  *   integers is raft's comparison of last positions.
@@ -72,8 +75,15 @@ bit is_read_started;
 byte exposed_before_read, read_replies, read_result;
 #endif
 
+#if defined(REACHABLE_NODES) && !defined(WITHOUT_NODE_REPORTS)
+#define AWAITED_NODES ALL_NODES
+#else
+#define AWAITED_NODES 0
+#endif
+
 #define HAS_ENOUGH(process) ( \
-  source[process] == FROM_ALL && COUNT_ORDERERS(replies[process]) == ORDERERS - 1 || \
+  source[process] == FROM_ALL && COUNT_ORDERERS(replies[process]) == ORDERERS - 1 && \
+    (role[process] != COLLECTING || (replies[process] & AWAITED_NODES) == AWAITED_NODES) || \
   source[process] == FROM_QUORUM && COUNT_ORDERERS(replies[process]) > ORDERERS - MAJORITY || \
   source[process] == FROM_NODES && (replies[process] & ALL_NODES) == ALL_NODES && \
     (role[process] == RESERVING || COUNT_ORDERERS(replies[process]) >= MAJORITY - 1))
@@ -182,6 +192,11 @@ inline step_link(self, other) {
       fi;
       seen_term[self] = MAX(seen_term[self], MAX(term[other], reserved_term[other])); replies[self] = replies[self] | BIT(other)
     }
+  :: d_step { /* a node's report of its position */
+      role[self] == COLLECTING && source[self] == FROM_ALL && HAS(AWAITED_NODES & ~replies[self], other) ->
+      required_entries[self] = MAX(required_entries[self], entries[other]); seen_term[self] = MAX(seen_term[self], term[other]);
+      replies[self] = replies[self] | BIT(other)
+    }
   :: d_step {
       role[self] == RESERVING && CAN_REPLY && IS_NODE(other) ->
       reserved_term[other] = MAX(reserved_term[other], seen_term[self]); replies[self] = replies[self] | BIT(other)
@@ -278,6 +293,9 @@ inline step_orderer(self) {
 inline step_stream(node, commit_term) {
   if
   :: d_step {
+#ifdef REACHABLE_NODES
+      (restart_count == 0 || commit_term > 1) &&
+#endif
       committed[commit_term] && IS_CONFIRMED(node) && commit_term >= term[node] ->
       term[node] = commit_term; entries[node] = committed[commit_term]; expose_entries(entries[node])
     }

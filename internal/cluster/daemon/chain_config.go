@@ -25,6 +25,9 @@ func (d *daemon) loadChainConfig() {
 		go d.saveChainConfigs()
 	}
 	d.adoptChainConfig(config)
+	if d.Process.Role == wire.RoleOrderer {
+		d.loadReplacements()
+	}
 	// The config directory may be newer than the data.
 	for name, peer := range d.Process.Peers {
 		d.transport.SuggestAddress(name, peer.Address)

@@ -228,6 +228,7 @@ func (c *Client) handleTick() bool {
 	c.updateRoutes()
 	c.publishHealth()
 	c.renewSubscription()
+	c.reportToSilentOrderers()
 	c.retryReads()
 	c.proposer.tick()
 	return true
@@ -245,6 +246,7 @@ func (c *Client) updateDelays() {
 }
 
 func (c *Client) handleHeartbeat(sender *orderer, heartbeat *wire.OrdererHeartbeat) {
+	previous := sender.heartbeat
 	c.routes.handleHeartbeat(sender, heartbeat)
 	if heartbeat.GetIsSubscribed() && sender == c.stream.source {
 		c.stream.unacknowledgedTicks, c.stream.ticksSinceAcknowledged = 0, 0
@@ -252,8 +254,7 @@ func (c *Client) handleHeartbeat(sender *orderer, heartbeat *wire.OrdererHeartbe
 	if heartbeat.GetLedgerTime() != 0 && (sender == c.target || c.clock.Load().LedgerTime == 0) {
 		c.updateClock(heartbeat)
 	}
-	if heartbeat.GetLeader() == "" || heartbeat.GetApplied().GetTerm() < c.positions.record.fenceTerm {
-		// The next leader needs a term that passes this node's fence and a log that reaches its position.
+	if c.needsPositionReport(heartbeat, previous) {
 		c.handleRecoveryRequest(sender, nil)
 	}
 	c.updateRoutes()

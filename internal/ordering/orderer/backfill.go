@@ -122,6 +122,7 @@ func (b *backfill) handleReply(reply *wire.ChainReply) {
 	b.tip = nil
 	for _, record := range reply.GetRecords() {
 		if err := tip.appendRecord(record); err != nil {
+			b.peerIndex = (b.peerIndex + 1) % len(b.peers) // The peer may have sent a superseded record.
 			b.records.restartCopy(err)
 			return
 		}

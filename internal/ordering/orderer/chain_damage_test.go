@@ -1,19 +1,24 @@
 package orderer_test
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/client"
+	"github.com/pollard-pay/pollard/internal/platform/disk"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 const damagedChainHeight = 20
@@ -140,4 +145,58 @@ func TestOnlyALastingReadErrorDiscardsAnOrderersData(t *testing.T) {
 	}
 	damaged.readError = nil
 	c.requireStoredChain(damaged)
+}
+
+// flipRecordBit damages record in a table of the orderer's chain.
+func (c *cluster) flipRecordBit(host *machine, record client.ChainRecord) {
+	fs := host.disk.Mount(c.NewProcess())
+	for _, path := range host.disk.ListFiles() {
+		content, err := disk.ReadFrom(fs, path, 0)
+		c.requireNoError(err)
+		if offset := bytes.Index(content, record.Entry.ChainHash[:]); offset >= 0 && strings.Contains(path, "chain") && strings.HasSuffix(path, ".sst") {
+			file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+			c.requireNoError(err)
+			_, err = file.WriteAt([]byte{content[offset] ^ 1}, int64(offset))
+			c.requireNoError(errors.Join(err, file.Sync(), file.Close()))
+			return
+		}
+	}
+	c.t.Fatalf("no table of %s has height %d", host.name, record.Entry.Height)
+}
+
+func TestOrderersRepairADifferentDamagedRecordOnEach(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.orderBlocks(90)
+	c.RunFor(2 * time.Second)
+	records := c.listRecords()
+	// A restart moves the records to a table.
+	c.cutPower(c.orderers...)
+	c.startMachines(c.orderers...)
+	c.waitForConvergence()
+	for index, host := range c.orderers {
+		c.flipRecordBit(host, records[3+15*index])
+	}
+	c.nodes[0].client.ListEntries(1, len(records), true, func([]client.ChainRecord, error) {})
+	c.RunFor(10 * time.Second)
+	for _, host := range c.orderers {
+		if c.requireStoredChain(host); hasQuarantinedData(host) {
+			t.Errorf("%s has kept damaged data after its repair, or has discarded its log", host.name)
+		}
+	}
+}
+
+func TestOrderersThatAllStartDuringReadErrorsResume(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	// The first restart moves the log to a table.
+	for _, readError := range []error{nil, syscall.EIO, nil} {
+		c.cutPower(c.orderers...)
+		for _, host := range c.orderers {
+			host.readError = readError
+		}
+		c.startMachines(c.orderers...)
+	}
+	c.RunFor(3 * time.Second)
+	knownbug.ExpectFailure(t, "the orderers are unavailable", c.proposeCommand(c.nodes[0], c.buildBlock(c.nodes[0], validProof)))
 }

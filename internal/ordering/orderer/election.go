@@ -30,6 +30,7 @@ type election struct {
 	raft       *raftNode
 	recovery   *recovery.Recovery
 	succession succession
+	stall      stallDetector
 
 	isStopping bool
 	// ticksSinceLeaderMessage detects a former leader that follows one which this orderer does not hear.
@@ -38,8 +39,9 @@ type election struct {
 	leaderSilence  detector.Silence
 	leaderlessTime time.Duration
 	// backoff counts down to the next campaign.
-	backoff       time.Duration
-	campaignTimer detector.ProgressTimer
+	backoff         time.Duration
+	campaignTimer   detector.ProgressTimer
+	isMajorityHeard bool
 	// quorumTime counts down to this leader's next check of its majority.
 	quorumTime       time.Duration
 	nextHandoverTick int
@@ -57,6 +59,7 @@ func newElection(env *environment, node *raftNode, recovery *recovery.Recovery, 
 		environment: env, raft: node, recovery: recovery, succession: succession,
 		leaderSilence: detector.Silence{MinTimeout: minPeerTimeout, MaxTimeout: maxPeerTimeout},
 		campaignTimer: detector.ProgressTimer{MaxDoublingCount: maxCampaignDoublings},
+		stall:         stallDetector{raft: node, penaltyTimer: detector.ProgressTimer{MaxDoublingCount: maxStallPenaltyDoublings}},
 	}
 }
 
@@ -66,7 +69,9 @@ func (e *election) hasRequiredEntries() bool {
 	return e.recovery.IsRecovered() && last.GetIndex() != 0 && !last.IsBefore(e.recovery.GetRequiredPosition())
 }
 
-func (e *election) canLead() bool { return !e.isStopping && e.hasRequiredEntries() }
+func (e *election) canLead() bool {
+	return !e.isStopping && !e.stall.isPenalized() && e.hasRequiredEntries()
+}
 
 func (e *election) noteLeaderMessage(leader *peer) {
 	e.ticksSinceLeaderMessage, e.leaderlessTime, e.backoff, e.lastLeaderID = 0, 0, 0, leader.id
@@ -78,6 +83,10 @@ func (e *election) noteLeaderMessage(leader *peer) {
 
 func (e *election) tick() {
 	e.leaderSilence.Tick(tickInterval)
+	e.shortenWaits()
+	if e.stall.tick() {
+		e.stepDown()
+	}
 	switch leader := e.raft.getLeader(); {
 	case e.raft.isLeader():
 		e.noteLeaderMessage(leader)
@@ -86,12 +95,42 @@ func (e *election) tick() {
 		e.maybeHandOver()
 	case leader == nil:
 		e.leaderlessTime, e.backoff = e.leaderlessTime+tickInterval, e.backoff-tickInterval
+		// The others may need this orderer's longer log after all.
+		if e.raft.peers.countOtherCandidates() < e.raft.peers.getMajority() && e.leaderlessTime > minQuorumTimeout {
+			e.stall.penalty = 0
+		}
 		e.maybeCampaign()
 	default:
 		if e.ticksSinceLeaderMessage++; e.hasLostLeader(leader) {
 			e.suspectPeer(leader)
 		}
 	}
+}
+
+// shortenWaits makes the running countdowns follow the observed delays when those fall. It also repeats a pre-vote that
+// no majority could hear.
+func (e *election) shortenWaits() {
+	campaignTime, responseTimeout, wasMajorityHeard := e.getCampaignTime(), e.raft.peers.getResponseTimeout(), e.isMajorityHeard
+	e.backoff, e.leaderlessTime = min(e.backoff, 2*campaignTime), max(e.leaderlessTime, -campaignTime)
+	if e.isMajorityHeard = responseTimeout > 0; e.isMajorityHeard {
+		e.quorumTime = min(e.quorumTime, max(minQuorumTimeout, responseTimeout))
+		if !wasMajorityHeard && e.raft.BasicStatus().RaftState == raft.StatePreCandidate {
+			e.backoff = 0
+		}
+	}
+}
+
+// stepDown replaces a handover, which would need the successor to receive the log. The first check of the quorum
+// forgets who has answered, so the second fails.
+func (e *election) stepDown() {
+	e.logger.Warn("giving up the ordering leadership, since heartbeats pass but entries or proposals do not", "timeout", e.stall.timeout)
+	e.requireActiveMajority()
+	e.requireActiveMajority()
+	e.raft.processReady()
+}
+
+func (e *election) requireActiveMajority() {
+	e.raft.stepMessage(&raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
 }
 
 // hasLostLeader waits longer after repeated outages of the leadership. On overloaded machines, whoever leads has
@@ -111,7 +150,7 @@ func (e *election) checkQuorum() {
 	if e.quorumTime -= tickInterval; e.quorumTime <= 0 {
 		e.restartQuorumTimer()
 		e.raft.TransferLeader(e.raft.peers.self.id)
-		e.raft.stepMessage(&raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
+		e.requireActiveMajority()
 	}
 }
 
@@ -143,7 +182,7 @@ func (e *election) getCandidateSpacing() time.Duration {
 	if roundTrip == unknownLatency {
 		roundTrip = maxPeerTimeout
 	}
-	return e.raft.log.writeDelay.GetTimeout(minCandidateSpacing) + 2*roundTrip
+	return e.raft.log.estimateWriteDelay(minCandidateSpacing) + 2*roundTrip
 }
 
 func (e *election) maybeCampaign() {
@@ -160,7 +199,7 @@ func (e *election) maybeCampaign() {
 }
 
 func (e *election) getCampaignTime() time.Duration {
-	return e.campaignTimer.GetTimeout(e.raft.log.writeDelay.GetTimeout(minCandidateSpacing)+e.getCandidateSpacing()) + e.raft.peers.widenedTimeout
+	return e.campaignTimer.GetTimeout(e.raft.log.estimateWriteDelay(minCandidateSpacing)+e.getCandidateSpacing()) + e.raft.peers.widenedTimeout
 }
 
 func (e *election) delayCampaign() {

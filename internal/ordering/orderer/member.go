@@ -11,6 +11,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ordering/storage"
 	"github.com/pollard-pay/pollard/internal/platform/chunked"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -45,6 +46,7 @@ type member struct {
 	snapshotReceiver *snapshotReceiver
 
 	isStarted              bool
+	isRepairFinished       bool
 	publishedConfigVersion uint64
 	// announcedTerm is the serving term of the last heartbeat to the nodes.
 	announcedTerm uint64
@@ -107,6 +109,7 @@ func (m *member) start() {
 func (m *member) handleTick() bool {
 	m.tickCount++
 	m.peers.tick()
+	hadTime := m.clock.getTime() != 0
 	m.clock.update()
 	m.raft.runPeriodicWork()
 	m.recovery.Tick(tickInterval)
@@ -117,6 +120,7 @@ func (m *member) handleTick() bool {
 	m.expiry.tick(m.applier.state)
 	m.backfill.tick()
 	m.scrubber.tick()
+	m.maybeFinishRepair()
 	m.reads.tick()
 	m.streams.tick()
 	m.raft.processReady()
@@ -124,13 +128,27 @@ func (m *member) handleTick() bool {
 	if m.tickCount%heartbeatTicks == 0 {
 		m.sendNodeHeartbeats()
 	}
-	if m.tickCount%heartbeatTicks == 0 || m.getServingTerm() == 0 {
+	if m.tickCount%heartbeatTicks == 0 || m.getServingTerm() == 0 || !hadTime {
 		m.sendPeerHeartbeats()
 	}
 	if !m.loop.isStopped {
 		m.publishStatus()
 	}
 	return true
+}
+
+// maybeFinishRepair releases the data that was moved aside, once this orderer has everything again.
+func (m *member) maybeFinishRepair() {
+	if m.isRepairFinished || !m.storage.IsRepairing() || m.records.unverifiedTip != nil || !m.canServeState() {
+		return
+	}
+	m.isRepairFinished = true
+	var err error
+	m.loop.Go(func() { err = m.storage.FinishRepair() }, func() {
+		if err != nil {
+			m.logger.Warn("cannot delete a damaged chain", "error", err)
+		}
+	})
 }
 
 // publishConfig gives the process the addresses in config, unless it has newer ones.
@@ -241,6 +259,9 @@ func (m *member) sendPeerHeartbeats() {
 	}
 	if m.raft.getLeader() == nil {
 		own.leaderlessPosition = m.raft.log.getLastPosition()
+	}
+	if chain.GetActiveVersion(m.applier.state.Config) >= version.V4 {
+		own.forwardedRunCount = m.proposals.forwardedRunCount
 	}
 	m.peers.sendHeartbeats(own)
 }

@@ -52,6 +52,9 @@ func (m *member) routeMessage(from wire.Peer, message proto.Message) (task func(
 	case *wire.RecoveryReply:
 		return func() {
 			m.clock.observeNode(message)
+			if isNode {
+				m.checkExposedPosition(from.Name, message.GetPosition())
+			}
 			m.recovery.HandleReply(from, message)
 		}, isOrderer || isNode
 	case *wire.ChainSnapshotRequest:
@@ -84,6 +87,9 @@ func (m *member) handleEnvelope(sender *peer, envelope *wire.OrdererEnvelope) {
 	sender.silence.Observe()
 	if envelope.GetHeartbeat() != nil {
 		m.peers.handleHeartbeat(sender, envelope)
+		if m.clock.getTime() == 0 && envelope.GetHeartbeat().GetLedgerTime() != 0 && m.isAppliedInTerm() {
+			m.clock.update() // The leader may be ordering blocks already, and the streams wait only for the time.
+		}
 		m.verifier.AddDigest(sender.getIndex(), envelope.GetDigest())
 		m.handleStateChange()
 		m.election.handlePeerHeartbeat(sender)

@@ -90,7 +90,7 @@ func New(options Options) (*Orderer, error) {
 	o := &Orderer{options: options, metrics: newMetrics(options.Metrics)}
 	opened, err := o.openMember()
 	if errors.Is(err, storage.ErrCorrupt) {
-		opened, err = o.openEmptyMember(err)
+		opened, err = o.openRepairedMember(err)
 	}
 	if err != nil {
 		return nil, err
@@ -162,6 +162,23 @@ func (o *Orderer) openMember() (*member, error) {
 	return opened, nil
 }
 
+// openRepairedMember moves aside the part of the closed data that cause makes unusable.
+func (o *Orderer) openRepairedMember(cause error) (*member, error) {
+	if !errors.Is(cause, storage.ErrChainCorrupt) {
+		return o.openEmptyMember(cause)
+	}
+	o.options.Logger.Error("moving the orderer's chain to a subdirectory \"damaged-chain\" and copying it from its peers", "cause", cause)
+	o.metrics.resets.Inc()
+	if err := storage.QuarantineChain(o.options.FS, o.options.Directory); err != nil {
+		return nil, errors.Join(cause, err)
+	}
+	opened, err := o.openMember()
+	if errors.Is(err, storage.ErrCorrupt) && !errors.Is(err, storage.ErrChainCorrupt) {
+		return o.openEmptyMember(err)
+	}
+	return opened, err
+}
+
 func (o *Orderer) openEmptyMember(cause error) (*member, error) {
 	o.options.Logger.Error("moving the orderer's data to the subdirectory \"damaged\" and recovering from its peers", "cause", cause)
 	o.metrics.resets.Inc()
@@ -183,15 +200,15 @@ func (o *Orderer) handleStorageError(memberLoop *stoppableLoop, cause error) {
 	}
 }
 
-// handleError replaces the member if its data is unusable, and halts it before an entry of a later release, so that
-// its status names the cause. Any other error stops the process.
+// handleError replaces the member if its data is unusable, and halts it before an entry of a later release or after a
+// loss of final entries, so that its status names the cause. Any other error stops the process.
 func (o *Orderer) handleError(cause error) {
 	old := o.member.Load()
 	if old.loop.isStopped {
 		return
 	}
 	old.loop.isStopped = true
-	if errors.Is(cause, errNewerVersion) {
+	if errors.Is(cause, errNewerVersion) || errors.Is(cause, errEntriesLost) {
 		o.options.Logger.Error("halted", "waiting_for", cause)
 		old.publishHalt(cause)
 		return
@@ -203,7 +220,7 @@ func (o *Orderer) handleError(cause error) {
 	var replacement *member
 	var err error
 	o.options.Loop.Go(func() {
-		replacement, err = o.openEmptyMember(errors.Join(cause, old.storage.Close()))
+		replacement, err = o.openRepairedMember(errors.Join(cause, old.storage.Close()))
 	}, func() {
 		if err != nil {
 			o.options.Loop.Fail(err)

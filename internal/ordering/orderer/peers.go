@@ -43,6 +43,8 @@ type peer struct {
 	stability detector.Stability
 	// slowTicks counts while another orderer would commit much faster.
 	slowTicks int
+	// unreceivedForwardCount counts the heartbeats that have reported a forwarded run since this orderer last received any run.
+	unreceivedForwardCount int
 }
 
 func (p *peer) getIndex() int { return int(p.id - 1) }
@@ -172,6 +174,7 @@ func (s *peerSet) buildEnvelope(recipient *peer) *wire.OrdererEnvelope {
 type ownCondition struct {
 	writeLatency       time.Duration
 	canLead            bool
+	forwardedRunCount  uint64
 	leaderlessPosition *wire.LogPosition
 	digest             *wire.StateDigest
 	clocks             ledgertime.Reading
@@ -188,7 +191,7 @@ func (s *peerSet) sendHeartbeats(own ownCondition) {
 			WallTime: uint64(own.clocks.WallTime), LedgerTime: uint64(own.clocks.LedgerTime), LoggedTime: uint64(own.clocks.LoggedTime), PendingStep: own.clocks.Step.Encode(),
 			MaxLag:   uint64(own.clocks.MaxLag.Microseconds()),
 			SendTime: uint64(now.Sub(s.origin).Microseconds()), CanLead: own.canLead, LeaderlessPosition: own.leaderlessPosition,
-			WriteLatency: uint64(own.writeLatency.Microseconds()), CommitLatency: uint64(commitLatency.Microseconds()),
+			WriteLatency: uint64(own.writeLatency.Microseconds()), CommitLatency: uint64(commitLatency.Microseconds()), ForwardedRunCount: own.forwardedRunCount,
 		}
 		if recipient == s.self {
 			recipient.heartbeat = heartbeat
@@ -204,6 +207,9 @@ func (s *peerSet) sendHeartbeats(own ownCondition) {
 }
 
 func (s *peerSet) handleHeartbeat(sender *peer, envelope *wire.OrdererEnvelope) {
+	if envelope.GetHeartbeat().GetForwardedRunCount() > sender.heartbeat.GetForwardedRunCount() {
+		sender.unreceivedForwardCount++
+	}
 	sender.heartbeat, sender.heardAt = envelope.GetHeartbeat(), s.loop.Now()
 	echoTime := sender.heartbeat.GetEchoTime()
 	if sender.hasMaxDelay = echoTime != 0 && envelope.GetRecipientIncarnation() == s.self.incarnation; sender.hasMaxDelay {

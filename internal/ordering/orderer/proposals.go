@@ -36,9 +36,10 @@ type proposalQueue struct {
 	raft  *raftNode
 	clock *ledgerClock
 
-	queued           []*wire.Proposal
-	isBatchScheduled bool
-	lastBatchTime    time.Time
+	queued            []*wire.Proposal
+	isBatchScheduled  bool
+	lastBatchTime     time.Time
+	forwardedRunCount uint64
 	// expiryTicks has math.MaxInt for the proposals that this leader has yet to apply.
 	expiryTicks map[proposalKey]int
 }
@@ -52,12 +53,19 @@ func (q *proposalQueue) handleProposal(from wire.Peer, received *wire.Proposal) 
 		proposal.Proposer = from.Name
 	}
 	key := proposalKey{proposal.GetProposer(), proposal.GetRequestId()}
+	isRun := proposal.GetCommand().GetRun() != nil
+	if isRun {
+		q.raft.peers.resetUnreceivedForwards()
+	}
 	switch leader := q.raft.getLeader(); {
 	case q.raft.isLeader() && q.expiryTicks[key] == 0:
 		q.queued, q.expiryTicks[key] = append(q.queued, proposal), math.MaxInt
-		q.scheduleBatch(proposal.GetCommand().GetRun() == nil)
+		q.scheduleBatch(!isRun)
 	case leader != nil && !q.raft.isLeader() && from.Role == wire.RoleNode:
 		q.network.SendBulk(leader.name, proposal)
+		if isRun {
+			q.forwardedRunCount++
+		}
 	}
 }
 

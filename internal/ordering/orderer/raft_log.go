@@ -146,7 +146,8 @@ func (l *raftLog) writeChanges(changes []storage.LogChange, done func()) {
 		duration := l.loop.Now().Sub(l.writeStartTime)
 		l.metrics.logWriteSeconds.Observe(duration.Seconds())
 		l.writeLatency.Observe(duration)
-		l.writeDelay.Observe(duration)
+		// One blocked write says little about the next, so only repeated slow ones raise the estimate far.
+		l.writeDelay.Observe(min(duration, l.estimateWriteDelay(stalledWriteTime)))
 		l.writeStartTime = time.Time{}
 		done()
 	})
@@ -157,4 +158,9 @@ func (l *raftLog) getWriteLatency() time.Duration {
 		return min(elapsed, unknownLatency)
 	}
 	return l.writeLatency.Get()
+}
+
+// estimateWriteDelay returns a bounded time within which a write should end, and at least floor.
+func (l *raftLog) estimateWriteDelay(floor time.Duration) time.Duration {
+	return detector.NewStepDelay(l.writeDelay.GetTimeout(0)).GetTimeout(floor, 1)
 }

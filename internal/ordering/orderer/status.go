@@ -52,6 +52,8 @@ func (m *member) buildStatus(requestID uint64) *wire.OrdererStatusReply {
 		status.WaitingFor = "a majority of the orderers to confirm its chain hash"
 	case m.records.unverifiedTip != nil:
 		status.WaitingFor = fmt.Sprintf("chain records %d to %d from its peers", m.records.completeHeight+1, m.records.unverifiedTip.height)
+	case m.election.stall.isPenalized():
+		status.WaitingFor = "a network that carries its large messages: as the leader it exchanged heartbeats, but ordered nothing"
 	}
 	if status.GetWaitingFor() == "" {
 		m.resetCause = nil

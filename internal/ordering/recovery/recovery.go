@@ -15,6 +15,8 @@ const (
 	// nodeSourceDelay is how long the peers alone are asked. A recovery through the nodes forces an election, and
 	// processes that start together need a moment to connect.
 	nodeSourceDelay = 500 * time.Millisecond
+	// nodeReportTimeout is how long a restarted group waits for the nodes, whose positions reveal that all its disks are old.
+	nodeReportTimeout = 2 * time.Second
 	// repeatDelay without a leader makes an orderer whose log lacks the required position seek a lower one. That
 	// position may be an uncommitted entry that no reachable orderer has.
 	repeatDelay = time.Second
@@ -102,6 +104,8 @@ func (r *Recovery) Tick(interval time.Duration) {
 		r.search = nil
 	case r.search != nil:
 		r.search.mayUseNodes = r.searchAge >= nodeSourceDelay
+		// A log that ends at index 1 is that of a first start.
+		r.search.mustHearNodes = r.searchAge < nodeReportTimeout && own.GetPosition().GetIndex() != 1
 		if !r.advanceSearch(true) && r.searchAge%requestInterval == 0 {
 			r.sendRequests()
 		}
@@ -167,6 +171,9 @@ func (r *Recovery) HandleReply(from wire.Peer, reply *wire.RecoveryReply) {
 		// The node accepts nothing from an earlier term, so the next leader needs a later one.
 		r.exposed = wire.MaxPosition(r.exposed, reply.GetPosition())
 		r.options.Raft.RaiseTerm(reply.GetTerm())
+		if r.search != nil {
+			r.search.heardNodes[from.Name] = true
+		}
 	}
 	if r.search == nil || reply.GetIncarnation() != r.options.Incarnation {
 		return

@@ -30,6 +30,9 @@ const (
 type search struct {
 	// mayUseNodes enables the third source.
 	mayUseNodes bool
+	// mustHearNodes delays the first source, unless a peer has a leader, until every node has reported its position.
+	mustHearNodes bool
+	heardNodes    map[string]bool
 
 	peers []string
 	// nodes are those of the newest configuration that anyone has reported.
@@ -60,7 +63,10 @@ type searchResult struct {
 }
 
 func newSearch(peers []string, firstRound uint64, isRepeated bool) *search {
-	return &search{peers: peers, round: firstRound, isRepeated: isRepeated, current: map[string]*wire.RecoveryReply{}, repliedAt: map[string]int{}}
+	return &search{
+		peers: peers, round: firstRound, isRepeated: isRepeated,
+		current: map[string]*wire.RecoveryReply{}, repliedAt: map[string]int{}, heardNodes: map[string]bool{},
+	}
 }
 
 // countTolerated returns how many orderers a majority can lack.
@@ -171,6 +177,11 @@ func (s *search) tryAllOrderers(own *wire.RecoveryReply) (result *searchResult, 
 		return len(peers) == len(s.peers) && len(peers)+1-countLogs(append(peers, own)) <= s.countTolerated()
 	}
 	if isComplete(replies.stable) {
+		// All disks may be old, which only a node can tell.
+		if s.mustHearNodes && slices.ContainsFunc(s.nodes, func(name string) bool { return !s.heardNodes[name] }) &&
+			!slices.ContainsFunc(replies.stable, (*wire.RecoveryReply).GetHasLeader) {
+			return nil, false
+		}
 		return mergeReplies("all orderers", append(replies.stable, own)), true
 	}
 	return nil, isComplete(replies.current)

@@ -24,7 +24,10 @@ const (
 const maxReplyBytes = 1 << 20
 
 // Chain stores one record for each height, with an index by shard.
-type Chain struct{ *database }
+type Chain struct {
+	*database
+	damaged *damagedChains
+}
 
 // LoadCompleteHeight returns the completeHeight of the last Write that survived.
 func (c *Chain) LoadCompleteHeight() (block.Height, error) {
@@ -61,9 +64,10 @@ func (c *Chain) Write(records []*wire.ChainRecord, completeHeight block.Height, 
 }
 
 // Query answers query. It compares the query's chain hash, if there is one, with the stored one. A missing record ends a
-// page only above the complete height, and is otherwise an ErrGap.
+// page only above the complete height, and is otherwise an ErrGap. A peer, which verifies the records and so sends no
+// chain hash, also gets those of the damaged chains.
 func (c *Chain) Query(query *wire.ChainQuery) (*wire.ChainReply, error) {
-	return c.runScan(query, func(scan *chainScan) {
+	reply, err := c.runScan(query, func(scan *chainScan) {
 		if scan.isExpired() {
 			scan.reply.Error = "those records have moved to the history location"
 			return
@@ -85,6 +89,10 @@ func (c *Chain) Query(query *wire.ChainQuery) (*wire.ChainReply, error) {
 			scan.reply.Error = fmt.Sprintf("query kind %d is unknown", query.GetKind())
 		}
 	})
+	if len(reply.GetRecords()) == 0 && reply.GetError() == "" && query.GetKind() == wire.ChainQuery_KIND_HEIGHTS && len(query.GetChainHash()) == 0 {
+		reply.Records = c.damaged.readRecords(query)
+	}
+	return reply, err
 }
 
 // chainScan builds one reply. An index key can outlive a record that was overwritten, so each scan

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"os"
+	"path/filepath"
 	"sync"
 	"syscall"
 	"time"
@@ -62,7 +63,7 @@ func openDatabase(options Options, path string, memtableBytes uint64, level0Thre
 		d.onError = func(error) {}
 	}
 	pebbleOptions := &pebble.Options{
-		FS: fatalFS{options.FS, d}, Logger: d, FormatMajorVersion: pebbleFormat,
+		FS: fatalFS{options.FS, d}, Logger: d, FormatMajorVersion: pebbleFormat, ReadOnly: options.isReadOnly,
 		CacheSize: cacheBytes, MemTableSize: memtableBytes, MemTableStopWritesThreshold: maxMemtables, L0StopWritesThreshold: maxLevel0Sublevels,
 		L0CompactionThreshold:       level0Threshold,
 		DisableAutomaticCompactions: options.DisableBackgroundWork, DisableTableStats: options.DisableBackgroundWork,
@@ -85,9 +86,14 @@ func openDatabase(options Options, path string, memtableBytes uint64, level0Thre
 func (d *database) classifyReadError(err error) error {
 	var errno syscall.Errno
 	if err == nil || errors.Is(err, ErrCorrupt) || errors.As(err, &errno) {
-		return disk.WrapReadError(d.path, err)
+		err = disk.WrapReadError(d.path, err)
+	} else {
+		err = disk.NewCorruptionError("read %s: %w", d.path, err)
 	}
-	return disk.NewCorruptionError("read %s: %w", d.path, err)
+	if errors.Is(err, ErrCorrupt) && filepath.Base(d.path) == chainDirectory {
+		return fmt.Errorf("%w: %w", ErrChainCorrupt, err)
+	}
+	return err
 }
 
 // Infof implements pebble.Logger.

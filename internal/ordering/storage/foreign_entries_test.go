@@ -17,6 +17,7 @@ func TestForeignEntriesAreIgnoredAndKept(t *testing.T) {
 		requireNoError(t, err)
 		requireNoError(t, data.Log.Write([]LogChange{{Checkpoint: buildCheckpoint(1), Entries: buildEntries(1, 2, 9)}}))
 		requireNoError(t, data.Log.WriteCheckpoint(buildCheckpoint(5)))
+		requireNoError(t, data.FinishRepair())
 		requireNoError(t, data.Close())
 	}
 	writeData()

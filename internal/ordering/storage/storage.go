@@ -8,7 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"os"
+	"io"
 	"regexp"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -27,8 +27,12 @@ const (
 
 	currentDirectory = "current"
 	damagedDirectory = "damaged"
-	identityFile     = "IDENTITY"
-	checkpointFile   = "checkpoint"
+	chainDirectory   = "chain"
+	// repairMarkerFile exists from a Quarantine until FinishRepair. Meanwhile a further one uses incompleteDirectory.
+	repairMarkerFile    = "repairing"
+	incompleteDirectory = "damaged-incomplete"
+	identityFile        = "IDENTITY"
+	checkpointFile      = "checkpoint"
 )
 
 // entryNamePattern matches the entries that this package and Pebble write under currentDirectory.
@@ -47,18 +51,19 @@ type Options struct {
 	OnError func(error)
 	// DisableBackgroundWork keeps Pebble off the disk between calls, which a simulation needs.
 	DisableBackgroundWork bool
+	isReadOnly            bool
 }
 
 // Storage is an orderer's data.
 type Storage struct {
-	Log   *Log
-	Chain *Chain
+	Log         *Log
+	Chain       *Chain
+	isRepairing bool
 }
 
 // Exists reports whether directory holds an orderer's data.
 func Exists(fs vfs.FS, directory string) bool {
-	_, err := fs.Stat(fs.PathJoin(directory, currentDirectory))
-	return !errors.Is(err, os.ErrNotExist)
+	return pathExists(fs, fs.PathJoin(directory, currentDirectory))
 }
 
 // Open opens the data in options.Directory, or creates empty databases there.
@@ -89,21 +94,38 @@ func Open(options Options) (*Storage, error) {
 	if err != nil {
 		return nil, err
 	}
-	chain, err := openDatabase(options, fs.PathJoin(directory, "chain"), chainMemtableBytes, chainLevel0Threshold)
+	chain, err := openDatabase(options, fs.PathJoin(directory, chainDirectory), chainMemtableBytes, chainLevel0Threshold)
 	if err != nil {
 		return nil, errors.Join(err, log.close())
 	}
-	return &Storage{Log: &Log{database: log, fs: fs, checkpointPath: fs.PathJoin(directory, checkpointFile)}, Chain: &Chain{database: chain}}, nil
+	damaged := findDamagedChains(options)
+	return &Storage{
+		Log: &Log{database: log, fs: fs, checkpointPath: fs.PathJoin(directory, checkpointFile)}, Chain: &Chain{database: chain, damaged: damaged},
+		isRepairing: len(damaged.paths) > 0 || pathExists(fs, fs.PathJoin(options.Directory, repairMarkerFile)),
+	}, nil
 }
 
 // Close waits for the calls in progress. Later calls fail.
-func (s *Storage) Close() error { return errors.Join(s.Log.close(), s.Chain.close()) }
+func (s *Storage) Close() error {
+	damaged := s.Chain.damaged
+	damaged.mutex.Lock()
+	defer damaged.mutex.Unlock()
+	damaged.close()
+	return errors.Join(s.Log.close(), s.Chain.close())
+}
 
-// Quarantine moves closed data to the subdirectory "damaged", which keeps only the latest such copy.
+// Quarantine moves closed data to the subdirectory "damaged". It replaces an earlier copy only once the orderer has
+// recovered from that damage, since the copy may otherwise be the last one of the chain.
 func Quarantine(fs vfs.FS, directory string) error {
-	target := fs.PathJoin(directory, damagedDirectory)
+	target, markerPath := fs.PathJoin(directory, damagedDirectory), fs.PathJoin(directory, repairMarkerFile)
+	if pathExists(fs, markerPath) && pathExists(fs, target) {
+		target = fs.PathJoin(directory, incompleteDirectory)
+	}
 	if err := disk.RemoveDirectory(fs, target, entryNamePattern); err != nil {
 		return fmt.Errorf("remove %s: %w", target, err)
+	}
+	if err := disk.WriteFile(fs, markerPath, func(io.Writer) error { return nil }); err != nil {
+		return err
 	}
 	return disk.Rename(fs, fs.PathJoin(directory, currentDirectory), target)
 }

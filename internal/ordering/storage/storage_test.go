@@ -184,3 +184,19 @@ func FuzzCheckIdentity(f *testing.F) {
 		}
 	})
 }
+
+func TestQuarantineKeepsTheFirstCopyUntilTheRepairIsFinished(t *testing.T) {
+	fs := vfs.NewMem()
+	for index, expected := range []uint64{1, 1, 1, 4} {
+		data := openStorage(t, fs)
+		requireNoError(t, data.Log.WriteCheckpoint(buildCheckpoint(uint64(index+1))))
+		if index == 3 {
+			requireNoError(t, data.FinishRepair())
+		}
+		requireNoError(t, errors.Join(data.Close(), Quarantine(fs, "/data")))
+		kept, err := (&Log{fs: fs, checkpointPath: "/data/damaged/checkpoint"}).readCheckpoint()
+		if err != nil || kept.GetPosition().GetIndex() != expected {
+			t.Fatalf("quarantine %d kept checkpoint %v with error %v, expected index %d", index+1, kept, err, expected)
+		}
+	}
+}

@@ -27,12 +27,27 @@ type addressList struct {
 	// next is empty or one of the candidates. reached is the address of the last successful handshake.
 	next, reached string
 	replacement   atomic.Pointer[replacement]
+	// saveReplacement, if set, makes a new replacement durable.
+	saveReplacement func(address string, notBefore time.Time) error
 }
 
 // replacement is a process that was reached at another address than the configured one.
 type replacement struct {
 	address   string
 	notBefore time.Time
+}
+
+// WatchReplacement calls save before anything is sent to a replacement of the named peer. An error refuses the connection.
+func (t *Transport) WatchReplacement(name string, save func(address string, notBefore time.Time) error) {
+	l := &t.getPeer(name).addresses
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.saveReplacement = save
+}
+
+// SetReplacement restores what WatchReplacement reported to an earlier start of this process.
+func (t *Transport) SetReplacement(name, address string, notBefore time.Time) {
+	t.getPeer(name).addresses.replacement.Store(&replacement{address, notBefore})
 }
 
 func (l *addressList) setConfigured(address string) {
@@ -104,7 +119,12 @@ func (l *addressList) noteSuccess(address string, notBefore time.Time) error {
 	if err := l.checkReplaced(address, notBefore); err != nil {
 		return err
 	}
-	if address != l.configured {
+	if known := l.replacement.Load(); address != l.configured && (known == nil || known.address != address || !known.notBefore.Equal(notBefore)) {
+		if l.saveReplacement != nil {
+			if err := l.saveReplacement(address, notBefore); err != nil {
+				return fmt.Errorf("record the replacement at %s: %w", address, err)
+			}
+		}
 		l.replacement.Store(&replacement{address, notBefore})
 	}
 	l.next, l.reached = address, address

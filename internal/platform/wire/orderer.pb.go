@@ -1758,6 +1758,8 @@ type PeerHeartbeat struct {
 	CanLead bool `protobuf:"varint,6,opt,name=can_lead,json=canLead,proto3" json:"can_lead,omitempty"`
 	// The sender's last log entry. Set only while it has no leader.
 	LeaderlessPosition *LogPosition `protobuf:"bytes,7,opt,name=leaderless_position,json=leaderlessPosition,proto3" json:"leaderless_position,omitempty"`
+	// How many runs the sender has forwarded to a leader since it started. Set only from cluster version 4 on.
+	ForwardedRunCount uint64 `protobuf:"varint,24,opt,name=forwarded_run_count,json=forwardedRunCount,proto3" json:"forwarded_run_count,omitempty"`
 	// The sender's ledger time, or 0, and the newest one in its log or state, or 0.
 	LedgerTime  uint64     `protobuf:"varint,20,opt,name=ledger_time,json=ledgerTime,proto3" json:"ledger_time,omitempty"`
 	LoggedTime  uint64     `protobuf:"varint,21,opt,name=logged_time,json=loggedTime,proto3" json:"logged_time,omitempty"`
@@ -1845,6 +1847,13 @@ func (x *PeerHeartbeat) GetLeaderlessPosition() *LogPosition {
 		return x.LeaderlessPosition
 	}
 	return nil
+}
+
+func (x *PeerHeartbeat) GetForwardedRunCount() uint64 {
+	if x != nil {
+		return x.ForwardedRunCount
+	}
+	return 0
 }
 
 func (x *PeerHeartbeat) GetLedgerTime() uint64 {
@@ -2449,7 +2458,7 @@ const file_orderer_proto_rawDesc = "" +
 	"\frecipient_id\x18\x02 \x01(\x04R\vrecipientId\x12\x1f\n" +
 	"\vfirst_index\x18\x03 \x01(\x04R\n" +
 	"firstIndex\x12-\n" +
-	"\x04last\x18\x04 \x01(\v2\x19.pollard.wire.LogPositionR\x04last\"\xb0\x03\n" +
+	"\x04last\x18\x04 \x01(\v2\x19.pollard.wire.LogPositionR\x04last\"\xe0\x03\n" +
 	"\rPeerHeartbeat\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x04R\bwallTime\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x04R\bsendTime\x12\x1b\n" +
@@ -2457,7 +2466,8 @@ const file_orderer_proto_rawDesc = "" +
 	"\rwrite_latency\x18\x04 \x01(\x04R\fwriteLatency\x12%\n" +
 	"\x0ecommit_latency\x18\x05 \x01(\x04R\rcommitLatency\x12\x19\n" +
 	"\bcan_lead\x18\x06 \x01(\bR\acanLead\x12J\n" +
-	"\x13leaderless_position\x18\a \x01(\v2\x19.pollard.wire.LogPositionR\x12leaderlessPosition\x12\x1f\n" +
+	"\x13leaderless_position\x18\a \x01(\v2\x19.pollard.wire.LogPositionR\x12leaderlessPosition\x12.\n" +
+	"\x13forwarded_run_count\x18\x18 \x01(\x04R\x11forwardedRunCount\x12\x1f\n" +
 	"\vledger_time\x18\x14 \x01(\x04R\n" +
 	"ledgerTime\x12\x1f\n" +
 	"\vlogged_time\x18\x15 \x01(\x04R\n" +

@@ -1,0 +1,27 @@
+package orderer
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+// errEntriesLost means that the log has continued without an entry that a node has exposed. That takes more failed
+// disks than the chain tolerates, and an election while that node was unreachable.
+var errEntriesLost = errors.New("disks or a backup with the final entries that its log has lost")
+
+// checkExposedPosition halts the orderer if its log can no longer come to contain a position that node has exposed.
+func (m *member) checkExposedPosition(node string, exposed *wire.LogPosition) {
+	// known is committed or a leader's, so it follows every entry that an earlier term has committed.
+	known, isComplete := m.applier.position, m.applier.position.GetTerm() > exposed.GetTerm()
+	if m.raft.processReady(); m.raft.isLeader() {
+		known, isComplete = m.raft.log.getLastPosition(), m.raft.getTerm() >= exposed.GetTerm()
+	}
+	// The term is 0 if the entry is compacted.
+	term := m.raft.log.getPosition(exposed.GetIndex()).GetTerm()
+	if isComplete && (known.GetIndex() < exposed.GetIndex() || term != 0 && term != exposed.GetTerm()) {
+		m.fail(fmt.Errorf("%w: %s has exposed entry %d of term %d, but the log has reached entry %d of term %d without it",
+			errEntriesLost, node, exposed.GetIndex(), exposed.GetTerm(), known.GetIndex(), known.GetTerm()))
+	}
+}

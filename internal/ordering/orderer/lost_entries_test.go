@@ -1,0 +1,145 @@
+package orderer_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/ordering/orderer"
+	"github.com/pollard-pay/pollard/internal/platform/simulator"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/test/knownbug"
+)
+
+// stopWithOldDisks stops the orderers at height 5, which only the first node has seen, and gives all their disks of height 2.
+func stopWithOldDisks(t *testing.T) *cluster {
+	c := startCluster(t, 1)
+	c.orderBlocks(2)
+	c.waitForConvergence()
+	var oldDisks []*simulator.Disk
+	for _, host := range c.orderers {
+		oldDisks = append(oldDisks, host.disk.Clone())
+	}
+	c.cutPower(c.nodes[1:]...)
+	c.orderBlocks(3)
+	c.cutPower(c.orderers...)
+	for index, host := range c.orderers {
+		host.disk = oldDisks[index]
+	}
+	return c
+}
+
+func TestOrderersWithOldDisksWaitForASlowNode(t *testing.T) {
+	t.Parallel()
+	c := stopWithOldDisks(t)
+	c.network.SendDelays[c.nodes[0].name] = 800 * time.Millisecond
+	c.startMachines(c.listMachines()...)
+	if c.RunUntil(5*time.Second, func() bool { return c.nodes[1].client.View() != nil }) {
+		t.Fatalf("the orderers serve height %d, although a reachable node has exposed height 5", c.nodes[1].client.View().Height)
+	}
+	c.requireWaitingFor(c.orderers[0], "reaches its required position")
+}
+
+// startNodeAfterFork starts the first node after orderers with old disks have ordered blockCount blocks without it.
+func startNodeAfterFork(t *testing.T, blockCount int) *cluster {
+	c := stopWithOldDisks(t)
+	c.cutPower(c.nodes[0])
+	c.startMachines(slices.Concat(c.orderers, c.nodes[1:])...)
+	c.waitUntil("a view", func() bool { return c.nodes[1].client.View() != nil })
+	// No running process can know that these blocks fork the chain.
+	clear(c.chainHashes)
+	for range blockCount {
+		c.requireNoError(c.proposeCommand(c.nodes[1], c.buildBlock(c.nodes[1], validProof)))
+	}
+	c.startMachines(c.nodes[0])
+	return c
+}
+
+func TestOrderersWithOldDisksHaltWhenANodeWithMoreReturns(t *testing.T) {
+	t.Parallel()
+	for _, blockCount := range []int{0, 8} {
+		c := startNodeAfterFork(t, blockCount)
+		c.requireNoLeader()
+		c.requireWaitingFor(c.orderers[0], "node-1 has exposed")
+		if view := c.nodes[0].client.View(); view != nil {
+			t.Errorf("node-1 follows the forked chain at height %d", view.Height)
+		}
+	}
+}
+
+// recoverWithUnknownNode leaves three orderers that lack height 3 and the addition of the only node that has exposed it.
+func recoverWithUnknownNode(t *testing.T) (c *cluster, added, stoppedHolder *machine) {
+	c = startCluster(t, 1)
+	holders, oldDisk := c.commitOnBareMajority(0)
+	c.partitionNetwork(holders, c.nodes)
+	added = &machine{name: "node-4", disk: c.NewDisk()}
+	c.startMachines(added)
+	config := proto.CloneOf(c.genesis.GetConfig())
+	config.Nodes = append(config.Nodes, &wire.NodeConfig{Name: added.name})
+	for index, command := range []*wire.Command{
+		{Command: &wire.Command_ConfigChange{ConfigChange: &wire.ConfigChange{Config: config}}}, c.buildBlock(c.nodes[0], validProof),
+	} {
+		holders[2].orderer.HandleMessage(wire.Peer{Name: "node-1", Role: wire.RoleNode}, &wire.Proposal{RequestId: uint64(index), Command: command})
+	}
+	c.waitUntil("height 3 on the new node", func() bool { return c.exposedHeight == 3 })
+	c.cutPower(holders...)
+	c.network.Heal()
+	c.restartWithDisk(holders[0], oldDisk)
+	return c, added, holders[1]
+}
+
+func TestRecoveryThroughTheNodesHearsANodeThatItDoesNotKnow(t *testing.T) {
+	t.Parallel()
+	c, _, holder := recoverWithUnknownNode(t)
+	c.requireNoLeader()
+	c.startMachines(holder)
+	c.waitForConvergence()
+	if c.orderBlocks(1); c.exposedHeight != 4 {
+		t.Errorf("height is %d, expected 4", c.exposedHeight)
+	}
+}
+
+func TestRecoveryThroughTheNodesWaitsForAnUnreachableNewNode(t *testing.T) {
+	t.Parallel()
+	c, added, _ := recoverWithUnknownNode(t)
+	c.cutPower(added)
+	c.RunFor(3 * time.Second)
+	var err error
+	if node := c.nodes[0].client; node.Health().Healthy && node.View().Height < c.exposedHeight {
+		err = fmt.Errorf("the chain continues from height %d, expected %d", node.View().Height, c.exposedHeight)
+	}
+	knownbug.ExpectFailure(t, "continues from height 2", err)
+}
+
+func TestNodeDetectsAForkBelowTheCompactedLog(t *testing.T) {
+	t.Parallel()
+	c := startNodeAfterFork(t, 60)
+	var err error
+	if c.RunUntil(2*time.Second, func() bool { return c.nodes[0].client.View() != nil }) {
+		err = fmt.Errorf("node-1 follows the forked chain at height %d", c.nodes[0].client.View().Height)
+	}
+	knownbug.ExpectFailure(t, "follows the forked chain", err)
+}
+
+func TestMajorityWithDivergedCheckpointsDoesNotPrevail(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	for index, host := range c.orderers {
+		state := chain.NewState(proto.CloneOf(c.genesis))
+		if index < 3 {
+			state.Config.Version++
+		}
+		c.requireNoError(orderer.Restore(host.disk.Mount(c.NewProcess()), dataDirectory, host.name, state, func(func(*wire.ChainRecord, error) bool) {}))
+	}
+	c.startMachines(c.listMachines()...)
+	c.RunFor(2 * time.Second)
+	var err error
+	if host := c.orderers[4]; hasQuarantinedData(host) {
+		err = fmt.Errorf("%s has moved its correct data aside", host.name)
+	}
+	knownbug.ExpectFailure(t, "moved its correct data aside", err)
+}

@@ -1,0 +1,81 @@
+package orderer
+
+import (
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/platform/detector"
+)
+
+const (
+	// minStallTimeout, or stallSteps commits at the leader's estimated latency, may pass without progress.
+	minStallTimeout = 3 * time.Second
+	stallSteps      = 8
+	// minStallPenalty is how long a leader that has stalled leaves the leadership to others. It doubles with each stall.
+	minStallPenalty          = 10 * time.Second
+	maxStallPenaltyDoublings = 3
+)
+
+// stallDetector finds a leader whose heartbeats pass, but whose entries or proposals do not, as with a wrong MTU.
+type stallDetector struct {
+	raft *raftNode
+
+	commitIndex uint64
+	// elapsed counts while the leader makes no progress, and timeout is the longest one that has applied in that time.
+	elapsed, timeout time.Duration
+	// penalty counts down from the last stall.
+	penalty      time.Duration
+	penaltyTimer detector.ProgressTimer
+}
+
+func (d *stallDetector) isPenalized() bool { return d.penalty > 0 }
+
+// tick reports whether this orderer leads, has stalled, and can be replaced without its vote. A penalized orderer is no
+// candidate, so the leadership moves at most twice in a row if all orderers are slow.
+func (d *stallDetector) tick() bool {
+	d.penalty = max(0, d.penalty-tickInterval)
+	peers, previousIndex := d.raft.peers, d.commitIndex
+	d.commitIndex = d.raft.BasicStatus().GetCommit()
+	if !d.raft.isLeader() {
+		peers.resetUnreceivedForwards()
+	}
+	isWaiting := d.commitIndex == previousIndex && d.commitIndex < d.raft.log.getLastPosition().GetIndex() || peers.areForwardsLost()
+	if !d.raft.isLeader() || !isWaiting || peers.countOtherCandidates() < peers.getMajority() {
+		d.elapsed, d.timeout = 0, 0
+		return false
+	}
+	step := detector.NewStepDelay(peers.self.getCommitLatency() + peers.widenedTimeout)
+	if d.elapsed, d.timeout = d.elapsed+tickInterval, max(d.timeout, step.GetTimeout(minStallTimeout, stallSteps)); d.elapsed < d.timeout {
+		return false
+	}
+	d.penalty = d.penaltyTimer.GetTimeout(minStallPenalty)
+	d.penaltyTimer.Expire()
+	return true
+}
+
+// countOtherCandidates returns how many other orderers can lead.
+func (s *peerSet) countOtherCandidates() (count int) {
+	for _, other := range s.all {
+		if other != s.self && s.canLead(other) {
+			count++
+		}
+	}
+	return count
+}
+
+// areForwardsLost reports whether runs fail to reach this leader. One report proves nothing, since a heartbeat can
+// follow the run that it counts, and neither does one follower, whose own link may be faulty.
+func (s *peerSet) areForwardsLost() bool {
+	followerCount := 0
+	for _, other := range s.all {
+		if other.unreceivedForwardCount > 1 {
+			followerCount++
+		}
+	}
+	return followerCount > 1
+}
+
+func (s *peerSet) resetUnreceivedForwards() {
+	for _, other := range s.all {
+		other.unreceivedForwardCount = 0
+	}
+}

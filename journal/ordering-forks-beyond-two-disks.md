@@ -1,0 +1,23 @@
+# Forks that a reachable process could have prevented
+
+**Found by** a reading of this journal, which admitted them: [orderer-recovery.md](orderer-recovery.md) and [finding-the-orderers.md](finding-the-orderers.md). The first three were then reproduced in the simulator.
+
+| Case | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| All orderers have old disks, and a node that has exposed more is slow | Five orderers answer each other sooner than the node does | A restarted group waits up to 2 s for every node's position | `TestOrderersWithOldDisksWaitForASlowNode` |
+| That node returns after the election | A later term counted as a later position | A starting node, or one that hears of a new term, reports its position. An orderer whose log has passed it without containing it halts | `TestOrderersWithOldDisksHaltWhenANodeWithMoreReturns` |
+| A recovery through the nodes does not know a new node | A node only answered | A node reports to each silent orderer every 200 ms | `TestRecoveryThroughTheNodesHearsANodeThatItDoesNotKnow` |
+| A restarted orderer hears a peer's predecessor again | The replacement was known only in memory | It is fsynced before the first message to the replacement | `TestRestartedOrdererStillIgnoresAReplacedPeer` |
+
+The Spin case `old-majority` holds in 115,498 states, and `without-node-reports` forks.
+
+**A side effect.** The changed timing made `TestStepOfAllClocksSurvivesFailoversAndRestarts` expose a block 22 ms after its timestamp. A restarted follower took the ledger time from
+the leader only on its next tick, and streamed nothing until then. It now takes it with the heartbeat.
+
+**Cost.** A restart of all orderers takes up to 2 s longer while a node is down.
+
+**What remains**, each with a test that is expected to fail:
+
+- A node keeps only a log position, so a fork is not found once the orderers have compacted that index. That needs a height and a chain hash in the node's file.
+- What only a new node has exposed can be superseded while that node is unreachable. The orderers halt when it returns.
+- Three orderers whose checkpoints have diverged alike outvote the other two, whose data stays in `damaged`.
