@@ -16,7 +16,8 @@ under `reference,shard,balance,note` opened with a balance of 1. A genesis is pe
 
 - The words come from the table itself. The report's suggestion alone would have left a hole: a longer name was excused whenever the
   file had the plain column, so `state=Texas` excused `wallet_state=frozen`, and `frozen=no` excused `closed_at`. Now only a name that
-  starts with another column of the file, such as `frozen_reason`, is a comment.
+  starts with another column of the file, such as `frozen_reason`, is a comment. My first version of that rule excused the whole
+  name, and so accepted `status_frozen` beside `status`, which the release had refused. An independent test of the fix found it.
 - A row above the header is refused if it has every required column and a number in the numeric one. The report suggested comparing
   field counts, which misses rows that omit their empty last fields. `load-references` and `bench --trace` share the reader.
 - A balance that may continue in the next field needs `--expect-supply`, unless some row ends with an empty field or has a balance of
@@ -26,4 +27,4 @@ under `reference,shard,balance,note` opened with a balance of 1. A genesis is pe
 known words is still ignored with a printed note, and a file that mixes grouped and ungrouped balances in rows of one width still
 needs `--expect-supply` to be caught.
 
-**Tests.** `TestInvalidFileNamesItsLineAndCreatesNothing` has 11 new cases; `TestThreeDigitColumnAfterBalanceIsAcceptedIfUnambiguous`.
+**Tests.** `TestInvalidFileNamesItsLineAndCreatesNothing` has 13 new cases; `TestThreeDigitColumnAfterBalanceIsAcceptedIfUnambiguous`.

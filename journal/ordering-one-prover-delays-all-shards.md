@@ -14,6 +14,10 @@ expire by itself, here after 10 s, since a node without shards sends no job that
 
 Adding the delivery time to the ranking, as the report suggested, is not enough: the ranking only orders the demands, and the first offer still wins.
 
+**Result.** The finder's script had no refusal, and a median of 0.8 s with a maximum of 1.3 s. An earlier run, at a load average of 165 on
+32 cores, had no refusal but missed its 2 s limit with a median of 2.2 s. With the leader's links to all provers affected, at that load and
+in one run each, 26% were refused against 38% before, and none was left pending. So that case is better, but still slow to heal.
+
 **Cost.** A prover that loses one job is passed over until the next probe. `pollard status` does not name it; the node's log does.
 
 **Tests.** `TestProverThatReceivesNoJobsDelaysNoFurtherBlock` and `TestNodeWhoseJobsReachNoProverLacksAProver`, in simulated time.

@@ -132,6 +132,8 @@ func TestInvalidFileNamesItsLineAndCreatesNothing(t *testing.T) {
 		{text: "reference,shard,balance,status,wallet_status\na,0,9,active,frozen\n", expected: "name it status"},
 		{text: "reference,shard,balance,state,walletState\na,0,9,Texas,frozen\n", expected: "name it state"},
 		{text: "reference,shard,balance,frozen,closed_at\na,0,9,no,2020-01-31\n", expected: "name it closed"},
+		{text: "reference,shard,balance,status,status_frozen\na,0,9,active,true\n", expected: "name it frozen"},
+		{text: "alice,0,$100\nreference,shard,balance\nzoe,0,100\n", expected: "line 1 may be a data row"},
 		{text: "reference,shard,balance,account_active\na,0,9,false\n", expected: "name it active"},
 		{text: "reference,shard,balance,amount_pending\na,0,9,4\n", expected: "name it pending"},
 		{text: "reference,shard,balance,available_funds\na,0,9,4\n", expected: "name it available"},

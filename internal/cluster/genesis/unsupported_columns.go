@@ -51,18 +51,19 @@ func addUnsupportedColumns(isOrdinary func(*csvinput.Reader, int, uint64) bool, 
 }
 
 // checkIgnoredColumns returns an error for a column such as frozen_at or wallet_status, whose name includes that of a
-// column that changes an account's meaning. A name such as frozen_reason, which starts with that of another column of
-// the file, is only a comment on that column.
+// column that changes an account's meaning. The name of another column of the file does not count at the start, so
+// frozen_reason is only a comment on frozen.
 func checkIgnoredColumns(reader *csvinput.Reader) error {
 	for _, name := range reader.ListIgnoredColumns() {
 		words := strings.Fields(strings.ToLower(strings.Join(wordPattern.FindAllString(name, -1), " ")))
-		isComment := false
+		prefixLength := 0
 		for wordCount := range words {
-			index := findPropertyColumn(strings.Join(words[:wordCount], "_"))
-			isComment = isComment || index >= 0 && reader.HasColumn(index)
+			if index := findPropertyColumn(strings.Join(words[:wordCount], "_")); index >= 0 && reader.HasColumn(index) {
+				prefixLength = wordCount
+			}
 		}
-		for _, word := range words {
-			if index := findPropertyColumn(word); index >= 0 && !isComment {
+		for _, word := range words[prefixLength:] {
+			if index := findPropertyColumn(word); index >= 0 {
 				return fmt.Errorf("the column %q may change an account's meaning: name it %s, or delete it", name, importColumns[index].Name)
 			}
 		}

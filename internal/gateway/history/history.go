@@ -15,9 +15,9 @@ import (
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
 	"github.com/pollard-pay/pollard/internal/gateway/backend"
 	"github.com/pollard-pay/pollard/internal/gateway/lookup"
+	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/evidence"
-	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/ordering/client"
 	"github.com/pollard-pay/pollard/internal/platform/rpc"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
@@ -102,8 +102,8 @@ func (s *Service) ListRawBlocks(ctx context.Context, request *pollardv1.ListRawB
 	response, size := new(pollardv1.ListRawBlocksResponse), 0
 	for index, body := range bodies {
 		record := &records[index]
-		raw := &pollardv1.RawBlock{Entry: record.Entry.AppendEncoding(nil), Proof: record.Proof, Body: body}
-		if raw.Config, err = encodeConfigWithoutTokens(record.Config); err != nil {
+		raw, err := location.NewRawBlock(&record.Entry, record.Proof, body, record.Config)
+		if err != nil {
 			return nil, err
 		}
 		if size += proto.Size(raw); size > maxRawResponseBytes && index > 0 {
@@ -113,13 +113,6 @@ func (s *Service) ListRawBlocks(ctx context.Context, request *pollardv1.ListRawB
 	}
 	admission.ChargeRead(ctx, len(response.Blocks))
 	return response, nil
-}
-
-func encodeConfigWithoutTokens(config *wire.Config) ([]byte, error) {
-	if config == nil {
-		return nil, nil
-	}
-	return proto.Marshal(chain.RemoveTokens(config))
 }
 
 func resolvePageLimit(limit, defaultLimit, maxLimit uint32) (uint32, error) {

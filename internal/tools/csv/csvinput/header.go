@@ -12,7 +12,7 @@ import (
 const separators = ",;\t|"
 
 // numberPattern matches a number in any notation, also one that ParseUint refuses, but no date with hyphens or slashes.
-var numberPattern = regexp.MustCompile(`^[-+−(]?\d[\d.,'’\p{Zs}]*([eE][-+]?\d+)?[-)]?$`)
+var numberPattern = regexp.MustCompile(`^[-+−(\p{Sc}\p{Zs}]*\d[\d.,'’\p{Zs}]*([eE][-+]?\d+)?[-)\p{Sc}]*$`)
 
 // header is one line of a file, interpreted as a header with one separator.
 type header struct {
