@@ -33,15 +33,15 @@ func (v *accountVersion) addDailyDebit(request *api.Transfer, executedAt time.Ti
 	v.dailyDebits += request.Amount
 }
 
-func (v *accountVersion) setLimits(change *api.LimitChange) {
+func (v *accountVersion) setLimits(change *api.LimitChange, isFormat3 bool) {
 	if change.OverdraftLimit != nil {
 		v.overdraftLimit = *change.OverdraftLimit
 	}
 	if change.DailyDebitLimit != nil || change.RemoveDailyDebitLimit {
+		if !isFormat3 && (!v.hasDailyLimit || change.RemoveDailyDebitLimit) {
+			v.dailyDebits, v.debitDay = 0, ""
+		}
 		v.dailyLimit, v.hasDailyLimit = change.GetDailyDebitLimit(), !change.RemoveDailyDebitLimit
-	}
-	if !v.hasDailyLimit {
-		v.dailyDebits, v.debitDay = 0, ""
 	}
 }
 
@@ -66,6 +66,8 @@ type paymentKey struct {
 
 // model implements the rules of docs/api.md for the workload's accounts.
 type model struct {
+	format3Heights map[uint64]bool
+
 	shardCount  uint64
 	versions    map[uint64][]accountVersion
 	entries     map[uint64][]*api.Entry
@@ -78,7 +80,7 @@ type model struct {
 
 func newModel(record *Record) *model {
 	m := &model{
-		shardCount: record.ShardCount, versions: map[uint64][]accountVersion{}, entries: map[uint64][]*api.Entry{},
+		format3Heights: record.Format3Heights, shardCount: record.ShardCount, versions: map[uint64][]accountVersion{}, entries: map[uint64][]*api.Entry{},
 		openHolds: map[operationKey]*api.Transfer{}, holdEndings: map[operationKey]*api.TransferEvent{}, refundable: map[paymentKey]int64{},
 		refunds: map[operationKey][]*api.TransferEvent{},
 	}
@@ -198,7 +200,7 @@ func (m *model) applyEvent(event *api.TransferEvent, cause *submission, executed
 		if !proto.Equal(event.Limits, cause.limits) {
 			err = cmp.Or(err, fmt.Errorf("expected the limits {%v}", cause.limits))
 		}
-		m.addVersion(request.From, event.Height).setLimits(cause.limits)
+		m.addVersion(request.From, event.Height).setLimits(cause.limits, m.format3Heights[event.Height])
 	case api.Kind_KIND_CLOSE_ACCOUNT:
 		if payer.held != 0 || !m.isValidIncoming(request.From, event.Height, payer.balance) {
 			err = cmp.Or(err, fmt.Errorf("the account has more than incoming money: %+v", payer))

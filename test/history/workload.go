@@ -81,7 +81,7 @@ func Start(ctx context.Context, config Config, fundingAccount uint64) (*Workload
 	}); err != nil {
 		return nil, fmt.Errorf("read the status: %w", err)
 	}
-	w.record.ShardCount, w.record.Supply = uint64(len(status.Shards)), status.Supply
+	w.record.ShardCount, w.record.Supply, w.record.OpeningVersion = uint64(len(status.Shards)), status.Supply, status.ClusterVersion
 	if err := w.openAccounts(ctx); err != nil {
 		return nil, fmt.Errorf("create the accounts: %w", err)
 	}
