@@ -16,26 +16,87 @@ import (
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/grpcbridge"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
-func TestGRPCLibraryCallsBothPorts(t *testing.T) {
-	f := newFixture(t)
+func (f *fixture) startGRPCPort(t *testing.T) net.Addr {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireNoError(t, err)
 	server := f.gateway.NewGRPCServer()
-	defer server.Stop()
+	t.Cleanup(server.Stop)
 	go func() { _ = server.Serve(listener) }()
-	checkGRPCPort(t, f.server.Listener.Addr(), admission.MaxRequestBytes, codes.InvalidArgument)
-	// grpc-go sends its own status for an oversized request before the handler can.
-	checkGRPCPort(t, listener.Addr(), grpcbridge.MaxRequestBytes, codes.ResourceExhausted)
+	return listener.Addr()
+}
+
+func dialWithLibrary(t *testing.T, address net.Addr) *grpc.ClientConn {
+	channel, err := grpc.NewClient("passthrough:///"+address.String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	requireNoError(t, err)
+	t.Cleanup(func() { _ = channel.Close() })
+	return channel
+}
+
+func TestGRPCLibrary(t *testing.T) {
+	f := newFixture(t)
+	channel := dialWithLibrary(t, f.startGRPCPort(t))
+	invokeMethod := func(token, method string, request, response any) codes.Code {
+		ctx := metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer "+token)
+		return status.Code(channel.Invoke(ctx, "/pollard.v1.LedgerService/"+method, request, response))
+	}
+	getTransfer := func(token string) codes.Code {
+		return invokeMethod(token, "GetTransfers", testLookup, new(pollardv1.GetTransfersResponse))
+	}
+	requirePaymentCode := func(token string, expected codes.Code) {
+		t.Helper()
+		code := invokeMethod(token, "CreateTransfers", &pollardv1.CreateTransfersRequest{Transfers: newTransfers(1)}, new(pollardv1.CreateTransfersResponse))
+		operations, options := f.node.takeOperations()
+		if isPaid := len(operations) == 1; code != expected || isPaid != (code == codes.OK) || isPaid && options.Admin != (token == "admin") {
+			t.Fatalf("token %q got code %s and submitted %v with %+v, expected code %s", token, code, operations, options, expected)
+		}
+	}
+	for token, expected := range map[string]codes.Code{
+		"": codes.Unauthenticated, "wrong": codes.Unauthenticated, "transfer": codes.OK, "admin": codes.OK,
+		"read": codes.PermissionDenied, "backup": codes.PermissionDenied, "cluster": codes.PermissionDenied, "token": codes.PermissionDenied,
+	} {
+		requirePaymentCode(token, expected)
+	}
+	for _, method := range []string{"Missing", "SubmitTransfers"} {
+		if code := invokeMethod("admin", method, testLookup, new(pollardv1.GetTransfersResponse)); code != codes.Unimplemented {
+			t.Errorf("%s got code %s, expected Unimplemented", method, code)
+		}
+	}
+
+	code := codes.OK
+	for attempt := 0; attempt < 1000 && code == codes.OK; attempt++ {
+		code = getTransfer("limited")
+	}
+	if otherCode := getTransfer("read"); code != codes.ResourceExhausted || otherCode != codes.OK {
+		t.Errorf("the codes are %s with a rate limit and %s without, expected ResourceExhausted and OK", code, otherCode)
+	}
+	requirePaymentCode("limited", codes.OK)
+
+	f.chain.commit(func(view *chain.View) { view.Config.Tokens = []*wire.TokenConfig{newTestToken("admin", 0, "admin")} })
+	f.node.onLookup.Store(new(f.chain.catchUp))
+	if code := getTransfer("read"); code != codes.Unauthenticated {
+		t.Errorf("a lookup during the revocation got code %s, expected Unauthenticated", code)
+	}
+	requirePaymentCode("transfer", codes.Unauthenticated)
+	requirePaymentCode("admin", codes.OK)
+
+	f.gateway.Drain()
+	requirePaymentCode("admin", codes.Unavailable)
+}
+
+func TestGRPCLibraryCallsBothPorts(t *testing.T) {
+	f := newFixture(t)
+	checkGRPCPort(t, f.server.Listener.Addr(), admission.MaxRequestBytes)
+	checkGRPCPort(t, f.startGRPCPort(t), grpcbridge.MaxRequestBytes)
 	waitUntil(t, "the calls hold no memory", func() bool { return f.getUsedRatio(t, "submissions") == 0 })
 }
 
-func checkGRPCPort(t *testing.T, address net.Addr, maxRequestBytes int, oversizedCode codes.Code) {
-	channel, err := grpc.NewClient("passthrough:///"+address.String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
-	requireNoError(t, err)
-	defer channel.Close()
+func checkGRPCPort(t *testing.T, address net.Addr, maxRequestBytes int) {
+	channel := dialWithLibrary(t, address)
 	ctx := metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer transfer")
 	for _, test := range []struct {
 		expected  codes.Code
@@ -43,7 +104,7 @@ func checkGRPCPort(t *testing.T, address net.Addr, maxRequestBytes int, oversize
 	}{
 		{codes.OK, newTransfers(slices.Repeat([]uint64{1}, 1000)...)},
 		{codes.InvalidArgument, slices.Repeat([]*pollardv1.Transfer{{}}, admission.MaxBatchSize+1)},
-		{oversizedCode, []*pollardv1.Transfer{{Reference: strings.Repeat("x", maxRequestBytes)}}},
+		{codes.InvalidArgument, []*pollardv1.Transfer{{Reference: strings.Repeat("x", maxRequestBytes)}}},
 	} {
 		var response pollardv1.CreateTransfersResponse
 		err := channel.Invoke(ctx, pollardv1connect.LedgerServiceCreateTransfersProcedure, &pollardv1.CreateTransfersRequest{Transfers: test.transfers}, &response)

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"connectrpc.com/connect/v2"
-	"google.golang.org/grpc/codes"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
@@ -53,7 +52,7 @@ func TestSlowNodeRelaysEveryProtocolUntilItRecovers(t *testing.T) {
 	if code, answer := slow.postJSON(t, "transfer", "CreateTransfers", wrapTransfer(keyJSON+`"to": 2, "amount": 1`)); !strings.Contains(answer, "STATUS_FINAL") {
 		t.Errorf("answer is %d %s, expected a final receipt", code, answer)
 	}
-	checkGRPCPort(t, slow.server.Listener.Addr(), admission.MaxRequestBytes, codes.InvalidArgument)
+	checkGRPCPort(t, slow.server.Listener.Addr(), admission.MaxRequestBytes)
 	stream := openStalledStream(t, slow)
 	healthy.node.resume()
 	requireNoError(t, stream.CloseSend())

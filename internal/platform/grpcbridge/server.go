@@ -4,8 +4,11 @@ package grpcbridge
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
+	"io"
 	"log/slog"
 	"path"
 	"runtime/debug"
@@ -22,9 +25,11 @@ import (
 const (
 	// MaxRequestBytes is also the HTTP/2 window of a call, since grpc-go buffers a request before its handler can refuse it.
 	MaxRequestBytes = 64 << 10
-	// maxUnawaitedBytes, one frame, is the largest response that a handler may leave in the connection's queue.
-	maxUnawaitedBytes = 16 << 10
+	// minResponseCapacity is above the capacity up to which grpc-go does not return a buffer to its pool.
+	minResponseCapacity = 1<<10 + 1
 )
+
+var errRequestCount = connect.NewError(connect.CodeUnimplemented, "a unary call needs exactly one uncompressed request")
 
 // rawCodec passes a *mem.BufferSlice through, so that the Connect codec runs with the call's context.
 type rawCodec struct{}
@@ -110,7 +115,7 @@ func convertFromStatus(ctx context.Context, err error) error {
 	return err
 }
 
-// serverCall is a connect.ServerStream. It is also the buffer pool of a large response, by which it learns that
+// serverCall is a connect.ServerStream. It is also the buffer pool of its response, by which it learns that
 // grpc-go has written or discarded that.
 type serverCall struct {
 	mem.NopBufferPool
@@ -124,23 +129,51 @@ func (c *serverCall) Put(*[]byte) { close(c.released) }
 
 func (c *serverCall) SendHeaders() error { return nil }
 
-func (c *serverCall) Receive(message any) error {
-	var data mem.BufferSlice
-	if err := c.stream.RecvMsg(&data); err != nil {
-		return convertFromStatus(c.ctx, err)
-	}
-	return decodeMessage(c.ctx, c.codec, data, message)
+// requestReader is the part of grpc-go's transport stream that RecvMsg reads from. RecvMsg itself would answer an oversized
+// request with resource_exhausted, which tells the caller to retry.
+type requestReader interface {
+	ReadMessageHeader(header []byte) error
+	Read(size int) (mem.BufferSlice, error)
 }
 
-// Send waits until a large response is written. grpc-go queues one of any size, so a caller that reads nothing
+func readRequest(reader requestReader) ([]byte, error) {
+	var header [5]byte // The compression flag and the size.
+	if err := reader.ReadMessageHeader(header[:]); errors.Is(err, io.EOF) || header[0] != 0 {
+		return nil, errRequestCount
+	} else if err != nil {
+		return nil, err
+	}
+	size := binary.BigEndian.Uint32(header[1:])
+	if size > MaxRequestBytes {
+		return nil, connect.Errorf(connect.CodeInvalidArgument, "the request is larger than this port's limit of %d bytes: send it to the API port", MaxRequestBytes)
+	}
+	data, err := reader.Read(int(size))
+	if err != nil {
+		return nil, err
+	}
+	defer data.Free()
+	if err := reader.ReadMessageHeader(header[:]); !errors.Is(err, io.EOF) {
+		return nil, cmp.Or(err, error(errRequestCount))
+	}
+	return data.Materialize(), nil
+}
+
+func (c *serverCall) Receive(message any) error {
+	data, err := readRequest(grpc.ServerTransportStreamFromContext(c.stream.Context()).(requestReader))
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return connect.NewError(connect.CodeInvalidArgument, "the request is truncated")
+	} else if err != nil {
+		return convertFromStatus(c.ctx, err)
+	}
+	return decodeMessage(c.ctx, c.codec, mem.BufferSlice{mem.SliceBuffer(data)}, message)
+}
+
+// Send waits until the response is written. grpc-go queues one of any size, so a caller that reads nothing
 // would otherwise hold memory after the end of its call.
 func (c *serverCall) Send(message any) error {
-	var buffer bytes.Buffer
-	if err := c.codec.MarshalWrite(c.ctx, &buffer, message); err != nil {
+	buffer := bytes.NewBuffer(make([]byte, 0, minResponseCapacity))
+	if err := c.codec.MarshalWrite(c.ctx, buffer, message); err != nil {
 		return err
-	}
-	if buffer.Len() <= maxUnawaitedBytes {
-		return convertFromStatus(c.ctx, c.stream.SendMsg(&mem.BufferSlice{mem.SliceBuffer(buffer.Bytes())}))
 	}
 	c.released = make(chan struct{})
 	if err := c.stream.SendMsg(&mem.BufferSlice{mem.NewBuffer(new(buffer.Bytes()), c)}); err != nil {
