@@ -4,9 +4,13 @@ package connlimit
 import (
 	"container/list"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 )
+
+// maxCandidates limits the unauthenticated connections that are compared to close one.
+const maxCandidates = 1024
 
 // Options configure NewListener.
 type Options struct {
@@ -26,12 +30,26 @@ type listener struct {
 	openCount int
 	// unauthenticated has elements of type *connection, the oldest first.
 	unauthenticated list.List
+	// sources has the source of each unauthenticated connection.
+	sources map[netip.Prefix]*source
 }
 
-// NewListener returns a listener that, for each connection above the limit, closes the oldest one for which
-// MarkAuthenticated was not called. That may be the new one.
+// source is an IPv4 address or an IPv6 /64 network, all of which one host can use.
+type source struct {
+	prefix               netip.Prefix
+	unauthenticatedCount int
+}
+
+func getSourcePrefix(remote net.Addr) netip.Prefix {
+	tcpAddress, _ := remote.(*net.TCPAddr)
+	address := tcpAddress.AddrPort().Addr().Unmap()
+	return netip.PrefixFrom(address, min(address.BitLen(), 64)).Masked()
+}
+
+// NewListener returns a listener that, for each connection above the limit, closes one for which MarkAuthenticated was not
+// called: the oldest of the source that has the most. That may be the new one.
 func NewListener(inner net.Listener, options Options) net.Listener {
-	return &listener{Listener: inner, options: options}
+	return &listener{Listener: inner, options: options, sources: map[netip.Prefix]*source{}}
 }
 
 func (l *listener) Accept() (net.Conn, error) {
@@ -61,16 +79,27 @@ func (l *listener) addConnection(accepted *connection) {
 	defer l.mutex.Unlock()
 	accepted.element = l.unauthenticated.PushBack(accepted)
 	l.openCount++
+	prefix := getSourcePrefix(accepted.RemoteAddr())
+	if l.sources[prefix] == nil {
+		l.sources[prefix] = &source{prefix: prefix}
+	}
+	accepted.source = l.sources[prefix]
+	accepted.source.unauthenticatedCount++
 }
 
 // findExcess returns the next connection to close, or nil.
-func (l *listener) findExcess(limit int) *connection {
+func (l *listener) findExcess(limit int) (excess *connection) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.openCount > limit && l.unauthenticated.Len() > 0 {
-		return l.unauthenticated.Front().Value.(*connection)
+	if l.openCount <= limit {
+		return nil
 	}
-	return nil
+	for element, index := l.unauthenticated.Front(), 0; element != nil && index < maxCandidates; element, index = element.Next(), index+1 {
+		if candidate := element.Value.(*connection); excess == nil || candidate.source.unauthenticatedCount > excess.source.unauthenticatedCount {
+			excess = candidate
+		}
+	}
+	return excess
 }
 
 type connection struct {
@@ -78,7 +107,8 @@ type connection struct {
 	listener        *listener
 	element         *list.Element
 	isAuthenticated atomic.Bool
-	// isUncounted is guarded by the listener's mutex.
+	// The listener's mutex guards the remaining fields. source is nil after unlist.
+	source      *source
 	isUncounted bool
 }
 
@@ -87,6 +117,12 @@ func (c *connection) unlist(stopsCounting bool) {
 	c.listener.mutex.Lock()
 	defer c.listener.mutex.Unlock()
 	c.listener.unauthenticated.Remove(c.element)
+	if c.source != nil {
+		if c.source.unauthenticatedCount--; c.source.unauthenticatedCount == 0 {
+			delete(c.listener.sources, c.source.prefix)
+		}
+		c.source = nil
+	}
 	if stopsCounting && !c.isUncounted {
 		c.isUncounted = true
 		c.listener.openCount--

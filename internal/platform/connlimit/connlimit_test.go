@@ -1,7 +1,9 @@
 package connlimit
 
 import (
+	"fmt"
 	"net"
+	"net/netip"
 	"strings"
 	"testing"
 	"time"
@@ -74,6 +76,35 @@ func TestLoweredLimitAppliesAtTheNextConnection(t *testing.T) {
 	for index, socket := range sockets {
 		if isOpen := socket.SetDeadline(time.Time{}) == nil; isOpen != (index >= 3) {
 			t.Errorf("connection %d has isOpen %t, expected only the last two to be open", index, isOpen)
+		}
+	}
+}
+
+type addressedSocket struct {
+	net.Conn
+	remote net.Addr
+}
+
+func (s addressedSocket) RemoteAddr() net.Addr { return s.remote }
+
+func TestFloodClosesOnlyTheConnectionsOfItsOwnSource(t *testing.T) {
+	for _, floodFormat := range []string{"192.0.2.1:%d", "[2001:db8::%d]:1"} {
+		inner := &pipeListener{}
+		listener := NewListener(inner, Options{GetLimit: func() int { return 4 }})
+		acceptFrom := func(address string) net.Conn {
+			socket, _ := net.Pipe()
+			inner.next = addressedSocket{socket, net.TCPAddrFromAddrPort(netip.MustParseAddrPort(address))}
+			_, _ = listener.Accept()
+			return socket
+		}
+		var caller net.Conn
+		for index := range 100 {
+			if acceptFrom(fmt.Sprintf(floodFormat, index)); index == 10 {
+				caller = acceptFrom("192.0.2.2:1")
+			}
+		}
+		if caller.SetDeadline(time.Time{}) != nil {
+			t.Errorf("a flood from %s closed the connection of another source", floodFormat)
 		}
 	}
 }
