@@ -28,6 +28,9 @@ const (
 	// OwnerFile names the directory's owner, and the cluster version whose formats the directory may hold. A release
 	// that cannot read them refuses the directory instead of treating it as damaged.
 	OwnerFile = "owner.json"
+	// ownerCopyFile replaces an OwnerFile that is damaged beyond recognition. IsSystemEntry covers its name, so a directory
+	// that has nothing else counts as empty.
+	ownerCopyFile = ".owner-copy.json"
 
 	// maxDamagedBytes is the most bytes in which a damaged OwnerFile differs from the expected one. That of
 	// any other owner differs in about 60 bytes of its checksum.
@@ -110,6 +113,7 @@ func Open(directory string, owner Owner) (*Directory, error) {
 		err = checkOwner(directory, content, owner)
 	}
 	if err == nil {
+		_ = updateOwnerCopy(directory) // A full disk must not prevent the start, and the next one tries again.
 		err = syncFileSystem(directory)
 	}
 	if err != nil {
@@ -127,16 +131,34 @@ func RaiseFormatVersion(directory string, owner Owner, formatVersion int) error 
 	if err = cmp.Or(err, json.Unmarshal(content, &record)); err != nil || record.FormatVersion >= formatVersion {
 		return err
 	}
+	// The copy comes first, so that a repair never lowers the version.
+	if err := WriteFile(filepath.Join(directory, ownerCopyFile), encodeOwner(formatVersion, owner)); err != nil {
+		return err
+	}
 	return WriteFile(path, encodeOwner(formatVersion, owner))
 }
 
-// checkOwner rewrites a record of expected whose version is below version.Min, or that is damaged but recognizable.
+func updateOwnerCopy(directory string) error {
+	content, err := os.ReadFile(filepath.Join(directory, OwnerFile))
+	if err != nil || hasOwnerCopy(directory, content) {
+		return err
+	}
+	return WriteFile(filepath.Join(directory, ownerCopyFile), content)
+}
+
+func hasOwnerCopy(directory string, expected []byte) bool {
+	content, err := os.ReadFile(filepath.Join(directory, ownerCopyFile))
+	return err == nil && bytes.Equal(content, expected)
+}
+
+// checkOwner rewrites a record of expected whose version is below version.Min, or that is damaged but recognizable,
+// by itself or by its copy.
 func checkOwner(directory string, content []byte, expected Owner) error {
 	path := filepath.Join(directory, OwnerFile)
 	for formatVersion := version.Min; formatVersion <= version.Max; formatVersion++ {
 		if intact := encodeOwner(formatVersion, expected); bytes.Equal(content, intact) {
 			return nil
-		} else if countDifferentBytes(content, intact) <= maxDamagedBytes {
+		} else if countDifferentBytes(content, intact) <= maxDamagedBytes || !json.Valid(content) && hasOwnerCopy(directory, intact) {
 			return WriteFile(path, intact)
 		}
 	}

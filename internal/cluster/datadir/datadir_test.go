@@ -145,3 +145,26 @@ func TestChainConfigIsLoadedOnlyIfIntact(t *testing.T) {
 		}
 	}
 }
+
+func TestTruncatedOrZeroedRecordIsRepairedForTheOwnerOnly(t *testing.T) {
+	directory, expected := t.TempDir(), encodeOwner(version.Max, testOwner)
+	path := filepath.Join(directory, OwnerFile)
+	lock, err := Open(directory, testOwner)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(RaiseFormatVersion(directory, testOwner, version.Max), lock.Close()); err != nil {
+		t.Fatal(err)
+	}
+	for _, damaged := range [][]byte{nil, expected[:len(expected)/2], make([]byte, len(expected))} {
+		if err := os.WriteFile(path, damaged, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		requireRefusal(t, directory, Owner{"chain", "cluster", "node-2"}, "damaged")
+		lock, err := Open(directory, testOwner)
+		if content, _ := os.ReadFile(path); err != nil || !bytes.Equal(content, expected) {
+			t.Fatalf("the record %q gives error %v and content %q", damaged, err, content)
+		}
+		lock.Close()
+	}
+}
