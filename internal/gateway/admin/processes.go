@@ -55,8 +55,10 @@ func (s *Service) RegisterProcess(ctx context.Context, request *pollardv1.Regist
 				Name: name, Zone: zone, Address: address, Endpoint: request.GetEndpoint(), Draining: isDraining(config, name),
 			})
 		case wire.RoleProver:
+			existing, _ := findMember(config.GetProvers(), "prover", name) // It is nil for a new name.
 			return putMember(&config.Provers, request, &wire.ProverConfig{
 				Name: name, Address: address, PublicKey: request.GetPublicKey(), Shards: request.GetShards(),
+				Stopped: existing.GetStopped() && !request.GetReplace(),
 			})
 		}
 		return connect.Errorf(connect.CodeInvalidArgument, `role %q is unknown, expected "orderer", "node" or "prover"`, request.GetRole())

@@ -17,3 +17,14 @@ func TestLastRunningProverIsNotRevoked(t *testing.T) {
 		}
 	}
 }
+
+func TestStoppedProverCanBeRegisteredAgain(t *testing.T) {
+	m, s := newModel(t, 1, 3, 0, 3)
+	request := &pollardv1.RegisterProcessRequest{Role: "prover", Name: "prover-2", Address: "prover-2:7000", PublicKey: bytes.Repeat([]byte{2}, 32)}
+	requireNoError(t, getError(s.RegisterProcess(t.Context(), request)))
+	m.view.Config.Provers[1].Stopped = true
+	requireNoError(t, getError(s.RegisterProcess(t.Context(), request)))
+	if !m.view.Config.Provers[1].GetStopped() {
+		t.Error("the repeated registration marked the prover as running")
+	}
+}

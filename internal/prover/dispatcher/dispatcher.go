@@ -92,6 +92,8 @@ type Dispatcher struct {
 	nextProbeTick int
 	// nextProposalTick lies ahead while a proposal is pending.
 	nextProposalTick int
+	// proposalDelayTicks grows with each refused change of the same config.
+	proposalDelayTicks int
 	// updateCount counts the demand corrections of this tick.
 	updateCount int
 }

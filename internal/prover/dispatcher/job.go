@@ -36,6 +36,8 @@ type job struct {
 	overtaken []*remoteProver
 	refusers  []*remoteProver
 	refusal   error
+	// refusalTick is the time of the last refusal.
+	refusalTick int
 }
 
 func newJob(record *wire.ProofJobRecord) *job {

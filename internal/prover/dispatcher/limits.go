@@ -24,6 +24,10 @@ const (
 	// they move to a replica that does reach one. That verdict ends jobLossMemoryTicks after the last loss.
 	jobLossTicks       = 200
 	jobLossMemoryTicks = 400
+	// secondProverTicks is how long one prover's refusal waits for another that has left the pool. It covers a restart.
+	secondProverTicks = 1200
+	// maxProposalDelayTicks limits the backoff after a refused change of the pool.
+	maxProposalDelayTicks = 40
 	// probeTicks separates the redundant jobs that measure a slow, idle prover again.
 	probeTicks = 40
 	// reportsPerProof sets the report interval, between one tick and maxReportTicks.

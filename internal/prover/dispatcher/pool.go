@@ -66,7 +66,7 @@ func (d *Dispatcher) replaceProvers() {
 	for _, prover := range d.provers {
 		prover.isReachable = prover.isReachable && slices.Contains(provers, prover)
 	}
-	d.provers = provers
+	d.provers, d.proposalDelayTicks = provers, 0
 }
 
 func (d *Dispatcher) handleReport(prover *remoteProver, report *wire.ProverReport) {
@@ -107,8 +107,13 @@ func (d *Dispatcher) proposePoolChange() {
 		}
 	}
 	change := &wire.ConfigChange{PreviousVersion: d.config.GetVersion(), Config: next}
-	d.options.Propose(&wire.Command{Command: &wire.Command_ConfigChange{ConfigChange: change}}, func(error) {
-		d.options.Loop.Post(func() { d.nextProposalTick = d.ticks + 1 })
+	d.options.Propose(&wire.Command{Command: &wire.Command_ConfigChange{ConfigChange: change}}, func(err error) {
+		d.options.Loop.Post(func() {
+			if d.proposalDelayTicks = min(2*d.proposalDelayTicks+1, maxProposalDelayTicks); err == nil {
+				d.proposalDelayTicks = 0
+			}
+			d.nextProposalTick = d.ticks + max(d.proposalDelayTicks, 1)
+		})
 	})
 }
 

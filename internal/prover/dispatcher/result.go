@@ -33,7 +33,7 @@ func (d *Dispatcher) handleResult(prover *remoteProver, result *wire.ProofResult
 		if !slices.Contains(job.refusers, prover) {
 			d.metrics.failures.WithLabelValues("refused").Inc()
 			d.options.Logger.Error("prover refused a block", "prover", prover.config.GetName(), "reason", outcome.Refusal)
-			job.refusers = append(job.refusers, prover)
+			job.refusers, job.refusalTick = append(job.refusers, prover), d.ticks
 			job.refusal = fmt.Errorf("%s refused the proof: %s", prover.config.GetName(), outcome.Refusal)
 		}
 	default:
@@ -61,7 +61,11 @@ func (d *Dispatcher) resolveFailures(job *job) {
 		}
 		return
 	}
-	hasCandidate := slices.ContainsFunc(d.provers, func(prover *remoteProver) bool { return canProve(prover, job.blocks) })
+	hasCandidate := slices.ContainsFunc(d.provers, func(prover *remoteProver) bool {
+		mayReturn := prover.isStopping && d.ticks-job.refusalTick < secondProverTicks &&
+			prover.config.ServesShard(uint32(job.getShard())) && !slices.Contains(job.refusers, prover)
+		return mayReturn || canProve(prover, job.blocks)
+	})
 	if len(job.refusers) >= refusalQuorum || isIdle && !hasCandidate {
 		d.completeJob(job, Result{Refusal: job.refusal})
 	}

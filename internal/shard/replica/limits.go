@@ -50,6 +50,8 @@ const (
 	// maxRefusals is the number of a replica's consecutive epochs that may end in a refused block before it stops
 	// claiming the shard.
 	maxRefusals = 2
+	// haltTicks, 3 minutes, is the time after which it tries again, since the fault may have been a prover's.
+	haltTicks = 1800
 	// maxEligibleLag is the number of ordered blocks that a candidate may still have to fetch.
 	maxEligibleLag = 4
 	// maxQueuedEntries limits the ordered entries that wait for their bodies.

@@ -60,6 +60,8 @@ type refusal struct {
 	// count such epochs have followed the ordered tip tipNumber.
 	count     int
 	tipNumber block.Number
+	// tick is the time of the last refusal.
+	tick int
 }
 
 func (t *tenure) isLeading() bool { return t.current != nil }
@@ -263,14 +265,15 @@ func (t *tenure) resignForRefusal(refused *leader.Refusal) {
 		t.refusal = refusal{tipNumber: number}
 	}
 	t.refusal.count++
+	t.refusal.tick = t.env.ticks
 	t.refusal.hash, t.refusal.err, t.successor = refused.Hash[:], refused.Err, ""
 	t.env.Metrics.refusedBlocks.Inc()
 	t.env.Logger.Error("block was refused; dropping it and its successors and giving up the epoch", "error", refused.Err, "halted", t.isHalted())
 	t.resign()
 }
 
-// isHalted reports whether this replica's blocks keep being refused. A restart, or a block that
-// another leader gets ordered, ends that.
+// isHalted reports whether this replica's blocks keep being refused. That ends after haltTicks, or with a block that
+// another leader gets ordered.
 func (t *tenure) isHalted() bool {
-	return t.refusal.count >= maxRefusals && t.refusal.tipNumber == t.env.getStatus().Number
+	return t.refusal.count >= maxRefusals && t.env.ticks-t.refusal.tick < haltTicks && t.refusal.tipNumber == t.env.getStatus().Number
 }
