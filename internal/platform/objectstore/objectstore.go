@@ -60,7 +60,7 @@ func Open(location string, stallTimeout time.Duration) (Store, error) {
 	if bucketAndPrefix, isBucket := strings.CutPrefix(normalized, bucketScheme); isBucket {
 		return openBucket(bucketAndPrefix, stallTimeout)
 	}
-	return directoryStore(normalized), nil
+	return newBoundedStore(directoryStore(normalized)), nil
 }
 
 // Normalize returns the String of the store at location. It needs no credentials.
