@@ -41,6 +41,7 @@ func main() {
 			group.Args, group.RunE = cobra.NoArgs, func(command *cobra.Command, _ []string) error { return command.Help() }
 		}
 	}
+	refuseRepeatedFlags(rootCommand)
 	err := rootCommand.ExecuteContext(ctx)
 	if err != nil {
 		rootCommand.PrintErrln("pollard:", err)
