@@ -141,6 +141,9 @@ func (d *daemon) buildHostReport() *wire.HostReport {
 	if err := d.reloadError.Load(); err != nil && *err != nil && d.getActiveVersion() >= version.V4 {
 		report.CredentialError = strings.ToValidUTF8((*err).Error(), "?")
 	}
+	if leaf := d.credentials.GetPublicCertificate().Leaf; d.getActiveVersion() >= version.V4 {
+		report.ApiCertificateLifetimeSeconds = leaf.NotAfter.Unix() - leaf.NotBefore.Unix()
+	}
 	return report
 }
 

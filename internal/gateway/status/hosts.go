@@ -12,9 +12,13 @@ import (
 	"github.com/pollard-pay/pollard/internal/cluster/pki"
 )
 
-const day = 24 * time.Hour
+const (
+	day = 24 * time.Hour
+	// An API certificate of up to maxShortLifetime is a problem in its last quarter. ACME clients renew it before that.
+	maxShortLifetime = 60 * day
+)
 
-// certificateKinds have the same warning periods as the alert rules.
+// certificateKinds have the warning periods of the alert rules.
 var certificateKinds = []struct {
 	file, subject, remedy string
 	warningPeriod         time.Duration
@@ -45,7 +49,11 @@ func (s statusBuilder) addCertificates(now time.Time) {
 			if expiry.Before(now) {
 				verb = "expired"
 			}
-			if event := fmt.Sprint(verb, " on ", expiry.Format(time.DateOnly)); expiry.Sub(now) < kind.warningPeriod {
+			period, lifetime := kind.warningPeriod, time.Duration(s.processes[name].Host.GetApiCertificateLifetimeSeconds())*time.Second
+			if kind.file == pki.PublicIdentityFile && lifetime > 0 && lifetime <= maxShortLifetime {
+				period = lifetime / 4
+			}
+			if event := fmt.Sprint(verb, " on ", expiry.Format(time.DateOnly)); expiry.Sub(now) < period {
 				namesByEvent[event] = append(namesByEvent[event], name)
 			}
 		}

@@ -50,3 +50,16 @@ func TestStatusNamesInvalidCertificateFilesAndAShardWithoutAProver(t *testing.T)
 		t.Errorf("problems are %q, expected %q", status.GetProblems(), expected)
 	}
 }
+
+func TestShortLivedAPICertificateIsAProblemOnlyInItsLastQuarter(t *testing.T) {
+	now := time.Date(2030, 1, 1, 12, 0, 0, 0, time.UTC)
+	for _, test := range []struct{ lifetimeDays, remainingDays, expected int }{{8, 7, 0}, {8, 1, 1}, {45, 15, 0}, {90, 29, 1}, {0, 7, 1}} {
+		status := statusBuilder{GetStatusResponse: &pollardv1.GetStatusResponse{}, processes: map[string]discovery.Process{"a": {Host: &wire.HostReport{
+			CertificateExpiries:           map[string]int64{pki.PublicIdentityFile: now.AddDate(0, 0, test.remainingDays).Unix()},
+			ApiCertificateLifetimeSeconds: int64(test.lifetimeDays) * int64(day.Seconds()),
+		}}}}
+		if status.addCertificates(now); len(status.GetProblems()) != test.expected {
+			t.Errorf("case %+v has the problems %q", test, status.GetProblems())
+		}
+	}
+}

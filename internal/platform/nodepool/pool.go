@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -142,6 +143,12 @@ func (p *Pool) Close() {
 	p.cancel(ErrClosed)
 }
 
+// isNodeAnswer recognizes the errors with which a node says that it does not serve. A proxy's have the same code.
+func isNodeAnswer(err error) bool {
+	answer, isRPCError := errors.AsType[*connect.Error](err)
+	return isRPCError && strings.HasPrefix(answer.Message(), "this node ")
+}
+
 // GetRoutes returns the routing table. While no node is available, the error wraps ErrNoNode. Any other error means that a
 // request that started at startedAt should fail instead of waiting for a node: since then every node has refused the token,
 // or the connection in a pool that never reached one. A timeout is no refusal, since the node may only be slow.
@@ -169,7 +176,7 @@ func (p *Pool) GetRoutes(startedAt time.Time) (*Routes, error) {
 		case p.chainID == "" && err == nil:
 			err = fmt.Errorf("no node is reachable: %w", node.failure)
 			// A proxy without HTTP/2 accepts the connection and then fails in one of many ways.
-			if !p.options.ViaProxy && !errors.Is(err, syscall.ECONNREFUSED) {
+			if !p.options.ViaProxy && !errors.Is(err, syscall.ECONNREFUSED) && !isNodeAnswer(err) {
 				err = fmt.Errorf("%w; if the endpoint is a proxy, set via_proxy in the client configuration or pass --via-proxy", err)
 			}
 		}

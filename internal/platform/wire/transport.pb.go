@@ -241,8 +241,10 @@ type HostReport struct {
 	Duplicates map[string]string `protobuf:"bytes,2,rep,name=duplicates,proto3" json:"duplicates,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Why the credential files cannot be loaded, or empty. Set only from cluster version 4 on.
 	CredentialError string `protobuf:"bytes,3,opt,name=credential_error,json=credentialError,proto3" json:"credential_error,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The validity period of the certificate on the API port. Set only from cluster version 4 on.
+	ApiCertificateLifetimeSeconds int64 `protobuf:"varint,4,opt,name=api_certificate_lifetime_seconds,json=apiCertificateLifetimeSeconds,proto3" json:"api_certificate_lifetime_seconds,omitempty"`
+	unknownFields                 protoimpl.UnknownFields
+	sizeCache                     protoimpl.SizeCache
 }
 
 func (x *HostReport) Reset() {
@@ -294,6 +296,13 @@ func (x *HostReport) GetCredentialError() string {
 		return x.CredentialError
 	}
 	return ""
+}
+
+func (x *HostReport) GetApiCertificateLifetimeSeconds() int64 {
+	if x != nil {
+		return x.ApiCertificateLifetimeSeconds
+	}
+	return 0
 }
 
 // PeerExited is not sent: the transport delivers it in the name of a peer whose address has begun to refuse
@@ -412,14 +421,15 @@ const file_transport_proto_rawDesc = "" +
 	"\x05hello\x18\x02 \x01(\v2\x13.pollard.wire.HelloR\x05hello\x127\n" +
 	"\borderers\x18\x03 \x03(\v2\x1b.pollard.wire.OrdererConfigR\borderers\x12,\n" +
 	"\x04host\x18\x04 \x01(\v2\x18.pollard.wire.HostReportR\x04host\x12\x1b\n" +
-	"\twall_time\x18\x14 \x01(\x03R\bwallTime\"\xee\x02\n" +
+	"\twall_time\x18\x14 \x01(\x03R\bwallTime\"\xb7\x03\n" +
 	"\n" +
 	"HostReport\x12d\n" +
 	"\x14certificate_expiries\x18\x01 \x03(\v21.pollard.wire.HostReport.CertificateExpiriesEntryR\x13certificateExpiries\x12H\n" +
 	"\n" +
 	"duplicates\x18\x02 \x03(\v2(.pollard.wire.HostReport.DuplicatesEntryR\n" +
 	"duplicates\x12)\n" +
-	"\x10credential_error\x18\x03 \x01(\tR\x0fcredentialError\x1aF\n" +
+	"\x10credential_error\x18\x03 \x01(\tR\x0fcredentialError\x12G\n" +
+	" api_certificate_lifetime_seconds\x18\x04 \x01(\x03R\x1dapiCertificateLifetimeSeconds\x1aF\n" +
 	"\x18CertificateExpiriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a=\n" +
