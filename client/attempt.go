@@ -31,6 +31,11 @@ const reasonUnavailable = "unavailable"
 // not show whether it reaches that. It is above the time to a final receipt with 3 s proofs.
 const indirectAttemptTimeout = 10 * time.Second
 
+// computeAttemptTimeout grows with the submission's age, so that an attempt on a slow link gets enough time in the end.
+func (s *Submission) computeAttemptTimeout() time.Duration {
+	return max(indirectAttemptTimeout, 2*time.Since(s.startedAt))
+}
+
 // attempt is one transmission of some of a submission's operations to one node.
 type attempt struct {
 	submission *Submission
@@ -178,8 +183,8 @@ func (a *attempt) sendUnary() {
 	}
 	var receipts []*pollardv1.Receipt
 	deadline := s.deadline
-	if a.isIndirect && time.Until(deadline) > indirectAttemptTimeout {
-		deadline = time.Now().Add(indirectAttemptTimeout)
+	if timeout := s.computeAttemptTimeout(); a.isIndirect && time.Until(deadline) > timeout {
+		deadline = time.Now().Add(timeout)
 	}
 	err := a.target.Submit(deadline, len(a.indexes) == 1, func(ctx context.Context, connection *connect.Client) error {
 		if len(a.indexes) == 1 {

@@ -12,6 +12,9 @@ an outcome or another kind of refusal.
 
 **Failed attempt.** The first fix covered only clients without discovery. One with discovery also sends its first payment to the node that answers first.
 
+The second had a fixed limit. An independent review showed that a unary batch whose upload took 16 s then never got a receipt, so the limit is
+now at least twice the submission's age (`TestSecondAttemptGetsTwiceTheTimeOfAFirstThatTimedOut`).
+
 **Cost.** The client resends a forwarded transfer that takes over 10 s to become final. Each payment that starts at the partitioned node can wait those 10 s.
 
 **Test.** `TestClientWithoutDiscoveryLeavesANodeThatGivesNoOutcome`.
