@@ -135,6 +135,7 @@ func (c *Client) DescribeTransfers(ctx context.Context, keys ...Key) ([]Transfer
 			if err != nil {
 				return nil, err
 			}
+			transfer.WholeHold = transfer.isCaptureWithoutAmount() // A node of the previous release does not set it.
 			record.Transfer = &transfer
 		}
 		records = append(records, record)

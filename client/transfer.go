@@ -140,7 +140,11 @@ func (c *Client) Submit(ctx context.Context, transfers []Transfer, options Submi
 		s.buildRequest = func(indexes []int32) unaryRequest {
 			request := &pollardv1.CreateTransfersRequest{Wait: options.getWait()}
 			for _, index := range indexes {
-				request.Transfers = append(request.Transfers, transfers[index].encode(&pollardv1.Transfer{}))
+				message := transfers[index].encode(&pollardv1.Transfer{})
+				if c.options.Protocol == ProtocolJSON && transfers[index].isCaptureWithoutAmount() {
+					message.WholeHold = nil // JSON implies it, and a node of the previous release refuses the field.
+				}
+				request.Transfers = append(request.Transfers, message)
 			}
 			return newUnaryRequest(service.CreateTransfers, request)
 		}
@@ -168,7 +172,7 @@ func (c *Client) CancelTransfers(ctx context.Context, keys ...Key) ([]Receipt, e
 // checkEncodable finds the faults that would fail a whole request, and with it other callers'
 // transfers, and the one that a node before cluster version 4 would misread. The node validates everything else.
 func (t *Transfer) checkEncodable() error {
-	if t.Kind == KindCapture && t.Amount == 0 && len(t.Credits) == 0 && !t.WholeHold {
+	if t.isCaptureWithoutAmount() && !t.WholeHold {
 		return errors.New("the capture has amount 0 and no credits: use NewFullCapture to capture the whole hold, or NewVoid to capture nothing")
 	}
 	if len(t.Credits) > block.MaxLegs {
@@ -178,6 +182,10 @@ func (t *Transfer) checkEncodable() error {
 		return fmt.Errorf("the expiry %s is not a time in the years 1 to 9999", t.ExpiresAt)
 	}
 	return checkReference(t.Reference)
+}
+
+func (t *Transfer) isCaptureWithoutAmount() bool {
+	return t.Kind == KindCapture && t.Amount == 0 && len(t.Credits) == 0
 }
 
 func checkReference(reference string) error {

@@ -282,3 +282,26 @@ func TestExpiryOutOfRangeIsRefusedAlone(t *testing.T) {
 		t.Errorf("got %v, %v, expected a refusal and a final receipt", receipts, err)
 	}
 }
+
+func TestWholeCaptureWorksWithANodeThatLacksTheField(t *testing.T) {
+	var recorded *pollardv1.Transfer
+	cluster := fakeledger.Start(t, fakeledger.Hooks{
+		Submit: func(_ *fakeledger.Cluster, _ int, transfer *pollardv1.Transfer) answers {
+			if recorded = transfer; transfer.WholeHold != nil {
+				t.Error("the JSON request has wholeHold, expected it to be implied")
+			}
+			return answers{final}
+		},
+		Lookup: func(*pollardv1.TransferKey, *pollardv1.Receipt) *pollardv1.Receipt {
+			return &pollardv1.Receipt{Status: client.StatusFinal, Transfer: recorded}
+		},
+	})
+	ledger := openClient(t, cluster.Config, client.Options{Protocol: client.ProtocolJSON})
+	receipt, err := ledger.Transfer(t.Context(), client.NewFullCapture(client.Key{ID: client.NewID(), From: 1}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if records, err := ledger.DescribeTransfers(t.Context(), receipt.Key()); err != nil || !records[0].Transfer.WholeHold {
+		t.Errorf("got %+v, %v, expected a transfer with WholeHold", records, err)
+	}
+}

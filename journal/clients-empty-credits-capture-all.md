@@ -20,6 +20,6 @@ looked only for a written, non-null `amount`.
 The reason `invalid` at the node: the SDK takes it to mean that every earlier attempt was refused too, which is false around `finish-upgrade`.
 
 **Cost.** Binary clients that capture whole holds, including programs built with the previous SDK, must set the field before
-`finish-upgrade`. `ProtocolJSON` sends a field that a node of the previous release refuses, so upgrade the nodes first.
+`finish-upgrade`. The SDK's JSON leaves the field out, since a node of the previous release fails the whole batch for it.
 
 **Tests.** `TestEmptyCapturePaysNothingAndAResendGetsItsOutcome`, `TestTemporaryRefusalByTheParserKeepsEachPayersOrder`.

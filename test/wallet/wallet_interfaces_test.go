@@ -109,12 +109,15 @@ func buildTransfersRequest(transfers []client.Transfer) map[string]any {
 	var elements []any
 	for _, transfer := range transfers {
 		fields := listTransferFields(transfer, "holdId", "paymentId", "expiresAt")
-		fields["kind"], fields["wholeHold"] = transfer.Kind.String(), transfer.WholeHold
+		fields["kind"] = transfer.Kind.String()
 		credits := []map[string]uint64{}
 		for _, credit := range transfer.Credits {
 			credits = append(credits, map[string]uint64{"to": credit.To, "amount": credit.Amount})
 		}
-		fields["credits"], elements = credits, append(elements, fields)
+		if !transfer.WholeHold {
+			fields["credits"] = credits
+		}
+		elements = append(elements, fields)
 	}
 	return map[string]any{"transfers": elements}
 }
