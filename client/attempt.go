@@ -58,6 +58,7 @@ func (a *attempt) markSent(encode func()) bool {
 	defer s.unlock()
 	a.sent = true
 	for _, index := range a.indexes {
+		s.states[index].wasRateLimited = false
 		// A refusal or drop no longer describes an operation that is in transit again.
 		if receipt := &s.receipts[index]; !s.states[index].ended && (receipt.Status == StatusRefused || receipt.Status == StatusDropped) {
 			receipt.forgetOutcome()
@@ -83,13 +84,18 @@ func (a *attempt) applyReceipt(position int, message *pollardv1.Receipt, last bo
 		return
 	}
 	if state := &s.states[index]; state.ended {
-		state.isTentative = state.isTentative && message.Height == 0
+		if message.Height != 0 {
+			state.tentativeEpoch = 0
+		} else if state.tentativeEpoch != 0 {
+			state.tentativeEpoch = max(state.tentativeEpoch, message.Epoch)
+		}
 		return
 	}
 	if last {
 		a.indexes[position] = answeredIndex
 	}
 	state, receipt := &s.states[index], &s.receipts[index]
+	state.wasRateLimited = message.Reason == reasonRateLimited
 	retryAfter := time.Duration(message.RetryAfterMs) * time.Millisecond
 	switch message.Status {
 	case StatusFinal, StatusRejected:
@@ -98,7 +104,9 @@ func (a *attempt) applyReceipt(position int, message *pollardv1.Receipt, last bo
 		s.reportReceipt(index, true)
 	case StatusAccepted, StatusRejectionPending:
 		receipt.setOutcome(message)
-		state.inDoubt, state.isTentative = state.inDoubt || last, s.options.WaitAccepted
+		if state.inDoubt = state.inDoubt || last; s.options.WaitAccepted {
+			state.tentativeEpoch = message.Epoch
+		}
 		s.reportReceipt(index, s.options.WaitAccepted)
 	case StatusDropped:
 		receipt.setOutcome(message)

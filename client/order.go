@@ -4,6 +4,8 @@ import "slices"
 
 // A node keeps each payer's order within one request. This file keeps it across the attempts of a submission.
 
+const reasonRateLimited = "rate_limited"
+
 // resendRule says what becomes of a payer's queued operations. A greater one takes precedence.
 type resendRule uint8
 
@@ -56,19 +58,25 @@ func (s *Submission) selectResends(queued []int32) (selected []int32) {
 
 // addTentative adds to the ascending indexes of a resend, which are whole groups, their payers' earlier operations that have
 // ended with a pending receipt. If a failover has dropped one, it then still runs first.
+//
+// A rate limit admits a request's first elements, so after its refusal they are added only if their epoch is known to have ended.
 func (s *Submission) addTentative(indexes []int32) []int32 {
 	var completed []int32
-	payers := make(map[uint64]bool)
+	// needsAll has each payer of a later operation in completed.
+	needsAll, epochs := make(map[uint64]bool), s.client.pool.ListEpochs()
 	for end := int32(len(s.states)); end > 0; {
 		first, _ := s.findGroup(end - 1)
 		_, isResent := slices.BinarySearch(indexes, first)
-		group := s.receipts[first:end]
-		if isResent || slices.ContainsFunc(s.states[first:end], func(state operationState) bool { return state.isTentative }) &&
-			slices.ContainsFunc(group, func(member Receipt) bool { return payers[member.From] }) &&
-			!slices.ContainsFunc(group, func(member Receipt) bool { return member.Status == StatusRefused }) {
-			for index := end - 1; index >= first; index-- {
-				completed, payers[s.receipts[index].From] = append(completed, index), true
-			}
+		var mayBeDropped, wasRefused bool
+		for index := first; index < end; index++ {
+			payer, epoch := s.receipts[index].From, s.states[index].tentativeEpoch
+			all, hasLater := needsAll[payer]
+			mayBeDropped = mayBeDropped || epoch != 0 && hasLater && (all || epochs[payer%uint64(len(epochs))] > epoch)
+			wasRefused = wasRefused || s.receipts[index].Status == StatusRefused
+		}
+		for index := end - 1; index >= first && (isResent || mayBeDropped && !wasRefused); index-- {
+			payer := s.receipts[index].From
+			completed, needsAll[payer] = append(completed, index), needsAll[payer] || isResent && !s.states[index].wasRateLimited
 		}
 		end = first
 	}

@@ -2,12 +2,14 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/client"
 	"github.com/pollard-pay/pollard/test/fakeledger"
+	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 func TestResendDoesNotOvertakeAnEarlierTransferOfItsPayer(t *testing.T) {
@@ -53,4 +55,42 @@ func TestResendDoesNotOvertakeAnEarlierTransferOfItsPayer(t *testing.T) {
 			}
 		})
 	}
+}
+
+// listAcceptedAttempts submits the amounts 1 and 2 with WaitAccepted, and returns those that the nodes get. The first is accepted
+// in epoch 7, and the second is rate-limited once.
+func listAcceptedAttempts(t *testing.T, routingEpoch uint64) (amounts []uint64) {
+	cluster := fakeledger.Start(t, fakeledger.Hooks{
+		Route: func(_ int, response *pollardv1.GetRoutingResponse) { response.Shards[1].Epoch = routingEpoch },
+		Submit: func(_ *fakeledger.Cluster, _ int, transfer *pollardv1.Transfer) answers {
+			switch amounts = append(amounts, transfer.Amount); len(amounts) {
+			case 1:
+				return answers{accepted}
+			case 2:
+				return answers{{Status: client.StatusRefused, Reason: "rate_limited", RetryAfterMs: 1}}
+			}
+			return answers{{Status: client.StatusAccepted, Epoch: accepted.Epoch + 1}}
+		},
+	})
+	transfers := []client.Transfer{{From: 1, To: 9, Amount: 1}, {From: 1, To: 9, Amount: 2}}
+	if _, err := openClient(t, cluster.Config, client.Options{}).CreateTransfers(t.Context(), transfers, client.SubmitOptions{WaitAccepted: true}); err != nil {
+		t.Fatal(err)
+	}
+	return amounts
+}
+
+func TestAcceptedTransferUsesTheRateAgainOnlyAfterAFailover(t *testing.T) {
+	for epoch, expected := range map[uint64][]uint64{accepted.Epoch: {1, 2, 2}, accepted.Epoch + 1: {1, 2, 1, 2}} {
+		if amounts := listAcceptedAttempts(t, epoch); !slices.Equal(amounts, expected) {
+			t.Errorf("in epoch %d, sent the amounts %v, expected %v", epoch, amounts, expected)
+		}
+	}
+}
+
+func TestRateLimitedResendKeepsItsOrderThroughAnUnnoticedFailover(t *testing.T) {
+	var err error
+	if amounts := listAcceptedAttempts(t, accepted.Epoch); amounts[2] != 1 {
+		err = errors.New("the later transfer ran first in the new epoch")
+	}
+	knownbug.ExpectFailure(t, "ran first in the new epoch", err)
 }

@@ -79,10 +79,12 @@ type operationState struct {
 	// inDoubt is set once an attempt has ended that may have executed the operation, or still may. A
 	// refusal describes one attempt only, so from then on none is reported.
 	inDoubt bool
-	// isTentative is set if the operation has ended with a pending receipt, until an attempt learns its outcome.
-	isTentative bool
+	// wasRateLimited is set if the newest attempt ended with that refusal.
+	wasRateLimited bool
 	// isLinked is the operation's Transfer.Linked.
 	isLinked bool
+	// tentativeEpoch is that of the newest pending receipt of an operation that has ended with one. It is 0 once that is ordered.
+	tentativeEpoch uint64
 }
 
 var updatesPool = sync.Pool{New: func() any { return new([]Update) }}
