@@ -5,11 +5,15 @@
 **Cause.** The payer's leader refuses a closed payee from its own view of the chain. `CloseAccounts` waited one second for every leader to
 see the closure, and then answered final in any case. A leader that was further behind would still pay the account.
 
-**Fix.** The call waits for all leaders until its deadline. Without every confirmation it answers `STATUS_UNKNOWN`, and a resend waits again.
+**Fix.** A leader whose view is over 10 s stale confirms it with the orderers before it executes. The call waits until all leaders have confirmed the closure, or for
+11 s. At an earlier deadline it answers `STATUS_UNKNOWN`, and a resend to that node continues the wait.
+
+**Failed attempt.** The first fix required every confirmation. An independent review showed that one stopped shard then blocked all closures.
+A refusal by the stale leader failed `TestSlowClusterRefusesNothingDuringAShortOrderingOutage`.
 
 **Rejected.** Confirming the height for each payment would add a round trip to the orderers to all of them.
 
-**Cost.** While any shard has no leader, no closure gets its final receipt from that call. Lookups, reads and the feed show the closure as
+**Cost.** While any shard has no leader, a closure's final receipt takes 11 s. Lookups, reads and the feed show the closure as
 soon as it is ordered, so they do not give this guarantee.
 
-**Test.** `TestClosureIsFinalOnlyOnceEveryLeaderHasSeenIt`.
+**Tests.** `TestStaleLeaderExecutesOnlyAfterAConfirmation`, `TestClosureIsFinalOnlyOnceEveryLeaderHasSeenIt`.

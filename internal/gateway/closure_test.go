@@ -3,10 +3,12 @@ package gateway
 import (
 	"context"
 	"testing"
+	"time"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/gateway/submission"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/ordering/client"
 	"github.com/pollard-pay/pollard/internal/shard/query"
 )
 
@@ -29,9 +31,13 @@ func (n *lookupNode) Lookup(lookups []receipt.Lookup, _ query.Options, done func
 func TestClosureIsFinalOnlyOnceEveryLeaderHasSeenIt(t *testing.T) {
 	for status, expected := range map[receipt.Status]string{receipt.StatusUnknown: "UNKNOWN", receipt.StatusNotFound: "FINAL"} {
 		runSubmissionCall(t, &lookupNode{firstShardStatus: status}, func(ctx context.Context, t *testing.T, service *submission.Service) {
-			response, err := service.CloseAccounts(ctx, &pollardv1.CloseAccountsRequest{Changes: []*pollardv1.FreezeChange{{Id: testID, Account: 1}}})
-			requireNoError(t, err)
-			requireOutcomes(t, response.GetReceipts(), expected)
+			// The third call follows the end of a silent leader's lease.
+			for _, outcome := range []string{expected, expected, "FINAL"} {
+				response, err := service.CloseAccounts(ctx, &pollardv1.CloseAccountsRequest{Changes: []*pollardv1.FreezeChange{{Id: testID, Account: 1}}})
+				requireNoError(t, err)
+				requireOutcomes(t, response.GetReceipts(), outcome)
+				time.Sleep(client.MaxStaleness)
+			}
 		})
 	}
 }

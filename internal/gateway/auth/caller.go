@@ -9,12 +9,13 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/gateway/backend"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/client"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 // MaxTokenStaleness is how long a node that is cut off from the orderers goes on submitting. It could still
 // reach the shards' leaders, and would not see a token's revocation.
-const MaxTokenStaleness = 10 * time.Second
+const MaxTokenStaleness = client.MaxStaleness
 
 // ErrInterrupted ends a call that may have had an effect: "unauthenticated" would state that it had none.
 var ErrInterrupted = connect.NewError(connect.CodeUnavailable, "the token was revoked or expired during the call, which may have had an effect")

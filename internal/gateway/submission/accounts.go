@@ -2,7 +2,6 @@ package submission
 
 import (
 	"context"
-	"crypto/rand"
 	"slices"
 	"sync"
 
@@ -103,7 +102,13 @@ func (s *Service) SetAccountLimits(ctx context.Context, request *pollardv1.SetAc
 func (s *Service) CloseAccounts(ctx context.Context, request *pollardv1.CloseAccountsRequest) (*pollardv1.CloseAccountsResponse, error) {
 	receipts, err := runBatch(ctx, s, "changes", request.GetChanges(), request.GetWait(), convert.NewChangeParser(block.KindCloseAccount))
 	isFinal := func(answer *pollardv1.Receipt) bool { return answer.GetStatus() == pollardv1.Status_STATUS_FINAL }
-	if slices.ContainsFunc(receipts, isFinal) && !s.waitForLeaders(ctx) {
+	var height block.Height
+	for _, answer := range receipts {
+		if isFinal(answer) {
+			height = max(height, block.Height(answer.GetHeight()))
+		}
+	}
+	if height != 0 && !s.waitForLeaders(ctx, height) {
 		// A leader that has not seen a closure would still pay the account.
 		for index, answer := range receipts {
 			if isFinal(answer) {
@@ -115,20 +120,4 @@ func (s *Service) CloseAccounts(ctx context.Context, request *pollardv1.CloseAcc
 		}
 	}
 	return &pollardv1.CloseAccountsResponse{Receipts: receipts}, err
-}
-
-// waitForLeaders reports whether every shard's leader has seen what is ordered now, before the caller's deadline. Only
-// such a leader answers the lookup of an unused ID.
-func (s *Service) waitForLeaders(ctx context.Context) bool {
-	lookups := make([]receipt.Lookup, s.ledger.ShardCount)
-	for index := range lookups {
-		lookups[index].Key.From = block.AccountID(index + 1)
-		rand.Read(lookups[index].Key.ID[:])
-	}
-	for _, outcome := range s.lookUpOutcomes(ctx, lookups, defaultSubmitTimeout) {
-		if outcome.Status == receipt.StatusUnknown {
-			return false
-		}
-	}
-	return true
 }

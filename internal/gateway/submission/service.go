@@ -26,6 +26,7 @@ type Service struct {
 	draining       context.Context
 	refusalCounts  *prometheus.CounterVec
 	submittedCount prometheus.Counter
+	leases         leaseTracker
 }
 
 // NewService returns the service of one node. Open streams end with the cause of draining.

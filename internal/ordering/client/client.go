@@ -148,6 +148,9 @@ func (c *Client) View() *chain.View { return c.view.Load() }
 // Health returns the state of the connection to the orderers.
 func (c *Client) Health() Health { return *c.health.Load() }
 
+// MaxStaleness is the result of GetStaleness above which a gateway takes no operation, and a leader executes none unconfirmed.
+const MaxStaleness = 10 * time.Second
+
 // GetStaleness returns the age of the oldest change that View may lack. Unlike Health, it includes pauses and follows no adaptive timeout.
 func (c *Client) GetStaleness() time.Duration {
 	confirmedAt := c.confirmedAt.Load()

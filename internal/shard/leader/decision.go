@@ -100,7 +100,7 @@ func (e *executor) admitOperation(current *call, index int, waiting *request) (r
 		result = e.admission.checkAccounts(operation, current.Forward)
 	}
 	switch {
-	case result.cause == CauseUnknownAccount && !isConfirmed:
+	case !isConfirmed && (result.cause == CauseUnknownAccount || result.cause == CauseNone && e.env.IsViewStale):
 		return receipt.Receipt{}, needsConfirmation
 	case result.cause != CauseNone:
 		return e.refuseOperation(current, index, result), decided

@@ -51,6 +51,8 @@ type Conditions struct {
 	StepDelay     detector.StepDelay
 
 	AreDisksLow, IsChainDown, AreProversCongested bool
+	// IsViewStale means that View may lack a closure whose caller has its final receipt.
+	IsViewStale bool
 }
 
 // Ready lists the effects of the calls since the last TakeReady.

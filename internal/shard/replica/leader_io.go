@@ -9,6 +9,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/ledger/state"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/ordering/client"
 	"github.com/pollard-pay/pollard/internal/platform/detector"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/prover/dispatcher"
@@ -44,6 +45,7 @@ func (t *tenure) updateConditions(l *leader.Leader) {
 		View: env.view, Inbox: env.inbox, Voters: env.voters, Learners: env.learners,
 		ProofSlowdown: provers.Slowdown, AreProversCongested: provers.CongestedShards[env.Shard],
 		AreDisksLow: env.areDisksLow(), IsChainDown: env.chainOutageTicks >= env.getTimeoutTicks(chainOutageTicks, chainOutageSteps),
+		IsViewStale: env.Chain.GetStaleness() > client.MaxStaleness,
 		// A block's save is the first step to show that the disks have become slow.
 		StepDelay: max(env.Chain.GetStepDelay(), detector.NewStepDelay(t.storage.saveLatency.Get())),
 	}
