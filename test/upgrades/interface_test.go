@@ -21,8 +21,8 @@ var deterministicFields = []string{
 	"status", "reason", "kind", "from", "to", "account", "counterparty", "amount", "balance", "held", "available", "frozen", "reference", "supply", "role",
 }
 
-// timingFields are empty unless the machine is busy.
-var timingFields = []string{"/problems", "/refusal_reasons"}
+// timingFieldPattern matches the fields that are empty unless the machine is busy, or other tests fill its disk.
+var timingFieldPattern = regexp.MustCompile(`^/(problems|refusal_reasons|nodes/\d+/disk_full_in)$`)
 
 // documentedCommands run in this order, with --json.
 var documentedCommands = []string{
@@ -73,7 +73,7 @@ func requireCompatibleJSON(t *testing.T, name, earlier, current string) {
 
 func listDifferences(path string, earlier, current any) (differences []string) {
 	mismatch := []string{fmt.Sprintf("%s is %#v, but was %#v", path, current, earlier)}
-	if slices.Contains(timingFields, path) {
+	if timingFieldPattern.MatchString(path) {
 		return nil
 	}
 	if earlier != nil && reflect.TypeOf(earlier) != reflect.TypeOf(current) {
