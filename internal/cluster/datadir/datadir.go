@@ -113,7 +113,7 @@ func Open(directory string, owner Owner) (*Directory, error) {
 		err = checkOwner(directory, content, owner)
 	}
 	if err == nil {
-		_ = updateOwnerCopy(directory) // A full disk must not prevent the start, and the next one tries again.
+		_ = updateOwnerCopy(directory, owner) // A full disk must not prevent the start, and the next one tries again.
 		err = syncFileSystem(directory)
 	}
 	if err != nil {
@@ -138,9 +138,10 @@ func RaiseFormatVersion(directory string, owner Owner, formatVersion int) error 
 	return WriteFile(path, encodeOwner(formatVersion, owner))
 }
 
-func updateOwnerCopy(directory string) error {
+// updateOwnerCopy writes no copy before cluster version 4.
+func updateOwnerCopy(directory string, owner Owner) error {
 	content, err := os.ReadFile(filepath.Join(directory, OwnerFile))
-	if err != nil || hasOwnerCopy(directory, content) {
+	if err != nil || bytes.Equal(content, encodeOwner(version.V4-1, owner)) || hasOwnerCopy(directory, content) {
 		return err
 	}
 	return WriteFile(filepath.Join(directory, ownerCopyFile), content)
