@@ -6,7 +6,8 @@ call then made all five move everything to `damaged`, and the ledger stopped for
 **Cause.** Any failed read of the chain discarded the log, the checkpoint and all intact records, and the node passed its query from one orderer to the next. A second
 reset deleted the first `damaged`.
 
-**A first attempt** added a scrub and ignored short read errors. It kept the reset, so the scrub could itself have emptied the orderers on which damage had built up.
+**A first attempt** added a scrub and ignored short read errors. It kept the reset, and an independent review showed that the scrub alone then emptied all
+five during 25 s of read errors. It also took two short outages for a lasting one; a failed read is now repeated until it succeeds (`TestTwoShortReadOutagesAreNoDamage`).
 
 **Fix.** Damage in the chain database moves only that database aside. The orderer keeps its log, and copies the records from its peers. Until it has them all, it
 serves the readable records of the damaged database to peers that are copying too. `damaged` is replaced only after the orderer has recovered.

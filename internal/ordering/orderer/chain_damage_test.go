@@ -200,3 +200,22 @@ func TestOrderersThatAllStartDuringReadErrorsResume(t *testing.T) {
 	c.RunFor(3 * time.Second)
 	knownbug.ExpectFailure(t, "the orderers are unavailable", c.proposeCommand(c.nodes[0], c.buildBlock(c.nodes[0], validProof)))
 }
+
+func TestTwoShortReadOutagesAreNoDamage(t *testing.T) {
+	t.Parallel()
+	c, _ := startCheckpointedCluster(t)
+	c.orderBlocks(40)
+	c.RunFor(2 * time.Second)
+	host := c.orderers[0]
+	c.restartWithDisk(host, host.disk.Clone())
+	c.waitForConvergence()
+	// The heights are in different blocks of the table, so neither is cached.
+	for _, height := range []uint64{1, 30} {
+		host.readError = syscall.EIO
+		host.orderer.HandleMessage(wire.Peer{Name: "node-1", Role: wire.RoleNode}, &wire.ChainQuery{From: height, MaxHeight: height, Limit: 1})
+		c.AfterFunc(time.Second, func() { host.readError = nil })
+		if c.RunUntil(7*time.Second, func() bool { return host.orderer.Status().GetRole() == "recovering" }) {
+			t.Fatalf("%s has moved its chain aside after a short error at height %d", host.name, height)
+		}
+	}
+}

@@ -145,7 +145,10 @@ func (c *chainStore) runQuery(query *wire.ChainQuery, done func(*wire.ChainReply
 		var err error
 		c.loop.Go(func() { reply, err = c.storage.Query(query) }, func() {
 			if c.runningQueryCount--; err != nil {
-				c.handleReadError(err)
+				c.handleReadError(err, func() error {
+					_, err := c.storage.Query(query)
+					return err
+				})
 				reply = &wire.ChainReply{RequestId: query.GetRequestId(), Error: err.Error()}
 			}
 			done(reply)
@@ -154,7 +157,7 @@ func (c *chainStore) runQuery(query *wire.ChainQuery, done func(*wire.ChainReply
 }
 
 // handleReadError starts the repair that cause calls for. A lack of descriptors or memory needs none.
-func (c *chainStore) handleReadError(cause error) {
+func (c *chainStore) handleReadError(cause error, repeatRead func() error) {
 	switch {
 	case errors.Is(cause, storage.ErrGap):
 		c.restartCopy(cause)
@@ -162,6 +165,8 @@ func (c *chainStore) handleReadError(cause error) {
 		c.logger.Warn("a read of the stored chain has failed", "error", cause)
 	case !c.isTransientReadError(cause):
 		c.fail(cause)
+	default:
+		c.retryRead(repeatRead)
 	}
 }
 

@@ -20,6 +20,7 @@ const (
 type readErrorFilter struct {
 	// damageTick is 0 before the first error.
 	damageTick, lastErrorTick int
+	isRetrying                bool
 }
 
 // isTransientReadError records cause, and reports whether it is an EIO that has not lasted yet.
@@ -34,4 +35,22 @@ func (e *environment) isTransientReadError(cause error) bool {
 	}
 	filter.lastErrorTick = e.tickCount
 	return e.tickCount < filter.damageTick
+}
+
+// retryRead repeats one failed read at a time. Its success shows that the errors so far were transient.
+func (c *chainStore) retryRead(read func() error) {
+	if c.readErrors.isRetrying {
+		return
+	}
+	c.readErrors.isRetrying = true
+	c.loop.AfterFunc(backgroundTicks*tickInterval, func() {
+		var err error
+		c.loop.Go(func() { err = read() }, func() {
+			if c.readErrors.isRetrying = false; err == nil {
+				c.readErrors.damageTick = 0
+			} else {
+				c.handleReadError(err, read)
+			}
+		})
+	})
 }

@@ -48,7 +48,10 @@ func (s *scrubber) tick() {
 	s.loop.Go(func() { next, err = s.records.storage.VerifyRecords(first, scrubRecords) }, func() {
 		s.isReading, s.dueTick = false, s.tickCount+backgroundTicks
 		if err != nil {
-			s.records.handleReadError(err)
+			s.records.handleReadError(err, func() error {
+				_, err := s.records.storage.VerifyRecords(first, scrubRecords)
+				return err
+			})
 		} else if s.nextHeight = next; next == 0 {
 			s.dueTick += scrubPauseTicks
 		}
