@@ -85,7 +85,17 @@ func (r *reader) startRead(request *readRequest, class workpool.Class, timeout t
 	}
 	if r.storage.store == nil {
 		done(fmt.Errorf("%s has no open store of shard %d", r.env.Name, r.env.Shard))
-	} else if request.job = r.storage.startRead(class, request.caller, timeout, read, done); request.job == nil {
+		return
+	}
+	// Another replica can answer the request, so a lack of resources leaves the store open.
+	var err error
+	request.job = r.storage.startRead(class, request.caller, timeout, func(source *store.Store) error {
+		if err = read(source); isResourceError(err) {
+			return nil
+		}
+		return err
+	}, func(error) { done(err) })
+	if request.job == nil {
 		done(fmt.Errorf("%s has %d queued reads of this caller", r.env.Name, workpool.MaxQueuedJobs))
 	}
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -27,7 +28,7 @@ type repairer struct {
 	isFresh bool
 	// copyTicks is the duration of the last copy, and locationTick the end of that or of the last read of the location.
 	copyTicks, locationTick int
-	// retryTick is the earliest start of a copy after one has lacked disk space.
+	// retryTick is the earliest start of a copy after one has lacked disk space, file descriptors or memory.
 	retryTick int
 }
 
@@ -96,7 +97,7 @@ func (r *repairer) listCopySources() []string {
 
 // maybeStart reports whether it has started a copy, or waits for the node's other copies.
 func (r *repairer) maybeStart() bool {
-	if r.isCopying() || r.storage.isChanging || r.env.ticks < r.retryTick || r.storage.store != nil && !r.prefersCopy() {
+	if r.isCopying() || r.storage.isChanging || r.env.ticks < r.retryTick || isResourceError(r.storage.damage) || r.storage.store != nil && !r.prefersCopy() {
 		return false
 	}
 	candidates := r.listCopySources()
@@ -172,7 +173,7 @@ func (r *repairer) handleChunk(chunk *wire.StoreChunk) {
 		}
 		err = current.installer.Append(chunk.GetFileName(), chunk.GetData())
 	}, func() {
-		if err != nil {
+		if err != nil && !isResourceError(err) {
 			env.Loop.Fail(fmt.Errorf("write the copy of shard %d: %w", env.Shard, err))
 			return
 		}
@@ -183,8 +184,8 @@ func (r *repairer) handleChunk(chunk *wire.StoreChunk) {
 		}
 		switch {
 		case env.isClosed:
-		case spaceErr != nil:
-			env.Logger.Error("postponed the copy of a peer's store", "error", spaceErr)
+		case spaceErr != nil || err != nil:
+			env.Logger.Error("postponed the copy of a peer's store", "error", errors.Join(spaceErr, err))
 			r.retryTick = env.ticks + copyRetryTicks
 			r.abort(false)
 		case cursor.fileIndex < chunk.GetFileCount() || r.storage.isChanging:

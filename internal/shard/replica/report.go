@@ -56,6 +56,8 @@ func (r *Replica) describeState() string {
 func (r *Replica) describeProblem(summary leader.Summary) string {
 	env, current := r.env, r.tenure.current
 	switch {
+	case isResourceError(r.storage.damage):
+		return fmt.Sprintf("the store is closed, because the process lacks file descriptors or memory: %v", r.storage.damage)
 	case r.storage.damage != nil:
 		return fmt.Sprintf("the store is damaged and needs a peer's copy: %v", r.storage.damage)
 	case r.tenure.isHalted():

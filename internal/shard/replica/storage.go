@@ -91,26 +91,38 @@ func (s *storage) close(done func()) {
 	}
 }
 
-// handleError closes the store with the id if err reports damage, and stops the process otherwise. The damaged
-// directory stays until a complete copy replaces it.
+// isResourceError reports whether err is a lack of file descriptors or kernel memory, which says nothing about the files.
+func isResourceError(err error) bool {
+	return !errors.Is(err, store.ErrCorrupt) && (errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM))
+}
+
+// handleError closes the store with the id if err reports damage or a lack of resources, and stops the process otherwise.
+// A damaged directory stays until a complete copy replaces it.
 func (s *storage) handleError(id uint64, err error) {
-	if id != s.id {
+	switch {
+	case id != s.id:
 		return
-	}
-	if errors.Is(err, store.ErrCorrupt) {
+	case errors.Is(err, store.ErrCorrupt):
 		s.env.Metrics.damagedStores.Inc()
 		s.env.Logger.Error("replica is damaged and will be copied from a peer", "error", err)
-	} else {
+	case isResourceError(err):
+		s.env.Logger.Error("closing the store until the process has file descriptors and memory again", "error", err)
+	default:
 		s.env.Loop.Fail(fmt.Errorf("store of shard %d: %w", s.env.Shard, err))
 	}
 	s.damage, s.damageNumber, s.damageTick = err, s.env.getStatus().Number, s.env.ticks
 	s.close(func() {})
 }
 
-// maybeReopen opens a store again that an I/O error has closed. The error may have passed, and each read verifies its data.
+// maybeReopen opens a store again that an I/O error or a lack of resources has closed. The error may have passed, and
+// each read verifies its data.
 func (s *storage) maybeReopen() {
-	if !s.isChanging && errors.Is(s.damage, store.ErrCorrupt) && errors.Is(s.damage, syscall.EIO) && s.env.ticks-s.damageTick >= reopenTicks {
+	switch {
+	case s.isChanging || s.env.ticks-s.damageTick < reopenTicks:
+	case errors.Is(s.damage, store.ErrCorrupt) && errors.Is(s.damage, syscall.EIO):
 		s.env.Logger.Warn("no peer can supply a copy; opening the store again after an I/O error", "error", s.damage)
+		fallthrough
+	case isResourceError(s.damage):
 		s.open(func() error { return nil })
 	}
 }
