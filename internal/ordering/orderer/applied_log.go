@@ -1,6 +1,8 @@
 package orderer
 
 import (
+	"time"
+
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
@@ -28,11 +30,28 @@ type appliedLog struct {
 	// minByteCount overrides the limits. It follows the size of the last snapshot that was sent, so that its recipient
 	// finds the entries that were applied during the download. Otherwise it could download snapshots without end.
 	minByteCount int
+	// Tuning.RetainedEntries does not apply before catchUpEndTick. Over a slow link, even the round trips for a small
+	// snapshot can outlast that many entries.
+	catchUpEndTick int
 }
 
-func (l *appliedLog) appendEntry(entry appliedEntry, tuning Tuning) {
+// catchUpTicks covers the round trips from a node's last request for a chunk to its next subscription.
+const catchUpTicks = int(16 * time.Second / tickInterval)
+
+// startCatchUp records that a node has to download a snapshot, because its next entry is gone.
+func (l *appliedLog) startCatchUp(tick int) { l.catchUpEndTick = tick + catchUpTicks }
+
+// extendCatchUp records that a download goes on.
+func (l *appliedLog) extendCatchUp(tick int) {
+	if tick < l.catchUpEndTick {
+		l.startCatchUp(tick)
+	}
+}
+
+func (l *appliedLog) appendEntry(entry appliedEntry, tuning Tuning, tick int) {
 	l.entries, l.byteCount = append(l.entries, entry), l.byteCount+entry.size
-	for len(l.entries) > 1 && l.byteCount > l.minByteCount && (len(l.entries) > tuning.RetainedEntries || l.byteCount > tuning.RetainedBytes) {
+	limitsEntries := tick >= l.catchUpEndTick
+	for len(l.entries) > 1 && l.byteCount > l.minByteCount && (limitsEntries && len(l.entries) > tuning.RetainedEntries || l.byteCount > tuning.RetainedBytes) {
 		l.previousIndex, l.byteCount = l.previousIndex+1, l.byteCount-l.entries[0].size
 		l.entries[0], l.entries = appliedEntry{}, l.entries[1:]
 	}

@@ -199,7 +199,7 @@ func (a *applier) applyEntry(p *preparation) {
 	a.history.appendEntry(appliedEntry{
 		term: p.entry.GetTerm(), events: events, config: a.state.Config, chainHash: a.state.ChainHash,
 		proposer: p.proposal.GetProposer(), result: buildResult(&p.proposal, err), size: estimateMemory(events) + len(p.entry.GetData()),
-	}, a.tuning)
+	}, a.tuning, a.tickCount)
 	a.listener.handleAppliedEntry(&p.proposal, events, len(p.entry.GetData()))
 }
 

@@ -30,6 +30,7 @@ type snapshotServer struct {
 // handleRequest continues an upload or, if mayStart, starts one.
 func (s *snapshotServer) handleRequest(from wire.Peer, request *wire.ChainSnapshotRequest, mayStart bool) {
 	if data, exists := s.uploads.Renew(from.Name, request.GetDownloadId()); exists {
+		s.applier.history.extendCatchUp(s.tickCount)
 		s.sendChunk(from.Name, request, *data)
 		return
 	}

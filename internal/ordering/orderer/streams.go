@@ -106,6 +106,7 @@ func (s *streamServer) sendUpdates() {
 func (s *streamServer) sendUpdatesTo(subscriber *subscription) {
 	applied, history := s.applier.position, &s.applier.history
 	if subscriber.sentIndex < history.previousIndex {
+		history.startCatchUp(s.tickCount)
 		s.network.SendBulk(subscriber.node, &wire.StreamUpdate{PreviousIndex: subscriber.sentIndex, Commit: applied, IsCompacted: true})
 		return
 	}
