@@ -277,7 +277,7 @@ func (m *model) applyEffects(entry *block.Entry, operation *block.Operation) err
 	case block.KindTransfer, block.KindRefund:
 		legs = []block.Leg{{To: operation.To, Amount: operation.Amount}}
 	case block.KindSetLimits:
-		m.updateAccount(operation.From, func(payer *modelAccount) { payer.setLimits(details.Limits) })
+		m.updateAccount(operation.From, func(payer *modelAccount) { payer.setLimits(details.Limits, entry.Header.Format) })
 	case block.KindCloseAccount:
 		m.updateAccount(operation.From, func(payer *modelAccount) { payer.closed = true })
 	case block.KindHold:
@@ -309,12 +309,14 @@ func (m *model) applyEffects(entry *block.Entry, operation *block.Operation) err
 	return nil
 }
 
-func (a *modelAccount) setLimits(change block.LimitChange) {
+func (a *modelAccount) setLimits(change block.LimitChange, format block.Format) {
 	if change.SetsOverdraft {
 		a.overdraftLimit = change.Overdraft
 	}
 	if change.SetsDailyDebit && change.DailyDebit == block.NoLimit {
-		a.hasDailyLimit, a.dailyLimit, a.dailyDebits, a.debitDay = false, 0, 0, 0
+		if a.hasDailyLimit, a.dailyLimit = false, 0; format >= block.Format4 {
+			a.dailyDebits, a.debitDay = 0, 0
+		}
 	} else if change.SetsDailyDebit {
 		a.hasDailyLimit, a.dailyLimit = true, change.DailyDebit
 	}

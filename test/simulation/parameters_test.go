@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
@@ -32,6 +33,8 @@ type parameters struct {
 	areProversPinned  bool
 	proofTime         time.Duration
 	maxBlocksPerProof uint32
+	// activeVersion is the cluster version, or 0 for version.Max.
+	activeVersion uint32
 
 	callInterval       time.Duration
 	timeOrderedIDShare float64
@@ -102,7 +105,7 @@ func (p *parameters) newGenesisState(id block.ShardID) *state.State {
 }
 
 func (p *parameters) newGenesis() *wire.Genesis {
-	config := &wire.Config{Version: 1, ActiveVersion: version.Max, MaxBlocksPerProof: p.maxBlocksPerProof}
+	config := &wire.Config{Version: 1, ActiveVersion: cmp.Or(p.activeVersion, version.Max), MaxBlocksPerProof: p.maxBlocksPerProof}
 	setProofTime(config, p.proofTime)
 	if p.hasLocation {
 		config.History = &wire.HistoryConfig{Location: locationName, RetentionMicros: uint64(p.localRetention.Microseconds())}

@@ -9,6 +9,8 @@ import (
 	"runtime/debug"
 	"slices"
 	"testing"
+
+	"github.com/pollard-pay/pollard/internal/platform/version"
 )
 
 var (
@@ -35,11 +37,12 @@ func getLogOutput() io.Writer {
 	return nil
 }
 
-func runSeed(t *testing.T, seed uint64) (s *simulation) {
+func runSeed(t *testing.T, seed uint64, overrides ...func(*parameters)) (s *simulation) {
+	testName := t.Name()
 	t.Run(fmt.Sprint(seed), func(t *testing.T) {
-		s = newSimulation(seed, getLogOutput())
+		s = newSimulation(seed, getLogOutput(), overrides...)
 		if err := s.run(s.runRandomRounds); err != nil {
-			t.Errorf("seed %d: %v\nreplay: go test ./test/simulation -run TestSeeds -seed %d -seeds 1 -log", seed, err, seed)
+			t.Errorf("seed %d: %v\nreplay: go test ./test/simulation -run %s -seed %d -seeds 1 -log", seed, err, testName, seed)
 		}
 	})
 	return s
@@ -56,6 +59,13 @@ func TestSeeds(t *testing.T) {
 		for _, path := range slices.Sorted(maps.Keys(seedCounts)) {
 			fmt.Printf("path\t%d\t%s\n", seedCounts[path], path)
 		}
+	}
+}
+
+// An upgraded cluster runs in the previous version until finish-upgrade. The third seed has a history location.
+func TestPreviousClusterVersion(t *testing.T) {
+	for offset := range (*seedCount + 3) / 4 {
+		runSeed(t, *firstSeed+offset, func(p *parameters) { p.activeVersion = version.Max - 1 })
 	}
 }
 

@@ -33,3 +33,35 @@ func TestIdleClusterForgetsASlowdownThatHasEnded(t *testing.T) {
 		})
 	}
 }
+
+// The fault suite cannot limit latency or know the cap in force, since its own machine may be slow.
+func TestLatencyAndBacklogCapReturnAfterASlowdown(t *testing.T) {
+	const maxLatency, normalBacklogCap = 6 * time.Second, 26
+	runSlowdownCases(t, func(t *testing.T, s *simulation, current slowdownCase) {
+		s.requireRecovery()
+		s.setSlowdown(current.slowdown)
+		s.submitPayments(10 * time.Second)
+		s.setSlowdown(slowdown{})
+		s.requireRecovery()
+		if result := s.awaitPayments(s.submitPayments(3 * time.Second)); len(result.failureCounts) > 0 || result.maxLatency > maxLatency {
+			t.Errorf("the payments ended with %+v, expected each to be ordered within %v", result, maxLatency)
+		}
+		s.runFor(adaptationTime)
+		initial, resume := s.nodes[0].node.Ordering().View(), s.pause(s.provers...)
+		defer resume()
+		measureBacklogs := func() []uint32 {
+			s.submitPayments(15 * time.Second)
+			blockCounts := make([]uint32, s.shardCount)
+			for _, report := range s.collectReports() {
+				blockCounts[report.GetShard()] += report.GetUnorderedBlocks()
+				if expected := initial.Shards[report.GetShard()].Epoch; report.GetEpoch() != uint64(expected) {
+					t.Errorf("a replica reports {%v}, expected epoch %d", report, expected)
+				}
+			}
+			return blockCounts
+		}
+		if first, second := measureBacklogs(), measureBacklogs(); !slices.Equal(first, second) || slices.Min(first) == 0 || slices.Max(first) > normalBacklogCap {
+			t.Errorf("the backlogs are %v and then %v blocks, expected constant ones of 1 to %d", first, second, normalBacklogCap)
+		}
+	})
+}

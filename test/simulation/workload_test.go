@@ -92,16 +92,26 @@ func (s *simulation) beginCall(target *machine) invocation {
 	return invocation{node: target.name, startTime: s.Now(), knownHeight: s.observeNodes()}
 }
 
+// maxTasksBeforeAnswer limits how late a loop that is short of CPU answers a timeout, in multiples of slowdown.maxTaskTime.
+const maxTasksBeforeAnswer = 200
+
 // requireAnswer fails the simulation unless isAnswered holds after timeout, on a node that kept running.
 func (s *simulation) requireAnswer(target *machine, call invocation, timeout time.Duration, isAnswered func() bool) {
-	pauseCount := target.pauseCount
-	// A loop that is short of CPU runs its timers late.
-	if target.process.IsPaused() || s.slowdown.maxTaskTime > 0 {
+	process, pauseCount, initialTaskTime := target.process, target.pauseCount, s.slowdown.maxTaskTime
+	if process.IsPaused() {
 		return
 	}
-	target.process.AfterFunc(time.Duration(float64(timeout+5*time.Millisecond)/target.process.ClockRate), func() {
-		if target.pauseCount == pauseCount && s.slowdown.maxTaskTime == 0 && !isAnswered() {
-			s.failf("%v has no answer after its timeout of %v", call, timeout)
+	process.AfterFunc(time.Duration(float64(timeout+5*time.Millisecond)/process.ClockRate), func() {
+		queueDelay := maxTasksBeforeAnswer * max(initialTaskTime, s.slowdown.maxTaskTime)
+		checkAnswer := func() {
+			if target.pauseCount == pauseCount && !isAnswered() {
+				s.failf("%v has no answer %v after its timeout of %v", call, queueDelay, timeout)
+			}
+		}
+		if queueDelay == 0 {
+			checkAnswer()
+		} else {
+			process.AfterFunc(queueDelay, checkAnswer)
 		}
 	})
 }
