@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -18,12 +19,14 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
 	api "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/cluster/config"
 	"github.com/pollard-pay/pollard/test/harness"
+	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 // waitForHealthChecks returns once a load balancer sends calls to exactly readyNodes.
@@ -32,13 +35,20 @@ type waitForHealthChecks func(readyNodes ...string)
 // loadBalancerStarter takes replacements for adaptConfiguration.
 type loadBalancerStarter func(c *testCluster, address string, replacements ...string) waitForHealthChecks
 
+// On a slow machine, every check with the shipped timeouts could fail. HAProxy's handshakes have the shorter of inter and
+// timeout connect, and the answer has timeout check.
+var (
+	longHAProxyTimeouts = []string{"inter 60ms", "inter 1s", "timeout connect 500ms", "timeout connect 1s", "timeout check 100ms", "timeout check 1s"}
+	longNginxTimeouts   = []string{" 250ms", " 1s"}
+)
+
 // failNodesBehind makes one node unusable at a time behind a load balancer from deploy/. A client that never
 // retries must then get a series of final receipts, which is long enough for each node to have its turn.
-func failNodesBehind(startLoadBalancer loadBalancerStarter) func(*testCluster) {
+func failNodesBehind(startLoadBalancer loadBalancerStarter, longTimeouts []string) func(*testCluster) {
 	return func(c *testCluster) {
-		c.requireSingleDelivery(startLoadBalancer)
+		c.requireSingleDelivery(startLoadBalancer, longTimeouts)
 		address := c.findFreeAddress()
-		waitForReadyNodes := startLoadBalancer(c, address)
+		waitForReadyNodes := startLoadBalancer(c, address, longTimeouts...)
 		for _, injectFault := range []func(...string){c.killProcesses, c.pauseProcesses, c.isolateProcesses} {
 			waitForReadyNodes("node-1", "node-2", "node-3")
 			injectFault("node-2")
@@ -46,6 +56,7 @@ func failNodesBehind(startLoadBalancer loadBalancerStarter) func(*testCluster) {
 			c.waitUntil(func() error { return c.payThroughLoadBalancer(address, 3*zoneCount) })
 			c.healCluster()
 		}
+		c.checkShippedTimeouts(startLoadBalancer)
 	}
 }
 
@@ -79,11 +90,11 @@ func (c *testCluster) startFakeNodes(handler http.Handler) (replacements []strin
 
 // requireSingleDelivery requires each failed call to reach exactly one node. A second node could refuse a transfer
 // that the first has executed, and no node would be left for other callers if failed calls counted against them.
-func (c *testCluster) requireSingleDelivery(startLoadBalancer loadBalancerStarter) {
+func (c *testCluster) requireSingleDelivery(startLoadBalancer loadBalancerStarter, longTimeouts []string) {
 	var deliveryCount atomic.Int32
 	address, plainClient := c.findFreeAddress(), c.newPlainClient()
 	defer plainClient.CloseIdleConnections()
-	startLoadBalancer(c, address, c.startFakeNodes(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	fakeNodes := c.startFakeNodes(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.Method != http.MethodPost {
 			return
 		}
@@ -96,7 +107,8 @@ func (c *testCluster) requireSingleDelivery(startLoadBalancer loadBalancerStarte
 			panic(http.ErrAbortHandler)
 		}
 		writer.WriteHeader(status)
-	}))...)("node-1", "node-2", "node-3")
+	}))
+	startLoadBalancer(c, address, slices.Concat(fakeNodes, longTimeouts)...)("node-1", "node-2", "node-3")
 	sendCall := func(outcome string) error {
 		response, err := plainClient.Post("https://"+address+"/"+outcome, "application/json", strings.NewReader("{}"))
 		if err != nil {
@@ -113,6 +125,38 @@ func (c *testCluster) requireSingleDelivery(startLoadBalancer loadBalancerStarte
 			}
 		}
 	}
+}
+
+// checkShippedTimeouts requires a call to pass with unchanged timeouts. It should also pass once all nodes are slow.
+func (c *testCluster) checkShippedTimeouts(startLoadBalancer loadBalancerStarter) {
+	const slowAnswerTime = 500 * time.Millisecond
+	var isSlow atomic.Bool
+	address, plainClient := c.findFreeAddress(), c.newPlainClient()
+	defer plainClient.CloseIdleConnections()
+	startLoadBalancer(c, address, c.startFakeNodes(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/slow" {
+			isSlow.Store(true)
+		}
+		if isSlow.Load() {
+			time.Sleep(slowAnswerTime)
+		}
+	}))...)
+	sendCall := func(path string) error {
+		response, err := plainClient.Post("https://"+address+path, "application/json", strings.NewReader("{}"))
+		if err != nil {
+			return fmt.Errorf("a call has no answer: %w", err)
+		}
+		if response.Body.Close(); response.StatusCode != http.StatusOK {
+			return fmt.Errorf("a call has status %d, expected 200", response.StatusCode)
+		}
+		return nil
+	}
+	c.waitUntil(func() error { return sendCall("/fast") })
+	knownbug.ExpectIntermittentFailure(c.t, `^a call has (no answer|status 50[234])`, errors.Join(sendCall("/slow"), sendCall("/slow")))
+	c.waitUntil(func() error {
+		isSlow.Store(false)
+		return sendCall("/fast")
+	})
 }
 
 func (c *testCluster) payThroughLoadBalancer(address string, transferCount int) error {
@@ -137,9 +181,7 @@ func (c *testCluster) payThroughLoadBalancer(address string, transferCount int) 
 
 func startHAProxy(c *testCluster, address string, replacements ...string) waitForHealthChecks {
 	statsAddress := c.findFreeAddress()
-	// On a slow machine, every check could fail: the handshakes have the shorter of inter and timeout connect, and the answer has timeout check.
 	c.startServer("haproxy", "-f", c.adaptConfiguration("haproxy/haproxy.cfg", append(replacements, ":8443", address,
-		"inter 60ms", "inter 1s", "timeout connect 500ms", "timeout connect 1s", "timeout check 100ms", "timeout check 1s",
 		"maxconn 10000", "maxconn 100\nstats socket "+statsAddress)...))
 	readyPattern := regexp.MustCompile(`(?m)^ready_nodes,(node-\d),.*,UP,.*,L7OK,`)
 	return func(readyNodes ...string) {
@@ -170,7 +212,7 @@ func startNginx(c *testCluster, address string, replacements ...string) waitForH
 	directory, err := os.MkdirTemp("", "nginx")
 	harness.RequireNoError(c.t, err)
 	c.t.Cleanup(func() { os.RemoveAll(directory) })
-	included := c.adaptConfiguration("nginx/pollard.conf", append(replacements, "8443", address, "/run/", directory+"/", " 250ms", " 1s")...)
+	included := c.adaptConfiguration("nginx/pollard.conf", append(replacements, "8443", address, "/run/", directory+"/")...)
 	main := "daemon off; master_process off; pid nginx.pid; events {} http { access_log off; include " + included + ";"
 	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 		main += " " + kind + "_temp_path temporary;"

@@ -81,8 +81,8 @@ var scenarios = []scenario{
 	{name: "EmptyDisksWithExpiry", injectFaults: afterExpiry(failLeaderDisks(prepareEmptyDisk)), hasLocation: true},
 
 	// These need a series of calls without a refusal or a timeout, so no shard may wait for a worker.
-	{name: "HAProxy", injectFaults: failNodesBehind(startHAProxy), workersPerProver: 3},
-	{name: "Nginx", injectFaults: failNodesBehind(startNginx), workersPerProver: 3},
+	{name: "HAProxy", injectFaults: failNodesBehind(startHAProxy, longHAProxyTimeouts), workersPerProver: 3},
+	{name: "Nginx", injectFaults: failNodesBehind(startNginx, longNginxTimeouts), workersPerProver: 3},
 
 	{name: "SlowProver", injectFaults: throttleProver},
 	{name: "SlowPinnedProver", injectFaults: throttleProver, hasPinnedProvers: true},

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -30,6 +31,24 @@ func (w *Workload) SubmitTransfer(ctx context.Context, node int, wait api.Wait, 
 		return &api.Receipt{Id: transfer.Id, From: transfer.From}, err
 	}
 	return receipts[0], nil
+}
+
+// LookUpOldestPayments requires one recorded call to settle up to a page of payments that are known to be ordered.
+func (w *Workload) LookUpOldestPayments(ctx context.Context) error {
+	w.mutex.Lock()
+	page := slices.Clone(w.payments[:min(len(w.payments), pageSize)])
+	w.mutex.Unlock()
+	receipts, err := w.lookUpTransfers(ctx, w.drawNode(), page)
+	unknownCount := len(page)
+	for _, receipt := range receipts {
+		if isOrdered(receipt.Status) {
+			unknownCount--
+		}
+	}
+	if unknownCount > 0 {
+		return fmt.Errorf("one lookup left %d of %d ordered payments unsettled (error: %v)", unknownCount, len(page), err)
+	}
+	return nil
 }
 
 // recordFirstPayment pays on a stream before the clients start, so that its credit is alone in an outbox segment.
