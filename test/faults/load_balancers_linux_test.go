@@ -213,7 +213,7 @@ func startNginx(c *testCluster, address string, replacements ...string) waitForH
 	harness.RequireNoError(c.t, err)
 	c.t.Cleanup(func() { os.RemoveAll(directory) })
 	included := c.adaptConfiguration("nginx/pollard.conf", append(replacements, "8443", address, "/run/", directory+"/")...)
-	main := "daemon off; master_process off; pid nginx.pid; events {} http { access_log off; include " + included + ";"
+	main := "daemon off; master_process off; pid nginx.pid; events {} http { access_log off; map_hash_bucket_size 256; include " + included + ";"
 	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 		main += " " + kind + "_temp_path temporary;"
 	}

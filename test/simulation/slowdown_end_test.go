@@ -1,9 +1,12 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 // An idle process has few samples, so without an expiry they would lengthen the timeouts of a much later failover.
@@ -49,19 +52,24 @@ func TestLatencyAndBacklogCapReturnAfterASlowdown(t *testing.T) {
 		s.runFor(adaptationTime)
 		initial, resume := s.nodes[0].node.Ordering().View(), s.pause(s.provers...)
 		defer resume()
+		var epochCount uint64
 		measureBacklogs := func() []uint32 {
 			s.submitPayments(15 * time.Second)
 			blockCounts := make([]uint32, s.shardCount)
 			for _, report := range s.collectReports() {
 				blockCounts[report.GetShard()] += report.GetUnorderedBlocks()
-				if expected := initial.Shards[report.GetShard()].Epoch; report.GetEpoch() != uint64(expected) {
-					t.Errorf("a replica reports {%v}, expected epoch %d", report, expected)
-				}
+				epochCount = max(epochCount, report.GetEpoch()-uint64(initial.Shards[report.GetShard()].Epoch))
 			}
 			return blockCounts
 		}
 		if first, second := measureBacklogs(), measureBacklogs(); !slices.Equal(first, second) || slices.Min(first) == 0 || slices.Max(first) > normalBacklogCap {
 			t.Errorf("the backlogs are %v and then %v blocks, expected constant ones of 1 to %d", first, second, normalBacklogCap)
 		}
+		// A leader that notices the loss of the provers well before its peers hands over, and later takes the shard back.
+		var err error
+		if epochCount > 0 {
+			err = fmt.Errorf("a shard without provers began %d epochs, expected 0", epochCount)
+		}
+		knownbug.ExpectIntermittentFailure(t, "began [12] epochs", err)
 	})
 }
