@@ -65,11 +65,12 @@ func TestLatencyAndBacklogCapReturnAfterASlowdown(t *testing.T) {
 		if first, second := measureBacklogs(), measureBacklogs(); !slices.Equal(first, second) || slices.Min(first) == 0 || slices.Max(first) > normalBacklogCap {
 			t.Errorf("the backlogs are %v and then %v blocks, expected constant ones of 1 to %d", first, second, normalBacklogCap)
 		}
-		// A leader that notices the loss of the provers well before its peers hands over, and later takes the shard back.
+		// A leader that notices the loss of the provers well before its peers hands over. The shard can pass through both
+		// other replicas and back.
 		var err error
 		if epochCount > 0 {
 			err = fmt.Errorf("a shard without provers began %d epochs, expected 0", epochCount)
 		}
-		knownbug.ExpectIntermittentFailure(t, "began [12] epochs", err)
+		knownbug.ExpectIntermittentFailure(t, "began [1-4] epochs", err)
 	})
 }
