@@ -6,7 +6,7 @@ replicas reached each other. With three replicas it did the same when only the l
 **Cause.** A follower trusts a leader whose heartbeats arrive, and the leader never checked that its blocks reach a majority.
 
 **Fix.** A leader hands over once one block has lacked a majority for 3 s, or 20 step delays, and another replica has been fit to lead for all that time.
-So nothing moves when all are slow, or just as the followers return from an outage. The old leader then ranks last for 30 s.
+So nothing moves when all are slow, or just as the followers return from an outage. Links of low bandwidth needed [a further fix](review-core-slow-links-drop-blocks.md). The old leader then ranks last for 30 s.
 
 If the leader's large packets are lost, a handover alone hangs too: the successor gave up the epoch for lack of an adopted block, and its next claim
 adopted that block again. After the second such epoch it now publishes the block as one that no claim should adopt. No message changes.

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/query"
@@ -40,6 +41,56 @@ func TestLeaderThatCannotReplicateIsReplaced(t *testing.T) {
 		s.nodes[0].disk.IsLow = true
 		s.requireLastReceipts(updates, receipt.StatusFinal, receipt.RefusalNone)
 	})
+}
+
+// startSlowBlock submits a batch to shard 0 whose block needs several stall timeouts to reach any follower.
+func (s *scenario) startSlowBlock() []receipt.Update {
+	transfers := make([]block.Operation, 200)
+	for index := range transfers {
+		transfers[index] = s.newTransfer(2, 4)
+	}
+	// The batch enters at the leader, so that only the block crosses the slow links.
+	updates := make([]receipt.Update, len(transfers))
+	s.nodes[0].node.Submit(transfers, receipt.Options{Wait: receipt.WaitOutcome, Timeout: time.Hour}, func(received []receipt.Update) {
+		for _, update := range received {
+			updates[update.Index] = update
+		}
+	})
+	s.network.RateLimitedRole = wire.RoleNode
+	for _, m := range s.nodes {
+		s.network.BulkRates[m.name] = 500
+	}
+	return updates
+}
+
+func (s *scenario) requireEpoch(expected uint64) {
+	s.t.Helper()
+	var epoch uint64
+	s.nodes[2].node.GetReplicaReports(time.Second, func(reports []*wire.ReplicaReport) {
+		for _, report := range reports {
+			if report.GetShard() == 0 {
+				epoch = max(epoch, report.GetEpoch())
+			}
+		}
+	})
+	if s.runFor(2 * time.Second); epoch != expected {
+		s.t.Errorf("shard 0 is in epoch %d, expected %d", epoch, expected)
+	}
+}
+
+func TestEquallySlowLinksMoveNoLeader(t *testing.T) {
+	s := startScenario(t)
+	s.requireLastReceipts(s.startSlowBlock(), receipt.StatusFinal, receipt.RefusalNone)
+	s.requireEpoch(1)
+}
+
+func TestHandoverOnSlowLinksDropsNoBlock(t *testing.T) {
+	s := startScenario(t)
+	updates := s.startSlowBlock()
+	s.runFor(500 * time.Millisecond)
+	s.nodes[0].disk.IsLow = true
+	s.requireLastReceipts(updates, receipt.StatusFinal, receipt.RefusalNone)
+	s.requireEpoch(2)
 }
 
 func TestShardReturnsAfterReadErrorsOnAllReplicas(t *testing.T) {

@@ -34,6 +34,8 @@ type directNetwork struct {
 func (n directNetwork) Send(to string, message proto.Message)     { n.handlers[to](n.self, message) }
 func (n directNetwork) SendBulk(to string, message proto.Message) { n.Send(to, message) }
 
+func (directNetwork) GetBulkProgress(string) wire.BulkProgress { return wire.BulkProgress{} }
+
 // shardLoad builds the blocks of one shard. Each consumes the shard's whole inbox.
 type shardLoad struct {
 	shard  block.ShardID

@@ -25,6 +25,8 @@ type Disk struct {
 	IsFull bool
 	// ReadError, if set, is the result of each ReadAt of a file.
 	ReadError error
+	// ListError, if set, is the result of each List of a directory.
+	ListError error
 	// BeforeWrite, if set, is called before each operation that changes or syncs the disk. The operation
 	// fails if it returns an error or kills the process.
 	BeforeWrite func(operation errorfs.Op) error
@@ -42,6 +44,9 @@ func (d *Disk) Mount(process *Process) vfs.FS {
 		if process.checkDiskAccess(operation.Path); operation.Kind.ReadOrWrite() == errorfs.OpIsRead {
 			if operation.Kind == errorfs.OpFileReadAt {
 				return d.ReadError
+			}
+			if operation.Kind == errorfs.OpList {
+				return d.ListError
 			}
 			return nil
 		}

@@ -31,6 +31,8 @@ type Network struct {
 	GetLinkDelay func(from, to string) time.Duration
 	// BulkRates limits the bytes a second of bulk messages that the named process receives. They queue without a limit.
 	BulkRates map[string]int
+	// RateLimitedRole, if set, restricts BulkRates to the senders with that role.
+	RateLimitedRole wire.Role
 	// Filter, if set, sees every message that is sent, and drops it by returning false.
 	Filter func(from wire.Peer, to string, message proto.Message) bool
 
@@ -115,6 +117,14 @@ func (e *Endpoint) Send(to string, message proto.Message) { e.send(to, message, 
 // SendBulk implements wire.Network.
 func (e *Endpoint) SendBulk(to string, message proto.Message) { e.send(to, message, true) }
 
+// GetBulkProgress implements wire.Network. A connection progresses while a message is in flight on it.
+func (e *Endpoint) GetBulkProgress(name string) wire.BulkProgress {
+	isInFlight := func(from, to string) bool {
+		return e.network.lastArrivals[connection{link{from, to}, true}] > e.network.scheduler.now
+	}
+	return wire.BulkProgress{IsSending: isInFlight(e.peer.Name, name), IsReceiving: isInFlight(name, e.peer.Name)}
+}
+
 func (e *Endpoint) send(to string, message proto.Message, isBulk bool) {
 	if e.process.isStopped {
 		return
@@ -142,7 +152,7 @@ func (e *Endpoint) send(to string, message proto.Message, isBulk bool) {
 	if network.MaxStallTime > 0 && scheduler.now+latency > network.lastArrivals[route] {
 		latency += scheduler.DrawDuration(0, network.MaxStallTime)
 	}
-	if rate := network.BulkRates[to]; isBulk && rate > 0 {
+	if rate := network.BulkRates[to]; isBulk && rate > 0 && (network.RateLimitedRole == "" || network.RateLimitedRole == e.peer.Role) {
 		network.idleTimes[to] = max(network.idleTimes[to], scheduler.now) + time.Duration(len(encoded))*time.Second/time.Duration(rate)
 		latency += network.idleTimes[to] - scheduler.now
 	}

@@ -23,6 +23,9 @@ const frameHeaderBytes = 8
 // maxRetainedBufferBytes is the largest buffer that a connection keeps between frames.
 const maxRetainedBufferBytes = 4 << 20
 
+// minBulkFrameBytes exceeds the payload of a control message. A receiver cannot tell the two connections apart.
+const minBulkFrameBytes = 32 << 10
+
 var errMalformedFrame = errors.New("malformed frame")
 
 type typeRegistry struct {
@@ -45,6 +48,8 @@ var getTypeRegistry = sync.OnceValue(func() typeRegistry {
 	return registry
 })
 
+var getBlockBodyID = sync.OnceValue(func() uint32 { return getTypeRegistry().ids[proto.MessageName(&wire.BlockBody{})] })
+
 func appendFrame(buffer []byte, message proto.Message) ([]byte, error) {
 	id, exists := getTypeRegistry().ids[proto.MessageName(message)]
 	if !exists {
@@ -63,6 +68,8 @@ type frameReader struct {
 	source  io.Reader
 	header  [frameHeaderBytes]byte
 	payload []byte
+	// bulkReads, if set, records each read of a block body or of a payload above minBulkFrameBytes.
+	bulkReads *progressTracker
 }
 
 // readMessage returns the next message. It skips pings, and the types that only a later release knows.
@@ -79,7 +86,11 @@ func (r *frameReader) readMessage() (proto.Message, error) {
 			r.payload = nil
 		}
 		r.payload = slices.Grow(r.payload[:0], int(length))[:length]
-		if _, err := io.ReadFull(r.source, r.payload); err != nil {
+		source := r.source
+		if r.bulkReads != nil && (length > minBulkFrameBytes || id == getBlockBodyID()) {
+			source = io.TeeReader(source, r.bulkReads)
+		}
+		if _, err := io.ReadFull(source, r.payload); err != nil {
 			return nil, err
 		}
 		if messageType := getTypeRegistry().types[id]; messageType != nil {

@@ -75,6 +75,7 @@ func (t *Transport) authenticate(ctx context.Context, socket net.Conn) (inbound 
 func (t *Transport) deliverMessages(inbound inboundConnection, handler wire.Handler) error {
 	sender, address := inbound.sender, inbound.hello.GetAdvertiseAddress()
 	source := t.getPeer(sender.Name)
+	inbound.frames.bulkReads = &source.bulkReads
 	addresses := &source.addresses
 	if t.checkRevocation(sender) == nil {
 		addresses.setAdvertised(address)

@@ -31,6 +31,8 @@ type outboundQueue struct {
 	backoff        timeoutBackoff
 	peerScheduling schedulingDelay
 	dialer         dialer
+	// acknowledgements show that the peer reads the connection.
+	acknowledgements progressTracker
 	// reached is nil unless the connection is open and has received a Hello.
 	reached atomic.Pointer[reachedInstance]
 	// These belong to run. A handshake sets them all, and peerRole stays until the peer's exit is reported.
@@ -306,6 +308,7 @@ func (q *outboundQueue) readAcknowledgements(target *peer, connection net.Conn, 
 		for _, value := range buffer[:count] {
 			q.peerScheduling.decodeAcknowledgement(value)
 		}
+		q.acknowledgements.recordProgress()
 		q.backoff.noteAcknowledgement(time.Since(start))
 	}
 }

@@ -104,6 +104,7 @@ type peer struct {
 	// lastError ended the last outbound connection. It is nil once one works.
 	lastError atomic.Pointer[error]
 	duplicate atomic.Pointer[duplicateRecord]
+	bulkReads progressTracker
 }
 
 // New returns a transport that can send. It receives once Serve has been called.

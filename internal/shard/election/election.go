@@ -48,7 +48,8 @@ type Input struct {
 	Voters []peers.Member
 	// IsStopping means that the process is about to exit.
 	IsStopping bool
-	// UnreplicatedTicks is how long one block of this leader has been the oldest that lacks a majority of copies.
+	// UnreplicatedTicks is how long one block of this leader has been the oldest that lacks a majority of copies,
+	// less the time in which it was in transit to a majority.
 	UnreplicatedTicks int
 	// IsChainElecting means that no claim can be ordered now, so the absence of one says nothing about a better candidate.
 	IsChainElecting bool

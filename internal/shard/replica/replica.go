@@ -189,6 +189,7 @@ func (r *Replica) handleMemberMessage(from string, message proto.Message) {
 		r.supplier.handleBodyRequest(from, message)
 	case *wire.BodyProbe:
 		if message.GetIsReply() {
+			r.tenure.handleProbeReply(from, message)
 			r.committer.bodies.handleProbeReply(message)
 			r.committer.advance()
 		} else {

@@ -1,17 +1,15 @@
 package replica
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
-	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/leader"
 	"github.com/pollard-pay/pollard/internal/shard/peers"
 )
 
 // tenure is this replica's hold on the shard's epoch: it loads the leader when the chain grants one, and resigns for a
-// successor or after a refused block. leader_io.go carries out the leader's effects.
+// successor or after a refused block. adoption.go fetches the adopted blocks, and leader_io.go carries out the leader's effects.
 type tenure struct {
 	env     *environment
 	storage *storage
@@ -41,10 +39,14 @@ type term struct {
 	// leader is nil until the standby has reached the last adopted block. isStarting is set while it is being created.
 	leader     *leader.Leader
 	isStarting bool
-	// missingCount adopted blocks have been missing since waitTick, and were last requested at requestTick.
-	missingCount          int
-	requestTick, waitTick int
-	// unreplicatedNumber, if not 0, has been the oldest block without a majority of copies for unreplicatedTicks.
+	// missingCount adopted blocks have been missing since waitTick, and were last requested at requestTick. missingTicks
+	// excludes the time in which they may have been in transit.
+	missingCount, missingTicks int
+	requestTick, waitTick      int
+	// answeredPeers have returned a probe, so whatever they sent for the first request has arrived.
+	answeredPeers []string
+	// unreplicatedNumber, if not 0, is the oldest block without a majority of copies. It has not been in transit to a
+	// majority for unreplicatedTicks in total.
 	unreplicatedNumber block.Number
 	unreplicatedTicks  int
 	// drainTick is the tick at which the leader stopped executing for a handover, or 0.
@@ -125,42 +127,6 @@ func (t *tenure) load() {
 	}
 }
 
-// collectAdopted passes the adopted blocks that are at hand to the standby. It returns the others' hashes.
-func (t *tenure) collectAdopted() (missing [][]byte) {
-	for _, id := range t.env.getStatus().Adopted {
-		switch cached := t.cache.findByHeader(id.Hash); {
-		case cached == nil:
-			missing = append(missing, id.Hash[:])
-		case missing == nil:
-			t.standby.queueBlock(queuedBlock{header: cached.header, body: cached.body, isAdopted: true})
-		}
-	}
-	if current := t.current; len(missing) != current.missingCount {
-		current.missingCount, current.waitTick = len(missing), t.env.ticks
-	}
-	return missing
-}
-
-func (t *tenure) requestAdopted(missing [][]byte) {
-	switch current := t.current; {
-	case t.env.ticks-current.waitTick > t.env.getTimeoutTicks(adoptionTicks, adoptionSteps):
-		t.env.Logger.Warn("no reachable replica has an adopted block; giving up the epoch", "missing_blocks", len(missing))
-		// The block's only holder may be connected and still unable to send it, so that each claim would adopt it again.
-		if bytes.Equal(t.missingHash, missing[0]) {
-			t.refusal.hash = missing[0]
-		}
-		t.missingHash = missing[0]
-		t.resign()
-	case current.requestTick == 0 || t.env.ticks-current.requestTick >= t.env.getTimeoutTicks(resendTicks, 1):
-		current.requestTick = t.env.ticks
-		for _, member := range t.env.listPeers() {
-			if member.IsConnected {
-				t.env.Network.Send(member.Name, &wire.AdoptedBlockRequest{Shard: uint32(t.env.Shard), HeaderHashes: missing})
-			}
-		}
-	}
-}
-
 // startLeader indexes the adopted blocks off the loop. Until then the replica answers no forward and no lookup of an
 // unordered operation, since it does not know their IDs.
 func (t *tenure) startLeader(replayed *replay) {
@@ -194,14 +160,23 @@ func (t *tenure) releaseBlock(entry *block.Entry, body []byte) *block.Body {
 }
 
 func (t *tenure) tick() {
+	t.tickAdoption()
 	t.load()
 	t.step(t.current, (*leader.Leader).Tick)
 	if l := t.getLeader(); l != nil {
-		t.current.unreplicatedTicks++
+		// Progress does not reset the count, since a link that loses large packets works briefly after each reconnection.
+		if !t.env.hasMajority(t.isReceivingCopies) {
+			t.current.unreplicatedTicks++
+		}
 		if number := l.FindUnreplicated(); number == 0 || number != t.current.unreplicatedNumber {
 			t.current.unreplicatedNumber, t.current.unreplicatedTicks = number, 0
 		}
 	}
+}
+
+// isReceivingCopies reports whether this leader's bodies reach member, however slowly, and member can save them.
+func (t *tenure) isReceivingCopies(member *peers.Member) bool {
+	return member.Name == t.env.Name || member.IsConnected && member.Status.GetEligible() && t.env.Network.GetBulkProgress(member.Name).IsSending
 }
 
 func (t *tenure) getUnreplicatedTicks() int {

@@ -18,6 +18,8 @@ import (
 // forwardRecorder is a network that keeps the ID of each forward.
 type forwardRecorder struct{ ids []uint64 }
 
+func (*forwardRecorder) GetBulkProgress(string) wire.BulkProgress { return wire.BulkProgress{} }
+
 func (*forwardRecorder) Send(string, proto.Message) {}
 func (f *forwardRecorder) SendBulk(_ string, message proto.Message) {
 	f.ids = append(f.ids, message.(*wire.ForwardRequest).GetId())
