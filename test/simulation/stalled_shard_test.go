@@ -94,19 +94,26 @@ func TestHandoverOnSlowLinksDropsNoBlock(t *testing.T) {
 }
 
 func TestShardReturnsAfterReadErrorsOnAllReplicas(t *testing.T) {
+	t.Run("files", func(t *testing.T) { requireRecoveryFromReadErrors(t, nil) })
+	t.Run("directories", func(t *testing.T) { requireRecoveryFromReadErrors(t, syscall.EIO) })
+	t.Run("directory checksums", func(t *testing.T) { requireRecoveryFromReadErrors(t, syscall.EBADMSG) })
+}
+
+// requireRecoveryFromReadErrors fails all nodes' file reads with EIO, and their directory reads with listError, for 5 s.
+func requireRecoveryFromReadErrors(t *testing.T, listError error) {
 	s := startScenario(t)
 	transfer := s.newTransfer(2, 4)
 	first := s.startSubmission(receipt.WaitFinal, transfer)
 	s.requireLastReceipts(first, receipt.StatusFinal, receipt.RefusalNone)
 	s.runFor(time.Second)
 	for _, m := range s.nodes {
-		m.disk.ReadError = syscall.EIO
+		m.disk.ReadError, m.disk.ListError = syscall.EIO, listError
 	}
 	s.nodes[2].node.Lookup([]receipt.Lookup{{Key: transfer.Key()}}, query.Options{Timeout: 5 * time.Second}, func([]receipt.Receipt) {})
 	s.runFor(5 * time.Second)
 	s.requireProblem("damaged")
 	for _, m := range s.nodes {
-		m.disk.ReadError = nil
+		m.disk.ReadError, m.disk.ListError = nil, nil
 	}
 	s.requireTransfer(2, 4, receipt.StatusFinal, receipt.RefusalNone)
 	resent := s.startSubmission(receipt.WaitFinal, transfer)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/platform/detector"
+	"github.com/pollard-pay/pollard/internal/platform/disk"
 	"github.com/pollard-pay/pollard/internal/platform/workpool"
 	"github.com/pollard-pay/pollard/internal/shard/election"
 	"github.com/pollard-pay/pollard/internal/shard/query"
@@ -61,9 +62,14 @@ func (s *storage) open(prepare func() error) {
 	var opened *store.Store
 	var err error
 	s.isChanging = true
+	isReopening := s.damage != nil
 	env.Loop.Go(func() {
-		if err = prepare(); err == nil {
-			opened, err = store.Open(options)
+		if err = prepare(); err != nil {
+			return
+		}
+		if opened, err = store.Open(options); isReopening {
+			// The outage that closed the store may fail any step of Open. The next Open recovers from that as after a crash.
+			err = disk.WrapReadError(env.Directory, err)
 		}
 	}, func() {
 		if s.id, s.isChanging = id, false; err != nil {
