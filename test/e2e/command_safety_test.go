@@ -142,7 +142,10 @@ func TestImportedFrozenAccountCannotPay(t *testing.T) {
 	cluster.RunCommand(t, "backup", "--to", backupDirectory).RequireSuccess(t)
 	harness.RunCommand(t, "restore", "--from", backupDirectory, "--data-dir", restoredDirectory, "--base-port=0").RequireFailure(t, "live cluster", cluster.ClientConfig.Endpoints[0])
 	cluster.Stop(t)
-	harness.RunCommand(t, "restore", "--from", backupDirectory, "--data-dir", restoredDirectory, "--base-port=0").RequireSuccess(t)
+	output := harness.RunCommand(t, "restore", "--from", backupDirectory, "--data-dir", restoredDirectory, "--base-port=0").RequireSuccess(t)
+	if !strings.Contains(output, "This cluster has no backup") {
+		t.Errorf("restore printed %q, expected a notice that its cluster has no backup", output)
+	}
 }
 
 func TestJSONCaptureOfZeroDoesNotPayTheWholeHold(t *testing.T) {

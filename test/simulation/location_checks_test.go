@@ -158,3 +158,53 @@ func TestIsolatedUploaderWithAnOpenSnapshotRoundIsReplaced(t *testing.T) {
 		s.network.Filter = s.observeMessage
 	}, func(p *parameters) { p.shardCount, p.nodeCount, p.replicaCount = 4, 5, 3 })
 }
+
+func TestIdleClusterSupersedesADamagedManifest(t *testing.T) {
+	for name, isProbed := range map[string]bool{"upload": false, "answer to a probe": true} {
+		t.Run(name, func(t *testing.T) {
+			runLocationScenario(t, func(s *simulation) {
+				if head := s.waitForIdleLocation(); isProbed {
+					if _, err := head.Probe(context.Background()); err != nil {
+						s.failf("probe: %v", err)
+					}
+				}
+				s.runFor(5 * time.Second) // Every node reads the newest manifest.
+				damaged := s.openLocation()
+				s.truncateNewestManifest()
+				s.runFor(5 * time.Second)
+				head := s.openLocation()
+				if s.observeNodes(); head.Number <= damaged.Number || head.ChainHash != damaged.ChainHash || s.config.GetHistory().GetIsFenced() {
+					s.failf("the history is %v at manifest %d, expected no fencing and a successor of manifest %d with its blocks",
+						s.config.GetHistory(), head.Number, damaged.Number)
+				}
+			}, func(p *parameters) { p.localRetention = time.Hour })
+		})
+	}
+}
+
+// proposeReclaim ends the fencing as SetHistory does if manifest number is the newest one.
+func (s *simulation) proposeReclaim(number uint64) {
+	config := proto.CloneOf(s.config)
+	config.History.IsFenced, config.History.FirstOwnedManifest = false, number
+	change := &wire.ConfigChange{PreviousVersion: config.GetVersion(), Config: config}
+	s.nodes[0].node.Ordering().Propose(&wire.Command{Command: &wire.Command_ConfigChange{ConfigChange: change}}, func(error) {})
+}
+
+func TestReclaimOverrulesEarlierPolls(t *testing.T) {
+	runLocationScenario(t, func(s *simulation) {
+		probe, err := s.waitForIdleLocation().Probe(context.Background())
+		if err == nil {
+			_, err = probe.Amend(context.Background(), func(*location.Manifest) {})
+		}
+		s.truncateNewestManifest()
+		s.waitForHistory("fencing", (*wire.HistoryConfig).GetIsFenced)
+		s.runFor(5 * time.Second) // Every node finds the damage.
+		names := s.location.ListNames("manifests/numbered/")
+		s.location.DeleteObject(names[len(names)-1])
+		s.proposeReclaim(probe.Number)
+		s.runFor(5 * time.Second)
+		if s.observeNodes(); err != nil || s.config.GetHistory().GetIsFenced() || s.openLocation().Number <= probe.Number {
+			s.failf("the history is %v with error %v, expected no fencing and an upload", s.config.GetHistory(), err)
+		}
+	}, func(p *parameters) { p.localRetention = time.Hour })
+}

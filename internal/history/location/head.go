@@ -23,7 +23,8 @@ const (
 // Head is a location as one manifest describes it. It is immutable, and its methods block.
 type Head struct {
 	Manifest
-	// IsDamaged means that the manifest of Number is unreadable, and that the other fields are those of its predecessor.
+	// IsDamaged means that the manifest of Number is unreadable. The other fields are from an earlier read of it, or else
+	// those of its predecessor.
 	IsDamaged bool
 	objects   objectstore.Store
 	// legacyOrigin is set for a manifest of format 1, which holds its origin itself.
@@ -103,20 +104,20 @@ func (h *Head) Refresh(ctx context.Context) (*Head, error) {
 }
 
 // CheckStored returns an error unless the location still has h's manifest, which Refresh does not read. The error wraps
-// ErrDamaged if that is missing or replaced. A damaged checksum is none, since the next manifest supersedes it.
-func (h *Head) CheckStored(ctx context.Context) error {
+// ErrDamaged if that is missing or replaced. A wrong checksum sets only isDamaged, since the next manifest supersedes it.
+func (h *Head) CheckStored(ctx context.Context) (isDamaged bool, _ error) {
 	if h.Number == 0 {
-		return nil
+		return false, nil
 	}
 	switch stored, err := readManifest(ctx, h.objects, h.Number); {
 	case errors.Is(err, objectstore.ErrNotFound):
-		return newMissingError(h.objects, formatManifestName(h.Number))
+		return false, newMissingError(h.objects, formatManifestName(h.Number))
 	case errors.Is(err, ErrDamaged):
-		return nil
+		return true, nil
 	case err == nil && (stored.ChainHash != h.ChainHash || stored.Nonce != h.Nonce):
-		return newDamageError(h.objects, formatManifestName(h.Number), "its content has changed")
+		return false, newDamageError(h.objects, formatManifestName(h.Number), "its content has changed")
 	default:
-		return err
+		return false, err
 	}
 }
 
@@ -145,7 +146,8 @@ func (h *Head) prepareSuccessor(ctx context.Context, next *Manifest) (err error)
 		return writeVersionMarker(ctx, h.objects)
 	}
 	// A directory whose file system is no longer mounted accepts writes. They must not continue the sequence there.
-	return h.CheckStored(ctx)
+	_, err = h.CheckStored(ctx)
+	return err
 }
 
 // ReadBlocks yields the blocks from height first to last. An error ends the sequence. It makes concurrent requests, none

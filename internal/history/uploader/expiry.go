@@ -34,12 +34,12 @@ func (e *expiry) tick() {
 	if history.GetRequestedHeight() > history.GetColdHeight() {
 		interval = minExpiryInterval
 	}
-	if history.GetColdHeight() >= history.GetSnapshot().GetHeight() {
+	if head.Uploader != e.Name || history.GetColdHeight() >= history.GetSnapshot().GetHeight() {
 		e.err = nil
 		return
 	}
 	isHealthy := e.monitor.getError() == nil && e.upload.err == nil && e.monitor.getLag() < maxExpiryLag && !e.upload.needsRepair(&head.Manifest)
-	if e.isBusy || head.Uploader != e.Name || !isHealthy || e.Loop.Now().Sub(e.lastTime) < interval {
+	if e.isBusy || !isHealthy || e.Loop.Now().Sub(e.lastTime) < interval {
 		return
 	}
 	e.isBusy, e.lastTime = true, e.Loop.Now()

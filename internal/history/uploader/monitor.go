@@ -52,7 +52,7 @@ func (m *monitor) tick() {
 	if !m.isPolling && !m.Loop.Now().Before(m.nextPollTime) {
 		m.poll()
 	}
-	if number, cause := m.getFencingCause(); cause != nil && !m.getHistory().GetIsFenced() && !m.isFencing {
+	if number, cause := m.getFencingCause(); cause != nil && !m.tickHistory.GetIsFenced() && !m.isFencing {
 		m.Logger.Error("this cluster accepts no more operations", "location", m.location, "cause", cause)
 		m.isFencing = true
 		m.changeConfig(func(config *wire.Config) bool {
@@ -75,12 +75,13 @@ func (m *monitor) poll() {
 	isDamagePersistent := m.damageCount >= damageAttempts
 	var head *location.Head
 	var loadErr error
+	var isKnownDamaged bool
 	m.runBlocking(func() (err error) {
 		if head, err = m.readHead(known, view, isDamagePersistent); err == nil {
 			head, err = m.answerProbe(head, view)
 		}
 		if err == nil && head == known && shouldReread {
-			err = head.CheckStored(m.ctx)
+			isKnownDamaged, err = head.CheckStored(m.ctx)
 		}
 		if err == nil {
 			loadErr = m.Reader.LoadManifest(m.ctx)
@@ -100,8 +101,23 @@ func (m *monitor) poll() {
 		if m.recordResult("poll", &m.err, err); err == nil {
 			m.adoptHead(head)
 		}
+		if isKnownDamaged && m.head == known {
+			m.markHeadDamaged()
+		}
 		m.schedulePoll()
 	})
+}
+
+// markHeadDamaged makes the upload supersede the known manifest. It skips a probe, which is superseded by its answer, and
+// with IsDamaged would stand for a possible takeover.
+func (m *monitor) markHeadDamaged() {
+	if m.head.IsDamaged || m.head.IsProbe || !m.isWritable() {
+		return
+	}
+	m.Logger.Warn("the newest manifest is damaged and will be superseded", "location", m.location, "manifest", m.head.Number)
+	damaged := *m.head
+	damaged.IsDamaged = true
+	m.head = &damaged
 }
 
 // readHead runs off the loop. It returns the newest head. known may be nil.
@@ -233,7 +249,7 @@ func (m *monitor) getError() error { return cmp.Or(m.err, m.chainErr, m.loadErr)
 // manifest that the location must still have for a reclaim.
 func (m *monitor) getFencingCause() (number uint64, cause error) {
 	switch firstOwned := m.getHistory().GetFirstOwnedManifest(); {
-	case m.head != nil && m.head.IsOwnedByOther(m.Chain.View().Generation()) && m.head.Number >= firstOwned:
+	case m.hasSeenTakeover(firstOwned):
 		return m.head.Number, fmt.Errorf("%w as generation %d", location.ErrTakenOver, *m.head.Owner)
 	case m.head != nil && m.head.IsDamaged && m.head.IsProbe && m.head.Number >= firstOwned:
 		return m.head.Number - 1, fmt.Errorf("manifest %d is damaged and follows a probe, so it may be a takeover", m.head.Number)
@@ -241,6 +257,18 @@ func (m *monitor) getFencingCause() (number uint64, cause error) {
 		return m.divergedNumber, errDiverged
 	}
 	return 0, nil
+}
+
+func (m *monitor) hasSeenTakeover(firstOwned uint64) bool {
+	return m.head != nil && m.head.IsOwnedByOther(m.Chain.View().Generation()) && m.head.Number >= firstOwned
+}
+
+// isOutdatedByReclaim reports whether history has a reclaim since the last tick, which overrules the damage or divergence
+// that earlier polls have found. It overrules no later takeover. A node that lags may never see the fenced configuration.
+func (m *monitor) isOutdatedByReclaim(history *wire.HistoryConfig) bool {
+	firstOwned := history.GetFirstOwnedManifest()
+	isReclaimed := !history.GetIsFenced() && (m.tickHistory.GetIsFenced() || firstOwned > m.tickHistory.GetFirstOwnedManifest())
+	return isReclaimed && !m.hasSeenTakeover(firstOwned)
 }
 
 func (m *monitor) isFenced() bool {

@@ -91,10 +91,12 @@ type Service struct {
 	exporter  exporter
 }
 
-// session is the state that belongs to one location.
+// session is the state that belongs to one location. A reclaim starts a new one.
 type session struct {
 	*Service
 	location string
+	// tickHistory is the configuration with which the latest tick began.
+	tickHistory *wire.HistoryConfig
 	// ctx ends with the session.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -150,10 +152,12 @@ func (s *Service) HandleMessage(from string, message proto.Message) bool {
 }
 
 func (s *Service) handleTick() bool {
-	if target := s.getHistory().GetLocation(); s.session == nil || s.session.location != target {
-		s.startSession(target)
+	history := s.getHistory()
+	if s.session == nil || s.session.location != history.GetLocation() || s.session.monitor.isOutdatedByReclaim(history) {
+		s.startSession(history.GetLocation())
 	}
 	current := s.session
+	current.tickHistory = history
 	current.monitor.tick()
 	if current.monitor.isWritable() {
 		current.upload.tick()

@@ -118,10 +118,12 @@ func (d directoryStore) createDirectories(directory string) error {
 }
 
 // assignOwner gives a new file or directory to the location's user, who could not read it otherwise. That is the owner of
-// ownerDirectory. Until that exists, root writes for the owner of the location itself, and other users for themselves.
+// ownerDirectory. Until that exists, root writes for the owner of the location itself if it may change owners. Any other
+// writer keeps newPath, and so becomes the location's user.
 func (d directoryStore) assignOwner(newPath string) error {
 	reference, err := os.Stat(filepath.Join(string(d), ownerDirectory))
-	if errors.Is(err, fs.ErrNotExist) || newPath == filepath.Join(string(d), ownerDirectory) {
+	isFirstWriter := errors.Is(err, fs.ErrNotExist) || newPath == filepath.Join(string(d), ownerDirectory)
+	if isFirstWriter {
 		if reference, err = os.Stat(string(d)); errors.Is(err, fs.ErrNotExist) || os.Geteuid() != 0 {
 			return nil
 		}
@@ -132,7 +134,7 @@ func (d directoryStore) assignOwner(newPath string) error {
 		return err
 	}
 	owner := reference.Sys().(*syscall.Stat_t)
-	if created.Sys().(*syscall.Stat_t).Uid != owner.Uid && os.Lchown(newPath, int(owner.Uid), int(owner.Gid)) != nil {
+	if created.Sys().(*syscall.Stat_t).Uid != owner.Uid && os.Lchown(newPath, int(owner.Uid), int(owner.Gid)) != nil && !isFirstWriter {
 		return fmt.Errorf("%s belongs to user %d, who could not read what user %d writes: run as that user, or change the owner of the whole directory",
 			d, owner.Uid, os.Geteuid())
 	}

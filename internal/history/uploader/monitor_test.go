@@ -1,0 +1,59 @@
+package uploader
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/pollard-pay/pollard/internal/history/location"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+type fixedChain struct {
+	Chain
+	view *chain.View
+}
+
+func (c fixedChain) View() *chain.View { return c.view }
+
+func (fixedChain) LedgerTime() block.Timestamp { return 0 }
+
+// createSession returns the session of node-1 of generation 0, which knows head as the newest one.
+func createSession(history *wire.HistoryConfig, head *location.Head) *session {
+	view := &chain.View{Config: &wire.Config{History: history}}
+	service := New(Options{Name: "node-1", Chain: fixedChain{view: view}, Loop: synchronousLoop{}, Metrics: prometheus.NewRegistry()})
+	service.startSession(history.GetLocation())
+	service.session.tickHistory, service.session.monitor.head = history, head
+	return service.session
+}
+
+func TestFormerUploaderDropsItsExpiryError(t *testing.T) {
+	current := createSession(&wire.HistoryConfig{ColdHeight: 1, Snapshot: &wire.HistorySnapshot{Height: 9}}, &location.Head{Manifest: location.Manifest{Uploader: "node-2"}})
+	current.expiry.err = errors.New("the snapshot is missing")
+	if current.expiry.tick(); current.expiry.err != nil {
+		t.Errorf("the error is %v, expected none on a node that no longer repeats the check", current.expiry.err)
+	}
+}
+
+func TestOnlyAReclaimOutdatesTheMonitor(t *testing.T) {
+	fenced, reclaimed := &wire.HistoryConfig{IsFenced: true, FirstOwnedManifest: 5}, &wire.HistoryConfig{FirstOwnedManifest: 5}
+	for name, test := range map[string]struct {
+		previous, next *wire.HistoryConfig
+		owner          block.Generation
+		expected       bool
+	}{
+		"reclaim":                    {fenced, reclaimed, 0, true},
+		"reclaim of unseen fencing":  {new(wire.HistoryConfig), reclaimed, 0, true},
+		"takeover after the reclaim": {fenced, reclaimed, 1, false},
+		"fencing":                    {new(wire.HistoryConfig), fenced, 0, false},
+		"no change":                  {reclaimed, reclaimed, 0, false},
+	} {
+		current := createSession(test.previous, &location.Head{Manifest: location.Manifest{Number: 6, Owner: &test.owner}})
+		if actual := current.monitor.isOutdatedByReclaim(test.next); actual != test.expected {
+			t.Errorf("%s: isOutdatedByReclaim returned %t, expected %t", name, actual, test.expected)
+		}
+	}
+}
