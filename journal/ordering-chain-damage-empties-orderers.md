@@ -15,6 +15,6 @@ serves the readable records of the damaged database to peers that are copying to
 Repairing inside the database was rejected on paper: Pebble cannot compact a table with a bad block, and cutting the table out loses its good records.
 
 **Cost.** A repair copies all unexpired records and needs space for both databases. A fifth damage before one repair has completed stops the process.
-Damage in the log still resets the whole orderer, so three that start during read errors need their `damaged` renamed back: `TestOrderersThatAllStartDuringReadErrorsResume` is an expected failure.
+Damage in the log still resets the whole orderer, so three that start during read errors need [another restart](ordering-start-during-read-errors.md).
 
 **Tests.** `TestOrderersRepairADifferentDamagedRecordOnEach` left five empty orderers without the fix. `TestQuarantineKeepsTheFirstCopyUntilTheRepairIsFinished` covers `damaged`.

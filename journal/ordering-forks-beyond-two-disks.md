@@ -18,6 +18,6 @@ the leader only on its next tick, and streamed nothing until then. It now takes 
 
 **What remains**, each with a test that is expected to fail:
 
-- A node keeps only a log position, so a fork is not found once the orderers have compacted that index. That needs a height and a chain hash in the node's file.
+- A node keeps only a log position, so a fork is not found once the orderers have [restarted from a later checkpoint](ordering-fork-below-compacted-log.md). That needs a height and a chain hash in the node's file.
 - What only a new node has exposed can be superseded while that node is unreachable. The orderers halt when it returns.
 - Three orderers whose checkpoints have diverged alike outvote the other two, whose data stays in `damaged`.

@@ -186,19 +186,43 @@ func TestOrderersRepairADifferentDamagedRecordOnEach(t *testing.T) {
 	}
 }
 
-func TestOrderersThatAllStartDuringReadErrorsResume(t *testing.T) {
-	t.Parallel()
+// restartDuringReadErrors returns a cluster at height 2 whose orderers have all started while their tables were unreadable.
+func restartDuringReadErrors(t *testing.T) *cluster {
 	c := startCluster(t, 1)
+	c.orderBlocks(2)
 	// The first restart moves the log to a table.
-	for _, readError := range []error{nil, syscall.EIO, nil} {
+	for _, readError := range []error{nil, syscall.EIO, syscall.EIO} {
 		c.cutPower(c.orderers...)
 		for _, host := range c.orderers {
 			host.readError = readError
 		}
 		c.startMachines(c.orderers...)
+		c.RunFor(3 * time.Second)
 	}
-	c.RunFor(3 * time.Second)
-	knownbug.ExpectFailure(t, "the orderers are unavailable", c.proposeCommand(c.nodes[0], c.buildBlock(c.nodes[0], validProof)))
+	for _, host := range c.orderers {
+		host.readError = nil
+	}
+	return c
+}
+
+func TestOrderersThatAllStartDuringReadErrorsResume(t *testing.T) {
+	t.Parallel()
+	c := restartDuringReadErrors(t)
+	c.cutPower(c.orderers...)
+	c.startMachines(c.orderers...)
+	if c.orderBlocks(1); c.exposedHeight != 3 {
+		t.Errorf("height is %d, expected 3", c.exposedHeight)
+	}
+	for _, host := range c.orderers {
+		if c.requireStoredChain(host); hasQuarantinedData(host) {
+			t.Errorf("%s still has data in \"damaged\"", host.name)
+		}
+	}
+}
+
+func TestOrderersThatAllStartDuringReadErrorsResumeWithoutARestart(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "the orderers are unavailable", restartDuringReadErrors(t).proposeBlockWithRetries())
 }
 
 func TestTwoShortReadOutagesAreNoDamage(t *testing.T) {

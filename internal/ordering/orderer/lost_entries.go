@@ -20,7 +20,7 @@ func (m *member) checkExposedPosition(node string, exposed *wire.LogPosition) {
 	}
 	// The term is 0 if the entry is compacted.
 	term := m.raft.log.getPosition(exposed.GetIndex()).GetTerm()
-	if isComplete && (known.GetIndex() < exposed.GetIndex() || term != 0 && term != exposed.GetTerm()) {
+	if isComplete && (known.GetIndex() < exposed.GetIndex() || term != 0 && term != exposed.GetTerm() || m.raft.log.isSupersededByCompactedEntry(exposed)) {
 		m.fail(fmt.Errorf("%w: %s has exposed entry %d of term %d, but the log has reached entry %d of term %d without it",
 			errEntriesLost, node, exposed.GetIndex(), exposed.GetTerm(), known.GetIndex(), known.GetTerm()))
 	}

@@ -118,6 +118,20 @@ func TestRecoveryThroughTheNodesWaitsForAnUnreachableNewNode(t *testing.T) {
 func TestNodeDetectsAForkBelowTheCompactedLog(t *testing.T) {
 	t.Parallel()
 	c := startNodeAfterFork(t, 60)
+	c.requireNoLeader()
+	c.requireWaitingFor(c.orderers[0], "node-1 has exposed")
+	if view := c.nodes[0].client.View(); view != nil {
+		t.Errorf("node-1 follows the forked chain at height %d", view.Height)
+	}
+}
+
+func TestNodeDetectsAForkBelowTheCheckpointOfRestartedOrderers(t *testing.T) {
+	t.Parallel()
+	c := startNodeAfterFork(t, 60)
+	c.cutPower(c.listMachines()...)
+	c.startMachines(slices.Concat(c.orderers, c.nodes[1:])...)
+	c.waitForConvergence()
+	c.startMachines(c.nodes[0])
 	var err error
 	if c.RunUntil(2*time.Second, func() bool { return c.nodes[0].client.View() != nil }) {
 		err = fmt.Errorf("node-1 follows the forked chain at height %d", c.nodes[0].client.View().Height)

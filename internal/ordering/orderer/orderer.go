@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -88,6 +89,12 @@ func New(options Options) (*Orderer, error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.Tuning = options.Tuning.applyDefaults()
 	o := &Orderer{options: options, metrics: newMetrics(options.Metrics)}
+	isReinstated, err := storage.ReinstateUnreadable(storage.Options{FS: options.FS, Directory: options.Directory, DisableBackgroundWork: true})
+	if err != nil {
+		return nil, err
+	} else if isReinstated {
+		options.Logger.Warn("using the data from the subdirectory \"damaged\", which is readable again")
+	}
 	opened, err := o.openMember()
 	if errors.Is(err, storage.ErrCorrupt) {
 		opened, err = o.openRepairedMember(err)
@@ -182,7 +189,11 @@ func (o *Orderer) openRepairedMember(cause error) (*member, error) {
 func (o *Orderer) openEmptyMember(cause error) (*member, error) {
 	o.options.Logger.Error("moving the orderer's data to the subdirectory \"damaged\" and recovering from its peers", "cause", cause)
 	o.metrics.resets.Inc()
-	if err := storage.Quarantine(o.options.FS, o.options.Directory); err != nil {
+	quarantine := storage.Quarantine
+	if errors.Is(cause, syscall.EIO) {
+		quarantine = storage.QuarantineUnreadable
+	}
+	if err := quarantine(o.options.FS, o.options.Directory); err != nil {
 		return nil, errors.Join(cause, err)
 	}
 	opened, err := o.openMember()

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
@@ -23,6 +24,8 @@ type Log struct {
 	fs                    vfs.FS
 	checkpointPath        string
 	firstIndex, lastIndex uint64
+	// markerDirectory, unless empty, has unreadableMarkerFile.
+	markerDirectory string
 }
 
 // LogChange is a change of the log. Its fields take effect in their order, and each may be unset.
@@ -88,6 +91,12 @@ func (l *Log) Load() (LogContent, error) {
 
 // Write makes changes durable, atomically.
 func (l *Log) Write(changes []LogChange) error {
+	if l.markerDirectory != "" && slices.ContainsFunc(changes, LogChange.hasEntryOrVote) {
+		if err := removeUnreadableMarker(l.fs, l.markerDirectory); err != nil {
+			return err
+		}
+		l.markerDirectory = ""
+	}
 	hasCheckpoint := false
 	err := l.writeBatch(true, func(w *writer) {
 		for _, change := range changes {

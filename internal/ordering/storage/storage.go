@@ -90,7 +90,7 @@ func Open(options Options) (*Storage, error) {
 			return nil, err
 		}
 	}
-	log, err := openDatabase(options, fs.PathJoin(directory, "log"), logMemtableBytes, logLevel0Threshold)
+	log, err := openLog(options, directory)
 	if err != nil {
 		return nil, err
 	}
@@ -98,11 +98,22 @@ func Open(options Options) (*Storage, error) {
 	if err != nil {
 		return nil, errors.Join(err, log.close())
 	}
+	if pathExists(fs, fs.PathJoin(options.Directory, unreadableMarkerFile)) {
+		log.markerDirectory = options.Directory
+	}
 	damaged := findDamagedChains(options)
 	return &Storage{
-		Log: &Log{database: log, fs: fs, checkpointPath: fs.PathJoin(directory, checkpointFile)}, Chain: &Chain{database: chain, damaged: damaged},
+		Log: log, Chain: &Chain{database: chain, damaged: damaged},
 		isRepairing: len(damaged.paths) > 0 || pathExists(fs, fs.PathJoin(options.Directory, repairMarkerFile)),
 	}, nil
+}
+
+func openLog(options Options, directory string) (*Log, error) {
+	opened, err := openDatabase(options, options.FS.PathJoin(directory, "log"), logMemtableBytes, logLevel0Threshold)
+	if err != nil {
+		return nil, err
+	}
+	return &Log{database: opened, fs: options.FS, checkpointPath: options.FS.PathJoin(directory, checkpointFile)}, nil
 }
 
 // Close waits for the calls in progress. Later calls fail.
@@ -118,8 +129,10 @@ func (s *Storage) Close() error {
 // recovered from that damage, since the copy may otherwise be the last one of the chain.
 func Quarantine(fs vfs.FS, directory string) error {
 	target, markerPath := fs.PathJoin(directory, damagedDirectory), fs.PathJoin(directory, repairMarkerFile)
-	if pathExists(fs, markerPath) && pathExists(fs, target) {
+	if hasUnrepairedCopy(fs, directory) {
 		target = fs.PathJoin(directory, incompleteDirectory)
+	} else if err := removeUnreadableMarker(fs, directory); err != nil {
+		return err
 	}
 	if err := disk.RemoveDirectory(fs, target, entryNamePattern); err != nil {
 		return fmt.Errorf("remove %s: %w", target, err)
@@ -128,6 +141,10 @@ func Quarantine(fs vfs.FS, directory string) error {
 		return err
 	}
 	return disk.Rename(fs, fs.PathJoin(directory, currentDirectory), target)
+}
+
+func hasUnrepairedCopy(fs vfs.FS, directory string) bool {
+	return pathExists(fs, fs.PathJoin(directory, repairMarkerFile)) && pathExists(fs, fs.PathJoin(directory, damagedDirectory))
 }
 
 func storeIdentity(options Options, directory string) error {
