@@ -1,6 +1,9 @@
 package election
 
 import (
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/detector"
 	"github.com/pollard-pay/pollard/internal/shard/peers"
 )
@@ -23,6 +26,8 @@ const (
 	// stallTicks is how long a block may lack a majority of copies while another replica is fit to lead. On slow machines,
 	// stallSteps of Input.StepDelay replace it.
 	stallTicks, stallSteps = 30, 20
+	// hangLatency is the latency above which a replica that is far slower than a majority counts as hung.
+	hangLatency = time.Second
 )
 
 // record is the recent history of one start of a voter.
@@ -37,6 +42,10 @@ type record struct {
 
 func (r *record) isLastinglyBetter() bool {
 	return r.betterTicks >= detector.NewStepDelay(r.latency.GetMean()).GetTicks(TickInterval, advantageTicks, advantageSteps)
+}
+
+func (r *record) isInBackoff(ticks int) bool {
+	return r.demotionCount > 0 && ticks-r.demotionTick < stableTicks<<min(r.demotionCount-1, maxBackoffShift)
 }
 
 func (e *Election) getRecord(voter *peers.Member) *record {
@@ -117,28 +126,38 @@ func (e *Election) findSuccessor(input *Input) string {
 			continue
 		}
 		current := e.getRecord(voter)
-		isInBackoff := current.demotionCount > 0 && e.ticks-current.demotionTick < stableTicks<<min(current.demotionCount-1, maxBackoffShift)
 		isDueReturn := index < ownIndex && min(current.fitTicks, e.ticks-e.epochTick) >= stableTicks
 		isStalled := min(input.UnreplicatedTicks, current.fitTicks) >= input.getStallTicks()
-		if mustLeave || isStalled || !isInBackoff && (isDueReturn || current.isLastinglyBetter()) {
+		if mustLeave || isStalled || !current.isInBackoff(e.ticks) && (isDueReturn || current.isLastinglyBetter()) {
 			return voter.Name
 		}
 	}
 	if !mustLeave {
 		return ""
 	}
-	return findFastestVoter(input)
+	return e.findFastestVoter(input)
 }
 
 // findFastestVoter returns the other voter with the lowest latency that can lead, or "". A leader that is about to exit
-// loses its open block without a successor, so it also accepts one that lacks a prover.
-func findFastestVoter(input *Input) string {
+// loses its open block without a successor, so it also accepts one that may be unable to run the shard.
+func (e *Election) findFastestVoter(input *Input) string {
 	var fastest peers.Member
 	for _, voter := range input.Voters {
 		losesProver := voter.Status.GetLacksProver() && !input.Own.Status.GetLacksProver()
-		if voter.Name != input.Own.Name && isAvailable(&voter) && (input.IsStopping || !losesProver) && (fastest.Name == "" || voter.Latency < fastest.Latency) {
+		isResponsive := voter.Status.GetEpoch() == uint64(input.Shard.Epoch) && !e.getRecord(&voter).isInBackoff(e.ticks) && !isHung(&voter, input.Voters)
+		if voter.Name != input.Own.Name && isAvailable(&voter) && (input.IsStopping || isResponsive && !losesProver) && (fastest.Name == "" || voter.Latency < fastest.Latency) {
 			fastest = voter
 		}
 	}
 	return fastest.Name
+}
+
+func isHung(voter *peers.Member, voters []peers.Member) bool {
+	fasterCount := 0
+	for _, other := range voters {
+		if other.IsConnected && detector.IsOutlier(voter.Latency, other.Latency) {
+			fasterCount++
+		}
+	}
+	return voter.Latency > hangLatency && fasterCount >= chain.ComputeMajority(len(voters))
 }
