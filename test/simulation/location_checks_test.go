@@ -208,3 +208,40 @@ func TestReclaimOverrulesEarlierPolls(t *testing.T) {
 		}
 	}, func(p *parameters) { p.localRetention = time.Hour })
 }
+
+func TestTakeoverOfARolledBackLocationFences(t *testing.T) {
+	for name, isReclaimed := range map[string]bool{"lost reclaim": true, "lost read-back": false} {
+		t.Run(name, func(t *testing.T) {
+			runLocationScenario(t, func(s *simulation) {
+				const takeoverNumber = 2
+				head := s.waitForIdleLocation()
+				lostNumber := s.config.GetHistory().GetVerifiedManifest()
+				if isReclaimed {
+					reclaim, err := head.Amend(context.Background(), func(*location.Manifest) {})
+					if err != nil {
+						s.failf("write the reclaim's manifest: %v", err)
+						return
+					}
+					lostNumber = reclaim.Number
+					s.proposeReclaim(lostNumber)
+					s.runFor(5 * time.Second)
+				}
+				restart := s.crash(s.nodes...)
+				for _, name := range s.location.ListNames("manifests/numbered/")[takeoverNumber-1:] {
+					defer s.deleteObjects(name)() // The final checks read expired history.
+				}
+				_, err := s.openLocation().TakeOver(context.Background(), 1, location.RestoredCluster{})
+				restart()
+				s.runFor(10 * time.Second)
+				if s.observeNodes(); err != nil || lostNumber <= takeoverNumber || !s.config.GetHistory().GetIsFenced() {
+					s.failf("the history is %v with error %v, expected fencing by a manifest below %d", s.config.GetHistory(), err, lostNumber)
+				}
+				s.hasLocation = false
+			}, func(p *parameters) {
+				if isReclaimed {
+					p.localRetention = time.Hour
+				}
+			})
+		})
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/history/location"
@@ -85,7 +86,7 @@ func (s *BackupService) prepareLocation(ctx context.Context, target string, shou
 		ReadChainHash: func(height block.Height) (string, error) { return s.readChainHash(ctx, view, height) },
 	}
 	if shouldReclaim && head.IsOwnedByOther(cluster.Generation) {
-		return head.Reclaim(ctx, cluster)
+		return head.Reclaim(ctx, cluster, func(planned *location.Head) error { return continueHistory(ctx, proto.CloneOf(view.Config), planned) })
 	}
 	err = head.CheckContinuation(cluster)
 	switch isTakenOver := errors.Is(err, location.ErrTakenOver); {

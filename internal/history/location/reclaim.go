@@ -11,8 +11,9 @@ import (
 )
 
 // Reclaim makes cluster the owner again. It discards the blocks that restored clusters have ordered by themselves, for
-// credits in flight and expired holds, and fails if one has a client's operation.
-func (h *Head) Reclaim(ctx context.Context, cluster Cluster) (*Head, error) {
+// credits in flight and expired holds, and fails if one has a client's operation. check gets the result before that
+// is written, and its error leaves the location unchanged.
+func (h *Head) Reclaim(ctx context.Context, cluster Cluster, check func(*Head) error) (*Head, error) {
 	base := h
 	for err := base.CheckContinuation(cluster); err != nil && !errors.Is(err, ErrTakenOver); err = base.CheckContinuation(cluster) {
 		if !errors.Is(err, errDiverged) || !base.IsOwnedByOther(cluster.Generation) || base.Number == 1 {
@@ -31,12 +32,14 @@ func (h *Head) Reclaim(ctx context.Context, cluster Cluster) (*Head, error) {
 	for generation, height := range restores {
 		restores[generation] = min(height, base.Height)
 	}
-	return h.Amend(ctx, func(next *Manifest) {
-		*next = base.Manifest
-		next.Owner, next.LastGeneration, next.Restores = &cluster.Generation, h.LastGeneration, restores
-		next.IsProbe, next.Nonce, next.Uploader, next.UploaderHost = false, "", "", ""
-		next.PendingSnapshot, next.Settings.ConfigVersion = "", 0
-	})
+	planned := &Head{Manifest: base.Manifest, objects: h.objects}
+	planned.Number, planned.Owner, planned.LastGeneration, planned.Restores = h.Number+1, &cluster.Generation, h.LastGeneration, restores
+	planned.IsProbe, planned.Nonce, planned.Uploader, planned.UploaderHost = false, "", "", ""
+	planned.PendingSnapshot, planned.Settings.ConfigVersion = "", 0
+	if err := check(planned); err != nil {
+		return nil, err
+	}
+	return h.Amend(ctx, func(next *Manifest) { *next = planned.Manifest })
 }
 
 // checkNoClientOperation reads the blocks from height first on.

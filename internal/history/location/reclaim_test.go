@@ -1,6 +1,7 @@
 package location_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/pollard-pay/pollard/internal/history/location"
@@ -16,10 +17,15 @@ func TestReclaimForgetsTheRestoredClusterConfiguration(t *testing.T) {
 		next.Owner, next.Settings.ConfigVersion, next.PendingSnapshot = new(block.Generation(7)), 20, "snapshots/restored"
 	})
 	requireNoError(t, err)
-	head, err = head.Reclaim(t.Context(), location.Cluster{
+	cluster := location.Cluster{
 		ChainID: chain.ChainID.String(), Height: chain.Height(),
 		ReadChainHash: func(height block.Height) (string, error) { return chain.GetChainHash(height).String(), nil },
-	})
+	}
+	refusal := errors.New("injected refusal")
+	if _, err = head.Reclaim(t.Context(), cluster, func(*location.Head) error { return refusal }); !errors.Is(err, refusal) || openHead(t, objects).Number != head.Number {
+		t.Fatalf("a refused reclaim has the error %v at manifest %d, expected the refusal at manifest %d", err, openHead(t, objects).Number, head.Number)
+	}
+	head, err = head.Reclaim(t.Context(), cluster, func(*location.Head) error { return nil })
 	if requireNoError(t, err); head.Settings.ConfigVersion != 0 || head.PendingSnapshot != "" {
 		t.Errorf("the manifest keeps config version %d and the pending snapshot %q, expected neither", head.Settings.ConfigVersion, head.PendingSnapshot)
 	}

@@ -56,6 +56,9 @@ func (m *monitor) tick() {
 		m.Logger.Error("this cluster accepts no more operations", "location", m.location, "cause", cause)
 		m.isFencing = true
 		m.changeConfig(func(config *wire.Config) bool {
+			if config.History.GetFirstOwnedManifest() != m.tickHistory.GetFirstOwnedManifest() {
+				return false // A reclaim during this tick may overrule cause.
+			}
 			config.History.IsFenced, config.History.FirstOwnedManifest = true, number
 			return true
 		}, func() { m.Loop.AfterFunc(tickInterval, func() { m.isFencing = false }) })
@@ -215,11 +218,17 @@ func (m *monitor) checkChainHash(head *location.Head, done func(error)) {
 	}
 }
 
-// checkHead returns an error unless head, which was read after the chain recorded verifiedNumber, is this cluster's.
+// checkHead returns an error unless head, which was read after the chain recorded verifiedNumber, is this cluster's
+// or a later generation's.
 func (m *monitor) checkHead(head *location.Head, verifiedNumber uint64) error {
 	switch chainID := m.Chain.View().ChainID.String(); {
 	case !head.IsEmpty() && head.ChainID != chainID:
 		return fmt.Errorf("%s holds a backup of chain %s, but the cluster runs chain %s", m.location, head.ChainID, chainID)
+	case head.Owner != nil && *head.Owner > m.Chain.View().Generation():
+		// A takeover must fence also if the location has lost manifests before it, and so has a lower number than m.head.
+		if !m.hasSeenTakeover() {
+			m.head = nil
+		}
 	case head.Number < verifiedNumber:
 		m.head = nil
 		return fmt.Errorf("%s ends at manifest %d on %s, but had manifest %d: mount it, or if it has lost objects for good, run 'pollard cluster set-history'",
@@ -246,21 +255,22 @@ func (m *monitor) setHead(head *location.Head) {
 func (m *monitor) getError() error { return cmp.Or(m.err, m.chainErr, m.loadErr) }
 
 // getFencingCause returns no cause unless the location shows that the cluster must accept no operation. number is the
-// manifest that the location must still have for a reclaim.
+// manifest that the location must still have for a reclaim. It may be below an earlier reclaim's, since a location that
+// has lost its last manifests uses their numbers again.
 func (m *monitor) getFencingCause() (number uint64, cause error) {
-	switch firstOwned := m.getHistory().GetFirstOwnedManifest(); {
-	case m.hasSeenTakeover(firstOwned):
+	switch {
+	case m.hasSeenTakeover():
 		return m.head.Number, fmt.Errorf("%w as generation %d", location.ErrTakenOver, *m.head.Owner)
-	case m.head != nil && m.head.IsDamaged && m.head.IsProbe && m.head.Number >= firstOwned:
+	case m.head != nil && m.head.IsDamaged && m.head.IsProbe:
 		return m.head.Number - 1, fmt.Errorf("manifest %d is damaged and follows a probe, so it may be a takeover", m.head.Number)
-	case m.divergedNumber >= max(firstOwned, 1):
+	case m.divergedNumber != 0:
 		return m.divergedNumber, errDiverged
 	}
 	return 0, nil
 }
 
-func (m *monitor) hasSeenTakeover(firstOwned uint64) bool {
-	return m.head != nil && m.head.IsOwnedByOther(m.Chain.View().Generation()) && m.head.Number >= firstOwned
+func (m *monitor) hasSeenTakeover() bool {
+	return m.head != nil && m.head.IsOwnedByOther(m.Chain.View().Generation())
 }
 
 // isOutdatedByReclaim reports whether history has a reclaim since the last tick, which overrules the damage or divergence
@@ -268,7 +278,7 @@ func (m *monitor) hasSeenTakeover(firstOwned uint64) bool {
 func (m *monitor) isOutdatedByReclaim(history *wire.HistoryConfig) bool {
 	firstOwned := history.GetFirstOwnedManifest()
 	isReclaimed := !history.GetIsFenced() && (m.tickHistory.GetIsFenced() || firstOwned > m.tickHistory.GetFirstOwnedManifest())
-	return isReclaimed && !m.hasSeenTakeover(firstOwned)
+	return isReclaimed && (!m.hasSeenTakeover() || m.head.Number < firstOwned)
 }
 
 func (m *monitor) isFenced() bool {

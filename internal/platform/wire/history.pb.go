@@ -118,8 +118,7 @@ type HistoryConfig struct {
 	ColdTimestamp uint64 `protobuf:"varint,12,opt,name=cold_timestamp,json=coldTimestamp,proto3" json:"cold_timestamp,omitempty"`
 	// Set once a restored cluster has taken the location over. This one then accepts no operation.
 	IsFenced bool `protobuf:"varint,9,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
-	// Only manifests from this number on can fence the cluster. It is set by the fencing, and by a reclaim, which needs
-	// a location that reaches it.
+	// The manifest of the last fencing or reclaim. A reclaim needs a location that reaches it.
 	FirstOwnedManifest uint64 `protobuf:"varint,10,opt,name=first_owned_manifest,json=firstOwnedManifest,proto3" json:"first_owned_manifest,omitempty"`
 	// The height up to which `pollard archive` has asked for deletion, whatever the retention.
 	RequestedHeight uint64 `protobuf:"varint,11,opt,name=requested_height,json=requestedHeight,proto3" json:"requested_height,omitempty"`
