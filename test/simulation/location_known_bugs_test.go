@@ -3,12 +3,10 @@ package simulation
 import (
 	"context"
 	"errors"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/history/location"
-	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
@@ -41,25 +39,4 @@ func TestKnownBugTwoDamagedManifestsStopTheUpload(t *testing.T) {
 		_, err = location.Open(context.Background(), s.location)
 	}, func(p *parameters) { p.localRetention = time.Hour })
 	knownbug.ExpectFailure(t, "is damaged", err)
-}
-
-func TestKnownBugExpiryMissesLostIndexTables(t *testing.T) {
-	const retention = 20 * time.Second
-	var err error
-	runLocationScenario(t, func(s *simulation) {
-		s.runFor(retention/2 - s.Now())
-		s.areClientsStopped = true
-		s.waitForHistory("a snapshot", func(history *wire.HistoryConfig) bool { return history.GetSnapshot() != nil })
-		for _, name := range s.location.ListNames("shards/") {
-			if strings.Contains(name, "-table") {
-				defer s.deleteObjects(name)()
-			}
-		}
-		s.runFor(500 * time.Millisecond) // A proposal may be in flight.
-		coldHeight := s.getColdHeight()
-		if s.runFor(retention / 2); s.getColdHeight() > coldHeight {
-			err = errors.New("history has expired without its index tables")
-		}
-	}, func(p *parameters) { p.localRetention = retention })
-	knownbug.ExpectFailure(t, "has expired", err)
 }

@@ -3,11 +3,14 @@ package location
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore"
 	"github.com/pollard-pay/pollard/internal/platform/parallel"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/shard/store"
 )
 
 // openVerified returns the manifest that history records as verified. If that is lost, it returns the newest one, which
@@ -25,19 +28,18 @@ func openVerified(ctx context.Context, objects objectstore.Store, history *wire.
 }
 
 // CheckExpirable returns an error unless the location now has the verified snapshot of history, and in their full length
-// the chunks from its cold height up to last. It does not repeat the read-back of their content.
+// the chunks and index tables from its cold height up to last. It does not repeat the read-back of their content.
 func CheckExpirable(ctx context.Context, objects objectstore.Store, history *wire.HistoryConfig, last block.Height) error {
 	head, err := openVerified(ctx, objects, history)
 	if err != nil {
 		return err
 	}
 	snapshot := history.GetSnapshot()
-	required := []Span{{Name: snapshot.GetName()}, {Name: snapshot.GetChainState()}}
-	for _, shard := range snapshot.GetShards() {
-		if shard.GetName() != "" {
-			required = append(required, Span{Name: shard.GetName()})
-		}
+	required, err := head.listShardObjects(ctx, snapshot.GetShards(), block.Height(history.GetColdHeight())+1, last)
+	if err != nil {
+		return err
 	}
+	required = append(required, Span{Name: snapshot.GetName()}, Span{Name: snapshot.GetChainState()})
 	for chunk, err := range head.ListChunks(ctx, block.Height(history.GetColdHeight())+1, last) {
 		if err != nil {
 			return err
@@ -49,6 +51,23 @@ func CheckExpirable(ctx context.Context, objects objectstore.Store, history *wir
 		_, err := objects.ReadRange(ctx, object.Name, int64(max(object.Size-1, 0)), 1)
 		return wrapReadError(objects, object.Name, err)
 	})
+}
+
+// listShardObjects returns the name and the minimum size of each result of store.ListSnapshotObjects for shards.
+func (h *Head) listShardObjects(ctx context.Context, shards []*wire.ShardSnapshot, first, last block.Height) ([]Span, error) {
+	genesis, err := h.ReadGenesis(ctx)
+	if err != nil {
+		return nil, err
+	}
+	reader, chainID, listed := h.NewReader(), chain.ComputeChainID(genesis), make([][]Span, len(shards))
+	err = parallel.ForEach(len(shards), maxPrefetchedChunks, func(shard int) error {
+		objects, err := store.ListSnapshotObjects(ctx, reader, chainID, shards[shard], first, last)
+		for _, object := range objects {
+			listed[shard] = append(listed[shard], Span{Name: object.Name, Size: object.MinSize})
+		}
+		return err
+	})
+	return slices.Concat(listed...), err
 }
 
 // FindVerifiedBase is for a location that lacks the newest read-backs of history, such as a copy. It returns the newest

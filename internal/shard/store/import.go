@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/state"
@@ -62,6 +63,28 @@ func verifySnapshot(ctx context.Context, location Location, chainID block.Hash, 
 		}
 	}
 	return converter.checkBlocks(descriptor.Number)
+}
+
+// ListSnapshotObjects returns the state objects of snapshot, and its index tables and earlier states for the heights from
+// first to last. It blocks.
+func ListSnapshotObjects(ctx context.Context, location Location, chainID block.Hash, snapshot *wire.ShardSnapshot, first, last block.Height) (listed []index.ObjectInfo, _ error) {
+	descriptor, err := readDescriptor(ctx, location, chainID, snapshot)
+	if err != nil {
+		return nil, err
+	}
+	for _, spans := range descriptor.Spans {
+		objects, err := index.ListSpanObjects(ctx, location, spans, uint64(first), uint64(last))
+		if err != nil {
+			return nil, err
+		}
+		listed = append(listed, objects...)
+	}
+	for _, name := range descriptor.StateObjects {
+		if object := (index.ObjectInfo{Name: name}); !slices.Contains(listed, object) {
+			listed = append(listed, object)
+		}
+	}
+	return listed, nil
 }
 
 // readSnapshotState returns the state of snapshot after checking it against its ordered entry.

@@ -295,16 +295,9 @@ func VerifySpans(ctx context.Context, objects Objects, spans, verified []Span, v
 }
 
 func (c *coldClient) verifySpan(span *Span, visit func(Entry)) (children []Span, _ error) {
-	var descriptor spanDescriptor
-	data, err := c.options.Objects.ReadObject(c.ctx, span.Name)
-	if err == nil {
-		err = span.verifyData(data)
-	}
-	if err == nil {
-		err = json.Unmarshal(data, &descriptor)
-	}
+	descriptor, err := readUncachedDescriptor(c.ctx, c.options.Objects, span)
 	if err != nil {
-		return nil, wrapObjectError(span.Name, err)
+		return nil, err
 	}
 	var values pageValues
 	entryCount, source := 0, c.newColdSource(&descriptor.Table, descriptor.Table.Chunks, c.ctx.Err)

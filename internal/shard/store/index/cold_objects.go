@@ -1,0 +1,59 @@
+package index
+
+import (
+	"context"
+	"encoding/json"
+)
+
+// ObjectInfo names an object that has at least MinSize bytes.
+type ObjectInfo struct {
+	Name    string
+	MinSize int
+}
+
+// ListSpanObjects returns the tables and attachments of the spans that cover the heights from firstHeight to lastHeight.
+// It reads their descriptors.
+func ListSpanObjects(ctx context.Context, objects Objects, spans []Span, firstHeight, lastHeight uint64) (listed []ObjectInfo, _ error) {
+	for _, span := range spans {
+		if span.LastHeight < firstHeight {
+			continue
+		}
+		descriptor, err := readUncachedDescriptor(ctx, objects, &span)
+		if err != nil {
+			return nil, err
+		}
+		sizes := map[int]int{}
+		for _, part := range descriptor.Table.Chunks {
+			sizes[part.ObjectIndex] = max(sizes[part.ObjectIndex], part.Offset+part.Size)
+		}
+		for objectIndex, name := range descriptor.Table.Objects {
+			listed = append(listed, ObjectInfo{Name: name, MinSize: sizes[objectIndex]})
+		}
+		for _, name := range descriptor.Attachments {
+			listed = append(listed, ObjectInfo{Name: name})
+		}
+		descendants, err := ListSpanObjects(ctx, objects, descriptor.Children, firstHeight, lastHeight)
+		if err != nil {
+			return nil, err
+		}
+		if listed = append(listed, descendants...); span.LastHeight >= lastHeight {
+			break
+		}
+	}
+	return listed, nil
+}
+
+func readUncachedDescriptor(ctx context.Context, objects Objects, span *Span) (*spanDescriptor, error) {
+	descriptor := new(spanDescriptor)
+	data, err := objects.ReadObject(ctx, span.Name)
+	if err == nil {
+		err = span.verifyData(data)
+	}
+	if err == nil {
+		err = json.Unmarshal(data, descriptor)
+	}
+	if err != nil {
+		return nil, wrapObjectError(span.Name, err)
+	}
+	return descriptor, nil
+}
