@@ -52,6 +52,8 @@ type Options struct {
 	ColdChain ColdChain
 	// OnUpdate receives the chain, in order.
 	OnUpdate func(Update)
+	// ReadSuspendedTime, if set, returns the total time for which the machine has been suspended, or less.
+	ReadSuspendedTime func() time.Duration
 }
 
 // Update is one step of the chain: a Snapshot or Events.
@@ -86,6 +88,7 @@ type Client struct {
 	health     atomic.Pointer[Health]
 	clock      atomic.Pointer[ledgertime.Sample]
 	maxLag     atomic.Int64
+	suspends   suspendTracker
 	isElecting atomic.Bool
 	stepDelay  atomic.Int64
 	// confirmedAt is the time before which view lacks nothing that was committed.
@@ -122,6 +125,8 @@ func New(options Options) (*Client, error) {
 		queries:       map[uint64]*query{},
 		statusPolls:   map[uint64]*statusPoll{},
 	}
+	c.suspends.readSuspendedTime = options.ReadSuspendedTime
+	c.suspends.coveredTime.Store(int64(c.suspends.getLag()))
 	c.proposer = &proposer{loop: c.loop, network: c.network, seconds: c.metrics.proposalSeconds, chooseTarget: c.chooseTarget, getStepDelay: c.GetStepDelay}
 	var err error
 	c.positions, err = openPositionFile(options.Loop, options.FS, options.Directory, chain.ComputeChainID(options.Genesis), c.metrics.fsyncSeconds)
@@ -179,8 +184,10 @@ func (c *Client) LedgerTime() block.Timestamp {
 }
 
 // GetMaxLag returns how far a later result of LedgerTime may be behind the true time. It is 0 unless the orderers
-// cannot tell a stop of theirs from wrong clocks.
-func (c *Client) GetMaxLag() time.Duration { return time.Duration(c.maxLag.Load()) }
+// cannot tell a stop of theirs from wrong clocks, or this machine has just resumed from a suspend.
+func (c *Client) GetMaxLag() time.Duration { return c.suspends.getLag() + c.getOrdererLag() }
+
+func (c *Client) getOrdererLag() time.Duration { return time.Duration(c.maxLag.Load()) }
 
 // HandleMessage implements wire.Handler.
 func (c *Client) HandleMessage(from wire.Peer, message proto.Message) bool {
@@ -273,8 +280,9 @@ func (c *Client) updateClock(heartbeat *wire.OrdererHeartbeat) {
 		lead = view.GetLead()
 	}
 	report := ledgertime.Sample{LedgerTime: block.Timestamp(heartbeat.GetLedgerTime()), At: c.loop.Now()}
-	c.clock.Store(new(c.clock.Load().MergeReport(report, lead)))
+	previous := c.clock.Swap(new(c.clock.Load().MergeReport(report, lead)))
 	c.maxLag.Store(int64(time.Duration(heartbeat.GetMaxLag()) * time.Microsecond))
+	c.suspends.observeHeartbeat(report.At, report.LedgerTime.Time().Sub(previous.Extrapolate(report.At).Time()))
 	c.metrics.clockOffset.Set(ledgertime.ComputeOffset(c.loop.WallTime(), c.LedgerTime()).Seconds())
 }
 
@@ -338,7 +346,7 @@ func (c *Client) handleRecoveryRequest(sender *orderer, request *wire.RecoveryRe
 		reply.Config = view.Config
 	}
 	c.positions.runWhenDurable(func() {
-		reply.LedgerTime, reply.MaxLag = uint64(c.clock.Load().Extrapolate(c.loop.Now())), uint64(c.GetMaxLag().Microseconds())
+		reply.LedgerTime, reply.MaxLag = uint64(c.clock.Load().Extrapolate(c.loop.Now())), uint64(c.getOrdererLag().Microseconds())
 		c.network.Send(sender.name, reply)
 	})
 }

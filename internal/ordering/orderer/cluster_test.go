@@ -74,6 +74,8 @@ type cluster struct {
 	chainHashes         map[block.Height]block.Hash
 	exposedHeight       block.Height
 	relayBytesPerSecond int
+	// areSuspendsHidden means that the nodes' kernels report no suspend.
+	areSuspendsHidden bool
 }
 
 // buildGenesis places shard i on the nodes whose index is i modulo shardCount.
@@ -221,6 +223,12 @@ func (c *cluster) startNode(host *machine) {
 		Name: host.name, Incarnation: c.Random.Uint64(), Loop: host.process.NewLoop(""), Network: endpoint,
 		FS: host.disk.Mount(host.process), Directory: dataDirectory, Genesis: c.genesis, Logger: c.newLogger(host.name),
 		OnUpdate: func(update client.Update) { c.checkUpdate(host, update) },
+		ReadSuspendedTime: func() time.Duration {
+			if c.areSuspendsHidden {
+				return 0
+			}
+			return host.process.ReadSuspendedTime()
+		},
 	})
 	c.requireNoError(err)
 	endpoint.Handler = host.client.HandleMessage

@@ -25,13 +25,23 @@ func TestNodeNoticesItsSuspendBeforeTheNextHeartbeat(t *testing.T) {
 	c.nodes[0].process.Suspend()
 	c.RunFor(5 * time.Second)
 	c.nodes[0].process.Resume()
-	knownbug.ExpectFailure(t, "unnoticed", c.checkLagIsKnown())
+	// The heartbeats that were queued during the suspend arrive first.
+	for range 2000 {
+		c.requireNoError(c.checkLagIsKnown())
+		c.RunFor(5 * time.Microsecond)
+	}
+	c.RunFor(2 * time.Second)
+	c.requireNoError(c.checkLagIsKnown())
+	if lag := c.nodes[0].client.GetMaxLag(); lag != 0 {
+		t.Errorf("the lag is %v after fresh heartbeats, expected 0", lag)
+	}
 }
 
 // These orderers have no ReadSuspendedTime, like those in a virtual machine that is frozen without its kernel's knowledge.
 func TestSuspendThatNoKernelSeesCountsAsALag(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
+	c.areSuspendsHidden = true
 	for _, host := range c.listMachines() {
 		host.process.Suspend()
 		c.AfterFunc(time.Minute, host.process.Resume)

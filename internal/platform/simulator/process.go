@@ -79,6 +79,9 @@ func (p *Process) Suspend() {
 	}
 }
 
+// ReadSuspendedTime returns the total duration of the suspends that have ended.
+func (p *Process) ReadSuspendedTime() time.Duration { return p.suspendedTime }
+
 // IsPaused reports whether the process is paused.
 func (p *Process) IsPaused() bool { return p.isPaused }
 
