@@ -1,0 +1,19 @@
+# The resend of a final transfer can be refused
+
+**Found by** a review of this journal. Above its token's rate limit, the resend of a final transfer gets `STATUS_REFUSED` with `rate_limited`. **This is open.**
+
+**Cause.** The gateway refuses before it reads anything. As [the API](../docs/api.md) says, a refusal is about this submission, and an earlier one may have had an effect.
+
+**Why the outcome cannot always be given.** A resend is identical to a first submission. Only the shard's index tells them apart, and a node that reaches no replica
+cannot read it. A node that can would read once for each request above the limit, so the limit would no longer bound a token's load. Any budget for those reads
+brings the refusal back once it is spent.
+
+| Option, considered but not built | Why not |
+| --- | --- |
+| A cache of recent final receipts | It misses after a restart, after an eviction and on another node, which is where resends go after a fault |
+| Delay the call instead of refusing it | The queue must be bounded, and then refuses |
+| Answer `STATUS_UNKNOWN` | It gives no outcome either, and a first submission would lose the fact that it had no effect. The header `Pollard-Replay: possible` already selects this |
+
+**What to do.** Resend the same ID after `retryAfterMs`. Never pay under a new ID because a resend was refused.
+
+**Test.** `TestResendOfAFinalTransferIsNeverRefused` is an expected failure.
