@@ -12,6 +12,7 @@ showed the balance without it.
 receipt shows a hold's ending or a refund.
 
 **Cost.** A replica answers `ListHolds` and such lookups from its newest block, so the node asks the orderers once more afterwards. If they do
-not answer, a lookup has the node's own height instead, which can be below that of a hold's ending that another node's replica reported.
+not answer, a lookup has the node's own height instead. That was at first too low for a hold's ending that another node's replica reported, so from
+cluster version 4 on the replica's reply has the ending's height.
 
-**Test.** `TestRecentReadIncludesEveryEarlierRead`.
+**Tests.** `TestRecentReadIncludesEveryEarlierRead`, `TestLookupWithoutAMajorityHasTheHeightOfAHoldEnding`, `TestReplicaReportsTheHeightOfAHoldEnding`.

@@ -13,7 +13,6 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/ledger/reference"
-	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/shard/query"
 	"github.com/pollard-pay/pollard/test/knownbug"
 )
@@ -35,18 +34,6 @@ func TestPlainCreationDoesNotTakeAReservationOfVersion3(t *testing.T) {
 		}
 		knownbug.ExpectFailure(t, "names the plain account", err)
 	})
-}
-
-func TestLookupWithoutAMajorityHasTheHeightOfAHoldEnding(t *testing.T) {
-	f := newFixture(t)
-	// Only the replica that answers has seen the block with the ending.
-	f.chain.commit(func(view *chain.View) { view.Height++ })
-	f.chain.lacksMajority.Store(true)
-	response, err := f.newClient("read").GetTransfers(t.Context(), &pollardv1.GetTransfersRequest{Keys: []*pollardv1.TransferKey{{Id: testID, From: 1}}})
-	if err == nil && response.Receipts[0].HoldEnding != nil && response.GetHeight() <= testHeight {
-		err = fmt.Errorf("height %d precedes the hold's ending", response.GetHeight())
-	}
-	knownbug.ExpectFailure(t, "precedes the hold's ending", err)
 }
 
 // laggingNode has a final operation of account 1. The leaders of the other shards answer no lookup.

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"runtime"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -50,6 +51,8 @@ type Options struct {
 	Tuning   replica.Tuning
 	// CoreCount sizes the node's pools. It defaults to GOMAXPROCS.
 	CoreCount int
+	// ReadSuspendedTime, if set, returns the total time for which the machine has been suspended, or less.
+	ReadSuspendedTime func() time.Duration
 }
 
 // Node hosts replicas and answers for every account. Its methods are safe for concurrent use and never
@@ -97,7 +100,7 @@ func New(options Options) (*Node, error) {
 	n.ordering, err = client.New(client.Options{
 		Name: options.Name, Incarnation: n.incarnation, Loop: options.Runtime.NewLoop("ordering"), Network: options.Network,
 		FS: options.FS, Directory: options.Directory, Genesis: options.Genesis, Logger: options.Logger, Metrics: options.Metrics,
-		OnUpdate: n.publishUpdate, ColdChain: n.location,
+		OnUpdate: n.publishUpdate, ColdChain: n.location, ReadSuspendedTime: options.ReadSuspendedTime,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("start %s: %w", options.Name, err)
@@ -143,6 +146,9 @@ func (n *Node) Dispatcher() *dispatcher.Dispatcher { return n.dispatcher }
 func (n *Node) HandleMessage(from wire.Peer, message proto.Message) bool {
 	if from.Role != wire.RoleNode {
 		return n.ordering.HandleMessage(from, message) || n.dispatcher.HandleMessage(from, message)
+	}
+	if router.RelayMessage(n.network, from.Name, message) {
+		return true
 	}
 	switch typed := message.(type) {
 	case *wire.ReportRequest:

@@ -24,14 +24,6 @@ func (s *simulation) waitForReceipt(target *machine, operations []*block.Operati
 	return current, current.receipts[0].Receipt
 }
 
-func TestNodeWithoutALinkToTheLeaderCompletesAPayment(t *testing.T) {
-	runScenario(t, func(s *simulation, leader, other *machine) {
-		defer s.blockLinks([]*machine{other}, []*machine{leader}, 1, 1)()
-		_, answer := s.waitForReceipt(other, s.newTransfer(1, 5))
-		knownbug.ExpectFailure(t, "the status is unknown", checkFinal(answer))
-	})
-}
-
 func TestOpenHoldIsFoundWithoutAnOrderingMajority(t *testing.T) {
 	runScenario(t, func(s *simulation, leader, _ *machine) {
 		operations := s.newTransfer(1, 5)

@@ -1231,8 +1231,8 @@ type GetTransfersResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In request order.
 	Receipts []*Receipt `protobuf:"bytes,1,rep,name=receipts,proto3" json:"receipts,omitempty"`
-	// Set if a receipt shows the ending of a hold or a refund: a height that includes those. Without an ordering
-	// majority it is the newest height that the node has seen.
+	// Set if a receipt shows the ending of a hold or a refund: a height that includes those. Before cluster version 4
+	// and without an ordering majority, it is the newest height that the node has seen.
 	Height        *uint64 `protobuf:"varint,2,opt,name=height,proto3,oneof" json:"height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -42,7 +42,7 @@ func (d *daemon) startNode() (*service, error) {
 	ledgerNode, err := node.New(node.Options{
 		Name: d.Process.Name, Runtime: d.runtime, Network: d.transport, FS: d.data, Directory: d.DataDirectory,
 		Genesis: d.Process.Genesis, LoadGenesis: d.Process.LoadGenesisState, OnConfig: d.applyChainConfig, OpenLocation: openLocation,
-		ReadReferences: references.ReadPart, Logger: d.Logger, Metrics: d.metrics,
+		ReadReferences: references.ReadPart, Logger: d.Logger, Metrics: d.metrics, ReadSuspendedTime: readSuspendedTime,
 	})
 	if err != nil {
 		return nil, err

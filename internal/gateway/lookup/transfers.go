@@ -37,7 +37,11 @@ func (s *Service) GetTransfers(ctx context.Context, request *pollardv1.GetTransf
 		err = s.addDetails(ctx, b.Keys, b.Indexes, response.Receipts)
 	}
 	if slices.ContainsFunc(response.Receipts, showsLaterOperation) {
-		response.Height = new(uint64(s.readNewestHeight(ctx)))
+		height := s.readNewestHeight(ctx)
+		for index := range answers {
+			height = max(height, answers[index].HoldEndingHeight)
+		}
+		response.Height = new(uint64(height))
 	}
 	return response, err
 }

@@ -100,6 +100,8 @@ type Receipt struct {
 	Number block.Number
 	// Height is set for an ordered status.
 	Height block.Height
+	// HoldEndingHeight is a height that includes HoldEnding, or 0 before cluster version 4. EncodeUpdates leaves it out.
+	HoldEndingHeight block.Height
 	// Account is the new account of a final creation, or the account that a refusal is about.
 	Account    block.AccountID
 	RetryAfter time.Duration

@@ -862,7 +862,10 @@ type ForwardRequest struct {
 	// The name of the submitting token.
 	Caller string `protobuf:"bytes,7,opt,name=caller,proto3" json:"caller,omitempty"`
 	// How long the operations have waited since the router got them.
-	AgeMicros     int64 `protobuf:"varint,8,opt,name=age_micros,json=ageMicros,proto3" json:"age_micros,omitempty"`
+	AgeMicros int64 `protobuf:"varint,8,opt,name=age_micros,json=ageMicros,proto3" json:"age_micros,omitempty"`
+	// From cluster version 4 on, the recipient of a request with a destination relays it to that node, with its sender as origin.
+	Destination   string `protobuf:"bytes,16,opt,name=destination,proto3" json:"destination,omitempty"`
+	Origin        string `protobuf:"bytes,17,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -960,13 +963,29 @@ func (x *ForwardRequest) GetAgeMicros() int64 {
 	return 0
 }
 
+func (x *ForwardRequest) GetDestination() string {
+	if x != nil {
+		return x.Destination
+	}
+	return ""
+}
+
+func (x *ForwardRequest) GetOrigin() string {
+	if x != nil {
+		return x.Origin
+	}
+	return ""
+}
+
 // ForwardReply answers some or all operations of a ForwardRequest.
 type ForwardReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Id    uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	// See receipt.EncodeUpdates.
-	Updates       []byte `protobuf:"bytes,3,opt,name=updates,proto3" json:"updates,omitempty"`
+	Updates []byte `protobuf:"bytes,3,opt,name=updates,proto3" json:"updates,omitempty"`
+	// The origin of a relayed request, to which the recipient relays this reply.
+	Destination   string `protobuf:"bytes,4,opt,name=destination,proto3" json:"destination,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1020,6 +1039,13 @@ func (x *ForwardReply) GetUpdates() []byte {
 		return x.Updates
 	}
 	return nil
+}
+
+func (x *ForwardReply) GetDestination() string {
+	if x != nil {
+		return x.Destination
+	}
+	return ""
 }
 
 // LookupRequest asks a replica about keys.
@@ -1098,9 +1124,11 @@ type LookupReply struct {
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Id    uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	// See receipt.EncodeUpdates.
-	Updates       []byte `protobuf:"bytes,3,opt,name=updates,proto3" json:"updates,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Updates []byte `protobuf:"bytes,3,opt,name=updates,proto3" json:"updates,omitempty"`
+	// The greatest height of a hold's ending in updates. Set from cluster version 4 on.
+	HoldEndingHeight uint64 `protobuf:"varint,4,opt,name=hold_ending_height,json=holdEndingHeight,proto3" json:"hold_ending_height,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LookupReply) Reset() {
@@ -1152,6 +1180,13 @@ func (x *LookupReply) GetUpdates() []byte {
 		return x.Updates
 	}
 	return nil
+}
+
+func (x *LookupReply) GetHoldEndingHeight() uint64 {
+	if x != nil {
+		return x.HoldEndingHeight
+	}
+	return 0
 }
 
 // QueryRequest asks a replica to answer a query once it has applied height.
@@ -1819,7 +1854,7 @@ const file_shard_proto_rawDesc = "" +
 	"\vfile_set_id\x18\n" +
 	" \x01(\x04R\tfileSetId\x12'\n" +
 	"\x0fremaining_bytes\x18\v \x01(\x03R\x0eremainingBytes\x12!\n" +
-	"\fprobe_number\x18\f \x01(\x04R\vprobeNumber\"\x80\x02\n" +
+	"\fprobe_number\x18\f \x01(\x04R\vprobeNumber\"\xba\x02\n" +
 	"\x0eForwardRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x0e\n" +
@@ -1832,20 +1867,24 @@ const file_shard_proto_rawDesc = "" +
 	"operations\x12\x16\n" +
 	"\x06caller\x18\a \x01(\tR\x06caller\x12\x1d\n" +
 	"\n" +
-	"age_micros\x18\b \x01(\x03R\tageMicros\"N\n" +
+	"age_micros\x18\b \x01(\x03R\tageMicros\x12 \n" +
+	"\vdestination\x18\x10 \x01(\tR\vdestination\x12\x16\n" +
+	"\x06origin\x18\x11 \x01(\tR\x06origin\"p\n" +
 	"\fForwardReply\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x18\n" +
-	"\aupdates\x18\x03 \x01(\fR\aupdates\"g\n" +
+	"\aupdates\x18\x03 \x01(\fR\aupdates\x12 \n" +
+	"\vdestination\x18\x04 \x01(\tR\vdestination\"g\n" +
 	"\rLookupRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x18\n" +
 	"\alookups\x18\x03 \x01(\fR\alookups\x12\x16\n" +
-	"\x06caller\x18\x04 \x01(\tR\x06caller\"M\n" +
+	"\x06caller\x18\x04 \x01(\tR\x06caller\"{\n" +
 	"\vLookupReply\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x18\n" +
-	"\aupdates\x18\x03 \x01(\fR\aupdates\"\x94\x01\n" +
+	"\aupdates\x18\x03 \x01(\fR\aupdates\x12,\n" +
+	"\x12hold_ending_height\x18\x04 \x01(\x04R\x10holdEndingHeight\"\x94\x01\n" +
 	"\fQueryRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x16\n" +

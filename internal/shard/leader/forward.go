@@ -9,7 +9,9 @@ import (
 
 // Forward is a batch of operations that a router passes to the leader of one epoch.
 type Forward struct {
-	// Sender is the router's node. ID increases with each forward of the router that Incarnation identifies.
+	// Origin is the router's node if Sender has relayed the forward, and empty otherwise.
+	Origin string
+	// Sender gets the replies. ID increases with each forward of the router that Incarnation identifies.
 	Sender      string
 	Incarnation uint64
 	ID          uint64

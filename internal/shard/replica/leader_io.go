@@ -27,7 +27,9 @@ func (t *tenure) step(expected *term, call func(*leader.Leader)) {
 	t.env.Loop.RecordWork(ready.Work)
 	t.env.Metrics.recordRefusals(&ready.RefusalCounts)
 	for _, reply := range ready.Replies {
-		t.env.Network.SendBulk(reply.Forward.Sender, &wire.ForwardReply{Shard: uint32(t.env.Shard), Id: reply.Forward.ID, Updates: receipt.EncodeUpdates(reply.Updates)})
+		t.env.Network.SendBulk(reply.Forward.Sender, &wire.ForwardReply{
+			Shard: uint32(t.env.Shard), Id: reply.Forward.ID, Updates: receipt.EncodeUpdates(reply.Updates), Destination: reply.Forward.Origin,
+		})
 	}
 	if ready.Refusal != nil {
 		t.resignForRefusal(ready.Refusal)
@@ -150,7 +152,7 @@ func (t *tenure) handleForwardRequest(from string, request *wire.ForwardRequest)
 		return
 	}
 	t.executeForward(&leader.Forward{
-		Sender: from, Incarnation: request.GetIncarnation(), ID: request.GetId(), Epoch: block.Epoch(request.GetEpoch()),
+		Sender: from, Origin: request.GetOrigin(), Incarnation: request.GetIncarnation(), ID: request.GetId(), Epoch: block.Epoch(request.GetEpoch()),
 		Caller: request.GetCaller(), Admin: request.GetAdmin(), TreasuryOnly: request.GetTreasuryOnly(),
 		Age: time.Duration(request.GetAgeMicros()) * time.Microsecond, Operations: operations,
 	})

@@ -5,6 +5,8 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/store"
 )
@@ -19,7 +21,13 @@ func (r *reader) handleLookupRequest(from string, message *wire.LookupRequest) {
 	}
 	request := r.startRequest(from, message.GetId(), message.GetCaller())
 	finish := func(updates []receipt.Update) {
-		r.finishRequest(request, &wire.LookupReply{Shard: uint32(r.env.Shard), Id: message.GetId(), Updates: receipt.EncodeUpdates(updates)})
+		reply := &wire.LookupReply{Shard: uint32(r.env.Shard), Id: message.GetId(), Updates: receipt.EncodeUpdates(updates)}
+		if chain.GetActiveVersion(r.env.view.Config) >= version.V4 {
+			for index := range updates {
+				reply.HoldEndingHeight = max(reply.HoldEndingHeight, uint64(updates[index].HoldEndingHeight))
+			}
+		}
+		r.finishRequest(request, reply)
 	}
 	r.answerLookups(request, lookups, nil, func(updates []receipt.Update) {
 		current := r.tenure.current
@@ -64,7 +72,7 @@ func (r *reader) answerLookups(request *readRequest, lookups []receipt.Lookup, u
 		var updates []receipt.Update
 		for index := 0; index < len(outcomes) && isComplete; index++ {
 			outcome := &outcomes[index]
-			switch outcome.receipt.HoldEnding = outcome.holdEnding; {
+			switch outcome.receipt.HoldEnding, outcome.receipt.HoldEndingHeight = outcome.holdEnding, outcome.holdEndingHeight; {
 			case outcome.isUnavailable:
 			case outcome.receipt == receipt.Receipt{} && unordered != nil:
 				updates = append(updates, receipt.Update{Index: index, Receipt: unordered[index]})

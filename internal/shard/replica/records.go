@@ -76,9 +76,10 @@ func readInputs(source *store.Store, shard block.ShardID, read *leader.Read) err
 
 // storedOutcome is what the store knows about one lookup. Its receipt is zero if the key has no record.
 type storedOutcome struct {
-	receipt    receipt.Receipt
-	holdEnding block.Kind
-	isHold     bool
+	receipt          receipt.Receipt
+	holdEnding       block.Kind
+	holdEndingHeight block.Height
+	isHold           bool
 	// isUnavailable means that the history location has failed the lookup.
 	isUnavailable bool
 }
@@ -94,7 +95,7 @@ func readOutcomes(source *store.Store, shard block.ShardID, lookups []receipt.Lo
 			outcome.receipt = newOrderedReceipt(shard, record)
 			outcome.isHold = record.Operation.Kind == block.KindHold && outcome.receipt.Status == receipt.StatusFinal
 		} else if record.Operation != nil {
-			outcome.holdEnding = record.Operation.Kind
+			outcome.holdEnding, outcome.holdEndingHeight = record.Operation.Kind, record.Height
 		}
 	}, func(index int) { outcomes[index] = storedOutcome{receipt: newArchivedReceipt(shard)} })
 }

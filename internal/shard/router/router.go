@@ -79,6 +79,8 @@ type Router struct {
 	// oldestAnsweredID is the lowest forward ID among the recent replies, the last of which came at oldestAnsweredTime.
 	oldestAnsweredID   uint64
 	oldestAnsweredTime time.Time
+	// directReplyTime is that of the leader's last reply to a forward that no other node relayed.
+	directReplyTime time.Time
 	// watches are the blocks that pending receipts name.
 	watches      []*watch
 	updateBuffer []receipt.Update
@@ -114,6 +116,9 @@ func (r *Router) HandleReply(from string, message proto.Message) {
 	var err error
 	switch message := message.(type) {
 	case *wire.ForwardReply:
+		if from == r.status.Leader {
+			r.directReplyTime = r.Loop.Now()
+		}
 		if updates, err = receipt.DecodeUpdates(message.GetUpdates()); err == nil && len(updates) == 0 {
 			r.postponeResend(message.GetId())
 		} else if err == nil {
@@ -121,6 +126,11 @@ func (r *Router) HandleReply(from string, message proto.Message) {
 		}
 	case *wire.LookupReply:
 		if updates, err = receipt.DecodeUpdates(message.GetUpdates()); err == nil {
+			for index := range updates {
+				if updates[index].HoldEnding != 0 {
+					updates[index].HoldEndingHeight = block.Height(message.GetHoldEndingHeight())
+				}
+			}
 			r.handleReadReply(message.GetId(), reply{updates: updates})
 		}
 	case *wire.QueryReply:

@@ -121,11 +121,13 @@ func (r *Router) forwardSubmission(current *submission, now time.Time) {
 	current.forwardID, current.retryTime = id, now.Add(r.computeRetryDelay(current.attemptCount))
 	current.attemptCount++
 	r.forwards[id] = current
-	r.Network.SendBulk(r.status.Leader, &wire.ForwardRequest{
+	request := &wire.ForwardRequest{
 		Shard: uint32(r.Shard), Incarnation: r.Incarnation, Id: id, Epoch: uint64(r.status.Epoch), AgeMicros: now.Sub(current.startTime).Microseconds(),
 		Caller: current.options.Caller, Admin: current.options.Admin, TreasuryOnly: current.options.TreasuryOnly,
 		Operations: block.EncodeOperations(operations),
-	})
+	}
+	r.maybeSendThroughRelay(current, request)
+	r.Network.SendBulk(r.status.Leader, request)
 }
 
 func (r *Router) handleForwardReply(id uint64, updates []receipt.Update) {

@@ -1,0 +1,60 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+)
+
+func TestNodeWithoutALinkToTheLeaderCompletesAPayment(t *testing.T) {
+	runScenario(t, func(s *simulation, leader, other *machine) {
+		defer s.blockLinks([]*machine{other}, []*machine{leader}, 1, 1)()
+		_, answer := s.waitForReceipt(other, s.newTransfer(1, 5))
+		if err := checkFinal(answer); err != nil {
+			s.failf("payment: %v", err)
+		}
+	})
+}
+
+func TestReplicaReportsTheHeightOfAHoldEnding(t *testing.T) {
+	runScenario(t, func(s *simulation, leader, other *machine) {
+		holds, voids := s.newHoldAndVoid()
+		hold, _ := s.waitForReceipt(leader, holds)
+		_, ending := s.waitForReceipt(leader, voids)
+		if err := checkFinal(ending); err != nil {
+			s.failf("void: %v", err)
+		}
+		defer s.isolate(s.orderers...)()
+		var answers []receipt.Receipt
+		s.lookUp(other, []*attempt{hold}, func(found []receipt.Receipt) { answers = found })
+		if s.runUntil(time.Minute, func() bool { return answers != nil }); answers[0].HoldEndingHeight != ending.Height {
+			s.failf("the lookup returned %+v, expected an ending at height %d", answers[0], ending.Height)
+		}
+	})
+}
+
+func TestIsolatedReplicaDoesNotShowAnEndedHoldAsOpen(t *testing.T) {
+	runScenario(t, func(s *simulation, leader, other *machine) {
+		holds, voids := s.newHoldAndVoid()
+		hold, _ := s.waitForReceipt(leader, holds)
+		s.runFor(time.Second)
+		defer s.isolate(leader)()
+		if _, ending := s.waitForReceipt(other, voids); checkFinal(ending) != nil {
+			s.failf("void: %v", checkFinal(ending))
+		}
+		var answers []receipt.Receipt
+		s.lookUp(leader, []*attempt{hold}, func(found []receipt.Receipt) { answers = found })
+		if s.runUntil(time.Minute, func() bool { return answers != nil }); answers[0].Status != receipt.StatusUnknown {
+			s.failf("the lookup returned %+v, expected an unknown status", answers[0])
+		}
+	})
+}
+
+func (s *simulation) newHoldAndVoid() (holds, voids []*block.Operation) {
+	holds, voids = s.newTransfer(1, 5), s.newTransfer(2, 5)
+	holds[0].Kind, holds[0].Details = block.KindHold, new(block.Details)
+	*voids[0] = block.Operation{Kind: block.KindVoid, ID: voids[0].ID, From: holds[0].From, Details: &block.Details{Target: holds[0].Key()}}
+	return holds, voids
+}
