@@ -54,6 +54,14 @@ func (n uploadedShards) VerifySnapshot(ctx context.Context, reader *location.Rea
 	return store.VerifySnapshot(ctx, reader, chain.ComputeChainID(n.options.Genesis), snapshot, previous)
 }
 
+func (n uploadedShards) ListSnapshotObjects(ctx context.Context, reader *location.Reader, snapshot *wire.ShardSnapshot, first, last block.Height) (listed []location.Span, _ error) {
+	objects, err := store.ListSnapshotObjects(ctx, reader, chain.ComputeChainID(n.options.Genesis), snapshot, first, last)
+	for _, object := range objects {
+		listed = append(listed, location.Span{Name: object.Name, Size: object.MinSize})
+	}
+	return listed, err
+}
+
 func (n *Node) createStorageReport() *wire.StorageReport {
 	status := n.uploader.GetStatus()
 	report := &wire.StorageReport{

@@ -6,11 +6,9 @@ import (
 	"slices"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
-	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore"
 	"github.com/pollard-pay/pollard/internal/platform/parallel"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
-	"github.com/pollard-pay/pollard/internal/shard/store"
 )
 
 // openVerified returns the manifest that history records as verified. If that is lost, it returns the newest one, which
@@ -29,17 +27,21 @@ func openVerified(ctx context.Context, objects objectstore.Store, history *wire.
 
 // CheckExpirable returns an error unless the location now has the verified snapshot of history, and in their full length
 // the chunks and index tables from its cold height up to last. It does not repeat the read-back of their content.
-func CheckExpirable(ctx context.Context, objects objectstore.Store, history *wire.HistoryConfig, last block.Height) error {
+func CheckExpirable(ctx context.Context, objects objectstore.Store, history *wire.HistoryConfig, last block.Height, listObjects ShardObjectLister) error {
 	head, err := openVerified(ctx, objects, history)
 	if err != nil {
 		return err
 	}
 	snapshot := history.GetSnapshot()
-	required, err := head.listShardObjects(ctx, snapshot.GetShards(), block.Height(history.GetColdHeight())+1, last)
+	reader, listed := head.NewReader(), make([][]Span, len(snapshot.GetShards()))
+	err = parallel.ForEach(len(listed), maxPrefetchedChunks, func(shard int) (err error) {
+		listed[shard], err = listObjects(ctx, reader, snapshot.GetShards()[shard], block.Height(history.GetColdHeight())+1, last)
+		return err
+	})
 	if err != nil {
 		return err
 	}
-	required = append(required, Span{Name: snapshot.GetName()}, Span{Name: snapshot.GetChainState()})
+	required := append(slices.Concat(listed...), Span{Name: snapshot.GetName()}, Span{Name: snapshot.GetChainState()})
 	for chunk, err := range head.ListChunks(ctx, block.Height(history.GetColdHeight())+1, last) {
 		if err != nil {
 			return err
@@ -53,22 +55,8 @@ func CheckExpirable(ctx context.Context, objects objectstore.Store, history *wir
 	})
 }
 
-// listShardObjects returns the name and the minimum size of each result of store.ListSnapshotObjects for shards.
-func (h *Head) listShardObjects(ctx context.Context, shards []*wire.ShardSnapshot, first, last block.Height) ([]Span, error) {
-	genesis, err := h.ReadGenesis(ctx)
-	if err != nil {
-		return nil, err
-	}
-	reader, chainID, listed := h.NewReader(), chain.ComputeChainID(genesis), make([][]Span, len(shards))
-	err = parallel.ForEach(len(shards), maxPrefetchedChunks, func(shard int) error {
-		objects, err := store.ListSnapshotObjects(ctx, reader, chainID, shards[shard], first, last)
-		for _, object := range objects {
-			listed[shard] = append(listed[shard], Span{Name: object.Name, Size: object.MinSize})
-		}
-		return err
-	})
-	return slices.Concat(listed...), err
-}
+// ShardObjectLister returns the name and the minimum size of each object that snapshot needs for the heights from first to last.
+type ShardObjectLister func(ctx context.Context, reader *Reader, snapshot *wire.ShardSnapshot, first, last block.Height) ([]Span, error)
 
 // FindVerifiedBase is for a location that lacks the newest read-backs of history, such as a copy. It returns the newest
 // verified snapshot that the location lists, and the first manifest of at least minHeight that does. The read-back of that

@@ -61,7 +61,9 @@ func (e *expiry) expireHeight(objects objectstore.Store, history *wire.HistoryCo
 		if e.isBusy = err == nil; !e.isBusy {
 			return
 		}
-		e.runBlocking(func() error { return location.CheckExpirable(e.ctx, objects, history, height) }, func(err error) {
+		e.runBlocking(func() error {
+			return location.CheckExpirable(e.ctx, objects, history, height, e.Shards.ListSnapshotObjects)
+		}, func(err error) {
 			e.recordResult("expiry", &e.err, err)
 			if e.isBusy = err == nil; e.isBusy {
 				e.proposeColdHeight(history, entry, parentHash)

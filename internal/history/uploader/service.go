@@ -48,6 +48,8 @@ type Shards interface {
 	ReadBodies(shard block.ShardID, height block.Height, query *wire.BodiesQuery, timeout time.Duration, done func([][]byte, error))
 	// ExportSnapshot has this node's replica upload a snapshot.
 	ExportSnapshot(request *wire.ShardSnapshotRequest, done func(*wire.ShardSnapshot, error))
+	// ListSnapshotObjects is a location.ShardObjectLister. It blocks.
+	ListSnapshotObjects(ctx context.Context, reader *location.Reader, snapshot *wire.ShardSnapshot, first, last block.Height) ([]location.Span, error)
 	// VerifySnapshot reads back what snapshot adds to previous. It blocks.
 	VerifySnapshot(ctx context.Context, reader *location.Reader, snapshot, previous *wire.ShardSnapshot) error
 }
