@@ -60,3 +60,18 @@ func TestReaderFollowsALocationThatIsUploadedAgain(t *testing.T) {
 		t.Errorf("got %d records and error %v, expected 12", len(records), err)
 	}
 }
+
+func TestLostVerifiedManifestIsNotReplacedByAnotherHistory(t *testing.T) {
+	objects := objectstoretest.New("memory")
+	requireNoError(t, upload(t, objects, locationtest.NewChain(t, 1, 4), 4))
+	_, err := openHead(t, objects).Amend(t.Context(), func(next *location.Manifest) { next.Snapshot = "snapshots/listed" })
+	requireNoError(t, err)
+	objects.DeleteObject(objects.ListNames("manifests/numbered/")[0])
+	for snapshot, isReadable := range map[string]bool{"snapshots/listed": true, "snapshots/other": false, "": false} {
+		reader := location.NewReader(func(string) (objectstore.Store, error) { return objects, nil }, location.DefaultCacheBytes)
+		reader.SetConfig(&wire.HistoryConfig{Location: "memory", VerifiedManifest: 1, VerifiedHeight: 4, Snapshot: &wire.HistorySnapshot{Name: snapshot}})
+		if _, err := reader.ListRecords(t.Context(), 1, 4); (err == nil) != isReadable {
+			t.Errorf("with the verified snapshot %q, the error is %v, expected success: %t", snapshot, err, isReadable)
+		}
+	}
+}

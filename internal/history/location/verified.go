@@ -11,13 +11,15 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
-// openVerified returns the manifest that history records as verified. If that is lost, it returns the newest one, which
-// lists the same blocks, limited to the verified height.
+// openVerified returns the manifest that history records as verified. If that is lost, it returns the newest one,
+// limited to the verified height. That must list the verified snapshot, since it could otherwise be of another history.
 func openVerified(ctx context.Context, objects objectstore.Store, history *wire.HistoryConfig) (*Head, error) {
 	number, height := history.GetVerifiedManifest(), block.Height(history.GetVerifiedHeight())
 	head, err := OpenManifest(ctx, objects, number)
 	if errors.Is(err, ErrDamaged) {
-		if newest, newestErr := Open(ctx, objects); newestErr == nil && newest.Number > number && newest.Height >= height {
+		snapshot := history.GetSnapshot().GetName()
+		if newest, newestErr := Open(ctx, objects); newestErr == nil && newest.Number > number && newest.Height >= height &&
+			(newest.Snapshot == snapshot || snapshot != "" && newest.PendingSnapshot == snapshot) {
 			newest.Number, newest.Height = number, height
 			return newest, nil
 		}
