@@ -13,7 +13,12 @@ No message changes.
 - The adoption timeout pauses while bulk data arrives from a peer that has not yet returned a `BodyProbe`. The probe returns behind the requested blocks,
   so other shards' traffic cannot prolong the wait for a block that nobody has. The request is not repeated to such a peer.
 
-The batch is now final after 5.7 s. A leader that is cut off is replaced in 3.8 s, and one whose large packets are lost in 5.8 s instead of 5.3 s (one run each).
+The batch is now final after 5.7 s. A leader that is cut off is replaced in 3.8 s.
+
+**A second bug** showed in repeated runs with a leader whose large packets are lost: one stalled for the whole 30 s. After the successor had given up an epoch,
+the stalled replica claimed first despite its rank, since its restart had left it the shortest backoff. A replica that avoids leading now waits for the longest
+backoff, 8 s, if the epoch's holder has resigned without a successor and can lead again. Eight of eight concurrent runs then recovered, in 8 to 19 s.
+`TestReplicaThatAvoidsLeadingOutwaitsTheBackoffOfOthers` shows it.
 
 **Limits.** A leader whose bulk links alone are slow keeps its shard. A link that carries less than one TLS record, 16 KB, a second counts as stalled for part of the time.
 A leader still resends a body that is in transit, which delays later blocks on such links.

@@ -191,6 +191,10 @@ func (e *Election) isInGracePeriod(input *Input) bool {
 		periodTicks = input.StepDelay.GetTicks(TickInterval, periodTicks, graceSteps)
 	}
 	isVacant := index < 0 || holder != nil && !holder.GetLeading()
+	// Backoffs differ, as after a restart. A short one must not let this replica overtake a holder that will claim again.
+	if isVacant && holder != nil && holder.GetSuccessor() == "" && input.Own.Status.GetAvoidsLeading() && isAvailable(&input.Voters[index]) {
+		return e.ticks-e.epochTick < graceTicks<<maxBackoffShift
+	}
 	return e.ticks-e.epochTick < periodTicks && (!isVacant || e.backoffShift > 0 && holder.GetSuccessor() == "")
 }
 

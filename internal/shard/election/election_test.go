@@ -150,3 +150,21 @@ func TestScenarios(t *testing.T) {
 		})
 	})
 }
+
+func TestReplicaThatAvoidsLeadingOutwaitsTheBackoffOfOthers(t *testing.T) {
+	for _, avoidsLeading := range []bool{false, true} {
+		own := peers.Member{Name: "a", IsConnected: true, Status: &wire.ReplicaStatus{Epoch: 2, Eligible: true, AvoidsLeading: avoidsLeading}}
+		holder := peers.Member{Name: "b", IsConnected: true, Status: &wire.ReplicaStatus{Epoch: 2, Eligible: true}}
+		input := &Input{Shard: &chain.ShardStatus{Epoch: 2, Leader: "b"}, Own: own, Voters: []peers.Member{own, holder}}
+		const maxGraceTicks = graceTicks << maxBackoffShift
+		var e Election
+		for !e.Tick(input).ShouldClaim {
+			if e.ticks > 2*maxGraceTicks {
+				t.Fatalf("no claim after %d ticks with AvoidsLeading %t", e.ticks, avoidsLeading)
+			}
+		}
+		if (e.ticks > maxGraceTicks) != avoidsLeading {
+			t.Errorf("claimed after %d ticks with AvoidsLeading %t; the longest grace period is %d", e.ticks, avoidsLeading, maxGraceTicks)
+		}
+	}
+}
