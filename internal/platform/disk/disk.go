@@ -38,6 +38,11 @@ func NewCorruptionError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %w", ErrCorrupt, fmt.Errorf(format, arguments...))
 }
 
+// IsResourceError reports whether err is a lack of file descriptors or kernel memory, which says nothing about the files.
+func IsResourceError(err error) bool {
+	return !errors.Is(err, ErrCorrupt) && (errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM))
+}
+
 // WrapReadError describes the failed read of data that must exist. It returns nil if err is nil.
 func WrapReadError(path string, err error) error {
 	switch {

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/disk"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/platform/workpool"
 	"github.com/pollard-pay/pollard/internal/shard/query"
@@ -90,7 +91,7 @@ func (r *reader) startRead(request *readRequest, class workpool.Class, timeout t
 	// Another replica can answer the request, so a lack of resources leaves the store open.
 	var err error
 	request.job = r.storage.startRead(class, request.caller, timeout, func(source *store.Store) error {
-		if err = read(source); isResourceError(err) {
+		if err = read(source); disk.IsResourceError(err) {
 			return nil
 		}
 		return err

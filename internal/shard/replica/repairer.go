@@ -8,6 +8,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/platform/chunked"
 	"github.com/pollard-pay/pollard/internal/platform/detector"
+	"github.com/pollard-pay/pollard/internal/platform/disk"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/store"
 )
@@ -97,7 +98,7 @@ func (r *repairer) listCopySources() []string {
 
 // maybeStart reports whether it has started a copy, or waits for the node's other copies.
 func (r *repairer) maybeStart() bool {
-	if r.isCopying() || r.storage.isChanging || r.env.ticks < r.retryTick || isResourceError(r.storage.damage) || r.storage.store != nil && !r.prefersCopy() {
+	if r.isCopying() || r.storage.isChanging || r.env.ticks < r.retryTick || disk.IsResourceError(r.storage.damage) || r.storage.store != nil && !r.prefersCopy() {
 		return false
 	}
 	candidates := r.listCopySources()
@@ -173,7 +174,7 @@ func (r *repairer) handleChunk(chunk *wire.StoreChunk) {
 		}
 		err = current.installer.Append(chunk.GetFileName(), chunk.GetData())
 	}, func() {
-		if err != nil && !isResourceError(err) {
+		if err != nil && !disk.IsResourceError(err) {
 			env.Loop.Fail(fmt.Errorf("write the copy of shard %d: %w", env.Shard, err))
 			return
 		}

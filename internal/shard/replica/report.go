@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/pollard-pay/pollard/internal/platform/disk"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/leader"
 	"github.com/pollard-pay/pollard/internal/shard/peers"
@@ -56,7 +57,7 @@ func (r *Replica) describeState() string {
 func (r *Replica) describeProblem(summary leader.Summary) string {
 	env, current := r.env, r.tenure.current
 	switch {
-	case isResourceError(r.storage.damage):
+	case disk.IsResourceError(r.storage.damage):
 		return fmt.Sprintf("the store is closed, because the process lacks file descriptors or memory: %v", r.storage.damage)
 	case r.storage.damage != nil:
 		return fmt.Sprintf("the store is damaged and needs a peer's copy: %v", r.storage.damage)

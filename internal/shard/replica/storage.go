@@ -97,11 +97,6 @@ func (s *storage) close(done func()) {
 	}
 }
 
-// isResourceError reports whether err is a lack of file descriptors or kernel memory, which says nothing about the files.
-func isResourceError(err error) bool {
-	return !errors.Is(err, store.ErrCorrupt) && (errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM))
-}
-
 // handleError closes the store with the id if err reports damage or a lack of resources, and stops the process otherwise.
 // A damaged directory stays until a complete copy replaces it.
 func (s *storage) handleError(id uint64, err error) {
@@ -111,7 +106,7 @@ func (s *storage) handleError(id uint64, err error) {
 	case errors.Is(err, store.ErrCorrupt):
 		s.env.Metrics.damagedStores.Inc()
 		s.env.Logger.Error("replica is damaged and will be copied from a peer", "error", err)
-	case isResourceError(err):
+	case disk.IsResourceError(err):
 		s.env.Logger.Error("closing the store until the process has file descriptors and memory again", "error", err)
 	default:
 		s.env.Loop.Fail(fmt.Errorf("store of shard %d: %w", s.env.Shard, err))
@@ -128,7 +123,7 @@ func (s *storage) maybeReopen() {
 	case errors.Is(s.damage, store.ErrCorrupt) && errors.Is(s.damage, syscall.EIO):
 		s.env.Logger.Warn("no peer can supply a copy; opening the store again after an I/O error", "error", s.damage)
 		fallthrough
-	case isResourceError(s.damage):
+	case disk.IsResourceError(s.damage):
 		s.open(func() error { return nil })
 	}
 }

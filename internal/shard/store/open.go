@@ -209,10 +209,11 @@ func (s *Store) replayRecord(start logPosition, kind recordKind, payload []byte)
 		if err != nil || entry.Header.Number <= s.tip.Header.Number {
 			return err
 		}
-		if err := s.applyBlock(&entry, nil, nil, func() logPosition { return start }); err != nil {
+		err = s.applyBlock(&entry, nil, nil, func() logPosition { return start })
+		if err != nil && !disk.IsResourceError(err) {
 			return disk.NewCorruptionError("replay the commit at %v: %w", start, err)
 		}
-		return nil
+		return err
 	default:
 		return disk.NewCorruptionError("log record at %v has kind %d and %d bytes", start, kind, len(payload))
 	}
