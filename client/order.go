@@ -1,10 +1,17 @@
 package client
 
-import "slices"
+import (
+	"context"
+	"slices"
+	"time"
+)
 
 // A node keeps each payer's order within one request. This file keeps it across the attempts of a submission.
 
 const reasonRateLimited = "rate_limited"
+
+// tentativeLookupTimeout limits how long confirmTentative delays a resend.
+const tentativeLookupTimeout = 2 * time.Second
 
 // resendRule says what becomes of a payer's queued operations. A greater one takes precedence.
 type resendRule uint8
@@ -54,6 +61,58 @@ func (s *Submission) selectResends(queued []int32) (selected []int32) {
 		}
 	}
 	return selected
+}
+
+// confirmTentative finds the ordered operations of listUnconfirmed, so that addTentative spends no rate on them.
+// Lookups use the rate too, so it bisects: an ordered block implies that the earlier ones of its epoch are ordered.
+func (s *Submission) confirmTentative() {
+	candidates := s.listUnconfirmed()
+	if len(candidates) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), tentativeLookupTimeout)
+	defer cancel()
+	for len(candidates) > 0 {
+		pivot := candidates[len(candidates)/2]
+		receipts, err := s.client.GetTransfers(ctx, pivot.Key())
+		// After an error the remaining candidates stay tentative, and are resent.
+		if err != nil || !s.lockIfOpen() {
+			return
+		}
+		current := &receipts[0]
+		isOrdered := (current.Status == StatusFinal || current.Status == StatusRejected) && current.Epoch == pivot.Epoch && current.Number == pivot.Number
+		candidates = slices.DeleteFunc(candidates, func(candidate Update) bool {
+			switch {
+			case candidate.Shard != pivot.Shard || candidate.Epoch != pivot.Epoch:
+				return false
+			case isOrdered && candidate.Number <= pivot.Number:
+				s.states[candidate.Index].tentativeEpoch = 0
+				return true
+			default:
+				return !isOrdered && candidate.Number >= pivot.Number
+			}
+		})
+		s.unlock()
+	}
+}
+
+// listUnconfirmed returns the pending receipts whose tentativeEpoch has ended, if a rate-limited operation is queued.
+func (s *Submission) listUnconfirmed() (unconfirmed []Update) {
+	if !s.options.WaitAccepted || !s.lockIfOpen() {
+		return nil
+	}
+	defer s.unlock()
+	if !slices.ContainsFunc(s.resendIndexes, func(index int32) bool { return s.states[index].wasRateLimited }) {
+		return nil
+	}
+	epochs := s.client.pool.ListEpochs()
+	for index, state := range s.states {
+		receipt := &s.receipts[index]
+		if state.tentativeEpoch != 0 && receipt.Number != 0 && epochs[receipt.From%uint64(len(epochs))] > state.tentativeEpoch {
+			unconfirmed = append(unconfirmed, Update{Index: index, Receipt: *receipt})
+		}
+	}
+	return unconfirmed
 }
 
 // addTentative adds to the ascending indexes of a resend, which are whole groups, their payers' earlier operations that have

@@ -58,14 +58,17 @@ func TestResendDoesNotOvertakeAnEarlierTransferOfItsPayer(t *testing.T) {
 }
 
 // listAcceptedAttempts submits the amounts 1 and 2 with WaitAccepted, and returns those that the nodes get. The first is accepted
-// in epoch 7, and the second is rate-limited once.
-func listAcceptedAttempts(t *testing.T, routingEpoch uint64) (amounts []uint64) {
+// in epoch 7, and the second is rate-limited once. Each lookup returns lookupReceipt.
+func listAcceptedAttempts(t *testing.T, routingEpoch uint64, lookupReceipt *pollardv1.Receipt) (amounts []uint64) {
 	cluster := fakeledger.Start(t, fakeledger.Hooks{
 		Route: func(_ int, response *pollardv1.GetRoutingResponse) { response.Shards[1].Epoch = routingEpoch },
+		Lookup: func(*pollardv1.TransferKey, *pollardv1.Receipt) *pollardv1.Receipt {
+			return lookupReceipt
+		},
 		Submit: func(_ *fakeledger.Cluster, _ int, transfer *pollardv1.Transfer) answers {
 			switch amounts = append(amounts, transfer.Amount); len(amounts) {
 			case 1:
-				return answers{accepted}
+				return answers{{Status: client.StatusAccepted, Epoch: accepted.Epoch, Number: 1}}
 			case 2:
 				return answers{{Status: client.StatusRefused, Reason: "rate_limited", RetryAfterMs: 1}}
 			}
@@ -81,7 +84,7 @@ func listAcceptedAttempts(t *testing.T, routingEpoch uint64) (amounts []uint64) 
 
 func TestAcceptedTransferUsesTheRateAgainOnlyAfterAFailover(t *testing.T) {
 	for epoch, expected := range map[uint64][]uint64{accepted.Epoch: {1, 2, 2}, accepted.Epoch + 1: {1, 2, 1, 2}} {
-		if amounts := listAcceptedAttempts(t, epoch); !slices.Equal(amounts, expected) {
+		if amounts := listAcceptedAttempts(t, epoch, &pollardv1.Receipt{Status: client.StatusDropped}); !slices.Equal(amounts, expected) {
 			t.Errorf("in epoch %d, sent the amounts %v, expected %v", epoch, amounts, expected)
 		}
 	}
@@ -89,8 +92,18 @@ func TestAcceptedTransferUsesTheRateAgainOnlyAfterAFailover(t *testing.T) {
 
 func TestRateLimitedResendKeepsItsOrderThroughAnUnnoticedFailover(t *testing.T) {
 	var err error
-	if amounts := listAcceptedAttempts(t, accepted.Epoch); amounts[2] != 1 {
+	if amounts := listAcceptedAttempts(t, accepted.Epoch, &pollardv1.Receipt{Status: client.StatusDropped}); amounts[2] != 1 {
 		err = errors.New("the later transfer ran first in the new epoch")
 	}
 	knownbug.ExpectFailure(t, "ran first in the new epoch", err)
+}
+
+func TestFinalTransferIsNotResentAfterAFailover(t *testing.T) {
+	// A final receipt of another epoch does not show that the accepted block is ordered.
+	for epoch, expected := range map[uint64][]uint64{accepted.Epoch: {1, 2, 2}, accepted.Epoch + 1: {1, 2, 1, 2}} {
+		lookupReceipt := &pollardv1.Receipt{Status: client.StatusFinal, Epoch: epoch, Number: 1}
+		if amounts := listAcceptedAttempts(t, accepted.Epoch+1, lookupReceipt); !slices.Equal(amounts, expected) {
+			t.Errorf("with a final receipt of epoch %d, sent the amounts %v, expected %v", epoch, amounts, expected)
+		}
+	}
 }

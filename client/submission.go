@@ -228,6 +228,7 @@ func (s *Submission) scheduleResend(index int32, delay time.Duration) {
 
 // dispatch sends the queued operations, in one attempt for each node.
 func (s *Submission) dispatch() {
+	s.confirmTentative()
 	routes, err := s.client.pool.GetRoutes(s.startedAt)
 	if err != nil && !errors.Is(err, nodepool.ErrNoNode) {
 		s.abort(err)
