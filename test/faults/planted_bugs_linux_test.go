@@ -124,6 +124,8 @@ var plantedBugs = []plantedBug{
 		name: "NoRequiredPosition",
 		edits: []edit{
 			{"ordering/recovery/recovery.go", "return wire.MaxPosition(r.found, r.exposed)", "r.isRecovered = true; return nil"},
+			// This second guard would halt the orderer before its fork reaches a node.
+			{"ordering/orderer/lost_entries.go", "if isComplete && (", "if false && isComplete && ("},
 		},
 		scenario: "OldDiskOfLastOrderer", expected: "chain differs from the one that node-. has followed", flags: stallFlags,
 	},
