@@ -14,6 +14,10 @@ The Spin case `old-majority` holds in 115,498 states, and `without-node-reports`
 **A side effect.** The changed timing made `TestStepOfAllClocksSurvivesFailoversAndRestarts` expose a block 22 ms after its timestamp. A restarted follower took the ledger time from
 the leader only on its next tick, and streamed nothing until then. It now takes it with the heartbeat.
 
+**A false halt.** The first version trusted any leader's log. An independent reading found the case of figure 8 in the Raft paper: a
+later leader can commit an earlier term's entry that a deposed one lacks. A leader's log now counts only for its own term, or once it has
+committed (`TestDeposedLeaderDoesNotHaltForAnEarlierTermsEntry`).
+
 **Cost.** A restart of all orderers takes up to 2 s longer while a node is down.
 
 **What remains**, each with a test that is expected to fail:

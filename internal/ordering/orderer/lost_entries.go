@@ -13,10 +13,11 @@ var errEntriesLost = errors.New("disks or a backup with the final entries that i
 
 // checkExposedPosition halts the orderer if its log can no longer come to contain a position that node has exposed.
 func (m *member) checkExposedPosition(node string, exposed *wire.LogPosition) {
-	// known is committed or a leader's, so it follows every entry that an earlier term has committed.
+	// known is committed in a later term, or ends the log of the leader that wrote exposed. Another leader's log proves
+	// nothing before it has committed, since a later one may still commit an earlier term's entry.
 	known, isComplete := m.applier.position, m.applier.position.GetTerm() > exposed.GetTerm()
-	if m.raft.processReady(); m.raft.isLeader() {
-		known, isComplete = m.raft.log.getLastPosition(), m.raft.getTerm() >= exposed.GetTerm()
+	if m.raft.processReady(); m.raft.isLeader() && m.raft.getTerm() == exposed.GetTerm() {
+		known, isComplete = m.raft.log.getLastPosition(), true
 	}
 	// The term is 0 if the entry is compacted.
 	term := m.raft.log.getPosition(exposed.GetIndex()).GetTerm()

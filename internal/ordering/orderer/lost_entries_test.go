@@ -71,6 +71,25 @@ func TestOrderersWithOldDisksHaltWhenANodeWithMoreReturns(t *testing.T) {
 	}
 }
 
+// A later leader can commit an entry of an earlier term that a leader without any commit of its own lacks.
+func TestDeposedLeaderDoesNotHaltForAnEarlierTermsEntry(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.orderBlocks(1)
+	first, _ := c.waitForLeader()
+	exposed := &wire.LogPosition{Term: first.orderer.Status().GetTerm(), Index: first.orderer.Status().GetCommitIndex() + 1}
+	c.cutPower(first)
+	c.network.Filter = func(_ wire.Peer, _ string, message proto.Message) bool {
+		envelope, _ := message.(*wire.OrdererEnvelope)
+		return len(envelope.GetEntries()) == 0
+	}
+	second, _ := c.waitForLeader()
+	second.orderer.HandleMessage(wire.Peer{Name: c.nodes[0].name, Role: wire.RoleNode}, &wire.RecoveryReply{Position: exposed})
+	if c.RunFor(100 * time.Millisecond); second.orderer.Status().GetRole() == "halted" {
+		t.Errorf("the orderer has halted, and waits for %s", second.orderer.Status().GetWaitingFor())
+	}
+}
+
 // recoverWithUnknownNode leaves three orderers that lack height 3 and the addition of the only node that has exposed it.
 func recoverWithUnknownNode(t *testing.T) (c *cluster, added, stoppedHolder *machine) {
 	c = startCluster(t, 1)
