@@ -1,6 +1,6 @@
 # Journal
 
-One file for each key decision: the problem, the options with their numbers, and the mistakes. An entry describes the system
+One file for each key decision or bug: the problem, the options with their numbers, and the mistakes. An entry describes the system
 as it was then, in the terms of that time. [The manual](../README.md#documentation) describes it as it is.
 
 ## Shards and failover
@@ -109,3 +109,130 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [The load generator](load-generator.md)
 - [What separate machines showed](measuring-on-separate-machines.md)
 - [Measuring failover](measuring-failover.md)
+
+## Bugs
+
+- [Unique references that an archive made unreadable](archive-breaks-unique-references.md)
+- [A cold batch cost the square of its size](backup-cold-batch-timeout.md)
+- [A cold statement timed out](backup-cold-statement-timeout.md)
+- [A damaged newest manifest stopped the upload](backup-damaged-manifest-stuck.md)
+- [A diverged cluster reported its blocks as uploaded](backup-diverged-cluster-reports-uploaded.md)
+- [An idle cluster expired history into an emptied location](backup-expiry-with-emptied-location.md)
+- [Cold reads could fall back to another history's manifest](backup-fallback-manifest-unchecked.md)
+- [Kept heights were reported as lost](backup-kept-height-reported-lost.md)
+- [A live cluster missed the probe](backup-live-cluster-misses-probe.md)
+- [A rolled-back or copied location could not be continued](backup-location-rollback-stuck.md)
+- [The documented move of a location was refused](backup-move-refused.md)
+- [A reclaim was refused although no payment had diverged](backup-reclaim-refused.md)
+- [A refused reclaim could change the location's owner](backup-refused-reclaim-changes-owner.md)
+- [A restore as root ran beside the live cluster](backup-restore-as-root-no-fence.md)
+- [One failed write gave a restored cluster no location](backup-restore-drops-location.md)
+- [The takeover of a rolled-back location did not fence the old cluster](backup-rollback-hides-takeover.md)
+- [The loss of the verified manifest failed cold reads silently](backup-verify-misses-lost-manifest.md)
+- [A resent transfer ran after its payer's later ones](clients-batch-order-after-drop.md)
+- [An empty capture paid the whole hold](clients-empty-credits-capture-all.md)
+- [A resumed export could join two histories](clients-export-mixes-generations.md)
+- [HAProxy's fallback sent calls to a paused node](clients-haproxy-fallback-keeps-paused-node.md)
+- [Behind HAProxy, a paid transfer was reported as refused](clients-haproxy-refused-stream.md)
+- [A small node could never answer a large lookup](clients-lookup-memory-limit.md)
+- [`GetRecentAccounts` went back behind the client's own read](clients-recent-read-goes-back.md)
+- [An open stream kept a revoked token's scopes](clients-revoked-grant-on-open-stream.md)
+- [A revoked token's waiting call paid later](clients-revoked-open-call-pays.md)
+- [Two gaps in the checks of a token](clients-scope-and-reference-gaps.md)
+- [The SDK kept resending to a partitioned node](clients-sdk-stays-on-partitioned-node.md)
+- [Commands that hid a result, or reported success without one](clients-small-gaps-from-leads.md)
+- [A statement exceeded its token's memory by itself](clients-statement-memory-limit.md)
+- [One expiry beyond the year 9999 blocked its whole batch](clients-unencodable-element-blocks-batch.md)
+- [An unreachable gRPC port blocked cancellations, freezes and creations](clients-unreachable-grpc-port.md)
+- [`verify` vouched for a prover key that it had not checked](clients-verify-replaced-proof.md)
+- [One host's connections closed every other new one](connection-flood.md)
+- [A file system's checksum error that ended the node at every start](core-filesystem-checksum-error-crash-loop.md)
+- [A node without a link to a shard's leader completed no payment of that shard](core-node-without-leader-link-stays-ready.md)
+- [A delayed report started ledger time too early or too late](core-paused-orderer-rewinds-time.md)
+- [Expired things paid for 15 minutes after a long stop](expired-things-pay-after-a-long-stop.md)
+- [A faulty prover halted a shard until its nodes restarted](faulty-prover-halts-a-shard.md)
+- [The gRPC port held unread responses, and called a size error temporary](grpc-port-responses-and-size-errors.md)
+- [Reads of a directory location ignored their timeout](hung-location-mount.md)
+- [Limits of recovery](limits-of-recovery.md)
+- [The live page showed failed reads as facts](livepage-failed-read-shown-as-fact.md)
+- [A lost refusal let an operation run after its payer's later ones](lost-refusal-reorders-batch.md)
+- [Diagnostics that named the wrong cause](misleading-diagnostics.md)
+- [Open faults of storage, admission and logging](open-faults-of-hosts-and-admission.md)
+- [Open faults of ordering, provers and hung disks](open-faults-of-ordering.md)
+- [The lookup of an open hold needs an ordering majority](open-hold-lookup-needs-majority.md)
+- [`cluster add` reported a removed node as added, and took another cluster's directory](operator-add-reports-false-success.md)
+- [A new or restored cluster accepted a store that ignores If-None-Match](operator-conditional-writes-unchecked.md)
+- [A former uploader kept reporting a failed expiry check](operator-expiry-error-outlasts-fault.md)
+- [An idle cluster left its damaged newest manifest in place](operator-idle-damaged-manifest-unnoticed.md)
+- [An import dropped a frozen status and whole accounts](operator-import-drops-silently.md)
+- [An interrupted restore fenced the old cluster and left no new one](operator-interrupted-restore-fences.md)
+- [The lost reference of an old, archived hold](operator-old-hold-loses-reference.md)
+- [An isolated uploader kept the others from uploading](operator-partitioned-uploader-blocks-upload.md)
+- [A cluster fenced itself again after a reclaim](operator-reclaim-is-fenced-again.md)
+- [A reclaim with another location ended the fencing](operator-reclaim-other-location-unfences.md)
+- [Snapshots stalled after `--reclaim`](operator-reclaim-stalls-snapshots.md)
+- [Cold reads used the manifest of a lost location](operator-recreated-location-stale-reader.md)
+- [Removing two dead replicas never ended if one had led the shard](operator-remove-dead-nodes-stuck.md)
+- [Removing a live leader hung if the other replicas were drained](operator-remove-last-undrained-hangs.md)
+- [A renewal put a removed node back into `client.json`](operator-removed-endpoint-returns.md)
+- [`backup --repair` could not rewrite a chunk once a leader zone was set](operator-repair-fails-with-leader-zone.md)
+- [`cluster replace` after a renewal excluded the replacement](operator-replace-after-renew-excludes.md)
+- [Open connections outlived their certificates](operator-retired-authority-stays-in.md)
+- [Root without CAP_CHOWN could not start a location](operator-root-without-chown-cannot-write.md)
+- [`status` had no problem with invalid certificate files, or without any prover](operator-status-hides-problems.md)
+- [`up` waited for a revoked prover, and undid a replacement](operator-up-after-cluster-change.md)
+- [An upgrade executed a command that the earlier release had refused](operator-upgrade-replays-refused-command.md)
+- [Copied chain records were never synced](ordering-backfill-not-durable.md)
+- [One query could make all orderers discard their data](ordering-chain-damage-empties-orderers.md)
+- [A gap in one orderer's chain gave wrong history](ordering-damaged-manifest-wrong-history.md)
+- [A fork below the compacted log went unnoticed](ordering-fork-below-compacted-log.md)
+- [Forks that a reachable process could have prevented](ordering-forks-beyond-two-disks.md)
+- [A leader that exchanged only heartbeats was never replaced](ordering-leader-without-replication.md)
+- [A prover that received no jobs kept attracting them](ordering-one-prover-delays-all-shards.md)
+- [A paused node accepted an expired token](ordering-paused-node-accepts-expired-token.md)
+- [A paused node set ledger time back](ordering-paused-node-rewinds-time.md)
+- [The last running prover could be revoked without `--force`](ordering-revoke-last-running-prover.md)
+- [A dead peer's last reply blocked an orderer's recovery](ordering-stale-recovery-reply.md)
+- [Orderers that started during a read outage stayed empty](ordering-start-during-read-errors.md)
+- [An orderer with an unreadable table exited at every start](ordering-unreadable-table-crash-loop.md)
+- [A payment sent after a closure's final receipt could arrive](payment-after-final-closure.md)
+- [A token could pay after `token revoke` had returned](payment-after-token-revoke.md)
+- [A local proxy could publish the profiles](profiles-behind-a-local-proxy.md)
+- [A debt limit that ignored a final credit](record-debt-limit-ignores-final-credit.md)
+- [A creation that was refused had reserved its reference](record-refused-creation-reserves-reference.md)
+- [`cluster add` and `cluster replace` could undo a revocation](registration-undoes-revocation.md)
+- [Idle connections stopped a node whose descriptor limit had been lowered](regression-lowered-descriptor-limit-stops-node.md)
+- [Text that is not JSON moved money](regression-malformed-json-number-pays.md)
+- [A rejection that misses a concurrent credit](rejection-misses-concurrent-credit.md)
+- [A second --to or --amount silently replaced the first](repeated-flags.md)
+- [A distant node downloaded one chain snapshot after another](repeated-snapshot-downloads.md)
+- [The resend of a final transfer can be refused](resend-of-final-transfer-refused.md)
+- [A lack of file descriptors or memory in a read stopped the node](resource-errors-in-reads.md)
+- [Fault checks that had been loosened](restored-fault-checks.md)
+- [A draining leader that kept resigning for a hung replica](review-core-drain-to-hung-disk.md)
+- [A reopened store that ended its node](review-core-reopen-stops-nodes.md)
+- [A stall handover that dropped blocks on slow links](review-core-slow-links-drop-blocks.md)
+- [One blocked write delayed the next election by minutes](review-election-backoff-outlasts-fault.md)
+- [A failover made a batch spend its rate limit on final transfers](review-hosts-failover-repeats-accepted-batch.md)
+- [A lack of memory marked intact stores as damaged](review-hosts-memory-error-marks-stores-damaged.md)
+- [A pause kept a cut-off node healthy](review-stale-round-trip-keeps-node-ready.md)
+- [Two locations of one ledger can issue the same generation](separate-locations-issue-one-generation.md)
+- [Just-expired transfers that filled the backlog](shard-expired-transfers-fill-backlog.md)
+- [A leader with a full disk that kept its shard](shard-full-leader-keeps-shard.md)
+- [An idle shard that did not return after its last block had expired](shard-idle-shard-stuck-after-expiry.md)
+- [A large batch that its own resends starved](shard-large-batch-resend-livelock.md)
+- [A shard leader that stayed without a majority](shard-leader-without-majority-stays.md)
+- [A linked group that overflowed its block](shard-linked-group-overflows-block.md)
+- [A missing file that stopped the node](shard-missing-file-stops-node.md)
+- [A passing read error that stopped a shard](shard-transient-read-error-stops-shard.md)
+- [The manual's advice for a stream could split a linked group](stream-resend-splits-linked-group.md)
+- [A node used the old ledger time after a suspend](suspended-node-uses-old-time.md)
+- [A token could create a stronger one](token-creates-stronger-token.md)
+- [A truncated owner.json kept a process from starting](truncated-owner-record.md)
+- [`pollard balance --json` printed generation 0 on a restored cluster](wallet-balance-json-generation-zero.md)
+- [A new daily limit that counted earlier debits](wallet-daily-limit-counts-earlier-debits.md)
+- [An expired hold that still reserved money](wallet-expired-hold-blocks-payment.md)
+- [A merchant's feed without the rejected captures of its holds](wallet-feed-misses-rejected-capture.md)
+- [A refused sign-up bound its reference to a treasury account](wallet-refused-signup-binds-reference.md)
+- [One stalled shard withheld every receipt of a sign-up batch](wallet-stalled-shard-withholds-signups.md)
+- [`verify` printed amount 0 and payee 0 for a capture](wallet-verify-capture-amount-zero.md)

@@ -77,7 +77,7 @@ func TestDeposedLeaderDoesNotHaltForAnEarlierTermsEntry(t *testing.T) {
 	c := startCluster(t, 1)
 	c.orderBlocks(1)
 	first, _ := c.waitForLeader()
-	exposed := &wire.LogPosition{Term: first.orderer.Status().GetTerm(), Index: first.orderer.Status().GetCommitIndex() + 1}
+	exposed := &wire.LogPosition{Term: first.orderer.Status().GetTerm(), Index: first.orderer.Status().GetCommitIndex() + 100}
 	c.cutPower(first)
 	c.network.Filter = func(_ wire.Peer, _ string, message proto.Message) bool {
 		envelope, _ := message.(*wire.OrdererEnvelope)
