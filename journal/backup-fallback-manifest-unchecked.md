@@ -1,6 +1,6 @@
 # Cold reads could fall back to another history's manifest
 
-**Found by** an independent tester's reading of the fixes to backup.
+**Found by** an independent review of the fixes to backup.
 
 **How it showed.** In a unit test, a reader whose verified manifest was lost returned the blocks of a location with another snapshot.
 

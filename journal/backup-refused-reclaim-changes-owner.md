@@ -1,6 +1,6 @@
 # A refused reclaim could change the location's owner
 
-**Found by** an independent tester's reading of the fixes to backup. It was not shown on a cluster.
+**Found by** an independent review of the fixes to backup. It was not shown on a cluster.
 
 **Cause.** `set-history --reclaim` wrote its manifest before it checked that the location covers the expired history. A refusal then left both clusters fenced.
 

@@ -1,6 +1,6 @@
 # The takeover of a rolled-back location did not fence the old cluster
 
-**Found by** an independent tester's reading of the fixes to backup.
+**Found by** an independent review of the fixes to backup.
 
 **How it showed.** In a simulation, the location of a stopped cluster lost its last manifests and was taken over. The cluster started unfenced.
 
