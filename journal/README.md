@@ -236,3 +236,4 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [A refused sign-up bound its reference to a treasury account](wallet-refused-signup-binds-reference.md)
 - [One stalled shard withheld every receipt of a sign-up batch](wallet-stalled-shard-withholds-signups.md)
 - [`verify` printed amount 0 and payee 0 for a capture](wallet-verify-capture-amount-zero.md)
+- [A test of the load generator could lose its own fault](load-generator-test-loses-its-fault.md)

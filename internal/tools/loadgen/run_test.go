@@ -49,6 +49,16 @@ func alterOneAttempt(alter func(*fakeledger.Cluster, *pollardv1.Transfer) answer
 	}}
 }
 
+// startSingleNode makes sure that the answer to each attempt arrives. With a second node, the SDK abandons the
+// attempts of one that a busy machine has delayed.
+func startSingleNode(t *testing.T, hooks fakeledger.Hooks) *fakeledger.Cluster {
+	cluster := fakeledger.Start(t, hooks)
+	for _, node := range cluster.Nodes[1:] {
+		node.Kill()
+	}
+	return cluster
+}
+
 func TestCorrectLedgerPassesOnEachInterface(t *testing.T) {
 	for name := range interfaceProtocols {
 		t.Run(name, func(t *testing.T) {
@@ -127,7 +137,7 @@ func TestWrongAnswersAreCounted(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			options := newTestOptions(fakeledger.Start(t, test.hooks))
+			options := newTestOptions(startSingleNode(t, test.hooks))
 			options.Rate, options.ReadRate, options.Duration = 300, 300, time.Second
 			if report := runToReport(t, options); report.WrongCount == 0 || !strings.Contains(report.String(), test.expected) {
 				t.Errorf("expected a wrong answer with %q:\n%s", test.expected, report)
@@ -158,7 +168,7 @@ func TestFaultsAreCountedAndNotWrong(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			options := newTestOptions(fakeledger.Start(t, alterOneAttempt(test.alter)))
+			options := newTestOptions(startSingleNode(t, alterOneAttempt(test.alter)))
 			options.RetryRefusals, options.Timeout = test.retry, 4*time.Second
 			if report := runToReport(t, options); report.Counts != test.expected || report.WrongCount != 0 || test.retry && report.FinalMax < 400 {
 				t.Errorf("expected %+v:\n%s", test.expected, report)
