@@ -7,6 +7,7 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/shard/query"
 	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
@@ -38,4 +39,25 @@ func TestOpenHoldIsFoundWithoutAnOrderingMajority(t *testing.T) {
 		s.runUntil(time.Minute, func() bool { return answers != nil })
 		knownbug.ExpectFailure(t, "the status is unknown", checkFinal(answers[0]))
 	})
+}
+
+func TestNodeWithoutALinkToTheLeaderFindsAPendingTransfer(t *testing.T) {
+	s := startScenario(t, func(p *parameters) { p.proofTime = 10 * time.Second })
+	leader, connected, disconnected := s.nodes[0], s.nodes[2], s.nodes[1]
+	s.blockLinks([]*machine{disconnected}, []*machine{leader}, 1, 1)
+	transfer := s.newTransfer(2, 4)
+	s.startSubmission(receipt.WaitFinal, transfer)
+	s.runFor(time.Second)
+	checkPending := func(target *machine) error {
+		var answers []receipt.Receipt
+		target.node.Lookup([]receipt.Lookup{{Key: transfer.Key()}}, query.Options{Timeout: 6 * time.Second}, func(found []receipt.Receipt) { answers = found })
+		if s.runUntil(time.Minute, func() bool { return answers != nil }); !answers[0].Status.IsPending() {
+			return fmt.Errorf("the status is %s on %s, expected a pending one", answers[0].Status, target.name)
+		}
+		return nil
+	}
+	knownbug.ExpectFailure(t, "the status is unknown", checkPending(disconnected))
+	if err := checkPending(connected); err != nil {
+		t.Error(err)
+	}
 }

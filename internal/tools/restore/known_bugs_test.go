@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/cryptotest"
 
@@ -46,4 +47,17 @@ func TestKnownBugRestoreThatLosesItsLastResponseHasFenced(t *testing.T) {
 		err = restoreErr
 	}
 	knownbug.ExpectFailure(t, "may have been taken over", err)
+}
+
+func TestKnownBugRestoreFailsOnAFullLocation(t *testing.T) {
+	t.Parallel()
+	objects := newLocation(t, new(block.Generation))
+	objects.Hook = func(operation objectstoretest.Operation, _ string) error {
+		if operation == objectstoretest.BeforeWrite {
+			return syscall.ENOSPC
+		}
+		return nil
+	}
+	_, _, err := restoreConfig(t, objects, Options{Generation: 1})
+	knownbug.ExpectFailure(t, syscall.ENOSPC.Error(), err)
 }
