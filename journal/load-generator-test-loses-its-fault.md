@@ -9,6 +9,7 @@ busy machine the altered answer was abandoned, and the resend got a correct one.
 900 ms before that answer gave the same report in 5 of 5 runs, and failed five other cases of this test and of `TestFaultsAreCountedAndNotWrong`.
 
 **Failed attempt.** Altering every attempt of that transfer fixed the case that had failed. It cannot fix the refusals, since the SDK reports none after a lost attempt.
+Killing the other nodes worked, but an independent review saw that a parallel test could then take their ports.
 
-**Fix.** Both tests leave only one fake node running, so there is none to fail over to. Their workloads and assertions are unchanged. With the
+**Fix.** Both tests tell the SDK of only one fake node, so there is none to fail over to. Their workloads and assertions are unchanged. With the
 stall, the six cases failed 3 of 3 times before, and none after.

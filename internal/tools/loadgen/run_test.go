@@ -52,10 +52,14 @@ func alterOneAttempt(alter func(*fakeledger.Cluster, *pollardv1.Transfer) answer
 // startSingleNode makes sure that the answer to each attempt arrives. With a second node, the SDK abandons the
 // attempts of one that a busy machine has delayed.
 func startSingleNode(t *testing.T, hooks fakeledger.Hooks) *fakeledger.Cluster {
-	cluster := fakeledger.Start(t, hooks)
-	for _, node := range cluster.Nodes[1:] {
-		node.Kill()
+	hooks.Route = func(_ int, routing *pollardv1.GetRoutingResponse) {
+		routing.Endpoints = routing.GetEndpoints()[:1]
+		for _, shard := range routing.GetShards() {
+			shard.Endpoint = routing.GetEndpoints()[0]
+		}
 	}
+	cluster := fakeledger.Start(t, hooks)
+	cluster.Config.Endpoints = cluster.Config.Endpoints[:1]
 	return cluster
 }
 
