@@ -12,7 +12,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/test/harness"
 )
 
@@ -21,8 +26,9 @@ var deterministicFields = []string{
 	"status", "reason", "kind", "from", "to", "account", "counterparty", "amount", "balance", "held", "available", "frozen", "reference", "supply", "role",
 }
 
-// timingFieldPattern matches the fields that are empty unless the machine is busy, or other tests fill its disk.
-var timingFieldPattern = regexp.MustCompile(`^/(problems|refusal_reasons|nodes/\d+/disk_full_in)$`)
+// timingFieldPattern matches the fields that are empty unless the machine is busy, or other tests fill its disk. The API
+// spells names in camel case, and the commands in snake case.
+var timingFieldPattern = regexp.MustCompile(`^/(problems|refusal_reasons|nodes/\d+/(disk_full_in|diskFullIn))$`)
 
 // documentedCommands run in this order, with --json.
 var documentedCommands = []string{
@@ -112,6 +118,13 @@ func TestComparisonFindsEachKindOfChange(t *testing.T) {
 		if differences := listDifferences("", earlier, current); len(differences) != expectedCount {
 			t.Errorf("%v has the differences %q, expected %d", current, differences, expectedCount)
 		}
+	}
+}
+
+func TestComparisonIgnoresTheDiskForecast(t *testing.T) {
+	status := &pollardv1.GetStatusResponse{Nodes: []*pollardv1.NodeStatus{{DiskFullIn: durationpb.New(time.Hour)}}}
+	for _, options := range []protojson.MarshalOptions{{}, {UseProtoNames: true}} {
+		requireCompatibleJSON(t, "GetStatus", options.Format(status), `{"nodes": [{}]}`)
 	}
 }
 
