@@ -8,7 +8,18 @@ the certificates of a replaced or removed process. A prover's revocation was a f
 **Fix.** The node checks before it proposes, so stored log entries validate as before. It refuses a certificate below the bound. A removal records
 the bound for a later `add`, and a replacement records the revoked key.
 
-**Cost.** A removed node needs a new certificate to return. The two records are new fields of the configuration, so removals and prover replacements
-from before cluster version 4 have none.
+**Cost.** A removed node needs a new certificate to return. The two records are new fields of the configuration, which need cluster version 4.
 
 **Tests.** `TestRegistrationRestoresNoRevokedCertificate`, `TestRevokedProverKeyOutlastsItsReplacement`.
+
+## Revocations from before cluster version 4
+
+The first fix left both cases open for revocations of version 3, on the guess that their information was lost. That was only half true.
+
+| Revocation of version 3 | What remains of it | Result |
+| --- | --- | --- |
+| A removed node | The name, without a time | `finish-upgrade` records its own time as the bound, which is later than the removal. A certificate that was issued between the two must be issued again. `TestRegistrationUndoesNoRemovalOfVersion3` |
+| A replaced prover, through the commands | The bound on its certificates | The old config directory was already refused. The test that showed the bug had omitted `certificateNotBefore`, which the commands always send. `TestOldConfigDirectoryUndoesNoProverReplacementOfVersion3` |
+| The same, if an administrator sends the old key with a newer certificate or none | Nothing | **Open, and no fix is possible.** Version 3 overwrites the key, and the chain's records hold no configuration, so a forgotten key equals a new one. `TestProverKeyThatVersion3HasForgottenStaysRevoked` |
+
+Refusing each key of the genesis that has left the configuration would pass that test, but only for the first generation of keys. It was not added.

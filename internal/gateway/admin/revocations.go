@@ -33,10 +33,23 @@ func revokeCertificates(config *wire.Config, name string, minNotBefore int64) {
 func (s *Service) revokeAllCertificates(config *wire.Config, name string) {
 	previous := getRevocationBound(config, name)
 	if revokeCertificates(config, name, allCertificates); chain.GetActiveVersion(config) >= version.V4 {
-		// The earlier of the two times keeps one wrong clock from blocking the name.
-		now := min(block.NewTimestamp(time.Now()), s.chain.LedgerTime())
-		findRevocation(config, name).MinRejoinNotBefore = max(previous, pki.ComputeNotBefore(now.Time()).Unix())
+		findRevocation(config, name).MinRejoinNotBefore = max(previous, s.getCurrentNotBefore())
 	}
+}
+
+// addRejoinBounds gives a bound to each removal that a cluster version before 4 has recorded without one.
+func (s *Service) addRejoinBounds(config *wire.Config) {
+	for _, revocation := range config.GetCertificateRevocations() {
+		if revocation.GetMinNotBefore() == allCertificates && revocation.GetMinRejoinNotBefore() == 0 {
+			revocation.MinRejoinNotBefore = s.getCurrentNotBefore()
+		}
+	}
+}
+
+// getCurrentNotBefore returns the start of validity of a certificate that is issued now, in Unix seconds.
+func (s *Service) getCurrentNotBefore() int64 {
+	// The earlier of the two times keeps one wrong clock from blocking a name.
+	return pki.ComputeNotBefore(min(block.NewTimestamp(time.Now()), s.chain.LedgerTime()).Time()).Unix()
 }
 
 // getRevocationBound returns the start of validity below which the certificates of name are revoked for good.

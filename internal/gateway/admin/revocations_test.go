@@ -7,9 +7,11 @@ import (
 	"time"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/cluster/discovery"
 	"github.com/pollard-pay/pollard/internal/cluster/pki"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/platform/version"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 func requireRevoked(t *testing.T, err error) {
@@ -53,4 +55,54 @@ func TestRevokedProverKeyOutlastsItsReplacement(t *testing.T) {
 	requireNoError(t, register("prover-1", 2))
 	requireRevoked(t, register("prover-2", 1))
 	requireRevoked(t, register("prover-1", 1))
+}
+
+func newVersion3Model(t *testing.T) (*model, *Service) {
+	m, s := newModel(t, 1, 3, 0, 3)
+	m.view.Config.ActiveVersion, m.view.Timestamp = version.V4-1, block.NewTimestamp(time.Now())
+	return m, s
+}
+
+func finishUpgrade(t *testing.T, m *model, s *Service) {
+	t.Helper()
+	m.processes = map[string]discovery.Process{}
+	for _, name := range discovery.ListProcesses(m.view.Config) {
+		m.processes[name] = discovery.Process{Hello: &wire.Hello{MaxVersion: version.V4}}
+	}
+	requireNoError(t, getError(s.FinishUpgrade(t.Context(), &pollardv1.FinishUpgradeRequest{})))
+}
+
+func TestRegistrationUndoesNoRemovalOfVersion3(t *testing.T) {
+	m, s := newVersion3Model(t)
+	m.view.Config.Nodes = append(m.view.Config.Nodes, newModelNode(3, 0))
+	for step := 0; !isRemoved(m.view.Config, "node-4"); step++ {
+		if step == 10_000 {
+			t.Fatalf("node-4 is not removed after %d calls of RemoveNode", step)
+		}
+		requireNoError(t, getError(s.RemoveNode(t.Context(), &pollardv1.RemoveNodeRequest{Node: "node-4"})))
+	}
+	finishUpgrade(t, m, s)
+	register := func(issueOffset time.Duration) error {
+		return getError(s.RegisterProcess(t.Context(), &pollardv1.RegisterProcessRequest{
+			Role: "node", Name: "node-4", Address: "old:1", Endpoint: "https://old:2",
+			CertificateNotBefore: pki.ComputeNotBefore(time.Now().Add(issueOffset)).Unix(),
+		}))
+	}
+	requireRevoked(t, register(-time.Hour))
+	requireNoError(t, register(0))
+}
+
+func TestOldConfigDirectoryUndoesNoProverReplacementOfVersion3(t *testing.T) {
+	m, s := newVersion3Model(t)
+	revokedKey := m.view.Config.GetProvers()[0].GetPublicKey()
+	register := func(key []byte, issueOffset time.Duration) error {
+		return getError(s.RegisterProcess(t.Context(), &pollardv1.RegisterProcessRequest{
+			Role: "prover", Name: "prover-1", Address: "new:1", Replace: true, PublicKey: key,
+			CertificateNotBefore: pki.ComputeNotBefore(time.Now().Add(issueOffset)).Unix(),
+		}))
+	}
+	requireNoError(t, getError(s.RevokeProver(t.Context(), &pollardv1.RevokeProverRequest{Prover: "prover-1", Force: true})))
+	requireNoError(t, register(bytes.Repeat([]byte{2}, 32), 0))
+	finishUpgrade(t, m, s)
+	requireRevoked(t, register(revokedKey, -time.Hour))
 }

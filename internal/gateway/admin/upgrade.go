@@ -10,6 +10,7 @@ import (
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/cluster/discovery"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -38,7 +39,9 @@ func (s *Service) FinishUpgrade(ctx context.Context, request *pollardv1.FinishUp
 		if len(obstacles) > 0 {
 			return connect.Errorf(connect.CodeFailedPrecondition, "every process must understand cluster version %d, but %s", target, strings.Join(obstacles, "; "))
 		}
-		config.ActiveVersion = target
+		if config.ActiveVersion = target; target >= version.V4 {
+			s.addRejoinBounds(config)
+		}
 		return nil
 	})
 	if err != nil {
