@@ -8,7 +8,6 @@ A review of this journal listed these faults. Each is now reproduced by a test t
 | The resend of a final transfer is refused as `rate_limited` | A lookup for each refusal, which is the work that a refusal sheds. A node that reaches no replica could still not know the outcome | `TestResendOfAFinalTransferIsNeverRefused` |
 | An archived ID has no outcome | A local copy of the records that `archive` is asked to remove. A history location serves them | `TestOutcomeOfAnIDOutlivesAnArchive` |
 | The NFC and NFD forms of a unique reference name two accounts | Reservations of both forms. Normalizing alone would move a stored NFD reference to another account | `TestUnicodeFormsOfAReferenceShareOneReservation` |
-| Eight tokens may waste 102% of a node's cores | A shared limit, tuned so that the resends after a failover are not delayed | `TestWasteOfManyTokensLeavesCoresForOthers` |
 | A step to 80,000 operations a second on four idle cores is refused in part for 7.8 s | An earlier sign of spare provers than the receipts' latency | `TestStepInLoadIsAdmittedByAnIdleNode` |
 | Random IDs fill the local disks, also with a location | Duplicate checks of new IDs that wait for the location | `TestLocalFilesStayFlatWithRandomIDs` |
 | Once the fingerprints wrap in 2039, new IDs can need the location | A new format of the ID index | `TestNewIDNeedsNoLocationAfterTheFingerprintsWrap` |

@@ -8,27 +8,6 @@ import (
 	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
-func TestWasteOfManyTokensLeavesCoresForOthers(t *testing.T) {
-	const duration = 10 * time.Second
-	p, waste := newIdlePolicy(), Waste{RefusedCount: 8000}
-	var nextCallTimes [8]time.Time
-	var wastedTime time.Duration
-	for now := testStart; now.Sub(testStart) < duration; now = now.Add(time.Millisecond) {
-		p.AdmitOperations(now, Token{Name: "other"}, 1, keepPrefix)
-		for index, callTime := range nextCallTimes {
-			if !now.Before(callTime) {
-				nextCallTimes[index] = now.Add(p.ChargeWaste(now, Token{Name: fmt.Sprint(index)}, waste))
-				wastedTime += time.Duration(waste.RefusedCount) * refusedOperationCost
-			}
-		}
-	}
-	var err error
-	if ratio := wastedTime.Seconds() / duration.Seconds() / p.coreCount; ratio > 0.5 {
-		err = fmt.Errorf("the tokens waste %.0f%% of the cores", 100*ratio)
-	}
-	knownbug.ExpectFailure(t, "the tokens waste", err)
-}
-
 func TestStepInLoadIsAdmittedByAnIdleNode(t *testing.T) {
 	p := newIdlePolicy()
 	var err error

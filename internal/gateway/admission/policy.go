@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"maps"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,7 @@ const (
 
 	// wasteRatio is the part of the node's cores that one token may waste beside another, and loneWasteRatio otherwise.
 	// The latter covers the refusals of a load of several times the node's capacity, so that those stay quick.
+	// It is also the limit for the sum of all delayed tokens.
 	wasteRatio, loneWasteRatio = 1. / 8, 1. / 3
 	// A token may waste wasteBurstPerCore at once, and the cost of resending what it usually submits in resendBurst.
 	// That covers a failover.
@@ -92,11 +94,13 @@ type Policy struct {
 	// lastPayer submitted last, at lastPaymentTime. otherPaymentTime is the last submission of any other token.
 	lastPayer                         *account
 	lastPaymentTime, otherPaymentTime time.Time
+	// delayEndTimes has the end of each token's last waste delay, until activityWindow after it.
+	delayEndTimes map[*account]time.Time
 }
 
 // NewPolicy returns the policy of an idle node. measureWait returns the mean wait for a core since its previous call.
 func NewPolicy(memoryBytes int64, coreCount int, measureWait func() time.Duration) *Policy {
-	p := &Policy{coreCount: float64(coreCount), surges: surgeLimiter{coreCount: float64(coreCount)}}
+	p := &Policy{coreCount: float64(coreCount), surges: surgeLimiter{coreCount: float64(coreCount)}, delayEndTimes: map[*account]time.Time{}}
 	p.shedder = loadShedder{coreCount: p.coreCount, measureWait: func() time.Duration {
 		wait := measureWait()
 		p.surges.adjustAllowance(wait)
@@ -254,6 +258,7 @@ func (p *Policy) ChargeWaste(now time.Time, token Token, waste Waste) time.Durat
 	if cost += time.Duration(waste.ResentCount) * resentOperationCost; waste.IsWholeCall {
 		cost += failedCallCost
 	}
+	maps.DeleteFunc(p.delayEndTimes, func(_ *account, end time.Time) bool { return now.Sub(end) > activityWindow })
 	if p.computeWasteDelay(now, payer) < maxWasteDelay {
 		payer.waste.deficit += cost.Seconds()
 	}
@@ -261,7 +266,7 @@ func (p *Policy) ChargeWaste(now time.Time, token Token, waste Waste) time.Durat
 	payer.surge.usualRate = max(payer.surge.usualRate-float64(waste.ResentCount)/usualRateWindow.Seconds(), 0)
 	delay := min(p.computeWasteDelay(now, payer), maxDelayFactor*cost, maxWasteDelay)
 	if delay > 0 {
-		payer.surge.refusalTime = now
+		payer.surge.refusalTime, p.delayEndTimes[payer] = now, now.Add(delay)
 		p.surges.refill(now, &payer.surge)
 		payer.surge.operations.deficit += float64((resendWeight - 1) * waste.ResentCount)
 	}
@@ -270,9 +275,9 @@ func (p *Policy) ChargeWaste(now time.Time, token Token, waste Waste) time.Durat
 
 // computeWasteDelay returns the time until the token's waste is within its burst.
 func (p *Policy) computeWasteDelay(now time.Time, payer *account) time.Duration {
-	rate := loneWasteRatio * p.coreCount
+	rate := loneWasteRatio * p.coreCount / float64(max(len(p.delayEndTimes), 1))
 	if p.hasOtherPayer(now, payer) {
-		rate = wasteRatio * p.coreCount
+		rate = min(rate, wasteRatio*p.coreCount)
 	}
 	payer.waste.refill(now, rate)
 	return payer.waste.computeWait(wasteBurstPerCore.Seconds()*p.coreCount+payer.surge.usualRate*resendBurst.Seconds()*resentOperationCost.Seconds(), rate)

@@ -222,3 +222,26 @@ func TestWasteIsLimitedToAShareOfTheCores(t *testing.T) {
 		}
 	}
 }
+
+func TestWasteOfManyTokensLeavesCoresForOthers(t *testing.T) {
+	const duration = 10 * time.Second
+	p, waste := newIdlePolicy(), Waste{RefusedCount: 8000}
+	var nextCallTimes [8]time.Time
+	var wastedTime time.Duration
+	for now := testStart; now.Sub(testStart) < duration; now = now.Add(time.Millisecond) {
+		p.AdmitOperations(now, Token{Name: "other"}, 1, keepPrefix)
+		for index, callTime := range nextCallTimes {
+			if !now.Before(callTime) {
+				nextCallTimes[index] = now.Add(p.ChargeWaste(now, Token{Name: fmt.Sprint(index)}, waste))
+				wastedTime += time.Duration(waste.RefusedCount) * refusedOperationCost
+			}
+		}
+	}
+	if ratio := wastedTime.Seconds() / duration.Seconds() / p.coreCount; ratio > 0.5 {
+		t.Errorf("the tokens waste %.0f%% of the cores, expected at most 50%%", 100*ratio)
+	}
+	// A token that has wasted nothing keeps its burst.
+	if delay := p.ChargeWaste(testStart.Add(duration), Token{Name: "other"}, Waste{ResentCount: 1000}); delay > 0 {
+		t.Errorf("the resends of another token are delayed by %s, expected no delay", delay)
+	}
+}
