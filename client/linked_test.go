@@ -26,7 +26,7 @@ func TestLinkedTransfersAreResentWholeOrNotAtAll(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWithEachProtocol(t, func(t *testing.T, options client.Options) {
 				var amounts []uint64
-				cluster := fakeledger.Start(t, fakeledger.Hooks{Submit: func(_ *fakeledger.Cluster, _ int, transfer *pollardv1.Transfer) answers {
+				cluster := fakeledger.StartSingleNode(t, fakeledger.Hooks{Submit: func(_ *fakeledger.Cluster, _ int, transfer *pollardv1.Transfer) answers {
 					if amounts = append(amounts, transfer.Amount); len(amounts) <= len(test.firstAnswers) {
 						return answers{test.firstAnswers[len(amounts)-1]}
 					}

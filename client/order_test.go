@@ -60,7 +60,7 @@ func TestResendDoesNotOvertakeAnEarlierTransferOfItsPayer(t *testing.T) {
 // listAcceptedAttempts submits the amounts 1 and 2 with WaitAccepted, and returns those that the nodes get. The first is accepted
 // in epoch 7, and the second is rate-limited once. Each lookup returns lookupReceipt.
 func listAcceptedAttempts(t *testing.T, routingEpoch uint64, lookupReceipt *pollardv1.Receipt) (amounts []uint64) {
-	cluster := fakeledger.Start(t, fakeledger.Hooks{
+	cluster := fakeledger.StartSingleNode(t, fakeledger.Hooks{
 		Route: func(_ int, response *pollardv1.GetRoutingResponse) { response.Shards[1].Epoch = routingEpoch },
 		Lookup: func(*pollardv1.TransferKey, *pollardv1.Receipt) *pollardv1.Receipt {
 			return lookupReceipt

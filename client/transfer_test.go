@@ -43,7 +43,7 @@ func openClient(t testing.TB, config client.Config, options client.Options) *cli
 // startScript answers the n-th attempt with the n-th element of script, and later ones with the last.
 func startScript(t *testing.T, script ...answers) *fakeledger.Cluster {
 	var ids []string
-	return fakeledger.Start(t, fakeledger.Hooks{Submit: func(_ *fakeledger.Cluster, _ int, transfer *pollardv1.Transfer) answers {
+	return fakeledger.StartSingleNode(t, fakeledger.Hooks{Submit: func(_ *fakeledger.Cluster, _ int, transfer *pollardv1.Transfer) answers {
 		if ids = append(ids, transfer.Id); transfer.Id != ids[0] {
 			t.Errorf("attempt %d has ID %s, expected %s", len(ids), transfer.Id, ids[0])
 		}
@@ -203,7 +203,7 @@ func TestRefusalIsNotReportedOnceResent(t *testing.T) {
 }
 
 func TestRefusedResendOfAFinalTransferWarnsOfTheEarlierSubmission(t *testing.T) {
-	cluster := fakeledger.Start(t, fakeledger.Hooks{Submit: func(c *fakeledger.Cluster, _ int, transfer *pollardv1.Transfer) answers {
+	cluster := fakeledger.StartSingleNode(t, fakeledger.Hooks{Submit: func(c *fakeledger.Cluster, _ int, transfer *pollardv1.Transfer) answers {
 		if len(c.Changes) > 0 {
 			return answers{overloaded}
 		}

@@ -89,6 +89,24 @@ func Start(t testing.TB, hooks Hooks) *Cluster {
 	return c
 }
 
+// StartSingleNode is Start with only node 0 known to clients, so that the answer to each attempt arrives. With a second node,
+// the SDK abandons the attempts of one that a busy machine has delayed. A test that counts attempts needs it.
+func StartSingleNode(t testing.TB, hooks Hooks) *Cluster {
+	changeRouting := hooks.Route
+	hooks.Route = func(node int, routing *pollardv1.GetRoutingResponse) {
+		routing.Endpoints = routing.GetEndpoints()[:1]
+		for _, shard := range routing.GetShards() {
+			shard.Endpoint = routing.GetEndpoints()[0]
+		}
+		if changeRouting != nil {
+			changeRouting(node, routing)
+		}
+	}
+	c := Start(t, hooks)
+	c.Config.Endpoints = c.Config.Endpoints[:1]
+	return c
+}
+
 // NewHandler returns the node's API.
 func (n *Node) NewHandler() http.Handler {
 	server, mux := connect.NewServer(n.interceptCall), http.NewServeMux()

@@ -118,7 +118,8 @@ func (p *Pool) Call(ctx context.Context, account uint64, retryTimeout time.Durat
 			}
 			failedNode, account = target.Node, rand.Uint64()
 		}
-		if time.Since(startedAt) > retryTimeout {
+		// After the deadline of ctx, the error must wrap that of ctx, whose timer may not have run yet.
+		if deadline, hasDeadline := ctx.Deadline(); time.Since(startedAt) > retryTimeout && (!hasDeadline || time.Now().Before(deadline)) {
 			return lastError
 		}
 		select {

@@ -49,20 +49,6 @@ func alterOneAttempt(alter func(*fakeledger.Cluster, *pollardv1.Transfer) answer
 	}}
 }
 
-// startSingleNode makes sure that the answer to each attempt arrives. With a second node, the SDK abandons the
-// attempts of one that a busy machine has delayed.
-func startSingleNode(t *testing.T, hooks fakeledger.Hooks) *fakeledger.Cluster {
-	hooks.Route = func(_ int, routing *pollardv1.GetRoutingResponse) {
-		routing.Endpoints = routing.GetEndpoints()[:1]
-		for _, shard := range routing.GetShards() {
-			shard.Endpoint = routing.GetEndpoints()[0]
-		}
-	}
-	cluster := fakeledger.Start(t, hooks)
-	cluster.Config.Endpoints = cluster.Config.Endpoints[:1]
-	return cluster
-}
-
 func TestCorrectLedgerPassesOnEachInterface(t *testing.T) {
 	for name := range interfaceProtocols {
 		t.Run(name, func(t *testing.T) {
@@ -141,7 +127,7 @@ func TestWrongAnswersAreCounted(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			options := newTestOptions(startSingleNode(t, test.hooks))
+			options := newTestOptions(fakeledger.StartSingleNode(t, test.hooks))
 			options.Rate, options.ReadRate, options.Duration = 300, 300, time.Second
 			if report := runToReport(t, options); report.WrongCount == 0 || !strings.Contains(report.String(), test.expected) {
 				t.Errorf("expected a wrong answer with %q:\n%s", test.expected, report)
@@ -172,7 +158,7 @@ func TestFaultsAreCountedAndNotWrong(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			options := newTestOptions(startSingleNode(t, alterOneAttempt(test.alter)))
+			options := newTestOptions(fakeledger.StartSingleNode(t, alterOneAttempt(test.alter)))
 			options.RetryRefusals, options.Timeout = test.retry, 4*time.Second
 			if report := runToReport(t, options); report.Counts != test.expected || report.WrongCount != 0 || test.retry && report.FinalMax < 400 {
 				t.Errorf("expected %+v:\n%s", test.expected, report)
@@ -272,7 +258,7 @@ func TestWorstWindowGroupsByScheduledTime(t *testing.T) {
 func TestTraceWithRepeatedIDs(t *testing.T) {
 	first, second := client.NewID(), client.NewID()
 	trace := fmt.Sprintf("Payments\nFrom;To;Amount;ID;Offset (ms)\n1;2;1 000;%s;20\n\n2;7;5;%s;0,5\n1;2;1000;%s;40\n", first, second, first)
-	options := newTestOptions(fakeledger.Start(t, fakeledger.Hooks{}))
+	options := newTestOptions(fakeledger.StartSingleNode(t, fakeledger.Hooks{}))
 	for _, expected := range []Counts{{Offered: 3, Accepted: 3, Final: 2, Duplicate: 1}, {Offered: 3, Accepted: 3, Duplicate: 3}} {
 		options.Trace = strings.NewReader(trace)
 		if report := runToReport(t, options); report.Counts != expected || report.WrongCount != 0 || report.CheckedAccountCount != 3 {
