@@ -13,7 +13,6 @@ A refusal by the stale leader failed `TestSlowClusterRefusesNothingDuringAShortO
 
 **Rejected.** Confirming the height for each payment would add a round trip to the orderers to all of them.
 
-**Cost.** While any shard has no leader, a closure's final receipt takes 11 s. Lookups, reads and the feed show the closure as
-soon as it is ordered, so they do not give this guarantee.
+**Cost.** While any shard has no leader, a closure's final receipt takes 11 s. [Reads](read-shows-unconfirmed-closure.md) got the same wait later.
 
 **Tests.** `TestStaleLeaderExecutesOnlyAfterAConfirmation`, `TestClosureIsFinalOnlyOnceEveryLeaderHasSeenIt`.

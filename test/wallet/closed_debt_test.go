@@ -1,23 +1,23 @@
 package wallet
 
 import (
-	"errors"
-	"fmt"
 	"testing"
 
-	"github.com/pollard-pay/pollard/test/harness"
-	"github.com/pollard-pay/pollard/test/knownbug"
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/client"
 )
 
 func TestDebtOfAClosedAccountCanBeRepaid(t *testing.T) {
-	t.Parallel()
-	c := harness.Start(t, harness.Options{Accounts: 10, Shards: 1})
-	c.RunCommand(t, "transfer", "1", "2", fmt.Sprint(harness.InitialBalance)).RequireSuccess(t)
-	c.RunCommand(t, "account", "close", "1").RequireSuccess(t)
-	c.RunCommand(t, "transfer", "1", "2", "50", "--force").RequireSuccess(t)
-	var err error
-	if repayment := c.RunCommand(t, "transfer", "2", "1", "50", "--force"); repayment.ExitCode != 0 {
-		err = errors.New(repayment.Stdout + repayment.Stderr)
-	}
-	knownbug.ExpectFailure(t, "account_closed", err)
+	w := startWalletTest(t, "sdk")
+	const closed = "account_closed"
+	debtor := w.createNeighbor(w.merchant)
+	w.requireStatus(w.closeAccount(debtor), client.StatusFinal, "")
+	w.requireFinal(addForce(newTransfer(debtor, w.shopper, 50)))
+	w.requireOutcomes(w.submitBatch(newTransfer(w.shopper, debtor, 50), addForce(newTransfer(w.shopper, debtor, 51))), client.StatusRefused, closed, closed)
+	repayment := addForce(newTransfer(w.shopper, debtor, 50))
+	w.requireFinal(repayment)
+	// The resend gets its outcome, although no debt remains.
+	w.requireFinal(repayment)
+	w.requireOutcomes(w.submitBatch(addForce(newTransfer(w.shopper, debtor, 1))), client.StatusRefused, closed)
+	w.requireAccount(debtor, &pollardv1.Account{Closed: true})
 }

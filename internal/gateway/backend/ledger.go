@@ -8,6 +8,7 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/platform/rpc"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/query"
@@ -26,7 +27,7 @@ var ErrNoMajority = connect.NewError(connect.CodeUnavailable, "this node cannot 
 // ErrStarting is the error of a node that has no view of the chain.
 var ErrStarting = connect.NewError(connect.CodeUnavailable, "this node has not reached the orderers since it started")
 
-// Ledger is the handlers' access to the node and the chain. It has no mutable state.
+// Ledger is the handlers' access to the node and the chain.
 type Ledger struct {
 	Node  Node
 	Chain Chain
@@ -34,6 +35,8 @@ type Ledger struct {
 	// Imported is nil unless the node has the references of an imported genesis.
 	Imported   ImportedReferences
 	ShardCount int
+
+	leases leaseTracker
 }
 
 // NewLedger returns the ledger that node serves.
@@ -101,6 +104,18 @@ func (l *Ledger) QueryShard(ctx context.Context, shard block.ShardID, height blo
 		return nil, l.NewArchivedError()
 	}
 	return answer, err
+}
+
+// ReadAccounts returns the state of each of ids at height.
+func (l *Ledger) ReadAccounts(ctx context.Context, ids []block.AccountID, height block.Height) ([]query.AccountResult, error) {
+	return rpc.Await(ctx, func(done func([]query.AccountResult, error)) {
+		query.ReadAccounts(l.Node, l.Chain.View(), ids, height, NewReadOptions(ctx, MaxReadTimeout), done)
+	})
+}
+
+// LookUpReceipts returns the receipt of each of lookups. Those that no replica answers within timeout are unknown.
+func (l *Ledger) LookUpReceipts(ctx context.Context, lookups []receipt.Lookup, timeout time.Duration) ([]receipt.Receipt, error) {
+	return rpc.AwaitValue(ctx, func(done func([]receipt.Receipt)) { l.Node.Lookup(lookups, NewReadOptions(ctx, timeout), done) })
 }
 
 // NewArchivedError returns the error of a read that needs archived blocks.

@@ -2,6 +2,7 @@ package convert
 
 import (
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/shard/query"
 )
 
@@ -16,4 +17,14 @@ func BuildAccount(result query.AccountResult) *pollardv1.Account {
 		account.DailyDebitLimit = new(result.DailyDebitLimit)
 	}
 	return account
+}
+
+// ListClosedAccounts returns the IDs of those of accounts that are closed.
+func ListClosedAccounts(accounts []*pollardv1.Account) (ids []block.AccountID) {
+	for _, account := range accounts {
+		if account.GetClosed() {
+			ids = append(ids, block.AccountID(account.GetId()))
+		}
+	}
+	return ids
 }

@@ -57,6 +57,9 @@ func (s *Service) GetTransferEvidence(ctx context.Context, request *pollardv1.Ge
 		anchor = block.Height(answer.GetPath().GetHeight())
 	}
 	result, err := s.buildEvidence(ctx, 0, answer.GetPath(), anchor)
+	if err == nil {
+		err = s.ledger.ConfirmClosures(ctx, from)
+	}
 	return &pollardv1.GetTransferEvidenceResponse{Evidence: result, To: request.To}, err
 }
 
@@ -95,6 +98,9 @@ func (s *Service) GetBalanceEvidence(ctx context.Context, request *pollardv1.Get
 		return nil, connect.Errorf(connect.CodeNotFound, "account %d does not exist at height %d", account, height)
 	}
 	result, err := s.buildEvidence(ctx, account, answer.GetPath(), block.Height(answer.GetPath().GetHeight()))
+	if err == nil {
+		err = s.ledger.ConfirmClosures(ctx, account)
+	}
 	return &pollardv1.GetBalanceEvidenceResponse{Evidence: result}, err
 }
 

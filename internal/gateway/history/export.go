@@ -49,7 +49,7 @@ func (s *Service) ExportAccounts(ctx context.Context, request *pollardv1.ExportA
 	if err := admission.Reserve(ctx, int64(accountCount*windowAccountBytes+min(accountCount, admission.MaxBatchSize)*responseAccountBytes)); err != nil {
 		return err
 	}
-	if err := e.flush(); err != nil {
+	if err := e.flush(ctx); err != nil {
 		return err
 	}
 	for _, e.accounts = range s.ledger.Chain.View().ListGenerationAccounts() {
@@ -57,7 +57,7 @@ func (s *Service) ExportAccounts(ctx context.Context, request *pollardv1.ExportA
 			return err
 		}
 	}
-	return e.flush()
+	return e.flush(ctx)
 }
 
 // exporter lists the accounts in order of ID: generation by generation, and within one by interleaving the shards.
@@ -89,7 +89,7 @@ func (e *exporter) sendGeneration(ctx context.Context) error {
 		}
 		for len(ranges) > 0 {
 			if ranges, err = e.fillResponse(ctx, ranges); err == nil && len(ranges) > 0 {
-				err = e.flush()
+				err = e.flush(ctx)
 			}
 			if err != nil {
 				return err
@@ -160,8 +160,11 @@ func (e *exporter) addAccount(account *query.AccountResult) {
 	}
 }
 
-func (e *exporter) flush() error {
+func (e *exporter) flush(ctx context.Context) error {
 	response := e.response
+	if err := e.service.ledger.ConfirmClosures(ctx, convert.ListClosedAccounts(response.Accounts)...); err != nil {
+		return err
+	}
 	err := e.stream.Send(response)
 	response.Accounts, response.Ids, response.Balances = response.Accounts[:0], response.Ids[:0], response.Balances[:0]
 	return err

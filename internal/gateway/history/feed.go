@@ -3,6 +3,7 @@ package history
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -169,6 +170,11 @@ func (f *feed) addBlock(ctx context.Context, entry *block.Entry, encodedBody []b
 	}
 	events, weight := buildEvents(entry, body, f.filter, f.getCallerNames())
 	release()
+	if entry.Header.Closures != "" && slices.ContainsFunc(events, isClosure) {
+		if err := f.waitForLeaders(ctx, entry.Height); err != nil {
+			return err
+		}
+	}
 	if f.weight+weight > block.MaxWeight {
 		if err := f.flush(); err != nil {
 			return err
@@ -177,6 +183,27 @@ func (f *feed) addBlock(ctx context.Context, entry *block.Entry, encodedBody []b
 	f.events, f.weight = append(f.events, events...), f.weight+weight
 	f.height, f.chainHash = entry.Height, entry.ChainHash
 	return nil
+}
+
+func isClosure(event *pollardv1.TransferEvent) bool {
+	return event.GetTransfer().GetKind() == pollardv1.Kind_KIND_CLOSE_ACCOUNT
+}
+
+// waitForLeaders sends the earlier events and heartbeats until the closures at height are confirmed.
+func (f *feed) waitForLeaders(ctx context.Context, height block.Height) error {
+	for {
+		attemptContext, cancel := context.WithTimeout(ctx, feedHeartbeatInterval)
+		isConfirmed := f.service.ledger.WaitForLeaders(attemptContext, height)
+		if !isConfirmed {
+			<-attemptContext.Done()
+		}
+		if cancel(); isConfirmed || ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if err := f.flush(); err != nil {
+			return err
+		}
+	}
 }
 
 func (f *feed) flush() error {

@@ -8,10 +8,8 @@ import (
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
-	"github.com/pollard-pay/pollard/internal/gateway/backend"
 	"github.com/pollard-pay/pollard/internal/gateway/convert"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
-	"github.com/pollard-pay/pollard/internal/platform/rpc"
 	"github.com/pollard-pay/pollard/internal/shard/query"
 )
 
@@ -31,9 +29,7 @@ func (s *Service) GetAccounts(ctx context.Context, request *pollardv1.GetAccount
 	for index, id := range request.GetIds() {
 		ids[index] = block.AccountID(id)
 	}
-	results, err := rpc.Await(ctx, func(done func([]query.AccountResult, error)) {
-		query.ReadAccounts(s.ledger.Node, s.ledger.Chain.View(), ids, height, backend.NewReadOptions(ctx, backend.MaxReadTimeout), done)
-	})
+	results, err := s.ledger.ReadAccounts(ctx, ids, height)
 	if errors.Is(err, query.ErrArchived) {
 		return nil, s.ledger.NewArchivedError()
 	}
@@ -46,6 +42,9 @@ func (s *Service) GetAccounts(ctx context.Context, request *pollardv1.GetAccount
 			return nil, connect.Errorf(connect.CodeNotFound, "ids[%d]: account %d does not exist at height %d", index, ids[index], height)
 		}
 		response.Accounts[index] = convert.BuildAccount(result)
+	}
+	if err := s.ledger.ConfirmClosures(ctx, convert.ListClosedAccounts(response.Accounts)...); err != nil {
+		return nil, err
 	}
 	return response, nil
 }

@@ -26,12 +26,11 @@ func (s *Service) GetTransfers(ctx context.Context, request *pollardv1.GetTransf
 	for position, index := range b.Indexes {
 		lookups[position] = receipt.Lookup{Key: b.Keys[position], Epoch: block.Epoch(keys[index].GetEpoch())}
 	}
-	answers, err := rpc.AwaitValue(ctx, func(done func([]receipt.Receipt)) {
-		s.ledger.Node.Lookup(lookups, backend.NewReadOptions(ctx, backend.MaxReadTimeout), done)
-	})
+	answers, err := s.ledger.LookUpReceipts(ctx, lookups, backend.MaxReadTimeout)
 	if err != nil {
 		return nil, err
 	}
+	s.ledger.HideUnconfirmedClosures(ctx, b.Keys, answers)
 	response := &pollardv1.GetTransfersResponse{Receipts: b.MergeReceipts(answers)}
 	if !request.GetStatusOnly() {
 		err = s.addDetails(ctx, b.Keys, b.Indexes, response.Receipts)

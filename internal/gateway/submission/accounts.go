@@ -108,7 +108,7 @@ func (s *Service) CloseAccounts(ctx context.Context, request *pollardv1.CloseAcc
 			height = max(height, block.Height(answer.GetHeight()))
 		}
 	}
-	if height != 0 && !s.waitForLeaders(ctx, height) {
+	if height != 0 && !s.ledger.WaitForLeaders(ctx, height) {
 		// A leader that has not seen a closure would still pay the account.
 		for index, answer := range receipts {
 			if isFinal(answer) {

@@ -7,13 +7,11 @@ import (
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/gateway/auth"
-	"github.com/pollard-pay/pollard/internal/gateway/backend"
 	"github.com/pollard-pay/pollard/internal/gateway/codec"
 	"github.com/pollard-pay/pollard/internal/gateway/convert"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
-	"github.com/pollard-pay/pollard/internal/platform/rpc"
 	"github.com/pollard-pay/pollard/internal/platform/version"
 )
 
@@ -34,9 +32,13 @@ func (s *Service) isVersionActive(minimum uint32) bool {
 	return chain.GetActiveVersion(s.ledger.Chain.View().Config) >= minimum
 }
 
-// newTransferParser returns the parser of transfers. A shard would pay the whole hold for an empty capture, so from cluster
+func (s *Service) newTransferParser(ctx context.Context, transfers []*pollardv1.Transfer) transferParser {
+	return s.markRepayments(ctx, transfers, s.newCaptureParser(ctx, transfers))
+}
+
+// newCaptureParser returns a parser of transfers. A shard would pay the whole hold for an empty capture, so from cluster
 // version 4 on one passes only if its ID has ended: the shard then answers with the recorded outcome, or a conflict.
-func (s *Service) newTransferParser(ctx context.Context, transfers []*pollardv1.Transfer) func(*pollardv1.Transfer, *block.Operation) error {
+func (s *Service) newCaptureParser(ctx context.Context, transfers []*pollardv1.Transfer) transferParser {
 	requiresWholeHold := s.isVersionActive(version.V4)
 	needsOutcome := func(transfer *pollardv1.Transfer) bool {
 		return codec.IsEmptyCapture(transfer) && (requiresWholeHold || transfer.WholeHold != nil)
@@ -69,9 +71,7 @@ func (s *Service) newTransferParser(ctx context.Context, transfers []*pollardv1.
 
 // lookUpOutcomes returns the receipt of each key of lookups, which is unknown if ctx ends.
 func (s *Service) lookUpOutcomes(ctx context.Context, lookups []receipt.Lookup, timeout time.Duration) map[block.Key]receipt.Receipt {
-	answers, err := rpc.AwaitValue(ctx, func(done func([]receipt.Receipt)) {
-		s.ledger.Node.Lookup(lookups, backend.NewReadOptions(ctx, timeout), done)
-	})
+	answers, err := s.ledger.LookUpReceipts(ctx, lookups, timeout)
 	if err != nil {
 		answers = make([]receipt.Receipt, len(lookups))
 	}

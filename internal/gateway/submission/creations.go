@@ -13,9 +13,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/ledger/reference"
-	"github.com/pollard-pay/pollard/internal/platform/rpc"
 	"github.com/pollard-pay/pollard/internal/platform/version"
-	"github.com/pollard-pay/pollard/internal/shard/query"
 )
 
 // creation is an admitted element of a CreateAccounts call.
@@ -208,9 +206,7 @@ func (c *creationCall) readLoadedAccounts(creations []*creation, height block.He
 	for index, current := range creations {
 		ids[index] = current.binding.Account
 	}
-	accounts, err := rpc.Await(c.ctx, func(done func([]query.AccountResult, error)) {
-		query.ReadAccounts(c.ledger.Node, c.ledger.Chain.View(), ids, height, backend.NewReadOptions(c.ctx, backend.MaxReadTimeout), done)
-	})
+	accounts, err := c.ledger.ReadAccounts(c.ctx, ids, height)
 	for index, current := range creations {
 		switch {
 		case err != nil || !accounts[index].Exists:

@@ -9,8 +9,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/gateway/admission"
 	"github.com/pollard-pay/pollard/internal/gateway/backend"
 	"github.com/pollard-pay/pollard/internal/gateway/convert"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 )
 
 const (
@@ -26,7 +29,6 @@ type Service struct {
 	draining       context.Context
 	refusalCounts  *prometheus.CounterVec
 	submittedCount prometheus.Counter
-	leases         leaseTracker
 }
 
 // NewService returns the service of one node. Open streams end with the cause of draining.
@@ -50,6 +52,11 @@ func (s *Service) CreateTransfers(ctx context.Context, request *pollardv1.Create
 
 // CancelTransfers implements pollard.v1.LedgerService.
 func (s *Service) CancelTransfers(ctx context.Context, request *pollardv1.CancelTransfersRequest) (*pollardv1.CancelTransfersResponse, error) {
-	receipts, err := runBatch(ctx, s, "keys", request.GetKeys(), request.GetWait(), convert.ParseCancellation)
+	receipts, err := runBatchWith(ctx, s, "keys", request.GetKeys(), request.GetWait(), convert.ParseCancellation,
+		func(b convert.Batch, operations []block.Operation, wait receipt.Wait) ([]receipt.Receipt, admission.Waste) {
+			answers, waste := s.collectAnswers(ctx, operations, wait)
+			s.ledger.HideUnconfirmedClosures(ctx, b.Keys, answers)
+			return answers, waste
+		})
 	return &pollardv1.CancelTransfersResponse{Receipts: receipts}, err
 }

@@ -107,6 +107,9 @@ type Extension struct {
 	Force bool
 	// UsesUniqueID tells which ID the creation of a reserved reference has: see package reference. It needs Format4.
 	UsesUniqueID bool
+	// RepaysDebt admits a forced payment to a closed account, which owed at least Amount when the node took the request. It is
+	// no part of the request, and needs Format4.
+	RepaysDebt bool
 }
 
 // NoLimit is the value of a daily debit limit that removes it.
@@ -185,10 +188,10 @@ func (d *Details) hasSameBaseFields(other *Details) bool {
 		d.Treasury == other.Treasury && slices.Equal(d.Legs, other.Legs)
 }
 
-// getRequestFields reduces Link to the one bit of it that a caller sets.
+// getRequestFields reduces Link to the one bit of it that a caller sets, and clears RepaysDebt.
 func (e Extension) getRequestFields() Extension {
 	hasNext := e.Link.HasNext()
-	if e.Link = (Link{}); hasNext {
+	if e.Link, e.RepaysDebt = (Link{}), false; hasNext {
 		e.Link.Count = 2
 	}
 	return e

@@ -214,7 +214,7 @@ func (a *admission) checkAccounts(operation *block.Operation, forward *Forward) 
 		}
 	}
 	if payee := cmp.Or(operation.To, holdPayee); payee != 0 && len(details.Legs) == 0 {
-		return a.checkPayee(payee, payee == holdPayee)
+		return a.checkPayee(payee, payee == holdPayee || details.RepaysDebt)
 	}
 	return verdict{}
 }
@@ -224,7 +224,7 @@ func (a *admission) checkPayee(payee block.AccountID, mayBeClosed bool) verdict 
 	if !a.env.View.HasAccount(payee) {
 		return verdict{CauseUnknownAccount, payee}
 	}
-	if !mayBeClosed && a.env.View.IsClosed(payee) {
+	if !mayBeClosed && cmp.Or(a.env.NodeView, a.env.View).IsClosed(payee) {
 		return verdict{CausePayeeClosed, payee}
 	}
 	shard := payee.Shard(len(a.env.View.Shards))

@@ -42,6 +42,8 @@ type Conditions struct {
 	// MaxLag is how far LedgerTime may be behind the true time after a stop of all orderers.
 	MaxLag time.Duration
 	View   *chain.View
+	// NodeView, if not nil, is the node's newest view. It is ahead of View while updates wait for the shard's loop.
+	NodeView *chain.View
 	// Inbox has the segments that no ordered block has consumed.
 	Inbox []block.InboxSegment
 	// Voters are the placement's replicas, and Learners its other members.
@@ -51,7 +53,7 @@ type Conditions struct {
 	StepDelay     detector.StepDelay
 
 	AreDisksLow, IsChainDown, AreProversCongested bool
-	// IsViewStale means that View may lack a closure whose caller has its final receipt.
+	// IsViewStale means that NodeView may lack a closure that a caller has seen.
 	IsViewStale bool
 }
 

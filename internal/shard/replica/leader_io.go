@@ -47,7 +47,8 @@ func (t *tenure) updateConditions(l *leader.Leader) {
 		View: env.view, Inbox: env.inbox, Voters: env.voters, Learners: env.learners,
 		ProofSlowdown: provers.Slowdown, AreProversCongested: provers.CongestedShards[env.Shard],
 		AreDisksLow: env.areDisksLow(), IsChainDown: env.chainOutageTicks >= env.getTimeoutTicks(chainOutageTicks, chainOutageSteps),
-		IsViewStale: env.Chain.GetStaleness() > client.MaxStaleness,
+		// The staleness is read first, so that it applies to NodeView.
+		IsViewStale: env.Chain.GetStaleness() > client.MaxStaleness, NodeView: env.Chain.View(),
 		// A block's save is the first step to show that the disks have become slow.
 		StepDelay: max(env.Chain.GetStepDelay(), detector.NewStepDelay(t.storage.saveLatency.Get())),
 	}
