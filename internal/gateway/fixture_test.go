@@ -103,6 +103,11 @@ func (n *fakeNode) Lookup(lookups []receipt.Lookup, _ query.Options, done func([
 	done(answers)
 }
 
+// Query finds no operation.
+func (*fakeNode) Query(_ block.ShardID, _ block.Height, request *wire.ShardQuery, _ query.Options, done func(*wire.ShardAnswer, error)) {
+	done(&wire.ShardAnswer{Operations: make([][]byte, len(request.GetOperations().GetKeys()))}, nil)
+}
+
 func (n *fakeNode) GetReplicaReports(_ time.Duration, done func([]*wire.ReplicaReport)) {
 	done([]*wire.ReplicaReport{{Node: "node-2", ConfigVersion: n.peerConfigVersion.Load()}})
 }

@@ -235,6 +235,18 @@ func TestAccountClosure(t *testing.T) {
 	})
 }
 
+func TestUnicodeFormsOfAUniqueReferenceNameOneAccount(t *testing.T) {
+	runOnEachWalletInterface(t, func(w *walletTest) {
+		for _, forms := range [][2]string{{"caf\u00e9 ", "cafe\u0301 "}, {"cafe\u0301 ", "caf\u00e9 "}} {
+			suffix := client.NewID().String()
+			id := w.createUniqueAccount(forms[0]+suffix, w.merchant).GetAccount()
+			if found, repeated := w.findAccount(forms[1]+suffix), w.createUniqueAccount(forms[1]+suffix, w.shopper).GetAccount(); id == 0 || found != id || repeated != id {
+				w.t.Fatalf("%+q got account %d, and %+q the accounts %d and %d", forms[0], id, forms[1], found, repeated)
+			}
+		}
+	})
+}
+
 func TestUniqueReference(t *testing.T) {
 	runOnEachWalletInterface(t, func(w *walletTest) {
 		reference := "customer " + client.NewID().String()

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/text/unicode/norm"
 )
 
 // hashPartitions are sorted in parallel to find duplicates.
@@ -15,7 +16,7 @@ const hashPartitions = 256
 // duplicate names a row that repeats a reference, and the row that it repeats.
 type duplicate struct{ original, repeated uint32 }
 
-// findDuplicate returns the first row that repeats a reference. It releases the hashes.
+// findDuplicate returns the first row that repeats a reference, in any Unicode form. It releases the hashes.
 func (t *table) findDuplicate() (_ duplicate, found bool) {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
@@ -45,7 +46,7 @@ func (t *table) searchPartition(partition int) duplicate {
 	for position, later := range hashes {
 		for earlier := position - 1; earlier >= 0 && hashes[earlier]>>32 == later>>32 && uint32(later) < first.repeated; earlier-- {
 			_, earlierReference := t.getRow(uint32(hashes[earlier]))
-			if _, laterReference := t.getRow(uint32(later)); bytes.Equal(earlierReference, laterReference) {
+			if _, laterReference := t.getRow(uint32(later)); bytes.Equal(norm.NFC.Bytes(earlierReference), norm.NFC.Bytes(laterReference)) {
 				first = duplicate{original: uint32(hashes[earlier]), repeated: uint32(later)}
 			}
 		}

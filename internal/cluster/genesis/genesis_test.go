@@ -111,6 +111,7 @@ func TestInvalidFileNamesItsLineAndCreatesNothing(t *testing.T) {
 		options        ImportOptions
 	}{
 		{text: header + "b,1,1\n\nb,2,1\na,0,1\n", expected: `line 5: reference "b" is a duplicate of line 3`},
+		{text: header + "caf\u00e9,1,1\ncafe\u0301,2,1\n", expected: "line 4: reference \"cafe\u0301\" is a duplicate of line 3"},
 		{text: header + manyRows.String() + "user-70000,2,1\n", expected: `line 400003: reference "user-70000" is a duplicate of line 70003`},
 		{text: header + manyRows.String() + "Sum,0,400001\nb,1,-5\n", expected: `line 400003: reference "Sum" has the sum`},
 		{text: header + "b,1,-5\n" + manyRows.String() + "c,1,-6\n", expected: `line 3: balance "-5"`},

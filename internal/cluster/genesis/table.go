@@ -4,6 +4,8 @@ import (
 	"hash/maphash"
 	"slices"
 	"sort"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 // row is one account of an imported file.
@@ -35,7 +37,7 @@ func (c *chunk) getReference(account *row) []byte {
 }
 
 func (c *chunk) appendRow(next row, reference string) {
-	hash := maphash.String(referenceSeed, reference)
+	hash := maphash.String(referenceSeed, norm.NFC.String(reference))
 	partition := &c.hashes[hash%hashPartitions]
 	*partition = append(*partition, hash>>32<<32|uint64(len(c.rows)))
 	next.referenceOffset, next.referenceLength = uint32(len(c.references)), uint16(len(reference))

@@ -7,6 +7,8 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/reference"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 )
 
 // ImportedReferences finds the accounts of an imported genesis. It returns 0 for any other reference.
@@ -34,8 +36,46 @@ func (l *Ledger) CheckReferencesLoaded(ctx context.Context) error {
 	return err
 }
 
-// ReadBindings returns what each of references names at height.
+// IsVersionActive reports whether the node's view has reached the cluster version minimum.
+func (l *Ledger) IsVersionActive(minimum uint32) bool {
+	return chain.GetActiveVersion(l.Chain.View().Config) >= minimum
+}
+
+// NewReservation returns the reservation of text in the active cluster version: see reference.NewReservation.
+func (l *Ledger) NewReservation(text string, shard block.ShardID, account block.AccountID) block.Operation {
+	if l.IsVersionActive(version.V4) {
+		return reference.NewReservation(text, shard, account, l.ShardCount)
+	}
+	return reference.NewExactReservation(text, shard, account, l.ShardCount)
+}
+
+// ReadBindings returns what each of references names at height. From cluster version 4 on, that includes its other Unicode forms.
 func (l *Ledger) ReadBindings(ctx context.Context, height block.Height, references []string) ([]reference.Binding, error) {
+	if !l.IsVersionActive(version.V4) {
+		return l.ReadExactBindings(ctx, height, references)
+	}
+	var forms []string
+	var indexes []int
+	for index, text := range references {
+		for _, form := range reference.ListForms(text) {
+			forms, indexes = append(forms, form), append(indexes, index)
+		}
+	}
+	formBindings, err := l.ReadExactBindings(ctx, height, forms)
+	if err != nil {
+		return nil, err
+	}
+	bindings := make([]reference.Binding, len(references))
+	for position, index := range indexes {
+		if !bindings[index].IsReserved {
+			bindings[index] = formBindings[position]
+		}
+	}
+	return bindings, nil
+}
+
+// ReadExactBindings returns the import or the reservation at height whose key derives from the bytes of each of references.
+func (l *Ledger) ReadExactBindings(ctx context.Context, height block.Height, references []string) ([]reference.Binding, error) {
 	bindings := make([]reference.Binding, len(references))
 	var keys []ShardKey
 	var indexes []int
@@ -46,11 +86,11 @@ func (l *Ledger) ReadBindings(ctx context.Context, height block.Height, referenc
 				return nil, connect.Errorf(connect.CodeUnavailable, "this node cannot read the imported references: %v", err)
 			}
 			if account != 0 {
-				bindings[index] = reference.Binding{IsReserved: true, Shard: account.Shard(l.ShardCount), Account: account}
+				bindings[index] = reference.Binding{IsReserved: true, Reference: text, Shard: account.Shard(l.ShardCount), Account: account}
 				continue
 			}
 		}
-		reservation := reference.NewReservation(text, 0, 0, l.ShardCount)
+		reservation := reference.NewExactReservation(text, 0, 0, l.ShardCount)
 		keys, indexes = append(keys, ShardKey{reservation.Key(), reservation.Shard(l.ShardCount)}), append(indexes, index)
 	}
 	reservations, err := l.ReadOperations(ctx, height, keys)
@@ -78,12 +118,12 @@ func (l *Ledger) FindAccounts(ctx context.Context, references []string) ([]uint6
 	var indexes []int
 	for index, binding := range bindings {
 		if ids[index] = uint64(binding.Account); binding.IsReserved && binding.Account == 0 {
-			keys, indexes = append(keys, ShardKey{block.Key{ID: binding.GetCreationID(references[index])}, binding.Shard}), append(indexes, index)
+			keys, indexes = append(keys, ShardKey{block.Key{ID: binding.GetCreationID()}, binding.Shard}), append(indexes, index)
 		}
 	}
 	creations, err := l.ReadOperations(ctx, height, keys)
 	for position, index := range indexes {
-		if creation := creations[position]; creation != nil && creation.Reference == references[index] {
+		if creation := creations[position]; creation != nil && creation.Reference == bindings[index].Reference {
 			ids[index] = uint64(creation.GetDetails().Resolved.Account)
 		}
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/pollard-pay/pollard/internal/gateway/convert"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
-	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/version"
 )
 
@@ -28,10 +27,6 @@ var (
 		"a capture of this payer has no amount, credits or wholeHold, and the outcome of its id is not known yet")
 )
 
-func (s *Service) isVersionActive(minimum uint32) bool {
-	return chain.GetActiveVersion(s.ledger.Chain.View().Config) >= minimum
-}
-
 func (s *Service) newTransferParser(ctx context.Context, transfers []*pollardv1.Transfer) transferParser {
 	return s.markRepayments(ctx, transfers, s.newCaptureParser(ctx, transfers))
 }
@@ -39,7 +34,7 @@ func (s *Service) newTransferParser(ctx context.Context, transfers []*pollardv1.
 // newCaptureParser returns a parser of transfers. A shard would pay the whole hold for an empty capture, so from cluster
 // version 4 on one passes only if its ID has ended: the shard then answers with the recorded outcome, or a conflict.
 func (s *Service) newCaptureParser(ctx context.Context, transfers []*pollardv1.Transfer) transferParser {
-	requiresWholeHold := s.isVersionActive(version.V4)
+	requiresWholeHold := s.ledger.IsVersionActive(version.V4)
 	needsOutcome := func(transfer *pollardv1.Transfer) bool {
 		return codec.IsEmptyCapture(transfer) && (requiresWholeHold || transfer.WholeHold != nil)
 	}

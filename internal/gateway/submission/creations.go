@@ -87,20 +87,20 @@ func (s *Service) runCreations(ctx context.Context, creations []*creation) admis
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	call := &creationCall{Service: s, ctx: ctx, usesUniqueID: s.isVersionActive(version.V4)}
+	call := &creationCall{Service: s, ctx: ctx, usesUniqueID: s.ledger.IsVersionActive(version.V4)}
 	var plain, unique []*creation
 	for _, current := range creations {
 		if !current.isUnique {
 			plain = append(plain, current)
 			continue
 		}
-		current.reservation = reference.NewReservation(current.operation.Reference, current.getAccountShard(), 0, s.ledger.ShardCount)
+		current.reservation = s.ledger.NewReservation(current.operation.Reference, current.getAccountShard(), 0)
 		current.reservation.Caller, current.reservation.Details.UsesUniqueID = auth.GetCaller(ctx).ID, call.usesUniqueID
 		unique = append(unique, current)
 	}
 	var plainStep sync.WaitGroup
 	if len(plain) > 0 {
-		plainStep.Go(func() { call.submitCreations(plain) })
+		plainStep.Go(func() { call.createPlainAccounts(plain) })
 	}
 	runStep(unique, (*creation).isUnreserved, (*creation).getReservationShard, call.createUniqueAccounts)
 	plainStep.Wait()
@@ -136,7 +136,8 @@ func (c *creationCall) readBindings(creations []*creation, height block.Height) 
 		if err != nil {
 			current.setReadError(err)
 		} else if current.binding = bindings[index]; current.binding.IsReserved {
-			current.operation.ID, current.operation.Details.Shard = current.binding.GetCreationID(references[index]), current.binding.Shard
+			current.operation.ID, current.operation.Details.Shard = current.binding.GetCreationID(), current.binding.Shard
+			current.operation.Reference = current.binding.Reference
 		}
 	}
 }

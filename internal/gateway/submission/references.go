@@ -49,7 +49,7 @@ func (s *Service) LoadReferences(ctx context.Context, request *pollardv1.LoadRef
 			return nil, connect.Errorf(connect.CodeNotFound, "references[%d]: account %d does not exist at height %d", index, account, height)
 		}
 		references[index] = element.GetReference()
-		requests[index] = reservation{reference.NewReservation(references[index], account.Shard(shardCount), account, shardCount)}
+		requests[index] = reservation{s.ledger.NewReservation(references[index], account.Shard(shardCount), account)}
 	}
 	free, err := s.listUnreserved(ctx, height, requests)
 	if err == nil && (len(free) > 0 || request.GetComplete()) {

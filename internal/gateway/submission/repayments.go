@@ -30,7 +30,7 @@ func (s *Service) markRepayments(ctx context.Context, transfers []*pollardv1.Tra
 			payees = append(payees, payee)
 		}
 	}
-	if len(payees) == 0 || !s.isVersionActive(version.V4) || !auth.GetCaller(ctx).HasScope(auth.ScopeAccountControl) {
+	if len(payees) == 0 || !s.ledger.IsVersionActive(version.V4) || !auth.GetCaller(ctx).HasScope(auth.ScopeAccountControl) {
 		return parse
 	}
 	slices.Sort(payees)

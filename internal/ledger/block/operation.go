@@ -173,13 +173,13 @@ func (o *Operation) GetReference() string {
 }
 
 // IsSameRequest reports whether the two operations agree in every field that a caller sets. Reservations of
-// one reference always do, since the first one decides.
+// one reference, in any Unicode form, always do, since the first one decides.
 func (o *Operation) IsSameRequest(other *Operation) bool {
-	if o.Kind != other.Kind || o.Key() != other.Key() || o.Reference != other.Reference {
+	if o.Kind != other.Kind || o.Key() != other.Key() {
 		return false
 	}
 	details, otherDetails := o.GetDetails(), other.GetDetails()
-	return o.Kind == KindReserveReference || o.To == other.To && o.Amount == other.Amount &&
+	return o.Kind == KindReserveReference || o.Reference == other.Reference && o.To == other.To && o.Amount == other.Amount &&
 		details.hasSameBaseFields(otherDetails) && details.getRequestFields() == otherDetails.getRequestFields()
 }
 

@@ -9,8 +9,10 @@ package reference
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"github.com/google/uuid"
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 )
@@ -46,8 +48,28 @@ func DeriveShard(id block.OperationID, shardCount int) block.ShardID {
 	return block.ShardID(binary.BigEndian.Uint64(hash[:]) % uint64(shardCount))
 }
 
-// NewReservation returns the request that gives reference to account or, if that is 0, to a new account on shard.
+// ListForms returns the spellings under which reference may be imported or reserved, by precedence. Earlier reservations
+// distinguish Unicode forms, and each keeps its account.
+func ListForms(reference string) []string {
+	forms := []string{reference}
+	for _, form := range []string{norm.NFC.String(reference), norm.NFD.String(reference)} {
+		if !slices.Contains(forms, form) {
+			forms = append(forms, form)
+		}
+	}
+	return forms
+}
+
+// NewReservation returns the request that gives reference to account or, if that is 0, to a new account on shard. All
+// canonically equivalent references share its key.
 func NewReservation(reference string, shard block.ShardID, account block.AccountID, shardCount int) block.Operation {
+	reservation := NewExactReservation(norm.NFC.String(reference), shard, account, shardCount)
+	reservation.Reference = reference
+	return reservation
+}
+
+// NewExactReservation is NewReservation before cluster version 4: its key derives from the bytes of reference.
+func NewExactReservation(reference string, shard block.ShardID, account block.AccountID, shardCount int) block.Operation {
 	id := deriveID(reservationNamespace, reference)
 	return block.Operation{
 		Kind: block.KindReserveReference, ID: id, To: account, Reference: reference,
@@ -58,6 +80,8 @@ func NewReservation(reference string, shard block.ShardID, account block.Account
 // Binding is what a reference names. The zero value means that it is free.
 type Binding struct {
 	IsReserved bool
+	// Reference is the spelling of the reservation, which its creation has too.
+	Reference string
 	// Shard is that of the account. If Account is 0, a creation there makes or has made it.
 	Shard   block.ShardID
 	Account block.AccountID
@@ -65,12 +89,12 @@ type Binding struct {
 	UsesUniqueID bool
 }
 
-// GetCreationID returns the ID of the creation that makes the account of reference.
-func (b Binding) GetCreationID(reference string) block.OperationID {
+// GetCreationID returns the ID of the creation that makes the account.
+func (b Binding) GetCreationID() block.OperationID {
 	if b.UsesUniqueID {
-		return DeriveUniqueID(reference)
+		return DeriveUniqueID(b.Reference)
 	}
-	return DeriveCreationID(reference)
+	return DeriveCreationID(b.Reference)
 }
 
 // NewBinding interprets the operation that has the key of a reservation, or nil.
@@ -79,5 +103,5 @@ func NewBinding(recorded *block.Operation) Binding {
 		return Binding{}
 	}
 	details := recorded.GetDetails()
-	return Binding{IsReserved: true, Shard: details.ReservedShard, Account: recorded.To, UsesUniqueID: details.UsesUniqueID}
+	return Binding{IsReserved: true, Reference: recorded.Reference, Shard: details.ReservedShard, Account: recorded.To, UsesUniqueID: details.UsesUniqueID}
 }

@@ -1,0 +1,51 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/gateway/backend"
+	"github.com/pollard-pay/pollard/internal/gateway/submission"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/ledger/reference"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/version"
+)
+
+// newReservingNode returns a node that has the reservations of version 3 for shard 0, which name their accounts or 0.
+func newReservingNode(accounts map[string]block.AccountID) *recordingNode {
+	node := &recordingNode{intercept: func(*block.Operation, receipt.Options) *receipt.Receipt { return nil }}
+	for text, account := range accounts {
+		reservation := reference.NewExactReservation(text, 0, account, testShardCount)
+		node.records.Store(backend.ShardKey{Key: reservation.Key(), Shard: reservation.Shard(testShardCount)}, reservation.AppendEncoding(nil))
+	}
+	return node
+}
+
+func TestPlainCreationDoesNotTakeAReservationOfVersion3(t *testing.T) {
+	node := newReservingNode(map[string]block.AccountID{"float": 0})
+	plain := &pollardv1.NewAccount{Reference: "float", Placement: new(pollardv1.NewAccount_Shard)}
+	node.requireCreations(t, "REFUSED:conflict FINAL FINAL", plain,
+		&pollardv1.NewAccount{Reference: "float", Placement: &pollardv1.NewAccount_Shard{Shard: 1}},
+		&pollardv1.NewAccount{Reference: "float", Id: testID, Placement: new(pollardv1.NewAccount_Shard)})
+	node.requireCreations(t, "FINAL", &pollardv1.NewAccount{Reference: "float", Unique: true})
+	// The ID has run, so the request cannot be told from a resend.
+	node.requireCreations(t, "FINAL", plain)
+}
+
+func TestUnicodeFormsOfVersion3KeepTheirAccounts(t *testing.T) {
+	node := newReservingNode(map[string]block.AccountID{"\u00e9": 4, "e\u0301": 8, "a\u0301": 12, "\u00f3": 16})
+	for activeVersion, expected := range map[uint32][]uint64{version.V4 - 1: {4, 8, 0, 12, 16, 0}, version.V4: {4, 8, 12, 12, 16, 16}} {
+		f := newFixture(t)
+		f.chain.commit(func(view *chain.View) { view.Config.ActiveVersion = activeVersion })
+		runSubmissionCall(t, node, func(ctx context.Context, t *testing.T, _ *submission.Service) {
+			ids, _, err := backend.NewLedger(node, f.chain).FindAccounts(ctx, []string{"\u00e9", "e\u0301", "\u00e1", "a\u0301", "\u00f3", "o\u0301"})
+			if err != nil || !slices.Equal(ids, expected) {
+				t.Errorf("version %d found %v, %v, expected %v", activeVersion, ids, err, expected)
+			}
+		})
+	}
+}
