@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"connectrpc.com/connect/v2"
 	"github.com/spf13/cobra"
@@ -14,15 +15,31 @@ import (
 // adminService is the generated client. Its method expressions are the arguments of callAdmin.
 type adminService = pollardv1connect.AdminServiceClient
 
+type adminMethod[Request, Response any] = func(adminService, context.Context, *Request) (*Response, error)
+
 // callAdmin calls a method of AdminService, with retries on other nodes.
 func callAdmin[Request, Response any](command *cobra.Command, ledger *client.Client,
-	method func(adminService, context.Context, *Request) (*Response, error), request *Request,
+	method adminMethod[Request, Response], request *Request,
 ) (response *Response, err error) {
 	err = ledger.Call(command.Context(), func(ctx context.Context, connection *connect.Client) (err error) {
 		response, err = method(pollardv1connect.NewAdminServiceClient(connection), ctx, request)
 		return err
 	})
 	return response, err
+}
+
+// withGrowingTimeout gives each attempt of method a timeout, which doubles after an attempt that has used over half of it.
+func withGrowingTimeout[Request, Response any](timeout time.Duration, method adminMethod[Request, Response]) adminMethod[Request, Response] {
+	return func(service adminService, ctx context.Context, request *Request) (*Response, error) {
+		startTime := time.Now()
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		response, err := method(service, ctx, request)
+		if time.Since(startTime) > timeout/2 {
+			timeout *= 2
+		}
+		return response, err
+	}
 }
 
 // newChangeCommand returns a command that makes a change and prints the sentence that describes its result.

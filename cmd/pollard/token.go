@@ -98,8 +98,11 @@ func newListTokensCommand(flags *clientFlags) *cobra.Command {
 	}
 }
 
+// firstRevocationTimeout is below the time for which the shipped proxies allow a silent call. The command itself waits for the rest.
+const firstRevocationTimeout = 5 * time.Second
+
 func revokeToken(command *cobra.Command, ledger *client.Client, arguments []string) (string, error) {
-	change, err := callAdmin(command, ledger, adminService.RevokeToken, &pollardv1.RevokeTokenRequest{Name: arguments[0]})
+	change, err := callAdmin(command, ledger, withGrowingTimeout(firstRevocationTimeout, adminService.RevokeToken), &pollardv1.RevokeTokenRequest{Name: arguments[0]})
 	if err != nil {
 		return "", err
 	}

@@ -17,6 +17,8 @@ const (
 	minBackoff = time.Millisecond
 	// maxBackoffDoublings limits the delay between attempts to about 128 ms.
 	maxBackoffDoublings = 7
+	// lastAnswerTimeout is how long an open call may continue after its node has refused the token of a probe.
+	lastAnswerTimeout = 15 * time.Second
 )
 
 // ErrNoNode means that no node is available at present.
@@ -47,7 +49,16 @@ func ComputeBackoff(failureCount int) time.Duration {
 func (t Target) Call(ctx context.Context, request func(context.Context, *connect.Client) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(t.Available, cancel)()
+	defer context.AfterFunc(t.Available, func() {
+		// Such a node is alive, and ends the call itself. Only its answer says whether the call has had an effect.
+		if connect.CodeOf(context.Cause(t.Available)) == connect.CodeUnauthenticated {
+			select {
+			case <-time.After(lastAnswerTimeout):
+			case <-ctx.Done():
+			}
+		}
+		cancel()
+	})()
 	return t.runRequest(ctx, t.Calls, request)
 }
 

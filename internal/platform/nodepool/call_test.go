@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"connectrpc.com/connect/v2"
 )
 
 // lateContext has passed its deadline, but its timer has not yet run.
@@ -26,4 +28,32 @@ func TestCallThatReachesItsDeadlineReturnsTheErrorOfItsContext(t *testing.T) {
 			t.Errorf("error is %v, expected it to wrap context.DeadlineExceeded and ErrNoNode", err)
 		}
 	})
+}
+
+func TestOpenCallGetsItsAnswerAfterItsTokenIsRefused(t *testing.T) {
+	for _, test := range []struct {
+		probeCode   connect.Code
+		answerDelay time.Duration
+		expected    error
+	}{
+		{connect.CodeUnauthenticated, 11 * time.Second, nil},
+		{connect.CodeUnauthenticated, time.Hour, context.Canceled},
+		{connect.CodeUnavailable, time.Millisecond, context.Canceled},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			available, cancel := context.WithCancelCause(t.Context())
+			err := Target{Node: &Node{}, Available: available}.Call(t.Context(), func(ctx context.Context, _ *connect.Client) error {
+				cancel(connect.NewError(test.probeCode, "the probe failed"))
+				select {
+				case <-time.After(test.answerDelay):
+					return nil
+				case <-ctx.Done():
+					return ctx.Err()
+				}
+			})
+			if !errors.Is(err, test.expected) {
+				t.Errorf("with the probe's code %s and an answer after %s, error is %v, expected %v", test.probeCode, test.answerDelay, err, test.expected)
+			}
+		})
+	}
 }
