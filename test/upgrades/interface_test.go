@@ -153,11 +153,15 @@ func TestDocumentedCallsOfEarlierReleasesWork(t *testing.T) {
 			}
 			for _, command := range documentedCommands {
 				run := func(c *harness.Cluster) string {
-					// On a busy machine, status may list a problem for a moment.
-					if command == "status --shards" {
-						waitForProblems(t, c, "")
-					}
-					return c.RunCommand(t, strings.Fields(command+" --json")...).RequireSuccess(t)
+					var result harness.Result
+					harness.WaitUntil(t, func() error {
+						// On a busy machine, status may list a problem for a moment.
+						if result = c.RunCommand(t, strings.Fields(command+" --json")...); result.ExitCode != 0 && command == "status --shards" {
+							return fmt.Errorf("status exits with %d: %s%s", result.ExitCode, result.Stdout, result.Stderr)
+						}
+						return nil
+					})
+					return result.RequireSuccess(t)
 				}
 				requireCompatibleJSON(t, command, run(earlier), run(current))
 			}
