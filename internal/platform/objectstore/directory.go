@@ -94,10 +94,11 @@ func (d directoryStore) publishObject(name string, data []byte, publish func(tem
 	if err == nil {
 		err = publish(temporary, target)
 	}
-	if err = errors.Join(err, os.RemoveAll(temporary)); err != nil {
+	// An existing object may be that of an earlier attempt, which has failed before this step.
+	if err = errors.Join(err, os.RemoveAll(temporary)); err != nil && !errors.Is(err, ErrExists) {
 		return err
 	}
-	return disk.SyncDirectory(vfs.Default, directory)
+	return cmp.Or(disk.SyncDirectory(vfs.Default, directory), err)
 }
 
 // createDirectories creates directory and its missing ancestors, durably.

@@ -2,12 +2,10 @@ package objectstore
 
 import (
 	"context"
-	"fmt"
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 // hungWriteStore stands for a directoryStore whose mount hangs for an hour. A system call ignores the context.
@@ -18,16 +16,23 @@ func (hungWriteStore) WriteObject(context.Context, string, []byte) error {
 	return nil
 }
 
+func (s hungWriteStore) CreateObject(ctx context.Context, name string, data []byte) error {
+	return s.WriteObject(ctx, name, data)
+}
+
 func TestHungDirectoryWriteEndsWithItsContext(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		startTime := time.Now()
-		_ = newBoundedStore(hungWriteStore{"mount"}).WriteObject(ctx, "object", nil)
-		var err error
-		if elapsed := time.Since(startTime); elapsed > time.Second {
-			err = fmt.Errorf("WriteObject returned after %v, expected a timeout after 1s", elapsed)
+		objects := newBoundedStore(hungWriteStore{"mount"})
+		for _, write := range []func(context.Context, string, []byte) error{objects.WriteObject, objects.CreateObject} {
+			for _, timeout := range []time.Duration{time.Second, 2 * writeTimeout} {
+				ctx, cancel := context.WithTimeout(t.Context(), timeout)
+				startTime, expected := time.Now(), min(timeout, writeTimeout)
+				if err := write(ctx, "object", nil); !errors.Is(err, context.DeadlineExceeded) || time.Since(startTime) != expected {
+					t.Errorf("the write returned %v after %v, expected a timeout after %v", err, time.Since(startTime), expected)
+				}
+				cancel()
+			}
 		}
-		knownbug.ExpectFailure(t, "after 1h0m0s", err)
+		time.Sleep(time.Hour) // The abandoned writes end.
 	})
 }

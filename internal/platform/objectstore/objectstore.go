@@ -31,7 +31,8 @@ func IsWriteProtected(err error) bool {
 
 // Store holds objects under slash-separated names. It is safe for concurrent use.
 type Store interface {
-	// WriteObject creates or replaces an object, atomically and durably.
+	// WriteObject creates or replaces an object, atomically and durably. A write that has failed may still take effect,
+	// also after a later one, so a name must always get the same data.
 	WriteObject(ctx context.Context, name string, data []byte) error
 	// CreateObject is WriteObject, but never replaces. After a retry, ErrExists may be about the call's own object.
 	CreateObject(ctx context.Context, name string, data []byte) error
