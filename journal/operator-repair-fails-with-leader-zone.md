@@ -11,7 +11,8 @@ A block may carry the configuration, whose map of leader zones was encoded in ra
 **Fix.** The encoding is deterministic. Readers are unaffected, so it needs no cluster version. My first fix passed its unit test and still failed the
 finder's script: the API had a second copy of the encoder. It now uses the uploader's.
 
-**Still open.** A chunk that an earlier release encoded differently cannot be reproduced. That needs the uploader to list a replacement
-in a new manifest, which was not tried. A new backup in another location does copy those blocks while the nodes hold them.
+**An earlier release's chunk** still could not be reproduced: its order was random, and 64 zones have too many orders to try. The repair now lists the new chunk in a manifest of its own. A plain commit
+would always lose against an uploader that writes each second, so it adds the chunks that have arrived meanwhile and repeats only that last step. It never follows a probe or a takeover.
+Expiry and cold reads use the new chunk from the next read-back, which on an idle ledger needs another block.
 
-**Tests.** `TestRepairRewritesAChunkWithLeaderZones`, and `TestKnownBugRepairCannotRewriteAnEarlierEncoding` for the rest.
+**Tests.** `TestRepairRewritesAChunkWithLeaderZones`, `TestRepairReplacesAChunkOfAnEarlierEncoding`, `TestReplacementsKeepTheBlocksOfAConcurrentUpload`.

@@ -127,8 +127,8 @@ func (r *run) getSettings() location.Settings {
 }
 
 // repairInPlace is the repair of a location whose manifests the cluster writes. The same blocks encode to the same
-// objects, so it only restores the content that their names promise.
-func (r *run) repairInPlace(ctx context.Context) error {
+// objects, so it needs a manifest only for a chunk that an earlier release has encoded differently.
+func (r *run) repairInPlace(ctx context.Context) (err error) {
 	if !r.Repair {
 		return nil
 	}
@@ -136,6 +136,9 @@ func (r *run) repairInPlace(ctx context.Context) error {
 		return err
 	}
 	if err := r.repairChunks(ctx); err != nil {
+		return err
+	}
+	if r.head, err = r.writer.CommitReplacements(ctx); err != nil {
 		return err
 	}
 	return Verify(ctx, r.head, 1, r.head.Height, r.Progress)

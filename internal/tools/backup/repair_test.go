@@ -11,7 +11,6 @@ import (
 	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore/objectstoretest"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
-	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 // repairChunkWithLeaderZones deletes the chunk of a history location whose block has a configuration with a map, and
@@ -45,6 +44,6 @@ func TestRepairRewritesAChunkWithLeaderZones(t *testing.T) {
 	requireNoError(t, repairChunkWithLeaderZones(t, false))
 }
 
-func TestKnownBugRepairCannotRewriteAnEarlierEncoding(t *testing.T) {
-	knownbug.ExpectFailure(t, `blocks/\S+ is missing`, repairChunkWithLeaderZones(t, true))
+func TestRepairReplacesAChunkOfAnEarlierEncoding(t *testing.T) {
+	requireNoError(t, repairChunkWithLeaderZones(t, true))
 }
