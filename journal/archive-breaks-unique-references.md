@@ -11,6 +11,7 @@ reference. A read of an archived record falls back to that copy, and verifies it
 **Cost.** Four to thirteen index entries for each such operation, by the length of its reference. No file format changes.
 
 **What remains.** Blocks that release 1a356d4 has indexed have no copies. If they are archived without a location, their references still give
-`out_of_range` until `pollard cluster set-history` names the archive.
+`out_of_range` until `pollard cluster set-history` names the archive. Once that release has deleted the bodies, no node has the bytes, so nothing but the archive can answer. Blocks that are still local could be
+indexed again before their deletion. That was not built: the index only appends newer blocks.
 
-**Test.** `TestUniqueReferencesOutliveAnArchive`.
+**Test.** `TestUniqueReferencesOutliveAnArchive`. `TestUniqueReferenceOfThePreviousReleaseOutlivesAnArchive` is an expected failure.
