@@ -12,6 +12,6 @@ would miss a lifecycle rule that deletes old chunks. The first fix read only a b
 The uploader now follows the descriptors, and reads the last byte of each index table and a byte of each state object for the expiring heights.
 
 **Cost and limits.** One small request per expiring chunk, and one per idle node every 2 s. Each step also reads a few descriptors per shard, and makes one small request
-per table and state object. It does not see changed bytes, a truncated state object, or a loss after the expiry: `backup --verify` does.
+per table and state object. That missed changed bytes, so the check [now reads whole objects](backup-expiry-misses-damaged-objects.md).
 
 **Tests.** `TestExpiryWaitsForLostShardObjects`, `TestIdleClusterExpiresNothingThatTheLocationHasLost`, `TestIdleClusterReportsAnEmptiedLocation`.

@@ -8,7 +8,7 @@
 
 **Fix.** That manifest must list the cluster's verified snapshot.
 
-**Cost and limits.** Without its verified manifest, a fenced cluster fails cold reads once the restored one has its own snapshot. Two histories that both have no snapshot are not told
-apart, nor is another history's manifest that has the verified number itself.
+**Cost and limits.** Without its verified manifest, a fenced cluster fails cold reads once the restored one has its own snapshot. Two histories without a snapshot, and another history's
+manifest with the verified number, needed [another fix](backup-verified-number-of-another-history.md).
 
 **Test.** `TestLostVerifiedManifestIsNotReplacedByAnotherHistory`.

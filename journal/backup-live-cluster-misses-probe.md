@@ -14,8 +14,6 @@ read-only copy.
 
 **Cost and limits.** A restore waits up to 5 s for machines that are gone. A node of an earlier release does not give the answer.
 
-No fix is possible for a cluster that reaches neither the location nor the restoring host. The restore sees exactly what it would see of a destroyed
-cluster, and must proceed. The cluster sees exactly an outage of its location, in which payments must continue. A lease would stop all payments in each such
-outage.
+[No fix is possible](backup-unreachable-cluster-is-not-fenced.md) for a cluster that reaches neither the location nor the restoring host.
 
 **Tests.** `TestProbeIsAnsweredFromTheManifestAlone`, `TestFindWritableReturnsOnlyNodesOfTheChain`, and the refused restore in `TestImportedFrozenAccountCannotPay`.

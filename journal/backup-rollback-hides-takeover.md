@@ -9,6 +9,6 @@
 **Fix.** A later generation's takeover fences at any number. The lower bound only served to ignore polls from before a reclaim, and
 [those are now discarded](operator-reclaim-is-fenced-again.md).
 
-**Cost and limits.** A location that loses the reclaim but keeps the takeover fences the cluster again, until another reclaim. A damaged takeover below the verified manifest is still only reported.
+**Cost and limits.** A location that loses the reclaim but keeps the takeover fences the cluster again, until another reclaim. A damaged takeover needed [another fix](backup-damaged-takeover-after-rollback.md).
 
 **Test.** `TestTakeoverOfARolledBackLocationFences`.

@@ -10,4 +10,4 @@
 
 **Cost and limits.** The two writes [cannot be atomic](backup-restore-drops-location.md).
 
-**Tests.** `TestRestoreThatFailsWhileWritingTheClusterFencesNothing`. `TestKnownBugRestoreThatLosesItsLastResponseHasFenced` shows the remaining case.
+**Tests.** `TestRestoreThatFailsWhileWritingTheClusterFencesNothing`. A lost response needed [another fix](restore-loses-its-last-response.md).

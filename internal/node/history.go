@@ -54,10 +54,10 @@ func (n uploadedShards) VerifySnapshot(ctx context.Context, reader *location.Rea
 	return store.VerifySnapshot(ctx, reader, chain.ComputeChainID(n.options.Genesis), snapshot, previous)
 }
 
-func (n uploadedShards) ListSnapshotObjects(ctx context.Context, reader *location.Reader, snapshot *wire.ShardSnapshot, first, last block.Height) (listed []location.Span, _ error) {
+func (n uploadedShards) ListSnapshotObjects(ctx context.Context, reader *location.Reader, snapshot *wire.ShardSnapshot, first, last block.Height) (listed []location.RequiredObject, _ error) {
 	objects, err := store.ListSnapshotObjects(ctx, reader, chain.ComputeChainID(n.options.Genesis), snapshot, first, last)
 	for _, object := range objects {
-		listed = append(listed, location.Span{Name: object.Name, Size: object.MinSize})
+		listed = append(listed, location.RequiredObject(object))
 	}
 	return listed, err
 }

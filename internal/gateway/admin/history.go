@@ -136,7 +136,8 @@ func continueHistory(ctx context.Context, config *wire.Config, head *location.He
 			return err
 		}
 		if base != nil {
-			history.VerifiedManifest, history.VerifiedHeight, history.Snapshot, history.DamagedManifest = base.Number, uint64(base.Height), snapshot, 0
+			base.RecordVerified(config, snapshot)
+			history.DamagedManifest = 0
 			return nil
 		}
 	}

@@ -24,16 +24,18 @@ const (
 type Head struct {
 	Manifest
 	// IsDamaged means that the manifest of Number is unreadable. The other fields are from an earlier read of it, or else
-	// those of its predecessor.
+	// those of the last intact one.
 	IsDamaged bool
-	objects   objectstore.Store
+	// DamagedCount is the number of manifests, up to Number, that OpenBeforeDamage has skipped.
+	DamagedCount uint64
+	objects      objectstore.Store
 	// legacyOrigin is set for a manifest of format 1, which holds its origin itself.
 	legacyOrigin *Origin
 }
 
 // Open reads the newest manifest. The error wraps ErrNoBackup if there is none.
 func Open(ctx context.Context, objects objectstore.Store) (*Head, error) {
-	switch number, err := findNewestNumber(ctx, objects, manifestDirectory, "", manifestDepth); {
+	switch number, err := findNewestManifest(ctx, objects); {
 	case err != nil:
 		return nil, err
 	case number == 0:
@@ -50,25 +52,6 @@ func OpenOrEmpty(ctx context.Context, objects objectstore.Store) (*Head, error) 
 		return &Head{objects: objects}, nil
 	}
 	return head, err
-}
-
-// OpenBeforeDamage is Open, but stands in for a damaged newest manifest with its predecessor. A takeover always follows
-// a probe, so the owner is still the result's unless that has IsProbe, or the location was reclaimed.
-func OpenBeforeDamage(ctx context.Context, objects objectstore.Store) (*Head, error) {
-	number, err := findNewestNumber(ctx, objects, manifestDirectory, "", manifestDepth)
-	if err != nil || number <= 1 {
-		return OpenOrEmpty(ctx, objects)
-	}
-	head, err := OpenManifest(ctx, objects, number)
-	if !errors.Is(err, ErrDamaged) {
-		return head, err
-	}
-	previous, previousErr := OpenManifest(ctx, objects, number-1)
-	if previousErr != nil {
-		return nil, err
-	}
-	previous.Number, previous.IsDamaged = number, true
-	return previous, nil
 }
 
 // IsEmpty reports whether the location holds no backup.

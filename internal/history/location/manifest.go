@@ -152,6 +152,20 @@ func createManifest(ctx context.Context, objects objectstore.Store, manifest *Ma
 	return nil
 }
 
+// findNewestManifest returns the greatest manifest number, or 0. A listing can be stale, as from an NFS client's cache,
+// whereas a read is not.
+func findNewestManifest(ctx context.Context, objects objectstore.Store) (uint64, error) {
+	number, err := findNewestNumber(ctx, objects, manifestDirectory, "", manifestDepth)
+	for ; err == nil; number++ {
+		name := formatManifestName(number + 1)
+		if _, err = objects.ReadObject(ctx, name); errors.Is(err, objectstore.ErrNotFound) {
+			return number, nil
+		}
+		err = wrapReadError(objects, name, err)
+	}
+	return 0, err
+}
+
 // findNewestNumber returns the greatest manifest number below directory, whose own digits are prefix, or 0. It
 // ignores stray files and empty subdirectories.
 func findNewestNumber(ctx context.Context, objects objectstore.Store, directory, prefix string, depth int) (uint64, error) {

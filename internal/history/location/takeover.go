@@ -1,6 +1,7 @@
 package location
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -23,8 +24,15 @@ const generationRangeDivisor = 32
 
 // Probe asks the owner to write the next manifest. An idle cluster writes none otherwise.
 func (h *Head) Probe(ctx context.Context) (*Head, error) {
+	name := formatProbeMarkerName(h.Number + 1)
+	if err := h.objects.WriteObject(ctx, name, []byte(name)); err != nil {
+		return nil, fmt.Errorf("write %s/%s: %w", h.objects, name, err)
+	}
 	return h.Amend(ctx, func(next *Manifest) { next.IsProbe, next.Nonce = true, rand.Text() })
 }
+
+// formatProbeMarkerName names the object that says, by its existence alone, that the manifest of number may be a probe.
+func formatProbeMarkerName(number uint64) string { return fmt.Sprintf("probes/%012d", number) }
 
 // IsCopy reports whether the objects were copied from another location, which may have issued more generations since.
 func (h *Head) IsCopy() bool { return h.Location != "" && h.Location != h.objects.String() }
@@ -57,6 +65,8 @@ type RestoredCluster struct {
 	// Snapshot is the one that the cluster continues, or nil.
 	Snapshot  *wire.HistorySnapshot
 	Endpoints []string
+	// Nonce, if not empty, makes a repeated TakeOver succeed if an earlier one has written its manifest.
+	Nonce string
 }
 
 // TakeOver records that generation is in use and, if a cluster uploads to the location, makes it the owner. That
@@ -72,7 +82,7 @@ func (h *Head) TakeOver(ctx context.Context, generation block.Generation, restor
 		return nil, err
 	}
 	return h.Amend(ctx, func(next *Manifest) {
-		next.LastGeneration, next.Nonce, next.ChainState = generation, rand.Text(), chainState
+		next.LastGeneration, next.Nonce, next.ChainState = generation, cmp.Or(restored.Nonce, rand.Text()), chainState
 		next.Restores, next.Endpoints = restores, restored.Endpoints
 		if next.Owner != nil {
 			next.Owner, next.Uploader, next.UploaderHost = &generation, "", ""

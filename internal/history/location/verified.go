@@ -3,62 +3,79 @@ package location
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore"
-	"github.com/pollard-pay/pollard/internal/platform/parallel"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
+// RecordVerified makes h the verified manifest of config's history, with snapshot.
+func (h *Head) RecordVerified(config *wire.Config, snapshot *wire.HistorySnapshot) {
+	history := config.GetHistory()
+	history.VerifiedManifest, history.VerifiedHeight, history.Snapshot = h.Number, uint64(h.Height), snapshot
+	if chain.GetActiveVersion(config) >= version.V4 {
+		history.VerifiedChainHash = h.ChainHash
+	}
+}
+
 // openVerified returns the manifest that history records as verified. If that is lost, it returns the newest one,
-// limited to the verified height. That must list the verified snapshot, since it could otherwise be of another history.
+// limited to the verified height, if that lists the verified snapshot.
 func openVerified(ctx context.Context, objects objectstore.Store, history *wire.HistoryConfig) (*Head, error) {
 	number, height := history.GetVerifiedManifest(), block.Height(history.GetVerifiedHeight())
 	head, err := OpenManifest(ctx, objects, number)
 	if errors.Is(err, ErrDamaged) {
-		snapshot := history.GetSnapshot().GetName()
-		if newest, newestErr := Open(ctx, objects); newestErr == nil && newest.Number > number && newest.Height >= height &&
-			(newest.Snapshot == snapshot || snapshot != "" && newest.PendingSnapshot == snapshot) {
-			newest.Number, newest.Height = number, height
-			return newest, nil
+		if newest, newestErr := Open(ctx, objects); newestErr == nil && newest.Number > number && newest.Height >= height && newest.listsSnapshot(history.GetSnapshot()) {
+			err = newest.checkHistory(ctx, history)
+			head, newest.Number, newest.Height = newest, number, height
 		}
+	} else if err == nil {
+		err = head.checkHistory(ctx, history)
 	}
-	return head, err
+	if err != nil {
+		return nil, err
+	}
+	return head, nil
 }
 
-// CheckExpirable returns an error unless the location now has the verified snapshot of history, and in their full length
-// the chunks and index tables from its cold height up to last. It does not repeat the read-back of their content.
-func CheckExpirable(ctx context.Context, objects objectstore.Store, history *wire.HistoryConfig, last block.Height, listObjects ShardObjectLister) error {
-	head, err := openVerified(ctx, objects, history)
-	if err != nil {
-		return err
-	}
-	snapshot := history.GetSnapshot()
-	reader, listed := head.NewReader(), make([][]Span, len(snapshot.GetShards()))
-	err = parallel.ForEach(len(listed), maxPrefetchedChunks, func(shard int) (err error) {
-		listed[shard], err = listObjects(ctx, reader, snapshot.GetShards()[shard], block.Height(history.GetColdHeight())+1, last)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	required := append(slices.Concat(listed...), Span{Name: snapshot.GetName()}, Span{Name: snapshot.GetChainState()})
-	for chunk, err := range head.ListChunks(ctx, block.Height(history.GetColdHeight())+1, last) {
+func (h *Head) listsSnapshot(snapshot *wire.HistorySnapshot) bool {
+	return h.Snapshot == snapshot.GetName() || snapshot.GetName() != "" && h.PendingSnapshot == snapshot.GetName()
+}
+
+// checkHistory returns an error unless h has the blocks that history records as verified. A manifest's number does not
+// show that: a location that was rolled back or replaced uses it again.
+func (h *Head) checkHistory(ctx context.Context, history *wire.HistoryConfig) error {
+	switch snapshot := history.GetSnapshot(); {
+	case history.GetVerifiedChainHash() != "":
+		return h.checkChainHash(ctx, block.Height(history.GetVerifiedHeight()), history.GetVerifiedChainHash())
+	case snapshot == nil || h.listsSnapshot(snapshot):
+		return nil
+	case snapshot.GetChainState() == "":
+		return newDamageError(h.objects, formatManifestName(h.Number), "it does not list the snapshot %s", snapshot.GetName())
+	default: // A read-only copy may have started from an earlier snapshot.
+		state, err := h.ReadChainState(ctx, snapshot.GetChainState())
 		if err != nil {
 			return err
 		}
-		required = append(required, chunk)
+		return h.checkChainHash(ctx, state.Height, state.ChainHash.String())
 	}
-	return parallel.ForEach(len(required), maxPrefetchedChunks, func(index int) error {
-		object := &required[index]
-		_, err := objects.ReadRange(ctx, object.Name, int64(max(object.Size-1, 0)), 1)
-		return wrapReadError(objects, object.Name, err)
-	})
 }
 
-// ShardObjectLister returns the name and the minimum size of each object that snapshot needs for the heights from first to last.
-type ShardObjectLister func(ctx context.Context, reader *Reader, snapshot *wire.ShardSnapshot, first, last block.Height) ([]Span, error)
+func (h *Head) checkChainHash(ctx context.Context, height block.Height, expected string) error {
+	actual := h.ChainHash
+	if 0 < height && height < h.Height {
+		entry, _, err := h.NewReader().ReadBlock(ctx, height)
+		if err != nil {
+			return err
+		}
+		actual = entry.ChainHash.String()
+	}
+	if actual != expected {
+		return newDamageError(h.objects, formatManifestName(h.Number), "it is of another history, which lacks chain hash %s at height %d", expected, height)
+	}
+	return nil
+}
 
 // FindVerifiedBase is for a location that lacks the newest read-backs of history, such as a copy. It returns the newest
 // verified snapshot that the location lists, and the first manifest of at least minHeight that does. The read-back of that

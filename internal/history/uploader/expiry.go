@@ -65,6 +65,7 @@ func (e *expiry) expireHeight(objects objectstore.Store, history *wire.HistoryCo
 			return location.CheckExpirable(e.ctx, objects, history, height, e.Shards.ListSnapshotObjects)
 		}, func(err error) {
 			e.recordResult("expiry", &e.err, err)
+			e.lastTime = e.Loop.Now() // A check that outlasts the interval must not keep the link busy.
 			if e.isBusy = err == nil; e.isBusy {
 				e.proposeColdHeight(history, entry, parentHash)
 			}

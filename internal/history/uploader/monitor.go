@@ -10,6 +10,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/ordering/client"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -132,8 +133,7 @@ func (m *monitor) readHead(known *location.Head, view *chain.View, isDamagePersi
 		return nil, fmt.Errorf("the location is changing from %s to %s", objects, m.location)
 	case isDamagePersistent:
 		head, err := location.OpenBeforeDamage(m.ctx, objects)
-		// The damaged manifest may be the one that gave the location to this cluster.
-		if err == nil && head.IsDamaged && (head.Owner == nil || *head.Owner < view.Generation() || head.Number == view.Config.GetHistory().GetFirstOwnedManifest()) {
+		if err == nil && head.IsDamaged && !canReplaceDamaged(head, view) {
 			return location.Open(m.ctx, objects)
 		}
 		return head, err
@@ -143,6 +143,25 @@ func (m *monitor) readHead(known *location.Head, view *chain.View, isDamagePersi
 		return known.Refresh(m.ctx)
 	}
 }
+
+// canReplaceDamaged reports whether the cluster may act on head, which stands in for damaged manifests.
+func canReplaceDamaged(head *location.Head, view *chain.View) bool {
+	history := view.Config.GetHistory()
+	switch firstOwned := history.GetFirstOwnedManifest(); {
+	case head.Owner == nil:
+		return false
+	case head.IsProbe && (*head.Owner == view.Generation() || head.Number < history.GetVerifiedManifest()):
+		return true // A possible takeover must fence, also where lost numbers are used again.
+	case *head.Owner < view.Generation() || head.Number-head.DamagedCount < firstOwned && firstOwned <= head.Number:
+		return false // A damaged manifest may be the one that gave the location to this cluster.
+	default:
+		// Before version 4, a restore may leave no marker of its probe.
+		return head.DamagedCount == 1 || head.IsProbe || *head.Owner > view.Generation() || chain.GetActiveVersion(view.Config) >= version.V4
+	}
+}
+
+// mayBeTakeover reports whether head, which may be nil, stands in for a damaged successor of a probe.
+func mayBeTakeover(head *location.Head) bool { return head != nil && head.IsDamaged && head.IsProbe }
 
 // answerProbe runs off the loop. If head is a probe of this cluster, it returns a successor. Every node answers, and
 // needs neither a writer nor the orderers for it, so the time does not depend on the upload's backlog.
@@ -159,7 +178,7 @@ func (m *monitor) answerProbe(head *location.Head, view *chain.View) (*location.
 
 // adoptHead makes head the known one once its last block has proven to be this cluster's. Polls continue meanwhile.
 func (m *monitor) adoptHead(head *location.Head) {
-	if head.Height == 0 || head.IsOwnedByOther(m.Chain.View().Generation()) || m.head != nil && m.head.ChainHash == head.ChainHash {
+	if head.Height == 0 || mayBeTakeover(head) || head.IsOwnedByOther(m.Chain.View().Generation()) || m.head != nil && m.head.ChainHash == head.ChainHash {
 		m.chainErr, m.divergedNumber = nil, 0
 		m.setHead(head)
 		return
@@ -219,13 +238,15 @@ func (m *monitor) checkChainHash(head *location.Head, done func(error)) {
 }
 
 // checkHead returns an error unless head, which was read after the chain recorded verifiedNumber, is this cluster's
-// or a later generation's.
+// or may be a later restore's.
 func (m *monitor) checkHead(head *location.Head, verifiedNumber uint64) error {
-	switch chainID := m.Chain.View().ChainID.String(); {
+	view := m.Chain.View()
+	switch chainID := view.ChainID.String(); {
 	case !head.IsEmpty() && head.ChainID != chainID:
 		return fmt.Errorf("%s holds a backup of chain %s, but the cluster runs chain %s", m.location, head.ChainID, chainID)
-	case head.Owner != nil && *head.Owner > m.Chain.View().Generation():
-		// A takeover must fence also if the location has lost manifests before it, and so has a lower number than m.head.
+	case mayBeTakeover(head) || head.Owner != nil && !view.SharesHeight(*head.Owner, 0):
+		// A takeover must fence also if the location has lost manifests before it. It then has a lower number than m.head,
+		// and maybe a lower generation than this cluster.
 		if !m.hasSeenTakeover() {
 			m.head = nil
 		}
@@ -261,8 +282,8 @@ func (m *monitor) getFencingCause() (number uint64, cause error) {
 	switch {
 	case m.hasSeenTakeover():
 		return m.head.Number, fmt.Errorf("%w as generation %d", location.ErrTakenOver, *m.head.Owner)
-	case m.head != nil && m.head.IsDamaged && m.head.IsProbe:
-		return m.head.Number - 1, fmt.Errorf("manifest %d is damaged and follows a probe, so it may be a takeover", m.head.Number)
+	case mayBeTakeover(m.head):
+		return m.head.Number - m.head.DamagedCount, fmt.Errorf("manifest %d is damaged and follows a probe, so it may be a takeover", m.head.Number)
 	case m.divergedNumber != 0:
 		return m.divergedNumber, errDiverged
 	}

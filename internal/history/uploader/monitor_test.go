@@ -9,6 +9,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -54,6 +55,42 @@ func TestOnlyAReclaimOutdatesTheMonitor(t *testing.T) {
 		current := createSession(test.previous, &location.Head{Manifest: location.Manifest{Number: 6, Owner: &test.owner}})
 		if actual := current.monitor.isOutdatedByReclaim(test.next); actual != test.expected {
 			t.Errorf("%s: isOutdatedByReclaim returned %t, expected %t", name, actual, test.expected)
+		}
+	}
+}
+
+func TestTakeoverByALowerGenerationFences(t *testing.T) {
+	for owner, isFenced := range map[block.Generation]bool{0: false, 3: true, 7: true} {
+		current := createSession(&wire.HistoryConfig{VerifiedManifest: 9}, nil)
+		view := current.Chain.View()
+		view.Config.Generations = []*wire.Generation{{Number: 5}}
+		head := &location.Head{Manifest: location.Manifest{Number: 3, ChainID: view.ChainID.String(), Owner: &owner}}
+		if current.monitor.checkHead(head, 9) == nil {
+			current.monitor.adoptHead(head)
+		}
+		if actual := current.monitor.isFenced(); actual != isFenced {
+			t.Errorf("with owner %d in a rolled-back location, generation 5 has isFenced %t, expected %t", owner, actual, isFenced)
+		}
+	}
+}
+
+func TestDamagedManifestsAreReplacedOnlyIfTheyHideNoOwner(t *testing.T) {
+	for name, test := range map[string]struct {
+		activeVersion            uint32
+		damagedCount, firstOwned uint64
+		isProbe, expected        bool
+	}{
+		"one in version 3":                 {version.V4 - 1, 1, 0, false, true},
+		"two in version 3":                 {version.V4 - 1, 2, 0, false, false},
+		"two with a marker in version 3":   {version.V4 - 1, 2, 0, true, true},
+		"two in version 4":                 {version.V4, 2, 7, false, true},
+		"reclaim":                          {version.V4, 2, 8, false, false},
+		"takeover with a reclaim's number": {version.V4, 1, 9, true, true},
+	} {
+		view := &chain.View{Config: &wire.Config{ActiveVersion: test.activeVersion, History: &wire.HistoryConfig{FirstOwnedManifest: test.firstOwned}}}
+		head := &location.Head{IsDamaged: true, DamagedCount: test.damagedCount, Manifest: location.Manifest{Number: 9, Owner: new(block.Generation), IsProbe: test.isProbe}}
+		if actual := canReplaceDamaged(head, view); actual != test.expected {
+			t.Errorf("%s: canReplaceDamaged returned %t, expected %t", name, actual, test.expected)
 		}
 	}
 }

@@ -49,7 +49,7 @@ type Shards interface {
 	// ExportSnapshot has this node's replica upload a snapshot.
 	ExportSnapshot(request *wire.ShardSnapshotRequest, done func(*wire.ShardSnapshot, error))
 	// ListSnapshotObjects is a location.ShardObjectLister. It blocks.
-	ListSnapshotObjects(ctx context.Context, reader *location.Reader, snapshot *wire.ShardSnapshot, first, last block.Height) ([]location.Span, error)
+	ListSnapshotObjects(ctx context.Context, reader *location.Reader, snapshot *wire.ShardSnapshot, first, last block.Height) ([]location.RequiredObject, error)
 	// VerifySnapshot reads back what snapshot adds to previous. It blocks.
 	VerifySnapshot(ctx context.Context, reader *location.Reader, snapshot, previous *wire.ShardSnapshot) error
 }

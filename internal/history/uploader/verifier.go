@@ -149,7 +149,7 @@ func (v *verifier) finishReadBack(head *location.Head, snapshot *wire.HistorySna
 		case history.GetVerifiedManifest() != v.baseNumber || history.GetDamagedManifest() > head.RepairedManifest || history.GetIsFenced():
 			return false
 		case err == nil:
-			history.VerifiedManifest, history.VerifiedHeight, history.Snapshot = head.Number, uint64(head.Height), snapshot
+			head.RecordVerified(config, snapshot)
 			return true
 		case v.damageCount >= damageAttempts && v.canRewind():
 			history.DamagedManifest, v.damageCount = head.Number, 0

@@ -105,6 +105,8 @@ type HistoryConfig struct {
 	// up to verified_height.
 	VerifiedManifest uint64 `protobuf:"varint,3,opt,name=verified_manifest,json=verifiedManifest,proto3" json:"verified_manifest,omitempty"`
 	VerifiedHeight   uint64 `protobuf:"varint,4,opt,name=verified_height,json=verifiedHeight,proto3" json:"verified_height,omitempty"`
+	// The chain hash at verified_height, in hexadecimal. It is empty if that was recorded before cluster version 4.
+	VerifiedChainHash string `protobuf:"bytes,13,opt,name=verified_chain_hash,json=verifiedChainHash,proto3" json:"verified_chain_hash,omitempty"`
 	// The newest snapshot that was read back. All its blocks are at or below verified_height.
 	Snapshot *HistorySnapshot `protobuf:"bytes,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// The newest manifest whose read-back found damage. The uploader then repeats all that follows verified_manifest.
@@ -182,6 +184,13 @@ func (x *HistoryConfig) GetVerifiedHeight() uint64 {
 		return x.VerifiedHeight
 	}
 	return 0
+}
+
+func (x *HistoryConfig) GetVerifiedChainHash() string {
+	if x != nil {
+		return x.VerifiedChainHash
+	}
+	return ""
 }
 
 func (x *HistoryConfig) GetSnapshot() *HistorySnapshot {
@@ -652,12 +661,13 @@ const file_history_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12#\n" +
 	"\rparent_height\x18\x02 \x01(\x04R\fparentHeight\x12%\n" +
 	"\x0eaccount_counts\x18\x03 \x03(\x04R\raccountCounts\x124\n" +
-	"\bsiblings\x18\x04 \x03(\v2\x18.pollard.wire.GenerationR\bsiblings\"\xfe\x03\n" +
+	"\bsiblings\x18\x04 \x03(\v2\x18.pollard.wire.GenerationR\bsiblings\"\xae\x04\n" +
 	"\rHistoryConfig\x12\x1a\n" +
 	"\blocation\x18\x01 \x01(\tR\blocation\x12)\n" +
 	"\x10retention_micros\x18\x02 \x01(\x04R\x0fretentionMicros\x12+\n" +
 	"\x11verified_manifest\x18\x03 \x01(\x04R\x10verifiedManifest\x12'\n" +
-	"\x0fverified_height\x18\x04 \x01(\x04R\x0everifiedHeight\x129\n" +
+	"\x0fverified_height\x18\x04 \x01(\x04R\x0everifiedHeight\x12.\n" +
+	"\x13verified_chain_hash\x18\r \x01(\tR\x11verifiedChainHash\x129\n" +
 	"\bsnapshot\x18\x05 \x01(\v2\x1d.pollard.wire.HistorySnapshotR\bsnapshot\x12)\n" +
 	"\x10damaged_manifest\x18\x06 \x01(\x04R\x0fdamagedManifest\x12\x1f\n" +
 	"\vcold_height\x18\a \x01(\x04R\n" +

@@ -1,10 +1,7 @@
 package restore
 
 import (
-	"errors"
 	"fmt"
-	"strings"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/cryptotest"
@@ -31,24 +28,7 @@ func TestKnownBugSeparateLocationsCanIssueOneGeneration(t *testing.T) {
 	knownbug.ExpectFailure(t, "both locations issue", err)
 }
 
-func TestKnownBugRestoreThatLosesItsLastResponseHasFenced(t *testing.T) {
-	t.Parallel()
-	objects := newLocation(t, new(block.Generation))
-	var manifestCount atomic.Int64
-	objects.Hook = func(operation objectstoretest.Operation, name string) error {
-		if operation == objectstoretest.AfterWrite && strings.HasPrefix(name, "manifests/") && manifestCount.Add(1) >= 2 {
-			return errors.New("injected failure")
-		}
-		return nil
-	}
-	_, _, restoreErr := restoreConfig(t, objects, Options{})
-	head, err := location.Open(t.Context(), objects)
-	if requireNoError(t, err); restoreErr != nil && *head.Owner != 0 {
-		err = restoreErr
-	}
-	knownbug.ExpectFailure(t, "may have been taken over", err)
-}
-
+// See journal/restore-needs-space-in-its-location.md.
 func TestKnownBugRestoreFailsOnAFullLocation(t *testing.T) {
 	t.Parallel()
 	objects := newLocation(t, new(block.Generation))
@@ -59,5 +39,5 @@ func TestKnownBugRestoreFailsOnAFullLocation(t *testing.T) {
 		return nil
 	}
 	_, _, err := restoreConfig(t, objects, Options{Generation: 1})
-	knownbug.ExpectFailure(t, syscall.ENOSPC.Error(), err)
+	knownbug.ExpectFailure(t, syscall.ENOSPC.Error()+".*free some space", err)
 }

@@ -56,6 +56,7 @@ func (r *restorer) continueHistory(verifiedNumber uint64) {
 		return
 	}
 	history.VerifiedManifest, history.VerifiedHeight, history.Snapshot = verifiedNumber, uint64(r.Height), r.snapshot
+	history.VerifiedChainHash = r.state.ChainHash.String()
 	history.ColdHeight, history.ColdTimestamp, history.ColdParentHash = r.snapshot.GetHeight(), r.snapshot.GetTimestamp(), r.coldParentHash[:]
 	config.ArchiveLocation, config.ArchivedHeight = history.GetLocation(), history.GetColdHeight()
 }

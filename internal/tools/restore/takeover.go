@@ -2,10 +2,12 @@ package restore
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/history/liveness"
@@ -17,6 +19,9 @@ import (
 const (
 	probePollInterval = 250 * time.Millisecond
 	liveClusterAdvice = "stop every process of that cluster first, or pass --read-only for a copy that takes no payments"
+	// The attempts to write the takeover span 15 s. After an interruption, they continue for takeoverGracePeriod.
+	maxTakeoverAttempts = 6
+	takeoverGracePeriod = 10 * time.Second
 )
 
 // takeover gets a restore its generation, and fences the old cluster. The probe runs while the data is rebuilt, and
@@ -44,7 +49,7 @@ func beginTakeover(ctx context.Context, options *Options, shardCount int) (_ *ta
 	if err := location.CheckConditionalWrites(ctx, t.head.Objects()); errors.Is(err, location.ErrUnconditionalWrites) {
 		return nil, fmt.Errorf("%w, or restore from a copy of its objects", err)
 	} else if err != nil && !objectstore.IsWriteProtected(err) {
-		return nil, err
+		return nil, t.explainWriteError(err)
 	}
 	probe, err := t.head.Probe(ctx)
 	if err == nil {
@@ -61,6 +66,9 @@ func (t *takeover) explainWriteError(err error) error {
 	switch {
 	case errors.Is(err, location.ErrConflict):
 		return t.newLiveError()
+	case errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT):
+		return fmt.Errorf("%w; a restore writes a few small objects there, which record its generation and fence the old cluster: "+
+			"free some space, or stop the old cluster yourself and restore from a copy with --generation", err)
 	case t.isProbed || !objectstore.IsWriteProtected(err):
 		return err
 	case t.isExplicit:
@@ -93,9 +101,20 @@ func (t *takeover) changeOwner(ctx context.Context, restored location.RestoredCl
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	_, err := t.head.TakeOver(ctx, t.generation, restored)
-	t.mayHaveFenced = !errors.Is(err, location.ErrConflict)
-	return t.explainWriteError(err)
+	// A failed write may have fenced the old cluster, so neither an error nor an interruption ends this step at once.
+	writeContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(takeoverGracePeriod, cancel) })()
+	restored.Nonce = rand.Text()
+	for attempt := 1; ; attempt++ {
+		_, err := t.head.TakeOver(writeContext, t.generation, restored)
+		isConflict := errors.Is(err, location.ErrConflict)
+		if err == nil || isConflict || attempt == maxTakeoverAttempts || writeContext.Err() != nil {
+			t.mayHaveFenced = !isConflict || attempt > 1
+			return t.explainWriteError(err)
+		}
+		time.Sleep(probePollInterval << attempt)
+	}
 }
 
 // recordGeneration is for a location without an owner, and may choose another generation.

@@ -5,7 +5,7 @@ import (
 	"encoding/json"
 )
 
-// ObjectInfo names an object that has at least MinSize bytes.
+// ObjectInfo names an object to check. If MinSize is not 0, a check of that length suffices.
 type ObjectInfo struct {
 	Name    string
 	MinSize int
@@ -23,8 +23,11 @@ func ListSpanObjects(ctx context.Context, objects Objects, spans []Span, firstHe
 			return nil, err
 		}
 		sizes := map[int]int{}
-		for _, part := range descriptor.Table.Chunks {
-			sizes[part.ObjectIndex] = max(sizes[part.ObjectIndex], part.Offset+part.Size)
+		// A summary has no entry of its own, and can take gigabytes. Only the ranges at its ends need its content.
+		if span.Level > 0 && descriptor.Children[0].LastHeight < firstHeight && lastHeight < span.LastHeight {
+			for _, part := range descriptor.Table.Chunks {
+				sizes[part.ObjectIndex] = max(sizes[part.ObjectIndex], part.Offset+part.Size)
+			}
 		}
 		for objectIndex, name := range descriptor.Table.Objects {
 			listed = append(listed, ObjectInfo{Name: name, MinSize: sizes[objectIndex]})

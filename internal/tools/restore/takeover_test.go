@@ -1,0 +1,63 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/history/location"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/objectstore/objectstoretest"
+)
+
+func TestRestoreThatLosesItsLastResponseSucceeds(t *testing.T) {
+	t.Parallel()
+	objects, manifestCount := newLocation(t, new(block.Generation)), 0
+	objects.Hook = func(operation objectstoretest.Operation, name string) error {
+		if operation == objectstoretest.AfterWrite && strings.HasPrefix(name, "manifests/") {
+			if manifestCount++; manifestCount >= 2 {
+				return errors.New("injected failure")
+			}
+		}
+		return nil
+	}
+	config, _, err := restoreConfig(t, objects, Options{Generation: 7})
+	requireNoError(t, err)
+	head, err := location.Open(t.Context(), objects)
+	if requireNoError(t, err); *head.Owner != 7 || head.Number != config.GetHistory().GetVerifiedManifest() {
+		t.Errorf("manifest %d has owner %d, expected owner 7 and the history %v", head.Number, *head.Owner, config.GetHistory())
+	}
+}
+
+func TestTakeoverOutlastsAShortOutageAndAnInterruption(t *testing.T) {
+	t.Parallel()
+	complete := newLocation(t, new(block.Generation))
+	for outage, isExpectedToSucceed := range map[time.Duration]bool{5 * time.Second: true, time.Hour: false} {
+		synctest.Test(t, func(t *testing.T) {
+			objects := complete.Copy(complete.String())
+			head, err := location.Open(t.Context(), objects)
+			requireNoError(t, err)
+			claim, err := beginTakeover(t.Context(), &Options{Head: head}, 1)
+			requireNoError(t, err)
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			var recoveryTime time.Time
+			objects.Hook = func(operation objectstoretest.Operation, _ string) error {
+				if operation == objectstoretest.AfterWrite {
+					recoveryTime = time.Now().Add(outage)
+					cancel()
+				}
+				if time.Now().Before(recoveryTime) {
+					return errors.New("injected failure")
+				}
+				return nil
+			}
+			if err := claim.changeOwner(ctx, location.RestoredCluster{}); (err == nil) != isExpectedToSucceed || !claim.mayHaveFenced {
+				t.Errorf("after an outage of %v, the error is %v and mayHaveFenced is %t", outage, err, claim.mayHaveFenced)
+			}
+		})
+	}
+}
