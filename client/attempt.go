@@ -86,9 +86,8 @@ func (a *attempt) applyReceipt(position int, message *pollardv1.Receipt, last bo
 	if state := &s.states[index]; state.ended {
 		if message.Height != 0 {
 			state.tentativeEpoch = 0
-		} else if isPending := message.Status == StatusAccepted || message.Status == StatusRejectionPending; isPending &&
-			state.tentativeEpoch != 0 && message.Epoch >= state.tentativeEpoch {
-			state.tentativeEpoch, state.tentativeNumber, state.mayBeDropped = message.Epoch, message.Number, false
+		} else if state.tentativeEpoch != 0 {
+			state.tentativeEpoch = max(state.tentativeEpoch, message.Epoch)
 		}
 		return
 	}
@@ -106,7 +105,7 @@ func (a *attempt) applyReceipt(position int, message *pollardv1.Receipt, last bo
 	case StatusAccepted, StatusRejectionPending:
 		receipt.setOutcome(message)
 		if state.inDoubt = state.inDoubt || last; s.options.WaitAccepted {
-			state.tentativeEpoch, state.tentativeNumber = message.Epoch, message.Number
+			state.tentativeEpoch = message.Epoch
 		}
 		s.reportReceipt(index, s.options.WaitAccepted)
 	case StatusDropped:

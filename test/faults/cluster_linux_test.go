@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	api "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
 	"github.com/pollard-pay/pollard/internal/cluster/launcher"
@@ -32,6 +34,8 @@ const (
 	// least length of a fault, which then lasts until its effect is seen, and never a limit on the cluster.
 	faultDuration = 2500 * time.Millisecond
 	callTimeout   = 10 * time.Second
+	// maxHealedLatency is the time to finality that a cluster must reach again after its faults.
+	maxHealedLatency = 6 * time.Second
 )
 
 // testCluster is a deployment behind proxies, with a running workload.
@@ -50,6 +54,13 @@ type testCluster struct {
 
 func (s scenario) countNodes() int { return cmp.Or(s.nodeCount, zoneCount) }
 
+func (s scenario) countWorkersPerProver() int {
+	if *isMachineIdle {
+		return 1
+	}
+	return cmp.Or(s.workersPerProver, 1)
+}
+
 func (s scenario) countProcesses() int {
 	return ordererCount + s.countNodes() + proverCount + proxyProcessCount
 }
@@ -66,7 +77,7 @@ func startCluster(t *testing.T, s scenario) *testCluster {
 			fields := c.addProcess(fmt.Sprint(role, "-", index+1), role == "node")
 			if role != "prover" {
 				fields["zone"] = fmt.Sprint("zone-", index%zoneCount)
-			} else if fields["workers"] = cmp.Or(s.workersPerProver, 1); s.hasPinnedProvers {
+			} else if fields["workers"] = s.countWorkersPerProver(); s.hasPinnedProvers {
 				fields["shards"] = listPinnedShards(index)
 			}
 			topology[role+"s"] = append(topology[role+"s"], fields)
@@ -101,6 +112,12 @@ func listPinnedShards(proverIndex int) []uint32 {
 
 // healCluster ends all faults, and requires every process to serve and every shard to progress.
 func (c *testCluster) healCluster() {
+	c.endFaults()
+	c.waitForProgress()
+	c.waitUntilReady()
+}
+
+func (c *testCluster) endFaults() {
 	c.healLinks()
 	for _, disk := range c.slowDisks {
 		disk.setDelay(0)
@@ -112,11 +129,40 @@ func (c *testCluster) healCluster() {
 			process.Resume(c.t)
 		}
 	}
-	c.waitForProgress()
+}
+
+func (c *testCluster) waitUntilReady() {
 	c.waitUntil(func() error {
 		ctx, cancel := context.WithTimeout(c.t.Context(), callTimeout)
 		defer cancel()
 		return launcher.WaitUntilReady(ctx, c.ClientConfig, func(reason error) { harness.LogStep(c.t, "waiting:", reason) })
+	})
+}
+
+// requireTimelyOutcomes waits until one call through each node gets an outcome on every shard within maxHealedLatency.
+func (c *testCluster) requireTimelyOutcomes() {
+	c.t.Helper()
+	// On a busy machine, the workload alone can keep blocks waiting that long for a prover.
+	c.workload.SetIdle(!*isMachineIdle)
+	defer c.workload.SetIdle(false)
+	c.waitUntil(func() error {
+		ctx, cancel := context.WithTimeout(c.t.Context(), maxHealedLatency)
+		defer cancel()
+		var calls errgroup.Group
+		for _, node := range c.listNames("node") {
+			request := new(api.CreateTransfersRequest)
+			for shard := range uint32(shardCount) {
+				request.Transfers = append(request.Transfers, newGenesisTransfer(shard))
+			}
+			calls.Go(func() error {
+				response, err := c.getClient(node).CreateTransfers(ctx, request)
+				if err != nil || slices.ContainsFunc(response.Receipts, func(receipt *api.Receipt) bool { return receipt.Height == 0 }) {
+					return fmt.Errorf("%s answered {%v} with error %v, expected outcomes within %s", node, response, err, maxHealedLatency)
+				}
+				return nil
+			})
+		}
+		return calls.Wait()
 	})
 }
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -18,15 +17,15 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"time"
 
+	"github.com/google/uuid"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	api "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/cluster/config"
 	"github.com/pollard-pay/pollard/test/harness"
-	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 // waitForHealthChecks returns once a load balancer sends calls to exactly readyNodes.
@@ -35,20 +34,14 @@ type waitForHealthChecks func(readyNodes ...string)
 // loadBalancerStarter takes replacements for adaptConfiguration.
 type loadBalancerStarter func(c *testCluster, address string, replacements ...string) waitForHealthChecks
 
-// On a slow machine, every check with the shipped timeouts could fail. HAProxy's handshakes have the shorter of inter and
-// timeout connect, and the answer has timeout check.
-var (
-	longHAProxyTimeouts = []string{"inter 60ms", "inter 1s", "timeout connect 500ms", "timeout connect 1s", "timeout check 100ms", "timeout check 1s"}
-	longNginxTimeouts   = []string{" 250ms", " 1s"}
-)
-
 // failNodesBehind makes one node unusable at a time behind a load balancer from deploy/. A client that never
 // retries must then get a series of final receipts, which is long enough for each node to have its turn.
-func failNodesBehind(startLoadBalancer loadBalancerStarter, longTimeouts []string) func(*testCluster) {
+func failNodesBehind(startLoadBalancer loadBalancerStarter) func(*testCluster) {
 	return func(c *testCluster) {
-		c.requireSingleDelivery(startLoadBalancer, longTimeouts)
+		c.requireSingleDelivery(startLoadBalancer)
+		c.requireCallsToSlowNodes(startLoadBalancer)
 		address := c.findFreeAddress()
-		waitForReadyNodes := startLoadBalancer(c, address, longTimeouts...)
+		waitForReadyNodes := startLoadBalancer(c, address)
 		for _, injectFault := range []func(...string){c.killProcesses, c.pauseProcesses, c.isolateProcesses} {
 			waitForReadyNodes("node-1", "node-2", "node-3")
 			injectFault("node-2")
@@ -56,7 +49,6 @@ func failNodesBehind(startLoadBalancer loadBalancerStarter, longTimeouts []strin
 			c.waitUntil(func() error { return c.payThroughLoadBalancer(address, 3*zoneCount) })
 			c.healCluster()
 		}
-		c.checkShippedTimeouts(startLoadBalancer)
 	}
 }
 
@@ -73,12 +65,12 @@ func (c *testCluster) newPlainClient() *http.Client {
 }
 
 // startFakeNodes serves handler with each node's certificate, and returns the replacements for adaptConfiguration.
-func (c *testCluster) startFakeNodes(handler http.Handler) (replacements []string) {
+func (c *testCluster) startFakeNodes(handler func(node string, writer http.ResponseWriter, request *http.Request)) (replacements []string) {
 	for index, node := range c.listNames("node") {
 		path := filepath.Join(c.Directory, "config", node, "identity.pem")
 		identity, err := tls.LoadX509KeyPair(path, path)
 		harness.RequireNoError(c.t, err)
-		server := httptest.NewUnstartedServer(handler)
+		server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { handler(node, writer, request) }))
 		server.EnableHTTP2, server.TLS = true, &tls.Config{Certificates: []tls.Certificate{identity}, NextProtos: []string{"h2", "http/1.1"}}
 		server.Config.ErrorLog = log.New(io.Discard, "", 0)
 		server.StartTLS()
@@ -90,15 +82,17 @@ func (c *testCluster) startFakeNodes(handler http.Handler) (replacements []strin
 
 // requireSingleDelivery requires each failed call to reach exactly one node. A second node could refuse a transfer
 // that the first has executed, and no node would be left for other callers if failed calls counted against them.
-func (c *testCluster) requireSingleDelivery(startLoadBalancer loadBalancerStarter, longTimeouts []string) {
-	var deliveryCount atomic.Int32
+func (c *testCluster) requireSingleDelivery(startLoadBalancer loadBalancerStarter) {
+	var deliveredCalls sync.Map
 	address, plainClient := c.findFreeAddress(), c.newPlainClient()
 	defer plainClient.CloseIdleConnections()
-	fakeNodes := c.startFakeNodes(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	startLoadBalancer(c, address, c.startFakeNodes(func(_ string, writer http.ResponseWriter, request *http.Request) {
 		if request.Method != http.MethodPost {
 			return
 		}
-		deliveryCount.Add(1)
+		if _, isRepeated := deliveredCalls.Swap(request.URL.RequestURI(), true); isRepeated {
+			c.t.Errorf("the call %s reached a second node, expected only one", request.URL)
+		}
 		if mark := request.Header.Get("Pollard-Replay"); mark != "possible" {
 			c.t.Errorf("a node got Pollard-Replay %q, expected possible", mark)
 		}
@@ -107,56 +101,52 @@ func (c *testCluster) requireSingleDelivery(startLoadBalancer loadBalancerStarte
 			panic(http.ErrAbortHandler)
 		}
 		writer.WriteHeader(status)
-	}))
-	startLoadBalancer(c, address, slices.Concat(fakeNodes, longTimeouts)...)("node-1", "node-2", "node-3")
-	sendCall := func(outcome string) error {
-		response, err := plainClient.Post("https://"+address+"/"+outcome, "application/json", strings.NewReader("{}"))
-		if err != nil {
-			return err
-		}
-		return response.Body.Close()
-	}
-	c.waitUntil(func() error { return sendCall("200") })
-	for _, outcome := range []string{"503", "504", "500", "abort", "200"} {
-		for range zoneCount {
-			deliveryCount.Store(0)
-			if err := sendCall(outcome); deliveryCount.Load() != 1 {
-				c.t.Errorf("a call with outcome %s and error %v reached %d nodes, expected 1", outcome, err, deliveryCount.Load())
+	})...)
+	// A stall of this process is a failure of every fake node, and starts the series again.
+	c.waitUntil(func() error {
+		for _, outcome := range []string{"200", "503", "504", "500", "abort", "200"} {
+			for range 2 * zoneCount {
+				target := fmt.Sprintf("/%s?call=%s", outcome, uuid.NewString())
+				err := postEmptyCall(plainClient, address, target)
+				if _, isDelivered := deliveredCalls.Load(target); !isDelivered {
+					return fmt.Errorf("the call %s reached no node (error: %v), expected one", target, err)
+				}
 			}
 		}
-	}
+		return nil
+	})
 }
 
-// checkShippedTimeouts requires a call to pass with unchanged timeouts. It should also pass once all nodes are slow.
-func (c *testCluster) checkShippedTimeouts(startLoadBalancer loadBalancerStarter) {
+// requireCallsToSlowNodes requires a series of calls to pass while every answer is too slow for the load balancer's short
+// timeouts, and one node is not ready.
+func (c *testCluster) requireCallsToSlowNodes(startLoadBalancer loadBalancerStarter) {
 	const slowAnswerTime = 500 * time.Millisecond
-	var isSlow atomic.Bool
 	address, plainClient := c.findFreeAddress(), c.newPlainClient()
 	defer plainClient.CloseIdleConnections()
-	startLoadBalancer(c, address, c.startFakeNodes(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == "/slow" {
-			isSlow.Store(true)
+	startLoadBalancer(c, address, c.startFakeNodes(func(node string, writer http.ResponseWriter, request *http.Request) {
+		if time.Sleep(slowAnswerTime); node == "node-2" && request.URL.Path != "/healthz" {
+			writer.WriteHeader(http.StatusServiceUnavailable)
 		}
-		if isSlow.Load() {
-			time.Sleep(slowAnswerTime)
-		}
-	}))...)
-	sendCall := func(path string) error {
-		response, err := plainClient.Post("https://"+address+path, "application/json", strings.NewReader("{}"))
-		if err != nil {
-			return fmt.Errorf("a call has no answer: %w", err)
-		}
-		if response.Body.Close(); response.StatusCode != http.StatusOK {
-			return fmt.Errorf("a call has status %d, expected 200", response.StatusCode)
+	})...)
+	c.waitUntil(func() error {
+		for range zoneCount + 1 {
+			if err := postEmptyCall(plainClient, address, "/call"); err != nil {
+				return err
+			}
 		}
 		return nil
-	}
-	c.waitUntil(func() error { return sendCall("/fast") })
-	knownbug.ExpectIntermittentFailure(c.t, `^a call has (no answer|status 50[234])`, errors.Join(sendCall("/slow"), sendCall("/slow")))
-	c.waitUntil(func() error {
-		isSlow.Store(false)
-		return sendCall("/fast")
 	})
+}
+
+func postEmptyCall(plainClient *http.Client, address, target string) error {
+	response, err := plainClient.Post("https://"+address+target, "application/json", strings.NewReader("{}"))
+	if err != nil {
+		return err
+	}
+	if response.Body.Close(); response.StatusCode != http.StatusOK {
+		return fmt.Errorf("the call %s has status %d, expected 200", target, response.StatusCode)
+	}
+	return nil
 }
 
 func (c *testCluster) payThroughLoadBalancer(address string, transferCount int) error {
@@ -183,7 +173,6 @@ func startHAProxy(c *testCluster, address string, replacements ...string) waitFo
 	statsAddress := c.findFreeAddress()
 	c.startServer("haproxy", "-f", c.adaptConfiguration("haproxy/haproxy.cfg", append(replacements, ":8443", address,
 		"maxconn 10000", "maxconn 100\nstats socket "+statsAddress)...))
-	readyPattern := regexp.MustCompile(`(?m)^ready_nodes,(node-\d),.*,UP,.*,L7OK,`)
 	return func(readyNodes ...string) {
 		c.waitUntil(func() error {
 			connection, err := net.Dial("tcp", statsAddress)
@@ -193,14 +182,20 @@ func startHAProxy(c *testCluster, address string, replacements ...string) waitFo
 			defer connection.Close()
 			fmt.Fprintln(connection, "show stat")
 			table, err := io.ReadAll(connection)
-			var actual []string
-			for _, match := range readyPattern.FindAllSubmatch(table, -1) {
-				if actual = append(actual, string(match[1])); !regexp.MustCompile(`(?m)^all_nodes,` + string(match[1]) + `,.*,L7OK,`).Match(table) {
-					return fmt.Errorf("the fallback backend has no passed check of %s", match[1])
+			for _, node := range c.listNames("node") {
+				patterns := []string{"ready_nodes,%s,.*,DOWN,", "slow_nodes,%s,.*,DOWN,"}
+				if slices.Contains(readyNodes, node) {
+					// On a busy machine, a node passes only some checks of ready_nodes, and so stays in slow_nodes.
+					patterns = []string{"ready_nodes,%s,.*L7OK,", "slow_nodes,%s,.*,UP,.*L7OK,", "all_nodes,%s,.*,UP,.*L7OK,"}
+					if *isMachineIdle {
+						patterns[0] = "ready_nodes,%s,.*,UP,.*L7OK,"
+					}
 				}
-			}
-			if !slices.Equal(actual, readyNodes) {
-				return fmt.Errorf("the checks of %v pass (error: %v), expected %v", actual, err, readyNodes)
+				for _, pattern := range patterns {
+					if expected := fmt.Sprintf(pattern, node); !regexp.MustCompile("(?m)^" + expected).Match(table) {
+						return fmt.Errorf("no line of HAProxy's statistics matches %q (error: %v):\n%s", expected, err, table)
+					}
+				}
 			}
 			return nil
 		})

@@ -1,6 +1,8 @@
 package faults
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -55,8 +57,8 @@ func failUploaders(c *testCluster) {
 // interruptLocation replaces the location's directory with a file, and restarts every process meanwhile.
 func interruptLocation(c *testCluster) {
 	harness.RequireNoError(c.t, os.Rename(c.location, c.location+".unmounted"))
-	harness.RequireNoError(c.t, os.RemoveAll(c.location))
-	harness.RequireNoError(c.t, os.WriteFile(c.location, nil, 0o600))
+	// An upload can create the directory again between two calls.
+	c.waitUntil(func() error { return errors.Join(os.RemoveAll(c.location), os.WriteFile(c.location, nil, 0o600)) })
 	c.requireProgressDuringFault()
 	before := c.getStatus("node-1")
 	c.killProcesses(c.listNames("")...)
@@ -65,8 +67,7 @@ func interruptLocation(c *testCluster) {
 	if after := c.getStatus("node-1"); after.GetHistory().GetColdHeight() != before.GetHistory().GetColdHeight() || len(after.GetProblems()) == 0 {
 		c.t.Errorf("without the location, the history went from %v to %v, with the problems %q", before.GetHistory(), after.GetHistory(), after.GetProblems())
 	}
-	harness.RequireNoError(c.t, os.Remove(c.location))
-	harness.RequireNoError(c.t, os.Rename(c.location+".unmounted", c.location))
+	c.waitUntil(func() error { return cmp.Or(os.RemoveAll(c.location), os.Rename(c.location+".unmounted", c.location)) })
 }
 
 // requireRestorable compares a read-only copy from the location with the cluster.

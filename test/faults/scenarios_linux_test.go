@@ -8,8 +8,9 @@ import (
 )
 
 var (
-	runsAll     = flag.Bool("all", false, "run all scenarios and the planted bugs, instead of the quick scenarios")
-	waitTimeout = flag.Duration("wait-timeout", harness.Timeout, "the time after which a scenario reports a stall; the default is also the maximum")
+	runsAll       = flag.Bool("all", false, "run all scenarios and the planted bugs, instead of the quick scenarios")
+	isMachineIdle = flag.Bool("idle-machine", false, "add the checks that only hold on an otherwise idle machine")
+	waitTimeout   = flag.Duration("wait-timeout", harness.Timeout, "the time after which a scenario reports a stall; the default is also the maximum")
 )
 
 type scenario struct {
@@ -34,6 +35,8 @@ var scenarios = []scenario{
 	{name: "PauseLeaders", injectFaults: pauseLeaders},
 	{name: "PauseAll", injectFaults: pauseAll},
 	{name: "RandomFaults", injectFaults: injectRandomFaults},
+	{name: "FailIdleCluster", injectFaults: failIdleCluster},
+	{name: "IdleAfterSlowdown", injectFaults: idleAfterSlowdown},
 
 	{name: "IsolateLeaders", injectFaults: isolateLeaders, isQuick: true},
 	{name: "IsolateEachOrderer", injectFaults: isolateEachOrderer},
@@ -80,9 +83,9 @@ var scenarios = []scenario{
 	{name: "OldDisksWithExpiry", injectFaults: afterExpiry(failLeaderDisks(prepareOldDisk)), hasLocation: true},
 	{name: "EmptyDisksWithExpiry", injectFaults: afterExpiry(failLeaderDisks(prepareEmptyDisk)), hasLocation: true},
 
-	// These need a series of calls without a refusal or a timeout, so no shard may wait for a worker.
-	{name: "HAProxy", injectFaults: failNodesBehind(startHAProxy, longHAProxyTimeouts), workersPerProver: 3},
-	{name: "Nginx", injectFaults: failNodesBehind(startNginx, longNginxTimeouts), workersPerProver: 3},
+	// These need a series of calls without a refusal or a timeout, so on a busy machine no shard may wait for a worker.
+	{name: "HAProxy", injectFaults: failNodesBehind(startHAProxy), workersPerProver: 3},
+	{name: "Nginx", injectFaults: failNodesBehind(startNginx), workersPerProver: 3},
 
 	{name: "SlowProver", injectFaults: throttleProver},
 	{name: "SlowPinnedProver", injectFaults: throttleProver, hasPinnedProvers: true},
@@ -101,6 +104,7 @@ func TestScenarios(t *testing.T) {
 			c.waitForProgress()
 			s.injectFaults(c)
 			c.healCluster()
+			c.requireTimelyOutcomes()
 			if c.finishWorkload(); s.hasLocation {
 				c.requireRestorable()
 			}

@@ -14,11 +14,7 @@ import (
 
 // starveProcesses moves all processes to one core beside busy loops, where every shard must progress.
 func starveProcesses(c *testCluster) {
-	busyLoopCount := 20
-	// The race detector multiplies the work of each process, so fewer loops starve the cluster as much.
-	if harness.HasRaceDetector() {
-		busyLoopCount = 2
-	}
+	const busyLoopCount = 20
 	var allCores, oneCore unix.CPUSet
 	harness.RequireNoError(c.t, unix.SchedGetaffinity(0, &allCores))
 	for core := 0; oneCore.Count() == 0; core++ {

@@ -136,14 +136,31 @@ func (c *checker) findCause(event *api.TransferEvent) *submission {
 	return candidates[0]
 }
 
-// matchesEvent compares the fields of a request with an event's, except those that the ledger resolves.
+// isHoldOpenAt requires that the model has run the events before event.
+func (c *checker) isHoldOpenAt(key operationKey, event *api.TransferEvent) bool {
+	hold, ending := c.outcomes[key], c.model.holdEndings[key]
+	return hold.GetStatus() == api.Status_STATUS_FINAL && hold.Transfer.Kind == api.Kind_KIND_HOLD && compareEvents(hold, event) < 0 &&
+		(ending == nil || compareEvents(event, ending) < 0)
+}
+
+// matchesEvent compares the fields of a request with an event's. The ledger takes some from a hold: model.endHold checks
+// the payee and the amount of a final event.
 func (c *checker) matchesEvent(request *api.Transfer, event *api.TransferEvent) bool {
 	if request.HoldId != "" {
 		request = proto.CloneOf(request)
-		request.To, request.Amount, request.WholeHold = event.Transfer.To, cmp.Or(request.Amount, event.Transfer.Amount), nil
-		if request.Kind == api.Kind_KIND_CAPTURE && (event.Status == api.Status_STATUS_FINAL || event.Transfer.To != 0 || event.Transfer.Reference != "") {
-			hold := c.outcomes[operationKey{request.From, request.HoldId}]
-			request.Reference = cmp.Or(request.Reference, hold.GetTransfer().GetReference())
+		request.WholeHold = nil
+		holdKey := operationKey{request.From, request.HoldId}
+		hold := c.outcomes[holdKey].GetTransfer()
+		switch {
+		case event.Status == api.Status_STATUS_FINAL:
+			request.To, request.Amount = event.Transfer.To, cmp.Or(request.Amount, event.Transfer.Amount)
+		case !c.isHoldOpenAt(holdKey, event) || c.record.Format3Heights[event.Height]:
+			hold = nil // The rejection records nothing of its hold.
+		case len(request.Credits) == 0:
+			request.To, request.Amount = hold.To, cmp.Or(request.Amount, hold.Amount)
+		}
+		if request.Kind == api.Kind_KIND_CAPTURE {
+			request.Reference = cmp.Or(request.Reference, hold.GetReference())
 		}
 	}
 	return proto.Equal(request, event.Transfer)

@@ -1,7 +1,7 @@
 package history
 
 import (
-	"math"
+	"slices"
 	"time"
 
 	api "github.com/pollard-pay/pollard/api/pollard/v1"
@@ -15,33 +15,38 @@ const (
 	// takes over slowReadTime before the cap on age lets a backlog reach the normal cap on blocks.
 	maxDelayedBlocks = 49
 	slowReadTime     = 300 * time.Millisecond
+	// SlowdownMemory is the time after which a node has forgotten slow ordering.
+	SlowdownMemory = 30 * time.Second
 )
 
-// findSlowOrderingStart returns the start of the first slow read, or the greatest duration.
-func (c *checker) findSlowOrderingStart() time.Duration {
-	start := time.Duration(math.MaxInt64)
-	for _, call := range c.record.Calls {
-		if _, isRead := call.Request.Message.(*api.GetAccountsRequest); isRead && call.End-call.Start > slowReadTime {
-			start = min(start, call.Start)
-		}
-	}
-	return start
+// hasSlowRead reports whether a slow read overlaps the time from start to end.
+func (c *checker) hasSlowRead(start, end time.Duration) bool {
+	return slices.ContainsFunc(c.record.Calls, func(call *Call) bool {
+		_, isRead := call.Request.Message.(*api.GetAccountsRequest)
+		return isRead && call.End-call.Start > slowReadTime && call.Start < end && call.End > start
+	})
 }
 
 // checkStatuses verifies the chain hash, the money and the backlogs that each node reports.
 func (c *checker) checkStatuses() {
-	slowOrderingStart := c.findSlowOrderingStart()
+	// A backlog outlasts the cap that allowed it, so the caps count since the shard last had a normal one.
+	normalBacklogTimes := map[uint32]time.Duration{}
 	for call, status := range selectResponses[*api.GetStatusResponse](c.record) {
 		if expected := c.blocks[status.Height].GetChainHash(); status.Height >= c.record.OpeningHeight && status.ChainHash != expected {
 			c.reportViolation(RuleChain, "%v: height %d has chain hash %q, expected %q", call, status.Height, status.ChainHash, expected)
 		}
-		maxUnorderedBlocks := uint32(2*time.Duration(status.ProofTimeMicros)*time.Microsecond/blockInterval) + backlogMargin
-		if call.End > slowOrderingStart {
-			maxUnorderedBlocks = max(maxUnorderedBlocks, maxDelayedBlocks)
-		}
+		normalCap := uint32(2*time.Duration(status.ProofTimeMicros)*time.Microsecond/blockInterval) + backlogMargin
 		money := status.InTransit
 		for _, shard := range status.Shards {
 			money += shard.TotalMoney - shard.TotalDebt
+			maxUnorderedBlocks := normalCap
+			if shard.UnorderedBlocks > normalCap && c.hasSlowRead(normalBacklogTimes[shard.Shard]-SlowdownMemory, call.End) {
+				maxUnorderedBlocks = max(normalCap, maxDelayedBlocks)
+			}
+			// A node also reports 0 if the shard's leader does not answer.
+			if shard.UnorderedBlocks > 0 && shard.UnorderedBlocks <= normalCap {
+				normalBacklogTimes[shard.Shard] = call.Start
+			}
 			if shard.UnorderedBlocks > maxUnorderedBlocks {
 				c.reportViolation(RuleBacklog, "%v: shard %d has %d unordered blocks, expected at most %d", call, shard.Shard, shard.UnorderedBlocks, maxUnorderedBlocks)
 			}

@@ -8,15 +8,21 @@ import (
 )
 
 func TestBacklogCapRisesOnlyAfterASlowRead(t *testing.T) {
-	for readTime, limit := range map[time.Duration]uint32{10 * time.Millisecond: 26, time.Second: 49} {
-		for _, blockCount := range []uint32{limit, limit + 1} {
-			status := &api.GetStatusResponse{ProofTimeMicros: 200_000, Shards: []*api.ShardStatus{{UnorderedBlocks: blockCount}}}
+	newStatusCall := func(callTime time.Duration, blockCount uint32) *Call {
+		status := &api.GetStatusResponse{ProofTimeMicros: 200_000, Shards: []*api.ShardStatus{{UnorderedBlocks: blockCount}}}
+		return &Call{Start: callTime, End: callTime, Request: Message{&api.GetStatusRequest{}}, Response: Message{status}}
+	}
+	for _, test := range []struct {
+		readTime, normalBacklogTime time.Duration
+		limit                       uint32
+	}{{10 * time.Millisecond, time.Second, 26}, {time.Second, SlowdownMemory, 49}, {time.Second, SlowdownMemory + time.Second, 26}} {
+		for _, blockCount := range []uint32{test.limit, test.limit + 1} {
 			c := &checker{Verdict: &Verdict{Violations: map[Rule][]string{}}, record: &Record{Calls: []*Call{
-				{End: readTime, Request: Message{&api.GetAccountsRequest{}}},
-				{End: time.Minute, Request: Message{&api.GetStatusRequest{}}, Response: Message{status}},
+				{End: test.readTime, Request: Message{&api.GetAccountsRequest{}}},
+				newStatusCall(test.normalBacklogTime, 1), newStatusCall(time.Minute, blockCount),
 			}}}
-			if c.checkStatuses(); len(c.Violations[RuleBacklog]) != int(blockCount-limit) {
-				t.Errorf("%d blocks after a read of %v give the violations %v, expected a cap of %d", blockCount, readTime, c.Violations, limit)
+			if c.checkStatuses(); len(c.Violations[RuleBacklog]) != int(blockCount-test.limit) {
+				t.Errorf("%d blocks in case %+v give the violations %v", blockCount, test, c.Violations)
 			}
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	api "github.com/pollard-pay/pollard/api/pollard/v1"
@@ -48,6 +49,7 @@ type Workload struct {
 	probePair     [2]uint64
 	clients       sync.WaitGroup
 	cancel        context.CancelFunc
+	isIdle        atomic.Bool
 	// feedCursor belongs to the client that follows the feed.
 	feedCursor string
 
@@ -143,6 +145,9 @@ func (w *Workload) startClients(samplesSupply bool) {
 	startClient := func(maxInterval time.Duration, step func(ctx context.Context)) {
 		w.clients.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(rand.N(maxInterval)) {
+				if w.isIdle.Load() {
+					continue
+				}
 				stepContext, cancel := context.WithTimeout(ctx, drawElement(callTimeouts))
 				step(stepContext)
 				cancel()
@@ -180,6 +185,9 @@ func (w *Workload) startClients(samplesSupply bool) {
 		startClient(maxSampleInterval, func(ctx context.Context) { _ = w.sumBalances(ctx, w.drawNode(), w.drawHeight()) })
 	}
 }
+
+// SetIdle suspends or resumes the clients. Each completes its current step.
+func (w *Workload) SetIdle(isIdle bool) { w.isIdle.Store(isIdle) }
 
 // Stop cancels the open calls, waits for the clients and returns the record. It may be called repeatedly.
 func (w *Workload) Stop() *Record {

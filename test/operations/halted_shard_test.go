@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -20,7 +21,10 @@ func TestUpServesOtherShardsWhenOneIsLost(t *testing.T) {
 	}
 	cluster.Reopen(t)
 	harness.RequireFinal(t, cluster.NewClient(t), client.Transfer{From: 1, To: 3, Amount: 5})
-	if status := cluster.RunCommand(t, "status"); !regexp.MustCompile("shard 0: .*damaged").MatchString(status.Stdout) {
-		t.Errorf("the status does not name the damaged shard:\n%s", status.Stdout)
-	}
+	harness.WaitUntil(t, func() error {
+		if status := cluster.RunCommand(t, "status"); !regexp.MustCompile("shard 0: .*damaged").MatchString(status.Stdout) {
+			return fmt.Errorf("the status does not name the damaged shard:\n%s", status.Stdout)
+		}
+		return nil
+	})
 }

@@ -65,9 +65,7 @@ func TestRestoreTakesTheLocationOverOnlyFromASilentCluster(t *testing.T) {
 	t.Parallel()
 	location := t.TempDir()
 	original := &backedUpLedger{Cluster: harness.Start(t, harness.Options{Shards: 2, Accounts: 10, InitialBalance: 1000})}
-	if output := original.RunCommand(t, "status").RequireSuccess(t); !strings.Contains(output, "no backup") {
-		t.Errorf("the status without a location is\n%s\nexpected it to say that there is no backup", output)
-	}
+	waitForStatusText(t, original.Cluster, "no problems", "no backup").RequireSuccess(t)
 	original.makePayments(t)
 	original.writeBackup(t, location)
 	original.makePayments(t)
@@ -109,8 +107,10 @@ func TestRestoreTakesTheLocationOverOnlyFromASilentCluster(t *testing.T) {
 	restored := &backedUpLedger{Cluster: restoreCluster(t, location), transfers: original.transfers, receipts: original.receipts}
 	restored.requireFirstOutcomes(t)
 	restored.makePayments(t)
-	if status := waitForStatus(t, restored.Cluster, isSettled); status.GetGeneration() <= unusedGeneration || len(status.GetProblems()) > 0 ||
-		status.GetHistory().GetLocalRetention().AsDuration().Hours() != 30*24 {
+	status := waitForStatus(t, restored.Cluster, func(status *pollardv1.GetStatusResponse) bool {
+		return isSettled(status) && len(status.GetProblems()) == 0
+	})
+	if status.GetGeneration() <= unusedGeneration || status.GetHistory().GetLocalRetention().AsDuration().Hours() != 30*24 {
 		t.Errorf("the restored cluster has generation %d, history %v and problems %q", status.GetGeneration(), status.GetHistory(), status.GetProblems())
 	}
 	original.Reopen(t)

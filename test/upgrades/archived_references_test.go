@@ -16,10 +16,26 @@ func TestUniqueReferenceOfThePreviousReleaseOutlivesAnArchive(t *testing.T) {
 	earlierBinary := buildRelease(t, previousRelease).Binary
 	c := harness.StartWithBinary(t, earlierBinary, harness.Options{Accounts: 10, Shards: 1})
 	c.RunCommand(t, "account", "create", "--unique", "--reference=customer-1").RequireSuccess(t)
+	// The archive deletes a replica's first segment only if that has blocks, and none above the archived height.
+	ledger := c.NewClient(t)
+	var height uint64
+	harness.WaitUntil(t, func() error {
+		status, err := ledger.GetStatus(t.Context())
+		if err != nil {
+			return err
+		}
+		height = status.Height
+		for _, replica := range status.Shards[0].Replicas {
+			if replica.Number == 0 || replica.Number != status.Shards[0].Number {
+				return fmt.Errorf("shard 0 is {%v}, expected each replica to have every block", status.Shards[0])
+			}
+		}
+		return nil
+	})
 	restartOnBinary(t, c, earlierBinary) // A restart seals the first log segment.
 	c.WaitUntilReady(t)
 	pay(t, c)
-	c.RunCommand(t, "archive", "--to", t.TempDir(), "--height=2").RequireSuccess(t)
+	c.RunCommand(t, "archive", "--to", t.TempDir(), fmt.Sprint("--height=", height)).RequireSuccess(t)
 	harness.WaitUntil(t, func() error {
 		segments, err := filepath.Glob(filepath.Join(c.Directory, "data", "node-*", "shard-*", "00000001.log"))
 		if len(segments) > 0 {

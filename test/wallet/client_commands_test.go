@@ -32,12 +32,19 @@ func TestCommandsFollowOneTransfer(t *testing.T) {
 		t.Errorf("got %v, expected the block of %v", &blocks, final)
 	}
 	for expected, arguments := range map[string][]string{
-		"999750": {"balance", payer}, "CHAIN HASH": {"blocks"}, "ordering leader: orderer-": {"status", "--shards"},
+		"999750": {"balance", payer}, "CHAIN HASH": {"blocks"},
 	} {
 		if output := w.cluster.RunCommand(t, arguments...).RequireSuccess(t); !strings.Contains(output, expected) {
 			t.Errorf("%v printed %q, expected %q", arguments, output, expected)
 		}
 	}
+	// A busy machine causes problems that pass, such as a late proof.
+	harness.WaitUntil(t, func() error {
+		if result := w.cluster.RunCommand(t, "status", "--shards"); result.ExitCode != 0 || !strings.Contains(result.Stdout, "ordering leader: orderer-") {
+			return fmt.Errorf("status gave %+v, expected exit code 0 and the ordering leader", result)
+		}
+		return nil
+	})
 }
 
 func TestCommandErrorsNameFlagAndValue(t *testing.T) {

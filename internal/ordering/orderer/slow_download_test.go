@@ -1,8 +1,11 @@
 package orderer_test
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/pollard-pay/pollard/internal/ordering/client"
 )
 
 // The download of the snapshot outlasts Tuning.RetainedEntries, while the log continues.
@@ -10,9 +13,10 @@ func TestNodeWithASlowSnapshotDownloadReachesTheStream(t *testing.T) {
 	requireStreamAfterSnapshots(t, 10*time.Millisecond, 200, 1)
 }
 
-// The log also grows by many times the size of the snapshot. Each of the five orderers may cost one more download.
+// The log also grows by many times the size of the snapshot. A starting node's download holds no entries back, and only the
+// orderer that has reported them as gone keeps them. The node needs 2 or 3 downloads, depending on the seed.
 func TestDistantNodeDoesNotRepeatSnapshotDownloads(t *testing.T) {
-	requireStreamAfterSnapshots(t, 60*time.Millisecond, 1500, 1+5)
+	requireStreamAfterSnapshots(t, 60*time.Millisecond, 1500, 3)
 }
 
 func requireStreamAfterSnapshots(t *testing.T, sendDelay time.Duration, blockCount, maxSnapshotCount int) {
@@ -24,13 +28,11 @@ func requireStreamAfterSnapshots(t *testing.T, sendDelay time.Duration, blockCou
 	c.startMachines(slow)
 	slow.updates = nil
 	c.orderBlocks(blockCount)
-	snapshotCount := 0
-	for _, update := range slow.updates {
-		if update.Snapshot != nil {
-			snapshotCount++
-		}
+	streamIndex := slices.IndexFunc(slow.updates, func(update client.Update) bool { return update.Snapshot == nil })
+	if streamIndex < 1 || streamIndex > maxSnapshotCount {
+		t.Fatalf("the stream begins at index %d of %d updates, expected 1 to %d snapshots before it", streamIndex, len(slow.updates), maxSnapshotCount)
 	}
-	if snapshotCount == 0 || snapshotCount > maxSnapshotCount || len(slow.updates) == snapshotCount {
-		t.Errorf("%d of the node's %d updates are snapshots, expected 1 to %d and then the stream", snapshotCount, len(slow.updates), maxSnapshotCount)
+	if slices.ContainsFunc(slow.updates[streamIndex:], func(update client.Update) bool { return update.Snapshot != nil }) {
+		t.Error("the node downloaded a snapshot after it had reached the stream")
 	}
 }
