@@ -198,7 +198,7 @@ func (m *importer) findRegionGroup(region string, line int) (uint32, error) {
 		return 0, importColumns[regionColumn].Errorf(line, region, "exceeds the limit of %d regions", maxRegions)
 	}
 	words := strings.FieldsFunc(norm.NFKC.String(region), func(r rune) bool { return unicode.IsSpace(r) || unicode.IsPunct(r) })
-	normalized := strings.ToLower(strings.Join(words, " "))
+	normalized := strings.ToLower(strings.Join(words, ""))
 	group, exists := m.regionGroups[normalized]
 	if !exists {
 		group = uint32(len(m.groupSizes))
