@@ -72,6 +72,12 @@ func loadCached[T any](ctx context.Context, c *cache, key cacheKey, load func() 
 	}
 }
 
+func (c *cache) removeEntry(key cacheKey) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.entries.Remove(key)
+}
+
 func (c *cache) finishLoad(key cacheKey, entry *cacheEntry, size int) {
 	defer close(entry.done)
 	c.mutex.Lock()

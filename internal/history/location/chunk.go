@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/platform/disk"
 )
 
@@ -83,11 +84,26 @@ type offsetTable struct {
 	blockCount int
 }
 
-func verifyOffsetTable(data []byte) error {
-	if end := len(data) - checksumBytes; disk.ComputeChecksum(0, data[:end]) != binary.LittleEndian.Uint32(data[end:]) {
+// getTableChecksum returns the checksum that is stored in data, which starts with the chunk's offset table.
+func (s *Span) getTableChecksum(data []byte) uint32 {
+	return binary.LittleEndian.Uint32(data[getTableEnd(s.countBlocks())-checksumBytes:])
+}
+
+func (s *Span) verifyOffsetTable(data []byte) error {
+	checksum := disk.ComputeChecksum(0, data[:len(data)-checksumBytes])
+	if checksum != s.getTableChecksum(data) || s.TableChecksum != 0 && checksum != s.TableChecksum {
 		return errors.New("the checksum of its offset table does not match")
 	}
 	return nil
+}
+
+// checkBlockHeight returns an error unless raw has the expected height. A chunk's checksums also hold for another chunk's bytes.
+func checkBlockHeight(raw *pollardv1.RawBlock, expected block.Height) error {
+	entry, err := block.DecodeEntry(raw.GetEntry())
+	if err == nil && entry.Height != expected {
+		return fmt.Errorf("it has a block of height %d, expected %d", entry.Height, expected)
+	}
+	return err
 }
 
 func (t offsetTable) getRow(index int) []byte {

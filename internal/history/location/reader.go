@@ -228,12 +228,25 @@ func (r *Reader) readChunkRange(ctx context.Context, head *Head, chunk Span, fir
 	}
 	table := offsetTable{blockCount: chunk.countBlocks()}
 	var err error
-	if table.data, err = r.ReadRange(ctx, chunk.Name, 0, getTableEnd(table.blockCount), verifyOffsetTable); err != nil {
+	if table.data, err = r.ReadRange(ctx, chunk.Name, 0, getTableEnd(table.blockCount), chunk.verifyOffsetTable); err != nil {
 		return nil, err
 	}
 	offset := table.getOffset(first)
-	data, err := r.ReadRange(ctx, chunk.Name, int64(offset), table.getOffset(end)-offset, func(data []byte) error { return table.verifyBlocks(data, first, end) })
+	data, err := r.ReadRange(ctx, chunk.Name, int64(offset), table.getOffset(end)-offset, func(data []byte) error {
+		if err := table.verifyBlocks(data, first, end); err != nil {
+			return err
+		}
+		blocks, err := decodeBlocks(data[:table.getOffset(first+1)-offset], 1)
+		if err != nil {
+			return err
+		}
+		return checkBlockHeight(blocks[0], chunk.First+block.Height(first))
+	})
 	if err != nil {
+		// The table may be another chunk's, and must not outlast the object's repair.
+		if errors.Is(err, ErrDamaged) {
+			r.cache.removeEntry(cacheKey{chunk.Name, 0, len(table.data)})
+		}
 		return nil, err
 	}
 	return decodeBlocks(data, end-first)

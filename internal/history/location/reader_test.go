@@ -1,6 +1,7 @@
 package location_test
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/history/locationtest"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore/objectstoretest"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -73,5 +75,42 @@ func TestLostVerifiedManifestIsNotReplacedByAnotherHistory(t *testing.T) {
 		if _, err := reader.ListRecords(t.Context(), 1, 4); (err == nil) != isReadable {
 			t.Errorf("with the verified snapshot %q, the error is %v, expected success: %t", snapshot, err, isReadable)
 		}
+	}
+}
+
+func TestRangeReadRejectsTheBytesOfAnotherChunk(t *testing.T) {
+	for name, test := range map[string]struct {
+		activeVersion uint32
+		otherSeed     uint64
+		otherIndex    int
+	}{
+		"other heights before version 4": {version.V4 - 1, 1, 1},
+		"other heights":                  {version.V4, 1, 1},
+		"same heights of another chain":  {version.V4, 2, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			objects, other, chain := objectstoretest.New("memory"), objectstoretest.New("memory"), locationtest.NewChain(t, 1, 6)
+			requireNoError(t, errors.Join(upload(t, objects, chain, 1), upload(t, other, locationtest.NewChain(t, test.otherSeed, 6), 1)))
+			head, name := openHead(t, objects), objects.ListNames("blocks/")[3]
+			if test.activeVersion < version.V4 {
+				head.Spans[3].TableChecksum = 0
+			}
+			intact, err := objects.ReadObject(t.Context(), name)
+			misplaced, otherErr := other.ReadObject(t.Context(), other.ListNames("blocks/")[test.otherIndex])
+			requireNoError(t, errors.Join(err, otherErr, objects.WriteObject(t.Context(), name, misplaced)))
+			reader := head.NewReader()
+			_, recordsErr := reader.ListRecords(t.Context(), 4, 4)
+			_, blocksErr := reader.ListBlocks(t.Context(), 4, 4)
+			_, heightErr := reader.FindHeight(t.Context(), head.Spans[2].LastTime, 6)
+			for _, err := range []error{recordsErr, blocksErr, heightErr} {
+				if !errors.Is(err, location.ErrDamaged) {
+					t.Errorf("the error is %v, expected damage", err)
+				}
+			}
+			requireNoError(t, objects.WriteObject(t.Context(), name, intact))
+			if entry, _, err := reader.ReadBlock(t.Context(), 4); err != nil || entry != chain.Blocks[3].Entry {
+				t.Errorf("after the repair, the entry is %+v with error %v", entry, err)
+			}
+		})
 	}
 }

@@ -25,6 +25,8 @@ type Span struct {
 	LastTime block.Timestamp
 	// Size is that of a chunk with an offset table. It is 0 for a chunk of format 1.
 	Size int `json:",omitempty"`
+	// TableChecksum is that of the chunk's offset table, which ties a range read to this object. It is 0 before cluster version 4.
+	TableChecksum uint32 `json:",omitempty"`
 }
 
 // appendSpan returns spans with chunk at the end, and writes the pages that are then full.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 
 	"google.golang.org/protobuf/proto"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/parallel"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 )
 
 // The orderers' state is stored again after this many chunks or bytes, which bounds what the next writer replays
@@ -32,6 +34,8 @@ const (
 type Writer struct {
 	// Next is the manifest that Commit creates. The caller may set the fields that do not describe blocks.
 	Next Manifest
+	// Generation is that of the cluster whose blocks the caller appends.
+	Generation block.Generation
 	// WrittenBytes counts the chunks.
 	WrittenBytes int64
 
@@ -101,6 +105,7 @@ func (w *Writer) View() *chain.View { return &w.state.View }
 // chunkBytes, since one connection to an object store carries only a part of what a node's link does.
 func (w *Writer) AppendBlocks(ctx context.Context, blocks []*pollardv1.RawBlock) error {
 	var chunks []Span
+	var chunkVersions []uint32
 	var weight uint64
 	firstHeight := w.state.Height + 1
 	for remaining := blocks; len(remaining) > 0; {
@@ -110,14 +115,19 @@ func (w *Writer) AppendBlocks(ctx context.Context, blocks []*pollardv1.RawBlock)
 			return fmt.Errorf("the cluster's blocks do not continue those in %s: %w", w.head.objects, err)
 		}
 		chunks = append(chunks, Span{First: first, Last: w.state.Height, LastTime: w.state.Timestamp})
+		chunkVersions = append(chunkVersions, chain.GetActiveVersion(w.state.Config))
 		remaining, weight = remaining[count:], weight+chunkWeight
 	}
 	err := parallel.ForEach(len(chunks), maxConcurrentWrites, func(index int) error {
 		chunk := &chunks[index]
 		data, err := encodeChunk(blocks[chunk.First-firstHeight:][:chunk.countBlocks()])
-		if chunk.Size = len(data); err == nil {
-			chunk.Name, err = writeObject(ctx, w.head.objects, formatHeightPrefix("blocks", uint64(chunk.First)), data)
+		if err != nil {
+			return err
 		}
+		if chunk.Size = len(data); chunkVersions[index] >= version.V4 {
+			chunk.TableChecksum = chunk.getTableChecksum(data)
+		}
+		chunk.Name, err = writeObject(ctx, w.head.objects, formatHeightPrefix("blocks", uint64(chunk.First)), data)
 		return err
 	})
 	if err != nil {
@@ -192,9 +202,20 @@ func (w *Writer) Commit(ctx context.Context) error {
 			return err
 		}
 	}
+	w.recordGeneration()
 	head, err := w.head.Amend(ctx, func(next *Manifest) { *next = w.Next })
 	if err == nil {
 		w.head, w.Next = head, head.Manifest
 	}
 	return err
+}
+
+// recordGeneration notes that Generation shares all blocks so far, unless one of them names it. A location has no such
+// record from a takeover if the cluster was restored from another one.
+func (w *Writer) recordGeneration() {
+	if height, isRecorded := w.Next.Restores[w.Generation]; !w.state.SharesHeight(w.Generation, 0) && (!isRecorded || height < w.Next.Height) {
+		restores := map[block.Generation]block.Height{}
+		maps.Copy(restores, w.Next.Restores)
+		restores[w.Generation], w.Next.Restores = w.Next.Height, restores
+	}
 }

@@ -185,6 +185,7 @@ func (u *upload) startStep() {
 func (u *upload) writeStep(blocks []*pollardv1.RawBlock) {
 	writer, writtenBytes := u.writer, u.writer.WrittenBytes
 	u.describeCluster(&writer.Next)
+	writer.Generation = *writer.Next.Owner
 	finished := u.takeFinishedSnapshot(writer.Next.Height + block.Height(len(blocks)))
 	startsRound := u.round == nil && finished == nil && u.isSnapshotDue(&writer.Next)
 	previous := u.getHistory().GetSnapshot()

@@ -179,7 +179,8 @@ func (r *run) writeBlocks(ctx context.Context, lastHeight block.Height, settings
 		return err
 	}
 	next := &r.writer.Next
-	next.Settings, next.LastGeneration = settings, max(next.LastGeneration, block.Generation(r.chain.GetGeneration()))
+	r.writer.Generation = block.Generation(r.chain.GetGeneration())
+	next.Settings, next.LastGeneration = settings, max(next.LastGeneration, r.writer.Generation)
 	if r.Repair {
 		if err := r.repairChunks(ctx); err != nil {
 			return err

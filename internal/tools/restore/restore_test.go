@@ -282,3 +282,19 @@ func TestHeightsOfAGenerationWithoutBlocksAreKept(t *testing.T) {
 		}
 	}
 }
+
+func TestHeightsOfAGenerationWithoutBlocksAreKeptInANewLocation(t *testing.T) {
+	t.Parallel()
+	objects := newLocation(t, nil)
+	head, err := location.Open(t.Context(), objects)
+	requireNoError(t, err)
+	writer, err := location.OpenWriter(t.Context(), head, head)
+	requireNoError(t, err)
+	writer.Generation, writer.Next.LastGeneration = 3, 3
+	requireNoError(t, writer.Commit(t.Context()))
+	var view chain.View
+	view.Config, _, err = restoreConfig(t, objects, Options{})
+	if requireNoError(t, err); !view.SharesHeight(3, head.Height) || view.SharesHeight(3, head.Height+1) {
+		t.Errorf("the generations are %v, expected generation 3 to share the heights up to %d", view.Config.GetGenerations(), head.Height)
+	}
+}
