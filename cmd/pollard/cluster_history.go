@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,15 +15,14 @@ import (
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
 	"github.com/pollard-pay/pollard/client"
+	"github.com/pollard-pay/pollard/internal/gateway/admin"
 	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore"
-	"github.com/pollard-pay/pollard/internal/platform/syntax"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 const (
-	defaultLocalRetention = 7 * syntax.Day
-	retentionUsage        = "how long history stays on the local disks, such as 12h or 7d"
+	retentionUsage = "how long history stays on the local disks, such as 12h or 7d"
 
 	noBackupNotice = "This cluster has no backup, and its disks grow by about 73 bytes per transfer and replica until they are full:\n" +
 		"1.1 TB a day at 60,000 transfers/s. 'pollard status' shows when. 'pollard cluster set-history' solves both.\n"
@@ -43,24 +43,16 @@ func (v *locationValue) Set(text string) error {
 func newSetHistoryCommand(flags *clientFlags) *cobra.Command {
 	var target locationValue
 	var shouldReclaim bool
-	retention := durationValue(defaultLocalRetention)
+	retention := durationValue(admin.DefaultLocalRetention)
 	command := newChangeCommand(flags, "set-history --location LOCATION", "Upload history continuously, and keep only a recent part on the local disks", 0,
 		func(command *cobra.Command, ledger *client.Client, _ []string) (string, error) {
-			status, err := ledger.GetStatus(command.Context())
-			if err != nil {
-				return "", err
-			}
-			settings := &pollardv1.HistorySettings{Location: status.GetHistory().GetLocation(), LocalRetention: status.GetHistory().GetLocalRetention()}
-			if target != "" {
-				settings.Location = string(target)
-			} else if settings.Location == "" {
-				return "", fmt.Errorf("the cluster has no history location yet, so --location is required")
-			}
-			if settings.LocalRetention == nil || command.Flags().Changed("local-retention") {
+			settings := &pollardv1.HistorySettings{Location: string(target)}
+			if command.Flags().Changed("local-retention") {
 				settings.LocalRetention = durationpb.New(time.Duration(retention))
 			}
-			err = ledger.Call(command.Context(), func(ctx context.Context, connection *connect.Client) error {
-				_, err := pollardv1connect.NewBackupServiceClient(connection).SetHistory(ctx, &pollardv1.SetHistoryRequest{Settings: settings, Reclaim: shouldReclaim})
+			err := ledger.Call(command.Context(), func(ctx context.Context, connection *connect.Client) error {
+				response, err := pollardv1connect.NewBackupServiceClient(connection).SetHistory(ctx, &pollardv1.SetHistoryRequest{Settings: settings, Reclaim: shouldReclaim})
+				settings = cmp.Or(response.GetSettings(), settings)
 				return err
 			})
 			return fmt.Sprintf("The cluster uploads to %s, and keeps %s of history on its disks. 'pollard status' shows the progress.",
@@ -82,7 +74,7 @@ type newHistoryFlags struct {
 }
 
 func (f *newHistoryFlags) register(command *cobra.Command) {
-	f.retention = durationValue(defaultLocalRetention)
+	f.retention = durationValue(admin.DefaultLocalRetention)
 	command.Flags().Var(&f.target, "history-location", "upload history continuously to this directory, which all nodes share, or to s3://BUCKET/PREFIX")
 	command.Flags().Var(&f.retention, "local-retention", retentionUsage)
 }

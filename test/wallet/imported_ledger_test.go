@@ -3,6 +3,7 @@ package wallet
 import (
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -162,4 +163,31 @@ func TestImportedLedgerWithLeastPrivilege(t *testing.T) {
 		{"admin", "account load-references " + filepath.Join(l.Directory, "account-ids.csv"), ""},
 	}...)
 	checkLedger(restored)
+}
+
+func TestLoadThroughANodeWithTheTableServesANodeWithoutIt(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	accountsPath, ledgerPath := filepath.Join(directory, "accounts.csv"), filepath.Join(directory, "ledger")
+	harness.RequireNoError(t, os.WriteFile(accountsPath, []byte(importedAccounts), 0o600))
+	harness.Open(t, ledgerPath, "--genesis", accountsPath, "--shards=2", "--provers=1", "--proof-time=200ms").Stop(t)
+	harness.RequireNoError(t, os.Remove(filepath.Join(ledgerPath, "config", "node-3", "balances", "references")))
+	c := harness.Open(t, ledgerPath)
+	call := func(nodeIndex int, method, request string) (answer string) {
+		harness.WaitUntil(t, func() error {
+			var status int
+			if status, answer = harness.PostJSON(t, c.ClientConfig.Endpoints[nodeIndex], c.ClientConfig.Token, method, request); status != http.StatusOK {
+				return fmt.Errorf("%s returns %d %s", method, status, answer)
+			}
+			return nil
+		})
+		return strings.ReplaceAll(answer, " ", "")
+	}
+	call(0, "LoadReferences", `{"references": [{"reference": "alice", "account": 2}, {"reference": "=bob", "account": 4}], "complete": true}`)
+	if answer := call(2, "FindAccounts", `{"references": ["alice"]}`); !strings.Contains(answer, `"ids":["2"]`) {
+		t.Errorf("node-3 answers %s, expected account 2", answer)
+	}
+	if answer := call(2, "FindAccounts", `{"references": ["=bob"]}`); strings.Contains(answer, `"ids":["4"]`) {
+		t.Errorf("node-3 answers %s, although the import gives that reference to account 3", answer)
+	}
 }

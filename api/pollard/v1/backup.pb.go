@@ -483,8 +483,9 @@ func (*SetArchiveResponse) Descriptor() ([]byte, []int) {
 }
 
 type SetHistoryRequest struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Settings *HistorySettings       `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An omitted field keeps its current value. A first call needs location, and its default retention is 7 days.
+	Settings *HistorySettings `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
 	// Takes the location back from a restored cluster that has uploaded no client's operation, and ends the fencing.
 	Reclaim       bool `protobuf:"varint,2,opt,name=reclaim,proto3" json:"reclaim,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -536,7 +537,9 @@ func (x *SetHistoryRequest) GetReclaim() bool {
 }
 
 type SetHistoryResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The settings after the change.
+	Settings      *HistorySettings `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -569,6 +572,13 @@ func (x *SetHistoryResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use SetHistoryResponse.ProtoReflect.Descriptor instead.
 func (*SetHistoryResponse) Descriptor() ([]byte, []int) {
 	return file_pollard_v1_backup_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SetHistoryResponse) GetSettings() *HistorySettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
 }
 
 var File_pollard_v1_backup_proto protoreflect.FileDescriptor
@@ -605,8 +615,9 @@ const file_pollard_v1_backup_proto_rawDesc = "" +
 	"\x12SetArchiveResponse\"f\n" +
 	"\x11SetHistoryRequest\x127\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1b.pollard.v1.HistorySettingsR\bsettings\x12\x18\n" +
-	"\areclaim\x18\x02 \x01(\bR\areclaim\"\x14\n" +
-	"\x12SetHistoryResponse2\xdd\x03\n" +
+	"\areclaim\x18\x02 \x01(\bR\areclaim\"M\n" +
+	"\x12SetHistoryResponse\x127\n" +
+	"\bsettings\x18\x01 \x01(\v2\x1b.pollard.v1.HistorySettingsR\bsettings2\xdd\x03\n" +
 	"\rBackupService\x12`\n" +
 	"\x11GetBackupSettings\x12$.pollard.v1.GetBackupSettingsRequest\x1a%.pollard.v1.GetBackupSettingsResponse\x12_\n" +
 	"\x10ReadOpeningState\x12#.pollard.v1.ReadOpeningStateRequest\x1a$.pollard.v1.ReadOpeningStateResponse0\x01\x12o\n" +
@@ -647,21 +658,22 @@ var file_pollard_v1_backup_proto_depIdxs = []int32{
 	2,  // 0: pollard.v1.GetBackupSettingsResponse.history:type_name -> pollard.v1.HistorySettings
 	11, // 1: pollard.v1.HistorySettings.local_retention:type_name -> google.protobuf.Duration
 	2,  // 2: pollard.v1.SetHistoryRequest.settings:type_name -> pollard.v1.HistorySettings
-	0,  // 3: pollard.v1.BackupService.GetBackupSettings:input_type -> pollard.v1.GetBackupSettingsRequest
-	3,  // 4: pollard.v1.BackupService.ReadOpeningState:input_type -> pollard.v1.ReadOpeningStateRequest
-	5,  // 5: pollard.v1.BackupService.ReadImportedReferences:input_type -> pollard.v1.ReadImportedReferencesRequest
-	7,  // 6: pollard.v1.BackupService.SetArchive:input_type -> pollard.v1.SetArchiveRequest
-	9,  // 7: pollard.v1.BackupService.SetHistory:input_type -> pollard.v1.SetHistoryRequest
-	1,  // 8: pollard.v1.BackupService.GetBackupSettings:output_type -> pollard.v1.GetBackupSettingsResponse
-	4,  // 9: pollard.v1.BackupService.ReadOpeningState:output_type -> pollard.v1.ReadOpeningStateResponse
-	6,  // 10: pollard.v1.BackupService.ReadImportedReferences:output_type -> pollard.v1.ReadImportedReferencesResponse
-	8,  // 11: pollard.v1.BackupService.SetArchive:output_type -> pollard.v1.SetArchiveResponse
-	10, // 12: pollard.v1.BackupService.SetHistory:output_type -> pollard.v1.SetHistoryResponse
-	8,  // [8:13] is the sub-list for method output_type
-	3,  // [3:8] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	2,  // 3: pollard.v1.SetHistoryResponse.settings:type_name -> pollard.v1.HistorySettings
+	0,  // 4: pollard.v1.BackupService.GetBackupSettings:input_type -> pollard.v1.GetBackupSettingsRequest
+	3,  // 5: pollard.v1.BackupService.ReadOpeningState:input_type -> pollard.v1.ReadOpeningStateRequest
+	5,  // 6: pollard.v1.BackupService.ReadImportedReferences:input_type -> pollard.v1.ReadImportedReferencesRequest
+	7,  // 7: pollard.v1.BackupService.SetArchive:input_type -> pollard.v1.SetArchiveRequest
+	9,  // 8: pollard.v1.BackupService.SetHistory:input_type -> pollard.v1.SetHistoryRequest
+	1,  // 9: pollard.v1.BackupService.GetBackupSettings:output_type -> pollard.v1.GetBackupSettingsResponse
+	4,  // 10: pollard.v1.BackupService.ReadOpeningState:output_type -> pollard.v1.ReadOpeningStateResponse
+	6,  // 11: pollard.v1.BackupService.ReadImportedReferences:output_type -> pollard.v1.ReadImportedReferencesResponse
+	8,  // 12: pollard.v1.BackupService.SetArchive:output_type -> pollard.v1.SetArchiveResponse
+	10, // 13: pollard.v1.BackupService.SetHistory:output_type -> pollard.v1.SetHistoryResponse
+	9,  // [9:14] is the sub-list for method output_type
+	4,  // [4:9] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_pollard_v1_backup_proto_init() }

@@ -1,14 +1,17 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/history/location"
@@ -18,12 +21,20 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
+// DefaultLocalRetention is how long history stays on the local disks, unless the operator sets another time.
+const DefaultLocalRetention = 7 * 24 * time.Hour
+
 // SetHistory implements pollard.v1.BackupService.
 func (s *BackupService) SetHistory(ctx context.Context, request *pollardv1.SetHistoryRequest) (*pollardv1.SetHistoryResponse, error) {
-	target, err := parseHistoryLocation(request.GetSettings().GetLocation())
+	view, err := s.Admin.readCurrentView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	currentLocation := view.Config.GetHistory().GetLocation()
+	target, err := parseHistoryLocation(cmp.Or(request.GetSettings().GetLocation(), currentLocation))
 	retention := request.GetSettings().GetLocalRetention()
-	if err == nil && (!retention.IsValid() || retention.AsDuration() < 0) {
-		err = errors.New("localRetention is missing or negative")
+	if err == nil && retention != nil && (!retention.IsValid() || retention.AsDuration() < 0) {
+		err = errors.New("localRetention is invalid or negative")
 	}
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
@@ -32,7 +43,16 @@ func (s *BackupService) SetHistory(ctx context.Context, request *pollardv1.SetHi
 	if err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err.Error())
 	}
+	response := new(pollardv1.SetHistoryResponse)
 	_, err = s.Admin.changeConfig(ctx, "set history", func(config *wire.Config) error {
+		if request.GetSettings().GetLocation() == "" && config.GetHistory().GetLocation() != currentLocation {
+			return connect.NewError(connect.CodeUnavailable, "the history location has changed meanwhile: repeat the call")
+		}
+		currentRetention := DefaultLocalRetention
+		if config.GetHistory() != nil {
+			currentRetention = time.Duration(config.GetHistory().GetRetentionMicros()) * time.Microsecond
+		}
+		response.Settings = &pollardv1.HistorySettings{Location: target, LocalRetention: cmp.Or(retention, durationpb.New(currentRetention))}
 		err := checkFenceLocation(config.GetHistory(), head)
 		if err == nil {
 			err = continueHistory(ctx, config, head)
@@ -41,7 +61,7 @@ func (s *BackupService) SetHistory(ctx context.Context, request *pollardv1.SetHi
 			return connect.NewError(connect.CodeFailedPrecondition, err.Error())
 		}
 		history := config.History
-		history.Location, history.RetentionMicros = target, uint64(retention.AsDuration().Microseconds())
+		history.Location, history.RetentionMicros = target, uint64(response.GetSettings().GetLocalRetention().AsDuration().Microseconds())
 		if request.GetReclaim() {
 			history.IsFenced, history.FirstOwnedManifest = false, head.Number
 		}
@@ -50,10 +70,13 @@ func (s *BackupService) SetHistory(ctx context.Context, request *pollardv1.SetHi
 		}
 		return nil
 	})
-	return new(pollardv1.SetHistoryResponse), err
+	return response, err
 }
 
 func parseHistoryLocation(text string) (string, error) {
+	if text == "" {
+		return "", errors.New("the cluster has no history location yet, so location (--location) is required")
+	}
 	if len(text) > maxLocationBytes {
 		return "", fmt.Errorf("location has %d bytes, above the limit of %d", len(text), maxLocationBytes)
 	}

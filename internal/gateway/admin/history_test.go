@@ -3,9 +3,15 @@ package admin
 import (
 	"errors"
 	"testing"
+	"time"
 
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/history/locationtest"
+	"github.com/pollard-pay/pollard/internal/platform/objectstore"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore/objectstoretest"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
@@ -59,6 +65,30 @@ func TestFencedClusterNeedsTheManifestThatFencedIt(t *testing.T) {
 			if err := checkFenceLocation(fenced, head); (err == nil) != (target == "original" && head.Number == 5) {
 				t.Errorf("manifest %d of %s gives the error %v", head.Number, target, err)
 			}
+		}
+	}
+}
+
+func TestOmittedHistorySettingKeepsItsValue(t *testing.T) {
+	_, s := newModel(t, 1, 3, 0, 3)
+	service := BackupService{Admin: s, OpenLocation: func(name string) (objectstore.Store, error) { return objectstoretest.New(name), nil }}
+	for _, step := range []struct {
+		location, expectedLocation string
+		retention                  *durationpb.Duration
+		expectedRetention          time.Duration
+	}{
+		{"/old", "/old", nil, DefaultLocalRetention},
+		{"", "/old", durationpb.New(0), 0},
+		{"/new", "/new", nil, 0},
+		{"", "/new", durationpb.New(time.Hour), time.Hour},
+	} {
+		response, err := service.SetHistory(t.Context(), &pollardv1.SetHistoryRequest{Settings: &pollardv1.HistorySettings{Location: step.location, LocalRetention: step.retention}})
+		requireNoError(t, err)
+		stored, err := service.GetBackupSettings(t.Context(), nil)
+		requireNoError(t, err)
+		expected := &pollardv1.HistorySettings{Location: step.expectedLocation, LocalRetention: durationpb.New(step.expectedRetention)}
+		if !proto.Equal(response.GetSettings(), expected) || !proto.Equal(stored.GetHistory(), expected) {
+			t.Errorf("the response has %v and the configuration %v, expected %v", response.GetSettings(), stored.GetHistory(), expected)
 		}
 	}
 }

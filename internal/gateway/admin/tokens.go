@@ -17,10 +17,11 @@ import (
 	"github.com/pollard-pay/pollard/internal/gateway/auth"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/rpc"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
-// maxRevokedTokenNames is the number of later revocations after which a repeated one reports an unknown token.
+// maxRevokedTokenNames is the number of later revocations after which a token is forgotten.
 const maxRevokedTokenNames = 256
 
 // maxPayerRanges keeps the check of an operation's payer at ten comparisons.
@@ -70,6 +71,10 @@ func (s *Service) CreateToken(ctx context.Context, request *pollardv1.CreateToke
 				return connect.Errorf(connect.CodeAlreadyExists, "secretHash is that of token %q", other.GetName())
 			}
 		}
+		// A paused node may run a creation that its caller has long since repeated on another node.
+		if slices.ContainsFunc(config.GetRevokedTokenDigests(), func(digest []byte) bool { return bytes.Equal(digest, digestToken(token)) }) {
+			return connect.Errorf(connect.CodeFailedPrecondition, "token %q with this secretHash is revoked: use a new secret", token.GetName())
+		}
 		if !caller.IsUnrestricted() && slices.Contains(config.GetCallerNames(), token.GetName()) {
 			return connect.Errorf(connect.CodePermissionDenied,
 				"operations are recorded under the revoked token %q, so only an admin token without payers or an expiry can reuse that name", token.GetName())
@@ -80,6 +85,12 @@ func (s *Service) CreateToken(ctx context.Context, request *pollardv1.CreateToke
 		return nil
 	})
 	return response, err
+}
+
+// digestToken identifies a token's name and secret. It is shorter than the token, so a revocation still shrinks the configuration.
+func digestToken(token *wire.TokenConfig) []byte {
+	digest := sha256.Sum256(slices.Concat(token.GetHash(), []byte(token.GetName())))
+	return digest[:16]
 }
 
 func (s *Service) parseToken(public *pollardv1.Token) (*wire.TokenConfig, error) {
@@ -155,6 +166,10 @@ func (s *Service) RevokeToken(ctx context.Context, request *pollardv1.RevokeToke
 		config.CallerNames = chain.ListCallerNames(config)
 		names := append(removeElement(config.GetRevokedTokenNames(), token.GetName()), token.GetName())
 		config.Tokens, config.RevokedTokenNames = removeElement(config.GetTokens(), token), names[max(len(names)-maxRevokedTokenNames, 0):]
+		if chain.GetActiveVersion(config) >= version.V4 {
+			digests := config.GetRevokedTokenDigests()
+			config.RevokedTokenDigests = append(digests[max(len(digests)+1-maxRevokedTokenNames, 0):], digestToken(token))
+		}
 		if isUnrestricted(token) && !slices.ContainsFunc(config.GetTokens(), isUnrestricted) {
 			return connect.Errorf(connect.CodeFailedPrecondition,
 				"token %q is the last with the admin scope and neither payers nor an expiry: create another first", request.GetName())

@@ -13,6 +13,7 @@ import (
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/gateway/auth"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 )
 
 func createReadToken(ctx context.Context, s *Service, name string, rateLimit uint64) error {
@@ -58,6 +59,7 @@ func TestTokenCannotCreateOneWithAHigherRateOrARevokedName(t *testing.T) {
 
 func TestRevocationDoesNotGrowTheConfiguration(t *testing.T) {
 	m, s := newModel(t, 1, 3, 0, 3)
+	m.view.Config.ActiveVersion = version.V4
 	prefix := strings.Repeat("a", 100)
 	for index := range 3 {
 		requireNoError(t, createReadToken(newAdminContext(t), s, fmt.Sprint(prefix, index), 0))
@@ -66,5 +68,22 @@ func TestRevocationDoesNotGrowTheConfiguration(t *testing.T) {
 	requireNoError(t, getError(s.RevokeToken(newAdminContext(t), &pollardv1.RevokeTokenRequest{Name: prefix + "0"})))
 	if size := proto.Size(m.view.Config); size > previousSize {
 		t.Errorf("the configuration has grown from %d to %d bytes", previousSize, size)
+	}
+}
+
+func TestLateCreationDoesNotRestoreARevokedToken(t *testing.T) {
+	m, s := newModel(t, 1, 3, 0, 3)
+	m.view.Config.ActiveVersion = version.V4
+	_, hash := GenerateSecret()
+	ctx, request := newAdminContext(t), &pollardv1.CreateTokenRequest{Token: &pollardv1.Token{Name: "shop", Scopes: []string{"read"}}, SecretHash: hash}
+	requireNoError(t, getError(s.CreateToken(ctx, request)))
+	for range maxRevokedTokenNames {
+		requireNoError(t, getError(s.RevokeToken(ctx, &pollardv1.RevokeTokenRequest{Name: "shop"})))
+		requireRevoked(t, getError(s.CreateToken(ctx, request)))
+		requireNoError(t, createReadToken(ctx, s, "shop", 0))
+	}
+	requireNoError(t, getError(s.RevokeToken(ctx, &pollardv1.RevokeTokenRequest{Name: "shop"})))
+	if count := len(m.view.Config.GetRevokedTokenDigests()); count != maxRevokedTokenNames {
+		t.Errorf("the configuration has %d digests, expected %d", count, maxRevokedTokenNames)
 	}
 }

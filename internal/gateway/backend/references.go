@@ -18,7 +18,7 @@ type ImportedReferences interface {
 
 var errReferencesNotLoaded = connect.NewError(connect.CodeFailedPrecondition,
 	"this node lacks the references of the imported accounts, so it cannot tell whether a reference is free: "+
-		"run 'pollard account load-references account-ids.csv' once")
+		"copy balances/references from another node's config directory and restart it or, if no node has that file, run 'pollard account load-references account-ids.csv' once")
 
 // CheckReferencesLoaded returns an error unless ReadBindings covers every imported reference.
 func (l *Ledger) CheckReferencesLoaded(ctx context.Context) error {
@@ -51,8 +51,17 @@ func (l *Ledger) NewReservation(text string, shard block.ShardID, account block.
 
 // ReadBindings returns what each of references names at height. From cluster version 4 on, that includes its other Unicode forms.
 func (l *Ledger) ReadBindings(ctx context.Context, height block.Height, references []string) ([]reference.Binding, error) {
+	return l.readBindings(ctx, height, references, l.Imported)
+}
+
+// ReadChainBindings is ReadBindings as a node without the table of imported references answers it.
+func (l *Ledger) ReadChainBindings(ctx context.Context, height block.Height, references []string) ([]reference.Binding, error) {
+	return l.readBindings(ctx, height, references, nil)
+}
+
+func (l *Ledger) readBindings(ctx context.Context, height block.Height, references []string, imported ImportedReferences) ([]reference.Binding, error) {
 	if !l.IsVersionActive(version.V4) {
-		return l.ReadExactBindings(ctx, height, references)
+		return l.readExactBindings(ctx, height, references, imported)
 	}
 	var forms []string
 	var indexes []int
@@ -61,7 +70,7 @@ func (l *Ledger) ReadBindings(ctx context.Context, height block.Height, referenc
 			forms, indexes = append(forms, form), append(indexes, index)
 		}
 	}
-	formBindings, err := l.ReadExactBindings(ctx, height, forms)
+	formBindings, err := l.readExactBindings(ctx, height, forms, imported)
 	if err != nil {
 		return nil, err
 	}
@@ -76,12 +85,16 @@ func (l *Ledger) ReadBindings(ctx context.Context, height block.Height, referenc
 
 // ReadExactBindings returns the import or the reservation at height whose key derives from the bytes of each of references.
 func (l *Ledger) ReadExactBindings(ctx context.Context, height block.Height, references []string) ([]reference.Binding, error) {
+	return l.readExactBindings(ctx, height, references, l.Imported)
+}
+
+func (l *Ledger) readExactBindings(ctx context.Context, height block.Height, references []string, imported ImportedReferences) ([]reference.Binding, error) {
 	bindings := make([]reference.Binding, len(references))
 	var keys []ShardKey
 	var indexes []int
 	for index, text := range references {
-		if l.Imported != nil {
-			account, err := l.Imported.FindAccount(text)
+		if imported != nil {
+			account, err := imported.FindAccount(text)
 			if err != nil {
 				return nil, connect.Errorf(connect.CodeUnavailable, "this node cannot read the imported references: %v", err)
 			}

@@ -51,7 +51,7 @@ func (s *Service) LoadReferences(ctx context.Context, request *pollardv1.LoadRef
 		references[index] = element.GetReference()
 		requests[index] = reservation{s.ledger.NewReservation(references[index], account.Shard(shardCount), account)}
 	}
-	free, err := s.listUnreserved(ctx, height, requests)
+	free, err := s.listUnrecorded(ctx, height, request.GetReferences(), requests)
 	if err == nil && (len(free) > 0 || request.GetComplete()) {
 		err = s.ledger.CheckWritable()
 	}
@@ -66,6 +66,9 @@ func (s *Service) LoadReferences(ctx context.Context, request *pollardv1.LoadRef
 	if err == nil {
 		ids, height, err = s.ledger.FindAccounts(ctx, references)
 	}
+	if err == nil && s.ledger.Imported != nil {
+		err = s.checkChainBindings(ctx, height, references, ids)
+	}
 	if err != nil {
 		// Most other codes would tell the caller that the call had no effect.
 		return nil, connect.Errorf(connect.CodeUnavailable, "some references may have been loaded, so repeat the call: %v", err)
@@ -73,19 +76,35 @@ func (s *Service) LoadReferences(ctx context.Context, request *pollardv1.LoadRef
 	return &pollardv1.LoadReferencesResponse{Ids: ids, Height: new(uint64(height))}, nil
 }
 
-// listUnreserved returns those of requests whose references are free at height.
-func (s *Service) listUnreserved(ctx context.Context, height block.Height, requests []reservation) (free []reservation, err error) {
-	references := make([]string, len(requests))
-	for index := range requests {
-		references[index] = requests[index].operation.Reference
+// listUnrecorded returns those of requests that the chain lacks at height, unless the import gives their references to other accounts.
+// requests[i] is the reservation of elements[i]. The table of one node is no record, since another node may lack it.
+func (s *Service) listUnrecorded(ctx context.Context, height block.Height, elements []*pollardv1.AccountReference, requests []reservation) (free []reservation, err error) {
+	references := make([]string, len(elements))
+	for index, element := range elements {
+		references[index] = element.GetReference()
 	}
-	bindings, err := s.ledger.ReadBindings(ctx, height, references)
+	recorded, err := s.ledger.ReadChainBindings(ctx, height, references)
+	bindings := recorded
+	if err == nil && s.ledger.Imported != nil {
+		bindings, err = s.ledger.ReadBindings(ctx, height, references)
+	}
 	for index, binding := range bindings {
-		if !binding.IsReserved {
+		if !recorded[index].IsReserved && (!binding.IsReserved || uint64(binding.Account) == elements[index].GetAccount()) {
 			free = append(free, requests[index])
 		}
 	}
 	return free, err
+}
+
+// checkChainBindings returns an error if a node without the table of imported references would find other accounts than ids.
+func (s *Service) checkChainBindings(ctx context.Context, height block.Height, references []string, ids []uint64) error {
+	bindings, err := s.ledger.ReadChainBindings(ctx, height, references)
+	for index, binding := range bindings {
+		if binding.Account != 0 && uint64(binding.Account) != ids[index] {
+			return fmt.Errorf("reference %q names account %d in the import, but account %d on the chain", references[index], ids[index], binding.Account)
+		}
+	}
+	return err
 }
 
 // requireReserved submits requests, and returns an error unless each reference is reserved then, by any call.

@@ -228,8 +228,10 @@ type Config struct {
 	CallerNames []string `protobuf:"bytes,41,rep,name=caller_names,json=callerNames,proto3" json:"caller_names,omitempty"`
 	// The public keys of revoked provers that have been replaced. Set only from cluster version 4 on.
 	RevokedProverKeys [][]byte `protobuf:"bytes,50,rep,name=revoked_prover_keys,json=revokedProverKeys,proto3" json:"revoked_prover_keys,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Digests of the name and hash of the most recently revoked tokens, oldest first. Set only from cluster version 4 on.
+	RevokedTokenDigests [][]byte `protobuf:"bytes,51,rep,name=revoked_token_digests,json=revokedTokenDigests,proto3" json:"revoked_token_digests,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Config) Reset() {
@@ -398,6 +400,13 @@ func (x *Config) GetCallerNames() []string {
 func (x *Config) GetRevokedProverKeys() [][]byte {
 	if x != nil {
 		return x.RevokedProverKeys
+	}
+	return nil
+}
+
+func (x *Config) GetRevokedTokenDigests() [][]byte {
+	if x != nil {
+		return x.RevokedTokenDigests
 	}
 	return nil
 }
@@ -1338,7 +1347,7 @@ const file_chain_proto_rawDesc = "" +
 	"\vtotal_money\x18\x02 \x01(\x04R\n" +
 	"totalMoney\x12\x1d\n" +
 	"\n" +
-	"state_root\x18\x03 \x01(\fR\tstateRoot\"\xd5\b\n" +
+	"state_root\x18\x03 \x01(\fR\tstateRoot\"\x89\t\n" +
 	"\x06Config\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x127\n" +
 	"\borderers\x18\x02 \x03(\v2\x1b.pollard.wire.OrdererConfigR\borderers\x12.\n" +
@@ -1362,7 +1371,8 @@ const file_chain_proto_rawDesc = "" +
 	"\x12shard_leader_zones\x18\x15 \x03(\v2*.pollard.wire.Config.ShardLeaderZonesEntryR\x10shardLeaderZones\x12%\n" +
 	"\x0eactive_version\x18( \x01(\rR\ractiveVersion\x12!\n" +
 	"\fcaller_names\x18) \x03(\tR\vcallerNames\x12.\n" +
-	"\x13revoked_prover_keys\x182 \x03(\fR\x11revokedProverKeys\x1aC\n" +
+	"\x13revoked_prover_keys\x182 \x03(\fR\x11revokedProverKeys\x122\n" +
+	"\x15revoked_token_digests\x183 \x03(\fR\x13revokedTokenDigests\x1aC\n" +
 	"\x15ShardLeaderZonesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x84\x01\n" +
