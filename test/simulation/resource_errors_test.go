@@ -65,3 +65,40 @@ func TestCopyOfAStoreOutlastsALackOfFileDescriptors(t *testing.T) {
 		t.Errorf("hasFailed is %t and the failure is %v, expected true and none", hasFailed, s.failure)
 	}
 }
+
+func TestNodeSurvivesAListErrorAtStartup(t *testing.T) {
+	s := startScenario(t)
+	follower := s.nodes[1]
+	s.crash(follower)()
+	follower.disk.ListError = syscall.EIO
+	s.runUntil(time.Second, follower.isRunning)
+	process := follower.process
+	if s.runUntil(5*time.Second, process.IsStopped); process.Err() != nil {
+		t.Fatal(process.Err())
+	}
+	follower.disk.ListError = nil
+	s.requireRecovery()
+}
+
+func TestNodeSurvivesAStoreWriteWithoutFileDescriptors(t *testing.T) {
+	s := startScenario(t, func(p *parameters) { p.shardTuning.Store.SegmentBytes = 2000 })
+	follower := s.nodes[1]
+	process, hasFailed := follower.process, false
+	follower.disk.BeforeWrite = func(operation errorfs.Op) error {
+		if hasFailed || operation.Kind != errorfs.OpCreate || !strings.Contains(operation.Path, "shard-") {
+			return nil
+		}
+		hasFailed = true
+		return syscall.EMFILE
+	}
+	for transferCount := 0; !hasFailed; transferCount++ {
+		if transferCount == 100 {
+			t.Fatalf("%s has created no store file in %d transfers", follower.name, transferCount)
+		}
+		s.requireTransfer(2, 4, receipt.StatusFinal, receipt.RefusalNone)
+	}
+	if s.runFor(time.Second); process.Err() != nil {
+		t.Fatal(process.Err())
+	}
+	s.requireRecovery()
+}

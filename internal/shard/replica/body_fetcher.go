@@ -20,6 +20,8 @@ type bodyFetcher struct {
 	// The body of firstNumber has been requested since firstTick.
 	firstNumber block.Number
 	firstTick   int
+	// attemptCount is the number of a rebuild's requests for it.
+	attemptCount int
 	// requestCount is the number of the open request's probes.
 	requestCount uint64
 	// progressTick is the time of the request or of the last body.
@@ -27,13 +29,15 @@ type bodyFetcher struct {
 	timer                   detector.ProgressTimer
 }
 
-func (f *bodyFetcher) sendRequest(env *environment, first block.Number, hashes []block.Hash) {
+func (f *bodyFetcher) sendRequest(env *environment, first block.Number, hashes []block.Hash, isRebuilding bool) {
 	if first != f.firstNumber {
-		f.firstNumber, f.firstTick = first, env.ticks
+		f.firstNumber, f.firstTick, f.attemptCount = first, env.ticks, 0
 	}
-	// A peer that has not committed the block may still have saved its body.
-	sources := env.listSources(func(status *wire.ReplicaStatus) bool { return status.GetNumber() >= uint64(first) })
-	if len(sources) == 0 {
+	var sources []string
+	if isRebuilding {
+		sources = f.selectSalvageSource(env)
+	} else if sources = env.listSources(func(status *wire.ReplicaStatus) bool { return status.GetNumber() >= uint64(first) }); len(sources) == 0 {
+		// A peer that has not committed the block may still have saved its body.
 		sources = env.listSources(func(status *wire.ReplicaStatus) bool { return status.GetStoreId() != 0 })
 	}
 	if len(sources) == 0 {
@@ -51,6 +55,18 @@ func (f *bodyFetcher) sendRequest(env *environment, first block.Number, hashes [
 	env.Network.Send(f.source, request)
 }
 
+// selectSalvageSource asks this replica's own damaged log first, and then each connected peer in turn, damaged or not.
+func (f *bodyFetcher) selectSalvageSource(env *environment) []string {
+	names := []string{env.Name}
+	for _, member := range env.listPeers() {
+		if member.IsConnected {
+			names = append(names, member.Name)
+		}
+	}
+	f.attemptCount++
+	return names[(f.attemptCount-1)%len(names):]
+}
+
 // pollRequest reports whether the body of number may be on its way, and sends a probe if it is late.
 func (f *bodyFetcher) pollRequest(env *environment, number block.Number) bool {
 	probeTicks := env.getTimeoutTicks(resendTicks, 1)
@@ -58,7 +74,7 @@ func (f *bodyFetcher) pollRequest(env *environment, number block.Number) bool {
 		return number <= f.lastNumber
 	}
 	// Payments wait for a new leader, so it tries another source at once.
-	isConnected := slices.ContainsFunc(env.listPeers(), func(member peers.Member) bool { return member.Name == f.source && member.IsConnected })
+	isConnected := f.source == env.Name || slices.ContainsFunc(env.listPeers(), func(member peers.Member) bool { return member.Name == f.source && member.IsConnected })
 	if !isConnected || env.getStatus().Leader == env.Name && env.getStatus().Incarnation == env.Incarnation {
 		return false
 	}

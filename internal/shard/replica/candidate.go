@@ -105,11 +105,14 @@ func (c *candidate) runElection(step func(*election.Input) election.Decision) el
 }
 
 func (c *candidate) newStatus() *wire.ReplicaStatus {
-	env := c.env
+	env, storeID, tipNumber := c.env, c.storage.id, c.storage.tip.Header.Number
+	if c.storage.isRebuilding {
+		storeID, tipNumber = 0, 0
+	}
 	return &wire.ReplicaStatus{
-		Shard: uint32(env.Shard), StoreId: c.storage.id, Epoch: uint64(env.getStatus().Epoch), Number: uint64(c.storage.tip.Header.Number),
+		Shard: uint32(env.Shard), StoreId: storeID, Epoch: uint64(env.getStatus().Epoch), Number: uint64(tipNumber),
 		Leading: c.tenure.isLeading(), Successor: c.tenure.successor, RefusedHash: c.tenure.refusal.hash, Warm: c.standby.isWarm(),
-		Eligible:      c.storage.store != nil && !c.repairer.isCopying() && c.storage.countMissingBlocks() <= maxEligibleLag && !c.tenure.isHalted(),
+		Eligible:      c.storage.isInService() && !c.repairer.isCopying() && c.storage.countMissingBlocks() <= maxEligibleLag && !c.tenure.isHalted(),
 		AvoidsLeading: env.condition.Stopping || env.condition.DiskLow || chain.FindNode(env.view.Config, env.Name).GetDraining() || c.tenure.hasStalledRecently(),
 		LacksProver:   env.proverOutageTicks >= proverOutageTicks, DiskLow: env.condition.DiskLow,
 	}

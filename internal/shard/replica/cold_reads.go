@@ -132,7 +132,7 @@ func (t *tenure) startColdInputRead(current *term, single *leader.Read) {
 
 // ExportSnapshot is store.ExportSnapshot, for a snapshot that includes block minNumber.
 func (r *Replica) ExportSnapshot(minNumber block.Number, previous *wire.ShardSnapshot, done func(*wire.ShardSnapshot, error)) {
-	if r.storage.store == nil || r.storage.tip.Header.Number < minNumber {
+	if !r.storage.isInService() || r.storage.tip.Header.Number < minNumber {
 		done(nil, fmt.Errorf("%s does not have block %d of shard %d", r.env.Name, minNumber, r.env.Shard))
 	} else {
 		r.storage.store.ExportSnapshot(previous, done)

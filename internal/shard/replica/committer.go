@@ -76,7 +76,7 @@ func (c *committer) advance() {
 		}
 		return
 	}
-	if c.storage.store != nil && c.storage.tip.Header.Number == c.env.getStatus().Number {
+	if c.storage.isInService() && c.storage.tip.Header.Number == c.env.getStatus().Number {
 		c.publishAppliedState()
 	}
 }
@@ -177,7 +177,7 @@ func (c *committer) fetchBodies() {
 	if c.storage.isSaving(first.BodyHash) || c.bodies.pollRequest(c.env, first.Number) || c.maybeReadExpiredBlocks() || c.repairer.maybeStart() {
 		return
 	}
-	c.bodies.sendRequest(c.env, first.Number, c.listHashes(false))
+	c.bodies.sendRequest(c.env, first.Number, c.listHashes(false), c.storage.isRebuilding)
 	c.readLocationIfNoSource()
 }
 
@@ -196,7 +196,7 @@ func (c *committer) handleBlockBody(from string, message *wire.BlockBody) {
 	}
 	// A replica that is about to replace its store takes no responsibility for later bodies than it has. Its copy waits
 	// until those are ordered, which may need its acknowledgement of them and of their predecessors.
-	if message.GetRequiresAcknowledgement() && c.repairer.prefersCopy() && !c.repairer.hasBodyAbove(number-1) {
+	if message.GetRequiresAcknowledgement() && (c.storage.isRebuilding || c.repairer.prefersCopy() && !c.repairer.hasBodyAbove(number-1)) {
 		return
 	}
 	if index := number - tipNumber - 1; index < block.Number(len(c.entries)) {

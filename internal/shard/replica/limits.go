@@ -26,6 +26,8 @@ const (
 	stallPenaltyTicks = 300
 	// reopenTicks is the wait for a peer's copy after a read error, before the store is opened again.
 	reopenTicks = 20
+	// readErrorRebuildTicks is how long those attempts fail before the store is rebuilt.
+	readErrorRebuildTicks = 300
 	// copyRetryTicks is the wait after a copy of a store has found too little disk space.
 	copyRetryTicks = 30
 	// successionTicks limits a stopping node's wait for its successor's claim.

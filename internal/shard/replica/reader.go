@@ -84,7 +84,7 @@ func (r *reader) startRead(request *readRequest, class workpool.Class, timeout t
 	if request.isCancelled {
 		return
 	}
-	if r.storage.store == nil {
+	if !r.storage.isInService() {
 		done(fmt.Errorf("%s has no open store of shard %d", r.env.Name, r.env.Shard))
 		return
 	}
@@ -111,7 +111,7 @@ func (r *reader) waitForHeight(request *readRequest, height block.Height, done f
 	case request.isCancelled:
 	case r.hasApplied(height):
 		done(nil)
-	case r.storage.store == nil || r.storage.countMissingBlocks() > maxBodiesPerRequest || len(r.waiters) >= maxHeightWaiters:
+	case !r.storage.isInService() || r.storage.countMissingBlocks() > maxBodiesPerRequest || len(r.waiters) >= maxHeightWaiters:
 		done(r.newHeightError(height))
 	default:
 		r.waiters = append(r.waiters, heightWaiter{request: request, height: height, startTick: r.env.ticks, done: done})

@@ -76,7 +76,7 @@ func (r *repairer) recordLocationResult(err error) {
 // isCoveredBy reports whether a copy that ends at tipNumber makes the whole store redundant. The store may hold a body
 // that counts towards a majority, and that the copy's source lacks.
 func (r *repairer) isCoveredBy(tipNumber block.Number) bool {
-	if r.storage.store == nil {
+	if !r.storage.isInService() {
 		return tipNumber >= r.storage.damageNumber
 	}
 	return tipNumber > r.storage.tip.Header.Number && !r.hasBodyAbove(tipNumber)
@@ -98,7 +98,8 @@ func (r *repairer) listCopySources() []string {
 
 // maybeStart reports whether it has started a copy, or waits for the node's other copies.
 func (r *repairer) maybeStart() bool {
-	if r.isCopying() || r.storage.isChanging || r.env.ticks < r.retryTick || disk.IsResourceError(r.storage.damage) || r.storage.store != nil && !r.prefersCopy() {
+	if r.isCopying() || r.storage.isChanging || r.storage.isRebuilding || r.env.ticks < r.retryTick ||
+		disk.IsResourceError(r.storage.damage) || r.storage.store != nil && !r.prefersCopy() {
 		return false
 	}
 	candidates := r.listCopySources()
@@ -174,7 +175,7 @@ func (r *repairer) handleChunk(chunk *wire.StoreChunk) {
 		}
 		err = current.installer.Append(chunk.GetFileName(), chunk.GetData())
 	}, func() {
-		if err != nil && !disk.IsResourceError(err) {
+		if err != nil && !disk.IsResourceError(err) && !errors.Is(err, store.ErrCorrupt) {
 			env.Loop.Fail(fmt.Errorf("write the copy of shard %d: %w", env.Shard, err))
 			return
 		}
@@ -202,7 +203,7 @@ func (r *repairer) handleChunk(chunk *wire.StoreChunk) {
 			clear(r.failureCounts)
 			r.timer.Reset()
 			r.current, r.isFresh, r.copyTicks, r.locationTick = nil, true, env.ticks-current.startTick, env.ticks
-			r.storage.close(func() { r.storage.open(current.installer.Finish) })
+			r.storage.close(func() { r.storage.install(current.installer) })
 		}
 	})
 }

@@ -87,6 +87,7 @@ type Replica struct {
 	cache     *blockCache
 	committer *committer
 	repairer  *repairer
+	rebuilder *rebuilder
 	supplier  *supplier
 	reader    *reader
 	standby   *standby
@@ -105,6 +106,7 @@ func NewReplica(options Options, snapshot *chain.Snapshot) *Replica {
 	r.storage = &storage{env: r.env, onOpen: r.handleStoreOpen, onClose: r.handleStoreClose}
 	r.cache = &blockCache{env: r.env, storage: r.storage}
 	r.repairer = &repairer{env: r.env, storage: r.storage, failureCounts: make(map[string]int)}
+	r.rebuilder = &rebuilder{env: r.env, storage: r.storage, repairer: r.repairer}
 	r.supplier = newSupplier(r.env, r.storage, r.cache)
 	r.standby = &standby{env: r.env, storage: r.storage}
 	r.tenure = &tenure{env: r.env, storage: r.storage, cache: r.cache, standby: r.standby}
@@ -258,7 +260,7 @@ func (r *Replica) tick() bool {
 	r.storage.tick()
 	r.candidate.tick()
 	r.committer.advance()
-	if r.storage.store == nil && !r.repairer.isCopying() && !r.repairer.maybeStart() {
+	if !r.rebuilder.tick() && r.storage.store == nil && !r.repairer.isCopying() && !r.repairer.maybeStart() {
 		r.storage.maybeReopen()
 	}
 	r.reader.failWaiters(func(waiter heightWaiter) bool { return r.env.ticks-waiter.startTick > waitTicks })

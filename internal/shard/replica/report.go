@@ -59,6 +59,9 @@ func (r *Replica) describeProblem(summary leader.Summary) string {
 	switch {
 	case disk.IsResourceError(r.storage.damage):
 		return fmt.Sprintf("the store is closed, because the process lacks file descriptors or memory: %v", r.storage.damage)
+	case r.storage.isRebuilding:
+		return fmt.Sprintf("the store is damaged and needs a peer's copy, or a rebuild, which is at block %d of %d: %v",
+			r.storage.tip.Header.Number, r.storage.damageNumber, r.storage.damage)
 	case r.storage.damage != nil:
 		return fmt.Sprintf("the store is damaged and needs a peer's copy: %v", r.storage.damage)
 	case r.tenure.isHalted():

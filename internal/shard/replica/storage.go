@@ -35,10 +35,14 @@ type storage struct {
 	// isChanging is set while work off the loop changes the directory.
 	isChanging bool
 	// damage is the reason why the store was closed, until it is open again. damageNumber is the shard's
-	// ordered tip at that time, damageTick.
-	damage       error
-	damageNumber block.Number
-	damageTick   int
+	// ordered tip at that time, damageTick. A failed opening renews these, but not firstDamageTick.
+	damage                      error
+	damageNumber                block.Number
+	damageTick, firstDamageTick int
+	// salvager reads the closed store's log while damage is set.
+	salvager *store.Salvager
+	// isRebuilding means that store is the incomplete replacement of the damaged one.
+	isRebuilding bool
 
 	saves        []pendingSave
 	saveLatency  detector.Latency
@@ -52,10 +56,26 @@ type pendingSave struct {
 }
 
 // open runs prepare and then opens the store, both off the loop.
-func (s *storage) open(prepare func() error) {
+func (s *storage) open(prepare func() error) { s.openDirectory(s.env.Directory, prepare) }
+
+// install replaces the closed store's directory, and opens it.
+func (s *storage) install(installer *store.Installer) {
+	s.salvager = nil
+	s.open(installer.Finish)
+}
+
+func (s *storage) openForRebuild(directory string) {
+	s.isRebuilding = true
+	s.openDirectory(directory, func() error { return nil })
+}
+
+// isInService reports whether the replica has an open store that counts for the shard.
+func (s *storage) isInService() bool { return s.store != nil && !s.isRebuilding }
+
+func (s *storage) openDirectory(directory string, prepare func() error) {
 	env, id := s.env, s.env.Loop.Random()|1
 	options := store.Options{
-		FS: env.FS, Directory: env.Directory, Loop: env.Loop, ChainID: env.view.ChainID, Shard: env.Shard,
+		FS: env.FS, Directory: directory, Loop: env.Loop, ChainID: env.view.ChainID, Shard: env.Shard,
 		ShardCount: len(env.view.Shards), LoadGenesis: env.LoadGenesis, Location: env.Location, Logger: env.Logger, Tuning: env.Tuning.Store,
 		OnError: func(err error) { s.handleError(id, err) },
 	}
@@ -69,14 +89,17 @@ func (s *storage) open(prepare func() error) {
 		}
 		if opened, err = store.Open(options); isReopening {
 			// The outage that closed the store may fail any step of Open. The next Open recovers from that as after a crash.
-			err = disk.WrapReadError(env.Directory, err)
+			err = disk.WrapReadError(directory, err)
 		}
 	}, func() {
 		if s.id, s.isChanging = id, false; err != nil {
 			s.handleError(id, err)
 			return
 		}
-		if s.store, s.tip, s.damage = opened, opened.Tip(), nil; !env.isClosed {
+		if !s.isRebuilding {
+			s.damage, s.salvager = nil, nil
+		}
+		if s.store, s.tip = opened, opened.Tip(); !env.isClosed {
 			s.onOpen()
 		}
 	})
@@ -87,7 +110,7 @@ func (s *storage) close(done func()) {
 	closing := s.store
 	s.store, s.id, s.tip, s.applied, s.saves, s.isChanging = nil, 0, block.Entry{}, query.View{}, nil, true
 	finish := func() {
-		s.isChanging = false
+		s.isChanging, s.isRebuilding = false, false
 		done()
 	}
 	if closing == nil {
@@ -103,6 +126,10 @@ func (s *storage) handleError(id uint64, err error) {
 	switch {
 	case id != s.id:
 		return
+	case s.isRebuilding:
+		s.env.Logger.Error("closing the store that was being rebuilt", "error", err)
+		s.close(func() {})
+		return
 	case errors.Is(err, store.ErrCorrupt):
 		s.env.Metrics.damagedStores.Inc()
 		s.env.Logger.Error("replica is damaged and will be copied from a peer", "error", err)
@@ -111,8 +138,15 @@ func (s *storage) handleError(id uint64, err error) {
 	default:
 		s.env.Loop.Fail(fmt.Errorf("store of shard %d: %w", s.env.Shard, err))
 	}
+	if s.damage == nil {
+		s.firstDamageTick = s.env.ticks
+	}
 	s.damage, s.damageNumber, s.damageTick = err, s.env.getStatus().Number, s.env.ticks
-	s.close(func() {})
+	s.close(func() {
+		if env := s.env; s.salvager == nil {
+			s.salvager = store.NewSalvager(store.Options{FS: env.FS, Directory: env.Directory, ChainID: env.view.ChainID, Shard: env.Shard})
+		}
+	})
 }
 
 // maybeReopen opens a store again that an I/O error or a lack of resources has closed. The error may have passed, and

@@ -42,8 +42,13 @@ func newSupplier(env *environment, storage *storage, cache *blockCache) *supplie
 	}
 }
 
+// bodySource is a store.Store or a store.Salvager.
+type bodySource interface {
+	ReadBody(block.Number, block.Hash) ([]byte, error)
+}
+
 // readBodies blocks. With an error, it returns the bodies before the one that failed.
-func readBodies(source *store.Store, first block.Number, hashes []block.Hash) (bodies [][]byte, _ error) {
+func readBodies(source bodySource, first block.Number, hashes []block.Hash) (bodies [][]byte, _ error) {
 	for index, hash := range hashes {
 		body, err := source.ReadBody(first+block.Number(index), hash)
 		if err != nil {
@@ -76,16 +81,16 @@ func decodeHashes(encoded [][]byte) []block.Hash {
 }
 
 func (s *supplier) handleBodyRequest(from string, request *wire.BodyRequest) {
-	if s.storage.store == nil || s.isReadingFor[from] || len(request.GetHashes()) > maxBodiesPerRequest {
+	if s.isReadingFor[from] || len(request.GetHashes()) > maxBodiesPerRequest {
 		return
 	}
 	var bodies [][]byte
 	var err error
-	// A new leader may be waiting for these bodies.
-	s.isReadingFor[from] = nil != s.storage.startRead(workpool.ClassPoint, "peer "+from, historyReadTimeout, func(source *store.Store) error {
+	read := func(source bodySource) error {
 		bodies, err = readBodies(source, block.Number(request.GetFirstNumber()), decodeHashes(request.GetHashes()))
 		return ignoreAbsence(err)
-	}, func(error) {
+	}
+	send := func() {
 		delete(s.isReadingFor, from)
 		for _, body := range bodies {
 			s.env.Network.SendBulk(from, &wire.BlockBody{Shard: uint32(s.env.Shard), Body: body})
@@ -93,7 +98,15 @@ func (s *supplier) handleBodyRequest(from string, request *wire.BodyRequest) {
 		if isDeleted(err) {
 			s.env.Network.Send(from, &wire.BodyArchived{Shard: uint32(s.env.Shard), Number: request.GetFirstNumber() + uint64(len(bodies))})
 		}
-	})
+	}
+	if salvager := s.storage.salvager; salvager != nil {
+		s.isReadingFor[from] = true
+		s.env.Loop.Go(func() { _ = read(salvager) }, send) // The requester retries after an error.
+	} else if s.storage.store != nil {
+		// A new leader may be waiting for these bodies.
+		s.isReadingFor[from] = nil != s.storage.startRead(workpool.ClassPoint, "peer "+from, historyReadTimeout,
+			func(source *store.Store) error { return read(source) }, func(error) { send() })
+	}
 }
 
 func (s *supplier) handleBodyProbe(from string, probe *wire.BodyProbe) {
@@ -113,7 +126,7 @@ func (s *supplier) handleChunkRequest(from string, request *wire.StoreChunkReque
 		s.sendChunk(from, current, request)
 		return
 	}
-	if s.storage.store == nil || request.GetFileIndex() != 0 || request.GetOffset() != 0 {
+	if !s.storage.isInService() || request.GetFileIndex() != 0 || request.GetOffset() != 0 {
 		return
 	}
 	current, storeID := &upload{id: s.env.Loop.Random()}, s.storage.id

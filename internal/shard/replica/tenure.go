@@ -111,7 +111,7 @@ func (t *tenure) resign() {
 // load takes the next step towards a running leader.
 func (t *tenure) load() {
 	current, status := t.current, t.env.getStatus()
-	if current == nil || current.leader != nil || current.isStarting {
+	if current == nil || current.leader != nil || current.isStarting || t.storage.isRebuilding {
 		return
 	}
 	t.standby.start(true)

@@ -40,6 +40,9 @@ func NewInstaller(fs vfs.FS, directory string) (*Installer, error) {
 	return installer, disk.CreateDirectory(fs, installer.staging)
 }
 
+// GetDirectory returns the copy's directory. Instead of calling Append, the caller may open, fill and close a store there.
+func (i *Installer) GetDirectory() string { return i.staging }
+
 // Append adds data, which may be empty, to the file name. Each file must be complete before the next starts.
 func (i *Installer) Append(name string, data []byte) error {
 	if i.file == nil || name != i.fileName {
@@ -92,6 +95,12 @@ func (i *Installer) Finish() error {
 	if err != nil {
 		return fmt.Errorf("verify file set in %s: %w", i.staging, err)
 	}
+	// An error may have interrupted the installation of an earlier copy.
+	if _, err := i.fs.Stat(i.directory + completeSuffix); err == nil {
+		if err := completeInstallation(i.fs, i.directory); err != nil {
+			return err
+		}
+	}
 	if err := disk.Rename(i.fs, i.staging, i.directory+completeSuffix); err != nil {
 		return err
 	}
@@ -127,7 +136,7 @@ func completeInstallation(fs vfs.FS, directory string) error {
 	if _, err := fs.Stat(directory + completeSuffix); errors.Is(err, os.ErrNotExist) {
 		return errors.Join(removeDirectory(fs, directory+stagingSuffix), removeDirectory(fs, directory+removedSuffix))
 	} else if err != nil {
-		return err
+		return disk.WrapReadError(directory+completeSuffix, err)
 	}
 	// The process that renamed the copy may have stopped before it synced the parent.
 	if err := disk.SyncDirectory(fs, fs.PathDir(directory)); err != nil {
@@ -158,6 +167,7 @@ func removeAtomically(fs vfs.FS, directory string) error {
 	return removeDirectory(fs, removed)
 }
 
+// removeDirectory reports an I/O error as a read's, since it lists the directory, and can be repeated.
 func removeDirectory(fs vfs.FS, directory string) error {
-	return disk.RemoveDirectory(fs, directory, fileNamePattern)
+	return disk.WrapReadError(directory, disk.RemoveDirectory(fs, directory, fileNamePattern))
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"runtime"
 
+	"github.com/pollard-pay/pollard/internal/platform/disk"
 	"github.com/pollard-pay/pollard/internal/shard/store/index"
 )
 
@@ -83,7 +84,7 @@ func (g *jobGroup) reportError(err error) {
 	g.cancel()
 	switch {
 	case errors.Is(err, context.Canceled):
-	case !errors.Is(err, ErrCorrupt) || g.options.OnError == nil:
+	case !errors.Is(err, ErrCorrupt) && !disk.IsResourceError(err) || g.options.OnError == nil:
 		g.options.Loop.Fail(fmt.Errorf("store of shard %d: %w", g.options.Shard, err))
 	case !wasStopped:
 		g.options.OnError(err)

@@ -55,7 +55,7 @@ func (s *Store) loadManifest() error {
 	}
 	names, err := fs.List(directory)
 	if err != nil {
-		return err
+		return disk.WrapReadError(directory, err)
 	}
 	names = slices.DeleteFunc(names, func(name string) bool { return !fileNamePattern.MatchString(name) })
 	slices.Sort(names)
@@ -83,7 +83,7 @@ func (s *Store) createManifest(empty manifest, names []string) error {
 	for _, name := range names {
 		info, err := s.options.FS.Stat(s.catalog.getPath(name))
 		if err != nil {
-			return err
+			return disk.WrapReadError(s.catalog.getPath(name), err)
 		}
 		if info.Size() > 0 && name != temporaryManifestName {
 			return disk.NewCorruptionError("the directory has %s but no %s", name, manifestName)

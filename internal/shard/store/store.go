@@ -49,8 +49,8 @@ type Options struct {
 	LoadGenesis func() (*state.State, error)
 	// Location is required once the store has exported or installed a snapshot, or the chain has a cold height.
 	Location Location
-	// OnError is called on the loop, at most once, when background work finds damage. The owner then closes
-	// the store. Any other background error, or damage with a nil OnError, goes to Loop.Fail.
+	// OnError is called on the loop, at most once, when background work finds damage or lacks file descriptors or
+	// memory. The owner then closes the store. Any other background error, or any with a nil OnError, goes to Loop.Fail.
 	OnError func(error)
 	Logger  *slog.Logger
 	Tuning  Tuning
@@ -145,6 +145,9 @@ func (s *Store) Tip() block.Entry {
 	defer s.mutex.RUnlock()
 	return s.tip
 }
+
+// IsLogDurable reports whether all bodies and commits are synced. After Close, only a failed write makes it false.
+func (s *Store) IsLogDurable() bool { return s.log.open.data == nil && s.log.writing.data == nil }
 
 // Close makes all commits durable, stops background work and then calls done on the loop. Nothing changes
 // the directory after that.
