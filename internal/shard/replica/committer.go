@@ -56,7 +56,7 @@ func (c *committer) queueEntry(entry *block.Entry) {
 
 // advance commits the ordered blocks whose bodies are saved, and requests what is missing.
 func (c *committer) advance() {
-	for c.storage.store != nil && !c.repairer.isCopying() && c.work < maxCommitWork && c.storage.countMissingBlocks() > 0 {
+	for c.storage.store != nil && !c.repairer.suspendsCommits() && c.work < maxCommitWork && c.storage.countMissingBlocks() > 0 {
 		switch {
 		case len(c.entries) == 0:
 			c.fetchEntries()
@@ -174,7 +174,8 @@ func (c *committer) readBodies() {
 
 func (c *committer) fetchBodies() {
 	first := &c.entries[0].Header
-	if c.storage.isSaving(first.BodyHash) || c.bodies.pollRequest(c.env, first.Number) || c.maybeReadExpiredBlocks() || c.repairer.maybeStart() {
+	if c.storage.isSaving(first.BodyHash) || c.bodies.pollRequest(c.env, first.Number) || c.maybeReadExpiredBlocks() ||
+		c.repairer.maybeStart() && !c.repairer.shouldReplayDuringCopy() {
 		return
 	}
 	c.bodies.sendRequest(c.env, first.Number, c.listHashes(false), c.storage.isRebuilding)
@@ -182,7 +183,7 @@ func (c *committer) fetchBodies() {
 }
 
 func (c *committer) handleBlockBody(from string, message *wire.BlockBody) {
-	if c.storage.store == nil || c.repairer.isCopying() {
+	if c.storage.store == nil || c.repairer.suspendsCommits() || c.repairer.isCopying() && message.GetRequiresAcknowledgement() {
 		return
 	}
 	received, err := decodeBlockBody(c.env.Shard, message)

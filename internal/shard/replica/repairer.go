@@ -10,11 +10,12 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/detector"
 	"github.com/pollard-pay/pollard/internal/platform/disk"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/shard/peers"
 	"github.com/pollard-pay/pollard/internal/shard/store"
 )
 
-// repairer replaces a store that is damaged, empty or far behind with a copy of a peer's. The old store neither saves
-// nor commits meanwhile, and is replaced only when the copy is complete.
+// repairer replaces a store that is damaged, empty or far behind with a copy of a peer's. The old store acknowledges no
+// body meanwhile, and is replaced only when the copy is complete.
 type repairer struct {
 	env     *environment
 	storage *storage
@@ -52,6 +53,16 @@ type chunkCursor struct {
 }
 
 func (r *repairer) isCopying() bool { return r.current != nil }
+
+// shouldReplayDuringCopy reports whether the old store catches up beside its copy, because the shard has no majority without
+// it. Whichever ends first is kept: on a link with a long round trip, bodies arrive far faster than chunks.
+func (r *repairer) shouldReplayDuringCopy() bool {
+	return r.archivedNumber <= r.storage.tip.Header.Number &&
+		!r.env.hasMajority(func(member *peers.Member) bool { return member.IsConnected && member.Status.GetEligible() })
+}
+
+// suspendsCommits reports whether a copy keeps the old store from saving and committing.
+func (r *repairer) suspendsCommits() bool { return r.isCopying() && !r.shouldReplayDuringCopy() }
 
 // prefersCopy reports whether replaying bodies is impossible, or slower than copying everything. The blocks that were
 // ordered during a copy are replayed, since each further copy would end as far behind.
@@ -189,6 +200,10 @@ func (r *repairer) handleChunk(chunk *wire.StoreChunk) {
 		case spaceErr != nil || err != nil:
 			env.Logger.Error("postponed the copy of a peer's store", "error", errors.Join(spaceErr, err))
 			r.retryTick = env.ticks + copyRetryTicks
+			r.abort(false)
+		case r.storage.store != nil && !r.isCoveredBy(block.Number(chunk.GetTipNumber())):
+			env.Logger.Info("the replay has overtaken the copy of a peer's store", "number", r.storage.tip.Header.Number)
+			r.isFresh, r.copyTicks, r.locationTick = true, env.ticks-current.startTick, env.ticks
 			r.abort(false)
 		case cursor.fileIndex < chunk.GetFileCount() || r.storage.isChanging:
 			// If the old store turned out to be damaged and is still closing, this request times out and the copy restarts.
