@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -56,8 +57,7 @@ func TestNodeWithoutALinkToTheLeaderFindsAPendingTransfer(t *testing.T) {
 		}
 		return nil
 	}
-	knownbug.ExpectFailure(t, "the status is unknown", checkPending(disconnected))
-	if err := checkPending(connected); err != nil {
+	if err := errors.Join(checkPending(disconnected), checkPending(connected)); err != nil {
 		t.Error(err)
 	}
 }

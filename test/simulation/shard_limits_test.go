@@ -37,8 +37,7 @@ func TestCreditsDoNotFillLowDisks(t *testing.T) {
 // The damaged store may hold the only other copy of a block, which an operator could still extract.
 func TestDamagedStoreIsNotReplacedByAnOlderOne(t *testing.T) {
 	s := startScenario(t)
-	s.requireTransfer(2, 4, receipt.StatusFinal, receipt.RefusalNone)
-	s.runFor(time.Second)
+	s.payWithReferences(1)
 	restartIntact, restartOthers := s.crash(s.nodes[0]), s.crash(s.nodes[1], s.nodes[2])
 	s.nodes[2].disk = s.NewDisk()
 	fs := s.nodes[1].disk.Mount(s.NewProcess())
@@ -49,6 +48,7 @@ func TestDamagedStoreIsNotReplacedByAnOlderOne(t *testing.T) {
 	if _, err := manifest.WriteAt([]byte("damage"), 40); errors.Join(err, manifest.Close()) != nil {
 		t.Fatal(err)
 	}
+	s.damageText(s.nodes[1], "transfer-0") // An intact block would let the store be rebuilt.
 	restartOthers()
 	s.runFor(30 * time.Second)
 	s.requireProblem("damaged")

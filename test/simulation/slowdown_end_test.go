@@ -1,12 +1,9 @@
 package simulation
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 // An idle process has few samples, so without an expiry they would lengthen the timeouts of a much later failover.
@@ -58,19 +55,20 @@ func TestLatencyAndBacklogCapReturnAfterASlowdown(t *testing.T) {
 			blockCounts := make([]uint32, s.shardCount)
 			for _, report := range s.collectReports() {
 				blockCounts[report.GetShard()] += report.GetUnorderedBlocks()
-				epochCount = max(epochCount, report.GetEpoch()-uint64(initial.Shards[report.GetShard()].Epoch))
+				start, preferred := initial.Shards[report.GetShard()], initial.Config.GetPlacements()[report.GetShard()].GetReplicas()[0]
+				newCount := report.GetEpoch() - uint64(start.Epoch)
+				if newCount == 1 && start.Leader != preferred && s.nodes[0].node.Ordering().View().Shards[report.GetShard()].Leader == preferred {
+					continue // The shard has returned to the replica that lost it during the slowdown.
+				}
+				epochCount = max(epochCount, newCount)
 			}
 			return blockCounts
 		}
 		if first, second := measureBacklogs(), measureBacklogs(); !slices.Equal(first, second) || slices.Min(first) == 0 || slices.Max(first) > normalBacklogCap {
 			t.Errorf("the backlogs are %v and then %v blocks, expected constant ones of 1 to %d", first, second, normalBacklogCap)
 		}
-		// A leader that notices the loss of the provers well before its peers hands over. The shard can pass through both
-		// other replicas and back.
-		var err error
 		if epochCount > 0 {
-			err = fmt.Errorf("a shard without provers began %d epochs, expected 0", epochCount)
+			t.Errorf("a shard without provers began %d epochs, expected 0", epochCount)
 		}
-		knownbug.ExpectIntermittentFailure(t, "began [1-4] epochs", err)
 	})
 }

@@ -121,3 +121,49 @@ func requireRecoveryFromReadErrors(t *testing.T, listError error) {
 		t.Errorf("the resend has height %d, expected %d", resent[0].Height, first[0].Height)
 	}
 }
+
+func TestLeaderWithSlowBulkLinksIsReplaced(t *testing.T) {
+	s := startScenario(t)
+	leader, startTime := s.nodes[0], s.Now()
+	updates := s.startSlowBlock()
+	// BulkRates is keyed by the receiver. Filter runs before each send, and so can restrict it to one sender.
+	leaderRates := s.network.BulkRates
+	s.network.Filter = func(from wire.Peer, to string, message proto.Message) bool {
+		if s.network.BulkRates = nil; from.Name == leader.name {
+			s.network.BulkRates = leaderRates
+		}
+		return s.observeMessage(from, to, message)
+	}
+	s.runUntil(time.Minute, func() bool { return updates[len(updates)-1].Last })
+	latency := s.Now() - startTime
+	s.runFor(10 * time.Second)
+	if shard := s.nodes[2].node.Ordering().View().Shards[0]; shard.Leader == leader.name && latency > 5*time.Second {
+		t.Errorf("%s still leads shard 0 after a batch took %s", leader.name, latency)
+	}
+	s.requireLastReceipts(updates, receipt.StatusFinal, receipt.RefusalNone)
+}
+
+func TestStatusNamesAProverThatReceivesNoJobs(t *testing.T) {
+	s := startScenario(t, func(p *parameters) { p.areProversPinned = false })
+	listReportedProvers := func() (names []string) {
+		for range 50 {
+			s.startSubmission(receipt.WaitFinal, s.newTransfer(2, 4))
+			s.runFor(250 * time.Millisecond)
+		}
+		for _, report := range s.collectReports() {
+			names = append(names, report.GetProversWithoutJobs()...)
+		}
+		return names
+	}
+	s.network.Filter = func(from wire.Peer, to string, message proto.Message) bool {
+		_, isJob := message.(*wire.ProofJob)
+		return (!isJob || to != "prover-1") && s.observeMessage(from, to, message)
+	}
+	if names := listReportedProvers(); len(names) != 1 || names[0] != "prover-1" {
+		t.Errorf("the nodes report %q, expected prover-1", names)
+	}
+	s.network.Filter = s.observeMessage
+	if names := listReportedProvers(); len(names) > 0 {
+		t.Errorf("after the fault the nodes report %q, expected no prover", names)
+	}
+}

@@ -113,6 +113,20 @@ func (s statusBuilder) addProvers(workerCounts map[string]int) {
 	}
 }
 
+func (s statusBuilder) addLostJobs(reports []*wire.ReplicaReport) {
+	for _, member := range s.view.Config.GetProvers() {
+		var senders []string
+		for _, report := range reports {
+			if slices.Contains(report.GetProversWithoutJobs(), member.GetName()) {
+				senders = append(senders, report.GetNode())
+			}
+		}
+		if slices.Sort(senders); len(senders) > 0 {
+			s.addProblem("%s answers, but receives no jobs from %s", member.GetName(), strings.Join(senders, ", "))
+		}
+	}
+}
+
 // listUnservedShards returns the shards whose provers are all revoked or stopped.
 func (s statusBuilder) listUnservedShards() (shards []uint32) {
 	for shard := range uint32(len(s.view.Config.GetPlacements())) {

@@ -75,6 +75,7 @@ func (s *Service) GetStatus(ctx context.Context, request *pollardv1.GetStatusReq
 	status.addOrderers(s.ledger.Chain.Health(), orderers)
 	status.addNodes(reports)
 	status.addProvers(s.getProverWorkers())
+	status.addLostJobs(reports)
 	status.addDuplicates()
 	if !status.isPartial() {
 		status.Height, status.ChainHash, status.OrderedAt = uint64(view.Height), view.ChainHash.String(), timestamppb.New(view.Timestamp.Time())

@@ -69,3 +69,12 @@ func TestStatusShowsTheVerifiedUploadIfNoNodeHasReadTheLocation(t *testing.T) {
 		t.Errorf("the history is %v, expected the uploaded height 54", status.GetHistory())
 	}
 }
+
+func TestStatusListsTheNodesWhoseJobsAProverMisses(t *testing.T) {
+	view := &chain.View{Config: &wire.Config{Provers: []*wire.ProverConfig{{Name: "p"}, {Name: "q"}}}}
+	status := statusBuilder{view: view, GetStatusResponse: &pollardv1.GetStatusResponse{}}
+	status.addLostJobs([]*wire.ReplicaReport{{Node: "c", ProversWithoutJobs: []string{"q"}}, {Node: "b"}, {Node: "a", ProversWithoutJobs: []string{"q"}}})
+	if expected := []string{"q answers, but receives no jobs from a, c"}; !slices.Equal(status.GetProblems(), expected) {
+		t.Errorf("problems are %q, expected %q", status.GetProblems(), expected)
+	}
+}

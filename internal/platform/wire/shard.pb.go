@@ -579,6 +579,205 @@ func (x *BodyProbe) GetIsReply() bool {
 	return false
 }
 
+// BulkProbeRequest asks a follower to send a BulkProbe, for the leader to time. These three exist from cluster version 4 on.
+type BulkProbeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Id            uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	Recipient     string                 `protobuf:"bytes,3,opt,name=recipient,proto3" json:"recipient,omitempty"`
+	PaddingBytes  uint32                 `protobuf:"varint,4,opt,name=padding_bytes,json=paddingBytes,proto3" json:"padding_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BulkProbeRequest) Reset() {
+	*x = BulkProbeRequest{}
+	mi := &file_shard_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BulkProbeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BulkProbeRequest) ProtoMessage() {}
+
+func (x *BulkProbeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BulkProbeRequest.ProtoReflect.Descriptor instead.
+func (*BulkProbeRequest) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *BulkProbeRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *BulkProbeRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *BulkProbeRequest) GetRecipient() string {
+	if x != nil {
+		return x.Recipient
+	}
+	return ""
+}
+
+func (x *BulkProbeRequest) GetPaddingBytes() uint32 {
+	if x != nil {
+		return x.PaddingBytes
+	}
+	return 0
+}
+
+// BulkProbe crosses a bulk link. Its recipient sends leader a BulkProbeReply.
+type BulkProbe struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Id            uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	Leader        string                 `protobuf:"bytes,3,opt,name=leader,proto3" json:"leader,omitempty"`
+	Padding       []byte                 `protobuf:"bytes,4,opt,name=padding,proto3" json:"padding,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BulkProbe) Reset() {
+	*x = BulkProbe{}
+	mi := &file_shard_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BulkProbe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BulkProbe) ProtoMessage() {}
+
+func (x *BulkProbe) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BulkProbe.ProtoReflect.Descriptor instead.
+func (*BulkProbe) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *BulkProbe) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *BulkProbe) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *BulkProbe) GetLeader() string {
+	if x != nil {
+		return x.Leader
+	}
+	return ""
+}
+
+func (x *BulkProbe) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
+}
+
+// BulkProbeReply says that the BulkProbe of sender has arrived.
+type BulkProbeReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Id            uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	Sender        string                 `protobuf:"bytes,3,opt,name=sender,proto3" json:"sender,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BulkProbeReply) Reset() {
+	*x = BulkProbeReply{}
+	mi := &file_shard_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BulkProbeReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BulkProbeReply) ProtoMessage() {}
+
+func (x *BulkProbeReply) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BulkProbeReply.ProtoReflect.Descriptor instead.
+func (*BulkProbeReply) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *BulkProbeReply) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *BulkProbeReply) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *BulkProbeReply) GetSender() string {
+	if x != nil {
+		return x.Sender
+	}
+	return ""
+}
+
 // BodyArchived answers a BodyRequest for a block that has left the sender's disk.
 type BodyArchived struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -590,7 +789,7 @@ type BodyArchived struct {
 
 func (x *BodyArchived) Reset() {
 	*x = BodyArchived{}
-	mi := &file_shard_proto_msgTypes[7]
+	mi := &file_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +801,7 @@ func (x *BodyArchived) String() string {
 func (*BodyArchived) ProtoMessage() {}
 
 func (x *BodyArchived) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[7]
+	mi := &file_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +814,7 @@ func (x *BodyArchived) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BodyArchived.ProtoReflect.Descriptor instead.
 func (*BodyArchived) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{7}
+	return file_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BodyArchived) GetShard() uint32 {
@@ -647,7 +846,7 @@ type StoreChunkRequest struct {
 
 func (x *StoreChunkRequest) Reset() {
 	*x = StoreChunkRequest{}
-	mi := &file_shard_proto_msgTypes[8]
+	mi := &file_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +858,7 @@ func (x *StoreChunkRequest) String() string {
 func (*StoreChunkRequest) ProtoMessage() {}
 
 func (x *StoreChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[8]
+	mi := &file_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +871,7 @@ func (x *StoreChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreChunkRequest.ProtoReflect.Descriptor instead.
 func (*StoreChunkRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{8}
+	return file_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoreChunkRequest) GetShard() uint32 {
@@ -734,7 +933,7 @@ type StoreChunk struct {
 
 func (x *StoreChunk) Reset() {
 	*x = StoreChunk{}
-	mi := &file_shard_proto_msgTypes[9]
+	mi := &file_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +945,7 @@ func (x *StoreChunk) String() string {
 func (*StoreChunk) ProtoMessage() {}
 
 func (x *StoreChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[9]
+	mi := &file_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +958,7 @@ func (x *StoreChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreChunk.ProtoReflect.Descriptor instead.
 func (*StoreChunk) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{9}
+	return file_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StoreChunk) GetShard() uint32 {
@@ -872,7 +1071,7 @@ type ForwardRequest struct {
 
 func (x *ForwardRequest) Reset() {
 	*x = ForwardRequest{}
-	mi := &file_shard_proto_msgTypes[10]
+	mi := &file_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +1083,7 @@ func (x *ForwardRequest) String() string {
 func (*ForwardRequest) ProtoMessage() {}
 
 func (x *ForwardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[10]
+	mi := &file_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +1096,7 @@ func (x *ForwardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardRequest.ProtoReflect.Descriptor instead.
 func (*ForwardRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{10}
+	return file_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ForwardRequest) GetShard() uint32 {
@@ -992,7 +1191,7 @@ type ForwardReply struct {
 
 func (x *ForwardReply) Reset() {
 	*x = ForwardReply{}
-	mi := &file_shard_proto_msgTypes[11]
+	mi := &file_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1203,7 @@ func (x *ForwardReply) String() string {
 func (*ForwardReply) ProtoMessage() {}
 
 func (x *ForwardReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[11]
+	mi := &file_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1216,7 @@ func (x *ForwardReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardReply.ProtoReflect.Descriptor instead.
 func (*ForwardReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{11}
+	return file_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ForwardReply) GetShard() uint32 {
@@ -1054,15 +1253,18 @@ type LookupRequest struct {
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Id    uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	// See receipt.EncodeLookups.
-	Lookups       []byte `protobuf:"bytes,3,opt,name=lookups,proto3" json:"lookups,omitempty"`
-	Caller        string `protobuf:"bytes,4,opt,name=caller,proto3" json:"caller,omitempty"`
+	Lookups []byte `protobuf:"bytes,3,opt,name=lookups,proto3" json:"lookups,omitempty"`
+	Caller  string `protobuf:"bytes,4,opt,name=caller,proto3" json:"caller,omitempty"`
+	// As in ForwardRequest.
+	Destination   string `protobuf:"bytes,5,opt,name=destination,proto3" json:"destination,omitempty"`
+	Origin        string `protobuf:"bytes,6,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_shard_proto_msgTypes[12]
+	mi := &file_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1276,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[12]
+	mi := &file_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1289,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{12}
+	return file_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LookupRequest) GetShard() uint32 {
@@ -1118,6 +1320,20 @@ func (x *LookupRequest) GetCaller() string {
 	return ""
 }
 
+func (x *LookupRequest) GetDestination() string {
+	if x != nil {
+		return x.Destination
+	}
+	return ""
+}
+
+func (x *LookupRequest) GetOrigin() string {
+	if x != nil {
+		return x.Origin
+	}
+	return ""
+}
+
 // LookupReply has the receipts that the replica is entitled to give.
 type LookupReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1127,13 +1343,15 @@ type LookupReply struct {
 	Updates []byte `protobuf:"bytes,3,opt,name=updates,proto3" json:"updates,omitempty"`
 	// The greatest height of a hold's ending in updates. Set from cluster version 4 on.
 	HoldEndingHeight uint64 `protobuf:"varint,4,opt,name=hold_ending_height,json=holdEndingHeight,proto3" json:"hold_ending_height,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As in ForwardReply.
+	Destination   string `protobuf:"bytes,5,opt,name=destination,proto3" json:"destination,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LookupReply) Reset() {
 	*x = LookupReply{}
-	mi := &file_shard_proto_msgTypes[13]
+	mi := &file_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1363,7 @@ func (x *LookupReply) String() string {
 func (*LookupReply) ProtoMessage() {}
 
 func (x *LookupReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[13]
+	mi := &file_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1376,7 @@ func (x *LookupReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupReply.ProtoReflect.Descriptor instead.
 func (*LookupReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{13}
+	return file_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LookupReply) GetShard() uint32 {
@@ -1189,6 +1407,13 @@ func (x *LookupReply) GetHoldEndingHeight() uint64 {
 	return 0
 }
 
+func (x *LookupReply) GetDestination() string {
+	if x != nil {
+		return x.Destination
+	}
+	return ""
+}
+
 // QueryRequest asks a replica to answer a query once it has applied height.
 type QueryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1203,7 +1428,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_shard_proto_msgTypes[14]
+	mi := &file_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1215,7 +1440,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[14]
+	mi := &file_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1228,7 +1453,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{14}
+	return file_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *QueryRequest) GetShard() uint32 {
@@ -1277,7 +1502,7 @@ type ReadCancellation struct {
 
 func (x *ReadCancellation) Reset() {
 	*x = ReadCancellation{}
-	mi := &file_shard_proto_msgTypes[15]
+	mi := &file_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1514,7 @@ func (x *ReadCancellation) String() string {
 func (*ReadCancellation) ProtoMessage() {}
 
 func (x *ReadCancellation) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[15]
+	mi := &file_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1527,7 @@ func (x *ReadCancellation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCancellation.ProtoReflect.Descriptor instead.
 func (*ReadCancellation) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{15}
+	return file_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadCancellation) GetShard() uint32 {
@@ -1332,7 +1557,7 @@ type QueryReply struct {
 
 func (x *QueryReply) Reset() {
 	*x = QueryReply{}
-	mi := &file_shard_proto_msgTypes[16]
+	mi := &file_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1344,7 +1569,7 @@ func (x *QueryReply) String() string {
 func (*QueryReply) ProtoMessage() {}
 
 func (x *QueryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[16]
+	mi := &file_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1357,7 +1582,7 @@ func (x *QueryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryReply.ProtoReflect.Descriptor instead.
 func (*QueryReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{16}
+	return file_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *QueryReply) GetShard() uint32 {
@@ -1399,7 +1624,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_shard_proto_msgTypes[17]
+	mi := &file_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1636,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[17]
+	mi := &file_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1649,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{17}
+	return file_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReportRequest) GetId() uint64 {
@@ -1452,7 +1677,7 @@ type ReportReply struct {
 
 func (x *ReportReply) Reset() {
 	*x = ReportReply{}
-	mi := &file_shard_proto_msgTypes[18]
+	mi := &file_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1689,7 @@ func (x *ReportReply) String() string {
 func (*ReportReply) ProtoMessage() {}
 
 func (x *ReportReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[18]
+	mi := &file_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1702,7 @@ func (x *ReportReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportReply.ProtoReflect.Descriptor instead.
 func (*ReportReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{18}
+	return file_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReportReply) GetId() uint64 {
@@ -1517,14 +1742,16 @@ type ReplicaReport struct {
 	// Set in one report of each node.
 	Storage *StorageReport `protobuf:"bytes,30,opt,name=storage,proto3" json:"storage,omitempty"`
 	// Set on request, if the store is open.
-	Activity      *ActivityReport `protobuf:"bytes,31,opt,name=activity,proto3" json:"activity,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Activity *ActivityReport `protobuf:"bytes,31,opt,name=activity,proto3" json:"activity,omitempty"`
+	// The provers that answer the node but receive none of its jobs. Set in one report of each node, from cluster version 4 on.
+	ProversWithoutJobs []string `protobuf:"bytes,32,rep,name=provers_without_jobs,json=proversWithoutJobs,proto3" json:"provers_without_jobs,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_shard_proto_msgTypes[19]
+	mi := &file_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1763,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[19]
+	mi := &file_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1776,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{19}
+	return file_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReplicaReport) GetNode() string {
@@ -1643,6 +1870,13 @@ func (x *ReplicaReport) GetActivity() *ActivityReport {
 	return nil
 }
 
+func (x *ReplicaReport) GetProversWithoutJobs() []string {
+	if x != nil {
+		return x.ProversWithoutJobs
+	}
+	return nil
+}
+
 // ActivityReport sums up a replica's newest blocks by the Unix second of their ordering.
 type ActivityReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1656,7 +1890,7 @@ type ActivityReport struct {
 
 func (x *ActivityReport) Reset() {
 	*x = ActivityReport{}
-	mi := &file_shard_proto_msgTypes[20]
+	mi := &file_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1902,7 @@ func (x *ActivityReport) String() string {
 func (*ActivityReport) ProtoMessage() {}
 
 func (x *ActivityReport) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[20]
+	mi := &file_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1915,7 @@ func (x *ActivityReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityReport.ProtoReflect.Descriptor instead.
 func (*ActivityReport) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{20}
+	return file_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ActivityReport) GetFirstSecond() int64 {
@@ -1712,7 +1946,7 @@ type ActivitySecond struct {
 
 func (x *ActivitySecond) Reset() {
 	*x = ActivitySecond{}
-	mi := &file_shard_proto_msgTypes[21]
+	mi := &file_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +1958,7 @@ func (x *ActivitySecond) String() string {
 func (*ActivitySecond) ProtoMessage() {}
 
 func (x *ActivitySecond) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[21]
+	mi := &file_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +1971,7 @@ func (x *ActivitySecond) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivitySecond.ProtoReflect.Descriptor instead.
 func (*ActivitySecond) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{21}
+	return file_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ActivitySecond) GetSecond() int64 {
@@ -1824,7 +2058,21 @@ const file_shard_proto_rawDesc = "" +
 	"\tBodyProbe\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12!\n" +
 	"\fprobe_number\x18\x02 \x01(\x04R\vprobeNumber\x12\x19\n" +
-	"\bis_reply\x18\x03 \x01(\bR\aisReply\"<\n" +
+	"\bis_reply\x18\x03 \x01(\bR\aisReply\"{\n" +
+	"\x10BulkProbeRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1c\n" +
+	"\trecipient\x18\x03 \x01(\tR\trecipient\x12#\n" +
+	"\rpadding_bytes\x18\x04 \x01(\rR\fpaddingBytes\"c\n" +
+	"\tBulkProbe\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x16\n" +
+	"\x06leader\x18\x03 \x01(\tR\x06leader\x12\x18\n" +
+	"\apadding\x18\x04 \x01(\fR\apadding\"N\n" +
+	"\x0eBulkProbeReply\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x16\n" +
+	"\x06sender\x18\x03 \x01(\tR\x06sender\"<\n" +
 	"\fBodyArchived\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"\xa4\x01\n" +
@@ -1874,17 +2122,20 @@ const file_shard_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x18\n" +
 	"\aupdates\x18\x03 \x01(\fR\aupdates\x12 \n" +
-	"\vdestination\x18\x04 \x01(\tR\vdestination\"g\n" +
+	"\vdestination\x18\x04 \x01(\tR\vdestination\"\xa1\x01\n" +
 	"\rLookupRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x18\n" +
 	"\alookups\x18\x03 \x01(\fR\alookups\x12\x16\n" +
-	"\x06caller\x18\x04 \x01(\tR\x06caller\"{\n" +
+	"\x06caller\x18\x04 \x01(\tR\x06caller\x12 \n" +
+	"\vdestination\x18\x05 \x01(\tR\vdestination\x12\x16\n" +
+	"\x06origin\x18\x06 \x01(\tR\x06origin\"\x9d\x01\n" +
 	"\vLookupReply\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x18\n" +
 	"\aupdates\x18\x03 \x01(\fR\aupdates\x12,\n" +
-	"\x12hold_ending_height\x18\x04 \x01(\x04R\x10holdEndingHeight\"\x94\x01\n" +
+	"\x12hold_ending_height\x18\x04 \x01(\x04R\x10holdEndingHeight\x12 \n" +
+	"\vdestination\x18\x05 \x01(\tR\vdestination\"\x94\x01\n" +
 	"\fQueryRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x16\n" +
@@ -1905,7 +2156,7 @@ const file_shard_proto_rawDesc = "" +
 	"\rwith_activity\x18\x02 \x01(\bR\fwithActivity\"T\n" +
 	"\vReportReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +
-	"\areports\x18\x02 \x03(\v2\x1b.pollard.wire.ReplicaReportR\areports\"\xb8\x03\n" +
+	"\areports\x18\x02 \x03(\v2\x1b.pollard.wire.ReplicaReportR\areports\"\xea\x03\n" +
 	"\rReplicaReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -1920,7 +2171,8 @@ const file_shard_proto_rawDesc = "" +
 	" \x01(\tR\aproblem\x12%\n" +
 	"\x0econfig_version\x18\v \x01(\x04R\rconfigVersion\x125\n" +
 	"\astorage\x18\x1e \x01(\v2\x1b.pollard.wire.StorageReportR\astorage\x128\n" +
-	"\bactivity\x18\x1f \x01(\v2\x1c.pollard.wire.ActivityReportR\bactivity\"k\n" +
+	"\bactivity\x18\x1f \x01(\v2\x1c.pollard.wire.ActivityReportR\bactivity\x120\n" +
+	"\x14provers_without_jobs\x18  \x03(\tR\x12proversWithoutJobs\"k\n" +
 	"\x0eActivityReport\x12!\n" +
 	"\ffirst_second\x18\x01 \x01(\x03R\vfirstSecond\x126\n" +
 	"\aseconds\x18\x02 \x03(\v2\x1c.pollard.wire.ActivitySecondR\aseconds\"\xd2\x01\n" +
@@ -1943,7 +2195,7 @@ func file_shard_proto_rawDescGZIP() []byte {
 	return file_shard_proto_rawDescData
 }
 
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_shard_proto_goTypes = []any{
 	(*NodeHeartbeat)(nil),       // 0: pollard.wire.NodeHeartbeat
 	(*ReplicaStatus)(nil),       // 1: pollard.wire.ReplicaStatus
@@ -1952,35 +2204,38 @@ var file_shard_proto_goTypes = []any{
 	(*BodySaved)(nil),           // 4: pollard.wire.BodySaved
 	(*BodyRequest)(nil),         // 5: pollard.wire.BodyRequest
 	(*BodyProbe)(nil),           // 6: pollard.wire.BodyProbe
-	(*BodyArchived)(nil),        // 7: pollard.wire.BodyArchived
-	(*StoreChunkRequest)(nil),   // 8: pollard.wire.StoreChunkRequest
-	(*StoreChunk)(nil),          // 9: pollard.wire.StoreChunk
-	(*ForwardRequest)(nil),      // 10: pollard.wire.ForwardRequest
-	(*ForwardReply)(nil),        // 11: pollard.wire.ForwardReply
-	(*LookupRequest)(nil),       // 12: pollard.wire.LookupRequest
-	(*LookupReply)(nil),         // 13: pollard.wire.LookupReply
-	(*QueryRequest)(nil),        // 14: pollard.wire.QueryRequest
-	(*ReadCancellation)(nil),    // 15: pollard.wire.ReadCancellation
-	(*QueryReply)(nil),          // 16: pollard.wire.QueryReply
-	(*ReportRequest)(nil),       // 17: pollard.wire.ReportRequest
-	(*ReportReply)(nil),         // 18: pollard.wire.ReportReply
-	(*ReplicaReport)(nil),       // 19: pollard.wire.ReplicaReport
-	(*ActivityReport)(nil),      // 20: pollard.wire.ActivityReport
-	(*ActivitySecond)(nil),      // 21: pollard.wire.ActivitySecond
-	(*BlockList)(nil),           // 22: pollard.wire.BlockList
-	(*ShardQuery)(nil),          // 23: pollard.wire.ShardQuery
-	(*ShardAnswer)(nil),         // 24: pollard.wire.ShardAnswer
-	(*StorageReport)(nil),       // 25: pollard.wire.StorageReport
+	(*BulkProbeRequest)(nil),    // 7: pollard.wire.BulkProbeRequest
+	(*BulkProbe)(nil),           // 8: pollard.wire.BulkProbe
+	(*BulkProbeReply)(nil),      // 9: pollard.wire.BulkProbeReply
+	(*BodyArchived)(nil),        // 10: pollard.wire.BodyArchived
+	(*StoreChunkRequest)(nil),   // 11: pollard.wire.StoreChunkRequest
+	(*StoreChunk)(nil),          // 12: pollard.wire.StoreChunk
+	(*ForwardRequest)(nil),      // 13: pollard.wire.ForwardRequest
+	(*ForwardReply)(nil),        // 14: pollard.wire.ForwardReply
+	(*LookupRequest)(nil),       // 15: pollard.wire.LookupRequest
+	(*LookupReply)(nil),         // 16: pollard.wire.LookupReply
+	(*QueryRequest)(nil),        // 17: pollard.wire.QueryRequest
+	(*ReadCancellation)(nil),    // 18: pollard.wire.ReadCancellation
+	(*QueryReply)(nil),          // 19: pollard.wire.QueryReply
+	(*ReportRequest)(nil),       // 20: pollard.wire.ReportRequest
+	(*ReportReply)(nil),         // 21: pollard.wire.ReportReply
+	(*ReplicaReport)(nil),       // 22: pollard.wire.ReplicaReport
+	(*ActivityReport)(nil),      // 23: pollard.wire.ActivityReport
+	(*ActivitySecond)(nil),      // 24: pollard.wire.ActivitySecond
+	(*BlockList)(nil),           // 25: pollard.wire.BlockList
+	(*ShardQuery)(nil),          // 26: pollard.wire.ShardQuery
+	(*ShardAnswer)(nil),         // 27: pollard.wire.ShardAnswer
+	(*StorageReport)(nil),       // 28: pollard.wire.StorageReport
 }
 var file_shard_proto_depIdxs = []int32{
 	1,  // 0: pollard.wire.NodeHeartbeat.replicas:type_name -> pollard.wire.ReplicaStatus
-	22, // 1: pollard.wire.ReplicaStatus.held:type_name -> pollard.wire.BlockList
-	23, // 2: pollard.wire.QueryRequest.query:type_name -> pollard.wire.ShardQuery
-	24, // 3: pollard.wire.QueryReply.answer:type_name -> pollard.wire.ShardAnswer
-	19, // 4: pollard.wire.ReportReply.reports:type_name -> pollard.wire.ReplicaReport
-	25, // 5: pollard.wire.ReplicaReport.storage:type_name -> pollard.wire.StorageReport
-	20, // 6: pollard.wire.ReplicaReport.activity:type_name -> pollard.wire.ActivityReport
-	21, // 7: pollard.wire.ActivityReport.seconds:type_name -> pollard.wire.ActivitySecond
+	25, // 1: pollard.wire.ReplicaStatus.held:type_name -> pollard.wire.BlockList
+	26, // 2: pollard.wire.QueryRequest.query:type_name -> pollard.wire.ShardQuery
+	27, // 3: pollard.wire.QueryReply.answer:type_name -> pollard.wire.ShardAnswer
+	22, // 4: pollard.wire.ReportReply.reports:type_name -> pollard.wire.ReplicaReport
+	28, // 5: pollard.wire.ReplicaReport.storage:type_name -> pollard.wire.StorageReport
+	23, // 6: pollard.wire.ReplicaReport.activity:type_name -> pollard.wire.ActivityReport
+	24, // 7: pollard.wire.ActivityReport.seconds:type_name -> pollard.wire.ActivitySecond
 	8,  // [8:8] is the sub-list for method output_type
 	8,  // [8:8] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
@@ -2002,7 +2257,7 @@ func file_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -41,6 +41,7 @@ type attempt struct {
 func (d *Dispatcher) recordProgress(sender *remoteProver, update *wire.ProofProgress) {
 	job := d.findJob(update.GetJobId())
 	if job == nil {
+		sender.losesJobs = false // A distant prover reports a probe only after its job has ended elsewhere.
 		return
 	}
 	if slices.Contains(job.overtaken, sender) {

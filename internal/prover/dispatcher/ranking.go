@@ -45,6 +45,10 @@ func (d *Dispatcher) probeIdleProver(job *job, chosen *remoteProver) {
 		}
 	}
 	if probed != nil {
+		if probed.losesJobs {
+			// The previous probe has not arrived either. Its job ended elsewhere before its attempt could time out.
+			probed.lastLossTick = max(probed.lastLossTick, probed.nextProbeTick-probeTicks)
+		}
 		probed.nextProbeTick, d.nextProbeTick = d.ticks+probeTicks, d.ticks+probeTicks/2
 		d.sendAttempt(job, probed, "probe")
 	}

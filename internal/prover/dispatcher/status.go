@@ -23,16 +23,26 @@ type ProverStatus struct {
 	Name      string
 	Reachable bool
 	Workers   int
-	config    *wire.ProverConfig
-
-	receivesNoJobs bool
+	// ReceivesNoJobs means that the node's jobs have not arrived for several seconds.
+	ReceivesNoJobs bool
+	config         *wire.ProverConfig
 }
 
 // HasProver reports whether a prover that receives jobs serves shard.
 func (s Status) HasProver(shard block.ShardID) bool {
 	return slices.ContainsFunc(s.Provers, func(prover ProverStatus) bool {
-		return prover.Reachable && !prover.receivesNoJobs && prover.config.ServesShard(uint32(shard))
+		return prover.Reachable && !prover.ReceivesNoJobs && prover.config.ServesShard(uint32(shard))
 	})
+}
+
+// ListProversWithoutJobs names the provers that answer but receive no jobs.
+func (s Status) ListProversWithoutJobs() (names []string) {
+	for _, prover := range s.Provers {
+		if prover.Reachable && prover.ReceivesNoJobs {
+			names = append(names, prover.Name)
+		}
+	}
+	return names
 }
 
 // Status returns the state at the last tick. The caller must not modify it.
@@ -44,7 +54,7 @@ func (d *Dispatcher) publishStatus(congestedShards map[block.ShardID]bool) {
 	for index, prover := range d.provers {
 		status.Provers[index] = ProverStatus{
 			Name: prover.config.GetName(), Reachable: prover.isReachable,
-			Workers: prover.workerCount, config: prover.config, receivesNoJobs: d.receivesNoJobs(prover),
+			Workers: prover.workerCount, config: prover.config, ReceivesNoJobs: d.receivesNoJobs(prover),
 		}
 		if prover.isReachable {
 			status.ReachableProvers++

@@ -21,6 +21,9 @@ const (
 	advantageTicks = 5
 	advantageSteps = 4
 	sampleTicks    = 10
+	// proverAdvantageTicks replaces advantageTicks for a replica that has a prover. Nodes poll idle provers every 500 ms, so
+	// they notice the loss or the return of all provers at different times.
+	proverAdvantageTicks = 12
 	// demotionMemoryTicks without a demotion reset a replica's backoff.
 	demotionMemoryTicks = 1800
 	// stallTicks is how long a block may lack a majority of copies while another replica is fit to lead. On slow machines,
@@ -35,13 +38,19 @@ type record struct {
 	incarnation uint64
 	// The voter has been able to lead as well as this replica for fitTicks, and far better for betterTicks.
 	fitTicks, betterTicks int
-	latency               detector.DelayEstimator
+	// hasProverAdvantage means that at the last tick it had a prover and this replica had none.
+	hasProverAdvantage bool
+	latency            detector.DelayEstimator
 	// demotionCount demotions happened in a row, the last one at demotionTick.
 	demotionCount, demotionTick int
 }
 
 func (r *record) isLastinglyBetter() bool {
-	return r.betterTicks >= detector.NewStepDelay(r.latency.GetMean()).GetTicks(TickInterval, advantageTicks, advantageSteps)
+	floorTicks := advantageTicks
+	if r.hasProverAdvantage {
+		floorTicks = proverAdvantageTicks
+	}
+	return r.betterTicks >= detector.NewStepDelay(r.latency.GetMean()).GetTicks(TickInterval, floorTicks, advantageSteps)
 }
 
 func (r *record) isInBackoff(ticks int) bool {
@@ -82,6 +91,7 @@ func (e *Election) observeVoters(input *Input) {
 		if e.ticks%sampleTicks == 0 {
 			current.latency.Observe(voter.Latency)
 		}
+		current.hasProverAdvantage = own.Status.GetLacksProver() && !voter.Status.GetLacksProver()
 		current.fitTicks++
 		current.betterTicks++
 		switch {

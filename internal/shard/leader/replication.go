@@ -2,6 +2,7 @@ package leader
 
 import (
 	"slices"
+	"time"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
@@ -69,6 +70,16 @@ func replicateBlock(env *environment, sealed *Block) {
 	sealed.sendTick = env.ticks
 	sealed.sendCount++
 	env.ready.Copies = append(env.ready.Copies, next)
+}
+
+// MeasureUnreplicated returns the size of the bodies that this leader has sealed and no majority has saved, and the oldest one's age.
+func (l *Leader) MeasureUnreplicated() (byteCount int, age time.Duration) {
+	for _, sealed := range l.backlog.listUnordered() {
+		if sealed.isHashed() && !sealed.SealTime.IsZero() && !sealed.isDurable(l.env) {
+			byteCount, age = byteCount+len(sealed.EncodedBody), max(age, l.env.Now.Sub(sealed.SealTime))
+		}
+	}
+	return byteCount, age
 }
 
 // FindUnreplicated returns the oldest unordered block that no majority has saved, or 0.

@@ -17,7 +17,7 @@ const (
 	// chainOutageTicks without the orderers make a leader refuse operations. It exceeds an ordering failover.
 	chainOutageTicks, chainOutageSteps = 30, 8
 	// proverOutageTicks without a prover make a replica a poor leader.
-	proverOutageTicks = 10
+	proverOutageTicks = 3
 	// adoptionTicks limits a new leader's wait for the next adopted block, after which it resigns.
 	adoptionTicks, adoptionSteps = 10, 3
 	// replicationTicks limits a handover's wait for a majority of copies. The successor fetches what it lacks.

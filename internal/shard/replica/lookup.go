@@ -21,7 +21,7 @@ func (r *reader) handleLookupRequest(from string, message *wire.LookupRequest) {
 	}
 	request := r.startRequest(from, message.GetId(), message.GetCaller())
 	finish := func(updates []receipt.Update) {
-		reply := &wire.LookupReply{Shard: uint32(r.env.Shard), Id: message.GetId(), Updates: receipt.EncodeUpdates(updates)}
+		reply := &wire.LookupReply{Shard: uint32(r.env.Shard), Id: message.GetId(), Updates: receipt.EncodeUpdates(updates), Destination: message.GetOrigin()}
 		if chain.GetActiveVersion(r.env.view.Config) >= version.V4 {
 			for index := range updates {
 				reply.HoldEndingHeight = max(reply.HoldEndingHeight, uint64(updates[index].HoldEndingHeight))

@@ -197,6 +197,12 @@ func (r *Replica) handleMemberMessage(from string, message proto.Message) {
 		} else {
 			r.supplier.handleBodyProbe(from, message)
 		}
+	case *wire.BulkProbeRequest:
+		r.supplier.handleBulkProbeRequest(from, message)
+	case *wire.BulkProbe:
+		r.supplier.handleBulkProbe(from, message)
+	case *wire.BulkProbeReply:
+		r.tenure.handleBulkProbeReply(message)
 	case *wire.AdoptedBlockRequest:
 		r.supplier.handleAdoptedBlockRequest(from, message)
 	case *wire.StoreChunkRequest:

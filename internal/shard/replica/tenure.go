@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
@@ -49,6 +50,7 @@ type term struct {
 	// majority for unreplicatedTicks in total.
 	unreplicatedNumber block.Number
 	unreplicatedTicks  int
+	bulkComparison     bulkComparison
 	// drainTick is the tick at which the leader stopped executing for a handover, or 0.
 	drainTick int
 	// onEnqueued, if set, is called once the dispatcher has every sealed block.
@@ -171,6 +173,7 @@ func (t *tenure) tick() {
 		if number := l.FindUnreplicated(); number == 0 || number != t.current.unreplicatedNumber {
 			t.current.unreplicatedNumber, t.current.unreplicatedTicks = number, 0
 		}
+		t.tickBulkComparison(t.current)
 	}
 }
 
@@ -179,9 +182,13 @@ func (t *tenure) isReceivingCopies(member *peers.Member) bool {
 	return member.Name == t.env.Name || member.IsConnected && member.Status.GetEligible() && t.env.Network.GetBulkProgress(member.Name).IsSending
 }
 
+// getUnreplicatedTicks counts slow bulk links as a stall.
 func (t *tenure) getUnreplicatedTicks() int {
 	if t.current == nil {
 		return 0
+	}
+	if t.current.bulkComparison.isSlow {
+		return math.MaxInt
 	}
 	return t.current.unreplicatedTicks
 }

@@ -120,7 +120,11 @@ func (r *Router) tryNextReplica(current *read, now time.Time) {
 	next := attempt{id: r.allocateID(), target: current.targets[0], wasImpaired: r.isImpaired(current.targets[0])}
 	current.attempts, current.targets, r.attempts[next.id] = append(current.attempts, next), current.targets[1:], current
 	current.retryTime = now.Add(max(r.computeRetryDelay(current.roundCount-1), current.options.Timeout/maxRetriesPerTimeout))
-	r.Network.Send(next.target, current.newMessage(next.id))
+	message := current.newMessage(next.id)
+	r.Network.Send(next.target, message)
+	if lookup, isLookup := message.(*wire.LookupRequest); isLookup && next.target == r.status.Leader {
+		r.maybeLookUpThroughRelay(current, lookup)
+	}
 }
 
 func (r *Router) handleReadReply(id uint64, next reply) {

@@ -16,22 +16,41 @@ const firstRelayedAttempt = 4
 // maybeSendThroughRelay sends a copy of request through another replica, if the leader has sent this router no reply for
 // twice the longest retry delay. The copy has the same ID, so the leader runs at most one of the two.
 func (r *Router) maybeSendThroughRelay(current *submission, request *wire.ForwardRequest) {
-	if current.attemptCount < firstRelayedAttempt || r.status.Leader == r.Name || r.Loop.Now().Sub(r.directReplyTime) < r.computeRetryDelay(maxRetryShift+1) ||
-		chain.GetActiveVersion(r.config) < version.V4 {
+	if current.attemptCount < firstRelayedAttempt || r.Loop.Now().Sub(r.directReplyTime) < r.computeRetryDelay(maxRetryShift+1) {
 		return
 	}
-	relays := slices.DeleteFunc(slices.Clone(r.config.GetPlacements()[r.Shard].GetReplicas()), func(name string) bool {
-		return name == r.Name || name == r.status.Leader
-	})
-	if len(relays) > 0 {
+	if relay := r.selectRelay(current.attemptCount); relay != "" {
 		relayed := proto.CloneOf(request)
 		relayed.Destination = r.status.Leader
-		r.Network.SendBulk(relays[current.attemptCount%len(relays)], relayed)
+		r.Network.SendBulk(relay, relayed)
 	}
 }
 
-// RelayMessage passes on a forward or its reply that is for another node, and reports whether message was one. It may run
-// on any goroutine.
+// maybeLookUpThroughRelay does the same for a lookup from its second round on, since only the leader knows pending operations.
+func (r *Router) maybeLookUpThroughRelay(current *read, request *wire.LookupRequest) {
+	if current.roundCount < 2 || r.Loop.Now().Sub(r.directLookupReplyTime) < r.computeRetryDelay(maxRetryShift) {
+		return
+	}
+	if relay := r.selectRelay(current.roundCount); relay != "" {
+		relayed := proto.CloneOf(request)
+		relayed.Destination = r.status.Leader
+		r.Network.SendBulk(relay, relayed)
+	}
+}
+
+// selectRelay returns another replica than the leader, in rotation, or "" if none is needed or can relay.
+func (r *Router) selectRelay(attemptCount int) string {
+	relays := slices.DeleteFunc(slices.Clone(r.config.GetPlacements()[r.Shard].GetReplicas()), func(name string) bool {
+		return name == r.Name || name == r.status.Leader
+	})
+	if len(relays) == 0 || r.status.Leader == r.Name || chain.GetActiveVersion(r.config) < version.V4 {
+		return ""
+	}
+	return relays[attemptCount%len(relays)]
+}
+
+// RelayMessage passes on a forward, a lookup or a reply that is for another node, and reports whether message was one. It
+// may run on any goroutine.
 func RelayMessage(network wire.Network, from string, message proto.Message) bool {
 	addressed, hasDestination := message.(interface{ GetDestination() string })
 	if !hasDestination || addressed.GetDestination() == "" {
@@ -42,6 +61,10 @@ func RelayMessage(network wire.Network, from string, message proto.Message) bool
 	case *wire.ForwardRequest:
 		relayed.Destination, relayed.Origin = "", from
 	case *wire.ForwardReply:
+		relayed.Destination = ""
+	case *wire.LookupRequest:
+		relayed.Destination, relayed.Origin = "", from
+	case *wire.LookupReply:
 		relayed.Destination = ""
 	default:
 		return false

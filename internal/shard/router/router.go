@@ -79,8 +79,9 @@ type Router struct {
 	// oldestAnsweredID is the lowest forward ID among the recent replies, the last of which came at oldestAnsweredTime.
 	oldestAnsweredID   uint64
 	oldestAnsweredTime time.Time
-	// directReplyTime is that of the leader's last reply to a forward that no other node relayed.
-	directReplyTime time.Time
+	// directReplyTime is that of the leader's last reply to a forward that no other node relayed, and
+	// directLookupReplyTime that to a lookup, which takes another connection.
+	directReplyTime, directLookupReplyTime time.Time
 	// watches are the blocks that pending receipts name.
 	watches      []*watch
 	updateBuffer []receipt.Update
@@ -125,6 +126,9 @@ func (r *Router) HandleReply(from string, message proto.Message) {
 			r.handleForwardReply(message.GetId(), updates)
 		}
 	case *wire.LookupReply:
+		if from == r.status.Leader {
+			r.directLookupReplyTime = r.Loop.Now()
+		}
 		if updates, err = receipt.DecodeUpdates(message.GetUpdates()); err == nil {
 			for index := range updates {
 				if updates[index].HoldEnding != 0 {
