@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -166,4 +167,44 @@ func TestStatusNamesAProverThatReceivesNoJobs(t *testing.T) {
 	if names := listReportedProvers(); len(names) > 0 {
 		t.Errorf("after the fault the nodes report %q, expected no prover", names)
 	}
+}
+
+// dropLargeMessages loses the messages above one packet for which isAffected holds.
+func (s *scenario) dropLargeMessages(isAffected func(from wire.Peer, to string) bool) {
+	s.network.Filter = func(from wire.Peer, to string, message proto.Message) bool {
+		return (proto.Size(message) <= 1400 || from.Name == to || !isAffected(from, to)) && s.observeMessage(from, to, message)
+	}
+}
+
+func TestLeaderIsReplacedOnlyIfItsOwnLinksLoseLargeMessages(t *testing.T) {
+	for name, current := range map[string]struct {
+		isAffected    func(from wire.Peer, to string) bool
+		expectedEpoch uint64
+	}{
+		"to the orderers":      {func(from wire.Peer, to string) bool { return from.Name == "node-1" && strings.HasPrefix(to, "orderer") }, 2},
+		"from the other nodes": {func(from wire.Peer, to string) bool { return from.Role == wire.RoleNode && to == "node-1" }, 2},
+		"from one node":        {func(from wire.Peer, to string) bool { return from.Name == "node-3" && to == "node-1" }, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startScenario(t)
+			s.dropLargeMessages(current.isAffected)
+			transfers := make([]block.Operation, 200)
+			for index := range transfers {
+				transfers[index] = s.newTransfer(2, 3)
+			}
+			s.requireLastReceipts(s.startSubmission(receipt.WaitOutcome, transfers...), receipt.StatusFinal, receipt.RefusalNone)
+			s.runFor(10 * time.Second)
+			s.requireEpoch(current.expectedEpoch)
+		})
+	}
+}
+
+func TestOrderingOutageMovesNoShardLeader(t *testing.T) {
+	s := startScenario(t)
+	resume := s.pause(s.orderers[:3]...)
+	updates := s.startSubmission(receipt.WaitOutcome, s.newTransfer(2, 3))
+	s.runFor(20 * time.Second)
+	resume()
+	s.requireLastReceipts(updates, receipt.StatusFinal, receipt.RefusalNone)
+	s.requireEpoch(1)
 }

@@ -778,6 +778,51 @@ func (x *BulkProbeReply) GetSender() string {
 	return ""
 }
 
+// ForwardLossNotice tells a leader that a router's forwards get no reply. It exists from cluster version 4 on.
+type ForwardLossNotice struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForwardLossNotice) Reset() {
+	*x = ForwardLossNotice{}
+	mi := &file_shard_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForwardLossNotice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForwardLossNotice) ProtoMessage() {}
+
+func (x *ForwardLossNotice) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForwardLossNotice.ProtoReflect.Descriptor instead.
+func (*ForwardLossNotice) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ForwardLossNotice) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
 // BodyArchived answers a BodyRequest for a block that has left the sender's disk.
 type BodyArchived struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -789,7 +834,7 @@ type BodyArchived struct {
 
 func (x *BodyArchived) Reset() {
 	*x = BodyArchived{}
-	mi := &file_shard_proto_msgTypes[10]
+	mi := &file_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +846,7 @@ func (x *BodyArchived) String() string {
 func (*BodyArchived) ProtoMessage() {}
 
 func (x *BodyArchived) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[10]
+	mi := &file_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +859,7 @@ func (x *BodyArchived) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BodyArchived.ProtoReflect.Descriptor instead.
 func (*BodyArchived) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{10}
+	return file_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BodyArchived) GetShard() uint32 {
@@ -846,7 +891,7 @@ type StoreChunkRequest struct {
 
 func (x *StoreChunkRequest) Reset() {
 	*x = StoreChunkRequest{}
-	mi := &file_shard_proto_msgTypes[11]
+	mi := &file_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +903,7 @@ func (x *StoreChunkRequest) String() string {
 func (*StoreChunkRequest) ProtoMessage() {}
 
 func (x *StoreChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[11]
+	mi := &file_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +916,7 @@ func (x *StoreChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreChunkRequest.ProtoReflect.Descriptor instead.
 func (*StoreChunkRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{11}
+	return file_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StoreChunkRequest) GetShard() uint32 {
@@ -933,7 +978,7 @@ type StoreChunk struct {
 
 func (x *StoreChunk) Reset() {
 	*x = StoreChunk{}
-	mi := &file_shard_proto_msgTypes[12]
+	mi := &file_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +990,7 @@ func (x *StoreChunk) String() string {
 func (*StoreChunk) ProtoMessage() {}
 
 func (x *StoreChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[12]
+	mi := &file_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1003,7 @@ func (x *StoreChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreChunk.ProtoReflect.Descriptor instead.
 func (*StoreChunk) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{12}
+	return file_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StoreChunk) GetShard() uint32 {
@@ -1071,7 +1116,7 @@ type ForwardRequest struct {
 
 func (x *ForwardRequest) Reset() {
 	*x = ForwardRequest{}
-	mi := &file_shard_proto_msgTypes[13]
+	mi := &file_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1128,7 @@ func (x *ForwardRequest) String() string {
 func (*ForwardRequest) ProtoMessage() {}
 
 func (x *ForwardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[13]
+	mi := &file_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1141,7 @@ func (x *ForwardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardRequest.ProtoReflect.Descriptor instead.
 func (*ForwardRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{13}
+	return file_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ForwardRequest) GetShard() uint32 {
@@ -1191,7 +1236,7 @@ type ForwardReply struct {
 
 func (x *ForwardReply) Reset() {
 	*x = ForwardReply{}
-	mi := &file_shard_proto_msgTypes[14]
+	mi := &file_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1248,7 @@ func (x *ForwardReply) String() string {
 func (*ForwardReply) ProtoMessage() {}
 
 func (x *ForwardReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[14]
+	mi := &file_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1261,7 @@ func (x *ForwardReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardReply.ProtoReflect.Descriptor instead.
 func (*ForwardReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{14}
+	return file_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ForwardReply) GetShard() uint32 {
@@ -1264,7 +1309,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_shard_proto_msgTypes[15]
+	mi := &file_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1321,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[15]
+	mi := &file_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1334,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{15}
+	return file_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LookupRequest) GetShard() uint32 {
@@ -1351,7 +1396,7 @@ type LookupReply struct {
 
 func (x *LookupReply) Reset() {
 	*x = LookupReply{}
-	mi := &file_shard_proto_msgTypes[16]
+	mi := &file_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1408,7 @@ func (x *LookupReply) String() string {
 func (*LookupReply) ProtoMessage() {}
 
 func (x *LookupReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[16]
+	mi := &file_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1421,7 @@ func (x *LookupReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupReply.ProtoReflect.Descriptor instead.
 func (*LookupReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{16}
+	return file_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LookupReply) GetShard() uint32 {
@@ -1428,7 +1473,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_shard_proto_msgTypes[17]
+	mi := &file_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1485,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[17]
+	mi := &file_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1498,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{17}
+	return file_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *QueryRequest) GetShard() uint32 {
@@ -1502,7 +1547,7 @@ type ReadCancellation struct {
 
 func (x *ReadCancellation) Reset() {
 	*x = ReadCancellation{}
-	mi := &file_shard_proto_msgTypes[18]
+	mi := &file_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1514,7 +1559,7 @@ func (x *ReadCancellation) String() string {
 func (*ReadCancellation) ProtoMessage() {}
 
 func (x *ReadCancellation) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[18]
+	mi := &file_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1527,7 +1572,7 @@ func (x *ReadCancellation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCancellation.ProtoReflect.Descriptor instead.
 func (*ReadCancellation) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{18}
+	return file_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadCancellation) GetShard() uint32 {
@@ -1557,7 +1602,7 @@ type QueryReply struct {
 
 func (x *QueryReply) Reset() {
 	*x = QueryReply{}
-	mi := &file_shard_proto_msgTypes[19]
+	mi := &file_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1569,7 +1614,7 @@ func (x *QueryReply) String() string {
 func (*QueryReply) ProtoMessage() {}
 
 func (x *QueryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[19]
+	mi := &file_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1582,7 +1627,7 @@ func (x *QueryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryReply.ProtoReflect.Descriptor instead.
 func (*QueryReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{19}
+	return file_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *QueryReply) GetShard() uint32 {
@@ -1624,7 +1669,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_shard_proto_msgTypes[20]
+	mi := &file_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1636,7 +1681,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[20]
+	mi := &file_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1649,7 +1694,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{20}
+	return file_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReportRequest) GetId() uint64 {
@@ -1677,7 +1722,7 @@ type ReportReply struct {
 
 func (x *ReportReply) Reset() {
 	*x = ReportReply{}
-	mi := &file_shard_proto_msgTypes[21]
+	mi := &file_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1734,7 @@ func (x *ReportReply) String() string {
 func (*ReportReply) ProtoMessage() {}
 
 func (x *ReportReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[21]
+	mi := &file_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1747,7 @@ func (x *ReportReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportReply.ProtoReflect.Descriptor instead.
 func (*ReportReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{21}
+	return file_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReportReply) GetId() uint64 {
@@ -1751,7 +1796,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_shard_proto_msgTypes[22]
+	mi := &file_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1763,7 +1808,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[22]
+	mi := &file_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1776,7 +1821,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{22}
+	return file_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReplicaReport) GetNode() string {
@@ -1890,7 +1935,7 @@ type ActivityReport struct {
 
 func (x *ActivityReport) Reset() {
 	*x = ActivityReport{}
-	mi := &file_shard_proto_msgTypes[23]
+	mi := &file_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1902,7 +1947,7 @@ func (x *ActivityReport) String() string {
 func (*ActivityReport) ProtoMessage() {}
 
 func (x *ActivityReport) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[23]
+	mi := &file_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1915,7 +1960,7 @@ func (x *ActivityReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityReport.ProtoReflect.Descriptor instead.
 func (*ActivityReport) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{23}
+	return file_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ActivityReport) GetFirstSecond() int64 {
@@ -1946,7 +1991,7 @@ type ActivitySecond struct {
 
 func (x *ActivitySecond) Reset() {
 	*x = ActivitySecond{}
-	mi := &file_shard_proto_msgTypes[24]
+	mi := &file_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1958,7 +2003,7 @@ func (x *ActivitySecond) String() string {
 func (*ActivitySecond) ProtoMessage() {}
 
 func (x *ActivitySecond) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[24]
+	mi := &file_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1971,7 +2016,7 @@ func (x *ActivitySecond) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivitySecond.ProtoReflect.Descriptor instead.
 func (*ActivitySecond) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{24}
+	return file_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ActivitySecond) GetSecond() int64 {
@@ -2072,7 +2117,9 @@ const file_shard_proto_rawDesc = "" +
 	"\x0eBulkProbeReply\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x16\n" +
-	"\x06sender\x18\x03 \x01(\tR\x06sender\"<\n" +
+	"\x06sender\x18\x03 \x01(\tR\x06sender\")\n" +
+	"\x11ForwardLossNotice\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"<\n" +
 	"\fBodyArchived\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"\xa4\x01\n" +
@@ -2195,7 +2242,7 @@ func file_shard_proto_rawDescGZIP() []byte {
 	return file_shard_proto_rawDescData
 }
 
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_shard_proto_goTypes = []any{
 	(*NodeHeartbeat)(nil),       // 0: pollard.wire.NodeHeartbeat
 	(*ReplicaStatus)(nil),       // 1: pollard.wire.ReplicaStatus
@@ -2207,35 +2254,36 @@ var file_shard_proto_goTypes = []any{
 	(*BulkProbeRequest)(nil),    // 7: pollard.wire.BulkProbeRequest
 	(*BulkProbe)(nil),           // 8: pollard.wire.BulkProbe
 	(*BulkProbeReply)(nil),      // 9: pollard.wire.BulkProbeReply
-	(*BodyArchived)(nil),        // 10: pollard.wire.BodyArchived
-	(*StoreChunkRequest)(nil),   // 11: pollard.wire.StoreChunkRequest
-	(*StoreChunk)(nil),          // 12: pollard.wire.StoreChunk
-	(*ForwardRequest)(nil),      // 13: pollard.wire.ForwardRequest
-	(*ForwardReply)(nil),        // 14: pollard.wire.ForwardReply
-	(*LookupRequest)(nil),       // 15: pollard.wire.LookupRequest
-	(*LookupReply)(nil),         // 16: pollard.wire.LookupReply
-	(*QueryRequest)(nil),        // 17: pollard.wire.QueryRequest
-	(*ReadCancellation)(nil),    // 18: pollard.wire.ReadCancellation
-	(*QueryReply)(nil),          // 19: pollard.wire.QueryReply
-	(*ReportRequest)(nil),       // 20: pollard.wire.ReportRequest
-	(*ReportReply)(nil),         // 21: pollard.wire.ReportReply
-	(*ReplicaReport)(nil),       // 22: pollard.wire.ReplicaReport
-	(*ActivityReport)(nil),      // 23: pollard.wire.ActivityReport
-	(*ActivitySecond)(nil),      // 24: pollard.wire.ActivitySecond
-	(*BlockList)(nil),           // 25: pollard.wire.BlockList
-	(*ShardQuery)(nil),          // 26: pollard.wire.ShardQuery
-	(*ShardAnswer)(nil),         // 27: pollard.wire.ShardAnswer
-	(*StorageReport)(nil),       // 28: pollard.wire.StorageReport
+	(*ForwardLossNotice)(nil),   // 10: pollard.wire.ForwardLossNotice
+	(*BodyArchived)(nil),        // 11: pollard.wire.BodyArchived
+	(*StoreChunkRequest)(nil),   // 12: pollard.wire.StoreChunkRequest
+	(*StoreChunk)(nil),          // 13: pollard.wire.StoreChunk
+	(*ForwardRequest)(nil),      // 14: pollard.wire.ForwardRequest
+	(*ForwardReply)(nil),        // 15: pollard.wire.ForwardReply
+	(*LookupRequest)(nil),       // 16: pollard.wire.LookupRequest
+	(*LookupReply)(nil),         // 17: pollard.wire.LookupReply
+	(*QueryRequest)(nil),        // 18: pollard.wire.QueryRequest
+	(*ReadCancellation)(nil),    // 19: pollard.wire.ReadCancellation
+	(*QueryReply)(nil),          // 20: pollard.wire.QueryReply
+	(*ReportRequest)(nil),       // 21: pollard.wire.ReportRequest
+	(*ReportReply)(nil),         // 22: pollard.wire.ReportReply
+	(*ReplicaReport)(nil),       // 23: pollard.wire.ReplicaReport
+	(*ActivityReport)(nil),      // 24: pollard.wire.ActivityReport
+	(*ActivitySecond)(nil),      // 25: pollard.wire.ActivitySecond
+	(*BlockList)(nil),           // 26: pollard.wire.BlockList
+	(*ShardQuery)(nil),          // 27: pollard.wire.ShardQuery
+	(*ShardAnswer)(nil),         // 28: pollard.wire.ShardAnswer
+	(*StorageReport)(nil),       // 29: pollard.wire.StorageReport
 }
 var file_shard_proto_depIdxs = []int32{
 	1,  // 0: pollard.wire.NodeHeartbeat.replicas:type_name -> pollard.wire.ReplicaStatus
-	25, // 1: pollard.wire.ReplicaStatus.held:type_name -> pollard.wire.BlockList
-	26, // 2: pollard.wire.QueryRequest.query:type_name -> pollard.wire.ShardQuery
-	27, // 3: pollard.wire.QueryReply.answer:type_name -> pollard.wire.ShardAnswer
-	22, // 4: pollard.wire.ReportReply.reports:type_name -> pollard.wire.ReplicaReport
-	28, // 5: pollard.wire.ReplicaReport.storage:type_name -> pollard.wire.StorageReport
-	23, // 6: pollard.wire.ReplicaReport.activity:type_name -> pollard.wire.ActivityReport
-	24, // 7: pollard.wire.ActivityReport.seconds:type_name -> pollard.wire.ActivitySecond
+	26, // 1: pollard.wire.ReplicaStatus.held:type_name -> pollard.wire.BlockList
+	27, // 2: pollard.wire.QueryRequest.query:type_name -> pollard.wire.ShardQuery
+	28, // 3: pollard.wire.QueryReply.answer:type_name -> pollard.wire.ShardAnswer
+	23, // 4: pollard.wire.ReportReply.reports:type_name -> pollard.wire.ReplicaReport
+	29, // 5: pollard.wire.ReplicaReport.storage:type_name -> pollard.wire.StorageReport
+	24, // 6: pollard.wire.ReplicaReport.activity:type_name -> pollard.wire.ActivityReport
+	25, // 7: pollard.wire.ActivityReport.seconds:type_name -> pollard.wire.ActivitySecond
 	8,  // [8:8] is the sub-list for method output_type
 	8,  // [8:8] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
@@ -2257,7 +2305,7 @@ func file_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

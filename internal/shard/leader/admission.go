@@ -134,12 +134,18 @@ func (a *admission) checkCaller(caller string) Cause {
 		return CauseChainDown
 	case a.backlog.getAge() > a.limits.age:
 		return CauseBacklogAge
-	case a.env.AreProversCongested && !a.isLightCaller(callerWeight):
+	case a.env.AreProversCongested && !a.isLightCaller(callerWeight) && !a.canJoinOpenBlock():
 		return CauseProverWait
 	case callerWeight > 0 && callerWeight >= callerShareRatio*(a.getWeightLimit(caller)-a.backlog.weight):
 		return CauseCallerShare
 	}
 	return CauseNone
+}
+
+// canJoinOpenBlock reports whether a new operation needs no further proof: a block is open, and the provers are congested by
+// the number of the shard's blocks and not by their weight. Credits alone could otherwise keep its operations refused.
+func (a *admission) canJoinOpenBlock() bool {
+	return a.builder.IsOpen() && a.backlog.weight+a.builder.Weight() < block.MaxWeight/2
 }
 
 // isLightCaller reports whether another caller, or credits, fill whole proofs and far more of the backlog. Small blocks

@@ -185,3 +185,15 @@ func TestResendOfTheWholeBacklogIsNotRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestOperationJoinsAnOpenBlockOfCreditsWhileProversAreCongested(t *testing.T) {
+	f := newFixture(t)
+	f.env.AreProversCongested = true
+	f.requireCause(f.submit("", f.newTransfers(1, 2, 4)...), CauseProverWait)
+	f.env.View.Height = 1
+	f.env.Inbox = []block.InboxSegment{{Height: 1, Credits: []block.Credit{{From: 3, To: 2, Amount: 1}}}}
+	f.step(f.sealer.runBackgroundWork)
+	f.requireStatus(f.submit("", f.newTransfers(1, 2, 4)...), receipt.StatusAccepted)
+	f.step(f.sealer.sealBlock)
+	f.requireCause(f.submit("", f.newTransfers(1, 2, 4)...), CauseProverWait)
+}

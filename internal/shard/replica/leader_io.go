@@ -103,7 +103,10 @@ func (t *tenure) advanceBlocks(current *term, ready *leader.Ready) {
 				env.Logger.Warn("orderers refused a proof; proving the blocks again", "error", err)
 			}
 			if err != nil {
-				env.Loop.AfterFunc(resubmitDelay, func() { t.step(current, func(l *leader.Leader) { l.HandleProposalError(run, err) }) })
+				env.Loop.AfterFunc(resubmitDelay, func() {
+					t.recordProposalError(current, err)
+					t.step(current, func(l *leader.Leader) { l.HandleProposalError(run, err) })
+				})
 			}
 		})
 	}

@@ -167,6 +167,8 @@ func (r *Replica) HandleMessage(from string, message proto.Message) {
 	switch message := message.(type) {
 	case *wire.ForwardRequest:
 		r.tenure.handleForwardRequest(from, message)
+	case *wire.ForwardLossNotice:
+		r.tenure.handleForwardLossNotice()
 	case *wire.LookupRequest:
 		r.reader.handleLookupRequest(from, message)
 	case *wire.QueryRequest:
@@ -202,7 +204,7 @@ func (r *Replica) handleMemberMessage(from string, message proto.Message) {
 	case *wire.BulkProbe:
 		r.supplier.handleBulkProbe(from, message)
 	case *wire.BulkProbeReply:
-		r.tenure.handleBulkProbeReply(message)
+		r.tenure.handleBulkProbeReply(from, message)
 	case *wire.AdoptedBlockRequest:
 		r.supplier.handleAdoptedBlockRequest(from, message)
 	case *wire.StoreChunkRequest:

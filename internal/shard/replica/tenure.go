@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"errors"
 	"math"
 	"slices"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/client"
 	"github.com/pollard-pay/pollard/internal/shard/leader"
 	"github.com/pollard-pay/pollard/internal/shard/peers"
 )
@@ -51,6 +53,8 @@ type term struct {
 	unreplicatedNumber block.Number
 	unreplicatedTicks  int
 	bulkComparison     bulkComparison
+	// proposalTimeoutTick, if not 0, is the time since which this leader's proposals time out although the orderers seem healthy.
+	proposalTimeoutTick int
 	// drainTick is the tick at which the leader stopped executing for a handover, or 0.
 	drainTick int
 	// onEnqueued, if set, is called once the dispatcher has every sealed block.
@@ -156,6 +160,7 @@ func (t *tenure) releaseBlock(entry *block.Entry, body []byte) *block.Body {
 		t.standby.queueBlock(queuedBlock{header: new(entry.Header), body: body})
 		return nil
 	}
+	t.current.proposalTimeoutTick = 0
 	committed := l.Commit(entry)
 	t.env.Metrics.recordFinalBlock(committed, t.env.Loop.Now())
 	return committed.Body
@@ -174,6 +179,10 @@ func (t *tenure) tick() {
 			t.current.unreplicatedNumber, t.current.unreplicatedTicks = number, 0
 		}
 		t.tickBulkComparison(t.current)
+		// A proposal may time out after its run has been ordered.
+		if l.Summarize().UnorderedCount == 0 || t.env.chainOutageTicks > 0 || t.env.Chain.IsElecting() {
+			t.current.proposalTimeoutTick = 0
+		}
 	}
 }
 
@@ -182,7 +191,7 @@ func (t *tenure) isReceivingCopies(member *peers.Member) bool {
 	return member.Name == t.env.Name || member.IsConnected && member.Status.GetEligible() && t.env.Network.GetBulkProgress(member.Name).IsSending
 }
 
-// getUnreplicatedTicks counts slow bulk links as a stall.
+// getUnreplicatedTicks counts slow bulk links and lost proposals as a stall too.
 func (t *tenure) getUnreplicatedTicks() int {
 	if t.current == nil {
 		return 0
@@ -190,7 +199,19 @@ func (t *tenure) getUnreplicatedTicks() int {
 	if t.current.bulkComparison.isSlow {
 		return math.MaxInt
 	}
+	if tick := t.current.proposalTimeoutTick; tick != 0 {
+		return max(t.current.unreplicatedTicks, t.env.ticks-tick)
+	}
 	return t.current.unreplicatedTicks
+}
+
+// recordProposalError is called with the error of each run's proposal. Any but a timeout shows that the proposal arrived.
+func (t *tenure) recordProposalError(current *term, err error) {
+	if !errors.Is(err, client.ErrUnavailable) {
+		current.proposalTimeoutTick = 0
+	} else if current.proposalTimeoutTick == 0 {
+		current.proposalTimeoutTick = t.env.ticks
+	}
 }
 
 // recordStall is called in each step of a leader's election.

@@ -2,6 +2,7 @@ package router
 
 import (
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -13,6 +14,8 @@ import (
 // firstRelayedAttempt comes 1.4 s after the first forward, which is longer than the replacement of a dead leader.
 const firstRelayedAttempt = 4
 
+const lossNoticeInterval = time.Second
+
 // maybeSendThroughRelay sends a copy of request through another replica, if the leader has sent this router no reply for
 // twice the longest retry delay. The copy has the same ID, so the leader runs at most one of the two.
 func (r *Router) maybeSendThroughRelay(current *submission, request *wire.ForwardRequest) {
@@ -23,6 +26,11 @@ func (r *Router) maybeSendThroughRelay(current *submission, request *wire.Forwar
 		relayed := proto.CloneOf(request)
 		relayed.Destination = r.status.Leader
 		r.Network.SendBulk(relay, relayed)
+		// The leader may receive no large message at all, and then learns of that only over the other connection.
+		if now := r.Loop.Now(); now.Sub(r.lossNoticeTime) >= lossNoticeInterval {
+			r.lossNoticeTime = now
+			r.Network.Send(r.status.Leader, &wire.ForwardLossNotice{Shard: uint32(r.Shard)})
+		}
 	}
 }
 

@@ -82,6 +82,7 @@ type Router struct {
 	// directReplyTime is that of the leader's last reply to a forward that no other node relayed, and
 	// directLookupReplyTime that to a lookup, which takes another connection.
 	directReplyTime, directLookupReplyTime time.Time
+	lossNoticeTime                         time.Time
 	// watches are the blocks that pending receipts name.
 	watches      []*watch
 	updateBuffer []receipt.Update
