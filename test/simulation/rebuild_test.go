@@ -119,3 +119,19 @@ func TestRebuildWaitsForTheOnlyIntactCopyOfABlock(t *testing.T) {
 	s.requireRecovery()
 	s.requireFinalLookups(lookups)
 }
+
+func TestShardWithoutAMajorityDoesNotWaitForASlowCopy(t *testing.T) {
+	s := startScenario(t, func(p *parameters) { p.shardTuning.RepairGap, p.shardTuning.ChunkBytes = 1, 4 })
+	restart := s.crash(s.nodes[1])
+	lookups := s.payWithReferences(5)
+	s.setSlowdown(slowdown{linkDelay: 100 * time.Millisecond})
+	restart()
+	s.runUntil(time.Minute, func() bool { return s.coverage["copying a peer's store"] > 0 })
+	s.runFor(2 * time.Second)
+	s.crash(s.nodes[0])
+	s.requireLastReceipts(s.startSubmission(receipt.WaitFinal, s.newTransfer(2, 4)), receipt.StatusFinal, receipt.RefusalNone)
+	s.requireFinalLookups(lookups)
+	if count := s.coverage["the replay has overtaken the copy of a peer's store"]; count != 1 {
+		t.Errorf("the replay overtook %d copies, expected 1", count)
+	}
+}
