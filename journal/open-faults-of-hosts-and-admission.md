@@ -4,13 +4,7 @@ A review of this journal listed these faults. Each is now reproduced by a test t
 
 | Fault, as the test shows it | What a fix needs | Test |
 | --- | --- | --- |
-| A different damaged block on each replica stops the shard | A repair by blocks, from stores that do not open. A repair now copies one peer's whole store | `TestShardSurvivesDamageToADifferentBlockOnEachReplica` |
-| The resend of a final transfer is refused as `rate_limited` | A lookup for each refusal, which is the work that a refusal sheds. A node that reaches no replica could still not know the outcome | `TestResendOfAFinalTransferIsNeverRefused` |
-| An archived ID has no outcome | A local copy of the records that `archive` is asked to remove. A history location serves them | `TestOutcomeOfAnIDOutlivesAnArchive` |
-| The NFC and NFD forms of a unique reference name two accounts | Reservations of both forms. Normalizing alone would move a stored NFD reference to another account | `TestUnicodeFormsOfAReferenceShareOneReservation` |
 | A step to 80,000 operations a second on four idle cores is refused in part for 7.8 s | An earlier sign of spare provers than the receipts' latency | `TestStepInLoadIsAdmittedByAnIdleNode` |
-| Random IDs fill the local disks, also with a location | Duplicate checks of new IDs that wait for the location | `TestLocalFilesStayFlatWithRandomIDs` |
-| Once the fingerprints wrap in 2039, new IDs can need the location | A new format of the ID index | `TestNewIDNeedsNoLocationAfterTheFingerprintsWrap` |
 | A panic does not end a process whose standard error is full | A supervising process: the Go runtime writes the trace with all goroutines stopped | `TestPanicEndsAProcessWhoseStandardErrorIsNotRead` |
 
 ## Limits

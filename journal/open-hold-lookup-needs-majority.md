@@ -10,4 +10,8 @@ or whether they have ordered a capture under another leader. It must give one an
 **What a fix needs.** A receipt that says "final, ending unknown", for clients that ask for it. `statusOnly` cannot mean that: it includes `holdEnding`,
 so existing programs would take an ended hold for an open one.
 
+**Considered, not built.** An ending is ordered only after a majority of the shard's replicas has its body, so a majority could attest that it holds none. But a replica
+that has returned on an old disk has forgotten what it acknowledged, and only the orderers can tell it. The placement may have changed too. That would replace a refusal
+by a new way to a wrong answer, for a case in which no hold can be captured anyway.
+
 **Tests.** `TestOpenHoldIsFoundWithoutAnOrderingMajority` is an expected failure. `TestIsolatedReplicaDoesNotShowAnEndedHoldAsOpen` fails with the attempt.

@@ -36,4 +36,5 @@ scrubber bypasses the cache. A cluster's accepted latency was not measured.
 ## What remains
 
 A repair replaces the whole replica. One bad sector in old history thus takes a replica out of service, and if it is
-the only replica, the shard. Repairing a single file needs equal files on the peers, and theirs differ.
+the only replica, the shard. Repairing a single file needs equal files on the peers, and theirs differ. Without an intact peer a replica is now
+[rebuilt from all logs](damage-on-every-replica.md).
