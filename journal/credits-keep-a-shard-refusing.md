@@ -7,6 +7,6 @@
 **Cause.** With one block per proof, any waiting block counts as a full proof, so `prover_wait` refused operations. Credits open blocks regardless, which kept the provers congested with nearly empty blocks.
 
 **Fix.** `prover_wait` admits an operation into a block that is open anyway, while the whole backlog is below half a proof's weight. That needs no further proof, and heavy load is refused as before.
-The three seeds were within 90 s after this change alone.
+The three seeds were within 90 s after this change alone. A later sweep of 24 seeds found no longer wait.
 
 **Cost.** None measured. **Test.** `TestOperationJoinsAnOpenBlockOfCreditsWhileProversAreCongested`.

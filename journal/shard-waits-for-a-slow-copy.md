@@ -10,4 +10,4 @@ of both durations was not built: it needs the round trip, the bandwidth and the 
 
 **Cost.** Both share the link meanwhile. An empty or damaged replica still needs its whole copy.
 
-**Tests.** `TestShardWithoutAMajorityDoesNotWaitForASlowCopy`. Seeds 9 and 119 were within 90 s after this change alone.
+**Tests.** `TestShardWithoutAMajorityDoesNotWaitForASlowCopy`. Seeds 9 and 119 were within 90 s after this change alone. A later sweep of 23 seeds found no longer wait.

@@ -32,7 +32,7 @@ func (s *simulation) runFor(duration time.Duration) {
 	s.runUntil(duration, func() bool { return false })
 }
 
-// waitUntilResolved polls findProblem until it returns "", and fails the simulation after progressTimeout and extraProgressTime.
+// waitUntilResolved polls findProblem until it returns "", and fails the simulation after progressTimeout.
 func (s *simulation) waitUntilResolved(findProblem func() string) {
 	deadline := s.Now() + progressTimeout
 	for s.failure == nil {
@@ -40,10 +40,7 @@ func (s *simulation) waitUntilResolved(findProblem func() string) {
 		if problem == "" {
 			return
 		}
-		if s.Now() > deadline && s.lateProgress == nil {
-			s.lateProgress = fmt.Errorf("progress took over %v: %s", progressTimeout, problem)
-		}
-		if s.Now() > deadline+s.extraProgressTime {
+		if s.Now() > deadline {
 			s.failf("no progress: %s%s", problem, s.describeCluster())
 		}
 		s.runFor(pollInterval)

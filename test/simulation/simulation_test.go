@@ -50,9 +50,6 @@ type simulation struct {
 	// coverage counts the rare paths that the run has reached.
 	coverage map[string]int
 	failure  error
-	// lateProgress is the first wait that exceeded progressTimeout. Such a wait goes on for extraProgressTime.
-	lateProgress      error
-	extraProgressTime time.Duration
 }
 
 // newSimulation prints every log record to output, unless that is nil.

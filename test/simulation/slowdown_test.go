@@ -12,7 +12,6 @@ import (
 	"github.com/pollard-pay/pollard/internal/ordering/client"
 	"github.com/pollard-pay/pollard/internal/ordering/orderer"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
-	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 // The tests in this file slow down every machine for good, and require progress while that lasts.
@@ -288,19 +287,15 @@ func (s *simulation) requireFailover() {
 	restart()
 }
 
-// runSlowSeeds runs slow rounds with the parameters that override leaves. A wait that needs extraProgressTime is a known
-// issue, and the seed must still finish on its slow machines and pass every other check.
-func runSlowSeeds(t *testing.T, extraProgressTime time.Duration, override func(*parameters)) {
+// runSlowSeeds runs slow rounds with the parameters that override leaves.
+func runSlowSeeds(t *testing.T, override func(*parameters)) {
 	testName := t.Name()
 	for offset := range (*seedCount + 2) / 3 {
 		seed := *firstSeed + offset
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s := newSimulation(seed, getLogOutput(), override)
-			s.extraProgressTime = extraProgressTime
 			if err := s.run(s.runSlowRound); err != nil {
 				t.Errorf("seed %d with %+v: %v\nreplay: go test ./test/simulation -run %s -seed %d -seeds 1 -log", seed, s.slowdown, err, testName, seed)
-			} else if extraProgressTime > 0 {
-				knownbug.ExpectIntermittentFailure(t, `^progress took over .*: shard \d+ orders no transfer`, s.lateProgress)
 			}
 		})
 	}
@@ -311,7 +306,7 @@ func useDefaultSizes(p *parameters) {
 }
 
 func TestSeedsOnSlowMachines(t *testing.T) {
-	runSlowSeeds(t, 0, func(p *parameters) {
+	runSlowSeeds(t, func(p *parameters) {
 		useDefaultSizes(p)
 		p.maxBlocksPerProof = 0
 	})
@@ -319,11 +314,11 @@ func TestSeedsOnSlowMachines(t *testing.T) {
 
 // With the small chunks and segments that a seed draws, each copy takes dozens of slow steps, as that of a large store does.
 func TestSlowSeedsWithSmallChunks(t *testing.T) {
-	runSlowSeeds(t, 10*progressTimeout, func(p *parameters) { p.maxBlocksPerProof = 0 })
+	runSlowSeeds(t, func(p *parameters) { p.maxBlocksPerProof = 0 })
 }
 
 func TestSlowSeedsWithOneBlockPerProof(t *testing.T) {
-	runSlowSeeds(t, 10*progressTimeout, func(p *parameters) {
+	runSlowSeeds(t, func(p *parameters) {
 		useDefaultSizes(p)
 		p.maxBlocksPerProof = 1
 	})
