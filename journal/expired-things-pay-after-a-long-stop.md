@@ -18,7 +18,7 @@ gateways refuse temporarily what would end differently under the two times. Exec
 **Cost.** For 15 minutes after a long stop, such operations get `unavailable` instead of an outcome. The new fields are sent from cluster version 4 on.
 
 **What remains.** Blocks of those minutes are still dated before the stop's end, and their debits count for that day. A suspend that the kernel does not see
-is an ordinary step. No real suspend was tested.
+needed [the first option](ordering-unnoticed-freeze.md) after all. No real suspend was tested.
 
 **Tests.** `TestNothingThatExpiredDuringALongStopPays`, `TestHoldThatMayHaveExpiredDuringAStopCausesNoRejection`,
 `TestTokenThatMayHaveExpiredDuringAStopIsUnavailable`, and `internal/ordering/ledgertime/lag_test.go`.

@@ -6,5 +6,4 @@ When it returned, they compared its position with their entry at that index, and
 **Fix.** An orderer remembers the first position of the last 4,096 terms that it has compacted. Terms never decrease along a log, so a later term at or before
 the node's index proves the fork, and the orderer halts. No file or message changes. `TestNodeDetectsAForkBelowTheCompactedLog` shows it.
 
-**What remains.** The positions are in memory, so a restart from a later checkpoint forgets them, and also ends such a halt.
-`TestNodeDetectsAForkBelowTheCheckpointOfRestartedOrderers` is an expected failure. A full fix needs them in the checkpoint, or a chain hash in the node's file.
+**What remained.** The positions were in memory, so a restart from a later checkpoint forgot them: see [the next fix](ordering-fork-after-restart.md).

@@ -20,8 +20,4 @@ committed (`TestDeposedLeaderDoesNotHaltForAnEarlierTermsEntry`).
 
 **Cost.** A restart of all orderers takes up to 2 s longer while a node is down.
 
-**What remains**, each with a test that is expected to fail:
-
-- A node keeps only a log position, so a fork is not found once the orderers have [restarted from a later checkpoint](ordering-fork-below-compacted-log.md). That needs a height and a chain hash in the node's file.
-- What only a new node has exposed can be superseded while that node is unreachable. The orderers halt when it returns.
-- Three orderers whose checkpoints have diverged alike outvote the other two, whose data stays in `damaged`.
+**What remained:** [a fork below a checkpoint](ordering-fork-after-restart.md), [an unreachable new node](ordering-unreachable-new-node.md) and [a diverged majority](ordering-diverged-majority.md).

@@ -12,5 +12,10 @@ A first attempt dropped the record at the next reset. The test, which starts twi
 
 **Cost.** Such a start opens both logs once more.
 
-**What remains.** The orderers need that restart: `TestOrderersThatAllStartDuringReadErrorsResumeWithoutARestart` is an expected failure. The data also stays in `damaged`
+**Without a restart.** That fix ran only at a start, so the cluster stayed down after the errors ended. An empty orderer without a leader now opens the log in `damaged`
+read-only every 2 s, and reopens its data once that succeeds (`TestOrderersThatAllStartDuringReadErrorsResumeWithoutARestart`). With a leader it takes a snapshot as before,
+so a bad sector does not bring the same data back. Each attempt starts a new recovery, which can itself take 2 s. The interval therefore doubles
+after each one, up to 128 s: the log may be readable while another file is not.
+
+**What remains.** The data stays in `damaged`
 if the replacement has voted, or after a crash before the record.

@@ -8,6 +8,11 @@
  * With REACHABLE_NODES, a recovery from all orderers hears every node before its timeout. That protects what the nodes
  * have exposed even if a majority of the orderers' disks fails. It assumes that no update of term 1 is in flight at a restart.
  *
+ * With STALLS, a leader may step down and then vote as if it lacked its own uncommitted entry (orderer/election.go).
+ *
+ * With NEW_NODE, the entry of term 1 adds the last node. A recovery through the nodes waits for that node only once
+ * another node has replied that has exposed the entry. No node restarts (orderer/node_admission.go).
+ *
  * Abstractions:
  * - A leader appends one entry, named by its term. A log is a bit set of entries, so comparing two logs as
  *   integers is raft's comparison of last positions.
@@ -70,6 +75,27 @@ bit is_flagged[PROCESSES];   /* READING_TERMS: the leader replied; COLLECTING: a
 byte committed[8];           /* by term; an update about it can reach a node at any later time */
 byte exposed, elected_terms = BIT(1), restart_count, failed_disk_count;
 
+#ifdef STALLS
+byte abandoned_log[ORDERERS], retained_log[ORDERERS];
+#define VOTING_LOG(process) (!IS_NODE(process) && entries[process] == abandoned_log[process] -> retained_log[process] : entries[process])
+#else
+#define VOTING_LOG(process) entries[process]
+#endif
+
+#ifdef NEW_NODE
+#define ADDED_NODE (PROCESSES - 1)
+bit knows_added_node[ORDERERS];
+#define KNOWN_NODES(process) (knows_added_node[process] -> ALL_NODES : ALL_NODES & ~BIT(ADDED_NODE))
+#ifdef WITHOUT_NODE_ADMISSION
+#define IS_ADMITTED(node, log) (node != ADDED_NODE || HAS(log, 1))
+#else
+#define IS_ADMITTED(node, log) (node != ADDED_NODE || HAS(log, 1) && HAS(entries[ORDERERS], 1))
+#endif
+#else
+#define KNOWN_NODES(process) ALL_NODES
+#define IS_ADMITTED(node, log) true
+#endif
+
 #ifdef READ_TERM
 bit is_read_started;
 byte exposed_before_read, read_replies, read_result;
@@ -85,7 +111,7 @@ byte exposed_before_read, read_replies, read_result;
   source[process] == FROM_ALL && COUNT_ORDERERS(replies[process]) == ORDERERS - 1 && \
     (role[process] != COLLECTING || (replies[process] & AWAITED_NODES) == AWAITED_NODES) || \
   source[process] == FROM_QUORUM && COUNT_ORDERERS(replies[process]) > ORDERERS - MAJORITY || \
-  source[process] == FROM_NODES && (replies[process] & ALL_NODES) == ALL_NODES && \
+  source[process] == FROM_NODES && (replies[process] & KNOWN_NODES(process)) == KNOWN_NODES(process) && \
     (role[process] == RESERVING || COUNT_ORDERERS(replies[process]) >= MAJORITY - 1))
 
 hidden byte cursor, count;
@@ -125,6 +151,9 @@ inline finish_recovery(process) {
 }
 
 inline restart_process(process, next_source) {
+#ifdef STALLS
+  if :: !IS_NODE(process) -> abandoned_log[process] = 0; retained_log[process] = 0 :: else fi;
+#endif
   restart_count++; required_entries[process] = 0; clear_search(process); invalidate_peer(process, COLLECTING);
   if
   :: IS_NODE(process) -> set_role(process, UNCONFIRMED)
@@ -137,6 +166,9 @@ inline restart_process(process, next_source) {
 }
 
 inline collect_position(self, other) {
+#ifdef NEW_NODE
+  knows_added_node[self] = knows_added_node[self] || IS_NODE(other) && HAS(entries[other], 1);
+#endif
   seen_term[self] = MAX(seen_term[self], term[other]);
   if
   :: source[self] == FROM_NODES && !IS_NODE(other) -> seen_logs[self] = MAX(seen_logs[self], entries[other])
@@ -157,7 +189,7 @@ inline step_link(self, other) {
   :: d_step { /* vote */
       role[self] == CANDIDATE && HAS(valid_peers[self], other) && IS_CONFIRMED(other) &&
       (term[other] < term[self] || term[other] == term[self] && !has_voted[other]) &&
-      entries[self] >= entries[other] && entries[self] >= required_entries[other] ->
+      entries[self] >= VOTING_LOG(other) && entries[self] >= required_entries[other] ->
       raise_term(other, term[self]); has_voted[other] = 1; replies[self] = replies[self] | BIT(other);
       valid_peers[self] = valid_peers[self] & ~BIT(other)
     }
@@ -243,6 +275,18 @@ inline step_orderer(self) {
       assert(!read_result || COUNT(read_replies) < READ_QUORUM || (read_result & exposed_before_read) == exposed_before_read)
     }
 #endif
+#ifdef STALLS
+  :: d_step {
+      role[self] == LEADER && HAS(entries[self], term[self]) ->
+#ifdef WITHOUT_RETAINED_COMMIT
+      count = entries[self] & ~BIT(term[self]);
+#else
+      count = (committed[term[self]] -> entries[self] : entries[self] & ~BIT(term[self]));
+#endif
+      retained_log[self] = (count == abandoned_log[self] -> retained_log[self] : count);
+      abandoned_log[self] = entries[self]; set_role(self, FOLLOWER)
+    }
+#endif
   :: d_step {
       HAS(CANDIDATES, self) && role[self] <= CANDIDATE && HAS(ELECTION_TERMS, term[self] + 1) && entries[self] >= required_entries[self] ->
       term[self]++; has_voted[self] = 1; role[self] = CANDIDATE; replies[self] = BIT(self); valid_peers[self] = ALL_ORDERERS & ~BIT(self)
@@ -296,7 +340,7 @@ inline step_stream(node, commit_term) {
 #ifdef REACHABLE_NODES
       (restart_count == 0 || commit_term > 1) &&
 #endif
-      committed[commit_term] && IS_CONFIRMED(node) && commit_term >= term[node] ->
+      committed[commit_term] && IS_CONFIRMED(node) && IS_ADMITTED(node, committed[commit_term]) && commit_term >= term[node] ->
       term[node] = commit_term; entries[node] = committed[commit_term]; expose_entries(entries[node])
     }
   fi

@@ -124,8 +124,9 @@ var plantedBugs = []plantedBug{
 		name: "NoRequiredPosition",
 		edits: []edit{
 			{"ordering/recovery/recovery.go", "return wire.MaxPosition(r.found, r.exposed)", "r.isRecovered = true; return nil"},
-			// This second guard would halt the orderer before its fork reaches a node.
+			// These further guards would halt the orderer before its fork reaches a node.
 			{"ordering/orderer/lost_entries.go", "if isComplete && (", "if false && isComplete && ("},
+			{"ordering/orderer/lost_entries.go", "if exposed == nil ||", "if true ||"},
 		},
 		scenario: "OldDiskOfLastOrderer", expected: "chain differs from the one that node-. has followed", flags: stallFlags,
 	},

@@ -127,6 +127,9 @@ func OpenReferences(genesis *wire.Genesis, directory string) (*ReferenceTable, e
 // readRecords fills buffer with verified records, from the one at position on.
 func (t *ReferenceTable) readRecords(buffer []byte, position int) error {
 	_, err := t.file.ReadAt(buffer, int64(position)*referenceRecordBytes)
+	if err != nil && !errors.Is(disk.WrapReadError(t.file.Name(), err), disk.ErrCorrupt) {
+		return err
+	}
 	for record := range slices.Chunk(buffer, referenceRecordBytes) {
 		if err != nil || (*referenceRecord)(record).computeChecksum(t.genesis, position) != binary.LittleEndian.Uint32(record[referenceRecordBytes-4:]) {
 			return errors.Join(disk.NewCorruptionError("record %d of %s is damaged: copy the file from another node", position, t.file.Name()), err)

@@ -88,3 +88,13 @@ func BenchmarkFindAccount(b *testing.B) {
 		})
 	}
 }
+
+func TestFailedSystemCallIsNoDamageOfTheReferenceTable(t *testing.T) {
+	table, _ := importReferences(t, 10)
+	if err := table.file.Close(); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := table.FindAccount("user-1"); !errors.Is(err, os.ErrClosed) || errors.Is(err, disk.ErrCorrupt) {
+		t.Errorf("error is %v, expected only %v", err, os.ErrClosed)
+	}
+}

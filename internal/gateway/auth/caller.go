@@ -97,7 +97,7 @@ func (c *Caller) checkExpiry() error {
 	case now.Time().Add(maxLag).Before(c.expiresAt):
 		return context.Cause(c.lifetime) // The estimate of ledger time can step back by a little.
 	case now.Time().Before(c.expiresAt):
-		return connect.Errorf(connect.CodeUnavailable, "token %q expired at %s by the orderers' clocks, but ledger time has not followed them since a stop", c.Name, c.FormatExpiry())
+		return connect.Errorf(connect.CodeUnavailable, "token %q expired at %s by the orderers' clocks, but ledger time has not followed them yet", c.Name, c.FormatExpiry())
 	case view != nil && view.SubtractLead(now).Time().Before(c.expiresAt):
 		return connect.Errorf(connect.CodeUnavailable, "token %q expired at %s in ledger time, but the orderers' clocks have not reached that time", c.Name, c.FormatExpiry())
 	}

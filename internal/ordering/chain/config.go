@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/codec"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -76,6 +78,16 @@ func (v *View) ValidateConfigChange(next *wire.Config) error {
 		}
 	}
 	return nil
+}
+
+// HashNodeNames returns a hash of the names of config's nodes, in their order.
+func HashNodeNames(config *wire.Config) uint64 {
+	var encoded []byte
+	for _, node := range config.GetNodes() {
+		encoded = codec.AppendString(encoded, node.GetName())
+	}
+	hash := sha256.Sum256(encoded)
+	return binary.LittleEndian.Uint64(hash[:])
 }
 
 func checkPlacementStep(before, after *wire.Placement) error {

@@ -45,13 +45,13 @@ type Download struct {
 }
 
 // Start begins a download from source. done runs once on loop, unless Cancel is called first. The caller passes
-// the same timer to each of its downloads.
-func Start(loop eventloop.Loop, network wire.Network, source string, timer *detector.ProgressTimer, done func(Result, error)) *Download {
+// the same timer to each of its downloads. exposed is nil for an orderer, and for a node that has recorded none.
+func Start(loop eventloop.Loop, network wire.Network, source string, exposed *wire.ExposedState, timer *detector.ProgressTimer, done func(Result, error)) *Download {
 	d := &Download{Source: source, loop: loop, timer: timer, done: done}
 	d.chunks = chunked.StartDownload(chunked.DownloadOptions[uint64]{
 		Loop: loop, RetryInterval: retryInterval, Timeout: chunkTimeout, Timer: timer,
 		RequestChunk: func(id, offset, probeNumber uint64) {
-			network.Send(source, &wire.ChainSnapshotRequest{DownloadId: id, Offset: offset, ProbeNumber: probeNumber})
+			network.Send(source, &wire.ChainSnapshotRequest{DownloadId: id, Offset: offset, ProbeNumber: probeNumber, Exposed: exposed})
 		},
 		OnTimeout: func() { d.finish(Result{}, fmt.Errorf("a snapshot chunk from %s timed out", source)) },
 	})

@@ -21,7 +21,7 @@ import (
 
 // The position file has two slots that are overwritten in turn, so a torn write leaves the previous
 // record, and no write changes the file's size. A slot is: format version, chain ID, four varints,
-// zero padding, CRC-32.
+// an exposedState, zero padding, CRC-32. The zero exposedState is encoded as zeros, like the padding.
 const (
 	positionFileName      = "witness"
 	positionFormatVersion = 1
@@ -39,10 +39,34 @@ type positionRecord struct {
 	fenceTerm uint64
 	// reservedTerm is the greatest term that an orderer has announced as a future fence.
 	reservedTerm uint64
+	// exposed is at or before position. It is zero before cluster version 4.
+	exposed exposedState
+}
+
+// exposedState identifies a view. A position alone does not: orderers with old disks can use a term again.
+type exposedState struct {
+	height                       block.Height
+	chainHash                    block.Hash
+	configVersion, nodeNamesHash uint64
+}
+
+// encodeExposed returns nil if the record has no exposed state.
+func (r positionRecord) encodeExposed() *wire.ExposedState {
+	if r.exposed == (exposedState{}) {
+		return nil
+	}
+	return &wire.ExposedState{
+		Position: r.position, Height: uint64(r.exposed.height), ChainHash: r.exposed.chainHash[:],
+		ConfigVersion: r.exposed.configVersion, NodeNamesHash: r.exposed.nodeNamesHash,
+	}
 }
 
 func (r positionRecord) merge(other positionRecord) positionRecord {
+	if r.exposed == (exposedState{}) || other.exposed.height > r.exposed.height || other.exposed.configVersion > r.exposed.configVersion {
+		r.exposed = other.exposed
+	}
 	return positionRecord{
+		exposed:      r.exposed,
 		position:     wire.MaxPosition(r.position, other.position),
 		fenceTerm:    max(r.fenceTerm, other.fenceTerm, other.position.GetTerm()),
 		reservedTerm: max(r.reservedTerm, other.reservedTerm),
@@ -51,10 +75,13 @@ func (r positionRecord) merge(other positionRecord) positionRecord {
 
 func encodePositionSlot(chainID block.Hash, record positionRecord) []byte {
 	slot := append(append(make([]byte, 0, positionSlotBytes), positionFormatVersion), chainID[:]...)
-	for _, value := range []uint64{record.position.GetTerm(), record.position.GetIndex(), record.fenceTerm, record.reservedTerm} {
+	for _, value := range []uint64{
+		record.position.GetTerm(), record.position.GetIndex(), record.fenceTerm, record.reservedTerm,
+		uint64(record.exposed.height), record.exposed.configVersion, record.exposed.nodeNamesHash,
+	} {
 		slot = binary.AppendUvarint(slot, value)
 	}
-	slot = slot[:positionSlotBytes-crc32.Size]
+	slot = append(slot, record.exposed.chainHash[:]...)[:positionSlotBytes-crc32.Size]
 	return binary.LittleEndian.AppendUint32(slot, crc32.ChecksumIEEE(slot))
 }
 
@@ -72,7 +99,10 @@ func decodePositionSlot(chainID block.Hash, slot *[positionSlotBytes]byte) (posi
 		reader.Failf("it belongs to chain %s, expected %s", storedChainID, chainID)
 	}
 	position := &wire.LogPosition{Term: reader.ReadUvarint(), Index: reader.ReadUvarint()}
-	return positionRecord{position: position, fenceTerm: reader.ReadUvarint(), reservedTerm: reader.ReadUvarint()}, reader.Err()
+	record := positionRecord{position: position, fenceTerm: reader.ReadUvarint(), reservedTerm: reader.ReadUvarint()}
+	record.exposed = exposedState{height: block.Height(reader.ReadUvarint()), configVersion: reader.ReadUvarint(), nodeNamesHash: reader.ReadUvarint()}
+	reader.ReadFixed(record.exposed.chainHash[:])
+	return record, reader.Err()
 }
 
 // positionFile keeps a positionRecord durable, with one write in flight.

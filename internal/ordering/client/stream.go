@@ -9,6 +9,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/ordering/chainsnapshot"
 	"github.com/pollard-pay/pollard/internal/platform/detector"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -40,6 +41,8 @@ type stream struct {
 	// view is the state after the log entry at index. It is nil before the first snapshot.
 	view  *chain.View
 	index uint64
+	// nodeNamesHash is that of the view's configuration.
+	nodeNamesHash uint64
 	// exposedIndex is the index up to which OnUpdate has run. Invariant: exposedIndex <= index.
 	exposedIndex uint64
 	earlyUpdates []*wire.StreamUpdate
@@ -214,6 +217,10 @@ func (c *Client) exposeUpdate(update Update, index uint64, results []*wire.Propo
 	s := &c.stream
 	if s.view == nil || s.view.Config != update.View.Config {
 		c.routes.updatePreferences(update.View.Config, c.options.Name)
+		s.nodeNamesHash = chain.HashNodeNames(update.View.Config)
+	}
+	if view := update.View; chain.GetActiveVersion(view.Config) >= version.V4 {
+		c.positions.raiseRecord(positionRecord{exposed: exposedState{view.Height, view.ChainHash, view.Config.GetVersion(), s.nodeNamesHash}})
 	}
 	s.view, s.index, s.waitTicks, s.stallCount = update.View, index, 0, 0
 	c.positions.runWhenDurable(func() {
@@ -246,7 +253,7 @@ func (c *Client) maybeStartDownload() {
 		return
 	}
 	s.waitTicks = 0
-	s.download = chainsnapshot.Start(c.loop, c.network, s.source.name, &s.downloadTimer, func(result chainsnapshot.Result, err error) {
+	s.download = chainsnapshot.Start(c.loop, c.network, s.source.name, c.positions.record.encodeExposed(), &s.downloadTimer, func(result chainsnapshot.Result, err error) {
 		source := s.source
 		if err != nil || result.Message.GetPosition().GetIndex() < max(s.minSnapshotIndex, s.index) {
 			c.logger.Info("chain snapshot is unavailable or too old", "orderer", source.name, "error", err)

@@ -159,7 +159,6 @@ func (c *Clock) start(readings []Reading, elapsed time.Duration) {
 		for _, reading := range readings {
 			c.lag.maxSize = max(c.lag.maxSize, reading.MaxLag)
 		}
-		c.lag.isUnconfirmed = c.lag.maxSize > 0
 		c.adjust(readings, 0)
 		return
 	}
@@ -188,9 +187,7 @@ func (c *Clock) start(readings []Reading, elapsed time.Duration) {
 	if !c.startAt(value, c.maxReportDelay, readings[0], elapsed) {
 		return
 	}
-	if known != 0 && (c.nodeLag > 0 || known.Time().Sub(nodeTime.Time()) > MaxOffset) {
-		c.lag.isUnconfirmed, c.lag.maxSize = true, c.nodeLag
-	}
+	c.lag.maxSize = c.nodeLag
 	c.adjust(readings, 0)
 }
 
@@ -226,7 +223,7 @@ func (c *Clock) adjust(readings []Reading, elapsed time.Duration) {
 	if c.startError = min(c.startError-max(correction, 0), wall.high-correction); c.startError <= MaxOffset {
 		c.startError = 0
 	}
-	c.trackLag(wall, correction, readings)
+	c.trackLag(wall, correction)
 }
 
 // reconcileWithPeers keeps correction near the median ledger time, so that a minority of fast or slow monotonic clocks

@@ -40,9 +40,18 @@ func TestLagOfALongStopOutlastsRestartsUntilTheStepIsAdopted(t *testing.T) {
 	g.runFor(StepDelay)
 	g.requireMaxLag(0)
 
-	setWallOffset(day, g.hosts...)
+	setWallOffset(day, g.hosts[:2]...)
 	g.runFor(3 * time.Second)
 	g.requireMaxLag(0)
+}
+
+func TestForwardStepOfAMajorityIsALagUntilItIsCorrected(t *testing.T) {
+	g := newGroup(t)
+	for _, offset := range []time.Duration{day, 0} {
+		setWallOffset(offset, g.hosts...)
+		g.runFor(3 * time.Second)
+		g.requireMaxLag(offset)
+	}
 }
 
 func TestLagEndsWhenTheClocksAreCorrected(t *testing.T) {

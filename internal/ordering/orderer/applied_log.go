@@ -1,6 +1,8 @@
 package orderer
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
@@ -12,8 +14,9 @@ import (
 type appliedEntry struct {
 	term   uint64
 	events []chain.Event
-	// config and chainHash are those after the entry.
+	// config, height and chainHash are those after the entry.
 	config    *wire.Config
+	height    block.Height
 	chainHash block.Hash
 	proposer  string
 	result    *wire.ProposalResult
@@ -60,4 +63,13 @@ func (l *appliedLog) appendEntry(entry appliedEntry, tuning Tuning, tick int) {
 // listEntriesAfter requires an index from previousIndex to the applied index.
 func (l *appliedLog) listEntriesAfter(index uint64) []appliedEntry {
 	return l.entries[index-l.previousIndex:]
+}
+
+// findChainHash returns the chain hash at height, if a retained entry ends there.
+func (l *appliedLog) findChainHash(height block.Height) (hash block.Hash, isFound bool) {
+	index, isFound := slices.BinarySearchFunc(l.entries, height, func(entry appliedEntry, height block.Height) int { return cmp.Compare(entry.height, height) })
+	if isFound {
+		hash = l.entries[index].chainHash
+	}
+	return hash, isFound
 }

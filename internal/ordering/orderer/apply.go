@@ -12,6 +12,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/proof"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -46,6 +47,7 @@ type applier struct {
 	// isConfigRecorded reports whether a chain record holds state.Config.
 	isConfigRecorded bool
 	history          appliedLog
+	terms            termHistory
 	// committed holds the MsgStorageApply messages whose entries are not all applied.
 	committed []committedBatch
 	// preparations is keyed by log index.
@@ -71,6 +73,7 @@ type preparation struct {
 func (a *applier) resetState(state *chain.State, checkpoint *wire.ChainSnapshot) {
 	a.state, a.position, a.isConfigRecorded = state, checkpoint.GetPosition(), checkpoint.GetIsConfigRecorded()
 	a.history, a.preparations = appliedLog{previousIndex: a.position.GetIndex()}, map[uint64]*preparation{}
+	a.terms = decodeTermHistory(checkpoint)
 	a.records.resetTip(chainTip{state.Height, state.ChainHash})
 }
 
@@ -78,9 +81,17 @@ func (a *applier) resetState(state *chain.State, checkpoint *wire.ChainSnapshot)
 // selects inboxes, and nil all of them.
 func (a *applier) captureCheckpoint(isIncluded func(block.ShardID) bool) func() *wire.ChainSnapshot {
 	position, isConfigRecorded, encode := a.position, a.isConfigRecorded, a.state.CaptureSnapshot(isIncluded)
-	return func() *wire.ChainSnapshot {
-		return &wire.ChainSnapshot{Position: position, State: encode(), IsConfigRecorded: isConfigRecorded}
+	var termSpans []*wire.TermSpan
+	if a.isVersion4Active() {
+		termSpans = a.terms.encodeSpans()
 	}
+	return func() *wire.ChainSnapshot {
+		return &wire.ChainSnapshot{Position: position, State: encode(), IsConfigRecorded: isConfigRecorded, TermSpans: termSpans}
+	}
+}
+
+func (a *applier) isVersion4Active() bool {
+	return chain.GetActiveVersion(a.state.Config) >= version.V4
 }
 
 // getDigest returns the digest of the state after the entry at index, or nil if that is not retained.
@@ -175,6 +186,7 @@ func (a *applier) applyBatch(batch *committedBatch) bool {
 
 func (a *applier) applyEntry(p *preparation) {
 	a.position = &wire.LogPosition{Term: p.entry.GetTerm(), Index: p.entry.GetIndex()}
+	a.terms.appendPosition(a.position)
 	var events []chain.Event
 	err := p.err
 	if p.prepared != nil {
@@ -192,12 +204,15 @@ func (a *applier) applyEntry(p *preparation) {
 			a.isConfigRecorded = false
 		}
 	}
+	if p.proposal.GetCommand().GetConfigChange() != nil && a.isVersion4Active() {
+		a.records.writeConfigResult(&wire.ConfigResult{Position: a.position, Config: a.state.Config})
+	}
 	if err != nil && !errors.Is(err, chain.ErrConflict) {
 		a.metrics.refusals.Inc()
 		a.logger.Warn("refused a command", "proposer", p.proposal.GetProposer(), "error", err)
 	}
 	a.history.appendEntry(appliedEntry{
-		term: p.entry.GetTerm(), events: events, config: a.state.Config, chainHash: a.state.ChainHash,
+		term: p.entry.GetTerm(), events: events, config: a.state.Config, height: a.state.Height, chainHash: a.state.ChainHash,
 		proposer: p.proposal.GetProposer(), result: buildResult(&p.proposal, err), size: estimateMemory(events) + len(p.entry.GetData()),
 	}, a.tuning, a.tickCount)
 	a.listener.handleAppliedEntry(&p.proposal, events, len(p.entry.GetData()))

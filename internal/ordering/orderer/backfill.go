@@ -64,7 +64,6 @@ func (b *backfill) retryRequest() {
 }
 
 func (b *backfill) loadTip(target *chainTip) {
-	height := uint64(b.records.completeHeight)
 	switch base := b.records.base; {
 	case base.height >= target.height:
 		b.advanceTip(target, *target)
@@ -73,12 +72,8 @@ func (b *backfill) loadTip(target *chainTip) {
 		b.advanceTip(target, base)
 		return
 	}
-	b.records.runQuery(&wire.ChainQuery{From: height, MaxHeight: height, Limit: 1}, func(reply *wire.ChainReply) {
-		var encoded []byte
-		for _, record := range reply.GetRecords() {
-			encoded = record.GetEntry()
-		}
-		if entry, err := block.DecodeEntry(encoded); err == nil {
+	b.records.loadEntry(b.records.completeHeight, func(entry block.Entry, err error) {
+		if err == nil {
 			b.advanceTip(target, chainTip{entry.Height, entry.ChainHash})
 		} else if b.target == target { // The read has failed, or the record has expired. The next tick starts again.
 			b.target = nil

@@ -18,7 +18,6 @@ import (
 	"github.com/pollard-pay/pollard/internal/ordering/client"
 	"github.com/pollard-pay/pollard/internal/platform/disk"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
-	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 const damagedChainHeight = 20
@@ -222,7 +221,13 @@ func TestOrderersThatAllStartDuringReadErrorsResume(t *testing.T) {
 
 func TestOrderersThatAllStartDuringReadErrorsResumeWithoutARestart(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "the orderers are unavailable", restartDuringReadErrors(t).proposeBlockWithRetries())
+	c := restartDuringReadErrors(t)
+	if c.requireNoError(c.proposeBlockWithRetries()); c.exposedHeight != 3 {
+		t.Errorf("height is %d, expected 3", c.exposedHeight)
+	}
+	for _, host := range c.orderers {
+		c.requireStoredChain(host)
+	}
 }
 
 func TestTwoShortReadOutagesAreNoDamage(t *testing.T) {

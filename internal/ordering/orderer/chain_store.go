@@ -45,9 +45,10 @@ type chainStore struct {
 	*environment
 	storage   *storage.Chain
 	committer *groupcommit.Committer
-	// queued and needsSync describe the next write.
-	queued    []*wire.ChainRecord
-	needsSync bool
+	// queued, configResult and needsSync describe the next write.
+	queued       []*wire.ChainRecord
+	configResult *wire.ConfigResult
+	needsSync    bool
 	// isDirty is set while a change waits for a synced write to start. syncedHeight is the completeHeight of the last one.
 	isDirty      bool
 	syncedHeight block.Height
@@ -89,6 +90,12 @@ func (c *chainStore) queueRecord(record *wire.ChainRecord, tip chainTip) {
 	}
 }
 
+// writeConfigResult stores the outcome of a configuration change at once, since no record may follow that shows it.
+func (c *chainStore) writeConfigResult(result *wire.ConfigResult) {
+	c.configResult = result
+	c.runWhenDurable(func() {})
+}
+
 // restartCopy makes the backfill copy the chain again from the start. The stored records stay until they are overwritten,
 // so peers with other gaps can still copy them.
 func (c *chainStore) restartCopy(cause error) {
@@ -127,8 +134,16 @@ func (c *chainStore) startWrite(done func()) {
 		done()
 		return
 	}
-	c.queued, c.needsSync, c.isDirty = nil, false, c.isDirty && !needsSync
-	c.runOffLoop(func() error { return c.storage.Write(records, completeHeight, needsSync) }, func() {
+	configResult := c.configResult
+	c.queued, c.configResult, c.needsSync, c.isDirty = nil, nil, false, c.isDirty && !needsSync
+	c.runOffLoop(func() error {
+		if configResult != nil {
+			if err := c.storage.WriteConfigResult(configResult); err != nil {
+				return err
+			}
+		}
+		return c.storage.Write(records, completeHeight, needsSync)
+	}, func() {
 		c.metrics.chainWriteSeconds.Observe(c.loop.Now().Sub(startTime).Seconds())
 		if needsSync {
 			c.syncedHeight = completeHeight
@@ -153,6 +168,17 @@ func (c *chainStore) runQuery(query *wire.ChainQuery, done func(*wire.ChainReply
 			}
 			done(reply)
 		})
+	})
+}
+
+// loadEntry passes an error to done if the read fails or the record of height is not stored.
+func (c *chainStore) loadEntry(height block.Height, done func(block.Entry, error)) {
+	c.runQuery(&wire.ChainQuery{From: uint64(height), MaxHeight: uint64(height), Limit: 1}, func(reply *wire.ChainReply) {
+		var encoded []byte
+		for _, record := range reply.GetRecords() {
+			encoded = record.GetEntry()
+		}
+		done(block.DecodeEntry(encoded))
 	})
 }
 

@@ -21,6 +21,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ordering/client"
 	"github.com/pollard-pay/pollard/internal/ordering/orderer"
 	"github.com/pollard-pay/pollard/internal/platform/simulator"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -136,6 +137,14 @@ func newCluster(t *testing.T, seed uint64) *cluster {
 // startCluster returns a new chain on which each node leads its shard.
 func startCluster(t *testing.T, seed uint64) *cluster {
 	c := newCluster(t, seed)
+	c.startChain()
+	return c
+}
+
+// startVersion4Cluster is startCluster in cluster version 4.
+func startVersion4Cluster(t *testing.T, seed uint64) *cluster {
+	c := newCluster(t, seed)
+	c.genesis.Config.ActiveVersion = version.V4
 	c.startChain()
 	return c
 }

@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/pollard-pay/pollard/internal/ordering/recovery"
 	"github.com/pollard-pay/pollard/internal/platform/detector"
@@ -52,6 +53,9 @@ type election struct {
 	// hasYielded means that a rival with a lower ID and a log as long has appeared during this orderer's pre-vote. Both
 	// would pass it, and then split the votes.
 	hasYielded bool
+	// abandonedEnd ended the log when this orderer last stepped down after a stall. It had appended the entries after
+	// retainedEnd itself, and had not committed them.
+	retainedEnd, abandonedEnd *wire.LogPosition
 }
 
 func newElection(env *environment, node *raftNode, recovery *recovery.Recovery, succession succession) *election {
@@ -126,7 +130,32 @@ func (e *election) stepDown() {
 	e.logger.Warn("giving up the ordering leadership, since heartbeats pass but entries or proposals do not", "timeout", e.stall.timeout)
 	e.requireActiveMajority()
 	e.requireActiveMajority()
+	if e.raft.processReady(); e.raft.isLeader() {
+		return
+	}
+	status, log := e.raft.BasicStatus(), e.raft.log
+	retained := log.getLastPosition()
+	for retained.GetIndex() > status.GetCommit() && retained.GetTerm() == status.GetTerm() {
+		retained = log.getPosition(retained.GetIndex() - 1)
+	}
+	if proto.Equal(retained, e.abandonedEnd) {
+		retained = wire.MaxPosition(e.retainedEnd, log.getPosition(status.GetCommit()))
+	}
+	e.retainedEnd, e.abandonedEnd = retained, log.getLastPosition()
+}
+
+// ignoreAbandonedEntries makes raft grant request although the candidate lacks entries that this orderer failed to
+// replicate. Only their leader could have counted this copy of them. A later leader counts it only together with an
+// entry of its own term, which changes the end of the log.
+func (e *election) ignoreAbandonedEntries(request *raftpb.Message, candidate *wire.LogPosition) {
+	if e.abandonedEnd == nil {
+		return
+	}
 	e.raft.processReady()
+	last, committed := e.raft.log.getLastPosition(), e.raft.log.getPosition(e.raft.BasicStatus().GetCommit())
+	if proto.Equal(last, e.abandonedEnd) && candidate.IsBefore(last) && !candidate.IsBefore(wire.MaxPosition(e.retainedEnd, committed)) {
+		request.LogTerm, request.Index = new(last.GetTerm()), new(last.GetIndex())
+	}
 }
 
 func (e *election) requireActiveMajority() {
@@ -231,11 +260,12 @@ func (e *election) handleVoteRequest(request *raftpb.Message, voteNonce uint64) 
 		return
 	}
 	if !isVote && e.raft.getLeader() != nil {
-		e.earlyPreVote = request
+		e.earlyPreVote = proto.CloneOf(request)
 	}
 	if request.GetFrom() < request.GetTo() && request.GetTerm() > term && !candidate.IsBefore(e.raft.log.getLastPosition()) {
 		e.hasYielded = true
 	}
+	e.ignoreAbandonedEntries(request, candidate)
 	if e.raft.stepMessage(request); e.raft.getTerm() > term {
 		e.noteNewTerm()
 	}

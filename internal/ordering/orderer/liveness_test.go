@@ -60,3 +60,76 @@ func TestLeaderThatLosesLargeMessagesIsReplaced(t *testing.T) {
 		})
 	}
 }
+
+// Another leader can commit, since the faulty orderer's acknowledgements are small.
+func TestLeaderOfABareMajorityThatLosesLargeMessagesIsReplaced(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	faulty, followers := c.waitForLeader()
+	c.cutPower(followers[:2]...)
+	c.orderBlocks(1)
+	c.network.Filter = func(from wire.Peer, _ string, message proto.Message) bool {
+		return from.Name != faulty.name || proto.Size(message) < 300
+	}
+	c.requireNoError(c.proposeBlockWithRetries())
+	c.network.Filter = nil
+	c.startMachines(c.orderers...)
+	c.RunFor(15 * time.Second)
+	c.requireStoredChain(faulty)
+}
+
+// The two remaining followers lack a final block, which the stalled leader shares only with stopped orderers.
+func TestStalledLeaderVotesForNoLogThatLacksACommittedEntry(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	faulty, followers := c.waitForLeader()
+	c.waitForConvergence()
+	c.network.Filter = func(_ wire.Peer, to string, message proto.Message) bool {
+		envelope, _ := message.(*wire.OrdererEnvelope)
+		return len(envelope.GetEntries()) == 0 || to == followers[0].name || to == followers[1].name
+	}
+	c.orderBlocks(1)
+	c.network.Filter = func(from wire.Peer, _ string, message proto.Message) bool {
+		envelope, _ := message.(*wire.OrdererEnvelope)
+		_, isReport := message.(*wire.RecoveryReply) // A node's position would be a second guard.
+		return !isReport && (len(envelope.GetEntries()) == 0 || from.Name != faulty.name)
+	}
+	c.nodes[0].client.Propose(c.buildBlock(c.nodes[0], validProof), func(error) {})
+	c.waitUntil("the leader to step down", func() bool { return faulty.orderer.Status().GetRole() != "leader" })
+	c.cutPower(followers[:2]...)
+	if c.RunUntil(5*time.Second, func() bool {
+		return followers[2].orderer.Status().GetRole() == "leader" || followers[3].orderer.Status().GetRole() == "leader"
+	}) {
+		t.Errorf("an orderer without the final block leads:\n%s", c.describeOrderers())
+	}
+}
+
+func TestRunsThatOvertakeHeartbeatsDoNotDeposeTheLeader(t *testing.T) {
+	t.Parallel()
+	c := startVersion4Cluster(t, 1)
+	leader, followers := c.waitForLeader()
+	c.waitForConvergence()
+	term := leader.orderer.Status().GetTerm()
+	var deliveries []func()
+	c.network.Filter = func(from wire.Peer, to string, message proto.Message) bool {
+		envelope, _ := message.(*wire.OrdererEnvelope)
+		isDelayed := to == leader.name && envelope.GetHeartbeat() != nil
+		if isDelayed {
+			deliveries = append(deliveries, func() { leader.orderer.HandleMessage(from, message) })
+		}
+		return !isDelayed
+	}
+	for requestID := range uint64(2) {
+		for _, follower := range followers[:2] {
+			follower.orderer.HandleMessage(wire.Peer{Name: "node-1", Role: wire.RoleNode}, &wire.Proposal{RequestId: requestID, Command: c.buildBlock(c.nodes[0], validProof)})
+		}
+		c.RunFor(60 * time.Millisecond)
+	}
+	c.network.Filter = nil
+	for _, deliver := range deliveries {
+		deliver()
+	}
+	if c.RunFor(5 * time.Second); leader.orderer.Status().GetTerm() != term {
+		t.Errorf("the leader of an idle chain was replaced:\n%s", c.describeOrderers())
+	}
+}

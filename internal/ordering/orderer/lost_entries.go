@@ -1,9 +1,11 @@
 package orderer
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
+	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -21,8 +23,60 @@ func (m *member) checkExposedPosition(node string, exposed *wire.LogPosition) {
 	}
 	// The term is 0 if the entry is compacted.
 	term := m.raft.log.getPosition(exposed.GetIndex()).GetTerm()
-	if isComplete && (known.GetIndex() < exposed.GetIndex() || term != 0 && term != exposed.GetTerm() || m.raft.log.isSupersededByCompactedEntry(exposed)) {
+	if isComplete && (known.GetIndex() < exposed.GetIndex() || term != 0 && term != exposed.GetTerm() || m.applier.terms.excludesPosition(exposed)) {
 		m.fail(fmt.Errorf("%w: %s has exposed entry %d of term %d, but the log has reached entry %d of term %d without it",
 			errEntriesLost, node, exposed.GetIndex(), exposed.GetTerm(), known.GetIndex(), known.GetTerm()))
 	}
+}
+
+// handleNodeReport compares what node has exposed with the chain, with at most one read in progress for each node.
+func (m *member) handleNodeReport(node string, report *wire.RecoveryReply) {
+	m.checkExposedPosition(node, report.GetPosition())
+	m.admission.observeNode(node, report.GetExposed())
+	if !m.isComparingNode[node] {
+		m.isComparingNode[node] = true
+		m.checkExposedState(node, report.GetExposed(), func() { delete(m.isComparingNode, node) })
+	}
+}
+
+// checkExposedState halts the orderer if its chain has passed the position of exposed without containing that state.
+// Otherwise it runs done, also if it cannot tell. An unverified state may itself have diverged, and one before that
+// position may have been superseded: both are repaired instead.
+func (m *member) checkExposedState(node string, exposed *wire.ExposedState, done func()) {
+	state, height := m.applier.state, block.Height(exposed.GetHeight())
+	if exposed == nil || !m.verifier.IsVerified() || m.applier.position.IsBefore(exposed.GetPosition()) {
+		done()
+		return
+	}
+	if state.Height < height || state.Config.GetVersion() < exposed.GetConfigVersion() {
+		m.fail(fmt.Errorf("%w: %s has exposed height %d and config version %d, but the chain has only reached %d and %d",
+			errEntriesLost, node, height, exposed.GetConfigVersion(), state.Height, state.Config.GetVersion()))
+		return
+	}
+	m.findChainHash(height, func(hash block.Hash, isFound bool) {
+		if isFound && !bytes.Equal(hash[:], exposed.GetChainHash()) {
+			m.fail(fmt.Errorf("%w: %s has exposed height %d with chain hash %x, but the chain has %s", errEntriesLost, node, height, exposed.GetChainHash(), hash))
+		} else {
+			done()
+		}
+	})
+}
+
+// findChainHash finds no hash if the record of height has expired, is unreadable, or is not known to lead to the state.
+func (m *member) findChainHash(height block.Height, done func(hash block.Hash, isFound bool)) {
+	if hash, isFound := m.applier.history.findChainHash(height); isFound {
+		done(hash, true)
+		return
+	}
+	if state := m.applier.state; height == state.Height {
+		done(state.ChainHash, true)
+		return
+	}
+	if base := m.records.base; height <= base.height || m.records.unverifiedTip != nil {
+		done(base.hash, height == base.height)
+		return
+	}
+	m.records.loadEntry(height, func(entry block.Entry, err error) {
+		done(entry.ChainHash, err == nil && m.records.unverifiedTip == nil)
+	})
 }

@@ -10,14 +10,14 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/ordering/orderer"
+	"github.com/pollard-pay/pollard/internal/ordering/storage"
 	"github.com/pollard-pay/pollard/internal/platform/simulator"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 // stopWithOldDisks stops the orderers at height 5, which only the first node has seen, and gives all their disks of height 2.
-func stopWithOldDisks(t *testing.T) *cluster {
-	c := startCluster(t, 1)
+func (c *cluster) stopWithOldDisks() {
 	c.orderBlocks(2)
 	c.waitForConvergence()
 	var oldDisks []*simulator.Disk
@@ -30,12 +30,12 @@ func stopWithOldDisks(t *testing.T) *cluster {
 	for index, host := range c.orderers {
 		host.disk = oldDisks[index]
 	}
-	return c
 }
 
 func TestOrderersWithOldDisksWaitForASlowNode(t *testing.T) {
 	t.Parallel()
-	c := stopWithOldDisks(t)
+	c := startCluster(t, 1)
+	c.stopWithOldDisks()
 	c.network.SendDelays[c.nodes[0].name] = 800 * time.Millisecond
 	c.startMachines(c.listMachines()...)
 	if c.RunUntil(5*time.Second, func() bool { return c.nodes[1].client.View() != nil }) {
@@ -46,7 +46,15 @@ func TestOrderersWithOldDisksWaitForASlowNode(t *testing.T) {
 
 // startNodeAfterFork starts the first node after orderers with old disks have ordered blockCount blocks without it.
 func startNodeAfterFork(t *testing.T, blockCount int) *cluster {
-	c := stopWithOldDisks(t)
+	c := startCluster(t, 1)
+	c.stopWithOldDisks()
+	c.forkChain(blockCount)
+	c.startMachines(c.nodes[0])
+	return c
+}
+
+// forkChain starts the stopped orderers, and orders blockCount blocks without the first node.
+func (c *cluster) forkChain(blockCount int) {
 	c.cutPower(c.nodes[0])
 	c.startMachines(slices.Concat(c.orderers, c.nodes[1:])...)
 	c.waitUntil("a view", func() bool { return c.nodes[1].client.View() != nil })
@@ -55,8 +63,23 @@ func startNodeAfterFork(t *testing.T, blockCount int) *cluster {
 	for range blockCount {
 		c.requireNoError(c.proposeCommand(c.nodes[1], c.buildBlock(c.nodes[1], validProof)))
 	}
+}
+
+// requireHaltForFirstNode starts the first node, which has exposed something that the chain lacks.
+func (c *cluster) requireHaltForFirstNode() {
+	c.t.Helper()
 	c.startMachines(c.nodes[0])
-	return c
+	c.requireNoLeader()
+	c.requireWaitingFor(c.orderers[0], "node-1 has exposed")
+	if view := c.nodes[0].client.View(); view != nil {
+		c.t.Errorf("node-1 follows the forked chain at height %d", view.Height)
+	}
+}
+
+func (c *cluster) restartWithoutFirstNode() {
+	c.cutPower(c.listMachines()...)
+	c.startMachines(slices.Concat(c.orderers, c.nodes[1:])...)
+	c.waitForConvergence()
 }
 
 func TestOrderersWithOldDisksHaltWhenANodeWithMoreReturns(t *testing.T) {
@@ -90,48 +113,42 @@ func TestDeposedLeaderDoesNotHaltForAnEarlierTermsEntry(t *testing.T) {
 	}
 }
 
-// recoverWithUnknownNode leaves three orderers that lack height 3 and the addition of the only node that has exposed it.
-func recoverWithUnknownNode(t *testing.T) (c *cluster, added, stoppedHolder *machine) {
-	c = startCluster(t, 1)
-	holders, oldDisk := c.commitOnBareMajority(0)
-	c.partitionNetwork(holders, c.nodes)
-	added = &machine{name: "node-4", disk: c.NewDisk()}
+// addNodeAndBlock starts a fourth node, and proposes its addition and a block to leader.
+func (c *cluster) addNodeAndBlock(leader *machine) *machine {
+	added := &machine{name: "node-4", disk: c.NewDisk()}
 	c.startMachines(added)
 	config := proto.CloneOf(c.genesis.GetConfig())
 	config.Nodes = append(config.Nodes, &wire.NodeConfig{Name: added.name})
 	for index, command := range []*wire.Command{
 		{Command: &wire.Command_ConfigChange{ConfigChange: &wire.ConfigChange{Config: config}}}, c.buildBlock(c.nodes[0], validProof),
 	} {
-		holders[2].orderer.HandleMessage(wire.Peer{Name: "node-1", Role: wire.RoleNode}, &wire.Proposal{RequestId: uint64(index), Command: command})
+		leader.orderer.HandleMessage(wire.Peer{Name: "node-1", Role: wire.RoleNode}, &wire.Proposal{RequestId: uint64(index), Command: command})
 	}
+	return added
+}
+
+// recoverWithUnknownNode leaves three orderers that lack height 3 and the addition of the only node that has exposed it.
+func recoverWithUnknownNode(t *testing.T) (c *cluster, stoppedHolder *machine) {
+	c = startCluster(t, 1)
+	holders, oldDisk := c.commitOnBareMajority(0)
+	c.partitionNetwork(holders, c.nodes)
+	c.addNodeAndBlock(holders[2])
 	c.waitUntil("height 3 on the new node", func() bool { return c.exposedHeight == 3 })
 	c.cutPower(holders...)
 	c.network.Heal()
 	c.restartWithDisk(holders[0], oldDisk)
-	return c, added, holders[1]
+	return c, holders[1]
 }
 
 func TestRecoveryThroughTheNodesHearsANodeThatItDoesNotKnow(t *testing.T) {
 	t.Parallel()
-	c, _, holder := recoverWithUnknownNode(t)
+	c, holder := recoverWithUnknownNode(t)
 	c.requireNoLeader()
 	c.startMachines(holder)
 	c.waitForConvergence()
 	if c.orderBlocks(1); c.exposedHeight != 4 {
 		t.Errorf("height is %d, expected 4", c.exposedHeight)
 	}
-}
-
-func TestRecoveryThroughTheNodesWaitsForAnUnreachableNewNode(t *testing.T) {
-	t.Parallel()
-	c, added, _ := recoverWithUnknownNode(t)
-	c.cutPower(added)
-	c.RunFor(3 * time.Second)
-	var err error
-	if node := c.nodes[0].client; node.Health().Healthy && node.View().Height < c.exposedHeight {
-		err = fmt.Errorf("the chain continues from height %d, expected %d", node.View().Height, c.exposedHeight)
-	}
-	knownbug.ExpectFailure(t, "continues from height 2", err)
 }
 
 func TestNodeDetectsAForkBelowTheCompactedLog(t *testing.T) {
@@ -146,18 +163,103 @@ func TestNodeDetectsAForkBelowTheCompactedLog(t *testing.T) {
 
 func TestNodeDetectsAForkBelowTheCheckpointOfRestartedOrderers(t *testing.T) {
 	t.Parallel()
-	c := startNodeAfterFork(t, 60)
-	c.cutPower(c.listMachines()...)
-	c.startMachines(slices.Concat(c.orderers, c.nodes[1:])...)
-	c.waitForConvergence()
-	c.startMachines(c.nodes[0])
-	var err error
-	if c.RunUntil(2*time.Second, func() bool { return c.nodes[0].client.View() != nil }) {
-		err = fmt.Errorf("node-1 follows the forked chain at height %d", c.nodes[0].client.View().Height)
-	}
-	knownbug.ExpectFailure(t, "follows the forked chain", err)
+	c := startVersion4Cluster(t, 1)
+	c.stopWithOldDisks()
+	c.forkChain(60)
+	c.restartWithoutFirstNode()
+	c.requireHaltForFirstNode()
 }
 
+// rollBackAfter stops all processes, runs change with only the first node, and gives the orderers their earlier disks.
+func (c *cluster) rollBackAfter(change func()) {
+	c.orderBlocks(2)
+	c.waitForConvergence()
+	c.cutPower(c.listMachines()...)
+	var oldDisks []*simulator.Disk
+	for _, host := range c.orderers {
+		oldDisks = append(oldDisks, host.disk.Clone())
+	}
+	c.startMachines(slices.Concat(c.orderers, c.nodes[:1])...)
+	c.waitForConvergence()
+	change()
+	c.cutPower(c.listMachines()...)
+	for index, host := range c.orderers {
+		host.disk = oldDisks[index]
+	}
+}
+
+// Both histories continue from the same disks, and so in the same term.
+func TestNodeDetectsAForkInTheSameTerm(t *testing.T) {
+	t.Parallel()
+	for _, blockCount := range []int{8, 60} {
+		c := startVersion4Cluster(t, 1)
+		var term uint64
+		c.rollBackAfter(func() {
+			c.orderBlocks(3)
+			term = c.orderers[0].orderer.Status().GetTerm()
+		})
+		if c.forkChain(blockCount); c.orderers[0].orderer.Status().GetTerm() != term {
+			t.Fatalf("the fork does not use term %d again:\n%s", term, c.describeOrderers())
+		}
+		c.waitForConvergence()
+		c.requireHaltForFirstNode()
+	}
+}
+
+func TestNodeDetectsALostConfigChange(t *testing.T) {
+	t.Parallel()
+	c := startVersion4Cluster(t, 1)
+	c.rollBackAfter(func() { c.changeConfig(func(config *wire.Config) { config.Tokens = buildTokens("lost", "read") }) })
+	c.forkChain(8)
+	c.waitForConvergence()
+	c.requireHaltForFirstNode()
+}
+
+// Neither the chain hash nor the config version shows this loss.
+func TestNodeDetectsALostEpochBelowTheCheckpoint(t *testing.T) {
+	t.Parallel()
+	c := startVersion4Cluster(t, 1)
+	c.rollBackAfter(func() {
+		leader, _ := c.waitForLeader()
+		c.restartWithDisk(leader, leader.disk.Clone())
+		c.RunFor(3 * time.Second)
+		claim := buildClaimCommand(0, 2)
+		claim.GetEpochClaim().PreviousEpoch = 1
+		c.requireNoError(c.proposeCommand(c.nodes[0], claim))
+	})
+	c.forkChain(60)
+	for range 2 {
+		c.restartWithoutFirstNode()
+	}
+	c.forkChain(40)
+	c.restartWithoutFirstNode()
+	c.requireHaltForFirstNode()
+}
+
+func TestDivergedMajorityHaltsForANodeThatHasExposedTheOtherState(t *testing.T) {
+	t.Parallel()
+	c := startVersion4Cluster(t, 1)
+	c.changeConfig(func(config *wire.Config) { config.Tokens = buildTokens("skipped", "read") })
+	c.orderBlocks(20)
+	c.waitForConvergence()
+	c.cutPower(c.listMachines()...)
+	for _, host := range c.orderers[:3] {
+		c.editStorage(host, func(data *storage.Storage) {
+			content, err := data.Log.Load()
+			c.requireNoError(err)
+			state, err := chain.DecodeState(content.Checkpoint.GetState())
+			c.requireNoError(err)
+			state.Config = c.genesis.GetConfig()
+			content.Checkpoint.State = state.Encode()
+			c.requireNoError(data.Log.WriteCheckpoint(content.Checkpoint))
+		})
+	}
+	c.startMachines(c.listMachines()...)
+	c.requireNoLeader()
+	c.requireWaitingFor(c.orderers[0], "has exposed height 20 and config version 1")
+}
+
+// No node has exposed either state, so these orderers look like three correct and two diverged ones.
 func TestMajorityWithDivergedCheckpointsDoesNotPrevail(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1)

@@ -11,7 +11,6 @@ import (
 	"github.com/pollard-pay/pollard/internal/ordering/storage"
 	"github.com/pollard-pay/pollard/internal/platform/chunked"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
-	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -40,6 +39,7 @@ type member struct {
 	scrubber  *scrubber
 	streams   *streamServer
 	reads     *readServer
+	admission *nodeAdmission
 
 	checkpointer     *checkpointer
 	snapshotServer   *snapshotServer
@@ -50,6 +50,8 @@ type member struct {
 	publishedConfigVersion uint64
 	// announcedTerm is the serving term of the last heartbeat to the nodes.
 	announcedTerm uint64
+	// isComparingNode has the nodes whose report waits for a read of the stored chain.
+	isComparingNode map[string]bool
 }
 
 func newMember(options Options, env *environment, data *storage.Storage) (*member, error) {
@@ -78,6 +80,7 @@ func newMember(options Options, env *environment, data *storage.Storage) (*membe
 		return nil, err
 	}
 	m.applier = &applier{environment: env, verifier: options.Verifier, records: m.records, listener: m}
+	m.admission, m.isComparingNode = &nodeAdmission{environment: env, peers: m.peers}, map[string]bool{}
 	m.resetState(state, content.Checkpoint)
 	getConfig := func() *wire.Config { return m.applier.state.Config }
 	m.recovery = recovery.New(recovery.Options{
@@ -86,14 +89,16 @@ func newMember(options Options, env *environment, data *storage.Storage) (*membe
 	})
 	m.election = newElection(env, m.raft, m.recovery, succession{m.peers, getConfig})
 	m.clock = newLedgerClock(options, env, m.peers, m.applier, log.listEntriesAfter(m.applier.position.GetIndex()))
-	m.proposals = &proposalQueue{environment: env, raft: m.raft, clock: m.clock, expiryTicks: map[proposalKey]int{}}
+	m.proposals = &proposalQueue{environment: env, raft: m.raft, clock: m.clock, applier: m.applier, expiryTicks: map[proposalKey]int{}}
 	m.backfill = &backfill{environment: env, records: m.records, peers: m.peers.listOthers()}
 	m.expiry = &expiry{environment: env, records: m.records}
 	m.scrubber = newScrubber(env, m.records, m.peers)
 	m.streams = &streamServer{environment: env, applier: m.applier, canServeState: m.canServeState}
 	m.reads = &readServer{environment: env, raft: m.raft}
 	m.checkpointer = &checkpointer{environment: env, raft: m.raft, applier: m.applier}
-	m.snapshotServer = &snapshotServer{environment: env, applier: m.applier, uploads: chunked.NewUploads[*[]byte](env.loop, uploadIdleTimeout, nil)}
+	m.snapshotServer = &snapshotServer{
+		environment: env, applier: m.applier, checkExposedState: m.checkExposedState, uploads: chunked.NewUploads[*[]byte](env.loop, uploadIdleTimeout, nil),
+	}
 	m.snapshotReceiver = &snapshotReceiver{environment: env, raft: m.raft, onReceived: m.installSnapshot}
 	m.status.Store(&wire.OrdererStatusReply{Role: roleRecovering})
 	return m, nil
@@ -161,6 +166,7 @@ func (m *member) publishConfig(config *wire.Config) {
 
 func (m *member) resetState(state *chain.State, checkpoint *wire.ChainSnapshot) {
 	m.applier.resetState(state, checkpoint)
+	m.admission.resetConfig(state.Config, checkpoint.GetPosition())
 	m.verifier = recovery.NewVerifier(len(m.peers.all))
 }
 
@@ -194,6 +200,9 @@ func (m *member) handleAppliedEntry(proposal *wire.Proposal, events []chain.Even
 	m.checkpointer.countEntry(byteCount)
 	if len(events) > 0 && events[0].Config != nil {
 		m.publishConfig(events[0].Config)
+		if m.admission.observeConfig(events[0].Config); m.admission.additionVersion == events[0].Config.GetVersion() {
+			m.loop.Post(m.raft.writeCommitIndex) // A restarted orderer must know the node before it has a leader.
+		}
 	}
 }
 
@@ -260,8 +269,6 @@ func (m *member) sendPeerHeartbeats() {
 	if m.raft.getLeader() == nil {
 		own.leaderlessPosition = m.raft.log.getLastPosition()
 	}
-	if chain.GetActiveVersion(m.applier.state.Config) >= version.V4 {
-		own.forwardedRunCount = m.proposals.forwardedRunCount
-	}
+	own.forwardedRunCount = m.proposals.forwardedRunCount
 	m.peers.sendHeartbeats(own)
 }

@@ -53,12 +53,12 @@ func (m *member) routeMessage(from wire.Peer, message proto.Message) (task func(
 		return func() {
 			m.clock.observeNode(message)
 			if isNode {
-				m.checkExposedPosition(from.Name, message.GetPosition())
+				m.handleNodeReport(from.Name, message)
 			}
 			m.recovery.HandleReply(from, message)
 		}, isOrderer || isNode
 	case *wire.ChainSnapshotRequest:
-		return func() { m.snapshotServer.handleRequest(from, message, m.canServeSnapshot(from)) }, isOrderer || isNode
+		return func() { m.handleSnapshotRequest(from, message) }, isOrderer || isNode
 	case *wire.ChainQuery:
 		return func() { m.records.handleQuery(from, message, m.findQueryRefusal(from)) }, isOrderer || isNode
 	}
@@ -158,10 +158,19 @@ func (m *member) handleTermRequest(node string, request *wire.TermRequest) {
 	m.network.Send(node, reply)
 }
 
+func (m *member) handleSnapshotRequest(from wire.Peer, request *wire.ChainSnapshotRequest) {
+	if exposed := request.GetExposed(); exposed != nil {
+		m.checkExposedPosition(from.Name, exposed.GetPosition())
+	}
+	if !m.loop.isStopped && !m.snapshotServer.continueUpload(from, request) && request.GetOffset() == 0 && m.canServeSnapshot(from, request) {
+		m.snapshotServer.startUpload(from, request)
+	}
+}
+
 // canServeSnapshot does not make an orderer wait for the verification, which may need that orderer's state.
-func (m *member) canServeSnapshot(recipient wire.Peer) bool {
+func (m *member) canServeSnapshot(recipient wire.Peer, request *wire.ChainSnapshotRequest) bool {
 	if recipient.Role == wire.RoleNode {
-		return m.canServeState()
+		return m.canServeState() && (request.GetExposed() != nil || !m.applier.isVersion4Active() || m.admission.admitNewNode())
 	}
 	return m.verifier.IsVerified() || len(m.listDivergedPeers()) == 0
 }

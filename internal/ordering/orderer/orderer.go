@@ -21,11 +21,16 @@ import (
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/ordering/recovery"
 	"github.com/pollard-pay/pollard/internal/ordering/storage"
+	"github.com/pollard-pay/pollard/internal/platform/detector"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
-const handOverTimeout = time.Second
+const (
+	handOverTimeout           = time.Second
+	reinstatementInterval     = 2 * time.Second
+	maxReinstatementDoublings = 6
+)
 
 // Options configures an Orderer.
 type Options struct {
@@ -78,6 +83,8 @@ type Orderer struct {
 	options Options
 	metrics *metrics
 	member  atomic.Pointer[member]
+	// reinstatementTimer belongs to the loop. Each attempt restarts the recovery, so failed ones must become rare.
+	reinstatementTimer detector.ProgressTimer
 }
 
 // New opens the orderer's data. It blocks on the disk. With an empty directory the orderer copies the
@@ -88,17 +95,8 @@ func New(options Options) (*Orderer, error) {
 	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.Tuning = options.Tuning.applyDefaults()
-	o := &Orderer{options: options, metrics: newMetrics(options.Metrics)}
-	isReinstated, err := storage.ReinstateUnreadable(storage.Options{FS: options.FS, Directory: options.Directory, DisableBackgroundWork: true})
-	if err != nil {
-		return nil, err
-	} else if isReinstated {
-		options.Logger.Warn("using the data from the subdirectory \"damaged\", which is readable again")
-	}
-	opened, err := o.openMember()
-	if errors.Is(err, storage.ErrCorrupt) {
-		opened, err = o.openRepairedMember(err)
-	}
+	o := &Orderer{options: options, metrics: newMetrics(options.Metrics), reinstatementTimer: detector.ProgressTimer{MaxDoublingCount: maxReinstatementDoublings}}
+	opened, err := o.openNewestMember()
 	if err != nil {
 		return nil, err
 	}
@@ -107,7 +105,39 @@ func New(options Options) (*Orderer, error) {
 }
 
 // Start begins the orderer's recovery. Messages that arrive earlier are dropped.
-func (o *Orderer) Start() { o.options.Loop.Post(o.member.Load().start) }
+func (o *Orderer) Start() { o.options.Loop.Post(func() { o.startMember(o.member.Load()) }) }
+
+func (o *Orderer) startMember(m *member) {
+	m.start()
+	o.scheduleReinstatement(m)
+}
+
+// scheduleReinstatement retries the data that a read error has moved aside, while m is empty and no leader can fill it.
+func (o *Orderer) scheduleReinstatement(m *member) {
+	isNeeded := func() bool {
+		return m.applier.position == nil && m.raft.getLeader() == nil && m.snapshotReceiver.download == nil
+	}
+	if m.applier.position != nil {
+		return
+	}
+	m.loop.AfterFunc(o.reinstatementTimer.GetTimeout(reinstatementInterval), func() {
+		canReinstate := isNeeded()
+		m.loop.Go(func() { canReinstate = canReinstate && storage.CanReinstate(o.getReinstatementOptions()) }, func() {
+			if !canReinstate || !isNeeded() {
+				o.scheduleReinstatement(m)
+				return
+			}
+			m.loop.isStopped = true
+			o.reinstatementTimer.Expire()
+			o.replaceMember(func() (*member, error) {
+				if err := m.storage.Close(); err != nil {
+					o.options.Logger.Warn("cannot close the empty data", "error", err)
+				}
+				return o.openNewestMember()
+			})
+		})
+	})
+}
 
 // Status returns the orderer's status as of its last tick.
 func (o *Orderer) Status() *wire.OrdererStatusReply { return o.member.Load().status.Load() }
@@ -149,6 +179,25 @@ func (o *Orderer) HandOver(done func()) {
 			return false
 		})
 	})
+}
+
+func (o *Orderer) getReinstatementOptions() storage.Options {
+	return storage.Options{FS: o.options.FS, Directory: o.options.Directory, DisableBackgroundWork: true}
+}
+
+// openNewestMember prefers data that a read error has moved aside to its empty replacement.
+func (o *Orderer) openNewestMember() (*member, error) {
+	isReinstated, err := storage.ReinstateUnreadable(o.getReinstatementOptions())
+	if err != nil {
+		return nil, err
+	} else if isReinstated {
+		o.options.Logger.Warn("using the data from the subdirectory \"damaged\", which is readable again")
+	}
+	opened, err := o.openMember()
+	if errors.Is(err, storage.ErrCorrupt) {
+		return o.openRepairedMember(err)
+	}
+	return opened, err
 }
 
 func (o *Orderer) openMember() (*member, error) {
@@ -228,16 +277,19 @@ func (o *Orderer) handleError(cause error) {
 		o.options.Loop.Fail(cause)
 		return
 	}
+	o.replaceMember(func() (*member, error) { return o.openRepairedMember(errors.Join(cause, old.storage.Close())) })
+}
+
+// replaceMember runs open off the loop. The current member must be stopped.
+func (o *Orderer) replaceMember(open func() (*member, error)) {
 	var replacement *member
 	var err error
-	o.options.Loop.Go(func() {
-		replacement, err = o.openRepairedMember(errors.Join(cause, old.storage.Close()))
-	}, func() {
+	o.options.Loop.Go(func() { replacement, err = open() }, func() {
 		if err != nil {
 			o.options.Loop.Fail(err)
 			return
 		}
 		o.member.Store(replacement)
-		replacement.start()
+		o.startMember(replacement)
 	})
 }

@@ -34,6 +34,8 @@ type peer struct {
 	// heartbeat is the last one, which arrived at heardAt.
 	heartbeat *wire.PeerHeartbeat
 	heardAt   time.Time
+	// digest came with heartbeat. It is nil if the peer is empty.
+	digest *wire.StateDigest
 	// maxDelay, if hasMaxDelay, is the round trip that heartbeat completed, which bounds its own delay.
 	maxDelay    time.Duration
 	hasMaxDelay bool
@@ -45,12 +47,16 @@ type peer struct {
 	slowTicks int
 	// unreceivedForwardCount counts the heartbeats that have reported a forwarded run since this orderer last received any run.
 	unreceivedForwardCount int
+	// receivedForwardCount is the count in the last run that the peer has forwarded. Runs can overtake heartbeats.
+	receivedForwardCount uint64
 }
 
 func (p *peer) getIndex() int { return int(p.id - 1) }
 
 // forgetHeartbeat is for a peer that has restarted.
-func (p *peer) forgetHeartbeat() { p.heartbeat, p.hasMaxDelay = nil, false }
+func (p *peer) forgetHeartbeat() {
+	p.heartbeat, p.digest, p.hasMaxDelay, p.receivedForwardCount = nil, nil, false, 0
+}
 
 func (p *peer) getCommitLatency() time.Duration {
 	return convertMicroseconds(p.heartbeat.GetCommitLatency())
@@ -207,10 +213,10 @@ func (s *peerSet) sendHeartbeats(own ownCondition) {
 }
 
 func (s *peerSet) handleHeartbeat(sender *peer, envelope *wire.OrdererEnvelope) {
-	if envelope.GetHeartbeat().GetForwardedRunCount() > sender.heartbeat.GetForwardedRunCount() {
+	if envelope.GetHeartbeat().GetForwardedRunCount() > max(sender.heartbeat.GetForwardedRunCount(), sender.receivedForwardCount) {
 		sender.unreceivedForwardCount++
 	}
-	sender.heartbeat, sender.heardAt = envelope.GetHeartbeat(), s.loop.Now()
+	sender.heartbeat, sender.digest, sender.heardAt = envelope.GetHeartbeat(), envelope.GetDigest(), s.loop.Now()
 	echoTime := sender.heartbeat.GetEchoTime()
 	if sender.hasMaxDelay = echoTime != 0 && envelope.GetRecipientIncarnation() == s.self.incarnation; sender.hasMaxDelay {
 		sender.maxDelay = max(0, sender.heardAt.Sub(s.origin)-convertMicroseconds(echoTime))

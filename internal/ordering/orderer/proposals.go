@@ -33,8 +33,9 @@ type proposalKey struct {
 // A node resends whatever is dropped.
 type proposalQueue struct {
 	*environment
-	raft  *raftNode
-	clock *ledgerClock
+	raft    *raftNode
+	clock   *ledgerClock
+	applier *applier
 
 	queued            []*wire.Proposal
 	isBatchScheduled  bool
@@ -56,16 +57,20 @@ func (q *proposalQueue) handleProposal(from wire.Peer, received *wire.Proposal) 
 	isRun := proposal.GetCommand().GetRun() != nil
 	if isRun {
 		q.raft.peers.resetUnreceivedForwards()
+		if sender := q.raft.peers.findOther(from); sender != nil {
+			sender.receivedForwardCount = received.GetForwardedRunCount()
+		}
 	}
 	switch leader := q.raft.getLeader(); {
 	case q.raft.isLeader() && q.expiryTicks[key] == 0:
 		q.queued, q.expiryTicks[key] = append(q.queued, proposal), math.MaxInt
 		q.scheduleBatch(!isRun)
 	case leader != nil && !q.raft.isLeader() && from.Role == wire.RoleNode:
-		q.network.SendBulk(leader.name, proposal)
-		if isRun {
+		if isRun && q.applier.isVersion4Active() {
 			q.forwardedRunCount++
+			proposal.ForwardedRunCount = q.forwardedRunCount
 		}
+		q.network.SendBulk(leader.name, proposal)
 	}
 }
 

@@ -19,9 +19,6 @@ import (
 // stalledWriteTime is how long a write must have been in progress before that time counts as the disk's latency.
 const stalledWriteTime = 500 * time.Millisecond
 
-// maxCompactedTerms limits the memory of raftLog.compactedTerms.
-const maxCompactedTerms = 4096
-
 // raftLog is the raft.Storage. It holds the uncompacted log in memory, so raft never waits for the disk.
 // An entry is in it before it is durable; raft learns about durability from the storage responses.
 type raftLog struct {
@@ -31,8 +28,6 @@ type raftLog struct {
 	records *chainStore
 	// voters never changes: a replacement orderer takes over the name and ID of its predecessor.
 	voters *raftpb.ConfState
-	// compactedTerms has the first position of each term that compactEntries has dropped, oldest first.
-	compactedTerms []*wire.LogPosition
 
 	committer *groupcommit.Committer
 	// changes wait for the next write. Raft's limits on uncommitted and unacknowledged bytes bound them.
@@ -125,20 +120,7 @@ func (l *raftLog) compactEntries(checkpointIndex, appliedIndex uint64) error {
 	if len(entries) == 0 {
 		return nil
 	}
-	for _, entry := range entries {
-		if count := len(l.compactedTerms); count == 0 || l.compactedTerms[count-1].GetTerm() != entry.GetTerm() {
-			l.compactedTerms = append(l.compactedTerms, &wire.LogPosition{Term: entry.GetTerm(), Index: entry.GetIndex()})
-		}
-	}
-	l.compactedTerms = l.compactedTerms[max(0, len(l.compactedTerms)-maxCompactedTerms):]
 	return l.Compact(entries[len(entries)-1].GetIndex())
-}
-
-// isSupersededByCompactedEntry reports whether a compacted entry at or before the index of position had a later term.
-func (l *raftLog) isSupersededByCompactedEntry(position *wire.LogPosition) bool {
-	return slices.ContainsFunc(l.compactedTerms, func(first *wire.LogPosition) bool {
-		return first.GetIndex() <= position.GetIndex() && first.GetTerm() > position.GetTerm()
-	})
 }
 
 // startWrite is the committer's write function.

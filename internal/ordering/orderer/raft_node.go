@@ -192,6 +192,13 @@ func (n *raftNode) appendToLog(message *raftpb.Message, mustSync bool) {
 	n.listener.handleAppended(change.Entries)
 }
 
+// writeCommitIndex stores the commit index, which is otherwise written only with the next entry or vote.
+func (n *raftNode) writeCommitIndex() {
+	if n.processReady(); !n.loop.isStopped {
+		n.appendToLog(&raftpb.Message{}, true)
+	}
+}
+
 // prepareDelivery addresses a raft message to the recipient's current incarnation, and returns the
 // function that delivers it.
 func (n *raftNode) prepareDelivery(message *raftpb.Message) func() {

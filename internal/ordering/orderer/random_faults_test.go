@@ -9,6 +9,7 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/platform/simulator"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 )
 
 var (
@@ -21,16 +22,18 @@ const maxFailedDisks = 2
 
 // TestRandomFaults checks the exposed chain and the linearizability of reads under random faults, and then
 // requires progress and a complete chain on every orderer.
-func TestRandomFaults(t *testing.T) { runRandomFaults(t, 0) }
+func TestRandomFaults(t *testing.T) { runRandomFaults(t, 0, 0) }
 
-func TestRandomFaultsWithRelayedAppends(t *testing.T) { runRandomFaults(t, 1) }
+func TestRandomFaultsWithRelayedAppends(t *testing.T) { runRandomFaults(t, 1, 0) }
 
-func runRandomFaults(t *testing.T, relayBytesPerSecond int) {
+func TestRandomFaultsInVersion4(t *testing.T) { runRandomFaults(t, 0, version.V4) }
+
+func runRandomFaults(t *testing.T, relayBytesPerSecond int, activeVersion uint32) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("first-seed=", seed), func(t *testing.T) {
 			c := newCluster(t, seed)
-			c.relayBytesPerSecond = relayBytesPerSecond
+			c.relayBytesPerSecond, c.genesis.Config.ActiveVersion = relayBytesPerSecond, activeVersion
 			c.startChain()
 			for range 3 {
 				c.runFaultPeriod()

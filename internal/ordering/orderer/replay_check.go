@@ -27,7 +27,7 @@ type replayCheck struct {
 	stored map[block.Height]*wire.ChainRecord
 	// recordedConfig is the configuration of the last stored record that was compared.
 	recordedConfig *wire.Config
-	// refusedBlocks is keyed by the header's hash, and refusedConfigs by the version that the change would have created.
+	// refusedBlocks is keyed by the chain hash, and refusedConfigs by the version, that the command would have created.
 	refusedBlocks  map[block.Hash]refusedBlock
 	refusedConfigs map[uint64]error
 }
@@ -55,6 +55,10 @@ func checkReplay(content storage.LogContent, stored *storage.Chain, verifier pro
 	if c.stored, err = stored.LoadRecords(state.Height+1, completeHeight); err != nil {
 		return err
 	}
+	configResult, err := stored.LoadConfigResult()
+	if err != nil {
+		return err
+	}
 	committedHeight := state.Height
 	for _, entry := range content.Entries {
 		isCommitted := entry.GetIndex() <= content.HardState.GetCommit()
@@ -62,6 +66,11 @@ func checkReplay(content storage.LogContent, stored *storage.Chain, verifier pro
 			break // The applier halts before this entry.
 		} else if err != nil {
 			return fmt.Errorf("%w: log entry %d %w", ErrReplayDiffers, entry.GetIndex(), err)
+		}
+		if position := configResult.GetPosition(); position.GetIndex() == entry.GetIndex() && position.GetTerm() == entry.GetTerm() &&
+			!proto.Equal(state.Config, configResult.GetConfig()) {
+			return fmt.Errorf("%w: log entry %d leaves a config with version %d that differs from the stored result with version %d",
+				ErrReplayDiffers, entry.GetIndex(), state.Config.GetVersion(), configResult.GetConfig().GetVersion())
 		}
 		if isCommitted {
 			committedHeight = state.Height
@@ -84,7 +93,7 @@ func (c *replayCheck) applyEntry(entry *raftpb.Entry, isCommitted bool) error {
 		events, err = c.state.Apply(prepared, block.Timestamp(proposal.GetTimestamp()))
 	}
 	if err != nil {
-		return c.noteRefusal(proposal.GetCommand(), fmt.Errorf("this release refuses log entry %d: %w", entry.GetIndex(), err))
+		return c.noteRefusal(&proposal, fmt.Errorf("this release refuses log entry %d: %w", entry.GetIndex(), err))
 	}
 	for _, event := range events {
 		if event.Block != nil && isCommitted {
@@ -96,8 +105,9 @@ func (c *replayCheck) applyEntry(entry *raftpb.Entry, isCommitted bool) error {
 	return nil
 }
 
-// noteRefusal returns an error if command shows that a node has seen the result of a change that the replay refused.
-func (c *replayCheck) noteRefusal(command *wire.Command, cause error) error {
+// noteRefusal returns an error if proposal shows that a node has seen the result of a change that the replay refused.
+func (c *replayCheck) noteRefusal(proposal *wire.Proposal, cause error) error {
+	command := proposal.GetCommand()
 	if change := command.GetConfigChange(); change != nil {
 		previous := change.GetPreviousVersion()
 		if earlier := c.refusedConfigs[previous]; earlier != nil && previous > c.state.Config.GetVersion() {
@@ -106,8 +116,10 @@ func (c *replayCheck) noteRefusal(command *wire.Command, cause error) error {
 			c.refusedConfigs[previous+1] = cause
 		}
 	} else if run, err := block.DecodeRun(command.GetRun()); err == nil {
+		timestamp := max(block.Timestamp(proposal.GetTimestamp()), c.state.GetNewestTime())
 		for index := range run.Blocks {
-			c.refusedBlocks[run.Blocks[index].Header.Hash()] = refusedBlock{run.Proof, cause}
+			chainHash := block.ExtendChainHash(c.state.ChainHash, c.state.Height+1, timestamp, run.Blocks[index].Header.Hash())
+			c.refusedBlocks[chainHash] = refusedBlock{run.Proof, cause}
 		}
 	}
 	return nil
@@ -131,14 +143,14 @@ func (c *replayCheck) compareRecord(replayed *block.Entry) error {
 }
 
 // checkNextRecord fails if the replay has ended below a stored block that it refused. A longer chain alone is no
-// contradiction, because a damaged log may have lost its last entries.
+// contradiction, because a damaged log may have lost its last entries, among them the resend of a refused block.
 func (c *replayCheck) checkNextRecord() error {
 	record := c.stored[c.state.Height+1]
 	if record == nil {
 		return nil
 	}
 	entry, err := block.DecodeEntry(record.GetEntry())
-	if refused, exists := c.refusedBlocks[entry.Header.Hash()]; exists && bytes.Equal(refused.proof, record.GetProof()) {
+	if refused, exists := c.refusedBlocks[entry.ChainHash]; exists && bytes.Equal(refused.proof, record.GetProof()) {
 		return fmt.Errorf("%w: the block at height %d was ordered, but %w", ErrReplayDiffers, entry.Height, refused.cause)
 	}
 	return err

@@ -104,20 +104,74 @@ func TestOrdererWhoseReplayDiffersKeepsItsDataAndDoesNotStart(t *testing.T) {
 	} {
 		host := &machine{name: c.orderers[0].name, disk: c.orderers[0].disk.Clone()}
 		c.rewriteLog(host, change)
-		for range 2 {
-			process := c.NewProcess()
-			_, err := orderer.New(orderer.Options{
-				Name: host.name, Loop: process.NewLoop(""), FS: host.disk.Mount(process), Directory: dataDirectory,
-				Genesis: c.genesis, Verifier: fixedVerifier{}, Tuning: orderer.Tuning{DisableBackgroundWork: true},
-			})
-			if !errors.Is(err, orderer.ErrReplayDiffers) || !strings.Contains(err.Error(), expected) {
-				t.Fatalf("error is %v, expected ErrReplayDiffers with %q", err, expected)
-			}
-		}
-		if hasQuarantinedData(host) {
-			t.Errorf("the data was moved aside after %q", expected)
+		c.requireReplayDiffers(host, expected)
+	}
+}
+
+func (c *cluster) requireReplayDiffers(host *machine, expected string) {
+	c.t.Helper()
+	for range 2 {
+		process := c.NewProcess()
+		_, err := orderer.New(orderer.Options{
+			Name: host.name, Loop: process.NewLoop(""), FS: host.disk.Mount(process), Directory: dataDirectory,
+			Genesis: c.genesis, Verifier: fixedVerifier{}, Tuning: orderer.Tuning{DisableBackgroundWork: true},
+		})
+		if !errors.Is(err, orderer.ErrReplayDiffers) || !strings.Contains(err.Error(), expected) {
+			c.t.Fatalf("error is %v, expected ErrReplayDiffers with %q", err, expected)
 		}
 	}
+	if hasQuarantinedData(host) {
+		c.t.Errorf("the data was moved aside after %q", expected)
+	}
+}
+
+func TestLastConfigChangeThatReplaysDifferentlyIsDetected(t *testing.T) {
+	t.Parallel()
+	for scope, replayedScope := range map[string]string{"read": "unknown", "unknown": "read"} {
+		c := startVersion4Cluster(t, 1)
+		config := proto.CloneOf(c.genesis.GetConfig())
+		config.Tokens = buildTokens("last", scope)
+		err := c.proposeCommand(c.nodes[0], &wire.Command{Command: &wire.Command_ConfigChange{ConfigChange: &wire.ConfigChange{Config: config}}})
+		if (err == nil) != (scope == "read") {
+			t.Fatalf("the error for scope %q is %v", scope, err)
+		}
+		c.RunFor(2 * time.Second)
+		c.cutPower(c.listMachines()...)
+		for _, host := range c.orderers {
+			changed := &machine{name: host.name, disk: host.disk.Clone()}
+			c.rewriteLog(changed, func(proposal *wire.Proposal) { setScope(proposal, "last", replayedScope) })
+			c.requireReplayDiffers(changed, "differs from the stored result")
+		}
+		c.startMachines(c.listMachines()...)
+		c.orderBlocks(1)
+	}
+}
+
+func TestLossOfTheEntryThatResentARefusedBlockIsNoContradiction(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	node, host := c.nodes[0], c.orderers[0]
+	view := node.client.View().Clone()
+	view.Shards[0].Epoch++
+	command := buildRunCommand(buildHeader(view, 0, nil), nil, validProof)
+	if err := c.proposeCommand(node, command); !errors.Is(err, chain.ErrConflict) {
+		t.Fatalf("error is %v, expected %v", err, chain.ErrConflict)
+	}
+	claim := buildClaimCommand(0, 2)
+	claim.GetEpochClaim().PreviousEpoch = 1
+	c.requireNoError(c.proposeCommand(node, claim))
+	c.requireNoError(c.proposeCommand(node, command))
+	c.RunFor(2 * time.Second)
+	c.cutPower(host)
+	c.editStorage(host, func(data *storage.Storage) {
+		content, err := data.Log.Load()
+		c.requireNoError(err)
+		lastIndex := content.Entries[len(content.Entries)-1].GetIndex()
+		content.HardState.Commit = new(lastIndex - 1)
+		c.requireNoError(data.Log.Write([]storage.LogChange{{TruncateIndex: lastIndex, HardState: content.HardState}}))
+	})
+	c.startMachines(host)
+	c.requireStoredChain(host)
 }
 
 func hasQuarantinedData(host *machine) bool {

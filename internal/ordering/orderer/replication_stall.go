@@ -3,6 +3,9 @@ package orderer
 import (
 	"time"
 
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
 	"github.com/pollard-pay/pollard/internal/platform/detector"
 )
 
@@ -29,8 +32,8 @@ type stallDetector struct {
 
 func (d *stallDetector) isPenalized() bool { return d.penalty > 0 }
 
-// tick reports whether this orderer leads, has stalled, and can be replaced without its vote. A penalized orderer is no
-// candidate, so the leadership moves at most twice in a row if all orderers are slow.
+// tick reports whether this orderer leads, has stalled, and can be replaced. A penalized orderer is no candidate, so
+// the leadership moves at most three times in a row if all five orderers are slow.
 func (d *stallDetector) tick() bool {
 	d.penalty = max(0, d.penalty-tickInterval)
 	peers, previousIndex := d.raft.peers, d.commitIndex
@@ -39,7 +42,7 @@ func (d *stallDetector) tick() bool {
 		peers.resetUnreceivedForwards()
 	}
 	isWaiting := d.commitIndex == previousIndex && d.commitIndex < d.raft.log.getLastPosition().GetIndex() || peers.areForwardsLost()
-	if !d.raft.isLeader() || !isWaiting || peers.countOtherCandidates() < peers.getMajority() {
+	if !d.raft.isLeader() || !isWaiting || !d.isReplaceable() {
 		d.elapsed, d.timeout = 0, 0
 		return false
 	}
@@ -50,6 +53,18 @@ func (d *stallDetector) tick() bool {
 	d.penalty = d.penaltyTimer.GetTimeout(minStallPenalty)
 	d.penaltyTimer.Expire()
 	return true
+}
+
+// isReplaceable reports whether the other orderers can elect a leader, if necessary with this one's vote. A follower that
+// still copies committed entries explains the stall of a bare majority, and another leader would only restart its copy.
+func (d *stallDetector) isReplaceable() bool {
+	peers, caughtUpCount := d.raft.peers, 0
+	d.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if other := peers.findByID(id); other != nil && other != peers.self && peers.canLead(other) && progress.Match >= d.commitIndex {
+			caughtUpCount++
+		}
+	})
+	return peers.countOtherCandidates() >= peers.getMajority() || caughtUpCount >= max(1, peers.getMajority()-1)
 }
 
 // countOtherCandidates returns how many other orderers can lead.

@@ -37,7 +37,7 @@ func (s *snapshotReceiver) handleOffer(leader *peer, offer *raftpb.Message) {
 		s.download.Cancel()
 	}
 	incarnation := leader.incarnation
-	s.download = chainsnapshot.Start(s.loop, s.network, leader.name, &s.downloadTimer, func(result chainsnapshot.Result, err error) {
+	s.download = chainsnapshot.Start(s.loop, s.network, leader.name, nil, &s.downloadTimer, func(result chainsnapshot.Result, err error) {
 		download := s.download
 		var state *chain.State
 		s.loop.Go(func() {

@@ -23,26 +23,34 @@ const (
 type snapshotServer struct {
 	*environment
 	applier *applier
+	// checkExposedState runs done unless the chain contradicts what node has exposed.
+	checkExposedState func(node string, exposed *wire.ExposedState, done func())
 	// An upload's data is nil until the snapshot is encoded.
 	uploads *chunked.Uploads[*[]byte]
 }
 
-// handleRequest continues an upload or, if mayStart, starts one.
-func (s *snapshotServer) handleRequest(from wire.Peer, request *wire.ChainSnapshotRequest, mayStart bool) {
-	if data, exists := s.uploads.Renew(from.Name, request.GetDownloadId()); exists {
+// continueUpload reports whether request belongs to an upload.
+func (s *snapshotServer) continueUpload(from wire.Peer, request *wire.ChainSnapshotRequest) bool {
+	data, exists := s.uploads.Renew(from.Name, request.GetDownloadId())
+	if exists {
 		s.applier.history.extendCatchUp(s.tickCount)
 		s.sendChunk(from.Name, request, *data)
-		return
 	}
-	if request.GetOffset() != 0 || !mayStart {
-		return
-	}
+	return exists
+}
+
+func (s *snapshotServer) startUpload(from wire.Peer, request *wire.ChainSnapshotRequest) {
 	data, state := new([]byte), s.applier.state
 	s.uploads.Add(from.Name, request.GetDownloadId(), data)
 	s.sendChunk(from.Name, request, nil)
 	encode := s.applier.captureCheckpoint(func(shard block.ShardID) bool {
 		return from.Role != wire.RoleNode || chain.HostsShard(state.Config, shard, from.Name)
 	})
+	s.checkExposedState(from.Name, request.GetExposed(), func() { s.encodeUpload(from, request, data, encode) })
+}
+
+// encodeUpload fills data and sends its first chunk.
+func (s *snapshotServer) encodeUpload(from wire.Peer, request *wire.ChainSnapshotRequest, data *[]byte, encode func() *wire.ChainSnapshot) {
 	var encoded []byte
 	s.runOffLoop(func() (err error) {
 		if encoded, err = proto.Marshal(encode()); err != nil {

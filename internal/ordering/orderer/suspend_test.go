@@ -7,7 +7,6 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ordering/ledgertime"
 	"github.com/pollard-pay/pollard/internal/platform/simulator"
-	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 // checkLagIsKnown fails if the first node would accept something that has expired by the true time.
@@ -40,12 +39,12 @@ func TestNodeNoticesItsSuspendBeforeTheNextHeartbeat(t *testing.T) {
 // These orderers have no ReadSuspendedTime, like those in a virtual machine that is frozen without its kernel's knowledge.
 func TestSuspendThatNoKernelSeesCountsAsALag(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1)
+	c := startVersion4Cluster(t, 1)
 	c.areSuspendsHidden = true
 	for _, host := range c.listMachines() {
 		host.process.Suspend()
 		c.AfterFunc(time.Minute, host.process.Resume)
 	}
 	c.RunFor(time.Minute + 3*time.Second)
-	knownbug.ExpectFailure(t, "unnoticed", c.checkLagIsKnown())
+	c.requireNoError(c.checkLagIsKnown())
 }

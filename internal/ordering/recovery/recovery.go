@@ -103,6 +103,7 @@ func (r *Recovery) Tick(interval time.Duration) {
 	case !isNeeded:
 		r.search = nil
 	case r.search != nil:
+		r.search.adoptNodes(r.options.GetConfig()) // The replay of the log may have added some.
 		r.search.mayUseNodes = r.searchAge >= nodeSourceDelay
 		// A log that ends at index 1 is that of a first start.
 		r.search.mustHearNodes = r.searchAge < nodeReportTimeout && own.GetPosition().GetIndex() != 1

@@ -36,8 +36,8 @@ type search struct {
 
 	peers []string
 	// nodes are those of the newest configuration that anyone has reported.
-	nodes         []string
-	configVersion uint64
+	nodes                        []string
+	configVersion, nodeNamesHash uint64
 	// isRepeated disables the second source, which would return the same unreachable position.
 	isRepeated bool
 
@@ -79,7 +79,7 @@ func (s *search) adoptNodes(config *wire.Config) bool {
 	if s.nodes != nil && config.GetVersion() <= s.configVersion {
 		return false
 	}
-	s.configVersion, s.nodes = config.GetVersion(), nil
+	s.configVersion, s.nodeNamesHash, s.nodes = config.GetVersion(), chain.HashNodeNames(config), nil
 	for _, node := range config.GetNodes() {
 		s.nodes = append(s.nodes, node.GetName())
 	}
@@ -228,11 +228,17 @@ func countLogs(orderers []*wire.RecoveryReply) (count int) {
 
 func isUnconfirmed(reply *wire.RecoveryReply) bool { return !reply.GetIsConfirmed() }
 
+// hasUnknownNodes reports whether reply is from a node that has exposed a later configuration with other nodes. After a
+// restart it cannot name them.
+func (s *search) hasUnknownNodes(reply *wire.RecoveryReply) bool {
+	return reply.GetExposed().GetConfigVersion() > s.configVersion && reply.GetExposed().GetNodeNamesHash() != s.nodeNamesHash
+}
+
 // areRepliesSufficient reports whether the replies of orderers, this one included, and of nodes suffice for the
 // third source. A node that has not reached a leader since it started may have an old disk. It counts only
 // together with the logs of all orderers but one: losing an entry then takes more failed disks than tolerated.
 func (s *search) areRepliesSufficient(orderers, nodes []*wire.RecoveryReply) bool {
-	return len(nodes) == len(s.nodes) && len(orderers) >= chain.ComputeMajority(len(s.peers)+1) &&
+	return len(nodes) == len(s.nodes) && !slices.ContainsFunc(nodes, s.hasUnknownNodes) && len(orderers) >= chain.ComputeMajority(len(s.peers)+1) &&
 		(countLogs(orderers) >= len(s.peers) || !slices.ContainsFunc(nodes, isUnconfirmed))
 }
 

@@ -15,6 +15,7 @@ import (
 
 // The key prefixes of the chain database. The value in the index is a record's key. Earlier releases also wrote 't'.
 const (
+	prefixConfigResult   byte = 'g'
 	prefixRecord         byte = 'r' // followed by the height
 	prefixShardIndex     byte = 's' // followed by the shard and the block number
 	prefixCompleteHeight byte = 'u'
@@ -34,6 +35,17 @@ func (c *Chain) LoadCompleteHeight() (block.Height, error) {
 	height := &wrapperspb.UInt64Value{}
 	err := c.readSnapshot(func(r *reader) { r.getMessage(encodeKey(prefixCompleteHeight), height) })
 	return block.Height(height.GetValue()), err
+}
+
+// LoadConfigResult returns the argument of the last WriteConfigResult that survived, or an empty result.
+func (c *Chain) LoadConfigResult() (*wire.ConfigResult, error) {
+	result := &wire.ConfigResult{}
+	return result, c.readSnapshot(func(r *reader) { r.getMessage(encodeKey(prefixConfigResult), result) })
+}
+
+// WriteConfigResult replaces the stored result. It becomes durable with the next synced Write.
+func (c *Chain) WriteConfigResult(result *wire.ConfigResult) error {
+	return c.writeBatch(false, func(w *writer) { w.setMessage(encodeKey(prefixConfigResult), result) })
 }
 
 // LoadRecords returns those records from first to last that are stored.

@@ -35,6 +35,15 @@ func (c LogChange) hasEntryOrVote() bool {
 	return c.Checkpoint != nil || len(c.Entries) > 0 || c.HardState.GetVote() != 0
 }
 
+// CanReinstate reports whether the log that QuarantineUnreadable has moved aside is the newest one and is readable again.
+// It changes nothing, and its replacement may be open.
+func CanReinstate(options Options) bool {
+	fs := options.FS
+	options.isReadOnly = true
+	return pathExists(fs, fs.PathJoin(options.Directory, unreadableMarkerFile)) &&
+		visitLog(options, fs.PathJoin(options.Directory, damagedDirectory), func(*Log, LogContent) error { return nil }) == nil
+}
+
 // ReinstateUnreadable undoes QuarantineUnreadable if that log is readable again and its replacement is still empty,
 // and so has acknowledged no entry. The data must be closed.
 func ReinstateUnreadable(options Options) (isReinstated bool, _ error) {

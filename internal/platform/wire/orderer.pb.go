@@ -122,7 +122,7 @@ func (x ChainQuery_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChainQuery_Kind.Descriptor instead.
 func (ChainQuery_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{16, 0}
+	return file_orderer_proto_rawDescGZIP(), []int{19, 0}
 }
 
 // LogPosition identifies an entry of the orderers' raft log. Positions compare by term, then by index.
@@ -192,9 +192,11 @@ type Proposal struct {
 	// Increases with each proposal that the node sends or resends.
 	SendSequence uint64 `protobuf:"varint,6,opt,name=send_sequence,json=sendSequence,proto3" json:"send_sequence,omitempty"`
 	// Set instead of command in the leader's own proposals.
-	ClockRecord   *ClockRecord `protobuf:"bytes,7,opt,name=clock_record,json=clockRecord,proto3" json:"clock_record,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClockRecord *ClockRecord `protobuf:"bytes,7,opt,name=clock_record,json=clockRecord,proto3" json:"clock_record,omitempty"`
+	// The forwarded_run_count of the orderer that forwards this run. Set only from cluster version 4 on, and never in the log.
+	ForwardedRunCount uint64 `protobuf:"varint,8,opt,name=forwarded_run_count,json=forwardedRunCount,proto3" json:"forwarded_run_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Proposal) Reset() {
@@ -274,6 +276,13 @@ func (x *Proposal) GetClockRecord() *ClockRecord {
 		return x.ClockRecord
 	}
 	return nil
+}
+
+func (x *Proposal) GetForwardedRunCount() uint64 {
+	if x != nil {
+		return x.ForwardedRunCount
+	}
+	return 0
 }
 
 // ProposalKey has the fields that identify a Proposal, so that they can be decoded without its command.
@@ -943,8 +952,10 @@ type ChainSnapshot struct {
 	State []byte `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	// Whether a ChainRecord holds the state's configuration.
 	IsConfigRecorded bool `protobuf:"varint,3,opt,name=is_config_recorded,json=isConfigRecorded,proto3" json:"is_config_recorded,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The newest terms up to position, oldest first. Terms may be missing. Set only from cluster version 4 on.
+	TermSpans     []*TermSpan `protobuf:"bytes,4,rep,name=term_spans,json=termSpans,proto3" json:"term_spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChainSnapshot) Reset() {
@@ -998,6 +1009,206 @@ func (x *ChainSnapshot) GetIsConfigRecorded() bool {
 	return false
 }
 
+func (x *ChainSnapshot) GetTermSpans() []*TermSpan {
+	if x != nil {
+		return x.TermSpans
+	}
+	return nil
+}
+
+// TermSpan states that all log entries from first_index to last_index have the term.
+type TermSpan struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	FirstIndex    uint64                 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	LastIndex     uint64                 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TermSpan) Reset() {
+	*x = TermSpan{}
+	mi := &file_orderer_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TermSpan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TermSpan) ProtoMessage() {}
+
+func (x *TermSpan) ProtoReflect() protoreflect.Message {
+	mi := &file_orderer_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TermSpan.ProtoReflect.Descriptor instead.
+func (*TermSpan) Descriptor() ([]byte, []int) {
+	return file_orderer_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *TermSpan) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *TermSpan) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *TermSpan) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+// ExposedState describes the newest view that a node may have exposed. Nodes record it from cluster version 4 on.
+type ExposedState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At or after the log entry that produced the view.
+	Position      *LogPosition `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	Height        uint64       `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	ChainHash     []byte       `protobuf:"bytes,3,opt,name=chain_hash,json=chainHash,proto3" json:"chain_hash,omitempty"`
+	ConfigVersion uint64       `protobuf:"varint,4,opt,name=config_version,json=configVersion,proto3" json:"config_version,omitempty"`
+	// The chain.HashNodeNames of that configuration.
+	NodeNamesHash uint64 `protobuf:"varint,5,opt,name=node_names_hash,json=nodeNamesHash,proto3" json:"node_names_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExposedState) Reset() {
+	*x = ExposedState{}
+	mi := &file_orderer_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExposedState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExposedState) ProtoMessage() {}
+
+func (x *ExposedState) ProtoReflect() protoreflect.Message {
+	mi := &file_orderer_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExposedState.ProtoReflect.Descriptor instead.
+func (*ExposedState) Descriptor() ([]byte, []int) {
+	return file_orderer_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ExposedState) GetPosition() *LogPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *ExposedState) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *ExposedState) GetChainHash() []byte {
+	if x != nil {
+		return x.ChainHash
+	}
+	return nil
+}
+
+func (x *ExposedState) GetConfigVersion() uint64 {
+	if x != nil {
+		return x.ConfigVersion
+	}
+	return 0
+}
+
+func (x *ExposedState) GetNodeNamesHash() uint64 {
+	if x != nil {
+		return x.NodeNamesHash
+	}
+	return 0
+}
+
+// ConfigResult is the configuration after the accepted or refused change at position.
+type ConfigResult struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      *LogPosition           `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	Config        *Config                `protobuf:"bytes,2,opt,name=config,proto3" json:"config,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfigResult) Reset() {
+	*x = ConfigResult{}
+	mi := &file_orderer_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfigResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfigResult) ProtoMessage() {}
+
+func (x *ConfigResult) ProtoReflect() protoreflect.Message {
+	mi := &file_orderer_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfigResult.ProtoReflect.Descriptor instead.
+func (*ConfigResult) Descriptor() ([]byte, []int) {
+	return file_orderer_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ConfigResult) GetPosition() *LogPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *ConfigResult) GetConfig() *Config {
+	if x != nil {
+		return x.Config
+	}
+	return nil
+}
+
 // ChainSnapshotRequest asks for one chunk of an encoded ChainSnapshot.
 type ChainSnapshotRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1005,14 +1216,16 @@ type ChainSnapshotRequest struct {
 	DownloadId uint64 `protobuf:"varint,1,opt,name=download_id,json=downloadId,proto3" json:"download_id,omitempty"`
 	Offset     uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	// Unless 0, the chunk was requested before. Once it is sent, the answer has this number and no data.
-	ProbeNumber   uint64 `protobuf:"varint,3,opt,name=probe_number,json=probeNumber,proto3" json:"probe_number,omitempty"`
+	ProbeNumber uint64 `protobuf:"varint,3,opt,name=probe_number,json=probeNumber,proto3" json:"probe_number,omitempty"`
+	// Set by a node that has recorded one. The orderer compares it with its chain before it sends any data.
+	Exposed       *ExposedState `protobuf:"bytes,4,opt,name=exposed,proto3" json:"exposed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChainSnapshotRequest) Reset() {
 	*x = ChainSnapshotRequest{}
-	mi := &file_orderer_proto_msgTypes[13]
+	mi := &file_orderer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1237,7 @@ func (x *ChainSnapshotRequest) String() string {
 func (*ChainSnapshotRequest) ProtoMessage() {}
 
 func (x *ChainSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[13]
+	mi := &file_orderer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1250,7 @@ func (x *ChainSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChainSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*ChainSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{13}
+	return file_orderer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ChainSnapshotRequest) GetDownloadId() uint64 {
@@ -1061,6 +1274,13 @@ func (x *ChainSnapshotRequest) GetProbeNumber() uint64 {
 	return 0
 }
 
+func (x *ChainSnapshotRequest) GetExposed() *ExposedState {
+	if x != nil {
+		return x.Exposed
+	}
+	return nil
+}
+
 // ChainSnapshotChunk answers a ChainSnapshotRequest.
 type ChainSnapshotChunk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1075,7 +1295,7 @@ type ChainSnapshotChunk struct {
 
 func (x *ChainSnapshotChunk) Reset() {
 	*x = ChainSnapshotChunk{}
-	mi := &file_orderer_proto_msgTypes[14]
+	mi := &file_orderer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1307,7 @@ func (x *ChainSnapshotChunk) String() string {
 func (*ChainSnapshotChunk) ProtoMessage() {}
 
 func (x *ChainSnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[14]
+	mi := &file_orderer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1320,7 @@ func (x *ChainSnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChainSnapshotChunk.ProtoReflect.Descriptor instead.
 func (*ChainSnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{14}
+	return file_orderer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ChainSnapshotChunk) GetDownloadId() uint64 {
@@ -1152,7 +1372,7 @@ type ChainRecord struct {
 
 func (x *ChainRecord) Reset() {
 	*x = ChainRecord{}
-	mi := &file_orderer_proto_msgTypes[15]
+	mi := &file_orderer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1384,7 @@ func (x *ChainRecord) String() string {
 func (*ChainRecord) ProtoMessage() {}
 
 func (x *ChainRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[15]
+	mi := &file_orderer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1397,7 @@ func (x *ChainRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChainRecord.ProtoReflect.Descriptor instead.
 func (*ChainRecord) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{15}
+	return file_orderer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ChainRecord) GetEntry() []byte {
@@ -1221,7 +1441,7 @@ type ChainQuery struct {
 
 func (x *ChainQuery) Reset() {
 	*x = ChainQuery{}
-	mi := &file_orderer_proto_msgTypes[16]
+	mi := &file_orderer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1453,7 @@ func (x *ChainQuery) String() string {
 func (*ChainQuery) ProtoMessage() {}
 
 func (x *ChainQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[16]
+	mi := &file_orderer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1466,7 @@ func (x *ChainQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChainQuery.ProtoReflect.Descriptor instead.
 func (*ChainQuery) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{16}
+	return file_orderer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ChainQuery) GetRequestId() uint64 {
@@ -1327,7 +1547,7 @@ type ChainReply struct {
 
 func (x *ChainReply) Reset() {
 	*x = ChainReply{}
-	mi := &file_orderer_proto_msgTypes[17]
+	mi := &file_orderer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1559,7 @@ func (x *ChainReply) String() string {
 func (*ChainReply) ProtoMessage() {}
 
 func (x *ChainReply) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[17]
+	mi := &file_orderer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1572,7 @@ func (x *ChainReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChainReply.ProtoReflect.Descriptor instead.
 func (*ChainReply) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{17}
+	return file_orderer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ChainReply) GetRequestId() uint64 {
@@ -1393,7 +1613,7 @@ type OrdererStatusRequest struct {
 
 func (x *OrdererStatusRequest) Reset() {
 	*x = OrdererStatusRequest{}
-	mi := &file_orderer_proto_msgTypes[18]
+	mi := &file_orderer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1625,7 @@ func (x *OrdererStatusRequest) String() string {
 func (*OrdererStatusRequest) ProtoMessage() {}
 
 func (x *OrdererStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[18]
+	mi := &file_orderer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1638,7 @@ func (x *OrdererStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrdererStatusRequest.ProtoReflect.Descriptor instead.
 func (*OrdererStatusRequest) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{18}
+	return file_orderer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *OrdererStatusRequest) GetRequestId() uint64 {
@@ -1451,7 +1671,7 @@ type OrdererStatusReply struct {
 
 func (x *OrdererStatusReply) Reset() {
 	*x = OrdererStatusReply{}
-	mi := &file_orderer_proto_msgTypes[19]
+	mi := &file_orderer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1683,7 @@ func (x *OrdererStatusReply) String() string {
 func (*OrdererStatusReply) ProtoMessage() {}
 
 func (x *OrdererStatusReply) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[19]
+	mi := &file_orderer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1696,7 @@ func (x *OrdererStatusReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrdererStatusReply.ProtoReflect.Descriptor instead.
 func (*OrdererStatusReply) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{19}
+	return file_orderer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OrdererStatusReply) GetRequestId() uint64 {
@@ -1582,7 +1802,7 @@ type OrdererEnvelope struct {
 
 func (x *OrdererEnvelope) Reset() {
 	*x = OrdererEnvelope{}
-	mi := &file_orderer_proto_msgTypes[20]
+	mi := &file_orderer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1594,7 +1814,7 @@ func (x *OrdererEnvelope) String() string {
 func (*OrdererEnvelope) ProtoMessage() {}
 
 func (x *OrdererEnvelope) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[20]
+	mi := &file_orderer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1607,7 +1827,7 @@ func (x *OrdererEnvelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrdererEnvelope.ProtoReflect.Descriptor instead.
 func (*OrdererEnvelope) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{20}
+	return file_orderer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *OrdererEnvelope) GetIncarnation() uint64 {
@@ -1687,7 +1907,7 @@ type AppendRelay struct {
 
 func (x *AppendRelay) Reset() {
 	*x = AppendRelay{}
-	mi := &file_orderer_proto_msgTypes[21]
+	mi := &file_orderer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1919,7 @@ func (x *AppendRelay) String() string {
 func (*AppendRelay) ProtoMessage() {}
 
 func (x *AppendRelay) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[21]
+	mi := &file_orderer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1932,7 @@ func (x *AppendRelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendRelay.ProtoReflect.Descriptor instead.
 func (*AppendRelay) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{21}
+	return file_orderer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AppendRelay) GetLeaderId() uint64 {
@@ -1772,7 +1992,7 @@ type PeerHeartbeat struct {
 
 func (x *PeerHeartbeat) Reset() {
 	*x = PeerHeartbeat{}
-	mi := &file_orderer_proto_msgTypes[22]
+	mi := &file_orderer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +2004,7 @@ func (x *PeerHeartbeat) String() string {
 func (*PeerHeartbeat) ProtoMessage() {}
 
 func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[22]
+	mi := &file_orderer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +2017,7 @@ func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHeartbeat.ProtoReflect.Descriptor instead.
 func (*PeerHeartbeat) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{22}
+	return file_orderer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PeerHeartbeat) GetWallTime() uint64 {
@@ -1896,7 +2116,7 @@ type ClockStep struct {
 
 func (x *ClockStep) Reset() {
 	*x = ClockStep{}
-	mi := &file_orderer_proto_msgTypes[23]
+	mi := &file_orderer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +2128,7 @@ func (x *ClockStep) String() string {
 func (*ClockStep) ProtoMessage() {}
 
 func (x *ClockStep) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[23]
+	mi := &file_orderer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +2141,7 @@ func (x *ClockStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockStep.ProtoReflect.Descriptor instead.
 func (*ClockStep) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{23}
+	return file_orderer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ClockStep) GetSize() int64 {
@@ -1952,7 +2172,7 @@ type StateDigest struct {
 
 func (x *StateDigest) Reset() {
 	*x = StateDigest{}
-	mi := &file_orderer_proto_msgTypes[24]
+	mi := &file_orderer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1964,7 +2184,7 @@ func (x *StateDigest) String() string {
 func (*StateDigest) ProtoMessage() {}
 
 func (x *StateDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[24]
+	mi := &file_orderer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1977,7 +2197,7 @@ func (x *StateDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateDigest.ProtoReflect.Descriptor instead.
 func (*StateDigest) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{24}
+	return file_orderer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StateDigest) GetPosition() *LogPosition {
@@ -2020,7 +2240,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_orderer_proto_msgTypes[25]
+	mi := &file_orderer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +2252,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[25]
+	mi := &file_orderer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2265,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{25}
+	return file_orderer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LogEntry) GetTerm() uint64 {
@@ -2086,7 +2306,7 @@ type RecoveryRequest struct {
 
 func (x *RecoveryRequest) Reset() {
 	*x = RecoveryRequest{}
-	mi := &file_orderer_proto_msgTypes[26]
+	mi := &file_orderer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2098,7 +2318,7 @@ func (x *RecoveryRequest) String() string {
 func (*RecoveryRequest) ProtoMessage() {}
 
 func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[26]
+	mi := &file_orderer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2111,7 +2331,7 @@ func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryRequest.ProtoReflect.Descriptor instead.
 func (*RecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{26}
+	return file_orderer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RecoveryRequest) GetIncarnation() uint64 {
@@ -2171,6 +2391,8 @@ type RecoveryReply struct {
 	HasLeader   bool `protobuf:"varint,10,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
 	// The sender's configuration, if it is newer than the request's config_version.
 	Config *Config `protobuf:"bytes,11,opt,name=config,proto3" json:"config,omitempty"`
+	// Set by a node that has recorded one. It is durable.
+	Exposed *ExposedState `protobuf:"bytes,12,opt,name=exposed,proto3" json:"exposed,omitempty"`
 	// A node's ledger time, or 0 if no orderer has reported one since the node started.
 	LedgerTime uint64 `protobuf:"varint,20,opt,name=ledger_time,json=ledgerTime,proto3" json:"ledger_time,omitempty"`
 	// The last OrdererHeartbeat.max_lag that the node has taken.
@@ -2181,7 +2403,7 @@ type RecoveryReply struct {
 
 func (x *RecoveryReply) Reset() {
 	*x = RecoveryReply{}
-	mi := &file_orderer_proto_msgTypes[27]
+	mi := &file_orderer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2193,7 +2415,7 @@ func (x *RecoveryReply) String() string {
 func (*RecoveryReply) ProtoMessage() {}
 
 func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[27]
+	mi := &file_orderer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2206,7 +2428,7 @@ func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReply.ProtoReflect.Descriptor instead.
 func (*RecoveryReply) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{27}
+	return file_orderer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RecoveryReply) GetIncarnation() uint64 {
@@ -2286,6 +2508,13 @@ func (x *RecoveryReply) GetConfig() *Config {
 	return nil
 }
 
+func (x *RecoveryReply) GetExposed() *ExposedState {
+	if x != nil {
+		return x.Exposed
+	}
+	return nil
+}
+
 func (x *RecoveryReply) GetLedgerTime() uint64 {
 	if x != nil {
 		return x.LedgerTime
@@ -2307,7 +2536,7 @@ const file_orderer_proto_rawDesc = "" +
 	"\rorderer.proto\x12\fpollard.wire\x1a\vchain.proto\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x9e\x02\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xce\x02\n" +
 	"\bProposal\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12/\n" +
@@ -2316,7 +2545,8 @@ const file_orderer_proto_rawDesc = "" +
 	"\ttimestamp\x18\x04 \x01(\x04R\ttimestamp\x12%\n" +
 	"\x0eleader_version\x18\x05 \x01(\rR\rleaderVersion\x12#\n" +
 	"\rsend_sequence\x18\x06 \x01(\x04R\fsendSequence\x12<\n" +
-	"\fclock_record\x18\a \x01(\v2\x19.pollard.wire.ClockRecordR\vclockRecord\"H\n" +
+	"\fclock_record\x18\a \x01(\v2\x19.pollard.wire.ClockRecordR\vclockRecord\x12.\n" +
+	"\x13forwarded_run_count\x18\b \x01(\x04R\x11forwardedRunCount\"H\n" +
 	"\vProposalKey\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1a\n" +
@@ -2375,16 +2605,35 @@ const file_orderer_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
-	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\"\x8a\x01\n" +
+	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\"\xc1\x01\n" +
 	"\rChainSnapshot\x125\n" +
 	"\bposition\x18\x01 \x01(\v2\x19.pollard.wire.LogPositionR\bposition\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12,\n" +
-	"\x12is_config_recorded\x18\x03 \x01(\bR\x10isConfigRecorded\"r\n" +
+	"\x12is_config_recorded\x18\x03 \x01(\bR\x10isConfigRecorded\x125\n" +
+	"\n" +
+	"term_spans\x18\x04 \x03(\v2\x16.pollard.wire.TermSpanR\ttermSpans\"^\n" +
+	"\bTermSpan\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1f\n" +
+	"\vfirst_index\x18\x02 \x01(\x04R\n" +
+	"firstIndex\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndex\"\xcb\x01\n" +
+	"\fExposedState\x125\n" +
+	"\bposition\x18\x01 \x01(\v2\x19.pollard.wire.LogPositionR\bposition\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1d\n" +
+	"\n" +
+	"chain_hash\x18\x03 \x01(\fR\tchainHash\x12%\n" +
+	"\x0econfig_version\x18\x04 \x01(\x04R\rconfigVersion\x12&\n" +
+	"\x0fnode_names_hash\x18\x05 \x01(\x04R\rnodeNamesHash\"s\n" +
+	"\fConfigResult\x125\n" +
+	"\bposition\x18\x01 \x01(\v2\x19.pollard.wire.LogPositionR\bposition\x12,\n" +
+	"\x06config\x18\x02 \x01(\v2\x14.pollard.wire.ConfigR\x06config\"\xa8\x01\n" +
 	"\x14ChainSnapshotRequest\x12\x1f\n" +
 	"\vdownload_id\x18\x01 \x01(\x04R\n" +
 	"downloadId\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12!\n" +
-	"\fprobe_number\x18\x03 \x01(\x04R\vprobeNumber\"\x9d\x01\n" +
+	"\fprobe_number\x18\x03 \x01(\x04R\vprobeNumber\x124\n" +
+	"\aexposed\x18\x04 \x01(\v2\x1a.pollard.wire.ExposedStateR\aexposed\"\x9d\x01\n" +
 	"\x12ChainSnapshotChunk\x12\x1f\n" +
 	"\vdownload_id\x18\x01 \x01(\x04R\n" +
 	"downloadId\x12\x16\n" +
@@ -2494,7 +2743,7 @@ const file_orderer_proto_rawDesc = "" +
 	"\n" +
 	"fence_term\x18\x03 \x01(\x04R\tfenceTerm\x12#\n" +
 	"\rreserved_term\x18\x04 \x01(\x04R\freservedTerm\x12%\n" +
-	"\x0econfig_version\x18\x05 \x01(\x04R\rconfigVersion\"\xf5\x03\n" +
+	"\x0econfig_version\x18\x05 \x01(\x04R\rconfigVersion\"\xab\x04\n" +
 	"\rRecoveryReply\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12-\n" +
@@ -2508,7 +2757,8 @@ const file_orderer_proto_rawDesc = "" +
 	"\n" +
 	"has_leader\x18\n" +
 	" \x01(\bR\thasLeader\x12,\n" +
-	"\x06config\x18\v \x01(\v2\x14.pollard.wire.ConfigR\x06config\x12\x1f\n" +
+	"\x06config\x18\v \x01(\v2\x14.pollard.wire.ConfigR\x06config\x124\n" +
+	"\aexposed\x18\f \x01(\v2\x1a.pollard.wire.ExposedStateR\aexposed\x12\x1f\n" +
 	"\vledger_time\x18\x14 \x01(\x04R\n" +
 	"ledgerTime\x12\x17\n" +
 	"\amax_lag\x18\x17 \x01(\x04R\x06maxLagB7Z5github.com/pollard-pay/pollard/internal/platform/wireb\x06proto3"
@@ -2526,7 +2776,7 @@ func file_orderer_proto_rawDescGZIP() []byte {
 }
 
 var file_orderer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_orderer_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_orderer_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_orderer_proto_goTypes = []any{
 	(ProposalResult_Code)(0),     // 0: pollard.wire.ProposalResult.Code
 	(ChainQuery_Kind)(0),         // 1: pollard.wire.ChainQuery.Kind
@@ -2543,54 +2793,63 @@ var file_orderer_proto_goTypes = []any{
 	(*TermRequest)(nil),          // 12: pollard.wire.TermRequest
 	(*TermReply)(nil),            // 13: pollard.wire.TermReply
 	(*ChainSnapshot)(nil),        // 14: pollard.wire.ChainSnapshot
-	(*ChainSnapshotRequest)(nil), // 15: pollard.wire.ChainSnapshotRequest
-	(*ChainSnapshotChunk)(nil),   // 16: pollard.wire.ChainSnapshotChunk
-	(*ChainRecord)(nil),          // 17: pollard.wire.ChainRecord
-	(*ChainQuery)(nil),           // 18: pollard.wire.ChainQuery
-	(*ChainReply)(nil),           // 19: pollard.wire.ChainReply
-	(*OrdererStatusRequest)(nil), // 20: pollard.wire.OrdererStatusRequest
-	(*OrdererStatusReply)(nil),   // 21: pollard.wire.OrdererStatusReply
-	(*OrdererEnvelope)(nil),      // 22: pollard.wire.OrdererEnvelope
-	(*AppendRelay)(nil),          // 23: pollard.wire.AppendRelay
-	(*PeerHeartbeat)(nil),        // 24: pollard.wire.PeerHeartbeat
-	(*ClockStep)(nil),            // 25: pollard.wire.ClockStep
-	(*StateDigest)(nil),          // 26: pollard.wire.StateDigest
-	(*LogEntry)(nil),             // 27: pollard.wire.LogEntry
-	(*RecoveryRequest)(nil),      // 28: pollard.wire.RecoveryRequest
-	(*RecoveryReply)(nil),        // 29: pollard.wire.RecoveryReply
-	(*Command)(nil),              // 30: pollard.wire.Command
-	(*ClockRecord)(nil),          // 31: pollard.wire.ClockRecord
-	(*Config)(nil),               // 32: pollard.wire.Config
+	(*TermSpan)(nil),             // 15: pollard.wire.TermSpan
+	(*ExposedState)(nil),         // 16: pollard.wire.ExposedState
+	(*ConfigResult)(nil),         // 17: pollard.wire.ConfigResult
+	(*ChainSnapshotRequest)(nil), // 18: pollard.wire.ChainSnapshotRequest
+	(*ChainSnapshotChunk)(nil),   // 19: pollard.wire.ChainSnapshotChunk
+	(*ChainRecord)(nil),          // 20: pollard.wire.ChainRecord
+	(*ChainQuery)(nil),           // 21: pollard.wire.ChainQuery
+	(*ChainReply)(nil),           // 22: pollard.wire.ChainReply
+	(*OrdererStatusRequest)(nil), // 23: pollard.wire.OrdererStatusRequest
+	(*OrdererStatusReply)(nil),   // 24: pollard.wire.OrdererStatusReply
+	(*OrdererEnvelope)(nil),      // 25: pollard.wire.OrdererEnvelope
+	(*AppendRelay)(nil),          // 26: pollard.wire.AppendRelay
+	(*PeerHeartbeat)(nil),        // 27: pollard.wire.PeerHeartbeat
+	(*ClockStep)(nil),            // 28: pollard.wire.ClockStep
+	(*StateDigest)(nil),          // 29: pollard.wire.StateDigest
+	(*LogEntry)(nil),             // 30: pollard.wire.LogEntry
+	(*RecoveryRequest)(nil),      // 31: pollard.wire.RecoveryRequest
+	(*RecoveryReply)(nil),        // 32: pollard.wire.RecoveryReply
+	(*Command)(nil),              // 33: pollard.wire.Command
+	(*ClockRecord)(nil),          // 34: pollard.wire.ClockRecord
+	(*Config)(nil),               // 35: pollard.wire.Config
 }
 var file_orderer_proto_depIdxs = []int32{
-	30, // 0: pollard.wire.Proposal.command:type_name -> pollard.wire.Command
-	31, // 1: pollard.wire.Proposal.clock_record:type_name -> pollard.wire.ClockRecord
+	33, // 0: pollard.wire.Proposal.command:type_name -> pollard.wire.Command
+	34, // 1: pollard.wire.Proposal.clock_record:type_name -> pollard.wire.ClockRecord
 	0,  // 2: pollard.wire.ProposalResult.code:type_name -> pollard.wire.ProposalResult.Code
 	2,  // 3: pollard.wire.OrdererHeartbeat.applied:type_name -> pollard.wire.LogPosition
 	9,  // 4: pollard.wire.StreamUpdate.entries:type_name -> pollard.wire.StreamEntry
 	2,  // 5: pollard.wire.StreamUpdate.commit:type_name -> pollard.wire.LogPosition
 	5,  // 6: pollard.wire.StreamEntry.result:type_name -> pollard.wire.ProposalResult
 	2,  // 7: pollard.wire.ChainSnapshot.position:type_name -> pollard.wire.LogPosition
-	32, // 8: pollard.wire.ChainRecord.config:type_name -> pollard.wire.Config
-	1,  // 9: pollard.wire.ChainQuery.kind:type_name -> pollard.wire.ChainQuery.Kind
-	17, // 10: pollard.wire.ChainReply.records:type_name -> pollard.wire.ChainRecord
-	25, // 11: pollard.wire.OrdererStatusReply.pending_step:type_name -> pollard.wire.ClockStep
-	24, // 12: pollard.wire.OrdererEnvelope.heartbeat:type_name -> pollard.wire.PeerHeartbeat
-	27, // 13: pollard.wire.OrdererEnvelope.entries:type_name -> pollard.wire.LogEntry
-	26, // 14: pollard.wire.OrdererEnvelope.digest:type_name -> pollard.wire.StateDigest
-	23, // 15: pollard.wire.OrdererEnvelope.relay:type_name -> pollard.wire.AppendRelay
-	2,  // 16: pollard.wire.AppendRelay.last:type_name -> pollard.wire.LogPosition
-	2,  // 17: pollard.wire.PeerHeartbeat.leaderless_position:type_name -> pollard.wire.LogPosition
-	25, // 18: pollard.wire.PeerHeartbeat.pending_step:type_name -> pollard.wire.ClockStep
-	2,  // 19: pollard.wire.StateDigest.position:type_name -> pollard.wire.LogPosition
-	2,  // 20: pollard.wire.RecoveryReply.position:type_name -> pollard.wire.LogPosition
-	2,  // 21: pollard.wire.RecoveryReply.required_position:type_name -> pollard.wire.LogPosition
-	32, // 22: pollard.wire.RecoveryReply.config:type_name -> pollard.wire.Config
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	15, // 8: pollard.wire.ChainSnapshot.term_spans:type_name -> pollard.wire.TermSpan
+	2,  // 9: pollard.wire.ExposedState.position:type_name -> pollard.wire.LogPosition
+	2,  // 10: pollard.wire.ConfigResult.position:type_name -> pollard.wire.LogPosition
+	35, // 11: pollard.wire.ConfigResult.config:type_name -> pollard.wire.Config
+	16, // 12: pollard.wire.ChainSnapshotRequest.exposed:type_name -> pollard.wire.ExposedState
+	35, // 13: pollard.wire.ChainRecord.config:type_name -> pollard.wire.Config
+	1,  // 14: pollard.wire.ChainQuery.kind:type_name -> pollard.wire.ChainQuery.Kind
+	20, // 15: pollard.wire.ChainReply.records:type_name -> pollard.wire.ChainRecord
+	28, // 16: pollard.wire.OrdererStatusReply.pending_step:type_name -> pollard.wire.ClockStep
+	27, // 17: pollard.wire.OrdererEnvelope.heartbeat:type_name -> pollard.wire.PeerHeartbeat
+	30, // 18: pollard.wire.OrdererEnvelope.entries:type_name -> pollard.wire.LogEntry
+	29, // 19: pollard.wire.OrdererEnvelope.digest:type_name -> pollard.wire.StateDigest
+	26, // 20: pollard.wire.OrdererEnvelope.relay:type_name -> pollard.wire.AppendRelay
+	2,  // 21: pollard.wire.AppendRelay.last:type_name -> pollard.wire.LogPosition
+	2,  // 22: pollard.wire.PeerHeartbeat.leaderless_position:type_name -> pollard.wire.LogPosition
+	28, // 23: pollard.wire.PeerHeartbeat.pending_step:type_name -> pollard.wire.ClockStep
+	2,  // 24: pollard.wire.StateDigest.position:type_name -> pollard.wire.LogPosition
+	2,  // 25: pollard.wire.RecoveryReply.position:type_name -> pollard.wire.LogPosition
+	2,  // 26: pollard.wire.RecoveryReply.required_position:type_name -> pollard.wire.LogPosition
+	35, // 27: pollard.wire.RecoveryReply.config:type_name -> pollard.wire.Config
+	16, // 28: pollard.wire.RecoveryReply.exposed:type_name -> pollard.wire.ExposedState
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_orderer_proto_init() }
@@ -2605,7 +2864,7 @@ func file_orderer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_orderer_proto_rawDesc), len(file_orderer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   28,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,63 @@
+package orderer
+
+import (
+	"slices"
+
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+// nodeAdmission withholds a node's first snapshot until every recovery through the nodes would wait for that node. Such a
+// recovery knows only the nodes that its repliers know. So the addition must be durable on a node that has exposed
+// something before, or be known to all orderers.
+type nodeAdmission struct {
+	*environment
+	peers *peerSet
+
+	config *wire.Config
+	// additionVersion is at or after the last config version that added a node.
+	additionVersion uint64
+	// knownVersion is the newest config version that such a recovery would learn, if hasKnownVersion.
+	knownVersion    uint64
+	hasKnownVersion bool
+}
+
+func hasNode(config *wire.Config, name string) bool {
+	return slices.ContainsFunc(config.GetNodes(), func(node *wire.NodeConfig) bool { return node.GetName() == name })
+}
+
+// resetConfig takes the configuration of a checkpoint at position. All orderers have started from the one at index 1.
+func (a *nodeAdmission) resetConfig(config *wire.Config, position *wire.LogPosition) {
+	if a.config, a.additionVersion = config, config.GetVersion(); position.GetIndex() == 1 {
+		a.raiseKnownVersion(config.GetVersion())
+	}
+}
+
+func (a *nodeAdmission) observeConfig(config *wire.Config) {
+	if slices.ContainsFunc(config.GetNodes(), func(node *wire.NodeConfig) bool { return !hasNode(a.config, node.GetName()) }) {
+		a.additionVersion = config.GetVersion()
+	}
+	a.config = config
+}
+
+func (a *nodeAdmission) observeNode(node string, exposed *wire.ExposedState) {
+	if exposed != nil && hasNode(a.config, node) {
+		a.raiseKnownVersion(exposed.GetConfigVersion())
+	}
+}
+
+func (a *nodeAdmission) raiseKnownVersion(version uint64) {
+	a.knownVersion, a.hasKnownVersion = max(a.knownVersion, version), true
+}
+
+// admitNewNode reports whether a node that has exposed nothing may get a snapshot. If not, it asks the nodes for reports.
+func (a *nodeAdmission) admitNewNode() bool {
+	if a.hasKnownVersion && a.knownVersion >= a.additionVersion || !slices.ContainsFunc(a.peers.listOthers(), func(other *peer) bool {
+		return other.digest == nil || other.digest.GetConfigVersion() < a.additionVersion
+	}) {
+		return true
+	}
+	for _, node := range a.config.GetNodes() {
+		a.network.Send(node.GetName(), &wire.RecoveryRequest{ConfigVersion: a.config.GetVersion()})
+	}
+	return false
+}
