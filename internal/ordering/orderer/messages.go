@@ -1,6 +1,10 @@
 package orderer
 
 import (
+	"errors"
+	"fmt"
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -24,8 +28,9 @@ func (m *member) routeMessage(from wire.Peer, message proto.Message) (task func(
 		}, isOrderer
 	case *wire.RecoveryRequest:
 		return func() {
-			m.noteIncarnation(sender, message.GetIncarnation())
-			m.recovery.HandleRequest(sender.name, message)
+			if m.acceptIncarnation(sender, message.GetIncarnation()) {
+				m.recovery.HandleRequest(sender.name, message)
+			}
 		}, isOrderer
 	case *wire.ChainSnapshotChunk:
 		return func() { m.snapshotReceiver.handleChunk(message) }, isOrderer
@@ -65,24 +70,44 @@ func (m *member) routeMessage(from wire.Peer, message proto.Message) (task func(
 	return nil, false
 }
 
-// noteIncarnation must precede the handling of any message from sender.
-func (m *member) noteIncarnation(sender *peer, incarnation uint64) {
+// errIncarnationReplaced means that a copy of this orderer may have voted or acknowledged entries since its recovery.
+var errIncarnationReplaced = errors.New("another incarnation has run under this orderer's name")
+
+// acceptIncarnation must precede the handling of any message from sender. It refuses an incarnation that another one has
+// replaced, and tells it so: it may be an original that was paused while its copy ran.
+func (m *member) acceptIncarnation(sender *peer, incarnation uint64) bool {
+	if slices.Contains(sender.replacedIncarnations, incarnation) {
+		m.network.Send(sender.name, &wire.OrdererEnvelope{RecipientIncarnation: incarnation, IsRecipientReplaced: true})
+		return false
+	}
 	if sender.incarnation != incarnation {
+		if replaced := sender.replacedIncarnations; sender.incarnation != 0 && m.applier.isVersion4Active() {
+			sender.replacedIncarnations = append(replaced[max(0, len(replaced)+1-maxReplacedIncarnations):], sender.incarnation)
+		}
 		m.raft.replaceIncarnation(sender, incarnation)
 		m.verifier.ForgetPeer(sender.getIndex())
 		sender.forgetHeartbeat()
 		m.election.suspectPeer(sender)
 	}
+	return true
 }
 
 func (m *member) handleEnvelope(sender *peer, envelope *wire.OrdererEnvelope) {
+	if envelope.GetIsRecipientReplaced() {
+		if envelope.GetRecipientIncarnation() == m.peers.self.incarnation {
+			m.fail(fmt.Errorf("%w, as %s reports", errIncarnationReplaced, sender.name))
+		}
+		return
+	}
 	if envelope.GetRelay() != nil {
 		if leader, message := m.raft.relay.handleEnvelope(sender, envelope); message != nil && m.recovery.IsRecovered() {
 			m.handleLeaderMessage(leader, message)
 		}
 		return
 	}
-	m.noteIncarnation(sender, envelope.GetIncarnation())
+	if !m.acceptIncarnation(sender, envelope.GetIncarnation()) {
+		return
+	}
 	sender.voteNonce = envelope.GetVoteNonce()
 	sender.silence.Observe()
 	if envelope.GetHeartbeat() != nil {

@@ -129,12 +129,7 @@ func (o *Orderer) scheduleReinstatement(m *member) {
 			}
 			m.loop.isStopped = true
 			o.reinstatementTimer.Expire()
-			o.replaceMember(func() (*member, error) {
-				if err := m.storage.Close(); err != nil {
-					o.options.Logger.Warn("cannot close the empty data", "error", err)
-				}
-				return o.openNewestMember()
-			})
+			o.reopenMember(m)
 		})
 	})
 }
@@ -260,7 +255,7 @@ func (o *Orderer) handleStorageError(memberLoop *stoppableLoop, cause error) {
 	}
 }
 
-// handleError replaces the member if its data is unusable, and halts it before an entry of a later release or after a
+// handleError replaces the member if its data is unusable or its recovery is void, and halts it before an entry of a later release or after a
 // loss of final entries, so that its status names the cause. Any other error stops the process.
 func (o *Orderer) handleError(cause error) {
 	old := o.member.Load()
@@ -273,11 +268,26 @@ func (o *Orderer) handleError(cause error) {
 		old.publishHalt(cause)
 		return
 	}
+	if errors.Is(cause, errIncarnationReplaced) {
+		o.options.Logger.Warn("recovering again", "cause", cause)
+		o.reopenMember(old)
+		return
+	}
 	if !errors.Is(cause, storage.ErrCorrupt) && !errors.Is(cause, recovery.ErrSuperseded) && !errors.Is(cause, recovery.ErrDiverged) {
 		o.options.Loop.Fail(cause)
 		return
 	}
 	o.replaceMember(func() (*member, error) { return o.openRepairedMember(errors.Join(cause, old.storage.Close())) })
+}
+
+// reopenMember starts a new incarnation on the data of stopped.
+func (o *Orderer) reopenMember(stopped *member) {
+	o.replaceMember(func() (*member, error) {
+		if err := stopped.storage.Close(); err != nil && !errors.Is(err, storage.ErrCorrupt) {
+			return nil, err
+		}
+		return o.openNewestMember()
+	})
 }
 
 // replaceMember runs open off the loop. The current member must be stopped.

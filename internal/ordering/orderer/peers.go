@@ -13,8 +13,9 @@ import (
 
 const (
 	// The timeout of a peer follows the gaps between its messages, within these bounds.
-	minPeerTimeout = 125 * time.Millisecond
-	maxPeerTimeout = 400 * time.Millisecond
+	minPeerTimeout          = 125 * time.Millisecond
+	maxPeerTimeout          = 400 * time.Millisecond
+	maxReplacedIncarnations = 64
 	// unknownLatency is the commit latency of an orderer that hears no majority.
 	unknownLatency = time.Duration(math.MaxInt32) * time.Microsecond
 )
@@ -27,6 +28,8 @@ type peer struct {
 	// incarnation identifies the start of the peer that was heard last. Invariant: raft's progress for the
 	// peer reflects acknowledgements of this incarnation only.
 	incarnation uint64
+	// replacedIncarnations has the last ones that were heard before incarnation, oldest first.
+	replacedIncarnations []uint64
 	// voteNonce changes whenever the peer learns of an orderer's restart. The peer ignores a vote request
 	// with an older nonce, because the restarted orderer may have cast a vote in that campaign and lost it.
 	voteNonce uint64

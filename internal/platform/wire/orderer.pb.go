@@ -1795,9 +1795,12 @@ type OrdererEnvelope struct {
 	// Set in an envelope without raft_message, unless the sender is empty.
 	Digest *StateDigest `protobuf:"bytes,8,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Set in an append that reaches its recipient through another follower. The other fields are the leader's.
-	Relay         *AppendRelay `protobuf:"bytes,9,opt,name=relay,proto3" json:"relay,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Relay *AppendRelay `protobuf:"bytes,9,opt,name=relay,proto3" json:"relay,omitempty"`
+	// The sender has heard another incarnation since recipient_incarnation, which must therefore recover again. Set only
+	// from cluster version 4 on, and only with that field.
+	IsRecipientReplaced bool `protobuf:"varint,10,opt,name=is_recipient_replaced,json=isRecipientReplaced,proto3" json:"is_recipient_replaced,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *OrdererEnvelope) Reset() {
@@ -1891,6 +1894,13 @@ func (x *OrdererEnvelope) GetRelay() *AppendRelay {
 		return x.Relay
 	}
 	return nil
+}
+
+func (x *OrdererEnvelope) GetIsRecipientReplaced() bool {
+	if x != nil {
+		return x.IsRecipientReplaced
+	}
+	return false
 }
 
 // AppendRelay names the two ends of a relayed append by their raft IDs.
@@ -2690,7 +2700,7 @@ const file_orderer_proto_rawDesc = "" +
 	"waitingFor\x12%\n" +
 	"\x0ediverged_peers\x18\n" +
 	" \x03(\tR\rdivergedPeers\x12:\n" +
-	"\fpending_step\x18\x14 \x01(\v2\x17.pollard.wire.ClockStepR\vpendingStep\"\xad\x03\n" +
+	"\fpending_step\x18\x14 \x01(\v2\x17.pollard.wire.ClockStepR\vpendingStep\"\xe1\x03\n" +
 	"\x0fOrdererEnvelope\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1d\n" +
 	"\n" +
@@ -2701,7 +2711,9 @@ const file_orderer_proto_rawDesc = "" +
 	"\fraft_message\x18\x06 \x01(\fR\vraftMessage\x120\n" +
 	"\aentries\x18\a \x03(\v2\x16.pollard.wire.LogEntryR\aentries\x121\n" +
 	"\x06digest\x18\b \x01(\v2\x19.pollard.wire.StateDigestR\x06digest\x12/\n" +
-	"\x05relay\x18\t \x01(\v2\x19.pollard.wire.AppendRelayR\x05relay\"\x9d\x01\n" +
+	"\x05relay\x18\t \x01(\v2\x19.pollard.wire.AppendRelayR\x05relay\x122\n" +
+	"\x15is_recipient_replaced\x18\n" +
+	" \x01(\bR\x13isRecipientReplaced\"\x9d\x01\n" +
 	"\vAppendRelay\x12\x1b\n" +
 	"\tleader_id\x18\x01 \x01(\x04R\bleaderId\x12!\n" +
 	"\frecipient_id\x18\x02 \x01(\x04R\vrecipientId\x12\x1f\n" +
