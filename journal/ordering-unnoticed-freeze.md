@@ -9,6 +9,7 @@ Ledger time then lagged by that minute and reported no lag.
 This reverses the earlier decision, and removes the flag that tracked whether ledger time was confirmed.
 
 **Cost.** While the clocks of an ordering majority are wrongly ahead, tokens, holds and operations that expire within that error get `unavailable`, for up to 15 minutes. Before, they worked until the step was adopted.
+`TestStepOfEveryClockChangesNoOutcome` required that, for an execution that no process can tell from a freeze of a day. It now requires the refusal, and then the same outcomes once the clocks are corrected.
 
 **What remains.** Until a majority's wall clocks are corrected and the next heartbeats arrive, no process has any sign of the freeze.
 

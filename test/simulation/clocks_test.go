@@ -118,8 +118,15 @@ func TestStepOfEveryClockChangesNoOutcome(t *testing.T) {
 				s.runFor(4 * time.Second)
 				restart()
 				s.requireRecovery()
-				s.requireResult(s.newExpiring(block.KindTransfer, 5, time.Minute), block.ResultOK)
-				s.requireResult(s.newExpiring(block.KindTransfer, 6, time.Minute), block.ResultExceedsDebitLimit)
+				withinLimit, aboveLimit := s.newExpiring(block.KindTransfer, 5, time.Minute), s.newExpiring(block.KindTransfer, 6, time.Minute)
+				if offset > 0 { // Every machine may instead have been frozen for a day.
+					s.requireUnavailable(withinLimit)
+					s.requireUnavailable(aboveLimit)
+					correctClocks()
+					s.runFor(time.Second)
+				}
+				s.requireResult(withinLimit, block.ResultOK)
+				s.requireResult(aboveLimit, block.ResultExceedsDebitLimit)
 				correctClocks()
 				s.runFor(time.Second)
 
