@@ -18,6 +18,13 @@ import (
 // should not run on several replicas at once.
 const maxRetriesPerTimeout = 25
 
+// A replica may take lookupKeyTime for each key of a lookup, if they are cold and its machine is saturated. Another attempt
+// during that time would only compete for the cores. minAttemptsPerTimeout bounds that wait, in case a message is lost.
+const (
+	lookupKeyTime         = 4 * time.Millisecond
+	minAttemptsPerTimeout = 3
+)
+
 // read is a request without effects, so it can be tried on one replica after another. An attempt that
 // is slow stays valid while the next one runs.
 type read struct {
@@ -32,6 +39,8 @@ type read struct {
 	deadline   time.Time
 	retryTime  time.Time
 	isFinished bool
+	// workTime is how long a replica may take for the newest message, or 0.
+	workTime time.Duration
 	// targets are the replicas that the current round has yet to try.
 	targets    []string
 	roundCount int
@@ -47,6 +56,7 @@ type attempt struct {
 
 // reply is a replica's answer to a lookup or a query.
 type reply struct {
+	id      uint64
 	updates []receipt.Update
 	answer  *wire.ShardAnswer
 	err     error
@@ -84,22 +94,33 @@ var errNoReply = errors.New("no replica answered in time")
 // Lookup calls done with one receipt for each lookup. Those that no replica answers in time are unknown.
 func (r *Router) Lookup(lookups []receipt.Lookup, options query.Options, done func([]receipt.Receipt)) {
 	receipts := slices.Repeat([]receipt.Receipt{{Status: receipt.StatusUnknown, Shard: r.Shard}}, len(lookups))
-	r.startRead(options, &read{
-		newMessage: func(id uint64) proto.Message {
-			return &wire.LookupRequest{Shard: uint32(r.Shard), Id: id, Lookups: receipt.EncodeLookups(lookups), Caller: options.Caller}
-		},
-		accept: func(next reply) bool {
-			for _, update := range next.updates {
-				if update.Index < len(receipts) && !receipts[update.Index].Status.IsOrdered() {
-					receipts[update.Index] = update.Receipt
-				}
+	isOpen := func(answer receipt.Receipt) bool {
+		return answer.Status == receipt.StatusUnknown && answer.Refusal != receipt.RefusalArchived
+	}
+	// An attempt asks only for the open keys, since a replica that runs out of time answers the first ones.
+	attemptIndexes := map[uint64][]int{}
+	current := &read{finish: func() { done(receipts) }}
+	current.newMessage = func(id uint64) proto.Message {
+		var open []receipt.Lookup
+		for index, answer := range receipts {
+			if isOpen(answer) {
+				open, attemptIndexes[id] = append(open, lookups[index]), append(attemptIndexes[id], index)
 			}
-			return !slices.ContainsFunc(receipts, func(answer receipt.Receipt) bool {
-				return answer.Status == receipt.StatusUnknown && answer.Refusal != receipt.RefusalArchived
-			})
-		},
-		finish: func() { done(receipts) },
-	})
+		}
+		current.workTime = min(time.Duration(len(open))*lookupKeyTime, options.Timeout/minAttemptsPerTimeout)
+		return &wire.LookupRequest{Shard: uint32(r.Shard), Id: id, Lookups: receipt.EncodeLookups(open), Caller: options.Caller}
+	}
+	current.accept = func(next reply) bool {
+		indexes := attemptIndexes[next.id]
+		delete(attemptIndexes, next.id)
+		for _, update := range next.updates {
+			if update.Index < len(indexes) && !receipts[indexes[update.Index]].Status.IsOrdered() {
+				receipts[indexes[update.Index]] = update.Receipt
+			}
+		}
+		return !slices.ContainsFunc(receipts, isOpen)
+	}
+	r.startRead(options, current)
 }
 
 func (r *Router) startRead(options query.Options, current *read) {
@@ -119,8 +140,11 @@ func (r *Router) tryNextReplica(current *read, now time.Time) {
 	}
 	next := attempt{id: r.allocateID(), target: current.targets[0], wasImpaired: r.isImpaired(current.targets[0])}
 	current.attempts, current.targets, r.attempts[next.id] = append(current.attempts, next), current.targets[1:], current
-	current.retryTime = now.Add(max(r.computeRetryDelay(current.roundCount-1), current.options.Timeout/maxRetriesPerTimeout))
-	message := current.newMessage(next.id)
+	message, delay := current.newMessage(next.id), max(r.computeRetryDelay(current.roundCount-1), current.options.Timeout/maxRetriesPerTimeout)
+	if !next.wasImpaired {
+		delay = max(delay, current.workTime)
+	}
+	current.retryTime = now.Add(delay)
 	r.Network.Send(next.target, message)
 	if lookup, isLookup := message.(*wire.LookupRequest); isLookup && next.target == r.status.Leader {
 		r.maybeLookUpThroughRelay(current, lookup)
@@ -133,7 +157,7 @@ func (r *Router) handleReadReply(id uint64, next reply) {
 		return
 	}
 	delete(r.attempts, id)
-	switch {
+	switch next.id = id; {
 	case current.accept(next):
 		r.finishRead(current)
 	case id != current.attempts[len(current.attempts)-1].id:

@@ -1,0 +1,75 @@
+package router
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/ordering/client"
+	"github.com/pollard-pay/pollard/internal/platform/eventloop"
+	"github.com/pollard-pay/pollard/internal/platform/simulator"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/shard/query"
+)
+
+const (
+	slowReplicaKeys = 100
+	slowReplicaTime = 350 * time.Millisecond
+)
+
+// slowReplicas answer only the first slowReplicaKeys keys of a lookup, after slowReplicaTime. A height is its key's payer.
+type slowReplicas struct {
+	wire.Network
+	router       *Router
+	requestCount int
+}
+
+func (n *slowReplicas) Send(to string, message proto.Message) {
+	request, isLookup := message.(*wire.LookupRequest)
+	if !isLookup {
+		return
+	}
+	n.requestCount++
+	lookups, _ := receipt.DecodeLookups(request.GetLookups()) // A malformed request gets no answer.
+	var updates []receipt.Update
+	for index, lookup := range lookups[:min(len(lookups), slowReplicaKeys)] {
+		updates = append(updates, receipt.Update{Index: index, Receipt: receipt.Receipt{Status: receipt.StatusFinal, Height: block.Height(lookup.Key.From)}})
+	}
+	n.router.Loop.AfterFunc(slowReplicaTime, func() {
+		n.router.HandleReply(to, &wire.LookupReply{Id: request.GetId(), Updates: receipt.EncodeUpdates(updates)})
+	})
+}
+
+func (n *slowReplicas) SendBulk(string, proto.Message) {}
+
+func TestSlowLookupRepeatsNoWork(t *testing.T) {
+	const expectedRequestCount = 5
+	scheduler, network := simulator.NewScheduler(1), new(slowReplicas)
+	r := New(Options{
+		Name: "own", Loop: scheduler.NewProcess().NewLoop("router"), Network: network,
+		StartTicking: func() {}, GetStepDelay: getZeroDelay, ListImpairedNodes: func() []string { return nil },
+	})
+	eventloop.Repeat(r.Loop, TickInterval, func() bool { return r.Tick(r.Loop.Now()) || true })
+	network.router = r
+	r.ApplyUpdate(&client.Update{View: &chain.View{Shards: []chain.ShardStatus{{Leader: "leader"}}, Config: &wire.Config{
+		Placements: []*wire.Placement{{Replicas: []string{"own", "leader", "third"}}},
+	}}})
+	lookups := make([]receipt.Lookup, expectedRequestCount*slowReplicaKeys)
+	for index := range lookups {
+		lookups[index].Key.From = block.AccountID(index + 1)
+	}
+	var answers []receipt.Receipt
+	r.Lookup(lookups, query.Options{Timeout: 5 * time.Second}, func(receipts []receipt.Receipt) { answers = receipts })
+	if scheduler.RunFor(time.Minute); len(answers) != len(lookups) || network.requestCount != expectedRequestCount {
+		t.Errorf("%d requests gave %d receipts, expected %d and %d", network.requestCount, len(answers), expectedRequestCount, len(lookups))
+	}
+	for index, answer := range answers {
+		if answer.Status != receipt.StatusFinal || answer.Height != block.Height(index+1) {
+			t.Fatalf("receipt %d is %+v, expected a final one of height %d", index, answer, index+1)
+		}
+	}
+}
