@@ -62,3 +62,15 @@ func TestStartFromOldLogsKeepsItsLagWhenNewerOnesJoin(t *testing.T) {
 	g.runFor(5 * time.Second)
 	g.requireMaxLag(20 * time.Second)
 }
+
+func TestStartFromTheSlowReportOfANodeIsALag(t *testing.T) {
+	const delay = 3 * time.Second
+	g := newGroup(t)
+	g.restartHosts(g.hosts...)
+	g.now = g.now.Add(20 * time.Second)
+	for _, h := range g.hosts {
+		h.ObserveNode(Sample{block.NewTimestamp(g.now.Add(-delay)), h.monotonicTime}, 0)
+	}
+	g.runFor(5 * time.Second)
+	g.requireMaxLag(delay)
+}
