@@ -6,6 +6,7 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 func TestNodeWithoutALinkToTheLeaderCompletesAPayment(t *testing.T) {
@@ -57,4 +58,21 @@ func (s *simulation) newHoldAndVoid() (holds, voids []*block.Operation) {
 	holds[0].Kind, holds[0].Details = block.KindHold, new(block.Details)
 	*voids[0] = block.Operation{Kind: block.KindVoid, ID: voids[0].ID, From: holds[0].From, Details: &block.Details{Target: holds[0].Key()}}
 	return holds, voids
+}
+
+func TestReplicasReportWhetherTheyReachTheLeader(t *testing.T) {
+	s := startScenario(t)
+	s.blockLinks(s.nodes[1:2], s.nodes[:1], 1, 1)
+	s.runFor(3 * time.Second)
+	var names []string
+	s.nodes[2].node.GetReplicaReports(time.Second, func(reports []*wire.ReplicaReport) {
+		for _, report := range reports {
+			if report.GetShard() == 0 && report.GetReachesLeader() {
+				names = append(names, report.GetNode())
+			}
+		}
+	})
+	if s.runFor(2 * time.Second); len(names) != 1 || names[0] != "node-3" {
+		t.Errorf("%q reach the leader of shard 0, expected node-3", names)
+	}
 }

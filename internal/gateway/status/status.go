@@ -114,15 +114,17 @@ func (s statusBuilder) addShards(reports []*wire.ReplicaReport) {
 			AccountCount: tip.AccountCount, TotalMoney: tip.TotalMoney, TotalDebt: tip.TotalDebt, InboxLag: tip.InboxEnd - tip.InboxCursor,
 			UnorderedBlocks: reportsByShard[index][tip.Leader].GetUnorderedBlocks(),
 		}
+		hasRelay := false
 		for _, name := range chain.ListHosts(s.view.Config, block.ShardID(index)) {
 			replica := &pollardv1.ReplicaStatus{Node: name, State: stateUnreachable, Learner: !chain.IsReplica(s.view.Config, block.ShardID(index), name)}
 			if report := reportsByShard[index][name]; report != nil {
 				replica.State, replica.Leading, replica.Problem = report.GetState(), report.GetLeading(), report.GetProblem()
 				replica.Number, replica.AppliedHeight = report.GetNumber(), report.GetAppliedHeight()
+				hasRelay = hasRelay || !replica.GetLearner() && report.GetReachesLeader() && report.GetEpoch() == shard.GetEpoch()
 			}
 			shard.Replicas = append(shard.Replicas, replica)
 		}
-		if shard.Problem = describeShardProblem(shard); shard.Problem != "" {
+		if shard.Problem = describeShardProblem(shard, hasRelay); shard.Problem != "" {
 			s.addProblem("shard %d: %s", index, shard.Problem)
 		}
 		for _, replica := range shard.GetReplicas() {
@@ -139,8 +141,9 @@ func (s statusBuilder) addShards(reports []*wire.ReplicaReport) {
 	}
 }
 
-// describeShardProblem returns why the shard cannot finalize transfers, or "".
-func describeShardProblem(shard *pollardv1.ShardStatus) string {
+// describeShardProblem returns why the shard cannot finalize transfers, or "". hasRelay means that a replica which has
+// reported reaches the leader.
+func describeShardProblem(shard *pollardv1.ShardStatus, hasRelay bool) string {
 	replicas := slices.DeleteFunc(slices.Clone(shard.GetReplicas()), (*pollardv1.ReplicaStatus).GetLearner)
 	var leader *pollardv1.ReplicaStatus
 	var unreachable []string
@@ -160,6 +163,8 @@ func describeShardProblem(shard *pollardv1.ShardStatus) string {
 		return "no replica has claimed the first epoch"
 	case leader.GetProblem() != "":
 		return leader.GetProblem()
+	case leader.GetState() == stateUnreachable && hasRelay:
+		return "" // The leader's node is listed as unreachable.
 	case leader.GetState() == stateUnreachable:
 		return fmt.Sprintf("its leader %s is unreachable", leader.GetNode())
 	case !leader.GetLeading():

@@ -78,3 +78,16 @@ func TestStatusListsTheNodesWhoseJobsAProverMisses(t *testing.T) {
 		t.Errorf("problems are %q, expected %q", status.GetProblems(), expected)
 	}
 }
+
+func TestShardWhoseLeaderIsReachedThroughARelayIsNotStuck(t *testing.T) {
+	view := &chain.View{
+		Config: &wire.Config{Placements: []*wire.Placement{{Replicas: []string{"a", "b", "c"}}}}, Shards: []chain.ShardStatus{{Leader: "c", Epoch: 2}},
+	}
+	for epoch, expected := range map[uint64]string{1: "its leader c is unreachable", 2: ""} {
+		status := statusBuilder{view: view, GetStatusResponse: &pollardv1.GetStatusResponse{}}
+		status.addShards([]*wire.ReplicaReport{{Node: "a", Epoch: 2}, {Node: "b", Epoch: epoch, ReachesLeader: true}})
+		if actual := status.GetShards()[0].GetProblem(); actual != expected {
+			t.Errorf("with a relay in epoch %d the problem is %q, expected %q", epoch, actual, expected)
+		}
+	}
+}

@@ -1784,6 +1784,8 @@ type ReplicaReport struct {
 	// The configuration under which the oldest unordered block was sealed, or else the newest
 	// configuration that the replica has seen.
 	ConfigVersion uint64 `protobuf:"varint,11,opt,name=config_version,json=configVersion,proto3" json:"config_version,omitempty"`
+	// Whether the replica is connected to another that leads epoch, and so can relay to it. Set from cluster version 4 on.
+	ReachesLeader bool `protobuf:"varint,12,opt,name=reaches_leader,json=reachesLeader,proto3" json:"reaches_leader,omitempty"`
 	// Set in one report of each node.
 	Storage *StorageReport `protobuf:"bytes,30,opt,name=storage,proto3" json:"storage,omitempty"`
 	// Set on request, if the store is open.
@@ -1899,6 +1901,13 @@ func (x *ReplicaReport) GetConfigVersion() uint64 {
 		return x.ConfigVersion
 	}
 	return 0
+}
+
+func (x *ReplicaReport) GetReachesLeader() bool {
+	if x != nil {
+		return x.ReachesLeader
+	}
+	return false
 }
 
 func (x *ReplicaReport) GetStorage() *StorageReport {
@@ -2203,7 +2212,7 @@ const file_shard_proto_rawDesc = "" +
 	"\rwith_activity\x18\x02 \x01(\bR\fwithActivity\"T\n" +
 	"\vReportReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +
-	"\areports\x18\x02 \x03(\v2\x1b.pollard.wire.ReplicaReportR\areports\"\xea\x03\n" +
+	"\areports\x18\x02 \x03(\v2\x1b.pollard.wire.ReplicaReportR\areports\"\x91\x04\n" +
 	"\rReplicaReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -2216,7 +2225,8 @@ const file_shard_proto_rawDesc = "" +
 	"\tinbox_lag\x18\t \x01(\x04R\binboxLag\x12\x18\n" +
 	"\aproblem\x18\n" +
 	" \x01(\tR\aproblem\x12%\n" +
-	"\x0econfig_version\x18\v \x01(\x04R\rconfigVersion\x125\n" +
+	"\x0econfig_version\x18\v \x01(\x04R\rconfigVersion\x12%\n" +
+	"\x0ereaches_leader\x18\f \x01(\bR\rreachesLeader\x125\n" +
 	"\astorage\x18\x1e \x01(\v2\x1b.pollard.wire.StorageReportR\astorage\x128\n" +
 	"\bactivity\x18\x1f \x01(\v2\x1c.pollard.wire.ActivityReportR\bactivity\x120\n" +
 	"\x14provers_without_jobs\x18  \x03(\tR\x12proversWithoutJobs\"k\n" +

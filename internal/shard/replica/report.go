@@ -2,9 +2,12 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/disk"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/leader"
 	"github.com/pollard-pay/pollard/internal/shard/peers"
@@ -20,8 +23,14 @@ func (r *Replica) CreateReport() *wire.ReplicaReport {
 		Node: env.Name, Shard: uint32(env.Shard), State: r.describeState(), Problem: r.describeProblem(summary),
 		Epoch: uint64(status.Epoch), Number: uint64(r.storage.tip.Header.Number), AppliedHeight: uint64(r.storage.applied.Height),
 		InboxLag: status.InboxEnd - status.InboxCursor, ConfigVersion: summary.ConfigVersion,
-		Leading: r.tenure.getLeader() != nil, UnorderedBlocks: uint32(summary.UnorderedCount),
+		Leading: r.tenure.getLeader() != nil, UnorderedBlocks: uint32(summary.UnorderedCount), ReachesLeader: r.reachesLeader(),
 	}
+}
+
+func (r *Replica) reachesLeader() bool {
+	return chain.GetActiveVersion(r.env.view.Config) >= version.V4 && slices.ContainsFunc(r.env.listPeers(), func(member peers.Member) bool {
+		return member.IsConnected && member.Status.GetLeading() && member.Status.GetEpoch() == uint64(r.env.getStatus().Epoch)
+	})
 }
 
 // CreateActivityReport is CreateReport with the Activity field.
