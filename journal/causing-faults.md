@@ -67,4 +67,4 @@ The separate machines have 8 cores and run with the race detector. Half of the r
 ## Still open
 
 The last two rows still fail, and only beside busy loops with the race detector. The repeated cold lookups also cost 45 to 95 epochs in those four runs, so on a saturated machine history reads can
-delay heartbeats. That cause was not isolated.
+delay heartbeats. [Two causes](cold-lookups-on-a-saturated-machine.md) were found later.

@@ -13,6 +13,6 @@ finder's script: the API had a second copy of the encoder. It now uses the uploa
 
 **An earlier release's chunk** still could not be reproduced: its order was random, and 64 zones have too many orders to try. The repair now lists the new chunk in a manifest of its own. A plain commit
 would always lose against an uploader that writes each second, so it adds the chunks that have arrived meanwhile and repeats only that last step. It never follows a probe or a takeover.
-Expiry and cold reads use the new chunk from the next read-back, which on an idle ledger needs another block.
+Expiry and cold reads use the new chunk from the next read-back, which [the repair makes due](operator-move-to-repaired-copy.md).
 
 **Tests.** `TestRepairRewritesAChunkWithLeaderZones`, `TestRepairReplacesAChunkOfAnEarlierEncoding`, `TestReplacementsKeepTheBlocksOfAConcurrentUpload`.

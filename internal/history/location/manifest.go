@@ -60,6 +60,8 @@ type Manifest struct {
 	PendingSnapshot string `json:",omitempty"`
 	// RepairedManifest is the last wire.HistoryConfig.DamagedManifest that the uploader has acted on.
 	RepairedManifest uint64 `json:",omitempty"`
+	// RelistedManifest is the first manifest of the last `pollard backup --repair`. Earlier ones may list lost objects.
+	RelistedManifest uint64 `json:",omitempty"`
 
 	// LastGeneration is the greatest generation that the location knows of.
 	LastGeneration block.Generation

@@ -39,7 +39,7 @@ func (w *Writer) CommitReplacements(ctx context.Context) (*Head, error) {
 			}
 			height = chunk.Last
 		}
-		if next, err := head.Amend(ctx, func(next *Manifest) { next.Spans = spans }); !errors.Is(err, ErrConflict) {
+		if next, err := head.Amend(ctx, func(next *Manifest) { next.Spans, next.RelistedManifest = spans, head.Number+1 }); !errors.Is(err, ErrConflict) {
 			return next, err
 		}
 	}

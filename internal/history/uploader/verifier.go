@@ -70,7 +70,7 @@ func (v *verifier) isDue(head *location.Head, history *wire.HistoryConfig) bool 
 	interval := min(max(v.getRetention(), minVerificationInterval), maxVerificationInterval)
 	hasNewSnapshot := head.PendingSnapshot != "" && head.PendingSnapshot != history.GetSnapshot().GetName()
 	hasOldBlocks := uint64(head.Height) > history.GetVerifiedHeight() && v.Loop.Now().Sub(v.baseTime) >= interval
-	return head.Number > v.baseNumber && (v.baseNumber == 0 || hasNewSnapshot || hasOldBlocks)
+	return head.Number > v.baseNumber && (v.baseNumber == 0 || hasNewSnapshot || hasOldBlocks || head.RelistedManifest > v.baseNumber)
 }
 
 // getRank returns this node's position among those that may verify head, or -1. A cluster on one machine has only

@@ -222,6 +222,7 @@ func (r *run) openWriter(ctx context.Context) (err error) {
 func (r *run) repairChunks(ctx context.Context) error {
 	next := &r.writer.Next
 	next.Snapshot, next.PendingSnapshot, next.RepairedManifest = r.head.Snapshot, r.head.PendingSnapshot, r.head.RepairedManifest
+	next.RelistedManifest = r.head.Number + 1
 	for chunk, err := range r.head.ListChunks(ctx, 1, r.head.Height) {
 		if errors.Is(err, location.ErrDamaged) {
 			break // The chunks after a damaged page are all copied again.
