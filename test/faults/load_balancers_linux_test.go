@@ -192,8 +192,8 @@ func startHAProxy(c *testCluster, address string, replacements ...string) waitFo
 			for _, node := range c.listNames("node") {
 				patterns := []string{"ready_nodes,%s,.*,DOWN,", "slow_nodes,%s,.*,DOWN,"}
 				if slices.Contains(readyNodes, node) {
-					// On a busy machine, a node passes only some checks of ready_nodes, and so stays in slow_nodes.
-					patterns = []string{"ready_nodes,%s,.*L7OK,", "slow_nodes,%s,.*,UP,.*L7OK,", "all_nodes,%s,.*,UP,.*L7OK,"}
+					// On a busy machine, the checks of ready_nodes may time out, but must fail in no other way.
+					patterns = []string{"ready_nodes,%s,.*(L7OK|L[467]TOUT),", "slow_nodes,%s,.*,UP,.*L7OK,", "all_nodes,%s,.*,UP,.*L7OK,"}
 					if *isMachineIdle {
 						patterns[0] = "ready_nodes,%s,.*,UP,.*L7OK,"
 					}
