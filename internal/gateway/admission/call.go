@@ -68,6 +68,9 @@ func (c *Call) Admit(token Token, class Class, headers iter.Seq2[string, []strin
 		}
 	}
 	if c.isOpen = c.account.calls[class].tryAdd(classes[class].callBytes + c.headerBytes); !c.isOpen {
+		if class.IsRead() {
+			c.controller.policy.ReturnRead(token, class)
+		}
 		c.controller.CountLimit(CauseMemory)
 		return ErrMemory
 	}
@@ -256,7 +259,11 @@ func AdmitElements(ctx context.Context, field string, elementCount int) error {
 			field, elementCount, limit, c.token.Name)
 	}
 	// Admit counted the first element.
-	return c.admitReads(elementCount - 1)
+	err := c.admitReads(elementCount - 1)
+	if err != nil {
+		c.controller.policy.ReturnRead(c.token, c.class)
+	}
+	return err
 }
 
 // ChargeRead counts the elements of a page against the caller's rate limit. Admit counted the first.

@@ -74,6 +74,13 @@ type account struct {
 	largeRequestCount atomic.Int64
 }
 
+func (a *account) getReadBucket(class Class) *bucket {
+	if class == ClassStatus {
+		return &a.statusReads
+	}
+	return &a.reads
+}
+
 // Policy holds the usage of each token, and decides from it what a node takes. It is safe for concurrent use.
 //
 //   - Memory: every call, request, page and open operation holds bytes of one budget (memoryShare).
@@ -129,11 +136,7 @@ func (p *Policy) AdmitReads(now time.Time, token Token, class Class, count int, 
 	if token.RateLimit == 0 {
 		return 0
 	}
-	reader := p.getAccount(token.Name)
-	reads, rate := &reader.reads, float64(token.RateLimit)
-	if class == ClassStatus {
-		reads = &reader.statusReads
-	}
+	reads, rate := p.getAccount(token.Name).getReadBucket(class), float64(token.RateLimit)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	reads.refill(now, rate)
@@ -141,6 +144,14 @@ func (p *Policy) AdmitReads(now time.Time, token Token, class Class, count int, 
 		reads.deficit += float64(count)
 	}
 	return retryAfter
+}
+
+// ReturnRead undoes AdmitReads of one element, for a call that is refused after all.
+func (p *Policy) ReturnRead(token Token, class Class) {
+	reads := p.getAccount(token.Name).getReadBucket(class)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	reads.deficit = max(reads.deficit-1, 0)
 }
 
 // Decision admits the first Count operations of a batch. Cause and RetryAfter apply to the others.

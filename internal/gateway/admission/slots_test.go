@@ -117,3 +117,27 @@ func TestCallHoldsMemoryForItsHeaders(t *testing.T) {
 		t.Errorf("the call held %d bytes with error %v, expected over %d until its end", heldBytes, err, callBytes+valueBytes)
 	}
 }
+
+func TestRefusedReadSpendsNoRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller := NewController(t.Context(), testMemoryBytes, promauto.With(nil))
+		readElements := func() error {
+			ctx, call := controller.NewCall(t.Context())
+			defer call.End()
+			if err := call.Admit(Token{RateLimit: 5}, ClassLookup, maps.All(http.Header{})); err != nil {
+				return err
+			}
+			return AdmitElements(ctx, "ids", 5)
+		}
+		successCount := 0
+		for range 105 {
+			if readElements() == nil {
+				successCount++
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		if successCount < 10 || successCount > 11 {
+			t.Errorf("%d reads of a whole second's rate have succeeded in 10.5 s, expected 10 or 11", successCount)
+		}
+	})
+}

@@ -248,3 +248,34 @@ func TestTwoShortReadOutagesAreNoDamage(t *testing.T) {
 		}
 	}
 }
+
+func TestOrderersOutlastALongReadOutage(t *testing.T) {
+	t.Parallel()
+	for _, affectedCount := range []int{1, 5} {
+		c := startCluster(t, 1)
+		c.orderBlocks(40)
+		// A restart moves the records to a table.
+		c.cutPower(c.orderers...)
+		c.startMachines(c.orderers...)
+		c.waitForConvergence()
+		for _, host := range c.orderers[:affectedCount] {
+			host.readError, host.isDiskUnreadable = syscall.EIO, true
+			host.orderer.HandleMessage(wire.Peer{Name: "node-1", Role: wire.RoleNode}, &wire.ChainQuery{From: 1, MaxHeight: 40, Limit: 40})
+		}
+		c.RunFor(20 * time.Second)
+		if !hasQuarantinedData(c.orderers[0]) {
+			t.Fatalf("the outage has not made %s move its data aside", c.orderers[0].name)
+		}
+		for _, host := range c.orderers {
+			host.readError = nil
+		}
+		c.RunFor(10 * time.Second)
+		if c.requireNoError(c.proposeBlockWithRetries()); c.exposedHeight != 41 {
+			t.Errorf("after an outage of %d orderers the height is %d, expected 41", affectedCount, c.exposedHeight)
+		}
+		c.RunFor(10 * time.Second)
+		for _, host := range c.orderers {
+			c.requireStoredChain(host)
+		}
+	}
+}

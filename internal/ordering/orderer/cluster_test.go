@@ -55,10 +55,13 @@ type machine struct {
 	updates []client.Update
 	// readError, if set, fails each read of an orderer's tables.
 	readError error
+	// isDiskUnreadable extends readError to every read of every file.
+	isDiskUnreadable bool
 }
 
 func (m *machine) injectReadError(operation errorfs.Op) error {
-	if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".sst") {
+	isRead := operation.Kind == errorfs.OpFileReadAt || operation.Kind == errorfs.OpFileRead
+	if isRead && m.isDiskUnreadable || operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".sst") {
 		return m.readError
 	}
 	return nil

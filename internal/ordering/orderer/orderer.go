@@ -32,6 +32,8 @@ const (
 	maxReinstatementDoublings = 6
 )
 
+var errDiskUnreadable = errors.New("even a new file cannot be read")
+
 // Options configures an Orderer.
 type Options struct {
 	Name      string
@@ -243,6 +245,8 @@ func (o *Orderer) openEmptyMember(cause error) (*member, error) {
 	opened, err := o.openMember()
 	if err == nil {
 		opened.resetCause = cause
+	} else if errors.Is(err, storage.ErrCorrupt) && errors.Is(err, syscall.EIO) {
+		return nil, fmt.Errorf("%w: %w", errDiskUnreadable, err)
 	}
 	return opened, err
 }
@@ -295,7 +299,11 @@ func (o *Orderer) replaceMember(open func() (*member, error)) {
 	var replacement *member
 	var err error
 	o.options.Loop.Go(func() { replacement, err = open() }, func() {
-		if err != nil {
+		if errors.Is(err, errDiskUnreadable) {
+			o.options.Logger.Error("waiting for the disk", "error", err)
+			o.options.Loop.AfterFunc(reinstatementInterval, func() { o.replaceMember(o.openNewestMember) })
+			return
+		} else if err != nil {
 			o.options.Loop.Fail(err)
 			return
 		}
