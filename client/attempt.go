@@ -86,8 +86,9 @@ func (a *attempt) applyReceipt(position int, message *pollardv1.Receipt, last bo
 	if state := &s.states[index]; state.ended {
 		if message.Height != 0 {
 			state.tentativeEpoch = 0
-		} else if state.tentativeEpoch != 0 {
-			state.tentativeEpoch = max(state.tentativeEpoch, message.Epoch)
+		} else if isPending := message.Status == StatusAccepted || message.Status == StatusRejectionPending; isPending &&
+			state.tentativeEpoch != 0 && message.Epoch >= state.tentativeEpoch {
+			state.tentativeEpoch, state.tentativeNumber, state.mayBeDropped = message.Epoch, message.Number, false
 		}
 		return
 	}
@@ -105,7 +106,7 @@ func (a *attempt) applyReceipt(position int, message *pollardv1.Receipt, last bo
 	case StatusAccepted, StatusRejectionPending:
 		receipt.setOutcome(message)
 		if state.inDoubt = state.inDoubt || last; s.options.WaitAccepted {
-			state.tentativeEpoch = message.Epoch
+			state.tentativeEpoch, state.tentativeNumber = message.Epoch, message.Number
 		}
 		s.reportReceipt(index, s.options.WaitAccepted)
 	case StatusDropped:

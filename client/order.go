@@ -10,8 +10,12 @@ import (
 
 const reasonRateLimited = "rate_limited"
 
-// tentativeLookupTimeout limits how long confirmTentative delays a resend.
-const tentativeLookupTimeout = 2 * time.Second
+const (
+	// tentativeLookupTimeout limits how long confirmTentative delays a resend.
+	tentativeLookupTimeout = 2 * time.Second
+	// tentativeLookupInterval is the delay of a resend that waits for tentative operations: one block interval.
+	tentativeLookupInterval = 250 * time.Millisecond
+)
 
 // resendRule says what becomes of a payer's queued operations. A greater one takes precedence.
 type resendRule uint8
@@ -26,15 +30,27 @@ const (
 
 // selectResends returns those of the ascending queued indexes that cannot overtake an earlier operation of their payer.
 // It queues the others again, or ends them.
+//
+// A rate-limited operation waits until its payer's tentative ones are ordered or may be dropped. Sent alone it could reach
+// a later epoch that lacks them, and sent along they would use up the rate.
 func (s *Submission) selectResends(queued []int32) (selected []int32) {
-	rules := make(map[uint64]resendRule)
+	rules, hasTentative := make(map[uint64]resendRule), make(map[uint64]bool)
 	for next := int32(0); len(queued) > 0; {
 		first, end := s.findGroup(next)
 		memberCount, _ := slices.BinarySearch(queued, end)
 		members, rule := queued[:memberCount], resendNow
 		next, queued = end, queued[memberCount:]
-		for index := first; index < end && memberCount > 0; index++ {
-			rule = max(rule, rules[s.receipts[index].From])
+		var followsTentative, wasRateLimited bool
+		for index := first; index < end; index++ {
+			if memberCount > 0 {
+				rule = max(rule, rules[s.receipts[index].From])
+			}
+			followsTentative = followsTentative || hasTentative[s.receipts[index].From]
+			wasRateLimited = wasRateLimited || memberCount > 0 && s.states[index].wasRateLimited
+		}
+		var delay time.Duration
+		if rule == resendNow && followsTentative && wasRateLimited {
+			rule, delay = resendLater, tentativeLookupInterval
 		}
 		for _, index := range members {
 			switch {
@@ -42,7 +58,7 @@ func (s *Submission) selectResends(queued []int32) (selected []int32) {
 				selected = append(selected, index)
 			case s.states[index].ended:
 			case rule == resendLater:
-				s.scheduleResend(index, 0)
+				s.scheduleResend(index, delay)
 			default:
 				s.receipts[index].Message = "not resent, because an earlier operation of its payer was refused: resend both, in order"
 				s.reportReceipt(index, true)
@@ -58,12 +74,25 @@ func (s *Submission) selectResends(queued []int32) (selected []int32) {
 			if receipt.From != 0 && memberRule > rules[receipt.From] {
 				rules[receipt.From] = memberRule
 			}
+			if state := &s.states[index]; receipt.From != 0 && state.tentativeEpoch != 0 && (followsTentative || !state.mayBeDropped) {
+				hasTentative[receipt.From] = true
+			}
 		}
 	}
 	return selected
 }
 
-// confirmTentative finds the ordered operations of listUnconfirmed, so that addTentative spends no rate on them.
+// markEndedEpochs sets mayBeDropped in each tentative operation whose shard has a later epoch.
+func (s *Submission) markEndedEpochs() {
+	epochs := s.client.pool.ListEpochs()
+	for index := range s.states {
+		if state := &s.states[index]; state.tentativeEpoch != 0 && epochs[s.receipts[index].From%uint64(len(epochs))] > state.tentativeEpoch {
+			state.mayBeDropped = true
+		}
+	}
+}
+
+// confirmTentative finds which operations of listUnconfirmed are ordered, and which may be dropped.
 // Lookups use the rate too, so it bisects: an ordered block implies that the earlier ones of its epoch are ordered.
 func (s *Submission) confirmTentative() {
 	candidates := s.listUnconfirmed()
@@ -75,41 +104,54 @@ func (s *Submission) confirmTentative() {
 	for len(candidates) > 0 {
 		pivot := candidates[len(candidates)/2]
 		receipts, err := s.client.GetTransfers(ctx, pivot.Key())
-		// After an error the remaining candidates stay tentative, and are resent.
-		if err != nil || !s.lockIfOpen() {
+		if !s.lockIfOpen() {
 			return
 		}
-		current := &receipts[0]
-		isOrdered := (current.Status == StatusFinal || current.Status == StatusRejected) && current.Epoch == pivot.Epoch && current.Number == pivot.Number
+		var current Receipt
+		if err == nil && receipts[0].Epoch == pivot.Epoch && receipts[0].Number == pivot.Number {
+			current = receipts[0]
+		}
+		isOrdered := current.Status == StatusFinal || current.Status == StatusRejected
 		candidates = slices.DeleteFunc(candidates, func(candidate Update) bool {
-			switch {
+			switch state := &s.states[candidate.Index]; {
+			case state.tentativeEpoch != candidate.Epoch:
+			case err != nil:
+				state.mayBeDropped = true
 			case candidate.Shard != pivot.Shard || candidate.Epoch != pivot.Epoch:
 				return false
 			case isOrdered && candidate.Number <= pivot.Number:
-				s.states[candidate.Index].tentativeEpoch = 0
-				return true
+				state.tentativeEpoch = 0
+			case !isOrdered && candidate.Number >= pivot.Number:
+				state.mayBeDropped = !current.IsPending()
 			default:
-				return !isOrdered && candidate.Number >= pivot.Number
+				return false
 			}
+			return true
 		})
 		s.unlock()
 	}
 }
 
-// listUnconfirmed returns the pending receipts whose tentativeEpoch has ended, if a rate-limited operation is queued.
+// listUnconfirmed returns the newest pending receipts of the tentative operations that a due, rate-limited resend depends on.
 func (s *Submission) listUnconfirmed() (unconfirmed []Update) {
 	if !s.options.WaitAccepted || !s.lockIfOpen() {
 		return nil
 	}
 	defer s.unlock()
-	if !slices.ContainsFunc(s.resendIndexes, func(index int32) bool { return s.states[index].wasRateLimited }) {
+	limitedPayers := make(map[uint64]bool)
+	for _, index := range s.resendIndexes {
+		if s.states[index].wasRateLimited {
+			limitedPayers[s.receipts[index].From] = true
+		}
+	}
+	if len(limitedPayers) == 0 || time.Until(s.resendAt) > 0 {
 		return nil
 	}
-	epochs := s.client.pool.ListEpochs()
 	for index, state := range s.states {
-		receipt := &s.receipts[index]
-		if state.tentativeEpoch != 0 && receipt.Number != 0 && epochs[receipt.From%uint64(len(epochs))] > state.tentativeEpoch {
-			unconfirmed = append(unconfirmed, Update{Index: index, Receipt: *receipt})
+		// A linked group passes a dependency on to its other payers.
+		if receipt := s.receipts[index]; state.tentativeEpoch != 0 && (s.hasLinks || limitedPayers[receipt.From]) {
+			receipt.Epoch, receipt.Number = state.tentativeEpoch, state.tentativeNumber
+			unconfirmed = append(unconfirmed, Update{Index: index, Receipt: receipt})
 		}
 	}
 	return unconfirmed
@@ -118,19 +160,19 @@ func (s *Submission) listUnconfirmed() (unconfirmed []Update) {
 // addTentative adds to the ascending indexes of a resend, which are whole groups, their payers' earlier operations that have
 // ended with a pending receipt. If a failover has dropped one, it then still runs first.
 //
-// A rate limit admits a request's first elements, so after its refusal they are added only if their epoch is known to have ended.
+// A rate limit admits a request's first elements, so after its refusal they are added only if they may be dropped.
 func (s *Submission) addTentative(indexes []int32) []int32 {
 	var completed []int32
 	// needsAll has each payer of a later operation in completed.
-	needsAll, epochs := make(map[uint64]bool), s.client.pool.ListEpochs()
+	needsAll := make(map[uint64]bool)
 	for end := int32(len(s.states)); end > 0; {
 		first, _ := s.findGroup(end - 1)
 		_, isResent := slices.BinarySearch(indexes, first)
 		var mayBeDropped, wasRefused bool
 		for index := first; index < end; index++ {
-			payer, epoch := s.receipts[index].From, s.states[index].tentativeEpoch
-			all, hasLater := needsAll[payer]
-			mayBeDropped = mayBeDropped || epoch != 0 && hasLater && (all || epochs[payer%uint64(len(epochs))] > epoch)
+			state := &s.states[index]
+			all, hasLater := needsAll[s.receipts[index].From]
+			mayBeDropped = mayBeDropped || state.tentativeEpoch != 0 && hasLater && (all || state.mayBeDropped)
 			wasRefused = wasRefused || s.receipts[index].Status == StatusRefused
 		}
 		for index := end - 1; index >= first && (isResent || mayBeDropped && !wasRefused); index-- {

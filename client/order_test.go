@@ -2,14 +2,12 @@ package client_test
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"testing"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/client"
 	"github.com/pollard-pay/pollard/test/fakeledger"
-	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 func TestResendDoesNotOvertakeAnEarlierTransferOfItsPayer(t *testing.T) {
@@ -58,12 +56,14 @@ func TestResendDoesNotOvertakeAnEarlierTransferOfItsPayer(t *testing.T) {
 }
 
 // listAcceptedAttempts submits the amounts 1 and 2 with WaitAccepted, and returns those that the nodes get. The first is accepted
-// in epoch 7, and the second is rate-limited once. Each lookup returns lookupReceipt.
-func listAcceptedAttempts(t *testing.T, routingEpoch uint64, lookupReceipt *pollardv1.Receipt) (amounts []uint64) {
+// in epoch 7, and the second is rate-limited once. The lookups return lookupReceipts in turn, and then the last one.
+func listAcceptedAttempts(t *testing.T, routingEpoch uint64, lookupReceipts ...*pollardv1.Receipt) (amounts []uint64) {
 	cluster := fakeledger.StartSingleNode(t, fakeledger.Hooks{
 		Route: func(_ int, response *pollardv1.GetRoutingResponse) { response.Shards[1].Epoch = routingEpoch },
 		Lookup: func(*pollardv1.TransferKey, *pollardv1.Receipt) *pollardv1.Receipt {
-			return lookupReceipt
+			next := lookupReceipts[0]
+			lookupReceipts = lookupReceipts[min(1, len(lookupReceipts)-1):]
+			return next
 		},
 		Submit: func(_ *fakeledger.Cluster, _ int, transfer *pollardv1.Transfer) answers {
 			switch amounts = append(amounts, transfer.Amount); len(amounts) {
@@ -83,19 +83,22 @@ func listAcceptedAttempts(t *testing.T, routingEpoch uint64, lookupReceipt *poll
 }
 
 func TestAcceptedTransferUsesTheRateAgainOnlyAfterAFailover(t *testing.T) {
+	pending := &pollardv1.Receipt{Status: client.StatusAccepted, Epoch: accepted.Epoch, Number: 1}
+	ordered := &pollardv1.Receipt{Status: client.StatusFinal, Epoch: accepted.Epoch, Number: 1}
 	for epoch, expected := range map[uint64][]uint64{accepted.Epoch: {1, 2, 2}, accepted.Epoch + 1: {1, 2, 1, 2}} {
-		if amounts := listAcceptedAttempts(t, epoch, &pollardv1.Receipt{Status: client.StatusDropped}); !slices.Equal(amounts, expected) {
+		if amounts := listAcceptedAttempts(t, epoch, pending, ordered); !slices.Equal(amounts, expected) {
 			t.Errorf("in epoch %d, sent the amounts %v, expected %v", epoch, amounts, expected)
 		}
 	}
 }
 
 func TestRateLimitedResendKeepsItsOrderThroughAnUnnoticedFailover(t *testing.T) {
-	var err error
-	if amounts := listAcceptedAttempts(t, accepted.Epoch, &pollardv1.Receipt{Status: client.StatusDropped}); amounts[2] != 1 {
-		err = errors.New("the later transfer ran first in the new epoch")
+	// The failover follows the first lookup.
+	pending := &pollardv1.Receipt{Status: client.StatusAccepted, Epoch: accepted.Epoch, Number: 1}
+	amounts := listAcceptedAttempts(t, accepted.Epoch, pending, &pollardv1.Receipt{Status: client.StatusDropped})
+	if expected := []uint64{1, 2, 1, 2}; !slices.Equal(amounts, expected) {
+		t.Errorf("sent the amounts %v, expected %v", amounts, expected)
 	}
-	knownbug.ExpectFailure(t, "ran first in the new epoch", err)
 }
 
 func TestFinalTransferIsNotResentAfterAFailover(t *testing.T) {

@@ -83,8 +83,11 @@ type operationState struct {
 	wasRateLimited bool
 	// isLinked is the operation's Transfer.Linked.
 	isLinked bool
-	// tentativeEpoch is that of the newest pending receipt of an operation that has ended with one. It is 0 once that is ordered.
-	tentativeEpoch uint64
+	// mayBeDropped is set once a tentative operation's epoch has ended, or a lookup has failed to find it pending.
+	mayBeDropped bool
+	// tentativeEpoch and tentativeNumber are those of the newest pending receipt of an operation that has ended with one.
+	// tentativeEpoch is 0 once that is ordered.
+	tentativeEpoch, tentativeNumber uint64
 }
 
 var updatesPool = sync.Pool{New: func() any { return new([]Update) }}
@@ -263,6 +266,9 @@ func (s *Submission) createAttempts(routes *nodepool.Routes, routingError error)
 		s.lastFailure = nil
 	}
 	slices.Sort(indexes)
+	if s.resendCount > 0 && s.options.WaitAccepted {
+		s.markEndedEpochs()
+	}
 	if s.resendCount > 0 {
 		indexes = s.selectResends(indexes)
 	}

@@ -170,10 +170,13 @@ func (c *Client) CancelTransfers(ctx context.Context, keys ...Key) ([]Receipt, e
 }
 
 // checkEncodable finds the faults that would fail a whole request, and with it other callers'
-// transfers, and the one that a node before cluster version 4 would misread. The node validates everything else.
+// transfers, and those that a node before cluster version 4 would misread. The node validates everything else.
 func (t *Transfer) checkEncodable() error {
 	if t.isCaptureWithoutAmount() && !t.WholeHold {
 		return errors.New("the capture has amount 0 and no credits: use NewFullCapture to capture the whole hold, or NewVoid to capture nothing")
+	}
+	if t.WholeHold && !t.isCaptureWithoutAmount() {
+		return fmt.Errorf("WholeHold needs a capture without Amount and Credits, not %s with amount %d and %d credits", t.Kind, t.Amount, len(t.Credits))
 	}
 	if len(t.Credits) > block.MaxLegs {
 		return fmt.Errorf("a split has %d credits, expected 1 to %d", len(t.Credits), block.MaxLegs)

@@ -305,3 +305,16 @@ func TestWholeCaptureWorksWithANodeThatLacksTheField(t *testing.T) {
 		t.Errorf("got %+v, %v, expected a transfer with WholeHold", records, err)
 	}
 }
+
+// A node of the previous release ignores the field in binary protobuf, and fails the whole call for it in JSON.
+func TestWholeHoldWithAnAmountIsRefusedUnsent(t *testing.T) {
+	cluster := fakeledger.StartSingleNode(t, fakeledger.Hooks{Submit: func(_ *fakeledger.Cluster, _ int, transfer *pollardv1.Transfer) answers {
+		t.Errorf("the node received %v, expected nothing", transfer)
+		return answers{final}
+	}})
+	capture := client.NewFullCapture(client.Key{ID: client.NewID(), From: 1})
+	capture.Amount = 5
+	if receipt, _ := openClient(t, cluster.Config, client.Options{}).Transfer(t.Context(), capture); receipt.Reason != "invalid" {
+		t.Errorf("got %+v, expected a refusal as invalid", receipt)
+	}
+}
