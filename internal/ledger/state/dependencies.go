@@ -37,6 +37,21 @@ func (b *Builder) DependsOnDay(group []block.Operation, now block.Timestamp) boo
 	return false
 }
 
+// CountsAgainstEarlierDay reports whether a debit of group would count against a daily limit on a day before that of orderingTime.
+func (b *Builder) CountsAgainstEarlierDay(group []block.Operation, orderingTime block.Timestamp) bool {
+	for index := 0; index < len(group) && computeDay(orderingTime) > computeDay(b.state.timestamp); index++ {
+		if operation := &group[index]; spendsFunds(operation) && !operation.GetDetails().Force && b.getPayer(operation).HasDailyLimit {
+			return true
+		}
+	}
+	return false
+}
+
+func spendsFunds(operation *block.Operation) bool {
+	kind := operation.Kind
+	return kind == block.KindTransfer || kind == block.KindSplit || kind == block.KindHold || kind == block.KindRefund
+}
+
 // getPayer returns the zero Account if the payer does not exist, as for a member of a group that was never admitted.
 func (b *Builder) getPayer(operation *block.Operation) Account {
 	if !b.state.HasAccount(operation.From) {
@@ -48,9 +63,7 @@ func (b *Builder) getPayer(operation *block.Operation) Account {
 // dependsOnFunds reports whether group[index] is a closure, or a debit for which its payer may lack the money.
 func (b *Builder) dependsOnFunds(group []block.Operation, index int) bool {
 	operation := &group[index]
-	switch operation.Kind {
-	case block.KindTransfer, block.KindSplit, block.KindHold, block.KindRefund:
-	default:
+	if !spendsFunds(operation) {
 		return operation.Kind == block.KindCloseAccount
 	}
 	payer := b.getPayer(operation)

@@ -88,10 +88,10 @@ func TestHoldThatExpiresDuringTheOpenBlockCausesNoRejection(t *testing.T) {
 
 func TestDayThatEndsDuringTheOpenBlockCausesNoRejection(t *testing.T) {
 	f := newFixture(t)
-	f.env.LedgerTime = block.Timestamp((24*time.Hour - 100*time.Millisecond).Microseconds())
+	f.env.LedgerTime = block.Timestamp((24*time.Hour - 10*time.Second).Microseconds())
 	f.setLimits(block.LimitChange{SetsDailyDebit: true, DailyDebit: 1})
 	f.requireResult(f.submit("", f.newTransfers(1, 2, 4)...), block.ResultOK)
-	f.env.LedgerTime += 100_000
+	f.env.LedgerTime += 10_000_000
 	answers := f.submit("", f.newTransfers(1, 2, 4)...)
 	f.advance(BlockInterval)
 	f.requireResult(answers, block.ResultOK)
@@ -147,4 +147,17 @@ func TestDebtLimitCountsTheCreditsBeforeTheRequest(t *testing.T) {
 			f.requireResult(f.submitConfirmed(newTransfer(f, 1)), block.ResultExceedsDebtLimit)
 		})
 	}
+}
+
+// A daily limit uses the day of a block's execution, and a statement that of its ordering.
+func TestDebitsThatAreOrderedOnOneDayStayWithinTheDailyLimit(t *testing.T) {
+	f := newFixture(t)
+	f.env.LedgerTime = block.Timestamp((24*time.Hour - 2*time.Second).Microseconds())
+	f.setLimits(block.LimitChange{SetsDailyDebit: true, DailyDebit: 1})
+	first := f.submit("", f.newTransfers(1, 2, 4)...)
+	f.requireStatus(f.submit("", f.newTransfers(1, 4, 2)...), receipt.StatusAccepted)
+	f.advance(2*time.Second + 2*BlockInterval)
+	second := f.submit("", f.newTransfers(1, 2, 4)...)
+	f.requireStatus(first, receipt.StatusAccepted)
+	f.requireResult(second, block.ResultExceedsDebitLimit)
 }

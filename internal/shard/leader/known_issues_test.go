@@ -29,16 +29,18 @@ func TestRejectionCountsACreditThatIsOrderedBeforeAnEarlierDebit(t *testing.T) {
 	knownbug.ExpectFailure(t, "insufficient_funds", err)
 }
 
-// A daily limit uses the day of a block's execution, and a statement that of its ordering.
-func TestDebitsThatAreOrderedOnOneDayStayWithinTheDailyLimit(t *testing.T) {
+// An expected failure: see journal/daily-limit-across-midnight.md.
+func TestDailyLimitCountsADebitWhoseOrderingStallsPastMidnight(t *testing.T) {
+	const stall = 10 * time.Second
 	f := newFixture(t)
-	f.env.LedgerTime = block.Timestamp((24*time.Hour - BlockInterval).Microseconds())
+	f.env.LedgerTime = block.Timestamp((24*time.Hour - stall).Microseconds())
 	f.setLimits(block.LimitChange{SetsDailyDebit: true, DailyDebit: 1})
-	f.requireResult(f.submit("", f.newTransfers(1, 2, 4)...), block.ResultOK)
-	f.advance(2 * BlockInterval)
+	f.requireStatus(f.submit("", f.newTransfers(1, 2, 4)...), receipt.StatusAccepted)
+	f.advance(stall + BlockInterval)
+	f.commitBlocks()
 	var err error
 	if f.submit("", f.newTransfers(1, 2, 4)...)[0].Status == receipt.StatusAccepted {
-		err = errors.New("two debits of the whole limit are accepted and unordered after midnight")
+		err = errors.New("two debits of the whole limit are ordered after midnight")
 	}
 	knownbug.ExpectFailure(t, "two debits", err)
 }

@@ -16,6 +16,8 @@ const (
 	resendPeriod = time.Second
 	// resendGatherTime lets the resends of all routers join one block.
 	resendGatherTime = 10 * time.Millisecond
+	// midnightMargin shortens the wait for midnight from the cap on the backlog's age, so that it fits waitTicks with short proofs.
+	midnightMargin = time.Second
 )
 
 // sealer owns the open block: it decides when a block opens and ends, and fills it with credits and expiries.
@@ -87,6 +89,11 @@ func (s *sealer) needsLaterTimestamp(operations []block.Operation, arrivalTime b
 		if expiresAt := operations[index].GetDetails().ExpiresAt; s.openTimestamp < expiresAt && expiresAt <= s.env.LedgerTime {
 			return true
 		}
+	}
+	// A statement dates a debit by its ordering, so one that may be ordered tomorrow must count against tomorrow's limit.
+	orderingDelay := s.admission.limits.age - midnightMargin
+	if s.builder.CountsAgainstEarlierDay(operations, s.env.LedgerTime+block.Timestamp(orderingDelay.Microseconds())) {
+		return true
 	}
 	now := min(arrivalTime, s.env.LedgerTime)
 	if now <= s.builder.Timestamp() {
