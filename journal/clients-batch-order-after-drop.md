@@ -18,7 +18,7 @@ leader at once. The SDK also resent whatever had been answered, while earlier tr
 **Rejected.** Always sending the open earlier transfers along: a rate limit admits a batch's first elements, so they would use up the rate.
 
 **Failed attempt.** `WaitAccepted` had that flaw at first: in an independent review, a batch of 400 with stalled proofs stopped at the first burst of 100. After
-`rate_limited` it now sends them along only if the routing shows a newer epoch. A failover that the client has not yet noticed can still reorder such a batch.
+`rate_limited` it now sends them along only if the routing shows a newer epoch. A failover that the client had not yet noticed [could still reorder](rate-limited-resend-overtakes.md) such a batch.
 
 **Cost.** Above a rate limit and without `WaitAccepted`, one payer's batch advances by one burst for each final receipt instead of each retry hint.
 

@@ -23,3 +23,6 @@ The reason `invalid` at the node: the SDK takes it to mean that every earlier at
 `finish-upgrade`. The SDK's JSON leaves the field out, since a node of the previous release fails the whole batch for it.
 
 **Tests.** `TestEmptyCapturePaysNothingAndAResendGetsItsOutcome`, `TestTemporaryRefusalByTheParserKeepsEachPayersOrder`.
+
+**A gap that a review found later.** The SDK left the check of `WholeHold` beside an amount to the node. A node of the previous release does not know the field: in binary protobuf
+it is ignored, and in JSON it fails the whole call. The SDK now refuses such a transfer unsent: `TestWholeHoldWithAnAmountIsRefusedUnsent`.

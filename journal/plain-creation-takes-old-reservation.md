@@ -18,4 +18,4 @@ race before `finish-upgrade` can both pass their reads: only a field that versio
 
 **Cost.** In an upgraded or restored cluster, a creation without `unique` and `id` needs one read of another shard, and is refused as `unavailable` while no replica of that answers.
 
-**Test.** `TestPlainCreationDoesNotTakeAReservationOfVersion3`.
+**Tests.** `TestPlainCreationDoesNotTakeAReservationOfVersion3`, and `TestPlainCreationLosesARaceWithAReservationOfVersion3` as an expected failure.

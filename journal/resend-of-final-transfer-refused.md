@@ -11,8 +11,12 @@ brings the refusal back once it is spent.
 | Option, considered but not built | Why not |
 | --- | --- |
 | A cache of recent final receipts | It misses after a restart, after an eviction and on another node, which is where resends go after a fault |
+| Charge a lookup to the token's rate of reads | The two rates are promised to be separate, and the refusal returns once both are spent |
 | Delay the call instead of refusing it | The queue must be bounded, and then refuses |
 | Answer `STATUS_UNKNOWN` | It gives no outcome either, and a first submission would lose the fact that it had no effect. The header `Pollard-Replay: possible` already selects this |
+
+**The documents disagreed.** The concepts, the command manual and the schema said only that a resend returns the first outcome, and the schema also that the other elements of
+a batch run after a refusal. They now say what the API page does: a temporary refusal may come first, and it covers that payer's later elements.
 
 **What to do.** Resend the same ID after `retryAfterMs`. Never pay under a new ID because a resend was refused.
 

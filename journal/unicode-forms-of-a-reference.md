@@ -17,3 +17,4 @@ previous release would not see the reservation, and would make another.
 A reservation in NFD that is still unordered at `finish-upgrade` is not seen by a concurrent creation, which then reserves the NFC form.
 
 **Tests.** `TestUnicodeFormsOfAReferenceShareOneReservation`, `TestUnicodeFormsOfVersion3KeepTheirAccounts`, `TestUnicodeFormsOfAUniqueReferenceNameOneAccount`.
+`TestReservationThatIsOrderedAfterTheUpgradeChangesNoBinding` is an expected failure.

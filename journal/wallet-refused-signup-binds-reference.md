@@ -16,6 +16,6 @@ An imported or loaded reference now has the rule of a created one: a request wit
 in both cases was rejected, since a sign-up would then get the treasury.
 
 **Cost.** One flag in an operation's encoding, which only format 4 uses. A creation of a loaded reference reads its account. A reservation
-never changes, so a reference that is already bound wrongly stays so, and the race remains for reservations from before version 4.
+never changes, so a reference that is already bound wrongly stays so, and reservations from before version 4 needed [a further check](plain-creation-takes-old-reservation.md).
 
 **Tests.** `TestUsedCreationIDIsRefusedWithoutAReservationBeforeVersion4`, `TestUniqueCreationNeverTakesTheAccountOfAPlainOne`.

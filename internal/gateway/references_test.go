@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -13,16 +15,21 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/reference"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/version"
+	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 // newReservingNode returns a node that has the reservations of version 3 for shard 0, which name their accounts or 0.
 func newReservingNode(accounts map[string]block.AccountID) *recordingNode {
 	node := &recordingNode{intercept: func(*block.Operation, receipt.Options) *receipt.Receipt { return nil }}
 	for text, account := range accounts {
-		reservation := reference.NewExactReservation(text, 0, account, testShardCount)
-		node.records.Store(backend.ShardKey{Key: reservation.Key(), Shard: reservation.Shard(testShardCount)}, reservation.AppendEncoding(nil))
+		node.addReservation(text, account)
 	}
 	return node
+}
+
+func (n *recordingNode) addReservation(text string, account block.AccountID) {
+	reservation := reference.NewExactReservation(text, 0, account, testShardCount)
+	n.records.Store(backend.ShardKey{Key: reservation.Key(), Shard: reservation.Shard(testShardCount)}, reservation.AppendEncoding(nil))
 }
 
 func TestPlainCreationDoesNotTakeAReservationOfVersion3(t *testing.T) {
@@ -48,4 +55,37 @@ func TestUnicodeFormsOfVersion3KeepTheirAccounts(t *testing.T) {
 			}
 		})
 	}
+}
+
+// An expected failure: see journal/plain-creation-takes-old-reservation.md.
+func TestPlainCreationLosesARaceWithAReservationOfVersion3(t *testing.T) {
+	node := new(recordingNode)
+	node.intercept = func(*block.Operation, receipt.Options) *receipt.Receipt {
+		node.addReservation("float", 0)
+		return nil
+	}
+	runSubmissionCall(t, node, func(ctx context.Context, t *testing.T, service *submission.Service) {
+		response, err := service.CreateAccounts(ctx, &pollardv1.CreateAccountsRequest{Accounts: []*pollardv1.NewAccount{{Reference: "float", Placement: new(pollardv1.NewAccount_Shard)}}})
+		if err == nil && response.Receipts[0].Status == pollardv1.Status_STATUS_FINAL {
+			err = errors.New("the plain creation has the reserved ID")
+		}
+		knownbug.ExpectFailure(t, "has the reserved ID", err)
+	})
+}
+
+// An expected failure: see journal/unicode-forms-of-a-reference.md.
+func TestReservationThatIsOrderedAfterTheUpgradeChangesNoBinding(t *testing.T) {
+	node, f := newReservingNode(map[string]block.AccountID{"\u00e9": 4}), newFixture(t)
+	f.chain.commit(func(view *chain.View) { view.Config.ActiveVersion = version.V4 })
+	ledger := backend.NewLedger(node, f.chain)
+	runSubmissionCall(t, node, func(ctx context.Context, t *testing.T, _ *submission.Service) {
+		before, _, err := ledger.FindAccounts(ctx, []string{"e\u0301"})
+		requireNoError(t, err)
+		node.addReservation("e\u0301", 8)
+		after, _, err := ledger.FindAccounts(ctx, []string{"e\u0301"})
+		if err == nil && !slices.Equal(before, after) {
+			err = fmt.Errorf("the reference moved from account %v to %v", before, after)
+		}
+		knownbug.ExpectFailure(t, "the reference moved", err)
+	})
 }

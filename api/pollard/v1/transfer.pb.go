@@ -244,7 +244,8 @@ func (Wait) EnumDescriptor() ([]byte, []int) {
 }
 
 // Transfer is a request to move or reserve money. Its identity is (from, id), permanently: the same
-// request again returns the recorded outcome, and other fields under that identity are a conflict.
+// request again returns the recorded outcome, and other fields under that identity are a conflict. A temporary
+// refusal, or STATUS_UNKNOWN, only means that the node has not read that outcome.
 type Transfer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A UUID that the caller chooses. Time-ordered UUIDs (version 7) are the cheapest to index.
