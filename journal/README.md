@@ -113,10 +113,13 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 ## Bugs
 
 - [Unique references that an archive made unreadable](archive-breaks-unique-references.md)
+- [After an archive without a history location, an archived ID's outcome is unknown](archived-id-has-no-outcome.md)
 - [A cold batch cost the square of its size](backup-cold-batch-timeout.md)
 - [A cold statement timed out](backup-cold-statement-timeout.md)
 - [A damaged newest manifest stopped the upload](backup-damaged-manifest-stuck.md)
+- [A damaged takeover of a rolled-back location did not fence](backup-damaged-takeover-after-rollback.md)
 - [A diverged cluster reported its blocks as uploaded](backup-diverged-cluster-reports-uploaded.md)
+- [Expiry deleted intact local history although the location's copy was damaged](backup-expiry-misses-damaged-objects.md)
 - [An idle cluster expired history into an emptied location](backup-expiry-with-emptied-location.md)
 - [Cold reads could fall back to another history's manifest](backup-fallback-manifest-unchecked.md)
 - [Kept heights were reported as lost](backup-kept-height-reported-lost.md)
@@ -128,6 +131,10 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [A restore as root ran beside the live cluster](backup-restore-as-root-no-fence.md)
 - [One failed write gave a restored cluster no location](backup-restore-drops-location.md)
 - [The takeover of a rolled-back location did not fence the old cluster](backup-rollback-hides-takeover.md)
+- [A stale listing could fence a cluster again after a reclaim](backup-stale-listing.md)
+- [Two damaged manifests stopped the upload, and could hide a takeover](backup-two-damaged-manifests.md)
+- [A cluster that reaches neither its location nor the restoring host is not fenced](backup-unreachable-cluster-is-not-fenced.md)
+- [Cold reads trusted any manifest with the verified number](backup-verified-number-of-another-history.md)
 - [The loss of the verified manifest failed cold reads silently](backup-verify-misses-lost-manifest.md)
 - [A resent transfer ran after its payer's later ones](clients-batch-order-after-drop.md)
 - [An empty capture paid the whole hold](clients-empty-credits-capture-all.md)
@@ -145,27 +152,47 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [One expiry beyond the year 9999 blocked its whole batch](clients-unencodable-element-blocks-batch.md)
 - [An unreachable gRPC port blocked cancellations, freezes and creations](clients-unreachable-grpc-port.md)
 - [`verify` vouched for a prover key that it had not checked](clients-verify-replaced-proof.md)
+- [The debt of a closed account could not be repaid](closed-account-debt-cannot-be-repaid.md)
+- [Cold lookups did not finish on a saturated machine, and shard leaders changed](cold-lookups-on-a-saturated-machine.md)
+- [One commit silently reverted three others](commit-reverted-three-fixes.md)
 - [One host's connections closed every other new one](connection-flood.md)
 - [A file system's checksum error that ended the node at every start](core-filesystem-checksum-error-crash-loop.md)
 - [A node without a link to a shard's leader completed no payment of that shard](core-node-without-leader-link-stays-ready.md)
 - [A delayed report started ledger time too early or too late](core-paused-orderer-rewinds-time.md)
+- [Credits alone kept a shard refusing its own payments](credits-keep-a-shard-refusing.md)
+- [A day's statement could exceed the daily limit](daily-limit-across-midnight.md)
+- [A different damaged block on each replica stopped the shard](damage-on-every-replica.md)
 - [Expired things paid for 15 minutes after a long stop](expired-things-pay-after-a-long-stop.md)
 - [A faulty prover halted a shard until its nodes restarted](faulty-prover-halts-a-shard.md)
+- [From September 2039, a new ID can need the location](fingerprints-wrap-in-2039.md)
 - [The gRPC port held unread responses, and called a size error temporary](grpc-port-responses-and-size-errors.md)
-- [Reads of a directory location ignored their timeout](hung-location-mount.md)
+- [A shard changed its leader although no replica had a prover](handover-without-any-prover.md)
+- [Reads and writes of a directory location ignored their timeout](hung-location-mount.md)
+- [A hung disk under a mapped table stops the whole node](hung-mapped-read.md)
+- [An import put `U.S.A.` and `USA` on different shards](import-region-punctuation.md)
+- [A late `CreateToken` call made a revoked token valid again](late-creation-restores-token.md)
+- [A leader whose bulk links alone were slow kept its shard](leader-with-slow-bulk-links.md)
+- [A leader that received no large packets kept its shard](leader-without-large-inbound-packets.md)
+- [A leader whose proposals did not reach the orderers kept its shard](leader-without-proposals.md)
+- [Limits of disks, logs and calibration](limits-of-hosts.md)
 - [Limits of recovery](limits-of-recovery.md)
 - [The live page showed failed reads as facts](livepage-failed-read-shown-as-fact.md)
+- [The load balancers failed calls to nodes that were only slow](load-balancer-timeouts.md)
+- [A test of the load generator could lose its own fault](load-generator-test-loses-its-fault.md)
+- [`load-references` made one reference name two accounts](load-references-with-a-missing-table.md)
+- [A node without a link to a shard's leader could not look up pending operations](lookup-without-a-link-to-the-leader.md)
 - [A lost refusal let an operation run after its payer's later ones](lost-refusal-reorders-batch.md)
 - [Diagnostics that named the wrong cause](misleading-diagnostics.md)
-- [Open faults of storage, admission and logging](open-faults-of-hosts-and-admission.md)
-- [Open faults of ordering, provers and hung disks](open-faults-of-ordering.md)
 - [The lookup of an open hold needs an ordering majority](open-hold-lookup-needs-majority.md)
 - [`cluster add` reported a removed node as added, and took another cluster's directory](operator-add-reports-false-success.md)
+- [A chunk with another chunk's bytes gave wrong cold answers](operator-cold-chunk-of-another-height.md)
 - [A new or restored cluster accepted a store that ignores If-None-Match](operator-conditional-writes-unchecked.md)
 - [A former uploader kept reporting a failed expiry check](operator-expiry-error-outlasts-fault.md)
 - [An idle cluster left its damaged newest manifest in place](operator-idle-damaged-manifest-unnoticed.md)
 - [An import dropped a frozen status and whole accounts](operator-import-drops-silently.md)
 - [An interrupted restore fenced the old cluster and left no new one](operator-interrupted-restore-fences.md)
+- [A kept height was reported as lost after a backup to a new location](operator-kept-height-lost-via-new-location.md)
+- [After a move to a repaired copy, cold history was unreadable](operator-move-to-repaired-copy.md)
 - [The lost reference of an old, archived hold](operator-old-hold-loses-reference.md)
 - [An isolated uploader kept the others from uploading](operator-partitioned-uploader-blocks-upload.md)
 - [A cluster fenced itself again after a reclaim](operator-reclaim-is-fenced-again.md)
@@ -184,30 +211,51 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [An upgrade executed a command that the earlier release had refused](operator-upgrade-replays-refused-command.md)
 - [Copied chain records were never synced](ordering-backfill-not-durable.md)
 - [One query could make all orderers discard their data](ordering-chain-damage-empties-orderers.md)
+- [A copy of a paused orderer forked the chain](ordering-copy-of-a-paused-orderer.md)
 - [A gap in one orderer's chain gave wrong history](ordering-damaged-manifest-wrong-history.md)
+- [Three orderers that have diverged alike outvote the other two](ordering-diverged-majority.md)
+- [A node followed a fork after the orderers had restarted](ordering-fork-after-restart.md)
 - [A fork below the compacted log went unnoticed](ordering-fork-below-compacted-log.md)
 - [Forks that a reachable process could have prevented](ordering-forks-beyond-two-disks.md)
+- [A healthy leader stepped down after delayed heartbeats](ordering-healthy-leader-steps-down.md)
+- [The last configuration change could replay differently, unnoticed](ordering-last-config-change-replay.md)
 - [A leader that exchanged only heartbeats was never replaced](ordering-leader-without-replication.md)
+- [An orderer that had lost the end of its log refused to start](ordering-lost-log-tail-refuses-start.md)
 - [A prover that received no jobs kept attracting them](ordering-one-prover-delays-all-shards.md)
 - [A paused node accepted an expired token](ordering-paused-node-accepts-expired-token.md)
 - [A paused node set ledger time back](ordering-paused-node-rewinds-time.md)
+- [A long outage of reads ended a running orderer](ordering-read-outage-ends-orderer.md)
 - [The last running prover could be revoked without `--force`](ordering-revoke-last-running-prover.md)
+- [A restart behind slow node links let expired transfers pay](ordering-slow-node-report-rewinds-time.md)
 - [A dead peer's last reply blocked an orderer's recovery](ordering-stale-recovery-reply.md)
+- [The leader of a bare majority stayed although it lost large packets](ordering-stalled-leader-of-bare-majority.md)
 - [Orderers that started during a read outage stayed empty](ordering-start-during-read-errors.md)
+- [What expired during an unnoticed freeze stayed valid](ordering-unnoticed-freeze.md)
+- [A recovery lost what only a new node had exposed](ordering-unreachable-new-node.md)
 - [An orderer with an unreadable table exited at every start](ordering-unreadable-table-crash-loop.md)
+- [A panic does not end a process whose standard error is full](panic-with-a-full-standard-error.md)
 - [A payment sent after a closure's final receipt could arrive](payment-after-final-closure.md)
 - [A token could pay after `token revoke` had returned](payment-after-token-revoke.md)
+- [A plain creation took a reservation of version 3](plain-creation-takes-old-reservation.md)
 - [A local proxy could publish the profiles](profiles-behind-a-local-proxy.md)
+- [IDs that are not UUIDv7 stay on the local disks for ever](random-ids-stay-on-disk.md)
+- [A rate-limited resend overtook accepted transfers that a failover had dropped](rate-limited-resend-overtakes.md)
+- [A read showed a closure that a leader could still miss](read-shows-unconfirmed-closure.md)
 - [A debt limit that ignored a final credit](record-debt-limit-ignores-final-credit.md)
 - [A creation that was refused had reserved its reference](record-refused-creation-reserves-reference.md)
+- [Any failed read of the imported references counted as damage](reference-table-read-error.md)
+- [Refused reads spent the token's rate](refused-reads-spend-rate.md)
 - [`cluster add` and `cluster replace` could undo a revocation](registration-undoes-revocation.md)
 - [Idle connections stopped a node whose descriptor limit had been lowered](regression-lowered-descriptor-limit-stops-node.md)
 - [Text that is not JSON moved money](regression-malformed-json-number-pays.md)
 - [A rejection that misses a concurrent credit](rejection-misses-concurrent-credit.md)
+- [The comparison with earlier releases failed while the disk was filling](release-comparison-disk-forecast.md)
 - [A second --to or --amount silently replaced the first](repeated-flags.md)
 - [A distant node downloaded one chain snapshot after another](repeated-snapshot-downloads.md)
 - [The resend of a final transfer can be refused](resend-of-final-transfer-refused.md)
 - [A lack of file descriptors or memory in a read stopped the node](resource-errors-in-reads.md)
+- [A restore that lost its last response had fenced the old cluster, and failed](restore-loses-its-last-response.md)
+- [A restore fails if its location is full](restore-needs-space-in-its-location.md)
 - [Fault checks that had been loosened](restored-fault-checks.md)
 - [A draining leader that kept resigning for a hung replica](review-core-drain-to-hung-disk.md)
 - [A reopened store that ended its node](review-core-reopen-stops-nodes.md)
@@ -216,7 +264,13 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [A failover made a batch spend its rate limit on final transfers](review-hosts-failover-repeats-accepted-batch.md)
 - [A lack of memory marked intact stores as damaged](review-hosts-memory-error-marks-stores-damaged.md)
 - [A pause kept a cut-off node healthy](review-stale-round-trip-keeps-node-ready.md)
+- [`token revoke` reported a successful revocation as failed](revocation-reported-as-failed.md)
+- [A revoked certificate works at a process that is behind on the chain](revoked-certificate-behind-the-chain.md)
+- [Eight tests of the SDK could count an abandoned attempt](sdk-tests-count-abandoned-attempts.md)
+- [A read that timed out could lack `context.DeadlineExceeded`](sdk-timeout-without-context-error.md)
+- [A second call runs an operation that the first one refused](second-call-runs-refused-operation.md)
 - [Two locations of one ledger can issue the same generation](separate-locations-issue-one-generation.md)
+- [`set-history --local-retention` could undo a move of the location](set-history-reverts-location.md)
 - [Just-expired transfers that filled the backlog](shard-expired-transfers-fill-backlog.md)
 - [A leader with a full disk that kept its shard](shard-full-leader-keeps-shard.md)
 - [An idle shard that did not return after its last block had expired](shard-idle-shard-stuck-after-expiry.md)
@@ -225,10 +279,18 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [A linked group that overflowed its block](shard-linked-group-overflows-block.md)
 - [A missing file that stopped the node](shard-missing-file-stops-node.md)
 - [A passing read error that stopped a shard](shard-transient-read-error-stops-shard.md)
+- [A shard waited for a copy that it did not need](shard-waits-for-a-slow-copy.md)
+- [A stall during a planned change can drop accepted transfers](stall-during-a-planned-change.md)
+- [`status` did not name a prover that received no jobs](status-misses-a-prover-without-jobs.md)
+- [`status` reported a shard as stuck that paid through a relay](status-reports-a-relayed-shard-stuck.md)
+- [A step in load is partly refused beside another token](step-in-load-is-refused.md)
+- [An error in one store's listing or write ended the whole node](store-error-ends-the-node.md)
 - [The manual's advice for a stream could split a linked group](stream-resend-splits-linked-group.md)
 - [A node used the old ledger time after a suspend](suspended-node-uses-old-time.md)
+- [Tests that relied on one moment of a real cluster](tests-that-read-one-status.md)
 - [A token could create a stronger one](token-creates-stronger-token.md)
 - [A truncated owner.json kept a process from starting](truncated-owner-record.md)
+- [Two Unicode forms of a unique reference named two accounts](unicode-forms-of-a-reference.md)
 - [`pollard balance --json` printed generation 0 on a restored cluster](wallet-balance-json-generation-zero.md)
 - [A new daily limit that counted earlier debits](wallet-daily-limit-counts-earlier-debits.md)
 - [An expired hold that still reserved money](wallet-expired-hold-blocks-payment.md)
@@ -236,4 +298,4 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [A refused sign-up bound its reference to a treasury account](wallet-refused-signup-binds-reference.md)
 - [One stalled shard withheld every receipt of a sign-up batch](wallet-stalled-shard-withholds-signups.md)
 - [`verify` printed amount 0 and payee 0 for a capture](wallet-verify-capture-amount-zero.md)
-- [A test of the load generator could lose its own fault](load-generator-test-loses-its-fault.md)
+- [Eight tokens could waste all of a node's cores](waste-of-many-tokens.md)
