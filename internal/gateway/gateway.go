@@ -59,6 +59,8 @@ type Options struct {
 	GRPCPort int
 	// GetCondition compares the node's speed with its peers'.
 	GetCondition func() *peers.Condition
+	// GetFenceState is that of backend.Ledger.
+	GetFenceState func() (isUnchecked, hasCause bool)
 	// NewPeerTLSConfig returns the configuration that verifies another node's public certificate.
 	NewPeerTLSConfig func() *tls.Config
 	// OnAuthenticated, if not nil, gets the context of each call that has a valid token.
@@ -110,6 +112,7 @@ type ledgerService struct {
 // New returns a gateway. It refuses calls until the node has learned the chain's configuration.
 func New(options Options) *Gateway {
 	ledger, factory := backend.NewLedger(options.Node, options.Chain), promauto.With(options.Metrics)
+	ledger.GetFenceState = options.GetFenceState
 	ledger.Peers, ledger.Imported = options.Peers, options.Imported
 	g := &Gateway{
 		ledger: ledger, authenticator: auth.NewAuthenticator(ledger), sendTimeout: sendTimeout,

@@ -74,3 +74,6 @@ func (n *Node) createStorageReport() *wire.StorageReport {
 	report.FreeBytes, report.UsedBytesPerSecond = n.diskTrend.get()
 	return report
 }
+
+// GetFenceState is that of uploader.Service.
+func (n *Node) GetFenceState() (isUnchecked, hasCause bool) { return n.uploader.GetFenceState() }

@@ -61,6 +61,7 @@ func (d *daemon) startNode() (*service, error) {
 		Services:         []func(*connect.Server){adminService.Register, backupService.Register},
 		GetProverWorkers: func() map[string]int { return mapProverWorkers(ledgerNode) },
 		GetCondition:     ledgerNode.GetCondition,
+		GetFenceState:    ledgerNode.GetFenceState,
 	})
 	if err != nil {
 		return nil, err

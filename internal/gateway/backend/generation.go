@@ -1,10 +1,22 @@
 package backend
 
 import (
+	"context"
+	"time"
+
 	"connectrpc.com/connect/v2"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 )
+
+const (
+	// maxFenceWait bounds the wait of a call for the node's first read of its history location.
+	maxFenceWait      = 3 * time.Second
+	fencePollInterval = 10 * time.Millisecond
+)
+
+var errFenced = connect.NewError(connect.CodeFailedPrecondition,
+	"a restored cluster has taken this ledger over, or its backup has final blocks that this cluster lacks, so this one accepts no operations")
 
 // GetGeneration returns the value of a response's generation field.
 func (l *Ledger) GetGeneration() uint32 { return uint32(l.Chain.View().Generation()) }
@@ -26,8 +38,26 @@ func (l *Ledger) CheckWritable() error {
 	case view.Generation() == block.ReadOnlyGeneration:
 		return connect.NewError(connect.CodeFailedPrecondition, "this cluster is a read-only copy, and accepts no operations")
 	case view.Config.GetHistory().GetIsFenced():
-		return connect.NewError(connect.CodeFailedPrecondition,
-			"a restored cluster has taken this ledger over, or its backup has final blocks that this cluster lacks, so this one accepts no operations")
+		return errFenced
 	}
 	return nil
+}
+
+// WaitUntilWritable is CheckWritable, but first lets a node that has just started or resumed look for a takeover. It also
+// waits while the node knows of a cause for fencing that the chain lacks, since a reclaim may just have overruled that.
+func (l *Ledger) WaitUntilWritable(ctx context.Context) error {
+	for waitTime := time.Duration(0); ; waitTime += fencePollInterval {
+		if err := l.CheckWritable(); err != nil || l.GetFenceState == nil || l.Chain.View().Config.GetHistory() == nil {
+			return err
+		}
+		switch isUnchecked, hasCause := l.GetFenceState(); {
+		case hasCause && waitTime >= maxFenceWait:
+			return errFenced
+		case !hasCause && (!isUnchecked || waitTime >= maxFenceWait):
+			return nil
+		case ctx.Err() != nil:
+			return connect.NewError(connect.CodeUnavailable, "this node has not yet checked its history location for a takeover")
+		}
+		time.Sleep(fencePollInterval)
+	}
 }

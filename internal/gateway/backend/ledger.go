@@ -35,6 +35,8 @@ type Ledger struct {
 	// Imported is nil unless the node has the references of an imported genesis.
 	Imported   ImportedReferences
 	ShardCount int
+	// GetFenceState, if not nil, reports whether the node has yet to read its history location, and whether that fences the cluster.
+	GetFenceState func() (isUnchecked, hasCause bool)
 
 	leases leaseTracker
 }

@@ -3,8 +3,7 @@ package history
 import (
 	"context"
 	"fmt"
-	"strconv"
-	"strings"
+	"math"
 
 	"connectrpc.com/connect/v2"
 
@@ -12,6 +11,8 @@ import (
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
 	"github.com/pollard-pay/pollard/internal/gateway/convert"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/query"
 )
@@ -28,7 +29,7 @@ func (s *Service) ListHolds(ctx context.Context, request *pollardv1.ListHoldsReq
 	if holds.Limit, err = resolvePageLimit(request.GetLimit(), defaultHoldsLimit, query.MaxPageHolds); err != nil {
 		return nil, err
 	}
-	if holds.FirstSlot, err = s.decodeHoldsToken(request); err != nil {
+	if holds.FirstSlot, err = decodeHoldsToken(s.ledger.Chain.View(), request); err != nil {
 		return nil, err
 	}
 	if err := admission.Reserve(ctx, int64(holds.Limit)*admission.ElementBytes); err != nil {
@@ -57,27 +58,41 @@ func (s *Service) ListHolds(ctx context.Context, request *pollardv1.ListHoldsReq
 		})
 	}
 	if slot := answer.GetHolds().GetNextSlot(); slot != 0 {
-		response.NextPageToken = s.formatHoldsTokenPrefix(request) + strconv.FormatUint(slot, 10)
+		response.NextPageToken = formatHoldsToken(s.ledger.Chain.View(), request.GetAccount(), slot, height)
 	}
 	admission.ChargeRead(ctx, len(response.Holds))
 	return response, nil
 }
 
-// formatHoldsTokenPrefix returns what precedes the slot in a page token. After a restore a slot may hold another hold.
-func (s *Service) formatHoldsTokenPrefix(request *pollardv1.ListHoldsRequest) string {
-	return fmt.Sprintf("v1-%d-%d-", s.ledger.GetGeneration(), request.GetAccount())
+// A page token has the generation, the account and the next slot. From cluster version 4 the page's height follows, since
+// a slot may hold another hold once a restore has lost that height.
+const (
+	holdsTokenFormat           = "v1-%d-%d-%d"
+	holdsTokenWithHeightFormat = holdsTokenFormat + "-%d"
+)
+
+func formatHoldsToken(view *chain.View, account, slot uint64, height block.Height) string {
+	if chain.GetActiveVersion(view.Config) < version.V4 {
+		return fmt.Sprintf(holdsTokenFormat, view.Generation(), account, slot)
+	}
+	return fmt.Sprintf(holdsTokenWithHeightFormat, view.Generation(), account, slot, height)
 }
 
 // decodeHoldsToken returns the slot at which the page starts.
-func (s *Service) decodeHoldsToken(request *pollardv1.ListHoldsRequest) (uint64, error) {
-	if request.GetPageToken() == "" {
+func decodeHoldsToken(view *chain.View, request *pollardv1.ListHoldsRequest) (uint64, error) {
+	token := request.GetPageToken()
+	if token == "" {
 		return 1, nil
 	}
-	text, hasPrefix := strings.CutPrefix(request.GetPageToken(), s.formatHoldsTokenPrefix(request))
-	slot, err := strconv.ParseUint(text, 10, 32)
-	if !hasPrefix || err != nil || slot == 0 {
+	var generation block.Generation
+	var account uint64
+	var slot uint32
+	height := block.Height(math.MaxUint64)                                                      // Without a height, only the current generation is known to share it.
+	_, _ = fmt.Sscanf(token, holdsTokenWithHeightFormat, &generation, &account, &slot, &height) // The comparison finds any damage.
+	isWellFormed := token == fmt.Sprintf(holdsTokenFormat, generation, account, slot) || token == fmt.Sprintf(holdsTokenWithHeightFormat, generation, account, slot, height)
+	if !isWellFormed || account != request.GetAccount() || slot == 0 || !view.SharesHeight(generation, height) {
 		return 0, connect.Errorf(connect.CodeInvalidArgument, "pageToken %.*q is damaged, or belongs to another account or to the time before a restore",
-			convert.MaxQuotedBytes, request.GetPageToken())
+			convert.MaxQuotedBytes, token)
 	}
-	return slot, nil
+	return uint64(slot), nil
 }

@@ -123,7 +123,7 @@ func runBatch[T convert.Element](ctx context.Context, s *Service, field string, 
 func runBatchWith[T convert.Element](ctx context.Context, s *Service, field string, elements []T, publicWait pollardv1.Wait,
 	parse func(T, *block.Operation) error, collect func(convert.Batch, []block.Operation, receipt.Wait) ([]receipt.Receipt, admission.Waste),
 ) ([]*pollardv1.Receipt, error) {
-	if err := cmp.Or(admission.CheckBatchSize(field, len(elements)), s.ledger.CheckWritable()); err != nil {
+	if err := cmp.Or(admission.CheckBatchSize(field, len(elements)), s.ledger.WaitUntilWritable(ctx)); err != nil {
 		return nil, err
 	}
 	wait, err := convert.ParseWait(publicWait)

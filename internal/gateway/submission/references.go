@@ -53,7 +53,7 @@ func (s *Service) LoadReferences(ctx context.Context, request *pollardv1.LoadRef
 	}
 	free, err := s.listUnrecorded(ctx, height, request.GetReferences(), requests)
 	if err == nil && (len(free) > 0 || request.GetComplete()) {
-		err = s.ledger.CheckWritable()
+		err = s.ledger.WaitUntilWritable(ctx)
 	}
 	if err != nil {
 		return nil, err

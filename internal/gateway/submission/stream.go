@@ -117,7 +117,7 @@ func (s *submitStream) receiveBatches(ctx context.Context) error {
 			return err
 		}
 		options, err := parseStreamOptions(ctx, request)
-		if err = cmp.Or(err, s.service.ledger.CheckWritable()); err != nil {
+		if err = cmp.Or(err, s.service.ledger.WaitUntilWritable(ctx)); err != nil {
 			return err
 		}
 		if err := s.openBatch(len(request.GetTransfers())); err != nil {

@@ -39,6 +39,8 @@ type monitor struct {
 	caughtUpTime block.Timestamp
 
 	nextPollTime time.Time
+	// pollTime is the start of the last poll, and readTime that of the last successful one.
+	pollTime, readTime time.Time
 	// rereadTime is when a poll last read the known manifest again, to tell an idle location from an emptied one.
 	rereadTime                        time.Time
 	isPolling, isComparing, isFencing bool
@@ -50,7 +52,7 @@ func (m *monitor) tick() {
 	if m.head != nil && m.head.Height >= m.Chain.View().Height {
 		m.caughtUpTime = m.Chain.LedgerTime()
 	}
-	if !m.isPolling && !m.Loop.Now().Before(m.nextPollTime) {
+	if !m.isPolling && (!m.Loop.Now().Before(m.nextPollTime) || m.pollTime.Before(m.fenceCheck.startTime)) {
 		m.poll()
 	}
 	if number, cause := m.getFencingCause(); cause != nil && !m.tickHistory.GetIsFenced() && !m.isFencing {
@@ -72,6 +74,7 @@ func (m *monitor) poll() {
 		m.head, m.shouldRelist = nil, false
 	}
 	known, view, now := m.head, m.Chain.View(), m.Loop.Now()
+	m.pollTime = now
 	shouldReread := now.Sub(m.changeTime) >= pollInterval && now.Sub(m.rereadTime) >= pollInterval
 	if shouldReread {
 		m.rereadTime = now
@@ -103,6 +106,7 @@ func (m *monitor) poll() {
 			err = m.checkHead(head, view.Config.GetHistory().GetVerifiedManifest())
 		}
 		if m.recordResult("poll", &m.err, err); err == nil {
+			m.readTime = now
 			m.adoptHead(head)
 		}
 		if isKnownDamaged && m.head == known {
@@ -271,6 +275,14 @@ func (m *monitor) setHead(head *location.Head) {
 	if m.head == nil || head.Number > m.head.Number {
 		m.head, m.changeTime = head, m.Loop.Now()
 	}
+}
+
+// getReadTime returns zero while the last poll's manifest is being compared with the chain.
+func (m *monitor) getReadTime() time.Time {
+	if m.isComparing {
+		return time.Time{}
+	}
+	return m.readTime
 }
 
 func (m *monitor) getError() error { return cmp.Or(m.err, m.chainErr, m.loadErr) }

@@ -79,6 +79,8 @@ type Status struct {
 	VerificationDelay time.Duration
 	// Err is the failure that has not yet been followed by a success of the same task.
 	Err error
+
+	fenceCheck fenceCheck
 }
 
 // Service is one node's part of the mechanism. Its methods are safe for concurrent use.
@@ -88,9 +90,10 @@ type Service struct {
 	status  atomic.Pointer[Status]
 
 	// The remaining fields belong to the loop.
-	isTicking bool
-	session   *session
-	exporter  exporter
+	isTicking  bool
+	session    *session
+	exporter   exporter
+	fenceCheck fenceCheck
 }
 
 // session is the state that belongs to one location. A reclaim starts a new one.
@@ -160,6 +163,7 @@ func (s *Service) handleTick() bool {
 	}
 	current := s.session
 	current.tickHistory = history
+	s.fenceCheck.update(s.Loop.Now(), current.monitor.getReadTime())
 	current.monitor.tick()
 	if current.monitor.isWritable() {
 		current.upload.tick()
@@ -168,7 +172,8 @@ func (s *Service) handleTick() bool {
 	}
 	status := &Status{
 		IsFenced: current.monitor.isFenced(), UploadLag: current.monitor.getLag(), VerificationDelay: current.verifier.getDelay(),
-		Err: cmp.Or(current.monitor.getError(), current.upload.getError(), current.verifier.err, current.expiry.err),
+		Err:        cmp.Or(current.monitor.getError(), current.upload.getError(), current.verifier.err, current.expiry.err),
+		fenceCheck: s.fenceCheck,
 	}
 	if head := current.monitor.head; head != nil {
 		status.Uploader, status.UploadedHeight = head.Uploader, head.Height

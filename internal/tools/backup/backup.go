@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -82,7 +83,7 @@ func (r *run) extendBackup(ctx context.Context) (*Result, error) {
 	result, lastHeight := &Result{Head: r.head}, block.Height(r.chain.GetHeight())
 	var err error
 	switch settings := r.getSettings(); {
-	case r.settings.GetHistory().GetLocation() == r.Objects.String():
+	case isSameLocation(r.settings.GetHistory().GetLocation(), r.Objects.String()):
 		if err = r.repairInPlace(ctx); err == nil {
 			result.Head, err = r.waitForUpload(ctx, lastHeight)
 		}
@@ -96,6 +97,13 @@ func (r *run) extendBackup(ctx context.Context) (*Result, error) {
 	}
 	result.NewBlockCount = uint64(result.Height - r.head.Height)
 	return result, result.CheckPresence(ctx)
+}
+
+// isSameLocation also recognizes another path of one directory, such as a symbolic link.
+func isSameLocation(first, second string) bool {
+	firstInfo, firstErr := os.Stat(first)
+	secondInfo, secondErr := os.Stat(second)
+	return first == second || firstErr == nil && secondErr == nil && os.SameFile(firstInfo, secondInfo)
 }
 
 // inspect reads the location and the cluster, and returns an error unless the backup is a prefix of the cluster's chain.

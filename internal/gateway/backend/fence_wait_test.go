@@ -1,0 +1,38 @@
+package backend
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+type chainWithHistory struct{ Chain }
+
+func (chainWithHistory) View() *chain.View {
+	return &chain.View{Config: &wire.Config{History: new(wire.HistoryConfig)}}
+}
+
+func TestOperationsWaitForTheFirstReadOfTheLocation(t *testing.T) {
+	for name, test := range map[string]struct {
+		readTime, expectedTime time.Duration
+		isTakenOver            bool
+	}{
+		"own location": {time.Second, time.Second, false},
+		"takeover":     {time.Second, maxFenceWait, true},
+		"outage":       {time.Hour, maxFenceWait, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			startTime := time.Now()
+			ledger := &Ledger{Chain: chainWithHistory{}, GetFenceState: func() (bool, bool) {
+				isRead := time.Since(startTime) >= test.readTime
+				return !isRead, isRead && test.isTakenOver
+			}}
+			if err := ledger.WaitUntilWritable(t.Context()); (err != nil) != test.isTakenOver || time.Since(startTime) != test.expectedTime {
+				t.Errorf("%s: the result is %v after %v, expected %+v", name, err, time.Since(startTime), test)
+			}
+		})
+	}
+}
