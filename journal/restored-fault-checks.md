@@ -33,4 +33,4 @@ The stricter rule for captures first read the model's open holds, which are thos
 
 With the race detector on 8 cores beside 16 busy loops, in one run each, `SlowShardLeaderDisk`, `Overload` and `Nginx` passed. `FlappingLinks` counted four ordering terms against a limit of three:
 the fault cost one, two leaders that were not cut off went unheard for 130 to 150 ms, and one term had no winner. Without the race detector, the most in 40 counts was two.
-A longer timeout would cost the documented failover time, so four or five changes are an expected failure. `HAProxy` failed in that run while it waited for a passed 60 ms check of each node, which it no longer requires.
+A longer timeout would cost the documented failover time, so with the race detector four or five changes are an expected failure. `HAProxy` failed in that run while it waited for a passed 60 ms check of each node, which it no longer requires.

@@ -108,10 +108,10 @@ func (c *testCluster) requireStableLeadership(keepFault func()) {
 		harness.LogStep(c.t, group, "changed its leader", count-before[group], "times")
 		if count > before[group]+maxLeaderChanges {
 			err := fmt.Errorf("%s changed its leader %d times, expected at most %d", group, count-before[group], maxLeaderChanges)
-			if *isMachineIdle {
+			if !harness.HasRaceDetector() {
 				c.t.Error(err)
 			} else {
-				// Each stall of the machine beyond the heartbeat timeout costs an election.
+				// The race detector can saturate the machine, and each stall beyond the heartbeat timeout costs an election.
 				knownbug.ExpectIntermittentFailure(c.t, "changed its leader [45] times", err)
 			}
 		}
