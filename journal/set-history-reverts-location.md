@@ -10,6 +10,7 @@
 
 **Elsewhere.** The other commands that call `GetStatus` only wait, print or find a height.
 
-**Cost.** A node of the previous release refuses this command unless both flags are given.
+**A regression of the fix.** A node of the previous release needs both settings, so the documented command failed during an upgrade. A line in the changelog had seemed enough,
+until an independent test ran it. The command now omits settings only from cluster version 4 on.
 
-**Test.** `TestOmittedHistorySettingKeepsItsValue`.
+**Tests.** `TestOmittedHistorySettingKeepsItsValue`, `TestOmittedHistorySettingsAreSentOnlyBeforeVersion4`.

@@ -18,6 +18,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/gateway/admin"
 	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -50,7 +51,12 @@ func newSetHistoryCommand(flags *clientFlags) *cobra.Command {
 			if command.Flags().Changed("local-retention") {
 				settings.LocalRetention = durationpb.New(time.Duration(retention))
 			}
-			err := ledger.Call(command.Context(), func(ctx context.Context, connection *connect.Client) error {
+			status, err := ledger.GetStatus(command.Context())
+			if err != nil {
+				return "", err
+			}
+			fillHistorySettings(settings, status)
+			err = ledger.Call(command.Context(), func(ctx context.Context, connection *connect.Client) error {
 				response, err := pollardv1connect.NewBackupServiceClient(connection).SetHistory(ctx, &pollardv1.SetHistoryRequest{Settings: settings, Reclaim: shouldReclaim})
 				settings = cmp.Or(response.GetSettings(), settings)
 				return err
@@ -65,6 +71,14 @@ current value. A directory must be one that all nodes share. S3 credentials come
 	command.Flags().Var(&retention, "local-retention", retentionUsage)
 	command.Flags().BoolVar(&shouldReclaim, "reclaim", false, "take the location back from a restored cluster that has never accepted a payment and never will")
 	return command
+}
+
+// fillHistorySettings sets the omitted settings from status before cluster version 4, in which a node may need both.
+func fillHistorySettings(settings *pollardv1.HistorySettings, status *pollardv1.GetStatusResponse) {
+	if status.GetClusterVersion() < version.V4 {
+		settings.Location = cmp.Or(settings.GetLocation(), status.GetHistory().GetLocation())
+		settings.LocalRetention = cmp.Or(settings.GetLocalRetention(), status.GetHistory().GetLocalRetention(), durationpb.New(admin.DefaultLocalRetention))
+	}
 }
 
 // newHistoryFlags holds the flags that give a new cluster a history location.

@@ -278,7 +278,8 @@ type CreateTokenRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Token *Token                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	// The SHA-256 hash of a secret that the caller has generated, which makes the call idempotent. If it is
-	// empty, the node generates the secret. It is refused with the name and hash of one of the last 256 revoked tokens.
+	// empty, the node generates the secret. It is refused with the name and hash of one of the last 256 tokens that were
+	// revoked in cluster version 4.
 	SecretHash    []byte `protobuf:"bytes,2,opt,name=secret_hash,json=secretHash,proto3" json:"secret_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -28,3 +28,19 @@ func TestProverKeyThatVersion3HasForgottenStaysRevoked(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "accepted a revoked key", acceptedErr)
 }
+
+func TestLateCreationDoesNotRestoreATokenRevokedInVersion3(t *testing.T) {
+	m, s := newVersion3Model(t)
+	_, hash := GenerateSecret()
+	ctx, request := newAdminContext(t), &pollardv1.CreateTokenRequest{Token: &pollardv1.Token{Name: "shop", Scopes: []string{"read"}}, SecretHash: hash}
+	requireNoError(t, getError(s.CreateToken(ctx, request)))
+	requireNoError(t, getError(s.RevokeToken(ctx, &pollardv1.RevokeTokenRequest{Name: "shop"})))
+	finishUpgrade(t, m, s)
+	var acceptedErr error
+	if _, err := s.CreateToken(ctx, request); err == nil {
+		acceptedErr = errors.New("CreateToken restored a revoked token")
+	} else {
+		requireRevoked(t, err)
+	}
+	knownbug.ExpectFailure(t, "restored a revoked token", acceptedErr)
+}

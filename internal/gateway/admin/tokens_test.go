@@ -58,16 +58,18 @@ func TestTokenCannotCreateOneWithAHigherRateOrARevokedName(t *testing.T) {
 }
 
 func TestRevocationDoesNotGrowTheConfiguration(t *testing.T) {
-	m, s := newModel(t, 1, 3, 0, 3)
-	m.view.Config.ActiveVersion = version.V4
-	prefix := strings.Repeat("a", 100)
-	for index := range 3 {
-		requireNoError(t, createReadToken(newAdminContext(t), s, fmt.Sprint(prefix, index), 0))
-	}
-	previousSize := proto.Size(m.view.Config)
-	requireNoError(t, getError(s.RevokeToken(newAdminContext(t), &pollardv1.RevokeTokenRequest{Name: prefix + "0"})))
-	if size := proto.Size(m.view.Config); size > previousSize {
-		t.Errorf("the configuration has grown from %d to %d bytes", previousSize, size)
+	for _, clusterVersion := range []uint32{version.V4 - 1, version.V4} {
+		m, s := newModel(t, 1, 3, 0, 3)
+		m.view.Config.ActiveVersion = clusterVersion
+		prefix := strings.Repeat("a", 100)
+		for index := range 3 {
+			requireNoError(t, createReadToken(newAdminContext(t), s, fmt.Sprint(prefix, index), 0))
+		}
+		previousSize := proto.Size(m.view.Config)
+		requireNoError(t, getError(s.RevokeToken(newAdminContext(t), &pollardv1.RevokeTokenRequest{Name: prefix + "0"})))
+		if size := proto.Size(m.view.Config); size > previousSize {
+			t.Errorf("the configuration has grown from %d to %d bytes", previousSize, size)
+		}
 	}
 }
 
