@@ -185,9 +185,11 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [Diagnostics that named the wrong cause](misleading-diagnostics.md)
 - [The lookup of an open hold needs an ordering majority](open-hold-lookup-needs-majority.md)
 - [`cluster add` reported a removed node as added, and took another cluster's directory](operator-add-reports-false-success.md)
+- [A backup through a symbolic link marked the history location as a copy](operator-backup-through-a-symlink.md)
 - [A chunk with another chunk's bytes gave wrong cold answers](operator-cold-chunk-of-another-height.md)
 - [A new or restored cluster accepted a store that ignores If-None-Match](operator-conditional-writes-unchecked.md)
 - [A former uploader kept reporting a failed expiry check](operator-expiry-error-outlasts-fault.md)
+- [Every page token of `ListHolds` was refused after a restore](operator-holds-token-refused-after-restore.md)
 - [An idle cluster left its damaged newest manifest in place](operator-idle-damaged-manifest-unnoticed.md)
 - [An import dropped a frozen status and whole accounts](operator-import-drops-silently.md)
 - [An interrupted restore fenced the old cluster and left no new one](operator-interrupted-restore-fences.md)
@@ -207,6 +209,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [Open connections outlived their certificates](operator-retired-authority-stays-in.md)
 - [Root without CAP_CHOWN could not start a location](operator-root-without-chown-cannot-write.md)
 - [`status` had no problem with invalid certificate files, or without any prover](operator-status-hides-problems.md)
+- [A cluster that was taken over paid after each start or resumption](operator-taken-over-cluster-pays-after-a-start.md)
 - [`up` waited for a revoked prover, and undid a replacement](operator-up-after-cluster-change.md)
 - [An upgrade executed a command that the earlier release had refused](operator-upgrade-replays-refused-command.md)
 - [Copied chain records were never synced](ordering-backfill-not-durable.md)
