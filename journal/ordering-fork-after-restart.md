@@ -25,6 +25,9 @@ Only a verified orderer at or after the node's position compares. Any other may 
 Not benchmarked.
 
 **What remains.** A fork within one term is missed if the node's height has expired, or if every orderer is copying its chain. So is one that changes no block and no configuration version.
+An independent test of the chain found another: a fork within one term that loses only configuration changes, and has made as many of its own. A revoked token then returns.
+The chain hash does not cover the configuration, and its version is only a count. A fix needs a running hash of the configurations, kept for each version that a node can report.
+It has not been tried: `TestNodeDetectsALostConfigChangeWhoseVersionIsUsedAgain` is an expected failure.
 A halt ends with a restart while that node is down.
 
 **Tests.** `TestNodeDetectsAForkBelowTheCheckpointOfRestartedOrderers`, `TestNodeDetectsAForkInTheSameTerm`, `TestNodeDetectsALostConfigChange` and `TestNodeDetectsALostEpochBelowTheCheckpoint`.

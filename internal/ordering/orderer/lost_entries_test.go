@@ -215,6 +215,24 @@ func TestNodeDetectsALostConfigChange(t *testing.T) {
 	c.requireHaltForFirstNode()
 }
 
+func TestNodeDetectsALostConfigChangeWhoseVersionIsUsedAgain(t *testing.T) {
+	t.Parallel()
+	c := startVersion4Cluster(t, 1)
+	c.rollBackAfter(func() { c.changeConfig(func(config *wire.Config) { config.Tokens = buildTokens("lost", "read") }) })
+	c.forkChain(8)
+	forked := proto.CloneOf(c.nodes[1].client.View().Config)
+	forked.Tokens = buildTokens("other", "read")
+	c.requireNoError(c.proposeCommand(c.nodes[1], &wire.Command{Command: &wire.Command_ConfigChange{ConfigChange: &wire.ConfigChange{Config: forked}}}))
+	c.waitForConvergence()
+	c.startMachines(c.nodes[0])
+	c.RunFor(10 * time.Second)
+	var err error
+	if view := c.nodes[0].client.View(); view != nil {
+		err = fmt.Errorf("node-1 follows the forked chain with the token %q", view.Config.GetTokens()[0].GetName())
+	}
+	knownbug.ExpectFailure(t, `follows the forked chain with the token "other"`, err)
+}
+
 // Neither the chain hash nor the config version shows this loss.
 func TestNodeDetectsALostEpochBelowTheCheckpoint(t *testing.T) {
 	t.Parallel()
