@@ -7,6 +7,6 @@
 **Fix.** The time since a proposal timed out counts as a stall, while the orderers are healthy and none of the shard's blocks is ordered. A proposal times out only after 2 s without progress for the whole node, so busy orderers
 that still answer move nothing.
 
-**Measured.** The finder's script: three batches were final in 8 s, against none in 60 s. **Cost.** Orderers that seem healthy but order nothing for 5 s cause one needless handover per active shard.
+**Measured.** The finder's script: three batches were final in 8 s, against none in 60 s. The first fix also moved leaders when the orderers ordered nothing: see [ordering-stall-moves-leaders.md](ordering-stall-moves-leaders.md).
 
 **Tests.** `TestLeaderIsReplacedOnlyIfItsOwnLinksLoseLargeMessages`, `TestOrderingOutageMovesNoShardLeader`.

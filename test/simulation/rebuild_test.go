@@ -135,3 +135,17 @@ func TestShardWithoutAMajorityDoesNotWaitForASlowCopy(t *testing.T) {
 		t.Errorf("the replay overtook %d copies, expected 1", count)
 	}
 }
+
+func TestRebuildReadsAnUnexpiredBlockFromTheLocation(t *testing.T) {
+	s := startScenario(t, func(p *parameters) { p.hasLocation, p.localRetention = true, 24*time.Hour })
+	lookups := s.payWithReferences(3)
+	s.runFor(30 * time.Second)
+	restart := s.crash(s.nodes...)
+	for _, m := range s.nodes {
+		s.damageManifest(m)
+		s.damageText(m, "transfer-1")
+	}
+	restart()
+	s.requireRecovery()
+	s.requireFinalLookups(lookups)
+}

@@ -208,3 +208,20 @@ func TestOrderingOutageMovesNoShardLeader(t *testing.T) {
 	s.requireLastReceipts(updates, receipt.StatusFinal, receipt.RefusalNone)
 	s.requireEpoch(1)
 }
+
+func TestOrderersThatCommitNothingMoveNoShardLeader(t *testing.T) {
+	s := startScenario(t)
+	s.dropLargeMessages(func(from wire.Peer, to string) bool {
+		return from.Role == wire.RoleOrderer && strings.HasPrefix(to, "orderer")
+	})
+	transfers := make([]block.Operation, 200)
+	for index := range transfers {
+		transfers[index] = s.newTransfer(2, 3)
+	}
+	updates := s.startSubmission(receipt.WaitOutcome, transfers...)
+	s.runFor(22 * time.Second)
+	s.network.Filter = s.observeMessage
+	s.requireLastReceipts(updates, receipt.StatusFinal, receipt.RefusalNone)
+	s.runFor(5 * time.Second)
+	s.requireEpoch(1)
+}

@@ -274,6 +274,23 @@ func (r *Reader) ReadBlock(ctx context.Context, height block.Height) (block.Entr
 	return verified.entry, verified.body, err
 }
 
+// ReadUploadedBlock is ReadBlock, but falls back to the newest manifest, which may not have been read back. The caller
+// must compare the result with the chain.
+func (r *Reader) ReadUploadedBlock(ctx context.Context, height block.Height) (block.Entry, []byte, error) {
+	if entry, body, err := r.ReadBlock(ctx, height); err == nil {
+		return entry, body, nil
+	}
+	objects, err := r.OpenStore()
+	if err != nil {
+		return block.Entry{}, nil, err
+	}
+	head, err := Open(ctx, objects)
+	if err != nil {
+		return block.Entry{}, nil, err
+	}
+	return head.NewReader().ReadBlock(ctx, height)
+}
+
 // ListRecords returns the orderers' records of the heights from first to last. It reads their chunks concurrently.
 func (r *Reader) ListRecords(ctx context.Context, first, last block.Height) ([]*wire.ChainRecord, error) {
 	if first > last {

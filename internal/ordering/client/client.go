@@ -102,6 +102,7 @@ type Client struct {
 	stream        stream
 	reads         reads
 	proposer      *proposer
+	logProber     *proposer
 	queries       map[uint64]*query
 	catchUpTimer  detector.ProgressTimer
 	statusPolls   map[uint64]*statusPoll
@@ -127,7 +128,9 @@ func New(options Options) (*Client, error) {
 	}
 	c.suspends.readSuspendedTime = options.ReadSuspendedTime
 	c.suspends.coveredTime.Store(int64(c.suspends.getLag()))
-	c.proposer = &proposer{loop: c.loop, network: c.network, seconds: c.metrics.proposalSeconds, chooseTarget: c.chooseTarget, getStepDelay: c.GetStepDelay}
+	c.proposer = &proposer{loop: c.loop, send: c.network.SendBulk, seconds: c.metrics.proposalSeconds, chooseTarget: c.chooseTarget, getStepDelay: c.GetStepDelay}
+	c.logProber = new(*c.proposer)
+	c.logProber.send = c.network.Send
 	var err error
 	c.positions, err = openPositionFile(options.Loop, options.FS, options.Directory, chain.ComputeChainID(options.Genesis), c.metrics.fsyncSeconds)
 	if err != nil {
@@ -241,6 +244,7 @@ func (c *Client) handleTick() bool {
 	c.reportToSilentOrderers()
 	c.retryReads()
 	c.proposer.tick()
+	c.logProber.tick()
 	return true
 }
 
@@ -302,6 +306,7 @@ func (c *Client) updateRoutes() {
 	isNewTarget, wasTargetServing := target != c.target || c.routes.term != c.targetTerm, c.isTargetServing
 	if c.target, c.targetTerm, c.isTargetServing = target, c.routes.term, c.routes.isServing(target); isNewTarget {
 		c.proposer.resendAll()
+		c.logProber.resendAll()
 	}
 	// A new leader takes proposals at once, but confirms no read before it serves.
 	if c.isTargetServing && (isNewTarget || !wasTargetServing) {

@@ -1,12 +1,14 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/detector"
@@ -34,7 +36,7 @@ type proposal struct {
 // of sending, so a result for one copy shows that the unanswered copies before it are lost, and only those are resent.
 type proposer struct {
 	loop    eventloop.Loop
-	network wire.Network
+	send    func(to string, message proto.Message)
 	seconds prometheus.Observer
 	// chooseTarget may return nil.
 	chooseTarget func(retryCount int) *orderer
@@ -70,6 +72,15 @@ func (c *Client) Propose(command *wire.Command, done func(error)) {
 	c.loop.Post(func() { c.proposer.addProposal(c.allocateRequestID(), command, done) })
 }
 
+// ProbeLog reports whether the orderers commit and apply a small entry within a proposal's timeout. The entry is an epoch
+// claim that every release refuses. It bypasses the bulk connection, on which large proposals may be stuck.
+func (c *Client) ProbeLog(done func(isApplied bool)) {
+	command := &wire.Command{Command: &wire.Command_EpochClaim{EpochClaim: &wire.EpochClaim{PreviousEpoch: math.MaxUint64, Leader: c.options.Name}}}
+	c.loop.Post(func() {
+		c.logProber.addProposal(c.allocateRequestID(), command, func(err error) { done(!errors.Is(err, ErrUnavailable)) })
+	})
+}
+
 func (p *proposer) addProposal(requestID uint64, command *wire.Command, done func(error)) {
 	if len(p.pending) >= maxPendingRequests {
 		done(fmt.Errorf("%w: %d proposals are pending", ErrUnavailable, len(p.pending)))
@@ -84,7 +95,7 @@ func (p *proposer) sendCopy(sent *proposal, recipient *orderer, retryCount int) 
 	p.lastSendSequence++
 	sent.sentAt, sent.sendSequence, sent.recipient, sent.retryCount = p.loop.Now(), p.lastSendSequence, recipient, retryCount
 	if recipient != nil {
-		p.network.SendBulk(recipient.name, &wire.Proposal{RequestId: sent.requestID, Command: sent.command, SendSequence: sent.sendSequence})
+		p.send(recipient.name, &wire.Proposal{RequestId: sent.requestID, Command: sent.command, SendSequence: sent.sendSequence})
 	}
 }
 

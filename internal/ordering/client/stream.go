@@ -232,6 +232,7 @@ func (c *Client) exposeUpdate(update Update, index uint64, results []*wire.Propo
 		}
 		for _, result := range results {
 			c.proposer.handleResult(result)
+			c.logProber.handleResult(result)
 		}
 		c.completeReads()
 	})

@@ -180,6 +180,7 @@ func (c *committer) fetchBodies() {
 	}
 	c.bodies.sendRequest(c.env, first.Number, c.listHashes(false), c.storage.isRebuilding)
 	c.readLocationIfNoSource()
+	c.maybeReadUploadedBlocks()
 }
 
 func (c *committer) handleBlockBody(from string, message *wire.BlockBody) {

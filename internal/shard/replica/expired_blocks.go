@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
@@ -48,13 +50,33 @@ func (c *committer) readLocationIfNoSource() {
 
 // readExpiredBlocks requires a result of findExpiredSnapshot.
 func (c *committer) readExpiredBlocks() {
+	snapshot, first := c.findExpiredSnapshot(), c.storage.tip.Header.Number+1
+	c.readLocation(func(source *store.Store) ([]store.ExportedBlock, error) {
+		return source.ReadExportedBlocks(snapshot, first, maxBodiesPerRequest)
+	})
+}
+
+// maybeReadUploadedBlocks reads a rebuild's next bodies from the location if they are archived, or if the replica's own
+// log has not supplied the first. It requires a queued entry.
+func (c *committer) maybeReadUploadedBlocks() {
+	config := c.env.view.Config
+	isArchived := uint64(c.entries[0].Height) <= config.GetArchivedHeight()
+	if !c.storage.isRebuilding || config.GetHistory() == nil || !isArchived && c.bodies.attemptCount <= 1 {
+		return
+	}
+	entries := slices.Clone(c.entries[:len(c.listHashes(false))])
+	c.readLocation(func(source *store.Store) ([]store.ExportedBlock, error) { return source.ReadUploadedBlocks(entries) })
+}
+
+// readLocation runs readBlocks off the loop, unless a read is running or has just failed. Its blocks must follow the store's tip.
+func (c *committer) readLocation(readBlocks func(*store.Store) ([]store.ExportedBlock, error)) {
 	if c.isReadingLocation || c.env.ticks < c.locationRetryTick {
 		return
 	}
-	snapshot, first, storeID := c.findExpiredSnapshot(), c.storage.tip.Header.Number+1, c.storage.id
+	first, storeID := c.storage.tip.Header.Number+1, c.storage.id
 	var blocks []store.ExportedBlock
 	read := newColdRead(historyReadTimeout, func(source *store.Store) (err error) {
-		blocks, err = source.ReadExportedBlocks(snapshot, first, maxBodiesPerRequest)
+		blocks, err = readBlocks(source)
 		return err
 	})
 	c.isReadingLocation = nil != c.storage.startRead(workpool.ClassColdHistory, "catch-up", 0, read.run, func(err error) {

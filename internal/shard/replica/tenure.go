@@ -55,6 +55,9 @@ type term struct {
 	bulkComparison     bulkComparison
 	// proposalTimeoutTick, if not 0, is the time since which this leader's proposals time out although the orderers seem healthy.
 	proposalTimeoutTick int
+	// The last probe of the orderers' log started at logProbeTick, and the last one that they applied at appliedProbeTick.
+	logProbeTick, appliedProbeTick int
+	isProbingLog                   bool
 	// drainTick is the tick at which the leader stopped executing for a handover, or 0.
 	drainTick int
 	// onEnqueued, if set, is called once the dispatcher has every sealed block.
@@ -183,7 +186,25 @@ func (t *tenure) tick() {
 		if l.Summarize().UnorderedCount == 0 || t.env.chainOutageTicks > 0 || t.env.Chain.IsElecting() {
 			t.current.proposalTimeoutTick = 0
 		}
+		t.maybeProbeLog(t.current)
 	}
+}
+
+// maybeProbeLog distinguishes the loss of this leader's proposals from orderers that send heartbeats but commit nothing.
+func (t *tenure) maybeProbeLog(current *term) {
+	if current.proposalTimeoutTick == 0 || current.isProbingLog || t.env.ticks-current.logProbeTick < resendTicks {
+		return
+	}
+	current.isProbingLog, current.logProbeTick = true, t.env.ticks
+	t.env.Chain.ProbeLog(func(isApplied bool) {
+		t.env.post(func() {
+			if current.isProbingLog = false; isApplied {
+				current.appliedProbeTick = current.logProbeTick
+			} else {
+				current.proposalTimeoutTick = 0
+			}
+		})
+	})
 }
 
 // isReceivingCopies reports whether this leader's bodies reach member, however slowly, and member can save them.
@@ -200,7 +221,7 @@ func (t *tenure) getUnreplicatedTicks() int {
 		return math.MaxInt
 	}
 	if tick := t.current.proposalTimeoutTick; tick != 0 {
-		return max(t.current.unreplicatedTicks, t.env.ticks-tick)
+		return max(t.current.unreplicatedTicks, t.current.appliedProbeTick-tick)
 	}
 	return t.current.unreplicatedTicks
 }

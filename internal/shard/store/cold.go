@@ -26,6 +26,8 @@ type Location interface {
 	index.Objects
 	// ReadBlock returns the ordered entry at height and its body, which matches the entry and must not be modified.
 	ReadBlock(ctx context.Context, height block.Height) (block.Entry, []byte, error)
+	// ReadUploadedBlock is ReadBlock, but also returns a block that has not been read back, and may be of another chain.
+	ReadUploadedBlock(ctx context.Context, height block.Height) (block.Entry, []byte, error)
 	// PrefetchPages shortens a later ReadBlock of a height up to limit that was ordered at about the time at.
 	PrefetchPages(ctx context.Context, at block.Timestamp, limit block.Height)
 }

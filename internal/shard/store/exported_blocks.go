@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"math"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
@@ -36,6 +37,26 @@ func (s *Store) ReadExportedBlocks(snapshot *wire.ShardSnapshot, first block.Num
 	})
 	if err != nil {
 		return nil, index.NewUnavailableError("read blocks from %d of snapshot %s: %v", first, snapshot.GetName(), err)
+	}
+	return blocks, nil
+}
+
+// ReadUploadedBlocks returns the blocks of the longest prefix of entries that the location has, or ErrUnavailable if that
+// is empty. It needs no snapshot, and requires WithContext.
+func (s *Store) ReadUploadedBlocks(entries []block.Entry) ([]ExportedBlock, error) {
+	var blocks []ExportedBlock
+	for position := range entries {
+		expected := &entries[position]
+		entry, body, err := s.options.Location.ReadUploadedBlock(s.ctx, expected.Height)
+		if err == nil && entry.Header.BodyHash != expected.Header.BodyHash {
+			err = fmt.Errorf("the body has hash %s, expected %s", entry.Header.BodyHash, expected.Header.BodyHash)
+		}
+		if err != nil && len(blocks) == 0 {
+			return nil, index.NewUnavailableError("read height %d: %v", expected.Height, err)
+		} else if err != nil {
+			break
+		}
+		blocks = append(blocks, ExportedBlock{Entry: *expected, Body: body})
 	}
 	return blocks, nil
 }

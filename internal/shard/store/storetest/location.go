@@ -82,6 +82,11 @@ func (l *Location) ReadBlock(ctx context.Context, height block.Height) (block.En
 	return entry, body, err
 }
 
+// ReadUploadedBlock implements store.Location.
+func (l *Location) ReadUploadedBlock(ctx context.Context, height block.Height) (block.Entry, []byte, error) {
+	return l.ReadBlock(ctx, height)
+}
+
 // PrefetchPages implements store.Location.
 func (l *Location) PrefetchPages(context.Context, block.Timestamp, block.Height) {
 	l.PrefetchCount.Add(1)
