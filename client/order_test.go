@@ -90,6 +90,10 @@ func TestAcceptedTransferUsesTheRateAgainOnlyAfterAFailover(t *testing.T) {
 			t.Errorf("in epoch %d, sent the amounts %v, expected %v", epoch, amounts, expected)
 		}
 	}
+	amounts := listAcceptedAttempts(t, accepted.Epoch+1, &pollardv1.Receipt{Status: client.StatusDropped})
+	if expected := []uint64{1, 2, 1, 2}; !slices.Equal(amounts, expected) {
+		t.Errorf("after a drop in a later epoch, sent the amounts %v, expected %v", amounts, expected)
+	}
 }
 
 func TestRateLimitedResendKeepsItsOrderThroughAnUnnoticedFailover(t *testing.T) {

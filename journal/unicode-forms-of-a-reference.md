@@ -13,7 +13,7 @@ and is found from the other form. A new import refuses two forms of one referenc
 **Rejected.** Normalizing the request: a reference that was stored in NFD would get a second account. Applying the rule in version 3: a node of the
 previous release would not see the reservation, and would make another.
 
-**Cost.** A reference with such characters takes up to three reads instead of one. An earlier or imported reference that is neither NFC nor NFD is found only by its own bytes.
+**Cost.** A reference with such characters takes up to three reads instead of one. An earlier reference that is neither NFC nor NFD is [found only by its own bytes](imported-form-gets-second-account.md).
 A reservation in NFD that is still unordered at `finish-upgrade` is not seen by a concurrent creation, which then reserves the NFC form.
 
 **Tests.** `TestUnicodeFormsOfAReferenceShareOneReservation`, `TestUnicodeFormsOfVersion3KeepTheirAccounts`, `TestUnicodeFormsOfAUniqueReferenceNameOneAccount`.

@@ -1,10 +1,12 @@
 package wallet
 
 import (
+	"fmt"
 	"testing"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/client"
+	"github.com/pollard-pay/pollard/test/harness"
 )
 
 func TestDebtOfAClosedAccountCanBeRepaid(t *testing.T) {
@@ -20,4 +22,26 @@ func TestDebtOfAClosedAccountCanBeRepaid(t *testing.T) {
 	w.requireFinal(repayment)
 	w.requireOutcomes(w.submitBatch(addForce(newTransfer(w.shopper, debtor, 1))), client.StatusRefused, closed)
 	w.requireAccount(debtor, &pollardv1.Account{Closed: true})
+}
+
+func TestRepaymentsOfOneBatchStayWithinTheDebt(t *testing.T) {
+	w := startWalletTest(t, "sdk")
+	debtor := w.createNeighbor(w.merchant)
+	w.requireStatus(w.closeAccount(debtor), client.StatusFinal, "")
+	w.requireFinal(addForce(newTransfer(debtor, w.shopper, 100)))
+	resent := addForce(newTransfer(w.shopper, debtor, 50))
+	w.requireFinal(resent)
+	receipts := w.submitBatch(resent, addForce(newTransfer(w.shopper, debtor, 50)), addForce(newTransfer(w.shopper, debtor, 50)))
+	w.requireOutcomes(receipts[:2], client.StatusFinal, "", "")
+	w.requireOutcomes(receipts[2:], client.StatusRefused, "account_closed")
+	w.requireAccount(debtor, &pollardv1.Account{Closed: true})
+}
+
+func TestTransferCommandRepaysTheDebtOfAClosedAccount(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Accounts: 10, Shards: 1})
+	c.RunCommand(t, "transfer", "1", "2", fmt.Sprint(harness.InitialBalance)).RequireSuccess(t)
+	c.RunCommand(t, "account", "close", "1").RequireSuccess(t)
+	c.RunCommand(t, "transfer", "1", "2", "50", "--force").RequireSuccess(t)
+	c.RunCommand(t, "transfer", "2", "1", "50", "--force").RequireSuccess(t)
 }

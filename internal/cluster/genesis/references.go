@@ -18,6 +18,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/platform/disk"
@@ -26,6 +27,7 @@ import (
 
 // The reference table lets every node find an imported account by its reference, without an operation for each. It has
 // one record per account, sorted by digest. The checksum also covers the chain and the record's position.
+// The digest is that of the NFC form; in an import from before cluster version 4, that of the imported bytes.
 //
 //	digest of the reference (12) | account ID (8) | checksum (4)
 const (
@@ -61,7 +63,7 @@ func (m *importer) writeReferences(ctx context.Context, genesis *wire.Genesis, g
 		}
 		group.Go(func() error {
 			for index := range current.rows {
-				copy(chunkRecords[index][:], digestReference(current.getReference(&current.rows[index])))
+				copy(chunkRecords[index][:], digestReference(norm.NFC.Bytes(current.getReference(&current.rows[index]))))
 			}
 			return ctx.Err()
 		})
@@ -154,7 +156,7 @@ func SaveReferences(directory string, write func(io.Writer) error) error {
 	return disk.WriteFile(vfs.Default, filepath.Join(directory, BalancesDirectory, referencesFile), write)
 }
 
-// FindAccount returns the imported account with reference, or 0.
+// FindAccount returns the imported account whose digest is that of the bytes of reference, or 0.
 func (t *ReferenceTable) FindAccount(reference string) (account block.AccountID, err error) {
 	digest := digestReference([]byte(reference))
 	sort.Find(int(CountAccounts(t.genesis)), func(position int) int {

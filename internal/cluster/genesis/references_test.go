@@ -45,6 +45,21 @@ func TestReferenceTableMatchesTheAccountMap(t *testing.T) {
 	}
 }
 
+func TestReferenceTableHasTheNFCForm(t *testing.T) {
+	options := ImportOptions{ShardCount: testShardCount, OutputDirectory: t.TempDir(), Progress: io.Discard}
+	genesis, err := Import(t.Context(), strings.NewReader("reference,shard,balance\nNguy\u00ea\u0303n,1,5\n"), options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	table, err := OpenReferences(genesis, options.OutputDirectory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if account, err := table.FindAccount("Nguy\u1ec5n"); err != nil || account == 0 {
+		t.Errorf("the NFC form has account %d and error %v, expected the imported account", account, err)
+	}
+}
+
 // A reference that is wrongly reported as unused would get a second account.
 func TestDamagedReferenceTableNeverHidesAnAccount(t *testing.T) {
 	const rowCount = 100

@@ -41,6 +41,12 @@ func (l *Ledger) IsVersionActive(minimum uint32) bool {
 	return chain.GetActiveVersion(l.Chain.View().Config) >= minimum
 }
 
+// MayPredateVersion4 reports whether the ledger may have an import or reservations from before cluster version 4. A restored
+// cluster has a new genesis configuration, and the data of its backup.
+func (l *Ledger) MayPredateVersion4() bool {
+	return chain.GetActiveVersion(l.Node.Genesis().GetConfig()) < version.V4 || l.GetGeneration() != 0
+}
+
 // NewReservation returns the reservation of text in the active cluster version: see reference.NewReservation.
 func (l *Ledger) NewReservation(text string, shard block.ShardID, account block.AccountID) block.Operation {
 	if l.IsVersionActive(version.V4) {
@@ -63,20 +69,21 @@ func (l *Ledger) readBindings(ctx context.Context, height block.Height, referenc
 	if !l.IsVersionActive(version.V4) {
 		return l.readExactBindings(ctx, height, references, imported)
 	}
-	var forms []string
-	var indexes []int
-	for index, text := range references {
-		for _, form := range reference.ListForms(text) {
-			forms, indexes = append(forms, form), append(indexes, index)
-		}
-	}
-	formBindings, err := l.readExactBindings(ctx, height, forms, imported)
-	if err != nil {
-		return nil, err
-	}
 	bindings := make([]reference.Binding, len(references))
-	for position, index := range indexes {
-		if !bindings[index].IsReserved {
+	// A form is read only if the earlier ones are free, so a reference depends on as few shards as possible.
+	for precedence := range reference.MaxFormCount {
+		var forms []string
+		var indexes []int
+		for index, text := range references {
+			if candidates := reference.ListForms(text); !bindings[index].IsReserved && precedence < len(candidates) {
+				forms, indexes = append(forms, candidates[precedence]), append(indexes, index)
+			}
+		}
+		formBindings, err := l.readExactBindings(ctx, height, forms, imported)
+		if err != nil {
+			return nil, err
+		}
+		for position, index := range indexes {
 			bindings[index] = formBindings[position]
 		}
 	}

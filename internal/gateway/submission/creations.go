@@ -34,6 +34,15 @@ func (c *creation) getAccountShard() block.ShardID     { return c.operation.Deta
 func (c *creation) getReservationShard() block.ShardID { return c.reservation.Details.Shard }
 func (c *creation) isUnreserved() bool                 { return !c.binding.IsReserved }
 
+// listFormShards returns the shards that may have a reservation of the reference, padded with the last of them.
+func (c *creation) listFormShards(shardCount int) (shards [reference.MaxFormCount]block.ShardID) {
+	forms := reference.ListForms(c.operation.Reference)
+	for index := range shards {
+		shards[index] = reference.NewExactReservation(forms[min(index, len(forms)-1)], 0, 0, shardCount).Details.Shard
+	}
+	return shards
+}
+
 // setAnswer ends the creation. A refusal means that the call had no effect, so after a reservation it becomes unknown.
 func (c *creation) setAnswer(answer receipt.Receipt) {
 	if answer.Status == receipt.StatusRefused && c.mayHaveReserved {
@@ -54,12 +63,13 @@ func (c *creation) setReadError(err error) {
 	}
 }
 
-// runStep calls step concurrently with each shard's part of the unanswered creations that match.
-func runStep(creations []*creation, matches func(*creation) bool, getShard func(*creation) block.ShardID, step func([]*creation)) {
-	parts := make(map[block.ShardID][]*creation)
+// runStep calls step concurrently with each part of the unanswered creations that match and have the same result of getShards.
+func runStep[K comparable](creations []*creation, matches func(*creation) bool, getShards func(*creation) K, step func([]*creation)) {
+	parts := make(map[K][]*creation)
 	for _, current := range creations {
 		if current.answer == nil && matches(current) {
-			parts[getShard(current)] = append(parts[getShard(current)], current)
+			shards := getShards(current)
+			parts[shards] = append(parts[shards], current)
 		}
 	}
 	var steps sync.WaitGroup
@@ -69,7 +79,7 @@ func runStep(creations []*creation, matches func(*creation) bool, getShard func(
 	steps.Wait()
 }
 
-// creationCall runs the steps of package reference. A creation waits only for its own two shards.
+// creationCall runs the steps of package reference. A creation waits only for the shards of its account and of its reference's forms.
 type creationCall struct {
 	*Service
 	ctx          context.Context
@@ -102,12 +112,15 @@ func (s *Service) runCreations(ctx context.Context, creations []*creation) admis
 	if len(plain) > 0 {
 		plainStep.Go(func() { call.createPlainAccounts(plain) })
 	}
-	runStep(unique, (*creation).isUnreserved, (*creation).getReservationShard, call.createUniqueAccounts)
+	listFormShards := func(current *creation) [reference.MaxFormCount]block.ShardID {
+		return current.listFormShards(s.ledger.ShardCount)
+	}
+	runStep(unique, (*creation).isUnreserved, listFormShards, call.createUniqueAccounts)
 	plainStep.Wait()
 	return call.waste
 }
 
-// createUniqueAccounts answers creations whose reservations share a shard.
+// createUniqueAccounts answers creations that have the same result of listFormShards.
 func (c *creationCall) createUniqueAccounts(creations []*creation) {
 	// A reservation never changes, so any height may show it.
 	height := c.ledger.Chain.View().Height

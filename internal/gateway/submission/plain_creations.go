@@ -1,25 +1,25 @@
 package submission
 
 import (
+	"context"
 	"slices"
 	"sync"
-
-	"connectrpc.com/connect/v2"
+	"time"
 
 	"github.com/pollard-pay/pollard/internal/gateway/backend"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/reference"
-	"github.com/pollard-pay/pollard/internal/ordering/chain"
-	"github.com/pollard-pay/pollard/internal/platform/version"
 )
 
 // A reservation from before cluster version 4 names the creation on its shard whose ID derives from its reference. A plain
 // creation without an ID of its own derives the same one.
 
+// reservationReadTimeout bounds how long a plain creation waits for the shard of its reference's reservation.
+const reservationReadTimeout = 2 * time.Second
+
 // createPlainAccounts answers creations that are not unique.
 func (c *creationCall) createPlainAccounts(creations []*creation) {
-	// A restored cluster has a new genesis configuration, and the reservations of its backup.
-	mayHaveOldReservations := chain.GetActiveVersion(c.ledger.Node.Genesis().GetConfig()) < version.V4 || c.ledger.GetGeneration() != 0
+	mayHaveOldReservations := c.ledger.MayPredateVersion4()
 	var unchecked, checked []*creation
 	for _, current := range creations {
 		if text := current.operation.Reference; mayHaveOldReservations && text != "" && current.operation.ID == reference.DeriveCreationID(text) {
@@ -41,22 +41,25 @@ func (c *creationCall) createPlainAccounts(creations []*creation) {
 	})
 }
 
-// refuseReservedIDs refuses each of creations that would become the account of a reservation.
+// refuseReservedIDs refuses each of creations that would become the account of a reservation. Their reservations share a shard.
 func (c *creationCall) refuseReservedIDs(creations []*creation) {
 	references := make([]string, len(creations))
 	for index, current := range creations {
 		references[index] = current.operation.Reference
 	}
-	var bindings []reference.Binding
 	height, err := c.ledger.ReadCurrentHeight(c.ctx)
-	if err == nil {
-		bindings, err = c.ledger.ReadExactBindings(c.ctx, height, references)
-	}
 	if err != nil {
-		// No call can read an archived reservation, so it names no account.
-		for index := 0; index < len(creations) && connect.CodeOf(err) != connect.CodeOutOfRange; index++ {
-			creations[index].setReadError(err)
+		for _, current := range creations {
+			current.setReadError(err)
 		}
+		return
+	}
+	deadline, _ := c.ctx.Deadline()
+	ctx, cancel := context.WithTimeout(c.ctx, min(reservationReadTimeout, time.Until(deadline)/2))
+	defer cancel()
+	bindings, err := c.ledger.ReadExactBindings(ctx, height, references)
+	if err != nil {
+		// An archived reservation names no account, and the outage of one shard must not stop the creations of another.
 		return
 	}
 	var reserved []*creation

@@ -15,7 +15,11 @@ import (
 )
 
 // reservation is an element of a batch that is already an operation.
-type reservation struct{ operation block.Operation }
+type reservation struct {
+	operation block.Operation
+	// isImported means that the key derives from the reference's bytes, as in the table of imported references.
+	isImported bool
+}
 
 func (r reservation) GetId() string { return r.operation.ID.String() } //nolint:revive // convert.Element has this name from generated code.
 
@@ -36,6 +40,14 @@ func (s *Service) LoadReferences(ctx context.Context, request *pollardv1.LoadRef
 	if err != nil {
 		return nil, err
 	}
+	// An import from before cluster version 4 may give the Unicode forms of one reference to different accounts.
+	var mayLoadOldImport bool
+	if s.ledger.Imported == nil && s.ledger.MayPredateVersion4() {
+		err := s.ledger.CheckReferencesLoaded(ctx)
+		if mayLoadOldImport = connect.CodeOf(err) == connect.CodeFailedPrecondition; err != nil && !mayLoadOldImport {
+			return nil, err
+		}
+	}
 	references, requests := make([]string, count), make([]reservation, count)
 	for index, element := range request.GetReferences() {
 		account := block.AccountID(element.GetAccount())
@@ -49,7 +61,9 @@ func (s *Service) LoadReferences(ctx context.Context, request *pollardv1.LoadRef
 			return nil, connect.Errorf(connect.CodeNotFound, "references[%d]: account %d does not exist at height %d", index, account, height)
 		}
 		references[index] = element.GetReference()
-		requests[index] = reservation{s.ledger.NewReservation(references[index], account.Shard(shardCount), account)}
+		if requests[index], err = s.newLoadedReservation(references[index], account, mayLoadOldImport); err != nil {
+			return nil, err
+		}
 	}
 	free, err := s.listUnrecorded(ctx, height, request.GetReferences(), requests)
 	if err == nil && (len(free) > 0 || request.GetComplete()) {
@@ -60,7 +74,7 @@ func (s *Service) LoadReferences(ctx context.Context, request *pollardv1.LoadRef
 	}
 	err = s.requireReserved(ctx, free)
 	if err == nil && request.GetComplete() {
-		err = s.requireReserved(ctx, []reservation{{reference.NewReservation(reference.LoadedMarker, 0, 0, shardCount)}})
+		err = s.requireReserved(ctx, []reservation{{operation: reference.NewReservation(reference.LoadedMarker, 0, 0, shardCount)}})
 	}
 	var ids []uint64
 	if err == nil {
@@ -76,6 +90,22 @@ func (s *Service) LoadReferences(ctx context.Context, request *pollardv1.LoadRef
 	return &pollardv1.LoadReferencesResponse{Ids: ids, Height: new(uint64(height))}, nil
 }
 
+// newLoadedReservation returns the reservation that gives text to account. isImported applies if the node has no table of imported references.
+func (s *Service) newLoadedReservation(text string, account block.AccountID, isImported bool) (reservation, error) {
+	shardCount := s.ledger.ShardCount
+	if s.ledger.Imported != nil {
+		importedAccount, err := s.ledger.Imported.FindAccount(text)
+		if err != nil {
+			return reservation{}, connect.Errorf(connect.CodeUnavailable, "look up %q in the imported references: %v", text, err)
+		}
+		isImported = importedAccount == account
+	}
+	if isImported {
+		return reservation{operation: reference.NewExactReservation(text, account.Shard(shardCount), account, shardCount), isImported: true}, nil
+	}
+	return reservation{operation: s.ledger.NewReservation(text, account.Shard(shardCount), account)}, nil
+}
+
 // listUnrecorded returns those of requests that the chain lacks at height, unless the import gives their references to other accounts.
 // requests[i] is the reservation of elements[i]. The table of one node is no record, since another node may lack it.
 func (s *Service) listUnrecorded(ctx context.Context, height block.Height, elements []*pollardv1.AccountReference, requests []reservation) (free []reservation, err error) {
@@ -89,7 +119,9 @@ func (s *Service) listUnrecorded(ctx context.Context, height block.Height, eleme
 		bindings, err = s.ledger.ReadBindings(ctx, height, references)
 	}
 	for index, binding := range bindings {
-		if !recorded[index].IsReserved && (!binding.IsReserved || uint64(binding.Account) == elements[index].GetAccount()) {
+		// The record of another Unicode form does not cover an imported reference.
+		isRecorded := recorded[index].IsReserved && (!requests[index].isImported || recorded[index].Reference == references[index])
+		if !isRecorded && (requests[index].isImported || !binding.IsReserved || uint64(binding.Account) == elements[index].GetAccount()) {
 			free = append(free, requests[index])
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 
+	"connectrpc.com/connect/v2"
+
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/gateway/auth"
 	"github.com/pollard-pay/pollard/internal/gateway/backend"
@@ -20,14 +22,51 @@ var errDebtUnknown = convert.NewRefusalError(receipt.RefusalUnavailable, "a forc
 
 type transferParser = func(*pollardv1.Transfer, *block.Operation) error
 
-// markRepayments returns parse, extended to set RepaysDebt in each forced payment of at most a closed payee's debt. The
-// payer's shard cannot read that debt, and refuses any other new payment to a closed account.
+// debts is what a batch's closed payees still owe.
+type debts struct {
+	payees []query.AccountResult
+	// countedKeys has the payments that payees reflects already. Their resends do not lower a debt again.
+	countedKeys map[block.Key]bool
+}
+
+// readDebts reads payees, and which of keys are ordered, at one height.
+func (s *Service) readDebts(ctx context.Context, payees []block.AccountID, keys []backend.ShardKey) (*debts, error) {
+	ctx, cancel := context.WithTimeout(ctx, rpc.ComputeTimeout(ctx, backend.MaxReadTimeout))
+	defer cancel()
+	height, err := s.ledger.ReadCurrentHeight(ctx)
+	if err != nil {
+		return nil, err
+	}
+	result := &debts{countedKeys: make(map[block.Key]bool)}
+	// With one key, no later payment depends on whether it is a resend.
+	if result.payees, err = s.ledger.ReadAccounts(ctx, payees, height); err != nil || len(keys) < 2 {
+		return result, err
+	}
+	recorded, err := s.ledger.ReadOperations(ctx, height, keys)
+	for index, operation := range recorded {
+		if operation != nil {
+			result.countedKeys[keys[index].Key] = true
+		}
+	}
+	// An archived key can no longer run, and its shard says so.
+	if connect.CodeOf(err) == connect.CodeOutOfRange {
+		err = nil
+	}
+	return result, err
+}
+
+// markRepayments returns parse, extended to set RepaysDebt in each forced payment of at most what the earlier ones leave of
+// a closed payee's debt. The payer's shard cannot read that debt, and refuses any other new payment to a closed account.
 func (s *Service) markRepayments(ctx context.Context, transfers []*pollardv1.Transfer, parse transferParser) transferParser {
 	view := s.ledger.Chain.View()
 	var payees []block.AccountID
+	var keys []backend.ShardKey
 	for _, transfer := range transfers {
 		if payee := block.AccountID(transfer.GetTo()); transfer.GetForce() && view.HasAccount(payee) && view.IsClosed(payee) {
 			payees = append(payees, payee)
+			if operation := new(block.Operation); convert.ParseTransfer(transfer, operation) == nil {
+				keys = append(keys, backend.ShardKey{Key: operation.Key(), Shard: operation.Shard(s.ledger.ShardCount)})
+			}
 		}
 	}
 	if len(payees) == 0 || !s.ledger.IsVersionActive(version.V4) || !auth.GetCaller(ctx).HasScope(auth.ScopeAccountControl) {
@@ -35,26 +74,23 @@ func (s *Service) markRepayments(ctx context.Context, transfers []*pollardv1.Tra
 	}
 	slices.Sort(payees)
 	payees = slices.Compact(payees)
-	readPayees := sync.OnceValues(func() ([]query.AccountResult, error) {
-		ctx, cancel := context.WithTimeout(ctx, rpc.ComputeTimeout(ctx, backend.MaxReadTimeout))
-		defer cancel()
-		height, err := s.ledger.ReadCurrentHeight(ctx)
-		if err != nil {
-			return nil, err
-		}
-		return s.ledger.ReadAccounts(ctx, payees, height)
-	})
+	readDebts := sync.OnceValues(func() (*debts, error) { return s.readDebts(ctx, payees, keys) })
 	return func(transfer *pollardv1.Transfer, operation *block.Operation) error {
 		err := parse(transfer, operation)
 		position, isClosed := slices.BinarySearch(payees, operation.To)
 		if err != nil || !isClosed || !transfer.GetForce() {
 			return err
 		}
-		accounts, err := readPayees()
+		current, err := readDebts()
 		if err != nil {
 			return errDebtUnknown
 		}
-		operation.Details.RepaysDebt = operation.Amount <= accounts[position].Overdrawn
+		if key := operation.Key(); current.countedKeys[key] {
+			operation.Details.RepaysDebt = true
+		} else if payee := &current.payees[position]; operation.Amount <= payee.Overdrawn {
+			payee.Overdrawn -= operation.Amount
+			operation.Details.RepaysDebt, current.countedKeys[key] = true, true
+		}
 		return nil
 	}
 }

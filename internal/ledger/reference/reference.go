@@ -48,6 +48,9 @@ func DeriveShard(id block.OperationID, shardCount int) block.ShardID {
 	return block.ShardID(binary.BigEndian.Uint64(hash[:]) % uint64(shardCount))
 }
 
+// MaxFormCount is the maximum length of a result of ListForms.
+const MaxFormCount = 3
+
 // ListForms returns the spellings under which reference may be imported or reserved, by precedence. Earlier reservations
 // distinguish Unicode forms, and each keeps its account.
 func ListForms(reference string) []string {

@@ -1,0 +1,138 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/gateway/backend"
+	"github.com/pollard-pay/pollard/internal/gateway/submission"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/ledger/reference"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/version"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/shard/query"
+	"github.com/pollard-pay/pollard/test/knownbug"
+)
+
+const failedShard = 1
+
+// degradedNode never answers a query of failedShard.
+type degradedNode struct{ *recordingNode }
+
+func (n degradedNode) Query(shard block.ShardID, height block.Height, request *wire.ShardQuery, options query.Options, done func(*wire.ShardAnswer, error)) {
+	if shard != failedShard {
+		n.recordingNode.Query(shard, height, request, options, done)
+	}
+}
+
+// importedNode has an imported genesis from before cluster version 4.
+type importedNode struct{ *recordingNode }
+
+func (importedNode) Genesis() *wire.Genesis { return &wire.Genesis{ShardCount: testShardCount} }
+
+type exactReferenceTable map[string]block.AccountID
+
+func (t exactReferenceTable) FindAccount(text string) (block.AccountID, error) { return t[text], nil }
+
+// runUpgradedCall is runSubmissionCall in cluster version 4.
+func runUpgradedCall(t *testing.T, node backend.Node, test func(context.Context, *testing.T, *backend.Ledger, *submission.Service)) {
+	f := newFixture(t)
+	f.chain.commit(func(view *chain.View) { view.Config.ActiveVersion = version.V4 })
+	f.chain.view.Store(f.chain.committed.Load())
+	runSubmissionCall(t, node, func(ctx context.Context, t *testing.T, _ *submission.Service) {
+		ledger := backend.NewLedger(node, f.chain)
+		test(ctx, t, ledger, submission.NewService(context.Background(), ledger, promauto.With(nil)))
+	})
+}
+
+// findReference returns a reference with prefix whose Unicode forms are reserved on shards.
+func findReference(prefix string, shards ...block.ShardID) string {
+	for number := 0; ; number++ {
+		text := fmt.Sprint(prefix, number)
+		if slices.EqualFunc(reference.ListForms(text), shards, func(form string, shard block.ShardID) bool {
+			return reference.NewExactReservation(form, 0, 0, testShardCount).Details.Shard == shard
+		}) {
+			return text
+		}
+	}
+}
+
+func TestFailedShardStopsOnlyTheCreationsThatNeedIt(t *testing.T) {
+	node, reserved := newReservingNode(nil), findReference("\u00f3", 0, failedShard)
+	node.addReservation(reserved, 0)
+	runUpgradedCall(t, degradedNode{node}, func(ctx context.Context, t *testing.T, _ *backend.Ledger, service *submission.Service) {
+		for expected, accounts := range map[string][]*pollardv1.NewAccount{
+			"FINAL":                     {{Reference: findReference("plain", failedShard)}},
+			"FINAL REFUSED:unavailable": {{Reference: findReference("ascii", 0), Unique: true}, {Reference: findReference("\u00e9", 0, failedShard), Unique: true}},
+			"FINAL FINAL":               {{Reference: reserved, Unique: true}, {Id: testID}},
+		} {
+			for _, account := range accounts {
+				account.Placement = new(pollardv1.NewAccount_Shard)
+			}
+			response, err := service.CreateAccounts(ctx, &pollardv1.CreateAccountsRequest{Accounts: accounts})
+			requireNoError(t, err)
+			requireOutcomes(t, response.GetReceipts(), expected)
+		}
+	})
+}
+
+func TestLoadKeepsTheAccountOfEachImportedUnicodeForm(t *testing.T) {
+	table := exactReferenceTable{"\u00e9": 4, "e\u0301": 8, "a\u0301": 12, "\u00e1": 16}
+	forms, expected := []string{"\u00e9", "e\u0301", "a\u0301", "\u00e1", "\u00f3", "o\u0301"}, []uint64{4, 8, 12, 16, 20, 20}
+	for _, imported := range []backend.ImportedReferences{nil, table} {
+		runUpgradedCall(t, importedNode{newReservingNode(nil)}, func(ctx context.Context, t *testing.T, ledger *backend.Ledger, service *submission.Service) {
+			ledger.Imported = imported
+			// The last two forms follow the complete import, so they are one reference.
+			for index, form := range forms {
+				_, err := service.LoadReferences(ctx, &pollardv1.LoadReferencesRequest{
+					References: []*pollardv1.AccountReference{{Reference: form, Account: uint64(4 * (index + 1))}}, Complete: index == len(table)-1,
+				})
+				requireNoError(t, err)
+			}
+			ledger.Imported = nil
+			if ids, _, err := ledger.FindAccounts(ctx, forms); err != nil || !slices.Equal(ids, expected) {
+				t.Errorf("with the table %v, found %v, %v, expected %v", imported, ids, err, expected)
+			}
+		})
+	}
+}
+
+// An expected failure: see journal/plain-creation-needs-another-shard.md.
+func TestPlainCreationDoesNotTakeAnUnreadableReservationOfVersion3(t *testing.T) {
+	text := findReference("float", failedShard)
+	node := newReservingNode(map[string]block.AccountID{text: 0})
+	node.intercept = func(operation *block.Operation, _ receipt.Options) *receipt.Receipt {
+		operation.Details.Resolved.Account = 12
+		return nil
+	}
+	runUpgradedCall(t, degradedNode{node}, func(ctx context.Context, t *testing.T, _ *backend.Ledger, service *submission.Service) {
+		_, err := service.CreateAccounts(ctx, &pollardv1.CreateAccountsRequest{Accounts: []*pollardv1.NewAccount{{Reference: text, Placement: new(pollardv1.NewAccount_Shard)}}})
+		requireNoError(t, err)
+	})
+	runUpgradedCall(t, node, func(ctx context.Context, t *testing.T, ledger *backend.Ledger, _ *submission.Service) {
+		ids, _, err := ledger.FindAccounts(ctx, []string{text})
+		if err == nil && ids[0] != 0 {
+			err = fmt.Errorf("the reference names the plain account %d", ids[0])
+		}
+		knownbug.ExpectFailure(t, "names the plain account", err)
+	})
+}
+
+// An expected failure: see journal/imported-form-gets-second-account.md.
+func TestUnnormalizedReferenceOfAnEarlierImportIsFoundInNFC(t *testing.T) {
+	runUpgradedCall(t, importedNode{newReservingNode(nil)}, func(ctx context.Context, t *testing.T, ledger *backend.Ledger, _ *submission.Service) {
+		ledger.Imported = exactReferenceTable{"Nguy\u00ea\u0303n": 4}
+		ids, _, err := ledger.FindAccounts(ctx, []string{"Nguy\u1ec5n"})
+		if err == nil && ids[0] != 4 {
+			err = fmt.Errorf("the NFC form names account %d, expected 4", ids[0])
+		}
+		knownbug.ExpectFailure(t, "names account 0", err)
+	})
+}
