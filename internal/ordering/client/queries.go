@@ -11,6 +11,7 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/detector"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -42,6 +43,8 @@ type query struct {
 	done         func(*wire.ChainReply, error)
 	// emptySenders have none of the requested entries of a shard.
 	emptySenders []*orderer
+	// maxStepDelay is the highest step delay under which the query has waited. Its timeout must cover those waits.
+	maxStepDelay detector.StepDelay
 }
 
 // checkPage returns an error if reply ends before both its limit and the view's chain, as one from a damaged orderer may.
@@ -169,12 +172,13 @@ func (c *Client) sendQuery(pending *query, message *wire.ChainQuery) {
 }
 
 func (c *Client) scheduleQueryRetry(pending *query, delay time.Duration, mayProbe bool) {
+	pending.maxStepDelay = max(pending.maxStepDelay, c.GetStepDelay())
 	pending.cancelRetry = c.loop.AfterFunc(delay, func() {
 		shouldProbe, timeout := mayProbe && !c.routes.orderers[pending.ordererIndex].silence.IsSilent(), queryTimeout
 		if shouldProbe {
 			timeout = c.catchUpTimer.GetTimeout(catchUpTimeout)
 		}
-		if timeout = c.GetStepDelay().GetTimeout(timeout, requestSteps); c.loop.Now().Sub(pending.startTime) > timeout {
+		if timeout = max(pending.maxStepDelay, c.GetStepDelay()).GetTimeout(timeout, requestSteps); c.loop.Now().Sub(pending.startTime) > timeout {
 			if shouldProbe {
 				c.catchUpTimer.Expire()
 			}
