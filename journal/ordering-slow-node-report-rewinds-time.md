@@ -7,5 +7,11 @@ Ledger time then stayed 2.9 s behind, and a transfer and a token that had expire
 
 **Fix.** [Every pending forward step is now a lag](ordering-unnoticed-freeze.md), whatever its cause. In one run of the same test, the transfer did not run. `TestStartFromTheSlowReportOfANodeIsALag` shows the lag.
 
-**What remains.** Ledger time is still behind by that round trip for 15 minutes, so dates are early, and each such restart adds as much (`TestRestartBehindSlowNodeLinksKeepsLedgerTime`, an expected failure). Correcting it at once needs a measured
-round trip to the node. The time since the orderer's start is no substitute: after a late connection, it would let a real step pass as a delay.
+**Second fix.** Ledger time was still behind by that round trip for 15 minutes, so dates were early. From cluster version 4, a `RecoveryRequest` carries its send time, which a node repeats.
+The start takes the wall clocks if they are ahead by at most 2 s plus the shortest such round trip, as it already did for delays between orderers (`TestRestartBehindSlowNodeLinksKeepsLedgerTime`).
+One slow node widens nothing (`TestRestartWithOneSlowNodeLinkKeepsAClockStepPending`). It was tested in the simulation only.
+
+**Cost.** If every node is slow during such a restart, a real forward step of up to that round trip, at most 10 s, plus 2 s is adopted at once.
+
+**Rejected.** The time since the orderer's start is no substitute for the round trip: after a late connection, it would let a real step pass as a delay. Later, faster reports cannot correct the start,
+because a node's estimate follows the restarted orderers within seconds.

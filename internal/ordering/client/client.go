@@ -346,7 +346,7 @@ func (c *Client) handleRecoveryRequest(sender *orderer, request *wire.RecoveryRe
 	reply := &wire.RecoveryReply{
 		Incarnation: request.GetIncarnation(), Round: request.GetRound(), SenderIncarnation: c.options.Incarnation,
 		Term: record.fenceTerm, ReservedTerm: record.reservedTerm, Position: record.position, IsConfirmed: c.stream.view != nil,
-		Exposed: record.encodeExposed(),
+		Exposed: record.encodeExposed(), RequestSendTime: request.GetSendTime(),
 	}
 	if view := c.stream.view; request != nil && view != nil && view.Config.GetVersion() > request.GetConfigVersion() {
 		reply.Config = view.Config

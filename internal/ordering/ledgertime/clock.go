@@ -96,7 +96,7 @@ type Clock struct {
 	// The remaining fields matter only before the start.
 	nodeSample                     Sample
 	nodeLag, startWait, reportWait time.Duration
-	maxReportDelay                 time.Duration
+	maxReportDelay, nodeRoundTrip  time.Duration
 }
 
 // GetTime returns the ledger time, or 0 before the start.
@@ -125,6 +125,14 @@ func (c *Clock) ReviseLead(recorded time.Duration) time.Duration {
 func (c *Clock) ObserveNode(sample Sample, maxLag time.Duration) {
 	if sample.LedgerTime > c.nodeSample.Extrapolate(sample.At) {
 		c.nodeSample, c.nodeLag = sample, maxLag
+	}
+}
+
+// ObserveNodeRoundTrip takes the time from a request to a node's report. The highest report counts, so the shortest round
+// trip bounds how much too low it is.
+func (c *Clock) ObserveNodeRoundTrip(roundTrip time.Duration) {
+	if roundTrip = max(roundTrip, time.Microsecond); c.nodeRoundTrip == 0 || roundTrip < c.nodeRoundTrip {
+		c.nodeRoundTrip = roundTrip
 	}
 }
 
@@ -176,7 +184,7 @@ func (c *Clock) start(readings []Reading, elapsed time.Duration) {
 	}
 	// A node's report may be as old as any that has been replaced since.
 	c.maxReportDelay = max(c.maxReportDelay, maxDelay)
-	isPlausible := known == 0 || gap.low >= -MaxOffset && gap.low <= MaxOffset+min(c.maxReportDelay, maxStartDelay)
+	isPlausible := known == 0 || gap.low >= -MaxOffset && gap.low <= MaxOffset+min(max(c.maxReportDelay, c.nodeRoundTrip), maxStartDelay)
 	if c.startWait += elapsed; c.startWait < peerTimeout && (!isPlausible || gap.high-gap.low > MaxOffset) {
 		return
 	}

@@ -31,6 +31,8 @@ type ledgerClock struct {
 	applier *applier
 
 	clock ledgertime.Clock
+	// sendTimeOrigin is the monotonic time at which getSendTime would be 0.
+	sendTimeOrigin time.Time
 	// unappliedTime is the newest timestamp that the log had at the start.
 	unappliedTime block.Timestamp
 	// takenRecord is the result of takeRecord at takenAt.
@@ -44,6 +46,7 @@ type ledgerClock struct {
 
 func newLedgerClock(options Options, env *environment, peers *peerSet, applier *applier, unapplied []*raftpb.Entry) *ledgerClock {
 	c := &ledgerClock{environment: env, options: options, peers: peers, applier: applier, clock: ledgertime.Clock{Majority: peers.getMajority()}}
+	c.sendTimeOrigin = env.loop.Now().Add(-time.Microsecond)
 	for _, entry := range slices.Backward(unapplied) {
 		if proposal := new(wire.Proposal); proto.Unmarshal(entry.GetData(), proposal) == nil && proposal.GetTimestamp() != 0 {
 			c.unappliedTime = block.Timestamp(proposal.GetTimestamp())
@@ -58,9 +61,21 @@ func (c *ledgerClock) getTime() block.Timestamp { return c.clock.GetTime(c.loop.
 
 func (c *ledgerClock) getStep() ledgertime.Step { return c.clock.GetStep() }
 
+func (c *ledgerClock) hasVersion4() bool {
+	return max(c.options.SavedVersion, chain.GetActiveVersion(c.applier.state.Config)) >= version.V4
+}
+
+// getSendTime returns the send_time of a RecoveryRequest, which is 0 before cluster version 4.
+func (c *ledgerClock) getSendTime() uint64 {
+	if !c.hasVersion4() {
+		return 0
+	}
+	return uint64(c.loop.Now().Sub(c.sendTimeOrigin).Microseconds())
+}
+
 // getMaxLag returns the lag that messages may state, which is 0 before cluster version 4.
 func (c *ledgerClock) getMaxLag() time.Duration {
-	if max(c.options.SavedVersion, chain.GetActiveVersion(c.applier.state.Config)) < version.V4 {
+	if !c.hasVersion4() {
 		return 0
 	}
 	return c.clock.GetMaxLag()
@@ -91,6 +106,9 @@ func (c *ledgerClock) readOwn() ledgertime.Reading {
 }
 
 func (c *ledgerClock) observeNode(reply *wire.RecoveryReply) {
+	if sendTime := reply.GetRequestSendTime(); sendTime != 0 && reply.GetLedgerTime() != 0 && reply.GetIncarnation() == c.peers.self.incarnation {
+		c.clock.ObserveNodeRoundTrip(c.loop.Now().Sub(c.sendTimeOrigin) - time.Duration(sendTime)*time.Microsecond)
+	}
 	c.clock.ObserveNode(ledgertime.Sample{LedgerTime: block.Timestamp(reply.GetLedgerTime()), At: c.loop.Now()}, time.Duration(reply.GetMaxLag())*time.Microsecond)
 }
 

@@ -1,12 +1,9 @@
 package orderer_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/pollard-pay/pollard/internal/ordering/ledgertime"
-	"github.com/pollard-pay/pollard/internal/platform/simulator"
 	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
@@ -30,28 +27,4 @@ func TestBareMajorityResumesAfterARestartWhileANodeIsDown(t *testing.T) {
 	knownbug.ExpectFailure(t, "the orderers are unavailable", c.proposeBlockWithRetries())
 	c.startMachines(c.orderers...)
 	c.requireNoError(c.proposeBlockWithRetries())
-}
-
-func TestRestartBehindSlowNodeLinksKeepsLedgerTime(t *testing.T) {
-	t.Parallel()
-	c := startVersion4Cluster(t, 1)
-	c.orderBlocks(1)
-	c.cutPower(c.orderers...)
-	for _, node := range c.nodes {
-		c.network.SendDelays[node.name] = 2900 * time.Millisecond
-	}
-	c.partitionNetwork(c.orderers, c.orderers)
-	c.startMachines(c.orderers...)
-	c.RunFor(5 * time.Second)
-	c.network.Heal()
-	c.RunFor(5 * time.Second)
-	clear(c.network.SendDelays)
-	c.RunFor(10 * time.Second)
-	c.orderBlocks(1)
-	c.requireNoError(c.checkLagIsKnown())
-	var err error
-	if lag := simulator.StartTime.Add(c.Now()).Sub(c.nodes[0].client.View().Timestamp.Time()); lag > ledgertime.MaxOffset {
-		err = fmt.Errorf("a new block is dated %v early, expected at most %v", lag, ledgertime.MaxOffset)
-	}
-	knownbug.ExpectFailure(t, "a new block is dated", err)
 }

@@ -86,6 +86,7 @@ func newMember(options Options, env *environment, data *storage.Storage) (*membe
 	m.recovery = recovery.New(recovery.Options{
 		Loop: env.loop, Network: env.network, Logger: env.logger, Raft: m.raft,
 		Incarnation: m.peers.self.incarnation, Peers: m.peers.listOtherNames(), GetConfig: getConfig, OnConfig: m.publishConfig,
+		GetSendTime: func() uint64 { return m.clock.getSendTime() },
 	})
 	m.election = newElection(env, m.raft, m.recovery, succession{m.peers, getConfig})
 	m.clock = newLedgerClock(options, env, m.peers, m.applier, log.listEntriesAfter(m.applier.position.GetIndex()))

@@ -44,6 +44,8 @@ type Options struct {
 	// GetConfig returns the configuration in the orderer's state, and OnConfig receives a newer one.
 	GetConfig func() *wire.Config
 	OnConfig  func(*wire.Config)
+	// GetSendTime, if set, returns the send_time of a request.
+	GetSendTime func() uint64
 }
 
 // Recovery finds the required position of one incarnation of an orderer: a log position at or after every entry that
@@ -119,6 +121,9 @@ func (r *Recovery) Tick(interval time.Duration) {
 func (r *Recovery) sendRequests() {
 	r.search.visitRequests(func(recipient string, request *wire.RecoveryRequest) {
 		request.Incarnation = r.options.Incarnation
+		if r.options.GetSendTime != nil {
+			request.SendTime = r.options.GetSendTime()
+		}
 		r.options.Network.Send(recipient, request)
 	})
 }

@@ -2310,6 +2310,8 @@ type RecoveryRequest struct {
 	ReservedTerm uint64 `protobuf:"varint,4,opt,name=reserved_term,json=reservedTerm,proto3" json:"reserved_term,omitempty"`
 	// The newest configuration whose nodes the sender knows.
 	ConfigVersion uint64 `protobuf:"varint,5,opt,name=config_version,json=configVersion,proto3" json:"config_version,omitempty"`
+	// From cluster version 4, the microseconds of the sender's monotonic clock since its start, plus 1.
+	SendTime      uint64 `protobuf:"varint,6,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2379,6 +2381,13 @@ func (x *RecoveryRequest) GetConfigVersion() uint64 {
 	return 0
 }
 
+func (x *RecoveryRequest) GetSendTime() uint64 {
+	if x != nil {
+		return x.SendTime
+	}
+	return 0
+}
+
 // RecoveryReply answers a RecoveryRequest. With incarnation 0, it is a node's report that an orderer is
 // behind the node's record.
 type RecoveryReply struct {
@@ -2406,9 +2415,11 @@ type RecoveryReply struct {
 	// A node's ledger time, or 0 if no orderer has reported one since the node started.
 	LedgerTime uint64 `protobuf:"varint,20,opt,name=ledger_time,json=ledgerTime,proto3" json:"ledger_time,omitempty"`
 	// The last OrdererHeartbeat.max_lag that the node has taken.
-	MaxLag        uint64 `protobuf:"varint,23,opt,name=max_lag,json=maxLag,proto3" json:"max_lag,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MaxLag uint64 `protobuf:"varint,23,opt,name=max_lag,json=maxLag,proto3" json:"max_lag,omitempty"`
+	// A node repeats the request's send_time.
+	RequestSendTime uint64 `protobuf:"varint,24,opt,name=request_send_time,json=requestSendTime,proto3" json:"request_send_time,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RecoveryReply) Reset() {
@@ -2535,6 +2546,13 @@ func (x *RecoveryReply) GetLedgerTime() uint64 {
 func (x *RecoveryReply) GetMaxLag() uint64 {
 	if x != nil {
 		return x.MaxLag
+	}
+	return 0
+}
+
+func (x *RecoveryReply) GetRequestSendTime() uint64 {
+	if x != nil {
+		return x.RequestSendTime
 	}
 	return 0
 }
@@ -2748,14 +2766,15 @@ const file_orderer_proto_rawDesc = "" +
 	"\bLogEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xb4\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xd1\x01\n" +
 	"\x0fRecoveryRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1d\n" +
 	"\n" +
 	"fence_term\x18\x03 \x01(\x04R\tfenceTerm\x12#\n" +
 	"\rreserved_term\x18\x04 \x01(\x04R\freservedTerm\x12%\n" +
-	"\x0econfig_version\x18\x05 \x01(\x04R\rconfigVersion\"\xab\x04\n" +
+	"\x0econfig_version\x18\x05 \x01(\x04R\rconfigVersion\x12\x1b\n" +
+	"\tsend_time\x18\x06 \x01(\x04R\bsendTime\"\xd7\x04\n" +
 	"\rRecoveryReply\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12-\n" +
@@ -2773,7 +2792,8 @@ const file_orderer_proto_rawDesc = "" +
 	"\aexposed\x18\f \x01(\v2\x1a.pollard.wire.ExposedStateR\aexposed\x12\x1f\n" +
 	"\vledger_time\x18\x14 \x01(\x04R\n" +
 	"ledgerTime\x12\x17\n" +
-	"\amax_lag\x18\x17 \x01(\x04R\x06maxLagB7Z5github.com/pollard-pay/pollard/internal/platform/wireb\x06proto3"
+	"\amax_lag\x18\x17 \x01(\x04R\x06maxLag\x12*\n" +
+	"\x11request_send_time\x18\x18 \x01(\x04R\x0frequestSendTimeB7Z5github.com/pollard-pay/pollard/internal/platform/wireb\x06proto3"
 
 var (
 	file_orderer_proto_rawDescOnce sync.Once
