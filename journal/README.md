@@ -112,6 +112,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 
 ## Bugs
 
+- [Accented references got a batch's other creations refused](accented-reference-fails-batch.md)
 - [Unique references that an archive made unreadable](archive-breaks-unique-references.md)
 - [After an archive without a history location, an archived ID's outcome is unknown](archived-id-has-no-outcome.md)
 - [A cold batch cost the square of its size](backup-cold-batch-timeout.md)
@@ -170,6 +171,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [Reads and writes of a directory location ignored their timeout](hung-location-mount.md)
 - [A hung disk under a mapped table stops the whole node](hung-mapped-read.md)
 - [An import put `U.S.A.` and `USA` on different shards](import-region-punctuation.md)
+- [An imported reference that is neither NFC nor NFD got a second account](imported-form-gets-second-account.md)
 - [A late `CreateToken` call made a revoked token valid again](late-creation-restores-token.md)
 - [A leader whose bulk links alone were slow kept its shard](leader-with-slow-bulk-links.md)
 - [A leader that received no large packets kept its shard](leader-without-large-inbound-packets.md)
@@ -180,6 +182,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [The load balancers failed calls to nodes that were only slow](load-balancer-timeouts.md)
 - [A test of the load generator could lose its own fault](load-generator-test-loses-its-fault.md)
 - [`load-references` made one reference name two accounts](load-references-with-a-missing-table.md)
+- [`load-references` refused an earlier import with two forms of a reference](load-references-with-two-forms.md)
 - [A node without a link to a shard's leader could not look up pending operations](lookup-without-a-link-to-the-leader.md)
 - [A lost refusal let an operation run after its payer's later ones](lost-refusal-reorders-batch.md)
 - [Diagnostics that named the wrong cause](misleading-diagnostics.md)
@@ -227,10 +230,12 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [A prover that received no jobs kept attracting them](ordering-one-prover-delays-all-shards.md)
 - [A paused node accepted an expired token](ordering-paused-node-accepts-expired-token.md)
 - [A paused node set ledger time back](ordering-paused-node-rewinds-time.md)
+- [A chain query timed out before it had asked every orderer](ordering-query-timeout-shrinks.md)
 - [A long outage of reads ended a running orderer](ordering-read-outage-ends-orderer.md)
 - [The last running prover could be revoked without `--force`](ordering-revoke-last-running-prover.md)
 - [A restart behind slow node links let expired transfers pay](ordering-slow-node-report-rewinds-time.md)
 - [A dead peer's last reply blocked an orderer's recovery](ordering-stale-recovery-reply.md)
+- [Healthy shard leaders resigned while the orderers committed nothing](ordering-stall-moves-leaders.md)
 - [The leader of a bare majority stayed although it lost large packets](ordering-stalled-leader-of-bare-majority.md)
 - [Orderers that started during a read outage stayed empty](ordering-start-during-read-errors.md)
 - [What expired during an unnoticed freeze stayed valid](ordering-unnoticed-freeze.md)
@@ -239,11 +244,13 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [A panic does not end a process whose standard error is full](panic-with-a-full-standard-error.md)
 - [A payment sent after a closure's final receipt could arrive](payment-after-final-closure.md)
 - [A token could pay after `token revoke` had returned](payment-after-token-revoke.md)
+- [A plain creation was refused while another shard was down](plain-creation-needs-another-shard.md)
 - [A plain creation took a reservation of version 3](plain-creation-takes-old-reservation.md)
 - [A local proxy could publish the profiles](profiles-behind-a-local-proxy.md)
 - [IDs that are not UUIDv7 stay on the local disks for ever](random-ids-stay-on-disk.md)
 - [A rate-limited resend overtook accepted transfers that a failover had dropped](rate-limited-resend-overtakes.md)
 - [A read showed a closure that a leader could still miss](read-shows-unconfirmed-closure.md)
+- [A rebuild read only expired blocks from the history location](rebuild-ignores-the-location.md)
 - [A debt limit that ignored a final credit](record-debt-limit-ignores-final-credit.md)
 - [A creation that was refused had reserved its reference](record-refused-creation-reserves-reference.md)
 - [Any failed read of the imported references counted as damage](reference-table-read-error.md)
@@ -253,6 +260,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [Text that is not JSON moved money](regression-malformed-json-number-pays.md)
 - [A rejection that misses a concurrent credit](rejection-misses-concurrent-credit.md)
 - [The comparison with earlier releases failed while the disk was filling](release-comparison-disk-forecast.md)
+- [One batch of forced payments overpaid a closed account](repayments-overpay-closed-account.md)
 - [A second --to or --amount silently replaced the first](repeated-flags.md)
 - [A distant node downloaded one chain snapshot after another](repeated-snapshot-downloads.md)
 - [The resend of a final transfer can be refused](resend-of-final-transfer-refused.md)
@@ -274,6 +282,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [A second call runs an operation that the first one refused](second-call-runs-refused-operation.md)
 - [Two locations of one ledger can issue the same generation](separate-locations-issue-one-generation.md)
 - [`set-history --local-retention` could undo a move of the location](set-history-reverts-location.md)
+- [Each partly conflicting linked group of a payer needs its own resend](shard-conflicting-groups-need-many-resends.md)
 - [Just-expired transfers that filled the backlog](shard-expired-transfers-fill-backlog.md)
 - [A leader with a full disk that kept its shard](shard-full-leader-keeps-shard.md)
 - [An idle shard that did not return after its last block had expired](shard-idle-shard-stuck-after-expiry.md)
@@ -284,6 +293,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [A passing read error that stopped a shard](shard-transient-read-error-stops-shard.md)
 - [A shard waited for a copy that it did not need](shard-waits-for-a-slow-copy.md)
 - [A stall during a planned change can drop accepted transfers](stall-during-a-planned-change.md)
+- [`status` shows no problem for a stalled shard whose leader only a relay reaches (open)](status-hides-a-stalled-relayed-shard.md)
 - [`status` did not name a prover that received no jobs](status-misses-a-prover-without-jobs.md)
 - [`status` reported a shard as stuck that paid through a relay](status-reports-a-relayed-shard-stuck.md)
 - [A step in load is partly refused beside another token](step-in-load-is-refused.md)

@@ -22,11 +22,12 @@ A slow test machine breaks some limits for real processes, so those have a defau
 | An outcome on every shard through every node within 6 s, after each scenario | With the workload suspended | Under load |
 | The normal cap on the backlog | Again 30 s after the last slow read. `IdleAfterSlowdown` reaches that state | The same |
 | A constant backlog and epoch without provers | One period of 2.5 s | Then three more, without a retry |
-| Nine calls in a row through a load balancer | Three workers for each prover, and the workload stops after 30 s | One worker, under load |
+| Nine calls in a row through a load balancer | Three workers for each prover | One worker |
 | 20 busy loops in `Starvation`, also with the race detector, where one run made progress after 101 s | Yes | Yes |
 | A rejected capture or void has its hold's details exactly if the hold is open and the block has format 4 | Yes | Yes |
 
 **Failed attempts.** With about five clusters on 8 cores, the limit of 6 s under load failed for 3 minutes: blocks waited 6 s for the two prover workers.
+The series through a load balancer failed once on those cores, and was changed to suspend the workload after 30 s. A second reader found that weaker, and it was undone.
 The stricter rule for captures first read the model's open holds, which are those of the record's end when receipts are checked.
 
 ## Leader changes on a saturated machine: open

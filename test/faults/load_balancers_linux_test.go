@@ -37,8 +37,6 @@ type loadBalancerStarter func(c *testCluster, address string, replacements ...st
 // failNodesBehind makes one node unusable at a time behind a load balancer from deploy/. A client that never
 // retries must then get a series of final receipts, which is long enough for each node to have its turn.
 func failNodesBehind(startLoadBalancer loadBalancerStarter) func(*testCluster) {
-	// On a busy machine, the workload alone can keep blocks waiting for a prover beyond a call's timeout. It stops after this time.
-	const maxLoadedTime = 30 * time.Second
 	return func(c *testCluster) {
 		c.requireSingleDelivery(startLoadBalancer)
 		c.requireCallsToSlowNodes(startLoadBalancer)
@@ -48,12 +46,7 @@ func failNodesBehind(startLoadBalancer loadBalancerStarter) func(*testCluster) {
 			waitForReadyNodes("node-1", "node-2", "node-3")
 			injectFault("node-2")
 			waitForReadyNodes("node-1", "node-3")
-			startTime := time.Now()
-			c.waitUntil(func() error {
-				c.workload.SetIdle(!*isMachineIdle && time.Since(startTime) > maxLoadedTime)
-				return c.payThroughLoadBalancer(address, 3*zoneCount)
-			})
-			c.workload.SetIdle(false)
+			c.waitUntil(func() error { return c.payThroughLoadBalancer(address, 3*zoneCount) })
 			c.healCluster()
 		}
 	}
