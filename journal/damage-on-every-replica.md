@@ -21,3 +21,4 @@ for a readable manifest, so that an outage of the disk does not turn an instant 
 
 **Tests.** `TestShardSurvivesDamageToADifferentBlockOnEachReplica`, `TestRebuild…` and `TestSalvager…`. `TestDamagedStoreIsNotReplacedByAnOlderOne` damaged only a manifest, which is
 now repaired, so it also damages the block.
+`TestUpServesOtherShardsWhenOneIsLost` failed in CI for the same reason: its shard was rebuilt after 3 s. It now destroys an ordered block on every replica.

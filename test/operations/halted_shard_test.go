@@ -15,9 +15,16 @@ import (
 func TestUpServesOtherShardsWhenOneIsLost(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{Shards: 2, Accounts: 10})
+	// A rebuild cannot replace this block once every copy of it is damaged.
+	harness.RequireFinal(t, cluster.NewClient(t), client.Transfer{From: 2, To: 4, Amount: 5})
 	cluster.Stop(t)
 	for _, node := range cluster.ListProcesses(wire.RoleNode) {
-		harness.RequireNoError(t, os.WriteFile(filepath.Join(node.DataDirectory, "shard-0000", "MANIFEST"), []byte("damage"), 0o600))
+		directory := filepath.Join(node.DataDirectory, "shard-0000")
+		logPaths, err := filepath.Glob(filepath.Join(directory, "*.log"))
+		harness.RequireNoError(t, err)
+		for _, path := range append(logPaths, filepath.Join(directory, "MANIFEST")) {
+			harness.RequireNoError(t, os.WriteFile(path, []byte("damage"), 0o600))
+		}
 	}
 	cluster.Reopen(t)
 	harness.RequireFinal(t, cluster.NewClient(t), client.Transfer{From: 1, To: 3, Amount: 5})
