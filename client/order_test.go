@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"time"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/client"
@@ -76,7 +77,9 @@ func listAcceptedAttempts(t *testing.T, routingEpoch uint64, lookupReceipts ...*
 		},
 	})
 	transfers := []client.Transfer{{From: 1, To: 9, Amount: 1}, {From: 1, To: 9, Amount: 2}}
-	if _, err := openClient(t, cluster.Config, client.Options{}).CreateTransfers(t.Context(), transfers, client.SubmitOptions{WaitAccepted: true}); err != nil {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if _, err := openClient(t, cluster.Config, client.Options{}).CreateTransfers(ctx, transfers, client.SubmitOptions{WaitAccepted: true}); err != nil {
 		t.Fatal(err)
 	}
 	return amounts
@@ -86,7 +89,12 @@ func TestAcceptedTransferUsesTheRateAgainOnlyAfterAFailover(t *testing.T) {
 	pending := &pollardv1.Receipt{Status: client.StatusAccepted, Epoch: accepted.Epoch, Number: 1}
 	ordered := &pollardv1.Receipt{Status: client.StatusFinal, Epoch: accepted.Epoch, Number: 1}
 	for epoch, expected := range map[uint64][]uint64{accepted.Epoch: {1, 2, 2}, accepted.Epoch + 1: {1, 2, 1, 2}} {
-		if amounts := listAcceptedAttempts(t, epoch, pending, ordered); !slices.Equal(amounts, expected) {
+		// The block is ordered only if its epoch continues, so the number of lookups cannot change the result.
+		lookupReceipts := []*pollardv1.Receipt{pending}
+		if epoch == accepted.Epoch {
+			lookupReceipts = append(lookupReceipts, ordered)
+		}
+		if amounts := listAcceptedAttempts(t, epoch, lookupReceipts...); !slices.Equal(amounts, expected) {
 			t.Errorf("in epoch %d, sent the amounts %v, expected %v", epoch, amounts, expected)
 		}
 	}

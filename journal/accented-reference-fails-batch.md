@@ -6,7 +6,7 @@
 
 **Cause.** Creations were grouped by the shard of their NFC reservation, but their one read also covered [the other forms](unicode-forms-of-a-reference.md), on other shards.
 
-**Fix.** They are grouped by the shards of all their forms. A form is read only if the earlier ones are free.
+**Fix.** They are grouped by the shards of all their forms, and [of their reservation](creations-race-on-reservation-height.md). A form is read only if the earlier ones are free.
 
 **Cost.** A new accented reference takes up to three reads in turn, and still needs the shard of each form.
 

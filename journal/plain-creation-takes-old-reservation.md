@@ -16,6 +16,6 @@ race before `finish-upgrade` can both pass their reads: only a field that versio
 
 **Rejected.** Another ID for the plain creation: once the unique one has run, a resend could not tell which of the two IDs was its own.
 
-**Cost.** In an upgraded or restored cluster, a creation without `unique` and `id` needs one read of another shard, and [goes without it](plain-creation-needs-another-shard.md) if that fails.
+**Cost.** In an upgraded or restored cluster, a creation without `unique` and `id` needs one read of another shard, and [is refused](plain-creation-needs-another-shard.md) if that fails.
 
 **Tests.** `TestPlainCreationDoesNotTakeAReservationOfVersion3`, and `TestPlainCreationLosesARaceWithAReservationOfVersion3` as an expected failure.

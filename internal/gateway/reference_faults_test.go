@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -32,10 +33,12 @@ func (n degradedNode) Query(shard block.ShardID, height block.Height, request *w
 	}
 }
 
-// importedNode has an imported genesis from before cluster version 4.
+// importedNode has an imported genesis from before cluster version 4. Its last account on shard 0 is 32.
 type importedNode struct{ *recordingNode }
 
-func (importedNode) Genesis() *wire.Genesis { return &wire.Genesis{ShardCount: testShardCount} }
+func (importedNode) Genesis() *wire.Genesis {
+	return &wire.Genesis{ShardCount: testShardCount, Shards: slices.Repeat([]*wire.GenesisShard{{AccountCount: 8}}, testShardCount)}
+}
 
 type exactReferenceTable map[string]block.AccountID
 
@@ -69,7 +72,6 @@ func TestFailedShardStopsOnlyTheCreationsThatNeedIt(t *testing.T) {
 	node.addReservation(reserved, 0)
 	runUpgradedCall(t, degradedNode{node}, func(ctx context.Context, t *testing.T, _ *backend.Ledger, service *submission.Service) {
 		for expected, accounts := range map[string][]*pollardv1.NewAccount{
-			"FINAL":                     {{Reference: findReference("plain", failedShard)}},
 			"FINAL REFUSED:unavailable": {{Reference: findReference("ascii", 0), Unique: true}, {Reference: findReference("\u00e9", 0, failedShard), Unique: true}},
 			"FINAL FINAL":               {{Reference: reserved, Unique: true}, {Id: testID}},
 		} {
@@ -80,6 +82,26 @@ func TestFailedShardStopsOnlyTheCreationsThatNeedIt(t *testing.T) {
 			requireNoError(t, err)
 			requireOutcomes(t, response.GetReceipts(), expected)
 		}
+	})
+}
+
+func TestStalledReservationWithholdsNoCreationWithTheSameFormShards(t *testing.T) {
+	const proofTime = time.Second
+	node := &recordingNode{intercept: func(operation *block.Operation, options receipt.Options) *receipt.Receipt {
+		if operation.Shard(testShardCount) == failedShard || options.Timeout < proofTime {
+			time.Sleep(options.Timeout)
+			return &receipt.Receipt{Status: receipt.StatusAccepted}
+		}
+		return nil
+	}}
+	runUpgradedCall(t, node, func(ctx context.Context, t *testing.T, _ *backend.Ledger, service *submission.Service) {
+		// The reservation is on the shard of the NFC form: 0 for the first reference, and failedShard for the second.
+		response, err := service.CreateAccounts(ctx, &pollardv1.CreateAccountsRequest{Accounts: []*pollardv1.NewAccount{
+			{Reference: findReference("\u00e9", 0, failedShard), Unique: true, Placement: new(pollardv1.NewAccount_Shard)},
+			{Reference: findReference("o\u0301", 0, failedShard), Unique: true, Placement: new(pollardv1.NewAccount_Shard)},
+		}})
+		requireNoError(t, err)
+		requireOutcomes(t, response.GetReceipts(), "FINAL UNKNOWN")
 	})
 }
 
@@ -104,7 +126,57 @@ func TestLoadKeepsTheAccountOfEachImportedUnicodeForm(t *testing.T) {
 	}
 }
 
-// An expected failure: see journal/plain-creation-needs-another-shard.md.
+// loadDecomposedForm loads the NFD form of "\u00e9" for account through a node without a table. It returns an error unless that
+// form then names expected, as it does before.
+func loadDecomposedForm(t *testing.T, node *recordingNode, account, expected uint64) (mismatch error) {
+	const form = "e\u0301"
+	runUpgradedCall(t, importedNode{node}, func(ctx context.Context, t *testing.T, _ *backend.Ledger, service *submission.Service) {
+		response, err := service.LoadReferences(ctx, &pollardv1.LoadReferencesRequest{References: []*pollardv1.AccountReference{{Reference: form, Account: account}}})
+		requireNoError(t, err)
+		if actual := response.GetIds()[0]; actual != expected {
+			mismatch = fmt.Errorf("the reference moved from account %d to %d", expected, actual)
+		}
+	})
+	return mismatch
+}
+
+func TestLoadWithoutATableMovesNoReferenceFromOrToALaterAccount(t *testing.T) {
+	const importedAccount, laterAccount, createdAccount = 32, 36, 40
+	for _, account := range []uint64{importedAccount, laterAccount} {
+		node := newReservingNode(nil)
+		node.intercept = func(operation *block.Operation, _ receipt.Options) *receipt.Receipt {
+			if operation.Kind == block.KindCreateAccount {
+				operation.Details.Resolved.Account = createdAccount
+			}
+			return nil
+		}
+		runUpgradedCall(t, importedNode{node}, func(ctx context.Context, t *testing.T, ledger *backend.Ledger, service *submission.Service) {
+			ledger.Imported = exactReferenceTable{}
+			response, err := service.CreateAccounts(ctx, &pollardv1.CreateAccountsRequest{Accounts: []*pollardv1.NewAccount{{Reference: "\u00e9", Unique: true}}})
+			requireNoError(t, err)
+			requireOutcomes(t, response.GetReceipts(), "FINAL")
+		})
+		requireNoError(t, loadDecomposedForm(t, node, account, createdAccount))
+	}
+	requireNoError(t, loadDecomposedForm(t, newReservingNode(map[string]block.AccountID{"\u00e9": laterAccount}), importedAccount, laterAccount))
+	requireNoError(t, loadDecomposedForm(t, newReservingNode(map[string]block.AccountID{"\u00e9": importedAccount}), laterAccount, importedAccount))
+}
+
+// An expected failure: see journal/load-moves-a-unique-reference.md.
+func TestLoadWithoutATableMovesNoReferenceBetweenImportedAccounts(t *testing.T) {
+	knownbug.ExpectFailure(t, "moved from account 4 to 8", loadDecomposedForm(t, newReservingNode(map[string]block.AccountID{"\u00e9": 4}), 8, 4))
+}
+
+// createPlainAccountDuringOutage returns the receipts of a plain creation of text on shard 0 while failedShard is down.
+func createPlainAccountDuringOutage(t *testing.T, node *recordingNode, text string) (receipts []*pollardv1.Receipt) {
+	runUpgradedCall(t, degradedNode{node}, func(ctx context.Context, t *testing.T, _ *backend.Ledger, service *submission.Service) {
+		response, err := service.CreateAccounts(ctx, &pollardv1.CreateAccountsRequest{Accounts: []*pollardv1.NewAccount{{Reference: text, Placement: new(pollardv1.NewAccount_Shard)}}})
+		requireNoError(t, err)
+		receipts = response.GetReceipts()
+	})
+	return receipts
+}
+
 func TestPlainCreationDoesNotTakeAnUnreadableReservationOfVersion3(t *testing.T) {
 	text := findReference("float", failedShard)
 	node := newReservingNode(map[string]block.AccountID{text: 0})
@@ -112,17 +184,21 @@ func TestPlainCreationDoesNotTakeAnUnreadableReservationOfVersion3(t *testing.T)
 		operation.Details.Resolved.Account = 12
 		return nil
 	}
-	runUpgradedCall(t, degradedNode{node}, func(ctx context.Context, t *testing.T, _ *backend.Ledger, service *submission.Service) {
-		_, err := service.CreateAccounts(ctx, &pollardv1.CreateAccountsRequest{Accounts: []*pollardv1.NewAccount{{Reference: text, Placement: new(pollardv1.NewAccount_Shard)}}})
-		requireNoError(t, err)
-	})
+	requireOutcomes(t, createPlainAccountDuringOutage(t, node, text), "REFUSED:unavailable")
 	runUpgradedCall(t, node, func(ctx context.Context, t *testing.T, ledger *backend.Ledger, _ *submission.Service) {
-		ids, _, err := ledger.FindAccounts(ctx, []string{text})
-		if err == nil && ids[0] != 0 {
-			err = fmt.Errorf("the reference names the plain account %d", ids[0])
+		if ids, _, err := ledger.FindAccounts(ctx, []string{text}); err != nil || ids[0] != 0 {
+			t.Errorf("found %v, %v, expected no account", ids, err)
 		}
-		knownbug.ExpectFailure(t, "names the plain account", err)
 	})
+}
+
+// An expected failure: see journal/plain-creation-needs-another-shard.md.
+func TestPlainCreationNeedsOnlyItsOwnShard(t *testing.T) {
+	var err error
+	if answer := createPlainAccountDuringOutage(t, newReservingNode(nil), findReference("plain", failedShard))[0]; answer.GetStatus() != pollardv1.Status_STATUS_FINAL {
+		err = fmt.Errorf("the creation has %s %s, expected a final receipt", answer.GetStatus(), answer.GetReason())
+	}
+	knownbug.ExpectFailure(t, "STATUS_REFUSED unavailable", err)
 }
 
 // An expected failure: see journal/imported-form-gets-second-account.md.

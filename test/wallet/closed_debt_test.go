@@ -9,8 +9,10 @@ import (
 	"github.com/pollard-pay/pollard/test/harness"
 )
 
+// The tests of refusals use JSON: the SDK resends after a stall, and then reports a refusal as unknown.
+
 func TestDebtOfAClosedAccountCanBeRepaid(t *testing.T) {
-	w := startWalletTest(t, "sdk")
+	w := startWalletTest(t, "json")
 	const closed = "account_closed"
 	debtor := w.createNeighbor(w.merchant)
 	w.requireStatus(w.closeAccount(debtor), client.StatusFinal, "")
@@ -25,7 +27,7 @@ func TestDebtOfAClosedAccountCanBeRepaid(t *testing.T) {
 }
 
 func TestRepaymentsOfOneBatchStayWithinTheDebt(t *testing.T) {
-	w := startWalletTest(t, "sdk")
+	w := startWalletTest(t, "json")
 	debtor := w.createNeighbor(w.merchant)
 	w.requireStatus(w.closeAccount(debtor), client.StatusFinal, "")
 	w.requireFinal(addForce(newTransfer(debtor, w.shopper, 100)))

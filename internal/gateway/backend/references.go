@@ -47,6 +47,12 @@ func (l *Ledger) MayPredateVersion4() bool {
 	return chain.GetActiveVersion(l.Node.Genesis().GetConfig()) < version.V4 || l.GetGeneration() != 0
 }
 
+// IsGenesisAccount reports whether account, which exists or is 0, existed at height 0.
+func (l *Ledger) IsGenesisAccount(account block.AccountID) bool {
+	shards, shard := l.Node.Genesis().GetShards(), int(account.Shard(l.ShardCount))
+	return account != 0 && shard < len(shards) && account.Index(l.ShardCount) < shards[shard].GetAccountCount()
+}
+
 // NewReservation returns the reservation of text in the active cluster version: see reference.NewReservation.
 func (l *Ledger) NewReservation(text string, shard block.ShardID, account block.AccountID) block.Operation {
 	if l.IsVersionActive(version.V4) {

@@ -34,6 +34,12 @@ func (c *creation) getAccountShard() block.ShardID     { return c.operation.Deta
 func (c *creation) getReservationShard() block.ShardID { return c.reservation.Details.Shard }
 func (c *creation) isUnreserved() bool                 { return !c.binding.IsReserved }
 
+// referenceShards has the shards that a unique creation reads, and the one on which it reserves its reference.
+type referenceShards struct {
+	forms       [reference.MaxFormCount]block.ShardID
+	reservation block.ShardID
+}
+
 // listFormShards returns the shards that may have a reservation of the reference, padded with the last of them.
 func (c *creation) listFormShards(shardCount int) (shards [reference.MaxFormCount]block.ShardID) {
 	forms := reference.ListForms(c.operation.Reference)
@@ -112,15 +118,15 @@ func (s *Service) runCreations(ctx context.Context, creations []*creation) admis
 	if len(plain) > 0 {
 		plainStep.Go(func() { call.createPlainAccounts(plain) })
 	}
-	listFormShards := func(current *creation) [reference.MaxFormCount]block.ShardID {
-		return current.listFormShards(s.ledger.ShardCount)
+	getReferenceShards := func(current *creation) referenceShards {
+		return referenceShards{forms: current.listFormShards(s.ledger.ShardCount), reservation: current.getReservationShard()}
 	}
-	runStep(unique, (*creation).isUnreserved, listFormShards, call.createUniqueAccounts)
+	runStep(unique, (*creation).isUnreserved, getReferenceShards, call.createUniqueAccounts)
 	plainStep.Wait()
 	return call.waste
 }
 
-// createUniqueAccounts answers creations that have the same result of listFormShards.
+// createUniqueAccounts answers creations that have the same referenceShards.
 func (c *creationCall) createUniqueAccounts(creations []*creation) {
 	// A reservation never changes, so any height may show it.
 	height := c.ledger.Chain.View().Height

@@ -1,10 +1,10 @@
 package submission
 
 import (
-	"context"
 	"slices"
 	"sync"
-	"time"
+
+	"connectrpc.com/connect/v2"
 
 	"github.com/pollard-pay/pollard/internal/gateway/backend"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
@@ -13,9 +13,6 @@ import (
 
 // A reservation from before cluster version 4 names the creation on its shard whose ID derives from its reference. A plain
 // creation without an ID of its own derives the same one.
-
-// reservationReadTimeout bounds how long a plain creation waits for the shard of its reference's reservation.
-const reservationReadTimeout = 2 * time.Second
 
 // createPlainAccounts answers creations that are not unique.
 func (c *creationCall) createPlainAccounts(creations []*creation) {
@@ -41,25 +38,22 @@ func (c *creationCall) createPlainAccounts(creations []*creation) {
 	})
 }
 
-// refuseReservedIDs refuses each of creations that would become the account of a reservation. Their reservations share a shard.
+// refuseReservedIDs refuses each of creations that would become the account of a reservation.
 func (c *creationCall) refuseReservedIDs(creations []*creation) {
 	references := make([]string, len(creations))
 	for index, current := range creations {
 		references[index] = current.operation.Reference
 	}
+	var bindings []reference.Binding
 	height, err := c.ledger.ReadCurrentHeight(c.ctx)
-	if err != nil {
-		for _, current := range creations {
-			current.setReadError(err)
-		}
-		return
+	if err == nil {
+		bindings, err = c.ledger.ReadExactBindings(c.ctx, height, references)
 	}
-	deadline, _ := c.ctx.Deadline()
-	ctx, cancel := context.WithTimeout(c.ctx, min(reservationReadTimeout, time.Until(deadline)/2))
-	defer cancel()
-	bindings, err := c.ledger.ReadExactBindings(ctx, height, references)
 	if err != nil {
-		// An archived reservation names no account, and the outage of one shard must not stop the creations of another.
+		// No call can read an archived reservation, so it names no account.
+		for index := 0; index < len(creations) && connect.CodeOf(err) != connect.CodeOutOfRange; index++ {
+			creations[index].setReadError(err)
+		}
 		return
 	}
 	var reserved []*creation

@@ -61,7 +61,7 @@ func (s *Service) LoadReferences(ctx context.Context, request *pollardv1.LoadRef
 			return nil, connect.Errorf(connect.CodeNotFound, "references[%d]: account %d does not exist at height %d", index, account, height)
 		}
 		references[index] = element.GetReference()
-		if requests[index], err = s.newLoadedReservation(references[index], account, mayLoadOldImport); err != nil {
+		if requests[index], err = s.newLoadedReservation(references[index], account, mayLoadOldImport && s.ledger.IsGenesisAccount(account)); err != nil {
 			return nil, err
 		}
 	}
@@ -119,9 +119,11 @@ func (s *Service) listUnrecorded(ctx context.Context, height block.Height, eleme
 		bindings, err = s.ledger.ReadBindings(ctx, height, references)
 	}
 	for index, binding := range bindings {
+		// Without a table, isImported is an assumption, which must not move a reference away from an account that was created later.
+		isImported := requests[index].isImported && (s.ledger.Imported != nil || !binding.IsReserved || s.ledger.IsGenesisAccount(binding.Account))
 		// The record of another Unicode form does not cover an imported reference.
-		isRecorded := recorded[index].IsReserved && (!requests[index].isImported || recorded[index].Reference == references[index])
-		if !isRecorded && (requests[index].isImported || !binding.IsReserved || uint64(binding.Account) == elements[index].GetAccount()) {
+		isRecorded := recorded[index].IsReserved && (!isImported || recorded[index].Reference == references[index])
+		if !isRecorded && (isImported || !binding.IsReserved || uint64(binding.Account) == elements[index].GetAccount()) {
 			free = append(free, requests[index])
 		}
 	}

@@ -25,8 +25,17 @@ type transferParser = func(*pollardv1.Transfer, *block.Operation) error
 // debts is what a batch's closed payees still owe.
 type debts struct {
 	payees []query.AccountResult
-	// countedKeys has the payments that payees reflects already. Their resends do not lower a debt again.
-	countedKeys map[block.Key]bool
+	// orderedKeys has the keys that are on the chain, and so cannot run again.
+	orderedKeys map[block.Key]bool
+	// counted has the batch's payments that payees reflects already. Their repetitions do not lower a debt again.
+	counted map[repayment]bool
+}
+
+// repayment has more than the key, since a refused payment leaves its key free for another payee or amount.
+type repayment struct {
+	key    block.Key
+	payee  block.AccountID
+	amount uint64
 }
 
 // readDebts reads payees, and which of keys are ordered, at one height.
@@ -37,7 +46,7 @@ func (s *Service) readDebts(ctx context.Context, payees []block.AccountID, keys 
 	if err != nil {
 		return nil, err
 	}
-	result := &debts{countedKeys: make(map[block.Key]bool)}
+	result := &debts{orderedKeys: make(map[block.Key]bool), counted: make(map[repayment]bool)}
 	// With one key, no later payment depends on whether it is a resend.
 	if result.payees, err = s.ledger.ReadAccounts(ctx, payees, height); err != nil || len(keys) < 2 {
 		return result, err
@@ -45,7 +54,7 @@ func (s *Service) readDebts(ctx context.Context, payees []block.AccountID, keys 
 	recorded, err := s.ledger.ReadOperations(ctx, height, keys)
 	for index, operation := range recorded {
 		if operation != nil {
-			result.countedKeys[keys[index].Key] = true
+			result.orderedKeys[keys[index].Key] = true
 		}
 	}
 	// An archived key can no longer run, and its shard says so.
@@ -85,11 +94,12 @@ func (s *Service) markRepayments(ctx context.Context, transfers []*pollardv1.Tra
 		if err != nil {
 			return errDebtUnknown
 		}
-		if key := operation.Key(); current.countedKeys[key] {
+		payment := repayment{key: operation.Key(), payee: operation.To, amount: operation.Amount}
+		if current.orderedKeys[payment.key] || current.counted[payment] {
 			operation.Details.RepaysDebt = true
 		} else if payee := &current.payees[position]; operation.Amount <= payee.Overdrawn {
 			payee.Overdrawn -= operation.Amount
-			operation.Details.RepaysDebt, current.countedKeys[key] = true, true
+			operation.Details.RepaysDebt, current.counted[payment] = true, true
 		}
 		return nil
 	}

@@ -1,0 +1,18 @@
+# A load moved a unique reference to another account
+
+**Found by** a review of [the fix for an import with two forms of a reference](load-references-with-two-forms.md), and shown with a fake node.
+
+**Symptom.** In an upgraded cluster without a complete load, a unique creation of `café` in NFC made an account, which both forms found. A load of the NFD form
+for another account, through a node without the table of imported references, moved that form on every node.
+
+**Cause.** That node took every row as imported, so it ignored the other form's reservation and reserved the exact bytes, which have precedence.
+
+**Fix.** Without a table, a row counts as imported only if its account is in the genesis, and its reference is free or names an account of the genesis too.
+
+**Still open.** Such a node still accepts a row that gives one imported account another form of a second one's reference. Without the table, the request and the chain are
+the same as for a real import with both forms, and refusing that would keep its load from ever completing. For the same reason, a row for an imported account can race with a
+unique creation of another form. Neither happens with the import's own `account-ids.csv`.
+
+**Cost.** If another form of an imported reference names a later account, a node without the table cannot load that row. It needs a copy of the table.
+
+**Tests.** `TestLoadWithoutATableMovesNoReferenceFromOrToALaterAccount`, and `TestLoadWithoutATableMovesNoReferenceBetweenImportedAccounts` as an expected failure.
