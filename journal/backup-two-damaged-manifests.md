@@ -9,10 +9,10 @@
 **The obvious fix is wrong.** Two damaged manifests may be a probe and a takeover, so going further back would let the old cluster upload over the restored one. The old code did not fence
 in that case either, which was the worse half of this bug. Fencing on any two would stop a healthy cluster for a fault of its location.
 
-**Fix.** A restore first writes `probes/NUMBER`, whose existence alone says that this manifest may be a probe. The monitor goes back over up to 64 damaged manifests, and fences if one before
+**Fix.** Before its takeover, a restore writes `probes/NUMBER`, whose existence alone says that this manifest may be a probe. The monitor goes back over up to 64 damaged manifests, and fences if one before
 the newest has a marker. Otherwise it continues from the last intact one, but only in cluster version 4: an earlier release's restore writes no marker.
 
-**Cost and limits.** One more write per restore. The upload still stops if every manifest or this cluster's own takeover or reclaim is damaged, or if blocks that only the damaged manifests list have expired.
+**Cost and limits.** One more write per restore. The upload still stops if every manifest or this cluster's own takeover or reclaim is damaged. Expired blocks that only the damaged manifests list needed [another fix](backup-damaged-manifests-over-expired-heights.md).
 If the marker is lost too, the old cluster writes the next manifest, and the restored one fences itself.
 
 **Tests.** `TestRestartedClusterUploadsPastTwoDamagedManifests`, `TestDamagedTakeoverFences`, `TestDamagedManifestsAreReplacedOnlyIfTheyHideNoOwner`.

@@ -37,6 +37,28 @@ func TestRestartedClusterUploadsPastTwoDamagedManifests(t *testing.T) {
 	}, func(p *parameters) { p.localRetention = time.Hour })
 }
 
+func TestRestartedClusterUploadsPastDamagedManifestsThatAloneListExpiredHeights(t *testing.T) {
+	runLocationScenario(t, func(s *simulation) {
+		damaged, damagedCount := s.waitForIdleLocation(), 0
+		for head := damaged; head.Height == damaged.Height; {
+			var err error
+			damagedCount++
+			if head, err = location.OpenManifest(t.Context(), s.location, head.Number-1); err != nil {
+				s.failf("open an earlier manifest: %v", err)
+				return
+			}
+		}
+		if s.getColdHeight() != damaged.Height {
+			s.failf("the cold height is %d, expected %d", s.getColdHeight(), damaged.Height)
+		}
+		s.truncateNewestManifests(damagedCount) // The final checks read expired history without them.
+		s.crash(s.nodes...)()
+		s.areClientsStopped = false
+		s.startClients()
+		s.waitForColdHeight(damaged.Height + 1)
+	})
+}
+
 func TestDamagedTakeoverFences(t *testing.T) {
 	const rolledBackProbeNumber = 2
 	for name, test := range map[string]struct {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"strings"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -76,6 +77,17 @@ func (h *Head) ReadChunk(ctx context.Context, chunk Span) ([]*pollardv1.RawBlock
 		return nil, newDamageError(h.objects, chunk.Name, "%v", err)
 	}
 	return blocks, nil
+}
+
+// RewriteChunk stores blocks as chunk if they encode to the hash in its name, and reports whether they do.
+func (h *Head) RewriteChunk(ctx context.Context, chunk Span, blocks []*pollardv1.RawBlock) (bool, error) {
+	data, err := encodeChunk(blocks)
+	prefix, isEqual := strings.CutSuffix(chunk.Name, "-"+formatDigest(data))
+	if err != nil || !isEqual {
+		return false, err
+	}
+	_, err = writeObject(ctx, h.objects, prefix, data)
+	return err == nil, err
 }
 
 // offsetTable is the start of a chunk, up to its first block.

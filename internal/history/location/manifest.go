@@ -123,7 +123,7 @@ func readManifest(ctx context.Context, objects objectstore.Store, number uint64)
 	}
 	digest, content, _ := bytes.Cut(data, []byte("\n"))
 	if string(digest) != formatDigest(content) {
-		return manifest, newDamageError(objects, name, "its checksum does not match. Without that object, the previous manifest applies")
+		return manifest, newDamageError(objects, name, "its checksum does not match. Before removing it, read \"Damaged manifests\" in docs/backup.md")
 	}
 	switch err = json.Unmarshal(content, &manifest); {
 	case manifest.Version != formatVersion:

@@ -24,11 +24,16 @@ const generationRangeDivisor = 32
 
 // Probe asks the owner to write the next manifest. An idle cluster writes none otherwise.
 func (h *Head) Probe(ctx context.Context) (*Head, error) {
-	name := formatProbeMarkerName(h.Number + 1)
+	probe, err := h.Amend(ctx, func(next *Manifest) { next.IsProbe, next.Nonce = true, rand.Text() })
+	if err != nil {
+		return nil, err
+	}
+	// The marker must precede only the takeover. Before the probe, it could name a manifest that another writer creates.
+	name := formatProbeMarkerName(probe.Number)
 	if err := h.objects.WriteObject(ctx, name, []byte(name)); err != nil {
 		return nil, fmt.Errorf("write %s/%s: %w", h.objects, name, err)
 	}
-	return h.Amend(ctx, func(next *Manifest) { next.IsProbe, next.Nonce = true, rand.Text() })
+	return probe, nil
 }
 
 // formatProbeMarkerName names the object that says, by its existence alone, that the manifest of number may be a probe.

@@ -19,6 +19,8 @@ const (
 	standbyCount        = 3
 	standbyPollInterval = 400 * time.Millisecond
 	pollInterval        = 2 * time.Second
+	// rebuildInterval is the wait between rebuilds of the verified manifest, each of which may read many chunks.
+	rebuildInterval = 10 * time.Second
 )
 
 var errDiverged = errors.New("the location has final blocks that the cluster lacks")
@@ -46,6 +48,10 @@ type monitor struct {
 	isPolling, isComparing, isFencing bool
 	// shouldRelist makes the next poll find the newest manifest anew, in case the known one is gone.
 	shouldRelist bool
+
+	isRebuilding    bool
+	nextRebuildTime time.Time
+	rebuildErr      error
 }
 
 func (m *monitor) tick() {
@@ -108,11 +114,27 @@ func (m *monitor) poll() {
 		if m.recordResult("poll", &m.err, err); err == nil {
 			m.readTime = now
 			m.adoptHead(head)
+			m.maybeRebuildManifest(head, view.Config.GetHistory())
 		}
 		if isKnownDamaged && m.head == known {
 			m.markHeadDamaged()
 		}
 		m.schedulePoll()
+	})
+}
+
+// maybeRebuildManifest restores cold reads if the verified manifest is damaged and head cannot replace it. The upload
+// needs them to write a manifest that can. Polls continue meanwhile.
+func (m *monitor) maybeRebuildManifest(head *location.Head, history *wire.HistoryConfig) {
+	isNeeded := errors.Is(m.loadErr, location.ErrDamaged) && history.GetColdHeight() > 0 && head.Number >= history.GetVerifiedManifest() &&
+		(head.IsDamaged || uint64(head.Height) < history.GetVerifiedHeight())
+	if !isNeeded || m.isRebuilding || m.Loop.Now().Before(m.nextRebuildTime) {
+		return
+	}
+	m.isRebuilding = true
+	m.runBlocking(func() error { return m.Reader.RebuildManifest(m.ctx) }, func(err error) {
+		m.isRebuilding, m.nextRebuildTime = false, m.Loop.Now().Add(rebuildInterval)
+		m.recordResult("manifest rebuild", &m.rebuildErr, err)
 	})
 }
 

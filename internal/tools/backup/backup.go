@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -239,7 +240,9 @@ func (r *run) repairChunks(ctx context.Context) error {
 		}
 		blocks, err := r.head.ReadChunk(ctx, chunk)
 		if errors.Is(err, location.ErrDamaged) {
-			err = r.copyBlocks(ctx, chunk.Last)
+			if err = r.copyBlocks(ctx, chunk.Last); err != nil {
+				err = fmt.Errorf("repair %s: %w; later chunks written again: %d", chunk.Name, err, r.rewriteChunks(ctx, chunk.Last+1))
+			}
 		} else if err == nil {
 			err = r.writer.AdoptChunk(ctx, chunk, blocks)
 		}
@@ -249,6 +252,38 @@ func (r *run) repairChunks(ctx context.Context) error {
 		r.Progress("Checked", chunk.Last, r.head.Height)
 	}
 	return nil
+}
+
+// rewriteChunks is for the damaged chunks from height first on, which the writer cannot reach. It writes them again under
+// their names, and returns their number. The nodes hold the newest blocks, so it goes backward, up to the first failure.
+func (r *run) rewriteChunks(ctx context.Context, first block.Height) (rewrittenCount int) {
+	var damagedChunks []location.Span
+	for chunk, err := range r.head.ListChunks(ctx, first, r.head.Height) {
+		if err == nil {
+			_, err = r.head.ReadChunk(ctx, chunk)
+		}
+		if chunk.Name == "" || err != nil && !errors.Is(err, location.ErrDamaged) {
+			break
+		} else if err != nil {
+			damagedChunks = append(damagedChunks, chunk)
+		}
+		r.Progress("Checked", chunk.Last, r.head.Height)
+	}
+	for _, chunk := range slices.Backward(damagedChunks) {
+		var blocks []*pollardv1.RawBlock
+		for raw, err := range iterateBlocks(ctx, r.Cluster, chunk.First, chunk.Last) {
+			if err != nil {
+				return rewrittenCount
+			}
+			blocks = append(blocks, raw)
+		}
+		if isRewritten, err := r.head.RewriteChunk(ctx, chunk, blocks); err != nil {
+			break
+		} else if isRewritten {
+			rewrittenCount++
+		}
+	}
+	return rewrittenCount
 }
 
 // copyBlocks adds the blocks up to lastHeight. It writes every manifest but the last.

@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -46,4 +48,33 @@ func TestRepairRewritesAChunkWithLeaderZones(t *testing.T) {
 
 func TestRepairReplacesAChunkOfAnEarlierEncoding(t *testing.T) {
 	requireNoError(t, repairChunkWithLeaderZones(t, true))
+}
+
+// expiredClient cannot read the blocks up to coldHeight.
+type expiredClient struct {
+	fakeClient
+	coldHeight uint64
+}
+
+func (c expiredClient) ListRawBlocks(ctx context.Context, fromHeight uint64, limit uint32) ([]*pollardv1.RawBlock, error) {
+	if fromHeight <= c.coldHeight {
+		return nil, errors.New("the block has expired")
+	}
+	return c.fakeClient.ListRawBlocks(ctx, fromHeight, limit)
+}
+
+func TestRepairContinuesAfterADamagedExpiredChunk(t *testing.T) {
+	cluster, objects := newFakeCluster(t, 1, 8), objectstoretest.New("memory")
+	requireNoError(t, cluster.writeBackup(t, objects))
+	names := objects.ListNames("blocks/")
+	for _, height := range []int{2, 4, 5, 7} {
+		requireNoError(t, objects.WriteObject(t.Context(), names[height-1], nil))
+	}
+	options := cluster.newOptions(objects)
+	cluster.history, options.Repair, options.Cluster = &pollardv1.HistorySettings{Location: objects.String()}, true, expiredClient{fakeClient{cluster}, 4}
+	_, repairErr := Write(t.Context(), options)
+	head, err := location.Open(t.Context(), objects)
+	requireNoError(t, err)
+	requireNoError(t, Verify(t.Context(), head, 5, 8, options.Progress))
+	requireErrorText(t, repairErr, names[1]+": read blocks from height 2: the block has expired; later chunks written again: 2")
 }

@@ -1,0 +1,136 @@
+package location
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/objectstore"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+// RebuildManifest makes the verified heights readable although the verified manifest is damaged and no later one lists
+// them. It writes nothing. It lists and reads the chunks that the last intact manifest lacks, so it has no timeout.
+func (r *Reader) RebuildManifest(ctx context.Context) error {
+	r.mutex.Lock()
+	head, config := r.head, r.config
+	r.mutex.Unlock()
+	if config.GetVerifiedChainHash() == "" || head != nil && uint64(head.Height) >= config.GetVerifiedHeight() {
+		return nil
+	}
+	objects, err := r.OpenStore()
+	if err != nil {
+		return err
+	}
+	if head, err = rebuildVerified(ctx, objects, config); err != nil {
+		return err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.config.GetLocation() == config.GetLocation() && r.config.GetVerifiedManifest() == config.GetVerifiedManifest() {
+		r.head = head
+	}
+	return nil
+}
+
+// rebuildVerified returns a head of the verified height of history. It is only for reading blocks.
+func rebuildVerified(ctx context.Context, objects objectstore.Store, history *wire.HistoryConfig) (*Head, error) {
+	number, height := history.GetVerifiedManifest(), block.Height(history.GetVerifiedHeight())
+	head, err := OpenManifest(ctx, objects, number)
+	for count := uint64(1); errors.Is(err, ErrDamaged) && count < number && count <= maxDamagedManifests; count++ {
+		head, err = OpenManifest(ctx, objects, number-count)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if head.Height >= height {
+		err = head.checkHistory(ctx, history)
+	} else {
+		search := chunkSearch{head: head, history: history, names: map[string][]string{}, isVisited: map[string]bool{}}
+		var chunks []Span
+		chunks, err = search.findChunks(ctx, head.Height, head.ChainHash)
+		head.Spans, head.ChainHash = slices.Concat(head.Spans, chunks), history.GetVerifiedChainHash()
+	}
+	if err != nil {
+		return nil, err
+	}
+	head.Number, head.Height = number, height
+	return head, nil
+}
+
+// chunkSearch is a depth-first search for the chunks that lead to the verified chain hash. Several chunks can start at
+// one height, since a writer that loses the race for a manifest leaves its own, which may be of another history.
+type chunkSearch struct {
+	head    *Head
+	history *wire.HistoryConfig
+	// names has the listing of each directory, and isVisited the chain hashes from which the search has continued.
+	names     map[string][]string
+	isVisited map[string]bool
+}
+
+// findChunks returns the chunks from the block after height, which has chainHash, up to the verified height. The error
+// wraps ErrDamaged if there are none.
+func (s *chunkSearch) findChunks(ctx context.Context, height block.Height, chainHash string) ([]Span, error) {
+	if chainHash == s.history.GetVerifiedChainHash() {
+		return nil, nil
+	}
+	prefix := formatHeightPrefix("blocks", uint64(height)+1)
+	notFoundErr := fmt.Errorf("%s is %w: no chunks from height %d lead to the verified chain hash", s.head.objects, ErrDamaged, height+1)
+	if s.isVisited[chainHash] || uint64(height) >= s.history.GetVerifiedHeight() {
+		return nil, notFoundErr
+	}
+	s.isVisited[chainHash] = true
+	directory, namePrefix := path.Dir(prefix), path.Base(prefix)+"-"
+	if s.names[directory] == nil {
+		children, err := s.head.objects.ListChildren(ctx, directory)
+		if err != nil {
+			return nil, wrapReadError(s.head.objects, directory, err)
+		}
+		s.names[directory] = children.ListNames()
+	}
+	names := s.names[directory]
+	for index, _ := slices.BinarySearch(names, namePrefix); index < len(names) && strings.HasPrefix(names[index], namePrefix); index++ {
+		last, err := s.readLastEntry(ctx, path.Join(directory, names[index]), chainHash)
+		var chunks []Span
+		if err == nil {
+			chunks, err = s.findChunks(ctx, last.Height, last.ChainHash.String())
+		}
+		if err == nil {
+			// Without a Size, each read checks the hash of the whole chunk.
+			return slices.Insert(chunks, 0, Span{Name: path.Join(directory, names[index]), First: height + 1, Last: last.Height, LastTime: last.Timestamp}), nil
+		} else if !errors.Is(err, ErrDamaged) {
+			return nil, err
+		}
+	}
+	return nil, notFoundErr
+}
+
+// readLastEntry returns the last entry of the chunk name. The error wraps ErrDamaged unless its entries extend parentHash.
+func (s *chunkSearch) readLastEntry(ctx context.Context, name, parentHash string) (entry block.Entry, _ error) {
+	data, err := readObject(ctx, s.head.objects, name)
+	if err != nil {
+		return entry, err
+	}
+	var content pollardv1.ListRawBlocksResponse
+	var chainHash block.Hash
+	digest, err := hex.DecodeString(parentHash)
+	copy(chainHash[:], digest)
+	if errors.Join(err, proto.Unmarshal(data, &content)) != nil || len(content.GetBlocks()) == 0 {
+		return entry, newDamageError(s.head.objects, name, "it is not a chunk")
+	}
+	for _, raw := range content.GetBlocks() {
+		entry, err = block.DecodeEntry(raw.GetEntry())
+		if chainHash = block.ExtendChainHash(chainHash, entry.Height, entry.Timestamp, entry.Header.Hash()); err != nil || entry.ChainHash != chainHash {
+			return entry, newDamageError(s.head.objects, name, "it does not extend chain hash %s", parentHash)
+		}
+	}
+	return entry, nil
+}
