@@ -118,6 +118,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [A cold batch cost the square of its size](backup-cold-batch-timeout.md)
 - [A cold statement timed out](backup-cold-statement-timeout.md)
 - [A damaged newest manifest stopped the upload](backup-damaged-manifest-stuck.md)
+- [Damaged manifests that alone listed an expired height stopped the upload and cold reads](backup-damaged-manifests-over-expired-heights.md)
 - [A damaged takeover of a rolled-back location did not fence](backup-damaged-takeover-after-rollback.md)
 - [A diverged cluster reported its blocks as uploaded](backup-diverged-cluster-reports-uploaded.md)
 - [Expiry deleted intact local history although the location's copy was damaged](backup-expiry-misses-damaged-objects.md)
@@ -127,8 +128,10 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [A live cluster missed the probe](backup-live-cluster-misses-probe.md)
 - [A rolled-back or copied location could not be continued](backup-location-rollback-stuck.md)
 - [The documented move of a location was refused](backup-move-refused.md)
+- [A probe that lost its race left a marker on an ordinary manifest](backup-probe-marker-of-a-lost-race.md)
 - [A reclaim was refused although no payment had diverged](backup-reclaim-refused.md)
 - [A refused reclaim could change the location's owner](backup-refused-reclaim-changes-owner.md)
+- [`backup --repair` stopped at the first damaged chunk of expired history](backup-repair-stops-at-an-expired-chunk.md)
 - [A restore as root ran beside the live cluster](backup-restore-as-root-no-fence.md)
 - [One failed write gave a restored cluster no location](backup-restore-drops-location.md)
 - [The takeover of a rolled-back location did not fence the old cluster](backup-rollback-hides-takeover.md)
@@ -160,6 +163,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [A file system's checksum error that ended the node at every start](core-filesystem-checksum-error-crash-loop.md)
 - [A node without a link to a shard's leader completed no payment of that shard](core-node-without-leader-link-stays-ready.md)
 - [A delayed report started ledger time too early or too late](core-paused-orderer-rewinds-time.md)
+- [Two unique creations of one call raced on a height](creations-race-on-reservation-height.md)
 - [Credits alone kept a shard refusing its own payments](credits-keep-a-shard-refusing.md)
 - [A day's statement could exceed the daily limit](daily-limit-across-midnight.md)
 - [A different damaged block on each replica stopped the shard](damage-on-every-replica.md)
@@ -181,6 +185,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [The live page showed failed reads as facts](livepage-failed-read-shown-as-fact.md)
 - [The load balancers failed calls to nodes that were only slow](load-balancer-timeouts.md)
 - [A test of the load generator could lose its own fault](load-generator-test-loses-its-fault.md)
+- [A load moved a unique reference to another account](load-moves-a-unique-reference.md)
 - [`load-references` made one reference name two accounts](load-references-with-a-missing-table.md)
 - [`load-references` refused an earlier import with two forms of a reference](load-references-with-two-forms.md)
 - [A node without a link to a shard's leader could not look up pending operations](lookup-without-a-link-to-the-leader.md)
@@ -215,6 +220,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [A cluster that was taken over paid after each start or resumption](operator-taken-over-cluster-pays-after-a-start.md)
 - [`up` waited for a revoked prover, and undid a replacement](operator-up-after-cluster-change.md)
 - [An upgrade executed a command that the earlier release had refused](operator-upgrade-replays-refused-command.md)
+- [Tests of resends and repayments depended on timing](order-and-debt-tests-depend-on-timing.md)
 - [Copied chain records were never synced](ordering-backfill-not-durable.md)
 - [One query could make all orderers discard their data](ordering-chain-damage-empties-orderers.md)
 - [A copy of a paused orderer forked the chain](ordering-copy-of-a-paused-orderer.md)
@@ -244,7 +250,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [A panic does not end a process whose standard error is full](panic-with-a-full-standard-error.md)
 - [A payment sent after a closure's final receipt could arrive](payment-after-final-closure.md)
 - [A token could pay after `token revoke` had returned](payment-after-token-revoke.md)
-- [A plain creation was refused while another shard was down](plain-creation-needs-another-shard.md)
+- [A plain creation is refused while another shard was down](plain-creation-needs-another-shard.md)
 - [A plain creation took a reservation of version 3](plain-creation-takes-old-reservation.md)
 - [A local proxy could publish the profiles](profiles-behind-a-local-proxy.md)
 - [IDs that are not UUIDv7 stay on the local disks for ever](random-ids-stay-on-disk.md)
@@ -262,6 +268,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [The comparison with earlier releases failed while the disk was filling](release-comparison-disk-forecast.md)
 - [One batch of forced payments overpaid a closed account](repayments-overpay-closed-account.md)
 - [A second --to or --amount silently replaced the first](repeated-flags.md)
+- [A repeated key paid any amount to a closed account](repeated-key-overpays-closed-account.md)
 - [A distant node downloaded one chain snapshot after another](repeated-snapshot-downloads.md)
 - [The resend of a final transfer can be refused](resend-of-final-transfer-refused.md)
 - [A lack of file descriptors or memory in a read stopped the node](resource-errors-in-reads.md)
