@@ -113,6 +113,8 @@ type Client struct {
 	// leaderName is from the source's last heartbeat that had a leader. leaderlessTicks counts from then.
 	leaderName      string
 	leaderlessTicks int
+	// hasFoundFork means that the client drops all messages and exposes no update until the process stops.
+	hasFoundFork bool
 }
 
 // New opens the client's position file. It blocks on the disk.
@@ -225,7 +227,7 @@ func (c *Client) HandleMessage(from wire.Peer, message proto.Message) bool {
 	}
 	if sender := c.routes.findOrderer(from.Name); sender != nil && from.Role == wire.RoleOrderer {
 		c.loop.Post(func() {
-			if c.isStarted {
+			if c.isStarted && !c.hasFoundFork {
 				handle(sender)
 			}
 		})

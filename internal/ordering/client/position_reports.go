@@ -1,6 +1,14 @@
 package client
 
-import "github.com/pollard-pay/pollard/internal/platform/wire"
+import (
+	"fmt"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+// forkReportDuration is how long a node that has found a fork reports it before the process stops.
+const forkReportDuration = time.Second
 
 // silentReportTicks (200 ms) is the interval of reports to orderers that send no heartbeats. A recovery through the nodes takes longer.
 const silentReportTicks = 8
@@ -26,4 +34,16 @@ func (c *Client) reportToSilentOrderers() {
 			c.handleRecoveryRequest(member, nil)
 		}
 	}
+}
+
+// reportFork tells every orderer what this node has exposed, so that they halt, and then stops the process. The client drops
+// their heartbeats meanwhile, so reportToSilentOrderers repeats the report.
+func (c *Client) reportFork(cause error) {
+	err := fmt.Errorf("the orderers' chain differs from the one that %s has followed: %w", c.options.Name, cause)
+	c.logger.Error("reporting a fork to the orderers", "error", err)
+	c.hasFoundFork = true
+	for _, member := range c.routes.orderers {
+		c.handleRecoveryRequest(member, nil)
+	}
+	c.loop.AfterFunc(forkReportDuration, func() { c.loop.Fail(err) })
 }

@@ -143,7 +143,7 @@ func (c *Client) handleStreamUpdate(sender *orderer, update *wire.StreamUpdate) 
 	s.earlyUpdates = append(s.earlyUpdates, update)
 	for {
 		next := slices.IndexFunc(s.earlyUpdates, func(early *wire.StreamUpdate) bool { return early.GetPreviousIndex() <= s.index })
-		if next < 0 {
+		if next < 0 || c.hasFoundFork {
 			break
 		}
 		update = s.earlyUpdates[next]
@@ -152,7 +152,7 @@ func (c *Client) handleStreamUpdate(sender *orderer, update *wire.StreamUpdate) 
 			continue
 		}
 		if err := c.acceptUpdate(update); err != nil {
-			c.loop.Fail(fmt.Errorf("the orderers' chain differs from the one that %s has followed: %w", c.options.Name, err))
+			c.reportFork(err)
 			return
 		}
 	}
@@ -162,12 +162,13 @@ func (c *Client) handleStreamUpdate(sender *orderer, update *wire.StreamUpdate) 
 // acceptUpdate applies the part of update after stream.index.
 func (c *Client) acceptUpdate(update *wire.StreamUpdate) error {
 	s := &c.stream
-	c.positions.raiseRecord(positionRecord{position: update.GetCommit()})
 	if s.snapshot != nil && s.snapshot.Message.GetPosition().GetIndex() <= update.GetIndex() {
 		if err := c.acceptEntries(update, s.snapshot.Message.GetPosition().GetIndex()); err != nil {
 			return err
 		}
-		c.installSnapshot()
+		if c.installSnapshot(); c.hasFoundFork {
+			return nil
+		}
 	}
 	return c.acceptEntries(update, update.GetIndex())
 }
@@ -202,6 +203,8 @@ func (c *Client) acceptEntries(update *wire.StreamUpdate, lastIndex uint64) erro
 	if lastIndex == update.GetIndex() && !bytes.Equal(update.GetChainHash(), view.ChainHash[:]) {
 		return fmt.Errorf("height %d has chain hashes %x and %s", view.Height, update.GetChainHash(), view.ChainHash)
 	}
+	// The position of an invalid update must not replace the one that proves the fork.
+	c.positions.raiseRecord(positionRecord{position: update.GetCommit()})
 	c.exposeUpdate(Update{Events: events, View: view}, lastIndex, results)
 	return nil
 }
@@ -224,6 +227,9 @@ func (c *Client) exposeUpdate(update Update, index uint64, results []*wire.Propo
 	}
 	s.view, s.index, s.waitTicks, s.stallCount = update.View, index, 0, 0
 	c.positions.runWhenDurable(func() {
+		if c.hasFoundFork {
+			return // This may be the first part of the invalid update.
+		}
 		s.exposedIndex = index
 		if update.Snapshot != nil || len(update.Events) > 0 {
 			c.view.Store(update.View)
@@ -286,7 +292,7 @@ func (c *Client) installSnapshot() {
 		return
 	}
 	if old := s.view; old != nil && state.View.Height <= old.Height && state.View.ChainHash != old.ChainHash {
-		c.loop.Fail(fmt.Errorf("the orderers have chain hash %s at height %d, but %s has followed %s at height %d",
+		c.reportFork(fmt.Errorf("the orderers have chain hash %s at height %d, but %s has followed %s at height %d",
 			state.View.ChainHash, state.View.Height, c.options.Name, old.ChainHash, old.Height))
 		return
 	}

@@ -1,0 +1,69 @@
+package orderer_test
+
+import (
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+// pauseFirstNode pauses and isolates the first node, and hides its process from cutPower until resume is called.
+func (c *cluster) pauseFirstNode() (resume func()) {
+	node := c.nodes[0]
+	process, nodeClient := node.process, node.client
+	c.network.Isolate(node.name)
+	process.Pause()
+	node.process, node.client = nil, nil
+	return func() {
+		node.process, node.client = process, nodeClient
+		c.network.Heal()
+		process.Resume()
+	}
+}
+
+// requireHaltForPausedNode resumes the first node, which has exposed something that the chain lacks.
+func (c *cluster) requireHaltForPausedNode(resume func()) {
+	c.t.Helper()
+	node := c.nodes[0]
+	updateCount := len(node.updates)
+	resume()
+	node.process.OnFail = nil
+	c.requireNoLeader()
+	for _, host := range c.orderers {
+		c.requireWaitingFor(host, "node-1 has exposed")
+	}
+	if len(node.updates) != updateCount {
+		c.t.Errorf("node-1 follows the forked chain at height %d", node.client.View().Height)
+	}
+}
+
+func TestRunningNodeHaltsAForkInTheSameTerm(t *testing.T) {
+	t.Parallel()
+	for _, lostReportCount := range []int{0, ordererCount} {
+		c := startVersion4Cluster(t, 1)
+		var term uint64
+		var resume func()
+		c.rollBackAfter(func() {
+			c.orderBlocks(3)
+			term, resume = c.orderers[0].orderer.Status().GetTerm(), c.pauseFirstNode()
+		})
+		if c.forkChain(8); c.orderers[0].orderer.Status().GetTerm() != term {
+			t.Fatalf("the fork does not use term %d again:\n%s", term, c.describeOrderers())
+		}
+		c.waitForConvergence()
+		reportCount := 0
+		c.network.Filter = func(from wire.Peer, _ string, message proto.Message) bool {
+			if _, isReport := message.(*wire.RecoveryReply); !isReport || from.Name != c.nodes[0].name {
+				return true
+			}
+			reportCount++
+			return reportCount > lostReportCount
+		}
+		c.requireHaltForPausedNode(resume)
+		if err := c.nodes[0].process.Err(); err == nil || !strings.Contains(err.Error(), "chain differs") {
+			t.Errorf("node-1 stopped with error %v, expected one that says the chain differs", err)
+		}
+	}
+}
