@@ -79,7 +79,8 @@ func (c *Client) renewSubscription() {
 	s := &c.stream
 	c.maybeStartDownload()
 	if s.source != nil && s.view != nil && s.download == nil && s.ageTicks%renewalTicks == 0 {
-		c.network.Send(s.source.name, &wire.StreamRequest{SubscriptionId: s.subscriptionID, Index: s.index})
+		position := c.positions.record.encodeExposed().GetPosition()
+		c.network.Send(s.source.name, &wire.StreamRequest{SubscriptionId: s.subscriptionID, Index: s.index, Position: position})
 	}
 	s.ageTicks++
 }

@@ -37,7 +37,7 @@ func (m *member) routeMessage(from wire.Peer, message proto.Message) (task func(
 	case *wire.ChainReply:
 		return func() { m.backfill.handleReply(message) }, isOrderer
 	case *wire.StreamRequest:
-		return func() { m.streams.handleRequest(from.Name, message) }, isNode
+		return func() { m.handleStreamRequest(from.Name, message) }, isNode
 	case *wire.ReadIndexRequest:
 		return func() { m.reads.handleRequest(from.Name, message) }, isNode
 	case *wire.TermRequest:
@@ -181,6 +181,16 @@ func (m *member) handleTermRequest(node string, request *wire.TermRequest) {
 		reply.CommitIndex = status.GetCommit()
 	}
 	m.network.Send(node, reply)
+}
+
+// handleStreamRequest sends no entry of a later term before it has checked the node's position, which that entry would replace.
+func (m *member) handleStreamRequest(node string, request *wire.StreamRequest) {
+	if exposed := request.GetPosition(); exposed != nil && exposed.GetTerm() < m.applier.position.GetTerm() {
+		m.checkExposedPosition(node, exposed)
+	}
+	if !m.loop.isStopped {
+		m.streams.handleRequest(node, request)
+	}
 }
 
 func (m *member) handleSnapshotRequest(from wire.Peer, request *wire.ChainSnapshotRequest) {

@@ -67,3 +67,26 @@ func TestRunningNodeHaltsAForkInTheSameTerm(t *testing.T) {
 		}
 	}
 }
+
+// The fork has lost only an epoch, so its blocks extend the node's chain hash.
+func TestRunningNodeDoesNotFollowAForkOfALaterTerm(t *testing.T) {
+	t.Parallel()
+	c := startVersion4Cluster(t, 1)
+	var resume func()
+	c.rollBackAfter(func() {
+		claim := buildClaimCommand(0, 2)
+		claim.GetEpochClaim().PreviousEpoch = 1
+		c.requireNoError(c.proposeCommand(c.nodes[0], claim))
+		resume = c.pauseFirstNode()
+	})
+	c.forkChain(0)
+	c.restartWithoutFirstNode()
+	c.forkChain(3)
+	c.waitForConvergence()
+	// A heartbeat that preceded the stream's update would make the node report its position.
+	c.network.Filter = func(_ wire.Peer, to string, message proto.Message) bool {
+		_, isHeartbeat := message.(*wire.OrdererHeartbeat)
+		return !isHeartbeat || to != c.nodes[0].name
+	}
+	c.requireHaltForPausedNode(resume)
+}

@@ -524,7 +524,9 @@ type StreamRequest struct {
 	// The node has received the log up to this index.
 	Index uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	// The node has moved its stream to another orderer.
-	IsCancelled   bool `protobuf:"varint,3,opt,name=is_cancelled,json=isCancelled,proto3" json:"is_cancelled,omitempty"`
+	IsCancelled bool `protobuf:"varint,3,opt,name=is_cancelled,json=isCancelled,proto3" json:"is_cancelled,omitempty"`
+	// At or after everything that the node has exposed. Unset before cluster version 4.
+	Position      *LogPosition `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -578,6 +580,13 @@ func (x *StreamRequest) GetIsCancelled() bool {
 		return x.IsCancelled
 	}
 	return false
+}
+
+func (x *StreamRequest) GetPosition() *LogPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
 }
 
 // StreamUpdate holds the effects of the log entries after previous_index, up to index.
@@ -2601,11 +2610,12 @@ const file_orderer_proto_rawDesc = "" +
 	"\vis_stopping\x18\x06 \x01(\bR\n" +
 	"isStopping\x12\x17\n" +
 	"\ais_busy\x18\a \x01(\bR\x06isBusy\x12\x17\n" +
-	"\amax_lag\x18\x17 \x01(\x04R\x06maxLag\"q\n" +
+	"\amax_lag\x18\x17 \x01(\x04R\x06maxLag\"\xa8\x01\n" +
 	"\rStreamRequest\x12'\n" +
 	"\x0fsubscription_id\x18\x01 \x01(\x04R\x0esubscriptionId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12!\n" +
-	"\fis_cancelled\x18\x03 \x01(\bR\visCancelled\"\xf5\x01\n" +
+	"\fis_cancelled\x18\x03 \x01(\bR\visCancelled\x125\n" +
+	"\bposition\x18\x04 \x01(\v2\x19.pollard.wire.LogPositionR\bposition\"\xf5\x01\n" +
 	"\fStreamUpdate\x12%\n" +
 	"\x0eprevious_index\x18\x01 \x01(\x04R\rpreviousIndex\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x123\n" +
@@ -2852,36 +2862,37 @@ var file_orderer_proto_depIdxs = []int32{
 	34, // 1: pollard.wire.Proposal.clock_record:type_name -> pollard.wire.ClockRecord
 	0,  // 2: pollard.wire.ProposalResult.code:type_name -> pollard.wire.ProposalResult.Code
 	2,  // 3: pollard.wire.OrdererHeartbeat.applied:type_name -> pollard.wire.LogPosition
-	9,  // 4: pollard.wire.StreamUpdate.entries:type_name -> pollard.wire.StreamEntry
-	2,  // 5: pollard.wire.StreamUpdate.commit:type_name -> pollard.wire.LogPosition
-	5,  // 6: pollard.wire.StreamEntry.result:type_name -> pollard.wire.ProposalResult
-	2,  // 7: pollard.wire.ChainSnapshot.position:type_name -> pollard.wire.LogPosition
-	15, // 8: pollard.wire.ChainSnapshot.term_spans:type_name -> pollard.wire.TermSpan
-	2,  // 9: pollard.wire.ExposedState.position:type_name -> pollard.wire.LogPosition
-	2,  // 10: pollard.wire.ConfigResult.position:type_name -> pollard.wire.LogPosition
-	35, // 11: pollard.wire.ConfigResult.config:type_name -> pollard.wire.Config
-	16, // 12: pollard.wire.ChainSnapshotRequest.exposed:type_name -> pollard.wire.ExposedState
-	35, // 13: pollard.wire.ChainRecord.config:type_name -> pollard.wire.Config
-	1,  // 14: pollard.wire.ChainQuery.kind:type_name -> pollard.wire.ChainQuery.Kind
-	20, // 15: pollard.wire.ChainReply.records:type_name -> pollard.wire.ChainRecord
-	28, // 16: pollard.wire.OrdererStatusReply.pending_step:type_name -> pollard.wire.ClockStep
-	27, // 17: pollard.wire.OrdererEnvelope.heartbeat:type_name -> pollard.wire.PeerHeartbeat
-	30, // 18: pollard.wire.OrdererEnvelope.entries:type_name -> pollard.wire.LogEntry
-	29, // 19: pollard.wire.OrdererEnvelope.digest:type_name -> pollard.wire.StateDigest
-	26, // 20: pollard.wire.OrdererEnvelope.relay:type_name -> pollard.wire.AppendRelay
-	2,  // 21: pollard.wire.AppendRelay.last:type_name -> pollard.wire.LogPosition
-	2,  // 22: pollard.wire.PeerHeartbeat.leaderless_position:type_name -> pollard.wire.LogPosition
-	28, // 23: pollard.wire.PeerHeartbeat.pending_step:type_name -> pollard.wire.ClockStep
-	2,  // 24: pollard.wire.StateDigest.position:type_name -> pollard.wire.LogPosition
-	2,  // 25: pollard.wire.RecoveryReply.position:type_name -> pollard.wire.LogPosition
-	2,  // 26: pollard.wire.RecoveryReply.required_position:type_name -> pollard.wire.LogPosition
-	35, // 27: pollard.wire.RecoveryReply.config:type_name -> pollard.wire.Config
-	16, // 28: pollard.wire.RecoveryReply.exposed:type_name -> pollard.wire.ExposedState
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	2,  // 4: pollard.wire.StreamRequest.position:type_name -> pollard.wire.LogPosition
+	9,  // 5: pollard.wire.StreamUpdate.entries:type_name -> pollard.wire.StreamEntry
+	2,  // 6: pollard.wire.StreamUpdate.commit:type_name -> pollard.wire.LogPosition
+	5,  // 7: pollard.wire.StreamEntry.result:type_name -> pollard.wire.ProposalResult
+	2,  // 8: pollard.wire.ChainSnapshot.position:type_name -> pollard.wire.LogPosition
+	15, // 9: pollard.wire.ChainSnapshot.term_spans:type_name -> pollard.wire.TermSpan
+	2,  // 10: pollard.wire.ExposedState.position:type_name -> pollard.wire.LogPosition
+	2,  // 11: pollard.wire.ConfigResult.position:type_name -> pollard.wire.LogPosition
+	35, // 12: pollard.wire.ConfigResult.config:type_name -> pollard.wire.Config
+	16, // 13: pollard.wire.ChainSnapshotRequest.exposed:type_name -> pollard.wire.ExposedState
+	35, // 14: pollard.wire.ChainRecord.config:type_name -> pollard.wire.Config
+	1,  // 15: pollard.wire.ChainQuery.kind:type_name -> pollard.wire.ChainQuery.Kind
+	20, // 16: pollard.wire.ChainReply.records:type_name -> pollard.wire.ChainRecord
+	28, // 17: pollard.wire.OrdererStatusReply.pending_step:type_name -> pollard.wire.ClockStep
+	27, // 18: pollard.wire.OrdererEnvelope.heartbeat:type_name -> pollard.wire.PeerHeartbeat
+	30, // 19: pollard.wire.OrdererEnvelope.entries:type_name -> pollard.wire.LogEntry
+	29, // 20: pollard.wire.OrdererEnvelope.digest:type_name -> pollard.wire.StateDigest
+	26, // 21: pollard.wire.OrdererEnvelope.relay:type_name -> pollard.wire.AppendRelay
+	2,  // 22: pollard.wire.AppendRelay.last:type_name -> pollard.wire.LogPosition
+	2,  // 23: pollard.wire.PeerHeartbeat.leaderless_position:type_name -> pollard.wire.LogPosition
+	28, // 24: pollard.wire.PeerHeartbeat.pending_step:type_name -> pollard.wire.ClockStep
+	2,  // 25: pollard.wire.StateDigest.position:type_name -> pollard.wire.LogPosition
+	2,  // 26: pollard.wire.RecoveryReply.position:type_name -> pollard.wire.LogPosition
+	2,  // 27: pollard.wire.RecoveryReply.required_position:type_name -> pollard.wire.LogPosition
+	35, // 28: pollard.wire.RecoveryReply.config:type_name -> pollard.wire.Config
+	16, // 29: pollard.wire.RecoveryReply.exposed:type_name -> pollard.wire.ExposedState
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_orderer_proto_init() }
