@@ -239,6 +239,8 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [A chain query timed out before it had asked every orderer](ordering-query-timeout-shrinks.md)
 - [A long outage of reads ended a running orderer](ordering-read-outage-ends-orderer.md)
 - [The last running prover could be revoked without `--force`](ordering-revoke-last-running-prover.md)
+- [A running node that found a fork exited, and the orderers continued](ordering-running-node-exits-on-a-fork.md)
+- [A resumed node followed a fork of a later term](ordering-running-node-follows-a-later-term.md)
 - [A restart behind slow node links let expired transfers pay](ordering-slow-node-report-rewinds-time.md)
 - [A dead peer's last reply blocked an orderer's recovery](ordering-stale-recovery-reply.md)
 - [Healthy shard leaders resigned while the orderers committed nothing](ordering-stall-moves-leaders.md)
