@@ -13,6 +13,7 @@ import (
 )
 
 func TestReplicaAbandonsACancelledLookup(t *testing.T) {
+	t.Parallel()
 	for _, isCancelled := range []bool{false, true} {
 		s, replyCount, done := startScenario(t), 0, make(chan struct{})
 		s.network.Filter = func(_ wire.Peer, _ string, message proto.Message) bool {

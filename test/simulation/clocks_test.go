@@ -103,6 +103,7 @@ func (s *simulation) requireUnavailable(operation *block.Operation) {
 }
 
 func TestStepOfEveryClockChangesNoOutcome(t *testing.T) {
+	t.Parallel()
 	for _, offset := range []time.Duration{day, -day} {
 		t.Run(fmt.Sprint(offset), func(t *testing.T) {
 			runScenario(t, func(s *simulation, leader, _ *machine) {
@@ -141,6 +142,7 @@ func TestStepOfEveryClockChangesNoOutcome(t *testing.T) {
 
 // A restart of every process under clocks that are a minute ahead looks like a stop of a minute, so ledger time follows them.
 func TestLeadOfLedgerTimeExpiresNothing(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *simulation, _, _ *machine) {
 		hold := s.newExpiring(block.KindHold, 10, 80*time.Second)
 		s.requireResult(hold, block.ResultOK)
@@ -165,6 +167,7 @@ func TestLeadOfLedgerTimeExpiresNothing(t *testing.T) {
 }
 
 func TestSuspendedMajorityTakesTheTimeFromTheOtherOrderers(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *simulation, _, _ *machine) {
 		resume := s.suspendMachines(s.listMachines()[1:]...)
 		s.runFor(time.Minute)
@@ -175,6 +178,7 @@ func TestSuspendedMajorityTakesTheTimeFromTheOtherOrderers(t *testing.T) {
 }
 
 func TestNothingThatExpiredDuringALongStopPays(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *simulation, _, _ *machine) {
 		hold, lastingHold := s.newExpiring(block.KindHold, 10, time.Hour), s.newExpiring(block.KindHold, 10, 2*day)
 		limit := &block.Details{Extension: block.Extension{Limits: block.LimitChange{SetsDailyDebit: true, DailyDebit: 30}}}

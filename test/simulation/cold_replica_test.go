@@ -12,6 +12,7 @@ import (
 )
 
 func TestCopyWaitsForDiskSpace(t *testing.T) {
+	t.Parallel()
 	runLocationScenario(t, func(s *simulation) {
 		s.waitForColdHeight(s.observeNodes())
 		restart := s.crash(s.nodes[2])
@@ -28,6 +29,7 @@ func TestCopyWaitsForDiskSpace(t *testing.T) {
 
 // TestOutageFailsOnlyColdKeys has one batch, and one lookup, with a cold ID and a newer one.
 func TestOutageFailsOnlyColdKeys(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t, func(p *parameters) { p.hasLocation, p.localRetention = true, time.Second })
 	newTransfer := func(from, to block.AccountID) block.Operation {
 		transfer := s.newTransfer(from, to)

@@ -25,6 +25,7 @@ func (s *simulation) truncateNewestManifests(count int) func() {
 }
 
 func TestRestartedClusterUploadsPastTwoDamagedManifests(t *testing.T) {
+	t.Parallel()
 	runLocationScenario(t, func(s *simulation) {
 		damaged := s.waitForIdleLocation()
 		defer s.truncateNewestManifests(2)()
@@ -38,6 +39,7 @@ func TestRestartedClusterUploadsPastTwoDamagedManifests(t *testing.T) {
 }
 
 func TestRestartedClusterUploadsPastDamagedManifestsThatAloneListExpiredHeights(t *testing.T) {
+	t.Parallel()
 	runLocationScenario(t, func(s *simulation) {
 		damaged, damagedCount := s.waitForIdleLocation(), 0
 		for head := damaged; head.Height == damaged.Height; {
@@ -60,6 +62,7 @@ func TestRestartedClusterUploadsPastDamagedManifestsThatAloneListExpiredHeights(
 }
 
 func TestDamagedTakeoverFences(t *testing.T) {
+	t.Parallel()
 	const rolledBackProbeNumber = 2
 	for name, test := range map[string]struct {
 		isRolledBack bool

@@ -13,6 +13,7 @@ import (
 )
 
 func TestExpiryWaitsForLostShardObjects(t *testing.T) {
+	t.Parallel()
 	const retention = 20 * time.Second
 	for name, substring := range map[string]string{"index tables": "-table", "states": "/state-"} {
 		t.Run(name, func(t *testing.T) {
@@ -41,6 +42,7 @@ func TestExpiryWaitsForLostShardObjects(t *testing.T) {
 }
 
 func TestExpiryWaitsForDamagedObjects(t *testing.T) {
+	t.Parallel()
 	flipBit := func(data []byte) []byte { data[len(data)/2] ^= 1; return data }
 	for name, test := range map[string]struct {
 		nameSubstring string

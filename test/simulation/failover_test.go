@@ -158,6 +158,7 @@ func (f *failover) runStep(t *testing.T, data *datadriven.TestData) string {
 // TestFailovers runs the files in testdata/failover at the shortest and the longest proof time, and then makes all the usual checks. A command
 // is "wait", "heal", or a fault of startFault with a process name. Each has the argument for=DURATION.
 func TestFailovers(t *testing.T) {
+	t.Parallel()
 	datadriven.Walk(t, "testdata/failover", func(t *testing.T, path string) {
 		for _, proofTime := range []time.Duration{200 * time.Millisecond, 3 * time.Second}[:min(2, getDefaultSeedCount()/2)] {
 			f := &failover{receivers: map[block.Hash]map[string]bool{}, starters: map[block.Hash]map[string]bool{}}

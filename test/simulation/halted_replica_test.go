@@ -9,6 +9,7 @@ import (
 )
 
 func TestHaltedShardResumesOnceItsProverIsRepaired(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t)
 	s.restartProver(block.Hash{})
 	s.startSubmission(receipt.WaitFinal, s.newTransfer(2, 4))

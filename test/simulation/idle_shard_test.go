@@ -9,6 +9,7 @@ import (
 
 // Shard 0 is on the first three nodes. They are down while the others upload its last block, and the orderers delete it.
 func TestIdleShardReturnsAfterItsLastBlockHasExpired(t *testing.T) {
+	t.Parallel()
 	for name, prepareRestart := range map[string]func(*scenario, *machine){
 		"power loss without the location": func(_ *scenario, m *machine) {
 			m.disk.LosePower()

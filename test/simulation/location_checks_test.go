@@ -47,6 +47,7 @@ func (s *simulation) deleteObjects(prefix string) func() {
 }
 
 func TestProbeIsAnsweredFromTheManifestAlone(t *testing.T) {
+	t.Parallel()
 	runLocationScenario(t, func(s *simulation) {
 		head := s.waitForIdleLocation()
 		defer s.deleteObjects("chain/")() // No writer can be opened.
@@ -58,6 +59,7 @@ func TestProbeIsAnsweredFromTheManifestAlone(t *testing.T) {
 }
 
 func TestClusterThatLacksAnUploadedBlockIsFenced(t *testing.T) {
+	t.Parallel()
 	for name, heightOffset := range map[string]int{"location ahead": 5, "same height": 0, "cluster ahead": -1} {
 		t.Run(name, func(t *testing.T) {
 			runLocationScenario(t, func(s *simulation) {
@@ -76,6 +78,7 @@ func TestClusterThatLacksAnUploadedBlockIsFenced(t *testing.T) {
 }
 
 func TestIdleClusterExpiresNothingThatTheLocationHasLost(t *testing.T) {
+	t.Parallel()
 	for name, prefix := range map[string]string{"all objects": "", "chunks": "blocks/", "snapshots": "snapshots/"} {
 		t.Run(name, func(t *testing.T) {
 			const retention = 20 * time.Second
@@ -98,6 +101,7 @@ func TestIdleClusterExpiresNothingThatTheLocationHasLost(t *testing.T) {
 }
 
 func TestIdleClusterReportsAnEmptiedLocation(t *testing.T) {
+	t.Parallel()
 	const message = "a history task failed and will be retried"
 	runLocationScenario(t, func(s *simulation) {
 		s.waitForIdleLocation()
@@ -116,6 +120,7 @@ func (s *simulation) truncateNewestManifest() {
 }
 
 func TestRestartedClusterUploadsPastADamagedManifest(t *testing.T) {
+	t.Parallel()
 	runLocationScenario(t, func(s *simulation) {
 		damaged := s.waitForIdleLocation()
 		s.truncateNewestManifest()
@@ -127,6 +132,7 @@ func TestRestartedClusterUploadsPastADamagedManifest(t *testing.T) {
 }
 
 func TestDamagedSuccessorOfAProbeFences(t *testing.T) {
+	t.Parallel()
 	runLocationScenario(t, func(s *simulation) {
 		probe, err := s.waitForIdleLocation().Probe(context.Background())
 		if err == nil {
@@ -142,6 +148,7 @@ func TestDamagedSuccessorOfAProbeFences(t *testing.T) {
 }
 
 func TestIsolatedUploaderWithAnOpenSnapshotRoundIsReplaced(t *testing.T) {
+	t.Parallel()
 	runLocationScenario(t, func(s *simulation) {
 		s.network.Filter = func(from wire.Peer, to string, message proto.Message) bool {
 			_, isReply := message.(*wire.ShardSnapshotReply)
@@ -160,6 +167,7 @@ func TestIsolatedUploaderWithAnOpenSnapshotRoundIsReplaced(t *testing.T) {
 }
 
 func TestIdleClusterSupersedesADamagedManifest(t *testing.T) {
+	t.Parallel()
 	for name, isProbed := range map[string]bool{"upload": false, "answer to a probe": true} {
 		t.Run(name, func(t *testing.T) {
 			runLocationScenario(t, func(s *simulation) {
@@ -191,6 +199,7 @@ func (s *simulation) proposeReclaim(number uint64) {
 }
 
 func TestReclaimOverrulesEarlierPolls(t *testing.T) {
+	t.Parallel()
 	runLocationScenario(t, func(s *simulation) {
 		probe, err := s.waitForIdleLocation().Probe(context.Background())
 		if err == nil {
@@ -210,6 +219,7 @@ func TestReclaimOverrulesEarlierPolls(t *testing.T) {
 }
 
 func TestTakeoverOfARolledBackLocationFences(t *testing.T) {
+	t.Parallel()
 	for name, isReclaimed := range map[string]bool{"lost reclaim": true, "lost read-back": false} {
 		t.Run(name, func(t *testing.T) {
 			runLocationScenario(t, func(s *simulation) {

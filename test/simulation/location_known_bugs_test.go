@@ -12,6 +12,7 @@ import (
 
 // See journal/backup-unreachable-cluster-is-not-fenced.md.
 func TestKnownBugClusterThatCannotReadItsLocationIsNotFenced(t *testing.T) {
+	t.Parallel()
 	var err error
 	runLocationScenario(t, func(s *simulation) {
 		s.waitForColdHeight(1)

@@ -61,6 +61,7 @@ func (s *simulation) requireRecoveryPoint(duration time.Duration) {
 }
 
 func TestRecoveryPointHoldsWhenTheUploaderFails(t *testing.T) {
+	t.Parallel()
 	for name, fail := range map[string]func(*simulation, *machine) func(){
 		"crash":     func(s *simulation, m *machine) func() { return s.crash(m) },
 		"pause":     func(s *simulation, m *machine) func() { return s.pause(m) },
@@ -79,6 +80,7 @@ func TestRecoveryPointHoldsWhenTheUploaderFails(t *testing.T) {
 }
 
 func TestFailingLocationStopsNoPaymentAndExpiresNothing(t *testing.T) {
+	t.Parallel()
 	for name, impairment := range map[string]locationFaults{"down": {isDown: true}, "full": {isFull: true}, "damaged": {corruptsReads: true}} {
 		t.Run(name, func(t *testing.T) {
 			runLocationScenario(t, func(s *simulation) {
@@ -101,6 +103,7 @@ func TestFailingLocationStopsNoPaymentAndExpiresNothing(t *testing.T) {
 }
 
 func TestObjectsThatWereStoredWithDamageAreWrittenAgain(t *testing.T) {
+	t.Parallel()
 	runLocationScenario(t, func(s *simulation) {
 		s.waitForColdHeight(1)
 		undo := s.loseWrites()
@@ -114,6 +117,7 @@ func TestObjectsThatWereStoredWithDamageAreWrittenAgain(t *testing.T) {
 }
 
 func TestNothingExpiresIfEachHostHasItsOwnDirectory(t *testing.T) {
+	t.Parallel()
 	s := newSimulation(*firstSeed, getLogOutput(), func(p *parameters) { p.hasLocation, p.localRetention = true, time.Second })
 	for index, node := range s.config.GetNodes() {
 		node.Address = fmt.Sprintf("host-%d:1", index/2)
@@ -134,6 +138,7 @@ func TestNothingExpiresIfEachHostHasItsOwnDirectory(t *testing.T) {
 }
 
 func TestIdleClusterAnswersAProbeAndIsFencedByATakeover(t *testing.T) {
+	t.Parallel()
 	runLocationScenario(t, func(s *simulation) {
 		s.areClientsStopped = true
 		s.requireExpiry()
@@ -169,6 +174,7 @@ func TestIdleClusterAnswersAProbeAndIsFencedByATakeover(t *testing.T) {
 }
 
 func TestReplicaWhoseCopyOutlastsTheRetentionCatchesUp(t *testing.T) {
+	t.Parallel()
 	runLocationScenario(t, func(s *simulation) {
 		s.waitForColdHeight(1)
 		emptied := excludeMachines(s.listReplicas(0), []*machine{s.drawUploader()})[0]
@@ -189,6 +195,7 @@ func slowDownCopies(p *parameters) {
 }
 
 func TestReplicaThatCannotReadTheLocationCopiesAgain(t *testing.T) {
+	t.Parallel()
 	runLocationScenario(t, func(s *simulation) {
 		s.runFor(10 * time.Second) // The store grows, so that its copy outlasts a snapshot.
 		emptied := excludeMachines(s.listReplicas(0), []*machine{s.drawUploader()})[0]
@@ -213,6 +220,7 @@ func TestReplicaThatCannotReadTheLocationCopiesAgain(t *testing.T) {
 }
 
 func TestReplicasMoveWhileTheHistoryChangesTheConfiguration(t *testing.T) {
+	t.Parallel()
 	runLocationScenario(t, func(s *simulation) {
 		s.waitForColdHeight(1)
 		s.moveReplicas()
@@ -224,6 +232,7 @@ func TestReplicasMoveWhileTheHistoryChangesTheConfiguration(t *testing.T) {
 
 // A link that cannot carry many bodies before their timeout is modelled by losing the answers that have them.
 func TestUploadCatchesUpOverASlowLink(t *testing.T) {
+	t.Parallel()
 	runLocationScenario(t, func(s *simulation) {
 		const maxBodyCount = 12
 		undo := s.setLocationFaults(locationFaults{isDown: true}, s.nodes...)

@@ -14,6 +14,7 @@ import (
 )
 
 func TestOneCallerCannotFillTheRouterOfAShardWithoutALeader(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t)
 	s.crash(s.nodes[0], s.nodes[1])
 	countRefusals := func(caller string, batchCount int) (count int) {
@@ -32,6 +33,7 @@ func TestOneCallerCannotFillTheRouterOfAShardWithoutALeader(t *testing.T) {
 }
 
 func TestCancelledCallsEndAndSendNothingMore(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t)
 	s.crash(s.nodes[0], s.nodes[1])
 	done, endedCount := make(chan struct{}), 0
@@ -53,6 +55,7 @@ func TestCancelledCallsEndAndSendNothingMore(t *testing.T) {
 }
 
 func TestLeaderThatCannotFetchAnAdoptedBlockResigns(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t)
 	// Only node-3 gets the block, and its answers to node-2 are lost. It then restarts, which loses the header.
 	s.network.Filter = func(_ wire.Peer, to string, message proto.Message) bool {
@@ -75,6 +78,7 @@ func TestLeaderThatCannotFetchAnAdoptedBlockResigns(t *testing.T) {
 }
 
 func TestFirstCandidateKeepsAStandbyForALargeShard(t *testing.T) {
+	t.Parallel()
 	for standbyAccounts, expected := range map[uint64]bool{accountsPerShard: true, accountsPerShard + 1: false} {
 		s := startScenario(t)
 		s.shardTuning.StandbyAccounts = standbyAccounts

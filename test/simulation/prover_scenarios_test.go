@@ -57,6 +57,7 @@ func (s *simulation) findWorstLatency(payments []*attempt) (worst time.Duration)
 }
 
 func TestProverThatReportsButStopsComputing(t *testing.T) {
+	t.Parallel()
 	for name, stall := range map[string]func(*machine){
 		"no step":            func(m *machine) { m.stepDelay = time.Hour },
 		"trickle":            func(m *machine) { m.stepDelay = 150 * time.Millisecond },
@@ -99,6 +100,7 @@ func (s *simulation) findNextProver() (receiver *machine) {
 }
 
 func TestShardsOfANodeWithSlowLinksKeepTheirShareOfProvers(t *testing.T) {
+	t.Parallel()
 	const delay = 200 * time.Millisecond
 	for name, slowDown := range map[string]func(*simulation){
 		"all links": func(s *simulation) { s.delayPackets(s.nodes[0], delay) },
@@ -135,6 +137,7 @@ func TestShardsOfANodeWithSlowLinksKeepTheirShareOfProvers(t *testing.T) {
 }
 
 func TestDrainedProversLeaveAndRejoin(t *testing.T) {
+	t.Parallel()
 	runPoolScenario(t, func(*parameters) {}, func(s *simulation) {
 		requireStoppedCount := func(expected int) {
 			t.Helper()

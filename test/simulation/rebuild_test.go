@@ -35,6 +35,7 @@ func (s *scenario) damageText(m *machine, text string) {
 }
 
 func TestShardSurvivesDamageToADifferentBlockOnEachReplica(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t)
 	var lookups []receipt.Lookup
 	for index := range len(s.nodes) + 1 {
@@ -85,6 +86,7 @@ func (s *scenario) requireFinalLookups(lookups []receipt.Lookup) {
 func (s *scenario) damageManifest(m *machine) { s.damageText(m, `"Shard":0,"SealedSegments"`) }
 
 func TestRebuildOutlastsCrashesAndNeedsOnlyTheLogs(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t, func(p *parameters) { p.shardTuning.Store.SegmentBytes = 1000 })
 	lookups := s.payWithReferences(3)
 	restart := s.crash(s.nodes...)
@@ -105,6 +107,7 @@ func TestRebuildOutlastsCrashesAndNeedsOnlyTheLogs(t *testing.T) {
 }
 
 func TestRebuildWaitsForTheOnlyIntactCopyOfABlock(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t)
 	lookups := s.payWithReferences(3)
 	restart, restartHolder := s.crash(s.nodes[1:]...), s.crash(s.nodes[0])
@@ -121,6 +124,7 @@ func TestRebuildWaitsForTheOnlyIntactCopyOfABlock(t *testing.T) {
 }
 
 func TestShardWithoutAMajorityDoesNotWaitForASlowCopy(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t, func(p *parameters) { p.shardTuning.RepairGap, p.shardTuning.ChunkBytes = 1, 4 })
 	restart := s.crash(s.nodes[1])
 	lookups := s.payWithReferences(5)
@@ -137,6 +141,7 @@ func TestShardWithoutAMajorityDoesNotWaitForASlowCopy(t *testing.T) {
 }
 
 func TestRebuildReadsAnUnexpiredBlockFromTheLocation(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t, func(p *parameters) { p.hasLocation, p.localRetention = true, 24*time.Hour })
 	lookups := s.payWithReferences(3)
 	s.runFor(30 * time.Second)

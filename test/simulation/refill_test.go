@@ -94,6 +94,7 @@ func (s *simulation) fillShards(byteCount int) {
 }
 
 func TestEmptiedNodeRefillsOverASlowLink(t *testing.T) {
+	t.Parallel()
 	for name, repairGap := range map[string]int{"bodies": 0, "stores": 1} {
 		t.Run(name, func(t *testing.T) {
 			runPoolScenario(t, func(p *parameters) { p.shardTuning.RepairGap = repairGap }, func(s *simulation) {
@@ -106,6 +107,7 @@ func TestEmptiedNodeRefillsOverASlowLink(t *testing.T) {
 
 // The chain is short here, so the link is slow enough for one message to outlast many retry intervals.
 func TestEmptiedOrdererRefillsOverASlowLink(t *testing.T) {
+	t.Parallel()
 	runPoolScenario(t, func(p *parameters) { p.ordererTuning.CheckpointEntries, p.ordererTuning.RetainedEntries = 4, 8 }, func(s *simulation) {
 		s.loadEveryShard(2 * time.Second)
 		s.hasOrdererLostData = true

@@ -13,6 +13,7 @@ import (
 )
 
 func TestNodesOutlastReadsThatLackResources(t *testing.T) {
+	t.Parallel()
 	const closeMessage = "closing the store until the process has file descriptors and memory again"
 	for _, readError := range []error{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM} {
 		t.Run(readError.Error(), func(t *testing.T) {
@@ -47,6 +48,7 @@ func TestNodesOutlastReadsThatLackResources(t *testing.T) {
 }
 
 func TestCopyOfAStoreOutlastsALackOfFileDescriptors(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t, func(p *parameters) { p.shardTuning.RepairGap = 1 })
 	restart := s.crash(s.nodes[1])
 	for range 5 {
@@ -67,6 +69,7 @@ func TestCopyOfAStoreOutlastsALackOfFileDescriptors(t *testing.T) {
 }
 
 func TestNodeSurvivesAListErrorAtStartup(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t)
 	follower := s.nodes[1]
 	s.crash(follower)()
@@ -81,6 +84,7 @@ func TestNodeSurvivesAListErrorAtStartup(t *testing.T) {
 }
 
 func TestNodeSurvivesAStoreWriteWithoutFileDescriptors(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t, func(p *parameters) { p.shardTuning.Store.SegmentBytes = 2000 })
 	follower := s.nodes[1]
 	process, hasFailed := follower.process, false

@@ -27,6 +27,7 @@ func (s *simulation) waitForReceipt(target *machine, operations []*block.Operati
 }
 
 func TestOpenHoldIsFoundWithoutAnOrderingMajority(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *simulation, leader, _ *machine) {
 		operations := s.newTransfer(1, 5)
 		operations[0].Kind, operations[0].Details = block.KindHold, new(block.Details)
@@ -43,6 +44,7 @@ func TestOpenHoldIsFoundWithoutAnOrderingMajority(t *testing.T) {
 }
 
 func TestNodeWithoutALinkToTheLeaderFindsAPendingTransfer(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t, func(p *parameters) { p.proofTime = 10 * time.Second })
 	leader, connected, disconnected := s.nodes[0], s.nodes[2], s.nodes[1]
 	s.blockLinks([]*machine{disconnected}, []*machine{leader}, 1, 1)

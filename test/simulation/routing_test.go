@@ -10,6 +10,7 @@ import (
 )
 
 func TestNodeWithoutALinkToTheLeaderCompletesAPayment(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *simulation, leader, other *machine) {
 		defer s.blockLinks([]*machine{other}, []*machine{leader}, 1, 1)()
 		_, answer := s.waitForReceipt(other, s.newTransfer(1, 5))
@@ -20,6 +21,7 @@ func TestNodeWithoutALinkToTheLeaderCompletesAPayment(t *testing.T) {
 }
 
 func TestReplicaReportsTheHeightOfAHoldEnding(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *simulation, leader, other *machine) {
 		holds, voids := s.newHoldAndVoid()
 		hold, _ := s.waitForReceipt(leader, holds)
@@ -37,6 +39,7 @@ func TestReplicaReportsTheHeightOfAHoldEnding(t *testing.T) {
 }
 
 func TestIsolatedReplicaDoesNotShowAnEndedHoldAsOpen(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *simulation, leader, other *machine) {
 		holds, voids := s.newHoldAndVoid()
 		hold, _ := s.waitForReceipt(leader, holds)
@@ -61,6 +64,7 @@ func (s *simulation) newHoldAndVoid() (holds, voids []*block.Operation) {
 }
 
 func TestReplicasReportWhetherTheyReachTheLeader(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t)
 	s.blockLinks(s.nodes[1:2], s.nodes[:1], 1, 1)
 	s.runFor(3 * time.Second)

@@ -34,6 +34,7 @@ func (s *simulation) newTransfer(id byte, amount uint64) []*block.Operation {
 }
 
 func TestDeposedLeaderReportsNoConflictForFinalRequest(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *simulation, leader, other *machine) {
 		options, heal := receipt.Options{Timeout: 10 * time.Second}, s.isolate(leader)
 		s.submitBatch(leader, s.newTransfer(1, 5), options)
@@ -46,6 +47,7 @@ func TestDeposedLeaderReportsNoConflictForFinalRequest(t *testing.T) {
 }
 
 func TestLeaderThatCannotSendToOrderersIsReplaced(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *simulation, leader, other *machine) {
 		heal := s.blockLinks([]*machine{leader}, s.orderers, 1, 0)
 		s.requireFinality(other, []block.ShardID{0})
@@ -54,6 +56,7 @@ func TestLeaderThatCannotSendToOrderersIsReplaced(t *testing.T) {
 }
 
 func TestExitOfLeaderNeedsNoTimeout(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *simulation, leader, other *machine) {
 		s.runFor(20 * time.Second)
 		restart := s.crash(s.reportExits(leader)...)
@@ -66,6 +69,7 @@ func TestExitOfLeaderNeedsNoTimeout(t *testing.T) {
 }
 
 func TestLossOfOrderingMajorityGivesNoWrongAnswer(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *simulation, _, _ *machine) {
 		s.startClients()
 		s.eraseOrderingMajority()
@@ -73,6 +77,7 @@ func TestLossOfOrderingMajorityGivesNoWrongAnswer(t *testing.T) {
 }
 
 func TestCreditsDoNotStarveOperationsOfShardWithSlowProver(t *testing.T) {
+	t.Parallel()
 	s := newSimulation(*firstSeed, getLogOutput(), func(p *parameters) {
 		p.areProversPinned, p.proverCount, p.workerCount, p.maxBlocksPerProof, p.proofTime = true, p.shardCount, 2, 1, 200*time.Millisecond
 	})
@@ -96,6 +101,7 @@ func TestCreditsDoNotStarveOperationsOfShardWithSlowProver(t *testing.T) {
 }
 
 func TestReplicaCatchesUpAlthoughItsStoreIsCopiedSlowly(t *testing.T) {
+	t.Parallel()
 	s := newSimulation(*firstSeed, getLogOutput(), func(p *parameters) {
 		p.shardCount, p.nodeCount, p.replicaCount, p.areProversPinned = 2, 3, 3, false
 		p.callInterval, p.maxLatency = 40*time.Millisecond, 8*time.Millisecond
@@ -119,6 +125,7 @@ func TestReplicaCatchesUpAlthoughItsStoreIsCopiedSlowly(t *testing.T) {
 
 // With one block per proof, a small block takes a whole proof, so its weight understates the wait.
 func TestScarceProversWithOneBlockPerProofKeepTheBacklogShort(t *testing.T) {
+	t.Parallel()
 	s := newSimulation(*firstSeed, getLogOutput(), func(p *parameters) {
 		p.shardCount, p.nodeCount, p.replicaCount, p.callInterval = 4, 3, 3, 15*time.Millisecond
 		p.areProversPinned, p.proverCount, p.workerCount, p.maxBlocksPerProof, p.proofTime = false, 1, 1, 1, time.Second

@@ -49,6 +49,7 @@ func runSeed(t *testing.T, seed uint64, overrides ...func(*parameters)) (s *simu
 }
 
 func TestSeeds(t *testing.T) {
+	t.Parallel()
 	seedCounts := map[string]int{}
 	for offset := range *seedCount {
 		for path := range runSeed(t, *firstSeed+offset).coverage {
@@ -64,12 +65,14 @@ func TestSeeds(t *testing.T) {
 
 // An upgraded cluster runs in the previous version until finish-upgrade. The third seed has a history location.
 func TestPreviousClusterVersion(t *testing.T) {
+	t.Parallel()
 	for offset := range (*seedCount + 3) / 4 {
 		runSeed(t, *firstSeed+offset, func(p *parameters) { p.activeVersion = version.Max - 1 })
 	}
 }
 
 func TestSameSeedGivesSameTrace(t *testing.T) {
+	t.Parallel()
 	for offset := range (*seedCount + 3) / 4 {
 		seed := *firstSeed + offset
 		first, second := runSeed(t, seed), runSeed(t, seed)

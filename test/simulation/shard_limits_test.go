@@ -12,6 +12,7 @@ import (
 )
 
 func TestCreditsDoNotFillLowDisks(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t)
 	countUnconsumedCredits := func() uint64 {
 		s.runFor(5 * time.Second)
@@ -36,6 +37,7 @@ func TestCreditsDoNotFillLowDisks(t *testing.T) {
 
 // The damaged store may hold the only other copy of a block, which an operator could still extract.
 func TestDamagedStoreIsNotReplacedByAnOlderOne(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t)
 	s.payWithReferences(1)
 	restartIntact, restartOthers := s.crash(s.nodes[0]), s.crash(s.nodes[1], s.nodes[2])

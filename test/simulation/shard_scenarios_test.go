@@ -98,6 +98,7 @@ func (s *scenario) restartProver(chainID block.Hash) {
 }
 
 func TestRefusedBlockIsDroppedAndTheShardRecovers(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t)
 	transfer := s.newTransfer(2, 3)
 	s.restartProver(block.Hash{})
@@ -107,6 +108,7 @@ func TestRefusedBlockIsDroppedAndTheShardRecovers(t *testing.T) {
 }
 
 func TestRepeatedRefusalsHaltOnlyThatShard(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t)
 	s.restartProver(block.Hash{})
 	s.startSubmission(receipt.WaitFinal, s.newTransfer(2, 4))
@@ -120,6 +122,7 @@ func TestRepeatedRefusalsHaltOnlyThatShard(t *testing.T) {
 }
 
 func TestStalledProverCapsTheBacklog(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t)
 	s.provers[0].process.Pause()
 	var accepted [][]receipt.Update
@@ -142,6 +145,7 @@ func TestStalledProverCapsTheBacklog(t *testing.T) {
 }
 
 func TestLowDisksMoveLeadersAndThenRefuse(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t)
 	s.nodes[0].disk.IsLow = true
 	s.runFor(2 * time.Second)
@@ -156,6 +160,7 @@ func TestLowDisksMoveLeadersAndThenRefuse(t *testing.T) {
 }
 
 func TestDrainDropsNothing(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t)
 	var submissions [][]receipt.Update
 	for index := range 200 {
@@ -174,6 +179,7 @@ func TestDrainDropsNothing(t *testing.T) {
 }
 
 func TestDrainOutlastsTheCapOnBacklogAge(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t)
 	restartProvers := s.crash(s.provers...)
 	updates := s.startSubmission(receipt.WaitOutcome, s.newTransfer(2, 3))

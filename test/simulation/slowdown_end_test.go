@@ -8,6 +8,7 @@ import (
 
 // An idle process has few samples, so without an expiry they would lengthen the timeouts of a much later failover.
 func TestIdleClusterForgetsASlowdownThatHasEnded(t *testing.T) {
+	t.Parallel()
 	const maxStepDelay, maxFailoverTime = 100 * time.Millisecond, 2 * time.Second
 	for name, current := range map[string]slowdown{"disks": {syncDelay: 2 * time.Second}, "links": {linkDelay: time.Second}} {
 		t.Run(name, func(t *testing.T) {
@@ -36,6 +37,7 @@ func TestIdleClusterForgetsASlowdownThatHasEnded(t *testing.T) {
 
 // The fault suite cannot limit latency or know the cap in force, since its own machine may be slow.
 func TestLatencyAndBacklogCapReturnAfterASlowdown(t *testing.T) {
+	t.Parallel()
 	const maxLatency, normalBacklogCap = 6 * time.Second, 26
 	runSlowdownCases(t, func(t *testing.T, s *simulation, current slowdownCase) {
 		s.requireRecovery()

@@ -125,6 +125,7 @@ func runSlowdownCases(t *testing.T, script func(*testing.T, *simulation, slowdow
 }
 
 func TestSlowClusterFinalizesPaymentsAndKeepsItsLeaders(t *testing.T) {
+	t.Parallel()
 	runSlowdownCases(t, func(t *testing.T, s *simulation, current slowdownCase) {
 		s.requireRecovery()
 		s.runFor(2 * time.Second)
@@ -164,6 +165,7 @@ func TestSlowClusterFinalizesPaymentsAndKeepsItsLeaders(t *testing.T) {
 }
 
 func TestSlowClusterStartsAndReplacesItsLeaders(t *testing.T) {
+	t.Parallel()
 	runSlowdownCases(t, func(t *testing.T, s *simulation, current slowdownCase) {
 		s.setSlowdown(current.slowdown)
 		s.requireFinality(s.nodes[0], s.listShards())
@@ -178,6 +180,7 @@ func TestSlowClusterStartsAndReplacesItsLeaders(t *testing.T) {
 
 // The leader has the most work, so on overloaded machines it falls silent although the same orderer was a timely follower.
 func TestOrderersKeepALeaderIfEveryLeaderStalls(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *simulation, _, _ *machine) {
 		var earlyElectionCount int
 		for round := range 50 {
@@ -196,6 +199,7 @@ func TestOrderersKeepALeaderIfEveryLeaderStalls(t *testing.T) {
 }
 
 func TestUnansweredReadsAreRetriedEverMoreRarely(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *simulation, leader, _ *machine) {
 		requestCount := 0
 		s.network.Filter = func(from wire.Peer, to string, message proto.Message) bool {
@@ -214,6 +218,7 @@ func TestUnansweredReadsAreRetriedEverMoreRarely(t *testing.T) {
 }
 
 func TestSlowClusterRefusesNothingDuringAShortOrderingOutage(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *simulation, leader, _ *machine) {
 		s.setSlowdown(slowdown{linkDelay: time.Second})
 		s.runFor(adaptationTime)
@@ -227,6 +232,7 @@ func TestSlowClusterRefusesNothingDuringAShortOrderingOutage(t *testing.T) {
 }
 
 func TestStatusWaitsForDistantOrderers(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *simulation, leader, _ *machine) {
 		s.setSlowdown(slowdown{linkDelay: 300 * time.Millisecond})
 		s.runFor(5 * time.Second)
@@ -240,6 +246,7 @@ func TestStatusWaitsForDistantOrderers(t *testing.T) {
 }
 
 func TestNodesDownloadLongSnapshotsOverIrregularLinks(t *testing.T) {
+	t.Parallel()
 	s := newSimulation(*firstSeed, getLogOutput(), func(p *parameters) { p.ordererTuning.SnapshotChunkBytes = 50 })
 	if err := s.run(func() {
 		s.setSlowdown(slowdown{linkDelay: 250 * time.Millisecond, linkJitter: 750 * time.Millisecond})
@@ -258,6 +265,7 @@ func TestNodesDownloadLongSnapshotsOverIrregularLinks(t *testing.T) {
 }
 
 func TestNewLeaderFetchesAdoptedBlocksOverSlowLinks(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *simulation, leader, other *machine) {
 		s.setSlowdown(slowdown{linkDelay: time.Second})
 		s.runFor(2 * adaptationTime)
@@ -306,6 +314,7 @@ func useDefaultSizes(p *parameters) {
 }
 
 func TestSeedsOnSlowMachines(t *testing.T) {
+	t.Parallel()
 	runSlowSeeds(t, func(p *parameters) {
 		useDefaultSizes(p)
 		p.maxBlocksPerProof = 0
@@ -314,10 +323,12 @@ func TestSeedsOnSlowMachines(t *testing.T) {
 
 // With the small chunks and segments that a seed draws, each copy takes dozens of slow steps, as that of a large store does.
 func TestSlowSeedsWithSmallChunks(t *testing.T) {
+	t.Parallel()
 	runSlowSeeds(t, func(p *parameters) { p.maxBlocksPerProof = 0 })
 }
 
 func TestSlowSeedsWithOneBlockPerProof(t *testing.T) {
+	t.Parallel()
 	runSlowSeeds(t, func(p *parameters) {
 		useDefaultSizes(p)
 		p.maxBlocksPerProof = 1

@@ -14,6 +14,7 @@ import (
 // A replica that must copy a store waits until its saved bodies are ordered. Here it has saved one of two blocks that
 // share a proof, and the third replica is down.
 func TestShardProgressesWhileAStaleReplicaHoldsPartOfARun(t *testing.T) {
+	t.Parallel()
 	t.Run("FirstBlock", func(t *testing.T) { checkStaleReplica(t, 1) })
 	t.Run("SecondBlock", func(t *testing.T) { checkStaleReplica(t, 2) })
 }

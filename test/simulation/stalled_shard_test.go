@@ -23,6 +23,7 @@ func (s *scenario) dropBodies(sender *machine) {
 }
 
 func TestLeaderThatCannotReplicateIsReplaced(t *testing.T) {
+	t.Parallel()
 	t.Run("partition", func(t *testing.T) {
 		s := startScenario(t, func(p *parameters) { p.nodeCount, p.replicaCount = 5, 5 })
 		s.crash(s.nodes[4])
@@ -80,12 +81,14 @@ func (s *scenario) requireEpoch(expected uint64) {
 }
 
 func TestEquallySlowLinksMoveNoLeader(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t)
 	s.requireLastReceipts(s.startSlowBlock(), receipt.StatusFinal, receipt.RefusalNone)
 	s.requireEpoch(1)
 }
 
 func TestHandoverOnSlowLinksDropsNoBlock(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t)
 	updates := s.startSlowBlock()
 	s.runFor(500 * time.Millisecond)
@@ -95,6 +98,7 @@ func TestHandoverOnSlowLinksDropsNoBlock(t *testing.T) {
 }
 
 func TestShardReturnsAfterReadErrorsOnAllReplicas(t *testing.T) {
+	t.Parallel()
 	t.Run("files", func(t *testing.T) { requireRecoveryFromReadErrors(t, nil) })
 	t.Run("directories", func(t *testing.T) { requireRecoveryFromReadErrors(t, syscall.EIO) })
 	t.Run("directory checksums", func(t *testing.T) { requireRecoveryFromReadErrors(t, syscall.EBADMSG) })
@@ -124,6 +128,7 @@ func requireRecoveryFromReadErrors(t *testing.T, listError error) {
 }
 
 func TestLeaderWithSlowBulkLinksIsReplaced(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t)
 	leader, startTime := s.nodes[0], s.Now()
 	updates := s.startSlowBlock()
@@ -145,6 +150,7 @@ func TestLeaderWithSlowBulkLinksIsReplaced(t *testing.T) {
 }
 
 func TestStatusNamesAProverThatReceivesNoJobs(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t, func(p *parameters) { p.areProversPinned = false })
 	listReportedProvers := func() (names []string) {
 		for range 50 {
@@ -177,6 +183,7 @@ func (s *scenario) dropLargeMessages(isAffected func(from wire.Peer, to string) 
 }
 
 func TestLeaderIsReplacedOnlyIfItsOwnLinksLoseLargeMessages(t *testing.T) {
+	t.Parallel()
 	for name, current := range map[string]struct {
 		isAffected    func(from wire.Peer, to string) bool
 		expectedEpoch uint64
@@ -200,6 +207,7 @@ func TestLeaderIsReplacedOnlyIfItsOwnLinksLoseLargeMessages(t *testing.T) {
 }
 
 func TestOrderingOutageMovesNoShardLeader(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t)
 	resume := s.pause(s.orderers[:3]...)
 	updates := s.startSubmission(receipt.WaitOutcome, s.newTransfer(2, 3))
@@ -210,6 +218,7 @@ func TestOrderingOutageMovesNoShardLeader(t *testing.T) {
 }
 
 func TestOrderersThatCommitNothingMoveNoShardLeader(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t)
 	s.dropLargeMessages(func(from wire.Peer, to string) bool {
 		return from.Role == wire.RoleOrderer && strings.HasPrefix(to, "orderer")

@@ -13,6 +13,7 @@ import (
 )
 
 func TestKnownBugStatusShowsTheStallOfARelayedShard(t *testing.T) {
+	t.Parallel()
 	s := startScenario(t)
 	s.blockLinks(s.nodes[1:2], s.nodes[:1], 1, 1)
 	s.pause(s.provers...)

@@ -108,6 +108,7 @@ func (c *zonedCluster) isolateZone(zone string) func() {
 // TestLeaderRegionIsCutOff is the worst single fault: the ordering leader, every shard's leader and the nearest provers
 // fail together. The bounds are on simulated time, for the slowest payment. See journal/losing-the-leader-region.md.
 func TestLeaderRegionIsCutOff(t *testing.T) {
+	t.Parallel()
 	const (
 		proofTime = 200 * time.Millisecond
 		// A payment waits for its block and for a proof that may take a fifth longer, and 70 ms for the distances.
