@@ -83,7 +83,7 @@ func describeRefusal(key *block.Key, answer *receipt.Receipt) string {
 		return linkedRefusalMessage
 	case receipt.RefusalArchived:
 		if answer.Status == receipt.StatusRefused {
-			return "the payment to refund has moved to the archive"
+			return "the payment to refund, or the reference of the hold to capture, has moved to the archive"
 		}
 		return fmt.Sprintf("id %s is not executed again, and its outcome has moved to the archive", key.ID)
 	case receipt.RefusalOverloaded:
