@@ -12,8 +12,21 @@ version in each request, which every API client would have to supply.
 
 **Cost.** 19 bytes of configuration for each of the last 256 revocations. A revoked name needs a new secret.
 
-**What remains.** Version 3 keeps only a revoked token's name, so a late creation of that token looks like a rotation under the same name. No fix is possible without
-forbidding those: `TestLateCreationDoesNotRestoreATokenRevokedInVersion3` is an expected failure. Any other change whose call was abandoned can also take effect later, as the API says of `unavailable`. None of them grants a caller's authority:
+**What remains.** Any other change whose call was abandoned can also take effect later, as the API says of `unavailable`. None of them grants a caller's authority:
 a registration is refused by the [certificate's bound](registration-undoes-revocation.md).
 
 **Test.** `TestLateCreationDoesNotRestoreARevokedToken`.
+
+## Tokens that version 3 revoked
+
+Version 3 keeps only a revoked token's name, so a late creation of that token looked like a rotation under the same name. The first fix left that open, on the
+wrong guess that it could only forbid all such rotations.
+
+**Fix.** `finish-upgrade` records those names. A creation of one with a `secretHash` is refused unless it sets `isNewSecret`. Version 3 refuses that flag, so no copy of an
+old call has it. `pollard token create` answers the refusal with another secret and the flag.
+
+**Rejected.** A bound on the call's age, or on that of its connection: a paused proxy can hold a call for any time, and then opens a new connection.
+
+**Cost.** For these names only, the previous release's `token create` is refused after `finish-upgrade`, as is a program that sends `secretHash` without the flag.
+
+**Tests.** `TestLateCreationDoesNotRestoreATokenRevokedInVersion3`, and `TestRevocationsOfThePreviousReleaseOutlastTheUpgrade` on real processes.

@@ -20,6 +20,4 @@ The first fix left both cases open for revocations of version 3, on the guess th
 | --- | --- | --- |
 | A removed node | The name, without a time | `finish-upgrade` records its own time as the bound, which is later than the removal. A certificate that was issued between the two must be issued again. `TestRegistrationUndoesNoRemovalOfVersion3` |
 | A replaced prover, through the commands | The bound on its certificates | The old config directory was already refused. The test that showed the bug had omitted `certificateNotBefore`, which the commands always send. `TestOldConfigDirectoryUndoesNoProverReplacementOfVersion3` |
-| The same, if an administrator sends the old key with a newer certificate or none | Nothing | **Open, and no fix is possible.** Version 3 overwrites the key, and the chain's records hold no configuration, so a forgotten key equals a new one. `TestProverKeyThatVersion3HasForgottenStaysRevoked` |
-
-Refusing each key of the genesis that has left the configuration would pass that test, but only for the first generation of keys. It was not added.
+| The same, if an administrator sends the old key with a newer certificate or none | That the provers differ from the genesis | [A new key must show its age](forgotten-prover-key-is-accepted.md) |

@@ -39,6 +39,9 @@ func loadRegistration(command *cobra.Command) (*pollardv1.RegisterProcessRequest
 			return nil, err
 		}
 		request.PublicKey = key.Public().(ed25519.PublicKey)
+		if request.KeyNotBefore, err = process.LoadProverKeyNotBefore(); err != nil {
+			return nil, err
+		}
 	}
 	return request, nil
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"connectrpc.com/connect/v2"
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -40,13 +41,18 @@ func newCreateTokenCommand(flags *clientFlags) *cobra.Command {
 			token.ExpiresAt = timestamppb.New(expiresAt)
 		}
 		secret, hash := admin.GenerateSecret()
-		if _, err := callAdmin(command, ledger, adminService.CreateToken, &pollardv1.CreateTokenRequest{Token: token, SecretHash: hash}); err != nil {
+		_, err := callAdmin(command, ledger, adminService.CreateToken, &pollardv1.CreateTokenRequest{Token: token, SecretHash: hash})
+		if connect.CodeOf(err) == connect.CodeFailedPrecondition { // The name was revoked before cluster version 4.
+			secret, hash = admin.GenerateSecret()
+			_, err = callAdmin(command, ledger, adminService.CreateToken, &pollardv1.CreateTokenRequest{Token: token, SecretHash: hash, IsNewSecret: true})
+		}
+		if err != nil {
 			return err
 		}
 		if flags.json {
 			return printJSON(command, map[string]string{"name": token.GetName(), "token": secret})
 		}
-		_, err := fmt.Fprintln(command.OutOrStdout(), secret)
+		_, err = fmt.Fprintln(command.OutOrStdout(), secret)
 		return err
 	})
 	return command

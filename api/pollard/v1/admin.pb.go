@@ -280,7 +280,10 @@ type CreateTokenRequest struct {
 	// The SHA-256 hash of a secret that the caller has generated, which makes the call idempotent. If it is
 	// empty, the node generates the secret. It is refused with the name and hash of one of the last 256 tokens that were
 	// revoked in cluster version 4.
-	SecretHash    []byte `protobuf:"bytes,2,opt,name=secret_hash,json=secretHash,proto3" json:"secret_hash,omitempty"`
+	SecretHash []byte `protobuf:"bytes,2,opt,name=secret_hash,json=secretHash,proto3" json:"secret_hash,omitempty"`
+	// If a token with this name was revoked before cluster version 4, which kept no hashes, secret_hash is refused with
+	// failed_precondition. After that refusal, generate another secret and set this. It is refused before that version.
+	IsNewSecret   bool `protobuf:"varint,3,opt,name=is_new_secret,json=isNewSecret,proto3" json:"is_new_secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -327,6 +330,13 @@ func (x *CreateTokenRequest) GetSecretHash() []byte {
 		return x.SecretHash
 	}
 	return nil
+}
+
+func (x *CreateTokenRequest) GetIsNewSecret() bool {
+	if x != nil {
+		return x.IsNewSecret
+	}
+	return false
 }
 
 type CreateTokenResponse struct {
@@ -519,7 +529,10 @@ type RegisterProcessRequest struct {
 	// earlier certificates are revoked. It is required for the name of a removed node.
 	CertificateNotBefore int64 `protobuf:"varint,9,opt,name=certificate_not_before,json=certificateNotBefore,proto3" json:"certificate_not_before,omitempty"`
 	// The cluster_id of the process's config directory. If it is set and is another cluster's, the call is refused.
-	ClusterId     string `protobuf:"bytes,10,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId string `protobuf:"bytes,10,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// For a prover: the number on the line "Not-Before:" of its key file. A cluster that added or replaced a prover before
+	// cluster version 4 refuses a new public_key unless this shows that it was generated after the upgrade was finished.
+	KeyNotBefore  int64 `protobuf:"varint,11,opt,name=key_not_before,json=keyNotBefore,proto3" json:"key_not_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -622,6 +635,13 @@ func (x *RegisterProcessRequest) GetClusterId() string {
 		return x.ClusterId
 	}
 	return ""
+}
+
+func (x *RegisterProcessRequest) GetKeyNotBefore() int64 {
+	if x != nil {
+		return x.KeyNotBefore
+	}
+	return 0
 }
 
 type SetDrainingRequest struct {
@@ -1066,18 +1086,19 @@ const file_pollard_v1_admin_proto_rawDesc = "" +
 	"expires_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\"8\n" +
 	"\fAccountRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\"^\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\x82\x01\n" +
 	"\x12CreateTokenRequest\x12'\n" +
 	"\x05token\x18\x01 \x01(\v2\x11.pollard.v1.TokenR\x05token\x12\x1f\n" +
 	"\vsecret_hash\x18\x02 \x01(\fR\n" +
-	"secretHash\"-\n" +
+	"secretHash\x12\"\n" +
+	"\ris_new_secret\x18\x03 \x01(\bR\visNewSecret\"-\n" +
 	"\x13CreateTokenResponse\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\"\x13\n" +
 	"\x11ListTokensRequest\"?\n" +
 	"\x12ListTokensResponse\x12)\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x11.pollard.v1.TokenR\x06tokens\"(\n" +
 	"\x12RevokeTokenRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xb0\x02\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xd6\x02\n" +
 	"\x16RegisterProcessRequest\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1091,7 +1112,8 @@ const file_pollard_v1_admin_proto_rawDesc = "" +
 	"\x16certificate_not_before\x18\t \x01(\x03R\x14certificateNotBefore\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\n" +
-	" \x01(\tR\tclusterId\"D\n" +
+	" \x01(\tR\tclusterId\x12$\n" +
+	"\x0ekey_not_before\x18\v \x01(\x03R\fkeyNotBefore\"D\n" +
 	"\x12SetDrainingRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\"\x12\n" +

@@ -93,6 +93,11 @@ func (p *Process) LoadProverKey() (ed25519.PrivateKey, error) {
 	return pki.LoadProverKey(filepath.Join(p.Directory, proverKeyFile))
 }
 
+// LoadProverKeyNotBefore is pki.LoadProverKeyNotBefore for the key of LoadProverKey.
+func (p *Process) LoadProverKeyNotBefore() (int64, error) {
+	return pki.LoadProverKeyNotBefore(filepath.Join(p.Directory, proverKeyFile))
+}
+
 // LoadGenesisState returns a shard's state at height 0.
 func (p *Process) LoadGenesisState(shard block.ShardID) (*state.State, error) {
 	return genesis.LoadState(p.Genesis, p.Directory, shard)

@@ -51,7 +51,7 @@ func (d *daemon) startNode() (*service, error) {
 		d.publishPinnedAddresses(ledgerNode.Ordering())
 	}
 	adminService := admin.NewService(adminNode{ledgerNode, d}, ledgerNode.Ordering(), d.Logger)
-	adminService.ClusterID = d.Process.ClusterID
+	adminService.ClusterID, adminService.GenesisProvers = d.Process.ClusterID, ledgerNode.Genesis().GetConfig().GetProvers()
 	backupService := &admin.BackupService{
 		Admin: adminService, ListEntries: ledgerNode.Ordering().ListEntries, LoadGenesis: d.Process.LoadGenesisState, OpenLocation: openLocation,
 		ReadReferences: references.ReadPart,

@@ -37,8 +37,16 @@ func (s *Service) revokeAllCertificates(config *wire.Config, name string) {
 	}
 }
 
-// addRejoinBounds gives a bound to each removal that a cluster version before 4 has recorded without one.
-func (s *Service) addRejoinBounds(config *wire.Config) {
+// recordVersion3Revocations bounds what a cluster version before 4 has revoked without a record: the certificates of removed
+// nodes, the keys of replaced provers and the secrets of tokens.
+func (s *Service) recordVersion3Revocations(config *wire.Config) {
+	config.Version3RevokedTokenNames = slices.Clone(config.GetRevokedTokenNames())
+	for _, prover := range config.GetProvers() {
+		original, _ := findMember(s.GenesisProvers, "prover", prover.GetName()) // It is nil for an added prover.
+		if !bytes.Equal(original.GetPublicKey(), prover.GetPublicKey()) || findRevocation(config, prover.GetName()) != nil {
+			config.MinProverKeyNotBefore = s.getCurrentNotBefore()
+		}
+	}
 	for _, revocation := range config.GetCertificateRevocations() {
 		if revocation.GetMinNotBefore() == allCertificates && revocation.GetMinRejoinNotBefore() == 0 {
 			revocation.MinRejoinNotBefore = s.getCurrentNotBefore()
@@ -69,6 +77,12 @@ func preserveRevocations(config *wire.Config, request *pollardv1.RegisterProcess
 	}
 	if slices.ContainsFunc(config.GetRevokedProverKeys(), isRequestKey) {
 		return connect.Errorf(connect.CodeInvalidArgument, "public_key of %s was revoked and cannot be used again", name)
+	}
+	isRegistered := slices.ContainsFunc(config.GetProvers(), func(prover *wire.ProverConfig) bool { return isRequestKey(prover.GetPublicKey()) })
+	if wire.Role(request.GetRole()) == wire.RoleProver && !isRegistered && request.GetKeyNotBefore() < config.GetMinProverKeyNotBefore() {
+		return connect.Errorf(connect.CodeFailedPrecondition,
+			"public_key of %s may have been revoked before cluster version 4: keyNotBefore is %d, expected at least %d. Issue a new prover with this release",
+			name, request.GetKeyNotBefore(), config.GetMinProverKeyNotBefore())
 	}
 	old, _ := findMember(config.GetProvers(), "prover", name) // It is nil if there is none.
 	if old.GetRevoked() && !isRequestKey(old.GetPublicKey()) && chain.GetActiveVersion(config) >= version.V4 {

@@ -60,6 +60,7 @@ func TestRevokedProverKeyOutlastsItsReplacement(t *testing.T) {
 func newVersion3Model(t *testing.T) (*model, *Service) {
 	m, s := newModel(t, 1, 3, 0, 3)
 	m.view.Config.ActiveVersion, m.view.Timestamp = version.V4-1, block.NewTimestamp(time.Now())
+	s.GenesisProvers = m.view.Config.GetProvers()
 	return m, s
 }
 
@@ -105,4 +106,59 @@ func TestOldConfigDirectoryUndoesNoProverReplacementOfVersion3(t *testing.T) {
 	requireNoError(t, register(bytes.Repeat([]byte{2}, 32), 0))
 	finishUpgrade(t, m, s)
 	requireRevoked(t, register(revokedKey, -time.Hour))
+}
+
+// replaceProverKey gives prover-1 a key of 32 times keyByte, with no certificate. The genesis has the keyByte 1.
+func replaceProverKey(t *testing.T, s *Service, keyByte byte, keyNotBefore int64) error {
+	return getError(s.RegisterProcess(t.Context(), &pollardv1.RegisterProcessRequest{
+		Role: "prover", Name: "prover-1", Address: "new:1", Replace: true, PublicKey: bytes.Repeat([]byte{keyByte}, 32), KeyNotBefore: keyNotBefore,
+	}))
+}
+
+func TestProverKeyThatVersion3HasForgottenStaysRevoked(t *testing.T) {
+	m, s := newVersion3Model(t)
+	earlierNotBefore := pki.ComputeNotBefore(m.LedgerTime().Time().Add(-time.Hour)).Unix()
+	for _, keyByte := range []byte{2, 3} {
+		requireNoError(t, getError(s.RevokeProver(t.Context(), &pollardv1.RevokeProverRequest{Prover: "prover-1", Force: true})))
+		requireNoError(t, replaceProverKey(t, s, keyByte, earlierNotBefore))
+	}
+	finishUpgrade(t, m, s)
+	requireRevoked(t, replaceProverKey(t, s, 1, 0))
+	requireRevoked(t, replaceProverKey(t, s, 2, earlierNotBefore))
+	requireNoError(t, replaceProverKey(t, s, 3, 0))
+	requireNoError(t, replaceProverKey(t, s, 4, pki.ComputeNotBefore(m.LedgerTime().Time()).Unix()))
+}
+
+func TestClusterWithItsGenesisProversAcceptsAKeyOfAnEarlierRelease(t *testing.T) {
+	m, s := newVersion3Model(t)
+	for _, keyByte := range []byte{2, 3} {
+		finishUpgrade(t, m, s)
+		requireNoError(t, replaceProverKey(t, s, keyByte, 0))
+	}
+}
+
+func TestLateCreationDoesNotRestoreATokenRevokedInVersion3(t *testing.T) {
+	m, s := newVersion3Model(t)
+	ctx := newAdminContext(t)
+	createToken := func(hash []byte, isNewSecret bool) error {
+		token := &pollardv1.Token{Name: "shop", Scopes: []string{"read"}}
+		return getError(s.CreateToken(ctx, &pollardv1.CreateTokenRequest{Token: token, SecretHash: hash, IsNewSecret: isNewSecret}))
+	}
+	revokeToken := func() { requireNoError(t, getError(s.RevokeToken(ctx, &pollardv1.RevokeTokenRequest{Name: "shop"}))) }
+	_, firstHash := GenerateSecret()
+	if createToken(firstHash, true) == nil {
+		t.Fatal("cluster version 3 accepted isNewSecret")
+	}
+	requireNoError(t, createToken(firstHash, false))
+	revokeToken()
+	finishUpgrade(t, m, s)
+	requireRevoked(t, createToken(firstHash, false))
+	_, secondHash := GenerateSecret()
+	for range 2 {
+		requireNoError(t, createToken(secondHash, true))
+	}
+	revokeToken()
+	requireRevoked(t, createToken(firstHash, false))
+	requireRevoked(t, createToken(secondHash, true))
+	requireNoError(t, createToken(nil, false))
 }

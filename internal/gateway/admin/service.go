@@ -44,6 +44,8 @@ type Chain interface {
 type Service struct {
 	// ClusterID is the cluster_id of the node's config directory. Set it before the first call.
 	ClusterID string
+	// GenesisProvers are the provers with which the cluster started. Set them before the first call.
+	GenesisProvers []*wire.ProverConfig
 
 	node   Node
 	chain  Chain

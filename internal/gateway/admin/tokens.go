@@ -61,6 +61,9 @@ func (s *Service) CreateToken(ctx context.Context, request *pollardv1.CreateToke
 		response.Secret, token.Hash = GenerateSecret()
 	}
 	_, err = s.changeConfig(ctx, "create token "+token.GetName(), func(config *wire.Config) error {
+		if request.GetIsNewSecret() && chain.GetActiveVersion(config) < version.V4 {
+			return connect.NewError(connect.CodeFailedPrecondition, "isNewSecret needs cluster version 4")
+		}
 		for _, other := range config.GetTokens() {
 			switch {
 			case proto.Equal(other, token):
@@ -78,6 +81,11 @@ func (s *Service) CreateToken(ctx context.Context, request *pollardv1.CreateToke
 		if !caller.IsUnrestricted() && slices.Contains(config.GetCallerNames(), token.GetName()) {
 			return connect.Errorf(connect.CodePermissionDenied,
 				"operations are recorded under the revoked token %q, so only an admin token without payers or an expiry can reuse that name", token.GetName())
+		}
+		// No request with isNewSecret has created a token before cluster version 4, so it cannot be a copy of such a creation.
+		if len(request.GetSecretHash()) > 0 && !request.GetIsNewSecret() && slices.Contains(config.GetVersion3RevokedTokenNames(), token.GetName()) {
+			return connect.Errorf(connect.CodeFailedPrecondition,
+				"token %q was revoked before cluster version 4, possibly with this secretHash: generate another secret and set isNewSecret, as this release's 'pollard token create' does", token.GetName())
 		}
 		config.Tokens = append(config.Tokens, token)
 		// With the name stored now, the revocation only shrinks the configuration, and cannot exceed its size limit.

@@ -39,9 +39,10 @@ func (s *Service) FinishUpgrade(ctx context.Context, request *pollardv1.FinishUp
 		if len(obstacles) > 0 {
 			return connect.Errorf(connect.CodeFailedPrecondition, "every process must understand cluster version %d, but %s", target, strings.Join(obstacles, "; "))
 		}
-		if config.ActiveVersion = target; target >= version.V4 {
-			s.addRejoinBounds(config)
+		if chain.GetActiveVersion(config) < version.V4 && target >= version.V4 {
+			s.recordVersion3Revocations(config)
 		}
+		config.ActiveVersion = target
 		return nil
 	})
 	if err != nil {

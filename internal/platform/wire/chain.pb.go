@@ -230,8 +230,13 @@ type Config struct {
 	RevokedProverKeys [][]byte `protobuf:"bytes,50,rep,name=revoked_prover_keys,json=revokedProverKeys,proto3" json:"revoked_prover_keys,omitempty"`
 	// Digests of the name and hash of the most recently revoked tokens, oldest first. Set only from cluster version 4 on.
 	RevokedTokenDigests [][]byte `protobuf:"bytes,51,rep,name=revoked_token_digests,json=revokedTokenDigests,proto3" json:"revoked_token_digests,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// revoked_token_names at the activation of cluster version 4. Those revocations have no digest.
+	Version3RevokedTokenNames []string `protobuf:"bytes,60,rep,name=version3_revoked_token_names,json=version3RevokedTokenNames,proto3" json:"version3_revoked_token_names,omitempty"`
+	// Set at the activation of cluster version 4 if a revoked key may be missing from revoked_prover_keys. A new key must be
+	// at least this recent, in the unit of CertificateRevocation.min_not_before.
+	MinProverKeyNotBefore int64 `protobuf:"varint,61,opt,name=min_prover_key_not_before,json=minProverKeyNotBefore,proto3" json:"min_prover_key_not_before,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Config) Reset() {
@@ -409,6 +414,20 @@ func (x *Config) GetRevokedTokenDigests() [][]byte {
 		return x.RevokedTokenDigests
 	}
 	return nil
+}
+
+func (x *Config) GetVersion3RevokedTokenNames() []string {
+	if x != nil {
+		return x.Version3RevokedTokenNames
+	}
+	return nil
+}
+
+func (x *Config) GetMinProverKeyNotBefore() int64 {
+	if x != nil {
+		return x.MinProverKeyNotBefore
+	}
+	return 0
 }
 
 // Peers and clients refuse a process whose certificate has this name and an earlier start of validity.
@@ -1347,7 +1366,8 @@ const file_chain_proto_rawDesc = "" +
 	"\vtotal_money\x18\x02 \x01(\x04R\n" +
 	"totalMoney\x12\x1d\n" +
 	"\n" +
-	"state_root\x18\x03 \x01(\fR\tstateRoot\"\x89\t\n" +
+	"state_root\x18\x03 \x01(\fR\tstateRoot\"\x84\n" +
+	"\n" +
 	"\x06Config\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x127\n" +
 	"\borderers\x18\x02 \x03(\v2\x1b.pollard.wire.OrdererConfigR\borderers\x12.\n" +
@@ -1372,7 +1392,9 @@ const file_chain_proto_rawDesc = "" +
 	"\x0eactive_version\x18( \x01(\rR\ractiveVersion\x12!\n" +
 	"\fcaller_names\x18) \x03(\tR\vcallerNames\x12.\n" +
 	"\x13revoked_prover_keys\x182 \x03(\fR\x11revokedProverKeys\x122\n" +
-	"\x15revoked_token_digests\x183 \x03(\fR\x13revokedTokenDigests\x1aC\n" +
+	"\x15revoked_token_digests\x183 \x03(\fR\x13revokedTokenDigests\x12?\n" +
+	"\x1cversion3_revoked_token_names\x18< \x03(\tR\x19version3RevokedTokenNames\x128\n" +
+	"\x19min_prover_key_not_before\x18= \x01(\x03R\x15minProverKeyNotBefore\x1aC\n" +
 	"\x15ShardLeaderZonesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x84\x01\n" +
