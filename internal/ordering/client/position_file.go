@@ -48,6 +48,8 @@ type exposedState struct {
 	height                       block.Height
 	chainHash                    block.Hash
 	configVersion, nodeNamesHash uint64
+	// index is the last log entry in the view. leaderIncarnation is that of its wire.LeaderSpan, or 0.
+	index, leaderIncarnation uint64
 }
 
 // encodeExposed returns nil if the record has no exposed state.
@@ -58,11 +60,12 @@ func (r positionRecord) encodeExposed() *wire.ExposedState {
 	return &wire.ExposedState{
 		Position: r.position, Height: uint64(r.exposed.height), ChainHash: r.exposed.chainHash[:],
 		ConfigVersion: r.exposed.configVersion, NodeNamesHash: r.exposed.nodeNamesHash,
+		Index: r.exposed.index, LeaderIncarnation: r.exposed.leaderIncarnation,
 	}
 }
 
 func (r positionRecord) merge(other positionRecord) positionRecord {
-	if r.exposed == (exposedState{}) || other.exposed.height > r.exposed.height || other.exposed.configVersion > r.exposed.configVersion {
+	if r.exposed == (exposedState{}) || other.exposed.index > r.exposed.index {
 		r.exposed = other.exposed
 	}
 	return positionRecord{
@@ -81,7 +84,8 @@ func encodePositionSlot(chainID block.Hash, record positionRecord) []byte {
 	} {
 		slot = binary.AppendUvarint(slot, value)
 	}
-	slot = append(slot, record.exposed.chainHash[:]...)[:positionSlotBytes-crc32.Size]
+	slot = binary.AppendUvarint(append(slot, record.exposed.chainHash[:]...), record.exposed.index)
+	slot = binary.AppendUvarint(slot, record.exposed.leaderIncarnation)[:positionSlotBytes-crc32.Size]
 	return binary.LittleEndian.AppendUint32(slot, crc32.ChecksumIEEE(slot))
 }
 
@@ -102,6 +106,7 @@ func decodePositionSlot(chainID block.Hash, slot *[positionSlotBytes]byte) (posi
 	record := positionRecord{position: position, fenceTerm: reader.ReadUvarint(), reservedTerm: reader.ReadUvarint()}
 	record.exposed = exposedState{height: block.Height(reader.ReadUvarint()), configVersion: reader.ReadUvarint(), nodeNamesHash: reader.ReadUvarint()}
 	reader.ReadFixed(record.exposed.chainHash[:])
+	record.exposed.index, record.exposed.leaderIncarnation = reader.ReadUvarint(), reader.ReadUvarint()
 	return record, reader.Err()
 }
 

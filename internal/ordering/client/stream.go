@@ -177,6 +177,9 @@ func (c *Client) acceptUpdate(update *wire.StreamUpdate) error {
 // acceptEntries applies the entries of update after stream.index and up to lastIndex.
 func (c *Client) acceptEntries(update *wire.StreamUpdate, lastIndex uint64) error {
 	s := &c.stream
+	if err := c.checkLeaderSpans(update.GetLeaderSpans()); err != nil {
+		return err
+	}
 	view := s.view.Clone()
 	var events []chain.Event
 	var results []*wire.ProposalResult
@@ -206,7 +209,15 @@ func (c *Client) acceptEntries(update *wire.StreamUpdate, lastIndex uint64) erro
 	}
 	// The position of an invalid update must not replace the one that proves the fork.
 	c.positions.raiseRecord(positionRecord{position: update.GetCommit()})
-	c.exposeUpdate(Update{Events: events, View: view}, lastIndex, results)
+	c.exposeUpdate(Update{Events: events, View: view}, lastIndex, update.GetLeaderSpans(), results)
+	return nil
+}
+
+// checkLeaderSpans returns an error if spans, whose log must reach stream.index, lack the last entry that this node has received.
+func (c *Client) checkLeaderSpans(spans wire.LeaderSpans) error {
+	if exposed := c.positions.record.exposed; spans.ExcludesEntry(exposed.index, exposed.leaderIncarnation) {
+		return fmt.Errorf("their log entry %d is from another leader", exposed.index)
+	}
 	return nil
 }
 
@@ -217,14 +228,15 @@ func (c *Client) addsHostedShard(before, after *wire.Config) bool {
 }
 
 // exposeUpdate advances the stream to index, and tells the node once the position record is durable.
-func (c *Client) exposeUpdate(update Update, index uint64, results []*wire.ProposalResult) {
+func (c *Client) exposeUpdate(update Update, index uint64, spans wire.LeaderSpans, results []*wire.ProposalResult) {
 	s := &c.stream
 	if s.view == nil || s.view.Config != update.View.Config {
 		c.routes.updatePreferences(update.View.Config, c.options.Name)
 		s.nodeNamesHash = chain.HashNodeNames(update.View.Config)
 	}
 	if view := update.View; chain.GetActiveVersion(view.Config) >= version.V4 {
-		c.positions.raiseRecord(positionRecord{exposed: exposedState{view.Height, view.ChainHash, view.Config.GetVersion(), s.nodeNamesHash}})
+		incarnation, _ := spans.FindIncarnation(index)
+		c.positions.raiseRecord(positionRecord{exposed: exposedState{view.Height, view.ChainHash, view.Config.GetVersion(), s.nodeNamesHash, index, incarnation}})
 	}
 	s.view, s.index, s.waitTicks, s.stallCount = update.View, index, 0, 0
 	c.positions.runWhenDurable(func() {
@@ -287,7 +299,7 @@ func (c *Client) handleSnapshotChunk(chunk *wire.ChainSnapshotChunk) {
 // installSnapshot consumes stream.snapshot. It discards one whose term was fenced after the download.
 func (c *Client) installSnapshot() {
 	s := &c.stream
-	position, state := s.snapshot.Message.GetPosition(), s.snapshot.State
+	position, spans, state := s.snapshot.Message.GetPosition(), s.snapshot.Message.GetLeaderSpans(), s.snapshot.State
 	s.snapshot = nil
 	if position.GetTerm() < c.positions.record.fenceTerm {
 		return
@@ -297,10 +309,14 @@ func (c *Client) installSnapshot() {
 			state.View.ChainHash, state.View.Height, c.options.Name, old.ChainHash, old.Height))
 		return
 	}
+	if err := c.checkLeaderSpans(spans); err != nil {
+		c.reportFork(err)
+		return
+	}
 	if position.GetIndex() >= s.minSnapshotIndex {
 		s.minSnapshotIndex = 0
 	}
 	c.metrics.snapshots.Inc()
 	c.positions.raiseRecord(positionRecord{position: position})
-	c.exposeUpdate(Update{Snapshot: state, View: state.View}, position.GetIndex(), nil)
+	c.exposeUpdate(Update{Snapshot: state, View: state.View}, position.GetIndex(), spans, nil)
 }

@@ -48,6 +48,7 @@ type applier struct {
 	isConfigRecorded bool
 	history          appliedLog
 	terms            termHistory
+	leaders          wire.LeaderSpans
 	// committed holds the MsgStorageApply messages whose entries are not all applied.
 	committed []committedBatch
 	// preparations is keyed by log index.
@@ -73,7 +74,7 @@ type preparation struct {
 func (a *applier) resetState(state *chain.State, checkpoint *wire.ChainSnapshot) {
 	a.state, a.position, a.isConfigRecorded = state, checkpoint.GetPosition(), checkpoint.GetIsConfigRecorded()
 	a.history, a.preparations = appliedLog{previousIndex: a.position.GetIndex()}, map[uint64]*preparation{}
-	a.terms = decodeTermHistory(checkpoint)
+	a.terms, a.leaders = decodeTermHistory(checkpoint), checkpoint.GetLeaderSpans()
 	a.records.resetTip(chainTip{state.Height, state.ChainHash})
 }
 
@@ -82,11 +83,12 @@ func (a *applier) resetState(state *chain.State, checkpoint *wire.ChainSnapshot)
 func (a *applier) captureCheckpoint(isIncluded func(block.ShardID) bool) func() *wire.ChainSnapshot {
 	position, isConfigRecorded, encode := a.position, a.isConfigRecorded, a.state.CaptureSnapshot(isIncluded)
 	var termSpans []*wire.TermSpan
+	var leaderSpans wire.LeaderSpans
 	if a.isVersion4Active() {
-		termSpans = a.terms.encodeSpans()
+		termSpans, leaderSpans = a.terms.encodeSpans(), a.leaders
 	}
 	return func() *wire.ChainSnapshot {
-		return &wire.ChainSnapshot{Position: position, State: encode(), IsConfigRecorded: isConfigRecorded, TermSpans: termSpans}
+		return &wire.ChainSnapshot{Position: position, State: encode(), IsConfigRecorded: isConfigRecorded, TermSpans: termSpans, LeaderSpans: leaderSpans}
 	}
 }
 
@@ -187,6 +189,9 @@ func (a *applier) applyBatch(batch *committedBatch) bool {
 func (a *applier) applyEntry(p *preparation) {
 	a.position = &wire.LogPosition{Term: p.entry.GetTerm(), Index: p.entry.GetIndex()}
 	a.terms.appendPosition(a.position)
+	if len(p.entry.GetData()) > 0 {
+		a.leaders = a.leaders.AppendEntry(a.position.GetIndex(), p.proposal.GetLeaderIncarnation())
+	}
 	var events []chain.Event
 	err := p.err
 	if p.prepared != nil {

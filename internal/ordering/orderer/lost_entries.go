@@ -53,6 +53,11 @@ func (m *member) checkExposedState(node string, exposed *wire.ExposedState, done
 			errEntriesLost, node, height, exposed.GetConfigVersion(), state.Height, state.Config.GetVersion()))
 		return
 	}
+	// Only version 4 records an exposed state.
+	if index := exposed.GetIndex(); !m.applier.isVersion4Active() || m.applier.leaders.ExcludesEntry(index, exposed.GetLeaderIncarnation()) {
+		m.fail(fmt.Errorf("%w: %s has exposed entry %d, but the log has another leader's entry at that index", errEntriesLost, node, index))
+		return
+	}
 	m.findChainHash(height, func(hash block.Hash, isFound bool) {
 		if isFound && !bytes.Equal(hash[:], exposed.GetChainHash()) {
 			m.fail(fmt.Errorf("%w: %s has exposed height %d with chain hash %x, but the chain has %s", errEntriesLost, node, height, exposed.GetChainHash(), hash))

@@ -12,6 +12,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ordering/orderer"
 	"github.com/pollard-pay/pollard/internal/ordering/storage"
 	"github.com/pollard-pay/pollard/internal/platform/simulator"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/test/knownbug"
 )
@@ -215,22 +216,68 @@ func TestNodeDetectsALostConfigChange(t *testing.T) {
 	c.requireHaltForFirstNode()
 }
 
-func TestNodeDetectsALostConfigChangeWhoseVersionIsUsedAgain(t *testing.T) {
-	t.Parallel()
-	c := startVersion4Cluster(t, 1)
-	c.rollBackAfter(func() { c.changeConfig(func(config *wire.Config) { config.Tokens = buildTokens("lost", "read") }) })
-	c.forkChain(8)
+// forkConfig orders blockCount blocks and a config change without the first node.
+func (c *cluster) forkConfig(blockCount int) {
+	c.forkChain(blockCount)
 	forked := proto.CloneOf(c.nodes[1].client.View().Config)
 	forked.Tokens = buildTokens("other", "read")
 	c.requireNoError(c.proposeCommand(c.nodes[1], &wire.Command{Command: &wire.Command_ConfigChange{ConfigChange: &wire.ConfigChange{Config: forked}}}))
 	c.waitForConvergence()
-	c.startMachines(c.nodes[0])
-	c.RunFor(10 * time.Second)
-	var err error
-	if view := c.nodes[0].client.View(); view != nil {
-		err = fmt.Errorf("node-1 follows the forked chain with the token %q", view.Config.GetTokens()[0].GetName())
+}
+
+func TestNodeDetectsALostConfigChangeWhoseVersionIsUsedAgain(t *testing.T) {
+	t.Parallel()
+	for _, blockCount := range []int{8, 60} {
+		c := startVersion4Cluster(t, 1)
+		c.rollBackAfter(func() { c.changeConfig(func(config *wire.Config) { config.Tokens = buildTokens("lost", "read") }) })
+		if c.forkConfig(blockCount); blockCount == 60 {
+			c.restartWithoutFirstNode()
+		}
+		c.requireHaltForFirstNode()
 	}
-	knownbug.ExpectFailure(t, `follows the forked chain with the token "other"`, err)
+}
+
+func TestNodeDetectsALostActivationOfVersion4(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.rollBackAfter(func() { c.changeConfig(func(config *wire.Config) { config.ActiveVersion = version.V4 }) })
+	c.forkConfig(8)
+	c.requireHaltForFirstNode()
+}
+
+func TestNodeDetectsALostEpochInTheSameTerm(t *testing.T) {
+	t.Parallel()
+	c := startVersion4Cluster(t, 1)
+	c.rollBackAfter(func() {
+		claim := buildClaimCommand(0, 2)
+		claim.GetEpochClaim().PreviousEpoch = 1
+		c.requireNoError(c.proposeCommand(c.nodes[0], claim))
+	})
+	c.forkChain(8)
+	c.waitForConvergence()
+	c.requireHaltForFirstNode()
+}
+
+// The nodes miss an upgrade, leader changes, compactions and the replacement of orderers, and none of that is a fork.
+func TestNodesThatReturnAfterAnUpgradeAndLeaderChangesCauseNoHalt(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.orderBlocks(20)
+	c.cutPower(c.nodes[2])
+	c.changeConfig(func(config *wire.Config) { config.ActiveVersion = version.V4 })
+	c.orderBlocks(1)
+	c.waitForConvergence()
+	c.cutPower(c.nodes[1])
+	for range 3 {
+		leader, _ := c.waitForLeader()
+		c.restartWithDisk(leader, c.NewDisk())
+		c.orderBlocks(30)
+		c.waitForConvergence()
+	}
+	c.cutPower(c.orderers...)
+	c.startMachines(c.listMachines()...)
+	c.orderBlocks(1)
+	c.waitForConvergence()
 }
 
 // Neither the chain hash nor the config version shows this loss.

@@ -102,6 +102,9 @@ func (q *proposalQueue) appendBatch() {
 	message := &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &q.raft.peers.self.id}
 	for _, proposal := range batch {
 		proposal.Timestamp, proposal.LeaderVersion = uint64(timestamp), version.Max
+		if q.applier.isVersion4Active() {
+			proposal.LeaderIncarnation = q.raft.peers.self.incarnation
+		}
 		if data, err := proto.Marshal(proposal); err == nil { // It fails only for invalid UTF-8, which the transport refuses.
 			message.Entries = append(message.Entries, &raftpb.Entry{Data: data})
 		}

@@ -68,6 +68,23 @@ func TestRunningNodeHaltsAForkInTheSameTerm(t *testing.T) {
 	}
 }
 
+// With 60 blocks, the node needs a snapshot.
+func TestRunningNodeHaltsAForkThatHasLostOnlyAConfigChange(t *testing.T) {
+	t.Parallel()
+	for _, blockCount := range []int{1, 60} {
+		c := startVersion4Cluster(t, 1)
+		var resume func()
+		c.rollBackAfter(func() {
+			c.changeConfig(func(config *wire.Config) { config.Tokens = buildTokens("lost", "read") })
+			resume = c.pauseFirstNode()
+		})
+		c.forkConfig(0)
+		c.forkChain(blockCount)
+		c.waitForConvergence()
+		c.requireHaltForPausedNode(resume)
+	}
+}
+
 // The fork has lost only an epoch, so its blocks extend the node's chain hash.
 func TestRunningNodeDoesNotFollowAForkOfALaterTerm(t *testing.T) {
 	t.Parallel()

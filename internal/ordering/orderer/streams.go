@@ -113,6 +113,9 @@ func (s *streamServer) sendUpdatesTo(subscriber *subscription) {
 	for subscriber.sentIndex < applied.GetIndex() && subscriber.unacknowledgedBytes < maxUnacknowledgedBytes {
 		update, size := buildUpdate(subscriber.node, subscriber.sentIndex, history.listEntriesAfter(subscriber.sentIndex))
 		update.Commit = applied
+		if s.applier.isVersion4Active() {
+			update.LeaderSpans = s.applier.leaders.SelectRange(update.GetPreviousIndex(), update.GetIndex())
+		}
 		subscriber.sentIndex = update.GetIndex()
 		subscriber.unacknowledged = append(subscriber.unacknowledged, sentUpdate{update.GetIndex(), size})
 		subscriber.unacknowledgedBytes += size

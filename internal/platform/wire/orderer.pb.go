@@ -122,7 +122,7 @@ func (x ChainQuery_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChainQuery_Kind.Descriptor instead.
 func (ChainQuery_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{19, 0}
+	return file_orderer_proto_rawDescGZIP(), []int{20, 0}
 }
 
 // LogPosition identifies an entry of the orderers' raft log. Positions compare by term, then by index.
@@ -195,6 +195,8 @@ type Proposal struct {
 	ClockRecord *ClockRecord `protobuf:"bytes,7,opt,name=clock_record,json=clockRecord,proto3" json:"clock_record,omitempty"`
 	// The forwarded_run_count of the orderer that forwards this run. Set only from cluster version 4 on, and never in the log.
 	ForwardedRunCount uint64 `protobuf:"varint,8,opt,name=forwarded_run_count,json=forwardedRunCount,proto3" json:"forwarded_run_count,omitempty"`
+	// The incarnation of the leader. The leader sets it, from cluster version 4 on.
+	LeaderIncarnation uint64 `protobuf:"fixed64,9,opt,name=leader_incarnation,json=leaderIncarnation,proto3" json:"leader_incarnation,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -281,6 +283,13 @@ func (x *Proposal) GetClockRecord() *ClockRecord {
 func (x *Proposal) GetForwardedRunCount() uint64 {
 	if x != nil {
 		return x.ForwardedRunCount
+	}
+	return 0
+}
+
+func (x *Proposal) GetLeaderIncarnation() uint64 {
+	if x != nil {
+		return x.LeaderIncarnation
 	}
 	return 0
 }
@@ -600,7 +609,9 @@ type StreamUpdate struct {
 	// The chain hash after index.
 	ChainHash []byte `protobuf:"bytes,5,opt,name=chain_hash,json=chainHash,proto3" json:"chain_hash,omitempty"`
 	// The orderer no longer has the entries after previous_index, so the node needs a snapshot.
-	IsCompacted   bool `protobuf:"varint,6,opt,name=is_compacted,json=isCompacted,proto3" json:"is_compacted,omitempty"`
+	IsCompacted bool `protobuf:"varint,6,opt,name=is_compacted,json=isCompacted,proto3" json:"is_compacted,omitempty"`
+	// The spans that cover the entries from previous_index to index. Set only from cluster version 4 on.
+	LeaderSpans   []*LeaderSpan `protobuf:"bytes,7,rep,name=leader_spans,json=leaderSpans,proto3" json:"leader_spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -675,6 +686,13 @@ func (x *StreamUpdate) GetIsCompacted() bool {
 		return x.IsCompacted
 	}
 	return false
+}
+
+func (x *StreamUpdate) GetLeaderSpans() []*LeaderSpan {
+	if x != nil {
+		return x.LeaderSpans
+	}
+	return nil
 }
 
 // StreamEntry holds the effects of one log entry.
@@ -962,7 +980,9 @@ type ChainSnapshot struct {
 	// Whether a ChainRecord holds the state's configuration.
 	IsConfigRecorded bool `protobuf:"varint,3,opt,name=is_config_recorded,json=isConfigRecorded,proto3" json:"is_config_recorded,omitempty"`
 	// The newest terms up to position, oldest first. Terms may be missing. Set only from cluster version 4 on.
-	TermSpans     []*TermSpan `protobuf:"bytes,4,rep,name=term_spans,json=termSpans,proto3" json:"term_spans,omitempty"`
+	TermSpans []*TermSpan `protobuf:"bytes,4,rep,name=term_spans,json=termSpans,proto3" json:"term_spans,omitempty"`
+	// The newest spans up to position, oldest first. Set only from cluster version 4 on.
+	LeaderSpans   []*LeaderSpan `protobuf:"bytes,5,rep,name=leader_spans,json=leaderSpans,proto3" json:"leader_spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1025,6 +1045,67 @@ func (x *ChainSnapshot) GetTermSpans() []*TermSpan {
 	return nil
 }
 
+func (x *ChainSnapshot) GetLeaderSpans() []*LeaderSpan {
+	if x != nil {
+		return x.LeaderSpans
+	}
+	return nil
+}
+
+// LeaderSpan states that the proposals from first_index until the next span have this leader_incarnation. An entry
+// without data belongs to the span of its predecessor.
+type LeaderSpan struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstIndex    uint64                 `protobuf:"varint,1,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaderSpan) Reset() {
+	*x = LeaderSpan{}
+	mi := &file_orderer_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaderSpan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaderSpan) ProtoMessage() {}
+
+func (x *LeaderSpan) ProtoReflect() protoreflect.Message {
+	mi := &file_orderer_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaderSpan.ProtoReflect.Descriptor instead.
+func (*LeaderSpan) Descriptor() ([]byte, []int) {
+	return file_orderer_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *LeaderSpan) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *LeaderSpan) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 // TermSpan states that all log entries from first_index to last_index have the term.
 type TermSpan struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1037,7 +1118,7 @@ type TermSpan struct {
 
 func (x *TermSpan) Reset() {
 	*x = TermSpan{}
-	mi := &file_orderer_proto_msgTypes[13]
+	mi := &file_orderer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1130,7 @@ func (x *TermSpan) String() string {
 func (*TermSpan) ProtoMessage() {}
 
 func (x *TermSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[13]
+	mi := &file_orderer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1143,7 @@ func (x *TermSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermSpan.ProtoReflect.Descriptor instead.
 func (*TermSpan) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{13}
+	return file_orderer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TermSpan) GetTerm() uint64 {
@@ -1096,13 +1177,16 @@ type ExposedState struct {
 	ConfigVersion uint64       `protobuf:"varint,4,opt,name=config_version,json=configVersion,proto3" json:"config_version,omitempty"`
 	// The chain.HashNodeNames of that configuration.
 	NodeNamesHash uint64 `protobuf:"varint,5,opt,name=node_names_hash,json=nodeNamesHash,proto3" json:"node_names_hash,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The last log entry in the view, and the incarnation of its LeaderSpan, or 0.
+	Index             uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
+	LeaderIncarnation uint64 `protobuf:"fixed64,7,opt,name=leader_incarnation,json=leaderIncarnation,proto3" json:"leader_incarnation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ExposedState) Reset() {
 	*x = ExposedState{}
-	mi := &file_orderer_proto_msgTypes[14]
+	mi := &file_orderer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1198,7 @@ func (x *ExposedState) String() string {
 func (*ExposedState) ProtoMessage() {}
 
 func (x *ExposedState) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[14]
+	mi := &file_orderer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1211,7 @@ func (x *ExposedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExposedState.ProtoReflect.Descriptor instead.
 func (*ExposedState) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{14}
+	return file_orderer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ExposedState) GetPosition() *LogPosition {
@@ -1165,6 +1249,20 @@ func (x *ExposedState) GetNodeNamesHash() uint64 {
 	return 0
 }
 
+func (x *ExposedState) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ExposedState) GetLeaderIncarnation() uint64 {
+	if x != nil {
+		return x.LeaderIncarnation
+	}
+	return 0
+}
+
 // ConfigResult is the configuration after the accepted or refused change at position.
 type ConfigResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1176,7 +1274,7 @@ type ConfigResult struct {
 
 func (x *ConfigResult) Reset() {
 	*x = ConfigResult{}
-	mi := &file_orderer_proto_msgTypes[15]
+	mi := &file_orderer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1286,7 @@ func (x *ConfigResult) String() string {
 func (*ConfigResult) ProtoMessage() {}
 
 func (x *ConfigResult) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[15]
+	mi := &file_orderer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1299,7 @@ func (x *ConfigResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigResult.ProtoReflect.Descriptor instead.
 func (*ConfigResult) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{15}
+	return file_orderer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ConfigResult) GetPosition() *LogPosition {
@@ -1234,7 +1332,7 @@ type ChainSnapshotRequest struct {
 
 func (x *ChainSnapshotRequest) Reset() {
 	*x = ChainSnapshotRequest{}
-	mi := &file_orderer_proto_msgTypes[16]
+	mi := &file_orderer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1344,7 @@ func (x *ChainSnapshotRequest) String() string {
 func (*ChainSnapshotRequest) ProtoMessage() {}
 
 func (x *ChainSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[16]
+	mi := &file_orderer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1357,7 @@ func (x *ChainSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChainSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*ChainSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{16}
+	return file_orderer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ChainSnapshotRequest) GetDownloadId() uint64 {
@@ -1304,7 +1402,7 @@ type ChainSnapshotChunk struct {
 
 func (x *ChainSnapshotChunk) Reset() {
 	*x = ChainSnapshotChunk{}
-	mi := &file_orderer_proto_msgTypes[17]
+	mi := &file_orderer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1414,7 @@ func (x *ChainSnapshotChunk) String() string {
 func (*ChainSnapshotChunk) ProtoMessage() {}
 
 func (x *ChainSnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[17]
+	mi := &file_orderer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1427,7 @@ func (x *ChainSnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChainSnapshotChunk.ProtoReflect.Descriptor instead.
 func (*ChainSnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{17}
+	return file_orderer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ChainSnapshotChunk) GetDownloadId() uint64 {
@@ -1381,7 +1479,7 @@ type ChainRecord struct {
 
 func (x *ChainRecord) Reset() {
 	*x = ChainRecord{}
-	mi := &file_orderer_proto_msgTypes[18]
+	mi := &file_orderer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1491,7 @@ func (x *ChainRecord) String() string {
 func (*ChainRecord) ProtoMessage() {}
 
 func (x *ChainRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[18]
+	mi := &file_orderer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1504,7 @@ func (x *ChainRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChainRecord.ProtoReflect.Descriptor instead.
 func (*ChainRecord) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{18}
+	return file_orderer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ChainRecord) GetEntry() []byte {
@@ -1450,7 +1548,7 @@ type ChainQuery struct {
 
 func (x *ChainQuery) Reset() {
 	*x = ChainQuery{}
-	mi := &file_orderer_proto_msgTypes[19]
+	mi := &file_orderer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1560,7 @@ func (x *ChainQuery) String() string {
 func (*ChainQuery) ProtoMessage() {}
 
 func (x *ChainQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[19]
+	mi := &file_orderer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1573,7 @@ func (x *ChainQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChainQuery.ProtoReflect.Descriptor instead.
 func (*ChainQuery) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{19}
+	return file_orderer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ChainQuery) GetRequestId() uint64 {
@@ -1556,7 +1654,7 @@ type ChainReply struct {
 
 func (x *ChainReply) Reset() {
 	*x = ChainReply{}
-	mi := &file_orderer_proto_msgTypes[20]
+	mi := &file_orderer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +1666,7 @@ func (x *ChainReply) String() string {
 func (*ChainReply) ProtoMessage() {}
 
 func (x *ChainReply) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[20]
+	mi := &file_orderer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +1679,7 @@ func (x *ChainReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChainReply.ProtoReflect.Descriptor instead.
 func (*ChainReply) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{20}
+	return file_orderer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ChainReply) GetRequestId() uint64 {
@@ -1622,7 +1720,7 @@ type OrdererStatusRequest struct {
 
 func (x *OrdererStatusRequest) Reset() {
 	*x = OrdererStatusRequest{}
-	mi := &file_orderer_proto_msgTypes[21]
+	mi := &file_orderer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1732,7 @@ func (x *OrdererStatusRequest) String() string {
 func (*OrdererStatusRequest) ProtoMessage() {}
 
 func (x *OrdererStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[21]
+	mi := &file_orderer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1745,7 @@ func (x *OrdererStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrdererStatusRequest.ProtoReflect.Descriptor instead.
 func (*OrdererStatusRequest) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{21}
+	return file_orderer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OrdererStatusRequest) GetRequestId() uint64 {
@@ -1680,7 +1778,7 @@ type OrdererStatusReply struct {
 
 func (x *OrdererStatusReply) Reset() {
 	*x = OrdererStatusReply{}
-	mi := &file_orderer_proto_msgTypes[22]
+	mi := &file_orderer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1692,7 +1790,7 @@ func (x *OrdererStatusReply) String() string {
 func (*OrdererStatusReply) ProtoMessage() {}
 
 func (x *OrdererStatusReply) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[22]
+	mi := &file_orderer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1705,7 +1803,7 @@ func (x *OrdererStatusReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrdererStatusReply.ProtoReflect.Descriptor instead.
 func (*OrdererStatusReply) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{22}
+	return file_orderer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *OrdererStatusReply) GetRequestId() uint64 {
@@ -1814,7 +1912,7 @@ type OrdererEnvelope struct {
 
 func (x *OrdererEnvelope) Reset() {
 	*x = OrdererEnvelope{}
-	mi := &file_orderer_proto_msgTypes[23]
+	mi := &file_orderer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1826,7 +1924,7 @@ func (x *OrdererEnvelope) String() string {
 func (*OrdererEnvelope) ProtoMessage() {}
 
 func (x *OrdererEnvelope) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[23]
+	mi := &file_orderer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1839,7 +1937,7 @@ func (x *OrdererEnvelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrdererEnvelope.ProtoReflect.Descriptor instead.
 func (*OrdererEnvelope) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{23}
+	return file_orderer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *OrdererEnvelope) GetIncarnation() uint64 {
@@ -1926,7 +2024,7 @@ type AppendRelay struct {
 
 func (x *AppendRelay) Reset() {
 	*x = AppendRelay{}
-	mi := &file_orderer_proto_msgTypes[24]
+	mi := &file_orderer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +2036,7 @@ func (x *AppendRelay) String() string {
 func (*AppendRelay) ProtoMessage() {}
 
 func (x *AppendRelay) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[24]
+	mi := &file_orderer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +2049,7 @@ func (x *AppendRelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendRelay.ProtoReflect.Descriptor instead.
 func (*AppendRelay) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{24}
+	return file_orderer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AppendRelay) GetLeaderId() uint64 {
@@ -2011,7 +2109,7 @@ type PeerHeartbeat struct {
 
 func (x *PeerHeartbeat) Reset() {
 	*x = PeerHeartbeat{}
-	mi := &file_orderer_proto_msgTypes[25]
+	mi := &file_orderer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2023,7 +2121,7 @@ func (x *PeerHeartbeat) String() string {
 func (*PeerHeartbeat) ProtoMessage() {}
 
 func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[25]
+	mi := &file_orderer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,7 +2134,7 @@ func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHeartbeat.ProtoReflect.Descriptor instead.
 func (*PeerHeartbeat) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{25}
+	return file_orderer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PeerHeartbeat) GetWallTime() uint64 {
@@ -2135,7 +2233,7 @@ type ClockStep struct {
 
 func (x *ClockStep) Reset() {
 	*x = ClockStep{}
-	mi := &file_orderer_proto_msgTypes[26]
+	mi := &file_orderer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2147,7 +2245,7 @@ func (x *ClockStep) String() string {
 func (*ClockStep) ProtoMessage() {}
 
 func (x *ClockStep) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[26]
+	mi := &file_orderer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2160,7 +2258,7 @@ func (x *ClockStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockStep.ProtoReflect.Descriptor instead.
 func (*ClockStep) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{26}
+	return file_orderer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ClockStep) GetSize() int64 {
@@ -2191,7 +2289,7 @@ type StateDigest struct {
 
 func (x *StateDigest) Reset() {
 	*x = StateDigest{}
-	mi := &file_orderer_proto_msgTypes[27]
+	mi := &file_orderer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2203,7 +2301,7 @@ func (x *StateDigest) String() string {
 func (*StateDigest) ProtoMessage() {}
 
 func (x *StateDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[27]
+	mi := &file_orderer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2216,7 +2314,7 @@ func (x *StateDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateDigest.ProtoReflect.Descriptor instead.
 func (*StateDigest) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{27}
+	return file_orderer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StateDigest) GetPosition() *LogPosition {
@@ -2259,7 +2357,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_orderer_proto_msgTypes[28]
+	mi := &file_orderer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2271,7 +2369,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[28]
+	mi := &file_orderer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2284,7 +2382,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{28}
+	return file_orderer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LogEntry) GetTerm() uint64 {
@@ -2327,7 +2425,7 @@ type RecoveryRequest struct {
 
 func (x *RecoveryRequest) Reset() {
 	*x = RecoveryRequest{}
-	mi := &file_orderer_proto_msgTypes[29]
+	mi := &file_orderer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2339,7 +2437,7 @@ func (x *RecoveryRequest) String() string {
 func (*RecoveryRequest) ProtoMessage() {}
 
 func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[29]
+	mi := &file_orderer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2352,7 +2450,7 @@ func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryRequest.ProtoReflect.Descriptor instead.
 func (*RecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{29}
+	return file_orderer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RecoveryRequest) GetIncarnation() uint64 {
@@ -2433,7 +2531,7 @@ type RecoveryReply struct {
 
 func (x *RecoveryReply) Reset() {
 	*x = RecoveryReply{}
-	mi := &file_orderer_proto_msgTypes[30]
+	mi := &file_orderer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2445,7 +2543,7 @@ func (x *RecoveryReply) String() string {
 func (*RecoveryReply) ProtoMessage() {}
 
 func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[30]
+	mi := &file_orderer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2458,7 +2556,7 @@ func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReply.ProtoReflect.Descriptor instead.
 func (*RecoveryReply) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{30}
+	return file_orderer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RecoveryReply) GetIncarnation() uint64 {
@@ -2573,7 +2671,7 @@ const file_orderer_proto_rawDesc = "" +
 	"\rorderer.proto\x12\fpollard.wire\x1a\vchain.proto\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xce\x02\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xfd\x02\n" +
 	"\bProposal\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12/\n" +
@@ -2583,7 +2681,8 @@ const file_orderer_proto_rawDesc = "" +
 	"\x0eleader_version\x18\x05 \x01(\rR\rleaderVersion\x12#\n" +
 	"\rsend_sequence\x18\x06 \x01(\x04R\fsendSequence\x12<\n" +
 	"\fclock_record\x18\a \x01(\v2\x19.pollard.wire.ClockRecordR\vclockRecord\x12.\n" +
-	"\x13forwarded_run_count\x18\b \x01(\x04R\x11forwardedRunCount\"H\n" +
+	"\x13forwarded_run_count\x18\b \x01(\x04R\x11forwardedRunCount\x12-\n" +
+	"\x12leader_incarnation\x18\t \x01(\x06R\x11leaderIncarnation\"H\n" +
 	"\vProposalKey\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1a\n" +
@@ -2615,7 +2714,7 @@ const file_orderer_proto_rawDesc = "" +
 	"\x0fsubscription_id\x18\x01 \x01(\x04R\x0esubscriptionId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12!\n" +
 	"\fis_cancelled\x18\x03 \x01(\bR\visCancelled\x125\n" +
-	"\bposition\x18\x04 \x01(\v2\x19.pollard.wire.LogPositionR\bposition\"\xf5\x01\n" +
+	"\bposition\x18\x04 \x01(\v2\x19.pollard.wire.LogPositionR\bposition\"\xb2\x02\n" +
 	"\fStreamUpdate\x12%\n" +
 	"\x0eprevious_index\x18\x01 \x01(\x04R\rpreviousIndex\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x123\n" +
@@ -2623,7 +2722,8 @@ const file_orderer_proto_rawDesc = "" +
 	"\x06commit\x18\x04 \x01(\v2\x19.pollard.wire.LogPositionR\x06commit\x12\x1d\n" +
 	"\n" +
 	"chain_hash\x18\x05 \x01(\fR\tchainHash\x12!\n" +
-	"\fis_compacted\x18\x06 \x01(\bR\visCompacted\"q\n" +
+	"\fis_compacted\x18\x06 \x01(\bR\visCompacted\x12;\n" +
+	"\fleader_spans\x18\a \x03(\v2\x18.pollard.wire.LeaderSpanR\vleaderSpans\"q\n" +
 	"\vStreamEntry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06events\x18\x02 \x03(\fR\x06events\x124\n" +
@@ -2643,26 +2743,34 @@ const file_orderer_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
-	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\"\xc1\x01\n" +
+	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\"\xfe\x01\n" +
 	"\rChainSnapshot\x125\n" +
 	"\bposition\x18\x01 \x01(\v2\x19.pollard.wire.LogPositionR\bposition\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12,\n" +
 	"\x12is_config_recorded\x18\x03 \x01(\bR\x10isConfigRecorded\x125\n" +
 	"\n" +
-	"term_spans\x18\x04 \x03(\v2\x16.pollard.wire.TermSpanR\ttermSpans\"^\n" +
+	"term_spans\x18\x04 \x03(\v2\x16.pollard.wire.TermSpanR\ttermSpans\x12;\n" +
+	"\fleader_spans\x18\x05 \x03(\v2\x18.pollard.wire.LeaderSpanR\vleaderSpans\"O\n" +
+	"\n" +
+	"LeaderSpan\x12\x1f\n" +
+	"\vfirst_index\x18\x01 \x01(\x04R\n" +
+	"firstIndex\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"^\n" +
 	"\bTermSpan\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
 	"firstIndex\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x03 \x01(\x04R\tlastIndex\"\xcb\x01\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndex\"\x90\x02\n" +
 	"\fExposedState\x125\n" +
 	"\bposition\x18\x01 \x01(\v2\x19.pollard.wire.LogPositionR\bposition\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1d\n" +
 	"\n" +
 	"chain_hash\x18\x03 \x01(\fR\tchainHash\x12%\n" +
 	"\x0econfig_version\x18\x04 \x01(\x04R\rconfigVersion\x12&\n" +
-	"\x0fnode_names_hash\x18\x05 \x01(\x04R\rnodeNamesHash\"s\n" +
+	"\x0fnode_names_hash\x18\x05 \x01(\x04R\rnodeNamesHash\x12\x14\n" +
+	"\x05index\x18\x06 \x01(\x04R\x05index\x12-\n" +
+	"\x12leader_incarnation\x18\a \x01(\x06R\x11leaderIncarnation\"s\n" +
 	"\fConfigResult\x125\n" +
 	"\bposition\x18\x01 \x01(\v2\x19.pollard.wire.LogPositionR\bposition\x12,\n" +
 	"\x06config\x18\x02 \x01(\v2\x14.pollard.wire.ConfigR\x06config\"\xa8\x01\n" +
@@ -2818,7 +2926,7 @@ func file_orderer_proto_rawDescGZIP() []byte {
 }
 
 var file_orderer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_orderer_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_orderer_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_orderer_proto_goTypes = []any{
 	(ProposalResult_Code)(0),     // 0: pollard.wire.ProposalResult.Code
 	(ChainQuery_Kind)(0),         // 1: pollard.wire.ChainQuery.Kind
@@ -2835,64 +2943,67 @@ var file_orderer_proto_goTypes = []any{
 	(*TermRequest)(nil),          // 12: pollard.wire.TermRequest
 	(*TermReply)(nil),            // 13: pollard.wire.TermReply
 	(*ChainSnapshot)(nil),        // 14: pollard.wire.ChainSnapshot
-	(*TermSpan)(nil),             // 15: pollard.wire.TermSpan
-	(*ExposedState)(nil),         // 16: pollard.wire.ExposedState
-	(*ConfigResult)(nil),         // 17: pollard.wire.ConfigResult
-	(*ChainSnapshotRequest)(nil), // 18: pollard.wire.ChainSnapshotRequest
-	(*ChainSnapshotChunk)(nil),   // 19: pollard.wire.ChainSnapshotChunk
-	(*ChainRecord)(nil),          // 20: pollard.wire.ChainRecord
-	(*ChainQuery)(nil),           // 21: pollard.wire.ChainQuery
-	(*ChainReply)(nil),           // 22: pollard.wire.ChainReply
-	(*OrdererStatusRequest)(nil), // 23: pollard.wire.OrdererStatusRequest
-	(*OrdererStatusReply)(nil),   // 24: pollard.wire.OrdererStatusReply
-	(*OrdererEnvelope)(nil),      // 25: pollard.wire.OrdererEnvelope
-	(*AppendRelay)(nil),          // 26: pollard.wire.AppendRelay
-	(*PeerHeartbeat)(nil),        // 27: pollard.wire.PeerHeartbeat
-	(*ClockStep)(nil),            // 28: pollard.wire.ClockStep
-	(*StateDigest)(nil),          // 29: pollard.wire.StateDigest
-	(*LogEntry)(nil),             // 30: pollard.wire.LogEntry
-	(*RecoveryRequest)(nil),      // 31: pollard.wire.RecoveryRequest
-	(*RecoveryReply)(nil),        // 32: pollard.wire.RecoveryReply
-	(*Command)(nil),              // 33: pollard.wire.Command
-	(*ClockRecord)(nil),          // 34: pollard.wire.ClockRecord
-	(*Config)(nil),               // 35: pollard.wire.Config
+	(*LeaderSpan)(nil),           // 15: pollard.wire.LeaderSpan
+	(*TermSpan)(nil),             // 16: pollard.wire.TermSpan
+	(*ExposedState)(nil),         // 17: pollard.wire.ExposedState
+	(*ConfigResult)(nil),         // 18: pollard.wire.ConfigResult
+	(*ChainSnapshotRequest)(nil), // 19: pollard.wire.ChainSnapshotRequest
+	(*ChainSnapshotChunk)(nil),   // 20: pollard.wire.ChainSnapshotChunk
+	(*ChainRecord)(nil),          // 21: pollard.wire.ChainRecord
+	(*ChainQuery)(nil),           // 22: pollard.wire.ChainQuery
+	(*ChainReply)(nil),           // 23: pollard.wire.ChainReply
+	(*OrdererStatusRequest)(nil), // 24: pollard.wire.OrdererStatusRequest
+	(*OrdererStatusReply)(nil),   // 25: pollard.wire.OrdererStatusReply
+	(*OrdererEnvelope)(nil),      // 26: pollard.wire.OrdererEnvelope
+	(*AppendRelay)(nil),          // 27: pollard.wire.AppendRelay
+	(*PeerHeartbeat)(nil),        // 28: pollard.wire.PeerHeartbeat
+	(*ClockStep)(nil),            // 29: pollard.wire.ClockStep
+	(*StateDigest)(nil),          // 30: pollard.wire.StateDigest
+	(*LogEntry)(nil),             // 31: pollard.wire.LogEntry
+	(*RecoveryRequest)(nil),      // 32: pollard.wire.RecoveryRequest
+	(*RecoveryReply)(nil),        // 33: pollard.wire.RecoveryReply
+	(*Command)(nil),              // 34: pollard.wire.Command
+	(*ClockRecord)(nil),          // 35: pollard.wire.ClockRecord
+	(*Config)(nil),               // 36: pollard.wire.Config
 }
 var file_orderer_proto_depIdxs = []int32{
-	33, // 0: pollard.wire.Proposal.command:type_name -> pollard.wire.Command
-	34, // 1: pollard.wire.Proposal.clock_record:type_name -> pollard.wire.ClockRecord
+	34, // 0: pollard.wire.Proposal.command:type_name -> pollard.wire.Command
+	35, // 1: pollard.wire.Proposal.clock_record:type_name -> pollard.wire.ClockRecord
 	0,  // 2: pollard.wire.ProposalResult.code:type_name -> pollard.wire.ProposalResult.Code
 	2,  // 3: pollard.wire.OrdererHeartbeat.applied:type_name -> pollard.wire.LogPosition
 	2,  // 4: pollard.wire.StreamRequest.position:type_name -> pollard.wire.LogPosition
 	9,  // 5: pollard.wire.StreamUpdate.entries:type_name -> pollard.wire.StreamEntry
 	2,  // 6: pollard.wire.StreamUpdate.commit:type_name -> pollard.wire.LogPosition
-	5,  // 7: pollard.wire.StreamEntry.result:type_name -> pollard.wire.ProposalResult
-	2,  // 8: pollard.wire.ChainSnapshot.position:type_name -> pollard.wire.LogPosition
-	15, // 9: pollard.wire.ChainSnapshot.term_spans:type_name -> pollard.wire.TermSpan
-	2,  // 10: pollard.wire.ExposedState.position:type_name -> pollard.wire.LogPosition
-	2,  // 11: pollard.wire.ConfigResult.position:type_name -> pollard.wire.LogPosition
-	35, // 12: pollard.wire.ConfigResult.config:type_name -> pollard.wire.Config
-	16, // 13: pollard.wire.ChainSnapshotRequest.exposed:type_name -> pollard.wire.ExposedState
-	35, // 14: pollard.wire.ChainRecord.config:type_name -> pollard.wire.Config
-	1,  // 15: pollard.wire.ChainQuery.kind:type_name -> pollard.wire.ChainQuery.Kind
-	20, // 16: pollard.wire.ChainReply.records:type_name -> pollard.wire.ChainRecord
-	28, // 17: pollard.wire.OrdererStatusReply.pending_step:type_name -> pollard.wire.ClockStep
-	27, // 18: pollard.wire.OrdererEnvelope.heartbeat:type_name -> pollard.wire.PeerHeartbeat
-	30, // 19: pollard.wire.OrdererEnvelope.entries:type_name -> pollard.wire.LogEntry
-	29, // 20: pollard.wire.OrdererEnvelope.digest:type_name -> pollard.wire.StateDigest
-	26, // 21: pollard.wire.OrdererEnvelope.relay:type_name -> pollard.wire.AppendRelay
-	2,  // 22: pollard.wire.AppendRelay.last:type_name -> pollard.wire.LogPosition
-	2,  // 23: pollard.wire.PeerHeartbeat.leaderless_position:type_name -> pollard.wire.LogPosition
-	28, // 24: pollard.wire.PeerHeartbeat.pending_step:type_name -> pollard.wire.ClockStep
-	2,  // 25: pollard.wire.StateDigest.position:type_name -> pollard.wire.LogPosition
-	2,  // 26: pollard.wire.RecoveryReply.position:type_name -> pollard.wire.LogPosition
-	2,  // 27: pollard.wire.RecoveryReply.required_position:type_name -> pollard.wire.LogPosition
-	35, // 28: pollard.wire.RecoveryReply.config:type_name -> pollard.wire.Config
-	16, // 29: pollard.wire.RecoveryReply.exposed:type_name -> pollard.wire.ExposedState
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	15, // 7: pollard.wire.StreamUpdate.leader_spans:type_name -> pollard.wire.LeaderSpan
+	5,  // 8: pollard.wire.StreamEntry.result:type_name -> pollard.wire.ProposalResult
+	2,  // 9: pollard.wire.ChainSnapshot.position:type_name -> pollard.wire.LogPosition
+	16, // 10: pollard.wire.ChainSnapshot.term_spans:type_name -> pollard.wire.TermSpan
+	15, // 11: pollard.wire.ChainSnapshot.leader_spans:type_name -> pollard.wire.LeaderSpan
+	2,  // 12: pollard.wire.ExposedState.position:type_name -> pollard.wire.LogPosition
+	2,  // 13: pollard.wire.ConfigResult.position:type_name -> pollard.wire.LogPosition
+	36, // 14: pollard.wire.ConfigResult.config:type_name -> pollard.wire.Config
+	17, // 15: pollard.wire.ChainSnapshotRequest.exposed:type_name -> pollard.wire.ExposedState
+	36, // 16: pollard.wire.ChainRecord.config:type_name -> pollard.wire.Config
+	1,  // 17: pollard.wire.ChainQuery.kind:type_name -> pollard.wire.ChainQuery.Kind
+	21, // 18: pollard.wire.ChainReply.records:type_name -> pollard.wire.ChainRecord
+	29, // 19: pollard.wire.OrdererStatusReply.pending_step:type_name -> pollard.wire.ClockStep
+	28, // 20: pollard.wire.OrdererEnvelope.heartbeat:type_name -> pollard.wire.PeerHeartbeat
+	31, // 21: pollard.wire.OrdererEnvelope.entries:type_name -> pollard.wire.LogEntry
+	30, // 22: pollard.wire.OrdererEnvelope.digest:type_name -> pollard.wire.StateDigest
+	27, // 23: pollard.wire.OrdererEnvelope.relay:type_name -> pollard.wire.AppendRelay
+	2,  // 24: pollard.wire.AppendRelay.last:type_name -> pollard.wire.LogPosition
+	2,  // 25: pollard.wire.PeerHeartbeat.leaderless_position:type_name -> pollard.wire.LogPosition
+	29, // 26: pollard.wire.PeerHeartbeat.pending_step:type_name -> pollard.wire.ClockStep
+	2,  // 27: pollard.wire.StateDigest.position:type_name -> pollard.wire.LogPosition
+	2,  // 28: pollard.wire.RecoveryReply.position:type_name -> pollard.wire.LogPosition
+	2,  // 29: pollard.wire.RecoveryReply.required_position:type_name -> pollard.wire.LogPosition
+	36, // 30: pollard.wire.RecoveryReply.config:type_name -> pollard.wire.Config
+	17, // 31: pollard.wire.RecoveryReply.exposed:type_name -> pollard.wire.ExposedState
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_orderer_proto_init() }
@@ -2907,7 +3018,7 @@ func file_orderer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_orderer_proto_rawDesc), len(file_orderer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
