@@ -24,10 +24,8 @@ Only a verified orderer at or after the node's position compares. Any other may 
 **Cost.** One read of the stored chain when a node starts or reports from far behind. A node that catches up fsyncs also for updates that do not raise its position. A checkpoint grows by one small record for each term.
 Not benchmarked.
 
-**What remains.** A fork within one term is missed if the node's height has expired, or if every orderer is copying its chain. So is one that changes no block and no configuration version.
-An independent test of the chain found another: a fork within one term that loses only configuration changes, and has made as many of its own. A revoked token then returns.
-The chain hash does not cover the configuration, and its version is only a count. A fix needs a running hash of the configurations, kept for each version that a node can report.
-It has not been tried: `TestNodeDetectsALostConfigChangeWhoseVersionIsUsedAgain` is an expected failure.
+**What remained.** A fork within one term was missed if the node's height had expired, if every orderer was copying its chain, or if it changed no block.
+[The leader's incarnation](ordering-fork-of-config-changes.md) now shows those.
 A halt ends with a restart while that node is down.
 
 **Tests.** `TestNodeDetectsAForkBelowTheCheckpointOfRestartedOrderers`, `TestNodeDetectsAForkInTheSameTerm`, `TestNodeDetectsALostConfigChange` and `TestNodeDetectsALostEpochBelowTheCheckpoint`.
