@@ -7,4 +7,4 @@
 **Fix.** From cluster version 4 on, each replica reports whether it is connected to the epoch's leader. If one is, the shard has no problem, and only the leader's node is listed as unreachable. Relaying the
 leader's report instead would have hidden the cut link.
 
-**Cost.** Through such a node, a problem that only that leader knows of is not shown. **Tests.** `TestShardWhoseLeaderIsReachedThroughARelayIsNotStuck`, `TestReplicasReportWhetherTheyReachTheLeader`.
+**Cost.** Through such a node, a problem that only that leader knows of was not shown, which is [fixed too](status-hides-a-stalled-relayed-shard.md). **Tests.** `TestShardWhoseLeaderIsReachedThroughARelayIsNotStuck`, `TestReplicasReportWhetherTheyReachTheLeader`.

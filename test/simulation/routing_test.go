@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -78,5 +80,23 @@ func TestReplicasReportWhetherTheyReachTheLeader(t *testing.T) {
 	})
 	if s.runFor(2 * time.Second); len(names) != 1 || names[0] != "node-3" {
 		t.Errorf("%q reach the leader of shard 0, expected node-3", names)
+	}
+}
+
+func TestStatusShowsTheStallOfARelayedShard(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t)
+	s.blockLinks(s.nodes[1:2], s.nodes[:1], 1, 1)
+	s.pause(s.provers...)
+	s.startSubmission(receipt.WaitFinal, s.newTransfer(2, 4))
+	s.runFor(12 * time.Second)
+	s.requireProblem("has waited") // node-3 has a link to the leader.
+	var reports []*wire.ReplicaReport
+	s.nodes[1].node.GetReplicaReports(time.Second, func(received []*wire.ReplicaReport) { reports = received })
+	s.runFor(2 * time.Second)
+	if !slices.ContainsFunc(reports, func(report *wire.ReplicaReport) bool {
+		return strings.Contains(report.GetLeaderProblem(), "has waited")
+	}) {
+		t.Errorf("none of the %d reports at node-2 has the leader's problem", len(reports))
 	}
 }

@@ -114,17 +114,19 @@ func (s statusBuilder) addShards(reports []*wire.ReplicaReport) {
 			AccountCount: tip.AccountCount, TotalMoney: tip.TotalMoney, TotalDebt: tip.TotalDebt, InboxLag: tip.InboxEnd - tip.InboxCursor,
 			UnorderedBlocks: reportsByShard[index][tip.Leader].GetUnorderedBlocks(),
 		}
-		hasRelay := false
+		var relay *wire.ReplicaReport
 		for _, name := range chain.ListHosts(s.view.Config, block.ShardID(index)) {
 			replica := &pollardv1.ReplicaStatus{Node: name, State: stateUnreachable, Learner: !chain.IsReplica(s.view.Config, block.ShardID(index), name)}
 			if report := reportsByShard[index][name]; report != nil {
 				replica.State, replica.Leading, replica.Problem = report.GetState(), report.GetLeading(), report.GetProblem()
 				replica.Number, replica.AppliedHeight = report.GetNumber(), report.GetAppliedHeight()
-				hasRelay = hasRelay || !replica.GetLearner() && report.GetReachesLeader() && report.GetEpoch() == shard.GetEpoch()
+				if !replica.GetLearner() && report.GetReachesLeader() && report.GetEpoch() == shard.GetEpoch() {
+					relay = report
+				}
 			}
 			shard.Replicas = append(shard.Replicas, replica)
 		}
-		if shard.Problem = describeShardProblem(shard, hasRelay); shard.Problem != "" {
+		if shard.Problem = describeShardProblem(shard, relay); shard.Problem != "" {
 			s.addProblem("shard %d: %s", index, shard.Problem)
 		}
 		for _, replica := range shard.GetReplicas() {
@@ -141,9 +143,9 @@ func (s statusBuilder) addShards(reports []*wire.ReplicaReport) {
 	}
 }
 
-// describeShardProblem returns why the shard cannot finalize transfers, or "". hasRelay means that a replica which has
-// reported reaches the leader.
-func describeShardProblem(shard *pollardv1.ShardStatus, hasRelay bool) string {
+// describeShardProblem returns why the shard cannot finalize transfers, or "". relay is the report of a replica that
+// reaches the leader, or nil.
+func describeShardProblem(shard *pollardv1.ShardStatus, relay *wire.ReplicaReport) string {
 	replicas := slices.DeleteFunc(slices.Clone(shard.GetReplicas()), (*pollardv1.ReplicaStatus).GetLearner)
 	var leader *pollardv1.ReplicaStatus
 	var unreachable []string
@@ -163,8 +165,8 @@ func describeShardProblem(shard *pollardv1.ShardStatus, hasRelay bool) string {
 		return "no replica has claimed the first epoch"
 	case leader.GetProblem() != "":
 		return leader.GetProblem()
-	case leader.GetState() == stateUnreachable && hasRelay:
-		return "" // The leader's node is listed as unreachable.
+	case leader.GetState() == stateUnreachable && relay != nil:
+		return relay.GetLeaderProblem() // The leader's node is listed as unreachable.
 	case leader.GetState() == stateUnreachable:
 		return fmt.Sprintf("its leader %s is unreachable", leader.GetNode())
 	case !leader.GetLeading():

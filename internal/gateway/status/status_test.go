@@ -91,3 +91,14 @@ func TestShardWhoseLeaderIsReachedThroughARelayIsNotStuck(t *testing.T) {
 		}
 	}
 }
+
+func TestRelayedShardHasTheProblemOfItsLeader(t *testing.T) {
+	const expected = "block 7 has waited 9s for its proof"
+	status := statusBuilder{GetStatusResponse: &pollardv1.GetStatusResponse{}, view: &chain.View{
+		Config: &wire.Config{Placements: []*wire.Placement{{Replicas: []string{"a", "b", "c"}}}}, Shards: []chain.ShardStatus{{Leader: "c", Epoch: 2}},
+	}}
+	status.addShards([]*wire.ReplicaReport{{Node: "a", Epoch: 2, ReachesLeader: true, LeaderProblem: expected}, {Node: "b", Epoch: 2}})
+	if actual := status.GetShards()[0].GetProblem(); actual != expected || len(status.GetProblems()) != 1 {
+		t.Errorf("the shard's problem is %q and all problems are %q, expected only %q", actual, status.GetProblems(), expected)
+	}
+}

@@ -132,7 +132,9 @@ type ReplicaStatus struct {
 	// The unordered blocks that the sender holds. It is set only with a vote.
 	Held *BlockList `protobuf:"bytes,13,opt,name=held,proto3" json:"held,omitempty"`
 	// The header hash of a block that the sender could not get proven or ordered, which no claim should adopt.
-	RefusedHash   []byte `protobuf:"bytes,14,opt,name=refused_hash,json=refusedHash,proto3" json:"refused_hash,omitempty"`
+	RefusedHash []byte `protobuf:"bytes,14,opt,name=refused_hash,json=refusedHash,proto3" json:"refused_hash,omitempty"`
+	// The sender's ReplicaReport.problem, while it leads. Set from cluster version 4 on.
+	Problem       string `protobuf:"bytes,15,opt,name=problem,proto3" json:"problem,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -263,6 +265,13 @@ func (x *ReplicaStatus) GetRefusedHash() []byte {
 		return x.RefusedHash
 	}
 	return nil
+}
+
+func (x *ReplicaStatus) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
 }
 
 // BlockBody carries an encoded body, from the leader or in answer to a request.
@@ -1786,6 +1795,8 @@ type ReplicaReport struct {
 	ConfigVersion uint64 `protobuf:"varint,11,opt,name=config_version,json=configVersion,proto3" json:"config_version,omitempty"`
 	// Whether the replica is connected to another that leads epoch, and so can relay to it. Set from cluster version 4 on.
 	ReachesLeader bool `protobuf:"varint,12,opt,name=reaches_leader,json=reachesLeader,proto3" json:"reaches_leader,omitempty"`
+	// That leader's problem, for a node that receives no report from it.
+	LeaderProblem string `protobuf:"bytes,13,opt,name=leader_problem,json=leaderProblem,proto3" json:"leader_problem,omitempty"`
 	// Set in one report of each node.
 	Storage *StorageReport `protobuf:"bytes,30,opt,name=storage,proto3" json:"storage,omitempty"`
 	// Set on request, if the store is open.
@@ -1908,6 +1919,13 @@ func (x *ReplicaReport) GetReachesLeader() bool {
 		return x.ReachesLeader
 	}
 	return false
+}
+
+func (x *ReplicaReport) GetLeaderProblem() string {
+	if x != nil {
+		return x.LeaderProblem
+	}
+	return ""
 }
 
 func (x *ReplicaReport) GetStorage() *StorageReport {
@@ -2075,7 +2093,7 @@ const file_shard_proto_rawDesc = "" +
 	"\vecho_micros\x18\x03 \x01(\x03R\n" +
 	"echoMicros\x12%\n" +
 	"\x0elatency_micros\x18\x04 \x01(\x03R\rlatencyMicros\x127\n" +
-	"\breplicas\x18\x05 \x03(\v2\x1b.pollard.wire.ReplicaStatusR\breplicas\"\xb0\x03\n" +
+	"\breplicas\x18\x05 \x03(\v2\x1b.pollard.wire.ReplicaStatusR\breplicas\"\xca\x03\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12\x14\n" +
@@ -2091,7 +2109,8 @@ const file_shard_proto_rawDesc = "" +
 	"\x04warm\x18\v \x01(\bR\x04warm\x12\x1c\n" +
 	"\tsuccessor\x18\f \x01(\tR\tsuccessor\x12+\n" +
 	"\x04held\x18\r \x01(\v2\x17.pollard.wire.BlockListR\x04held\x12!\n" +
-	"\frefused_hash\x18\x0e \x01(\fR\vrefusedHash\"\x88\x01\n" +
+	"\frefused_hash\x18\x0e \x01(\fR\vrefusedHash\x12\x18\n" +
+	"\aproblem\x18\x0f \x01(\tR\aproblem\"\x88\x01\n" +
 	"\tBlockBody\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x129\n" +
@@ -2212,7 +2231,7 @@ const file_shard_proto_rawDesc = "" +
 	"\rwith_activity\x18\x02 \x01(\bR\fwithActivity\"T\n" +
 	"\vReportReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +
-	"\areports\x18\x02 \x03(\v2\x1b.pollard.wire.ReplicaReportR\areports\"\x91\x04\n" +
+	"\areports\x18\x02 \x03(\v2\x1b.pollard.wire.ReplicaReportR\areports\"\xb8\x04\n" +
 	"\rReplicaReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -2226,7 +2245,8 @@ const file_shard_proto_rawDesc = "" +
 	"\aproblem\x18\n" +
 	" \x01(\tR\aproblem\x12%\n" +
 	"\x0econfig_version\x18\v \x01(\x04R\rconfigVersion\x12%\n" +
-	"\x0ereaches_leader\x18\f \x01(\bR\rreachesLeader\x125\n" +
+	"\x0ereaches_leader\x18\f \x01(\bR\rreachesLeader\x12%\n" +
+	"\x0eleader_problem\x18\r \x01(\tR\rleaderProblem\x125\n" +
 	"\astorage\x18\x1e \x01(\v2\x1b.pollard.wire.StorageReportR\astorage\x128\n" +
 	"\bactivity\x18\x1f \x01(\v2\x1c.pollard.wire.ActivityReportR\bactivity\x120\n" +
 	"\x14provers_without_jobs\x18  \x03(\tR\x12proversWithoutJobs\"k\n" +

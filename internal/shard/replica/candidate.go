@@ -34,6 +34,8 @@ type candidate struct {
 	isStepScheduled bool
 	// A standby has been worthwhile for usefulTicks, or not for uselessTicks.
 	usefulTicks, uselessTicks int
+	// problem is ReplicaStatus.Problem as of the last tick.
+	problem string
 }
 
 func (c *candidate) step() { c.runElection(c.election.Step) }
@@ -114,7 +116,7 @@ func (c *candidate) newStatus() *wire.ReplicaStatus {
 		Leading: c.tenure.isLeading(), Successor: c.tenure.successor, RefusedHash: c.tenure.refusal.hash, Warm: c.standby.isWarm(),
 		Eligible:      c.storage.isInService() && !c.repairer.isCopying() && c.storage.countMissingBlocks() <= maxEligibleLag && !c.tenure.isHalted(),
 		AvoidsLeading: env.condition.Stopping || env.condition.DiskLow || chain.FindNode(env.view.Config, env.Name).GetDraining() || c.tenure.hasStalledRecently(),
-		LacksProver:   env.proverOutageTicks >= proverOutageTicks, DiskLow: env.condition.DiskLow,
+		LacksProver:   env.proverOutageTicks >= proverOutageTicks, DiskLow: env.condition.DiskLow, Problem: c.problem,
 	}
 }
 

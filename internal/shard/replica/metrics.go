@@ -129,8 +129,7 @@ func (m *Metrics) recordFinalBlock(ordered *leader.Block, now time.Time) {
 	observe("total", ordered.OpenTime, now)
 }
 
-func (r *Replica) updateGauges() {
-	summary := r.summarizeBacklog()
+func (r *Replica) updateGauges(summary leader.Summary) {
 	for index, gauge := range r.gauges {
 		if r.tenure.isLeading() {
 			gauge.Set(shardGauges[index].get(r.env, &summary))

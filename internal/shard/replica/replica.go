@@ -273,6 +273,8 @@ func (r *Replica) tick() bool {
 	}
 	r.reader.failWaiters(func(waiter heightWaiter) bool { return r.env.ticks-waiter.startTick > waitTicks })
 	r.tenure.tick()
-	r.updateGauges()
+	summary := r.summarizeBacklog()
+	r.updateGauges(summary)
+	r.updatePublishedProblem(summary)
 	return true
 }

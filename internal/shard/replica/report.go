@@ -2,7 +2,7 @@ package replica
 
 import (
 	"fmt"
-	"slices"
+	"strings"
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
@@ -19,18 +19,36 @@ const reportDelayTicks = 15
 // CreateReport describes the replica for the operator.
 func (r *Replica) CreateReport() *wire.ReplicaReport {
 	env, status, summary := r.env, r.env.getStatus(), r.summarizeBacklog()
+	leaderStatus := r.findLeaderStatus()
 	return &wire.ReplicaReport{
 		Node: env.Name, Shard: uint32(env.Shard), State: r.describeState(), Problem: r.describeProblem(summary),
 		Epoch: uint64(status.Epoch), Number: uint64(r.storage.tip.Header.Number), AppliedHeight: uint64(r.storage.applied.Height),
 		InboxLag: status.InboxEnd - status.InboxCursor, ConfigVersion: summary.ConfigVersion,
-		Leading: r.tenure.getLeader() != nil, UnorderedBlocks: uint32(summary.UnorderedCount), ReachesLeader: r.reachesLeader(),
+		Leading: r.tenure.getLeader() != nil, UnorderedBlocks: uint32(summary.UnorderedCount),
+		ReachesLeader: leaderStatus != nil, LeaderProblem: leaderStatus.GetProblem(),
 	}
 }
 
-func (r *Replica) reachesLeader() bool {
-	return chain.GetActiveVersion(r.env.view.Config) >= version.V4 && slices.ContainsFunc(r.env.listPeers(), func(member peers.Member) bool {
-		return member.IsConnected && member.Status.GetLeading() && member.Status.GetEpoch() == uint64(r.env.getStatus().Epoch)
-	})
+// findLeaderStatus returns the status of the connected peer that leads the epoch, or nil if this replica cannot relay to one.
+func (r *Replica) findLeaderStatus() *wire.ReplicaStatus {
+	if chain.GetActiveVersion(r.env.view.Config) < version.V4 {
+		return nil
+	}
+	for _, member := range r.env.listPeers() {
+		if member.IsConnected && member.Status.GetLeading() && member.Status.GetEpoch() == uint64(r.env.getStatus().Epoch) {
+			return member.Status
+		}
+	}
+	return nil
+}
+
+// updatePublishedProblem sets the problem that a leader's heartbeats carry.
+func (r *Replica) updatePublishedProblem(summary leader.Summary) {
+	r.candidate.problem = ""
+	if r.tenure.isLeading() && chain.GetActiveVersion(r.env.view.Config) >= version.V4 {
+		// A heartbeat with invalid UTF-8 could not be encoded, and the text may quote an error.
+		r.candidate.problem = strings.ToValidUTF8(r.describeProblem(summary), "?")
+	}
 }
 
 // CreateActivityReport is CreateReport with the Activity field.
