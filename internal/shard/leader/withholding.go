@@ -19,6 +19,10 @@ func mayRunInResend(operation *block.Operation, answer *receipt.Receipt) bool {
 	if answer.Status != receipt.StatusRefused {
 		return answer.Status == withheld.Status
 	}
+	// A conflict ends only if the block with the other request is dropped, and then so is every later operation.
+	if answer.Refusal == receipt.RefusalConflict {
+		return false
+	}
 	// Once another call ends the ID of a group's refused member, the other members run and are rejected.
 	return answer.Refusal == receipt.RefusalUnknownAccount || answer.Refusal == receipt.RefusalArchived ||
 		operation.GetDetails().Link.Count > 0 && answer.Refusal != receipt.RefusalInvalid && !answer.Refusal.IsTemporary()

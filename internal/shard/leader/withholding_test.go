@@ -20,6 +20,20 @@ func TestPayerRunsNothingBehindARefusalThatMayBeLost(t *testing.T) {
 	f.requireStatus(f.submit("", operations[1:4]...), receipt.StatusAccepted)
 }
 
+func TestConflictDoesNotHideAnotherRefusalOfItsGroup(t *testing.T) {
+	f := newFixture(t)
+	group := f.newGroup(2, 6, 8)
+	group[1].To = 1000 * testAccountCount
+	conflicting := f.newTransfers(1, 2, 4)[0]
+	conflicting.ID = group[0].ID
+	f.requireStatus(f.submit("", conflicting), receipt.StatusAccepted)
+	answers := f.submit("", slices.Concat(group, f.newTransfers(1, 6, 4), f.newTransfers(1, 8, 4), f.newTransfers(1, 2, 4))...)
+	f.confirm()
+	f.requireStatus(answers[:3], receipt.StatusRefused)
+	f.requireStatus(answers[3:5], receipt.StatusUnknown)
+	f.requireStatus(answers[5:], receipt.StatusAccepted)
+}
+
 func TestSecondCallDoesNotRunARefusedOperationAfterItsPayersLaterOnes(t *testing.T) {
 	f := newFixture(t)
 	operations := slices.Concat(f.newTransfers(1, 2, 2*testAccountCount+1), f.newTransfers(1, 2, 4))
