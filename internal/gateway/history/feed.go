@@ -157,8 +157,7 @@ func (f *feed) sendBlocks(ctx context.Context, last block.Height) error {
 	return nil
 }
 
-// addBlock keeps a response within the weight of one full block. That is under 4 MiB, except for changes of limits with the
-// longest references, by a token whose name has over 100 bytes.
+// addBlock keeps a response within an event weight of block.MaxWeight, unless one block alone has more.
 func (f *feed) addBlock(ctx context.Context, entry *block.Entry, encodedBody []byte) error {
 	release, err := admission.AcquireSlot(ctx)
 	if err != nil {

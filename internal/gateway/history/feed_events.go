@@ -59,7 +59,7 @@ func (f *eventFilter) matchesAccount(id block.AccountID) bool {
 	return id != 0 && (f.accounts[id] || f.shards[id.Shard(len(f.shards))])
 }
 
-// buildEvents returns the events of a block that pass filter, and their weight. Plain transfers take
+// buildEvents returns the events of a block that pass filter, and their event weight. Plain transfers take
 // a constant number of allocations per block.
 func buildEvents(entry *block.Entry, body *block.Body, filter *eventFilter, names convert.CallerNames) (events []*pollardv1.TransferEvent, weight int) {
 	var positions []uint32
@@ -88,7 +88,7 @@ func buildEvents(entry *block.Entry, body *block.Body, filter *eventFilter, name
 			addEventDetails(event, operation)
 		}
 		events[index] = event
-		weight += operation.Weight()
+		weight += operation.GetEventWeight()
 	}
 	return events, weight
 }

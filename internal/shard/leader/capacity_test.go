@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/ledger/state"
 )
 
@@ -79,5 +80,24 @@ func TestEveryMixAtTheLimitsGivesValidBlocks(t *testing.T) {
 				t.Errorf("hasHold is %t and %d segments are unconsumed, expected no work to remain", hasHold, len(f.sealer.listUnconsumedSegments()))
 			}
 		})
+	}
+}
+
+func TestLimitChangesFillOnlyHalfOfABlock(t *testing.T) {
+	f := newFixture(t)
+	changes := f.newTransfers(block.MaxWeight, 2, 0)
+	for index := range changes {
+		changes[index].Kind, changes[index].Amount = block.KindSetLimits, 0
+		changes[index].Details = &block.Details{Extension: block.Extension{Limits: block.LimitChange{SetsDailyDebit: true, DailyDebit: 1}}}
+	}
+	f.requireStatus(f.submitForward(&Forward{Admin: true, Operations: changes}), receipt.StatusAccepted)
+	f.requireStatus(f.submit("", f.newTransfers(block.MaxWeight, 4, 6)...), receipt.StatusAccepted)
+	f.advance(2 * BlockInterval)
+	var weights []int
+	for _, sealed := range f.sealed {
+		weights = append(weights, sealed.Header.Weight)
+	}
+	if expected := []int{block.MaxWeight / 2, block.MaxWeight / 2, block.MaxWeight}; !slices.Equal(weights, expected) {
+		t.Errorf("the blocks have the weights %v, expected %v", weights, expected)
 	}
 }

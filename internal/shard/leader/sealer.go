@@ -35,6 +35,8 @@ type sealer struct {
 	openTime      time.Time
 	openTimestamp block.Timestamp
 	callerWeights map[string]int
+	// eventWeight is the sum of GetEventWeight over the open block's requests.
+	eventWeight int
 	// turnTime is the turn for which a timer waits, or zero. lastTurnTime is the one before.
 	turnTime, lastTurnTime time.Time
 	// overdueTime, if not zero, is a time before the turn at which the open block ends.
@@ -69,12 +71,14 @@ func (s *sealer) prepareBlock(operations []block.Operation, current *call) progr
 
 // ensureCapacity makes sure that an open block can take all of the operations. It returns false at the backlog's cap.
 func (s *sealer) ensureCapacity(operations []block.Operation, caller string) bool {
-	weight := 0
+	weight, eventWeight := 0, 0
 	for index := range operations {
 		weight += operations[index].Weight()
+		eventWeight += operations[index].GetEventWeight()
 	}
 	if s.builder.IsOpen() {
-		if s.builder.HasRoomForGroup(operations) && (s.builder.Weight() == 0 || s.builder.Weight()+weight <= s.getBlockCapacity()) {
+		if s.builder.HasRoomForGroup(operations) && s.eventWeight+eventWeight <= block.MaxWeight &&
+			(s.builder.Weight() == 0 || s.builder.Weight()+weight <= s.getBlockCapacity()) {
 			return true
 		}
 		s.sealBlock()
@@ -131,7 +135,9 @@ func (s *sealer) executeGroup(operations []block.Operation, forward *Forward) []
 }
 
 func (s *sealer) recordOperation(position int, forward *Forward) receipt.Receipt {
-	s.callerWeights[forward.Caller] += s.builder.Operations()[position].Weight()
+	operation := &s.builder.Operations()[position]
+	s.callerWeights[forward.Caller] += operation.Weight()
+	s.eventWeight += operation.GetEventWeight()
 	if forward.Age > resendGatherTime && s.env.Now.Sub(s.startTime) < resendPeriod {
 		s.sealBy(s.env.Now.Add(max(BlockInterval-forward.Age, resendGatherTime+s.getResendDelay())))
 	}
@@ -162,7 +168,7 @@ func (s *sealer) openBlock(weightLimit, reservedWeight int) bool {
 	if s.isDraining || s.admission.checkNewBlock(weightLimit) != CauseNone {
 		return false
 	}
-	s.openTime, s.openTimestamp, s.callerWeights = s.env.Now, s.env.LedgerTime, make(map[string]int)
+	s.openTime, s.openTimestamp, s.callerWeights, s.eventWeight = s.env.Now, s.env.LedgerTime, make(map[string]int), 0
 	s.builder.Configure(state.Settings{Format: chain.GetBlockFormat(s.env.View.Config), DebtLimit: s.env.DebtLimit})
 	s.builder.OpenBlock(s.openTimestamp)
 	s.consumeInbox(s.getBlockCapacity() / 2)

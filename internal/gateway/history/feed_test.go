@@ -1,0 +1,59 @@
+package history
+
+import (
+	"math"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/gateway/convert"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+)
+
+// measureLargestEvent returns an upper bound on the bytes that an operation of kind adds to a response, and its weight there.
+func measureLargestEvent(kind block.Kind, legCount int) (byteCount, weight int) {
+	const largest = math.MaxInt64
+	details := &block.Details{ExpiresAt: largest, Target: block.Key{From: largest}}
+	details.Refunder, details.Force, details.Link = largest, true, block.Link{Count: 2}
+	details.Resolved = block.Resolved{Account: largest, HoldAmount: largest}
+	details.Limits = block.LimitChange{Overdraft: largest, DailyDebit: largest, SetsOverdraft: true, SetsDailyDebit: true}
+	for range legCount {
+		details.Legs = append(details.Legs, block.Leg{To: largest, Amount: largest})
+	}
+	operation := block.Operation{
+		Kind: kind, From: largest, To: largest, Amount: largest, Reference: strings.Repeat("r", block.MaxReferenceBytes), Caller: 1, Details: details,
+	}
+	if kind == block.KindExpireHold {
+		operation.Caller, operation.Reference = 0, ""
+	}
+	for result := range block.ResultCount {
+		if len(result.String()) > len(operation.Result.String()) {
+			operation.Result = result
+		}
+	}
+	events, weight := buildEvents(&block.Entry{Height: largest, Timestamp: largest}, &block.Body{Operations: []block.Operation{operation}},
+		&eventFilter{includesAll: true, includesRejected: true}, convert.CallerNames{strings.Repeat("n", chain.MaxNameBytes)})
+	events[0].Position = block.MaxWeight - 1
+	return proto.Size(&pollardv1.WatchTransfersResponse{Events: events}), weight
+}
+
+func TestFeedResponseFitsTheDefaultLimitOfGRPC(t *testing.T) {
+	const maxEventsBytes = 4<<20 - 100 // The rest is for the cursor and the generation.
+	expiryBytes, _ := measureLargestEvent(block.KindExpireHold, 0)
+	for kind := range block.KindCount {
+		for _, legCount := range []int{0, 1, block.MaxLegs} {
+			if legCount > 0 && kind != block.KindSplit && kind != block.KindCapture {
+				continue
+			}
+			byteCount, weight := measureLargestEvent(kind, legCount)
+			// A leader may fill the weight that the events leave in their block with expiries.
+			eventCount := block.MaxWeight / weight
+			if total := eventCount*byteCount + (block.MaxWeight-eventCount*max(1, legCount))*expiryBytes; total > maxEventsBytes {
+				t.Errorf("a block of %d %s operations with %d legs has events of %d bytes, expected at most %d", eventCount, kind, legCount, total, maxEventsBytes)
+			}
+		}
+	}
+}
