@@ -20,6 +20,7 @@ const flushTimeout = 2 * time.Second
 // It returns the queue of standard error.
 func queueOutputs() *logqueue.Writer {
 	signal.Ignore(syscall.SIGPIPE)
+	logqueue.LimitRuntimeWrites()
 	standardError := logqueue.NewWriter(rootCommand.ErrOrStderr())
 	rootCommand.SetErr(standardError)
 	rootCommand.SetOut(logqueue.NewWriter(rootCommand.OutOrStdout()))
