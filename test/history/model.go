@@ -20,17 +20,28 @@ type accountVersion struct {
 	dailyLimit, dailyDebits           uint64
 	debitDay                          string
 	isFrozen, isClosed, hasDailyLimit bool
+	// lateDebits is what has counted against the daily limit on a day before lateDay, and was ordered on lateDay.
+	lateDebits uint64
+	lateDay    string
 }
 
-// addDailyDebit counts request against the daily limit, if it has to.
-func (v *accountVersion) addDailyDebit(request *api.Transfer, executedAt time.Time) {
+// addDailyDebit counts request against the daily limit of v, if it has to.
+func (m *model) addDailyDebit(v *accountVersion, request *api.Transfer, event *api.TransferEvent, executedAt time.Time) {
 	if !v.hasDailyLimit || !needsFunds(request) {
 		return
 	}
-	if day := executedAt.UTC().Format(time.DateOnly); day != v.debitDay {
-		v.debitDay, v.dailyDebits = day, 0
+	day, orderingDay := executedAt.UTC().Format(time.DateOnly), event.Time.AsTime().Format(time.DateOnly)
+	if day != v.debitDay {
+		if v.debitDay, v.dailyDebits = day, 0; v.lateDay == day && !m.format3Heights[event.Height] {
+			v.dailyDebits = v.lateDebits
+		}
 	}
-	v.dailyDebits += request.Amount
+	if v.dailyDebits += request.Amount; orderingDay > day {
+		if v.lateDay != orderingDay {
+			v.lateDay, v.lateDebits = orderingDay, 0
+		}
+		v.lateDebits += request.Amount
+	}
 }
 
 func (v *accountVersion) setLimits(change *api.LimitChange, isFormat3 bool) {
@@ -39,7 +50,7 @@ func (v *accountVersion) setLimits(change *api.LimitChange, isFormat3 bool) {
 	}
 	if change.DailyDebitLimit != nil || change.RemoveDailyDebitLimit {
 		if !isFormat3 && (!v.hasDailyLimit || change.RemoveDailyDebitLimit) {
-			v.dailyDebits, v.debitDay = 0, ""
+			v.dailyDebits, v.debitDay, v.lateDebits = 0, "", 0
 		}
 		v.dailyLimit, v.hasDailyLimit = change.GetDailyDebitLimit(), !change.RemoveDailyDebitLimit
 	}
@@ -149,14 +160,14 @@ func needsFunds(request *api.Transfer) bool {
 }
 
 // listRejections returns every reason that applies to request. The API defines no precedence among them.
-func (m *model) listRejections(request *api.Transfer, payer accountVersion, executedAt time.Time) (reasons []string) {
+func (m *model) listRejections(request *api.Transfer, payer accountVersion, event *api.TransferEvent, executedAt time.Time) (reasons []string) {
 	addReason := func(reason string, applies bool) {
 		if applies {
 			reasons = append(reasons, reason)
 		}
 	}
 	isDebit := needsFunds(request)
-	payer.addDailyDebit(request, executedAt)
+	m.addDailyDebit(&payer, request, event, executedAt)
 	addReason("cancelled", request.Kind == api.Kind_KIND_CANCEL)
 	addReason("expired", isExpired(request, executedAt))
 	addReason("account_frozen", payer.isFrozen && (isDebit || request.Kind == api.Kind_KIND_CAPTURE))
@@ -189,10 +200,10 @@ func (m *model) applyEvent(event *api.TransferEvent, cause *submission, executed
 	}
 	request := cause.request
 	payer := m.getVersion(request.From, event.Height)
-	if reasons := m.listRejections(request, payer, executedAt); len(reasons) > 0 {
+	if reasons := m.listRejections(request, payer, event, executedAt); len(reasons) > 0 {
 		err = fmt.Errorf("expected a rejection with one of %v; the payer is %+v", reasons, payer)
 	}
-	m.addVersion(request.From, event.Height).addDailyDebit(request, executedAt)
+	m.addDailyDebit(m.addVersion(request.From, event.Height), request, event, executedAt)
 	switch request.Kind {
 	case api.Kind_KIND_FREEZE, api.Kind_KIND_UNFREEZE:
 		m.addVersion(request.From, event.Height).isFrozen = request.Kind == api.Kind_KIND_FREEZE
@@ -237,10 +248,10 @@ func (m *model) checkRejection(event *api.TransferEvent, cause *submission, exec
 		}
 		if member.request.From == request.From {
 			payer.balance -= int64(member.request.Amount)
-			payer.addDailyDebit(member.request, executedAt)
+			m.addDailyDebit(&payer, member.request, event, executedAt)
 		}
 	}
-	reasons := m.listRejections(request, payer, executedAt)
+	reasons := m.listRejections(request, payer, event, executedAt)
 	if request.Kind == api.Kind_KIND_CLOSE_ACCOUNT && (!isEmpty || payer.balance != 0) {
 		reasons = append(reasons, "account_not_empty")
 	}

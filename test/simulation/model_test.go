@@ -12,6 +12,8 @@ import (
 // model is the reference ledger: plain maps, written from the documented rules. It shares only data
 // types with the product.
 type model struct {
+	// lateDebits has, by payer and day of ordering, what has counted against a daily limit on an earlier day.
+	lateDebits map[payerDay]uint64
 	shardCount int
 	supply     int64
 	// archivedHeight is the height up to which an answer may say that a record has moved.
@@ -42,15 +44,20 @@ func (a modelAccount) getSpendable() int64 {
 	return a.balance + int64(a.overdraftLimit) - int64(a.incoming+a.held)
 }
 
-// addDailyDebit returns the account after amount has counted against its daily limit at now.
-func (a modelAccount) addDailyDebit(amount uint64, now block.Timestamp) modelAccount {
+func computeDay(at block.Timestamp) uint32 { return uint32(at.Time().Unix() / (24 * 60 * 60)) }
+
+// addDailyDebit returns the payer after the operation of entry has counted against its daily limit.
+func (m *model) addDailyDebit(entry *block.Entry, operation *block.Operation) modelAccount {
+	a := m.accounts[operation.From]
 	if !a.hasDailyLimit {
 		return a
 	}
-	if day := uint32(now.Time().Unix() / (24 * 60 * 60)); day != a.debitDay {
-		a.debitDay, a.dailyDebits = day, 0
+	if day := computeDay(entry.Header.Timestamp); day != a.debitDay {
+		if a.debitDay, a.dailyDebits = day, 0; entry.Header.Format >= block.Format4 {
+			a.dailyDebits = m.lateDebits[payerDay{operation.From, day}]
+		}
 	}
-	a.dailyDebits += amount
+	a.dailyDebits += operation.Amount
 	return a
 }
 
@@ -59,6 +66,11 @@ type modelShard struct {
 	inbox   []block.InboxSegment
 	// nextAccount is the ID that the next creation gets.
 	nextAccount block.AccountID
+}
+
+type payerDay struct {
+	payer block.AccountID
+	day   uint32
 }
 
 type payment struct {
@@ -84,7 +96,7 @@ func newModel(shardCount int, genesis map[block.AccountID]modelAccount) *model {
 	m := &model{
 		shardCount: shardCount, accounts: maps.Clone(genesis), states: []map[block.AccountID]modelAccount{genesis},
 		shards: make([]modelShard, shardCount), records: map[block.Key]*record{}, refundable: map[payment]uint64{},
-		statements: map[block.AccountID][]statementLine{},
+		statements: map[block.AccountID][]statementLine{}, lateDebits: map[payerDay]uint64{},
 	}
 	for id, account := range genesis {
 		m.supply += account.balance
@@ -191,7 +203,7 @@ func (m *model) applyOperation(entry *block.Entry, operation *block.Operation) e
 	if err != nil {
 		return err
 	}
-	reasons := m.listRejections(operation, entry.Header.Timestamp)
+	reasons := m.listRejections(entry, operation)
 	if operation.Result == block.ResultOK && len(reasons) == 0 {
 		return m.applyEffects(entry, operation)
 	}
@@ -203,7 +215,7 @@ func (m *model) applyOperation(entry *block.Entry, operation *block.Operation) e
 }
 
 // listRejections returns every reason that applies. The documented rules give them no precedence.
-func (m *model) listRejections(operation *block.Operation, now block.Timestamp) []block.Result {
+func (m *model) listRejections(entry *block.Entry, operation *block.Operation) []block.Result {
 	var reasons []block.Result
 	rejectIf := func(condition bool, reason block.Result) {
 		if condition {
@@ -211,7 +223,7 @@ func (m *model) listRejections(operation *block.Operation, now block.Timestamp) 
 		}
 	}
 	isExpired := func(subject *block.Operation) bool {
-		return subject.GetDetails().ExpiresAt != 0 && now >= subject.GetDetails().ExpiresAt
+		return subject.GetDetails().ExpiresAt != 0 && entry.Header.Timestamp >= subject.GetDetails().ExpiresAt
 	}
 	payer, target := m.accounts[operation.From], operation.GetDetails().Target
 	rejectIf(isExpired(operation), block.ResultExpired)
@@ -227,7 +239,7 @@ func (m *model) listRejections(operation *block.Operation, now block.Timestamp) 
 			rejectIf(payer.closed, block.ResultAccountClosed)
 			rejectIf(payer.frozen, block.ResultFrozen)
 			rejectIf(int64(operation.Amount) > payer.getSpendable(), block.ResultInsufficientFunds)
-			rejectIf(payer.hasDailyLimit && payer.addDailyDebit(operation.Amount, now).dailyDebits > payer.dailyLimit, block.ResultExceedsDebitLimit)
+			rejectIf(payer.hasDailyLimit && m.addDailyDebit(entry, operation).dailyDebits > payer.dailyLimit, block.ResultExceedsDebitLimit)
 		}
 	case block.KindCloseAccount:
 		rejectIf(payer.balance != int64(payer.incoming) || payer.held != 0, block.ResultAccountNotEmpty)
@@ -270,7 +282,14 @@ func (m *model) findFundedHeight(shard *modelShard, rejected *block.Operation) b
 func (m *model) applyEffects(entry *block.Entry, operation *block.Operation) error {
 	details := operation.GetDetails()
 	if kind := operation.Kind; !details.Force && (kind == block.KindTransfer || kind == block.KindSplit || kind == block.KindHold || kind == block.KindRefund) {
-		m.accounts[operation.From] = m.accounts[operation.From].addDailyDebit(operation.Amount, entry.Header.Timestamp)
+		m.accounts[operation.From] = m.addDailyDebit(entry, operation)
+		if day := computeDay(entry.Timestamp); day > computeDay(entry.Header.Timestamp) {
+			m.lateDebits[payerDay{operation.From, day}] += operation.Amount
+		}
+	}
+	if operation.Kind == block.KindSetLimits && !m.accounts[operation.From].hasDailyLimit {
+		// A new limit counts no earlier debit.
+		maps.DeleteFunc(m.lateDebits, func(key payerDay, _ uint64) bool { return key.payer == operation.From })
 	}
 	legs := details.Legs
 	switch operation.Kind {

@@ -57,6 +57,29 @@ func TestEncodingsRoundTrip(t *testing.T) {
 	}
 }
 
+func TestLateDebitsHaveOneEncoding(t *testing.T) {
+	body := newSampleBody()
+	body.Format = Format4
+	prefix := body.Encode()
+	body.LateDebits = LateDebits{3: 20, 300: MaxAmount}
+	encoded := body.Encode()
+	if decoded, err := DecodeBody(encoded); err != nil || !reflect.DeepEqual(decoded, body) {
+		t.Errorf("DecodeBody returned %+v, %v", decoded, err)
+	}
+	if size := body.VisitEncodings(func(int, []byte) {}); size != len(encoded) {
+		t.Errorf("VisitEncodings returned %d, expected %d", size, len(encoded))
+	}
+	for _, suffix := range [][]byte{{0}, {1, 3, 0}, {2, 3, 1, 3, 1}, {2, 4, 1, 3, 1}, {2, 3, 1}} {
+		if _, err := DecodeBody(append(bytes.Clone(prefix), suffix...)); err == nil {
+			t.Errorf("DecodeBody accepted the late debits %v", suffix)
+		}
+	}
+	body.Format = Format3
+	if _, err := DecodeBody(body.Encode()); err == nil {
+		t.Error("DecodeBody accepted late debits in format 3")
+	}
+}
+
 func TestHeaderHashCoversEveryField(t *testing.T) {
 	for _, field := range reflect.VisibleFields(reflect.TypeFor[Header]()) {
 		header := Header{Format: Format3}

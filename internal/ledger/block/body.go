@@ -21,6 +21,8 @@ type Body struct {
 	Operations []Operation
 	// Segments are in inbox order, so their heights ascend and their positions do not descend.
 	Segments []ConsumedSegment
+	// LateDebits has the sums for the day of Timestamp from which daily limits start in this block. It needs Format4.
+	LateDebits LateDebits
 }
 
 // ComputeDebtLimit returns each shard's limit on debt. Debt adds to the positive balances, and with this
@@ -78,13 +80,13 @@ func (b *Body) Encode() []byte {
 		buffer = appendUvarints(buffer, uint64(segment.Position), uint64(segment.Height))
 		buffer = AppendCredits(buffer, segment.Credits)
 	}
-	return buffer
+	return b.LateDebits.appendEncoding(buffer)
 }
 
 // HashBody returns the value of Header.BodyHash for an encoded body.
 func HashBody(encoded []byte) Hash { return sha256.Sum256(encoded) }
 
-// PeekBody decodes neither Operations nor Segments.
+// PeekBody decodes only the fields before Operations.
 func PeekBody(encoded []byte) (*Body, error) {
 	reader := codec.NewReader(encoded)
 	body := readBodyPrefix(reader)
@@ -122,6 +124,9 @@ func (d *BodyDecoder) Decode(encoded []byte) (*Body, error) {
 		if len(segment.Credits) == 0 || index > 0 && segment.Position < body.Segments[index-1].Position {
 			reader.Failf("segment %d is empty or its position %d is out of order", index, segment.Position)
 		}
+	}
+	if body.Format >= Format4 && reader.Offset() < len(encoded) {
+		body.LateDebits = readLateDebits(reader)
 	}
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("decode block body: %w", err)

@@ -19,5 +19,5 @@ func (b *Body) VisitEncodings(visit func(offset int, encoding []byte)) int {
 			offset += len(encoding)
 		}
 	}
-	return offset
+	return offset + len(b.LateDebits.appendEncoding(buffer))
 }

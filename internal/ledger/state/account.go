@@ -30,7 +30,8 @@ type Account struct {
 	// Held is the sum of the open holds. It exceeds Balance only with an overdraft or after a forced debit.
 	Held           uint64
 	OverdraftLimit uint64
-	// If HasDailyLimit is set, DailyDebits is the sum of the debits of the UTC day DebitDay since it was.
+	// If HasDailyLimit is set, DailyDebits is the sum of the debits of the UTC day DebitDay since it was, with that
+	// day's late debits.
 	DailyDebitLimit, DailyDebits            uint64
 	DebitDay                                uint32
 	Frozen, Treasury, Closed, HasDailyLimit bool
@@ -59,10 +60,11 @@ func (a *Account) getSpendable() uint64 {
 	return funds - min(claims, funds)
 }
 
-// getDailyDebits returns what counts against DailyDebitLimit at the ledger time now.
-func (a *Account) getDailyDebits(now block.Timestamp) uint64 {
-	if a.DebitDay != computeDay(now) {
-		return 0
+// getDailyDebits returns what counts against DailyDebitLimit at the ledger time now. lateDebits is the account's sum in
+// block.LateDebits. Those are its last debits, so any excess over DailyDebits is from before the limit was set.
+func (a *Account) getDailyDebits(now block.Timestamp, lateDebits uint64) uint64 {
+	if a.DebitDay != ComputeDay(now) {
+		return min(lateDebits, a.DailyDebits)
 	}
 	return a.DailyDebits
 }
@@ -75,7 +77,8 @@ func (a *Account) FormatDebitDay() string {
 	return (block.Timestamp(a.DebitDay) * microsecondsPerDay).Time().Format(time.DateOnly)
 }
 
-func computeDay(now block.Timestamp) uint32 { return uint32(now / microsecondsPerDay) }
+// ComputeDay returns the number of UTC days from 1970 to now.
+func ComputeDay(now block.Timestamp) uint32 { return uint32(now / microsecondsPerDay) }
 
 // IsShort reports whether EncodeShort keeps all of the account.
 func (a *Account) IsShort() bool {

@@ -28,6 +28,8 @@ type Builder struct {
 	weight     int
 	// paymentCounts has the open block's number of payments to each shard.
 	paymentCounts []int
+	// lateDebits is the argument of SetLateDebits. The state has the part that the open block uses.
+	lateDebits block.LateDebits
 }
 
 // NewBuilder takes ownership of state, which is the state after the block tipNumber with hash
@@ -79,7 +81,7 @@ func (b *Builder) OpenBlock(now block.Timestamp) {
 	b.requireOpen(false)
 	b.isOpen = true
 	b.state.timestamp, b.state.generation = max(now, b.state.timestamp), b.epoch.Generation()
-	b.state.settings = b.settings
+	b.state.settings, b.state.lateDebits, b.lateDebits = b.settings, nil, nil
 }
 
 // AbandonEmptyBlock undoes OpenBlock. The open block must have weight 0.
@@ -201,6 +203,7 @@ func (b *Builder) ExecuteGroup(requests []block.Operation) []block.Operation {
 
 func (b *Builder) appendRequest(request *block.Operation) *block.Operation {
 	b.addWeight(request.Weight())
+	b.copyLateDebits(request)
 	b.operations = append(b.operations, *request)
 	operation := &b.operations[len(b.operations)-1]
 	if request.Details != nil {
@@ -266,7 +269,7 @@ func (b *Builder) CloseBlock() *ClosedBlock {
 	body := &block.Body{
 		Format: b.state.settings.Format, DebtLimit: b.state.settings.DebtLimit,
 		Shard: b.state.shard, Epoch: b.epoch, Number: b.closedNumber + 1, Timestamp: b.state.timestamp,
-		Operations: slices.Clone(b.operations), Segments: b.segments,
+		Operations: slices.Clone(b.operations), Segments: b.segments, LateDebits: b.state.lateDebits,
 	}
 	body.DeriveSalt(b.state.saltKey)
 	b.isOpen, b.operations, b.segments, b.weight = false, b.operations[:0], nil, 0

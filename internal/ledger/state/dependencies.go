@@ -29,7 +29,7 @@ func (b *Builder) FindBlockingHold(group []block.Operation, cutoff block.Timesta
 
 // DependsOnDay reports whether a payer of group has a daily limit, and now is on a later UTC day than the open block.
 func (b *Builder) DependsOnDay(group []block.Operation, now block.Timestamp) bool {
-	for index := 0; index < len(group) && computeDay(now) > computeDay(b.state.timestamp); index++ {
+	for index := 0; index < len(group) && ComputeDay(now) > ComputeDay(b.state.timestamp); index++ {
 		if b.getPayer(&group[index]).HasDailyLimit {
 			return true
 		}
@@ -37,14 +37,22 @@ func (b *Builder) DependsOnDay(group []block.Operation, now block.Timestamp) boo
 	return false
 }
 
-// CountsAgainstEarlierDay reports whether a debit of group would count against a daily limit on a day before that of orderingTime.
+// CountsAgainstEarlierDay reports whether a debit of group would count against a daily limit on a day before that of orderingTime,
+// and not on that day too.
 func (b *Builder) CountsAgainstEarlierDay(group []block.Operation, orderingTime block.Timestamp) bool {
-	for index := 0; index < len(group) && computeDay(orderingTime) > computeDay(b.state.timestamp); index++ {
-		if operation := &group[index]; spendsFunds(operation) && !operation.GetDetails().Force && b.getPayer(operation).HasDailyLimit {
+	if b.state.settings.Format >= block.Format4 {
+		return false
+	}
+	for index := 0; index < len(group) && ComputeDay(orderingTime) > ComputeDay(b.state.timestamp); index++ {
+		if operation := &group[index]; isSubjectToLimits(operation) && b.getPayer(operation).HasDailyLimit {
 			return true
 		}
 	}
 	return false
+}
+
+func isSubjectToLimits(operation *block.Operation) bool {
+	return spendsFunds(operation) && !operation.GetDetails().Force
 }
 
 func spendsFunds(operation *block.Operation) bool {

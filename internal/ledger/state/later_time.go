@@ -31,5 +31,5 @@ func (b *Builder) dependsOnDailyDebits(group []block.Operation, index int) bool 
 			remaining -= member.Amount
 		}
 	}
-	return remaining < payer.DailyDebitLimit && payer.getDailyDebits(b.state.timestamp) > remaining
+	return remaining < payer.DailyDebitLimit && payer.getDailyDebits(b.state.timestamp, b.lateDebits[group[index].From]) > remaining
 }

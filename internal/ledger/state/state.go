@@ -29,9 +29,10 @@ type State struct {
 	// extensions has the accounts that do not fit a short record; see account.go.
 	extensions recordArray
 
-	// generation and settings are those of the block that is being executed.
+	// generation, settings and lateDebits are those of the block that is being executed.
 	generation block.Generation
 	settings   Settings
+	lateDebits block.LateDebits
 	// While isLinking is set, each change appends its inverse to undoSteps; see link.go.
 	isLinking bool
 	undoSteps []func()

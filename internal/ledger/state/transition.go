@@ -55,7 +55,7 @@ func (s *State) replayBody(body *block.Body) error {
 		s.visitedAccounts.reset(maxAccountsPerWeight * weight)
 	}
 	s.timestamp, s.generation = body.Timestamp, body.Epoch.Generation()
-	s.settings = Settings{Format: body.Format, DebtLimit: body.DebtLimit}
+	s.settings, s.lateDebits = Settings{Format: body.Format, DebtLimit: body.DebtLimit}, body.LateDebits
 	segments := body.Segments
 	for position, prefetchedCount := 0, 0; ; {
 		for ; len(segments) > 0 && segments[0].Position == position; segments = segments[1:] {
@@ -208,7 +208,7 @@ func (s *State) executeDebit(operation *block.Operation, index uint64, resolved 
 	var payer accountUpdate
 	s.loadAccount(index, &payer)
 	if !operation.GetDetails().Force {
-		if result := payer.authorizeDebit(operation.Amount, s.timestamp); result != block.ResultOK {
+		if result := payer.authorizeDebit(operation.Amount, s.timestamp, s.lateDebits[operation.From]); result != block.ResultOK {
 			return result, nil
 		}
 	}
@@ -225,7 +225,7 @@ func (s *State) executeDebit(operation *block.Operation, index uint64, resolved 
 }
 
 // authorizeDebit applies the rules that Force skips, and counts amount against the daily limit.
-func (a *Account) authorizeDebit(amount uint64, now block.Timestamp) block.Result {
+func (a *Account) authorizeDebit(amount uint64, now block.Timestamp, lateDebits uint64) block.Result {
 	switch {
 	case a.Closed:
 		return block.ResultAccountClosed
@@ -236,11 +236,11 @@ func (a *Account) authorizeDebit(amount uint64, now block.Timestamp) block.Resul
 	case !a.HasDailyLimit:
 		return block.ResultOK
 	}
-	total := a.getDailyDebits(now) + amount
+	total := a.getDailyDebits(now, lateDebits) + amount
 	if total > a.DailyDebitLimit {
 		return block.ResultExceedsDebitLimit
 	}
-	a.DailyDebits, a.DebitDay = total, computeDay(now)
+	a.DailyDebits, a.DebitDay = total, ComputeDay(now)
 	return block.ResultOK
 }
 

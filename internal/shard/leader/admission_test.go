@@ -167,7 +167,7 @@ func TestAdoptedBlocksKeepTheirAge(t *testing.T) {
 	previous.advance(BlockInterval)
 	f := newFixture(t, previous.sealed...)
 	f.lastID, f.env.LedgerTime = previous.lastID, f.env.LedgerTime+5e6
-	f.step(func() { f.Start(0) })
+	f.step(func() { f.Start(new(block.Entry)) })
 	f.requireCause(f.submit("", f.newTransfers(1, 2, 3)...), CauseBacklogAge)
 }
 

@@ -49,8 +49,9 @@ type backlog struct {
 	weight        int
 	callerWeights map[string]int
 
-	pending pendingIndex
-	refunds refundIndex
+	pending    pendingIndex
+	refunds    refundIndex
+	lateDebits lateDebitIndex
 }
 
 func newBacklog(env *environment, builder *state.Builder, tipNumber block.Number, adopted []*state.SealedBlock) *backlog {

@@ -13,7 +13,7 @@ const (
 	needsRead
 	needsConfirmation
 	needsBudget
-	// needsNextBlock means that the open block's timestamp is too old for the operation.
+	// needsNextBlock means that the open block's timestamp is too old for the operation, or its day's late debits are not known.
 	needsNextBlock
 	// needsMembers means that other members of the request's group have started a read.
 	needsMembers

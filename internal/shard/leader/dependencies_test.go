@@ -149,7 +149,7 @@ func TestDebtLimitCountsTheCreditsBeforeTheRequest(t *testing.T) {
 	}
 }
 
-// A daily limit uses the day of a block's execution, and a statement that of its ordering.
+// Before cluster version 4, a daily limit uses only the day of a block's execution, and a statement that of its ordering.
 func TestDebitsThatAreOrderedOnOneDayStayWithinTheDailyLimit(t *testing.T) {
 	f := newFixture(t)
 	f.env.LedgerTime = block.Timestamp((24*time.Hour - 2*time.Second).Microseconds())

@@ -243,6 +243,10 @@ func (e *executor) wakeDeferred() {
 	if e.sealer.builder.IsOpen() && e.sealer.openTimestamp == e.deferredTimestamp {
 		return
 	}
+	e.retryDeferred()
+}
+
+func (e *executor) retryDeferred() {
 	for _, waiting := range e.deferred {
 		waiting.isDeferred = false
 		e.wakeRequest(waiting)

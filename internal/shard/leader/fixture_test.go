@@ -26,15 +26,16 @@ type fixture struct {
 	*Leader
 	t *testing.T
 
-	lastID        uint64
-	answers       map[*Forward][]receipt.Receipt
-	refusalCounts [CauseCount]int
-	reads         []*Read
-	confirmations []Confirmation
-	timers        []time.Time
-	sealed        []*state.SealedBlock
-	runs          []*Run
-	copies        []Copy
+	lastID              uint64
+	answers             map[*Forward][]receipt.Receipt
+	refusalCounts       [CauseCount]int
+	reads               []*Read
+	orderedDayReadCount int
+	confirmations       []Confirmation
+	timers              []time.Time
+	sealed              []*state.SealedBlock
+	runs                []*Run
+	copies              []Copy
 	// committed has the number of each committed key, and isRandom makes every key a candidate, as random IDs are.
 	committed map[block.Key]block.Number
 	isRandom  bool
@@ -71,7 +72,7 @@ func newFixture(t *testing.T, adopted ...*state.SealedBlock) *fixture {
 	for _, name := range []string{"a", "b", "c"} {
 		f.env.Voters = append(f.env.Voters, peers.Member{Name: name, IsRecent: true, Status: &wire.ReplicaStatus{StoreId: 1}})
 	}
-	f.step(func() { f.Start(0) })
+	f.step(func() { f.Start(new(block.Entry)) })
 	return f
 }
 
@@ -92,6 +93,9 @@ func (f *fixture) step(call func()) {
 	}
 	f.reads, f.confirmations = append(f.reads, ready.Reads...), append(f.confirmations, ready.Confirmations...)
 	f.timers, f.runs = append(f.timers, ready.Timers...), append(f.runs, ready.Runs...)
+	if ready.OrderedDayRead != nil {
+		f.orderedDayReadCount++
+	}
 	f.copies = append(f.copies, ready.Copies...)
 	for _, closed := range ready.ToHash {
 		f.sealed = append(f.sealed, closed.Hash())
@@ -143,9 +147,11 @@ func (f *fixture) submitForward(forward *Forward) []receipt.Receipt {
 }
 
 // commitBlocks orders and commits every sealed block.
-func (f *fixture) commitBlocks() {
+func (f *fixture) commitBlocks() { f.commitBlocksAt(f.env.LedgerTime) }
+
+func (f *fixture) commitBlocksAt(orderingTime block.Timestamp) {
 	for len(f.backlog.blocks) > 0 {
-		committed := f.Commit(&block.Entry{Header: f.backlog.blocks[0].Header})
+		committed := f.Commit(&block.Entry{Header: f.backlog.blocks[0].Header, Timestamp: orderingTime})
 		f.env.getStatus().Number = committed.Number
 		for index := range committed.Body.Operations {
 			f.committed[committed.Body.Operations[index].Key()] = committed.Number

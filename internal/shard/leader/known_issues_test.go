@@ -1,10 +1,8 @@
 package leader
 
 import (
-	"errors"
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
@@ -27,20 +25,4 @@ func TestRejectionCountsACreditThatIsOrderedBeforeAnEarlierDebit(t *testing.T) {
 		err = fmt.Errorf("the second transfer has the result %s, although its payer has the amount at every height", answers[1].Result)
 	}
 	knownbug.ExpectFailure(t, "insufficient_funds", err)
-}
-
-// An expected failure: see journal/daily-limit-across-midnight.md.
-func TestDailyLimitCountsADebitWhoseOrderingStallsPastMidnight(t *testing.T) {
-	const stall = 10 * time.Second
-	f := newFixture(t)
-	f.env.LedgerTime = block.Timestamp((24*time.Hour - stall).Microseconds())
-	f.setLimits(block.LimitChange{SetsDailyDebit: true, DailyDebit: 1})
-	f.requireStatus(f.submit("", f.newTransfers(1, 2, 4)...), receipt.StatusAccepted)
-	f.advance(stall + BlockInterval)
-	f.commitBlocks()
-	var err error
-	if f.submit("", f.newTransfers(1, 2, 4)...)[0].Status == receipt.StatusAccepted {
-		err = errors.New("two debits of the whole limit are ordered after midnight")
-	}
-	knownbug.ExpectFailure(t, "two debits", err)
 }

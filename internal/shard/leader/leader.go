@@ -62,6 +62,8 @@ type Ready struct {
 	Replies []Reply
 	// Reads need the store. Each returns through HandleRead.
 	Reads []*Read
+	// OrderedDayRead, if set, is the argument of a call of store.Store.ReadOrderedDay, which returns through HandleOrderedDay.
+	OrderedDayRead *block.Entry
 	// Confirmations need a height that the ordering majority confirms. Each returns through HandleConfirmation.
 	Confirmations []Confirmation
 	// Timers are times at which to call HandleTimer.
@@ -145,9 +147,10 @@ func New(options Options, builder *state.Builder, tipNumber block.Number, adopte
 	}
 }
 
-// Start resumes the adopted blocks above committedNumber, the store's tip. The leader trusts no earlier acknowledgement.
-func (l *Leader) Start(committedNumber block.Number) {
-	for len(l.backlog.blocks) > 0 && l.backlog.blocks[0].Number <= committedNumber {
+// Start resumes the adopted blocks above the store's tip. The leader trusts no earlier acknowledgement.
+func (l *Leader) Start(tip *block.Entry) {
+	l.backlog.lateDebits = newLateDebitIndex(tip)
+	for len(l.backlog.blocks) > 0 && l.backlog.blocks[0].Number <= tip.Header.Number {
 		l.backlog.removeOldest()
 	}
 	l.sealer.startTime = l.env.Now
@@ -224,6 +227,14 @@ func (l *Leader) HandleRead(read *Read) {
 	l.runOperations()
 }
 
+// HandleOrderedDay takes the result of Ready.OrderedDayRead.
+func (l *Leader) HandleOrderedDay(stored state.OrderedDay, err error) {
+	if l.backlog.lateDebits.completeRead(stored, err); err == nil {
+		l.executor.retryDeferred()
+		l.runOperations()
+	}
+}
+
 // HandleConfirmation takes the height that the ordering majority has confirmed, or the failure to get one.
 func (l *Leader) HandleConfirmation(confirmation Confirmation, height block.Height, err error) {
 	l.executor.confirmer.record(confirmation, height, err)
@@ -262,6 +273,7 @@ func (l *Leader) Commit(entry *block.Entry) *Block {
 			l.env.Shard, entry.Header.Number, entry.Header.Epoch, entry.Header.Hash(), l.env.Epoch))
 	}
 	committed := l.backlog.removeOldest()
+	l.backlog.lateDebits.ordered.AddBlock(entry.Timestamp, committed.body)
 	l.admission.recordOrderedWeight(committed.weight)
 	return committed
 }

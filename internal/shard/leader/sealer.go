@@ -56,7 +56,8 @@ func (s *sealer) prepareBlock(operations []block.Operation, current *call) progr
 	for s.ensureCapacity(operations, current.Caller) {
 		key, isBlocked := s.builder.FindBlockingHold(operations, s.getExpiryCutoff())
 		switch {
-		case !isBlocked && s.needsLaterTimestamp(operations, current.arrivalTime):
+		case !isBlocked && s.needsLaterTimestamp(operations, current.arrivalTime),
+			!isBlocked && s.builder.NeedsLateDebits(operations) && !s.backlog.supplyLateDebits():
 			return needsNextBlock
 		case !isBlocked:
 			return needsExecution
@@ -94,7 +95,7 @@ func (s *sealer) needsLaterTimestamp(operations []block.Operation, arrivalTime b
 			return true
 		}
 	}
-	// A statement dates a debit by its ordering, so one that may be ordered tomorrow must count against tomorrow's limit.
+	// A statement dates a debit by its ordering, so before block.Format4 one that may be ordered tomorrow must run tomorrow.
 	orderingDelay := s.admission.limits.age - midnightMargin
 	if s.builder.CountsAgainstEarlierDay(operations, s.env.LedgerTime+block.Timestamp(orderingDelay.Microseconds())) {
 		return true

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/ledger/state"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/platform/workpool"
 	"github.com/pollard-pay/pollard/internal/shard/leader"
@@ -127,6 +128,31 @@ func (t *tenure) startColdInputRead(current *term, single *leader.Read) {
 			single.Inputs[0] = leader.Input{Outcome: receipt.NewRefused(shard, receipt.RefusalUnavailable)}
 		}
 		t.step(current, func(l *leader.Leader) { l.HandleRead(single) })
+	})
+}
+
+// startOrderedDayRead supplies the late debits of the day on which last was ordered.
+func (t *tenure) startOrderedDayRead(current *term, last *block.Entry) {
+	var stored state.OrderedDay
+	read := func(source *store.Store) (err error) {
+		stored, err = source.ReadOrderedDay(last)
+		return err
+	}
+	finish := func(err error) { t.step(current, func(l *leader.Leader) { l.HandleOrderedDay(stored, err) }) }
+	start := func(class workpool.Class, timeout time.Duration, read func(*store.Store) error, done func(error)) {
+		if t.storage.startRead(class, "", timeout, read, done) == nil {
+			t.env.post(func() { finish(store.ErrUnavailable) })
+		}
+	}
+	start(workpool.ClassPayment, historyReadTimeout, read, func(err error) {
+		if !errors.Is(err, store.ErrUnavailable) || t.current != current {
+			finish(err)
+			return
+		}
+		start(workpool.ClassColdPoint, 0, newColdRead(stateReadTimeout, read).run, func(err error) {
+			t.env.Metrics.recordColdRead(err)
+			finish(err)
+		})
 	})
 }
 

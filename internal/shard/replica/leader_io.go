@@ -60,6 +60,9 @@ func (t *tenure) startWaits(current *term, ready *leader.Ready) {
 	for _, read := range ready.Reads {
 		t.startInputRead(current, read)
 	}
+	if ready.OrderedDayRead != nil {
+		t.startOrderedDayRead(current, ready.OrderedDayRead)
+	}
 	for _, confirmation := range ready.Confirmations {
 		env.Chain.ReadIndex(func(height block.Height, err error) {
 			env.post(func() { t.step(current, func(l *leader.Leader) { l.HandleConfirmation(confirmation, height, err) }) })

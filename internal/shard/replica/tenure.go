@@ -149,7 +149,7 @@ func (t *tenure) startLeader(replayed *replay) {
 	env.Loop.Go(func() { created = leader.New(options, replayed.builder, replayed.builtNumber, replayed.adopted) }, func() {
 		if t.current == current {
 			current.leader = created
-			t.step(current, func(l *leader.Leader) { l.Start(t.storage.tip.Header.Number) })
+			t.step(current, func(l *leader.Leader) { l.Start(&t.storage.tip) })
 			t.executeEarlyForwards()
 		}
 	})

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/state"
@@ -40,6 +41,8 @@ type generator struct {
 	// hasAllKinds adds holds, captures, freezes, large splits and new accounts.
 	hasAllKinds bool
 	number      uint64
+	// timeOffset is added to the timestamps of new blocks.
+	timeOffset time.Duration
 }
 
 func newGenerator(seed, accountCount uint64, randomIDPercent int) *generator {
@@ -92,7 +95,7 @@ func (g *generator) buildBlock(transferCount int) testBlock {
 
 func (g *generator) buildBlockWith(execute func()) testBlock {
 	g.number++
-	timestamp := block.Timestamp((testStartMilliseconds + g.number*250) * 1000)
+	timestamp := block.Timestamp((testStartMilliseconds+g.number*250)*1000) + block.Timestamp(g.timeOffset.Microseconds())
 	g.builder.OpenBlock(timestamp)
 	execute()
 	sealed := g.builder.Seal()
