@@ -10,8 +10,23 @@ reference. A read of an archived record falls back to that copy, and verifies it
 
 **Cost.** Four to thirteen index entries for each such operation, by the length of its reference. No file format changes.
 
-**What remains.** Blocks that release 1a356d4 has indexed have no copies. If they are archived without a location, their references still give
-`out_of_range` until `pollard cluster set-history` names the archive. Once that release has deleted the bodies, no node has the bytes, so nothing but the archive can answer. Blocks that are still local could be
-indexed again before their deletion. That was not built: the index only appends newer blocks.
+**Test.** `TestUniqueReferencesOutliveAnArchive`.
 
-**Test.** `TestUniqueReferencesOutliveAnArchive`. `TestUniqueReferenceOfThePreviousReleaseOutlivesAnArchive` is an expected failure.
+## Blocks that release 1a356d4 has indexed
+
+They have no copies, so an archive after the upgrade still lost their references.
+
+**Fix.** Before a replica deletes such a body, it writes the missing copies to tables of their own, `copies-A-B.run`. It stops reading at the first block of format 4.
+
+| Rejected | Why |
+| --- | --- |
+| Add the copies to the history index | Its tables, merges and exports rely on entries arriving in block order |
+| Write the new tables in version 3 too | After a rollback, 1a356d4 deletes files that it does not know, and can leave a manifest that still lists them |
+
+**Cost.** Each replica reads its older bodies once more before it deletes them. Until `finish-upgrade`, it keeps the first block that lacks copies, and all later ones.
+
+**No fix is possible** for bodies that 1a356d4 has itself deleted. Its indexes have a fingerprint, a position and a checksum of the record, but not the account.
+Only the archive has that, so those references give `out_of_range` until `pollard cluster set-history` names it.
+
+**Tests.** `TestUniqueReferencesThatWereIndexedWithoutCopiesOutliveAnArchive`, and `TestUniqueReferenceOfThePreviousReleaseOutlivesAnArchive` on real processes.
+`TestUniqueReferenceThatThePreviousReleaseArchivedIsFound` is an expected failure.

@@ -10,6 +10,10 @@
 | Keep only the status in the index | A resend with another amount would get `STATUS_FINAL` instead of `conflict`: a wrong answer for a missing one. The index has the checksum of the executed record, and 32 bits of CRC prove no equality. Existing archives would not gain either |
 | Let the nodes read the archive | That is `set-history`. Without it, the archive may be a directory on the operator's host, or a bucket for which the nodes have no key |
 
+**Why no fix is possible.** A lookup returns the whole operation, and a body is little more than its operations. So nodes that can answer for every archived ID
+either hold the bodies or can read the archive. The first is no archive, and the second is a history location. A status and a strong digest for each ID could answer resends alone,
+but not lookups, and would add that digest to the index of every payment. The present answer is the documented one, and claims no outcome.
+
 **What to do.** Run `pollard cluster set-history` with the archive's location.
 
 **Test.** `TestOutcomeOfAnIDOutlivesAnArchive` is an expected failure.

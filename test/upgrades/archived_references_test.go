@@ -10,15 +10,13 @@ import (
 	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
-// See journal/archive-breaks-unique-references.md.
-func TestUniqueReferenceOfThePreviousReleaseOutlivesAnArchive(t *testing.T) {
-	t.Parallel()
+// startWithUniqueReference starts the previous release, and creates customer-1 in the first log segment, which ends at height.
+func startWithUniqueReference(t *testing.T) (c *harness.Cluster, height uint64) {
 	earlierBinary := buildRelease(t, previousRelease).Binary
-	c := harness.StartWithBinary(t, earlierBinary, harness.Options{Accounts: 10, Shards: 1})
+	c = harness.StartWithBinary(t, earlierBinary, harness.Options{Accounts: 10, Shards: 1})
 	c.RunCommand(t, "account", "create", "--unique", "--reference=customer-1").RequireSuccess(t)
 	// The archive deletes a replica's first segment only if that has blocks, and none above the archived height.
 	ledger := c.NewClient(t)
-	var height uint64
 	harness.WaitUntil(t, func() error {
 		status, err := ledger.GetStatus(t.Context())
 		if err != nil {
@@ -35,6 +33,10 @@ func TestUniqueReferenceOfThePreviousReleaseOutlivesAnArchive(t *testing.T) {
 	restartOnBinary(t, c, earlierBinary) // A restart seals the first log segment.
 	c.WaitUntilReady(t)
 	pay(t, c)
+	return c, height
+}
+
+func archiveFirstSegment(t *testing.T, c *harness.Cluster, height uint64) {
 	c.RunCommand(t, "archive", "--to", t.TempDir(), fmt.Sprint("--height=", height)).RequireSuccess(t)
 	harness.WaitUntil(t, func() error {
 		segments, err := filepath.Glob(filepath.Join(c.Directory, "data", "node-*", "shard-*", "00000001.log"))
@@ -43,6 +45,26 @@ func TestUniqueReferenceOfThePreviousReleaseOutlivesAnArchive(t *testing.T) {
 		}
 		return err
 	})
+}
+
+func TestUniqueReferenceOfThePreviousReleaseOutlivesAnArchive(t *testing.T) {
+	t.Parallel()
+	c, height := startWithUniqueReference(t)
+	restartOnBinary(t, c, harness.GetBinary(t))
+	waitForProblems(t, c, "")
+	c.RunCommand(t, "cluster", "finish-upgrade").RequireSuccess(t)
+	expected := c.RunCommand(t, "account", "find", "customer-1").RequireSuccess(t)
+	archiveFirstSegment(t, c, height)
+	if actual := c.RunCommand(t, "account", "find", "customer-1").RequireSuccess(t); actual != expected {
+		t.Errorf("found %q, expected %q", actual, expected)
+	}
+}
+
+// See journal/archive-breaks-unique-references.md.
+func TestUniqueReferenceThatThePreviousReleaseArchivedIsFound(t *testing.T) {
+	t.Parallel()
+	c, height := startWithUniqueReference(t)
+	archiveFirstSegment(t, c, height)
 	restartOnBinary(t, c, harness.GetBinary(t))
 	c.WaitUntilReady(t)
 	var err error

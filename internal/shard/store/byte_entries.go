@@ -22,10 +22,10 @@ func appendByteEntries(entries []index.Entry, key uint64, number block.Number, d
 	return entries
 }
 
-// readByteEntries returns the first data of appendByteEntries that query finds in the history tree, or nil.
-func (s *Store) readByteEntries(query index.Query) ([]byte, error) {
+// readByteEntries returns the first data of appendByteEntries that query finds in tree, or nil.
+func readByteEntries(tree *index.Tree, query index.Query) ([]byte, error) {
 	var encoded []byte
-	err := s.trees[historyTree].ScanEntries(query, func(part index.Entry) bool {
+	err := tree.ScanEntries(query, func(part index.Entry) bool {
 		encoded = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(encoded, part.Values[0]), part.Values[1])
 		return len(encoded) <= int(encoded[0])
 	})

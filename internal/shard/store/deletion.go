@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -33,6 +34,8 @@ type deletionLimit struct {
 	// snapshot has the blocks up to coldHeight. The bodies up to archivedHeight may go, and their index entries stay.
 	snapshot                   *wire.ShardSnapshot
 	coldHeight, archivedHeight block.Height
+	// mayWriteCopies is false while the previous release, which would delete manifest.CopyTables, may open the store again.
+	mayWriteCopies bool
 }
 
 // SetHistory follows the chain's configuration, at a height up to which the store has every block. It deletes, in the
@@ -46,9 +49,9 @@ func (s *Store) SetHistory(config *wire.Config) {
 	}
 	// An archived height that only follows the cold height must not bypass the deleter's first step.
 	if config.GetArchivedHeight() > history.GetColdHeight() {
-		limit.archivedHeight = block.Height(config.GetArchivedHeight())
+		limit.archivedHeight, limit.mayWriteCopies = block.Height(config.GetArchivedHeight()), config.GetActiveVersion() >= version.V4
 	}
-	if d := &s.deleter; limit.coldHeight > d.limit.coldHeight || limit.archivedHeight > d.limit.archivedHeight {
+	if d := &s.deleter; limit.coldHeight > d.limit.coldHeight || limit.archivedHeight > d.limit.archivedHeight || limit.mayWriteCopies && !d.limit.mayWriteCopies {
 		d.limit, d.mayForceSnapshot = limit, true
 		d.schedule()
 	} else if limit.coldHeight > 0 && limit.coldHeight == d.limit.coldHeight && limit.snapshot.GetName() != d.limit.snapshot.GetName() {
@@ -119,6 +122,16 @@ func (s *Store) deleteUpTo(limit deletionLimit) (needsSnapshot bool, _ error) {
 	}
 	lastNumber := max(cold.Number, archivedNumber)
 	dropCount, isBlocked := listed.countObsoleteSegments(lastNumber)
+	if dropCount > 0 && limit.archivedHeight > 0 {
+		err = s.jobs.holdSlot(largeJobSlots, func(slot *jobSlot) (err error) {
+			lastNumber, err = s.copyReferenceRecords(slot, cold.Number+1, listed.SealedSegments[dropCount-1].MaxNumber, limit.mayWriteCopies)
+			return err
+		})
+		if err != nil {
+			return false, err
+		}
+		dropCount, _ = listed.countObsoleteSegments(lastNumber)
+	}
 	if dropCount == 0 && reflect.DeepEqual(cold, listed.Cold) {
 		return needsSnapshot || isBlocked, nil
 	}

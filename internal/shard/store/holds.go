@@ -67,6 +67,6 @@ func (s *Store) GetHoldReference(hold block.Key) (reference *string, _ error) {
 
 // readIndexedReference returns the history tree's copy of a hold's reference, or "" if it has none.
 func (s *Store) readIndexedReference(hold block.Key) (string, error) {
-	data, err := s.readByteEntries(index.Query{Key: s.computeHoldKey(hold), Last: math.MaxUint64})
+	data, err := readByteEntries(s.trees[historyTree], index.Query{Key: s.computeHoldKey(hold), Last: math.MaxUint64})
 	return string(data), err
 }

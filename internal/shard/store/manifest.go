@@ -47,6 +47,8 @@ type manifest struct {
 	Cold          coldInfo                     `json:",omitzero"`
 	Tables        [treeCount][]index.TableInfo `json:"Runs"`
 	IndexedNumber block.Number
+	// CopyTables are those of the store's copyTree. They need cluster version 4.
+	CopyTables []index.TableInfo `json:",omitempty"`
 	// TrimmedEntries counts the entries that have left Tables.
 	TrimmedEntries int `json:",omitempty"`
 	// ReplayFrom is at or before the body and the commit record of every block after IndexedNumber.
@@ -81,6 +83,10 @@ func (m *manifest) getSeed() uint64 {
 
 func (m *manifest) getFirstSegment() uint32 { return m.ActiveSegment - uint32(len(m.SealedSegments)) }
 
+func (m *manifest) listTables() []index.TableInfo {
+	return append(slices.Concat(m.Tables[:]...), m.CopyTables...)
+}
+
 // listFiles returns all files but the manifest itself. The active segment is first, with activeSize.
 func (m *manifest) listFiles(activeSize int64) []File {
 	files := []File{{Name: formatSegmentName(m.ActiveSegment), Size: activeSize}}
@@ -90,7 +96,7 @@ func (m *manifest) listFiles(activeSize int64) []File {
 	if m.Snapshot.Number != 0 {
 		files = append(files, File{Name: m.Snapshot.formatName(), Size: m.Snapshot.Size})
 	}
-	for _, table := range slices.Concat(m.Tables[:]...) {
+	for _, table := range m.listTables() {
 		files = append(files, File{Name: table.Name, Size: table.Size})
 	}
 	return files

@@ -30,9 +30,11 @@ func (s *Store) readRecordCopy(entry index.Entry) ([]byte, error) {
 	if entry.Values[0]&creditFlag != 0 {
 		return nil, ErrArchived
 	}
-	data, err := s.readByteEntries(index.Query{Key: firstCopyKey + entry.Values[0]%creditFlag, First: entry.Number, Last: entry.Number})
-	if err == nil && data == nil {
-		return nil, ErrArchived
+	query := index.Query{Key: firstCopyKey + entry.Values[0]%creditFlag, First: entry.Number, Last: entry.Number}
+	for _, tree := range [...]*index.Tree{s.trees[historyTree], s.copyTree} {
+		if data, err := readByteEntries(tree, query); err != nil || data != nil {
+			return data, err
+		}
 	}
-	return data, err
+	return nil, ErrArchived
 }

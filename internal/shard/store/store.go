@@ -109,6 +109,8 @@ type content struct {
 	jobs     *jobGroup
 	scrubber scrubber
 	deleter  deleter
+	// copyTree is described in reference_copies.go.
+	copyTree *index.Tree
 	// cold is the manifest's. The location has the blocks up to uploadedHeight.
 	cold           atomic.Pointer[coldInfo]
 	uploadedHeight atomic.Uint64

@@ -3,7 +3,6 @@ package store
 import (
 	"fmt"
 	"hash/crc32"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -38,7 +37,7 @@ func newFileVerifier(read disk.RangeReader, listed *manifest, file File) (fileVe
 	if file.Name == listed.Snapshot.formatName() {
 		return newSnapshotVerifier(read, listed.Snapshot), nil
 	}
-	for _, table := range slices.Concat(listed.Tables[:]...) {
+	for _, table := range listed.listTables() {
 		if table.Name == file.Name {
 			verifier, err := index.NewTableVerifier(read, listed.getSeed(), table)
 			return verifier.VerifyNext, err
