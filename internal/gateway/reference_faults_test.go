@@ -178,27 +178,37 @@ func createPlainAccountDuringOutage(t *testing.T, node *recordingNode, text stri
 }
 
 func TestPlainCreationDoesNotTakeAnUnreadableReservationOfVersion3(t *testing.T) {
+	const plainAccount, uniqueAccount = 12, 16
 	text := findReference("float", failedShard)
-	node := newReservingNode(map[string]block.AccountID{text: 0})
-	node.intercept = func(operation *block.Operation, _ receipt.Options) *receipt.Receipt {
-		operation.Details.Resolved.Account = 12
-		return nil
-	}
-	requireOutcomes(t, createPlainAccountDuringOutage(t, node, text), "REFUSED:unavailable")
-	runUpgradedCall(t, node, func(ctx context.Context, t *testing.T, ledger *backend.Ledger, _ *submission.Service) {
-		if ids, _, err := ledger.FindAccounts(ctx, []string{text}); err != nil || ids[0] != 0 {
-			t.Errorf("found %v, %v, expected no account", ids, err)
+	for _, isTreasury := range []bool{false, true} {
+		node := newReservingNode(map[string]block.AccountID{text: 0})
+		node.intercept = func(operation *block.Operation, _ receipt.Options) *receipt.Receipt {
+			if operation.Details.Resolved.Account = plainAccount; operation.ID == reference.DeriveUniqueID(text) {
+				operation.Details.Resolved.Account = uniqueAccount
+			} else if operation.Details.Treasury {
+				return new(receipt.NewRefused(0, receipt.RefusalConflict))
+			}
+			return nil
 		}
-	})
+		requireOutcomes(t, createPlainAccountDuringOutage(t, node, text), "FINAL")
+		runUpgradedCall(t, node, func(ctx context.Context, t *testing.T, ledger *backend.Ledger, service *submission.Service) {
+			for _, expected := range []uint64{0, uniqueAccount} {
+				if ids, _, err := ledger.FindAccounts(ctx, []string{text}); err != nil || ids[0] != expected {
+					t.Errorf("found %v, %v, expected account %d", ids, err, expected)
+				}
+				response, err := service.CreateAccounts(ctx, &pollardv1.CreateAccountsRequest{Accounts: []*pollardv1.NewAccount{{Reference: text, Unique: true, Treasury: isTreasury}}})
+				requireNoError(t, err)
+				requireOutcomes(t, response.GetReceipts(), "FINAL")
+				if actual, expectedID := response.GetReceipts()[0].GetId(), reference.DeriveUniqueID(text).String(); actual != expectedID {
+					t.Errorf("the receipt has the ID %s, expected %s", actual, expectedID)
+				}
+			}
+		})
+	}
 }
 
-// An expected failure: see journal/plain-creation-needs-another-shard.md.
 func TestPlainCreationNeedsOnlyItsOwnShard(t *testing.T) {
-	var err error
-	if answer := createPlainAccountDuringOutage(t, newReservingNode(nil), findReference("plain", failedShard))[0]; answer.GetStatus() != pollardv1.Status_STATUS_FINAL {
-		err = fmt.Errorf("the creation has %s %s, expected a final receipt", answer.GetStatus(), answer.GetReason())
-	}
-	knownbug.ExpectFailure(t, "STATUS_REFUSED unavailable", err)
+	requireOutcomes(t, createPlainAccountDuringOutage(t, newReservingNode(nil), findReference("plain", failedShard)), "FINAL")
 }
 
 // An expected failure: see journal/imported-form-gets-second-account.md.

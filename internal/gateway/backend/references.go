@@ -140,18 +140,28 @@ func (l *Ledger) FindAccounts(ctx context.Context, references []string) ([]uint6
 		return nil, 0, err
 	}
 	ids := make([]uint64, len(references))
-	var keys []ShardKey
 	var indexes []int
 	for index, binding := range bindings {
 		if ids[index] = uint64(binding.Account); binding.IsReserved && binding.Account == 0 {
-			keys, indexes = append(keys, ShardKey{block.Key{ID: binding.GetCreationID()}, binding.Shard}), append(indexes, index)
+			indexes = append(indexes, index)
 		}
 	}
-	creations, err := l.ReadOperations(ctx, height, keys)
-	for position, index := range indexes {
-		if creation := creations[position]; creation != nil && creation.Reference == bindings[index].Reference {
-			ids[index] = uint64(creation.GetDetails().Resolved.Account)
+	for len(indexes) > 0 && err == nil { // A binding is redirected at most once.
+		keys := make([]ShardKey, len(indexes))
+		for position, index := range indexes {
+			keys[position] = ShardKey{block.Key{ID: bindings[index].GetCreationID()}, bindings[index].Shard}
 		}
+		var creations []*block.Operation
+		var redirected []int
+		creations, err = l.ReadOperations(ctx, height, keys)
+		for position, index := range indexes {
+			if creation := creations[position]; bindings[index].Redirect(creation) {
+				redirected = append(redirected, index)
+			} else if creation != nil && creation.Reference == bindings[index].Reference {
+				ids[index] = uint64(creation.GetDetails().Resolved.Account)
+			}
+		}
+		indexes = redirected
 	}
 	return ids, height, err
 }

@@ -216,6 +216,7 @@ func (c *creationCall) completeCreations(creations []*creation, height block.Hei
 		runStep(part, namesAccount, (*creation).getAccountShard, func(loaded []*creation) { c.readLoadedAccounts(loaded, height) })
 		if part = slices.DeleteFunc(part, namesAccount); len(part) > 0 {
 			c.submitCreations(part)
+			c.redirectCreations(part)
 		}
 	})
 }

@@ -8,21 +8,26 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/gateway/backend"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/ledger/reference"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 )
 
 // A reservation from before cluster version 4 names the creation on its shard whose ID derives from its reference. A plain
-// creation without an ID of its own derives the same one.
+// creation without an ID of its own derives the same one. From that version on, it is marked with UsesUniqueID, which redirects such a
+// reservation to the unique ID. Before it, the plain creation reads the reservation, and is refused if that waits for its ID.
 
 // createPlainAccounts answers creations that are not unique.
 func (c *creationCall) createPlainAccounts(creations []*creation) {
 	mayHaveOldReservations := c.ledger.MayPredateVersion4()
 	var unchecked, checked []*creation
 	for _, current := range creations {
-		if text := current.operation.Reference; mayHaveOldReservations && text != "" && current.operation.ID == reference.DeriveCreationID(text) {
+		text := current.operation.Reference
+		mayBeReserved := mayHaveOldReservations && text != "" && current.operation.ID == reference.DeriveCreationID(text)
+		if mayBeReserved && !c.usesUniqueID {
 			current.reservation, checked = reference.NewExactReservation(text, 0, 0, c.ledger.ShardCount), append(checked, current)
 		} else {
-			unchecked = append(unchecked, current)
+			current.operation.Details.UsesUniqueID, unchecked = mayBeReserved, append(unchecked, current)
 		}
 	}
 	var uncheckedStep sync.WaitGroup
@@ -73,5 +78,35 @@ func (c *creationCall) refuseReservedIDs(creations []*creation) {
 		default:
 			current.setConflict(0)
 		}
+	}
+}
+
+// redirectCreations takes submitted unique creations on one shard. It submits those again whose answers are about a marked plain creation.
+func (c *creationCall) redirectCreations(creations []*creation) {
+	height, mayBeMarked := c.ledger.Chain.View().Height, c.ledger.IsVersionActive(version.V4)
+	unknown := receipt.Receipt{Status: receipt.StatusUnknown, Shard: creations[0].getAccountShard()}
+	var checked, redirected []*creation
+	var keys []backend.ShardKey
+	for _, current := range creations {
+		switch answer := current.answer; {
+		case current.binding.UsesUniqueID:
+		case answer.Status.IsOrdered() || answer.Refusal == receipt.RefusalConflict:
+			checked, keys = append(checked, current), append(keys, backend.ShardKey{Key: current.operation.Key(), Shard: current.getAccountShard()})
+			height = max(height, answer.Height)
+		case answer.Status == receipt.StatusAccepted && mayBeMarked:
+			current.setAnswer(unknown)
+		}
+	}
+	recorded, _ := c.ledger.ReadOperations(c.ctx, height, keys) // An element that it could not read is nil.
+	for index, current := range checked {
+		switch {
+		case current.binding.Redirect(recorded[index]):
+			current.operation.ID, redirected = current.binding.GetCreationID(), append(redirected, current)
+		case recorded[index] == nil && (mayBeMarked || current.answer.Status.IsOrdered()):
+			current.setAnswer(unknown)
+		}
+	}
+	if len(redirected) > 0 {
+		c.submitCreations(redirected)
 	}
 }

@@ -206,3 +206,12 @@ func FuzzDecoders(f *testing.F) {
 		}
 	})
 }
+
+func TestResendOfACreationIsTheSameRequestWithItsMark(t *testing.T) {
+	original := Operation{Kind: KindCreateAccount, ID: OperationID{1}, Reference: "float", Details: new(Details)}
+	marked := original
+	marked.Details = &Details{Extension: Extension{UsesUniqueID: true}}
+	if !marked.IsSameRequest(&original) || !original.IsSameRequest(&marked) {
+		t.Error("UsesUniqueID makes the resend of a creation another request")
+	}
+}

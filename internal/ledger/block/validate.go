@@ -126,7 +126,7 @@ func (o *Operation) validateUnusedFields() error {
 	case details.Target != Key{} && !endsHold && o.Kind != KindRefund:
 		field = fmt.Sprintf("target %s", details.Target.ID)
 	case details.Shard != 0 && o.Kind.HasPayer(), details.Treasury && o.Kind != KindCreateAccount,
-		(details.ReservedShard != 0 || details.UsesUniqueID) && o.Kind != KindReserveReference:
+		details.ReservedShard != 0 && o.Kind != KindReserveReference, details.UsesUniqueID && o.Kind.HasPayer():
 		field = "shard or treasury"
 	case details.Refunder != 0 && len(details.Legs) == 0:
 		return fmt.Errorf("refunder %d needs credits", details.Refunder)

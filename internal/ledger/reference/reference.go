@@ -100,6 +100,16 @@ func (b Binding) GetCreationID() block.OperationID {
 	return DeriveCreationID(b.Reference)
 }
 
+// Redirect takes the operation that has the ID of GetCreationID, or nil. If that is a creation without unique from cluster
+// version 4, it changes the binding to the unique ID, and returns true. An ID runs once, so every reader decides alike.
+func (b *Binding) Redirect(recorded *block.Operation) bool {
+	if b.UsesUniqueID || recorded == nil || !recorded.GetDetails().UsesUniqueID {
+		return false
+	}
+	b.UsesUniqueID = true
+	return true
+}
+
 // NewBinding interprets the operation that has the key of a reservation, or nil.
 func NewBinding(recorded *block.Operation) Binding {
 	if recorded == nil || recorded.Kind != block.KindReserveReference {
