@@ -8,7 +8,7 @@ out, and the next restore had the abandoned cluster's retention and proof time. 
 **Cause.** The manifest kept the restored cluster's higher configuration version, so the uploader took its own configuration for the
 older one, and recorded neither its settings nor its snapshot.
 
-**Fix.** The reclaim's manifest has version 0 and no pending snapshot. That came with [the fix of the refused reclaim](backup-reclaim-refused.md),
+**Fix.** The reclaim's manifest has no pending snapshot, and had version 0, which [its own cluster's settings](backup-reclaim-keeps-foreign-settings.md) have since replaced. That came with [the fix of the refused reclaim](backup-reclaim-refused.md),
 from reading the code; the independent test then confirmed the fault on the released programs.
 
 **Test.** `TestReclaimForgetsTheRestoredClusterConfiguration`.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -24,6 +25,8 @@ import (
 
 const (
 	retentionUsage = "how long history stays on the local disks, such as 12h or 7d"
+	// missingRetentionMessage is the refusal by a node that supports only cluster version 3.
+	missingRetentionMessage = "localRetention is missing"
 
 	noBackupNotice = "This cluster has no backup, and its disks grow by about 73 bytes per transfer and replica until they are full:\n" +
 		"1.1 TB a day at 60,000 transfers/s. 'pollard status' shows when. 'pollard cluster set-history' solves both.\n"
@@ -56,11 +59,18 @@ func newSetHistoryCommand(flags *clientFlags) *cobra.Command {
 				return "", err
 			}
 			fillHistorySettings(settings, status)
-			err = ledger.Call(command.Context(), func(ctx context.Context, connection *connect.Client) error {
-				response, err := pollardv1connect.NewBackupServiceClient(connection).SetHistory(ctx, &pollardv1.SetHistoryRequest{Settings: settings, Reclaim: shouldReclaim})
-				settings = cmp.Or(response.GetSettings(), settings)
-				return err
-			})
+			request := &pollardv1.SetHistoryRequest{Settings: settings, Reclaim: shouldReclaim}
+			if shouldReclaim && status.GetClusterVersion() < version.V4 {
+				// A node of the previous release would end the fencing for any location, even an empty one. It refuses a request
+				// without a retention, so that follows in a second call.
+				reclaim := &pollardv1.SetHistoryRequest{Settings: &pollardv1.HistorySettings{Location: settings.GetLocation()}, Reclaim: true}
+				if _, err := callSetHistory(command.Context(), ledger, reclaim); err != nil {
+					return "", err
+				}
+				request.Reclaim = false
+			}
+			stored, err := callSetHistory(command.Context(), ledger, request)
+			settings = cmp.Or(stored, settings)
 			return fmt.Sprintf("The cluster uploads to %s, and keeps %s of history on its disks. 'pollard status' shows the progress.",
 				settings.Location, formatDuration(settings.LocalRetention.AsDuration())), err
 		})
@@ -71,6 +81,19 @@ current value. A directory must be one that all nodes share. S3 credentials come
 	command.Flags().Var(&retention, "local-retention", retentionUsage)
 	command.Flags().BoolVar(&shouldReclaim, "reclaim", false, "take the location back from a restored cluster that has never accepted a payment and never will")
 	return command
+}
+
+// callSetHistory returns the resulting settings, which a node of the previous release omits. It tries another node if such a
+// one refuses a reclaim without a retention.
+func callSetHistory(ctx context.Context, ledger *client.Client, request *pollardv1.SetHistoryRequest) (settings *pollardv1.HistorySettings, err error) {
+	err = ledger.Call(ctx, func(ctx context.Context, connection *connect.Client) error {
+		response, err := pollardv1connect.NewBackupServiceClient(connection).SetHistory(ctx, request)
+		if settings = response.GetSettings(); request.GetReclaim() && err != nil && strings.Contains(err.Error(), missingRetentionMessage) {
+			return connect.NewError(connect.CodeUnavailable, "the release of this node does not check the location of a reclaim: restart a node on this release")
+		}
+		return err
+	})
+	return settings, err
 }
 
 // fillHistorySettings sets the omitted settings from status before cluster version 4, in which a node may need both.

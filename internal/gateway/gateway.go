@@ -145,8 +145,8 @@ func New(options Options) *Gateway {
 		connecthttp.WithReadMaxBytes(admission.MaxRequestBytes))
 	chainID := chain.ComputeChainID(g.ledger.Node.Genesis()).String()
 	g.mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, request *http.Request) {
-		// A node without a view accepts operations as soon as it reaches the orderers.
-		if g.ledger.Chain.View() == nil || g.ledger.CheckWritable() == nil {
+		// A node without a view accepts operations as soon as it reaches the orderers. A removed one accepts none.
+		if view := g.ledger.Chain.View(); view == nil || g.ledger.CheckWritable() == nil && chain.FindNode(view.Config, g.ledger.Node.Name()) != nil {
 			liveness.MarkWritable(writer, request, chainID)
 		}
 		fmt.Fprintln(writer, "ok")

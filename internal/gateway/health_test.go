@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/shard/peers"
 )
 
@@ -25,6 +26,23 @@ func TestReconnectedNodeIsReadyOnceItHearsEveryLeader(t *testing.T) {
 		f.condition.Store(&peers.Condition{ImpairedNodes: []string{step.silentNode}})
 		if code := f.getStatusCode(t, "/readyz"); code != step.expected {
 			t.Errorf("/readyz has status %d after %+v, where node-1 leads", code, step)
+		}
+	}
+}
+
+func TestRemovedNodeDoesNotCountAsALiveClusterForARestore(t *testing.T) {
+	f := newFixture(t)
+	chainID := chain.ComputeChainID(f.node.Genesis()).String()
+	for _, isRemoved := range []bool{false, true} {
+		if isRemoved {
+			f.chain.commit(func(view *chain.View) { view.Config.Nodes = view.Config.GetNodes()[1:] })
+			f.chain.catchUp()
+		}
+		response, err := f.server.Client().Get(f.server.URL + "/healthz?chainId=" + chainID)
+		requireNoError(t, err)
+		requireNoError(t, response.Body.Close())
+		if header := response.Header.Get("Pollard-Writable"); (header == "") != isRemoved {
+			t.Errorf("with isRemoved %t, the header Pollard-Writable is %q", isRemoved, header)
 		}
 	}
 }

@@ -255,3 +255,31 @@ func TestTakeoverOfARolledBackLocationFences(t *testing.T) {
 		})
 	}
 }
+
+// A reclaim can be ordered long after its check of the location, if its node pauses.
+func TestLateReclaimAdmitsNoOperationWhileTheCauseOfFencingPersists(t *testing.T) {
+	runLocationScenario(t, func(s *simulation) {
+		probe, err := s.waitForIdleLocation().Probe(context.Background())
+		if err == nil {
+			_, err = probe.TakeOver(context.Background(), 1, location.RestoredCluster{})
+		}
+		s.truncateNewestManifest()
+		s.waitForHistory("fencing", (*wire.HistoryConfig).GetIsFenced)
+		s.runFor(5 * time.Second) // Every node finds the damage.
+		fencedVersion := s.config.GetVersion()
+		s.proposeReclaim(probe.Number)
+		for range 500 {
+			s.runFor(10 * time.Millisecond)
+			for index, machine := range s.nodes {
+				if isUnchecked, hasCause := machine.node.GetFenceState(); !isUnchecked && !hasCause {
+					s.failf("the node of index %d admits operations", index)
+					return
+				}
+			}
+		}
+		if s.observeNodes(); err != nil || !s.config.GetHistory().GetIsFenced() || s.config.GetVersion() < fencedVersion+2 {
+			s.failf("the history is %v with error %v, expected a reclaim and another fencing", s.config.GetHistory(), err)
+		}
+		s.hasLocation = false
+	}, func(p *parameters) { p.localRetention = time.Hour })
+}

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/history/liveness"
 	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
@@ -106,6 +107,7 @@ func (s *BackupService) prepareLocation(ctx context.Context, target string, shou
 	}
 	cluster := location.Cluster{
 		ChainID: view.ChainID.String(), Height: view.Height, Generation: view.Generation(),
+		Settings: location.NewSettings(view.Config), Endpoints: liveness.ListEndpoints(view.Config),
 		ReadChainHash: func(height block.Height) (string, error) { return s.readChainHash(ctx, view, height) },
 	}
 	if shouldReclaim && head.IsOwnedByOther(cluster.Generation) {

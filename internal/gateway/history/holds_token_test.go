@@ -4,9 +4,11 @@ import (
 	"testing"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 func TestHoldsTokenOutlivesARestoreThatKeepsItsHeight(t *testing.T) {
@@ -20,4 +22,18 @@ func TestHoldsTokenOutlivesARestoreThatKeepsItsHeight(t *testing.T) {
 			t.Errorf("token %q gives slot %d and error %v, expected validity %t", token, slot, err, isValid)
 		}
 	}
+}
+
+// See journal/holds-token-of-version-3.md.
+func TestKnownBugHoldsTokenOfVersion3IsRefusedAfterARestore(t *testing.T) {
+	original := &chain.View{Config: &wire.Config{ActiveVersion: version.V4 - 1}}
+	restored := &chain.View{Config: &wire.Config{Generations: []*wire.Generation{{Number: 3, ParentHeight: 10}}}}
+	decodeToken := func(height block.Height) error {
+		_, err := decodeHoldsToken(restored, &pollardv1.ListHoldsRequest{Account: 7, PageToken: formatHoldsToken(original, 7, 5, height)})
+		return err
+	}
+	if decodeToken(11) == nil {
+		t.Error("the token of the lost height 11 is accepted")
+	}
+	knownbug.ExpectFailure(t, "time before a restore", decodeToken(10))
 }

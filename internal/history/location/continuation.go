@@ -17,6 +17,9 @@ type Cluster struct {
 	ChainID    string
 	Height     block.Height
 	Generation block.Generation
+	// Settings and Endpoints replace those of the restored cluster in a reclaim.
+	Settings  Settings
+	Endpoints []string
 	// ReadChainHash returns the chain hash at a height up to Height, in hexadecimal.
 	ReadChainHash func(block.Height) (string, error)
 }

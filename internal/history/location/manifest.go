@@ -14,6 +14,7 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 const (
@@ -87,6 +88,15 @@ type Settings struct {
 	ProofTime         time.Duration
 	MaxBlocksPerProof uint32
 	LocalRetention    time.Duration `json:",omitempty"`
+}
+
+// NewSettings returns the settings of config.
+func NewSettings(config *wire.Config) Settings {
+	return Settings{
+		ConfigVersion: config.GetVersion(), ProofIterations: config.GetProofIterations(),
+		ProofTime: time.Duration(config.GetProofTimeMicros()) * time.Microsecond, MaxBlocksPerProof: config.GetMaxBlocksPerProof(),
+		LocalRetention: time.Duration(config.GetHistory().GetRetentionMicros()) * time.Microsecond,
+	}
 }
 
 // GetLastTime returns the time at which Height was ordered, or 0.

@@ -35,7 +35,7 @@ func (h *Head) Reclaim(ctx context.Context, cluster Cluster, check func(*Head) e
 	planned := &Head{Manifest: base.Manifest, objects: h.objects}
 	planned.Number, planned.Owner, planned.LastGeneration, planned.Restores = h.Number+1, &cluster.Generation, h.LastGeneration, restores
 	planned.IsProbe, planned.Nonce, planned.Uploader, planned.UploaderHost = false, "", "", ""
-	planned.PendingSnapshot, planned.Settings.ConfigVersion = "", 0
+	planned.PendingSnapshot, planned.Settings, planned.Endpoints = "", cluster.Settings, cluster.Endpoints
 	if err := check(planned); err != nil {
 		return nil, err
 	}

@@ -13,7 +13,7 @@ const (
 	fenceCheckTimeout = 2 * time.Second
 )
 
-// fenceCheck is the first read of the location after a start or a pause. It belongs to the loop.
+// fenceCheck is the first read of the location after a start, a pause or a reclaim. It belongs to the loop.
 type fenceCheck struct {
 	tickTime, startTime time.Time
 	isPending           bool
@@ -30,7 +30,7 @@ func (c *fenceCheck) update(now, readTime time.Time) {
 }
 
 // GetFenceState tells what the chain's configuration may not show yet. isUnchecked means that the node has not read the
-// location since it started or resumed, and hasCause that the location fences the cluster.
+// location since it started, resumed or saw a reclaim, and hasCause that the location fences the cluster.
 func (s *Service) GetFenceState() (isUnchecked, hasCause bool) {
 	status := s.status.Load()
 	return status.fenceCheck.tickTime.IsZero() || status.fenceCheck.isPending || s.Loop.Now().Sub(status.fenceCheck.tickTime) > maxTickGap, status.IsFenced

@@ -189,10 +189,11 @@ func canReplaceDamaged(head *location.Head, view *chain.View) bool {
 // mayBeTakeover reports whether head, which may be nil, stands in for a damaged successor of a probe.
 func mayBeTakeover(head *location.Head) bool { return head != nil && head.IsDamaged && head.IsProbe }
 
-// answerProbe runs off the loop. If head is a probe of this cluster, it returns a successor. Every node answers, and
-// needs neither a writer nor the orderers for it, so the time does not depend on the upload's backlog.
+// answerProbe runs off the loop. If head is a probe of this cluster, it returns a successor. Every node that has not been
+// removed answers, and needs neither a writer nor the orderers for it, so the time does not depend on the upload's backlog.
 func (m *monitor) answerProbe(head *location.Head, view *chain.View) (*location.Head, error) {
-	if !head.IsProbe || head.IsDamaged || head.ChainID != view.ChainID.String() || head.IsOwnedByOther(view.Generation()) || view.Config.GetHistory().GetIsFenced() {
+	if !head.IsProbe || head.IsDamaged || head.ChainID != view.ChainID.String() || head.IsOwnedByOther(view.Generation()) ||
+		view.Config.GetHistory().GetIsFenced() || chain.FindNode(view.Config, m.Name) == nil {
 		return head, nil
 	}
 	answer, err := head.Amend(m.ctx, func(*location.Manifest) {})

@@ -9,6 +9,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/objectstore/objectstoretest"
 	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
@@ -91,6 +92,22 @@ func TestDamagedManifestsAreReplacedOnlyIfTheyHideNoOwner(t *testing.T) {
 		head := &location.Head{IsDamaged: true, DamagedCount: test.damagedCount, Manifest: location.Manifest{Number: 9, Owner: new(block.Generation), IsProbe: test.isProbe}}
 		if actual := canReplaceDamaged(head, view); actual != test.expected {
 			t.Errorf("%s: canReplaceDamaged returned %t, expected %t", name, actual, test.expected)
+		}
+	}
+}
+
+func TestRemovedNodeAnswersNoProbe(t *testing.T) {
+	for member, isAnswered := range map[string]bool{"node-1": true, "node-2": false} {
+		current := createSession(new(wire.HistoryConfig), nil)
+		view := current.Chain.View()
+		view.Config.Nodes = []*wire.NodeConfig{{Name: member}}
+		empty, openErr := location.OpenOrEmpty(t.Context(), objectstoretest.New("memory"))
+		probe, probeErr := empty.Amend(t.Context(), func(next *location.Manifest) {
+			next.ChainID, next.Origin, next.IsProbe = view.ChainID.String(), "origin", true
+		})
+		head, err := current.monitor.answerProbe(probe, view)
+		if err = errors.Join(openErr, probeErr, err); err != nil || (head.Number > probe.Number) != isAnswered {
+			t.Errorf("with the member %s, node-1 returns %+v and the error %v, expected an answer: %t", member, head, err, isAnswered)
 		}
 	}
 }

@@ -158,14 +158,19 @@ func (s *Service) HandleMessage(from string, message proto.Message) bool {
 
 func (s *Service) handleTick() bool {
 	history := s.getHistory()
-	if s.session == nil || s.session.location != history.GetLocation() || s.session.monitor.isOutdatedByReclaim(history) {
+	isReclaimed := s.session != nil && s.session.monitor.isOutdatedByReclaim(history)
+	if isReclaimed {
+		s.fenceCheck = fenceCheck{} // The reclaim may have been ordered long after its own check of the location.
+	}
+	if s.session == nil || s.session.location != history.GetLocation() || isReclaimed {
 		s.startSession(history.GetLocation())
 	}
 	current := s.session
 	current.tickHistory = history
 	s.fenceCheck.update(s.Loop.Now(), current.monitor.getReadTime())
 	current.monitor.tick()
-	if current.monitor.isWritable() {
+	// A removed node's manifest would make a restore take the cluster for a live one.
+	if current.monitor.isWritable() && chain.FindNode(s.Chain.View().Config, s.Name) != nil {
 		current.upload.tick()
 		current.verifier.tick()
 		current.expiry.tick()

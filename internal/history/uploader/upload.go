@@ -233,11 +233,7 @@ func (u *upload) describeCluster(next *location.Manifest) {
 	if chain.GetActiveVersion(config) >= version.V4 {
 		next.Endpoints = liveness.ListEndpoints(config)
 	}
-	next.Settings = location.Settings{
-		ConfigVersion: config.GetVersion(), ProofIterations: config.GetProofIterations(),
-		ProofTime: time.Duration(config.GetProofTimeMicros()) * time.Microsecond, MaxBlocksPerProof: config.GetMaxBlocksPerProof(),
-		LocalRetention: time.Duration(config.GetHistory().GetRetentionMicros()) * time.Microsecond,
-	}
+	next.Settings = location.NewSettings(config)
 	if next.Snapshot = config.GetHistory().GetSnapshot().GetName(); next.PendingSnapshot == next.Snapshot {
 		next.PendingSnapshot = ""
 	}
