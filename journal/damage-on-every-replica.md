@@ -14,7 +14,7 @@ since those may count towards a majority. Until then the damaged directory is un
 | Rewrite the damaged records in place | A sector covers several records, whose positions differ between replicas and may be in no index. It would not repair a table, snapshot or manifest |
 | Move the damaged store aside and start empty | A second fault during the catch-up needs a second such directory, and the previous release knows of none |
 
-**Cost.** A rebuild replays the shard's whole history and needs the space for it. A restart begins it again. It was not measured on a large store. After an I/O error it waits 30 s and
+**Cost.** A rebuild replays the shard's whole history and needs the space for [what has not expired](rebuild-keeps-expired-history.md). A restart begins it again. It was not measured on a large store. After an I/O error it waits 30 s and
 for a readable manifest, so that an outage of the disk does not turn an instant reopening into a replay. A shard that was archived without a location can be rebuilt only after `set-history` on its archive.
 
 **Measured.** Real processes, 60 blocks, 2 KiB of zeros at another offset of each log: payments were final 4.8 s after the restart, all 60 resends had their first heights, and the audit passed.

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore"
 	"github.com/pollard-pay/pollard/internal/tools/backup"
+	"github.com/pollard-pay/pollard/internal/tools/restore"
 )
 
 const locationHelp = `
@@ -29,7 +32,7 @@ the location lacks are copied.` + locationHelp,
 	}
 	flags := addClientFlags(command)
 	target := command.Flags().String("to", "", "the `location` of the backup")
-	shouldRepair := command.Flags().Bool("repair", false, "read back the whole backup, and copy the blocks of damaged or missing objects again")
+	shouldRepair := command.Flags().Bool("repair", false, "read back the whole backup, and write damaged or missing blocks, states and index tables again")
 	shouldVerify := command.Flags().Bool("verify", false, "afterwards, read back and verify the whole backup, including earlier runs")
 	requireFlagsOrArguments(command, "to")
 	command.RunE = flags.withClient(func(command *cobra.Command, ledger *client.Client, _ []string) error {
@@ -39,6 +42,14 @@ the location lacks are copied.` + locationHelp,
 		}
 		options.Repair = *shouldRepair
 		result, err := backup.Write(command.Context(), options)
+		// A chunk that is lost for good must not keep the other heights from expiring.
+		if *shouldRepair && (err == nil || errors.Is(err, location.ErrDamaged)) {
+			head, repairErr := location.Open(command.Context(), options.Objects)
+			if repairErr == nil {
+				repairErr = restore.RepairSnapshots(command.Context(), head, options.Progress)
+			}
+			err = cmp.Or(err, repairErr)
+		}
 		if err == nil && *shouldVerify {
 			err = backup.Verify(command.Context(), result.Head, 1, result.Height, options.Progress)
 		}

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -151,6 +154,35 @@ func TestRebuildReadsAnUnexpiredBlockFromTheLocation(t *testing.T) {
 		s.damageText(m, "transfer-1")
 	}
 	restart()
+	s.requireRecovery()
+	s.requireFinalLookups(lookups)
+}
+
+func TestRebuildDeletesExpiredHistoryAsItReplays(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, func(p *parameters) {
+		p.hasLocation, p.localRetention = true, time.Second
+		p.shardTuning.Store.SegmentBytes, p.shardTuning.Store.MemtableEntries, p.shardTuning.Store.SnapshotEntries = 1000, 100, 100
+	})
+	lookups := s.payWithReferences(60)
+	s.requireExpiry()
+	restart := s.crash(s.nodes...)
+	for _, m := range s.nodes {
+		s.damageManifest(m)
+	}
+	s.setSlowdown(slowdown{linkDelay: 20 * time.Millisecond})
+	restart()
+	// A rebuild has deleted its first segment if its directory has a later one only.
+	hasDeleted := func(m *machine) bool {
+		segments := slices.DeleteFunc(m.disk.ListFiles(), func(name string) bool { return !strings.Contains(name, ".staging") || path.Ext(name) != ".log" })
+		return len(segments) > 0 && path.Base(slices.Min(segments)) != "00000001.log"
+	}
+	for end := s.Now() + time.Minute; s.coverage["installing the rebuilt store"] == 0 && !slices.ContainsFunc(s.nodes, hasDeleted) && s.Now() < end; {
+		s.runFor(5 * time.Millisecond)
+	}
+	if !slices.ContainsFunc(s.nodes, hasDeleted) {
+		t.Errorf("%d rebuilds have started, and none has deleted an expired block", s.coverage[rebuildMessage])
+	}
 	s.requireRecovery()
 	s.requireFinalLookups(lookups)
 }

@@ -25,6 +25,8 @@ import (
 // DefaultLocalRetention is how long history stays on the local disks, unless the operator sets another time.
 const DefaultLocalRetention = 7 * 24 * time.Hour
 
+var errExpiredHistoryMissing = errors.New("the location lacks expired history")
+
 // SetHistory implements pollard.v1.BackupService.
 func (s *BackupService) SetHistory(ctx context.Context, request *pollardv1.SetHistoryRequest) (*pollardv1.SetHistoryResponse, error) {
 	view, err := s.Admin.readCurrentView(ctx)
@@ -113,6 +115,11 @@ func (s *BackupService) prepareLocation(ctx context.Context, target string, shou
 	if shouldReclaim && head.IsOwnedByOther(cluster.Generation) {
 		return head.Reclaim(ctx, cluster, func(planned *location.Head) error { return continueHistory(ctx, proto.CloneOf(view.Config), planned) })
 	}
+	if shouldReclaim || !view.Config.GetHistory().GetIsFenced() {
+		if head, err = relistExpiredHistory(ctx, view.Config, cluster, head); err != nil {
+			return nil, err
+		}
+	}
 	err = head.CheckContinuation(cluster)
 	switch isTakenOver := errors.Is(err, location.ErrTakenOver); {
 	case err != nil && !isTakenOver:
@@ -121,6 +128,31 @@ func (s *BackupService) prepareLocation(ctx context.Context, target string, shou
 		return nil, fmt.Errorf("%w; if that cluster has never accepted a payment and never will, pass --reclaim", location.ErrTakenOver)
 	}
 	return head, location.CheckConditionalWrites(ctx, objects)
+}
+
+// relistExpiredHistory returns head, unless that is the cluster's own location and has lost every manifest from which
+// the cluster could continue. It then writes one, if the objects that those listed still exist.
+func relistExpiredHistory(ctx context.Context, config *wire.Config, cluster location.Cluster, head *location.Head) (*location.Head, error) {
+	history := config.GetHistory()
+	isOwn := head.Objects().String() == history.GetLocation() && head.ChainID == cluster.ChainID && !head.IsOwnedByOther(cluster.Generation)
+	if !isOwn || history.GetVerifiedChainHash() == "" || history.GetColdHeight() == 0 {
+		return head, nil
+	}
+	refusal := continueHistory(ctx, proto.CloneOf(config), head)
+	if !errors.Is(refusal, errExpiredHistoryMissing) {
+		return head, nil
+	}
+	// Below the verified height the cluster may lack the chain hash, and the search for the later chunks checks it instead.
+	if uint64(head.Height) >= history.GetVerifiedHeight() {
+		if err := head.CheckContinuation(cluster); err != nil {
+			return nil, err
+		}
+	}
+	relisted, err := head.RelistVerified(ctx, history, cluster.Generation)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", refusal, err)
+	}
+	return relisted, nil
 }
 
 // checkFenceLocation returns an error if the cluster is fenced, and head cannot show what another cluster has done since.
@@ -167,7 +199,8 @@ func continueHistory(ctx context.Context, config *wire.Config, head *location.He
 		}
 	}
 	if chain.GetColdHeight(config) > 0 || uint64(head.Height) < config.GetArchivedHeight() {
-		return fmt.Errorf("the blocks up to height %d, or their snapshot, are only in %s: copy all its objects to %s first", config.GetArchivedHeight(), config.GetArchiveLocation(), objects)
+		return fmt.Errorf("%w: the blocks up to height %d, or their snapshot, are only in %s: copy all its objects to %s first",
+			errExpiredHistoryMissing, config.GetArchivedHeight(), config.GetArchiveLocation(), objects)
 	}
 	config.History = &wire.HistoryConfig{IsFenced: history.GetIsFenced()}
 	return nil

@@ -54,9 +54,8 @@ func rebuildVerified(ctx context.Context, objects objectstore.Store, history *wi
 	if head.Height >= height {
 		err = head.checkHistory(ctx, history)
 	} else {
-		search := chunkSearch{head: head, history: history, names: map[string][]string{}, isVisited: map[string]bool{}}
 		var chunks []Span
-		chunks, err = search.findChunks(ctx, head.Height, head.ChainHash)
+		chunks, err = head.findUnlistedChunks(ctx, history)
 		head.Spans, head.ChainHash = slices.Concat(head.Spans, chunks), history.GetVerifiedChainHash()
 	}
 	if err != nil {
@@ -64,6 +63,45 @@ func rebuildVerified(ctx context.Context, objects objectstore.Store, history *wi
 	}
 	head.Number, head.Height = number, height
 	return head, nil
+}
+
+// RelistVerified is for a location that has lost its last manifests, but not the objects that they listed. It writes the next
+// manifest, with the verified blocks and snapshot of history. The error wraps ErrDamaged if the location lacks those.
+func (h *Head) RelistVerified(ctx context.Context, history *wire.HistoryConfig, generation block.Generation) (*Head, error) {
+	if _, err := h.ReadSnapshot(ctx, history.GetSnapshot().GetName()); err != nil {
+		return nil, err
+	}
+	var chunks []Span
+	var err error
+	if uint64(h.Height) < history.GetVerifiedHeight() {
+		if chunks, err = h.findUnlistedChunks(ctx, history); err != nil {
+			return nil, err
+		}
+	}
+	writer, err := OpenWriter(ctx, h, h)
+	if err != nil {
+		return nil, err
+	}
+	for _, chunk := range chunks {
+		blocks, err := h.ReadChunk(ctx, chunk)
+		if err == nil {
+			err = writer.AdoptChunk(ctx, chunk, blocks)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	writer.Generation, writer.Next.Snapshot, writer.Next.PendingSnapshot = generation, history.GetSnapshot().GetName(), ""
+	if err := writer.Commit(ctx); err != nil {
+		return nil, err
+	}
+	return writer.Head(), nil
+}
+
+// findUnlistedChunks returns the chunks that lead from h to the verified chain hash of history.
+func (h *Head) findUnlistedChunks(ctx context.Context, history *wire.HistoryConfig) ([]Span, error) {
+	search := chunkSearch{head: h, history: history, names: map[string][]string{}, isVisited: map[string]bool{}}
+	return search.findChunks(ctx, h.Height, h.ChainHash)
 }
 
 // chunkSearch is a depth-first search for the chunks that lead to the verified chain hash. Several chunks can start at

@@ -2,9 +2,13 @@ package location
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
@@ -53,4 +57,36 @@ func (h *Head) ReadChainState(ctx context.Context, name string) (*chain.State, e
 		return nil, err
 	}
 	return chain.DecodeState(data)
+}
+
+// RepairChainState writes the orderers' state in the object name again if that is damaged. It replays the blocks from the
+// state in baseName, or from the genesis if that is not an earlier one.
+func (h *Head) RepairChainState(ctx context.Context, name, baseName string) error {
+	_, damage := h.ReadChainState(ctx, name)
+	if !errors.Is(damage, ErrDamaged) {
+		return damage
+	}
+	if baseName >= name { // Names sort by height.
+		baseName = ""
+	}
+	state, err := h.ReadChainState(ctx, baseName)
+	if err != nil {
+		return err
+	}
+	replayer := Writer{state: state}
+	for raw, err := range h.ReadBlocks(ctx, state.Height+1, h.Height) {
+		if err == nil {
+			_, err = replayer.replayBlocks([]*pollardv1.RawBlock{raw})
+		}
+		if err != nil {
+			return fmt.Errorf("%w, and its repair has failed: %w", damage, err)
+		}
+		if prefix := formatHeightPrefix("chain", uint64(state.Height)); strings.HasPrefix(name, prefix) {
+			if _, err = writeObject(ctx, h.objects, prefix, state.Encode()); err == nil {
+				_, err = h.ReadChainState(ctx, name)
+			}
+			return err
+		}
+	}
+	return damage
 }

@@ -47,6 +47,10 @@ func (r *rebuilder) tick() bool {
 	case r.env.condition.DiskLow:
 		r.abort(errRebuildDiskLow)
 	default:
+		// The space check covers only the damaged store's size, so expired history must go as it is replayed.
+		if config := r.env.view.Config; config.GetHistory().GetColdHeight() > 0 {
+			storage.store.SetHistory(config)
+		}
 		r.checkProgress()
 	}
 	return r.installer != nil

@@ -241,7 +241,7 @@ func (r *run) repairChunks(ctx context.Context) error {
 		blocks, err := r.head.ReadChunk(ctx, chunk)
 		if errors.Is(err, location.ErrDamaged) {
 			if err = r.copyBlocks(ctx, chunk.Last); err != nil {
-				err = fmt.Errorf("repair %s: %w; later chunks written again: %d", chunk.Name, err, r.rewriteChunks(ctx, chunk.Last+1))
+				err = fmt.Errorf("the backup is %w: repair %s: %w; later chunks written again: %d", location.ErrDamaged, chunk.Name, err, r.rewriteChunks(ctx, chunk.Last+1))
 			}
 		} else if err == nil {
 			err = r.writer.AdoptChunk(ctx, chunk, blocks)

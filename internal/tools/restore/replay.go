@@ -139,6 +139,10 @@ func (s shardStore) verifyAndClose(ctx context.Context, expectedRoot block.Hash)
 	if root := state.ComputeRoot(); root != expectedRoot {
 		return fmt.Errorf("shard %d has state root %s, expected %s", state.Shard(), root, expectedRoot)
 	}
+	return s.close(ctx)
+}
+
+func (s shardStore) close(ctx context.Context) error {
 	closed := make(chan struct{})
 	s.loop.Post(func() { s.Close(func() { close(closed) }) })
 	select {

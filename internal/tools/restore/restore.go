@@ -1,4 +1,4 @@
-// Package restore creates a new cluster that continues the chain of a backup.
+// Package restore creates a new cluster that continues the chain of a backup. The same re-execution repairs a backup's snapshots.
 package restore
 
 import (
