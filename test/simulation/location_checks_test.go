@@ -258,6 +258,7 @@ func TestTakeoverOfARolledBackLocationFences(t *testing.T) {
 
 // A reclaim can be ordered long after its check of the location, if its node pauses.
 func TestLateReclaimAdmitsNoOperationWhileTheCauseOfFencingPersists(t *testing.T) {
+	t.Parallel()
 	runLocationScenario(t, func(s *simulation) {
 		probe, err := s.waitForIdleLocation().Probe(context.Background())
 		if err == nil {
