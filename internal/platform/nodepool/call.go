@@ -121,7 +121,9 @@ func (p *Pool) Call(ctx context.Context, account uint64, retryTimeout time.Durat
 			if ctx.Err() == nil {
 				p.ReportFailure(target.Node)
 			}
-			if ctx.Err() == nil || failedNode == nil {
+			if cause := target.CheckAvailable(); cause != nil && ctx.Err() == nil && errors.Is(err, context.Canceled) {
+				lastError = cause // The pool has cancelled the attempt.
+			} else if ctx.Err() == nil || failedNode == nil {
 				lastError = fmt.Errorf("%s: %w", target.Endpoint, err)
 			}
 			if time.Since(attemptedAt) > retryTimeout {

@@ -3,6 +3,7 @@ package nodepool
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -56,4 +57,21 @@ func TestOpenCallGetsItsAnswerAfterItsTokenIsRefused(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestCallNamesWhyItLeftANode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := &Node{Endpoint: "https://node-1"}
+		node.available, node.cancelAvailable = context.WithCancelCause(t.Context())
+		p := &Pool{ctx: t.Context(), nodes: []*Node{node}}
+		p.routes.Store(&Routes{Targets: []Target{{Node: node, Available: node.available}}, leaders: []int{0}})
+		err := p.Call(t.Context(), 0, time.Second, func(ctx context.Context, _ *connect.Client) error {
+			node.cancelAvailable(errors.New("the node is silent"))
+			<-ctx.Done()
+			return ctx.Err()
+		})
+		if connect.CodeOf(err) != connect.CodeUnavailable || !strings.Contains(err.Error(), "the node is silent") {
+			t.Errorf("error is %v, expected unavailable with the node's failure", err)
+		}
+	})
 }
