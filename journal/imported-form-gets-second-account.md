@@ -8,8 +8,13 @@
 
 **Fix.** A new import stores the digest of the NFC form. Its cluster starts in version 4, so every read tries that form.
 
-**Still open.** An earlier table or reservation is keyed by a digest, from which no other form can be derived. Such a reference is found only by its own bytes.
+**Earlier imports and reservations** are keyed by a digest of their bytes. In version 4, `load-references` also reserves the NFC form of such a row, if that is free. So one run with
+`account-ids.csv` after `finish-upgrade` repairs an import. A node without the table does so only once the load is complete, since a later row may own that form.
+
+**Still open** until that run. A node has the digests of an import and not its texts, so it could only try each equivalent spelling of a request. Their number is a product over the
+characters: `K` equals the Kelvin sign, so 40 of them have 2^40 spellings. Trying a limited number against the local table was considered and not built: a node without the table would
+still create a second account, which then takes the reference from the first on every node. Trying them on the chain would make a new accented reference need every shard.
 
 **Cost.** A lookup in another form than NFC first reads one shard.
 
-**Tests.** `TestReferenceTableHasTheNFCForm`, and `TestUnnormalizedReferenceOfAnEarlierImportIsFoundInNFC` as an expected failure.
+**Tests.** `TestReferenceTableHasTheNFCForm`, `TestLoadMakesEveryFormFindAnUnnormalizedReference`, and `TestUnnormalizedReferenceOfAnEarlierImportIsFoundInNFC` as an expected failure.

@@ -13,6 +13,10 @@ for another account, through a node without the table of imported references, mo
 the same as for a real import with both forms, and refusing that would keep its load from ever completing. For the same reason, a row for an imported account can race with a
 unique creation of another form. Neither happens with the import's own `account-ids.csv`.
 
+**Why no fix is possible.** Take an import with `café` in both forms, for accounts 4 and 8, and one with NFC for 4 and another reference for 8. The genesis commits to balances and
+not to references, so a node without the table holds the same data in both. The row "NFD, 8" must be accepted in the first and refused in the second. A flag in the request would
+only repeat the caller's claim that the file is the import's own.
+
 **Cost.** If another form of an imported reference names a later account, a node without the table cannot load that row. It needs a copy of the table.
 
 **Tests.** `TestLoadWithoutATableMovesNoReferenceFromOrToALaterAccount`, and `TestLoadWithoutATableMovesNoReferenceBetweenImportedAccounts` as an expected failure.

@@ -14,7 +14,6 @@ and is found from the other form. A new import refuses two forms of one referenc
 previous release would not see the reservation, and would make another.
 
 **Cost.** A reference with such characters takes up to three reads instead of one. An earlier reference that is neither NFC nor NFD is [found only by its own bytes](imported-form-gets-second-account.md).
-A reservation in NFD that is still unordered at `finish-upgrade` is not seen by a concurrent creation, which then reserves the NFC form.
+A reservation that is still unordered at `finish-upgrade` [needed a rule of its own](late-reservation-moves-a-reference.md).
 
 **Tests.** `TestUnicodeFormsOfAReferenceShareOneReservation`, `TestUnicodeFormsOfVersion3KeepTheirAccounts`, `TestUnicodeFormsOfAUniqueReferenceNameOneAccount`.
-`TestReservationThatIsOrderedAfterTheUpgradeChangesNoBinding` is an expected failure.

@@ -222,3 +222,29 @@ func TestUnnormalizedReferenceOfAnEarlierImportIsFoundInNFC(t *testing.T) {
 		knownbug.ExpectFailure(t, "names account 0", err)
 	})
 }
+
+func TestLoadMakesEveryFormFindAnUnnormalizedReference(t *testing.T) {
+	// Each of the first two has its NFC form free. That of the third is the fourth.
+	rows := []*pollardv1.AccountReference{
+		{Reference: "Nguy\u00ea\u0303n", Account: 4}, {Reference: "\u212a", Account: 8}, {Reference: "\u00ea\u0301", Account: 12}, {Reference: "\u1ebf", Account: 16},
+	}
+	table := exactReferenceTable{}
+	for _, row := range rows {
+		table[row.GetReference()] = block.AccountID(row.GetAccount())
+	}
+	for _, imported := range []backend.ImportedReferences{nil, table} {
+		runUpgradedCall(t, importedNode{newReservingNode(nil)}, func(ctx context.Context, t *testing.T, ledger *backend.Ledger, service *submission.Service) {
+			ledger.Imported = imported
+			for index, row := range slices.Concat(rows, rows) {
+				_, err := service.LoadReferences(ctx, &pollardv1.LoadReferencesRequest{References: []*pollardv1.AccountReference{row}, Complete: index == len(rows)-1})
+				requireNoError(t, err)
+			}
+			for _, ledger.Imported = range []backend.ImportedReferences{nil, imported} {
+				ids, _, err := ledger.FindAccounts(ctx, []string{"Nguy\u1ec5n", "Nguye\u0302\u0303n", "K", "\u00ea\u0301", "\u1ebf"})
+				if expected := []uint64{4, 4, 8, 12, 16}; err != nil || !slices.Equal(ids, expected) {
+					t.Errorf("with the table %v, found %v, %v, expected %v", imported, ids, err, expected)
+				}
+			}
+		})
+	}
+}

@@ -3,9 +3,10 @@ package gateway
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
+
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/gateway/backend"
@@ -15,6 +16,8 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/reference"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/version"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/shard/query"
 	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
@@ -73,19 +76,61 @@ func TestPlainCreationLosesARaceWithAReservationOfVersion3(t *testing.T) {
 	})
 }
 
-// An expected failure: see journal/unicode-forms-of-a-reference.md.
+// upgradedNode answers from earlier below the height testHeight, the first of cluster version 4.
+type upgradedNode struct {
+	*recordingNode
+	earlier *recordingNode
+}
+
+func (n upgradedNode) Query(shard block.ShardID, height block.Height, request *wire.ShardQuery, options query.Options, done func(*wire.ShardAnswer, error)) {
+	if height < testHeight {
+		n.earlier.Query(shard, height, request, options, done)
+	} else {
+		n.recordingNode.Query(shard, height, request, options, done)
+	}
+}
+
 func TestReservationThatIsOrderedAfterTheUpgradeChangesNoBinding(t *testing.T) {
-	node, f := newReservingNode(map[string]block.AccountID{"\u00e9": 4}), newFixture(t)
-	f.chain.commit(func(view *chain.View) { view.Config.ActiveVersion = version.V4 })
+	earlier := map[string]block.AccountID{"\u00e9": 4, "a\u0301": 8, "\u00f3": 12, "o\u0301": 16}
+	node, f := upgradedNode{newReservingNode(earlier), newReservingNode(earlier)}, newFixture(t)
+	f.chain.commit(func(view *chain.View) {
+		view.Config.ActiveVersion, view.Config.FirstVersion4Height = version.V4, testHeight
+	})
 	ledger := backend.NewLedger(node, f.chain)
 	runSubmissionCall(t, node, func(ctx context.Context, t *testing.T, _ *submission.Service) {
-		before, _, err := ledger.FindAccounts(ctx, []string{"e\u0301"})
-		requireNoError(t, err)
-		node.addReservation("e\u0301", 8)
-		after, _, err := ledger.FindAccounts(ctx, []string{"e\u0301"})
-		if err == nil && !slices.Equal(before, after) {
-			err = fmt.Errorf("the reference moved from account %v to %v", before, after)
+		requireAccounts := func(expected ...uint64) {
+			t.Helper()
+			ids, _, err := ledger.FindAccounts(ctx, []string{"\u00e9", "e\u0301", "\u00e1", "a\u0301", "\u00f3", "o\u0301", "\u00fa", "u\u0301"})
+			if err != nil || !slices.Equal(ids, expected) {
+				t.Errorf("found %v, %v, expected %v", ids, err, expected)
+			}
 		}
-		knownbug.ExpectFailure(t, "the reference moved", err)
+		requireAccounts(4, 4, 8, 8, 12, 16, 0, 0)
+		for _, text := range []string{"e\u0301", "\u00e1", "u\u0301"} {
+			node.addReservation(text, 20)
+		}
+		requireAccounts(4, 4, 8, 8, 12, 16, 0, 0)
+		node.addReservation("\u00fa", 24)
+		requireAccounts(4, 4, 8, 8, 12, 16, 24, 24)
+	})
+}
+
+func TestCreationOfVersion3CompletesNoReservationThatIsOrderedAfterTheUpgrade(t *testing.T) {
+	node, f := upgradedNode{new(recordingNode), new(recordingNode)}, newFixture(t)
+	node.intercept = func(operation *block.Operation, _ receipt.Options) *receipt.Receipt {
+		if operation.Kind != block.KindReserveReference {
+			t.Errorf("the node received %+v, expected only a reservation", operation)
+		}
+		// The node's view stays behind until its next read index.
+		f.chain.commit(func(view *chain.View) {
+			view.Config.ActiveVersion, view.Config.FirstVersion4Height = version.V4, testHeight
+		})
+		return nil
+	}
+	runSubmissionCall(t, node, func(ctx context.Context, t *testing.T, _ *submission.Service) {
+		service := submission.NewService(context.Background(), backend.NewLedger(node, f.chain), promauto.With(nil))
+		response, err := service.CreateAccounts(ctx, &pollardv1.CreateAccountsRequest{Accounts: []*pollardv1.NewAccount{{Reference: "e\u0301", Unique: true}}})
+		requireNoError(t, err)
+		requireOutcomes(t, response.GetReceipts(), "UNKNOWN")
 	})
 }

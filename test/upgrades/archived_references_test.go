@@ -10,11 +10,14 @@ import (
 	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
-// startWithUniqueReference starts the previous release, and creates customer-1 in the first log segment, which ends at height.
+// uniqueReference is in NFD, so version 4 also reads it at the height of the upgrade.
+const uniqueReference = "cafe\u0301"
+
+// startWithUniqueReference starts the previous release, and creates uniqueReference in the first log segment, which ends at height.
 func startWithUniqueReference(t *testing.T) (c *harness.Cluster, height uint64) {
 	earlierBinary := buildRelease(t, previousRelease).Binary
 	c = harness.StartWithBinary(t, earlierBinary, harness.Options{Accounts: 10, Shards: 1})
-	c.RunCommand(t, "account", "create", "--unique", "--reference=customer-1").RequireSuccess(t)
+	c.RunCommand(t, "account", "create", "--unique", "--reference", uniqueReference).RequireSuccess(t)
 	// The archive deletes a replica's first segment only if that has blocks, and none above the archived height.
 	ledger := c.NewClient(t)
 	harness.WaitUntil(t, func() error {
@@ -53,9 +56,9 @@ func TestUniqueReferenceOfThePreviousReleaseOutlivesAnArchive(t *testing.T) {
 	restartOnBinary(t, c, harness.GetBinary(t))
 	waitForProblems(t, c, "")
 	c.RunCommand(t, "cluster", "finish-upgrade").RequireSuccess(t)
-	expected := c.RunCommand(t, "account", "find", "customer-1").RequireSuccess(t)
+	expected := c.RunCommand(t, "account", "find", uniqueReference).RequireSuccess(t)
 	archiveFirstSegment(t, c, height)
-	if actual := c.RunCommand(t, "account", "find", "customer-1").RequireSuccess(t); actual != expected {
+	if actual := c.RunCommand(t, "account", "find", uniqueReference).RequireSuccess(t); actual != expected {
 		t.Errorf("found %q, expected %q", actual, expected)
 	}
 }
@@ -68,7 +71,7 @@ func TestUniqueReferenceThatThePreviousReleaseArchivedIsFound(t *testing.T) {
 	restartOnBinary(t, c, harness.GetBinary(t))
 	c.WaitUntilReady(t)
 	var err error
-	if found := c.RunCommand(t, "account", "find", "customer-1"); found.ExitCode != 0 {
+	if found := c.RunCommand(t, "account", "find", uniqueReference); found.ExitCode != 0 {
 		err = errors.New(found.Stderr)
 	}
 	// A replica that saved the block only after the restart still has it.

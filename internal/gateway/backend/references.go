@@ -1,9 +1,11 @@
 package backend
 
 import (
+	"cmp"
 	"context"
 
 	"connectrpc.com/connect/v2"
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/reference"
@@ -56,7 +58,9 @@ func (l *Ledger) IsGenesisAccount(account block.AccountID) bool {
 // NewReservation returns the reservation of text in the active cluster version: see reference.NewReservation.
 func (l *Ledger) NewReservation(text string, shard block.ShardID, account block.AccountID) block.Operation {
 	if l.IsVersionActive(version.V4) {
-		return reference.NewReservation(text, shard, account, l.ShardCount)
+		reservation := reference.NewReservation(text, shard, account, l.ShardCount)
+		reservation.Details.UsesUniqueID = true
+		return reservation
 	}
 	return reference.NewExactReservation(text, shard, account, l.ShardCount)
 }
@@ -72,10 +76,15 @@ func (l *Ledger) ReadChainBindings(ctx context.Context, height block.Height, ref
 }
 
 func (l *Ledger) readBindings(ctx context.Context, height block.Height, references []string, imported ImportedReferences) ([]reference.Binding, error) {
+	if !l.IsVersionActive(version.V4) && height > l.Chain.View().Height { // The version may have changed below height.
+		if _, err := l.ReadCurrentHeight(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if !l.IsVersionActive(version.V4) {
 		return l.readExactBindings(ctx, height, references, imported)
 	}
-	bindings := make([]reference.Binding, len(references))
+	bindings, lateBindings := make([]reference.Binding, len(references)), make([]reference.Binding, len(references))
 	// A form is read only if the earlier ones are free, so a reference depends on as few shards as possible.
 	for precedence := range reference.MaxFormCount {
 		var forms []string
@@ -89,11 +98,45 @@ func (l *Ledger) readBindings(ctx context.Context, height block.Height, referenc
 		if err != nil {
 			return nil, err
 		}
+		isLate, err := l.findLateReservations(ctx, height, formBindings)
+		if err != nil {
+			return nil, err
+		}
 		for position, index := range indexes {
-			bindings[index] = formBindings[position]
+			if !isLate[position] {
+				bindings[index] = formBindings[position]
+			} else if norm.NFC.IsNormalString(forms[position]) {
+				lateBindings[index] = formBindings[position]
+			}
 		}
 	}
+	for index := range bindings {
+		bindings[index] = cmp.Or(bindings[index], lateBindings[index])
+	}
 	return bindings, nil
+}
+
+// findLateReservations reports which of bindings, read at height, a call of cluster version 3 has reserved after the activation of
+// version 4. Another Unicode form may have answered for it by then. So such a reservation counts only if it has the key of the
+// NFC form, and the other forms are free. An account of an import is exempt, since its load has the same bytes in both versions.
+func (l *Ledger) findLateReservations(ctx context.Context, height block.Height, bindings []reference.Binding) ([]bool, error) {
+	isLate, firstHeight := make([]bool, len(bindings)), block.Height(l.Chain.View().Config.GetFirstVersion4Height())
+	if firstHeight == 0 || height < firstHeight {
+		return isLate, nil
+	}
+	var forms []string
+	var indexes []int
+	for index, binding := range bindings {
+		mayBeImported := l.Node.Genesis().GetUniformBalance() == 0 && l.IsGenesisAccount(binding.Account)
+		if binding.IsReserved && !binding.UsesUniqueID && !mayBeImported && len(reference.ListForms(binding.Reference)) > 1 {
+			forms, indexes = append(forms, binding.Reference), append(indexes, index)
+		}
+	}
+	earlier, err := l.readExactBindings(ctx, firstHeight-1, forms, nil)
+	for position, binding := range earlier {
+		isLate[indexes[position]] = !binding.IsReserved
+	}
+	return isLate, err
 }
 
 // ReadExactBindings returns the import or the reservation at height whose key derives from the bytes of each of references.

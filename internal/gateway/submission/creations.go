@@ -111,7 +111,7 @@ func (s *Service) runCreations(ctx context.Context, creations []*creation) admis
 			continue
 		}
 		current.reservation = s.ledger.NewReservation(current.operation.Reference, current.getAccountShard(), 0)
-		current.reservation.Caller, current.reservation.Details.UsesUniqueID = auth.GetCaller(ctx).ID, call.usesUniqueID
+		current.reservation.Caller = auth.GetCaller(ctx).ID
 		unique = append(unique, current)
 	}
 	var plainStep sync.WaitGroup

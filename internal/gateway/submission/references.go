@@ -1,10 +1,12 @@
 package submission
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
 	"connectrpc.com/connect/v2"
+	"golang.org/x/text/unicode/norm"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
@@ -12,6 +14,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/gateway/convert"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/reference"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 )
 
 // reservation is an element of a batch that is already an operation.
@@ -83,6 +86,10 @@ func (s *Service) LoadReferences(ctx context.Context, request *pollardv1.LoadRef
 	if err == nil && s.ledger.Imported != nil {
 		err = s.checkChainBindings(ctx, height, references, ids)
 	}
+	// During the load of an import, the NFC form may belong to a later row.
+	if err == nil && !mayLoadOldImport && s.ledger.IsVersionActive(version.V4) {
+		err = s.reserveNormalForms(ctx, height, request.GetReferences(), ids)
+	}
 	if err != nil {
 		// Most other codes would tell the caller that the call had no effect.
 		return nil, connect.Errorf(connect.CodeUnavailable, "some references may have been loaded, so repeat the call: %v", err)
@@ -128,6 +135,27 @@ func (s *Service) listUnrecorded(ctx context.Context, height block.Height, eleme
 		}
 	}
 	return free, err
+}
+
+// reserveNormalForms lets every Unicode form find those of elements that an earlier cluster version has keyed by bytes that are
+// neither NFC nor NFD, unless one of those two forms is taken. ids has the account of each element at height.
+func (s *Service) reserveNormalForms(ctx context.Context, height block.Height, elements []*pollardv1.AccountReference, ids []uint64) error {
+	var forms []string
+	var requests, free []reservation
+	for index, element := range elements {
+		text, account := element.GetReference(), block.AccountID(element.GetAccount())
+		if ids[index] == uint64(account) && !norm.NFC.IsNormalString(text) && !norm.NFD.IsNormalString(text) {
+			forms = append(forms, norm.NFC.String(text))
+			requests = append(requests, reservation{operation: s.ledger.NewReservation(text, account.Shard(s.ledger.ShardCount), account)})
+		}
+	}
+	bindings, err := s.ledger.ReadBindings(ctx, height, forms)
+	for index, binding := range bindings {
+		if !binding.IsReserved {
+			free = append(free, requests[index])
+		}
+	}
+	return cmp.Or(err, s.requireReserved(ctx, free))
 }
 
 // checkChainBindings returns an error if a node without the table of imported references would find other accounts than ids.

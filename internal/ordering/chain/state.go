@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -95,6 +96,9 @@ func (s *State) applyConfigChange(change *wire.ConfigChange) ([]Event, error) {
 	}
 	if err := s.ValidateConfigChange(next); err != nil {
 		return nil, err
+	}
+	if GetActiveVersion(s.Config) < version.V4 && GetActiveVersion(next) >= version.V4 {
+		next.FirstVersion4Height = uint64(s.Height) + 1
 	}
 	s.Config = next
 	return []Event{{Config: next}}, nil

@@ -235,8 +235,10 @@ type Config struct {
 	// Set at the activation of cluster version 4 if a revoked key may be missing from revoked_prover_keys. A new key must be
 	// at least this recent, in the unit of CertificateRevocation.min_not_before.
 	MinProverKeyNotBefore int64 `protobuf:"varint,61,opt,name=min_prover_key_not_before,json=minProverKeyNotBefore,proto3" json:"min_prover_key_not_before,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The first height after the activation of cluster version 4, which the orderers set. It is 0 if there was no activation.
+	FirstVersion4Height uint64 `protobuf:"varint,62,opt,name=first_version4_height,json=firstVersion4Height,proto3" json:"first_version4_height,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Config) Reset() {
@@ -426,6 +428,13 @@ func (x *Config) GetVersion3RevokedTokenNames() []string {
 func (x *Config) GetMinProverKeyNotBefore() int64 {
 	if x != nil {
 		return x.MinProverKeyNotBefore
+	}
+	return 0
+}
+
+func (x *Config) GetFirstVersion4Height() uint64 {
+	if x != nil {
+		return x.FirstVersion4Height
 	}
 	return 0
 }
@@ -1366,7 +1375,7 @@ const file_chain_proto_rawDesc = "" +
 	"\vtotal_money\x18\x02 \x01(\x04R\n" +
 	"totalMoney\x12\x1d\n" +
 	"\n" +
-	"state_root\x18\x03 \x01(\fR\tstateRoot\"\x84\n" +
+	"state_root\x18\x03 \x01(\fR\tstateRoot\"\xb8\n" +
 	"\n" +
 	"\x06Config\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x127\n" +
@@ -1394,7 +1403,8 @@ const file_chain_proto_rawDesc = "" +
 	"\x13revoked_prover_keys\x182 \x03(\fR\x11revokedProverKeys\x122\n" +
 	"\x15revoked_token_digests\x183 \x03(\fR\x13revokedTokenDigests\x12?\n" +
 	"\x1cversion3_revoked_token_names\x18< \x03(\tR\x19version3RevokedTokenNames\x128\n" +
-	"\x19min_prover_key_not_before\x18= \x01(\x03R\x15minProverKeyNotBefore\x1aC\n" +
+	"\x19min_prover_key_not_before\x18= \x01(\x03R\x15minProverKeyNotBefore\x122\n" +
+	"\x15first_version4_height\x18> \x01(\x04R\x13firstVersion4Height\x1aC\n" +
 	"\x15ShardLeaderZonesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x84\x01\n" +

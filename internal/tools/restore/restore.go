@@ -165,6 +165,7 @@ func (r *restorer) describeCluster() location.RestoredCluster {
 func (r *restorer) startGeneration(generation block.Generation) {
 	next := r.genesis.GetConfig()
 	next.Generations, next.CallerNames = r.state.Config.GetGenerations(), chain.ListCallerNames(r.state.Config)
+	next.FirstVersion4Height = r.state.Config.GetFirstVersion4Height()
 	r.state.StartGeneration(generation, next)
 	r.state.RecordSiblings(r.Head.Restores)
 }
