@@ -6,15 +6,14 @@
 
 **Cause.** `force` passes the payer's closure, but a leader refuses every closed payee. It knows the closures of other shards, and not their balances.
 
-**Fix.** The node that takes a forced transfer or refund to a closed payee reads that account. If the amount is at most its debt, it sets `RepaysDebt` in the
-operation, and the leader admits it. The flag is no part of the request, so a resend gets the recorded outcome after the debt has gone.
+**Fix.** A leader admits a forced transfer or refund of at most the debt of a closed payee on its own shard. At first the node read the debt of any shard's payee and set a flag in the
+operation, which [could overpay](repayments-overpay-closed-account.md).
 
 | Rejected | Why |
 | --- | --- |
 | Reject a forced debit of a closed account beyond its balance | It withdraws a promise of `force`, and leaves the existing debts |
 | Admit every forced payment to a closed account | A forced refund to a customer who has left would arrive, where it is refused now |
 
-**Cost.** One flag in an operation's encoding, so it needs cluster version 4. Such a payment waits for one read. Concurrent repayments are each compared with
-the whole debt, so together they can leave a balance, which a forced transfer moves out.
+**Cost.** It needs cluster version 4, and money from another shard needs two transfers.
 
 **Test.** `TestDebtOfAClosedAccountCanBeRepaid`.

@@ -28,9 +28,22 @@ A payer that another token keeps debiting would never get an outcome. And a reje
 The second prototype passes the test below. But take a batch of a payment that leaves 50, a rejection, a payment of 50 and one of 30. The wait is spent on the first rejection.
 With a credit of 100 ordered before the last block, the leader still rejected the 30.
 
-**No cheaper design is exact.** A rejection is right only if it counts the credits that are ordered before its payer's previous debit, and those are known only once
-that debit is ordered. The payer's next debit cannot run earlier, since it depends on whether this one pays. So a leader that never undoes an accepted transfer needs one
-round of finality for each such rejection, as the first prototype did. A nearly empty, busy account would then delay all of its payments.
+**Every exact design gives up another promise.** Take one payer's batch of a payment, one that lacks funds after it, and a further payment.
+
+1. Whether the second must pay depends on the credits that are ordered before the first: readers see that balance, and the batch order puts the second after it.
+2. Until the first is ordered, its leader cannot tell the two cases apart. The credit may not even have been sent.
+3. If the second pays, it must precede the third. So a leader that executes the third before the first is ordered has fixed the second's outcome without knowing it.
+
+A design must therefore do one of four things:
+
+| It | Which costs |
+| --- | --- |
+| Waits before the third, as the first prototype did | One round of finality for each such pair, so 20 pairs with proofs of 3 s cannot end within a call's default 30 s. A longer limit on the wait, or a lock against other tokens, does not change that |
+| Guesses, and discards the block if a credit came | Accepted transfers of other payers in a healthy cluster. Falling back to the wait after one discard ensures progress, but an epoch and a number name one block, so each discard is a change of leader that any two accounts can cause at will |
+| Guesses, and refuses or runs the second later if a credit came | The batch order, in exactly the cases that are wrong now |
+| Keeps credits to the payer from being ordered meanwhile | Two rounds for any batch, but other shards' blocks wait for this one, and stop with it |
+
+Only the second and the fourth also keep a rejection's height from exceeding that of a credit which it missed, since its own block takes a round too.
 
 **To avoid it,** send a payment or refund only after the credit that it needs is final. Otherwise repeat it under a new ID.
 

@@ -6,7 +6,7 @@
 
 **Cause.** One set held the keys on the chain and those earlier in the batch, and a key in it skipped the comparison with the debt. But only a key on the chain cannot run again.
 
-**Fix.** A repetition within the batch skips the comparison only with the same payee and amount.
+**Fix.** A repetition within the batch skips the comparison only with the same payee and amount. The leader has since [taken over the comparison](repayments-overpay-closed-account.md), and makes it for every operation that it executes.
 
 **Cost.** None for a batch without repeated keys.
 

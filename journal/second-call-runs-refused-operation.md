@@ -16,6 +16,11 @@ the same answer. Only a change of the first call's answer could separate them, a
 | Refuse a new operation that precedes an executed one of its payer | The second client, and any that corrects one element and resends its batch |
 | Remember the refusal in the leader, and repeat it | It calls an existing account unknown, and a failover forgets it |
 
+**What the argument assumes.** That a request does not say whether it repeats a call without a response. No request does: `Pollard-Replay: possible` is on first calls too, and the
+SDK sends `never`. A new request field could say so, and the third option would then be right for those requests alone. It would not help a program that resends as the manual says today. It is not
+built: the leader would have to read the outcomes of a payer's later operations before it runs the first, in every resend after a failover. The SDK cannot do it alone by looking up the
+batch before it resends, because the first call may still be on its way.
+
 **To avoid it,** pay only accounts whose creation is final. A node reveals no account's ID before that, so the payee must have been guessed or mistyped.
 
 **Test.** `TestSecondCallDoesNotRunARefusedOperationAfterItsPayersLaterOnes`, as an expected failure.

@@ -2,6 +2,8 @@ package wallet
 
 import (
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
@@ -17,12 +19,15 @@ func TestDebtOfAClosedAccountCanBeRepaid(t *testing.T) {
 	debtor := w.createNeighbor(w.merchant)
 	w.requireStatus(w.closeAccount(debtor), client.StatusFinal, "")
 	w.requireFinal(addForce(newTransfer(debtor, w.shopper, 50)))
-	w.requireOutcomes(w.submitBatch(newTransfer(w.shopper, debtor, 50), addForce(newTransfer(w.shopper, debtor, 51))), client.StatusRefused, closed, closed)
-	repayment := addForce(newTransfer(w.shopper, debtor, 50))
+	// The shopper is on another shard, so its money takes a step through the merchant.
+	w.requireOutcomes(w.submitBatch(addForce(newTransfer(w.shopper, debtor, 50))), client.StatusRefused, closed)
+	w.requireFinal(newTransfer(w.shopper, w.merchant, 50))
+	w.requireOutcomes(w.submitBatch(newTransfer(w.merchant, debtor, 50), addForce(newTransfer(w.merchant, debtor, 51))), client.StatusRefused, closed, closed)
+	repayment := addForce(newTransfer(w.merchant, debtor, 50))
 	w.requireFinal(repayment)
 	// The resend gets its outcome, although no debt remains.
 	w.requireFinal(repayment)
-	w.requireOutcomes(w.submitBatch(addForce(newTransfer(w.shopper, debtor, 1))), client.StatusRefused, closed)
+	w.requireOutcomes(w.submitBatch(addForce(newTransfer(w.merchant, debtor, 1))), client.StatusRefused, closed)
 	w.requireAccount(debtor, &pollardv1.Account{Closed: true})
 }
 
@@ -31,11 +36,32 @@ func TestRepaymentsOfOneBatchStayWithinTheDebt(t *testing.T) {
 	debtor := w.createNeighbor(w.merchant)
 	w.requireStatus(w.closeAccount(debtor), client.StatusFinal, "")
 	w.requireFinal(addForce(newTransfer(debtor, w.shopper, 100)))
-	resent := addForce(newTransfer(w.shopper, debtor, 50))
+	resent := addForce(newTransfer(w.merchant, debtor, 50))
 	w.requireFinal(resent)
-	receipts := w.submitBatch(resent, addForce(newTransfer(w.shopper, debtor, 50)), addForce(newTransfer(w.shopper, debtor, 50)))
+	receipts := w.submitBatch(resent, addForce(newTransfer(w.merchant, debtor, 50)), addForce(newTransfer(w.merchant, debtor, 50)))
 	w.requireOutcomes(receipts[:2], client.StatusFinal, "", "")
 	w.requireOutcomes(receipts[2:], client.StatusRefused, "account_closed")
+	w.requireAccount(debtor, &pollardv1.Account{Closed: true})
+}
+
+func TestRepaymentsOfConcurrentCallsStayWithinTheDebt(t *testing.T) {
+	w := startWalletTest(t, "json")
+	debtor := w.createNeighbor(w.merchant)
+	w.requireStatus(w.closeAccount(debtor), client.StatusFinal, "")
+	w.requireFinal(addForce(newTransfer(debtor, w.shopper, 50)))
+	sdk := w.cluster.NewClient(t)
+	var calls sync.WaitGroup
+	var finalCount atomic.Int32
+	for _, payer := range []uint64{w.merchant, w.shopper, w.merchant, w.feeCollector, w.merchant} {
+		calls.Go(func() {
+			if _, err := sdk.Transfer(t.Context(), addForce(newTransfer(payer, debtor, 50))); err == nil {
+				finalCount.Add(1)
+			}
+		})
+	}
+	if calls.Wait(); finalCount.Load() != 1 {
+		t.Errorf("%d repayments of the whole debt are final, expected 1", finalCount.Load())
+	}
 	w.requireAccount(debtor, &pollardv1.Account{Closed: true})
 }
 

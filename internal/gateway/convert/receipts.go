@@ -78,7 +78,7 @@ func describeRefusal(key *block.Key, answer *receipt.Receipt) string {
 	case receipt.RefusalPermissionDenied:
 		return fmt.Sprintf("from %d is not a treasury account, so it needs a token with the transfer scope", key.From)
 	case receipt.RefusalAccountClosed:
-		return fmt.Sprintf("payee %d is closed", answer.Account)
+		return fmt.Sprintf("payee %d is closed; only a forced payment from its own shard may repay a debt, up to its amount", answer.Account)
 	case receipt.RefusalLinked:
 		return linkedRefusalMessage
 	case receipt.RefusalArchived:

@@ -27,13 +27,11 @@ var (
 		"a capture of this payer has no amount, credits or wholeHold, and the outcome of its id is not known yet")
 )
 
-func (s *Service) newTransferParser(ctx context.Context, transfers []*pollardv1.Transfer) transferParser {
-	return s.markRepayments(ctx, transfers, s.newCaptureParser(ctx, transfers))
-}
+type transferParser = func(*pollardv1.Transfer, *block.Operation) error
 
-// newCaptureParser returns a parser of transfers. A shard would pay the whole hold for an empty capture, so from cluster
+// newTransferParser returns a parser of transfers. A shard would pay the whole hold for an empty capture, so from cluster
 // version 4 on one passes only if its ID has ended: the shard then answers with the recorded outcome, or a conflict.
-func (s *Service) newCaptureParser(ctx context.Context, transfers []*pollardv1.Transfer) transferParser {
+func (s *Service) newTransferParser(ctx context.Context, transfers []*pollardv1.Transfer) transferParser {
 	requiresWholeHold := s.ledger.IsVersionActive(version.V4)
 	needsOutcome := func(transfer *pollardv1.Transfer) bool {
 		return codec.IsEmptyCapture(transfer) && (requiresWholeHold || transfer.WholeHold != nil)

@@ -189,8 +189,9 @@ func (a *admission) checkFields(operation *block.Operation) bool {
 		operation.Shard(len(a.env.View.Shards)) == a.env.Shard && operation.GetDetails().Resolved == block.Resolved{}
 }
 
-// checkAccounts checks the payer and the payees of a new operation.
-func (a *admission) checkAccounts(operation *block.Operation, forward *Forward) verdict {
+// checkAccounts checks the payer and the payees of the new operation of forward at index.
+func (a *admission) checkAccounts(forward *Forward, index int) verdict {
+	operation := &forward.Operations[index]
 	details := operation.GetDetails()
 	isTreasury := details.Treasury
 	if operation.Kind.HasPayer() {
@@ -220,7 +221,7 @@ func (a *admission) checkAccounts(operation *block.Operation, forward *Forward) 
 		}
 	}
 	if payee := cmp.Or(operation.To, holdPayee); payee != 0 && len(details.Legs) == 0 {
-		return a.checkPayee(payee, payee == holdPayee || details.RepaysDebt)
+		return a.checkPayee(payee, payee == holdPayee || a.isRepayment(operation) && a.isWithinDebt(forward.Operations, index))
 	}
 	return verdict{}
 }

@@ -97,7 +97,11 @@ func (e *executor) admitOperation(current *call, index int, waiting *request) (r
 	if current.cause != CauseNone {
 		result = verdict{cause: current.cause}
 	} else if !isRefused {
-		result = e.admission.checkAccounts(operation, current.Forward)
+		// A credit that is already final may have lowered the debt.
+		if !isConfirmed && e.admission.isRepayment(operation) {
+			return receipt.Receipt{}, needsConfirmation
+		}
+		result = e.admission.checkAccounts(current.Forward, index)
 	}
 	switch {
 	case !isConfirmed && (result.cause == CauseUnknownAccount || result.cause == CauseNone && e.env.IsViewStale):

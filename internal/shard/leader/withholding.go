@@ -25,6 +25,7 @@ func mayRunInResend(operation *block.Operation, answer *receipt.Receipt) bool {
 	}
 	// Once another call ends the ID of a group's refused member, the other members run and are rejected.
 	return answer.Refusal == receipt.RefusalUnknownAccount || answer.Refusal == receipt.RefusalArchived ||
+		answer.Refusal == receipt.RefusalAccountClosed && operation.GetDetails().Force ||
 		operation.GetDetails().Link.Count > 0 && answer.Refusal != receipt.RefusalInvalid && !answer.Refusal.IsTemporary()
 }
 

@@ -1,0 +1,85 @@
+package leader
+
+import (
+	"testing"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/version"
+)
+
+const testDebt = 50
+
+func (f *fixture) newForcedTransfer(from, to block.AccountID, amount uint64) block.Operation {
+	operation := f.newOperation(block.KindTransfer, amount, block.Details{Extension: block.Extension{Force: true}})
+	operation.From, operation.To = from, to
+	return operation
+}
+
+// newDebtorFixture returns a leader in version 4 whose node sees the accounts 1 and 2 closed. Account 2 owes testDebt.
+func newDebtorFixture(t *testing.T) *fixture {
+	f := newFixture(t)
+	f.env.View.Config.ActiveVersion, f.env.DebtLimit = version.V4, testDebt
+	f.requireResult(f.submitConfirmed(f.newForcedTransfer(2, 4, richBalance+testDebt)), block.ResultOK)
+	f.env.NodeView = f.env.View.Clone()
+	for shard := range f.env.NodeView.Shards {
+		view := f.env.NodeView
+		view.Shards[shard].Epoch = 1
+		entry := block.Entry{Height: view.Height + 1, Header: block.Header{
+			Shard: block.ShardID(shard), Epoch: 1, Number: 1, OutboxRoot: block.Outbox{}.ComputeRoot(), Closures: "\x00",
+		}}
+		entry.ChainHash = block.ExtendChainHash(view.ChainHash, entry.Height, entry.Timestamp, entry.Header.Hash())
+		if err := view.ApplyEvent(chain.Event{Block: &chain.OrderedBlock{Entry: entry}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return f
+}
+
+func TestConcurrentRepaymentsStayWithinTheDebt(t *testing.T) {
+	f := newDebtorFixture(t)
+	first, second := f.submit("first", f.newForcedTransfer(4, 2, testDebt)), f.submit("second", f.newForcedTransfer(6, 2, testDebt))
+	f.confirm()
+	f.confirm()
+	f.requireResult(first, block.ResultOK)
+	f.requireCause(second, CausePayeeClosed)
+}
+
+func TestLinkedRepaymentsStayWithinTheDebt(t *testing.T) {
+	f := newDebtorFixture(t)
+	f.requireStatus(f.submitConfirmed(linkOperations(f.newForcedTransfer(4, 2, 30), f.newForcedTransfer(6, 2, 21))...), receipt.StatusRefused)
+	f.requireResult(f.submitConfirmed(linkOperations(f.newForcedTransfer(4, 2, 30), f.newForcedTransfer(6, 2, 20))...), block.ResultOK)
+}
+
+func TestRepeatedKeyRepaysOnlyWithinTheDebt(t *testing.T) {
+	f := newDebtorFixture(t)
+	repayment := f.newForcedTransfer(4, 2, 30)
+	f.requireResult(f.submitConfirmed(repayment, repayment, f.newForcedTransfer(4, 2, 10)), block.ResultOK)
+	refusedGroup := linkOperations(f.newForcedTransfer(4, 2, 10), f.newForcedTransfer(4, 4, 1))
+	repeated := f.newForcedTransfer(4, 2, 11)
+	repeated.ID = refusedGroup[0].ID
+	f.requireStatus(f.submitConfirmed(append(refusedGroup, repeated)...), receipt.StatusRefused)
+}
+
+func TestRepaymentCountsTheCreditsBeforeTheRequest(t *testing.T) {
+	f := newDebtorFixture(t)
+	f.env.View.Height, f.env.Inbox = 1, []block.InboxSegment{{Height: 1, Credits: []block.Credit{{From: 3, To: 2, Amount: 1}}}}
+	f.requireCause(f.submitConfirmed(f.newForcedTransfer(4, 2, testDebt)), CausePayeeClosed)
+	f.requireResult(f.submitConfirmed(f.newForcedTransfer(4, 2, testDebt-1)), block.ResultOK)
+}
+
+func TestRepaymentNeedsForceOneShardAndVersion4(t *testing.T) {
+	f := newDebtorFixture(t)
+	f.requireCause(f.submitConfirmed(f.newTransfers(1, 4, 2)...), CausePayeeClosed)
+	f.requireCause(f.submitConfirmed(f.newForcedTransfer(4, 1, 1)), CausePayeeClosed)
+	f.env.View.Config.ActiveVersion = version.V4 - 1
+	f.requireCause(f.submitConfirmed(f.newForcedTransfer(4, 2, 1)), CausePayeeClosed)
+}
+
+func TestPayerRunsNothingBehindARefusedRepayment(t *testing.T) {
+	f := newDebtorFixture(t)
+	answers := f.submitConfirmed(f.newForcedTransfer(4, 2, testDebt+1), f.newForcedTransfer(4, 6, 1))
+	f.requireStatus(answers[:1], receipt.StatusRefused)
+	f.requireStatus(answers[1:], receipt.StatusUnknown)
+}
