@@ -108,9 +108,6 @@ type Extension struct {
 	// UsesUniqueID tells which ID the creation of a reserved reference has: see package reference. A reservation sets it, and so
 	// does a creation without unique that has the other ID. It is no part of the request, and needs Format4.
 	UsesUniqueID bool
-	// RepaysDebt admits a forced payment to a closed account, which owed at least Amount when the node took the request. It is
-	// no part of the request, and needs Format4.
-	RepaysDebt bool
 }
 
 // NoLimit is the value of a daily debit limit that removes it.
@@ -189,10 +186,10 @@ func (d *Details) hasSameBaseFields(other *Details) bool {
 		d.Treasury == other.Treasury && slices.Equal(d.Legs, other.Legs)
 }
 
-// getRequestFields reduces Link to the one bit of it that a caller sets, and clears the flags that a node sets.
+// getRequestFields reduces Link to the one bit of it that a caller sets, and clears UsesUniqueID, which a node sets.
 func (e Extension) getRequestFields() Extension {
 	hasNext := e.Link.HasNext()
-	if e.Link, e.RepaysDebt, e.UsesUniqueID = (Link{}), false, false; hasNext {
+	if e.Link, e.UsesUniqueID = (Link{}), false; hasNext {
 		e.Link.Count = 2
 	}
 	return e

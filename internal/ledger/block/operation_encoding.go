@@ -62,8 +62,8 @@ func (d *Details) hasExtension() bool {
 	return d.Extension != Extension{} || d.Resolved.HoldReference != "" || d.Resolved.SendsTarget
 }
 
-func (d *Details) listExtensionFlags() [6]*bool {
-	return [...]*bool{&d.Force, &d.Resolved.SendsTarget, &d.Limits.SetsOverdraft, &d.Limits.SetsDailyDebit, &d.UsesUniqueID, &d.RepaysDebt}
+func (d *Details) listExtensionFlags() [5]*bool {
+	return [...]*bool{&d.Force, &d.Resolved.SendsTarget, &d.Limits.SetsOverdraft, &d.Limits.SetsDailyDebit, &d.UsesUniqueID}
 }
 
 func (d *Details) appendExtension(buffer []byte) []byte {

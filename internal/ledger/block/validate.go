@@ -130,7 +130,7 @@ func (o *Operation) validateUnusedFields() error {
 		field = "shard or treasury"
 	case details.Refunder != 0 && len(details.Legs) == 0:
 		return fmt.Errorf("refunder %d needs credits", details.Refunder)
-	case details.Force && o.Kind != KindTransfer && o.Kind != KindRefund, details.RepaysDebt && !details.Force:
+	case details.Force && o.Kind != KindTransfer && o.Kind != KindRefund:
 		field = "force"
 	case details.Link != Link{} && !hasAmount && o.Kind != KindVoid:
 		field = "linked"
