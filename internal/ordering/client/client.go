@@ -344,11 +344,12 @@ func (c *Client) handleRecoveryRequest(sender *orderer, request *wire.RecoveryRe
 		return
 	}
 	c.positions.raiseRecord(positionRecord{fenceTerm: request.GetFenceTerm(), reservedTerm: request.GetReservedTerm()})
+	c.positions.raiseIncarnationNumbers(request.GetIncarnationNumbers())
 	record := c.positions.record
 	reply := &wire.RecoveryReply{
 		Incarnation: request.GetIncarnation(), Round: request.GetRound(), SenderIncarnation: c.options.Incarnation,
 		Term: record.fenceTerm, ReservedTerm: record.reservedTerm, Position: record.position, IsConfirmed: c.stream.view != nil,
-		Exposed: record.encodeExposed(), RequestSendTime: request.GetSendTime(),
+		Exposed: record.encodeExposed(), RequestSendTime: request.GetSendTime(), IncarnationNumbers: record.encodeIncarnationNumbers(len(c.routes.orderers)),
 	}
 	if view := c.stream.view; request != nil && view != nil && view.Config.GetVersion() > request.GetConfigVersion() {
 		reply.Config = view.Config

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/codec"
 	"github.com/pollard-pay/pollard/internal/platform/detector"
 	"github.com/pollard-pay/pollard/internal/platform/disk"
@@ -21,7 +22,7 @@ import (
 
 // The position file has two slots that are overwritten in turn, so a torn write leaves the previous
 // record, and no write changes the file's size. A slot is: format version, chain ID, four varints,
-// an exposedState, zero padding, CRC-32. The zero exposedState is encoded as zeros, like the padding.
+// an exposedState, the incarnation numbers, zero padding, CRC-32. Unset values are encoded as zeros, like the padding.
 const (
 	positionFileName      = "witness"
 	positionFormatVersion = 1
@@ -41,6 +42,16 @@ type positionRecord struct {
 	reservedTerm uint64
 	// exposed is at or before position. It is zero before cluster version 4.
 	exposed exposedState
+	// incarnationNumbers go wherever fenceTerm goes, so that no replaced incarnation takes part in a term range.
+	incarnationNumbers [chain.MaxOrderers]uint64
+}
+
+// encodeIncarnationNumbers returns nil before cluster version 4.
+func (r positionRecord) encodeIncarnationNumbers(ordererCount int) wire.IncarnationNumbers {
+	if r.incarnationNumbers == [chain.MaxOrderers]uint64{} {
+		return nil
+	}
+	return r.incarnationNumbers[:ordererCount]
 }
 
 // exposedState identifies a view. A position alone does not: orderers with old disks can use a term again.
@@ -68,11 +79,15 @@ func (r positionRecord) merge(other positionRecord) positionRecord {
 	if r.exposed == (exposedState{}) || other.exposed.index > r.exposed.index {
 		r.exposed = other.exposed
 	}
+	for index, number := range other.incarnationNumbers {
+		r.incarnationNumbers[index] = max(r.incarnationNumbers[index], number)
+	}
 	return positionRecord{
-		exposed:      r.exposed,
-		position:     wire.MaxPosition(r.position, other.position),
-		fenceTerm:    max(r.fenceTerm, other.fenceTerm, other.position.GetTerm()),
-		reservedTerm: max(r.reservedTerm, other.reservedTerm),
+		incarnationNumbers: r.incarnationNumbers,
+		exposed:            r.exposed,
+		position:           wire.MaxPosition(r.position, other.position),
+		fenceTerm:          max(r.fenceTerm, other.fenceTerm, other.position.GetTerm()),
+		reservedTerm:       max(r.reservedTerm, other.reservedTerm),
 	}
 }
 
@@ -85,7 +100,11 @@ func encodePositionSlot(chainID block.Hash, record positionRecord) []byte {
 		slot = binary.AppendUvarint(slot, value)
 	}
 	slot = binary.AppendUvarint(append(slot, record.exposed.chainHash[:]...), record.exposed.index)
-	slot = binary.AppendUvarint(slot, record.exposed.leaderIncarnation)[:positionSlotBytes-crc32.Size]
+	slot = binary.AppendUvarint(slot, record.exposed.leaderIncarnation)
+	for _, number := range record.incarnationNumbers {
+		slot = binary.AppendUvarint(slot, number)
+	}
+	slot = slot[:positionSlotBytes-crc32.Size]
 	return binary.LittleEndian.AppendUint32(slot, crc32.ChecksumIEEE(slot))
 }
 
@@ -107,6 +126,9 @@ func decodePositionSlot(chainID block.Hash, slot *[positionSlotBytes]byte) (posi
 	record.exposed = exposedState{height: block.Height(reader.ReadUvarint()), configVersion: reader.ReadUvarint(), nodeNamesHash: reader.ReadUvarint()}
 	reader.ReadFixed(record.exposed.chainHash[:])
 	record.exposed.index, record.exposed.leaderIncarnation = reader.ReadUvarint(), reader.ReadUvarint()
+	for index := range record.incarnationNumbers {
+		record.incarnationNumbers[index] = reader.ReadUvarint()
+	}
 	return record, reader.Err()
 }
 
@@ -166,6 +188,12 @@ func (p *positionFile) raiseRecord(other positionRecord) {
 	if merged := p.record.merge(other); merged != p.record {
 		p.record, p.isDirty = merged, true
 	}
+}
+
+func (p *positionFile) raiseIncarnationNumbers(numbers wire.IncarnationNumbers) {
+	var other positionRecord
+	copy(other.incarnationNumbers[:], numbers)
+	p.raiseRecord(other)
 }
 
 func (p *positionFile) isBacklogFull() bool { return p.committer.CountWaiting() >= maxPositionBacklog }

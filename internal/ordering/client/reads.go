@@ -7,6 +7,7 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/ordering/recovery"
 	"github.com/pollard-pay/pollard/internal/platform/detector"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
@@ -52,6 +53,8 @@ type readRound struct {
 	// tickCount measures the round's age without the pauses of this process.
 	tickCount int
 	replies   []termReply
+	// incarnationNumbers merges those of the replies.
+	incarnationNumbers wire.IncarnationNumbers
 }
 
 type termReply struct {
@@ -108,9 +111,13 @@ func (c *Client) handleTermReply(sender *orderer, reply *wire.TermReply) {
 	if round.replies = append(round.replies, termReply{sender, reply}); len(round.replies) == majority {
 		c.reads.roundTrip.Observe(min(c.loop.Now().Sub(round.startTime), time.Duration(round.tickCount+1)*tickInterval))
 	}
+	round.incarnationNumbers = round.incarnationNumbers.Merge(reply.GetIncarnationNumbers())
+	c.positions.raiseIncarnationNumbers(reply.GetIncarnationNumbers())
 	replyCount, commitIndex := 0, uint64(0)
 	for _, other := range round.replies {
-		if other.GetTerm() == reply.GetTerm() {
+		index := slices.Index(c.routes.orderers, other.sender)
+		isReplaced := wire.IncarnationNumbers(other.GetIncarnationNumbers()).Get(index) < round.incarnationNumbers.Get(index)
+		if other.GetTerm() == reply.GetTerm() && !isReplaced {
 			replyCount, commitIndex = replyCount+1, max(commitIndex, other.GetCommitIndex())
 		}
 	}
@@ -132,6 +139,7 @@ func (c *Client) requestReadIndex(retryCount int) {
 
 func (c *Client) handleReadIndexReply(reply *wire.ReadIndexReply) {
 	if c.reads.findRound(reply.GetRequestId()) != nil {
+		c.positions.raiseIncarnationNumbers(reply.GetIncarnationNumbers())
 		c.confirmRound(reply.GetRequestId(), reply.GetTerm(), reply.GetIndex())
 	}
 }
@@ -148,6 +156,10 @@ func (r *reads) findRound(requestID uint64) *readRound {
 // confirmRound ends the round with requestID and all earlier ones.
 func (c *Client) confirmRound(requestID, term, commitIndex uint64) {
 	r := &c.reads
+	// A replaced incarnation can complete a majority of an earlier term range.
+	if !recovery.AreInSameRange(term, max(term, c.positions.record.fenceTerm)) {
+		return
+	}
 	if c.needsFirstRead() {
 		c.positions.raiseRecord(positionRecord{fenceTerm: term})
 		c.stream.minSnapshotIndex = max(commitIndex, c.positions.record.position.GetIndex())

@@ -6,9 +6,37 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
-	"github.com/pollard-pay/pollard/test/knownbug"
 )
+
+// pauseAndCopy pauses host and returns that instance. host becomes a stopped machine with a copy of its disk.
+func (c *cluster) pauseAndCopy(host *machine) *machine {
+	original := new(*host)
+	original.process.Pause()
+	c.t.Cleanup(func() { c.cutPower(original) })
+	host.process, host.orderer, host.disk = nil, nil, host.disk.Clone()
+	return original
+}
+
+// switchInstance pauses the instance in host, resumes the one in paused, and exchanges them.
+func (c *cluster) switchInstance(host, paused *machine) {
+	if host.process != nil {
+		host.process.Pause()
+	}
+	if *host, *paused = *paused, *host; host.process != nil {
+		c.network.Attach(host.process, wire.Peer{Name: host.name, Role: wire.RoleOrderer}).Handler = host.orderer.HandleMessage
+		host.process.Resume()
+	}
+}
+
+// splitNetwork leaves only the links within side, and those between the other machines.
+func (c *cluster) splitNetwork(side ...*machine) {
+	c.network.Heal()
+	c.partitionNetwork(side, slices.DeleteFunc(c.listMachines(), func(other *machine) bool { return slices.Contains(side, other) }))
+}
 
 // checkCopyOfPausedOrderer lets a copy recover while its original is paused. A partition then gives each of them two peers
 // and a node. With isOriginalUninformed, the original reaches only a peer that has never heard the copy.
@@ -18,10 +46,7 @@ func checkCopyOfPausedOrderer(t *testing.T, isOriginalUninformed bool) error {
 	c.waitForConvergence()
 	_, followers := c.waitForLeader()
 	host := followers[0]
-	original := *host
-	original.process.Pause()
-	t.Cleanup(func() { c.cutPower(&original) })
-	host.process, host.disk = nil, host.disk.Clone()
+	original := c.pauseAndCopy(host)
 	if isOriginalUninformed {
 		c.partitionNetwork([]*machine{host}, followers[1:2])
 	}
@@ -36,19 +61,16 @@ func checkCopyOfPausedOrderer(t *testing.T, isOriginalUninformed bool) error {
 	finalHash := c.chainHashes[2]
 	delete(c.chainHashes, 2)
 
-	c.cutPower(host)
 	c.network.Heal()
 	c.partitionNetwork(copySide, append(originalSide, host))
 	if isOriginalUninformed {
 		c.partitionNetwork([]*machine{host}, followers[2:3])
 	}
-	c.network.Attach(original.process, wire.Peer{Name: host.name, Role: wire.RoleOrderer}).Handler = original.orderer.HandleMessage
-	original.process.Resume()
+	c.switchInstance(host, original)
 	c.RunFor(3 * time.Second)
 	if node := c.nodes[1]; c.proposeCommand(node, c.buildBlock(node, validProof)) == nil {
 		return fmt.Errorf("height 2 has the chain hashes %s and %s", finalHash, node.client.View().ChainHash)
 	}
-	*host, original = original, machine{}
 	c.chainHashes[2] = finalHash
 	c.network.Heal()
 	c.orderBlocks(1)
@@ -65,5 +87,100 @@ func TestCopyOfAPausedOrdererDoesNotForkTheChain(t *testing.T) {
 
 func TestOriginalThatReachesNoPeerOfItsCopyDoesNotForkTheChain(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "height 2 has the chain hashes", checkCopyOfPausedOrderer(t, true))
+	if err := checkCopyOfPausedOrderer(t, true); err != nil {
+		t.Error(err)
+	}
+}
+
+// The original, the former leader and a third orderer are still in the same term.
+func TestOriginalDoesNotConfirmAStaleRead(t *testing.T) {
+	t.Parallel()
+	c := startVersion4Cluster(t, 1)
+	c.orderBlocks(1)
+	c.waitForConvergence()
+	leader, followers := c.waitForLeader()
+	host, reader := followers[0], c.nodes[1]
+	original := c.pauseAndCopy(host)
+	c.partitionNetwork([]*machine{host}, []*machine{reader})
+	c.startMachines(host)
+	c.waitForConvergence()
+	// The pause keeps the leader from stepping down.
+	c.splitNetwork(leader, followers[1], reader)
+	leader.process.Pause()
+	followers[1].process.Pause()
+	c.orderBlocks(1)
+
+	c.splitNetwork(host, leader, followers[1], reader)
+	c.partitionNetwork([]*machine{host}, c.orderers)
+	c.switchInstance(host, original)
+	leader.process.Resume()
+	followers[1].process.Resume()
+	c.network.Filter = func(_ wire.Peer, _ string, message proto.Message) bool {
+		_, isReport := message.(*wire.RecoveryReply)
+		return !isReport
+	}
+	if height, err := waitForResult(c, reader.client.ReadIndex); err == nil {
+		t.Errorf("%s read height %d after height %d was exposed", reader.name, height, c.exposedHeight)
+	}
+}
+
+// Only the nodes, which restart, connect the two majorities.
+func TestCopyThatRecoversThroughTheNodesDoesNotForkTheChain(t *testing.T) {
+	t.Parallel()
+	c := startVersion4Cluster(t, 1)
+	c.orderBlocks(1)
+	c.waitForConvergence()
+	_, followers := c.waitForLeader()
+	host, node := followers[0], c.nodes[1]
+	original := c.pauseAndCopy(host)
+	c.splitNetwork(followers[1], followers[2])
+	c.startMachines(host)
+	c.orderBlocks(1)
+	c.waitUntil("height 2", func() bool { return c.exposedHeight == 2 })
+	c.restartWithDisk(node, node.disk.Clone())
+
+	c.splitNetwork(host, followers[1], followers[2], node)
+	c.switchInstance(host, original)
+	c.RunFor(2 * time.Second)
+	if role := host.orderer.Status().GetRole(); role != "recovering" {
+		t.Errorf("the original is a %s, expected it to recover again", role)
+	}
+	c.network.Heal()
+	c.orderBlocks(1)
+	c.requireStoredChain(host)
+}
+
+func TestOriginalRecoversAgainAfterEveryPeerOfItsCopyHasRestarted(t *testing.T) {
+	t.Parallel()
+	// The original has no incarnation number, and the copy's empty disk does not know the upgrade.
+	c := startCluster(t, 1)
+	c.changeConfig(func(config *wire.Config) { config.ActiveVersion = version.V4 })
+	c.waitForConvergence()
+	_, followers := c.waitForLeader()
+	host := followers[0]
+	original := c.pauseAndCopy(host)
+	c.restartWithDisk(host, c.NewDisk())
+	c.orderBlocks(1)
+	c.waitForConvergence()
+	c.cutPower(c.listMachines()...)
+
+	c.switchInstance(host, original)
+	c.startMachines(followers[1])
+	c.waitUntil("another recovery of the original", func() bool { return host.orderer.Status().GetRole() == "recovering" })
+	c.startMachines(c.listMachines()...)
+	c.orderBlocks(1)
+	c.requireStoredChain(host)
+}
+
+func TestOrdererWithAnEmptyDiskAndAnEarlierClockReplacesItsPreviousStart(t *testing.T) {
+	t.Parallel()
+	c := startVersion4Cluster(t, 1)
+	host := c.orderers[0]
+	for _, offset := range []time.Duration{24 * time.Hour, -24 * time.Hour, 0} {
+		c.restartWithDisk(host, c.NewDisk())
+		host.process.WallOffset = offset
+		c.orderBlocks(1)
+		c.waitForConvergence()
+	}
+	c.requireStoredChain(host)
 }

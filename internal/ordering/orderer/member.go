@@ -63,6 +63,7 @@ func newMember(options Options, env *environment, data *storage.Storage) (*membe
 	if err := checkReplay(content, data.Chain, options.Verifier); err != nil {
 		return nil, err
 	}
+	m.peers.numbers = content.IncarnationNumbers
 	state := chain.NewState(options.Genesis)
 	if content.Checkpoint != nil {
 		if state, err = decodeCheckpoint(content.Checkpoint); err != nil {
@@ -86,7 +87,7 @@ func newMember(options Options, env *environment, data *storage.Storage) (*membe
 	m.recovery = recovery.New(recovery.Options{
 		Loop: env.loop, Network: env.network, Logger: env.logger, Raft: m.raft,
 		Incarnation: m.peers.self.incarnation, Peers: m.peers.listOtherNames(), GetConfig: getConfig, OnConfig: m.publishConfig,
-		GetSendTime: func() uint64 { return m.clock.getSendTime() },
+		GetSendTime: func() uint64 { return m.clock.getSendTime() }, GetIncarnationNumbers: func() wire.IncarnationNumbers { return m.peers.numbers },
 	})
 	m.election = newElection(env, m.raft, m.recovery, succession{m.peers, getConfig})
 	m.clock = newLedgerClock(options, env, m.peers, m.applier, log.listEntriesAfter(m.applier.position.GetIndex()))
@@ -114,6 +115,7 @@ func (m *member) start() {
 
 func (m *member) handleTick() bool {
 	m.tickCount++
+	m.maybeChooseNumber()
 	m.peers.tick()
 	hadTime := m.clock.getTime() != 0
 	m.clock.update()

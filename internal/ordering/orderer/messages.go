@@ -1,10 +1,6 @@
 package orderer
 
 import (
-	"errors"
-	"fmt"
-	"slices"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -28,7 +24,7 @@ func (m *member) routeMessage(from wire.Peer, message proto.Message) (task func(
 		}, isOrderer
 	case *wire.RecoveryRequest:
 		return func() {
-			if m.acceptIncarnation(sender, message.GetIncarnation()) {
+			if numbers := message.GetIncarnationNumbers(); m.mergeNumbers(numbers) && m.acceptIncarnation(sender, message.GetIncarnation(), numbers) {
 				m.recovery.HandleRequest(sender.name, message)
 			}
 		}, isOrderer
@@ -55,13 +51,7 @@ func (m *member) routeMessage(from wire.Peer, message proto.Message) (task func(
 	case *wire.Proposal:
 		return func() { m.proposals.handleProposal(from, message) }, isOrderer || isNode
 	case *wire.RecoveryReply:
-		return func() {
-			m.clock.observeNode(message)
-			if isNode {
-				m.handleNodeReport(from.Name, message)
-			}
-			m.recovery.HandleReply(from, message)
-		}, isOrderer || isNode
+		return func() { m.handleRecoveryReply(from, message) }, isOrderer || isNode
 	case *wire.ChainSnapshotRequest:
 		return func() { m.handleSnapshotRequest(from, message) }, isOrderer || isNode
 	case *wire.ChainQuery:
@@ -70,33 +60,19 @@ func (m *member) routeMessage(from wire.Peer, message proto.Message) (task func(
 	return nil, false
 }
 
-// errIncarnationReplaced means that a copy of this orderer may have voted or acknowledged entries since its recovery.
-var errIncarnationReplaced = errors.New("another incarnation has run under this orderer's name")
-
-// acceptIncarnation must precede the handling of any message from sender. It refuses an incarnation that another one has
-// replaced, and tells it so: it may be an original that was paused while its copy ran.
-func (m *member) acceptIncarnation(sender *peer, incarnation uint64) bool {
-	if slices.Contains(sender.replacedIncarnations, incarnation) {
-		m.network.Send(sender.name, &wire.OrdererEnvelope{RecipientIncarnation: incarnation, IsRecipientReplaced: true})
-		return false
+func (m *member) handleRecoveryReply(from wire.Peer, reply *wire.RecoveryReply) {
+	if !m.mergeNumbers(reply.GetIncarnationNumbers()) {
+		return
 	}
-	if sender.incarnation != incarnation {
-		if replaced := sender.replacedIncarnations; sender.incarnation != 0 && m.applier.isVersion4Active() {
-			sender.replacedIncarnations = append(replaced[max(0, len(replaced)+1-maxReplacedIncarnations):], sender.incarnation)
-		}
-		m.raft.replaceIncarnation(sender, incarnation)
-		m.verifier.ForgetPeer(sender.getIndex())
-		sender.forgetHeartbeat()
-		m.election.suspectPeer(sender)
+	m.clock.observeNode(reply)
+	if from.Role == wire.RoleNode {
+		m.handleNodeReport(from.Name, reply)
 	}
-	return true
+	m.recovery.HandleReply(from, reply)
 }
 
 func (m *member) handleEnvelope(sender *peer, envelope *wire.OrdererEnvelope) {
-	if envelope.GetIsRecipientReplaced() {
-		if envelope.GetRecipientIncarnation() == m.peers.self.incarnation {
-			m.fail(fmt.Errorf("%w, as %s reports", errIncarnationReplaced, sender.name))
-		}
+	if !m.mergeNumbers(envelope.GetIncarnationNumbers()) {
 		return
 	}
 	if envelope.GetRelay() != nil {
@@ -105,7 +81,7 @@ func (m *member) handleEnvelope(sender *peer, envelope *wire.OrdererEnvelope) {
 		}
 		return
 	}
-	if !m.acceptIncarnation(sender, envelope.GetIncarnation()) {
+	if !m.acceptIncarnation(sender, envelope.GetIncarnation(), envelope.GetIncarnationNumbers()) {
 		return
 	}
 	sender.voteNonce = envelope.GetVoteNonce()
@@ -176,7 +152,7 @@ func (m *member) handleTermRequest(node string, request *wire.TermRequest) {
 		return
 	}
 	status := m.raft.BasicStatus()
-	reply := &wire.TermReply{RequestId: request.GetRequestId(), Term: status.GetTerm()}
+	reply := &wire.TermReply{RequestId: request.GetRequestId(), Term: status.GetTerm(), IncarnationNumbers: m.peers.numbers}
 	if status.RaftState == raft.StateLeader && m.isAppliedInTerm() {
 		reply.CommitIndex = status.GetCommit()
 	}

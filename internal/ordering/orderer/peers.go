@@ -13,9 +13,8 @@ import (
 
 const (
 	// The timeout of a peer follows the gaps between its messages, within these bounds.
-	minPeerTimeout          = 125 * time.Millisecond
-	maxPeerTimeout          = 400 * time.Millisecond
-	maxReplacedIncarnations = 64
+	minPeerTimeout = 125 * time.Millisecond
+	maxPeerTimeout = 400 * time.Millisecond
 	// unknownLatency is the commit latency of an orderer that hears no majority.
 	unknownLatency = time.Duration(math.MaxInt32) * time.Microsecond
 )
@@ -28,8 +27,6 @@ type peer struct {
 	// incarnation identifies the start of the peer that was heard last. Invariant: raft's progress for the
 	// peer reflects acknowledgements of this incarnation only.
 	incarnation uint64
-	// replacedIncarnations has the last ones that were heard before incarnation, oldest first.
-	replacedIncarnations []uint64
 	// voteNonce changes whenever the peer learns of an orderer's restart. The peer ignores a vote request
 	// with an older nonce, because the restarted orderer may have cast a vote in that campaign and lost it.
 	voteNonce uint64
@@ -74,6 +71,9 @@ type peerSet struct {
 	// all and self are immutable.
 	all  []*peer
 	self *peer
+	// ownNumber is the number of this incarnation, or 0. Once it is chosen, it equals this orderer's element of numbers.
+	numbers   wire.IncarnationNumbers
+	ownNumber uint64
 	// origin is the zero of this orderer's send_time.
 	origin time.Time
 	// widenedTimeout is above 0 while the messages of most orderers keep stalling. Their round trips then understate the delay.
@@ -174,7 +174,7 @@ func (s *peerSet) measureMajorityLatency(getDelay func(*peer) time.Duration) tim
 
 func (s *peerSet) buildEnvelope(recipient *peer) *wire.OrdererEnvelope {
 	return &wire.OrdererEnvelope{
-		Incarnation: s.self.incarnation, VoteNonce: s.self.voteNonce,
+		Incarnation: s.self.incarnation, VoteNonce: s.self.voteNonce, IncarnationNumbers: s.numbers,
 		RecipientIncarnation: recipient.incarnation, RecipientVoteNonce: recipient.voteNonce,
 	}
 }

@@ -103,6 +103,12 @@ func (l *raftLog) applyChange(change storage.LogChange, mustSync bool) error {
 	return nil
 }
 
+// writeIncarnationNumbers makes numbers durable before any later callback of the committer.
+func (l *raftLog) writeIncarnationNumbers(numbers wire.IncarnationNumbers) {
+	l.changes = append(l.changes, storage.LogChange{IncarnationNumbers: numbers})
+	l.committer.Commit(func() {})
+}
+
 // compactEntries deletes the stored entries up to checkpointIndex. From memory it drops those up to appliedIndex, which
 // must not be above checkpointIndex, that exceed the retention limits.
 func (l *raftLog) compactEntries(checkpointIndex, appliedIndex uint64) error {

@@ -57,7 +57,7 @@ func (r *readServer) completeBatch(state raft.ReadState) {
 	}
 	term := r.raft.getTerm()
 	for _, request := range r.batches[index].requests {
-		r.network.Send(request.node, &wire.ReadIndexReply{RequestId: request.requestID, Index: state.Index, Term: term})
+		r.network.Send(request.node, &wire.ReadIndexReply{RequestId: request.requestID, Index: state.Index, Term: term, IncarnationNumbers: r.raft.peers.numbers})
 	}
 	r.batches = slices.Delete(r.batches, index, index+1)
 }

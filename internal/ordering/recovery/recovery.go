@@ -46,6 +46,8 @@ type Options struct {
 	OnConfig  func(*wire.Config)
 	// GetSendTime, if set, returns the send_time of a request.
 	GetSendTime func() uint64
+	// GetIncarnationNumbers returns the incarnation_numbers of a request or a reply.
+	GetIncarnationNumbers func() wire.IncarnationNumbers
 }
 
 // Recovery finds the required position of one incarnation of an orderer: a log position at or after every entry that
@@ -94,6 +96,9 @@ func (r *Recovery) startSearch() {
 	r.search.adoptNodes(r.options.GetConfig())
 }
 
+// RestartSearch follows a change of this incarnation's number, which the earlier requests lacked.
+func (r *Recovery) RestartSearch() { r.startSearch() }
+
 // Tick accounts for one tick of the orderer's timer. interval must divide requestInterval.
 func (r *Recovery) Tick(interval time.Duration) {
 	own := r.options.Raft.Describe()
@@ -120,7 +125,7 @@ func (r *Recovery) Tick(interval time.Duration) {
 
 func (r *Recovery) sendRequests() {
 	r.search.visitRequests(func(recipient string, request *wire.RecoveryRequest) {
-		request.Incarnation = r.options.Incarnation
+		request.Incarnation, request.IncarnationNumbers = r.options.Incarnation, r.options.GetIncarnationNumbers()
 		if r.options.GetSendTime != nil {
 			request.SendTime = r.options.GetSendTime()
 		}
@@ -147,6 +152,7 @@ func (r *Recovery) advanceSearch(mayRepeatRound bool) bool {
 func (r *Recovery) buildReply() *wire.RecoveryReply {
 	reply := r.options.Raft.Describe()
 	reply.SenderIncarnation, reply.RequiredPosition, reply.IsConfirmed = r.options.Incarnation, r.GetRequiredPosition(), r.isRecovered
+	reply.IncarnationNumbers = r.options.GetIncarnationNumbers()
 	return reply
 }
 

@@ -12,9 +12,10 @@ import (
 
 // The key prefixes of the log database.
 const (
-	prefixCheckpoint byte = 'c'
-	prefixEntry      byte = 'e' // followed by the index
-	prefixHardState  byte = 'h'
+	prefixCheckpoint         byte = 'c'
+	prefixEntry              byte = 'e' // followed by the index
+	prefixHardState          byte = 'h'
+	prefixIncarnationNumbers byte = 'i'
 )
 
 // Log stores the raft log, the hard state and the newest checkpoint. Call Load first, and then Write from
@@ -38,8 +39,9 @@ type LogChange struct {
 	// TruncateIndex deletes the entries from this index on.
 	TruncateIndex uint64
 	// Entries replace the entries from their first index on.
-	Entries   []*raftpb.Entry
-	HardState *raftpb.HardState
+	Entries            []*raftpb.Entry
+	HardState          *raftpb.HardState
+	IncarnationNumbers wire.IncarnationNumbers
 }
 
 // LogContent is everything in a log.
@@ -47,8 +49,9 @@ type LogContent struct {
 	// Checkpoint is nil in an empty log.
 	Checkpoint *wire.ChainSnapshot
 	// Entries follow the checkpoint without a gap.
-	Entries   []*raftpb.Entry
-	HardState *raftpb.HardState
+	Entries            []*raftpb.Entry
+	HardState          *raftpb.HardState
+	IncarnationNumbers wire.IncarnationNumbers
 }
 
 // Load reads and checks the whole log.
@@ -64,6 +67,9 @@ func (l *Log) Load() (LogContent, error) {
 			content.Checkpoint = written
 		}
 		r.getMessage(encodeKey(prefixHardState), content.HardState)
+		var numbers wire.StoredIncarnationNumbers
+		r.getMessage(encodeKey(prefixIncarnationNumbers), &numbers)
+		content.IncarnationNumbers = numbers.GetNumbers()
 		position := content.Checkpoint.GetPosition()
 		l.lastIndex = position.GetIndex()
 		r.scanRange(encodeKey(prefixEntry), encodeKey(prefixEntry+1), func(value []byte) bool {
@@ -117,6 +123,9 @@ func (l *Log) Write(changes []LogChange) error {
 			}
 			if change.HardState != nil {
 				w.setMessage(encodeKey(prefixHardState), change.HardState)
+			}
+			if change.IncarnationNumbers != nil {
+				w.setMessage(encodeKey(prefixIncarnationNumbers), &wire.StoredIncarnationNumbers{Numbers: change.IncarnationNumbers})
 			}
 		}
 	})

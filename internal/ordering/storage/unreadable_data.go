@@ -70,17 +70,18 @@ func ReinstateUnreadable(options Options) (isReinstated bool, _ error) {
 		disk.RemoveDirectory(fs, incomplete, entryNamePattern))
 }
 
-// transferHardState raises the term of the log in target to that of the empty log in source, which may be a fence.
+// transferHardState raises the term and the incarnation numbers of the log in target to those of the empty log in source, which may be fences.
 func transferHardState(options Options, source, target string) error {
 	return visitLog(options, source, func(_ *Log, empty LogContent) error {
 		if empty.Checkpoint != nil || len(empty.Entries) > 0 || empty.HardState.GetVote() != 0 {
 			return errors.New("the log has an entry or a vote")
 		}
 		return visitLog(options, target, func(log *Log, content LogContent) error {
-			if empty.HardState.GetTerm() <= content.HardState.GetTerm() {
-				return nil
+			change := LogChange{IncarnationNumbers: content.IncarnationNumbers.Merge(empty.IncarnationNumbers)}
+			if empty.HardState.GetTerm() > content.HardState.GetTerm() {
+				change.HardState = &raftpb.HardState{Term: new(empty.HardState.GetTerm()), Commit: new(content.HardState.GetCommit())}
 			}
-			return log.Write([]LogChange{{HardState: &raftpb.HardState{Term: new(empty.HardState.GetTerm()), Commit: new(content.HardState.GetCommit())}}})
+			return log.Write([]LogChange{change})
 		})
 	})
 }

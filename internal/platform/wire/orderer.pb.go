@@ -805,12 +805,14 @@ func (x *ReadIndexRequest) GetRequestId() uint64 {
 
 // ReadIndexReply answers a ReadIndexRequest.
 type ReadIndexReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Index     uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Term      uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	// As in OrdererEnvelope.
+	IncarnationNumbers []uint64 `protobuf:"fixed64,4,rep,packed,name=incarnation_numbers,json=incarnationNumbers,proto3" json:"incarnation_numbers,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReadIndexReply) Reset() {
@@ -864,6 +866,13 @@ func (x *ReadIndexReply) GetTerm() uint64 {
 	return 0
 }
 
+func (x *ReadIndexReply) GetIncarnationNumbers() []uint64 {
+	if x != nil {
+		return x.IncarnationNumbers
+	}
+	return nil
+}
+
 // TermRequest asks one orderer for its term. Replies of a majority confirm a read in one round trip.
 type TermRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -915,9 +924,11 @@ type TermReply struct {
 	RequestId uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Term      uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// commit_index is 0 unless the sender leads term and has committed an entry in it.
-	CommitIndex   uint64 `protobuf:"varint,3,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CommitIndex uint64 `protobuf:"varint,3,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	// As in OrdererEnvelope.
+	IncarnationNumbers []uint64 `protobuf:"fixed64,4,rep,packed,name=incarnation_numbers,json=incarnationNumbers,proto3" json:"incarnation_numbers,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *TermReply) Reset() {
@@ -969,6 +980,13 @@ func (x *TermReply) GetCommitIndex() uint64 {
 		return x.CommitIndex
 	}
 	return 0
+}
+
+func (x *TermReply) GetIncarnationNumbers() []uint64 {
+	if x != nil {
+		return x.IncarnationNumbers
+	}
+	return nil
 }
 
 // ChainSnapshot is the state after the log entry at position.
@@ -1903,11 +1921,10 @@ type OrdererEnvelope struct {
 	Digest *StateDigest `protobuf:"bytes,8,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Set in an append that reaches its recipient through another follower. The other fields are the leader's.
 	Relay *AppendRelay `protobuf:"bytes,9,opt,name=relay,proto3" json:"relay,omitempty"`
-	// The sender has heard another incarnation since recipient_incarnation, which must therefore recover again. Set only
-	// from cluster version 4 on, and only with that field.
-	IsRecipientReplaced bool `protobuf:"varint,10,opt,name=is_recipient_replaced,json=isRecipientReplaced,proto3" json:"is_recipient_replaced,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The sender's IncarnationNumbers, in which its own element is that of this incarnation. Set only from cluster version 4 on.
+	IncarnationNumbers []uint64 `protobuf:"fixed64,11,rep,packed,name=incarnation_numbers,json=incarnationNumbers,proto3" json:"incarnation_numbers,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *OrdererEnvelope) Reset() {
@@ -2003,11 +2020,56 @@ func (x *OrdererEnvelope) GetRelay() *AppendRelay {
 	return nil
 }
 
-func (x *OrdererEnvelope) GetIsRecipientReplaced() bool {
+func (x *OrdererEnvelope) GetIncarnationNumbers() []uint64 {
 	if x != nil {
-		return x.IsRecipientReplaced
+		return x.IncarnationNumbers
 	}
-	return false
+	return nil
+}
+
+// StoredIncarnationNumbers is what an orderer's log database has of its IncarnationNumbers.
+type StoredIncarnationNumbers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Numbers       []uint64               `protobuf:"fixed64,1,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredIncarnationNumbers) Reset() {
+	*x = StoredIncarnationNumbers{}
+	mi := &file_orderer_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredIncarnationNumbers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredIncarnationNumbers) ProtoMessage() {}
+
+func (x *StoredIncarnationNumbers) ProtoReflect() protoreflect.Message {
+	mi := &file_orderer_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredIncarnationNumbers.ProtoReflect.Descriptor instead.
+func (*StoredIncarnationNumbers) Descriptor() ([]byte, []int) {
+	return file_orderer_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *StoredIncarnationNumbers) GetNumbers() []uint64 {
+	if x != nil {
+		return x.Numbers
+	}
+	return nil
 }
 
 // AppendRelay names the two ends of a relayed append by their raft IDs.
@@ -2024,7 +2086,7 @@ type AppendRelay struct {
 
 func (x *AppendRelay) Reset() {
 	*x = AppendRelay{}
-	mi := &file_orderer_proto_msgTypes[25]
+	mi := &file_orderer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2036,7 +2098,7 @@ func (x *AppendRelay) String() string {
 func (*AppendRelay) ProtoMessage() {}
 
 func (x *AppendRelay) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[25]
+	mi := &file_orderer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2049,7 +2111,7 @@ func (x *AppendRelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendRelay.ProtoReflect.Descriptor instead.
 func (*AppendRelay) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{25}
+	return file_orderer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AppendRelay) GetLeaderId() uint64 {
@@ -2109,7 +2171,7 @@ type PeerHeartbeat struct {
 
 func (x *PeerHeartbeat) Reset() {
 	*x = PeerHeartbeat{}
-	mi := &file_orderer_proto_msgTypes[26]
+	mi := &file_orderer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2121,7 +2183,7 @@ func (x *PeerHeartbeat) String() string {
 func (*PeerHeartbeat) ProtoMessage() {}
 
 func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[26]
+	mi := &file_orderer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2134,7 +2196,7 @@ func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHeartbeat.ProtoReflect.Descriptor instead.
 func (*PeerHeartbeat) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{26}
+	return file_orderer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PeerHeartbeat) GetWallTime() uint64 {
@@ -2233,7 +2295,7 @@ type ClockStep struct {
 
 func (x *ClockStep) Reset() {
 	*x = ClockStep{}
-	mi := &file_orderer_proto_msgTypes[27]
+	mi := &file_orderer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2245,7 +2307,7 @@ func (x *ClockStep) String() string {
 func (*ClockStep) ProtoMessage() {}
 
 func (x *ClockStep) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[27]
+	mi := &file_orderer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2258,7 +2320,7 @@ func (x *ClockStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockStep.ProtoReflect.Descriptor instead.
 func (*ClockStep) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{27}
+	return file_orderer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ClockStep) GetSize() int64 {
@@ -2289,7 +2351,7 @@ type StateDigest struct {
 
 func (x *StateDigest) Reset() {
 	*x = StateDigest{}
-	mi := &file_orderer_proto_msgTypes[28]
+	mi := &file_orderer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2301,7 +2363,7 @@ func (x *StateDigest) String() string {
 func (*StateDigest) ProtoMessage() {}
 
 func (x *StateDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[28]
+	mi := &file_orderer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2314,7 +2376,7 @@ func (x *StateDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateDigest.ProtoReflect.Descriptor instead.
 func (*StateDigest) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{28}
+	return file_orderer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StateDigest) GetPosition() *LogPosition {
@@ -2357,7 +2419,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_orderer_proto_msgTypes[29]
+	mi := &file_orderer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2369,7 +2431,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[29]
+	mi := &file_orderer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2382,7 +2444,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{29}
+	return file_orderer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LogEntry) GetTerm() uint64 {
@@ -2418,14 +2480,16 @@ type RecoveryRequest struct {
 	// The newest configuration whose nodes the sender knows.
 	ConfigVersion uint64 `protobuf:"varint,5,opt,name=config_version,json=configVersion,proto3" json:"config_version,omitempty"`
 	// From cluster version 4, the microseconds of the sender's monotonic clock since its start, plus 1.
-	SendTime      uint64 `protobuf:"varint,6,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SendTime uint64 `protobuf:"varint,6,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
+	// As in OrdererEnvelope. The recipient stores them before it replies.
+	IncarnationNumbers []uint64 `protobuf:"fixed64,7,rep,packed,name=incarnation_numbers,json=incarnationNumbers,proto3" json:"incarnation_numbers,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RecoveryRequest) Reset() {
 	*x = RecoveryRequest{}
-	mi := &file_orderer_proto_msgTypes[30]
+	mi := &file_orderer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2437,7 +2501,7 @@ func (x *RecoveryRequest) String() string {
 func (*RecoveryRequest) ProtoMessage() {}
 
 func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[30]
+	mi := &file_orderer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2450,7 +2514,7 @@ func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryRequest.ProtoReflect.Descriptor instead.
 func (*RecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{30}
+	return file_orderer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RecoveryRequest) GetIncarnation() uint64 {
@@ -2495,6 +2559,13 @@ func (x *RecoveryRequest) GetSendTime() uint64 {
 	return 0
 }
 
+func (x *RecoveryRequest) GetIncarnationNumbers() []uint64 {
+	if x != nil {
+		return x.IncarnationNumbers
+	}
+	return nil
+}
+
 // RecoveryReply answers a RecoveryRequest. With incarnation 0, it is a node's report that an orderer is
 // behind the node's record.
 type RecoveryReply struct {
@@ -2519,6 +2590,8 @@ type RecoveryReply struct {
 	Config *Config `protobuf:"bytes,11,opt,name=config,proto3" json:"config,omitempty"`
 	// Set by a node that has recorded one. It is durable.
 	Exposed *ExposedState `protobuf:"bytes,12,opt,name=exposed,proto3" json:"exposed,omitempty"`
+	// As in OrdererEnvelope. A node sends those that it has stored.
+	IncarnationNumbers []uint64 `protobuf:"fixed64,13,rep,packed,name=incarnation_numbers,json=incarnationNumbers,proto3" json:"incarnation_numbers,omitempty"`
 	// A node's ledger time, or 0 if no orderer has reported one since the node started.
 	LedgerTime uint64 `protobuf:"varint,20,opt,name=ledger_time,json=ledgerTime,proto3" json:"ledger_time,omitempty"`
 	// The last OrdererHeartbeat.max_lag that the node has taken.
@@ -2531,7 +2604,7 @@ type RecoveryReply struct {
 
 func (x *RecoveryReply) Reset() {
 	*x = RecoveryReply{}
-	mi := &file_orderer_proto_msgTypes[31]
+	mi := &file_orderer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2543,7 +2616,7 @@ func (x *RecoveryReply) String() string {
 func (*RecoveryReply) ProtoMessage() {}
 
 func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[31]
+	mi := &file_orderer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2556,7 +2629,7 @@ func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReply.ProtoReflect.Descriptor instead.
 func (*RecoveryReply) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{31}
+	return file_orderer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RecoveryReply) GetIncarnation() uint64 {
@@ -2639,6 +2712,13 @@ func (x *RecoveryReply) GetConfig() *Config {
 func (x *RecoveryReply) GetExposed() *ExposedState {
 	if x != nil {
 		return x.Exposed
+	}
+	return nil
+}
+
+func (x *RecoveryReply) GetIncarnationNumbers() []uint64 {
+	if x != nil {
+		return x.IncarnationNumbers
 	}
 	return nil
 }
@@ -2730,20 +2810,22 @@ const file_orderer_proto_rawDesc = "" +
 	"\x06result\x18\x03 \x01(\v2\x1c.pollard.wire.ProposalResultR\x06result\"1\n" +
 	"\x10ReadIndexRequest\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x01 \x01(\x04R\trequestId\"Y\n" +
+	"request_id\x18\x01 \x01(\x04R\trequestId\"\x8a\x01\n" +
 	"\x0eReadIndexReply\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\",\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12/\n" +
+	"\x13incarnation_numbers\x18\x04 \x03(\x06R\x12incarnationNumbers\",\n" +
 	"\vTermRequest\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x01 \x01(\x04R\trequestId\"a\n" +
+	"request_id\x18\x01 \x01(\x04R\trequestId\"\x92\x01\n" +
 	"\tTermReply\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
-	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\"\xfe\x01\n" +
+	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x12/\n" +
+	"\x13incarnation_numbers\x18\x04 \x03(\x06R\x12incarnationNumbers\"\xfe\x01\n" +
 	"\rChainSnapshot\x125\n" +
 	"\bposition\x18\x01 \x01(\v2\x19.pollard.wire.LogPositionR\bposition\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12,\n" +
@@ -2836,7 +2918,7 @@ const file_orderer_proto_rawDesc = "" +
 	"waitingFor\x12%\n" +
 	"\x0ediverged_peers\x18\n" +
 	" \x03(\tR\rdivergedPeers\x12:\n" +
-	"\fpending_step\x18\x14 \x01(\v2\x17.pollard.wire.ClockStepR\vpendingStep\"\xe1\x03\n" +
+	"\fpending_step\x18\x14 \x01(\v2\x17.pollard.wire.ClockStepR\vpendingStep\"\xe4\x03\n" +
 	"\x0fOrdererEnvelope\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1d\n" +
 	"\n" +
@@ -2847,9 +2929,11 @@ const file_orderer_proto_rawDesc = "" +
 	"\fraft_message\x18\x06 \x01(\fR\vraftMessage\x120\n" +
 	"\aentries\x18\a \x03(\v2\x16.pollard.wire.LogEntryR\aentries\x121\n" +
 	"\x06digest\x18\b \x01(\v2\x19.pollard.wire.StateDigestR\x06digest\x12/\n" +
-	"\x05relay\x18\t \x01(\v2\x19.pollard.wire.AppendRelayR\x05relay\x122\n" +
-	"\x15is_recipient_replaced\x18\n" +
-	" \x01(\bR\x13isRecipientReplaced\"\x9d\x01\n" +
+	"\x05relay\x18\t \x01(\v2\x19.pollard.wire.AppendRelayR\x05relay\x12/\n" +
+	"\x13incarnation_numbers\x18\v \x03(\x06R\x12incarnationNumbersJ\x04\b\n" +
+	"\x10\v\"4\n" +
+	"\x18StoredIncarnationNumbers\x12\x18\n" +
+	"\anumbers\x18\x01 \x03(\x06R\anumbers\"\x9d\x01\n" +
 	"\vAppendRelay\x12\x1b\n" +
 	"\tleader_id\x18\x01 \x01(\x04R\bleaderId\x12!\n" +
 	"\frecipient_id\x18\x02 \x01(\x04R\vrecipientId\x12\x1f\n" +
@@ -2884,7 +2968,7 @@ const file_orderer_proto_rawDesc = "" +
 	"\bLogEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xd1\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\x82\x02\n" +
 	"\x0fRecoveryRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1d\n" +
@@ -2892,7 +2976,8 @@ const file_orderer_proto_rawDesc = "" +
 	"fence_term\x18\x03 \x01(\x04R\tfenceTerm\x12#\n" +
 	"\rreserved_term\x18\x04 \x01(\x04R\freservedTerm\x12%\n" +
 	"\x0econfig_version\x18\x05 \x01(\x04R\rconfigVersion\x12\x1b\n" +
-	"\tsend_time\x18\x06 \x01(\x04R\bsendTime\"\xd7\x04\n" +
+	"\tsend_time\x18\x06 \x01(\x04R\bsendTime\x12/\n" +
+	"\x13incarnation_numbers\x18\a \x03(\x06R\x12incarnationNumbers\"\x88\x05\n" +
 	"\rRecoveryReply\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12-\n" +
@@ -2907,7 +2992,8 @@ const file_orderer_proto_rawDesc = "" +
 	"has_leader\x18\n" +
 	" \x01(\bR\thasLeader\x12,\n" +
 	"\x06config\x18\v \x01(\v2\x14.pollard.wire.ConfigR\x06config\x124\n" +
-	"\aexposed\x18\f \x01(\v2\x1a.pollard.wire.ExposedStateR\aexposed\x12\x1f\n" +
+	"\aexposed\x18\f \x01(\v2\x1a.pollard.wire.ExposedStateR\aexposed\x12/\n" +
+	"\x13incarnation_numbers\x18\r \x03(\x06R\x12incarnationNumbers\x12\x1f\n" +
 	"\vledger_time\x18\x14 \x01(\x04R\n" +
 	"ledgerTime\x12\x17\n" +
 	"\amax_lag\x18\x17 \x01(\x04R\x06maxLag\x12*\n" +
@@ -2926,49 +3012,50 @@ func file_orderer_proto_rawDescGZIP() []byte {
 }
 
 var file_orderer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_orderer_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_orderer_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_orderer_proto_goTypes = []any{
-	(ProposalResult_Code)(0),     // 0: pollard.wire.ProposalResult.Code
-	(ChainQuery_Kind)(0),         // 1: pollard.wire.ChainQuery.Kind
-	(*LogPosition)(nil),          // 2: pollard.wire.LogPosition
-	(*Proposal)(nil),             // 3: pollard.wire.Proposal
-	(*ProposalKey)(nil),          // 4: pollard.wire.ProposalKey
-	(*ProposalResult)(nil),       // 5: pollard.wire.ProposalResult
-	(*OrdererHeartbeat)(nil),     // 6: pollard.wire.OrdererHeartbeat
-	(*StreamRequest)(nil),        // 7: pollard.wire.StreamRequest
-	(*StreamUpdate)(nil),         // 8: pollard.wire.StreamUpdate
-	(*StreamEntry)(nil),          // 9: pollard.wire.StreamEntry
-	(*ReadIndexRequest)(nil),     // 10: pollard.wire.ReadIndexRequest
-	(*ReadIndexReply)(nil),       // 11: pollard.wire.ReadIndexReply
-	(*TermRequest)(nil),          // 12: pollard.wire.TermRequest
-	(*TermReply)(nil),            // 13: pollard.wire.TermReply
-	(*ChainSnapshot)(nil),        // 14: pollard.wire.ChainSnapshot
-	(*LeaderSpan)(nil),           // 15: pollard.wire.LeaderSpan
-	(*TermSpan)(nil),             // 16: pollard.wire.TermSpan
-	(*ExposedState)(nil),         // 17: pollard.wire.ExposedState
-	(*ConfigResult)(nil),         // 18: pollard.wire.ConfigResult
-	(*ChainSnapshotRequest)(nil), // 19: pollard.wire.ChainSnapshotRequest
-	(*ChainSnapshotChunk)(nil),   // 20: pollard.wire.ChainSnapshotChunk
-	(*ChainRecord)(nil),          // 21: pollard.wire.ChainRecord
-	(*ChainQuery)(nil),           // 22: pollard.wire.ChainQuery
-	(*ChainReply)(nil),           // 23: pollard.wire.ChainReply
-	(*OrdererStatusRequest)(nil), // 24: pollard.wire.OrdererStatusRequest
-	(*OrdererStatusReply)(nil),   // 25: pollard.wire.OrdererStatusReply
-	(*OrdererEnvelope)(nil),      // 26: pollard.wire.OrdererEnvelope
-	(*AppendRelay)(nil),          // 27: pollard.wire.AppendRelay
-	(*PeerHeartbeat)(nil),        // 28: pollard.wire.PeerHeartbeat
-	(*ClockStep)(nil),            // 29: pollard.wire.ClockStep
-	(*StateDigest)(nil),          // 30: pollard.wire.StateDigest
-	(*LogEntry)(nil),             // 31: pollard.wire.LogEntry
-	(*RecoveryRequest)(nil),      // 32: pollard.wire.RecoveryRequest
-	(*RecoveryReply)(nil),        // 33: pollard.wire.RecoveryReply
-	(*Command)(nil),              // 34: pollard.wire.Command
-	(*ClockRecord)(nil),          // 35: pollard.wire.ClockRecord
-	(*Config)(nil),               // 36: pollard.wire.Config
+	(ProposalResult_Code)(0),         // 0: pollard.wire.ProposalResult.Code
+	(ChainQuery_Kind)(0),             // 1: pollard.wire.ChainQuery.Kind
+	(*LogPosition)(nil),              // 2: pollard.wire.LogPosition
+	(*Proposal)(nil),                 // 3: pollard.wire.Proposal
+	(*ProposalKey)(nil),              // 4: pollard.wire.ProposalKey
+	(*ProposalResult)(nil),           // 5: pollard.wire.ProposalResult
+	(*OrdererHeartbeat)(nil),         // 6: pollard.wire.OrdererHeartbeat
+	(*StreamRequest)(nil),            // 7: pollard.wire.StreamRequest
+	(*StreamUpdate)(nil),             // 8: pollard.wire.StreamUpdate
+	(*StreamEntry)(nil),              // 9: pollard.wire.StreamEntry
+	(*ReadIndexRequest)(nil),         // 10: pollard.wire.ReadIndexRequest
+	(*ReadIndexReply)(nil),           // 11: pollard.wire.ReadIndexReply
+	(*TermRequest)(nil),              // 12: pollard.wire.TermRequest
+	(*TermReply)(nil),                // 13: pollard.wire.TermReply
+	(*ChainSnapshot)(nil),            // 14: pollard.wire.ChainSnapshot
+	(*LeaderSpan)(nil),               // 15: pollard.wire.LeaderSpan
+	(*TermSpan)(nil),                 // 16: pollard.wire.TermSpan
+	(*ExposedState)(nil),             // 17: pollard.wire.ExposedState
+	(*ConfigResult)(nil),             // 18: pollard.wire.ConfigResult
+	(*ChainSnapshotRequest)(nil),     // 19: pollard.wire.ChainSnapshotRequest
+	(*ChainSnapshotChunk)(nil),       // 20: pollard.wire.ChainSnapshotChunk
+	(*ChainRecord)(nil),              // 21: pollard.wire.ChainRecord
+	(*ChainQuery)(nil),               // 22: pollard.wire.ChainQuery
+	(*ChainReply)(nil),               // 23: pollard.wire.ChainReply
+	(*OrdererStatusRequest)(nil),     // 24: pollard.wire.OrdererStatusRequest
+	(*OrdererStatusReply)(nil),       // 25: pollard.wire.OrdererStatusReply
+	(*OrdererEnvelope)(nil),          // 26: pollard.wire.OrdererEnvelope
+	(*StoredIncarnationNumbers)(nil), // 27: pollard.wire.StoredIncarnationNumbers
+	(*AppendRelay)(nil),              // 28: pollard.wire.AppendRelay
+	(*PeerHeartbeat)(nil),            // 29: pollard.wire.PeerHeartbeat
+	(*ClockStep)(nil),                // 30: pollard.wire.ClockStep
+	(*StateDigest)(nil),              // 31: pollard.wire.StateDigest
+	(*LogEntry)(nil),                 // 32: pollard.wire.LogEntry
+	(*RecoveryRequest)(nil),          // 33: pollard.wire.RecoveryRequest
+	(*RecoveryReply)(nil),            // 34: pollard.wire.RecoveryReply
+	(*Command)(nil),                  // 35: pollard.wire.Command
+	(*ClockRecord)(nil),              // 36: pollard.wire.ClockRecord
+	(*Config)(nil),                   // 37: pollard.wire.Config
 }
 var file_orderer_proto_depIdxs = []int32{
-	34, // 0: pollard.wire.Proposal.command:type_name -> pollard.wire.Command
-	35, // 1: pollard.wire.Proposal.clock_record:type_name -> pollard.wire.ClockRecord
+	35, // 0: pollard.wire.Proposal.command:type_name -> pollard.wire.Command
+	36, // 1: pollard.wire.Proposal.clock_record:type_name -> pollard.wire.ClockRecord
 	0,  // 2: pollard.wire.ProposalResult.code:type_name -> pollard.wire.ProposalResult.Code
 	2,  // 3: pollard.wire.OrdererHeartbeat.applied:type_name -> pollard.wire.LogPosition
 	2,  // 4: pollard.wire.StreamRequest.position:type_name -> pollard.wire.LogPosition
@@ -2981,23 +3068,23 @@ var file_orderer_proto_depIdxs = []int32{
 	15, // 11: pollard.wire.ChainSnapshot.leader_spans:type_name -> pollard.wire.LeaderSpan
 	2,  // 12: pollard.wire.ExposedState.position:type_name -> pollard.wire.LogPosition
 	2,  // 13: pollard.wire.ConfigResult.position:type_name -> pollard.wire.LogPosition
-	36, // 14: pollard.wire.ConfigResult.config:type_name -> pollard.wire.Config
+	37, // 14: pollard.wire.ConfigResult.config:type_name -> pollard.wire.Config
 	17, // 15: pollard.wire.ChainSnapshotRequest.exposed:type_name -> pollard.wire.ExposedState
-	36, // 16: pollard.wire.ChainRecord.config:type_name -> pollard.wire.Config
+	37, // 16: pollard.wire.ChainRecord.config:type_name -> pollard.wire.Config
 	1,  // 17: pollard.wire.ChainQuery.kind:type_name -> pollard.wire.ChainQuery.Kind
 	21, // 18: pollard.wire.ChainReply.records:type_name -> pollard.wire.ChainRecord
-	29, // 19: pollard.wire.OrdererStatusReply.pending_step:type_name -> pollard.wire.ClockStep
-	28, // 20: pollard.wire.OrdererEnvelope.heartbeat:type_name -> pollard.wire.PeerHeartbeat
-	31, // 21: pollard.wire.OrdererEnvelope.entries:type_name -> pollard.wire.LogEntry
-	30, // 22: pollard.wire.OrdererEnvelope.digest:type_name -> pollard.wire.StateDigest
-	27, // 23: pollard.wire.OrdererEnvelope.relay:type_name -> pollard.wire.AppendRelay
+	30, // 19: pollard.wire.OrdererStatusReply.pending_step:type_name -> pollard.wire.ClockStep
+	29, // 20: pollard.wire.OrdererEnvelope.heartbeat:type_name -> pollard.wire.PeerHeartbeat
+	32, // 21: pollard.wire.OrdererEnvelope.entries:type_name -> pollard.wire.LogEntry
+	31, // 22: pollard.wire.OrdererEnvelope.digest:type_name -> pollard.wire.StateDigest
+	28, // 23: pollard.wire.OrdererEnvelope.relay:type_name -> pollard.wire.AppendRelay
 	2,  // 24: pollard.wire.AppendRelay.last:type_name -> pollard.wire.LogPosition
 	2,  // 25: pollard.wire.PeerHeartbeat.leaderless_position:type_name -> pollard.wire.LogPosition
-	29, // 26: pollard.wire.PeerHeartbeat.pending_step:type_name -> pollard.wire.ClockStep
+	30, // 26: pollard.wire.PeerHeartbeat.pending_step:type_name -> pollard.wire.ClockStep
 	2,  // 27: pollard.wire.StateDigest.position:type_name -> pollard.wire.LogPosition
 	2,  // 28: pollard.wire.RecoveryReply.position:type_name -> pollard.wire.LogPosition
 	2,  // 29: pollard.wire.RecoveryReply.required_position:type_name -> pollard.wire.LogPosition
-	36, // 30: pollard.wire.RecoveryReply.config:type_name -> pollard.wire.Config
+	37, // 30: pollard.wire.RecoveryReply.config:type_name -> pollard.wire.Config
 	17, // 31: pollard.wire.RecoveryReply.exposed:type_name -> pollard.wire.ExposedState
 	32, // [32:32] is the sub-list for method output_type
 	32, // [32:32] is the sub-list for method input_type
@@ -3018,7 +3105,7 @@ func file_orderer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_orderer_proto_rawDesc), len(file_orderer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
