@@ -5,17 +5,32 @@ a copy recovers while its original is paused, and a partition gives each of them
 
 **Cause.** The resumed original still counted as recovered, although its copy had acknowledged entries since. Its peers took it for yet another restart.
 
-**Partial fix.** From cluster version 4 on, an orderer remembers the last 64 replaced incarnations of each peer. It drops their messages and tells them so, and such an orderer recovers again.
-A copy that recovers through the orderers is heard by three others, so every majority with the original has one that knows. `TestCopyOfAPausedOrdererDoesNotForkTheChain` shows it.
+**First attempt.** Each orderer remembered the last 64 replaced incarnations of each peer, in memory, and refused them. That failed when the peer that knew was not in contact with the original:
+a third orderer, which had never heard the copy, collected the votes of both. Passing those lists on would not have sufficed, since a peer that has heard only the copy does not know whom it replaced.
 
-**Cost.** If a dead process's first message arrives after its successor's, the successor recovers once more.
+**Fix**, from cluster version 4 on. The starts of an orderer are numbered, and a lower number is replaced.
 
-**Where the attempt fails.** The peer that knows need not be in contact with the original: a third orderer that never heard the copy can collect the votes of both.
-`TestOriginalThatReachesNoPeerOfItsCopyDoesNotForkTheChain` is that expected failure. Closing it needs the replaced incarnations in every vote, acknowledgement and read reply, on the orderers' disks, and on
-the nodes, since a recovery through them involves only two peers. That was not built.
+- A start chooses a number above any that it knows for its name. If it hears of a higher one during its recovery, it chooses again and repeats the recovery. If it hears of one later, it restarts its member.
+- Every message between orderers carries the highest known number of each orderer. Orderers and nodes fsync these numbers before they reply to a recovery.
+- A recovery through the orderers is heard by three others, so every majority with the original has one that knows. Its vote needs its current nonce, which reaches a candidate only together with the number.
+- A recovery through the nodes starts a term range, and that term reaches the other orderers only together with the number. A node confirms no read in an earlier range.
+- A node counts no read reply whose sender has a lower number than another reply of that round reports.
+
+The number starts from the wall clock, which matters only for liveness: it usually exceeds a number that a crashed start has sent to processes that are unreachable now. An orderer that has run since version 3 has the number 0.
+
+**Written and removed.** The first version also discarded a replaced incarnation's counted vote, pending reads and recovery replies. None is needed. The nonce covers the vote. A leader has either replied to the copy's recovery or
+been deposed by it. And a recovery's second round tells the original before it can reply again.
+
+**Cost.** About 42 bytes in each message between orderers and each read reply, and one fsync on each orderer and node for each start of an orderer. Not benchmarked.
+An original and a copy that both run keep replacing each other while a process connects them, so that name may not vote until one of them stops.
+
+**What remains.** A copy and a failed disk together can still fork the chain in a partition: one of the three orderers that know of the copy must lose its disk, and recover through the original and nodes that never heard the copy.
+This follows from the rules and has no test. The numbers are not in the Spin model.
 
 **What no fix can cover.** A copy of a running virtual machine has the same memory too, including its incarnation. With two peers on each side of a partition, each side sees exactly what it would
 see if the other two orderers were down, and must then continue. Likewise, a peer that hears only one instance sees what it would see after a move of the disk, which must work.
 So `TestOnlyOneInstanceOfAnOrdererIsHeardAcrossAPartition` cannot pass without an identity in hardware that no copy includes.
 
-No real processes were tried for this case.
+**Tests.** `TestCopyOfAPausedOrdererDoesNotForkTheChain` passed with the first attempt. These failed with it: `TestOriginalThatReachesNoPeerOfItsCopyDoesNotForkTheChain`, `TestOriginalDoesNotConfirmAStaleRead`,
+`TestCopyThatRecoversThroughTheNodesDoesNotForkTheChain` and `TestOriginalRecoversAgainAfterEveryPeerOfItsCopyHasRestarted`. `TestRandomFaultsWithACopy` found a stale read in 1 of 60 seeds with it, and nothing in 720 with the numbers.
+`TestOrdererWithAnEmptyDiskAndAnEarlierClockReplacesItsPreviousStart` checks liveness. The fork itself was not reproduced on real processes.
