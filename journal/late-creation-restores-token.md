@@ -12,7 +12,7 @@ version in each request, which every API client would have to supply.
 
 **Cost.** 19 bytes of configuration for each of the last 256 revocations. A revoked name needs a new secret.
 
-**What remains.** Any other change whose call was abandoned can also take effect later, as the API says of `unavailable`. None of them grants a caller's authority:
+**What remains.** Any other change whose call was abandoned can also take effect later, as the API says of `unavailable`, unless it [names a version](late-call-undoes-later-change.md). None of them grants a caller's authority:
 a registration is refused by the [certificate's bound](registration-undoes-revocation.md).
 
 **Test.** `TestLateCreationDoesNotRestoreARevokedToken`.

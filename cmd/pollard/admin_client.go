@@ -10,6 +10,7 @@ import (
 
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
 	"github.com/pollard-pay/pollard/client"
+	"github.com/pollard-pay/pollard/internal/gateway/admin"
 )
 
 // adminService is the generated client. Its method expressions are the arguments of callAdmin.
@@ -26,6 +27,17 @@ func callAdmin[Request, Response any](command *cobra.Command, ledger *client.Cli
 		return err
 	})
 	return response, err
+}
+
+// atConfigVersion is for a method that could undo a later change if a paused node ran an abandoned attempt.
+func atConfigVersion[Request, Response any](method adminMethod[Request, Response]) adminMethod[Request, Response] {
+	return func(service adminService, ctx context.Context, request *Request) (response *Response, err error) {
+		err = admin.CallAtConfigVersion(ctx, func(ctx context.Context) (err error) {
+			response, err = method(service, ctx, request)
+			return err
+		})
+		return response, err
+	}
 }
 
 // withGrowingTimeout gives each attempt of method a timeout, which doubles after an attempt that has used over half of it.

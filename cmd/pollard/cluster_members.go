@@ -127,7 +127,7 @@ func describeMoves(progress *pollardv1.StepResponse) string {
 
 func drainNode(command *cobra.Command, ledger *client.Client, arguments []string) (string, error) {
 	node := arguments[0]
-	change, err := callAdmin(command, ledger, adminService.SetDraining, &pollardv1.SetDrainingRequest{Node: node, Draining: true})
+	change, err := callAdmin(command, ledger, atConfigVersion(adminService.SetDraining), &pollardv1.SetDrainingRequest{Node: node, Draining: true})
 	if err != nil {
 		return "", err
 	}
@@ -170,7 +170,7 @@ func hasReachableMajority(status *pollardv1.GetStatusResponse, shard *pollardv1.
 }
 
 func undrainNode(command *cobra.Command, ledger *client.Client, arguments []string) (string, error) {
-	_, err := callAdmin(command, ledger, adminService.SetDraining, &pollardv1.SetDrainingRequest{Node: arguments[0]})
+	_, err := callAdmin(command, ledger, atConfigVersion(adminService.SetDraining), &pollardv1.SetDrainingRequest{Node: arguments[0]})
 	return arguments[0] + " can lead shards again.", err
 }
 

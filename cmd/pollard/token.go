@@ -108,7 +108,7 @@ func newListTokensCommand(flags *clientFlags) *cobra.Command {
 const firstRevocationTimeout = 5 * time.Second
 
 func revokeToken(command *cobra.Command, ledger *client.Client, arguments []string) (string, error) {
-	change, err := callAdmin(command, ledger, withGrowingTimeout(firstRevocationTimeout, adminService.RevokeToken), &pollardv1.RevokeTokenRequest{Name: arguments[0]})
+	change, err := callAdmin(command, ledger, withGrowingTimeout(firstRevocationTimeout, atConfigVersion(adminService.RevokeToken)), &pollardv1.RevokeTokenRequest{Name: arguments[0]})
 	if err != nil {
 		return "", err
 	}

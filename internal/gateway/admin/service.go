@@ -88,6 +88,9 @@ func (s *Service) changeConfig(ctx context.Context, action string, change func(c
 		if proto.Equal(config, view.Config) {
 			return &pollardv1.ChangeResponse{ConfigVersion: version}, nil
 		}
+		if err := checkConfigVersion(ctx, version); err != nil {
+			return nil, err
+		}
 		// The proposal depends on this view, so it cannot follow the revocation of its own token.
 		if auth.CheckCaller(ctx) != nil {
 			return nil, auth.ErrInterrupted
