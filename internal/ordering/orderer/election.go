@@ -105,6 +105,10 @@ func (e *election) tick() {
 		}
 		e.maybeCampaign()
 	default:
+		// A leader that is about to exit needs a successor.
+		if !leader.silence.IsSilent() && e.raft.peers.countOtherCandidates() == 0 {
+			e.stall.penalty = 0
+		}
 		if e.ticksSinceLeaderMessage++; e.hasLostLeader(leader) {
 			e.suspectPeer(leader)
 		}

@@ -1,6 +1,7 @@
 package orderer_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -58,6 +59,31 @@ func TestLeaderThatLosesLargeMessagesIsReplaced(t *testing.T) {
 			c.RunFor(15 * time.Second)
 			c.requireStoredChain(faulty)
 		})
+	}
+}
+
+func TestStoppingLeaderHandsOverToAnOrdererThatHasStalled(t *testing.T) {
+	t.Parallel()
+	c := startVersion4Cluster(t, 1)
+	var stalled []*machine
+	for range 3 {
+		c.orderBlocks(1)
+		faulty, _ := c.waitForLeader()
+		c.network.Filter = func(from wire.Peer, _ string, message proto.Message) bool {
+			return from.Name != faulty.name || proto.Size(message) < 300
+		}
+		c.orderBlocks(1)
+		stalled = append(stalled, faulty)
+	}
+	c.network.Filter = nil
+	leader, followers := c.waitForLeader()
+	c.cutPower(slices.DeleteFunc(followers, func(host *machine) bool { return slices.Contains(stalled, host) })...)
+	c.RunFor(500 * time.Millisecond)
+	isDone := false
+	leader.orderer.HandOver(func() { isDone = true })
+	c.waitUntil("the end of the handover", func() bool { return isDone })
+	if name := leader.orderer.Status().GetLeader(); name == leader.name || name == "" {
+		t.Errorf("%s exits while the leader is %q, expected another orderer", leader.name, name)
 	}
 }
 
