@@ -65,6 +65,16 @@ func (l *appliedLog) listEntriesAfter(index uint64) []appliedEntry {
 	return l.entries[index-l.previousIndex:]
 }
 
+// findRemovalIndex returns the index after the last retained entry whose configuration has node, or 0.
+func (l *appliedLog) findRemovalIndex(node string) uint64 {
+	for offset, entry := range slices.Backward(l.entries) {
+		if hasNode(entry.config, node) {
+			return l.previousIndex + uint64(offset) + 2
+		}
+	}
+	return 0
+}
+
 // findChainHash returns the chain hash at height, if a retained entry ends there.
 func (l *appliedLog) findChainHash(height block.Height) (hash block.Hash, isFound bool) {
 	index, isFound := slices.BinarySearchFunc(l.entries, height, func(entry appliedEntry, height block.Height) int { return cmp.Compare(entry.height, height) })

@@ -2,6 +2,7 @@ package orderer
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -34,6 +35,9 @@ type subscription struct {
 	id          uint64
 	renewalTick int
 	sentIndex   uint64
+	// maxIndex is the last entry that the node may receive under checkedConfig.
+	maxIndex      uint64
+	checkedConfig *wire.Config
 
 	unacknowledged      []sentUpdate
 	unacknowledgedBytes int
@@ -110,8 +114,16 @@ func (s *streamServer) sendUpdatesTo(subscriber *subscription) {
 		s.network.SendBulk(subscriber.node, &wire.StreamUpdate{PreviousIndex: subscriber.sentIndex, Commit: applied, IsCompacted: true})
 		return
 	}
-	for subscriber.sentIndex < applied.GetIndex() && subscriber.unacknowledgedBytes < maxUnacknowledgedBytes {
-		update, size := buildUpdate(subscriber.node, subscriber.sentIndex, history.listEntriesAfter(subscriber.sentIndex))
+	if config := s.applier.state.Config; subscriber.checkedConfig != config {
+		subscriber.checkedConfig, subscriber.maxIndex = config, math.MaxUint64
+		// No recovery waits for a removed node, so it must expose nothing after its removal.
+		if !hasNode(config, subscriber.node) {
+			subscriber.maxIndex = history.findRemovalIndex(subscriber.node)
+		}
+	}
+	lastIndex := min(applied.GetIndex(), subscriber.maxIndex)
+	for subscriber.sentIndex < lastIndex && subscriber.unacknowledgedBytes < maxUnacknowledgedBytes {
+		update, size := buildUpdate(subscriber.node, subscriber.sentIndex, history.listEntriesAfter(subscriber.sentIndex)[:lastIndex-subscriber.sentIndex])
 		update.Commit = applied
 		if s.applier.isVersion4Active() {
 			update.LeaderSpans = s.applier.leaders.SelectRange(update.GetPreviousIndex(), update.GetIndex())

@@ -191,6 +191,7 @@ func (r *Recovery) HandleReply(from wire.Peer, reply *wire.RecoveryReply) {
 		return
 	}
 	if config := reply.GetConfig(); config != nil && r.search.adoptNodes(config) {
+		r.search.configPosition = reply.GetPosition()
 		r.options.OnConfig(config)
 	}
 	if r.search.addReply(from.Name, reply) {

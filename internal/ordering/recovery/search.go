@@ -38,6 +38,8 @@ type search struct {
 	// nodes are those of the newest configuration that anyone has reported.
 	nodes                        []string
 	configVersion, nodeNamesHash uint64
+	// configPosition is that of the last reply whose configuration was adopted.
+	configPosition *wire.LogPosition
 	// isRepeated disables the second source, which would return the same unreachable position.
 	isRepeated bool
 
@@ -257,10 +259,15 @@ func (s *search) tryNodes(own *wire.RecoveryReply) (result *searchResult, isRoun
 	case !s.areRepliesSufficient(orderers, nodes.stable):
 		return nil, s.areRepliesSufficient(append(peers.current, own), nodes.current)
 	case slices.ContainsFunc(nodes.stable, isUnconfirmed):
-		return mergeReplies("every node and all orderers but one", append(orderers, nodes.stable...)), true
+		result = mergeReplies("every node and all orderers but one", append(orderers, nodes.stable...))
 	default:
-		return mergeReplies("every node", nodes.stable), true
+		result = mergeReplies("every node", nodes.stable)
 	}
+	// A configuration that none of these nodes has exposed may have removed a node that has exposed more than they have.
+	if !slices.ContainsFunc(nodes.stable, func(reply *wire.RecoveryReply) bool { return reply.GetExposed().GetConfigVersion() >= s.configVersion }) {
+		result.position = wire.MaxPosition(result.position, s.configPosition)
+	}
+	return result, true
 }
 
 func (s *search) reserveRange(orderers, nodes []*wire.RecoveryReply) {
