@@ -7,7 +7,8 @@
 **Cause.** The node that took [a repayment](closed-account-debt-cannot-be-repaid.md) compared it with the final debt, which counts no repayment that is under way.
 
 **First fix.** The node lowered the debt for the batch's later repayments. That let [a repeated key](repeated-key-overpays-closed-account.md) through, charged refused
-repayments to the debt, and did nothing for concurrent batches.
+repayments to the debt, and did nothing for concurrent batches. An independent test of the clients then showed that one batch of the SDK is enough, since it sends each payer to its
+leader: of six repayments of 50 from six shards, two or three were final. With the fix below, one was, in three of three runs.
 
 **Fix.** The leader of the closed account's shard decides, from its tentative state and after it has consumed the credits that were final before the request. So the payer must be on
 that shard. The node's reads and the operation's flag `RepaysDebt` are gone.
