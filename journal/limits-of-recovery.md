@@ -13,6 +13,9 @@ The second has one failed disk, which the ledger must survive. Every running pro
 loses a final transfer in the second. A restarted B or N proves nothing either, since its disk may be the second old one.
 `TestBareMajorityResumesAfterARestartWhileANodeIsDown`, an expected failure, is the first history, and `TestLostEntriesStopOrderingUntilAHolderReturns` the second.
 
+An independent test found the same wait with four orderers: A and N are down, and B and C restart together. The second history then has two old disks, which the ledger must also survive.
+`TestFourOrderersResumeAfterTwoRestartWhileANodeIsDown` is that expected failure. Restarts one after the other do not wait.
+
 Only another design avoids the wait: a counter that no disk image rolls back, more orderers, or a write to several nodes before each receipt.
 
 ## A restore loses what became final above its height

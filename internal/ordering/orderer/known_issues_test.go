@@ -28,3 +28,15 @@ func TestBareMajorityResumesAfterARestartWhileANodeIsDown(t *testing.T) {
 	c.startMachines(c.orderers...)
 	c.requireNoError(c.proposeBlockWithRetries())
 }
+
+func TestFourOrderersResumeAfterTwoRestartWhileANodeIsDown(t *testing.T) {
+	t.Parallel()
+	c := startVersion4Cluster(t, 1)
+	c.orderBlocks(1)
+	c.cutPower(c.orderers[0], c.orderers[1], c.orderers[2], c.nodes[2])
+	c.RunFor(time.Second)
+	c.startMachines(c.orderers[1:]...)
+	knownbug.ExpectFailure(t, "the orderers are unavailable", c.proposeBlockWithRetries())
+	c.startMachines(c.nodes[2])
+	c.requireNoError(c.proposeBlockWithRetries())
+}

@@ -7,6 +7,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/client"
 	"github.com/pollard-pay/pollard/internal/platform/simulator"
 	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
@@ -60,6 +62,26 @@ func TestLeaderThatLosesLargeMessagesIsReplaced(t *testing.T) {
 			c.requireStoredChain(faulty)
 		})
 	}
+}
+
+func TestLeaderThatReceivesOnlySmallRunsIsReplaced(t *testing.T) {
+	t.Parallel()
+	c := startVersion4Cluster(t, 1)
+	c.orderBlocks(1)
+	faulty, _ := c.waitForLeader()
+	c.network.Filter = func(_ wire.Peer, to string, message proto.Message) bool {
+		return to != faulty.name || proto.Size(message) < 2000
+	}
+	credit := block.Credit{From: block.NewAccountID(0, 0, nodeCount), To: block.NewAccountID(1, 0, nodeCount), Amount: 1}
+	outbox := block.Outbox{block.NewSegment(1, slices.Repeat([]block.Credit{credit}, 2000))}
+	large := buildRunCommand(buildHeader(c.nodes[0].client.View(), 0, outbox), outbox, validProof)
+	err := client.ErrUnavailable
+	for attempt := 0; err != nil && attempt < 8; attempt++ {
+		c.nodes[1].client.Propose(c.buildBlock(c.nodes[1], validProof), func(error) {})
+		err = c.proposeCommand(c.nodes[0], large)
+	}
+	c.requireNoError(err)
+	c.requireWaitingFor(faulty, "large messages")
 }
 
 func TestStoppingLeaderHandsOverToAnOrdererThatHasStalled(t *testing.T) {

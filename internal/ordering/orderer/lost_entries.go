@@ -29,9 +29,22 @@ func (m *member) checkExposedPosition(node string, exposed *wire.LogPosition) {
 	}
 }
 
+func (m *member) isUnreached(exposed *wire.LogPosition) bool {
+	return m.raft.log.getLastPosition().IsBefore(exposed)
+}
+
+// handleExposedPosition checks a node's position, and keeps one beyond the log for the heartbeats. Within one term only the
+// leader can tell its loss from a lag, and the node may have no link to the leader.
+func (m *member) handleExposedPosition(node string, exposed *wire.LogPosition) {
+	if m.isUnreached(exposed) && m.newestExposed.GetPosition().IsBefore(exposed) {
+		m.newestExposed = &wire.NodePosition{Node: node, Position: exposed}
+	}
+	m.checkExposedPosition(node, exposed)
+}
+
 // handleNodeReport compares what node has exposed with the chain, with at most one read in progress for each node.
 func (m *member) handleNodeReport(node string, report *wire.RecoveryReply) {
-	m.checkExposedPosition(node, report.GetPosition())
+	m.handleExposedPosition(node, report.GetPosition())
 	m.admission.observeNode(node, report.GetExposed())
 	if !m.isComparingNode[node] {
 		m.isComparingNode[node] = true

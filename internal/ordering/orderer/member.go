@@ -52,6 +52,8 @@ type member struct {
 	announcedTerm uint64
 	// isComparingNode has the nodes whose report waits for a read of the stored chain.
 	isComparingNode map[string]bool
+	// newestExposed is the newest position of a node that the log had not reached when it was reported.
+	newestExposed *wire.NodePosition
 }
 
 func newMember(options Options, env *environment, data *storage.Storage) (*member, error) {
@@ -272,6 +274,9 @@ func (m *member) sendPeerHeartbeats() {
 	if m.raft.getLeader() == nil {
 		own.leaderlessPosition = m.raft.log.getLastPosition()
 	}
-	own.forwardedRunCount = m.proposals.forwardedRunCount
+	own.forwardedRunCount, own.forwardedRunBytes = m.proposals.forwardedRunCount, m.proposals.forwardedRunBytes
+	if m.isUnreached(m.newestExposed.GetPosition()) && m.applier.isVersion4Active() {
+		own.unreachedPosition = m.newestExposed
+	}
 	m.peers.sendHeartbeats(own)
 }

@@ -94,6 +94,10 @@ func (m *member) handleEnvelope(sender *peer, envelope *wire.OrdererEnvelope) {
 		m.verifier.AddDigest(sender.getIndex(), envelope.GetDigest())
 		m.handleStateChange()
 		m.election.handlePeerHeartbeat(sender)
+		// A position of an earlier term may be one that its node lost before exposing it, and that a recovery has superseded.
+		if unreached := envelope.GetHeartbeat().GetUnreachedPosition(); unreached != nil && unreached.GetPosition().GetTerm() == m.raft.getTerm() {
+			m.checkExposedPosition(unreached.GetNode(), unreached.GetPosition())
+		}
 		return
 	}
 	message := m.raft.decodeMessage(sender, envelope)
@@ -161,8 +165,8 @@ func (m *member) handleTermRequest(node string, request *wire.TermRequest) {
 
 // handleStreamRequest sends no entry of a later term before it has checked the node's position, which that entry would replace.
 func (m *member) handleStreamRequest(node string, request *wire.StreamRequest) {
-	if exposed := request.GetPosition(); exposed != nil && exposed.GetTerm() < m.applier.position.GetTerm() {
-		m.checkExposedPosition(node, exposed)
+	if exposed := request.GetPosition(); exposed != nil && (exposed.GetTerm() < m.applier.position.GetTerm() || m.isUnreached(exposed)) {
+		m.handleExposedPosition(node, exposed)
 	}
 	if !m.loop.isStopped {
 		m.streams.handleRequest(node, request)
@@ -171,7 +175,7 @@ func (m *member) handleStreamRequest(node string, request *wire.StreamRequest) {
 
 func (m *member) handleSnapshotRequest(from wire.Peer, request *wire.ChainSnapshotRequest) {
 	if exposed := request.GetExposed(); exposed != nil {
-		m.checkExposedPosition(from.Name, exposed.GetPosition())
+		m.handleExposedPosition(from.Name, exposed.GetPosition())
 	}
 	if !m.loop.isStopped && !m.snapshotServer.continueUpload(from, request) && request.GetOffset() == 0 && m.canServeSnapshot(from, request) {
 		m.snapshotServer.startUpload(from, request)

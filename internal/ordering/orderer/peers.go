@@ -45,8 +45,10 @@ type peer struct {
 	stability detector.Stability
 	// slowTicks counts while another orderer would commit much faster.
 	slowTicks int
-	// unreceivedForwardCount counts the heartbeats that have reported a forwarded run since this orderer last received any run.
+	// unreceivedForwardCount counts the heartbeats that have reported a forwarded run since this orderer last received a run
+	// from the peer, or any run of at least unreceivedRunBytes, the largest size in those heartbeats.
 	unreceivedForwardCount int
+	unreceivedRunBytes     uint64
 	// receivedForwardCount is the count in the last run that the peer has forwarded. Runs can overtake heartbeats.
 	receivedForwardCount uint64
 }
@@ -184,6 +186,8 @@ type ownCondition struct {
 	writeLatency       time.Duration
 	canLead            bool
 	forwardedRunCount  uint64
+	forwardedRunBytes  uint64
+	unreachedPosition  *wire.NodePosition
 	leaderlessPosition *wire.LogPosition
 	digest             *wire.StateDigest
 	clocks             ledgertime.Reading
@@ -201,6 +205,7 @@ func (s *peerSet) sendHeartbeats(own ownCondition) {
 			MaxLag:   uint64(own.clocks.MaxLag.Microseconds()),
 			SendTime: uint64(now.Sub(s.origin).Microseconds()), CanLead: own.canLead, LeaderlessPosition: own.leaderlessPosition,
 			WriteLatency: uint64(own.writeLatency.Microseconds()), CommitLatency: uint64(commitLatency.Microseconds()), ForwardedRunCount: own.forwardedRunCount,
+			ForwardedRunBytes: own.forwardedRunBytes, UnreachedPosition: own.unreachedPosition,
 		}
 		if recipient == s.self {
 			recipient.heartbeat = heartbeat
@@ -215,9 +220,24 @@ func (s *peerSet) sendHeartbeats(own ownCondition) {
 	}
 }
 
+// observeRun takes a nil sender for a run from a node. A small run does not show that large ones can arrive.
+func (s *peerSet) observeRun(sender *peer, proposal *wire.Proposal) {
+	for _, other := range s.all {
+		if other == sender || uint64(len(proposal.GetCommand().GetRun())) >= other.unreceivedRunBytes {
+			other.unreceivedForwardCount = 0
+		}
+	}
+	if sender != nil {
+		sender.receivedForwardCount = proposal.GetForwardedRunCount()
+	}
+}
+
 func (s *peerSet) handleHeartbeat(sender *peer, envelope *wire.OrdererEnvelope) {
 	if envelope.GetHeartbeat().GetForwardedRunCount() > max(sender.heartbeat.GetForwardedRunCount(), sender.receivedForwardCount) {
-		sender.unreceivedForwardCount++
+		if sender.unreceivedForwardCount++; sender.unreceivedForwardCount == 1 {
+			sender.unreceivedRunBytes = 0
+		}
+		sender.unreceivedRunBytes = max(sender.unreceivedRunBytes, envelope.GetHeartbeat().GetForwardedRunBytes())
 	}
 	sender.heartbeat, sender.digest, sender.heardAt = envelope.GetHeartbeat(), envelope.GetDigest(), s.loop.Now()
 	echoTime := sender.heartbeat.GetEchoTime()

@@ -41,6 +41,7 @@ type proposalQueue struct {
 	isBatchScheduled  bool
 	lastBatchTime     time.Time
 	forwardedRunCount uint64
+	forwardedRunBytes uint64
 	// expiryTicks has math.MaxInt for the proposals that this leader has yet to apply.
 	expiryTicks map[proposalKey]int
 }
@@ -56,10 +57,7 @@ func (q *proposalQueue) handleProposal(from wire.Peer, received *wire.Proposal) 
 	key := proposalKey{proposal.GetProposer(), proposal.GetRequestId()}
 	isRun := proposal.GetCommand().GetRun() != nil
 	if isRun {
-		q.raft.peers.resetUnreceivedForwards()
-		if sender := q.raft.peers.findOther(from); sender != nil {
-			sender.receivedForwardCount = received.GetForwardedRunCount()
-		}
+		q.raft.peers.observeRun(q.raft.peers.findOther(from), received)
 	}
 	switch leader := q.raft.getLeader(); {
 	case q.raft.isLeader() && q.expiryTicks[key] == 0:
@@ -67,7 +65,7 @@ func (q *proposalQueue) handleProposal(from wire.Peer, received *wire.Proposal) 
 		q.scheduleBatch(!isRun)
 	case leader != nil && !q.raft.isLeader() && from.Role == wire.RoleNode:
 		if isRun && q.applier.isVersion4Active() {
-			q.forwardedRunCount++
+			q.forwardedRunCount, q.forwardedRunBytes = q.forwardedRunCount+1, uint64(len(proposal.GetCommand().GetRun()))
 			proposal.ForwardedRunCount = q.forwardedRunCount
 		}
 		q.network.SendBulk(leader.name, proposal)

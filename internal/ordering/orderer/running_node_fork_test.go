@@ -85,6 +85,32 @@ func TestRunningNodeHaltsAForkThatHasLostOnlyAConfigChange(t *testing.T) {
 	}
 }
 
+// The fork's log stays shorter than the node's position in the same term, which only the leader can judge.
+func TestNodeWithoutALinkToTheLeaderHaltsAFork(t *testing.T) {
+	t.Parallel()
+	for _, isRestarted := range []bool{false, true} {
+		c := startVersion4Cluster(t, 1)
+		var resume func()
+		c.rollBackAfter(func() {
+			if c.orderBlocks(20); !isRestarted {
+				resume = c.pauseFirstNode()
+			}
+		})
+		c.forkChain(1)
+		leader, _ := c.waitForLeader()
+		c.network.Filter = func(from wire.Peer, to string, _ proto.Message) bool {
+			return (from.Name != leader.name || to != "node-1") && (from.Name != "node-1" || to != leader.name)
+		}
+		if isRestarted {
+			c.startMachines(c.nodes[0])
+		} else {
+			resume()
+		}
+		c.requireNoLeader()
+		c.requireWaitingFor(leader, "node-1 has exposed")
+	}
+}
+
 // The fork has lost only an epoch, so its blocks extend the node's chain hash.
 func TestRunningNodeDoesNotFollowAForkOfALaterTerm(t *testing.T) {
 	t.Parallel()

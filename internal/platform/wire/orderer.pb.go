@@ -2159,6 +2159,10 @@ type PeerHeartbeat struct {
 	LeaderlessPosition *LogPosition `protobuf:"bytes,7,opt,name=leaderless_position,json=leaderlessPosition,proto3" json:"leaderless_position,omitempty"`
 	// How many runs the sender has forwarded to a leader since it started. Set only from cluster version 4 on.
 	ForwardedRunCount uint64 `protobuf:"varint,24,opt,name=forwarded_run_count,json=forwardedRunCount,proto3" json:"forwarded_run_count,omitempty"`
+	// The size of the last of those runs.
+	ForwardedRunBytes uint64 `protobuf:"varint,30,opt,name=forwarded_run_bytes,json=forwardedRunBytes,proto3" json:"forwarded_run_bytes,omitempty"`
+	// Set while the sender's log ends before a position that a node has exposed, and only from cluster version 4 on.
+	UnreachedPosition *NodePosition `protobuf:"bytes,31,opt,name=unreached_position,json=unreachedPosition,proto3" json:"unreached_position,omitempty"`
 	// The sender's ledger time, or 0, and the newest one in its log or state, or 0.
 	LedgerTime  uint64     `protobuf:"varint,20,opt,name=ledger_time,json=ledgerTime,proto3" json:"ledger_time,omitempty"`
 	LoggedTime  uint64     `protobuf:"varint,21,opt,name=logged_time,json=loggedTime,proto3" json:"logged_time,omitempty"`
@@ -2255,6 +2259,20 @@ func (x *PeerHeartbeat) GetForwardedRunCount() uint64 {
 	return 0
 }
 
+func (x *PeerHeartbeat) GetForwardedRunBytes() uint64 {
+	if x != nil {
+		return x.ForwardedRunBytes
+	}
+	return 0
+}
+
+func (x *PeerHeartbeat) GetUnreachedPosition() *NodePosition {
+	if x != nil {
+		return x.UnreachedPosition
+	}
+	return nil
+}
+
 func (x *PeerHeartbeat) GetLedgerTime() uint64 {
 	if x != nil {
 		return x.LedgerTime
@@ -2283,6 +2301,59 @@ func (x *PeerHeartbeat) GetMaxLag() uint64 {
 	return 0
 }
 
+// NodePosition is a position that a node has reported as exposed.
+type NodePosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Position      *LogPosition           `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodePosition) Reset() {
+	*x = NodePosition{}
+	mi := &file_orderer_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodePosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodePosition) ProtoMessage() {}
+
+func (x *NodePosition) ProtoReflect() protoreflect.Message {
+	mi := &file_orderer_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodePosition.ProtoReflect.Descriptor instead.
+func (*NodePosition) Descriptor() ([]byte, []int) {
+	return file_orderer_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *NodePosition) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *NodePosition) GetPosition() *LogPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
 // ClockStep is a difference between the orderers' wall clocks and ledger time. Times are in microseconds.
 type ClockStep struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2295,7 +2366,7 @@ type ClockStep struct {
 
 func (x *ClockStep) Reset() {
 	*x = ClockStep{}
-	mi := &file_orderer_proto_msgTypes[28]
+	mi := &file_orderer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2307,7 +2378,7 @@ func (x *ClockStep) String() string {
 func (*ClockStep) ProtoMessage() {}
 
 func (x *ClockStep) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[28]
+	mi := &file_orderer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2320,7 +2391,7 @@ func (x *ClockStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockStep.ProtoReflect.Descriptor instead.
 func (*ClockStep) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{28}
+	return file_orderer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ClockStep) GetSize() int64 {
@@ -2351,7 +2422,7 @@ type StateDigest struct {
 
 func (x *StateDigest) Reset() {
 	*x = StateDigest{}
-	mi := &file_orderer_proto_msgTypes[29]
+	mi := &file_orderer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2363,7 +2434,7 @@ func (x *StateDigest) String() string {
 func (*StateDigest) ProtoMessage() {}
 
 func (x *StateDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[29]
+	mi := &file_orderer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2376,7 +2447,7 @@ func (x *StateDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateDigest.ProtoReflect.Descriptor instead.
 func (*StateDigest) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{29}
+	return file_orderer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StateDigest) GetPosition() *LogPosition {
@@ -2419,7 +2490,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_orderer_proto_msgTypes[30]
+	mi := &file_orderer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2431,7 +2502,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[30]
+	mi := &file_orderer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2444,7 +2515,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{30}
+	return file_orderer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LogEntry) GetTerm() uint64 {
@@ -2489,7 +2560,7 @@ type RecoveryRequest struct {
 
 func (x *RecoveryRequest) Reset() {
 	*x = RecoveryRequest{}
-	mi := &file_orderer_proto_msgTypes[31]
+	mi := &file_orderer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2501,7 +2572,7 @@ func (x *RecoveryRequest) String() string {
 func (*RecoveryRequest) ProtoMessage() {}
 
 func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[31]
+	mi := &file_orderer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2514,7 +2585,7 @@ func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryRequest.ProtoReflect.Descriptor instead.
 func (*RecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{31}
+	return file_orderer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RecoveryRequest) GetIncarnation() uint64 {
@@ -2604,7 +2675,7 @@ type RecoveryReply struct {
 
 func (x *RecoveryReply) Reset() {
 	*x = RecoveryReply{}
-	mi := &file_orderer_proto_msgTypes[32]
+	mi := &file_orderer_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2616,7 +2687,7 @@ func (x *RecoveryReply) String() string {
 func (*RecoveryReply) ProtoMessage() {}
 
 func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_orderer_proto_msgTypes[32]
+	mi := &file_orderer_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2629,7 +2700,7 @@ func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReply.ProtoReflect.Descriptor instead.
 func (*RecoveryReply) Descriptor() ([]byte, []int) {
-	return file_orderer_proto_rawDescGZIP(), []int{32}
+	return file_orderer_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RecoveryReply) GetIncarnation() uint64 {
@@ -2939,7 +3010,7 @@ const file_orderer_proto_rawDesc = "" +
 	"\frecipient_id\x18\x02 \x01(\x04R\vrecipientId\x12\x1f\n" +
 	"\vfirst_index\x18\x03 \x01(\x04R\n" +
 	"firstIndex\x12-\n" +
-	"\x04last\x18\x04 \x01(\v2\x19.pollard.wire.LogPositionR\x04last\"\xe0\x03\n" +
+	"\x04last\x18\x04 \x01(\v2\x19.pollard.wire.LogPositionR\x04last\"\xdb\x04\n" +
 	"\rPeerHeartbeat\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x04R\bwallTime\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x04R\bsendTime\x12\x1b\n" +
@@ -2948,13 +3019,18 @@ const file_orderer_proto_rawDesc = "" +
 	"\x0ecommit_latency\x18\x05 \x01(\x04R\rcommitLatency\x12\x19\n" +
 	"\bcan_lead\x18\x06 \x01(\bR\acanLead\x12J\n" +
 	"\x13leaderless_position\x18\a \x01(\v2\x19.pollard.wire.LogPositionR\x12leaderlessPosition\x12.\n" +
-	"\x13forwarded_run_count\x18\x18 \x01(\x04R\x11forwardedRunCount\x12\x1f\n" +
+	"\x13forwarded_run_count\x18\x18 \x01(\x04R\x11forwardedRunCount\x12.\n" +
+	"\x13forwarded_run_bytes\x18\x1e \x01(\x04R\x11forwardedRunBytes\x12I\n" +
+	"\x12unreached_position\x18\x1f \x01(\v2\x1a.pollard.wire.NodePositionR\x11unreachedPosition\x12\x1f\n" +
 	"\vledger_time\x18\x14 \x01(\x04R\n" +
 	"ledgerTime\x12\x1f\n" +
 	"\vlogged_time\x18\x15 \x01(\x04R\n" +
 	"loggedTime\x12:\n" +
 	"\fpending_step\x18\x16 \x01(\v2\x17.pollard.wire.ClockStepR\vpendingStep\x12\x17\n" +
-	"\amax_lag\x18\x17 \x01(\x04R\x06maxLag\"1\n" +
+	"\amax_lag\x18\x17 \x01(\x04R\x06maxLag\"Y\n" +
+	"\fNodePosition\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x125\n" +
+	"\bposition\x18\x02 \x01(\v2\x19.pollard.wire.LogPositionR\bposition\"1\n" +
 	"\tClockStep\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x12R\x04size\x12\x10\n" +
 	"\x03age\x18\x02 \x01(\x04R\x03age\"\xab\x01\n" +
@@ -3012,7 +3088,7 @@ func file_orderer_proto_rawDescGZIP() []byte {
 }
 
 var file_orderer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_orderer_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_orderer_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_orderer_proto_goTypes = []any{
 	(ProposalResult_Code)(0),         // 0: pollard.wire.ProposalResult.Code
 	(ChainQuery_Kind)(0),             // 1: pollard.wire.ChainQuery.Kind
@@ -3044,18 +3120,19 @@ var file_orderer_proto_goTypes = []any{
 	(*StoredIncarnationNumbers)(nil), // 27: pollard.wire.StoredIncarnationNumbers
 	(*AppendRelay)(nil),              // 28: pollard.wire.AppendRelay
 	(*PeerHeartbeat)(nil),            // 29: pollard.wire.PeerHeartbeat
-	(*ClockStep)(nil),                // 30: pollard.wire.ClockStep
-	(*StateDigest)(nil),              // 31: pollard.wire.StateDigest
-	(*LogEntry)(nil),                 // 32: pollard.wire.LogEntry
-	(*RecoveryRequest)(nil),          // 33: pollard.wire.RecoveryRequest
-	(*RecoveryReply)(nil),            // 34: pollard.wire.RecoveryReply
-	(*Command)(nil),                  // 35: pollard.wire.Command
-	(*ClockRecord)(nil),              // 36: pollard.wire.ClockRecord
-	(*Config)(nil),                   // 37: pollard.wire.Config
+	(*NodePosition)(nil),             // 30: pollard.wire.NodePosition
+	(*ClockStep)(nil),                // 31: pollard.wire.ClockStep
+	(*StateDigest)(nil),              // 32: pollard.wire.StateDigest
+	(*LogEntry)(nil),                 // 33: pollard.wire.LogEntry
+	(*RecoveryRequest)(nil),          // 34: pollard.wire.RecoveryRequest
+	(*RecoveryReply)(nil),            // 35: pollard.wire.RecoveryReply
+	(*Command)(nil),                  // 36: pollard.wire.Command
+	(*ClockRecord)(nil),              // 37: pollard.wire.ClockRecord
+	(*Config)(nil),                   // 38: pollard.wire.Config
 }
 var file_orderer_proto_depIdxs = []int32{
-	35, // 0: pollard.wire.Proposal.command:type_name -> pollard.wire.Command
-	36, // 1: pollard.wire.Proposal.clock_record:type_name -> pollard.wire.ClockRecord
+	36, // 0: pollard.wire.Proposal.command:type_name -> pollard.wire.Command
+	37, // 1: pollard.wire.Proposal.clock_record:type_name -> pollard.wire.ClockRecord
 	0,  // 2: pollard.wire.ProposalResult.code:type_name -> pollard.wire.ProposalResult.Code
 	2,  // 3: pollard.wire.OrdererHeartbeat.applied:type_name -> pollard.wire.LogPosition
 	2,  // 4: pollard.wire.StreamRequest.position:type_name -> pollard.wire.LogPosition
@@ -3068,29 +3145,31 @@ var file_orderer_proto_depIdxs = []int32{
 	15, // 11: pollard.wire.ChainSnapshot.leader_spans:type_name -> pollard.wire.LeaderSpan
 	2,  // 12: pollard.wire.ExposedState.position:type_name -> pollard.wire.LogPosition
 	2,  // 13: pollard.wire.ConfigResult.position:type_name -> pollard.wire.LogPosition
-	37, // 14: pollard.wire.ConfigResult.config:type_name -> pollard.wire.Config
+	38, // 14: pollard.wire.ConfigResult.config:type_name -> pollard.wire.Config
 	17, // 15: pollard.wire.ChainSnapshotRequest.exposed:type_name -> pollard.wire.ExposedState
-	37, // 16: pollard.wire.ChainRecord.config:type_name -> pollard.wire.Config
+	38, // 16: pollard.wire.ChainRecord.config:type_name -> pollard.wire.Config
 	1,  // 17: pollard.wire.ChainQuery.kind:type_name -> pollard.wire.ChainQuery.Kind
 	21, // 18: pollard.wire.ChainReply.records:type_name -> pollard.wire.ChainRecord
-	30, // 19: pollard.wire.OrdererStatusReply.pending_step:type_name -> pollard.wire.ClockStep
+	31, // 19: pollard.wire.OrdererStatusReply.pending_step:type_name -> pollard.wire.ClockStep
 	29, // 20: pollard.wire.OrdererEnvelope.heartbeat:type_name -> pollard.wire.PeerHeartbeat
-	32, // 21: pollard.wire.OrdererEnvelope.entries:type_name -> pollard.wire.LogEntry
-	31, // 22: pollard.wire.OrdererEnvelope.digest:type_name -> pollard.wire.StateDigest
+	33, // 21: pollard.wire.OrdererEnvelope.entries:type_name -> pollard.wire.LogEntry
+	32, // 22: pollard.wire.OrdererEnvelope.digest:type_name -> pollard.wire.StateDigest
 	28, // 23: pollard.wire.OrdererEnvelope.relay:type_name -> pollard.wire.AppendRelay
 	2,  // 24: pollard.wire.AppendRelay.last:type_name -> pollard.wire.LogPosition
 	2,  // 25: pollard.wire.PeerHeartbeat.leaderless_position:type_name -> pollard.wire.LogPosition
-	30, // 26: pollard.wire.PeerHeartbeat.pending_step:type_name -> pollard.wire.ClockStep
-	2,  // 27: pollard.wire.StateDigest.position:type_name -> pollard.wire.LogPosition
-	2,  // 28: pollard.wire.RecoveryReply.position:type_name -> pollard.wire.LogPosition
-	2,  // 29: pollard.wire.RecoveryReply.required_position:type_name -> pollard.wire.LogPosition
-	37, // 30: pollard.wire.RecoveryReply.config:type_name -> pollard.wire.Config
-	17, // 31: pollard.wire.RecoveryReply.exposed:type_name -> pollard.wire.ExposedState
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	30, // 26: pollard.wire.PeerHeartbeat.unreached_position:type_name -> pollard.wire.NodePosition
+	31, // 27: pollard.wire.PeerHeartbeat.pending_step:type_name -> pollard.wire.ClockStep
+	2,  // 28: pollard.wire.NodePosition.position:type_name -> pollard.wire.LogPosition
+	2,  // 29: pollard.wire.StateDigest.position:type_name -> pollard.wire.LogPosition
+	2,  // 30: pollard.wire.RecoveryReply.position:type_name -> pollard.wire.LogPosition
+	2,  // 31: pollard.wire.RecoveryReply.required_position:type_name -> pollard.wire.LogPosition
+	38, // 32: pollard.wire.RecoveryReply.config:type_name -> pollard.wire.Config
+	17, // 33: pollard.wire.RecoveryReply.exposed:type_name -> pollard.wire.ExposedState
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_orderer_proto_init() }
@@ -3105,7 +3184,7 @@ func file_orderer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_orderer_proto_rawDesc), len(file_orderer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
