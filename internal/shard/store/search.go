@@ -47,7 +47,9 @@ func (s *Store) computeTermKey(account block.AccountID, term string) uint64 {
 
 // appendSearchEntries appends the terms of body, which follows the tip.
 func (s *Store) appendSearchEntries(entries []index.Entry, body *block.Body) []index.Entry {
-	entries = appendReferenceEntries(s.appendHoldEntries(entries, body), body)
+	if entries = s.appendHoldEntries(entries, body); !s.options.OmitsReferenceCopies {
+		entries = appendReferenceEntries(entries, body)
+	}
 	if body.Format < block.Format3 {
 		return entries
 	}

@@ -49,6 +49,8 @@ type Options struct {
 	LoadGenesis func() (*state.State, error)
 	// Location is required once the store has exported or installed a snapshot, or the chain has a cold height.
 	Location Location
+	// OmitsReferenceCopies indexes blocks as the previous release did. It is only for reproducing that release's exports.
+	OmitsReferenceCopies bool
 	// OnError is called on the loop, at most once, when background work finds damage or lacks file descriptors or
 	// memory. The owner then closes the store. Any other background error, or any with a nil OnError, goes to Loop.Fail.
 	OnError func(error)

@@ -74,17 +74,20 @@ func (r *snapshotRepairer) repairShard(ctx context.Context, shard block.ShardID,
 	if !errors.Is(damage, location.ErrDamaged) {
 		return damage
 	}
-	if err := r.exportAgain(ctx, shard, snapshot, previous); err != nil {
-		return fmt.Errorf("%w, and its repair has failed: %w", damage, err)
+	// Nothing records which release has indexed the blocks.
+	for _, omitsReferenceCopies := range []bool{false, true} {
+		if err := r.exportAgain(ctx, shard, snapshot, previous, omitsReferenceCopies); err != nil {
+			return fmt.Errorf("%w, and its repair has failed: %w", damage, err)
+		}
+		if damage = store.VerifySnapshot(ctx, r.reader, r.chainID, snapshot, previous); !errors.Is(damage, location.ErrDamaged) {
+			return damage
+		}
 	}
-	if err := store.VerifySnapshot(ctx, r.reader, r.chainID, snapshot, previous); err != nil {
-		return fmt.Errorf("after another export of shard %d: %w", shard, err)
-	}
-	return nil
+	return fmt.Errorf("after another export of shard %d: %w", shard, damage)
 }
 
 // exportAgain re-executes the shard's blocks from previous to snapshot in a temporary directory, and exports the result.
-func (r *snapshotRepairer) exportAgain(ctx context.Context, shard block.ShardID, snapshot, previous *wire.ShardSnapshot) (err error) {
+func (r *snapshotRepairer) exportAgain(ctx context.Context, shard block.ShardID, snapshot, previous *wire.ShardSnapshot, omitsReferenceCopies bool) (err error) {
 	directory, err := os.MkdirTemp("", "pollard-repair-")
 	if err != nil {
 		return err
@@ -96,7 +99,7 @@ func (r *snapshotRepairer) exportAgain(ctx context.Context, shard block.ShardID,
 	ctx = process.Context()
 	options := store.Options{
 		FS: vfs.Default, Directory: filepath.Join(directory, "shard"), Loop: process.NewLoop("store"), Location: r.reader,
-		ChainID: r.chainID, Shard: shard, ShardCount: int(r.genesis.GetShardCount()),
+		ChainID: r.chainID, Shard: shard, ShardCount: int(r.genesis.GetShardCount()), OmitsReferenceCopies: omitsReferenceCopies,
 		LoadGenesis: func() (*state.State, error) {
 			if r.genesis.GetUniformBalance() == 0 {
 				return r.head.ReadOpeningState(ctx, shard)
