@@ -43,7 +43,9 @@ func (s *BackupService) SetHistory(ctx context.Context, request *pollardv1.SetHi
 		return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
 	}
 	head, err := s.prepareLocation(ctx, target, request.GetReclaim())
-	if err != nil {
+	if errors.Is(err, location.ErrReclaimIncomplete) {
+		return nil, connect.NewError(connect.CodeUnavailable, err.Error())
+	} else if err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err.Error())
 	}
 	response := new(pollardv1.SetHistoryResponse)
@@ -58,7 +60,9 @@ func (s *BackupService) SetHistory(ctx context.Context, request *pollardv1.SetHi
 		response.Settings = &pollardv1.HistorySettings{Location: target, LocalRetention: cmp.Or(retention, durationpb.New(currentRetention))}
 		err := checkFenceLocation(config.GetHistory(), head)
 		if err == nil {
-			err = continueHistory(ctx, config, head)
+			if err = continueHistory(ctx, config, head); err != nil && request.GetReclaim() && config.GetHistory().GetIsFenced() && !errors.Is(err, errExpiredHistoryMissing) {
+				return connect.Errorf(connect.CodeUnavailable, "%v: %v", location.ErrReclaimIncomplete, err)
+			}
 		}
 		if err != nil {
 			return connect.NewError(connect.CodeFailedPrecondition, err.Error())

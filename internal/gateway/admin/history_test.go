@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
@@ -112,7 +113,18 @@ func TestReclaimRecordsTheSettingsOfItsOwnCluster(t *testing.T) {
 		next.Settings, next.Endpoints = location.Settings{ConfigVersion: 20, ProofTime: time.Hour}, []string{"https://restored"}
 	})
 	requireNoError(t, err)
-	_, err = service.SetHistory(t.Context(), &pollardv1.SetHistoryRequest{Settings: settings, Reclaim: true})
+	objects.Hook = func(operation objectstoretest.Operation, _ string) error {
+		if operation == objectstoretest.AfterWrite {
+			return errors.New("injected loss of the response")
+		}
+		return nil
+	}
+	reclaim := &pollardv1.SetHistoryRequest{Settings: settings, Reclaim: true}
+	if _, err = service.SetHistory(t.Context(), reclaim); connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Errorf("a reclaim whose manifest is stored has the error %v, expected the code unavailable", err)
+	}
+	objects.Hook = nil
+	_, err = service.SetHistory(t.Context(), reclaim)
 	requireNoError(t, err)
 	head, err = location.Open(t.Context(), objects)
 	requireNoError(t, err)

@@ -5,6 +5,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"connectrpc.com/connect/v2"
+
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
@@ -35,4 +37,13 @@ func TestOperationsWaitForTheFirstReadOfTheLocation(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOperationsAreRefusedTemporarilyWhileADamagedManifestMayBeATakeover(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ledger := &Ledger{Chain: chainWithHistory{}, GetFenceState: func() (bool, bool) { return true, true }}
+		if err := ledger.WaitUntilWritable(t.Context()); connect.CodeOf(err) != connect.CodeUnavailable {
+			t.Errorf("the error is %v, expected the code unavailable", err)
+		}
+	})
 }

@@ -51,11 +51,11 @@ func (l *Ledger) WaitUntilWritable(ctx context.Context) error {
 			return err
 		}
 		switch isUnchecked, hasCause := l.GetFenceState(); {
-		case hasCause && waitTime >= maxFenceWait:
+		case hasCause && !isUnchecked && waitTime >= maxFenceWait:
 			return errFenced
 		case !hasCause && (!isUnchecked || waitTime >= maxFenceWait):
 			return nil
-		case ctx.Err() != nil:
+		case ctx.Err() != nil || waitTime >= maxFenceWait:
 			return connect.NewError(connect.CodeUnavailable, "this node has not yet checked its history location for a takeover")
 		}
 		time.Sleep(fencePollInterval)

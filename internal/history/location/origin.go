@@ -32,9 +32,10 @@ type OriginSource struct {
 	ReadReferences func(part int) ([]byte, error)
 }
 
-// write stores the origin's objects, and returns the name of the Origin.
-func (s *OriginSource) write(ctx context.Context, objects objectstore.Store) (_ string, err error) {
+// write stores the origin's objects, and returns the name of the Origin. That keeps the references of head if s has none.
+func (s *OriginSource) write(ctx context.Context, head *Head) (_ string, err error) {
 	var origin Origin
+	objects := head.objects
 	if origin.Genesis, err = evidence.EncodeGenesis(s.Genesis); err != nil {
 		return "", err
 	}
@@ -44,7 +45,12 @@ func (s *OriginSource) write(ctx context.Context, objects objectstore.Store) (_ 
 		}
 	}
 	if s.Genesis.GetUniformBalance() == 0 && s.ReadReferences != nil {
-		if origin.References, err = writeParts(ctx, objects, "genesis/references-", s.ReadReferences); err != nil {
+		if origin.References, err = writeParts(ctx, objects, referencePartPrefix, s.ReadReferences); err != nil {
+			return "", err
+		}
+	}
+	if s.Genesis.GetUniformBalance() == 0 && len(origin.References) == 0 {
+		if origin.References, err = head.listIntactOriginReferences(ctx); err != nil {
 			return "", err
 		}
 	}

@@ -10,6 +10,9 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 )
 
+// ErrReclaimIncomplete means that a failed reclaim may have written its manifest.
+var ErrReclaimIncomplete = errors.New("the reclaim may have fenced the restored cluster, and must be repeated")
+
 // Reclaim makes cluster the owner again. It discards the blocks that restored clusters have ordered by themselves, for
 // credits in flight and expired holds, and fails if one has a client's operation. check gets the result before that
 // is written, and its error leaves the location unchanged.
@@ -39,7 +42,11 @@ func (h *Head) Reclaim(ctx context.Context, cluster Cluster, check func(*Head) e
 	if err := check(planned); err != nil {
 		return nil, err
 	}
-	return h.Amend(ctx, func(next *Manifest) { *next = planned.Manifest })
+	reclaimed, err := h.Amend(ctx, func(next *Manifest) { *next = planned.Manifest })
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrReclaimIncomplete, err)
+	}
+	return reclaimed, nil
 }
 
 // checkNoClientOperation reads the blocks from height first on.

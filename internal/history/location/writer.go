@@ -49,7 +49,7 @@ type Writer struct {
 // CreateWriter stores the origin of a chain, and returns a writer at height 0. head is the newest one, which may be
 // empty. The first Commit discards its blocks.
 func CreateWriter(ctx context.Context, head *Head, source OriginSource) (*Writer, error) {
-	origin, err := source.write(ctx, head.objects)
+	origin, err := source.write(ctx, head)
 	if err != nil {
 		return nil, err
 	}

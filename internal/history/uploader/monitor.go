@@ -308,6 +308,11 @@ func (m *monitor) getReadTime() time.Time {
 	return m.readTime
 }
 
+// isExaminingDamage reports whether the last poll has found damage, and none has yet looked at what precedes it.
+func (m *monitor) isExaminingDamage() bool {
+	return errors.Is(m.err, location.ErrDamaged) && m.damageCount <= damageAttempts
+}
+
 func (m *monitor) getError() error { return cmp.Or(m.err, m.chainErr, m.loadErr) }
 
 // getFencingCause returns no cause unless the location shows that the cluster must accept no operation. number is the

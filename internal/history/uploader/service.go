@@ -110,6 +110,8 @@ type session struct {
 	upload   upload
 	verifier verifier
 	expiry   expiry
+
+	references referenceUpload
 }
 
 // New returns a service that does nothing until SetConfig names a location.
@@ -167,6 +169,7 @@ func (s *Service) handleTick() bool {
 	}
 	current := s.session
 	current.tickHistory = history
+	s.fenceCheck.isExaminingDamage = current.monitor.isExaminingDamage()
 	s.fenceCheck.update(s.Loop.Now(), current.monitor.getReadTime())
 	current.monitor.tick()
 	// A removed node's manifest would make a restore take the cluster for a live one.
@@ -174,10 +177,11 @@ func (s *Service) handleTick() bool {
 		current.upload.tick()
 		current.verifier.tick()
 		current.expiry.tick()
+		current.references.tick()
 	}
 	status := &Status{
 		IsFenced: current.monitor.isFenced(), UploadLag: current.monitor.getLag(), VerificationDelay: current.verifier.getDelay(),
-		Err:        cmp.Or(current.monitor.getError(), current.upload.getError(), current.verifier.err, current.expiry.err),
+		Err:        cmp.Or(current.monitor.getError(), current.upload.getError(), current.verifier.err, current.expiry.err, current.references.err),
 		fenceCheck: s.fenceCheck,
 	}
 	if head := current.monitor.head; head != nil {
@@ -195,7 +199,7 @@ func (s *Service) startSession(target string) {
 	next.ctx, next.cancel = context.WithCancel(context.Background())
 	next.monitor = monitor{session: next, caughtUpTime: s.Chain.LedgerTime()}
 	next.upload, next.verifier, next.expiry = upload{session: next}, verifier{session: next}, expiry{session: next}
-	s.session = next
+	next.references, s.session = referenceUpload{session: next}, next
 }
 
 func (s *Service) getHistory() *wire.HistoryConfig { return s.Chain.View().Config.GetHistory() }

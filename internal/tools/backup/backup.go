@@ -60,6 +60,8 @@ type run struct {
 	settings *pollardv1.GetBackupSettingsResponse
 	head     *location.Head
 	writer   *location.Writer
+	// tableRefusalCount is the number of answers by nodes without the table of imported references.
+	tableRefusalCount int
 }
 
 // Write extends the backup, or starts one, up to the cluster's current height. It succeeds only if every object that
@@ -92,6 +94,9 @@ func (r *run) extendBackup(ctx context.Context) (*Result, error) {
 		if err = r.writeBlocks(ctx, lastHeight, settings); err == nil {
 			result.Head, result.WrittenBytes = r.writer.Head(), r.writer.WrittenBytes
 		}
+	}
+	if err == nil {
+		result.Head, err = result.AddReferences(ctx, r.newReferenceReader(ctx))
 	}
 	if err != nil {
 		return nil, err
@@ -219,10 +224,7 @@ func (r *run) openWriter(ctx context.Context) (err error) {
 			}
 			return state.ReadState(bytes.NewReader(data))
 		},
-		ReadReferences: func(part int) ([]byte, error) {
-			response, err := callMethod(ctx, r.Cluster, services.ReadImportedReferences, &pollardv1.ReadImportedReferencesRequest{Part: uint32(part)})
-			return response.GetData(), err
-		},
+		ReadReferences: r.newReferenceReader(ctx),
 	})
 	return err
 }

@@ -15,6 +15,9 @@ import (
 	"github.com/pollard-pay/pollard/internal/tools/audit"
 )
 
+// maxTableRefusals is the number of attempts after which a run takes it that no node has the table of imported references.
+const maxTableRefusals = 10
+
 // Cluster is the part of *client.Client that a backup uses.
 type Cluster interface {
 	audit.BlockSource
@@ -59,6 +62,26 @@ func (s services) fetchOpeningState(ctx context.Context, shard block.ShardID) (d
 		}
 		data = append(data, part.GetData()...)
 	}
+}
+
+// newReferenceReader returns the ReadReferences of a location.OriginSource. A node without the table answers as if that had
+// ended, so other nodes are asked. No node has one after an import by a release before format 3.
+func (r *run) newReferenceReader(ctx context.Context) func(part int) ([]byte, error) {
+	fetchPart := func(s services, ctx context.Context, part int) ([]byte, error) {
+		response, err := s.ReadImportedReferences(ctx, &pollardv1.ReadImportedReferencesRequest{Part: uint32(part)})
+		data := response.GetData()
+		if err == nil && len(data) == 0 && part > 0 {
+			response, err = s.ReadImportedReferences(ctx, new(pollardv1.ReadImportedReferencesRequest))
+		}
+		if err != nil || len(response.GetData()) > 0 {
+			return data, err
+		}
+		if r.tableRefusalCount++; part == 0 && r.tableRefusalCount >= maxTableRefusals {
+			return nil, nil
+		}
+		return nil, connect.NewError(connect.CodeUnavailable, "this node lacks the table of imported references")
+	}
+	return func(part int) ([]byte, error) { return callMethod(ctx, r.Cluster, fetchPart, part) }
 }
 
 // iterateBlocks yields the cluster's unverified blocks from height first to last. An error ends the sequence.

@@ -1,0 +1,68 @@
+package backup
+
+import (
+	"context"
+	"testing"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connectinprocess"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
+	"github.com/pollard-pay/pollard/internal/platform/objectstore/objectstoretest"
+)
+
+type nodeWithoutTable struct{ *fakeCluster }
+
+func (nodeWithoutTable) ReadImportedReferences(context.Context, *pollardv1.ReadImportedReferencesRequest) (*pollardv1.ReadImportedReferencesResponse, error) {
+	return new(pollardv1.ReadImportedReferencesResponse), nil
+}
+
+// rotatingClient sends each attempt to the next node. hasTable has an element for each.
+type rotatingClient struct {
+	fakeClient
+	hasTable     []bool
+	attemptCount int
+}
+
+func (c *rotatingClient) Call(ctx context.Context, request func(context.Context, *connect.Client) error) error {
+	for {
+		server := connect.NewServer()
+		pollardv1connect.RegisterLedgerServiceHandler(server, c.fakeCluster)
+		if c.attemptCount++; c.hasTable[c.attemptCount%len(c.hasTable)] {
+			pollardv1connect.RegisterBackupServiceHandler(server, c.fakeCluster)
+		} else {
+			pollardv1connect.RegisterBackupServiceHandler(server, nodeWithoutTable{c.fakeCluster})
+		}
+		if err := request(ctx, connect.NewClient(connectinprocess.New(server))); err == nil || connect.CodeOf(err) != connect.CodeUnavailable {
+			return err
+		}
+	}
+}
+
+func TestBackupHasTheWholeTableOfReferencesIfANodeHasIt(t *testing.T) {
+	type backupRun struct {
+		hasTable []bool
+		isRepair bool
+	}
+	for name, runs := range map[string][]backupRun{
+		"alternating nodes":        {{hasTable: []bool{true, false}}},
+		"one node of three":        {{hasTable: []bool{false, false, true}}},
+		"table in a later run":     {{hasTable: []bool{false}}, {hasTable: []bool{true}}},
+		"repair without the table": {{hasTable: []bool{true}}, {hasTable: []bool{false}, isRepair: true}},
+	} {
+		cluster, objects := newFakeCluster(t, 1, 3), objectstoretest.New("backup")
+		var parts []string
+		for _, run := range runs {
+			options := cluster.newOptions(objects)
+			options.Cluster, options.Repair = &rotatingClient{fakeClient: fakeClient{cluster}, hasTable: run.hasTable}, run.isRepair
+			result, err := Write(t.Context(), options)
+			requireNoError(t, err)
+			parts, err = result.ListReferenceParts(t.Context())
+			requireNoError(t, err)
+		}
+		if len(parts) != 2 {
+			t.Errorf("%s: the backup lists the parts %q, expected 2", name, parts)
+		}
+	}
+}
