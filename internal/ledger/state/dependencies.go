@@ -121,3 +121,24 @@ func (b *Builder) getDebitAmount(operation *block.Operation) uint64 {
 	}
 	return operation.Amount
 }
+
+// ComputeDebtAfter returns what the account id, which must exist on this shard, owes if all of operations succeed.
+func (b *Builder) ComputeDebtAfter(operations []block.Operation, id block.AccountID) uint64 {
+	account := b.state.GetAccount(id.Index(b.state.shardCount))
+	for _, operation := range operations {
+		if operation.Result = block.ResultOK; operation.Kind == block.KindCapture {
+			details := *operation.Details
+			open := b.findHold(details.Target)
+			details.Resolved.Account, details.Resolved.HoldAmount, operation.Details = open.to, open.amount, &details
+		}
+		operation.VisitPayments(func(to block.AccountID, amount uint64) {
+			if operation.From == id {
+				account.subtractDebit(amount)
+			}
+			if to == id {
+				account.AddCredit(amount)
+			}
+		})
+	}
+	return account.Overdrawn
+}

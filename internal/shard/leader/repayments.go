@@ -17,18 +17,8 @@ func (a *admission) isRepayment(operation *block.Operation) bool {
 		view.IsClosed(operation.To) && chain.GetBlockFormat(a.env.View.Config) >= block.Format4
 }
 
-// isWithinDebt reports whether the payee of operations[index] owes its amount, and those that the earlier members of its
-// linked group repay.
+// isWithinDebt reports whether the payee of operations[index] owes its amount after the earlier members of its linked group.
 func (a *admission) isWithinDebt(operations []block.Operation, index int) bool {
-	payee := operations[index].To
-	debt := a.builder.GetAccount(payee.Index(len(a.env.View.Shards))).Overdrawn
-	for position := index - int(operations[index].Details.Link.Index); position <= index; position++ {
-		if member := &operations[position]; member.To == payee {
-			if member.Amount > debt {
-				return false
-			}
-			debt -= member.Amount
-		}
-	}
-	return true
+	repayment := &operations[index]
+	return repayment.Amount <= a.builder.ComputeDebtAfter(operations[index-int(repayment.Details.Link.Index):index], repayment.To)
 }

@@ -18,9 +18,13 @@ func (f *fixture) newForcedTransfer(from, to block.AccountID, amount uint64) blo
 }
 
 // newDebtorFixture returns a leader in version 4 whose node sees the accounts 1 and 2 closed. Account 2 owes testDebt.
-func newDebtorFixture(t *testing.T) *fixture {
+func newDebtorFixture(t *testing.T) *fixture { return newDebtorFixtureAfter(t, func(*fixture) {}) }
+
+// newDebtorFixtureAfter calls prepare while the accounts are still open.
+func newDebtorFixtureAfter(t *testing.T, prepare func(*fixture)) *fixture {
 	f := newFixture(t)
-	f.env.View.Config.ActiveVersion, f.env.DebtLimit = version.V4, testDebt
+	f.env.View.Config.ActiveVersion, f.env.DebtLimit = version.V4, 2*testDebt
+	prepare(f)
 	f.requireResult(f.submitConfirmed(f.newForcedTransfer(2, 4, richBalance+testDebt)), block.ResultOK)
 	f.env.NodeView = f.env.View.Clone()
 	for shard := range f.env.NodeView.Shards {
@@ -50,6 +54,39 @@ func TestLinkedRepaymentsStayWithinTheDebt(t *testing.T) {
 	f := newDebtorFixture(t)
 	f.requireStatus(f.submitConfirmed(linkOperations(f.newForcedTransfer(4, 2, 30), f.newForcedTransfer(6, 2, 21))...), receipt.StatusRefused)
 	f.requireResult(f.submitConfirmed(linkOperations(f.newForcedTransfer(4, 2, 30), f.newForcedTransfer(6, 2, 20))...), block.ResultOK)
+}
+
+func TestRepaymentCountsACaptureOfItsGroup(t *testing.T) {
+	for name, test := range map[string]struct {
+		amount, remainingDebt uint64
+		legs                  []block.Leg
+	}{
+		"whole hold": {0, testDebt - 30, nil},
+		"partial":    {10, testDebt - 10, nil},
+		"credits":    {25, testDebt - 20, []block.Leg{{To: 6, Amount: 5}, {To: 2, Amount: 20}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var hold block.Operation
+			f := newDebtorFixtureAfter(t, func(f *fixture) {
+				hold = f.newHolds(1, 4, 30, 0)[0]
+				hold.To = 2
+				f.requireResult(f.submitConfirmed(hold), block.ResultOK)
+			})
+			submitGroup := func(amount uint64) []receipt.Receipt {
+				capture := f.newOperation(block.KindCapture, test.amount, block.Details{Target: hold.Key(), Legs: test.legs})
+				capture.From, capture.To = 4, 0
+				return f.submitConfirmed(linkOperations(capture, f.newForcedTransfer(4, 2, amount))...)
+			}
+			f.requireCause(submitGroup(test.remainingDebt+1), CausePayeeClosed)
+			f.requireResult(submitGroup(test.remainingDebt), block.ResultOK)
+		})
+	}
+}
+
+func TestRepaymentCountsAForcedDebitOfItsGroup(t *testing.T) {
+	f := newDebtorFixture(t)
+	f.requireCause(f.submitConfirmed(linkOperations(f.newForcedTransfer(2, 6, 10), f.newForcedTransfer(4, 2, testDebt+11))...), CausePayeeClosed)
+	f.requireResult(f.submitConfirmed(linkOperations(f.newForcedTransfer(2, 6, 10), f.newForcedTransfer(4, 2, testDebt+10))...), block.ResultOK)
 }
 
 func TestRepeatedKeyRepaysOnlyWithinTheDebt(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 // checkForwardCount submits ten results of buildRefused, each followed by a valid group of payer 2, and resends the unanswered
@@ -51,4 +52,14 @@ func TestManyPartlyConflictingGroupsNeedNoResend(t *testing.T) {
 	if err != nil {
 		t.Error(err)
 	}
+}
+
+func TestManyExcessRepaymentsNeedOneResend(t *testing.T) {
+	f := newDebtorFixture(t)
+	remainingDebt := uint64(testDebt)
+	knownbug.ExpectFailure(t, "took 10 forwards", f.checkForwardCount(2, func() []block.Operation {
+		// The second repayment exceeds the debt only once the first has run.
+		remainingDebt--
+		return []block.Operation{f.newForcedTransfer(4, 2, 1), f.newForcedTransfer(4, 2, remainingDebt+1)}
+	}))
 }
