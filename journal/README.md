@@ -125,12 +125,18 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [An idle cluster expired history into an emptied location](backup-expiry-with-emptied-location.md)
 - [Cold reads could fall back to another history's manifest](backup-fallback-manifest-unchecked.md)
 - [Kept heights were reported as lost](backup-kept-height-reported-lost.md)
+- [A late reclaim let nodes admit operations before they had read the location again](backup-late-reclaim.md)
 - [A live cluster missed the probe](backup-live-cluster-misses-probe.md)
 - [A rolled-back or copied location could not be continued](backup-location-rollback-stuck.md)
 - [The documented move of a location was refused](backup-move-refused.md)
+- [No command rewrote a damaged state or index table in the location](backup-no-repair-of-index-tables.md)
 - [A probe that lost its race left a marker on an ordinary manifest](backup-probe-marker-of-a-lost-race.md)
+- [A reclaim's manifest kept the abandoned cluster's settings](backup-reclaim-keeps-foreign-settings.md)
 - [A reclaim was refused although no payment had diverged](backup-reclaim-refused.md)
+- [A reclaim through a node of the previous release ended the fencing for any location](backup-reclaim-through-the-previous-release.md)
 - [A refused reclaim could change the location's owner](backup-refused-reclaim-changes-owner.md)
+- [Removed manifests cut a cluster off from its expired history](backup-removed-manifests.md)
+- [A removed node that still ran blocked every restore](backup-removed-node-blocks-restore.md)
 - [`backup --repair` stopped at the first damaged chunk of expired history](backup-repair-stops-at-an-expired-chunk.md)
 - [A restore as root ran beside the live cluster](backup-restore-as-root-no-fence.md)
 - [One failed write gave a restored cluster no location](backup-restore-drops-location.md)
@@ -167,21 +173,28 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [Credits alone kept a shard refusing its own payments](credits-keep-a-shard-refusing.md)
 - [A day's statement could exceed the daily limit](daily-limit-across-midnight.md)
 - [A different damaged block on each replica stopped the shard](damage-on-every-replica.md)
+- [Each excess repayment in a batch costs a resend (open)](excess-repayments-need-many-resends.md)
 - [Expired things paid for 15 minutes after a long stop](expired-things-pay-after-a-long-stop.md)
 - [A faulty prover halted a shard until its nodes restarted](faulty-prover-halts-a-shard.md)
+- [A block of limit changes made a feed response that a default gRPC client refuses](feed-response-above-grpc-limit.md)
 - [From September 2039, a new ID can need the location](fingerprints-wrap-in-2039.md)
+- [A prover key that version 3 had revoked and replaced could be registered again](forgotten-prover-key-is-accepted.md)
 - [The gRPC port held unread responses, and called a size error temporary](grpc-port-responses-and-size-errors.md)
 - [A shard changed its leader although no replica had a prover](handover-without-any-prover.md)
+- [A `ListHolds` token of cluster version 3 is refused after a restore that keeps its height](holds-token-of-version-3.md)
 - [Reads and writes of a directory location ignored their timeout](hung-location-mount.md)
 - [A hung disk under a mapped table stops the whole node](hung-mapped-read.md)
 - [An import put `U.S.A.` and `USA` on different shards](import-region-punctuation.md)
 - [An imported reference that is neither NFC nor NFD got a second account](imported-form-gets-second-account.md)
+- [A late `RevokeToken` or `SetDraining` call undid a later change](late-call-undoes-later-change.md)
 - [A late `CreateToken` call made a revoked token valid again](late-creation-restores-token.md)
+- [A reservation of version 3 that was ordered after the upgrade moved a reference](late-reservation-moves-a-reference.md)
 - [A leader whose bulk links alone were slow kept its shard](leader-with-slow-bulk-links.md)
 - [A leader that received no large packets kept its shard](leader-without-large-inbound-packets.md)
 - [A leader whose proposals did not reach the orderers kept its shard](leader-without-proposals.md)
 - [Limits of disks, logs and calibration](limits-of-hosts.md)
 - [Limits of recovery](limits-of-recovery.md)
+- [A linked capture and repayment overpaid a closed account](linked-capture-overpays-closed-account.md)
 - [The live page showed failed reads as facts](livepage-failed-read-shown-as-fact.md)
 - [The load balancers failed calls to nodes that were only slow](load-balancer-timeouts.md)
 - [A test of the load generator could lose its own fault](load-generator-test-loses-its-fault.md)
@@ -193,9 +206,11 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [Diagnostics that named the wrong cause](misleading-diagnostics.md)
 - [The lookup of an open hold needs an ordering majority](open-hold-lookup-needs-majority.md)
 - [`cluster add` reported a removed node as added, and took another cluster's directory](operator-add-reports-false-success.md)
+- [A backup lacked the imported references if one node lacked their table](operator-backup-omits-imported-references.md)
 - [A backup through a symbolic link marked the history location as a copy](operator-backup-through-a-symlink.md)
 - [A chunk with another chunk's bytes gave wrong cold answers](operator-cold-chunk-of-another-height.md)
 - [A new or restored cluster accepted a store that ignores If-None-Match](operator-conditional-writes-unchecked.md)
+- [With a damaged takeover, the old cluster paid after a start or a pause](operator-damaged-takeover-pays-after-a-start.md)
 - [A former uploader kept reporting a failed expiry check](operator-expiry-error-outlasts-fault.md)
 - [Every page token of `ListHolds` was refused after a restore](operator-holds-token-refused-after-restore.md)
 - [An idle cluster left its damaged newest manifest in place](operator-idle-damaged-manifest-unnoticed.md)
@@ -209,6 +224,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [A reclaim with another location ended the fencing](operator-reclaim-other-location-unfences.md)
 - [Snapshots stalled after `--reclaim`](operator-reclaim-stalls-snapshots.md)
 - [Cold reads used the manifest of a lost location](operator-recreated-location-stale-reader.md)
+- [A reclaim reported a refusal although it had taken the location](operator-refused-reclaim-takes-the-location.md)
 - [Removing two dead replicas never ended if one had led the shard](operator-remove-dead-nodes-stuck.md)
 - [Removing a live leader hung if the other replicas were drained](operator-remove-last-undrained-hangs.md)
 - [A renewal put a removed node back into `client.json`](operator-removed-endpoint-returns.md)
@@ -228,20 +244,25 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [Three orderers that have diverged alike outvote the other two](ordering-diverged-majority.md)
 - [A node followed a fork after the orderers had restarted](ordering-fork-after-restart.md)
 - [A fork below the compacted log went unnoticed](ordering-fork-below-compacted-log.md)
+- [A fork that lost only configuration changes brought a revoked token back](ordering-fork-of-config-changes.md)
+- [A fork went on while the node that proved it had no link to the leader](ordering-fork-without-leader-link.md)
 - [Forks that a reachable process could have prevented](ordering-forks-beyond-two-disks.md)
 - [A healthy leader stepped down after delayed heartbeats](ordering-healthy-leader-steps-down.md)
 - [The last configuration change could replay differently, unnoticed](ordering-last-config-change-replay.md)
 - [A leader that exchanged only heartbeats was never replaced](ordering-leader-without-replication.md)
 - [An orderer that had lost the end of its log refused to start](ordering-lost-log-tail-refuses-start.md)
+- [A stopping leader did not hand over to orderers that had stalled](ordering-no-handover-after-stalls.md)
 - [A prover that received no jobs kept attracting them](ordering-one-prover-delays-all-shards.md)
 - [A paused node accepted an expired token](ordering-paused-node-accepts-expired-token.md)
 - [A paused node set ledger time back](ordering-paused-node-rewinds-time.md)
 - [A chain query timed out before it had asked every orderer](ordering-query-timeout-shrinks.md)
 - [A long outage of reads ended a running orderer](ordering-read-outage-ends-orderer.md)
+- [A recovery lost a block that only a removed node had exposed](ordering-removed-node-exposes-lost-block.md)
 - [The last running prover could be revoked without `--force`](ordering-revoke-last-running-prover.md)
 - [A running node that found a fork exited, and the orderers continued](ordering-running-node-exits-on-a-fork.md)
 - [A resumed node followed a fork of a later term](ordering-running-node-follows-a-later-term.md)
 - [A restart behind slow node links let expired transfers pay](ordering-slow-node-report-rewinds-time.md)
+- [Small runs kept a leader that received no large ones](ordering-small-runs-keep-leader.md)
 - [A dead peer's last reply blocked an orderer's recovery](ordering-stale-recovery-reply.md)
 - [Healthy shard leaders resigned while the orderers committed nothing](ordering-stall-moves-leaders.md)
 - [The leader of a bare majority stayed although it lost large packets](ordering-stalled-leader-of-bare-majority.md)
@@ -249,16 +270,17 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [What expired during an unnoticed freeze stayed valid](ordering-unnoticed-freeze.md)
 - [A recovery lost what only a new node had exposed](ordering-unreachable-new-node.md)
 - [An orderer with an unreadable table exited at every start](ordering-unreadable-table-crash-loop.md)
-- [A panic does not end a process whose standard error is full](panic-with-a-full-standard-error.md)
+- [A panic did not end a process whose standard error is full](panic-with-a-full-standard-error.md)
 - [A payment sent after a closure's final receipt could arrive](payment-after-final-closure.md)
 - [A token could pay after `token revoke` had returned](payment-after-token-revoke.md)
-- [A plain creation is refused while another shard was down](plain-creation-needs-another-shard.md)
+- [A plain creation was refused while another shard was down](plain-creation-needs-another-shard.md)
 - [A plain creation took a reservation of version 3](plain-creation-takes-old-reservation.md)
 - [A local proxy could publish the profiles](profiles-behind-a-local-proxy.md)
 - [IDs that are not UUIDv7 stay on the local disks for ever](random-ids-stay-on-disk.md)
 - [A rate-limited resend overtook accepted transfers that a failover had dropped](rate-limited-resend-overtakes.md)
 - [A read showed a closure that a leader could still miss](read-shows-unconfirmed-closure.md)
 - [A rebuild read only expired blocks from the history location](rebuild-ignores-the-location.md)
+- [A replica's rebuild needed space for all expired history](rebuild-keeps-expired-history.md)
 - [A debt limit that ignored a final credit](record-debt-limit-ignores-final-credit.md)
 - [A creation that was refused had reserved its reference](record-refused-creation-reserves-reference.md)
 - [Any failed read of the imported references counted as damage](reference-table-read-error.md)
@@ -268,7 +290,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [Text that is not JSON moved money](regression-malformed-json-number-pays.md)
 - [A rejection that misses a concurrent credit](rejection-misses-concurrent-credit.md)
 - [The comparison with earlier releases failed while the disk was filling](release-comparison-disk-forecast.md)
-- [One batch of forced payments overpaid a closed account](repayments-overpay-closed-account.md)
+- [Forced payments overpaid a closed account](repayments-overpay-closed-account.md)
 - [A second --to or --amount silently replaced the first](repeated-flags.md)
 - [A repeated key paid any amount to a closed account](repeated-key-overpays-closed-account.md)
 - [A distant node downloaded one chain snapshot after another](repeated-snapshot-downloads.md)
@@ -291,7 +313,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [A second call runs an operation that the first one refused](second-call-runs-refused-operation.md)
 - [Two locations of one ledger can issue the same generation](separate-locations-issue-one-generation.md)
 - [`set-history --local-retention` could undo a move of the location](set-history-reverts-location.md)
-- [Each partly conflicting linked group of a payer needs its own resend](shard-conflicting-groups-need-many-resends.md)
+- [Each partly conflicting linked group of a payer needed its own resend](shard-conflicting-groups-need-many-resends.md)
 - [Just-expired transfers that filled the backlog](shard-expired-transfers-fill-backlog.md)
 - [A leader with a full disk that kept its shard](shard-full-leader-keeps-shard.md)
 - [An idle shard that did not return after its last block had expired](shard-idle-shard-stuck-after-expiry.md)
@@ -302,7 +324,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [A passing read error that stopped a shard](shard-transient-read-error-stops-shard.md)
 - [A shard waited for a copy that it did not need](shard-waits-for-a-slow-copy.md)
 - [A stall during a planned change can drop accepted transfers](stall-during-a-planned-change.md)
-- [`status` shows no problem for a stalled shard whose leader only a relay reaches (open)](status-hides-a-stalled-relayed-shard.md)
+- [`status` showed no problem for a stalled shard whose leader only a relay reaches](status-hides-a-stalled-relayed-shard.md)
 - [`status` did not name a prover that received no jobs](status-misses-a-prover-without-jobs.md)
 - [`status` reported a shard as stuck that paid through a relay](status-reports-a-relayed-shard-stuck.md)
 - [A step in load is partly refused beside another token](step-in-load-is-refused.md)
@@ -310,6 +332,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [The manual's advice for a stream could split a linked group](stream-resend-splits-linked-group.md)
 - [A node used the old ledger time after a suspend](suspended-node-uses-old-time.md)
 - [Tests that relied on one moment of a real cluster](tests-that-read-one-status.md)
+- [A command that timed out said "context canceled"](timeout-says-context-canceled.md)
 - [A token could create a stronger one](token-creates-stronger-token.md)
 - [A truncated owner.json kept a process from starting](truncated-owner-record.md)
 - [Two Unicode forms of a unique reference named two accounts](unicode-forms-of-a-reference.md)
