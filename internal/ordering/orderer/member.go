@@ -103,7 +103,7 @@ func newMember(options Options, env *environment, data *storage.Storage) (*membe
 	m.snapshotServer = &snapshotServer{
 		environment: env, applier: m.applier, checkExposedState: m.checkExposedState, uploads: chunked.NewUploads[*[]byte](env.loop, uploadIdleTimeout, nil),
 	}
-	m.snapshotReceiver = &snapshotReceiver{environment: env, raft: m.raft, onReceived: m.installSnapshot}
+	m.snapshotReceiver = &snapshotReceiver{environment: env, raft: m.raft, applier: m.applier, onReceived: m.installSnapshot}
 	m.status.Store(&wire.OrdererStatusReply{Role: roleRecovering})
 	return m, nil
 }

@@ -46,3 +46,10 @@ func (h *termHistory) excludesPosition(position *wire.LogPosition) bool {
 		return span.term > position.GetTerm() && span.firstIndex <= position.GetIndex() || span.term < position.GetTerm() && span.lastIndex >= position.GetIndex()
 	})
 }
+
+// includesPosition reports whether the applied entry at the index of position is known to have its term.
+func (h *termHistory) includesPosition(position *wire.LogPosition) bool {
+	return slices.ContainsFunc(*h, func(span termSpan) bool {
+		return span.term == position.GetTerm() && span.firstIndex <= position.GetIndex() && position.GetIndex() <= span.lastIndex
+	})
+}
