@@ -2,6 +2,7 @@ package faults
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
@@ -22,6 +23,8 @@ import (
 
 	"github.com/google/uuid"
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
 
 	api "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/cluster/config"
@@ -40,6 +43,7 @@ func failNodesBehind(startLoadBalancer loadBalancerStarter) func(*testCluster) {
 	return func(c *testCluster) {
 		c.requireSingleDelivery(startLoadBalancer)
 		c.requireCallsToSlowNodes(startLoadBalancer)
+		c.requireSeparateConnections(startLoadBalancer)
 		address := c.findFreeAddress()
 		waitForReadyNodes := startLoadBalancer(c, address)
 		for _, injectFault := range []func(...string){c.killProcesses, c.pauseProcesses, c.isolateProcesses} {
@@ -138,6 +142,61 @@ func (c *testCluster) requireCallsToSlowNodes(startLoadBalancer loadBalancerStar
 	})
 }
 
+// requireSeparateConnections keeps responses unread. Their connection to a node may be shared only by unary calls of one client,
+// since HAProxy stops reading a whole connection for one unread response.
+func (c *testCluster) requireSeparateConnections(startLoadBalancer loadBalancerStarter) {
+	address := c.findFreeAddress()
+	startLoadBalancer(c, address, c.startFakeNodes(func(node string, writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPost {
+			_, _ = io.Copy(io.Discard, request.Body) // An HTTP/1.1 server notices a disconnection only after the body.
+			writer.Header().Set("Node-Connection", node+" from "+request.RemoteAddr)
+			fmt.Fprintln(writer, "first message")
+			_ = http.NewResponseController(writer).Flush() // The caller reports a failure.
+			<-request.Context().Done()
+		}
+	})...)
+	c.waitUntil(func() error {
+		ctx, cancel := context.WithCancel(c.t.Context())
+		defer cancel()
+		openCalls := map[string]string{}
+		for range zoneCount + 1 {
+			plainClient := c.newPlainClient()
+			plainClient.Timeout, plainClient.Transport.(*http.Transport).ForceAttemptHTTP2 = callTimeout, true
+			defer plainClient.CloseIdleConnections()
+			for _, procedure := range append(listStreamProcedures(), "/pollard.v1.LedgerService/CreateTransfers") {
+				request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+procedure, strings.NewReader("{}"))
+				harness.RequireNoError(c.t, err)
+				response, err := plainClient.Do(request)
+				if err != nil {
+					return err
+				}
+				defer response.Body.Close()
+				connection := response.Header.Get("Node-Connection")
+				if other, isShared := openCalls[connection]; isShared || connection == "" {
+					return fmt.Errorf("%s has status %d and shares the connection %q with %q, expected its own", procedure, response.StatusCode, connection, other)
+				}
+				openCalls[connection] = procedure
+			}
+		}
+		return nil
+	})
+}
+
+func listStreamProcedures() (procedures []string) {
+	protoregistry.GlobalFiles.RangeFilesByPackage("pollard.v1", func(file protoreflect.FileDescriptor) bool {
+		for serviceIndex := range file.Services().Len() {
+			service := file.Services().Get(serviceIndex)
+			for methodIndex := range service.Methods().Len() {
+				if method := service.Methods().Get(methodIndex); method.IsStreamingServer() {
+					procedures = append(procedures, fmt.Sprintf("/%s/%s", service.FullName(), method.Name()))
+				}
+			}
+		}
+		return true
+	})
+	return procedures
+}
+
 func postEmptyCall(plainClient *http.Client, address, target string) error {
 	response, err := plainClient.Post("https://"+address+target, "application/json", strings.NewReader("{}"))
 	if err != nil {
@@ -183,7 +242,7 @@ func startHAProxy(c *testCluster, address string, replacements ...string) waitFo
 			fmt.Fprintln(connection, "show stat")
 			table, err := io.ReadAll(connection)
 			for _, node := range c.listNames("node") {
-				patterns := []string{"ready_nodes,%s,.*,DOWN,", "slow_nodes,%s,.*,DOWN,"}
+				patterns := []string{"ready_nodes,%s,.*,DOWN,", "slow_nodes,%s,.*,DOWN,", "ready_nodes_streams,%s,.*,DOWN,", "slow_nodes_streams,%s,.*,DOWN,"}
 				if slices.Contains(readyNodes, node) {
 					// On a busy machine, the checks of ready_nodes may time out, but must fail in no other way.
 					patterns = []string{"ready_nodes,%s,.*(L7OK|L[467]TOUT),", "slow_nodes,%s,.*,UP,.*L7OK,", "all_nodes,%s,.*,UP,.*L7OK,"}
