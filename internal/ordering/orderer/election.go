@@ -63,7 +63,7 @@ func newElection(env *environment, node *raftNode, recovery *recovery.Recovery, 
 		environment: env, raft: node, recovery: recovery, succession: succession,
 		leaderSilence: detector.Silence{MinTimeout: minPeerTimeout, MaxTimeout: maxPeerTimeout},
 		campaignTimer: detector.ProgressTimer{MaxDoublingCount: maxCampaignDoublings},
-		stall:         stallDetector{raft: node, penaltyTimer: detector.ProgressTimer{MaxDoublingCount: maxStallPenaltyDoublings}},
+		stall:         stallDetector{raft: node, withdrawal: newWithdrawal(node), penaltyTimer: detector.ProgressTimer{MaxDoublingCount: maxStallPenaltyDoublings}},
 	}
 }
 
@@ -100,7 +100,7 @@ func (e *election) tick() {
 	case leader == nil:
 		e.leaderlessTime, e.backoff = e.leaderlessTime+tickInterval, e.backoff-tickInterval
 		// The others may need this orderer's longer log after all.
-		if e.raft.peers.countOtherCandidates() < e.raft.peers.getMajority() && e.leaderlessTime > minQuorumTimeout {
+		if e.raft.peers.countOtherCandidates() < e.raft.peers.getMajority() && e.leaderlessTime > minQuorumTimeout && !e.stall.withdrawal.isActive() {
 			e.stall.penalty = 0
 		}
 		e.maybeCampaign()
@@ -189,6 +189,7 @@ func (e *election) checkQuorum() {
 
 // handlePeerHeartbeat notices a leader that has stepped down: it has an entry of the current term, but no leader.
 func (e *election) handlePeerHeartbeat(sender *peer) {
+	e.stall.withdrawal.observeHeartbeat(sender)
 	if sender.heartbeat.GetLeaderlessPosition().GetTerm() >= e.raft.getTerm() {
 		e.suspectPeer(sender)
 	} else {

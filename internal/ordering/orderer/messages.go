@@ -24,7 +24,8 @@ func (m *member) routeMessage(from wire.Peer, message proto.Message) (task func(
 		}, isOrderer
 	case *wire.RecoveryRequest:
 		return func() {
-			if numbers := message.GetIncarnationNumbers(); m.mergeNumbers(numbers) && m.acceptIncarnation(sender, message.GetIncarnation(), numbers) {
+			if numbers := message.GetIncarnationNumbers(); m.mergeNumbers(numbers) && m.acceptIncarnation(sender, message.GetIncarnation(), numbers) &&
+				!m.election.stall.withdrawal.isActive() {
 				m.recovery.HandleRequest(sender.name, message)
 			}
 		}, isOrderer

@@ -20,34 +20,57 @@ const (
 
 // stallDetector finds a leader whose heartbeats pass, but whose entries or proposals do not, as with a wrong MTU.
 type stallDetector struct {
-	raft *raftNode
+	raft       *raftNode
+	withdrawal withdrawal
 
 	commitIndex uint64
-	// elapsed counts while the leader makes no progress, and timeout is the longest one that has applied in that time.
-	elapsed, timeout time.Duration
+	// stallTime counts while the leader makes no progress, and timeout is the longest one that has applied during elapsed.
+	stallTime, timeout time.Duration
+	// elapsed is the last part of stallTime, in which the leader could be replaced.
+	elapsed time.Duration
 	// penalty counts down from the last stall.
 	penalty      time.Duration
 	penaltyTimer detector.ProgressTimer
 }
 
-func (d *stallDetector) isPenalized() bool { return d.penalty > 0 }
+func (d *stallDetector) isPenalized() bool { return d.penalty > 0 || d.withdrawal.isActive() }
+
+// isStalled reports whether this orderer still leads after the timeout without progress.
+func (d *stallDetector) isStalled() bool { return d.stallTime > 0 && d.stallTime >= d.timeout }
 
 // tick reports whether this orderer leads, has stalled, and can be replaced. A penalized orderer is no candidate, so
 // the leadership moves at most three times in a row if all five orderers are slow.
 func (d *stallDetector) tick() bool {
 	d.penalty = max(0, d.penalty-tickInterval)
+	d.withdrawal.tick()
 	peers, previousIndex := d.raft.peers, d.commitIndex
 	d.commitIndex = d.raft.BasicStatus().GetCommit()
 	if !d.raft.isLeader() {
 		peers.resetUnreceivedForwards()
 	}
+	if d.commitIndex > previousIndex {
+		d.withdrawal.stallTimer.Reset()
+	}
 	isWaiting := d.commitIndex == previousIndex && d.commitIndex < d.raft.log.getLastPosition().GetIndex() || peers.areForwardsLost()
-	if !d.raft.isLeader() || !isWaiting || !d.isReplaceable() {
-		d.elapsed, d.timeout = 0, 0
+	if !d.raft.isLeader() || !isWaiting {
+		d.stallTime, d.elapsed, d.timeout = 0, 0, 0
 		return false
 	}
 	step := detector.NewStepDelay(peers.self.getCommitLatency() + peers.widenedTimeout)
-	if d.elapsed, d.timeout = d.elapsed+tickInterval, max(d.timeout, step.GetTimeout(minStallTimeout, stallSteps)); d.elapsed < d.timeout {
+	if d.elapsed == 0 {
+		d.timeout = 0
+	}
+	d.stallTime, d.elapsed, d.timeout = d.stallTime+tickInterval, d.elapsed+tickInterval, max(d.timeout, step.GetTimeout(minStallTimeout, stallSteps))
+	switch {
+	case d.withdrawal.isNeeded(d.commitIndex):
+		if d.elapsed < d.withdrawal.stallTimer.GetTimeout(d.timeout) {
+			return false
+		}
+		d.withdrawal.start(step)
+	case !d.isReplaceable():
+		d.elapsed = 0
+		return false
+	case d.elapsed < d.timeout:
 		return false
 	}
 	d.penalty = d.penaltyTimer.GetTimeout(minStallPenalty)

@@ -19,6 +19,8 @@ const (
 	roleHalted     = "halted"
 )
 
+const largeMessagesWait = "a network that carries its large messages: as the leader it exchanged heartbeats, but ordered nothing"
+
 func (m *member) buildStatus(requestID uint64) *wire.OrdererStatusReply {
 	state := m.raft.BasicStatus()
 	status := &wire.OrdererStatusReply{
@@ -44,6 +46,10 @@ func (m *member) buildStatus(requestID uint64) *wire.OrdererStatusReply {
 		status.WaitingFor = "a leader to send it a snapshot, since its disk is empty"
 	case status.GetRole() == roleRecovering:
 		status.WaitingFor = fmt.Sprintf("a leader whose log reaches its required position, entry %d of term %d", required.GetIndex(), required.GetTerm())
+	case m.election.stall.isStalled():
+		status.WaitingFor = "a network that carries its large messages, or followers that catch up: it leads and exchanges heartbeats, but orders nothing"
+	case m.election.stall.withdrawal.isActive():
+		status.WaitingFor = largeMessagesWait
 	case status.GetLeader() == "":
 		status.WaitingFor = "a majority of the orderers to elect a leader"
 	case m.clock.getTime() == 0:
@@ -53,7 +59,7 @@ func (m *member) buildStatus(requestID uint64) *wire.OrdererStatusReply {
 	case m.records.unverifiedTip != nil:
 		status.WaitingFor = fmt.Sprintf("chain records %d to %d from its peers", m.records.completeHeight+1, m.records.unverifiedTip.height)
 	case m.election.stall.isPenalized():
-		status.WaitingFor = "a network that carries its large messages: as the leader it exchanged heartbeats, but ordered nothing"
+		status.WaitingFor = largeMessagesWait
 	}
 	if status.GetWaitingFor() == "" {
 		m.resetCause = nil
