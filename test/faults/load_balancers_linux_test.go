@@ -68,8 +68,15 @@ func (c *testCluster) newPlainClient() *http.Client {
 	return &http.Client{Timeout: callTimeout / 2, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots, ServerName: "node-1"}}}
 }
 
+type fakeNodeHandler func(node string, writer http.ResponseWriter, request *http.Request)
+
 // startFakeNodes serves handler with each node's certificate, and returns the replacements for adaptConfiguration.
-func (c *testCluster) startFakeNodes(handler func(node string, writer http.ResponseWriter, request *http.Request)) (replacements []string) {
+func (c *testCluster) startFakeNodes(handler fakeNodeHandler) []string {
+	return c.startFakeNodesUntil(c.t.Context(), handler)
+}
+
+// startFakeNodesUntil refuses connections once ctx ends, which saves the handshakes of the health checks.
+func (c *testCluster) startFakeNodesUntil(ctx context.Context, handler fakeNodeHandler) (replacements []string) {
 	for index, node := range c.listNames("node") {
 		path := filepath.Join(c.Directory, "config", node, "identity.pem")
 		identity, err := tls.LoadX509KeyPair(path, path)
@@ -79,6 +86,7 @@ func (c *testCluster) startFakeNodes(handler func(node string, writer http.Respo
 		server.Config.ErrorLog = log.New(io.Discard, "", 0)
 		server.StartTLS()
 		c.t.Cleanup(server.Close)
+		context.AfterFunc(ctx, func() { server.Listener.Close() })
 		replacements = append(replacements, fmt.Sprintf("node%d.example.com:7422", index+1), server.Listener.Addr().String())
 	}
 	return replacements
@@ -146,7 +154,9 @@ func (c *testCluster) requireCallsToSlowNodes(startLoadBalancer loadBalancerStar
 // since HAProxy stops reading a whole connection for one unread response.
 func (c *testCluster) requireSeparateConnections(startLoadBalancer loadBalancerStarter) {
 	address := c.findFreeAddress()
-	startLoadBalancer(c, address, c.startFakeNodes(func(node string, writer http.ResponseWriter, request *http.Request) {
+	serving, stopFakeNodes := context.WithCancel(c.t.Context())
+	defer stopFakeNodes()
+	startLoadBalancer(c, address, c.startFakeNodesUntil(serving, func(node string, writer http.ResponseWriter, request *http.Request) {
 		if request.Method == http.MethodPost {
 			_, _ = io.Copy(io.Discard, request.Body) // An HTTP/1.1 server notices a disconnection only after the body.
 			writer.Header().Set("Node-Connection", node+" from "+request.RemoteAddr)
