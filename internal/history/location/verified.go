@@ -64,7 +64,9 @@ func (h *Head) checkHistory(ctx context.Context, history *wire.HistoryConfig) er
 
 func (h *Head) checkChainHash(ctx context.Context, height block.Height, expected string) error {
 	actual := h.ChainHash
-	if 0 < height && height < h.Height {
+	if height == 0 {
+		actual = h.ChainID
+	} else if height < h.Height {
 		entry, _, err := h.NewReader().ReadBlock(ctx, height)
 		if err != nil {
 			return err

@@ -3,6 +3,7 @@ package uploader
 import (
 	"errors"
 	"net"
+	"slices"
 	"time"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
@@ -115,28 +116,69 @@ func (s *session) canRewind() bool {
 	return config.GetArchivedHeight() <= config.GetHistory().GetVerifiedHeight()
 }
 
-// openWriter continues the newest manifest or, if that lists damaged objects, the verified one.
+// writerOpener runs off the loop.
+type writerOpener func() (*location.Writer, error)
+
+// listWriterOpeners returns the ways to continue head, in order of preference. There is only one until damage has persisted.
+func (u *upload) listWriterOpeners(head *location.Head) []writerOpener {
+	config := u.Chain.View().Config
+	openNewest := func() (*location.Writer, error) { return location.OpenWriter(u.ctx, head, head) }
+	openFromSnapshot := func() (*location.Writer, error) { return location.OpenWriterFromSnapshot(u.ctx, head, config) }
+	openVerified := func() (*location.Writer, error) {
+		base, err := location.OpenManifest(u.ctx, head.Objects(), config.GetHistory().GetVerifiedManifest())
+		if err != nil {
+			return nil, err
+		}
+		return location.OpenWriter(u.ctx, head, base)
+	}
+	createWriter := func() (*location.Writer, error) {
+		// `pollard init` may have had no access to the location.
+		if err := location.CheckConditionalWrites(u.ctx, head.Objects()); err != nil {
+			return nil, err
+		}
+		return location.CreateWriter(u.ctx, head, u.Origin)
+	}
+	var openers []writerOpener
+	switch {
+	case head.IsEmpty():
+		return []writerOpener{createWriter}
+	case !u.canRewind():
+		openers = []writerOpener{openFromSnapshot}
+	case config.GetHistory().GetVerifiedManifest() == 0:
+		openers = []writerOpener{createWriter}
+	default:
+		openers = []writerOpener{openVerified, openFromSnapshot}
+	}
+	if u.needsRepair(&head.Manifest) {
+		// If no repair is possible, new blocks are still uploaded, and the next read-back reports the damage again.
+		openers = append(openers, openNewest)
+	} else {
+		openers = slices.Insert(openers, 0, openNewest)
+	}
+	if u.damageCount < damageAttempts {
+		return openers[:1]
+	}
+	return openers
+}
+
+// openWriter continues the newest manifest or, if that lists damaged objects, the verified blocks.
 func (u *upload) openWriter() {
 	head, history := u.monitor.head, u.getHistory()
-	shouldRewind := u.needsRepair(&head.Manifest) || u.damageCount >= damageAttempts && u.canRewind()
-	u.Logger.Info("starting to upload", "height", head.Height, "previous_uploader", head.Uploader, "repeats_unverified_blocks", shouldRewind)
+	openers := u.listWriterOpeners(head)
+	u.Logger.Info("starting to upload", "height", head.Height, "previous_uploader", head.Uploader,
+		"repeats_unverified_blocks", u.needsRepair(&head.Manifest) || len(openers) > 1)
 	var writer *location.Writer
 	u.isBusy = true
 	u.runBlocking(func() (err error) {
-		base := head
-		if shouldRewind && history.GetVerifiedManifest() != 0 {
-			base, err = location.OpenManifest(u.ctx, head.Objects(), history.GetVerifiedManifest())
-		} else if shouldRewind || head.IsEmpty() {
-			// `pollard init` may have had no access to the location.
-			if err = location.CheckConditionalWrites(u.ctx, head.Objects()); err == nil {
-				writer, err = location.CreateWriter(u.ctx, head, u.Origin)
+		for _, open := range openers {
+			if writer, err = open(); !errors.Is(err, location.ErrDamaged) {
+				break
 			}
+		}
+		if err != nil {
 			return err
 		}
-		if err == nil {
-			writer, err = location.OpenWriter(u.ctx, head, base)
-		}
-		return err
+		return writer.DropInvalidPendingSnapshot(u.ctx)
 	}, func(err error) {
 		if u.isBusy = false; err != nil {
 			u.handleFailure(err)
@@ -186,6 +228,9 @@ func (u *upload) writeStep(blocks []*pollardv1.RawBlock) {
 	writer, writtenBytes := u.writer, u.writer.WrittenBytes
 	u.describeCluster(&writer.Next)
 	writer.Generation = *writer.Next.Owner
+	if u.round != nil && u.round.snapshot.GetPrevious() != writer.Next.Snapshot {
+		u.round = nil // `set-history` has replaced the snapshot that the round continues.
+	}
 	finished := u.takeFinishedSnapshot(writer.Next.Height + block.Height(len(blocks)))
 	startsRound := u.round == nil && finished == nil && u.isSnapshotDue(&writer.Next)
 	previous := u.getHistory().GetSnapshot()
@@ -234,8 +279,9 @@ func (u *upload) describeCluster(next *location.Manifest) {
 		next.Endpoints = liveness.ListEndpoints(config)
 	}
 	next.Settings = location.NewSettings(config)
-	if next.Snapshot = config.GetHistory().GetSnapshot().GetName(); next.PendingSnapshot == next.Snapshot {
-		next.PendingSnapshot = ""
+	// A pending snapshot continues next.Snapshot. If the chain has another one, it is verified by now, or never will be.
+	if name := config.GetHistory().GetSnapshot().GetName(); name != next.Snapshot || name == next.PendingSnapshot {
+		next.Snapshot, next.PendingSnapshot = name, ""
 	}
 }
 
