@@ -16,7 +16,7 @@ const (
 	defaultBudgetRatio = 0.8
 	// unknownMemoryBytes applies on a system that does not report its memory.
 	unknownMemoryBytes = 16 << 30
-	// Open calls get a quarter of the budget, within these bounds. The lower one holds a request of the largest size.
+	// Open calls get a quarter of the budget, within these bounds. The lower one holds a full batch of plain transfers.
 	minCallBytes, maxCallBytes = 48 << 20, 4 << 30
 	// connectionBytes covers the goroutines, TLS state and buffers of a connection.
 	connectionBytes = 96 << 10

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -190,6 +191,14 @@ func Reserve(ctx context.Context, bytes int64) error {
 		return c.reserve(bytes)
 	}
 	return nil
+}
+
+// GetMemoryLimit returns the bytes that all open calls of the node may hold. Outside a call there is no limit.
+func GetMemoryLimit(ctx context.Context) int64 {
+	if c := getCall(ctx); c != nil {
+		return c.controller.policy.memory.limitBytes.Load()
+	}
+	return math.MaxInt64
 }
 
 // Release returns memory of a successful Reserve before the call ends.

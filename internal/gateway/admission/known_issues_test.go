@@ -1,12 +1,31 @@
 package admission
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
+	"net/http"
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"github.com/pollard-pay/pollard/test/knownbug"
 )
+
+func TestKnownBugLargestBatchOfSplitsFitsAnIdleSmallNode(t *testing.T) {
+	submitBatch := func(memoryBytes int64, creditCount int) error {
+		_, call := NewController(t.Context(), memoryBytes, promauto.With(nil)).NewCall(t.Context())
+		defer call.End()
+		err := cmp.Or(call.Admit(Token{}, ClassPayment, maps.All(http.Header{})), call.ReserveRequest(MaxRequestBytes))
+		return cmp.Or(err, call.reserve(MaxBatchSize*ElementBytes+int64(creditCount)*nestedElementBytes))
+	}
+	const smallMemoryBytes, maxCreditCount = 48 << 20, 524_288
+	if err := cmp.Or(submitBatch(smallMemoryBytes, 0), submitBatch(128<<20, maxCreditCount)); err != nil {
+		t.Fatalf("without credits, or with 128 MiB: %v", err)
+	}
+	knownbug.ExpectFailure(t, "retry later", submitBatch(smallMemoryBytes, maxCreditCount))
+}
 
 func TestStepInLoadIsAdmittedByAnIdleNode(t *testing.T) {
 	p := newIdlePolicy()

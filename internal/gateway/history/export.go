@@ -21,6 +21,8 @@ const (
 	// exportWindowAccounts is the number of account IDs that an export reads at a time, at about 5 bytes
 	// each. Each window repeats the shards' scan of the history above the height, so it is large.
 	exportWindowAccounts = 8 << 20
+	// exportMemoryDivisor limits a window to a quarter of the node's memory for calls, which an idle node always grants.
+	exportMemoryDivisor = 4
 	// windowAccountBytes and responseAccountBytes estimate the memory of an account in a window and in a response.
 	windowAccountBytes   = 6
 	responseAccountBytes = 512
@@ -40,13 +42,8 @@ func (s *Service) ExportAccounts(ctx context.Context, request *pollardv1.ExportA
 	e := exporter{
 		service: s, stream: stream, firstID: block.AccountID(max(request.GetFromId(), 1)), isCompact: request.GetCompact(),
 		response:   &pollardv1.ExportAccountsResponse{Height: uint64(height), Generation: s.ledger.GetGeneration()},
-		windowSize: uint64(min(exportWindowAccounts/s.ledger.ShardCount, query.MaxRangeAccounts)),
 	}
-	var accountCount uint64
-	for _, shard := range s.ledger.Chain.View().Shards {
-		accountCount += min(shard.AccountCount, e.windowSize)
-	}
-	if err := admission.Reserve(ctx, int64(accountCount*windowAccountBytes+min(accountCount, admission.MaxBatchSize)*responseAccountBytes)); err != nil {
+	if err := e.reserveWindow(ctx, s.ledger.Chain.View().Shards); err != nil {
 		return err
 	}
 	if err := e.flush(ctx); err != nil {
@@ -71,6 +68,17 @@ type exporter struct {
 	accounts   chain.GenerationAccounts
 	index      uint64
 	windowSize uint64
+}
+
+// reserveWindow sets windowSize, and takes the memory for one window and one response.
+func (e *exporter) reserveWindow(ctx context.Context, shards []chain.ShardStatus) error {
+	maxAccountCount := min(exportWindowAccounts, admission.GetMemoryLimit(ctx)/exportMemoryDivisor/windowAccountBytes)
+	e.windowSize = uint64(min(max(maxAccountCount/int64(max(len(shards), 1)), 1), query.MaxRangeAccounts))
+	var accountCount uint64
+	for _, shard := range shards {
+		accountCount += min(shard.AccountCount, e.windowSize)
+	}
+	return admission.Reserve(ctx, int64(accountCount*windowAccountBytes+min(accountCount, admission.MaxBatchSize)*responseAccountBytes))
 }
 
 func (e *exporter) sendGeneration(ctx context.Context) error {

@@ -56,6 +56,23 @@ func TestFullStatementPageFitsASmallNode(t *testing.T) {
 	}
 }
 
+func TestExportOfManyAccountsFitsASmallNode(t *testing.T) {
+	for _, shardCount := range []int{1, 64, block.MaxShardCount} {
+		ctx, call := admission.NewController(t.Context(), 48<<20, promauto.With(nil)).NewCall(t.Context())
+		if err := call.Admit(admission.Token{}, admission.ClassExport, maps.All(http.Header{})); err != nil {
+			t.Fatal(err)
+		}
+		shards := make([]chain.ShardStatus, shardCount)
+		for index := range shards {
+			shards[index].AccountCount = uint64(40_000_000 / shardCount)
+		}
+		var e exporter
+		if err := e.reserveWindow(ctx, shards); err != nil || e.windowSize == 0 {
+			t.Errorf("with %d shards, windowSize is %d and the error is %v, expected a window", shardCount, e.windowSize, err)
+		}
+	}
+}
+
 func TestLongestEvidenceFitsASmallNode(t *testing.T) {
 	const linkCount = 1 << 16
 	ctx, service := startCallOnSmallNode(t)
