@@ -3,7 +3,7 @@
 **Found by** an independent test of the operator's tools.
 
 **How it showed.** The `chain/` object of the newest manifest was truncated, and the uploader restarted. No node uploaded again, so a later restore would have lost every newer final transfer. Neither
-`backup --repair` nor `set-history` helped. The repair of states in [damage on every replica](damage-on-every-replica.md) did not either, since the command first waits for the upload.
+`backup --repair` nor `set-history` helped. The former waits for the upload before it repairs a state.
 
 **Cause.** A writer starts from that object. Its only fallback was the verified manifest, which names the same object until 16 more chunks exist.
 

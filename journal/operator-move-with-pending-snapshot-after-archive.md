@@ -13,4 +13,4 @@ frees a location that an earlier release has left in this state.
 
 **Cost.** One more read when a node becomes the uploader while a snapshot is pending.
 
-**Test.** `TestPendingSnapshotOfAForgottenPredecessorIsDropped`.
+**Test.** `TestPendingSnapshotOfAForgottenPredecessorIsDropped`. The finder's script passes on real processes.
