@@ -41,7 +41,7 @@ func (s *Service) ExportAccounts(ctx context.Context, request *pollardv1.ExportA
 	}
 	e := exporter{
 		service: s, stream: stream, firstID: block.AccountID(max(request.GetFromId(), 1)), isCompact: request.GetCompact(),
-		response:   &pollardv1.ExportAccountsResponse{Height: uint64(height), Generation: s.ledger.GetGeneration()},
+		response: &pollardv1.ExportAccountsResponse{Height: uint64(height), Generation: s.ledger.GetGeneration()},
 	}
 	if err := e.reserveWindow(ctx, s.ledger.Chain.View().Shards); err != nil {
 		return err
