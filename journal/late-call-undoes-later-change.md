@@ -5,8 +5,9 @@ When that node resumed, its copy revoked a newer token of the same name, or drai
 
 **Cause.** These calls name their target, but not the state in which the caller saw it. `RevokeProver`, `SetProofTime` and `SetLeaderZone` are alike.
 
-**Fix.** The commands send the configuration's version in a header. A node refuses a call that would change another version, and returns the current one, with which the command repeats it.
-The first attempt names no valid version, so it needs no read and no further scope. A call that has nothing to change succeeds as before. An earlier release ignores the header, and nothing is stored.
+**Fix.** The commands send the configuration's version in a header. A node refuses a call whose target has changed since, and returns the current one, with which the command repeats it.
+The first attempt names no valid version, so it needs no read and no further scope. An earlier release ignores the header, and nothing is stored.
+The first fix compared the whole configuration, which [starved revocations](revocation-starves-beside-config-changes.md), and so it left out `add`, `replace`, `remove` and `set-history`.
 
 | Option, considered but not built | Why not |
 | --- | --- |
@@ -14,8 +15,9 @@ The first attempt names no valid version, so it needs no read and no further sco
 | A version of each token and node in the configuration | A new stored field for each kind of change |
 | A field of each request | A node of an earlier release may refuse it |
 
-**Cost.** One more call for each of these commands, and another for each concurrent change of the configuration.
+**Cost.** One more call for each of these commands and each step of `remove`, and another for each concurrent change of the same target.
 
-**What remains.** A program that sends no header, and an earlier release's command or node, behave as before. So do the other changes, such as the steps of `remove`, which can take longer than the interval between two changes.
+**What remains.** A program that sends no header, and an earlier release's command or node, behave as before. A node cannot tell such a call from a new one, and refusing it would break those programs:
+`TestLateCallWithoutTheHeaderUndoesNoLaterChange` is an expected failure. By the code, `set-history --reclaim` checks the version before its write to the location, but not atomically with it.
 
 **Test.** `TestLateCallUndoesNoLaterChange`. No process was paused for it.

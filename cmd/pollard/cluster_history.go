@@ -87,8 +87,12 @@ current value. A directory must be one that all nodes share. S3 credentials come
 // one refuses a reclaim without a retention.
 func callSetHistory(ctx context.Context, ledger *client.Client, request *pollardv1.SetHistoryRequest) (settings *pollardv1.HistorySettings, err error) {
 	err = ledger.Call(ctx, func(ctx context.Context, connection *connect.Client) error {
-		response, err := pollardv1connect.NewBackupServiceClient(connection).SetHistory(ctx, request)
-		if settings = response.GetSettings(); request.GetReclaim() && err != nil && strings.Contains(err.Error(), missingRetentionMessage) {
+		err := admin.CallAtConfigVersion(ctx, func(ctx context.Context) error {
+			response, err := pollardv1connect.NewBackupServiceClient(connection).SetHistory(ctx, request)
+			settings = response.GetSettings()
+			return err
+		})
+		if request.GetReclaim() && err != nil && strings.Contains(err.Error(), missingRetentionMessage) {
 			return connect.NewError(connect.CodeUnavailable, "the release of this node does not check the location of a reclaim: restart a node on this release")
 		}
 		return err

@@ -44,11 +44,13 @@ type Options struct {
 	ReadReferences func(part int) ([]byte, error)
 	// OpenLocation returns the store of the history location, if the chain names one. It must not block.
 	OpenLocation func(location string) (objectstore.Store, error)
-	// OnConfig, if not nil, is called with each new configuration of the chain.
+	// OnConfig, if not nil, is called with the newest configuration of each update that changes it.
 	OnConfig func(*wire.Config)
-	Logger   *slog.Logger
-	Metrics  prometheus.Registerer
-	Tuning   replica.Tuning
+	// RecordConfig, if not nil, is also called with the earlier ones of that update, in order. It may get one twice.
+	RecordConfig func(*wire.Config)
+	Logger       *slog.Logger
+	Metrics      prometheus.Registerer
+	Tuning       replica.Tuning
 	// CoreCount sizes the node's pools. It defaults to GOMAXPROCS.
 	CoreCount int
 	// ReadSuspendedTime, if set, returns the total time for which the machine has been suspended, or less.
@@ -176,6 +178,14 @@ func (n *Node) publishUpdate(update client.Update) {
 	previous, next := n.newestUpdate, &linkedUpdate{Update: update}
 	isNewConfig := previous.View == nil || previous.View.Config.GetVersion() != update.View.Config.GetVersion()
 	if isNewConfig {
+		if n.options.RecordConfig != nil {
+			for _, event := range update.Events {
+				if event.Config != nil {
+					n.options.RecordConfig(event.Config)
+				}
+			}
+			n.options.RecordConfig(update.View.Config)
+		}
 		if n.options.OnConfig != nil {
 			n.options.OnConfig(update.View.Config)
 		}

@@ -39,10 +39,11 @@ func (d *daemon) startNode() (*service, error) {
 	} else if references != nil {
 		imported = references
 	}
+	changes := new(admin.ChangeIndex)
 	ledgerNode, err := node.New(node.Options{
 		Name: d.Process.Name, Runtime: d.runtime, Network: d.transport, FS: d.data, Directory: d.DataDirectory,
 		Genesis: d.Process.Genesis, LoadGenesis: d.Process.LoadGenesisState, OnConfig: d.applyChainConfig, OpenLocation: openLocation,
-		ReadReferences: references.ReadPart, Logger: d.Logger, Metrics: d.metrics, ReadSuspendedTime: readSuspendedTime,
+		ReadReferences: references.ReadPart, Logger: d.Logger, Metrics: d.metrics, ReadSuspendedTime: readSuspendedTime, RecordConfig: changes.RecordConfig,
 	})
 	if err != nil {
 		return nil, err
@@ -52,6 +53,7 @@ func (d *daemon) startNode() (*service, error) {
 	}
 	adminService := admin.NewService(adminNode{ledgerNode, d}, ledgerNode.Ordering(), d.Logger)
 	adminService.ClusterID, adminService.GenesisProvers = d.Process.ClusterID, ledgerNode.Genesis().GetConfig().GetProvers()
+	adminService.Changes = changes
 	backupService := &admin.BackupService{
 		Admin: adminService, ListEntries: ledgerNode.Ordering().ListEntries, LoadGenesis: d.Process.LoadGenesisState, OpenLocation: openLocation,
 		ReadReferences: references.ReadPart,

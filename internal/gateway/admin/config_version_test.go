@@ -3,25 +3,34 @@ package admin
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"slices"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
+	"github.com/pollard-pay/pollard/internal/platform/objectstore"
+	"github.com/pollard-pay/pollard/internal/platform/objectstore/objectstoretest"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 // recordingClient serves each request with handler, and keeps a function that serves it again.
 type recordingClient struct {
 	ctx     context.Context
 	handler http.Handler
-	replays []func() *http.Response
+	// beforeCall, if set, runs while a request is in transit.
+	beforeCall func()
+	replays    []func() *http.Response
 }
 
 // Do implements connecthttp.HTTPClient.
@@ -36,42 +45,141 @@ func (c *recordingClient) Do(request *http.Request) (*http.Response, error) {
 		c.handler.ServeHTTP(recorder, copied)
 		return recorder.Result()
 	}
+	if c.beforeCall != nil {
+		c.beforeCall()
+	}
 	c.replays = append(c.replays, serve)
 	return serve(), nil
 }
 
-func TestLateCallUndoesNoLaterChange(t *testing.T) {
-	m, s := newModel(t, 1, 3, 0, 3)
-	ctx, server, mux := newAdminContext(t), connect.NewServer(), http.NewServeMux()
+// remoteFixture calls a service through a recordingClient.
+type remoteFixture struct {
+	recordingClient
+	model   *model
+	service *Service
+	admin   pollardv1connect.AdminServiceClient
+	backup  pollardv1connect.BackupServiceClient
+}
+
+func newRemoteFixture(t *testing.T) *remoteFixture {
+	m, s := newModel(t, 1, 6, 3, 3)
+	server, mux := connect.NewServer(), http.NewServeMux()
 	s.Register(server)
+	(&BackupService{Admin: s, OpenLocation: func(name string) (objectstore.Store, error) { return objectstoretest.New(name), nil }}).Register(server)
 	connecthttp.Mount(mux, server)
-	recorder := &recordingClient{ctx: ctx, handler: mux}
-	remote := pollardv1connect.NewAdminServiceClient(connect.NewClient(connecthttp.NewTransport(recorder, "http://node.invalid")))
-	hasToken := func() bool {
-		return slices.ContainsFunc(m.view.Config.GetTokens(), func(token *wire.TokenConfig) bool { return token.GetName() == "shop" })
-	}
-	node := m.view.Config.GetNodes()[0].GetName()
+	f := &remoteFixture{recordingClient: recordingClient{ctx: newAdminContext(t), handler: mux}, model: m, service: s}
+	connection := connect.NewClient(connecthttp.NewTransport(f, "http://node.invalid"))
+	f.admin, f.backup = pollardv1connect.NewAdminServiceClient(connection), pollardv1connect.NewBackupServiceClient(connection)
+	requireNoError(t, createReadToken(f.ctx, s, "shop", 0))
+	return f
+}
 
-	requireNoError(t, createReadToken(ctx, s, "shop", 0))
-	requireNoError(t, CallAtConfigVersion(t.Context(), func(ctx context.Context) error {
-		return getError(remote.RevokeToken(ctx, &pollardv1.RevokeTokenRequest{Name: "shop"}))
-	}))
-	requireNoError(t, CallAtConfigVersion(t.Context(), func(ctx context.Context) error {
-		return getError(remote.SetDraining(ctx, &pollardv1.SetDrainingRequest{Node: node, Draining: true}))
-	}))
-	if hasToken() || !isDraining(m.view.Config, node) {
-		t.Fatalf("the configuration is %v, expected no token shop and a draining %s", m.view.Config, node)
+// replayCalls serves the requests again, and returns an error if they change the configuration.
+func (f *remoteFixture) replayCalls(replays []func() *http.Response) error {
+	expected := f.model.view.Config
+	var err error
+	for _, replay := range replays {
+		err = errors.Join(err, replay().Body.Close())
 	}
+	if actual := f.model.view.Config; !proto.Equal(actual, expected) {
+		return fmt.Errorf("a late call has changed the configuration from version %d to %d", expected.GetVersion(), actual.GetVersion())
+	}
+	return err
+}
 
-	requireNoError(t, createReadToken(ctx, s, "shop", 0))
-	requireNoError(t, getError(s.SetDraining(ctx, &pollardv1.SetDrainingRequest{Node: node})))
-	for _, replay := range recorder.replays {
-		requireNoError(t, replay().Body.Close())
+// reversibleCalls make a change, or with isUndo the opposite one.
+var reversibleCalls = map[string]func(ctx context.Context, f *remoteFixture, isUndo bool) error{
+	"revoke token": func(ctx context.Context, f *remoteFixture, isUndo bool) error {
+		if isUndo {
+			return createReadToken(f.ctx, f.service, "shop", 0)
+		}
+		return getError(f.admin.RevokeToken(ctx, &pollardv1.RevokeTokenRequest{Name: "shop"}))
+	},
+	"revoke prover": func(ctx context.Context, f *remoteFixture, isUndo bool) error {
+		if isUndo {
+			return replaceProverKey(f.model.t, f.service, 2, 0)
+		}
+		return getError(f.admin.RevokeProver(ctx, &pollardv1.RevokeProverRequest{Prover: "prover-1", Force: true}))
+	},
+	"drain": func(ctx context.Context, f *remoteFixture, isUndo bool) error {
+		return getError(f.admin.SetDraining(ctx, &pollardv1.SetDrainingRequest{Node: "node-1", Draining: !isUndo}))
+	},
+	"remove": func(ctx context.Context, f *remoteFixture, isUndo bool) error {
+		if isUndo {
+			return getError(f.admin.SetDraining(ctx, &pollardv1.SetDrainingRequest{Node: "node-1"}))
+		}
+		return getError(f.admin.RemoveNode(ctx, &pollardv1.RemoveNodeRequest{Node: "node-1"}))
+	},
+	"replace": func(ctx context.Context, f *remoteFixture, isUndo bool) error {
+		return getError(f.admin.RegisterProcess(ctx, &pollardv1.RegisterProcessRequest{
+			Role: string(wire.RoleNode), Name: "node-1", Zone: "zone-0", Endpoint: "https://host:2", Replace: true,
+			Address: map[bool]string{false: "host:3", true: "host:1"}[isUndo],
+		}))
+	},
+	"proof time": func(ctx context.Context, f *remoteFixture, isUndo bool) error {
+		return getError(f.admin.SetProofTime(ctx, &pollardv1.SetProofTimeRequest{ProofTimeMicros: map[bool]uint64{false: 500_000, true: 400_000}[isUndo]}))
+	},
+	"leader zone": func(ctx context.Context, f *remoteFixture, isUndo bool) error {
+		return getError(f.admin.SetLeaderZone(ctx, &pollardv1.SetLeaderZoneRequest{Zone: map[bool]string{false: "zone-1"}[isUndo]}))
+	},
+	"history": func(ctx context.Context, f *remoteFixture, isUndo bool) error {
+		retention := durationpb.New(map[bool]time.Duration{false: time.Minute, true: time.Hour}[isUndo])
+		return getError(f.backup.SetHistory(ctx, &pollardv1.SetHistoryRequest{Settings: &pollardv1.HistorySettings{Location: "/history", LocalRetention: retention}}))
+	},
+}
+
+func TestLateCallUndoesNoLaterChange(t *testing.T) {
+	for name, call := range reversibleCalls {
+		t.Run(name, func(t *testing.T) {
+			f := newRemoteFixture(t)
+			initialVersion := f.model.view.Config.GetVersion()
+			requireNoError(t, CallAtConfigVersion(t.Context(), func(ctx context.Context) error { return call(ctx, f, false) }))
+			replays := f.replays
+			requireNoError(t, call(t.Context(), f, true))
+			if actual := f.model.view.Config.GetVersion(); actual < initialVersion+2 {
+				t.Fatalf("the configuration has version %d, expected two changes after %d", actual, initialVersion)
+			}
+			requireNoError(t, f.replayCalls(replays))
+
+			// A node that has installed a snapshot has not seen the two changes.
+			f.service.Changes = new(ChangeIndex)
+			requireNoError(t, f.replayCalls(replays))
+			f.service.Changes.RecordConfig(f.model.view.Config)
+			requireNoError(t, f.replayCalls(replays))
+		})
 	}
-	if !hasToken() {
-		t.Error("a late RevokeToken has revoked a newer token")
+}
+
+func TestChangeOfAnotherTargetDelaysNoCall(t *testing.T) {
+	for name, call := range reversibleCalls {
+		t.Run(name, func(t *testing.T) {
+			f := newRemoteFixture(t)
+			f.beforeCall = func() { requireNoError(t, createReadToken(f.ctx, f.service, fmt.Sprint("other-", len(f.replays)), 0)) }
+			requireNoError(t, CallAtConfigVersion(t.Context(), func(ctx context.Context) error { return call(ctx, f, false) }))
+			// The model may report a conflict for a committed step of a removal, which adds a call.
+			if count := len(f.replays); count != 2 && name != "remove" {
+				t.Errorf("the change took %d calls, expected 2", count)
+			}
+		})
 	}
-	if isDraining(m.view.Config, node) {
-		t.Error("a late SetDraining has undone a later one")
+}
+
+func TestGapInTheVersionsCountsAsAChange(t *testing.T) {
+	var changes ChangeIndex
+	for _, version := range []uint64{1, 2, 5, 5, 6} {
+		changes.RecordConfig(&wire.Config{Version: version})
 	}
+	for versions, expected := range map[[2]uint64]bool{{2, 6}: false, {5, 6}: true, {5, 7}: false, {7, 7}: true, {7, 6}: false} {
+		if actual := changes.isUnchanged(proofTimeTarget, versions[0], versions[1]); actual != expected {
+			t.Errorf("isUnchanged is %t for the versions %v, expected %t", actual, versions, expected)
+		}
+	}
+}
+
+// An expected failure: see journal/late-call-undoes-later-change.md.
+func TestLateCallWithoutTheHeaderUndoesNoLaterChange(t *testing.T) {
+	f, call := newRemoteFixture(t), reversibleCalls["drain"]
+	requireNoError(t, call(t.Context(), f, false))
+	requireNoError(t, call(t.Context(), f, true))
+	knownbug.ExpectFailure(t, "a late call has changed", f.replayCalls(f.replays[:1]))
 }

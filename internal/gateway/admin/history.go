@@ -33,6 +33,10 @@ func (s *BackupService) SetHistory(ctx context.Context, request *pollardv1.SetHi
 	if err != nil {
 		return nil, err
 	}
+	// A reclaim writes to the location before it changes the configuration.
+	if err := s.Admin.checkConfigVersion(ctx, historyTarget, view.Config.GetVersion()); err != nil {
+		return nil, err
+	}
 	currentLocation := view.Config.GetHistory().GetLocation()
 	target, err := parseHistoryLocation(cmp.Or(request.GetSettings().GetLocation(), currentLocation))
 	retention := request.GetSettings().GetLocalRetention()
@@ -49,7 +53,7 @@ func (s *BackupService) SetHistory(ctx context.Context, request *pollardv1.SetHi
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err.Error())
 	}
 	response := new(pollardv1.SetHistoryResponse)
-	_, err = s.Admin.changeConfig(ctx, "set history", func(config *wire.Config) error {
+	_, err = s.Admin.changeTarget(ctx, historyTarget, "set history", func(config *wire.Config) error {
 		if request.GetSettings().GetLocation() == "" && config.GetHistory().GetLocation() != currentLocation {
 			return connect.NewError(connect.CodeUnavailable, "the history location has changed meanwhile: repeat the call")
 		}

@@ -15,7 +15,7 @@ import (
 // SetLeaderZone implements pollard.v1.AdminService.
 func (s *Service) SetLeaderZone(ctx context.Context, request *pollardv1.SetLeaderZoneRequest) (*pollardv1.SetLeaderZoneResponse, error) {
 	zone, response := request.GetZone(), new(pollardv1.SetLeaderZoneResponse)
-	_, err := s.changeConfig(ctx, "set the leader zone to "+zone, func(config *wire.Config) error {
+	_, err := s.changeTarget(ctx, leaderZoneTarget, "set the leader zone to "+zone, func(config *wire.Config) error {
 		if err := checkLeaderZone(config, request); err != nil {
 			return err
 		}

@@ -25,6 +25,7 @@ type model struct {
 	view      *chain.View
 	shards    []modelShard
 	isDead    map[string]bool
+	changes   ChangeIndex
 }
 
 type modelShard struct {
@@ -67,7 +68,10 @@ func newModel(t *testing.T, seed uint64, nodeCount, zoneCount, replicaCount int)
 		m.view.Shards = append(m.view.Shards, chain.ShardStatus{Epoch: 1, Leader: current.GetReplicas()[0]})
 		m.shards = append(m.shards, modelShard{leaderConfig: config, appliedCounts: map[string]int{}})
 	}
-	return m, NewService(m, m, nil)
+	service := NewService(m, m, nil)
+	service.Changes = &m.changes
+	m.changes.RecordConfig(config)
+	return m, service
 }
 
 func (m *model) drawOneIn(count int) bool { return m.random.IntN(count) == 0 }
@@ -158,6 +162,7 @@ func (m *model) Propose(command *wire.Command, done func(error)) {
 	err := m.view.ValidateConfigChange(config)
 	if err == nil {
 		config.Version, m.view.Config = command.GetConfigChange().GetPreviousVersion()+1, config
+		m.changes.RecordConfig(config)
 		if m.checkCopies(); m.drawOneIn(4) {
 			err = chain.ErrConflict
 		}

@@ -28,7 +28,7 @@ func (s *Service) RegisterProcess(ctx context.Context, request *pollardv1.Regist
 		return nil, connect.Errorf(connect.CodeInvalidArgument, "certificateNotBefore is %d, expected a past time in Unix seconds", notBefore)
 	}
 	var stoppedAddress string
-	return s.changeConfig(ctx, "register "+name, func(config *wire.Config) error {
+	return s.changeTarget(ctx, newProcessTarget(name), "register "+name, func(config *wire.Config) error {
 		if err := checkSpellings(config, request); err != nil {
 			return connect.Errorf(connect.CodeInvalidArgument, "%v", err)
 		}
@@ -121,7 +121,7 @@ func putMember[T member](members *[]T, request *pollardv1.RegisterProcessRequest
 
 // SetDraining implements pollard.v1.AdminService.
 func (s *Service) SetDraining(ctx context.Context, request *pollardv1.SetDrainingRequest) (*pollardv1.ChangeResponse, error) {
-	return s.changeConfig(ctx, "set draining of "+request.GetNode(), func(config *wire.Config) error {
+	return s.changeTarget(ctx, newProcessTarget(request.GetNode()), "set draining of "+request.GetNode(), func(config *wire.Config) error {
 		node, err := findMember(config.GetNodes(), "node", request.GetNode())
 		if err != nil {
 			return err

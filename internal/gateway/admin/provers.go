@@ -13,7 +13,7 @@ import (
 
 // RevokeProver implements pollard.v1.AdminService.
 func (s *Service) RevokeProver(ctx context.Context, request *pollardv1.RevokeProverRequest) (*pollardv1.ChangeResponse, error) {
-	return s.changeConfig(ctx, "revoke "+request.GetProver(), func(config *wire.Config) error {
+	return s.changeTarget(ctx, newProcessTarget(request.GetProver()), "revoke "+request.GetProver(), func(config *wire.Config) error {
 		prover, err := findMember(config.GetProvers(), "prover", request.GetProver())
 		if err != nil || prover.GetRevoked() {
 			return err
@@ -40,7 +40,7 @@ func (s *Service) SetProofTime(ctx context.Context, request *pollardv1.SetProofT
 		return nil, connect.Errorf(connect.CodeInvalidArgument, "proofTimeMicros is %d, expected %d to %d (%s to %s)",
 			micros, minimum, maximum, proof.MinProofTime, proof.MaxProofTime)
 	}
-	return s.changeConfig(ctx, "set the proof time", func(config *wire.Config) error {
+	return s.changeTarget(ctx, proofTimeTarget, "set the proof time", func(config *wire.Config) error {
 		previous := config.GetProofTimeMicros()
 		if previous == 0 {
 			return connect.NewError(connect.CodeFailedPrecondition, "the chain's proof_time_micros is 0, so its iterations cannot be scaled")

@@ -36,7 +36,7 @@ func (s *Service) Rebalance(ctx context.Context, _ *pollardv1.RebalanceRequest) 
 // RemoveNode implements pollard.v1.AdminService.
 func (s *Service) RemoveNode(ctx context.Context, request *pollardv1.RemoveNodeRequest) (progress *pollardv1.StepResponse, err error) {
 	var last survey
-	_, err = s.changeConfig(ctx, "remove "+request.GetNode(), func(config *wire.Config) error {
+	_, err = s.changeTarget(ctx, newProcessTarget(request.GetNode()), "remove "+request.GetNode(), func(config *wire.Config) error {
 		node, err := findMember(config.GetNodes(), "node", request.GetNode())
 		if isRemoved(config, request.GetNode()) {
 			progress = &pollardv1.StepResponse{Done: true}

@@ -1,5 +1,5 @@
 // Package admin changes a running cluster. Every change is a compare-and-swap of the chain's
-// configuration, and the package keeps no state of its own, so concurrent callers on any nodes are safe.
+// configuration, and the package stores no state of its own, so concurrent callers on any nodes are safe.
 package admin
 
 import (
@@ -46,6 +46,8 @@ type Service struct {
 	ClusterID string
 	// GenesisProvers are the provers with which the cluster started. Set them before the first call.
 	GenesisProvers []*wire.ProverConfig
+	// Changes must receive every configuration of the chain. Replace it only before the first call.
+	Changes *ChangeIndex
 
 	node   Node
 	chain  Chain
@@ -54,7 +56,7 @@ type Service struct {
 
 // NewService returns the service of one node. logger may be nil.
 func NewService(node Node, chain Chain, logger *slog.Logger) *Service {
-	return &Service{node: node, chain: chain, logger: cmp.Or(logger, slog.New(slog.DiscardHandler))}
+	return &Service{Changes: new(ChangeIndex), node: node, chain: chain, logger: cmp.Or(logger, slog.New(slog.DiscardHandler))}
 }
 
 // Register adds the service's methods to server.
@@ -73,12 +75,22 @@ func (s *Service) readCurrentView(ctx context.Context) (*chain.View, error) {
 // changeConfig commits the modifications that change makes to a copy of the current configuration. After a
 // conflict it calls change again. Its own proposal may have been the cause, so change must be idempotent.
 func (s *Service) changeConfig(ctx context.Context, action string, change func(config *wire.Config) error) (*pollardv1.ChangeResponse, error) {
+	return s.changeTarget(ctx, configTarget{}, action, change)
+}
+
+// changeTarget is changeConfig for a call whose configVersionHeader concerns only target.
+func (s *Service) changeTarget(ctx context.Context, target configTarget, action string, change func(config *wire.Config) error) (*pollardv1.ChangeResponse, error) {
 	for attempt := 1; ; attempt++ {
 		view, err := s.readCurrentView(ctx)
 		if err != nil {
 			return nil, err
 		}
 		config, version := proto.CloneOf(view.Config), view.Config.GetVersion()
+		// The first attempt refuses before change, which may be slow. A later one may find its own proposal committed.
+		versionErr := s.checkConfigVersion(ctx, target, version)
+		if versionErr != nil && attempt == 1 {
+			return nil, versionErr
+		}
 		if err := change(config); err != nil {
 			return nil, err
 		}
@@ -88,8 +100,8 @@ func (s *Service) changeConfig(ctx context.Context, action string, change func(c
 		if proto.Equal(config, view.Config) {
 			return &pollardv1.ChangeResponse{ConfigVersion: version}, nil
 		}
-		if err := checkConfigVersion(ctx, version); err != nil {
-			return nil, err
+		if versionErr != nil {
+			return nil, versionErr
 		}
 		// The proposal depends on this view, so it cannot follow the revocation of its own token.
 		if auth.CheckCaller(ctx) != nil {

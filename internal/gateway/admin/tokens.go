@@ -161,7 +161,7 @@ func (s *Service) ListTokens(ctx context.Context, _ *pollardv1.ListTokensRequest
 
 // RevokeToken implements pollard.v1.AdminService.
 func (s *Service) RevokeToken(ctx context.Context, request *pollardv1.RevokeTokenRequest) (*pollardv1.ChangeResponse, error) {
-	response, err := s.changeConfig(ctx, "revoke token "+request.GetName(), func(config *wire.Config) error {
+	response, err := s.changeTarget(ctx, newTokenTarget(request.GetName()), "revoke token "+request.GetName(), func(config *wire.Config) error {
 		token, err := findMember(config.GetTokens(), "token", request.GetName())
 		if err != nil && slices.Contains(config.GetRevokedTokenNames(), request.GetName()) {
 			return nil

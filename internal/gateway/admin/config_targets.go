@@ -1,0 +1,84 @@
+package admin
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+// configTarget is the part of the configuration that a call changes. The zero value is the whole configuration.
+type configTarget struct{ kind, name string }
+
+var (
+	proofTimeTarget  = configTarget{kind: "proof time"}
+	leaderZoneTarget = configTarget{kind: "leader zone"}
+	historyTarget    = configTarget{kind: "history"}
+)
+
+func newTokenTarget(name string) configTarget   { return configTarget{"token", name} }
+func newProcessTarget(name string) configTarget { return configTarget{"process", name} }
+
+// encodeTargets returns the state of each target. It omits the fields that the cluster changes routinely, such as
+// ProverConfig.Stopped and the upload's progress. A removed process remains a target through its revocation.
+func encodeTargets(config *wire.Config) map[configTarget]string {
+	history := config.GetHistory()
+	states := map[configTarget]string{
+		{}:               fmt.Sprint(config.GetVersion()),
+		proofTimeTarget:  fmt.Sprint(config.GetProofTimeMicros()),
+		leaderZoneTarget: fmt.Sprintln(config.GetOrderingLeaderZone(), config.GetShardLeaderZones()),
+		historyTarget:    fmt.Sprintln(history.GetLocation(), history.GetRetentionMicros(), history.GetIsFenced(), history.GetFirstOwnedManifest()),
+	}
+	for _, token := range config.GetTokens() {
+		states[newTokenTarget(token.GetName())] = string(token.GetHash())
+	}
+	addProcess := func(name string, fields ...any) { states[newProcessTarget(name)] += fmt.Sprintln(fields...) }
+	for _, orderer := range config.GetOrderers() {
+		addProcess(orderer.GetName(), orderer)
+	}
+	for _, node := range config.GetNodes() {
+		addProcess(node.GetName(), node)
+	}
+	for _, prover := range config.GetProvers() {
+		addProcess(prover.GetName(), prover.GetAddress(), prover.GetPublicKey(), prover.GetShards(), prover.GetRevoked())
+	}
+	for _, revocation := range config.GetCertificateRevocations() {
+		addProcess(revocation.GetName(), revocation)
+	}
+	return states
+}
+
+// ChangeIndex has the version at which each target last changed. It is in memory only, so after a start or
+// a gap in the versions every target counts as changed. The zero value is empty and safe for concurrent use.
+type ChangeIndex struct {
+	mutex          sync.Mutex
+	version        uint64
+	states         map[configTarget]string
+	changeVersions map[configTarget]uint64
+}
+
+// RecordConfig takes the chain's configurations in order. It ignores a repeated one.
+func (x *ChangeIndex) RecordConfig(config *wire.Config) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	version := config.GetVersion()
+	if x.states != nil && version == x.version {
+		return
+	}
+	states := encodeTargets(config)
+	changeVersions := make(map[configTarget]uint64, len(states))
+	for target, state := range states {
+		changeVersions[target] = version
+		if previous, exists := x.states[target]; exists && previous == state && version == x.version+1 {
+			changeVersions[target] = x.changeVersions[target]
+		}
+	}
+	x.version, x.states, x.changeVersions = version, states, changeVersions
+}
+
+// isUnchanged reports whether target is known to have one state from firstVersion to lastVersion, or does not exist.
+func (x *ChangeIndex) isUnchanged(target configTarget, firstVersion, lastVersion uint64) bool {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return firstVersion == lastVersion || firstVersion < lastVersion && lastVersion <= x.version && x.changeVersions[target] <= firstVersion
+}
