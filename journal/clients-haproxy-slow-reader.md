@@ -33,6 +33,10 @@ HAProxy's CPU time was unchanged for HTTP/2, and 2 to 4 times as high for HTTP/1
 
 **Test.** The scenarios `HAProxy` and `Nginx` keep calls of four clients open, with every streaming method of the API, and require a separate connection to a node for each.
 
+The finder's case with three unread feeds passes, also through nginx. With three unread exports of 3 million accounts on shared cores, 15, 0 and 8 of 240 payments
+still had no final receipt (before: 83), and 0 in one run with the readers on the nodes directly. The 8 began within 0.5 s. Their cause is not known; a failed
+health check, which ends a node's open calls, would fit.
+
 ## An early refusal of a large request
 
 A node refuses a bad token without reading the body. With 1.5 MB over HTTP/2 through HAProxy, curl then reported a stream reset (`CANCEL`) and no status in 18 of 20 calls
