@@ -65,6 +65,12 @@ var fileKinds = map[int]map[string]string{
 		"backup/genesis/*": "", "backup/blocks/*/*": "", "backup/pages/*/*": "", "backup/chain/*/*": "", "history/manifests/numbered/*/*/*": "",
 		"history/snapshots/*/*": "", "history/shards/*/state-*": "", "history/shards/*/ids-*": "", "history/shards/*/history-*": "",
 	},
+	4: {
+		"data/*/owner.json": `"format_version": 4`, "data/*/.owner-copy.json": "", "data/*/chain-config": "", "data/node-*/witness": "",
+		"data/orderer-*/current/checkpoint": "", "data/node-*/shard-*/MANIFEST": `"Version":3`, "data/node-*/shard-*/state-*.snapshot": "",
+		"data/node-*/shard-*/ids-*.1.run": "", "data/node-*/shard-*/history-*.1.run": "", "config/node-*/balances/references": "",
+		"backup/blocks/*/*": "", "history/manifests/numbered/*/*/*": "", "history/snapshots/*/*": "", "history/shards/*/state-*": "",
+	},
 }
 
 func TestReleaseFixtureHasEveryKindOfFile(t *testing.T) { runOnEachRelease(t, checkFixtureFileKinds) }
