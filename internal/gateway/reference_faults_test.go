@@ -207,6 +207,35 @@ func TestPlainCreationDoesNotTakeAnUnreadableReservationOfVersion3(t *testing.T)
 	}
 }
 
+func TestPlainCreationInVersion3IsRefusedIfItsReservationIsUnreadable(t *testing.T) {
+	text := findReference("float", failedShard)
+	node := newReservingNode(map[string]block.AccountID{text: 0})
+	node.intercept = func(operation *block.Operation, _ receipt.Options) *receipt.Receipt {
+		t.Errorf("the node submitted %+v, expected no operation", operation)
+		return nil
+	}
+	runSubmissionCall(t, degradedNode{node}, func(ctx context.Context, t *testing.T, service *submission.Service) {
+		response, err := service.CreateAccounts(ctx, &pollardv1.CreateAccountsRequest{Accounts: []*pollardv1.NewAccount{{Reference: text, Placement: new(pollardv1.NewAccount_Shard)}}})
+		requireNoError(t, err)
+		requireOutcomes(t, response.GetReceipts(), "REFUSED:unavailable")
+	})
+}
+
+// Until the ID is ordered, the answer may be about a marked plain creation, whose account is not that of the reference.
+func TestAcceptedCreationUnderAReservationOfVersion3IsUnknown(t *testing.T) {
+	node := newReservingNode(map[string]block.AccountID{"float": 0})
+	node.intercept = func(*block.Operation, receipt.Options) *receipt.Receipt {
+		return &receipt.Receipt{Status: receipt.StatusAccepted}
+	}
+	account := &pollardv1.NewAccount{Reference: "float", Unique: true}
+	node.requireCreations(t, "ACCEPTED", account) // Version 3 has no marks.
+	runUpgradedCall(t, node, func(ctx context.Context, t *testing.T, _ *backend.Ledger, service *submission.Service) {
+		response, err := service.CreateAccounts(ctx, &pollardv1.CreateAccountsRequest{Accounts: []*pollardv1.NewAccount{account}})
+		requireNoError(t, err)
+		requireOutcomes(t, response.GetReceipts(), "UNKNOWN")
+	})
+}
+
 func TestPlainCreationNeedsOnlyItsOwnShard(t *testing.T) {
 	requireOutcomes(t, createPlainAccountDuringOutage(t, newReservingNode(nil), findReference("plain", failedShard)), "FINAL")
 }

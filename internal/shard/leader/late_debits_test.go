@@ -101,6 +101,23 @@ func TestFirstDebitOfADayWaitsForTheEarlierDaysBlocks(t *testing.T) {
 	}
 }
 
+func TestFirstDebitOfADayWaitsIfTheChainHasReachedTheNextDay(t *testing.T) {
+	f := newMidnightFixture(t)
+	f.requireResult(f.submitDebit(70), block.ResultOK)
+	f.advance(2 * BlockInterval)
+	// That debit is late on day 1. The index forgets it once a block is ordered on day 2.
+	f.env.LedgerTime = block.Timestamp((48*time.Hour - 3*BlockInterval).Microseconds())
+	f.commitBlocks()
+	f.requireStatus(f.submit("", f.newTransfers(1, 4, 2)...), receipt.StatusAccepted)
+	f.advance(2 * BlockInterval)
+	f.commitBlocksAt(block.Timestamp((48 * time.Hour).Microseconds()))
+	answers := f.submitDebit(100)
+	f.requireStatus(answers, receipt.StatusUnknown)
+	f.advance(3 * BlockInterval)
+	f.requireResult(answers, block.ResultOK)
+	f.requireDailyRemainder(0)
+}
+
 func TestNewLeaderReadsTheLateDebitsThatItHasNotCommitted(t *testing.T) {
 	previous := newMidnightFixture(t)
 	for _, amount := range []uint64{30, 20} {

@@ -17,7 +17,7 @@ func (f *fixture) newForcedTransfer(from, to block.AccountID, amount uint64) blo
 	return operation
 }
 
-// newDebtorFixture returns a leader in version 4 whose node sees the accounts 1 and 2 closed. Account 2 owes testDebt.
+// newDebtorFixture returns a leader in version 4 whose node sees the accounts 1, 2, 7 and 8 closed. Account 2 owes testDebt.
 func newDebtorFixture(t *testing.T) *fixture { return newDebtorFixtureAfter(t, func(*fixture) {}) }
 
 // newDebtorFixtureAfter calls prepare while the accounts are still open.
@@ -31,7 +31,7 @@ func newDebtorFixtureAfter(t *testing.T, prepare func(*fixture)) *fixture {
 		view := f.env.NodeView
 		view.Shards[shard].Epoch = 1
 		entry := block.Entry{Height: view.Height + 1, Header: block.Header{
-			Shard: block.ShardID(shard), Epoch: 1, Number: 1, OutboxRoot: block.Outbox{}.ComputeRoot(), Closures: "\x00",
+			Shard: block.ShardID(shard), Epoch: 1, Number: 1, OutboxRoot: block.Outbox{}.ComputeRoot(), Closures: "\x00\x03",
 		}}
 		entry.ChainHash = block.ExtendChainHash(view.ChainHash, entry.Height, entry.Timestamp, entry.Header.Hash())
 		if err := view.ApplyEvent(chain.Event{Block: &chain.OrderedBlock{Entry: entry}}); err != nil {
@@ -93,10 +93,52 @@ func TestRepeatedKeyRepaysOnlyWithinTheDebt(t *testing.T) {
 	f := newDebtorFixture(t)
 	repayment := f.newForcedTransfer(4, 2, 30)
 	f.requireResult(f.submitConfirmed(repayment, repayment, f.newForcedTransfer(4, 2, 10)), block.ResultOK)
-	refusedGroup := linkOperations(f.newForcedTransfer(4, 2, 10), f.newForcedTransfer(4, 4, 1))
-	repeated := f.newForcedTransfer(4, 2, 11)
-	repeated.ID = refusedGroup[0].ID
-	f.requireStatus(f.submitConfirmed(append(refusedGroup, repeated)...), receipt.StatusRefused)
+	f.requireCause(f.submitConfirmed(f.newForcedTransfer(4, 2, 11)), CausePayeeClosed)
+	f.requireResult(f.submitConfirmed(f.newForcedTransfer(4, 2, 10)), block.ResultOK)
+}
+
+func TestKeyOfARefusedGroupRepaysOnlyWithinTheDebt(t *testing.T) {
+	type repayment struct {
+		payee                  block.AccountID
+		amount                 uint64
+		repeatsKey, isAccepted bool
+	}
+	for name, test := range map[string]struct {
+		repayments    []repayment
+		expectedDebts [2]uint64
+	}{
+		"same payment":                 {[]repayment{{2, 30, true, true}, {2, 20, false, true}}, [2]uint64{0, testDebt}},
+		"same payment, then an excess": {[]repayment{{2, 30, true, true}, {2, 21, false, false}}, [2]uint64{20, testDebt}},
+		"other amount":                 {[]repayment{{2, testDebt + 1, true, false}}, [2]uint64{testDebt, testDebt}},
+		"other payee":                  {[]repayment{{8, testDebt, false, true}, {8, 30, true, false}}, [2]uint64{testDebt, 0}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newDebtorFixtureAfter(t, func(f *fixture) {
+				f.requireResult(f.submitConfirmed(f.newForcedTransfer(8, 4, richBalance+testDebt)), block.ResultOK)
+			})
+			// The group's second member is invalid, so the key of the first stays free.
+			operations := linkOperations(f.newForcedTransfer(4, 2, 30), f.newForcedTransfer(4, 4, 1))
+			for _, current := range test.repayments {
+				operation := f.newForcedTransfer(4, current.payee, current.amount)
+				if current.repeatsKey {
+					operation.ID = operations[0].ID
+				}
+				operations = append(operations, operation)
+			}
+			answers := f.submitConfirmed(operations...)
+			f.requireStatus(answers[:2], receipt.StatusRefused)
+			for index, current := range test.repayments {
+				if answer := answers[2+index]; current.isAccepted {
+					f.requireResult([]receipt.Receipt{answer}, block.ResultOK)
+				} else if answer.Status != receipt.StatusRefused || answer.Refusal != CausePayeeClosed.GetRefusal() {
+					t.Errorf("repayment %d has the answer %+v, expected a refusal for %s", index, answer, CausePayeeClosed)
+				}
+			}
+			if debts := [2]uint64{f.backlog.builder.ComputeDebtAfter(nil, 2), f.backlog.builder.ComputeDebtAfter(nil, 8)}; debts != test.expectedDebts {
+				t.Errorf("the accounts 2 and 8 owe %v, expected %v", debts, test.expectedDebts)
+			}
+		})
+	}
 }
 
 func TestRepaymentCountsTheCreditsBeforeTheRequest(t *testing.T) {
