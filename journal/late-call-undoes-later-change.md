@@ -15,9 +15,11 @@ The first fix compared the whole configuration, which [starved revocations](revo
 | A version of each token and node in the configuration | A new stored field for each kind of change |
 | A field of each request | A node of an earlier release may refuse it |
 
+A reclaim also writes to the location, so it checks the version after it has read the manifest on which that write is conditional.
+
 **Cost.** One more call for each of these commands and each step of `remove`, and another for each concurrent change of the same target.
 
 **What remains.** A program that sends no header, and an earlier release's command or node, behave as before. A node cannot tell such a call from a new one, and refusing it would break those programs:
-`TestLateCallWithoutTheHeaderUndoesNoLaterChange` is an expected failure. By the code, `set-history --reclaim` checks the version before its write to the location, but not atomically with it.
+`TestLateCallWithoutTheHeaderUndoesNoLaterChange` is an expected failure.
 
-**Test.** `TestLateCallUndoesNoLaterChange`. No process was paused for it.
+**Tests.** `TestLateCallUndoesNoLaterChange` and `TestLateReclaimLeavesTheLocationToALaterRestore`. No process was paused for them.

@@ -33,10 +33,6 @@ func (s *BackupService) SetHistory(ctx context.Context, request *pollardv1.SetHi
 	if err != nil {
 		return nil, err
 	}
-	// A reclaim writes to the location before it changes the configuration.
-	if err := s.Admin.checkConfigVersion(ctx, historyTarget, view.Config.GetVersion()); err != nil {
-		return nil, err
-	}
 	currentLocation := view.Config.GetHistory().GetLocation()
 	target, err := parseHistoryLocation(cmp.Or(request.GetSettings().GetLocation(), currentLocation))
 	retention := request.GetSettings().GetLocalRetention()
@@ -47,9 +43,12 @@ func (s *BackupService) SetHistory(ctx context.Context, request *pollardv1.SetHi
 		return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
 	}
 	head, err := s.prepareLocation(ctx, target, request.GetReclaim())
-	if errors.Is(err, location.ErrReclaimIncomplete) {
+	switch {
+	case connect.CodeOf(err) == connect.CodeAborted:
+		return nil, err
+	case errors.Is(err, location.ErrReclaimIncomplete):
 		return nil, connect.NewError(connect.CodeUnavailable, err.Error())
-	} else if err != nil {
+	case err != nil:
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err.Error())
 	}
 	response := new(pollardv1.SetHistoryResponse)
@@ -110,6 +109,10 @@ func (s *BackupService) prepareLocation(ctx context.Context, target string, shou
 	}
 	view, err := s.Admin.readCurrentView(ctx)
 	if err != nil {
+		return nil, err
+	}
+	// A reclaim's write is conditional on head, and view is newer than head, so a late call cannot undo a later takeover.
+	if err := s.Admin.checkConfigVersion(ctx, historyTarget, view.Config.GetVersion()); err != nil {
 		return nil, err
 	}
 	if err := checkFenceLocation(view.Config.GetHistory(), head); err != nil {
