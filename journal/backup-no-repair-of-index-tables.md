@@ -16,7 +16,15 @@ to the newest, and continues after a failure.
 **Measured.** Real processes, 2 shards, 20,000 accounts, 55 s at 3,000 transfers/s, 28 snapshots: with `shards/` and `chain/` deleted, the command took 5 s and all 344 objects of `shards/` had their old bytes.
 
 **Cost and limits.** `--repair` now reads every snapshot, and the chunks of a snapshot once per damaged shard. It cannot write an object in `snapshots/`, or a table whose chunks are lost. Nor can it
-reproduce a table in which each of the two releases has indexed such an operation, which takes a snapshot across the upgrade. It then fails and names the object. Those limits were read, not run, except the lost chunk.
+reproduce a table in which each of the two releases has indexed such an operation, which takes a snapshot across the upgrade. It then fails and names the object.
+
+| Open case | What stops, by the code | Expected failure |
+| --- | --- | --- |
+| An object in `snapshots/` | If it is the newest, expiry stops until the next snapshot, and a restore replays from the genesis. For good: `--verify` and `--repair` fail, the repair omits the snapshots up to its successor, and a restore to before that successor replays from the genesis | `TestKnownBugRepairCannotWriteASnapshotObject` |
+| An index table of two releases | If its heights are still local, expiry stops before them, so the disks fill. Otherwise the calls that need the table are refused | `TestKnownBugRepairCannotWriteAnIndexTableOfTwoReleases` |
+
+The only documented remedy is to put the object back from the store's own replica. Neither repair was built. An older snapshot object has each shard's block number, which nothing else
+records. The table would need one replay for each block at which the release may have changed.
 
 **Tests.** `TestRepairWritesStatesAndIndexTablesAgain`, `TestRepairContinuesAfterASnapshotWhoseBlocksAreLost`, `TestClusterRecoversFromLostManifestsStatesAndIndexTables`, and with `-all`
 `TestRepairReproducesTheIndexTablesOfThePreviousRelease`.

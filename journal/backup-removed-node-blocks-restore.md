@@ -9,5 +9,6 @@
 **Fix.** A node that its own configuration lacks does not report itself as writable, answers no probe and writes no manifest. The same run then restored the ledger.
 
 **Limits.** A node that has not learned of its removal cannot be told from one that is cut off, so it must still answer. Stop it.
+`TestKnownBugNodeThatHasMissedItsRemovalBlocksARestore` is the expected failure.
 
 **Tests.** `TestRemovedNodeAnswersNoProbe`, `TestRemovedNodeDoesNotCountAsALiveClusterForARestore`.

@@ -26,8 +26,11 @@ delayed an earlier debit past midnight defeated it. It remains in use before clu
 
 **Cost.** A late debit uses the limit of both days. The wait before midnight is gone; the one after it lasts until the old day's last block is ordered, and beyond 3 s
 ends in `unavailable`. With a retention of less than a day, a new leader may need the location, and refuses an account's first debit of the day while that is down.
-No proof covers the sums beyond their bound, and the audit does not recompute them. A new leader misses late debits in blocks that `pollard archive` has removed on the same
-day from a cluster without a location.
+No proof covers the sums beyond their bound, and the audit does not recompute them.
+
+**A gap in the fix.** Its author noted that a new leader missed the late debits in blocks that `pollard archive` had removed on the same day from a cluster without a location. A replica
+now keeps its blocks from the first late debit of its newest block's day on. It deletes them with its first local snapshot or restart after a block of a later day. So such an archive frees up to a
+day of a shard's blocks later. Bodies that the previous release has deleted on the day of the upgrade stay uncounted. `TestArchiveKeepsLateDebitsUntilTheNextDay` shows it on one store.
 
 **Tests.** `TestDailyLimitCountsADebitWhoseOrderingStallsPastMidnight`, `TestFirstDebitOfADayWaitsForTheEarlierDaysBlocks`, `TestNewLeaderReadsTheLateDebitsThatItHasNotCommitted`,
 `TestReadOrderedDaySumsTheLateDebits`, and in the simulation `TestDailyLimitCountsADebitThatProversDelayPastMidnight`. The models of the simulation and of the history checker compute

@@ -10,6 +10,7 @@ Each run, and each node of a cluster with a location, adds the table to an origi
 **Option not taken.** Failing without a table would end the backups of every import from before format 3. Nothing in a genesis tells those from a lost table.
 
 **Cost and limits.** Without a table on any node, each run makes 10 more calls. Every node that has the table may upload it at the same time, once. A command that reaches only nodes without it
-still succeeds without it, until a later run. A table that an earlier release has cut short needs `--repair`, and `--verify` does not notice it.
+still succeeds without it, until a later run. It says so on standard error, also after every import from before format 3. A table that an earlier release has cut short needs `--repair`, and `--verify` does not notice it.
 
-**Tests.** `TestBackupHasTheWholeTableOfReferencesIfANodeHasIt`, `TestNodeAddsTheReferencesThatTheFirstUploaderLacked`.
+**Tests.** `TestBackupHasTheWholeTableOfReferencesIfANodeHasIt`, `TestNodeAddsTheReferencesThatTheFirstUploaderLacked`. The success without the table is open:
+`TestKnownBugBackupSucceedsWithoutTheTableOfAnUnreachableNode` is an expected failure.

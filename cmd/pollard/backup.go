@@ -59,6 +59,12 @@ the location lacks are copied.` + locationHelp,
 		if err != nil {
 			return err
 		}
+		if lacksReferences, err := result.LacksReferences(command.Context()); err != nil {
+			return err
+		} else if lacksReferences {
+			fmt.Fprintln(command.ErrOrStderr(), "The backup lacks the table of imported references, because no node that answered has it. "+
+				"If another node has balances/references, repeat the command with that node. Otherwise run 'pollard account load-references' once.")
+		}
 		if flags.json {
 			return printJSON(command, map[string]any{
 				"height": result.Height, "chain_hash": result.ChainHash, "new_block_count": result.NewBlockCount, "written_bytes": result.WrittenBytes,

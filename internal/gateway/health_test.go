@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"errors"
 	"net/http"
 	"testing"
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/shard/peers"
+	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 func TestReconnectedNodeIsReadyOnceItHearsEveryLeader(t *testing.T) {
@@ -45,4 +47,17 @@ func TestRemovedNodeDoesNotCountAsALiveClusterForARestore(t *testing.T) {
 			t.Errorf("with isRemoved %t, the header Pollard-Writable is %q", isRemoved, header)
 		}
 	}
+}
+
+// See journal/backup-removed-node-blocks-restore.md.
+func TestKnownBugNodeThatHasMissedItsRemovalBlocksARestore(t *testing.T) {
+	f := newFixture(t)
+	f.chain.commit(func(view *chain.View) { view.Config.Nodes = view.Config.GetNodes()[1:] })
+	response, err := f.server.Client().Get(f.server.URL + "/healthz?chainId=" + chain.ComputeChainID(f.node.Genesis()).String())
+	requireNoError(t, err)
+	requireNoError(t, response.Body.Close())
+	if response.Header.Get("Pollard-Writable") != "" {
+		err = errors.New("a removed node reports itself as writable")
+	}
+	knownbug.ExpectFailure(t, "reports itself as writable", err)
 }

@@ -106,6 +106,11 @@ func (s *Store) deleteUpTo(limit deletionLimit) (needsSnapshot bool, _ error) {
 	if err != nil {
 		return false, err
 	}
+	if uint64(limit.archivedHeight) > s.uploadedHeight.Load() {
+		if archivedNumber, err = s.excludeLateBlocks(archivedNumber); err != nil {
+			return false, err
+		}
+	}
 	listed := s.catalog.getManifest()
 	coldNumber = min(coldNumber, block.Number(limit.snapshot.GetNumber()))
 	if needsSnapshot, coldNumber = coldNumber > listed.Snapshot.Number, min(coldNumber, listed.Snapshot.Number); coldNumber > cold.Number {

@@ -9,7 +9,7 @@ import (
 )
 
 // ReadOrderedDay describes the blocks up to the committed block last that were ordered on the same UTC day as last. It
-// omits those that were archived and are in no history location.
+// omits those that were archived and are in no history location: see excludeLateBlocks.
 func (s *Store) ReadOrderedDay(last *block.Entry) (state.OrderedDay, error) {
 	ordered := state.OrderedDay{Day: state.ComputeDay(last.Timestamp)}
 	first, err := s.findFirstBlockOfDay(ordered.Day, last.Header.Number)
@@ -28,6 +28,18 @@ func (s *Store) ReadOrderedDay(last *block.Entry) (state.OrderedDay, error) {
 		ordered.AddBlock(entry.Timestamp, body)
 	}
 	return ordered, nil
+}
+
+// excludeLateBlocks lowers the committed number last so that it precedes the late debits of the tip's day, which a new
+// leader reads. No leader needs those of an earlier day.
+func (s *Store) excludeLateBlocks(last block.Number) (block.Number, error) {
+	tip := s.Tip()
+	ordered, err := s.ReadOrderedDay(&tip)
+	if err != nil || len(ordered.LateDebits) == 0 {
+		return last, err
+	}
+	first, err := s.findFirstBlockOfDay(ordered.Day, tip.Header.Number)
+	return min(last, first-1), err
 }
 
 // findFirstBlockOfDay returns the first readable block up to last that was ordered on day or later, or else last + 1. It

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"fmt"
 	"testing"
 
 	"connectrpc.com/connect/v2"
@@ -10,6 +11,7 @@ import (
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore/objectstoretest"
+	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 type nodeWithoutTable struct{ *fakeCluster }
@@ -60,9 +62,28 @@ func TestBackupHasTheWholeTableOfReferencesIfANodeHasIt(t *testing.T) {
 			requireNoError(t, err)
 			parts, err = result.ListReferenceParts(t.Context())
 			requireNoError(t, err)
+			if lacksReferences, err := result.LacksReferences(t.Context()); err != nil || lacksReferences != (len(parts) == 0) {
+				t.Errorf("%s: with the parts %q, LacksReferences returns %t and the error %v", name, parts, lacksReferences, err)
+			}
 		}
 		if len(parts) != 2 {
 			t.Errorf("%s: the backup lists the parts %q, expected 2", name, parts)
 		}
 	}
+}
+
+// See journal/operator-backup-omits-imported-references.md.
+func TestKnownBugBackupSucceedsWithoutTheTableOfAnUnreachableNode(t *testing.T) {
+	cluster := newFakeCluster(t, 1, 3)
+	options := cluster.newOptions(objectstoretest.New("backup"))
+	options.Cluster = &rotatingClient{fakeClient: fakeClient{cluster}, hasTable: []bool{false}}
+	var incompleteErr error
+	if result, err := Write(t.Context(), options); err == nil {
+		parts, err := result.ListReferenceParts(t.Context())
+		requireNoError(t, err)
+		if len(parts) != 2 {
+			incompleteErr = fmt.Errorf("the backup has succeeded with %d parts of the table, expected 2", len(parts))
+		}
+	}
+	knownbug.ExpectFailure(t, "succeeded with 0 parts", incompleteErr)
 }

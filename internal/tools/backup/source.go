@@ -84,6 +84,16 @@ func (r *run) newReferenceReader(ctx context.Context) func(part int) ([]byte, er
 	return func(part int) ([]byte, error) { return callMethod(ctx, r.Cluster, fetchPart, part) }
 }
 
+// LacksReferences reports whether the backup is of an imported ledger, and has no table of imported references.
+func (r *Result) LacksReferences(ctx context.Context) (bool, error) {
+	genesis, err := r.ReadGenesis(ctx)
+	if err != nil || genesis.GetUniformBalance() != 0 {
+		return false, err
+	}
+	parts, err := r.ListReferenceParts(ctx)
+	return err == nil && len(parts) == 0, err
+}
+
 // iterateBlocks yields the cluster's unverified blocks from height first to last. An error ends the sequence.
 func iterateBlocks(ctx context.Context, cluster Cluster, first, last block.Height) iter.Seq2[*pollardv1.RawBlock, error] {
 	return func(yield func(*pollardv1.RawBlock, error) bool) {
