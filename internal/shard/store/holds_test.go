@@ -16,9 +16,9 @@ func TestHoldReferencesAreReadFromTheIndex(t *testing.T) {
 	for length := range block.MaxReferenceBytes + 1 {
 		hold := &block.Operation{
 			Kind: block.KindHold, ID: h.drawID(), From: testShard + testShardCount, To: testShard, Amount: 1,
-			Reference: strings.Repeat("a\x00cdefg", length)[:length], Details: &block.Details{ExpiresAt: 100},
+			Reference: strings.Repeat("a\x00cdefg", length)[:length], Details: &block.Details{ExpiresAt: testStartMilliseconds*1000 + 100},
 		}
-		h.builder.OpenBlock(1)
+		h.builder.OpenBlock(testStartMilliseconds * 1000)
 		h.builder.Execute(hold)
 		sealed := h.builder.Seal()
 		entry := block.Entry{Header: sealed.Header, Height: block.Height(length + 1), Timestamp: (testStartMilliseconds + 1000) * 1000}
