@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/history/location"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -53,4 +54,47 @@ func TestFenceCheckOutlastsItsTimeoutWhileDamageIsExamined(t *testing.T) {
 			}
 		})
 	}
+}
+
+// manualLoop runs posted tasks at once, and never runs blocking work, so no poll ends.
+type manualLoop struct{ timedLoop }
+
+func (manualLoop) Post(task func()) { task() }
+
+func (manualLoop) Go(_, _ func()) {}
+
+// delayedChain keeps the callback of the last ReadIndex.
+type delayedChain struct {
+	Chain
+	finishRead func(block.Height, error)
+}
+
+func (c *delayedChain) ReadIndex(done func(block.Height, error)) { c.finishRead = done }
+
+func TestNodeThatWasPausedDuringAMoveChecksTheNewLocation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service := createSession(&wire.HistoryConfig{Location: "first"}, nil).Service
+		orderers := &delayedChain{Chain: service.Chain}
+		service.Loop, service.Chain = manualLoop{}, orderers
+		requireStateAfter := func(step string, duration time.Duration, expected bool) {
+			for range duration / tickInterval {
+				service.handleTick()
+				time.Sleep(tickInterval)
+			}
+			if isUnchecked, hasCause := service.GetFenceState(); isUnchecked != expected || hasCause != expected {
+				t.Fatalf("%s: isUnchecked is %t and hasCause %t, expected %t", step, isUnchecked, hasCause, expected)
+			}
+		}
+		requireStateAfter("start", 2*fenceCheckTimeout, false)
+		time.Sleep(2 * maxTickGap)
+		requireStateAfter("stale view", time.Minute, true)
+		orderers.finishRead(0, errors.New("injected failure"))
+		requireStateAfter("failed ReadIndex", time.Minute, true)
+		orderers.View().Config.History = &wire.HistoryConfig{Location: "second"}
+		orderers.finishRead(1, nil)
+		requireStateAfter("unread location", fenceCheckTimeout/2, true)
+		requireStateAfter("outage of the location", fenceCheckTimeout, false)
+		orderers.View().Config.History = &wire.HistoryConfig{Location: "third"}
+		requireStateAfter("move before the next tick", 0, true)
+	})
 }

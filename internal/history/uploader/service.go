@@ -81,6 +81,9 @@ type Status struct {
 	Err error
 
 	fenceCheck fenceCheck
+	// location is the one that fenceCheck is about, and isViewStale means that the chain may name another.
+	location    string
+	isViewStale bool
 }
 
 // Service is one node's part of the mechanism. Its methods are safe for concurrent use.
@@ -94,6 +97,7 @@ type Service struct {
 	session    *session
 	exporter   exporter
 	fenceCheck fenceCheck
+	viewCheck  viewCheck
 }
 
 // session is the state that belongs to one location. A reclaim starts a new one.
@@ -159,12 +163,17 @@ func (s *Service) HandleMessage(from string, message proto.Message) bool {
 }
 
 func (s *Service) handleTick() bool {
+	s.updateViewCheck()
 	history := s.getHistory()
 	isReclaimed := s.session != nil && s.session.monitor.isOutdatedByReclaim(history)
 	if isReclaimed {
 		s.fenceCheck = fenceCheck{} // The reclaim may have been ordered long after its own check of the location.
 	}
-	if s.session == nil || s.session.location != history.GetLocation() || isReclaimed {
+	isMoved := s.session != nil && s.session.location != history.GetLocation()
+	if isMoved {
+		s.fenceCheck = fenceCheck{isAfterMove: true} // A node may learn of a move after a restore from the new location.
+	}
+	if s.session == nil || isMoved || isReclaimed {
 		s.startSession(history.GetLocation())
 	}
 	current := s.session
@@ -182,7 +191,7 @@ func (s *Service) handleTick() bool {
 	status := &Status{
 		IsFenced: current.monitor.isFenced(), UploadLag: current.monitor.getLag(), VerificationDelay: current.verifier.getDelay(),
 		Err:        cmp.Or(current.monitor.getError(), current.upload.getError(), current.verifier.err, current.expiry.err, current.references.err),
-		fenceCheck: s.fenceCheck,
+		fenceCheck: s.fenceCheck, location: current.location, isViewStale: s.viewCheck.isPending(),
 	}
 	if head := current.monitor.head; head != nil {
 		status.Uploader, status.UploadedHeight = head.Uploader, head.Height
