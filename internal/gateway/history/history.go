@@ -82,7 +82,7 @@ func (s *Service) FindHeight(ctx context.Context, request *pollardv1.FindHeightR
 
 // ListRawBlocks implements LedgerService.
 func (s *Service) ListRawBlocks(ctx context.Context, request *pollardv1.ListRawBlocksRequest) (*pollardv1.ListRawBlocksResponse, error) {
-	limit, err := resolvePageLimit(request.GetLimit(), query.MaxBodiesCount, query.MaxBodiesCount)
+	limit, err := resolvePageLimit(ctx, request.GetLimit(), query.MaxBodiesCount, query.MaxBodiesCount)
 	if err != nil {
 		return nil, err
 	}
@@ -115,11 +115,11 @@ func (s *Service) ListRawBlocks(ctx context.Context, request *pollardv1.ListRawB
 	return response, nil
 }
 
-func resolvePageLimit(limit, defaultLimit, maxLimit uint32) (uint32, error) {
+func resolvePageLimit(ctx context.Context, limit, defaultLimit, maxLimit uint32) (uint32, error) {
 	if limit > maxLimit {
 		return 0, connect.Errorf(connect.CodeInvalidArgument, "limit %d is above the maximum of %d", limit, maxLimit)
 	}
-	return cmp.Or(limit, defaultLimit), nil
+	return admission.LimitPageSize(ctx, cmp.Or(limit, defaultLimit)), nil
 }
 
 // listRecords returns up to limit records from the height first on.

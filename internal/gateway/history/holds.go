@@ -26,7 +26,7 @@ func (s *Service) ListHolds(ctx context.Context, request *pollardv1.ListHoldsReq
 		return nil, err
 	}
 	holds := &wire.HoldsQuery{Account: uint64(account)}
-	if holds.Limit, err = resolvePageLimit(request.GetLimit(), defaultHoldsLimit, query.MaxPageHolds); err != nil {
+	if holds.Limit, err = resolvePageLimit(ctx, request.GetLimit(), defaultHoldsLimit, query.MaxPageHolds); err != nil {
 		return nil, err
 	}
 	if holds.FirstSlot, err = decodeHoldsToken(s.ledger.Chain.View(), request); err != nil {

@@ -34,7 +34,7 @@ func (s *Service) ListEntries(ctx context.Context, request *pollardv1.ListEntrie
 		return nil, err
 	}
 	statement := &wire.StatementQuery{Account: request.GetAccount(), MinHeight: request.GetFromHeight(), Descending: request.GetDescending()}
-	if statement.Limit, err = resolvePageLimit(request.GetLimit(), defaultStatementLimit, query.MaxStatementEntries); err != nil {
+	if statement.Limit, err = resolvePageLimit(ctx, request.GetLimit(), defaultStatementLimit, query.MaxStatementEntries); err != nil {
 		return nil, err
 	}
 	if err := admission.Reserve(ctx, int64(statement.Limit)*admission.ElementBytes); err != nil {
