@@ -22,7 +22,8 @@ const ProbeTimeout = 6 * time.Second
 // hundreds of further restores.
 const generationRangeDivisor = 32
 
-// Probe asks the owner to write the next manifest. An idle cluster writes none otherwise.
+// Probe asks the owner to write the next manifest. An idle cluster writes none otherwise. If only the marker cannot be
+// written, it returns the probe with the error.
 func (h *Head) Probe(ctx context.Context) (*Head, error) {
 	probe, err := h.Amend(ctx, func(next *Manifest) { next.IsProbe, next.Nonce = true, rand.Text() })
 	if err != nil {
@@ -31,7 +32,7 @@ func (h *Head) Probe(ctx context.Context) (*Head, error) {
 	// The marker must precede only the takeover. Before the probe, it could name a manifest that another writer creates.
 	name := formatProbeMarkerName(probe.Number)
 	if err := h.objects.WriteObject(ctx, name, []byte(name)); err != nil {
-		return nil, fmt.Errorf("write %s/%s: %w", h.objects, name, err)
+		return probe, fmt.Errorf("write %s/%s: %w", h.objects, name, err)
 	}
 	return probe, nil
 }

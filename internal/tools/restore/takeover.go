@@ -52,7 +52,7 @@ func beginTakeover(ctx context.Context, options *Options, shardCount int) (_ *ta
 		return nil, t.explainWriteError(err)
 	}
 	probe, err := t.head.Probe(ctx)
-	if err == nil {
+	if probe != nil {
 		t.head, t.isProbed = probe, true
 	}
 	return t, t.explainWriteError(err)

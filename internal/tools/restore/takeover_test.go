@@ -3,6 +3,7 @@ package restore
 import (
 	"context"
 	"errors"
+	"os"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -59,5 +60,19 @@ func TestTakeoverOutlastsAShortOutageAndAnInterruption(t *testing.T) {
 				t.Errorf("after an outage of %v, the error is %v and mayHaveFenced is %t", outage, err, claim.mayHaveFenced)
 			}
 		})
+	}
+}
+
+func TestRefusedProbeMarkerIsNotReportedAsALiveCluster(t *testing.T) {
+	t.Parallel()
+	objects := newLocation(t, new(block.Generation))
+	objects.Hook = func(operation objectstoretest.Operation, name string) error {
+		if operation == objectstoretest.BeforeWrite && strings.HasPrefix(name, "probes/") {
+			return os.ErrPermission
+		}
+		return nil
+	}
+	if _, warnings, err := restoreConfig(t, objects, Options{Generation: 7}); !errors.Is(err, os.ErrPermission) || len(warnings) > 0 {
+		t.Errorf("the error is %v with the warnings %q, expected only %v", err, warnings, os.ErrPermission)
 	}
 }
