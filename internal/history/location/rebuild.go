@@ -5,9 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"path"
 	"slices"
-	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -120,30 +118,24 @@ func (s *chunkSearch) findChunks(ctx context.Context, height block.Height, chain
 	if chainHash == s.history.GetVerifiedChainHash() {
 		return nil, nil
 	}
-	prefix := formatHeightPrefix("blocks", uint64(height)+1)
 	notFoundErr := fmt.Errorf("%s is %w: no chunks from height %d lead to the verified chain hash", s.head.objects, ErrDamaged, height+1)
 	if s.isVisited[chainHash] || uint64(height) >= s.history.GetVerifiedHeight() {
 		return nil, notFoundErr
 	}
 	s.isVisited[chainHash] = true
-	directory, namePrefix := path.Dir(prefix), path.Base(prefix)+"-"
-	if s.names[directory] == nil {
-		children, err := s.head.objects.ListChildren(ctx, directory)
-		if err != nil {
-			return nil, wrapReadError(s.head.objects, directory, err)
-		}
-		s.names[directory] = children.ListNames()
+	names, err := listObjectsAt(ctx, s.head.objects, s.names, "blocks", height+1)
+	if err != nil {
+		return nil, err
 	}
-	names := s.names[directory]
-	for index, _ := slices.BinarySearch(names, namePrefix); index < len(names) && strings.HasPrefix(names[index], namePrefix); index++ {
-		last, err := s.readLastEntry(ctx, path.Join(directory, names[index]), chainHash)
+	for _, name := range names {
+		last, err := s.readLastEntry(ctx, name, chainHash)
 		var chunks []Span
 		if err == nil {
 			chunks, err = s.findChunks(ctx, last.Height, last.ChainHash.String())
 		}
 		if err == nil {
 			// Without a Size, each read checks the hash of the whole chunk.
-			return slices.Insert(chunks, 0, Span{Name: path.Join(directory, names[index]), First: height + 1, Last: last.Height, LastTime: last.Timestamp}), nil
+			return slices.Insert(chunks, 0, Span{Name: name, First: height + 1, Last: last.Height, LastTime: last.Timestamp}), nil
 		} else if !errors.Is(err, ErrDamaged) {
 			return nil, err
 		}

@@ -234,9 +234,12 @@ func (r *run) repairChunks(ctx context.Context) error {
 	next := &r.writer.Next
 	next.Snapshot, next.PendingSnapshot, next.RepairedManifest = r.head.Snapshot, r.head.PendingSnapshot, r.head.RepairedManifest
 	next.RelistedManifest = r.head.Number + 1
+	if err := r.head.RepairPages(ctx); err != nil {
+		return err
+	}
 	for chunk, err := range r.head.ListChunks(ctx, 1, r.head.Height) {
 		if errors.Is(err, location.ErrDamaged) {
-			break // The chunks after a damaged page are all copied again.
+			break // In a plain backup, the chunks after a page that is still damaged are all copied again.
 		} else if err != nil {
 			return err
 		}

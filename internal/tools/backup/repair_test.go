@@ -78,3 +78,27 @@ func TestRepairContinuesAfterADamagedExpiredChunk(t *testing.T) {
 	requireNoError(t, Verify(t.Context(), head, 5, 8, options.Progress))
 	requireErrorText(t, repairErr, names[1]+": read blocks from height 2: the block has expired; later chunks written again: 2")
 }
+
+func TestRepairWritesThePagesOfAHistoryLocationAgain(t *testing.T) {
+	const chunkCount = 32*32 + 40
+	cluster, objects := newFakeCluster(t, 1, chunkCount), objectstoretest.New("memory")
+	// The first backup leaves larger chunks that no manifest lists.
+	options := cluster.newOptions(objects)
+	options.chunkBytes, options.manifestChunks = 20_000, chunkCount
+	_, err := Write(t.Context(), options)
+	requireNoError(t, err)
+	for _, name := range objects.ListNames("manifests/") {
+		objects.DeleteObject(name)
+	}
+	options.chunkBytes = 1
+	result, err := Write(t.Context(), options)
+	requireNoError(t, err)
+	cluster.history, options.Repair = &pollardv1.HistorySettings{Location: objects.String()}, true
+	for level, page := range map[int]location.Span{2: result.Spans[0], 1: result.Spans[1]} {
+		objects.DeleteObject(page.Name)
+		repaired, err := Write(t.Context(), options)
+		if requireNoError(t, err); page.Level != level || repaired.Number != result.Number {
+			t.Errorf("the page has level %d and the manifest number %d, expected %d and %d", page.Level, repaired.Number, level, result.Number)
+		}
+	}
+}
