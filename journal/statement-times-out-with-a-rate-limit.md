@@ -8,4 +8,4 @@
 
 **Cost.** More pages for a token with a low rate.
 
-**Test.** `TestPageTakesAFewSecondsOfTheRateLimit`.
+**Test.** `TestPageTakesAFewSecondsOfTheRateLimit`. The same command then printed all 30,000 entries in 44 s.

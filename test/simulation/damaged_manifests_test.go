@@ -99,3 +99,21 @@ func TestDamagedTakeoverFences(t *testing.T) {
 		})
 	}
 }
+
+func TestRebuildReadsABlockThatOnlyDamagedManifestsList(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, func(p *parameters) { p.hasLocation, p.localRetention = true, 24*time.Hour })
+	s.runFor(10 * time.Second)
+	intact := s.openLocation()
+	lookups := s.payWithReferences(3)
+	s.runFor(30 * time.Second)
+	restart := s.crash(s.nodes...)
+	s.truncateNewestManifests(int(s.openLocation().Number - intact.Number))
+	for _, m := range s.nodes {
+		s.damageManifest(m)
+		s.damageText(m, "transfer-1")
+	}
+	restart()
+	s.requireRecovery()
+	s.requireFinalLookups(lookups)
+}

@@ -96,9 +96,9 @@ func (s *pageSearch) listCandidates(ctx context.Context, first block.Height) ([]
 	if isKnown {
 		return candidates, nil
 	}
-	group, readSpan := "pages", s.readPageSpan
+	group, readSpan := "pages", readPageSpan
 	if s.page.Level == 1 {
-		group, readSpan = "blocks", s.readChunkSpan
+		group, readSpan = "blocks", readChunkSpan
 	}
 	names, err := listObjectsAt(ctx, s.objects, s.names, group, first)
 	if err != nil {
@@ -106,7 +106,7 @@ func (s *pageSearch) listCandidates(ctx context.Context, first block.Height) ([]
 	}
 	for _, name := range names {
 		span := Span{Name: name, First: first}
-		if err := readSpan(ctx, &span); err == nil && span.Level == s.page.Level-1 {
+		if err := readSpan(ctx, s.objects, &span); err == nil && span.Level == s.page.Level-1 {
 			candidates = append(candidates, span)
 		} else if err != nil && !errors.Is(err, ErrDamaged) {
 			return nil, err
@@ -117,9 +117,9 @@ func (s *pageSearch) listCandidates(ctx context.Context, first block.Height) ([]
 }
 
 // readPageSpan completes span, which has the Name and First of a page.
-func (s *pageSearch) readPageSpan(ctx context.Context, span *Span) error {
+func readPageSpan(ctx context.Context, objects objectstore.Store, span *Span) error {
 	var children []Span
-	err := readJSON(ctx, s.objects, span.Name, &children)
+	err := readJSON(ctx, objects, span.Name, &children)
 	for _, child := range children {
 		span.Level, span.Last, span.LastTime = child.Level+1, child.Last, child.LastTime
 	}
@@ -127,19 +127,19 @@ func (s *pageSearch) readPageSpan(ctx context.Context, span *Span) error {
 }
 
 // readChunkSpan completes span, which has the Name and First of a chunk.
-func (s *pageSearch) readChunkSpan(ctx context.Context, span *Span) error {
-	data, err := readObject(ctx, s.objects, span.Name)
+func readChunkSpan(ctx context.Context, objects objectstore.Store, span *Span) error {
+	data, err := readObject(ctx, objects, span.Name)
 	if err != nil {
 		return err
 	}
 	var content pollardv1.ListRawBlocksResponse
 	if proto.Unmarshal(data, &content) != nil || len(content.GetBlocks()) == 0 {
-		return newDamageError(s.objects, span.Name, "it is not a chunk")
+		return newDamageError(objects, span.Name, "it is not a chunk")
 	}
 	count := len(content.GetBlocks())
 	entry, err := block.DecodeEntry(content.GetBlocks()[count-1].GetEntry())
 	if err != nil {
-		return newDamageError(s.objects, span.Name, "%v", err)
+		return newDamageError(objects, span.Name, "%v", err)
 	}
 	span.Last, span.LastTime = span.First+block.Height(count)-1, entry.Timestamp
 	// A chunk of format 1 has no offset table.
@@ -153,7 +153,7 @@ func (s *pageSearch) readChunkSpan(ctx context.Context, span *Span) error {
 func listObjectsAt(ctx context.Context, objects objectstore.Store, listings map[string][]string, group string, first block.Height) (found []string, _ error) {
 	prefix := formatHeightPrefix(group, uint64(first))
 	directory, namePrefix := path.Dir(prefix), path.Base(prefix)+"-"
-	if listings[directory] == nil {
+	if _, isListed := listings[directory]; !isListed {
 		children, err := objects.ListChildren(ctx, directory)
 		if err != nil {
 			return nil, wrapReadError(objects, directory, err)

@@ -274,8 +274,8 @@ func (r *Reader) ReadBlock(ctx context.Context, height block.Height) (block.Entr
 	return verified.entry, verified.body, err
 }
 
-// ReadUploadedBlock is ReadBlock, but falls back to the newest manifest, which may not have been read back. The caller
-// must compare the result with the chain.
+// ReadUploadedBlock is ReadBlock, but falls back to the newest intact manifest, which may not have been read back, and then
+// to the chunks after it. The caller must compare the result with the chain.
 func (r *Reader) ReadUploadedBlock(ctx context.Context, height block.Height) (block.Entry, []byte, error) {
 	if entry, body, err := r.ReadBlock(ctx, height); err == nil {
 		return entry, body, nil
@@ -284,7 +284,11 @@ func (r *Reader) ReadUploadedBlock(ctx context.Context, height block.Height) (bl
 	if err != nil {
 		return block.Entry{}, nil, err
 	}
-	head, err := Open(ctx, objects)
+	// The upload cannot supersede a damaged manifest without the blocks of the replica that calls.
+	head, err := OpenBeforeDamage(ctx, objects)
+	if err == nil && height > head.Height {
+		head, err = head.findUnlistedBlock(ctx, height)
+	}
 	if err != nil {
 		return block.Entry{}, nil, err
 	}

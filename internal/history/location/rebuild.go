@@ -102,6 +102,26 @@ func (h *Head) findUnlistedChunks(ctx context.Context, history *wire.HistoryConf
 	return search.findChunks(ctx, h.Height, h.ChainHash)
 }
 
+// findUnlistedBlock returns a head that is only for reading height, which is above h.Height. Its chunk may be of another history.
+func (h *Head) findUnlistedBlock(ctx context.Context, height block.Height) (*Head, error) {
+	listings := map[string][]string{}
+	for first := height; first > h.Height; first-- {
+		names, err := listObjectsAt(ctx, h.objects, listings, "blocks", first)
+		if err != nil {
+			return nil, err
+		}
+		for _, name := range names {
+			chunk := Span{Name: name, First: first}
+			if err := readChunkSpan(ctx, h.objects, &chunk); err == nil && chunk.Last >= height {
+				return &Head{Manifest: Manifest{Number: h.Number, Height: chunk.Last, Spans: []Span{chunk}}, objects: h.objects}, nil
+			} else if err != nil && !errors.Is(err, ErrDamaged) {
+				return nil, err
+			}
+		}
+	}
+	return nil, fmt.Errorf("%s has no chunk with height %d", h.objects, height)
+}
+
 // chunkSearch is a depth-first search for the chunks that lead to the verified chain hash. Several chunks can start at
 // one height, since a writer that loses the race for a manifest leaves its own, which may be of another history.
 type chunkSearch struct {
