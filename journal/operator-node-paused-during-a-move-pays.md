@@ -12,4 +12,4 @@
 
 **Limits,** by reading. A first read of over 2 s still counts as an outage. A node whose stale view has no location at all holds nothing, and operations from before a node learns of a move in a partition are not recalled.
 
-**Test.** `TestNodeThatWasPausedDuringAMoveChecksTheNewLocation`. The finder's script had no final payment in 3 runs, and 4 in one run without the fix.
+**Test.** `TestNodeThatWasPausedDuringAMoveChecksTheNewLocation`. The finder's script had no final payment in 4 runs, and 4 in one run without the fix.
