@@ -1,11 +1,14 @@
 package upgrades
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"testing"
 
+	"github.com/pollard-pay/pollard/client"
 	"github.com/pollard-pay/pollard/test/harness"
 	"github.com/pollard-pay/pollard/test/knownbug"
 )
@@ -35,8 +38,28 @@ func startWithUniqueReference(t *testing.T) (c *harness.Cluster, height uint64) 
 	})
 	restartOnBinary(t, c, earlierBinary) // A restart seals the first log segment.
 	c.WaitUntilReady(t)
-	pay(t, c)
+	payUntilIndexesAreFlushed(t, c)
 	return c, height
+}
+
+// payUntilIndexesAreFlushed keeps the next release from indexing the earlier blocks again, as it does with those of a memtable.
+func payUntilIndexesAreFlushed(t *testing.T, c *harness.Cluster) {
+	ledger, transfers := c.NewClient(t), make([]client.Transfer, 4096)
+	harness.WaitUntil(t, func() error {
+		for index := range transfers {
+			transfers[index] = client.Transfer{ID: client.NewID(), From: uint64(1 + index%2), To: uint64(2 - index%2), Amount: 1}
+		}
+		_, err := ledger.CreateTransfers(t.Context(), transfers, client.SubmitOptions{})
+		harness.RequireNoError(t, err)
+		manifests, err := filepath.Glob(filepath.Join(c.Directory, "data", "node-*", "shard-*", "MANIFEST"))
+		for _, path := range manifests {
+			content, err := os.ReadFile(path)
+			if harness.RequireNoError(t, err); !bytes.Contains(content, []byte(`"Name":"ids-`)) {
+				return fmt.Errorf("%s lists no index table", path)
+			}
+		}
+		return err
+	})
 }
 
 func archiveFirstSegment(t *testing.T, c *harness.Cluster, height uint64) {
