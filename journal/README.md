@@ -130,6 +130,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [A rolled-back or copied location could not be continued](backup-location-rollback-stuck.md)
 - [The documented move of a location was refused](backup-move-refused.md)
 - [No command rewrote a damaged state or index table in the location](backup-no-repair-of-index-tables.md)
+- [A repair did not write a history location's damaged page again](backup-no-repair-of-pages.md)
 - [A probe that lost its race left a marker on an ordinary manifest](backup-probe-marker-of-a-lost-race.md)
 - [A reclaim's manifest kept the abandoned cluster's settings](backup-reclaim-keeps-foreign-settings.md)
 - [A reclaim was refused although no payment had diverged](backup-reclaim-refused.md)
@@ -151,6 +152,8 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [A resumed export could join two histories](clients-export-mixes-generations.md)
 - [HAProxy's fallback sent calls to a paused node](clients-haproxy-fallback-keeps-paused-node.md)
 - [Behind HAProxy, a paid transfer was reported as refused](clients-haproxy-refused-stream.md)
+- [Behind HAProxy, one slow reader blocked other tokens' payments](clients-haproxy-slow-reader.md)
+- [An export and the largest batch never fitted a small node](clients-largest-request-never-fits-small-node.md)
 - [A small node could never answer a large lookup](clients-lookup-memory-limit.md)
 - [`GetRecentAccounts` went back behind the client's own read](clients-recent-read-goes-back.md)
 - [An open stream kept a revoked token's scopes](clients-revoked-grant-on-open-stream.md)
@@ -210,6 +213,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [A backup through a symbolic link marked the history location as a copy](operator-backup-through-a-symlink.md)
 - [A chunk with another chunk's bytes gave wrong cold answers](operator-cold-chunk-of-another-height.md)
 - [A new or restored cluster accepted a store that ignores If-None-Match](operator-conditional-writes-unchecked.md)
+- [One damaged chain state stopped the upload](operator-damaged-chain-state-stops-upload.md)
 - [With a damaged takeover, the old cluster paid after a start or a pause](operator-damaged-takeover-pays-after-a-start.md)
 - [A former uploader kept reporting a failed expiry check](operator-expiry-error-outlasts-fault.md)
 - [Every page token of `ListHolds` was refused after a restore](operator-holds-token-refused-after-restore.md)
@@ -218,6 +222,8 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [An interrupted restore fenced the old cluster and left no new one](operator-interrupted-restore-fences.md)
 - [A kept height was reported as lost after a backup to a new location](operator-kept-height-lost-via-new-location.md)
 - [After a move to a repaired copy, cold history was unreadable](operator-move-to-repaired-copy.md)
+- [A move to a copy with a pending snapshot stopped all read-backs](operator-move-with-pending-snapshot-after-archive.md)
+- [A node that was paused during a move of the location paid after a takeover](operator-node-paused-during-a-move-pays.md)
 - [The lost reference of an old, archived hold](operator-old-hold-loses-reference.md)
 - [An isolated uploader kept the others from uploading](operator-partitioned-uploader-blocks-upload.md)
 - [A cluster fenced itself again after a reclaim](operator-reclaim-is-fenced-again.md)
@@ -231,6 +237,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [`backup --repair` could not rewrite a chunk once a leader zone was set](operator-repair-fails-with-leader-zone.md)
 - [`cluster replace` after a renewal excluded the replacement](operator-replace-after-renew-excludes.md)
 - [Open connections outlived their certificates](operator-retired-authority-stays-in.md)
+- [A damaged verified manifest and a damaged new chunk stopped the upload](operator-rewind-needs-the-verified-manifest.md)
 - [Root without CAP_CHOWN could not start a location](operator-root-without-chown-cannot-write.md)
 - [`status` had no problem with invalid certificate files, or without any prover](operator-status-hides-problems.md)
 - [A cluster that was taken over paid after each start or resumption](operator-taken-over-cluster-pays-after-a-start.md)
@@ -258,11 +265,13 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [A chain query timed out before it had asked every orderer](ordering-query-timeout-shrinks.md)
 - [A long outage of reads ended a running orderer](ordering-read-outage-ends-orderer.md)
 - [A recovery lost a block that only a removed node had exposed](ordering-removed-node-exposes-lost-block.md)
+- [After a restart, an orderer that lost large packets stopped the chain](ordering-restart-pins-stalled-leader.md)
 - [The last running prover could be revoked without `--force`](ordering-revoke-last-running-prover.md)
 - [A running node that found a fork exited, and the orderers continued](ordering-running-node-exits-on-a-fork.md)
 - [A resumed node followed a fork of a later term](ordering-running-node-follows-a-later-term.md)
 - [A restart behind slow node links let expired transfers pay](ordering-slow-node-report-rewinds-time.md)
 - [Small runs kept a leader that received no large ones](ordering-small-runs-keep-leader.md)
+- [A snapshot replaced the last source of a chain record](ordering-snapshot-discards-last-entry.md)
 - [A dead peer's last reply blocked an orderer's recovery](ordering-stale-recovery-reply.md)
 - [Healthy shard leaders resigned while the orderers committed nothing](ordering-stall-moves-leaders.md)
 - [The leader of a bare majority stayed although it lost large packets](ordering-stalled-leader-of-bare-majority.md)
@@ -281,6 +290,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [A read showed a closure that a leader could still miss](read-shows-unconfirmed-closure.md)
 - [A rebuild read only expired blocks from the history location](rebuild-ignores-the-location.md)
 - [A replica's rebuild needed space for all expired history](rebuild-keeps-expired-history.md)
+- [A rebuild and the upload waited for each other](rebuild-waits-for-a-damaged-manifest.md)
 - [A debt limit that ignored a final credit](record-debt-limit-ignores-final-credit.md)
 - [A creation that was refused had reserved its reference](record-refused-creation-reserves-reference.md)
 - [Any failed read of the imported references counted as damage](reference-table-read-error.md)
@@ -298,6 +308,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [A lack of file descriptors or memory in a read stopped the node](resource-errors-in-reads.md)
 - [A restore that lost its last response had fenced the old cluster, and failed](restore-loses-its-last-response.md)
 - [A restore fails if its location is full](restore-needs-space-in-its-location.md)
+- [A restore took its own probe for a live cluster](restore-refused-probe-marker.md)
 - [Fault checks that had been loosened](restored-fault-checks.md)
 - [A draining leader that kept resigning for a hung replica](review-core-drain-to-hung-disk.md)
 - [A reopened store that ended its node](review-core-reopen-stops-nodes.md)
@@ -307,6 +318,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [A lack of memory marked intact stores as damaged](review-hosts-memory-error-marks-stores-damaged.md)
 - [A pause kept a cut-off node healthy](review-stale-round-trip-keeps-node-ready.md)
 - [`token revoke` reported a successful revocation as failed](revocation-reported-as-failed.md)
+- [A remote `token revoke` failed while the configuration kept changing](revocation-starves-beside-config-changes.md)
 - [A revoked certificate works at a process that is behind on the chain](revoked-certificate-behind-the-chain.md)
 - [Eight tests of the SDK could count an abandoned attempt](sdk-tests-count-abandoned-attempts.md)
 - [A read that timed out could lack `context.DeadlineExceeded`](sdk-timeout-without-context-error.md)
@@ -324,6 +336,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [A passing read error that stopped a shard](shard-transient-read-error-stops-shard.md)
 - [A shard waited for a copy that it did not need](shard-waits-for-a-slow-copy.md)
 - [A stall during a planned change can drop accepted transfers](stall-during-a-planned-change.md)
+- [A long statement timed out with a rate-limited token](statement-times-out-with-a-rate-limit.md)
 - [`status` showed no problem for a stalled shard whose leader only a relay reaches](status-hides-a-stalled-relayed-shard.md)
 - [`status` did not name a prover that received no jobs](status-misses-a-prover-without-jobs.md)
 - [`status` reported a shard as stuck that paid through a relay](status-reports-a-relayed-shard-stuck.md)
