@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"connectrpc.com/connect/v2"
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -40,12 +39,10 @@ func newCreateTokenCommand(flags *clientFlags) *cobra.Command {
 		if token.Name = arguments[0]; !expiresAt.IsZero() {
 			token.ExpiresAt = timestamppb.New(expiresAt)
 		}
-		secret, hash := admin.GenerateSecret()
-		_, err := callAdmin(command, ledger, adminService.CreateToken, &pollardv1.CreateTokenRequest{Token: token, SecretHash: hash})
-		if connect.CodeOf(err) == connect.CodeFailedPrecondition { // The name was revoked before cluster version 4.
-			secret, hash = admin.GenerateSecret()
-			_, err = callAdmin(command, ledger, adminService.CreateToken, &pollardv1.CreateTokenRequest{Token: token, SecretHash: hash, IsNewSecret: true})
-		}
+		secret, err := admin.CreateWithGeneratedSecret(token, func(request *pollardv1.CreateTokenRequest) error {
+			_, err := callAdmin(command, ledger, adminService.CreateToken, request)
+			return err
+		})
 		if err != nil {
 			return err
 		}

@@ -137,6 +137,29 @@ func TestClusterWithItsGenesisProversAcceptsAKeyOfAnEarlierRelease(t *testing.T)
 	}
 }
 
+func TestRepeatedCreationGeneratesNoSecondSecretAfterItsRevocation(t *testing.T) {
+	m, s := newVersion3Model(t)
+	ctx := newAdminContext(t)
+	requireNoError(t, createReadToken(ctx, s, "reused", 0))
+	requireNoError(t, getError(s.RevokeToken(ctx, &pollardv1.RevokeTokenRequest{Name: "reused"})))
+	finishUpgrade(t, m, s)
+	for _, name := range []string{"new", "reused"} {
+		creationCount := 0
+		_, err := CreateWithGeneratedSecret(&pollardv1.Token{Name: name, Scopes: []string{"read"}}, func(request *pollardv1.CreateTokenRequest) error {
+			if _, err := s.CreateToken(ctx, request); err != nil {
+				return err
+			}
+			// The response is lost, and the token is revoked before the retry.
+			creationCount++
+			requireNoError(t, getError(s.RevokeToken(ctx, &pollardv1.RevokeTokenRequest{Name: name})))
+			return getError(s.CreateToken(ctx, request))
+		})
+		if requireRevoked(t, err); creationCount != 1 {
+			t.Errorf("token %q was created %d times, expected once", name, creationCount)
+		}
+	}
+}
+
 func TestLateCreationDoesNotRestoreATokenRevokedInVersion3(t *testing.T) {
 	m, s := newVersion3Model(t)
 	ctx := newAdminContext(t)

@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -38,6 +39,21 @@ func GenerateSecret() (secret string, hash []byte) {
 	secret = rand.Text()
 	sum := sha256.Sum256([]byte(secret))
 	return secret, sum[:]
+}
+
+// version3RevocationMessage is part of the refusal that asks for isNewSecret.
+const version3RevocationMessage = "was revoked before cluster version 4"
+
+// CreateWithGeneratedSecret creates token through create, which may repeat its request, and returns the secret. It generates
+// a second one only for a name that version 3 revoked: any other revocation is that of this call's own token.
+func CreateWithGeneratedSecret(token *pollardv1.Token, create func(*pollardv1.CreateTokenRequest) error) (string, error) {
+	secret, hash := GenerateSecret()
+	err := create(&pollardv1.CreateTokenRequest{Token: token, SecretHash: hash})
+	if connect.CodeOf(err) == connect.CodeFailedPrecondition && strings.Contains(err.Error(), version3RevocationMessage) {
+		secret, hash = GenerateSecret()
+		err = create(&pollardv1.CreateTokenRequest{Token: token, SecretHash: hash, IsNewSecret: true})
+	}
+	return secret, err
 }
 
 // CreateToken implements pollard.v1.AdminService.
@@ -85,7 +101,7 @@ func (s *Service) CreateToken(ctx context.Context, request *pollardv1.CreateToke
 		// No request with isNewSecret has created a token before cluster version 4, so it cannot be a copy of such a creation.
 		if len(request.GetSecretHash()) > 0 && !request.GetIsNewSecret() && slices.Contains(config.GetVersion3RevokedTokenNames(), token.GetName()) {
 			return connect.Errorf(connect.CodeFailedPrecondition,
-				"token %q was revoked before cluster version 4, possibly with this secretHash: generate another secret and set isNewSecret, as this release's 'pollard token create' does", token.GetName())
+				"token %q %s, possibly with this secretHash: generate another secret and set isNewSecret, as this release's 'pollard token create' does", token.GetName(), version3RevocationMessage)
 		}
 		config.Tokens = append(config.Tokens, token)
 		// With the name stored now, the revocation only shrinks the configuration, and cannot exceed its size limit.
