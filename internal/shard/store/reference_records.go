@@ -1,8 +1,11 @@
 package store
 
 import (
+	"context"
+
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/reference"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/store/index"
 )
 
@@ -37,4 +40,17 @@ func (s *Store) readRecordCopy(entry index.Entry) ([]byte, error) {
 		}
 	}
 	return nil, ErrArchived
+}
+
+// CountHistoryEntries returns the entries in the top-level history tables of snapshot, which include the copies. It reads
+// only the snapshot's descriptor, and blocks.
+func CountHistoryEntries(ctx context.Context, location Location, chainID block.Hash, snapshot *wire.ShardSnapshot) (count int, _ error) {
+	descriptor, err := readDescriptor(ctx, location, chainID, snapshot)
+	if err != nil {
+		return 0, err
+	}
+	for _, span := range descriptor.Spans[historyTree] {
+		count += span.EntryCount
+	}
+	return count, nil
 }

@@ -49,8 +49,9 @@ type Options struct {
 	LoadGenesis func() (*state.State, error)
 	// Location is required once the store has exported or installed a snapshot, or the chain has a cold height.
 	Location Location
-	// OmitsReferenceCopies indexes blocks as the previous release did. It is only for reproducing that release's exports.
-	OmitsReferenceCopies bool
+	// OmittedCopyEntryCount makes the store index blocks as the previous release did, without the copies of unique references,
+	// until it has omitted that many entries. It is only for reproducing exports.
+	OmittedCopyEntryCount int
 	// OnError is called on the loop, at most once, when background work finds damage or lacks file descriptors or
 	// memory. The owner then closes the store. Any other background error, or any with a nil OnError, goes to Loop.Fail.
 	OnError func(error)
@@ -105,6 +106,9 @@ type Store struct {
 
 // content is what a Store shares with the results of its WithContext.
 type content struct {
+	// omittedCopyEntryCount rises to Options.OmittedCopyEntryCount. It belongs to the loop.
+	omittedCopyEntryCount int
+
 	options  Options
 	catalog  *catalog
 	log      *blockLog

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -74,23 +75,33 @@ func (r *snapshotRepairer) repairShard(ctx context.Context, shard block.ShardID,
 	if !errors.Is(damage, location.ErrDamaged) {
 		return damage
 	}
-	// Nothing records which release has indexed the blocks.
-	for _, omitsReferenceCopies := range []bool{false, true} {
-		if err := r.exportAgain(ctx, shard, snapshot, previous, omitsReferenceCopies); err != nil {
+	// Nothing records which release has indexed the blocks. After an upgrade, the first ones lack the copies of unique
+	// references: as many entries as an export with all copies has in excess.
+	omittedCounts := []int{0, math.MaxInt}
+	for attempt := 0; attempt < len(omittedCounts); attempt++ {
+		exported, err := r.exportAgain(ctx, shard, snapshot, previous, omittedCounts[attempt])
+		if err != nil {
 			return fmt.Errorf("%w, and its repair has failed: %w", damage, err)
 		}
 		if damage = store.VerifySnapshot(ctx, r.reader, r.chainID, snapshot, previous); !errors.Is(damage, location.ErrDamaged) {
 			return damage
+		}
+		if attempt == 0 {
+			actualCount, actualErr := store.CountHistoryEntries(ctx, r.reader, r.chainID, exported)
+			expectedCount, expectedErr := store.CountHistoryEntries(ctx, r.reader, r.chainID, snapshot)
+			if actualErr == nil && expectedErr == nil && actualCount > expectedCount {
+				omittedCounts = slices.Insert(omittedCounts, 1, actualCount-expectedCount)
+			}
 		}
 	}
 	return fmt.Errorf("after another export of shard %d: %w", shard, damage)
 }
 
 // exportAgain re-executes the shard's blocks from previous to snapshot in a temporary directory, and exports the result.
-func (r *snapshotRepairer) exportAgain(ctx context.Context, shard block.ShardID, snapshot, previous *wire.ShardSnapshot, omitsReferenceCopies bool) (err error) {
+func (r *snapshotRepairer) exportAgain(ctx context.Context, shard block.ShardID, snapshot, previous *wire.ShardSnapshot, omittedCount int) (result *wire.ShardSnapshot, err error) {
 	directory, err := os.MkdirTemp("", "pollard-repair-")
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
 	ctx, cancel := context.WithCancel(ctx)
@@ -99,7 +110,7 @@ func (r *snapshotRepairer) exportAgain(ctx context.Context, shard block.ShardID,
 	ctx = process.Context()
 	options := store.Options{
 		FS: vfs.Default, Directory: filepath.Join(directory, "shard"), Loop: process.NewLoop("store"), Location: r.reader,
-		ChainID: r.chainID, Shard: shard, ShardCount: int(r.genesis.GetShardCount()), OmitsReferenceCopies: omitsReferenceCopies,
+		ChainID: r.chainID, Shard: shard, ShardCount: int(r.genesis.GetShardCount()), OmittedCopyEntryCount: omittedCount,
 		LoadGenesis: func() (*state.State, error) {
 			if r.genesis.GetUniformBalance() == 0 {
 				return r.head.ReadOpeningState(ctx, shard)
@@ -108,21 +119,25 @@ func (r *snapshotRepairer) exportAgain(ctx context.Context, shard block.ShardID,
 		},
 	}
 	if err := store.InstallSnapshot(ctx, options, previous); err != nil {
-		return err
+		return nil, err
 	}
 	target := shardStore{loop: options.Loop}
 	if target.Store, err = store.Open(options); err != nil {
-		return err
+		return nil, err
 	}
 	if err = r.commitBlocks(ctx, target, shard, block.Height(previous.GetHeight())+1, block.Height(snapshot.GetHeight())); err == nil {
-		exported := make(chan error, 1)
-		target.loop.Post(func() { target.ExportSnapshot(previous, func(_ *wire.ShardSnapshot, err error) { exported <- err }) })
+		var exported *wire.ShardSnapshot
+		done := make(chan error, 1)
+		target.loop.Post(func() {
+			target.ExportSnapshot(previous, func(next *wire.ShardSnapshot, err error) { exported = next; done <- err })
+		})
 		select {
-		case err = <-exported:
+		case err = <-done:
+			result = exported
 		case <-ctx.Done():
 		}
 	}
-	return cmp.Or(target.close(ctx), err)
+	return result, cmp.Or(target.close(ctx), err)
 }
 
 // commitBlocks commits the blocks of shard among the heights from first to last.
