@@ -346,6 +346,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [A node used the old ledger time after a suspend](suspended-node-uses-old-time.md)
 - [Tests that relied on one moment of a real cluster](tests-that-read-one-status.md)
 - [A command that timed out said "context canceled"](timeout-says-context-canceled.md)
+- [`token create` created its token again after that was revoked](token-create-undoes-revocation.md)
 - [A token could create a stronger one](token-creates-stronger-token.md)
 - [A truncated owner.json kept a process from starting](truncated-owner-record.md)
 - [Two Unicode forms of a unique reference named two accounts](unicode-forms-of-a-reference.md)
