@@ -6,6 +6,8 @@
 
 **Fix.** While the last poll has found damage and that fourth one has not ended, the check lasts up to 15 s. An operation that has waited 3 s for it gets `unavailable`, and is not admitted.
 
+**Second find.** After a pause, with 300 ms per request, the first poll read the damage early, but listed the location before it reported that, and so passed the 2 s. Damage now counts from its first read (`TestDamageIsExaminedBeforeItsPollEnds`).
+
 **Option not taken.** Looking past the damage in the first poll would let one corrupt read of a probe's answer fence a healthy cluster.
 
 **Cost and limits.** A node that starts beside a damaged newest manifest, or with corrupt reads, admits operations after four polls instead of 2 s. A first poll of over 2 s still counts as an outage.

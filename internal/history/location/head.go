@@ -74,11 +74,19 @@ func (h *Head) Objects() objectstore.Store { return h.objects }
 
 // Refresh returns the newest head, which may be h. It costs one request if nothing has changed.
 func (h *Head) Refresh(ctx context.Context) (*Head, error) {
+	return h.RefreshReportingDamage(ctx, func() {})
+}
+
+// RefreshReportingDamage is Refresh, but calls reportDamage at a damaged manifest, before it lists the later ones.
+func (h *Head) RefreshReportingDamage(ctx context.Context, reportDamage func()) (*Head, error) {
 	for range maxRefreshSteps {
 		manifest, err := readManifest(ctx, h.objects, h.Number+1)
 		if errors.Is(err, objectstore.ErrNotFound) {
 			return h, nil
 		} else if err != nil {
+			if errors.Is(err, ErrDamaged) {
+				reportDamage()
+			}
 			break
 		}
 		h = &Head{Manifest: manifest, objects: h.objects}

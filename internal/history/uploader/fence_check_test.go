@@ -8,6 +8,8 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/objectstore"
+	"github.com/pollard-pay/pollard/internal/platform/objectstore/objectstoretest"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -97,4 +99,18 @@ func TestNodeThatWasPausedDuringAMoveChecksTheNewLocation(t *testing.T) {
 		orderers.View().Config.History = &wire.HistoryConfig{Location: "third"}
 		requireStateAfter("move before the next tick", 0, true)
 	})
+}
+
+func TestDamageIsExaminedBeforeItsPollEnds(t *testing.T) {
+	objects, history := objectstoretest.New("memory"), &wire.HistoryConfig{Location: "memory"}
+	head, err := location.OpenOrEmpty(t.Context(), objects)
+	if err = errors.Join(err, objects.WriteObject(t.Context(), "manifests/numbered/000000/000/001", nil)); err != nil {
+		t.Fatal(err)
+	}
+	current := createSession(history, head)
+	current.Reader = location.NewReader(func(string) (objectstore.Store, error) { return objects, nil }, location.DefaultCacheBytes)
+	current.Reader.SetConfig(history)
+	if _, err := current.monitor.readHead(head, current.Chain.View(), false); !current.monitor.isExaminingDamage() {
+		t.Errorf("isExaminingDamage is false after a read with error %v, expected true", err)
+	}
 }

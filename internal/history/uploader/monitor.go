@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/history/location"
@@ -37,6 +38,8 @@ type monitor struct {
 	divergedNumber uint64
 	// damageCount is the number of polls that have found damage since the newest manifest was last intact.
 	damageCount int
+	// hasPollSeenDamage is set off the loop, when the running poll has read a damaged manifest.
+	hasPollSeenDamage atomic.Bool
 	// caughtUpTime is the ledger time at which the location last had every block that the node knew.
 	caughtUpTime block.Timestamp
 
@@ -102,6 +105,7 @@ func (m *monitor) poll() {
 		return err
 	}, func(err error) {
 		m.isPolling, m.loadErr = false, loadErr
+		m.hasPollSeenDamage.Store(false)
 		if errors.Is(err, location.ErrDamaged) {
 			m.shouldRelist = true
 			m.damageCount++
@@ -166,7 +170,7 @@ func (m *monitor) readHead(known *location.Head, view *chain.View, isDamagePersi
 	case known == nil:
 		return location.OpenOrEmpty(m.ctx, objects)
 	default:
-		return known.Refresh(m.ctx)
+		return known.RefreshReportingDamage(m.ctx, func() { m.hasPollSeenDamage.Store(true) })
 	}
 }
 
@@ -308,9 +312,9 @@ func (m *monitor) getReadTime() time.Time {
 	return m.readTime
 }
 
-// isExaminingDamage reports whether the last poll has found damage, and none has yet looked at what precedes it.
+// isExaminingDamage reports whether the running or last poll has found damage, and none has yet looked at what precedes it.
 func (m *monitor) isExaminingDamage() bool {
-	return errors.Is(m.err, location.ErrDamaged) && m.damageCount <= damageAttempts
+	return (m.hasPollSeenDamage.Load() || errors.Is(m.err, location.ErrDamaged)) && m.damageCount <= damageAttempts
 }
 
 func (m *monitor) getError() error { return cmp.Or(m.err, m.chainErr, m.loadErr) }
