@@ -12,6 +12,7 @@ a third orderer, which had never heard the copy, collected the votes of both. Pa
 
 - A start chooses a number above any that it knows for its name. If it hears of a higher one during its recovery, it chooses again and repeats the recovery. If it hears of one later, it restarts its member.
 - Every message between orderers carries the highest known number of each orderer. Orderers and nodes fsync these numbers before they reply to a recovery.
+  Nodes get them [only after an orderer has replied](ordering-refused-replacement-stops-a-bare-majority.md).
 - A recovery through the orderers is heard by three others, so every majority with the original has one that knows. Its vote needs its current nonce, which reaches a candidate only together with the number.
 - A recovery through the nodes starts a term range, and that term reaches the other orderers only together with the number. A node confirms no read in an earlier range.
 - A node counts no read reply whose sender has a lower number than another reply of that round reports.

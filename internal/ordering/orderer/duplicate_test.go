@@ -184,3 +184,26 @@ func TestOrdererWithAnEmptyDiskAndAnEarlierClockReplacesItsPreviousStart(t *test
 	}
 	c.requireStoredChain(host)
 }
+
+// A bare majority with a node down has no source for another recovery of the original.
+func TestCopyThatOnlyNodesHearDoesNotStopABareMajority(t *testing.T) {
+	t.Parallel()
+	c := startVersion4Cluster(t, 1)
+	c.orderBlocks(1)
+	c.waitForConvergence()
+	leader, followers := c.waitForLeader()
+	host := followers[0]
+	original := c.pauseAndCopy(host)
+	c.partitionNetwork([]*machine{host}, c.orderers)
+	c.startMachines(host)
+	c.RunFor(2 * time.Second)
+
+	c.cutPower(host, leader, followers[1], c.nodes[len(c.nodes)-1])
+	c.network.Heal()
+	c.switchInstance(host, original)
+	c.RunFor(3 * time.Second)
+	if role := host.orderer.Status().GetRole(); role == "recovering" {
+		t.Fatal("the original recovers again, although no orderer has heard its copy")
+	}
+	c.orderBlocks(1)
+}

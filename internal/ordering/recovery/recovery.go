@@ -125,7 +125,10 @@ func (r *Recovery) Tick(interval time.Duration) {
 
 func (r *Recovery) sendRequests() {
 	r.search.visitRequests(func(recipient string, request *wire.RecoveryRequest) {
-		request.Incarnation, request.IncarnationNumbers = r.options.Incarnation, r.options.GetIncarnationNumbers()
+		request.Incarnation = r.options.Incarnation
+		if r.search.maySendNumbers(recipient) {
+			request.IncarnationNumbers = r.options.GetIncarnationNumbers()
+		}
 		if r.options.GetSendTime != nil {
 			request.SendTime = r.options.GetSendTime()
 		}

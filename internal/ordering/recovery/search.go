@@ -103,6 +103,16 @@ func (s *search) visitRequests(visit func(recipient string, request *wire.Recove
 	}
 }
 
+// maySendNumbers reports whether a request to recipient has the incarnation numbers. A node gets them only once a peer
+// has stored them, and always with rangeTerm. Otherwise an instance that every peer refuses, and that therefore cannot
+// recover, would make the running one recover again.
+func (s *search) maySendNumbers(recipient string) bool {
+	return s.rangeTerm != 0 || slices.ContainsFunc(s.peers, func(name string) bool {
+		_, hasReplied := s.repliedAt[name]
+		return hasReplied || name == recipient
+	})
+}
+
 // addReply reports whether reply belongs to the current round.
 func (s *search) addReply(sender string, reply *wire.RecoveryReply) bool {
 	if reply.GetRound() != s.round {
