@@ -150,8 +150,58 @@ func (c *testCluster) requireCallsToSlowNodes(startLoadBalancer loadBalancerStar
 	})
 }
 
+// failNodesBehindHAProxy adds the checks that apply only to HAProxy.
+func failNodesBehindHAProxy(c *testCluster) {
+	c.requireConnectionReuse()
+	failNodesBehind(startHAProxy)(c)
+}
+
+// requireConnectionReuse sends each call on a new HTTP/1.1 connection. A TLS handshake with a node for each would make the health checks time out.
+// Only a call with a bounded response may use HTTP/2, on which an unread response blocks the others.
+func (c *testCluster) requireConnectionReuse() {
+	address, plainClient := c.findFreeAddress(), c.newPlainClient()
+	plainClient.Transport.(*http.Transport).DisableKeepAlives = true
+	serving, stopFakeNodes := context.WithCancel(c.t.Context())
+	defer stopFakeNodes()
+	startHAProxy(c, address, c.startFakeNodesUntil(serving, func(node string, writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Node-Connection", node+" from "+request.RemoteAddr)
+		writer.Header().Set("Node-Protocol", request.Proto)
+	})...)
+	for _, call := range []struct{ method, contentType, encoding, body, expectedProtocol string }{
+		{"CreateTransfers", "application/json", "", strings.Repeat(",", 20), "HTTP/2.0"},
+		{"GetAccounts", "application/json", "", strings.Repeat(" ", 1024), "HTTP/2.0"},
+		{"CreateTransfers", "application/json", "", strings.Repeat(",\n", 21), "HTTP/1.1"},
+		{"CreateTransfers", "application/json", "", strings.Repeat(" ", 1025), "HTTP/1.1"},
+		{"CreateTransfers", "application/json", "gzip", "{}", "HTTP/1.1"},
+		{"CreateTransfers", "application/proto", "", "{}", "HTTP/1.1"},
+		{"ListEntries", "application/json", "", "{}", "HTTP/1.1"},
+	} {
+		usedConnections := map[string]bool{}
+		c.waitUntil(func() error {
+			request, err := http.NewRequestWithContext(c.t.Context(), http.MethodPost, "https://"+address+"/pollard.v1.LedgerService/"+call.method, strings.NewReader(call.body))
+			harness.RequireNoError(c.t, err)
+			if request.Header.Set("Content-Type", call.contentType); call.encoding != "" {
+				request.Header.Set("Content-Encoding", call.encoding)
+			}
+			response, err := plainClient.Do(request)
+			if err != nil {
+				return err
+			}
+			response.Body.Close()
+			if protocol := response.Header.Get("Node-Protocol"); protocol != call.expectedProtocol {
+				return fmt.Errorf("the call %+v has status %d and reached a node in %q", call, response.StatusCode, protocol)
+			}
+			if connection := response.Header.Get("Node-Connection"); !usedConnections[connection] {
+				usedConnections[connection] = true
+				return fmt.Errorf("%d calls %+v each had a new connection to a node, expected a reused one", len(usedConnections), call)
+			}
+			return nil
+		})
+	}
+}
+
 // requireSeparateConnections keeps responses unread. Their connection to a node may be shared only by unary calls of one client,
-// since HAProxy stops reading a whole connection for one unread response.
+// unless the response is bounded, since HAProxy stops reading a whole connection for one unread response.
 func (c *testCluster) requireSeparateConnections(startLoadBalancer loadBalancerStarter) {
 	address := c.findFreeAddress()
 	serving, stopFakeNodes := context.WithCancel(c.t.Context())
@@ -252,7 +302,10 @@ func startHAProxy(c *testCluster, address string, replacements ...string) waitFo
 			fmt.Fprintln(connection, "show stat")
 			table, err := io.ReadAll(connection)
 			for _, node := range c.listNames("node") {
-				patterns := []string{"ready_nodes,%s,.*,DOWN,", "slow_nodes,%s,.*,DOWN,", "ready_nodes_streams,%s,.*,DOWN,", "slow_nodes_streams,%s,.*,DOWN,"}
+				patterns := []string{"ready_nodes,%s,.*,DOWN,", "slow_nodes,%s,.*,DOWN,"}
+				for _, suffix := range []string{"_streams", "_shared", "_http1"} {
+					patterns = append(patterns, "ready_nodes"+suffix+",%s,.*,DOWN,", "slow_nodes"+suffix+",%s,.*,DOWN,")
+				}
 				if slices.Contains(readyNodes, node) {
 					// On a busy machine, the checks of ready_nodes may time out, but must fail in no other way.
 					patterns = []string{"ready_nodes,%s,.*(L7OK|L[467]TOUT),", "slow_nodes,%s,.*,UP,.*L7OK,", "all_nodes,%s,.*,UP,.*L7OK,"}

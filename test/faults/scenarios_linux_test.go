@@ -84,7 +84,7 @@ var scenarios = []scenario{
 	{name: "EmptyDisksWithExpiry", injectFaults: afterExpiry(failLeaderDisks(prepareEmptyDisk)), hasLocation: true},
 
 	// These need a series of calls without a refusal or a timeout, so on a busy machine no shard may wait for a worker.
-	{name: "HAProxy", injectFaults: failNodesBehind(startHAProxy), workersPerProver: 3},
+	{name: "HAProxy", injectFaults: failNodesBehindHAProxy, workersPerProver: 3},
 	{name: "Nginx", injectFaults: failNodesBehind(startNginx), workersPerProver: 3},
 
 	{name: "SlowProver", injectFaults: throttleProver},
