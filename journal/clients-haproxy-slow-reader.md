@@ -12,30 +12,43 @@ while one stream's buffer is full. The node's reset of the slow reader waited be
 block its own payments, so the four streaming methods go to backends with `max-reuse 0`. Those track the checks of the other backends:
 a stream on a paused node had ended 0.6 s later. nginx does not have the fault, since it calls the nodes in HTTP/1.1.
 
-**Cost.** 200 single JSON payments a second for 5 s on a newly started HAProxy, three alternating runs of each. The client, HAProxy and all
-processes shared four saturated cores with other work, so the times are pessimistic. Connections to the nodes include the health checks.
+**That fix caused a regression.** HTTP/1.1 clients cost a TLS handshake with a node for each open call, and at 200 payments a second 183 to 329 of 1,000
+were not final (before: 0 to 38). The handshakes saturated HAProxy, its 60 and 100 ms checks timed out, and `shutdown-sessions` ended the open calls
+(termination state `D`: a 502, a 503 or a closed connection). Their replacements needed more handshakes.
 
-| Client | Peak connections, before | After | p50 in ms, before | After | Not final of 1,000, before | After |
+**Second fix.** Small JSON calls of `CreateTransfers` and `GetAccounts` share HTTP/2 connections again. A short list of invalid elements has a long response,
+so the commas are counted too: at most 21 elements keep the response within HAProxy's 16 KB buffer (12 KB was the longest of five trials). The other calls of HTTP/1.1 clients use pooled
+HTTP/1.1 connections. `http-reuse` is set for a whole backend, so this costs six more backends.
+
+**Measured.** 1,000 JSON calls at 200 a second on a newly started HAProxy, in alternating runs. HAProxy had one core, the client another and the cluster four,
+on a machine with other load.
+
+| Client | Failed calls, original | First fix | Second fix | Connections opened to nodes, original | First fix | Second fix |
 | --- | --- | --- | --- | --- | --- | --- |
-| HTTP/2 | 9 to 10 | 10 to 16 | 686 to 775 | 668 to 898 | 0 | 0 |
-| HTTP/1.1, keep-alive | 14 to 16 | 442 to 571 | 663 to 827 | 878 to 2,325 | 0 to 38 | 183 to 329 |
-| HTTP/1.1, a connection for each call | 15 to 27 | 534 to 583 | 900 to 982 | 1,815 to 2,034 | 118 to 248 | 90 to 750 |
+| Payments, HTTP/2 | 0 | 0 | 0 | 3 | 6 | 3 |
+| Payments, HTTP/1.1 keep-alive | 0, 0, 168 | 87, 48, 796 | 139, 0, 0 | 3 to 7 | 343 to 1,263 | 3 to 6 |
+| Payments, a connection for each | 183, 109, 79 | 999, 510, 998 | 202, 81, 99 | 6 | 1,333 to 2,176 | 6 to 7 |
+| `ListHolds`, a connection for each | 0 | 801 | 30 | 3 | 1,810 | 65 |
 
-HAProxy's CPU time was unchanged for HTTP/2, and 2 to 4 times as high for HTTP/1.1. The failed calls were not classified.
+With keep-alive, HAProxy used 2.1 s, 4.0 to 4.6 s and 2.0 to 2.5 s of CPU time. Every run with a failed call, with any of the files, had checks that timed out.
+That weakness of the short checks on a busy machine remains. Larger or binary payments in HTTP/1.1 still need a handshake each while the pool grows.
+
+**Failed attempt.** Pooled HTTP/1.1 alone. A payment stays open until it is final, so the pool grew by 323 to 369 connections, the checks timed out,
+and 103, 114 and 183 payments failed, against 0 in the two neighbouring runs of the original file.
 
 **Rejected**, without a run.
 
 | Option | Why not |
 | --- | --- |
 | Isolate only the streams | A statement page or the receipts of a batch also exceed the buffer |
-| Keep sharing for small `CreateTransfers` requests | It would remove most of the cost, but a short list of invalid elements has a long response |
 | A different `sni` for each stream, instead of three more backends | HAProxy then verifies that name instead of `verifyhost` |
 
 **Test.** The scenarios `HAProxy` and `Nginx` keep calls of four clients open, with every streaming method of the API, and require a separate connection to a node for each.
+`HAProxy` also requires new HTTP/1.1 clients to reuse connections, in HTTP/2 only within the limits of a small call.
 
 The finder's case with three unread feeds passes, also through nginx. With three unread exports of 3 million accounts on shared cores, 15, 0 and 8 of 240 payments
 still had no final receipt (before: 83), and 0 in one run with the readers on the nodes directly. The 8 began within 0.5 s. Their cause is not known; a failed
-health check, which ends a node's open calls, would fit.
+health check, which ends a node's open calls, would fit. After the second fix, one run with the feeds and one with the exports each had 0 of 240.
 
 ## An early refusal of a large request
 
