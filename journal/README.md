@@ -264,7 +264,9 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [A paused node set ledger time back](ordering-paused-node-rewinds-time.md)
 - [A chain query timed out before it had asked every orderer](ordering-query-timeout-shrinks.md)
 - [A long outage of reads ended a running orderer](ordering-read-outage-ends-orderer.md)
+- [A refused replacement stopped a bare majority](ordering-refused-replacement-stops-a-bare-majority.md)
 - [A recovery lost a block that only a removed node had exposed](ordering-removed-node-exposes-lost-block.md)
+- [A removed node can halt the orderers for an entry that it never exposed (open)](ordering-removed-node-halts-the-chain.md)
 - [After a restart, an orderer that lost large packets stopped the chain](ordering-restart-pins-stalled-leader.md)
 - [The last running prover could be revoked without `--force`](ordering-revoke-last-running-prover.md)
 - [A running node that found a fork exited, and the orderers continued](ordering-running-node-exits-on-a-fork.md)
