@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"math"
 	"net"
 	"strconv"
 	"sync"
@@ -63,12 +64,14 @@ func TestEachCertificateCanDoOnlyItsOwnJob(t *testing.T) {
 		networks[role].Send("orderer-1", &wire.Proposal{RequestId: 1, Proposer: "node-3", Command: &wire.Command{Command: change}})
 	}
 
+	// An orderer ignores a request whose number is below that of the killed orderer-5.
+	recoveryRequest := &wire.RecoveryRequest{IncarnationNumbers: []uint64{4: math.MaxInt64}}
 	completedRounds := 0
 	harness.WaitUntil(t, func() error {
 		for _, network := range networks {
 			network.Send("node-1", &wire.ReportRequest{})
 			network.Send("node-1", &wire.RecoveryRequest{})
-			network.Send("orderer-1", &wire.RecoveryRequest{})
+			network.Send("orderer-1", recoveryRequest)
 			network.Send("orderer-1", &wire.StreamRequest{SubscriptionId: uint64(time.Now().UnixNano()), Index: 1})
 		}
 		proposeLimit(wire.RoleProver, 1)

@@ -52,13 +52,16 @@ func payUntilIndexesAreFlushed(t *testing.T, c *harness.Cluster) {
 		_, err := ledger.CreateTransfers(t.Context(), transfers, client.SubmitOptions{})
 		harness.RequireNoError(t, err)
 		manifests, err := filepath.Glob(filepath.Join(c.Directory, "data", "node-*", "shard-*", "MANIFEST"))
+		if len(manifests) == 0 {
+			t.Fatalf("found no manifest in %s, with error %v", c.Directory, err)
+		}
 		for _, path := range manifests {
 			content, err := os.ReadFile(path)
 			if harness.RequireNoError(t, err); !bytes.Contains(content, []byte(`"Name":"ids-`)) {
 				return fmt.Errorf("%s lists no index table", path)
 			}
 		}
-		return err
+		return nil
 	})
 }
 
