@@ -11,3 +11,6 @@
 **Cost and limits.** A repair reads every page once more. It cannot write a page if one of the objects that it lists is damaged too.
 
 **Test.** `TestRepairWritesThePagesOfAHistoryLocationAgain`.
+
+An independent review found that a page could not be written again if `set-history` had [listed its chunks again](backup-removed-manifests.md): those spans lacked the size and the
+table's checksum, so no candidate had the page's hash. They are complete now (`TestRelistedChunksHaveTheirOriginalSpans`).

@@ -22,4 +22,7 @@ A reclaim also writes to the location, so it checks the version after it has rea
 **What remains.** A program that sends no header, and an earlier release's command or node, behave as before. A node cannot tell such a call from a new one, and refusing it would break those programs:
 `TestLateCallWithoutTheHeaderUndoesNoLaterChange` is an expected failure.
 
+An independent review found a second gap. An abandoned `drain` still runs after an `undrain` that changed nothing, since the node's configuration has not changed. A fix needs a stored
+counter for each target, which every command raises; it was not built. `TestLateCallUndoesNoLaterCallThatChangedNothing` is an expected failure.
+
 **Tests.** `TestLateCallUndoesNoLaterChange` and `TestLateReclaimLeavesTheLocationToALaterRestore`. No process was paused for them.

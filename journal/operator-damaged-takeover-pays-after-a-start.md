@@ -8,6 +8,9 @@
 
 **Second find.** After a pause, with 300 ms per request, the first poll read the damage early, but listed the location before it reported that, and so passed the 2 s. Damage now counts from its first read (`TestDamageIsExaminedBeforeItsPollEnds`).
 
+**Third find.** An independent review saw that one failed request after the damage made the node forget it, so the check fell back to 2 s. Damage now counts until a poll succeeds
+(`TestDamageIsExaminedUntilAPollSucceeds`). This case was not run on real processes.
+
 **Option not taken.** Looking past the damage in the first poll would let one corrupt read of a probe's answer fence a healthy cluster.
 
 **Cost and limits.** A node that starts beside a damaged newest manifest, or with corrupt reads, admits operations after four polls instead of 2 s. A first poll of over 2 s still counts as an outage.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 	"time"
 
@@ -154,6 +155,17 @@ func TestLateCallUndoesNoLaterChange(t *testing.T) {
 	}
 }
 
+func TestCallAtTheCurrentVersionHasItsEffect(t *testing.T) {
+	f := newRemoteFixture(t)
+	for _, name := range []string{"revoke token", "drain"} {
+		requireNoError(t, CallAtConfigVersion(t.Context(), func(ctx context.Context) error { return reversibleCalls[name](ctx, f, false) }))
+	}
+	config := f.model.view.Config
+	if slices.ContainsFunc(config.GetTokens(), func(token *wire.TokenConfig) bool { return token.GetName() == "shop" }) || !isDraining(config, "node-1") {
+		t.Errorf("the configuration is %v, expected no token shop and a draining node-1", config)
+	}
+}
+
 func TestChangeOfAnotherTargetDelaysNoCall(t *testing.T) {
 	for name, call := range reversibleCalls {
 		t.Run(name, func(t *testing.T) {
@@ -217,4 +229,15 @@ func TestLateCallWithoutTheHeaderUndoesNoLaterChange(t *testing.T) {
 	requireNoError(t, call(t.Context(), f, false))
 	requireNoError(t, call(t.Context(), f, true))
 	knownbug.ExpectFailure(t, "a late call has changed", f.replayCalls(f.replays[:1]))
+}
+
+// An expected failure: see journal/late-call-undoes-later-change.md.
+func TestLateCallUndoesNoLaterCallThatChangedNothing(t *testing.T) {
+	f, call := newRemoteFixture(t), reversibleCalls["drain"]
+	// An identical cluster records the requests, which the paused node of f has not run yet.
+	recorder := newRemoteFixture(t)
+	requireNoError(t, CallAtConfigVersion(t.Context(), func(ctx context.Context) error { return call(ctx, recorder, false) }))
+	requireNoError(t, call(t.Context(), f, true))
+	recorder.handler = f.handler
+	knownbug.ExpectFailure(t, "a late call has changed", f.replayCalls(recorder.replays))
 }

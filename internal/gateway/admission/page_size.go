@@ -2,8 +2,8 @@ package admission
 
 import "context"
 
-// maxPageSeconds is the share of a token's rate that one page may take. ChargeRead counts a page afterwards, so that
-// is the longest wait for the next one, which must be far below a client's timeout.
+// maxPageSeconds is the share of a token's rate that one page may take. ChargeRead counts a page afterwards, so each
+// page delays the next by up to that, which must be far below a client's timeout.
 const maxPageSeconds = 5
 
 // LimitPageSize returns elementCount, or less for a caller with a low rate limit.

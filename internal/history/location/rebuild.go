@@ -81,6 +81,10 @@ func (h *Head) RelistVerified(ctx context.Context, history *wire.HistoryConfig, 
 		return nil, err
 	}
 	for _, chunk := range chunks {
+		// A repair recognizes a page by the hash of its complete spans.
+		if err := readChunkSpan(ctx, h.objects, &chunk); err != nil {
+			return nil, err
+		}
 		blocks, err := h.ReadChunk(ctx, chunk)
 		if err == nil {
 			err = writer.AdoptChunk(ctx, chunk, blocks)

@@ -71,6 +71,22 @@ func TestRebuildManifestAcceptsOnlyTheVerifiedChain(t *testing.T) {
 	}
 }
 
+func TestRelistedChunksHaveTheirOriginalSpans(t *testing.T) {
+	objects, config := objectstoretest.New("memory"), &wire.Config{ActiveVersion: version.V4, History: &wire.HistoryConfig{Location: "memory"}}
+	requireNoError(t, upload(t, objects, locationtest.NewChain(t, 1, 8), 2))
+	verified := openHead(t, objects)
+	snapshotName, err := verified.WriteSnapshot(t.Context(), &wire.HistorySnapshot{Height: 1})
+	requireNoError(t, err)
+	verified.RecordVerified(config, &wire.HistorySnapshot{Name: snapshotName})
+	for _, name := range objects.ListNames("manifests/numbered/")[1:] {
+		objects.DeleteObject(name)
+	}
+	relisted, err := openHead(t, objects).RelistVerified(t.Context(), config.History, 0)
+	if requireNoError(t, err); !slices.Equal(relisted.Spans, verified.Spans) {
+		t.Errorf("the spans are %+v, expected %+v", relisted.Spans, verified.Spans)
+	}
+}
+
 func TestProbeThatLosesItsRaceLeavesNoMarker(t *testing.T) {
 	objects := objectstoretest.New("memory")
 	requireNoError(t, upload(t, objects, locationtest.NewChain(t, 1, 1), 1))

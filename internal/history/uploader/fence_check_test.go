@@ -101,16 +101,39 @@ func TestNodeThatWasPausedDuringAMoveChecksTheNewLocation(t *testing.T) {
 	})
 }
 
-func TestDamageIsExaminedBeforeItsPollEnds(t *testing.T) {
+const damagedManifestName = "manifests/numbered/000000/000/001"
+
+// createSessionBesideDamage returns a session that has not read the location's only manifest, which is damaged.
+func createSessionBesideDamage(t *testing.T) (*session, *objectstoretest.Memory) {
 	objects, history := objectstoretest.New("memory"), &wire.HistoryConfig{Location: "memory"}
 	head, err := location.OpenOrEmpty(t.Context(), objects)
-	if err = errors.Join(err, objects.WriteObject(t.Context(), "manifests/numbered/000000/000/001", nil)); err != nil {
+	if err = errors.Join(err, objects.WriteObject(t.Context(), damagedManifestName, nil)); err != nil {
 		t.Fatal(err)
 	}
 	current := createSession(history, head)
 	current.Reader = location.NewReader(func(string) (objectstore.Store, error) { return objects, nil }, location.DefaultCacheBytes)
 	current.Reader.SetConfig(history)
-	if _, err := current.monitor.readHead(head, current.Chain.View(), false); !current.monitor.isExaminingDamage() {
+	return current, objects
+}
+
+func TestDamageIsExaminedBeforeItsPollEnds(t *testing.T) {
+	current, _ := createSessionBesideDamage(t)
+	if _, err := current.monitor.readHead(current.monitor.head, current.Chain.View(), false); !current.monitor.isExaminingDamage() {
 		t.Errorf("isExaminingDamage is false after a read with error %v, expected true", err)
 	}
+}
+
+func TestDamageIsExaminedUntilAPollSucceeds(t *testing.T) {
+	current, objects := createSessionBesideDamage(t)
+	requireAfterPoll := func(step string, expected bool) {
+		if current.monitor.poll(); current.monitor.isExaminingDamage() != expected {
+			t.Errorf("%s: isExaminingDamage is %t with error %v, expected %t", step, !expected, current.monitor.err, expected)
+		}
+	}
+	requireAfterPoll("damage", true)
+	objects.Hook = func(objectstoretest.Operation, string) error { return errors.New("injected failure") }
+	requireAfterPoll("outage", true)
+	objects.Hook = nil
+	objects.DeleteObject(damagedManifestName)
+	requireAfterPoll("no damage", false)
 }

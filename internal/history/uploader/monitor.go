@@ -38,7 +38,7 @@ type monitor struct {
 	divergedNumber uint64
 	// damageCount is the number of polls that have found damage since the newest manifest was last intact.
 	damageCount int
-	// hasPollSeenDamage is set off the loop, when the running poll has read a damaged manifest.
+	// hasPollSeenDamage is set, also off the loop, from the read of a damaged manifest until a poll succeeds.
 	hasPollSeenDamage atomic.Bool
 	// caughtUpTime is the ledger time at which the location last had every block that the node knew.
 	caughtUpTime block.Timestamp
@@ -105,14 +105,15 @@ func (m *monitor) poll() {
 		return err
 	}, func(err error) {
 		m.isPolling, m.loadErr = false, loadErr
-		m.hasPollSeenDamage.Store(false)
 		if errors.Is(err, location.ErrDamaged) {
+			m.hasPollSeenDamage.Store(true)
 			m.shouldRelist = true
 			m.damageCount++
 		} else if err == nil && !head.IsDamaged {
 			m.damageCount = 0
 		}
 		if err == nil {
+			m.hasPollSeenDamage.Store(false)
 			err = m.checkHead(head, view.Config.GetHistory().GetVerifiedManifest())
 		}
 		if m.recordResult("poll", &m.err, err); err == nil {
@@ -312,7 +313,7 @@ func (m *monitor) getReadTime() time.Time {
 	return m.readTime
 }
 
-// isExaminingDamage reports whether the running or last poll has found damage, and none has yet looked at what precedes it.
+// isExaminingDamage reports whether a poll has found damage, and none has yet looked at what precedes it.
 func (m *monitor) isExaminingDamage() bool {
 	return (m.hasPollSeenDamage.Load() || errors.Is(m.err, location.ErrDamaged)) && m.damageCount <= damageAttempts
 }
