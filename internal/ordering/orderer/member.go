@@ -97,7 +97,7 @@ func newMember(options Options, env *environment, data *storage.Storage) (*membe
 	m.backfill = &backfill{environment: env, records: m.records, peers: m.peers.listOthers()}
 	m.expiry = &expiry{environment: env, records: m.records}
 	m.scrubber = newScrubber(env, m.records, m.peers)
-	m.streams = &streamServer{environment: env, applier: m.applier, canServeState: m.canServeState}
+	m.streams = &streamServer{environment: env, applier: m.applier, peers: m.peers, canServeState: m.canServeState}
 	m.reads = &readServer{environment: env, raft: m.raft}
 	m.checkpointer = &checkpointer{environment: env, raft: m.raft, applier: m.applier}
 	m.snapshotServer = &snapshotServer{

@@ -47,6 +47,7 @@ type subscription struct {
 type streamServer struct {
 	*environment
 	applier *applier
+	peers   *peerSet
 	// canServeState reports whether the applied state may reach a node.
 	canServeState func() bool
 	subscriptions []*subscription
@@ -121,10 +122,15 @@ func (s *streamServer) sendUpdatesTo(subscriber *subscription) {
 			subscriber.maxIndex = history.findRemovalIndex(subscriber.node)
 		}
 	}
-	lastIndex := min(applied.GetIndex(), subscriber.maxIndex)
+	lastIndex, commit := min(applied.GetIndex(), subscriber.maxIndex), applied
+	if subscriber.sentIndex < lastIndex && lastIndex < applied.GetIndex() {
+		if commit = s.findRemovalCommit(lastIndex); commit == nil {
+			return
+		}
+	}
 	for subscriber.sentIndex < lastIndex && subscriber.unacknowledgedBytes < maxUnacknowledgedBytes {
 		update, size := buildUpdate(subscriber.node, subscriber.sentIndex, history.listEntriesAfter(subscriber.sentIndex)[:lastIndex-subscriber.sentIndex])
-		update.Commit = applied
+		update.Commit = commit
 		if s.applier.isVersion4Active() {
 			update.LeaderSpans = s.applier.leaders.SelectRange(update.GetPreviousIndex(), update.GetIndex())
 		}
@@ -133,6 +139,26 @@ func (s *streamServer) sendUpdatesTo(subscriber *subscription) {
 		subscriber.unacknowledgedBytes += size
 		s.network.SendBulk(subscriber.node, update)
 	}
+}
+
+// findRemovalCommit returns the commit position for the node that the entry at removalIndex has removed, or nil if there is none yet.
+// The node reports that position as exposed, but no recovery waits for it. So every recovery must keep the position anyway: it is
+// the removal, or one that all orderers have applied. Only a position of the current term is known to be committed in its own.
+func (s *streamServer) findRemovalCommit(removalIndex uint64) *wire.LogPosition {
+	applied := s.applier.position
+	if removal := s.applier.getDigest(removalIndex).GetPosition(); removal.GetTerm() == applied.GetTerm() {
+		return removal
+	}
+	oldest := applied
+	for _, other := range s.peers.listOthers() {
+		if position := other.digest.GetPosition(); position.IsBefore(oldest) {
+			oldest = position
+		}
+	}
+	if oldest.GetTerm() != applied.GetTerm() {
+		return nil
+	}
+	return oldest
 }
 
 // buildUpdate encodes a prefix of entries, which follow previousIndex, and returns its size too.
