@@ -45,6 +45,15 @@ A design must therefore do one of four things:
 
 Only the second and the fourth also keep a rejection's height from exceeding that of a credit which it missed, since its own block takes a round too.
 
+Those four change the leader. A last review looked at the other side, and built neither option:
+
+| Option | Why not |
+| --- | --- |
+| Readers see a credit only once its payee's shard has consumed it | A read after a final receipt would lack the credit, unless the receipt waited too. A stopped shard would then hold up other shards' payments |
+| The gateway withholds a rejection that turns out to have missed a credit | The block has recorded it under that ID, and the payer's later operations have run. A lookup, the feed and the audit would still show it |
+
+So no untried fix is known that keeps the other promises.
+
 **To avoid it,** send a payment or refund only after the credit that it needs is final. Otherwise repeat it under a new ID.
 
 **Test.** `TestRejectionCountsACreditThatIsOrderedBeforeAnEarlierDebit`, as an expected failure.
