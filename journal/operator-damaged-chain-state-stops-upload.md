@@ -13,6 +13,6 @@ come from the newest manifest, so a takeover still makes the write conflict.
 
 **Cost.** One replay of the chunks since a snapshot, during which the upload lags. It was not measured on a large ledger. No format changes.
 
-**Limit.** The upload still stops if the newest state, the verified one, every snapshot's state after some expired chunk, and that chunk are all damaged.
+**Limit.** The upload [still stops](upload-without-any-chain-state.md) if the newest state, the verified one, every snapshot's state after some expired chunk, and that chunk are all damaged.
 
 **Tests.** `TestUploadContinuesWithoutAnyChainState`, `TestWriterFromSnapshotKeepsEveryArchivedHeight`. The finder's script passes on real processes.

@@ -146,6 +146,9 @@ func (u *upload) listWriterOpeners(head *location.Head) []writerOpener {
 		openers = []writerOpener{openFromSnapshot}
 	case config.GetHistory().GetVerifiedManifest() == 0:
 		openers = []writerOpener{createWriter}
+	case head.RelistedManifest > config.GetHistory().GetVerifiedManifest():
+		// The verified manifest lists the lost chunks that `pollard backup --repair` has replaced since.
+		openers = []writerOpener{openFromSnapshot, openVerified}
 	default:
 		openers = []writerOpener{openVerified, openFromSnapshot}
 	}
@@ -161,6 +164,16 @@ func (u *upload) listWriterOpeners(head *location.Head) []writerOpener {
 	return openers
 }
 
+// openFirstWriter returns the result of the first opener that finds no damage, or else the last error.
+func openFirstWriter(openers []writerOpener) (writer *location.Writer, err error) {
+	for _, open := range openers {
+		if writer, err = open(); !errors.Is(err, location.ErrDamaged) {
+			break
+		}
+	}
+	return writer, err
+}
+
 // openWriter continues the newest manifest or, if that lists damaged objects, the verified blocks.
 func (u *upload) openWriter() {
 	head, history := u.monitor.head, u.getHistory()
@@ -170,12 +183,7 @@ func (u *upload) openWriter() {
 	var writer *location.Writer
 	u.isBusy = true
 	u.runBlocking(func() (err error) {
-		for _, open := range openers {
-			if writer, err = open(); !errors.Is(err, location.ErrDamaged) {
-				break
-			}
-		}
-		if err != nil {
+		if writer, err = openFirstWriter(openers); err != nil {
 			return err
 		}
 		return writer.DropInvalidPendingSnapshot(u.ctx)
