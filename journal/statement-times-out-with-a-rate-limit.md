@@ -6,6 +6,6 @@
 
 **Fix.** The node shortens a page of entries, holds or raw blocks to 5 s of the token's rate, which serves every client. `ListBlocks` is unchanged: no command pages through it.
 
-**Cost.** More pages for a token with a low rate. Concurrent pages add up: `audit` and `backup` fetch five at a time, so by the code they can still wait 25 s. They were not run with a limited token.
+**Cost.** More pages for a token with a low rate. Concurrent pages add up: `audit` and `backup` fetch five at a time, and [needed another fix](backup-times-out-with-a-rate-limit.md).
 
 **Test.** `TestPageTakesAFewSecondsOfTheRateLimit`. The same command then printed all 30,000 entries in 44 s.

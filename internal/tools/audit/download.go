@@ -4,6 +4,9 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"sync"
+
+	"connectrpc.com/connect/v2"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 )
@@ -21,6 +24,26 @@ type BlockSource interface {
 	ListRawBlocks(ctx context.Context, fromHeight uint64, limit uint32) ([]*pollardv1.RawBlock, error)
 }
 
+// sharedSource is a BlockSource whose concurrent calls share one token's limits.
+type sharedSource struct {
+	source BlockSource
+	mutex  sync.RWMutex
+}
+
+// ListRawBlocks repeats a call that ends with resource_exhausted once, with no concurrent call. The others may have used
+// the whole rate limit until its timeout.
+func (s *sharedSource) ListRawBlocks(ctx context.Context, fromHeight uint64, limit uint32) ([]*pollardv1.RawBlock, error) {
+	s.mutex.RLock()
+	blocks, err := s.source.ListRawBlocks(ctx, fromHeight, limit)
+	s.mutex.RUnlock()
+	if err == nil || connect.CodeOf(err) != connect.CodeResourceExhausted {
+		return blocks, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.source.ListRawBlocks(ctx, fromHeight, limit)
+}
+
 type fetchResult struct {
 	blocks []*pollardv1.RawBlock
 	err    error
@@ -32,11 +55,12 @@ func IterateBlocks(ctx context.Context, source BlockSource, firstHeight, lastHei
 	return func(yield func([]*pollardv1.RawBlock, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
+		shared := &sharedSource{source: source}
 		var fetches []chan fetchResult
 		for next := firstHeight; next <= lastHeight || len(fetches) > 0; fetches = fetches[1:] {
 			for len(fetches) <= prefetchBatches && next <= lastHeight {
 				first, count, result := next, min(batchBlocks, lastHeight-next+1), make(chan fetchResult, 1)
-				go func() { result <- fetchBlocks(ctx, source, first, int(count)) }()
+				go func() { result <- fetchBlocks(ctx, shared, first, int(count)) }()
 				fetches, next = append(fetches, result), next+count
 			}
 			if fetched := <-fetches[0]; !yield(fetched.blocks, fetched.err) || fetched.err != nil {
