@@ -155,12 +155,15 @@ func TestImportedLedgerWithLeastPrivilege(t *testing.T) {
 	harness.RequireNoError(t, os.WriteFile(wrongMap, []byte("Account;Reference\n2;leaver\n"), 0o600))
 	partialMap := filepath.Join(directory, "partial.csv")
 	harness.RequireNoError(t, os.WriteFile(partialMap, []byte("reference,id\nalice,2\n"), 0o600))
+	tablelessBackupPath := filepath.Join(directory, "backup-without-table")
 	restored.requireSteps([][3]string{
 		{"admin", "account create --reference alice --unique", "load-references"},
 		{"admin", "account load-references " + wrongMap, "names account 7"},
 		{"admin", "account load-references " + partialMap, "the file has 1 references"},
 		{"admin", "account find alice", "load-references"},
+		{"admin", "backup --to " + tablelessBackupPath, "is incomplete"},
 		{"admin", "account load-references " + filepath.Join(l.Directory, "account-ids.csv"), ""},
+		{"admin", "backup --to " + tablelessBackupPath, ""},
 	}...)
 	checkLedger(restored)
 }

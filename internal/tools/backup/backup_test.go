@@ -29,6 +29,7 @@ type fakeCluster struct {
 	*locationtest.Chain
 	archived *pollardv1.SetArchiveRequest
 	history  *pollardv1.HistorySettings
+	findErr  error
 }
 
 func newFakeCluster(t *testing.T, seed uint64, blockCount int) *fakeCluster {

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"fmt"
 	"testing"
 
 	"connectrpc.com/connect/v2"
@@ -11,7 +10,6 @@ import (
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore/objectstoretest"
-	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 type nodeWithoutTable struct{ *fakeCluster }
@@ -72,18 +70,39 @@ func TestBackupHasTheWholeTableOfReferencesIfANodeHasIt(t *testing.T) {
 	}
 }
 
-// See journal/operator-backup-omits-imported-references.md.
-func TestKnownBugBackupSucceedsWithoutTheTableOfAnUnreachableNode(t *testing.T) {
-	cluster := newFakeCluster(t, 1, 3)
-	options := cluster.newOptions(objectstoretest.New("backup"))
-	options.Cluster = &rotatingClient{fakeClient: fakeClient{cluster}, hasTable: []bool{false}}
-	var incompleteErr error
-	if result, err := Write(t.Context(), options); err == nil {
-		parts, err := result.ListReferenceParts(t.Context())
-		requireNoError(t, err)
-		if len(parts) != 2 {
-			incompleteErr = fmt.Errorf("the backup has succeeded with %d parts of the table, expected 2", len(parts))
-		}
+func (c *fakeCluster) FindAccounts(context.Context, *pollardv1.FindAccountsRequest) (*pollardv1.FindAccountsResponse, error) {
+	return &pollardv1.FindAccountsResponse{Ids: []uint64{0}}, c.findErr
+}
+
+// TestReleaseFixtureDataOpensWhole covers an import from before format 3.
+func TestBackupFailsWithoutTheTableOfAnUnreachableNode(t *testing.T) {
+	notLoadedErr := connect.NewError(connect.CodeFailedPrecondition, "this node lacks the references")
+	for name, test := range map[string]struct {
+		findErr          error
+		doesNodeReappear bool
+		expectedMessage  string
+	}{
+		"no load":                       {findErr: notLoadedErr, expectedMessage: "is incomplete"},
+		"node with the table reappears": {doesNodeReappear: true, expectedMessage: "is incomplete"},
+		"failed lookup":                 {findErr: connect.NewError(connect.CodePermissionDenied, "injected failure"), expectedMessage: "injected failure"},
+		"complete load":                 {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster, objects := newFakeCluster(t, 1, 3), objectstoretest.New("backup")
+			cluster.findErr = test.findErr
+			options, client := cluster.newOptions(objects), &rotatingClient{fakeClient: fakeClient{cluster}, hasTable: []bool{false}}
+			options.Cluster = client
+			result, err := Write(t.Context(), options)
+			requireNoError(t, err)
+			if count := cluster.requirePrefix(t, objects); count != len(cluster.Raw) {
+				t.Errorf("the backup has %d blocks, expected %d", count, len(cluster.Raw))
+			}
+			client.hasTable[0] = test.doesNodeReappear
+			if err = result.CheckReferencesLoaded(t.Context(), client); test.expectedMessage == "" {
+				requireNoError(t, err)
+			} else {
+				requireErrorText(t, err, test.expectedMessage)
+			}
+		})
 	}
-	knownbug.ExpectFailure(t, "succeeded with 0 parts", incompleteErr)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"iter"
 
@@ -11,6 +12,7 @@ import (
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
+	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/tools/audit"
 )
@@ -92,6 +94,48 @@ func (r *Result) LacksReferences(ctx context.Context) (bool, error) {
 	}
 	parts, err := r.ListReferenceParts(ctx)
 	return err == nil && len(parts) == 0, err
+}
+
+// CheckReferencesLoaded is for a backup that LacksReferences. It returns an error if the import wrote a table, and no complete
+// load has recorded the references in blocks.
+func (r *Result) CheckReferencesLoaded(ctx context.Context, cluster Cluster) error {
+	if hasTable, err := r.hasImportWithTable(ctx); err != nil || !hasTable {
+		return err
+	}
+	isLoaded, err := callMethod(ctx, cluster, services.isLoadComplete, new(pollardv1.ReadImportedReferencesRequest))
+	if err != nil {
+		return fmt.Errorf("%s holds height %d without the table of imported references; check for a complete load: %w", r.Objects(), r.Height, err)
+	} else if !isLoaded {
+		return fmt.Errorf("%s holds every block up to height %d, but is incomplete: no node that answered has the table of imported references. "+
+			"Repeat the command while a node with balances/references runs or, if no node has that file, "+
+			"after 'pollard account load-references account-ids.csv'", r.Objects(), r.Height)
+	}
+	return nil
+}
+
+// hasImportWithTable reports whether the first block has a cluster version. Format 3 introduced both that and the table.
+// The genesis does not tell, since a restore replaces its configuration.
+func (r *Result) hasImportWithTable(ctx context.Context) (bool, error) {
+	for raw, err := range r.ReadBlocks(ctx, 1, min(r.Height, 1)) {
+		if err != nil {
+			return false, err
+		}
+		record, err := location.DecodeRecord(raw)
+		return record.GetConfig().GetActiveVersion() != 0, err
+	}
+	return false, nil
+}
+
+// isLoadComplete reports whether this node finds imported references without a table. tableRequest is for its first part.
+func (s services) isLoadComplete(ctx context.Context, tableRequest *pollardv1.ReadImportedReferencesRequest) (bool, error) {
+	if table, err := s.ReadImportedReferences(ctx, tableRequest); err != nil || len(table.GetData()) > 0 {
+		return false, err
+	}
+	_, err := s.FindAccounts(ctx, &pollardv1.FindAccountsRequest{References: []string{"any"}})
+	if err != nil && connect.CodeOf(err) == connect.CodeFailedPrecondition {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // iterateBlocks yields the cluster's unverified blocks from height first to last. An error ends the sequence.
