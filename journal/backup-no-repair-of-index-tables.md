@@ -19,17 +19,16 @@ export has in excess, which costs one more replay. The first version of the test
 
 **Measured.** Real processes, 2 shards, 20,000 accounts, 55 s at 3,000 transfers/s, 28 snapshots: with `shards/` and `chain/` deleted, the command took 5 s and all 344 objects of `shards/` had their old bytes.
 
-**Cost and limits.** `--repair` now reads every snapshot, and the chunks of a snapshot once per damaged shard. It cannot write an object in `snapshots/`, or a table whose chunks are lost. Nor can it
+**Cost and limits.** `--repair` now reads every snapshot, and the chunks of a snapshot once per damaged shard. Objects in `snapshots/` have [a repair of their own](backup-no-repair-of-snapshot-objects.md). It cannot write a table whose chunks are lost. Nor can it
 reproduce a table in which 1a356d4 has indexed such an operation after this release did, which takes a rollback. By the code, the table across the upgrade also fails if its descriptor is
 lost too, or if that snapshot is the one in 16 that summarizes its tables. It then fails and names the object.
 
 | Open case | What stops, by the code | Expected failure |
 | --- | --- | --- |
-| An object in `snapshots/` | If it is the newest, expiry stops until the next snapshot, and a restore replays from the genesis. For good: `--verify` and `--repair` fail, the repair omits the snapshots up to its successor, and a restore to before that successor replays from the genesis | `TestKnownBugRepairCannotWriteASnapshotObject` |
 | Such an index table | If its heights are still local, expiry stops before them, so the disks fill. Otherwise the calls that need the table are refused | `TestKnownBugRepairCannotWriteAnIndexTableAcrossARollback` |
 
-The only documented remedy is to put the object back from the store's own replica. Neither repair was built. An older snapshot object has each shard's block number, which nothing else
-records. The table would need one replay for each combination of blocks at which the release may have changed.
+The only documented remedy is to put the object back from the store's own replica. That repair was not built.
+It would need one replay for each combination of blocks at which the release may have changed.
 
 **Tests.** `TestRepairWritesStatesAndIndexTablesAgain`, `TestRepairWritesAnIndexTableAcrossTheUpgrade`, `TestRepairContinuesAfterASnapshotWhoseBlocksAreLost`, `TestClusterRecoversFromLostManifestsStatesAndIndexTables`, and with `-all`
 `TestRepairReproducesTheIndexTablesOfThePreviousRelease`.

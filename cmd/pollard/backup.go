@@ -32,7 +32,7 @@ the location lacks are copied.` + locationHelp,
 	}
 	flags := addClientFlags(command)
 	target := command.Flags().String("to", "", "the `location` of the backup")
-	shouldRepair := command.Flags().Bool("repair", false, "read back the whole backup, and write damaged or missing blocks, states and index tables again")
+	shouldRepair := command.Flags().Bool("repair", false, "read back the whole backup, and write damaged or missing blocks, snapshots, states and index tables again")
 	shouldVerify := command.Flags().Bool("verify", false, "afterwards, read back and verify the whole backup, including earlier runs")
 	requireFlagsOrArguments(command, "to")
 	command.RunE = flags.withClient(func(command *cobra.Command, ledger *client.Client, _ []string) error {

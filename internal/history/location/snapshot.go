@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
@@ -32,6 +33,39 @@ func (h *Head) ReadSnapshot(ctx context.Context, name string) (*wire.HistorySnap
 	err = proto.Unmarshal(data, snapshot)
 	snapshot.Name = name
 	return snapshot, err
+}
+
+// RepairSnapshot is ReadSnapshot, but first writes a damaged object again. A verified snapshot is part of the cluster's
+// configuration, which the next block records.
+func (h *Head) RepairSnapshot(ctx context.Context, name string) (*wire.HistorySnapshot, error) {
+	snapshot, damage := h.ReadSnapshot(ctx, name)
+	if !errors.Is(damage, ErrDamaged) {
+		return snapshot, damage
+	}
+	var millions, units uint64
+	if _, err := fmt.Sscanf(name, "snapshots/%d/%d-", &millions, &units); err != nil {
+		return nil, damage
+	}
+	height := millions*1e6 + units
+	for raw, err := range h.ReadBlocks(ctx, block.Height(height+1), h.Height) {
+		var record *wire.ChainRecord
+		if err == nil {
+			record, err = DecodeRecord(raw)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%w, and its repair has failed: %w", damage, err)
+		}
+		if snapshot = record.GetConfig().GetHistory().GetSnapshot(); snapshot.GetName() == name {
+			snapshot.Name = ""
+			if _, err := h.WriteSnapshot(ctx, snapshot); err != nil {
+				return nil, err
+			}
+			return h.ReadSnapshot(ctx, name)
+		} else if snapshot.GetHeight() > height {
+			break
+		}
+	}
+	return nil, fmt.Errorf("%w, and no block records that snapshot", damage)
 }
 
 // GetEndHeight returns the height of the newest block in any shard's part of snapshot.

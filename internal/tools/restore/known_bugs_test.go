@@ -42,14 +42,15 @@ func TestKnownBugRestoreFailsOnAFullLocation(t *testing.T) {
 	knownbug.ExpectFailure(t, syscall.ENOSPC.Error()+".*free some space", err)
 }
 
-// See journal/backup-no-repair-of-index-tables.md.
-func TestKnownBugRepairCannotWriteASnapshotObject(t *testing.T) {
+// See journal/backup-no-repair-of-snapshot-objects.md.
+func TestKnownBugRepairCannotWriteASnapshotThatNoBlockRecords(t *testing.T) {
 	t.Parallel()
 	objects := newLocation(t, nil)
 	head, err := location.Open(t.Context(), objects)
 	requireNoError(t, err)
+	head.Height = 45 // The next block records the snapshot.
 	objects.DeleteObject(head.Snapshot)
-	knownbug.ExpectFailure(t, head.Snapshot, RepairSnapshots(t.Context(), head, ignoreProgress))
+	knownbug.ExpectFailure(t, head.Snapshot+".*no block records", RepairSnapshots(t.Context(), head, ignoreProgress))
 }
 
 // See journal/backup-no-repair-of-index-tables.md.

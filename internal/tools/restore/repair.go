@@ -32,7 +32,7 @@ type snapshotRepairer struct {
 	progress backup.ProgressFunc
 }
 
-// RepairSnapshots writes the damaged or missing states and index tables of head's snapshots again, from its blocks. Equal
+// RepairSnapshots writes head's damaged or missing snapshots, states and index tables again, from its blocks. Equal
 // blocks export to equal objects, so no name changes. It continues after a failure, and returns the first one.
 func RepairSnapshots(ctx context.Context, head *location.Head, progress backup.ProgressFunc) (firstErr error) {
 	r := &snapshotRepairer{head: head, reader: head.NewReader(), progress: progress}
@@ -45,7 +45,7 @@ func RepairSnapshots(ctx context.Context, head *location.Head, progress backup.P
 	byName := map[string]*wire.HistorySnapshot{"": {Shards: make([]*wire.ShardSnapshot, r.genesis.GetShardCount())}}
 	for _, name := range []string{head.PendingSnapshot, head.Snapshot} {
 		for byName[name] == nil {
-			snapshot, err := head.ReadSnapshot(ctx, name)
+			snapshot, err := head.RepairSnapshot(ctx, name)
 			if firstErr = cmp.Or(firstErr, err); err != nil {
 				break
 			}

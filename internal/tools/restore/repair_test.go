@@ -59,6 +59,22 @@ func TestRepairWritesStatesAndIndexTablesAgain(t *testing.T) {
 	}
 }
 
+func TestRepairWritesSnapshotObjectsAgain(t *testing.T) {
+	t.Parallel()
+	objects := newLocation(t, nil)
+	head, err := location.Open(t.Context(), objects)
+	requireNoError(t, err)
+	allNames, names := objects.ListNames(""), objects.ListNames("snapshots/")
+	objects.DeleteObject(names[0])
+	requireNoError(t, objects.WriteObject(t.Context(), names[1], []byte("damage")))
+	objects.DeleteObject(objects.ListNames("shards/0001/state-")[0])
+	requireNoError(t, RepairSnapshots(t.Context(), head, ignoreProgress))
+	requireNoError(t, backup.VerifySnapshots(t.Context(), head, ignoreProgress))
+	if actual := objects.ListNames(""); !slices.Equal(actual, allNames) {
+		t.Errorf("the objects are %q, expected %q", actual, allNames)
+	}
+}
+
 func TestRepairContinuesAfterASnapshotWhoseBlocksAreLost(t *testing.T) {
 	t.Parallel()
 	objects := newLocation(t, nil)

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/pollard-pay/pollard/internal/cluster/config"
 	"github.com/pollard-pay/pollard/internal/history/location"
@@ -22,6 +23,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore/objectstoretest"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/store"
 )
@@ -82,6 +84,10 @@ func newLocation(t *testing.T, owner *block.Generation) *objectstoretest.Memory 
 			snapshot.Name, err = head.WriteSnapshot(t.Context(), snapshot)
 			requireNoError(t, err)
 			writer.Next.Snapshot = snapshot.GetName()
+			// The first block after the read-back records the snapshot.
+			config := &wire.Config{ActiveVersion: version.Max, Placements: make([]*wire.Placement, ledgertest.ShardCount), History: &wire.HistoryConfig{Snapshot: snapshot}}
+			chain.Raw[height+5].Config, err = proto.Marshal(config)
+			requireNoError(t, err)
 		}
 		requireNoError(t, writer.Commit(t.Context()))
 	}
