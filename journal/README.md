@@ -131,6 +131,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [The documented move of a location was refused](backup-move-refused.md)
 - [No command rewrote a damaged state or index table in the location](backup-no-repair-of-index-tables.md)
 - [A repair did not write a history location's damaged page again](backup-no-repair-of-pages.md)
+- [`backup --repair` could not write an object in `snapshots/`](backup-no-repair-of-snapshot-objects.md)
 - [A probe that lost its race left a marker on an ordinary manifest](backup-probe-marker-of-a-lost-race.md)
 - [A reclaim's manifest kept the abandoned cluster's settings](backup-reclaim-keeps-foreign-settings.md)
 - [A reclaim was refused although no payment had diverged](backup-reclaim-refused.md)
@@ -143,6 +144,8 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [One failed write gave a restored cluster no location](backup-restore-drops-location.md)
 - [The takeover of a rolled-back location did not fence the old cluster](backup-rollback-hides-takeover.md)
 - [A stale listing could fence a cluster again after a reclaim](backup-stale-listing.md)
+- [`backup` succeeded although no node gave it the imported references](backup-succeeds-without-references.md)
+- [`backup` timed out with a rate-limited token](backup-times-out-with-a-rate-limit.md)
 - [Two damaged manifests stopped the upload, and could hide a takeover](backup-two-damaged-manifests.md)
 - [A cluster that reaches neither its location nor the restoring host is not fenced](backup-unreachable-cluster-is-not-fenced.md)
 - [Cold reads trusted any manifest with the verified number](backup-verified-number-of-another-history.md)
@@ -266,7 +269,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [A long outage of reads ended a running orderer](ordering-read-outage-ends-orderer.md)
 - [A refused replacement stopped a bare majority](ordering-refused-replacement-stops-a-bare-majority.md)
 - [A recovery lost a block that only a removed node had exposed](ordering-removed-node-exposes-lost-block.md)
-- [A removed node can halt the orderers for an entry that it never exposed (open)](ordering-removed-node-halts-the-chain.md)
+- [A removed node halted the orderers for an entry that it never exposed](ordering-removed-node-halts-the-chain.md)
 - [After a restart, an orderer that lost large packets stopped the chain](ordering-restart-pins-stalled-leader.md)
 - [The last running prover could be revoked without `--force`](ordering-revoke-last-running-prover.md)
 - [A running node that found a fork exited, and the orderers continued](ordering-running-node-exits-on-a-fork.md)
@@ -322,6 +325,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [`token revoke` reported a successful revocation as failed](revocation-reported-as-failed.md)
 - [A remote `token revoke` failed while the configuration kept changing](revocation-starves-beside-config-changes.md)
 - [A revoked certificate works at a process that is behind on the chain](revoked-certificate-behind-the-chain.md)
+- [A rewind undid a `backup --repair` that was not verified yet](rewind-undoes-a-repair.md)
 - [Eight tests of the SDK could count an abandoned attempt](sdk-tests-count-abandoned-attempts.md)
 - [A read that timed out could lack `context.DeadlineExceeded`](sdk-timeout-without-context-error.md)
 - [A second call runs an operation that the first one refused](second-call-runs-refused-operation.md)
@@ -352,6 +356,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [A token could create a stronger one](token-creates-stronger-token.md)
 - [A truncated owner.json kept a process from starting](truncated-owner-record.md)
 - [Two Unicode forms of a unique reference named two accounts](unicode-forms-of-a-reference.md)
+- [The upload stops without an expired chunk and every later chain state](upload-without-any-chain-state.md)
 - [`pollard balance --json` printed generation 0 on a restored cluster](wallet-balance-json-generation-zero.md)
 - [A new daily limit that counted earlier debits](wallet-daily-limit-counts-earlier-debits.md)
 - [An expired hold that still reserved money](wallet-expired-hold-blocks-payment.md)
