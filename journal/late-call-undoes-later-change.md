@@ -21,8 +21,9 @@ A reclaim also writes to the location, so it checks the version after it has rea
 
 **What remains.** A program that sends no header, and an earlier release's command or node, behave as before. A node cannot tell such a call from a new one, and refusing it would break those programs:
 `TestLateCallWithoutTheHeaderUndoesNoLaterChange` is an expected failure.
+No fix is left: that test's late request has the same bytes as a second, intended `drain`. A node that refused calls after its own pause would not see one that a proxy or a network has held.
 
-An independent review found a second gap. An abandoned `drain` still runs after an `undrain` that changed nothing, since the node's configuration has not changed. A fix needs a stored
-counter for each target, which every command raises; it was not built. `TestLateCallUndoesNoLaterCallThatChangedNothing` is an expected failure.
+A second gap, [a later call that changed nothing](late-call-undoes-no-op-call.md), is closed.
 
 **Tests.** `TestLateCallUndoesNoLaterChange` and `TestLateReclaimLeavesTheLocationToALaterRestore`. No process was paused for them.
+The first gained a case for `add` later: no other test noticed if a removed process stopped being a target.

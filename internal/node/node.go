@@ -173,19 +173,24 @@ func (n *Node) HandleMessage(from wire.Peer, message proto.Message) bool {
 	return true
 }
 
+func (n *Node) recordConfigs(update client.Update) {
+	if n.options.RecordConfig == nil {
+		return
+	}
+	for _, event := range update.Events {
+		if event.Config != nil {
+			n.options.RecordConfig(event.Config)
+		}
+	}
+	n.options.RecordConfig(update.View.Config)
+}
+
 // publishUpdate appends update to the list that the loops read.
 func (n *Node) publishUpdate(update client.Update) {
 	previous, next := n.newestUpdate, &linkedUpdate{Update: update}
 	isNewConfig := previous.View == nil || previous.View.Config.GetVersion() != update.View.Config.GetVersion()
 	if isNewConfig {
-		if n.options.RecordConfig != nil {
-			for _, event := range update.Events {
-				if event.Config != nil {
-					n.options.RecordConfig(event.Config)
-				}
-			}
-			n.options.RecordConfig(update.View.Config)
-		}
+		n.recordConfigs(update)
 		if n.options.OnConfig != nil {
 			n.options.OnConfig(update.View.Config)
 		}

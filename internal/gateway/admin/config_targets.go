@@ -2,7 +2,9 @@ package admin
 
 import (
 	"fmt"
+	"maps"
 	"sync"
+	"time"
 
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
@@ -48,13 +50,20 @@ func encodeTargets(config *wire.Config) map[configTarget]string {
 	return states
 }
 
-// ChangeIndex has the version at which each target last changed. It is in memory only, so after a start or
-// a gap in the versions every target counts as changed. The zero value is empty and safe for concurrent use.
+// noOpRecord has the version of a wire.NoOpCall, and the time at which this node received it.
+type noOpRecord struct {
+	version     uint64
+	receiveTime time.Time
+}
+
+// ChangeIndex has the version at which each target last changed, and its last no-op call. It is in memory only, so after
+// a start or a gap in the versions every target counts as changed. The zero value is empty and safe for concurrent use.
 type ChangeIndex struct {
 	mutex          sync.Mutex
 	version        uint64
 	states         map[configTarget]string
 	changeVersions map[configTarget]uint64
+	noOps          map[configTarget]noOpRecord
 }
 
 // RecordConfig takes the chain's configurations in order. It ignores a repeated one.
@@ -74,6 +83,23 @@ func (x *ChangeIndex) RecordConfig(config *wire.Config) {
 		}
 	}
 	x.version, x.states, x.changeVersions = version, states, changeVersions
+	maps.DeleteFunc(x.noOps, func(target configTarget, record noOpRecord) bool {
+		_, exists := states[target]
+		return !exists && time.Since(record.receiveTime) > minNoOpInterval
+	})
+	if call := config.GetLastNoOpCall(); call != nil && call.GetConfigVersion() == version {
+		if x.noOps == nil {
+			x.noOps = map[configTarget]noOpRecord{}
+		}
+		x.noOps[configTarget{call.GetTargetKind(), call.GetTargetName()}] = noOpRecord{version, time.Now()}
+	}
+}
+
+// getLastNoOp returns the zero value if this node knows no no-op call of target.
+func (x *ChangeIndex) getLastNoOp(target configTarget) noOpRecord {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return x.noOps[target]
 }
 
 // isUnchanged reports whether target is known to have one state from firstVersion to lastVersion, or does not exist.

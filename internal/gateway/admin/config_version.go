@@ -3,26 +3,54 @@ package admin
 import (
 	"context"
 	"strconv"
+	"time"
 
 	"connectrpc.com/connect/v2"
+
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/version"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 // configVersionHeader makes a call fail if its target has changed since that version. A refusal has the current one.
 // Earlier releases ignore a header, whereas they may refuse an unknown field.
 const configVersionHeader = "Pollard-Config-Version"
 
+// minNoOpInterval separates the recorded no-op calls of one target. Each refuses a concurrent change of that target,
+// so a loop of them would otherwise starve a caller with a longer round trip.
+const minNoOpInterval = time.Second
+
 // checkConfigVersion refuses the call in ctx if target may have changed between the version that it names and currentVersion.
-func (s *Service) checkConfigVersion(ctx context.Context, target configTarget, currentVersion uint64) error {
+// With isChange, which means that the call would modify target, a no-op call of target counts as a change too.
+func (s *Service) checkConfigVersion(ctx context.Context, target configTarget, currentVersion uint64, isChange bool) error {
 	info, isCall := connect.CallInfoForServerContext(ctx)
 	if !isCall {
 		return nil
 	}
 	requested, current := info.RequestHeader().Get(configVersionHeader), strconv.FormatUint(currentVersion, 10)
-	if version, err := strconv.ParseUint(requested, 10, 64); requested == "" || err == nil && s.Changes.isUnchanged(target, version, currentVersion) {
+	requestedVersion, err := strconv.ParseUint(requested, 10, 64)
+	if requested == "" || err == nil && s.Changes.isUnchanged(target, requestedVersion, currentVersion) &&
+		(!isChange || s.Changes.getLastNoOp(target).version <= requestedVersion) {
 		return nil
 	}
 	info.ResponseHeader().Set(configVersionHeader, current)
 	return connect.Errorf(connect.CodeAborted, "the header %s is %.20q, but the call's target may have changed up to version %s", configVersionHeader, requested, current)
+}
+
+// recordNoOp adds a call that leaves target as it is to config, the copy of the current configuration that the call proposes.
+// firstVersion is the one that the call read first. A later record of target already refuses every earlier call.
+func (s *Service) recordNoOp(ctx context.Context, config *wire.Config, target configTarget, firstVersion uint64) error {
+	last := s.Changes.getLastNoOp(target)
+	if target == (configTarget{}) || chain.GetActiveVersion(config) < version.V4 || firstVersion < last.version && last.version <= config.GetVersion() {
+		return nil
+	}
+	select {
+	case <-time.After(time.Until(last.receiveTime.Add(minNoOpInterval))):
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	config.LastNoOpCall = &wire.NoOpCall{ConfigVersion: config.GetVersion() + 1, TargetKind: target.kind, TargetName: target.name}
+	return nil
 }
 
 // CallAtConfigVersion runs call, which must make one unary call with its context, and repeats it until it names a version

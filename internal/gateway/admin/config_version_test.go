@@ -23,6 +23,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore/objectstoretest"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/test/knownbug"
 )
@@ -67,6 +68,7 @@ type remoteFixture struct {
 
 func newRemoteFixture(t *testing.T) *remoteFixture {
 	m, s := newModel(t, 1, 6, 3, 3)
+	m.view.Config.ActiveVersion = version.V4
 	server, mux := connect.NewServer(), http.NewServeMux()
 	s.Register(server)
 	f := &remoteFixture{recordingClient: recordingClient{ctx: newAdminContext(t), handler: mux}, model: m, service: s}
@@ -92,6 +94,15 @@ func (f *remoteFixture) replayCalls(replays []func() *http.Response) error {
 	return err
 }
 
+func callRemoveNodeUntilDone(ctx context.Context, f *remoteFixture, name string) error {
+	for range 10_000 {
+		if progress, err := f.admin.RemoveNode(ctx, &pollardv1.RemoveNodeRequest{Node: name}); err != nil || progress.GetDone() {
+			return err
+		}
+	}
+	return fmt.Errorf("the removal of %s does not end", name)
+}
+
 // reversibleCalls make a change, or with isUndo the opposite one.
 var reversibleCalls = map[string]func(ctx context.Context, f *remoteFixture, isUndo bool) error{
 	"revoke token": func(ctx context.Context, f *remoteFixture, isUndo bool) error {
@@ -114,6 +125,15 @@ var reversibleCalls = map[string]func(ctx context.Context, f *remoteFixture, isU
 			return getError(f.admin.SetDraining(ctx, &pollardv1.SetDrainingRequest{Node: "node-1"}))
 		}
 		return getError(f.admin.RemoveNode(ctx, &pollardv1.RemoveNodeRequest{Node: "node-1"}))
+	},
+	"add": func(ctx context.Context, f *remoteFixture, isUndo bool) error {
+		if isUndo {
+			return callRemoveNodeUntilDone(ctx, f, "node-7")
+		}
+		// The removal does not revoke a certificate from this time.
+		return getError(f.admin.RegisterProcess(ctx, &pollardv1.RegisterProcessRequest{
+			Role: string(wire.RoleNode), Name: "node-7", Zone: "zone-0", Address: "host:1", Endpoint: "https://host:2", CertificateNotBefore: 1,
+		}))
 	},
 	"replace": func(ctx context.Context, f *remoteFixture, isUndo bool) error {
 		return getError(f.admin.RegisterProcess(ctx, &pollardv1.RegisterProcessRequest{
@@ -229,15 +249,4 @@ func TestLateCallWithoutTheHeaderUndoesNoLaterChange(t *testing.T) {
 	requireNoError(t, call(t.Context(), f, false))
 	requireNoError(t, call(t.Context(), f, true))
 	knownbug.ExpectFailure(t, "a late call has changed", f.replayCalls(f.replays[:1]))
-}
-
-// An expected failure: see journal/late-call-undoes-later-change.md.
-func TestLateCallUndoesNoLaterCallThatChangedNothing(t *testing.T) {
-	f, call := newRemoteFixture(t), reversibleCalls["drain"]
-	// An identical cluster records the requests, which the paused node of f has not run yet.
-	recorder := newRemoteFixture(t)
-	requireNoError(t, CallAtConfigVersion(t.Context(), func(ctx context.Context) error { return call(ctx, recorder, false) }))
-	requireNoError(t, call(t.Context(), f, true))
-	recorder.handler = f.handler
-	knownbug.ExpectFailure(t, "a late call has changed", f.replayCalls(recorder.replays))
 }

@@ -112,7 +112,7 @@ func (s *BackupService) prepareLocation(ctx context.Context, target string, shou
 		return nil, err
 	}
 	// A reclaim's write is conditional on head, and view is newer than head, so a late call cannot undo a later takeover.
-	if err := s.Admin.checkConfigVersion(ctx, historyTarget, view.Config.GetVersion()); err != nil {
+	if err := s.Admin.checkConfigVersion(ctx, historyTarget, view.Config.GetVersion(), shouldReclaim && head.IsOwnedByOther(view.Generation())); err != nil {
 		return nil, err
 	}
 	if err := checkFenceLocation(view.Config.GetHistory(), head); err != nil {

@@ -36,20 +36,20 @@ func (s *Service) Rebalance(ctx context.Context, _ *pollardv1.RebalanceRequest) 
 // RemoveNode implements pollard.v1.AdminService.
 func (s *Service) RemoveNode(ctx context.Context, request *pollardv1.RemoveNodeRequest) (progress *pollardv1.StepResponse, err error) {
 	var last survey
-	_, err = s.changeTarget(ctx, newProcessTarget(request.GetNode()), "remove "+request.GetNode(), func(config *wire.Config) error {
+	_, err = s.stepTarget(ctx, newProcessTarget(request.GetNode()), "remove "+request.GetNode(), func(config *wire.Config) (bool, error) {
 		node, err := findMember(config.GetNodes(), "node", request.GetNode())
 		if isRemoved(config, request.GetNode()) {
 			progress = &pollardv1.StepResponse{Done: true}
-			return nil
+			return true, nil
 		} else if err != nil {
-			return err
+			return false, err
 		}
 		node.Draining = true
 		if progress, err = s.stepRebalance(ctx, config, &last); progress.GetDone() {
 			config.Nodes = removeElement(config.GetNodes(), node)
 			s.revokeAllCertificates(config, node.GetName())
 		}
-		return err
+		return progress.GetDone(), err
 	})
 	return progress, err
 }

@@ -78,30 +78,50 @@ func (s *Service) changeConfig(ctx context.Context, action string, change func(c
 	return s.changeTarget(ctx, configTarget{}, action, change)
 }
 
-// changeTarget is changeConfig for a call whose configVersionHeader concerns only target.
+// changeTarget is changeConfig for a call whose configVersionHeader concerns only target. It also commits a call that leaves
+// target as it is, so that an earlier, abandoned call cannot change target afterwards.
 func (s *Service) changeTarget(ctx context.Context, target configTarget, action string, change func(config *wire.Config) error) (*pollardv1.ChangeResponse, error) {
+	return s.stepTarget(ctx, target, action, func(config *wire.Config) (bool, error) { return true, change(config) })
+}
+
+// stepTarget is changeTarget for a call that is repeated until step reports isDone. Only the last one can be a no-op call.
+func (s *Service) stepTarget(ctx context.Context, target configTarget, action string, step func(config *wire.Config) (isDone bool, err error)) (*pollardv1.ChangeResponse, error) {
+	var firstVersion uint64
+	hasProposedChange := false
 	for attempt := 1; ; attempt++ {
 		view, err := s.readCurrentView(ctx)
 		if err != nil {
 			return nil, err
 		}
 		config, version := proto.CloneOf(view.Config), view.Config.GetVersion()
-		// The first attempt refuses before change, which may be slow. A later one may find its own proposal committed.
-		versionErr := s.checkConfigVersion(ctx, target, version)
-		if versionErr != nil && attempt == 1 {
-			return nil, versionErr
+		// The first attempt refuses before step, which may be slow. A later one may find its own proposal committed.
+		if attempt == 1 {
+			if err := s.checkConfigVersion(ctx, target, version, false); err != nil {
+				return nil, err
+			}
+			firstVersion = version
 		}
-		if err := change(config); err != nil {
+		isDone, err := step(config)
+		if err != nil {
 			return nil, err
 		}
 		if err := checkNewNames(view.Config, config); err != nil {
 			return nil, err
 		}
+		isChange := encodeTargets(config)[target] != encodeTargets(view.Config)[target]
+		if !proto.Equal(config, view.Config) {
+			if err := s.checkConfigVersion(ctx, target, version, isChange); err != nil {
+				return nil, err
+			}
+		}
+		// If an earlier attempt proposed a change, target has changed during this call, which needs no other record.
+		if hasProposedChange = hasProposedChange || isChange; isDone && !hasProposedChange {
+			if err := s.recordNoOp(ctx, config, target, firstVersion); err != nil {
+				return nil, err
+			}
+		}
 		if proto.Equal(config, view.Config) {
 			return &pollardv1.ChangeResponse{ConfigVersion: version}, nil
-		}
-		if versionErr != nil {
-			return nil, versionErr
 		}
 		// The proposal depends on this view, so it cannot follow the revocation of its own token.
 		if auth.CheckCaller(ctx) != nil {

@@ -237,8 +237,10 @@ type Config struct {
 	MinProverKeyNotBefore int64 `protobuf:"varint,61,opt,name=min_prover_key_not_before,json=minProverKeyNotBefore,proto3" json:"min_prover_key_not_before,omitempty"`
 	// The first height after the activation of cluster version 4, which the orderers set. It is 0 if there was no activation.
 	FirstVersion4Height uint64 `protobuf:"varint,62,opt,name=first_version4_height,json=firstVersion4Height,proto3" json:"first_version4_height,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Set only from cluster version 4 on.
+	LastNoOpCall  *NoOpCall `protobuf:"bytes,63,opt,name=last_no_op_call,json=lastNoOpCall,proto3" json:"last_no_op_call,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Config) Reset() {
@@ -439,6 +441,75 @@ func (x *Config) GetFirstVersion4Height() uint64 {
 	return 0
 }
 
+func (x *Config) GetLastNoOpCall() *NoOpCall {
+	if x != nil {
+		return x.LastNoOpCall
+	}
+	return nil
+}
+
+// NoOpCall records an admin call that found its target in the requested state, so that nodes refuse earlier calls that would change it.
+type NoOpCall struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version of the configuration that first has this record.
+	ConfigVersion uint64 `protobuf:"varint,1,opt,name=config_version,json=configVersion,proto3" json:"config_version,omitempty"`
+	TargetKind    string `protobuf:"bytes,2,opt,name=target_kind,json=targetKind,proto3" json:"target_kind,omitempty"`
+	TargetName    string `protobuf:"bytes,3,opt,name=target_name,json=targetName,proto3" json:"target_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoOpCall) Reset() {
+	*x = NoOpCall{}
+	mi := &file_chain_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoOpCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoOpCall) ProtoMessage() {}
+
+func (x *NoOpCall) ProtoReflect() protoreflect.Message {
+	mi := &file_chain_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoOpCall.ProtoReflect.Descriptor instead.
+func (*NoOpCall) Descriptor() ([]byte, []int) {
+	return file_chain_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *NoOpCall) GetConfigVersion() uint64 {
+	if x != nil {
+		return x.ConfigVersion
+	}
+	return 0
+}
+
+func (x *NoOpCall) GetTargetKind() string {
+	if x != nil {
+		return x.TargetKind
+	}
+	return ""
+}
+
+func (x *NoOpCall) GetTargetName() string {
+	if x != nil {
+		return x.TargetName
+	}
+	return ""
+}
+
 // Peers and clients refuse a process whose certificate has this name and an earlier start of validity.
 type CertificateRevocation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -453,7 +524,7 @@ type CertificateRevocation struct {
 
 func (x *CertificateRevocation) Reset() {
 	*x = CertificateRevocation{}
-	mi := &file_chain_proto_msgTypes[3]
+	mi := &file_chain_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +536,7 @@ func (x *CertificateRevocation) String() string {
 func (*CertificateRevocation) ProtoMessage() {}
 
 func (x *CertificateRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[3]
+	mi := &file_chain_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +549,7 @@ func (x *CertificateRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateRevocation.ProtoReflect.Descriptor instead.
 func (*CertificateRevocation) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{3}
+	return file_chain_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CertificateRevocation) GetName() string {
@@ -515,7 +586,7 @@ type OrdererConfig struct {
 
 func (x *OrdererConfig) Reset() {
 	*x = OrdererConfig{}
-	mi := &file_chain_proto_msgTypes[4]
+	mi := &file_chain_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +598,7 @@ func (x *OrdererConfig) String() string {
 func (*OrdererConfig) ProtoMessage() {}
 
 func (x *OrdererConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[4]
+	mi := &file_chain_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +611,7 @@ func (x *OrdererConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrdererConfig.ProtoReflect.Descriptor instead.
 func (*OrdererConfig) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{4}
+	return file_chain_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *OrdererConfig) GetName() string {
@@ -581,7 +652,7 @@ type NodeConfig struct {
 
 func (x *NodeConfig) Reset() {
 	*x = NodeConfig{}
-	mi := &file_chain_proto_msgTypes[5]
+	mi := &file_chain_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +664,7 @@ func (x *NodeConfig) String() string {
 func (*NodeConfig) ProtoMessage() {}
 
 func (x *NodeConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[5]
+	mi := &file_chain_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +677,7 @@ func (x *NodeConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeConfig.ProtoReflect.Descriptor instead.
 func (*NodeConfig) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{5}
+	return file_chain_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeConfig) GetName() string {
@@ -664,7 +735,7 @@ type ProverConfig struct {
 
 func (x *ProverConfig) Reset() {
 	*x = ProverConfig{}
-	mi := &file_chain_proto_msgTypes[6]
+	mi := &file_chain_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +747,7 @@ func (x *ProverConfig) String() string {
 func (*ProverConfig) ProtoMessage() {}
 
 func (x *ProverConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[6]
+	mi := &file_chain_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +760,7 @@ func (x *ProverConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProverConfig.ProtoReflect.Descriptor instead.
 func (*ProverConfig) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{6}
+	return file_chain_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ProverConfig) GetName() string {
@@ -751,7 +822,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_chain_proto_msgTypes[7]
+	mi := &file_chain_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +834,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[7]
+	mi := &file_chain_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +847,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{7}
+	return file_chain_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Placement) GetReplicas() []string {
@@ -827,7 +898,7 @@ type TokenConfig struct {
 
 func (x *TokenConfig) Reset() {
 	*x = TokenConfig{}
-	mi := &file_chain_proto_msgTypes[8]
+	mi := &file_chain_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +910,7 @@ func (x *TokenConfig) String() string {
 func (*TokenConfig) ProtoMessage() {}
 
 func (x *TokenConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[8]
+	mi := &file_chain_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +923,7 @@ func (x *TokenConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenConfig.ProtoReflect.Descriptor instead.
 func (*TokenConfig) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{8}
+	return file_chain_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TokenConfig) GetName() string {
@@ -908,7 +979,7 @@ type AccountRange struct {
 
 func (x *AccountRange) Reset() {
 	*x = AccountRange{}
-	mi := &file_chain_proto_msgTypes[9]
+	mi := &file_chain_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +991,7 @@ func (x *AccountRange) String() string {
 func (*AccountRange) ProtoMessage() {}
 
 func (x *AccountRange) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[9]
+	mi := &file_chain_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +1004,7 @@ func (x *AccountRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountRange.ProtoReflect.Descriptor instead.
 func (*AccountRange) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{9}
+	return file_chain_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AccountRange) GetFirst() uint64 {
@@ -963,7 +1034,7 @@ type ClockRecord struct {
 
 func (x *ClockRecord) Reset() {
 	*x = ClockRecord{}
-	mi := &file_chain_proto_msgTypes[10]
+	mi := &file_chain_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1046,7 @@ func (x *ClockRecord) String() string {
 func (*ClockRecord) ProtoMessage() {}
 
 func (x *ClockRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[10]
+	mi := &file_chain_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1059,7 @@ func (x *ClockRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockRecord.ProtoReflect.Descriptor instead.
 func (*ClockRecord) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{10}
+	return file_chain_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ClockRecord) GetTimestamp() uint64 {
@@ -1020,7 +1091,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_chain_proto_msgTypes[11]
+	mi := &file_chain_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1103,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[11]
+	mi := &file_chain_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1116,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{11}
+	return file_chain_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Command) GetCommand() isCommand_Command {
@@ -1121,7 +1192,7 @@ type EpochClaim struct {
 
 func (x *EpochClaim) Reset() {
 	*x = EpochClaim{}
-	mi := &file_chain_proto_msgTypes[12]
+	mi := &file_chain_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1204,7 @@ func (x *EpochClaim) String() string {
 func (*EpochClaim) ProtoMessage() {}
 
 func (x *EpochClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[12]
+	mi := &file_chain_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1217,7 @@ func (x *EpochClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochClaim.ProtoReflect.Descriptor instead.
 func (*EpochClaim) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{12}
+	return file_chain_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *EpochClaim) GetShard() uint32 {
@@ -1196,7 +1267,7 @@ type BlockList struct {
 
 func (x *BlockList) Reset() {
 	*x = BlockList{}
-	mi := &file_chain_proto_msgTypes[13]
+	mi := &file_chain_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1279,7 @@ func (x *BlockList) String() string {
 func (*BlockList) ProtoMessage() {}
 
 func (x *BlockList) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[13]
+	mi := &file_chain_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1292,7 @@ func (x *BlockList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockList.ProtoReflect.Descriptor instead.
 func (*BlockList) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{13}
+	return file_chain_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BlockList) GetParentHash() []byte {
@@ -1251,7 +1322,7 @@ type BlockID struct {
 
 func (x *BlockID) Reset() {
 	*x = BlockID{}
-	mi := &file_chain_proto_msgTypes[14]
+	mi := &file_chain_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1334,7 @@ func (x *BlockID) String() string {
 func (*BlockID) ProtoMessage() {}
 
 func (x *BlockID) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[14]
+	mi := &file_chain_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1347,7 @@ func (x *BlockID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockID.ProtoReflect.Descriptor instead.
 func (*BlockID) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{14}
+	return file_chain_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BlockID) GetEpoch() uint64 {
@@ -1312,7 +1383,7 @@ type ConfigChange struct {
 
 func (x *ConfigChange) Reset() {
 	*x = ConfigChange{}
-	mi := &file_chain_proto_msgTypes[15]
+	mi := &file_chain_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1395,7 @@ func (x *ConfigChange) String() string {
 func (*ConfigChange) ProtoMessage() {}
 
 func (x *ConfigChange) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[15]
+	mi := &file_chain_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1408,7 @@ func (x *ConfigChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigChange.ProtoReflect.Descriptor instead.
 func (*ConfigChange) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{15}
+	return file_chain_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ConfigChange) GetPreviousVersion() uint64 {
@@ -1375,7 +1446,7 @@ const file_chain_proto_rawDesc = "" +
 	"\vtotal_money\x18\x02 \x01(\x04R\n" +
 	"totalMoney\x12\x1d\n" +
 	"\n" +
-	"state_root\x18\x03 \x01(\fR\tstateRoot\"\xb8\n" +
+	"state_root\x18\x03 \x01(\fR\tstateRoot\"\xf7\n" +
 	"\n" +
 	"\x06Config\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x127\n" +
@@ -1404,10 +1475,17 @@ const file_chain_proto_rawDesc = "" +
 	"\x15revoked_token_digests\x183 \x03(\fR\x13revokedTokenDigests\x12?\n" +
 	"\x1cversion3_revoked_token_names\x18< \x03(\tR\x19version3RevokedTokenNames\x128\n" +
 	"\x19min_prover_key_not_before\x18= \x01(\x03R\x15minProverKeyNotBefore\x122\n" +
-	"\x15first_version4_height\x18> \x01(\x04R\x13firstVersion4Height\x1aC\n" +
+	"\x15first_version4_height\x18> \x01(\x04R\x13firstVersion4Height\x12=\n" +
+	"\x0flast_no_op_call\x18? \x01(\v2\x16.pollard.wire.NoOpCallR\flastNoOpCall\x1aC\n" +
 	"\x15ShardLeaderZonesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x84\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"s\n" +
+	"\bNoOpCall\x12%\n" +
+	"\x0econfig_version\x18\x01 \x01(\x04R\rconfigVersion\x12\x1f\n" +
+	"\vtarget_kind\x18\x02 \x01(\tR\n" +
+	"targetKind\x12\x1f\n" +
+	"\vtarget_name\x18\x03 \x01(\tR\n" +
+	"targetName\"\x84\x01\n" +
 	"\x15CertificateRevocation\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12$\n" +
 	"\x0emin_not_before\x18\x02 \x01(\x03R\fminNotBefore\x121\n" +
@@ -1488,51 +1566,53 @@ func file_chain_proto_rawDescGZIP() []byte {
 	return file_chain_proto_rawDescData
 }
 
-var file_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_chain_proto_goTypes = []any{
 	(*Genesis)(nil),               // 0: pollard.wire.Genesis
 	(*GenesisShard)(nil),          // 1: pollard.wire.GenesisShard
 	(*Config)(nil),                // 2: pollard.wire.Config
-	(*CertificateRevocation)(nil), // 3: pollard.wire.CertificateRevocation
-	(*OrdererConfig)(nil),         // 4: pollard.wire.OrdererConfig
-	(*NodeConfig)(nil),            // 5: pollard.wire.NodeConfig
-	(*ProverConfig)(nil),          // 6: pollard.wire.ProverConfig
-	(*Placement)(nil),             // 7: pollard.wire.Placement
-	(*TokenConfig)(nil),           // 8: pollard.wire.TokenConfig
-	(*AccountRange)(nil),          // 9: pollard.wire.AccountRange
-	(*ClockRecord)(nil),           // 10: pollard.wire.ClockRecord
-	(*Command)(nil),               // 11: pollard.wire.Command
-	(*EpochClaim)(nil),            // 12: pollard.wire.EpochClaim
-	(*BlockList)(nil),             // 13: pollard.wire.BlockList
-	(*BlockID)(nil),               // 14: pollard.wire.BlockID
-	(*ConfigChange)(nil),          // 15: pollard.wire.ConfigChange
-	nil,                           // 16: pollard.wire.Config.ShardLeaderZonesEntry
-	(*Generation)(nil),            // 17: pollard.wire.Generation
-	(*HistoryConfig)(nil),         // 18: pollard.wire.HistoryConfig
+	(*NoOpCall)(nil),              // 3: pollard.wire.NoOpCall
+	(*CertificateRevocation)(nil), // 4: pollard.wire.CertificateRevocation
+	(*OrdererConfig)(nil),         // 5: pollard.wire.OrdererConfig
+	(*NodeConfig)(nil),            // 6: pollard.wire.NodeConfig
+	(*ProverConfig)(nil),          // 7: pollard.wire.ProverConfig
+	(*Placement)(nil),             // 8: pollard.wire.Placement
+	(*TokenConfig)(nil),           // 9: pollard.wire.TokenConfig
+	(*AccountRange)(nil),          // 10: pollard.wire.AccountRange
+	(*ClockRecord)(nil),           // 11: pollard.wire.ClockRecord
+	(*Command)(nil),               // 12: pollard.wire.Command
+	(*EpochClaim)(nil),            // 13: pollard.wire.EpochClaim
+	(*BlockList)(nil),             // 14: pollard.wire.BlockList
+	(*BlockID)(nil),               // 15: pollard.wire.BlockID
+	(*ConfigChange)(nil),          // 16: pollard.wire.ConfigChange
+	nil,                           // 17: pollard.wire.Config.ShardLeaderZonesEntry
+	(*Generation)(nil),            // 18: pollard.wire.Generation
+	(*HistoryConfig)(nil),         // 19: pollard.wire.HistoryConfig
 }
 var file_chain_proto_depIdxs = []int32{
 	1,  // 0: pollard.wire.Genesis.shards:type_name -> pollard.wire.GenesisShard
 	2,  // 1: pollard.wire.Genesis.config:type_name -> pollard.wire.Config
-	4,  // 2: pollard.wire.Config.orderers:type_name -> pollard.wire.OrdererConfig
-	5,  // 3: pollard.wire.Config.nodes:type_name -> pollard.wire.NodeConfig
-	6,  // 4: pollard.wire.Config.provers:type_name -> pollard.wire.ProverConfig
-	7,  // 5: pollard.wire.Config.placements:type_name -> pollard.wire.Placement
-	8,  // 6: pollard.wire.Config.tokens:type_name -> pollard.wire.TokenConfig
-	17, // 7: pollard.wire.Config.generations:type_name -> pollard.wire.Generation
-	18, // 8: pollard.wire.Config.history:type_name -> pollard.wire.HistoryConfig
-	3,  // 9: pollard.wire.Config.certificate_revocations:type_name -> pollard.wire.CertificateRevocation
-	16, // 10: pollard.wire.Config.shard_leader_zones:type_name -> pollard.wire.Config.ShardLeaderZonesEntry
-	9,  // 11: pollard.wire.TokenConfig.payers:type_name -> pollard.wire.AccountRange
-	12, // 12: pollard.wire.Command.epoch_claim:type_name -> pollard.wire.EpochClaim
-	15, // 13: pollard.wire.Command.config_change:type_name -> pollard.wire.ConfigChange
-	13, // 14: pollard.wire.EpochClaim.adopted:type_name -> pollard.wire.BlockList
-	14, // 15: pollard.wire.BlockList.blocks:type_name -> pollard.wire.BlockID
-	2,  // 16: pollard.wire.ConfigChange.config:type_name -> pollard.wire.Config
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	5,  // 2: pollard.wire.Config.orderers:type_name -> pollard.wire.OrdererConfig
+	6,  // 3: pollard.wire.Config.nodes:type_name -> pollard.wire.NodeConfig
+	7,  // 4: pollard.wire.Config.provers:type_name -> pollard.wire.ProverConfig
+	8,  // 5: pollard.wire.Config.placements:type_name -> pollard.wire.Placement
+	9,  // 6: pollard.wire.Config.tokens:type_name -> pollard.wire.TokenConfig
+	18, // 7: pollard.wire.Config.generations:type_name -> pollard.wire.Generation
+	19, // 8: pollard.wire.Config.history:type_name -> pollard.wire.HistoryConfig
+	4,  // 9: pollard.wire.Config.certificate_revocations:type_name -> pollard.wire.CertificateRevocation
+	17, // 10: pollard.wire.Config.shard_leader_zones:type_name -> pollard.wire.Config.ShardLeaderZonesEntry
+	3,  // 11: pollard.wire.Config.last_no_op_call:type_name -> pollard.wire.NoOpCall
+	10, // 12: pollard.wire.TokenConfig.payers:type_name -> pollard.wire.AccountRange
+	13, // 13: pollard.wire.Command.epoch_claim:type_name -> pollard.wire.EpochClaim
+	16, // 14: pollard.wire.Command.config_change:type_name -> pollard.wire.ConfigChange
+	14, // 15: pollard.wire.EpochClaim.adopted:type_name -> pollard.wire.BlockList
+	15, // 16: pollard.wire.BlockList.blocks:type_name -> pollard.wire.BlockID
+	2,  // 17: pollard.wire.ConfigChange.config:type_name -> pollard.wire.Config
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_chain_proto_init() }
@@ -1541,7 +1621,7 @@ func file_chain_proto_init() {
 		return
 	}
 	file_history_proto_init()
-	file_chain_proto_msgTypes[11].OneofWrappers = []any{
+	file_chain_proto_msgTypes[12].OneofWrappers = []any{
 		(*Command_Run)(nil),
 		(*Command_EpochClaim)(nil),
 		(*Command_ConfigChange)(nil),
@@ -1552,7 +1632,7 @@ func file_chain_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chain_proto_rawDesc), len(file_chain_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
