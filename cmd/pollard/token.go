@@ -2,15 +2,18 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"math"
 	"strings"
 	"time"
 
+	"connectrpc.com/connect/v2"
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
 	"github.com/pollard-pay/pollard/client"
 	"github.com/pollard-pay/pollard/internal/gateway/admin"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
@@ -39,7 +42,15 @@ func newCreateTokenCommand(flags *clientFlags) *cobra.Command {
 		if token.Name = arguments[0]; !expiresAt.IsZero() {
 			token.ExpiresAt = timestamppb.New(expiresAt)
 		}
-		secret, err := admin.CreateWithGeneratedSecret(token, func(request *pollardv1.CreateTokenRequest) error {
+		var clusterVersion uint32
+		err := ledger.Call(command.Context(), func(ctx context.Context, connection *connect.Client) (err error) {
+			clusterVersion, err = admin.ReadClusterVersion(ctx, pollardv1connect.NewAdminServiceClient(connection))
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		secret, err := admin.CreateWithGeneratedSecret(token, clusterVersion, func(request *pollardv1.CreateTokenRequest) error {
 			_, err := callAdmin(command, ledger, adminService.CreateToken, request)
 			return err
 		})

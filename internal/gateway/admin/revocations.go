@@ -85,8 +85,13 @@ func preserveRevocations(config *wire.Config, request *pollardv1.RegisterProcess
 			name, request.GetKeyNotBefore(), config.GetMinProverKeyNotBefore())
 	}
 	old, _ := findMember(config.GetProvers(), "prover", name) // It is nil if there is none.
-	if old.GetRevoked() && !isRequestKey(old.GetPublicKey()) && chain.GetActiveVersion(config) >= version.V4 {
+	switch {
+	case !old.GetRevoked() || isRequestKey(old.GetPublicKey()):
+	case chain.GetActiveVersion(config) >= version.V4:
 		config.RevokedProverKeys = append(config.RevokedProverKeys, old.GetPublicKey())
+	case findRevocation(config, name) == nil:
+		// The bound 0 revokes no certificate, but shows recordVersion3Revocations that a key is forgotten.
+		revokeCertificates(config, name, 0)
 	}
 	return nil
 }

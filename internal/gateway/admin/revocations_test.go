@@ -129,6 +129,21 @@ func TestProverKeyThatVersion3HasForgottenStaysRevoked(t *testing.T) {
 	requireNoError(t, replaceProverKey(t, s, 4, pki.ComputeNotBefore(m.LedgerTime().Time()).Unix()))
 }
 
+// newModelThatReturnedToTheGenesisKey has revoked and replaced key 2 in cluster version 3.
+func newModelThatReturnedToTheGenesisKey(t *testing.T) (*model, *Service) {
+	m, s := newVersion3Model(t)
+	requireNoError(t, replaceProverKey(t, s, 2, 0))
+	requireNoError(t, getError(s.RevokeProver(t.Context(), &pollardv1.RevokeProverRequest{Prover: "prover-1", Force: true})))
+	requireNoError(t, replaceProverKey(t, s, 1, 0))
+	return m, s
+}
+
+func TestProverKeyStaysRevokedAfterThisReleaseReturnedToTheGenesisKey(t *testing.T) {
+	m, s := newModelThatReturnedToTheGenesisKey(t)
+	finishUpgrade(t, m, s)
+	requireRevoked(t, replaceProverKey(t, s, 2, 0))
+}
+
 func TestClusterWithItsGenesisProversAcceptsAKeyOfAnEarlierRelease(t *testing.T) {
 	m, s := newVersion3Model(t)
 	for _, keyByte := range []byte{2, 3} {
@@ -145,7 +160,7 @@ func TestRepeatedCreationGeneratesNoSecondSecretAfterItsRevocation(t *testing.T)
 	finishUpgrade(t, m, s)
 	for _, name := range []string{"new", "reused"} {
 		creationCount := 0
-		_, err := CreateWithGeneratedSecret(&pollardv1.Token{Name: name, Scopes: []string{"read"}}, func(request *pollardv1.CreateTokenRequest) error {
+		_, err := CreateWithGeneratedSecret(&pollardv1.Token{Name: name, Scopes: []string{"read"}}, version.V4, func(request *pollardv1.CreateTokenRequest) error {
 			if _, err := s.CreateToken(ctx, request); err != nil {
 				return err
 			}
@@ -158,6 +173,34 @@ func TestRepeatedCreationGeneratesNoSecondSecretAfterItsRevocation(t *testing.T)
 			t.Errorf("token %q was created %d times, expected once", name, creationCount)
 		}
 	}
+}
+
+func TestRepeatedCreationGeneratesNoSecondSecretAfterItsRevocationAndTheUpgrade(t *testing.T) {
+	f := newRemoteFixture(t)
+	f.model.view.Config.ActiveVersion = version.V4 - 1
+	creationCount := 0
+	runCommand := func() error {
+		clusterVersion, err := ReadClusterVersion(t.Context(), f.admin)
+		requireNoError(t, err)
+		return getError(CreateWithGeneratedSecret(&pollardv1.Token{Name: "new", Scopes: []string{"read"}}, clusterVersion, func(request *pollardv1.CreateTokenRequest) error {
+			if _, err := f.admin.CreateToken(t.Context(), request); err != nil {
+				return err
+			}
+			if creationCount++; creationCount > 1 {
+				return nil
+			}
+			// The response is lost, and the revocation and the upgrade precede the retry.
+			requireNoError(t, getError(f.admin.RevokeToken(t.Context(), &pollardv1.RevokeTokenRequest{Name: "new"})))
+			finishUpgrade(t, f.model, f.service)
+			return getError(f.admin.CreateToken(t.Context(), request))
+		}))
+	}
+	err := runCommand()
+	if creationCount != 1 {
+		t.Fatalf("the token was created %d times, expected once", creationCount)
+	}
+	requireRevoked(t, err)
+	requireNoError(t, runCommand())
 }
 
 func TestLateCreationDoesNotRestoreATokenRevokedInVersion3(t *testing.T) {

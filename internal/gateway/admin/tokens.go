@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
 	"github.com/pollard-pay/pollard/internal/gateway/auth"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/rpc"
@@ -44,12 +46,30 @@ func GenerateSecret() (secret string, hash []byte) {
 // version3RevocationMessage is part of the refusal that asks for isNewSecret.
 const version3RevocationMessage = "was revoked before cluster version 4"
 
-// CreateWithGeneratedSecret creates token through create, which may repeat its request, and returns the secret. It generates
-// a second one only for a name that version 3 revoked: any other revocation is that of this call's own token.
-func CreateWithGeneratedSecret(token *pollardv1.Token, create func(*pollardv1.CreateTokenRequest) error) (string, error) {
+// clusterVersionHeader has the active cluster version in a response of ListTokens, since the token scope does not include GetStatus.
+const clusterVersionHeader = "Pollard-Cluster-Version"
+
+// ReadClusterVersion returns the active cluster version, or 0 from a node of an earlier release.
+func ReadClusterVersion(ctx context.Context, service pollardv1connect.AdminServiceClient) (uint32, error) {
+	ctx, info := connect.NewClientContext(ctx)
+	if _, err := service.ListTokens(ctx, &pollardv1.ListTokensRequest{}); err != nil {
+		return 0, err
+	}
+	clusterVersion, err := strconv.ParseUint(cmp.Or(info.ResponseHeader().Get(clusterVersionHeader), "0"), 10, 32)
+	return uint32(clusterVersion), err
+}
+
+// CreateWithGeneratedSecret creates token through create, which may repeat its request, and returns the secret. clusterVersion is a result
+// of ReadClusterVersion. It generates a second secret only for a name that version 3 revoked before that: any other revocation may be
+// that of this call's own token.
+func CreateWithGeneratedSecret(token *pollardv1.Token, clusterVersion uint32, create func(*pollardv1.CreateTokenRequest) error) (string, error) {
 	secret, hash := GenerateSecret()
 	err := create(&pollardv1.CreateTokenRequest{Token: token, SecretHash: hash})
 	if connect.CodeOf(err) == connect.CodeFailedPrecondition && strings.Contains(err.Error(), version3RevocationMessage) {
+		if clusterVersion < version.V4 {
+			return "", connect.Errorf(connect.CodeFailedPrecondition,
+				"token %q is revoked, possibly after this command had created it: repeat the command to create it with a new secret", token.GetName())
+		}
 		secret, hash = GenerateSecret()
 		err = create(&pollardv1.CreateTokenRequest{Token: token, SecretHash: hash, IsNewSecret: true})
 	}
@@ -167,6 +187,9 @@ func (s *Service) ListTokens(ctx context.Context, _ *pollardv1.ListTokensRequest
 	view, err := s.readCurrentView(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if info, isCall := connect.CallInfoForServerContext(ctx); isCall {
+		info.ResponseHeader().Set(clusterVersionHeader, strconv.FormatUint(uint64(chain.GetActiveVersion(view.Config)), 10))
 	}
 	response := new(pollardv1.ListTokensResponse)
 	for _, token := range view.Config.GetTokens() {
