@@ -2,6 +2,7 @@ package wallet
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -41,6 +42,23 @@ func TestRepaymentsOfOneBatchStayWithinTheDebt(t *testing.T) {
 	receipts := w.submitBatch(resent, addForce(newTransfer(w.merchant, debtor, 50)), addForce(newTransfer(w.merchant, debtor, 50)))
 	w.requireOutcomes(receipts[:2], client.StatusFinal, "", "")
 	w.requireOutcomes(receipts[2:], client.StatusRefused, "account_closed")
+	w.requireAccount(debtor, &pollardv1.Account{Closed: true})
+}
+
+func TestBatchWithManyExcessRepaymentsEnds(t *testing.T) {
+	const debt = 30
+	w := startWalletTest(t, "json")
+	debtor := w.createNeighbor(w.merchant)
+	w.requireStatus(w.closeAccount(debtor), client.StatusFinal, "")
+	w.requireFinal(addForce(newTransfer(debtor, w.shopper, debt)))
+	var transfers []client.Transfer
+	for remainingDebt := uint64(debt); remainingDebt > 0; remainingDebt-- {
+		transfers = append(transfers, addForce(newTransfer(w.merchant, debtor, 1)), addForce(newTransfer(w.merchant, debtor, remainingDebt)))
+	}
+	for pair := range slices.Chunk(w.submitBatch(transfers...), 2) {
+		w.requireOutcomes(pair[:1], client.StatusFinal, "")
+		w.requireOutcomes(pair[1:], client.StatusRefused, "account_closed")
+	}
 	w.requireAccount(debtor, &pollardv1.Account{Closed: true})
 }
 

@@ -1238,7 +1238,9 @@ type ForwardReply struct {
 	// See receipt.EncodeUpdates.
 	Updates []byte `protobuf:"bytes,3,opt,name=updates,proto3" json:"updates,omitempty"`
 	// The origin of a relayed request, to which the recipient relays this reply.
-	Destination   string `protobuf:"bytes,4,opt,name=destination,proto3" json:"destination,omitempty"`
+	Destination string `protobuf:"bytes,4,opt,name=destination,proto3" json:"destination,omitempty"`
+	// From cluster version 4 on, it is set in the last reply to a forward of which the leader has withheld operations.
+	NeedsResend   bool `protobuf:"varint,5,opt,name=needs_resend,json=needsResend,proto3" json:"needs_resend,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1299,6 +1301,13 @@ func (x *ForwardReply) GetDestination() string {
 		return x.Destination
 	}
 	return ""
+}
+
+func (x *ForwardReply) GetNeedsResend() bool {
+	if x != nil {
+		return x.NeedsResend
+	}
+	return false
 }
 
 // LookupRequest asks a replica about keys.
@@ -2192,12 +2201,13 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"age_micros\x18\b \x01(\x03R\tageMicros\x12 \n" +
 	"\vdestination\x18\x10 \x01(\tR\vdestination\x12\x16\n" +
-	"\x06origin\x18\x11 \x01(\tR\x06origin\"p\n" +
+	"\x06origin\x18\x11 \x01(\tR\x06origin\"\x93\x01\n" +
 	"\fForwardReply\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x18\n" +
 	"\aupdates\x18\x03 \x01(\fR\aupdates\x12 \n" +
-	"\vdestination\x18\x04 \x01(\tR\vdestination\"\xa1\x01\n" +
+	"\vdestination\x18\x04 \x01(\tR\vdestination\x12!\n" +
+	"\fneeds_resend\x18\x05 \x01(\bR\vneedsResend\"\xa1\x01\n" +
 	"\rLookupRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x18\n" +

@@ -96,7 +96,7 @@ func (e *executor) run() {
 	}
 	e.flushRead()
 	for _, current := range e.answeredCalls {
-		e.env.ready.Replies, current.updates = append(e.env.ready.Replies, Reply{current.Forward, current.updates}), nil
+		e.env.ready.Replies, current.updates = append(e.env.ready.Replies, Reply{current.Forward, current.updates, e.needsResend(current)}), nil
 	}
 	clear(e.answeredCalls)
 	e.answeredCalls = e.answeredCalls[:0]
@@ -337,14 +337,23 @@ func (e *executor) expireCalls() {
 }
 
 func (e *executor) answerOperation(current *call, index int, answer receipt.Receipt) {
+	current.decidedCount++
 	if operation := &current.Operations[index]; mayRunInResend(operation, &answer) {
 		if current.withholdPayer(operation.From); answer == withheld {
+			if current.withheldCount++; e.needsResend(current) {
+				e.queueReply(current)
+			}
 			return
 		}
 	}
+	e.queueReply(current)
+	current.updates = append(current.updates, receipt.Update{Index: index, Receipt: answer})
+}
+
+// queueReply makes run end with a reply to current.
+func (e *executor) queueReply(current *call) {
 	if current.updates == nil {
 		current.updates = make([]receipt.Update, 0, min(len(current.Operations), sliceOperations))
 		e.answeredCalls = append(e.answeredCalls, current)
 	}
-	current.updates = append(current.updates, receipt.Update{Index: index, Receipt: answer})
 }

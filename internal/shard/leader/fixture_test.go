@@ -31,6 +31,7 @@ type fixture struct {
 	refusalCounts       [CauseCount]int
 	reads               []*Read
 	orderedDayReadCount int
+	resendRequestCount  int
 	confirmations       []Confirmation
 	timers              []time.Time
 	sealed              []*state.SealedBlock
@@ -84,6 +85,9 @@ func (f *fixture) step(call func()) {
 		f.t.Fatalf("one call did %d units of work", ready.Work)
 	}
 	for _, reply := range ready.Replies {
+		if reply.NeedsResend {
+			f.resendRequestCount++
+		}
 		for _, update := range reply.Updates {
 			f.answers[reply.Forward][update.Index] = update.Receipt
 		}

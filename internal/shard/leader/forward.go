@@ -24,11 +24,13 @@ type Forward struct {
 	Operations []block.Operation
 }
 
-// Reply answers some operations of a forward. Each operation is in at most one reply. A reply without Updates says that
-// the forward is still in progress.
+// Reply answers some operations of a forward. Each operation is in at most one reply. A reply without Updates and
+// NeedsResend says that the forward is still in progress.
 type Reply struct {
 	Forward *Forward
 	Updates []receipt.Update
+	// NeedsResend is set in the last reply to a forward with withheld operations.
+	NeedsResend bool
 }
 
 // Read asks the store about operations, as of the block Number or any later one.
@@ -76,8 +78,9 @@ type call struct {
 	// keeps each payer's order. cause applies to every payer.
 	cause         Cause
 	refusedPayers map[block.AccountID]verdict
-	// withheldPayers belongs to withholding.go.
-	withheldPayers map[block.AccountID]bool
+	// The next three fields belong to withholding.go. decidedCount includes withheldCount.
+	withheldPayers              map[block.AccountID]bool
+	decidedCount, withheldCount int
 }
 
 // request is an operation that has to wait.

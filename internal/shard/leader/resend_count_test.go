@@ -7,6 +7,7 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
@@ -57,9 +58,33 @@ func TestManyPartlyConflictingGroupsNeedNoResend(t *testing.T) {
 func TestManyExcessRepaymentsNeedOneResend(t *testing.T) {
 	f := newDebtorFixture(t)
 	remainingDebt := uint64(testDebt)
-	knownbug.ExpectFailure(t, "took 10 forwards", f.checkForwardCount(2, func() []block.Operation {
+	err := f.checkForwardCount(2, func() []block.Operation {
 		// The second repayment exceeds the debt only once the first has run.
 		remainingDebt--
 		return []block.Operation{f.newForcedTransfer(4, 2, 1), f.newForcedTransfer(4, 2, remainingDebt+1)}
-	}))
+	})
+	if f.resendRequestCount != 9 {
+		t.Errorf("%d replies had NeedsResend, expected one for each forward but the last", f.resendRequestCount)
+	}
+	knownbug.ExpectFailure(t, "took 10 forwards", err)
+}
+
+func TestResendIsRequestedAfterTheLastDecisionFromVersion4(t *testing.T) {
+	for activeVersion, expectedCount := range map[uint32]int{version.V4 - 1: 0, version.V4: 1} {
+		f := newFixture(t)
+		f.env.View.Config.ActiveVersion = activeVersion
+		operations := slices.Concat(f.newTransfers(1, 2, 1000*testAccountCount), f.newTransfers(2, 2, 4))
+		// The last operation waits for a read, so the last reply has no updates.
+		f.committed[operations[2].Key()] = 1
+		answers := f.submit("", operations...)
+		f.confirm()
+		if f.requireStatus(answers[:1], receipt.StatusRefused); f.resendRequestCount != 0 {
+			t.Fatal("a reply had NeedsResend while an operation was undecided")
+		}
+		delete(f.committed, operations[2].Key())
+		f.completeReads(Input{})
+		if f.requireStatus(answers[1:], receipt.StatusUnknown); f.resendRequestCount != expectedCount {
+			t.Errorf("version %d: %d replies had NeedsResend, expected %d", activeVersion, f.resendRequestCount, expectedCount)
+		}
+	}
 }

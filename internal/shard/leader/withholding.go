@@ -5,6 +5,8 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 )
 
 // A refusal leaves no record. If its reply is lost, the router resends the operation, which runs if the cause has gone by
@@ -39,4 +41,9 @@ func (c *call) withholdPayer(payer block.AccountID) {
 // mustWithhold reports whether the payer of one of operations has to wait for the next forward.
 func (c *call) mustWithhold(operations []block.Operation) bool {
 	return c.withheldPayers != nil && slices.ContainsFunc(operations, func(operation block.Operation) bool { return c.withheldPayers[operation.From] })
+}
+
+// needsResend reports whether the router is told to send the next forward now, instead of after its retry delay.
+func (e *executor) needsResend(current *call) bool {
+	return current.withheldCount > 0 && current.decidedCount == len(current.Operations) && chain.GetActiveVersion(e.env.View.Config) >= version.V4
 }

@@ -29,6 +29,7 @@ func (t *tenure) step(expected *term, call func(*leader.Leader)) {
 	for _, reply := range ready.Replies {
 		t.env.Network.SendBulk(reply.Forward.Sender, &wire.ForwardReply{
 			Shard: uint32(t.env.Shard), Id: reply.Forward.ID, Updates: receipt.EncodeUpdates(reply.Updates), Destination: reply.Forward.Origin,
+			NeedsResend: reply.NeedsResend,
 		})
 	}
 	if ready.Refusal != nil {

@@ -121,10 +121,12 @@ func (r *Router) HandleReply(from string, message proto.Message) {
 		if from == r.status.Leader {
 			r.directReplyTime = r.Loop.Now()
 		}
-		if updates, err = receipt.DecodeUpdates(message.GetUpdates()); err == nil && len(updates) == 0 {
+		if updates, err = receipt.DecodeUpdates(message.GetUpdates()); err == nil && len(updates) == 0 && !message.GetNeedsResend() {
 			r.postponeResend(message.GetId())
 		} else if err == nil {
-			r.handleForwardReply(message.GetId(), updates)
+			if r.handleForwardReply(message.GetId(), updates); message.GetNeedsResend() {
+				r.resendWithheld(message.GetId())
+			}
 		}
 	case *wire.LookupReply:
 		if from == r.status.Leader {
@@ -151,6 +153,17 @@ func (r *Router) postponeResend(id uint64) {
 	// A zero retryTime belongs to a dropped operation, which no reply will answer.
 	if current := r.forwards[id]; current != nil && !current.retryTime.IsZero() {
 		current.retryTime = r.Loop.Now().Add(r.computeRetryDelay(current.attemptCount))
+	}
+}
+
+// resendWithheld handles a leader's report that it has withheld the unanswered operations of the forward with id. If that
+// forward has answered nothing, the next one could end alike, so it waits for the retry.
+func (r *Router) resendWithheld(id uint64) {
+	if current := r.forwards[id]; current != nil && current.unansweredCount < current.forwardedCount {
+		// The forward was not lost, so it does not lengthen the retry delay.
+		current.attemptCount = max(current.attemptCount-1, 0)
+		r.forwardSubmission(current, r.Loop.Now())
+		r.scheduleScan(current)
 	}
 }
 

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -30,5 +31,33 @@ func TestForwardIsNotResentWhileItsLeaderReportsIt(t *testing.T) {
 		if (reported.attemptCount == 1) != isReporting || lost.attemptCount == 1 {
 			t.Errorf("with isReporting %t, the reported forward was sent %d times and the lost one %d times", isReporting, reported.attemptCount, lost.attemptCount)
 		}
+	}
+}
+
+func TestWithheldOperationsAreResentAtOnceOnlyAfterAnAnswer(t *testing.T) {
+	network, loop := &forwardRecorder{}, simulator.NewScheduler(1).NewProcess().NewLoop("")
+	r := New(Options{Incarnation: 2, Loop: loop, Network: network, StartTicking: func() {}, GetStepDelay: getZeroDelay})
+	r.status = &chain.ShardStatus{Epoch: 1, Leader: "node-1"}
+	r.Submit(slices.Repeat([]block.Operation{{From: 1, To: 2, Amount: 1}}, 4), []int32{0, 1, 2, 3}, receipt.Options{Timeout: time.Minute}, func([]receipt.Update) {})
+	refusal := []receipt.Update{{Receipt: receipt.NewRefused(0, receipt.RefusalAccountClosed)}}
+	for index, step := range []struct {
+		forwardIndex         int
+		updates              []receipt.Update
+		needsResend          bool
+		expectedForwardCount int
+	}{
+		{0, refusal, true, 2},
+		{0, refusal, true, 2}, // A duplicate.
+		{1, refusal, false, 2},
+		{1, nil, true, 3},
+		{2, nil, true, 3}, // The reply with the refusal is lost.
+	} {
+		r.HandleReply("node-1", &wire.ForwardReply{Id: network.ids[step.forwardIndex], Updates: receipt.EncodeUpdates(step.updates), NeedsResend: step.needsResend})
+		if len(network.ids) != step.expectedForwardCount {
+			t.Fatalf("after reply %d, %d forwards have been sent, expected %d", index, len(network.ids), step.expectedForwardCount)
+		}
+	}
+	if current := r.submissions[0]; !slices.Equal(current.forwardedPositions, []int{2, 3}) || current.retryTime.Sub(loop.Now()) != firstRetryDelay {
+		t.Errorf("the positions %v are resent after %v, expected [2 3] after %v", current.forwardedPositions, current.retryTime.Sub(loop.Now()), firstRetryDelay)
 	}
 }

@@ -44,8 +44,9 @@ type submission struct {
 	callerCount *int
 
 	// The newest forward has forwardID and holds the operations at forwardedPositions, or all if that is
-	// nil. It is repeated at retryTime.
+	// nil. forwardedCount of them were unanswered then. It is repeated at retryTime.
 	forwardID          uint64
+	forwardedCount     int
 	forwardedPositions []int
 	retryTime          time.Time
 	attemptCount       int
@@ -120,6 +121,7 @@ func (r *Router) forwardSubmission(current *submission, now time.Time) {
 	id := r.allocateID()
 	current.forwardID, current.retryTime = id, now.Add(r.computeRetryDelay(current.attemptCount))
 	current.attemptCount++
+	current.forwardedCount = current.unansweredCount
 	r.forwards[id] = current
 	request := &wire.ForwardRequest{
 		Shard: uint32(r.Shard), Incarnation: r.Incarnation, Id: id, Epoch: uint64(r.status.Epoch), AgeMicros: now.Sub(current.startTime).Microseconds(),
