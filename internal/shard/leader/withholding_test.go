@@ -49,3 +49,15 @@ func TestSecondCallDoesNotRunARefusedOperationAfterItsPayersLaterOnes(t *testing
 	}
 	knownbug.ExpectFailure(t, "ran after the second", err)
 }
+
+func TestNewOperationRunsAheadOfAResentOneOfItsPayer(t *testing.T) {
+	f := newFixture(t)
+	operations := slices.Concat(f.newTransfers(1, 2, 1000*testAccountCount), f.newTransfers(1, 2, 4))
+	first := f.submit("", operations...)
+	f.confirm()
+	f.requireStatus(first[:1], receipt.StatusRefused)
+	f.requireStatus(f.submit("", operations[1]), receipt.StatusAccepted)
+	// The client corrects the payee, and submits the whole batch again.
+	operations[0].To = 6
+	f.requireStatus(f.submit("", operations...), receipt.StatusAccepted)
+}
