@@ -19,4 +19,8 @@
 **Options, none tried.** A higher minimum, or admitting a lone call above the limit, lets one caller take half of such a node's budget, and the latter refuses other tokens meanwhile. `invalid_argument` would be wrong where the limit is low only for a
 moment, since it follows the live heap, or only on one node.
 
+**The estimate is not the fault.** A request of 8,192 splits with 64 credits each has 3.3 MiB. After a collection, it held 41 MiB once decoded, 51 MiB with its operations and 53 MiB with one
+encoded forward. That is above 48 MiB before any garbage, receipt or copy in the leader. A node has that minimum when its state leaves it no more, so admitting the call could exhaust its memory.
+Only a decoder that builds no message for each credit would make it fit.
+
 **Test.** `TestKnownBugLargestBatchOfSplitsFitsAnIdleSmallNode`, an expected failure.

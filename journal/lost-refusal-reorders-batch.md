@@ -14,7 +14,7 @@ unknown payees takes two forwards. The peer messages are unchanged, and a router
 **Rejected.** Ending the operation as unknown when the router sees an answer to a later one: both replies can be lost with the leader, whose
 block is then adopted. A temporary refusal of the later ones: every batch with one unknown payee would need a resend by its caller.
 
-**Cost.** Those later operations wait for the router's retry, which is 200 ms on a healthy cluster. A refusal still leaves no record, so if a
+**Cost.** Those later operations wait for the router's retry, which is 200 ms on a healthy cluster, or [one round trip](excess-repayments-need-many-resends.md) from cluster version 4 on. A refusal still leaves no record, so if a
 client loses a whole response and submits again, an operation that was refused the first time [can run then](second-call-runs-refused-operation.md).
 
 **Tests.** `TestPayerRunsNothingBehindARefusalThatMayBeLost`, and the simulation's `checkBatchOrder`, which has no exemptions now.
