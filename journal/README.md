@@ -179,7 +179,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [Credits alone kept a shard refusing its own payments](credits-keep-a-shard-refusing.md)
 - [A day's statement could exceed the daily limit](daily-limit-across-midnight.md)
 - [A different damaged block on each replica stopped the shard](damage-on-every-replica.md)
-- [Each excess repayment in a batch costs a resend (open)](excess-repayments-need-many-resends.md)
+- [Each excess repayment in a batch costs a resend](excess-repayments-need-many-resends.md)
 - [Expired things paid for 15 minutes after a long stop](expired-things-pay-after-a-long-stop.md)
 - [A faulty prover halted a shard until its nodes restarted](faulty-prover-halts-a-shard.md)
 - [A block of limit changes made a feed response that a default gRPC client refuses](feed-response-above-grpc-limit.md)
@@ -190,9 +190,11 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [A `ListHolds` token of cluster version 3 is refused after a restore that keeps its height](holds-token-of-version-3.md)
 - [Reads and writes of a directory location ignored their timeout](hung-location-mount.md)
 - [A hung disk under a mapped table stops the whole node](hung-mapped-read.md)
+- [An import ignored `AMLFrozen` and `walletstatus`, so a frozen account paid](import-ignores-joined-column-names.md)
 - [An import put `U.S.A.` and `USA` on different shards](import-region-punctuation.md)
 - [An imported reference that is neither NFC nor NFD got a second account](imported-form-gets-second-account.md)
 - [A late `RevokeToken` or `SetDraining` call undid a later change](late-call-undoes-later-change.md)
+- [A late admin call undid a later one that had changed nothing](late-call-undoes-no-op-call.md)
 - [A late `CreateToken` call made a revoked token valid again](late-creation-restores-token.md)
 - [A reservation of version 3 that was ordered after the upgrade moved a reference](late-reservation-moves-a-reference.md)
 - [A leader whose bulk links alone were slow kept its shard](leader-with-slow-bulk-links.md)

@@ -144,6 +144,16 @@ func TestInvalidFileNamesItsLineAndCreatesNothing(t *testing.T) {
 		{text: "reference,shard,balance,note\nu1,0,1,230\nu2,0,5,new\n", expected: "line 2: the balance may continue after the comma"},
 		{text: "reference,shard,balance,ACCOUNT_CURRENCY\na,0,9,EUR\n", expected: "name it currency"},
 		{text: "reference,shard,balance,state\na,0,9,Texas\nb,0,9,Frozen\n", expected: `line 3: state "Frozen" cannot be imported`},
+		{text: "reference,shard,balance,AMLFrozen\na,0,9,true\n", expected: "name it frozen"},
+		{text: "reference,shard,balance,KYCStatus\na,0,9,blocked\n", expected: "name it status"},
+		{text: "reference,shard,balance,SERVICESTATE\na,0,9,frozen\n", expected: "name it state"},
+		{text: "reference,shard,balance,frozenflag\na,0,9,1\n", expected: "name it frozen"},
+		{text: "reference,shard,balance,holderblocked\na,0,9,1\n", expected: "name it blocked"},
+		{text: "reference,shard,balance,status,statusfrozen\na,0,9,active,1\n", expected: "name it frozen"},
+		{text: "reference,shard,balance,state\na,0,9,on hold\n", expected: `line 2: state "on hold" cannot be imported`},
+		{text: "reference,shard,balance,state\na,0,9,Frozen.\n", expected: `line 2: state "Frozen." cannot be imported`},
+		{text: "reference,shard,balance,daily_debit_limit,note\nu1,0,9,1,500\nu2,0,9,70\n", expected: "line 2 has 5 fields and line 3 has 4"},
+		{text: "reference,shard,balance,overdraft_limit,note\nu1,0,9,1,500\nu2,0,9,70\n", expected: "line 2 has 5 fields and line 3 has 4"},
 		{text: "reference,shard,balance,frozen\na,0,1,maybe\n", expected: `line 2: frozen "maybe"`},
 		{text: "reference,shard,balance,Held\na,0,9,0\nb,0,9,4\n", expected: `line 3: held "4" cannot be imported`},
 		{text: "reference,shard,balance,available\na,0,9,5\n", expected: `line 2: available "5" differs from the balance`},
@@ -184,6 +194,9 @@ func TestUnambiguousFurtherColumnsAreIgnored(t *testing.T) {
 		"reference,shard,balance,note\na,0,1,new\nb,0,5\n",
 		"reference;shard;balance;branch\na;0;1;230\nb;0;5\n",
 		"reference,shard,balance,frozen,frozen_reason,account_holder,threshold\na,0,6,yes,fraud,Ann,5\n",
+		"REFERENCE,SHARD,BALANCE,FROZEN,FROZENREASON,CARDHOLDER,LASTSTATEMENT,HOUSEHOLD_ID,MONTHLY_SPENDING\na,0,6,yes,fraud,Ann,May,7,8\n",
+		"reference,shard,balance,overdraft_limit,daily_debit_limit\na,0,1,0,500\nb,0,2,,500\nc,0,3\n",
+		"reference,shard,overdraft_limit,daily_debit_limit,balance\na,0,100,500,1\nb,0,100,500,5\n",
 	} {
 		if genesis, _, err := importText(t, text, ImportOptions{}); err != nil || genesis.GetSupply() != 6 {
 			t.Errorf("%q has supply %d and error %v, expected 6", text, genesis.GetSupply(), err)

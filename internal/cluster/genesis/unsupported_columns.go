@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/pollard-pay/pollard/internal/tools/csv/csvinput"
 )
@@ -22,9 +23,11 @@ type unsupportedColumn struct {
 var unsupportedColumns []unsupportedColumn
 
 var (
-	// wordPattern matches each word of a name in snake case, camel case or plain text.
-	wordPattern      = regexp.MustCompile(`[A-Z]?[a-z]+|[A-Z]+`)
-	restrictionWords = []string{"frozen", "freeze", "blocked", "locked", "suspended", "closed", "inactive", "disabled", "deleted"}
+	// wordPattern matches each word of a name in snake case, camel case or plain text. A word includes an acronym before it.
+	wordPattern = regexp.MustCompile(`[A-Z]*[a-z]+|[A-Z]+`)
+	// unrelatedWordPattern matches ordinary words that contain the name of a column, such as hold or state.
+	unrelatedWordPattern = regexp.MustCompile(`holder|statement|household|threshold|^(estate|spending|debtor)$`)
+	restrictionWords     = []string{"frozen", "freeze", "blocked", "locked", "suspended", "closed", "inactive", "disabled", "deleted", "hold", "held"}
 )
 
 func init() {
@@ -55,20 +58,31 @@ func addUnsupportedColumns(isOrdinary func(*csvinput.Reader, int, uint64) bool, 
 // frozen_reason is only a comment on frozen.
 func checkIgnoredColumns(reader *csvinput.Reader) error {
 	for _, name := range reader.ListIgnoredColumns() {
-		words := strings.Fields(strings.ToLower(strings.Join(wordPattern.FindAllString(name, -1), " ")))
+		snakeName := strings.ToLower(strings.Join(wordPattern.FindAllString(name, -1), "_"))
 		prefixLength := 0
-		for wordCount := range words {
-			if index := findPropertyColumn(strings.Join(words[:wordCount], "_")); index >= 0 && reader.HasColumn(index) {
-				prefixLength = wordCount
+		for length := range len(snakeName) {
+			if index := findPropertyColumn(snakeName[:length]); index >= 0 && reader.HasColumn(index) {
+				prefixLength = length
 			}
 		}
-		for _, word := range words[prefixLength:] {
-			if index := findPropertyColumn(word); index >= 0 {
+		for word := range strings.SplitSeq(snakeName[prefixLength:], "_") {
+			if index := findPropertyColumnInWord(word); index >= 0 {
 				return fmt.Errorf("the column %q may change an account's meaning: name it %s, or delete it", name, importColumns[index].Name)
 			}
 		}
 	}
 	return nil
+}
+
+// findPropertyColumnInWord is findPropertyColumn for a word that may join several, as walletstatus and amlfrozen do.
+func findPropertyColumnInWord(word string) int {
+	if index := findPropertyColumn(word); index >= 0 {
+		return index
+	}
+	word = unrelatedWordPattern.ReplaceAllString(word, " ")
+	return slices.IndexFunc(importColumns, func(column csvinput.Column) bool {
+		return strings.Contains(word, column.Name) && findPropertyColumn(column.Name) >= 0
+	})
 }
 
 // findPropertyColumn returns the index in importColumns of the named column if it changes an account's meaning, or -1.
@@ -82,7 +96,12 @@ func findPropertyColumn(name string) int {
 
 // namesNoRestriction accepts unknown text, since a state may be part of an address.
 func namesNoRestriction(reader *csvinput.Reader, column int, _ uint64) bool {
-	return !slices.Contains(restrictionWords, strings.ToLower(reader.GetField(column)))
+	for word := range strings.FieldsFuncSeq(strings.ToLower(reader.GetField(column)), func(character rune) bool { return !unicode.IsLetter(character) }) {
+		if slices.Contains(restrictionWords, word) {
+			return false
+		}
+	}
+	return true
 }
 
 // listUnsupportedColumns returns those that the file has.
