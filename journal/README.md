@@ -341,6 +341,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [A shard leader that stayed without a majority](shard-leader-without-majority-stays.md)
 - [A linked group that overflowed its block](shard-linked-group-overflows-block.md)
 - [A missing file that stopped the node](shard-missing-file-stops-node.md)
+- [A shard that loses its majority in phase 2 of a move is not repaired (open)](shard-stuck-after-a-swap.md)
 - [A passing read error that stopped a shard](shard-transient-read-error-stops-shard.md)
 - [A shard waited for a copy that it did not need](shard-waits-for-a-slow-copy.md)
 - [A stall during a planned change can drop accepted transfers](stall-during-a-planned-change.md)

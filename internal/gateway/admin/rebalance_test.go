@@ -14,6 +14,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/cluster/discovery"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 const maxStepCount = 500
@@ -25,15 +26,19 @@ func addNode(t *testing.T, service *Service, node *wire.NodeConfig) {
 	requireNoError(t, err)
 }
 
-func repeatUntilDone(t *testing.T, step func() (*pollardv1.StepResponse, error)) {
+func runSteps(step func() (*pollardv1.StepResponse, error)) error {
 	for stepCount := 0; ; stepCount++ {
 		progress, err := step()
-		if requireNoError(t, err); progress.GetDone() {
-			return
+		if err != nil || progress.GetDone() {
+			return err
 		} else if stepCount == maxStepCount {
-			t.Fatalf("progress after %d steps is %v, expected done", stepCount, progress)
+			return fmt.Errorf("progress after %d steps is %v, expected done", stepCount, progress)
 		}
 	}
+}
+
+func repeatUntilDone(t *testing.T, step func() (*pollardv1.StepResponse, error)) {
+	requireNoError(t, runSteps(step))
 }
 
 func removeNode(t *testing.T, m *model, service *Service, name string) {
@@ -109,6 +114,31 @@ func TestLeaderLeavesAfterTheOtherDrainingReplicas(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestKnownBugShardThatLosesItsMajorityAfterASwapIsRepaired(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, service := newModel(t, 1, 3, 0, 3)
+		for index := range 3 {
+			addNode(t, service, newModelNode(3+index, 0))
+		}
+		// The removal of node-3 swaps other nodes in, and then waits for the dead node-2.
+		m.isDead["node-2"] = true
+		err := runSteps(func() (*pollardv1.StepResponse, error) {
+			return service.RemoveNode(t.Context(), &pollardv1.RemoveNodeRequest{Node: "node-3"})
+		})
+		hasSwapped := func(current *wire.Placement) bool { return isMoving(current) && !isCopying(current) }
+		if !slices.ContainsFunc(m.view.Config.GetPlacements(), hasSwapped) {
+			t.Fatalf("the first removal returns %v and leaves no move in phase 2", err)
+		}
+		m.isDead["node-1"] = true
+		for _, node := range []string{"node-1", "node-2"} {
+			requireNoError(t, getError(service.SetDraining(t.Context(), &pollardv1.SetDrainingRequest{Node: node, Draining: true})))
+		}
+		knownbug.ExpectFailure(t, "the leader has not yet reported that its earlier blocks are ordered", runSteps(func() (*pollardv1.StepResponse, error) {
+			return service.RemoveNode(t.Context(), &pollardv1.RemoveNodeRequest{Node: "node-2"})
+		}))
+	})
 }
 
 func TestRemovingANodeThatNeverStartedCancelsItsMoves(t *testing.T) {
