@@ -48,7 +48,7 @@ def watch_transfers(config_path, cursor=None):
                 cursor = response["cursor"]
         except BrokenPipeError:  # Standard output is closed.
             return
-        except (OSError, http.client.HTTPException, struct.error) as error:
+        except (OSError, http.client.HTTPException, struct.error, json.JSONDecodeError) as error:
             if isinstance(error, urllib.error.HTTPError) and error.code < 500 and error.code != 429:
                 raise
             print(f"{endpoint}: {error!r}", file=sys.stderr)

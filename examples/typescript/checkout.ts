@@ -34,7 +34,9 @@ async function callWithRetries<T>(request: (node: (typeof nodes)[0]) => Promise<
       const result = await request(nodes[attempt % nodes.length]);
       if (result !== undefined) return result;
     } catch (error) {
-      if (!(error instanceof ConnectError) || permanentCodes.includes(error.code)) throw error;
+      if (!(error instanceof ConnectError)) throw error;
+      // The library reports a truncated response as InvalidArgument too.
+      if (permanentCodes.includes(error.code) && !error.rawMessage.startsWith("protocol error")) throw error;
       cause = error;
     }
     await sleep(50 * attempt);

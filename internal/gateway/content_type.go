@@ -16,8 +16,9 @@ var (
 		"application/grpc", "application/grpc+proto", "application/grpc+json",
 		"application/grpc-web", "application/grpc-web+proto", "application/grpc-web+json",
 	}
-	unaryTypes  = append([]string{"application/json", "application/proto"}, grpcTypes...)
-	streamTypes = append([]string{"application/connect+json", "application/connect+proto"}, grpcTypes...)
+	unframedTypes = []string{"application/json", "application/proto"}
+	unaryTypes    = slices.Concat(unframedTypes, grpcTypes)
+	streamTypes   = append([]string{"application/connect+json", "application/connect+proto"}, grpcTypes...)
 )
 
 // normalizeContentType removes parameters, such as a charset, from the Content-Type of a request to the procedure.

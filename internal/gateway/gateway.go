@@ -181,7 +181,7 @@ func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 	request = request.WithContext(ctx)
 	request.Body = e
-	g.mux.ServeHTTP(writer, request)
+	serveWithContentLength(g.mux, writer, request)
 }
 
 // NewGRPCServer returns a server of the unary methods, for small requests. It fails calls instead of relaying them.

@@ -19,6 +19,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/google/uuid"
@@ -153,7 +154,48 @@ func (c *testCluster) requireCallsToSlowNodes(startLoadBalancer loadBalancerStar
 // failNodesBehindHAProxy adds the checks that apply only to HAProxy.
 func failNodesBehindHAProxy(c *testCluster) {
 	c.requireConnectionReuse()
+	c.requireAbortedRequestFails()
 	failNodesBehind(startHAProxy)(c)
+}
+
+// requireAbortedRequestFails aborts a binary HTTP/2 request that has no Content-Length. The node must not see a normal end of its body.
+func (c *testCluster) requireAbortedRequestFails() {
+	address, plainClient := c.findFreeAddress(), c.newPlainClient()
+	plainClient.Transport.(*http.Transport).ForceAttemptHTTP2 = true
+	defer plainClient.CloseIdleConnections()
+	serving, stopFakeNodes := context.WithCancel(c.t.Context())
+	defer stopFakeNodes()
+	var abortRequest atomic.Pointer[context.CancelFunc]
+	var isBodyComplete atomic.Pointer[bool]
+	startHAProxy(c, address, c.startFakeNodesUntil(serving, func(_ string, _ http.ResponseWriter, request *http.Request) {
+		if count, _ := request.Body.Read(make([]byte, 1)); count > 0 {
+			(*abortRequest.Load())()
+			_, err := io.Copy(io.Discard, request.Body)
+			isBodyComplete.Store(new(err == nil))
+		}
+	})...)
+	c.waitUntil(func() error {
+		if isBodyComplete.Load() != nil {
+			return nil
+		}
+		ctx, cancel := context.WithTimeout(c.t.Context(), callTimeout)
+		defer cancel()
+		abortRequest.Store(&cancel)
+		remainder, _ := io.Pipe()
+		context.AfterFunc(ctx, func() { remainder.Close() })
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+"/pollard.v1.LedgerService/CreateTransfers", io.MultiReader(strings.NewReader("prefix"), remainder))
+		harness.RequireNoError(c.t, err)
+		request.Header.Set("Content-Type", "application/proto")
+		response, err := plainClient.Do(request)
+		if err == nil {
+			cancel()
+			response.Body.Close()
+		}
+		return fmt.Errorf("no node has reached the end of an aborted request (last error: %v)", err)
+	})
+	if *isBodyComplete.Load() {
+		c.t.Fatal("a node read an aborted request to a normal end, expected a read error")
+	}
 }
 
 // requireConnectionReuse sends each call on a new HTTP/1.1 connection. A TLS handshake with a node for each would make the health checks time out.

@@ -26,8 +26,13 @@ func newHTTPTransport(ctx context.Context, endpoint *url.URL, options *Options) 
 }
 
 func newConnectTransport(client connecthttp.HTTPClient, endpoint *url.URL, protocol connecthttp.Option) connect.Transport {
-	return connecthttp.NewTransport(sizeErrorClient{singleAttemptClient{client}}, endpoint.String(), protocol, connecthttp.WithCodecs(codec.Binary, connectproto.NewJSONCodec()),
-		connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(maxResponseBytes))
+	guard := &truncationGuard{client: sizeErrorClient{singleAttemptClient{client}}}
+	newTransport := func(protocol connecthttp.Option) connect.Transport {
+		return connecthttp.NewTransport(guard, endpoint.String(), protocol, connecthttp.WithCodecs(codec.Binary, connectproto.NewJSONCodec()),
+			connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(maxResponseBytes))
+	}
+	guard.preferred, guard.framed = newTransport(protocol), newTransport(connecthttp.WithGRPCWeb())
+	return guard
 }
 
 // singleAttemptClient keeps net/http from replaying a request, as it would after REFUSED_STREAM. HAProxy sends that code

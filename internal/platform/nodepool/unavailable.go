@@ -2,6 +2,7 @@ package nodepool
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"connectrpc.com/connect/v2"
@@ -16,6 +17,10 @@ func (p *Pool) CallUnavailableNodes(ctx context.Context, request func(context.Co
 	return slices.ContainsFunc(nodes, func(node *Node) bool {
 		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 		defer cancel()
-		return request(ctx, node.Calls) == nil
+		err := request(ctx, node.Calls)
+		if errors.Is(err, errUnknownLength) {
+			err = request(ctx, node.Calls) // The client has changed its protocol.
+		}
+		return err == nil
 	})
 }
