@@ -66,9 +66,11 @@ type remoteFixture struct {
 	backup       pollardv1connect.BackupServiceClient
 }
 
-func newRemoteFixture(t *testing.T) *remoteFixture {
+func newRemoteFixture(t *testing.T) *remoteFixture { return newRemoteFixtureAtVersion(t, version.V4) }
+
+func newRemoteFixtureAtVersion(t *testing.T, activeVersion uint32) *remoteFixture {
 	m, s := newModel(t, 1, 6, 3, 3)
-	m.view.Config.ActiveVersion = version.V4
+	m.view.Config.ActiveVersion = activeVersion
 	server, mux := connect.NewServer(), http.NewServeMux()
 	s.Register(server)
 	f := &remoteFixture{recordingClient: recordingClient{ctx: newAdminContext(t), handler: mux}, model: m, service: s}
@@ -154,9 +156,15 @@ var reversibleCalls = map[string]func(ctx context.Context, f *remoteFixture, isU
 }
 
 func TestLateCallUndoesNoLaterChange(t *testing.T) {
+	for _, activeVersion := range []uint32{version.V4 - 1, version.V4} {
+		t.Run(fmt.Sprint("version=", activeVersion), func(t *testing.T) { checkLateCalls(t, activeVersion) })
+	}
+}
+
+func checkLateCalls(t *testing.T, activeVersion uint32) {
 	for name, call := range reversibleCalls {
 		t.Run(name, func(t *testing.T) {
-			f := newRemoteFixture(t)
+			f := newRemoteFixtureAtVersion(t, activeVersion)
 			initialVersion := f.model.view.Config.GetVersion()
 			requireNoError(t, CallAtConfigVersion(t.Context(), func(ctx context.Context) error { return call(ctx, f, false) }))
 			replays := f.replays

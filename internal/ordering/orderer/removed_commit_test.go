@@ -100,10 +100,12 @@ func TestNodeThatLearnsOfItsRemovalInALaterTermCausesNoHalt(t *testing.T) {
 	c.removeFourthNode()
 	oldLeader, _ := c.waitForLeader()
 	c.restartMachines(oldLeader)
-	c.waitForConvergence()
+	c.orderBlocks(1)
+	// All orderers report a position of the new term.
+	c.RunFor(2 * time.Second)
 	holders, oldDisk := c.commitOnBareMajority(0)
 	c.commitUnexposedBlock(holders, removed)
-	c.RunFor(time.Second)
+	c.waitUntil("the removal on node-4", func() bool { return hasExposedRemoval(removed) })
 	c.requireNoHaltAfterLoss(holders, oldDisk, removed)
 }
 
