@@ -156,6 +156,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [HAProxy's fallback sent calls to a paused node](clients-haproxy-fallback-keeps-paused-node.md)
 - [Behind HAProxy, a paid transfer was reported as refused](clients-haproxy-refused-stream.md)
 - [Behind HAProxy, one slow reader blocked other tokens' payments](clients-haproxy-slow-reader.md)
+- [Behind HAProxy, a truncated response was taken as complete](clients-haproxy-truncated-response.md)
 - [An export and the largest batch never fitted a small node](clients-largest-request-never-fits-small-node.md)
 - [A small node could never answer a large lookup](clients-lookup-memory-limit.md)
 - [`GetRecentAccounts` went back behind the client's own read](clients-recent-read-goes-back.md)
