@@ -8,7 +8,7 @@
 
 **Option not taken.** Copying the blocks again moves the ends of chunks, and a writer expects one at the height of the stored chain state.
 
-**Cost and limits.** A repair reads every page once more. It cannot write a page if one of the objects that it lists is damaged too.
+**Cost and limits.** A repair reads every page once more. This search cannot write a page if one of the objects that it lists is damaged too: [a later fix](backup-page-lost-with-its-chunk.md) does.
 
 **Test.** `TestRepairWritesThePagesOfAHistoryLocationAgain`.
 

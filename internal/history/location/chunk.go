@@ -80,10 +80,11 @@ func (h *Head) ReadChunk(ctx context.Context, chunk Span) ([]*pollardv1.RawBlock
 }
 
 // RewriteChunk stores blocks as chunk if they encode to the hash in its name, and reports whether they do.
+// A gap from RecoverChunks has no hash, so its blocks are always stored.
 func (h *Head) RewriteChunk(ctx context.Context, chunk Span, blocks []*pollardv1.RawBlock) (bool, error) {
 	data, err := encodeChunk(blocks)
 	prefix, isEqual := strings.CutSuffix(chunk.Name, "-"+formatDigest(data))
-	if err != nil || !isEqual {
+	if err != nil || !isEqual && prefix != formatHeightPrefix("blocks", uint64(chunk.First)) {
 		return false, err
 	}
 	_, err = writeObject(ctx, h.objects, prefix, data)

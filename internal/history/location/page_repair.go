@@ -20,7 +20,7 @@ import (
 const maxPageSearchSteps = 1 << 14
 
 // RepairPages writes each damaged or missing page again from the objects that it listed. It writes only content that has the
-// hash in the page's name, so it needs no manifest. It skips a page for which one of those objects is damaged too.
+// hash in the page's name, so it needs no manifest. It skips a page for which one of those objects is damaged too: see RecoverChunks.
 func (h *Head) RepairPages(ctx context.Context) error { return h.repairPages(ctx, h.Spans) }
 
 func (h *Head) repairPages(ctx context.Context, spans []Span) error {
@@ -128,25 +128,31 @@ func readPageSpan(ctx context.Context, objects objectstore.Store, span *Span) er
 
 // readChunkSpan completes span, which has the Name and First of a chunk.
 func readChunkSpan(ctx context.Context, objects objectstore.Store, span *Span) error {
+	_, err := readChunkEnd(ctx, objects, span)
+	return err
+}
+
+// readChunkEnd is readChunkSpan, and also returns the chunk's last entry.
+func readChunkEnd(ctx context.Context, objects objectstore.Store, span *Span) (entry block.Entry, _ error) {
 	data, err := readObject(ctx, objects, span.Name)
 	if err != nil {
-		return err
+		return entry, err
 	}
 	var content pollardv1.ListRawBlocksResponse
 	if proto.Unmarshal(data, &content) != nil || len(content.GetBlocks()) == 0 {
-		return newDamageError(objects, span.Name, "it is not a chunk")
+		return entry, newDamageError(objects, span.Name, "it is not a chunk")
 	}
 	count := len(content.GetBlocks())
-	entry, err := block.DecodeEntry(content.GetBlocks()[count-1].GetEntry())
+	entry, err = block.DecodeEntry(content.GetBlocks()[count-1].GetEntry())
 	if err != nil {
-		return newDamageError(objects, span.Name, "%v", err)
+		return entry, newDamageError(objects, span.Name, "%v", err)
 	}
 	span.Last, span.LastTime = span.First+block.Height(count)-1, entry.Timestamp
 	// A chunk of format 1 has no offset table.
 	if field, _, _ := protowire.ConsumeTag(data); field == offsetTableField && len(data) >= getTableEnd(count) {
 		span.Size, span.TableChecksum = len(data), span.getTableChecksum(data)
 	}
-	return nil
+	return entry, nil
 }
 
 // listObjectsAt returns the names of group's objects that start at height first. listings caches each directory's names.

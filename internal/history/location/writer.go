@@ -75,7 +75,8 @@ func OpenWriter(ctx context.Context, head, base *Head) (_ *Writer, err error) {
 		if err = read.err; err == nil && base.ChainState == "" {
 			err = w.AdoptChunk(ctx, chunk, read.blocks)
 		} else if err == nil {
-			_, err = w.replayBlocks(read.blocks)
+			// After a repair, the state may be at a height within the first chunk.
+			_, err = w.replayBlocks(read.blocks[w.state.Height+1-chunk.First:])
 			w.newChunkCount, w.newChunkBytes = w.newChunkCount+1, w.newChunkBytes+chunk.Size
 		}
 		if err != nil {
@@ -153,7 +154,9 @@ func (w *Writer) AdoptChunk(ctx context.Context, chunk Span, blocks []*pollardv1
 	if err != nil {
 		return newDamageError(w.head.objects, chunk.Name, "%v", err)
 	}
-	chunk.LastTime = w.state.Timestamp
+	if chunk.LastTime = w.state.Timestamp; chain.GetActiveVersion(w.state.Config) < version.V4 {
+		chunk.TableChecksum = 0
+	}
 	return w.listChunks(ctx, []Span{chunk}, weight)
 }
 

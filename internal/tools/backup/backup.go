@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"os"
 	"slices"
 	"time"
@@ -86,7 +87,7 @@ func (r *run) extendBackup(ctx context.Context) (*Result, error) {
 	result, lastHeight := &Result{Head: r.head}, block.Height(r.chain.GetHeight())
 	var err error
 	switch settings := r.getSettings(); {
-	case isSameLocation(r.settings.GetHistory().GetLocation(), r.Objects.String()):
+	case r.isHistoryLocation():
 		if err = r.repairInPlace(ctx); err == nil {
 			result.Head, err = r.waitForUpload(ctx, lastHeight)
 		}
@@ -103,6 +104,10 @@ func (r *run) extendBackup(ctx context.Context) (*Result, error) {
 	}
 	result.NewBlockCount = uint64(result.Height - r.head.Height)
 	return result, result.CheckPresence(ctx)
+}
+
+func (r *run) isHistoryLocation() bool {
+	return isSameLocation(r.settings.GetHistory().GetLocation(), r.Objects.String())
 }
 
 // isSameLocation also recognizes another path of one directory, such as a symbolic link.
@@ -141,7 +146,8 @@ func (r *run) getSettings() location.Settings {
 }
 
 // repairInPlace is the repair of a location whose manifests the cluster writes. The same blocks encode to the same
-// objects, so it needs a manifest only for a chunk that an earlier release has encoded differently.
+// objects, so it needs a manifest only for a chunk that an earlier release has encoded differently, or whose
+// heights only a lost page recorded.
 func (r *run) repairInPlace(ctx context.Context) (err error) {
 	if !r.Repair {
 		return nil
@@ -237,7 +243,7 @@ func (r *run) repairChunks(ctx context.Context) error {
 	if err := r.head.RepairPages(ctx); err != nil {
 		return err
 	}
-	for chunk, err := range r.head.ListChunks(ctx, 1, r.head.Height) {
+	for chunk, err := range r.recoverChunks(ctx, 1) {
 		if errors.Is(err, location.ErrDamaged) {
 			break // In a plain backup, the chunks after a page that is still damaged are all copied again.
 		} else if err != nil {
@@ -247,6 +253,7 @@ func (r *run) repairChunks(ctx context.Context) error {
 		if errors.Is(err, location.ErrDamaged) {
 			if err = r.copyBlocks(ctx, chunk.Last); err != nil {
 				err = fmt.Errorf("the backup is %w: repair %s: %w; later chunks written again: %d", location.ErrDamaged, chunk.Name, err, r.rewriteChunks(ctx, chunk.Last+1))
+				err = errors.Join(err, r.head.RepairPages(ctx))
 			}
 		} else if err == nil {
 			err = r.writer.AdoptChunk(ctx, chunk, blocks)
@@ -256,14 +263,29 @@ func (r *run) repairChunks(ctx context.Context) error {
 		}
 		r.Progress("Checked", chunk.Last, r.head.Height)
 	}
+	if next.Height > 0 && next.Height == r.head.Height && next.ChainHash != r.head.ChainHash {
+		return fmt.Errorf("the backup is %w: its chunks lead to chain hash %s, expected %s", location.ErrDamaged, next.ChainHash, r.head.ChainHash)
+	}
 	return nil
+}
+
+// recoverChunks lists the chunks from height first on. It ends at a damaged page only in a plain backup, and if the
+// cluster can serve all blocks from that page on.
+func (r *run) recoverChunks(ctx context.Context, first block.Height) iter.Seq2[location.Span, error] {
+	var maxPageHeight block.Height
+	if r.isHistoryLocation() {
+		maxPageHeight = r.head.Height
+	} else if r.settings.GetHistory().GetLocation() == "" {
+		maxPageHeight = block.Height(r.settings.GetArchivedHeight())
+	}
+	return r.head.RecoverChunks(ctx, first, maxPageHeight)
 }
 
 // rewriteChunks is for the damaged chunks from height first on, which the writer cannot reach. It writes them again under
 // their names, and returns their number. The nodes hold the newest blocks, so it goes backward, up to the first failure.
 func (r *run) rewriteChunks(ctx context.Context, first block.Height) (rewrittenCount int) {
 	var damagedChunks []location.Span
-	for chunk, err := range r.head.ListChunks(ctx, first, r.head.Height) {
+	for chunk, err := range r.recoverChunks(ctx, first) {
 		if err == nil {
 			_, err = r.head.ReadChunk(ctx, chunk)
 		}
@@ -274,13 +296,17 @@ func (r *run) rewriteChunks(ctx context.Context, first block.Height) (rewrittenC
 		}
 		r.Progress("Checked", chunk.Last, r.head.Height)
 	}
+damagedChunkLoop:
 	for _, chunk := range slices.Backward(damagedChunks) {
 		var blocks []*pollardv1.RawBlock
+		size := 0
 		for raw, err := range iterateBlocks(ctx, r.Cluster, chunk.First, chunk.Last) {
 			if err != nil {
 				return rewrittenCount
+			} else if size > 2*location.MaxChunkBytes {
+				continue damagedChunkLoop // This is a gap of several chunks.
 			}
-			blocks = append(blocks, raw)
+			blocks, size = append(blocks, raw), size+proto.Size(raw)
 		}
 		if isRewritten, err := r.head.RewriteChunk(ctx, chunk, blocks); err != nil {
 			break
