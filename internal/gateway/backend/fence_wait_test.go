@@ -7,6 +7,7 @@ import (
 
 	"connectrpc.com/connect/v2"
 
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
@@ -46,4 +47,25 @@ func TestOperationsAreRefusedTemporarilyWhileADamagedManifestMayBeATakeover(t *t
 			t.Errorf("the error is %v, expected the code unavailable", err)
 		}
 	})
+}
+
+func TestFinalReceiptWaitsForTheReadOfTheLocation(t *testing.T) {
+	for isTakenOver, expected := range map[bool]receipt.Status{false: receipt.StatusFinal, true: receipt.StatusUnknown} {
+		synctest.Test(t, func(t *testing.T) {
+			ledger := &Ledger{Chain: chainWithHistory{}}
+			checkFence, resumeTime := ledger.NewFenceCheck(), time.Now()
+			ledger.GetFenceState = func() (bool, bool) {
+				isRead := time.Since(resumeTime) >= time.Second
+				return !isRead, isRead && isTakenOver
+			}
+			if isHeld, isFenced := checkFence(); !isHeld || isFenced {
+				t.Errorf("before the read, isHeld is %t and isFenced %t, expected only isHeld", isHeld, isFenced)
+			}
+			answer := receipt.Receipt{Status: receipt.StatusFinal}
+			ledger.HideFencedOutcomes(t.Context(), 1, func(int) *receipt.Receipt { return &answer })
+			if isHeld, _ := checkFence(); answer.Status != expected || isHeld != isTakenOver {
+				t.Errorf("the status is %v and isHeld %t, expected %v and %t", answer.Status, isHeld, expected, isTakenOver)
+			}
+		})
+	}
 }

@@ -108,8 +108,8 @@ func (s *Service) CloseAccounts(ctx context.Context, request *pollardv1.CloseAcc
 			height = max(height, block.Height(answer.GetHeight()))
 		}
 	}
-	if height != 0 && !s.ledger.WaitForLeaders(ctx, height) {
-		// A leader that has not seen a closure would still pay the account.
+	if height != 0 && (!s.ledger.WaitForLeaders(ctx, height) || s.ledger.CheckWritable() != nil) {
+		// A leader that has not seen a closure would still pay the account, and so would a cluster that was restored during the wait.
 		for index, answer := range receipts {
 			if isFinal(answer) {
 				receipts[index] = &pollardv1.Receipt{

@@ -87,7 +87,7 @@ func (s *Service) submitOperations(ctx context.Context, operations []block.Opera
 	s.submittedCount.Add(float64(len(operations)))
 	admission.AdjustOpenOperations(ctx, len(operations))
 	arrivalHeight, arrivalTime := s.ledger.Chain.View().Height, time.Now()
-	options.Caller, options.Done = auth.GetCaller(ctx).Name, ctx.Done()
+	options.Caller, options.Done, options.CheckFence = auth.GetCaller(ctx).Name, ctx.Done(), s.ledger.NewFenceCheck()
 	s.ledger.Node.Submit(operations, options, func(updates []receipt.Update) {
 		counts, finalCount := tally{}, 0
 		for index := range updates {
@@ -135,6 +135,7 @@ func runBatchWith[T convert.Element](ctx context.Context, s *Service, field stri
 	var waste admission.Waste
 	if len(operations) > 0 {
 		answers, waste = collect(b, operations, wait)
+		s.ledger.HideFencedOutcomes(ctx, len(answers), func(index int) *receipt.Receipt { return &answers[index] })
 	}
 	waste.RefusedCount += len(b.Refusals)
 	waste.IsWholeCall = waste.RefusedCount+waste.ResentCount == len(elements)

@@ -38,6 +38,14 @@ type unsentReceipts struct {
 	count int
 }
 
+// getLastReceipt returns the receipt of the update at index, or nil if another update of its operation follows.
+func (u *unsentReceipts) getLastReceipt(index int) *receipt.Receipt {
+	if !u.updates[index].Last {
+		return nil
+	}
+	return &u.updates[index].Receipt
+}
+
 // updateGroup stands for the next length updates of the queue, or for the batch's refusals if length is 0.
 type updateGroup struct {
 	batch  *streamBatch
@@ -221,6 +229,7 @@ func (s *submitStream) sendReceipts(ctx context.Context) error {
 		} else if err != nil {
 			return err
 		}
+		s.service.ledger.HideFencedOutcomes(ctx, len(taken.updates), taken.getLastReceipt)
 		for remaining := taken; len(remaining.groups) > 0; {
 			if err := s.stream.Send(remaining.popResponse()); err != nil {
 				return err

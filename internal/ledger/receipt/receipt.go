@@ -157,6 +157,9 @@ type Options struct {
 	Caller string
 	// Done, once closed, ends the submission as its timeout would. It may be nil.
 	Done <-chan struct{}
+	// CheckFence, if not nil, is called before each forward, and must not block. Nothing is forwarded while isHeld, and
+	// isFenced ends the submission as Done does.
+	CheckFence func() (isHeld, isFenced bool)
 	// Admin permits operations on treasury accounts.
 	Admin bool
 	// TreasuryOnly permits no payment from another account, unless it is forced.

@@ -79,7 +79,10 @@ func (r *Router) Submit(operations []block.Operation, indexes []int32, options r
 
 // forwardSubmission sends the unanswered operations to the leader of the current epoch.
 func (r *Router) forwardSubmission(current *submission, now time.Time) {
-	if current.unansweredCount == 0 || r.status.Epoch == 0 || isClosed(current.options.Done) {
+	if current.unansweredCount == 0 || r.status.Epoch == 0 {
+		return
+	}
+	if isHeld, isEnded := current.checkInterruption(); isHeld || isEnded {
 		return
 	}
 	// An operation whose block's number is ordered may yet turn out to need a resend, ahead of its payer's later ones. One in
@@ -229,6 +232,14 @@ func (r *Router) abandonSubmission(current *submission, refusal receipt.Refusal)
 
 func (s *submission) isFinished() bool { return s.unfinishedCount == 0 }
 
+// checkInterruption reports whether the submission's forwards must wait, and whether it must end before its deadline.
+func (s *submission) checkInterruption() (isHeld, isEnded bool) {
+	if s.options.CheckFence != nil {
+		isHeld, isEnded = s.options.CheckFence()
+	}
+	return isHeld, isEnded || isClosed(s.options.Done)
+}
+
 // scheduleScan makes sure that a scan comes in time for the submission's deadline and retry.
 func (r *Router) scheduleScan(current *submission) {
 	if !current.isFinished() && current.deadline.Before(r.scanTime) {
@@ -257,9 +268,9 @@ func (r *Router) tickSubmissions(now time.Time) {
 	r.scanTime = now.Add(maxScanInterval)
 	hasAbandoned := false
 	for _, current := range r.submissions {
-		switch {
+		switch _, isEnded := current.checkInterruption(); {
 		case current.isFinished():
-		case !now.Before(current.deadline) || isClosed(current.options.Done):
+		case !now.Before(current.deadline) || isEnded:
 			r.abandonSubmission(current, receipt.RefusalUnavailable)
 			hasAbandoned = true
 		case current.unansweredCount == 0 || now.Before(current.retryTime):

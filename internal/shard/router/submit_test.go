@@ -133,3 +133,30 @@ func TestEndedCallIsNotForwarded(t *testing.T) {
 		t.Errorf("got %d forwards and the status %v, expected none and a refusal", len(network.ids), status)
 	}
 }
+
+func TestFenceHoldsAndEndsSubmissions(t *testing.T) {
+	scheduler, network := simulator.NewScheduler(1), &forwardRecorder{}
+	loop := scheduler.NewProcess().NewLoop("")
+	r := New(Options{Incarnation: 2, Loop: loop, Network: network, StartTicking: func() {}, GetStepDelay: getZeroDelay})
+	r.status = &chain.ShardStatus{Epoch: 1, Leader: "node-1"}
+	var statuses []receipt.Status
+	isHeld, isFenced := true, false
+	submitTransfer := func() {
+		options := receipt.Options{Timeout: time.Minute, CheckFence: func() (bool, bool) { return isHeld, isFenced }}
+		r.Submit([]block.Operation{{From: 1, To: 2, Amount: 1}}, []int32{0}, options, func(updates []receipt.Update) { statuses = append(statuses, updates[0].Status) })
+	}
+	requireAfterScan := func(forwardCount int, expected ...receipt.Status) {
+		t.Helper()
+		scheduler.RunFor(maxScanInterval)
+		if r.Tick(loop.Now()); len(network.ids) != forwardCount || !slices.Equal(statuses, expected) {
+			t.Fatalf("got %d forwards and the statuses %v, expected %d and %v", len(network.ids), statuses, forwardCount, expected)
+		}
+	}
+	submitTransfer()
+	requireAfterScan(0)
+	isHeld = false
+	requireAfterScan(1)
+	isHeld, isFenced = false, true
+	submitTransfer()
+	requireAfterScan(1, receipt.StatusUnknown, receipt.StatusRefused)
+}

@@ -1,0 +1,77 @@
+package gateway
+
+import (
+	"fmt"
+	"testing"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/test/knownbug"
+)
+
+func (c *fakeChain) setFenced(isFenced bool) {
+	c.commit(func(view *chain.View) { view.Config.History = &wire.HistoryConfig{IsFenced: isFenced} })
+	c.catchUp()
+}
+
+// fenceOpenSubmission fences the cluster once the node has a stalled operation, and then makes that final.
+func (f *fixture) fenceOpenSubmission(t *testing.T) {
+	t.Helper()
+	var options receipt.Options
+	waitUntil(t, "the node has an operation", func() bool {
+		operations, newest := f.node.takeOperations()
+		options = newest
+		return len(operations) > 0
+	})
+	f.chain.setFenced(true)
+	if _, isFenced := options.CheckFence(); !isFenced {
+		t.Error("CheckFence does not end the open submission")
+	}
+	f.node.resume()
+}
+
+func TestOpenCallOfAFencedClusterGetsNoFinalReceipt(t *testing.T) {
+	f := newFixture(t)
+	receipts := make(chan []*pollardv1.Receipt, 1)
+	go func() {
+		response, _ := f.newClient("transfer").CreateTransfers(t.Context(), &pollardv1.CreateTransfersRequest{Transfers: newTransfers(stalledAccount)})
+		receipts <- response.GetReceipts()
+	}()
+	f.fenceOpenSubmission(t)
+	requireOutcomes(t, <-receipts, "UNKNOWN")
+	f.chain.setFenced(false)
+	f.requirePayment(t, "transfer")
+}
+
+func TestOpenStreamOfAFencedClusterGetsNoFinalReceipt(t *testing.T) {
+	f := newFixture(t)
+	stream, err := f.newClient("transfer").SubmitTransfers(t.Context())
+	requireNoError(t, err)
+	requireNoError(t, stream.Send(&pollardv1.SubmitTransfersRequest{Transfers: newTransfers(stalledAccount)}))
+	_, err = stream.Receive()
+	requireNoError(t, err)
+	f.fenceOpenSubmission(t)
+	response, err := stream.Receive()
+	requireNoError(t, err)
+	requireOutcomes(t, response.GetBatches()[0].GetReceipts(), "UNKNOWN")
+}
+
+// See journal/operator-fenced-cluster-finishes-open-call.md.
+func TestKnownBugLookupInAFencedClusterShowsAnOperationAsFinal(t *testing.T) {
+	f := newFixture(t)
+	transfers := newTransfers(stalledAccount)
+	stream, err := f.newClient("transfer").SubmitTransfers(t.Context())
+	requireNoError(t, err)
+	requireNoError(t, stream.Send(&pollardv1.SubmitTransfersRequest{Transfers: transfers}))
+	f.fenceOpenSubmission(t)
+	response, err := f.newClient("read").GetTransfers(t.Context(), &pollardv1.GetTransfersRequest{
+		Keys: []*pollardv1.TransferKey{{Id: transfers[0].GetId(), From: stalledAccount}}, StatusOnly: true,
+	})
+	requireNoError(t, err)
+	if status := response.GetReceipts()[0].GetStatus(); status == pollardv1.Status_STATUS_FINAL {
+		err = fmt.Errorf("an operation that was ordered after the fencing has %v", status)
+	}
+	knownbug.ExpectFailure(t, "has STATUS_FINAL", err)
+}
