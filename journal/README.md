@@ -132,6 +132,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [No command rewrote a damaged state or index table in the location](backup-no-repair-of-index-tables.md)
 - [A repair did not write a history location's damaged page again](backup-no-repair-of-pages.md)
 - [`backup --repair` could not write an object in `snapshots/`](backup-no-repair-of-snapshot-objects.md)
+- [A repair failed if a page was lost together with an object below it](backup-page-lost-with-its-chunk.md)
 - [A probe that lost its race left a marker on an ordinary manifest](backup-probe-marker-of-a-lost-race.md)
 - [A reclaim's manifest kept the abandoned cluster's settings](backup-reclaim-keeps-foreign-settings.md)
 - [A reclaim was refused although no payment had diverged](backup-reclaim-refused.md)
@@ -222,6 +223,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [One damaged chain state stopped the upload](operator-damaged-chain-state-stops-upload.md)
 - [With a damaged takeover, the old cluster paid after a start or a pause](operator-damaged-takeover-pays-after-a-start.md)
 - [A former uploader kept reporting a failed expiry check](operator-expiry-error-outlasts-fault.md)
+- [A fenced cluster executed a waiting call and answered `STATUS_FINAL`](operator-fenced-cluster-finishes-open-call.md)
 - [Every page token of `ListHolds` was refused after a restore](operator-holds-token-refused-after-restore.md)
 - [An idle cluster left its damaged newest manifest in place](operator-idle-damaged-manifest-unnoticed.md)
 - [An import dropped a frozen status and whole accounts](operator-import-drops-silently.md)

@@ -5,7 +5,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"unicode"
 
 	"github.com/pollard-pay/pollard/internal/tools/csv/csvinput"
 )
@@ -81,7 +80,7 @@ func findPropertyColumnInWord(word string) int {
 	}
 	word = unrelatedWordPattern.ReplaceAllString(word, " ")
 	return slices.IndexFunc(importColumns, func(column csvinput.Column) bool {
-		return strings.Contains(word, column.Name) && findPropertyColumn(column.Name) >= 0
+		return (strings.Contains(word, column.Name) || containsAny(word, column.Aliases)) && findPropertyColumn(column.Name) >= 0
 	})
 }
 
@@ -96,12 +95,13 @@ func findPropertyColumn(name string) int {
 
 // namesNoRestriction accepts unknown text, since a state may be part of an address.
 func namesNoRestriction(reader *csvinput.Reader, column int, _ uint64) bool {
-	for word := range strings.FieldsFuncSeq(strings.ToLower(reader.GetField(column)), func(character rune) bool { return !unicode.IsLetter(character) }) {
-		if slices.Contains(restrictionWords, word) {
-			return false
-		}
-	}
-	return true
+	state := strings.ToLower(reader.GetField(column))
+	// The pattern is slow, so only a suspect value reaches it.
+	return !containsAny(state, restrictionWords) || !containsAny(unrelatedWordPattern.ReplaceAllString(state, " "), restrictionWords)
+}
+
+func containsAny(text string, parts []string) bool {
+	return slices.ContainsFunc(parts, func(part string) bool { return strings.Contains(text, part) })
 }
 
 // listUnsupportedColumns returns those that the file has.
