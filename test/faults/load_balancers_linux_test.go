@@ -154,8 +154,51 @@ func (c *testCluster) requireCallsToSlowNodes(startLoadBalancer loadBalancerStar
 // failNodesBehindHAProxy adds the checks that apply only to HAProxy.
 func failNodesBehindHAProxy(c *testCluster) {
 	c.requireConnectionReuse()
+	c.requireSmallCallsShareConnections()
 	c.requireAbortedRequestFails()
 	failNodesBehind(startHAProxy)(c)
+}
+
+// requireSmallCallsShareConnections keeps small HTTP/2 calls without a Content-Length open, each from its own client.
+// Only the backends that share a connection among clients also share it during its handshake, as a burst of calls needs.
+func (c *testCluster) requireSmallCallsShareConnections() {
+	address := c.findFreeAddress()
+	serving, stopFakeNodes := context.WithCancel(c.t.Context())
+	defer stopFakeNodes()
+	// Each thread has its own connections.
+	startHAProxy(c, address, append(c.startFakeNodesUntil(serving, keepCallOpen), "\nglobal\n", "\nglobal\nnbthread 1\n")...)
+	for _, contentType := range []string{"application/json", "application/proto", "application/grpc"} {
+		c.waitUntil(func() error {
+			usedConnections := map[string]bool{}
+			for range zoneCount + 1 {
+				plainClient := c.newPlainClient()
+				plainClient.Timeout, plainClient.Transport.(*http.Transport).ForceAttemptHTTP2 = callTimeout, true
+				defer plainClient.CloseIdleConnections()
+				response, err := plainClient.Post("https://"+address+"/pollard.v1.LedgerService/CreateTransfers", contentType, io.MultiReader(strings.NewReader("{}")))
+				if err != nil {
+					return err
+				}
+				defer response.Body.Close()
+				connection := response.Header.Get("Node-Connection")
+				if usedConnections[connection] && connection != "" {
+					return nil
+				}
+				usedConnections[connection] = true
+			}
+			return fmt.Errorf("%d open calls in %s each had their own connection to a node, expected a shared one", zoneCount+1, contentType)
+		})
+	}
+}
+
+// keepCallOpen is a fakeNodeHandler that names its connection in a response that never ends.
+func keepCallOpen(node string, writer http.ResponseWriter, request *http.Request) {
+	if request.Method == http.MethodPost {
+		_, _ = io.Copy(io.Discard, request.Body) // An HTTP/1.1 server notices a disconnection only after the body.
+		writer.Header().Set("Node-Connection", node+" from "+request.RemoteAddr)
+		fmt.Fprintln(writer, "first message")
+		_ = http.NewResponseController(writer).Flush() // The caller reports a failure.
+		<-request.Context().Done()
+	}
 }
 
 // requireAbortedRequestFails aborts a binary HTTP/2 request that has no Content-Length. The node must not see a normal end of its body.
@@ -181,9 +224,10 @@ func (c *testCluster) requireAbortedRequestFails() {
 		ctx, cancel := context.WithTimeout(c.t.Context(), callTimeout)
 		defer cancel()
 		abortRequest.Store(&cancel)
+		prefix := bytes.NewReader(make([]byte, 32<<10)) // HAProxy passes nothing on until its 16 KB buffer is full.
 		remainder, _ := io.Pipe()
 		context.AfterFunc(ctx, func() { remainder.Close() })
-		request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+"/pollard.v1.LedgerService/CreateTransfers", io.MultiReader(strings.NewReader("prefix"), remainder))
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+"/pollard.v1.LedgerService/CreateTransfers", io.MultiReader(prefix, remainder))
 		harness.RequireNoError(c.t, err)
 		request.Header.Set("Content-Type", "application/proto")
 		response, err := plainClient.Do(request)
@@ -215,7 +259,11 @@ func (c *testCluster) requireConnectionReuse() {
 		{"CreateTransfers", "application/json", "", strings.Repeat(",\n", 21), "HTTP/1.1"},
 		{"CreateTransfers", "application/json", "", strings.Repeat(" ", 1025), "HTTP/1.1"},
 		{"CreateTransfers", "application/json", "gzip", "{}", "HTTP/1.1"},
-		{"CreateTransfers", "application/proto", "", "{}", "HTTP/1.1"},
+		{"CreateTransfers", "application/proto", "", strings.Repeat("\x0a\x00", 21), "HTTP/2.0"},
+		{"CreateTransfers", "application/proto", "", strings.Repeat("\x0a\x00\x8a\x00\x00", 11), "HTTP/1.1"},
+		{"CreateTransfers", "application/proto", "", strings.Repeat(" ", 1025), "HTTP/1.1"},
+		{"GetAccounts", "application/proto", "", strings.Repeat(" ", 32), "HTTP/2.0"},
+		{"GetAccounts", "application/proto", "", strings.Repeat(" ", 33), "HTTP/1.1"},
 		{"ListEntries", "application/json", "", "{}", "HTTP/1.1"},
 	} {
 		usedConnections := map[string]bool{}
@@ -248,15 +296,7 @@ func (c *testCluster) requireSeparateConnections(startLoadBalancer loadBalancerS
 	address := c.findFreeAddress()
 	serving, stopFakeNodes := context.WithCancel(c.t.Context())
 	defer stopFakeNodes()
-	startLoadBalancer(c, address, c.startFakeNodesUntil(serving, func(node string, writer http.ResponseWriter, request *http.Request) {
-		if request.Method == http.MethodPost {
-			_, _ = io.Copy(io.Discard, request.Body) // An HTTP/1.1 server notices a disconnection only after the body.
-			writer.Header().Set("Node-Connection", node+" from "+request.RemoteAddr)
-			fmt.Fprintln(writer, "first message")
-			_ = http.NewResponseController(writer).Flush() // The caller reports a failure.
-			<-request.Context().Done()
-		}
-	})...)
+	startLoadBalancer(c, address, c.startFakeNodesUntil(serving, keepCallOpen)...)
 	c.waitUntil(func() error {
 		ctx, cancel := context.WithCancel(c.t.Context())
 		defer cancel()
