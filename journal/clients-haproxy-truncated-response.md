@@ -17,6 +17,7 @@ the body. The SDK always sends the header, but other Connect libraries need not.
 - The SDK trusts no HTTP/2 response without that header, as from an older node. It checks that JSON is complete. After a binary one it resends
   the call, and uses gRPC-Web for that endpoint's unary calls from then on.
 - The HAProxy configuration passes a binary request without `Content-Length` to the node in HTTP/1.1, where an aborted body lacks its last chunk.
+  A small one [gets the header](clients-haproxy-http2-burst.md) instead.
 - The TypeScript example resends after its library's "protocol error", which has the code `InvalidArgument`, and the Python one after incomplete JSON.
 
 **Not affected**, by reading: gRPC, gRPC-Web and streams have framing, and the SDK resends after a missing end. Nodes do not compress. A prefix of
@@ -26,7 +27,7 @@ The readiness and liveness checks read no body.
 **Rejected**, without a run. gRPC-Web for every call through a proxy changes what working proxies see. JSON as the fallback makes requests larger, so a
 valid batch could exceed the size limit. A node that refuses binary requests without `Content-Length` breaks conforming clients.
 
-**Cost.** Against older nodes, a client resends the calls that are open at its first large response. Binary calls without `Content-Length` each take a
+**Cost.** Against older nodes, a client resends the calls that are open at its first large response. Large binary calls without `Content-Length` each take a
 pooled connection from HAProxy to a node. An installed haproxy.cfg needs the new line. 1a356d4's SDK with 1a356d4's nodes keeps the fault.
 
 **Tests.** `TestUnaryConnectResponseHasContentLength`, `TestTruncatedResponseIsRequestedAgain`, and `requireAbortedRequestFails` in the scenario `HAProxy`.
