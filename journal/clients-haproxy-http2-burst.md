@@ -15,7 +15,7 @@ The header cannot make a truncated request look complete: of 300 requests that w
 **Measured.** The finder's three bursts opened 4, 2 and 0 connections, and no call failed. With unread feeds 0 of 240 payments failed, and with paused streams 0 of 250.
 
 **Still open.** A burst of other calls, such as large batches or `GetTransfers`, takes the unchanged path, and so opens a connection for each call that arrives during the first handshake.
-Their responses have no bound, so sharing them would let a slow reader block other clients again. No test shows this.
+Their responses have no bound, so sharing them would let a slow reader block other clients again. `checkBurstSharesConnections` shows this as an expected failure.
 
 **Rejected**, without a run. A longer `pool-purge-delay` does not help the first burst, and keeps dead connections. A higher `tune.h2.max-concurrent-streams` lets a burst open more connections.
 

@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/google/uuid"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
@@ -30,6 +31,7 @@ import (
 	api "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/cluster/config"
 	"github.com/pollard-pay/pollard/test/harness"
+	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 // waitForHealthChecks returns once a load balancer sends calls to exactly readyNodes.
@@ -155,6 +157,7 @@ func (c *testCluster) requireCallsToSlowNodes(startLoadBalancer loadBalancerStar
 func failNodesBehindHAProxy(c *testCluster) {
 	c.requireConnectionReuse()
 	c.requireSmallCallsShareConnections()
+	knownbug.ExpectIntermittentFailure(c.t, "concurrent lookups of one client", c.checkBurstSharesConnections())
 	c.requireAbortedRequestFails()
 	failNodesBehind(startHAProxy)(c)
 }
@@ -188,6 +191,42 @@ func (c *testCluster) requireSmallCallsShareConnections() {
 			return fmt.Errorf("%d open calls in %s each had their own connection to a node, expected a shared one", zoneCount+1, contentType)
 		})
 	}
+}
+
+// checkBurstSharesConnections returns an error if concurrent lookups on one HTTP/2 connection open several connections to a node.
+func (c *testCluster) checkBurstSharesConnections() error {
+	const callCount = 20
+	address, plainClient := c.findFreeAddress(), c.newPlainClient()
+	transport := plainClient.Transport.(*http.Transport)
+	plainClient.Timeout, transport.ForceAttemptHTTP2, transport.MaxConnsPerHost = callTimeout, true, 1
+	defer plainClient.CloseIdleConnections()
+	serving, stopFakeNodes := context.WithCancel(c.t.Context())
+	defer stopFakeNodes()
+	startHAProxy(c, address, c.startFakeNodesUntil(serving, func(node string, writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Node-Connection", node+" from "+request.RemoteAddr)
+	})...)
+	connections := make([]string, callCount)
+	c.waitUntil(func() error {
+		var group errgroup.Group
+		for index := range callCount {
+			group.Go(func() error {
+				response, err := plainClient.Post("https://"+address+"/pollard.v1.LedgerService/GetTransfers", "application/json", strings.NewReader("{}"))
+				if err != nil {
+					return err
+				}
+				connections[index] = response.Header.Get("Node-Connection")
+				if response.Body.Close(); response.StatusCode != http.StatusOK {
+					return fmt.Errorf("a lookup has status %d, expected 200", response.StatusCode)
+				}
+				return nil
+			})
+		}
+		return group.Wait()
+	})
+	if slices.Sort(connections); len(slices.Compact(connections)) > zoneCount {
+		return fmt.Errorf("%d concurrent lookups of one client used more than %d connections to the nodes", callCount, zoneCount)
+	}
+	return nil
 }
 
 // keepCallOpen is a fakeNodeHandler that names its connection in a response that never ends.
