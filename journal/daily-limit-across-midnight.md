@@ -31,6 +31,7 @@ No proof covers the sums beyond their bound, and the audit does not recompute th
 **A gap in the fix.** Its author noted that a new leader missed the late debits in blocks that `pollard archive` had removed on the same day from a cluster without a location. A replica
 now keeps its blocks from the first late debit of its newest block's day on. It deletes them with its first local snapshot or restart after a block of a later day. So such an archive frees up to a
 day of a shard's blocks later. Bodies that the previous release has deleted on the day of the upgrade stay uncounted. `TestArchiveKeepsLateDebitsUntilTheNextDay` shows it on one store.
+`TestKnownBugLateDebitsThatThePreviousReleaseArchivedAreCounted` is the expected failure for the deleted bodies.
 
 **Tests.** `TestDailyLimitCountsADebitWhoseOrderingStallsPastMidnight`, `TestFirstDebitOfADayWaitsForTheEarlierDaysBlocks`, `TestNewLeaderReadsTheLateDebitsThatItHasNotCommitted`,
 `TestReadOrderedDaySumsTheLateDebits`, and in the simulation `TestDailyLimitCountsADebitThatProversDelayPastMidnight`. The models of the simulation and of the history checker compute

@@ -18,7 +18,7 @@ import (
 // and the change is excluded by its peers' handshake.
 func (s *Service) FinishUpgrade(ctx context.Context, request *pollardv1.FinishUpgradeRequest) (*pollardv1.FinishUpgradeResponse, error) {
 	var target uint32
-	_, err := s.changeConfig(ctx, "finish the upgrade", func(config *wire.Config) error {
+	change, err := s.changeConfig(ctx, "finish the upgrade", func(config *wire.Config) error {
 		names := discovery.ListProcesses(config)
 		processes := s.node.SurveyProcesses(ctx, names)
 		target = max(request.GetMinClusterVersion(), chain.GetActiveVersion(config))
@@ -47,6 +47,11 @@ func (s *Service) FinishUpgrade(ctx context.Context, request *pollardv1.FinishUp
 	})
 	if err != nil {
 		return nil, err
+	}
+	// A leader takes its block format from its node's view, so later operations must not find a node with an earlier one.
+	if s.waitForNodes(ctx, change.GetConfigVersion()) > 0 {
+		return nil, connect.Errorf(connect.CodeUnavailable,
+			"cluster version %d is active, but not every node has confirmed it: repeat the call with a timeout of at least 15 s", target)
 	}
 	return &pollardv1.FinishUpgradeResponse{ClusterVersion: target}, nil
 }

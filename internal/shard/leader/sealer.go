@@ -34,6 +34,7 @@ type sealer struct {
 	// The open block was opened at openTime, and its ledger time is at least openTimestamp.
 	openTime      time.Time
 	openTimestamp block.Timestamp
+	openFormat    block.Format
 	callerWeights map[string]int
 	// eventWeight is the sum of GetEventWeight over the open block's requests.
 	eventWeight int
@@ -56,7 +57,8 @@ func (s *sealer) prepareBlock(operations []block.Operation, current *call) progr
 	for s.ensureCapacity(operations, current.Caller) {
 		key, isBlocked := s.builder.FindBlockingHold(operations, s.getExpiryCutoff())
 		switch {
-		case !isBlocked && s.needsLaterTimestamp(operations, current.arrivalTime),
+		case s.env.NodeView != nil && s.openFormat < chain.GetBlockFormat(s.env.NodeView.Config), // View will soon have the activation.
+			!isBlocked && s.needsLaterTimestamp(operations, current.arrivalTime),
 			!isBlocked && s.builder.NeedsLateDebits(operations) && !s.backlog.supplyLateDebits():
 			return needsNextBlock
 		case !isBlocked:
@@ -78,7 +80,9 @@ func (s *sealer) ensureCapacity(operations []block.Operation, caller string) boo
 		eventWeight += operations[index].GetEventWeight()
 	}
 	if s.builder.IsOpen() {
-		if s.builder.HasRoomForGroup(operations) && s.eventWeight+eventWeight <= block.MaxWeight &&
+		// A block whose format is older than the view's takes no more operations: they must run under the active rules.
+		if s.openFormat >= chain.GetBlockFormat(s.env.View.Config) &&
+			s.builder.HasRoomForGroup(operations) && s.eventWeight+eventWeight <= block.MaxWeight &&
 			(s.builder.Weight() == 0 || s.builder.Weight()+weight <= s.getBlockCapacity()) {
 			return true
 		}
@@ -170,7 +174,8 @@ func (s *sealer) openBlock(weightLimit, reservedWeight int) bool {
 		return false
 	}
 	s.openTime, s.openTimestamp, s.callerWeights, s.eventWeight = s.env.Now, s.env.LedgerTime, make(map[string]int), 0
-	s.builder.Configure(state.Settings{Format: chain.GetBlockFormat(s.env.View.Config), DebtLimit: s.env.DebtLimit})
+	s.openFormat = chain.GetBlockFormat(s.env.View.Config)
+	s.builder.Configure(state.Settings{Format: s.openFormat, DebtLimit: s.env.DebtLimit})
 	s.builder.OpenBlock(s.openTimestamp)
 	s.consumeInbox(s.getBlockCapacity() / 2)
 	s.endExpiredHolds(min(s.builder.Weight()+expiriesPerStep, block.MaxWeight-reservedWeight))

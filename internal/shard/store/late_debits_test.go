@@ -1,12 +1,14 @@
 package store
 
 import (
+	"fmt"
 	"maps"
 	"testing"
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 // newLateDebitHistory returns blocks of which three, from the number firstLate on, are ordered a day late, and their debits.
@@ -75,4 +77,26 @@ func TestArchiveKeepsLateDebitsUntilTheNextDay(t *testing.T) {
 	f.scheduler.RunFor(time.Second)
 	_, _, err = f.store.ReadBlock(firstLate)
 	requireError(t, err, ErrArchived)
+}
+
+// The previous release deletes archived bodies regardless of late debits. Blocks of a later day make this one delete them too.
+func TestKnownBugLateDebitsThatThePreviousReleaseArchivedAreCounted(t *testing.T) {
+	t.Parallel()
+	const blockCount, firstLate = 60, 20
+	h, expected := newLateDebitHistory(blockCount, firstLate)
+	h.timeOffset = 48 * time.Hour
+	for range blockCount {
+		h.blocks = append(h.blocks, h.buildBlock(8))
+	}
+	f := newFixture(t, h, 1)
+	requireNoError(t, f.openStore())
+	f.commitThrough(len(h.blocks))
+	last := &h.blocks[blockCount-1].entry
+	f.store.SetHistory(&wire.Config{ArchivedHeight: uint64(last.Height)})
+	f.scheduler.RunFor(time.Second)
+	var failure error
+	if actual, err := f.store.ReadOrderedDay(last); err == nil && !maps.Equal(actual.LateDebits, expected) {
+		failure = fmt.Errorf("the late debits are %v, expected %v or an error", actual.LateDebits, expected)
+	}
+	knownbug.ExpectFailure(t, `the late debits are map\[\]`, failure)
 }

@@ -1,0 +1,41 @@
+package admin
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/cluster/discovery"
+	"github.com/pollard-pay/pollard/internal/platform/version"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+// unreportedModel answers surveys, but no node reports its configuration.
+type unreportedModel struct{ *model }
+
+func (unreportedModel) GetReplicaReports(_ time.Duration, done func([]*wire.ReplicaReport)) {
+	done(nil)
+}
+
+func TestUpgradeWaitsForNodesThatHaveNotConfirmedIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, _ := newModel(t, 1, 3, 0, 3)
+		m.processes = map[string]discovery.Process{}
+		for _, name := range discovery.ListProcesses(m.view.Config) {
+			m.processes[name] = discovery.Process{Hello: &wire.Hello{MaxVersion: version.V4}}
+		}
+		service := NewService(unreportedModel{m}, unreportedModel{m}, nil)
+		for range 2 {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			_, err := service.FinishUpgrade(ctx, &pollardv1.FinishUpgradeRequest{})
+			if cancel(); err == nil || connect.CodeOf(err) != connect.CodeUnavailable {
+				t.Fatalf("FinishUpgrade with a timeout of 1 s returned %v, expected unavailable", err)
+			}
+		}
+		requireNoError(t, getError(service.FinishUpgrade(t.Context(), &pollardv1.FinishUpgradeRequest{})))
+	})
+}
