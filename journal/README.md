@@ -162,6 +162,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [An export and the largest batch never fitted a small node](clients-largest-request-never-fits-small-node.md)
 - [A small node could never answer a large lookup](clients-lookup-memory-limit.md)
 - [`GetRecentAccounts` went back behind the client's own read](clients-recent-read-goes-back.md)
+- [Through a proxy, an older node's refusal in a large batch became `STATUS_UNKNOWN`](clients-refusal-of-an-older-node-becomes-unknown.md)
 - [An open stream kept a revoked token's scopes](clients-revoked-grant-on-open-stream.md)
 - [A revoked token's waiting call paid later](clients-revoked-open-call-pays.md)
 - [Two gaps in the checks of a token](clients-scope-and-reference-gaps.md)
@@ -258,6 +259,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [A copy of a paused orderer forked the chain](ordering-copy-of-a-paused-orderer.md)
 - [A gap in one orderer's chain gave wrong history](ordering-damaged-manifest-wrong-history.md)
 - [Three orderers that have diverged alike outvote the other two](ordering-diverged-majority.md)
+- [The fifth damage of an orderer's chain without a repair made it exit at every start](ordering-fifth-chain-damage.md)
 - [A node followed a fork after the orderers had restarted](ordering-fork-after-restart.md)
 - [A fork below the compacted log went unnoticed](ordering-fork-below-compacted-log.md)
 - [A fork that lost only configuration changes brought a revoked token back](ordering-fork-of-config-changes.md)
@@ -364,6 +366,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [A truncated owner.json kept a process from starting](truncated-owner-record.md)
 - [Two Unicode forms of a unique reference named two accounts](unicode-forms-of-a-reference.md)
 - [The upload stops without an expired chunk and every later chain state](upload-without-any-chain-state.md)
+- [Operations after `finish-upgrade` ran under the rules of version 3](version-3-rules-after-finish-upgrade.md)
 - [`pollard balance --json` printed generation 0 on a restored cluster](wallet-balance-json-generation-zero.md)
 - [A new daily limit that counted earlier debits](wallet-daily-limit-counts-earlier-debits.md)
 - [An expired hold that still reserved money](wallet-expired-hold-blocks-payment.md)

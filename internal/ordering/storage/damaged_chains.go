@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
+	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,14 +14,20 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
-// maxDamagedChains limits how often the chain can be found damaged before one repair has completed.
-const maxDamagedChains = 4
+// damagedChainPrefix precedes a number in the name of each damaged chain.
+const damagedChainPrefix = "damaged-chain-"
 
 // ErrChainCorrupt accompanies an ErrCorrupt that concerns only the chain database.
 var ErrChainCorrupt = errors.New("the chain database is damaged")
 
-func getDamagedChainPath(fs vfs.FS, directory string, index int) string {
-	return fs.PathJoin(directory, fmt.Sprint("damaged-chain-", index+1))
+func listDamagedChains(fs vfs.FS, directory string) (paths []string, err error) {
+	names, err := fs.List(directory)
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		if number, hasPrefix := strings.CutPrefix(name, damagedChainPrefix); hasPrefix && strings.Trim(number, "0123456789") == "" {
+			paths = append(paths, fs.PathJoin(directory, name))
+		}
+	}
+	return paths, err
 }
 
 func pathExists(fs vfs.FS, path string) bool {
@@ -30,13 +38,16 @@ func pathExists(fs vfs.FS, path string) bool {
 // QuarantineChain moves the chain database of closed data aside, and keeps the log. Its readable records remain
 // available to the peers until FinishRepair, since their own copies may be damaged elsewhere.
 func QuarantineChain(fs vfs.FS, directory string) error {
+	paths, err := listDamagedChains(fs, directory)
+	if err != nil {
+		return err
+	}
 	current := fs.PathJoin(directory, currentDirectory)
-	for index := range maxDamagedChains {
-		if target := getDamagedChainPath(fs, directory, index); !pathExists(fs, target) {
+	for number := 1; ; number++ {
+		if target := fs.PathJoin(directory, fmt.Sprint(damagedChainPrefix, number)); !slices.Contains(paths, target) {
 			return errors.Join(disk.Rename(fs, fs.PathJoin(current, chainDirectory), target), disk.SyncDirectory(fs, current))
 		}
 	}
-	return fmt.Errorf("%s holds %d damaged chains, and no repair has completed: replace the disk", directory, maxDamagedChains)
 }
 
 // damagedChains reads the databases that QuarantineChain has moved aside.
@@ -47,15 +58,10 @@ type damagedChains struct {
 	opened  map[string]*database
 }
 
-func findDamagedChains(options Options) *damagedChains {
+func findDamagedChains(options Options) (*damagedChains, error) {
 	options.DisableBackgroundWork, options.isReadOnly = true, true
-	d := &damagedChains{options: options, opened: map[string]*database{}}
-	for index := range maxDamagedChains {
-		if path := getDamagedChainPath(options.FS, options.Directory, index); pathExists(options.FS, path) {
-			d.paths = append(d.paths, path)
-		}
-	}
-	return d
+	paths, err := listDamagedChains(options.FS, options.Directory)
+	return &damagedChains{options: options, paths: paths, opened: map[string]*database{}}, err
 }
 
 // readRecords answers a query by height with the records before the first unreadable one. Errors are expected here.

@@ -90,6 +90,10 @@ func Open(options Options) (*Storage, error) {
 			return nil, err
 		}
 	}
+	damaged, err := findDamagedChains(options)
+	if err != nil {
+		return nil, err
+	}
 	log, err := openLog(options, directory)
 	if err != nil {
 		return nil, err
@@ -101,7 +105,6 @@ func Open(options Options) (*Storage, error) {
 	if pathExists(fs, fs.PathJoin(options.Directory, unreadableMarkerFile)) {
 		log.markerDirectory = options.Directory
 	}
-	damaged := findDamagedChains(options)
 	return &Storage{
 		Log: log, Chain: &Chain{database: chain, damaged: damaged},
 		isRepairing: len(damaged.paths) > 0 || pathExists(fs, fs.PathJoin(options.Directory, repairMarkerFile)),
