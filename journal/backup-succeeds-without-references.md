@@ -15,4 +15,8 @@ configuration too, and `active_version` came with the table, in format 3.
 **Cost.** A cluster in which every node has lost the table gets exit code 1 from each `backup` until `account load-references`, although its blocks are copied. By the code, so does an import from
 before format 3 whose first block followed `finish-upgrade`. Other imports from before format 3 keep the warning and exit code 0.
 
-**Tests.** `TestBackupFailsWithoutTheTableOfAnUnreachableNode`. On real processes, `TestImportedLedgerWithLeastPrivilege` before and after a load, and `TestReleaseFixtureDataOpensWhole` for the earlier imports.
+**Height 0.** An independent test of backup locations found that the command still exited 0 before the first block, and that it advised a load after a complete one.
+Now height 0 requires the table, also for an import from before format 3. A first attempt read the version from the genesis, but the API omits its configuration, and `GetStatus`
+reports no version below 3. After a complete load the command prints no warning. For an import from before format 3, that check takes at most 5 s, and its failure only keeps the warning.
+
+**Tests.** `TestBackupAtHeight0FailsWithoutTheTable`, `TestBackupFailsWithoutTheTableOfAnUnreachableNode`. On real processes, `TestImportedLedgerWithLeastPrivilege` before and after a load, and `TestReleaseFixtureDataOpensWhole` for the earlier imports.

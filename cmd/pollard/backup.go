@@ -62,11 +62,12 @@ the location lacks are copied.` + locationHelp,
 		if lacksReferences, err := result.LacksReferences(command.Context()); err != nil {
 			return err
 		} else if lacksReferences {
-			if err := result.CheckReferencesLoaded(command.Context(), ledger); err != nil {
+			if isLoaded, err := result.CheckReferencesLoaded(command.Context(), ledger); err != nil {
 				return err
+			} else if !isLoaded {
+				fmt.Fprintln(command.ErrOrStderr(), "The backup lacks the table of imported references, because no node that answered has it. "+
+					"If another node has balances/references, repeat the command with that node. Otherwise run 'pollard account load-references' once.")
 			}
-			fmt.Fprintln(command.ErrOrStderr(), "The backup lacks the table of imported references, because no node that answered has it. "+
-				"If another node has balances/references, repeat the command with that node. Otherwise run 'pollard account load-references' once.")
 		}
 		if flags.json {
 			return printJSON(command, map[string]any{

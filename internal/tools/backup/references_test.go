@@ -98,11 +98,26 @@ func TestBackupFailsWithoutTheTableOfAnUnreachableNode(t *testing.T) {
 				t.Errorf("the backup has %d blocks, expected %d", count, len(cluster.Raw))
 			}
 			client.hasTable[0] = test.doesNodeReappear
-			if err = result.CheckReferencesLoaded(t.Context(), client); test.expectedMessage == "" {
+			isLoaded, err := result.CheckReferencesLoaded(t.Context(), client)
+			if isLoaded != (test.expectedMessage == "") {
+				t.Errorf("isLoaded is %t with the error %v", isLoaded, err)
+			}
+			if test.expectedMessage == "" {
 				requireNoError(t, err)
 			} else {
 				requireErrorText(t, err, test.expectedMessage)
 			}
 		})
 	}
+}
+
+func TestBackupAtHeight0FailsWithoutTheTable(t *testing.T) {
+	cluster := newFakeCluster(t, 1, 0)
+	cluster.findErr = connect.NewError(connect.CodeFailedPrecondition, "this node lacks the references")
+	options := cluster.newOptions(objectstoretest.New("backup"))
+	options.Cluster = &rotatingClient{fakeClient: fakeClient{cluster}, hasTable: []bool{false}}
+	result, err := Write(t.Context(), options)
+	requireNoError(t, err)
+	_, err = result.CheckReferencesLoaded(t.Context(), options.Cluster)
+	requireErrorText(t, err, "is incomplete")
 }

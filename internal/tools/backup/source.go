@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -19,6 +20,9 @@ import (
 
 // maxTableRefusals is the number of attempts after which a run takes it that no node has the table of imported references.
 const maxTableRefusals = 10
+
+// optionalLookupTimeout limits the check for a complete load if its result only selects a warning.
+const optionalLookupTimeout = 5 * time.Second
 
 // Cluster is the part of *client.Client that a backup uses.
 type Cluster interface {
@@ -97,24 +101,33 @@ func (r *Result) LacksReferences(ctx context.Context) (bool, error) {
 }
 
 // CheckReferencesLoaded is for a backup that LacksReferences. It returns an error if the import wrote a table, and no complete
-// load has recorded the references in blocks.
-func (r *Result) CheckReferencesLoaded(ctx context.Context, cluster Cluster) error {
-	if hasTable, err := r.hasImportWithTable(ctx); err != nil || !hasTable {
-		return err
-	}
-	isLoaded, err := callMethod(ctx, cluster, services.isLoadComplete, new(pollardv1.ReadImportedReferencesRequest))
+// load has recorded the references in blocks. isLoaded is true if a node has confirmed such a load.
+func (r *Result) CheckReferencesLoaded(ctx context.Context, cluster Cluster) (isLoaded bool, _ error) {
+	hasTable, err := r.hasImportWithTable(ctx)
 	if err != nil {
-		return fmt.Errorf("%s holds height %d without the table of imported references; check for a complete load: %w", r.Objects(), r.Height, err)
+		return false, err
+	}
+	if !hasTable {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, optionalLookupTimeout)
+		defer cancel()
+	}
+	isLoaded, err = callMethod(ctx, cluster, services.isLoadComplete, new(pollardv1.ReadImportedReferencesRequest))
+	if !hasTable {
+		return isLoaded, nil // The backup is complete even if the lookup has failed.
+	}
+	if err != nil {
+		return false, fmt.Errorf("%s holds height %d without the table of imported references; check for a complete load: %w", r.Objects(), r.Height, err)
 	} else if !isLoaded {
-		return fmt.Errorf("%s holds every block up to height %d, but is incomplete: no node that answered has the table of imported references. "+
+		return false, fmt.Errorf("%s holds every block up to height %d, but is incomplete: no node that answered has the table of imported references. "+
 			"Repeat the command while a node with balances/references runs or, if no node has that file, "+
 			"after 'pollard account load-references account-ids.csv'", r.Objects(), r.Height)
 	}
-	return nil
+	return true, nil
 }
 
 // hasImportWithTable reports whether the first block has a cluster version. Format 3 introduced both that and the table.
-// The genesis does not tell, since a restore replaces its configuration.
+// At height 0 nothing shows the format, since the API omits the configuration of the genesis, so a table is required.
 func (r *Result) hasImportWithTable(ctx context.Context) (bool, error) {
 	for raw, err := range r.ReadBlocks(ctx, 1, min(r.Height, 1)) {
 		if err != nil {
@@ -123,7 +136,7 @@ func (r *Result) hasImportWithTable(ctx context.Context) (bool, error) {
 		record, err := location.DecodeRecord(raw)
 		return record.GetConfig().GetActiveVersion() != 0, err
 	}
-	return false, nil
+	return true, nil
 }
 
 // isLoadComplete reports whether this node finds imported references without a table. tableRequest is for its first part.
