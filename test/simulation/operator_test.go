@@ -161,6 +161,8 @@ func (b adminBackend) View() *chain.View { return b.node.Ordering().View() }
 
 func (b adminBackend) LedgerTime() block.Timestamp { return b.node.Ordering().LedgerTime() }
 
+func (b adminBackend) GetMaxLag() time.Duration { return b.node.Ordering().GetMaxLag() }
+
 func (b adminBackend) ReadIndex(done func(block.Height, error)) {
 	b.awaitCall(func(markDone func()) {
 		b.node.Ordering().ReadIndex(func(height block.Height, err error) { done(height, err); markDone() })

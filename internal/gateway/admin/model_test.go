@@ -26,6 +26,7 @@ type model struct {
 	shards    []modelShard
 	isDead    map[string]bool
 	changes   ChangeIndex
+	maxLag    time.Duration
 }
 
 type modelShard struct {
@@ -149,6 +150,8 @@ func (m *model) SurveyProcesses(context.Context, []string) map[string]discovery.
 func (m *model) View() *chain.View { return m.view }
 
 func (m *model) LedgerTime() block.Timestamp { return m.view.Timestamp }
+
+func (m *model) GetMaxLag() time.Duration { return m.maxLag }
 
 func (m *model) ReadIndex(done func(block.Height, error)) {
 	m.advanceTime()

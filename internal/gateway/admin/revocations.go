@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/cluster/discovery"
 	"github.com/pollard-pay/pollard/internal/cluster/pki"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
@@ -18,6 +19,9 @@ import (
 
 // allCertificates is the wire.CertificateRevocation.MinNotBefore of a removed process.
 const allCertificates = math.MaxInt64
+
+// clockTolerance is above the difference between a node's estimate of ledger time and correct wall clocks.
+const clockTolerance = 5 * time.Second
 
 // revokeCertificates makes minNotBefore the earliest start of validity that a certificate of name may have.
 func revokeCertificates(config *wire.Config, name string, minNotBefore int64) {
@@ -33,31 +37,51 @@ func revokeCertificates(config *wire.Config, name string, minNotBefore int64) {
 func (s *Service) revokeAllCertificates(config *wire.Config, name string) {
 	previous := getRevocationBound(config, name)
 	if revokeCertificates(config, name, allCertificates); chain.GetActiveVersion(config) >= version.V4 {
-		findRevocation(config, name).MinRejoinNotBefore = max(previous, s.getCurrentNotBefore())
+		findRevocation(config, name).MinRejoinNotBefore = max(previous, s.getCurrentNotBefore(s.chain.GetMaxLag()))
 	}
 }
 
 // recordVersion3Revocations bounds what a cluster version before 4 has revoked without a record: the certificates of removed
-// nodes, the keys of replaced provers and the secrets of tokens.
-func (s *Service) recordVersion3Revocations(config *wire.Config) {
+// nodes, the keys of replaced provers and the secrets of tokens. processes must have an answer of every orderer.
+func (s *Service) recordVersion3Revocations(config *wire.Config, processes map[string]discovery.Process) {
+	notBefore := s.getCurrentNotBefore(s.measureLag(config, processes))
 	config.Version3RevokedTokenNames = slices.Clone(config.GetRevokedTokenNames())
 	for _, prover := range config.GetProvers() {
 		original, _ := findMember(s.GenesisProvers, "prover", prover.GetName()) // It is nil for an added prover.
 		if !bytes.Equal(original.GetPublicKey(), prover.GetPublicKey()) || findRevocation(config, prover.GetName()) != nil {
-			config.MinProverKeyNotBefore = s.getCurrentNotBefore()
+			config.MinProverKeyNotBefore = notBefore
 		}
 	}
 	for _, revocation := range config.GetCertificateRevocations() {
 		if revocation.GetMinNotBefore() == allCertificates && revocation.GetMinRejoinNotBefore() == 0 {
-			revocation.MinRejoinNotBefore = s.getCurrentNotBefore()
+			revocation.MinRejoinNotBefore = notBefore
 		}
 	}
 }
 
-// getCurrentNotBefore returns the start of validity of a certificate that is issued now, in Unix seconds.
-func (s *Service) getCurrentNotBefore() int64 {
-	// The earlier of the two times keeps one wrong clock from blocking a name.
-	return pki.ComputeNotBefore(min(block.NewTimestamp(time.Now()), s.chain.LedgerTime()).Time()).Unix()
+// getCurrentNotBefore returns the start of validity of a certificate that is issued now, in Unix seconds. maxLag is how far
+// ledger time may be behind. This node's wall clock counts only within the range that the orderers' clocks allow, since a
+// later result blocks a name and an earlier one omits a revoked certificate.
+func (s *Service) getCurrentNotBefore(maxLag time.Duration) int64 {
+	ledgerTime := s.chain.LedgerTime()
+	earliest := s.chain.View().SubtractLead(ledgerTime).Time().Add(-clockTolerance)
+	now := min(block.NewTimestamp(time.Now()), block.NewTimestamp(ledgerTime.Time().Add(maxLag)))
+	return max(pki.ComputeNotBefore(earliest).Unix(), pki.ComputeNotBefore(now.Time()).Unix())
+}
+
+// measureLag returns how far ledger time is behind the wall clocks of an ordering majority, or 0 within clockTolerance.
+// Chain.GetMaxLag does not report that before cluster version 4.
+func (s *Service) measureLag(config *wire.Config, processes map[string]discovery.Process) time.Duration {
+	var offsets []time.Duration
+	for _, orderer := range config.GetOrderers() {
+		offsets = append(offsets, processes[orderer.GetName()].ClockOffset)
+	}
+	slices.Sort(offsets)
+	majorityTime := time.Now().Add(offsets[len(offsets)-chain.ComputeMajority(len(offsets))])
+	if lag := majorityTime.Sub(s.chain.LedgerTime().Time()); lag > clockTolerance {
+		return lag
+	}
+	return 0
 }
 
 // getRevocationBound returns the start of validity below which the certificates of name are revoked for good.

@@ -2,8 +2,10 @@ package admin
 
 import (
 	"bytes"
+	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
@@ -66,9 +68,14 @@ func newVersion3Model(t *testing.T) (*model, *Service) {
 
 func finishUpgrade(t *testing.T, m *model, s *Service) {
 	t.Helper()
+	finishUpgradeWithClockOffsets(t, m, s, nil)
+}
+
+func finishUpgradeWithClockOffsets(t *testing.T, m *model, s *Service, offsets map[string]time.Duration) {
+	t.Helper()
 	m.processes = map[string]discovery.Process{}
 	for _, name := range discovery.ListProcesses(m.view.Config) {
-		m.processes[name] = discovery.Process{Hello: &wire.Hello{MaxVersion: version.V4}}
+		m.processes[name] = discovery.Process{Hello: &wire.Hello{MaxVersion: version.V4}, ClockOffset: offsets[name]}
 	}
 	requireNoError(t, getError(s.FinishUpgrade(t.Context(), &pollardv1.FinishUpgradeRequest{})))
 }
@@ -227,4 +234,47 @@ func TestLateCreationDoesNotRestoreATokenRevokedInVersion3(t *testing.T) {
 	requireRevoked(t, createToken(firstHash, false))
 	requireRevoked(t, createToken(secondHash, true))
 	requireNoError(t, createToken(nil, false))
+}
+
+func TestRevocationBoundFollowsTheTrueTime(t *testing.T) {
+	const day = 24 * time.Hour
+	// nodeOffset is the error of the serving node's wall clock, and firstOrdererOffset that of one orderer's.
+	for name, test := range map[string]struct{ lag, nodeOffset, firstOrdererOffset time.Duration }{
+		"ledger time lags":                 {lag: 30 * day},
+		"node is ahead":                    {nodeOffset: day},
+		"node is behind":                   {nodeOffset: -day},
+		"node is ahead during a lag":       {lag: 30 * day, nodeOffset: day},
+		"its host's orderer is also ahead": {nodeOffset: day, firstOrdererOffset: day},
+		"orderer is behind during a lag":   {lag: 30 * day, firstOrdererOffset: -day},
+	} {
+		for _, activeVersion := range []uint32{version.V4 - 1, version.V4} {
+			t.Run(fmt.Sprintf("%s in version %d", name, activeVersion), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					m, s := newVersion3Model(t)
+					trueTime := time.Now().Add(-test.nodeOffset)
+					config := m.view.Config
+					config.ActiveVersion, m.view.Timestamp = activeVersion, block.NewTimestamp(trueTime.Add(-test.lag))
+					config.Orderers = append(config.Orderers, &wire.OrdererConfig{Name: "orderer-2"}, &wire.OrdererConfig{Name: "orderer-3"})
+					if activeVersion == version.V4 {
+						m.maxLag = test.lag
+					}
+					s.revokeAllCertificates(config, "node-4")
+					bounds := []int64{getRevocationBound(config, "node-4")}
+					if activeVersion < version.V4 {
+						s.GenesisProvers = nil
+						finishUpgradeWithClockOffsets(t, m, s, map[string]time.Duration{
+							"orderer-1": test.firstOrdererOffset - test.nodeOffset, "orderer-2": -test.nodeOffset, "orderer-3": -test.nodeOffset,
+						})
+						bounds = []int64{getRevocationBound(m.view.Config, "node-4"), m.view.Config.GetMinProverKeyNotBefore()}
+					}
+					expected := pki.ComputeNotBefore(trueTime).Unix()
+					for _, bound := range bounds {
+						if bound > expected || bound < expected-int64(clockTolerance.Seconds()) {
+							t.Errorf("the bound is %d, expected %d or up to %v less", bound, expected, clockTolerance)
+						}
+					}
+				})
+			})
+		}
+	}
 }

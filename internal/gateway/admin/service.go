@@ -36,6 +36,7 @@ type Node interface {
 type Chain interface {
 	View() *chain.View
 	LedgerTime() block.Timestamp
+	GetMaxLag() time.Duration
 	ReadIndex(done func(block.Height, error))
 	Propose(command *wire.Command, done func(error))
 }

@@ -40,7 +40,7 @@ func (s *Service) FinishUpgrade(ctx context.Context, request *pollardv1.FinishUp
 			return connect.Errorf(connect.CodeFailedPrecondition, "every process must understand cluster version %d, but %s", target, strings.Join(obstacles, "; "))
 		}
 		if chain.GetActiveVersion(config) < version.V4 && target >= version.V4 {
-			s.recordVersion3Revocations(config)
+			s.recordVersion3Revocations(config, processes)
 		}
 		config.ActiveVersion = target
 		return nil
