@@ -140,6 +140,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [A refused reclaim could change the location's owner](backup-refused-reclaim-changes-owner.md)
 - [Removed manifests cut a cluster off from its expired history](backup-removed-manifests.md)
 - [A removed node that still ran blocked every restore](backup-removed-node-blocks-restore.md)
+- [A repair adopted an unlisted chunk from before a restore, and failed on every run](backup-repair-adopts-a-replaced-chunk.md)
 - [`backup --repair` stopped at the first damaged chunk of expired history](backup-repair-stops-at-an-expired-chunk.md)
 - [A restore as root ran beside the live cluster](backup-restore-as-root-no-fence.md)
 - [One failed write gave a restored cluster no location](backup-restore-drops-location.md)

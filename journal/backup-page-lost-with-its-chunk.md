@@ -12,7 +12,7 @@ the new ones, as for a chunk of an earlier encoding. A plain backup still copies
 
 | Hazard | Handling |
 | --- | --- |
-| Unlisted chunks of a history that a restore has replaced | A chunk is omitted if it overlaps or follows one of a later generation. The repair commits nothing unless its replay reaches the manifest's chain hash |
+| Unlisted chunks of a history that a restore has replaced | A chunk is omitted if it overlaps or follows one of a later generation, or [ends above the owner's restore](backup-repair-adopts-a-replaced-chunk.md). The repair commits nothing unless its replay reaches the manifest's chain hash |
 | A writer of 1a356d4 needs a chunk to end at the height of the manifest's chain state | No selected chunk and no gap crosses that height |
 | A rewind continues from a snapshot's chain state, which can now be within a chunk | `OpenWriter` skips that chunk's earlier blocks. A plain backup's repair could already cause this |
 | A span has no table checksum before cluster version 4 | `AdoptChunk` applies the rule of `AppendBlocks`, so the page has its old hash |

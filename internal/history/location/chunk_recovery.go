@@ -41,7 +41,7 @@ func (h *Head) listIntactChunks(ctx context.Context, page Span) (chunks []Span, 
 				return nil, err
 			}
 			generation := entry.Header.Epoch.Generation()
-			if err != nil || generation < newestGeneration || h.Owner != nil && generation > *h.Owner {
+			if err != nil || generation < newestGeneration || !h.mayBeOfOwner(generation, chunk.Last) {
 				continue
 			}
 			if generation > newestGeneration {
@@ -53,6 +53,16 @@ func (h *Head) listIntactChunks(ctx context.Context, page Span) (chunks []Span, 
 		}
 	}
 	return chunks, nil
+}
+
+// mayBeOfOwner reports whether the owner's history may have a block of generation at height. The other elements of h.Restores
+// prove nothing, since a reclaim may have overruled them.
+func (h *Head) mayBeOfOwner(generation block.Generation, height block.Height) bool {
+	if h.Owner == nil || generation == *h.Owner {
+		return true
+	}
+	restoredHeight, isRestored := h.Restores[*h.Owner]
+	return generation < *h.Owner && (!isRestored || height <= restoredHeight)
 }
 
 // getChainStateHeight returns the height in the name ChainState, or 0. The writers of earlier releases need a chunk to end there.
