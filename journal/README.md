@@ -290,6 +290,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [Healthy shard leaders resigned while the orderers committed nothing](ordering-stall-moves-leaders.md)
 - [The leader of a bare majority stayed although it lost large packets](ordering-stalled-leader-of-bare-majority.md)
 - [Orderers that started during a read outage stayed empty](ordering-start-during-read-errors.md)
+- [Two orderers kept the revocation of a superseded removal (open)](ordering-superseded-revocation-stays.md)
 - [What expired during an unnoticed freeze stayed valid](ordering-unnoticed-freeze.md)
 - [A recovery lost what only a new node had exposed](ordering-unreachable-new-node.md)
 - [An orderer with an unreadable table exited at every start](ordering-unreadable-table-crash-loop.md)
@@ -331,6 +332,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [A failover made a batch spend its rate limit on final transfers](review-hosts-failover-repeats-accepted-batch.md)
 - [A lack of memory marked intact stores as damaged](review-hosts-memory-error-marks-stores-damaged.md)
 - [A pause kept a cut-off node healthy](review-stale-round-trip-keeps-node-ready.md)
+- [After the restore of an old backup, `cluster add` accepted a removed node's certificate](revocation-bound-lags-after-restore.md)
 - [`token revoke` reported a successful revocation as failed](revocation-reported-as-failed.md)
 - [A remote `token revoke` failed while the configuration kept changing](revocation-starves-beside-config-changes.md)
 - [A revoked certificate works at a process that is behind on the chain](revoked-certificate-behind-the-chain.md)

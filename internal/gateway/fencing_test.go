@@ -1,13 +1,20 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
+	"sync"
 	"testing"
 
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/gateway/backend"
+	"github.com/pollard-pay/pollard/internal/gateway/submission"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/shard/query"
 	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
@@ -56,6 +63,28 @@ func TestOpenStreamOfAFencedClusterGetsNoFinalReceipt(t *testing.T) {
 	response, err := stream.Receive()
 	requireNoError(t, err)
 	requireOutcomes(t, response.GetBatches()[0].GetReceipts(), "UNKNOWN")
+}
+
+// fencingNode fences chain during the lookups with which a closure waits for the leaders.
+type fencingNode struct {
+	lookupNode
+	chain *fakeChain
+	once  sync.Once
+}
+
+func (n *fencingNode) Lookup(lookups []receipt.Lookup, options query.Options, done func([]receipt.Receipt)) {
+	n.once.Do(func() { n.chain.setFenced(true) })
+	n.lookupNode.Lookup(lookups, options, done)
+}
+
+func TestClosureIsNotFinalAfterAFencingDuringItsWait(t *testing.T) {
+	node := &fencingNode{lookupNode: lookupNode{firstShardStatus: receipt.StatusNotFound}, chain: newFixture(t).chain}
+	runSubmissionCall(t, node, func(ctx context.Context, t *testing.T, _ *submission.Service) {
+		service := submission.NewService(context.Background(), backend.NewLedger(node, node.chain), promauto.With(nil))
+		response, err := service.CloseAccounts(ctx, &pollardv1.CloseAccountsRequest{Changes: []*pollardv1.FreezeChange{{Id: testID, Account: 1}}})
+		requireNoError(t, err)
+		requireOutcomes(t, response.GetReceipts(), "UNKNOWN")
+	})
 }
 
 // See journal/operator-fenced-cluster-finishes-open-call.md.

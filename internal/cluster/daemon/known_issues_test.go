@@ -91,3 +91,21 @@ func TestProcessBehindTheChainRefusesARevokedCertificate(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "was delivered", checkRemovedNodeIsRefused(t, false))
 }
+
+// An orderer that has discarded a superseded log publishes the recovered chain's configuration, whose version is lower.
+func TestKnownBugRevocationOfASupersededLogIsForgotten(t *testing.T) {
+	logger := slog.New(slog.DiscardHandler)
+	network, _, _ := startTransport(t, issueCredentials(t, "orderer")[0], logger)
+	genesis := &wire.Genesis{Config: &wire.Config{ActiveVersion: version.Max}}
+	orderer := &daemon{Options: Options{Process: &config.Process{Genesis: genesis}, Logger: logger}, transport: network}
+	orderer.loadChainConfig()
+	orderer.applyChainConfig(&wire.Config{
+		Version: 2, ActiveVersion: version.Max, CertificateRevocations: []*wire.CertificateRevocation{{Name: "node-4", MinNotBefore: math.MaxInt64}},
+	})
+	orderer.applyChainConfig(&wire.Config{Version: 1, ActiveVersion: version.Max, Nodes: []*wire.NodeConfig{{Name: "node-4"}}})
+	var err error
+	if revocations := orderer.GetKnownConfig().GetCertificateRevocations(); len(revocations) > 0 {
+		err = fmt.Errorf("the member %s is still revoked", revocations[0].GetName())
+	}
+	knownbug.ExpectFailure(t, "node-4 is still revoked", err)
+}
