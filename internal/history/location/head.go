@@ -105,7 +105,7 @@ func (h *Head) CheckStored(ctx context.Context) (isDamaged bool, _ error) {
 		return false, newMissingError(h.objects, formatManifestName(h.Number))
 	case errors.Is(err, ErrDamaged):
 		return true, nil
-	case err == nil && (stored.ChainHash != h.ChainHash || stored.Nonce != h.Nonce):
+	case err == nil && stored.checksum != h.checksum:
 		return false, newDamageError(h.objects, formatManifestName(h.Number), "its content has changed")
 	default:
 		return false, err

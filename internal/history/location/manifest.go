@@ -79,6 +79,10 @@ type Manifest struct {
 	IsProbe bool `json:",omitempty"`
 	// Nonce distinguishes the manifests of concurrent restores.
 	Nonce string `json:",omitempty"`
+
+	// checksum is that of the object that was read or created. Number does not identify a manifest, since a location
+	// that has lost its last manifests uses their numbers again.
+	checksum string
 }
 
 // Settings is the part of the cluster's configuration that a restored cluster continues.
@@ -116,10 +120,11 @@ func formatManifestName(number uint64) string {
 	return fmt.Sprintf("%s/%06d/%03d/%03d", manifestDirectory, number/1e6, number/1e3%1e3, number%1e3)
 }
 
-// encode returns a line with the SHA-256 hash of the rest, which is JSON.
+// encode returns a line with the SHA-256 hash of the rest, which is JSON. It sets m.checksum to that hash.
 func (m *Manifest) encode() ([]byte, error) {
 	content, err := json.Marshal(m)
-	return append([]byte(formatDigest(content)+"\n"), content...), err
+	m.checksum = formatDigest(content)
+	return append([]byte(m.checksum+"\n"), content...), err
 }
 
 // readManifest returns objectstore.ErrNotFound itself if the number is free.
@@ -135,6 +140,7 @@ func readManifest(ctx context.Context, objects objectstore.Store, number uint64)
 	if string(digest) != formatDigest(content) {
 		return manifest, newDamageError(objects, name, "its checksum does not match. Before removing it, read \"Damaged manifests\" in docs/backup.md")
 	}
+	manifest.checksum = string(digest)
 	switch err = json.Unmarshal(content, &manifest); {
 	case manifest.Version != formatVersion:
 		return manifest, fmt.Errorf("%s/%s has format version %d, but this release supports up to %d", objects, name, manifest.Version, formatVersion)

@@ -137,3 +137,38 @@ func TestDamageIsExaminedUntilAPollSucceeds(t *testing.T) {
 	objects.DeleteObject(damagedManifestName)
 	requireAfterPoll("no damage", false)
 }
+
+func TestFenceCheckFindsATakeoverWithTheKnownNumber(t *testing.T) {
+	objects, history := objectstoretest.New("memory"), &wire.HistoryConfig{Location: "memory"}
+	current := createSession(history, nil)
+	current.Loop = timedLoop{}
+	current.Reader = location.NewReader(func(string) (objectstore.Store, error) { return objects, nil }, 1<<20)
+	current.Reader.SetConfig(history)
+	empty, err := location.OpenOrEmpty(t.Context(), objects)
+	if err != nil {
+		t.Fatal(err)
+	}
+	createFirstManifest := func(owner block.Generation) *location.Head {
+		objects.DeleteObject("manifests/numbered/000000/000/001")
+		head, err := empty.Amend(t.Context(), func(next *location.Manifest) {
+			next.ChainID, next.Origin, next.Owner = current.Chain.View().ChainID.String(), "origin", &owner
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return head
+	}
+	known := createFirstManifest(0)
+	createFirstManifest(1)
+	synctest.Test(t, func(t *testing.T) {
+		// The response to the cluster's last write arrives after the pause.
+		current.fenceCheck.update(time.Now(), time.Time{})
+		current.monitor.setHead(known)
+		if current.monitor.poll(); !current.monitor.getReadTime().IsZero() {
+			t.Error("the first poll has ended the fence check, expected it to find the manifest replaced")
+		}
+		if current.monitor.poll(); !current.monitor.isFenced() {
+			t.Errorf("the cluster is not fenced after the second poll, whose error is %v", current.monitor.err)
+		}
+	})
+}

@@ -84,7 +84,8 @@ func (m *monitor) poll() {
 	}
 	known, view, now := m.head, m.Chain.View(), m.Loop.Now()
 	m.pollTime = now
-	shouldReread := now.Sub(m.changeTime) >= pollInterval && now.Sub(m.rereadTime) >= pollInterval
+	// A request that was in flight during a pause can set changeTime after it, so a fence check always reads again.
+	shouldReread := m.readTime.Before(m.fenceCheck.startTime) || now.Sub(m.changeTime) >= pollInterval && now.Sub(m.rereadTime) >= pollInterval
 	if shouldReread {
 		m.rereadTime = now
 	}

@@ -278,9 +278,11 @@ func (u *upload) writeStep(blocks []*pollardv1.RawBlock) {
 func (u *upload) describeCluster(next *location.Manifest) {
 	view := u.Chain.View()
 	config, generation := view.Config, view.Generation()
+	// Without an owner, Settings may be from another generation's backup, whose ConfigVersion is not comparable.
+	isViewStale := next.Owner != nil && config.GetVersion() < next.Settings.ConfigVersion
 	next.Owner, next.LastGeneration = &generation, max(next.LastGeneration, generation)
 	next.Uploader, next.UploaderHost = u.Name, getHost(chain.FindNode(config, u.Name))
-	if config.GetVersion() < next.Settings.ConfigVersion {
+	if isViewStale {
 		return
 	}
 	if chain.GetActiveVersion(config) >= version.V4 {

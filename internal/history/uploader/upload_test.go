@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/history/location"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore/objectstoretest"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
@@ -35,5 +36,22 @@ func TestFirstUploaderNeedsConditionalWrites(t *testing.T) {
 	current := createSession(new(wire.HistoryConfig), head)
 	if current.upload.openWriter(); !errors.Is(current.upload.err, location.ErrUnconditionalWrites) {
 		t.Errorf("the error is %v, expected %v", current.upload.err, location.ErrUnconditionalWrites)
+	}
+}
+
+func TestOnlyTheOwnersNewerSettingsAreKept(t *testing.T) {
+	for name, test := range map[string]struct {
+		owner           *block.Generation
+		expectedVersion uint64
+	}{
+		"backup without an owner": {nil, 5},
+		"stale view of the owner": {new(block.Generation), 40},
+	} {
+		current := createSession(new(wire.HistoryConfig), nil)
+		current.Chain.View().Config.Version = 5
+		next := location.Manifest{Owner: test.owner, Settings: location.Settings{ConfigVersion: 40}}
+		if current.upload.describeCluster(&next); next.Settings.ConfigVersion != test.expectedVersion {
+			t.Errorf("%s: ConfigVersion is %d, expected %d", name, next.Settings.ConfigVersion, test.expectedVersion)
+		}
 	}
 }
