@@ -129,6 +129,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [A live cluster missed the probe](backup-live-cluster-misses-probe.md)
 - [A rolled-back or copied location could not be continued](backup-location-rollback-stuck.md)
 - [The documented move of a location was refused](backup-move-refused.md)
+- [Snapshots and expiry stopped in a backup with a later configuration version](backup-newer-settings-stop-snapshots.md)
 - [No command rewrote a damaged state or index table in the location](backup-no-repair-of-index-tables.md)
 - [A repair did not write a history location's damaged page again](backup-no-repair-of-pages.md)
 - [`backup --repair` could not write an object in `snapshots/`](backup-no-repair-of-snapshot-objects.md)
@@ -147,6 +148,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [The takeover of a rolled-back location did not fence the old cluster](backup-rollback-hides-takeover.md)
 - [A stale listing could fence a cluster again after a reclaim](backup-stale-listing.md)
 - [`backup` succeeded although no node gave it the imported references](backup-succeeds-without-references.md)
+- [A takeover that reused the known manifest's number did not fence](backup-takeover-with-the-known-number.md)
 - [`backup` timed out with a rate-limited token](backup-times-out-with-a-rate-limit.md)
 - [Two damaged manifests stopped the upload, and could hide a takeover](backup-two-damaged-manifests.md)
 - [A cluster that reaches neither its location nor the restoring host is not fenced](backup-unreachable-cluster-is-not-fenced.md)

@@ -17,6 +17,7 @@ Every poll of a fence check now reads it.
 
 **Cost.** One more read in a fence check. No stored format changes.
 
-**Limit.** The check and the write of the next manifest are two requests. By the code, a writer that is paused between them, for the whole rollback and restore, still writes its manifest.
+**Still open.** The check and the write of the next manifest are two requests, and a store can make a write conditional only on its own object. A writer that is paused between them, for the whole rollback and restore,
+still writes its manifest (`TestKnownBugWriterThatIsPausedBeforeItsManifestMissesATakeover`, in memory). A manifest that names its predecessor's checksum would let readers refuse it. That changes the format, and was not built.
 
 **Tests.** `TestReplacedManifestWithTheSameBlocksIsDetected`, `TestFenceCheckFindsATakeoverWithTheKnownNumber`.
