@@ -16,6 +16,7 @@ var (
 	proofTimeTarget  = configTarget{kind: "proof time"}
 	leaderZoneTarget = configTarget{kind: "leader zone"}
 	historyTarget    = configTarget{kind: "history"}
+	placementsTarget = configTarget{kind: "placements"}
 )
 
 func newTokenTarget(name string) configTarget   { return configTarget{"token", name} }
@@ -31,6 +32,11 @@ func encodeTargets(config *wire.Config) map[configTarget]string {
 		leaderZoneTarget: fmt.Sprintln(config.GetOrderingLeaderZone(), config.GetShardLeaderZones()),
 		historyTarget:    fmt.Sprintln(history.GetLocation(), history.GetRetentionMicros(), history.GetIsFenced(), history.GetFirstOwnedManifest()),
 	}
+	var hosts []byte
+	for _, placement := range config.GetPlacements() {
+		hosts = fmt.Appendln(hosts, placement.GetReplicas(), placement.GetLearners())
+	}
+	states[placementsTarget] = string(hosts)
 	for _, token := range config.GetTokens() {
 		states[newTokenTarget(token.GetName())] = string(token.GetHash())
 	}

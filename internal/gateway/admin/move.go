@@ -16,7 +16,8 @@ import (
 //     is now the only learner, because blocks sealed before the swap may count it in their majority.
 //  3. Drop, once those blocks are ordered and the replicas have applied them.
 //
-// So a move never reduces the number of copies of an ordered block below a majority of the replicas.
+// So a move never reduces the number of copies of an ordered block below a majority of the replicas. A node counts as having
+// reached the tip only if it has also applied the configuration that began the phase.
 
 func isMoving(placement *wire.Placement) bool { return len(placement.GetLearners()) > 0 }
 
@@ -88,5 +89,8 @@ func tryDrop(config *wire.Config, placement *wire.Placement, observed *observati
 
 func describeLag(node string, observed *observation) string {
 	report := observed.reports[node]
+	if observed.hasTipBlock(node) {
+		return fmt.Sprintf("%s has not yet applied version %d of the configuration", node, observed.minConfigVersion)
+	}
 	return fmt.Sprintf("%s (%s) has not yet reached block %d", node, cmp.Or(report.GetState(), "unreachable"), observed.tip.Number)
 }

@@ -58,20 +58,23 @@ func (s *Service) RemoveNode(ctx context.Context, request *pollardv1.RemoveNodeR
 // the upload may change the configuration, so an attempt that repeated them could lose every compare-and-swap.
 type survey struct {
 	// members has the nodes and the placements for which observations were made.
-	members      *wire.Config
-	observations []observation
+	members       *wire.Config
+	configVersion uint64
+	observations  []observation
 }
 
 // stepRebalance modifies config, whose placements must be the chain's current ones, by one safe step.
 func (s *Service) stepRebalance(ctx context.Context, config *wire.Config, last *survey) (*pollardv1.StepResponse, error) {
 	progress := new(pollardv1.StepResponse)
 	if slices.ContainsFunc(config.GetPlacements(), isMoving) {
-		if members := (&wire.Config{Nodes: config.GetNodes(), Placements: config.GetPlacements()}); !proto.Equal(members, last.members) {
+		members := &wire.Config{Nodes: config.GetNodes(), Placements: config.GetPlacements()}
+		// Equal placements are not sufficient: a move may have been cancelled and started again.
+		if !proto.Equal(members, last.members) || !s.Changes.isUnchanged(placementsTarget, last.configVersion, config.GetVersion()) {
 			observations, err := s.observeShards(ctx, config)
 			if err != nil {
 				return nil, err
 			}
-			*last = survey{proto.CloneOf(members), observations}
+			*last = survey{proto.CloneOf(members), config.GetVersion(), observations}
 		}
 		progress.WaitingFor = advanceMoves(config, last.observations)
 	}
@@ -89,11 +92,18 @@ type observation struct {
 	// never be ordered.
 	isSettled bool
 	tip       chain.ShardStatus
+	// minConfigVersion is a version that includes the move's current phase. A replica with an older view may have
+	// yet to apply a configuration that excludes its node, and would then delete its store.
+	minConfigVersion uint64
 	// reports were made after tip was read.
 	reports wire.ShardReports
 }
 
 func (o *observation) hasReachedTip(node string) bool {
+	return o.hasTipBlock(node) && o.reports[node].GetConfigVersion() >= o.minConfigVersion
+}
+
+func (o *observation) hasTipBlock(node string) bool {
 	return o.reports[node].GetState() == wire.ReplicaReady && o.reports[node].GetNumber() >= uint64(o.tip.Number)
 }
 
@@ -113,6 +123,7 @@ func (s *Service) observeShards(ctx context.Context, config *wire.Config) ([]obs
 		observations[shard].tip = tip
 		// The upload may change the configuration more often than a backlog drains.
 		version := cmp.Or(config.GetPlacements()[shard].GetSwapVersion(), config.GetVersion())
+		observations[shard].minConfigVersion = version
 		observations[shard].isSettled = leader.GetLeading() && leader.GetEpoch() == uint64(tip.Epoch) && leader.GetConfigVersion() >= version
 	}
 	for pollCount := 1; ; pollCount++ {
@@ -135,7 +146,9 @@ func (s *Service) collectReports(ctx context.Context, observations []observation
 func hasLaggingHost(config *wire.Config, observations []observation) bool {
 	for shard, placement := range config.GetPlacements() {
 		for node, report := range observations[shard].reports {
-			if isMoving(placement) && report.GetState() == wire.ReplicaReady && !observations[shard].hasReachedTip(node) {
+			// A leader reports the version of its oldest unsaved block, which a backlog can hold for longer than the polls last.
+			isCurrent := observations[shard].hasReachedTip(node) || report.GetLeading() && observations[shard].hasTipBlock(node)
+			if isMoving(placement) && report.GetState() == wire.ReplicaReady && !isCurrent {
 				return true
 			}
 		}

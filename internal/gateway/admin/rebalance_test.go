@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -156,6 +157,98 @@ func TestRemovingANodeThatNeverStartedCancelsItsMoves(t *testing.T) {
 	})
 }
 
+// followerModel makes each follower report the version of its own view, as a real one does.
+type followerModel struct {
+	*model
+	// staleVersions has the last configuration version of each node that cannot reach the orderers.
+	staleVersions map[string]uint64
+}
+
+func (m followerModel) GetReplicaReports(timeout time.Duration, done func([]*wire.ReplicaReport)) {
+	m.model.GetReplicaReports(timeout, func(reports []*wire.ReplicaReport) {
+		for _, report := range reports {
+			if version, isStale := m.staleVersions[report.GetNode()]; isStale {
+				report.ConfigVersion = version
+			} else if !report.GetLeading() {
+				report.ConfigVersion = m.view.Config.GetVersion()
+			}
+		}
+		done(reports)
+	})
+}
+
+func TestRepeatedAttemptObservesARestartedMoveAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, service := newModel(t, 1, 3, 0, 3)
+		addNode(t, service, newModelNode(3, 0))
+		requireNoError(t, getError(service.changeConfig(t.Context(), "start moves", func(config *wire.Config) error {
+			return getError(planMoves(config, m.view.Shards))
+		})))
+		staleVersions := map[string]uint64{}
+		service.node = followerModel{m, staleVersions}
+		var last survey
+		hasSwap := func() bool {
+			config := proto.CloneOf(m.view.Config)
+			requireNoError(t, getError(service.stepRebalance(t.Context(), config, &last)))
+			return slices.ContainsFunc(config.GetPlacements(), func(current *wire.Placement) bool { return current.GetSwapVersion() != 0 })
+		}
+		repeatUntilDone(t, func() (*pollardv1.StepResponse, error) {
+			last = survey{}
+			return &pollardv1.StepResponse{Done: hasSwap()}, nil
+		})
+
+		// Other calls cancel the moves and start them again. node-4 applies neither change.
+		staleVersions["node-4"] = m.view.Config.GetVersion()
+		moving, cancelled := m.view.Config.GetPlacements(), proto.CloneOf(m.view.Config).GetPlacements()
+		for _, current := range cancelled {
+			current.Learners, current.Outgoing = nil, ""
+		}
+		for _, placements := range [][]*wire.Placement{cancelled, moving} {
+			requireNoError(t, getError(service.changeConfig(t.Context(), "set placements", func(config *wire.Config) error {
+				config.Placements = placements
+				return nil
+			})))
+		}
+		if hasSwap() {
+			t.Error("node-4 became a replica, expected it to stay a learner until it has applied the cancellation")
+		}
+	})
+}
+
+func TestMoveWaitsForANodeWithAnOldConfiguration(t *testing.T) {
+	for phase, isInPhase := range map[string]func(*wire.Placement) bool{
+		"swap": isCopying,
+		"drop": func(current *wire.Placement) bool { return isMoving(current) && !isCopying(current) },
+	} {
+		t.Run(phase, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				m, service := newModel(t, 1, 3, 0, 3)
+				addNode(t, service, newModelNode(3, 0))
+				step := func() (*pollardv1.StepResponse, error) {
+					return service.RemoveNode(t.Context(), &pollardv1.RemoveNodeRequest{Node: "node-1"})
+				}
+				shard := -1
+				repeatUntilDone(t, func() (*pollardv1.StepResponse, error) {
+					_, err := step()
+					shard = slices.IndexFunc(m.view.Config.GetPlacements(), isInPhase)
+					return &pollardv1.StepResponse{Done: shard >= 0}, err
+				})
+				expected := m.view.Config.GetPlacements()[shard]
+				staleVersions := map[string]uint64{"node-4": cmp.Or(expected.GetSwapVersion(), m.view.Config.GetVersion()) - 1}
+				service.node = followerModel{m, staleVersions}
+				for range 50 {
+					requireNoError(t, getError(step()))
+				}
+				if actual := m.view.Config.GetPlacements()[shard]; !proto.Equal(actual, expected) {
+					t.Fatalf("the placement of shard %d is %v, expected %v while node-4 has an old configuration", shard, actual, expected)
+				}
+				clear(staleVersions)
+				removeNode(t, m, service, "node-1")
+			})
+		})
+	}
+}
+
 // uploadingModel changes the configuration during each poll of the processes, as an upload with a short retention
 // does while a dead process makes the polls slow.
 type uploadingModel struct{ *model }
@@ -164,6 +257,7 @@ func (m uploadingModel) incrementVersion() {
 	m.view = m.view.Clone()
 	m.view.Config = proto.CloneOf(m.view.Config)
 	m.view.Config.Version++
+	m.changes.RecordConfig(m.view.Config)
 }
 
 func (m uploadingModel) SurveyProcesses(context.Context, []string) map[string]discovery.Process {
@@ -173,7 +267,7 @@ func (m uploadingModel) SurveyProcesses(context.Context, []string) map[string]di
 
 func (m uploadingModel) GetReplicaReports(timeout time.Duration, done func([]*wire.ReplicaReport)) {
 	m.incrementVersion()
-	m.model.GetReplicaReports(timeout, done)
+	followerModel{model: m.model}.GetReplicaReports(timeout, done)
 }
 
 func (m uploadingModel) Propose(command *wire.Command, done func(error)) {
@@ -191,6 +285,7 @@ func TestDeadProcessesAreReplacedWhileTheUploadChangesTheConfiguration(t *testin
 			m.isDead["node-1"] = true
 			m.view.Config.Orderers[0].Address = "old:1"
 			service := NewService(uploadingModel{m}, uploadingModel{m}, nil)
+			service.Changes = &m.changes
 			removeNode(t, m, service, "node-1")
 			replacement := &pollardv1.RegisterProcessRequest{Role: "orderer", Name: "orderer-1", Address: "new:1", Replace: true}
 			requireNoError(t, getError(service.RegisterProcess(t.Context(), replacement)))
