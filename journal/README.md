@@ -250,6 +250,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [`backup --repair` could not rewrite a chunk once a leader zone was set](operator-repair-fails-with-leader-zone.md)
 - [`cluster replace` after a renewal excluded the replacement](operator-replace-after-renew-excludes.md)
 - [Open connections outlived their certificates](operator-retired-authority-stays-in.md)
+- [A node that was moved out of a shard and back deleted a final block](operator-returned-replica-deletes-final-block.md)
 - [A damaged verified manifest and a damaged new chunk stopped the upload](operator-rewind-needs-the-verified-manifest.md)
 - [Root without CAP_CHOWN could not start a location](operator-root-without-chown-cannot-write.md)
 - [`status` had no problem with invalid certificate files, or without any prover](operator-status-hides-problems.md)
