@@ -12,6 +12,9 @@ backends with `http-reuse always`. Node.js sends no such header, and gRPC and th
 shared too. Their responses stay bounded: the bytes that can begin a transfer are counted, and an account ID takes at least one byte.
 The header cannot make a truncated request look complete: of 300 requests that were aborted during the wait, none reached the server.
 
+An independent test of this fix filled HAProxy's buffer with a URL of 14.3 KB, which the limit on headers does not count. A whole request of 900 bytes then failed with `REFUSED_STREAM` (5 of 5), and paid nothing.
+The URL has a limit now, and `requireWholeSmallRequests` sends such a request and an aborted one.
+
 **Measured.** The finder's three bursts opened 4, 2 and 0 connections, and no call failed. With unread feeds 0 of 240 payments failed, and with paused streams 0 of 250.
 
 **Still open.** A burst of other calls, such as large batches or `GetTransfers`, takes the unchanged path, and so opens a connection for each call that arrives during the first handshake.

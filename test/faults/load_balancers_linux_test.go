@@ -20,6 +20,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"testing/iotest"
 	"time"
 
 	"github.com/google/uuid"
@@ -159,6 +160,7 @@ func failNodesBehindHAProxy(c *testCluster) {
 	c.requireSmallCallsShareConnections()
 	knownbug.ExpectIntermittentFailure(c.t, "concurrent lookups of one client", c.checkBurstSharesConnections())
 	c.requireAbortedRequestFails()
+	c.requireWholeSmallRequests()
 	failNodesBehind(startHAProxy)(c)
 }
 
@@ -278,6 +280,35 @@ func (c *testCluster) requireAbortedRequestFails() {
 	})
 	if *isBodyComplete.Load() {
 		c.t.Fatal("a node read an aborted request to a normal end, expected a read error")
+	}
+}
+
+// requireWholeSmallRequests sends small HTTP/2 requests without a Content-Length, for which HAProxy adds one. A node must not take
+// a prefix for the whole, neither after an abort nor if the URL has filled HAProxy's buffer.
+func (c *testCluster) requireWholeSmallRequests() {
+	const bodySize = 900
+	address, plainClient := c.findFreeAddress(), c.newPlainClient()
+	plainClient.Transport.(*http.Transport).ForceAttemptHTTP2 = true
+	defer plainClient.CloseIdleConnections()
+	serving, stopFakeNodes := context.WithCancel(c.t.Context())
+	defer stopFakeNodes()
+	startHAProxy(c, address, c.startFakeNodesUntil(serving, func(_ string, _ http.ResponseWriter, request *http.Request) {
+		if size, err := io.Copy(io.Discard, request.Body); request.Method == http.MethodPost && err == nil && size != bodySize {
+			c.t.Errorf("a node read %d bytes to a normal end, expected %d", size, bodySize)
+		}
+	})...)
+	post := func(querySize int, body io.Reader) error {
+		response, err := plainClient.Post("https://"+address+"/pollard.v1.LedgerService/CreateTransfers?"+strings.Repeat("a", querySize), "application/proto", body)
+		if err == nil && response.Body.Close() == nil && response.StatusCode != http.StatusOK {
+			return fmt.Errorf("the call with a query of %d bytes has status %d, expected 200", querySize, response.StatusCode)
+		}
+		return err
+	}
+	for _, querySize := range []int{0, 14_300} {
+		c.waitUntil(func() error { return post(querySize, io.MultiReader(bytes.NewReader(make([]byte, bodySize)))) })
+		if post(0, io.MultiReader(bytes.NewReader(make([]byte, bodySize/2)), iotest.ErrReader(io.ErrClosedPipe))) == nil {
+			c.t.Error("an aborted request has succeeded")
+		}
 	}
 }
 
