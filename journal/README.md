@@ -191,6 +191,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [A faulty prover halted a shard until its nodes restarted](faulty-prover-halts-a-shard.md)
 - [A block of limit changes made a feed response that a default gRPC client refuses](feed-response-above-grpc-limit.md)
 - [From September 2039, a new ID can need the location](fingerprints-wrap-in-2039.md)
+- [Behind nginx, `finish-upgrade` always failed if a node held no replica](finish-upgrade-fails-behind-nginx.md)
 - [A prover key that version 3 had revoked and replaced could be registered again](forgotten-prover-key-is-accepted.md)
 - [The gRPC port held unread responses, and called a size error temporary](grpc-port-responses-and-size-errors.md)
 - [A shard changed its leader although no replica had a prover](handover-without-any-prover.md)

@@ -8,6 +8,8 @@
 
 **Fix.** The number has no limit. The finder suggested replacing the fourth, but its readable records may be the last copies.
 
+My first version took every name with that prefix and a number. An independent test of it lost an operator's copy `damaged-chain-20270110` that way, so only consecutive numbers from 1 count.
+
 **Cost.** A disk that keeps damaging the chain during its repair fills up instead. `pollard_orderer_resets_total` counts each time.
 
 **Test.** `TestEveryDamagedChainIsKeptUntilTheRepair`.

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -70,6 +71,9 @@ type ChangeIndex struct {
 	states         map[configTarget]string
 	changeVersions map[configTarget]uint64
 	noOps          map[configTarget]noOpRecord
+	// activationTime is when the first configuration with activeVersion arrived, which is after its commit.
+	activeVersion  uint32
+	activationTime time.Time
 }
 
 // RecordConfig takes the chain's configurations in order. It ignores a repeated one.
@@ -79,6 +83,9 @@ func (x *ChangeIndex) RecordConfig(config *wire.Config) {
 	version := config.GetVersion()
 	if x.states != nil && version == x.version {
 		return
+	}
+	if active := chain.GetActiveVersion(config); active != x.activeVersion {
+		x.activeVersion, x.activationTime = active, time.Now()
 	}
 	states := encodeTargets(config)
 	changeVersions := make(map[configTarget]uint64, len(states))
@@ -99,6 +106,16 @@ func (x *ChangeIndex) RecordConfig(config *wire.Config) {
 		}
 		x.noOps[configTarget{call.GetTargetKind(), call.GetTargetName()}] = noOpRecord{version, time.Now()}
 	}
+}
+
+// getActivationAge returns a lower bound of the time for which clusterVersion has been active.
+func (x *ChangeIndex) getActivationAge(clusterVersion uint32) time.Duration {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if x.activeVersion < clusterVersion {
+		return 0
+	}
+	return time.Since(x.activationTime)
 }
 
 // getLastNoOp returns the zero value if this node knows no no-op call of target.

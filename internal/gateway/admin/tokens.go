@@ -224,16 +224,16 @@ func (s *Service) RevokeToken(ctx context.Context, request *pollardv1.RevokeToke
 		return nil
 	})
 	if err == nil {
-		response.PendingMicros = uint64(s.waitForNodes(ctx, response.GetConfigVersion()).Microseconds())
+		response.PendingMicros = uint64(s.waitForNodes(ctx, response.GetConfigVersion(), maxRevocationDelay).Microseconds())
 	}
 	return response, err
 }
 
-// waitForNodes waits until each node has the committed configVersion, or else must have stopped submitting. If the deadline
-// of ctx comes first, it returns the rest of that time.
-func (s *Service) waitForNodes(ctx context.Context, configVersion uint64) time.Duration {
-	endTime, awaited := time.Now().Add(maxRevocationDelay), slices.Clone(s.chain.View().Config.GetNodes())
-	ctx, cancel := context.WithTimeout(ctx, rpc.ComputeTimeout(ctx, maxRevocationDelay))
+// waitForNodes waits until each node has the committed configVersion, or else must have stopped submitting, which is after maxDelay.
+// If the deadline of ctx comes first, it returns the rest of that time.
+func (s *Service) waitForNodes(ctx context.Context, configVersion uint64, maxDelay time.Duration) time.Duration {
+	endTime, awaited := time.Now().Add(maxDelay), slices.Clone(s.chain.View().Config.GetNodes())
+	ctx, cancel := context.WithTimeout(ctx, rpc.ComputeTimeout(ctx, maxDelay))
 	defer cancel()
 	for startTime := time.Now(); ; {
 		// The only error is the end of the context.

@@ -49,9 +49,10 @@ func (s *Service) FinishUpgrade(ctx context.Context, request *pollardv1.FinishUp
 		return nil, err
 	}
 	// A leader takes its block format from its node's view, so later operations must not find a node with an earlier one.
-	if s.waitForNodes(ctx, change.GetConfigVersion()) > 0 {
+	// The delay counts from the activation, so a call that a proxy's timeout has ended succeeds when it is repeated.
+	if delay := maxRevocationDelay - s.Changes.getActivationAge(target); delay > 0 && s.waitForNodes(ctx, change.GetConfigVersion(), delay) > 0 {
 		return nil, connect.Errorf(connect.CodeUnavailable,
-			"cluster version %d is active, but not every node has confirmed it: repeat the call with a timeout of at least 15 s", target)
+			"cluster version %d is active, but not every node has confirmed it: repeat the call", target)
 	}
 	return &pollardv1.FinishUpgradeResponse{ClusterVersion: target}, nil
 }

@@ -39,3 +39,24 @@ func TestUpgradeWaitsForNodesThatHaveNotConfirmedIt(t *testing.T) {
 		requireNoError(t, getError(service.FinishUpgrade(t.Context(), &pollardv1.FinishUpgradeRequest{})))
 	})
 }
+
+func TestRepeatedUpgradeCountsItsWaitFromTheActivation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, _ := newModel(t, 1, 3, 0, 3)
+		m.processes = map[string]discovery.Process{}
+		for _, name := range discovery.ListProcesses(m.view.Config) {
+			m.processes[name] = discovery.Process{Hello: &wire.Hello{MaxVersion: version.V4}}
+		}
+		time.Sleep(time.Minute)
+		// Each call reaches another node, and ends before that node has waited for maxRevocationDelay.
+		for _, isSuccessExpected := range []bool{false, true} {
+			service := NewService(unreportedModel{m}, unreportedModel{m}, nil)
+			service.Changes = &m.changes
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			_, err := service.FinishUpgrade(ctx, &pollardv1.FinishUpgradeRequest{})
+			if cancel(); (err == nil) != isSuccessExpected {
+				t.Errorf("FinishUpgrade returned %v, expected success to be %t", err, isSuccessExpected)
+			}
+		}
+	})
+}

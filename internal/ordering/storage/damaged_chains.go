@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,21 +13,19 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
-// damagedChainPrefix precedes a number in the name of each damaged chain.
-const damagedChainPrefix = "damaged-chain-"
-
 // ErrChainCorrupt accompanies an ErrCorrupt that concerns only the chain database.
 var ErrChainCorrupt = errors.New("the chain database is damaged")
 
-func listDamagedChains(fs vfs.FS, directory string) (paths []string, err error) {
+// listDamagedChains returns the paths with consecutive numbers from 1. Any other, such as one with a date, is an operator's.
+func listDamagedChains(fs vfs.FS, directory string) (paths []string, _ error) {
 	names, err := fs.List(directory)
-	for _, name := range slices.Sorted(slices.Values(names)) {
-		if number, hasPrefix := strings.CutPrefix(name, damagedChainPrefix); hasPrefix && strings.Trim(number, "0123456789") == "" {
-			paths = append(paths, fs.PathJoin(directory, name))
-		}
+	for slices.Contains(names, formatDamagedChainName(len(paths))) {
+		paths = append(paths, fs.PathJoin(directory, formatDamagedChainName(len(paths))))
 	}
 	return paths, err
 }
+
+func formatDamagedChainName(index int) string { return fmt.Sprint("damaged-chain-", index+1) }
 
 func pathExists(fs vfs.FS, path string) bool {
 	_, err := fs.Stat(path)
@@ -42,12 +39,8 @@ func QuarantineChain(fs vfs.FS, directory string) error {
 	if err != nil {
 		return err
 	}
-	current := fs.PathJoin(directory, currentDirectory)
-	for number := 1; ; number++ {
-		if target := fs.PathJoin(directory, fmt.Sprint(damagedChainPrefix, number)); !slices.Contains(paths, target) {
-			return errors.Join(disk.Rename(fs, fs.PathJoin(current, chainDirectory), target), disk.SyncDirectory(fs, current))
-		}
-	}
+	current, target := fs.PathJoin(directory, currentDirectory), fs.PathJoin(directory, formatDamagedChainName(len(paths)))
+	return errors.Join(disk.Rename(fs, fs.PathJoin(current, chainDirectory), target), disk.SyncDirectory(fs, current))
 }
 
 // damagedChains reads the databases that QuarantineChain has moved aside.
@@ -111,8 +104,11 @@ func (s *Storage) FinishRepair() error {
 	}
 	fs, directory := damaged.options.FS, damaged.options.Directory
 	err := fs.RemoveAll(fs.PathJoin(directory, repairMarkerFile))
-	for _, path := range damaged.close() {
-		err = errors.Join(err, disk.RemoveDirectory(fs, path, entryNamePattern))
+	// This order keeps the numbers consecutive if the removal is interrupted.
+	for _, path := range slices.Backward(damaged.close()) {
+		if removalErr := disk.RemoveDirectory(fs, path, entryNamePattern); removalErr != nil {
+			return errors.Join(err, removalErr)
+		}
 	}
 	return err
 }

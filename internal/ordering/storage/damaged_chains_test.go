@@ -10,8 +10,10 @@ import (
 func TestEveryDamagedChainIsKeptUntilTheRepair(t *testing.T) {
 	const directory, damageCount = "/orderer", 6
 	fs := vfs.NewMem()
-	// RemoveDirectory leaves the files of others under such a name.
-	err := fs.MkdirAll(fs.PathJoin(directory, damagedChainPrefix+"1.foreign-1"), 0o700)
+	var err error
+	for _, operatorsName := range []string{"damaged-chain-1.foreign-1", "damaged-chain-20270110", "damaged-chain-"} {
+		err = errors.Join(err, fs.MkdirAll(fs.PathJoin(directory, operatorsName), 0o700))
+	}
 	for range damageCount {
 		err = errors.Join(err, fs.MkdirAll(fs.PathJoin(directory, currentDirectory, chainDirectory), 0o700), QuarantineChain(fs, directory))
 	}
