@@ -9,6 +9,9 @@ and named the next, intact chunk as damaged (2 of 2). It committed nothing.
 
 **Fix.** It is also omitted if it ends above the height at which the location's owner was restored.
 
+A review of that fix found that the manifest had only a lower bound of the height if the cluster was restored from another location. The repair would then have omitted
+intact chunks between the two. The writer now records the exact height once a block names it (`TestUploadAcrossARestoreRecordsItsHeight`).
+
 **Still open.** The same after a further restore. The manifest has the height of each restore, but not whether a reclaim has overruled it, and to trust such a height would omit
 the only copy of expired blocks. Removing the unlisted chunk lets the repair pass.
 

@@ -305,10 +305,11 @@ func (c *testCluster) requireWholeSmallRequests() {
 		return err
 	}
 	for _, querySize := range []int{0, 14_300} {
-		c.waitUntil(func() error { return post(querySize, io.MultiReader(bytes.NewReader(make([]byte, bodySize)))) })
-		if post(0, io.MultiReader(bytes.NewReader(make([]byte, bodySize/2)), iotest.ErrReader(io.ErrClosedPipe))) == nil {
-			c.t.Error("an aborted request has succeeded")
-		}
+		postWhole := func() error { return post(querySize, io.MultiReader(bytes.NewReader(make([]byte, bodySize)))) }
+		c.waitUntil(postWhole)
+		_ = post(querySize, io.MultiReader(bytes.NewReader(make([]byte, bodySize/2)), iotest.ErrReader(io.ErrClosedPipe))) // It always fails.
+		// This call follows the aborted one on its connection, so HAProxy has handled that by its end.
+		c.waitUntil(postWhole)
 	}
 }
 

@@ -213,12 +213,21 @@ func (w *Writer) Commit(ctx context.Context) error {
 	return err
 }
 
-// recordGeneration notes that Generation shares all blocks so far, unless one of them names it. A location has no such
-// record from a takeover if the cluster was restored from another one.
+// recordGeneration notes that Generation shares all blocks so far, or those up to its restore once a block names it. A location
+// has no such record from a takeover if the cluster was restored from another one.
 func (w *Writer) recordGeneration() {
-	if height, isRecorded := w.Next.Restores[w.Generation]; !w.state.SharesHeight(w.Generation, 0) && (!isRecorded || height < w.Next.Height) {
+	sharedHeight, isNamed := w.Next.Height, w.state.SharesHeight(w.Generation, 0)
+	if isNamed {
+		sharedHeight = 0
+		for _, generation := range w.state.Config.GetGenerations() {
+			if block.Generation(generation.GetNumber()) == w.Generation {
+				sharedHeight = block.Height(generation.GetParentHeight())
+			}
+		}
+	}
+	if height, isRecorded := w.Next.Restores[w.Generation]; isRecorded && height < sharedHeight || !isRecorded && !isNamed {
 		restores := map[block.Generation]block.Height{}
 		maps.Copy(restores, w.Next.Restores)
-		restores[w.Generation], w.Next.Restores = w.Next.Height, restores
+		restores[w.Generation], w.Next.Restores = sharedHeight, restores
 	}
 }
