@@ -20,9 +20,11 @@ const (
 	Format3
 	// Format4 has the execution rules of cluster version 4.
 	Format4
+	// Format5 has the execution rules of cluster version 5.
+	Format5
 
 	// NewestFormat is the newest format that this release reads and writes.
-	NewestFormat = Format4
+	NewestFormat = Format5
 )
 
 // NewFormat returns the format whose encodings start with version.

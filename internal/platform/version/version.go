@@ -14,10 +14,12 @@ const (
 	// Min is the oldest cluster version in which this release can run. It still reads the data of every earlier one.
 	Min = 3
 	// Max is the newest cluster version that this release understands. A new cluster starts in it.
-	Max = 4
+	Max = 5
 
 	// V4 is the first cluster version with the rules that docs/upgrades.md lists for it.
 	V4 = 4
+	// V5 is the first cluster version with the rules that docs/upgrades.md lists for it.
+	V5 = 5
 )
 
 // release is set by scripts/release with -ldflags -X.
