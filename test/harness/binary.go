@@ -32,11 +32,11 @@ const (
 var (
 	// temporaryDirectory holds the shared cluster and the builds of earlier releases while Main runs.
 	temporaryDirectory string
-	// cacheDirectory holds the binary, so that all test packages share one build.
+	// cacheDirectory holds the locks, and the binaries that all test packages share.
 	cacheDirectory string
 )
 
-// Main waits for the other packages that call it, runs the tests, stops the shared cluster and exits.
+// Main waits for the other packages that call it on the same cores, runs the tests, stops the shared cluster and exits.
 func Main(m *testing.M) {
 	exitCode, err := runTests(m)
 	if err != nil {
@@ -56,10 +56,15 @@ func runTests(m *testing.M) (exitCode int, err error) {
 	if err := errors.Join(os.MkdirAll(cacheDirectory, 0o700), os.Setenv("GORACE", "atexit_sleep_ms=0 "+os.Getenv("GORACE"))); err != nil {
 		return 0, err
 	}
-	unlock, err := lockMachine(cacheDirectory)
+	cores, err := listCores()
 	if err != nil {
 		return 0, err
 	}
+	unlock, err := lockCores(cacheDirectory, cores)
+	if err != nil {
+		return 0, err
+	}
+	defer unlock()
 	if temporaryDirectory, err = os.MkdirTemp("", "pollard-test-"); err != nil {
 		return 0, err
 	}
@@ -68,7 +73,7 @@ func runTests(m *testing.M) (exitCode int, err error) {
 			fmt.Print(sharedCluster.formatLogs())
 		}
 	}
-	return exitCode, errors.Join(err, os.RemoveAll(temporaryDirectory), unlock())
+	return exitCode, errors.Join(err, os.RemoveAll(temporaryDirectory))
 }
 
 // HasRaceDetector reports whether the test, and so the binary from GetBinary, was built with -race.
@@ -103,16 +108,22 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 			return "", err
 		}
 	}
-	path := filepath.Join(cacheDirectory, fmt.Sprint("race-", HasRaceDetector()), "pollard")
 	overlay, err := writeOverlay(root, temporaryDirectory, []Edit{newProofWorkEdit(calibrationFile, HasRaceDetector())})
 	if err != nil {
 		return "", err
 	}
-	output, err := exec.Command("go", "build", "-C", root, "-buildvcs=false", fmt.Sprint("-race=", HasRaceDetector()), overlay, "-o", path, "./cmd/pollard").CombinedOutput()
+	// Go skips the link if the file is current. The copy is safe from a later build of changed sources.
+	cachedPath := filepath.Join(cacheDirectory, fmt.Sprintf("pollard-%s-race-%t", filepath.Base(root), HasRaceDetector()))
+	unlock, err := lockFile(cachedPath + ".lock")
 	if err != nil {
+		return "", err
+	}
+	defer unlock()
+	path := filepath.Join(temporaryDirectory, "pollard")
+	if output, err := exec.Command("go", "build", "-C", root, "-buildvcs=false", fmt.Sprint("-race=", HasRaceDetector()), overlay, "-o", cachedPath, "./cmd/pollard").CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
 	}
-	return path, nil
+	return path, runTool(root, "cp", cachedPath, path)
 })
 
 // Result is the outcome of one command.

@@ -1,14 +1,10 @@
 package harness
 
 import (
-	"fmt"
 	"math"
-	"os"
-	"path/filepath"
 	"runtime"
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -25,9 +21,6 @@ const (
 	// One process under a test's load needs about half of these on average. The rest is for peaks and for a slow host.
 	coresPerProcess, coresPerRaceProcess = 0.4, 1.0
 	bytesPerProcess, bytesPerRaceProcess = 200 << 20, 600 << 20
-
-	// lockVariable tells a test binary that its parent holds the machine's lock, and has reserved its processes.
-	lockVariable = "POLLARD_TEST_HAS_LOCK"
 )
 
 var machineBudget = newProcessBudget(computeCapacity())
@@ -122,20 +115,4 @@ func computeCapacity() int {
 		}
 	}
 	return capacity
-}
-
-// lockMachine waits until no other test package that starts clusters is running, so that machineBudget is the only budget.
-// The lock also guards the other files in directory.
-func lockMachine(directory string) (unlock func() error, err error) {
-	file, err := os.OpenFile(filepath.Join(directory, "lock"), os.O_CREATE|os.O_RDWR, 0o600)
-	if err != nil || os.Getenv(lockVariable) != "" {
-		return file.Close, err
-	}
-	if syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) != nil {
-		fmt.Println("waiting for the test package that has locked", file.Name())
-		if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX); err != nil {
-			return nil, fmt.Errorf("lock %s: %w", file.Name(), err)
-		}
-	}
-	return file.Close, os.Setenv(lockVariable, "1")
 }

@@ -3,7 +3,6 @@ package harness
 import (
 	"testing"
 	"testing/synctest"
-	"time"
 )
 
 // startReservation returns a channel that receives the release function once the reservation is granted.
@@ -49,29 +48,4 @@ func TestBudgetOfASmallMachineAdmitsOneTestAtATime(t *testing.T) {
 		release()
 		<-granted
 	})
-}
-
-func TestOnePackageAtATimeHoldsTheLock(t *testing.T) {
-	directory := t.TempDir()
-	t.Setenv(lockVariable, "")
-	unlock, err := lockMachine(directory)
-	RequireNoError(t, err)
-	unlockChild, err := lockMachine(directory)
-	RequireNoError(t, err)
-	RequireNoError(t, unlockChild())
-
-	t.Setenv(lockVariable, "")
-	locked := make(chan error, 1)
-	go func() {
-		unlockSecond, err := lockMachine(directory)
-		if err == nil {
-			err = unlockSecond()
-		}
-		locked <- err
-	}()
-	if time.Sleep(100 * time.Millisecond); len(locked) > 0 {
-		t.Fatal("two packages held the lock")
-	}
-	RequireNoError(t, unlock())
-	RequireNoError(t, ReceiveValue(t, locked))
 }
