@@ -107,8 +107,8 @@ func loadReferences(parent context.Context, ledger *client.Client, path string) 
 			if hasMore = reader.Next(); !hasMore {
 				break
 			}
-			reference, referenceErr := reader.ParseText(referenceColumn)
-			if reference == "" {
+			reference, referenceErr := reader.ParseIdentifier(referenceColumn)
+			if reference == "" && referenceErr == nil {
 				referenceErr = reader.Errorf(referenceColumn, "is empty")
 			}
 			id, idErr := reader.ParseUint(idColumn)

@@ -121,6 +121,7 @@ func TestInvalidFileNamesItsLineAndCreatesNothing(t *testing.T) {
 		{text: header + "b,1,9223372036854775807\n", expected: `line 3: balance "9223372036854775807" overflows`},
 		{text: header + "b,4,1\n", expected: `line 3: shard "4"`},
 		{text: header + ",1,1\n", expected: `line 3: reference`},
+		{text: header + "2.54712E+11,1,1\n", expected: `line 3: reference "2.54712E+11" is a number that a spreadsheet has rounded`},
 		{text: header + "Total,,1\n", expected: `line 3: shard`},
 		{text: header + "Total,,1\n", expected: "if this is a total row"},
 		{text: header + "Total,0,1\n", expected: "delete the total row"},

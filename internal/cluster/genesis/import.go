@@ -50,8 +50,8 @@ var importColumns = []csvinput.Column{
 	treasuryColumn:        {Name: "treasury", Aliases: []string{"is_treasury"}, Optional: true},
 	frozenColumn:          {Name: "frozen", Aliases: []string{"is_frozen"}, Optional: true},
 	currencyColumn:        {Name: "currency", Aliases: []string{"currency_code", "ccy", "asset"}, Optional: true},
-	overdraftLimitColumn:  {Name: "overdraft_limit", Optional: true},
-	dailyDebitLimitColumn: {Name: "daily_debit_limit", Optional: true},
+	overdraftLimitColumn:  {Name: "overdraft_limit", Optional: true, IsNumeric: true},
+	dailyDebitLimitColumn: {Name: "daily_debit_limit", Optional: true, IsNumeric: true},
 }
 
 // totalPattern matches the label of a spreadsheet's total row, which would double the supply.
@@ -87,7 +87,7 @@ func Import(ctx context.Context, source io.Reader, options ImportOptions) (*wire
 		fmt.Fprintf(options.Progress, "Ignoring the columns %q\n", ignored)
 	}
 	m := &importer{
-		ImportOptions: options, regionGroups: map[string]uint32{}, limits: lineLimits{}, groupSizes: make([]int, options.ShardCount),
+		ImportOptions: options, reader: reader, regionGroups: map[string]uint32{}, limits: lineLimits{}, groupSizes: make([]int, options.ShardCount),
 	}
 	parse := func(part *csvinput.Reader) parsedPart { return parsePart(part, options.ShardCount) }
 	if err := mapInOrder(ctx, reader.SplitParts(), parse, m.addPart); err != nil {
@@ -121,11 +121,11 @@ func Import(ctx context.Context, source io.Reader, options ImportOptions) (*wire
 type importer struct {
 	ImportOptions
 	table
+	reader                     *csvinput.Reader
 	supply                     uint64
 	treasuryCount, frozenCount int
 	// currency is that of the first row.
-	currency  currencyValue
-	rowWidths rowWidths
+	currency currencyValue
 	// regionGroups maps each spelling of a region, and its normalized name, to its row.group.
 	regionGroups map[string]uint32
 	groupSizes   []int
@@ -143,7 +143,7 @@ func (m *importer) reportProgress(format string, current *chunk) {
 // addPart runs the checks that depend on the preceding rows.
 func (m *importer) addPart(part parsedPart) error {
 	part.firstRow, m.chunks = m.rowCount, append(m.chunks, part.chunk)
-	if err := cmp.Or(m.currency.checkEqual(part.currency), m.rowWidths.merge(part.rowWidths)); err != nil {
+	if err := cmp.Or(m.currency.checkEqual(part.currency), m.reader.AddPart(part.reader)); err != nil {
 		return err
 	}
 	maps.Copy(m.limits, part.limits)
@@ -209,8 +209,8 @@ func (m *importer) findRegionGroup(region string, line int) (uint32, error) {
 }
 
 func (m *importer) checkTable() error {
-	if err := m.rowWidths.checkFile(); err != nil && m.ExpectedSupply == nil {
-		return err
+	if err := m.reader.CheckParts(); err != nil && m.ExpectedSupply == nil {
+		return fmt.Errorf("%w, or confirm the sum of the balances with --expect-supply", err)
 	}
 	switch first, hasDuplicate := m.findDuplicate(); {
 	case hasDuplicate:

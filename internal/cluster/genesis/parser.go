@@ -19,10 +19,10 @@ type parsedPart struct {
 	// regions lists the spellings of the part's regions in the order of their first rows.
 	regions []string
 	// currency is that of the first row.
-	currency  currencyValue
-	rowWidths rowWidths
-	limits    lineLimits
-	err       error
+	currency currencyValue
+	reader   *csvinput.Reader
+	limits   lineLimits
+	err      error
 }
 
 // lineLimits has the limits of the rows that have any, by line.
@@ -55,7 +55,6 @@ type partParser struct {
 	regionIndexes      map[string]int
 	currency           currencyValue
 	limits             lineLimits
-	rowWidths          rowWidths
 	unsupportedColumns []unsupportedColumn
 }
 
@@ -68,12 +67,12 @@ func parsePart(reader *csvinput.Reader, shardCount int) parsedPart {
 		err = p.parseRow()
 	}
 	return parsedPart{
-		chunk: p.buffer.takeRows(), regions: p.regions, currency: p.currency, rowWidths: p.rowWidths, limits: p.limits, err: cmp.Or(err, reader.Err()),
+		chunk: p.buffer.takeRows(), regions: p.regions, currency: p.currency, reader: reader, limits: p.limits, err: cmp.Or(err, reader.Err()),
 	}
 }
 
 func (p *partParser) parseRow() error {
-	reference, referenceErr := p.reader.ParseText(referenceColumn)
+	reference, referenceErr := p.reader.ParseIdentifier(referenceColumn)
 	balance, balanceErr := p.reader.ParseUint(balanceColumn)
 	isTreasury, treasuryErr := p.reader.ParseBool(treasuryColumn)
 	isFrozen, frozenErr := p.reader.ParseBool(frozenColumn)
@@ -81,7 +80,7 @@ func (p *partParser) parseRow() error {
 	if groupErr != nil && totalPattern.MatchString(reference) {
 		return fmt.Errorf("%w; if this is a total row, delete it", groupErr)
 	}
-	if err := cmp.Or(referenceErr, balanceErr, treasuryErr, frozenErr, groupErr, p.parseLimits(), p.rowWidths.addRow(p.reader, balance)); err != nil {
+	if err := cmp.Or(referenceErr, balanceErr, treasuryErr, frozenErr, groupErr, p.parseLimits()); err != nil {
 		return err
 	}
 	if reference == "" || len(reference) > block.MaxReferenceBytes {

@@ -25,9 +25,11 @@ type header struct {
 	ignored []string
 	// fieldIndexes has each column's index in a row, or -1.
 	fieldIndexes []int
-	matchCount   int
-	missing      []string
-	duplicate    string
+	// numericColumns lists the columns with IsNumeric that the file has.
+	numericColumns []int
+	matchCount     int
+	missing        []string
+	duplicate      string
 }
 
 // findHeader returns the first line of preamble that names every required column.
@@ -63,10 +65,10 @@ func findHeader(preamble string, columns []Column) (header, error) {
 func (h header) checkTitleRows(preamble string, columns []Column) error {
 	for index, text := range slices.Collect(strings.Lines(preamble))[:h.line-1] {
 		row := Reader{header: h, row: splitLine(text, h.separator)}
-		isDataRow := slices.ContainsFunc(columns, func(column Column) bool { return column.IsNumeric })
+		isDataRow := slices.ContainsFunc(columns, func(column Column) bool { return column.IsNumeric && !column.Optional })
 		for columnIndex, column := range columns {
 			field := row.GetField(columnIndex)
-			isDataRow = isDataRow && (column.Optional || field != "") && (!column.IsNumeric || numberPattern.MatchString(field))
+			isDataRow = isDataRow && (column.Optional || field != "" && (!column.IsNumeric || numberPattern.MatchString(field)))
 		}
 		if isDataRow {
 			return fmt.Errorf("line %d may be a data row, but the header is on line %d: move the header to the top, or delete the line", index+1, h.line)
@@ -109,6 +111,9 @@ func matchHeader(text string, separator rune, columns []Column) header {
 	for index, column := range columns {
 		if result.fieldIndexes[index] < 0 && !column.Optional {
 			result.missing = append(result.missing, column.Name)
+		}
+		if result.fieldIndexes[index] >= 0 && column.IsNumeric {
+			result.numericColumns = append(result.numericColumns, index)
 		}
 	}
 	return result

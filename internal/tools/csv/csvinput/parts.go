@@ -9,8 +9,8 @@ import (
 // partBytes exceeds maxRowBytes, so a full part without the end of a row is invalid.
 const partBytes = 2 * maxRowBytes
 
-// SplitParts returns readers of consecutive parts of the file, which may be used concurrently. Up to the
-// first error they give the rows and the error that r would. It replaces all calls of r.Next.
+// SplitParts returns readers of consecutive parts of the file, which may be used concurrently. It replaces all
+// calls of r.Next. With AddPart for each and then CheckParts, they give the rows and the first error that r would.
 func (r *Reader) SplitParts() iter.Seq[*Reader] {
 	return func(yield func(*Reader) bool) {
 		var remainder []byte
@@ -21,16 +21,28 @@ func (r *Reader) SplitParts() iter.Seq[*Reader] {
 			end := findLastRowEnd(buffer)
 			if err != nil || end == 0 {
 				// The source repeats its error.
-				yield(newRowReader(io.MultiReader(bytes.NewReader(buffer), r.source.source), r.columns, r.header, line))
+				yield(r.newPart(io.MultiReader(bytes.NewReader(buffer), r.source.source), line))
 				return
 			}
-			if !yield(newRowReader(bytes.NewReader(buffer[:end]), r.columns, r.header, line)) {
+			if !yield(r.newPart(bytes.NewReader(buffer[:end]), line)) {
 				return
 			}
 			remainder, line = buffer[end:], line+bytes.Count(buffer[:end], []byte("\n"))
 		}
 	}
 }
+
+func (r *Reader) newPart(source io.Reader, precedingLines int) *Reader {
+	part := newRowReader(source, r.columns, r.header, precedingLines)
+	part.isPart = true
+	return part
+}
+
+// AddPart checks the rows that part has read against those of the earlier parts.
+func (r *Reader) AddPart(part *Reader) error { return r.widths.merge(part.widths) }
+
+// CheckParts follows the last AddPart. It returns an error if no row shows whether a number such as 1,230 is one value or two.
+func (r *Reader) CheckParts() error { return r.widths.checkFile() }
 
 // findLastRowEnd returns the offset after the last line break outside quotes, or 0. text starts with a row.
 func findLastRowEnd(text []byte) int {

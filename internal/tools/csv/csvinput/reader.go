@@ -31,7 +31,8 @@ type Column struct {
 	Name     string
 	Aliases  []string
 	Optional bool
-	// IsNumeric tells a data row above the header, which has a number in this required column, from a title.
+	// IsNumeric makes it an error if a value may continue after an unquoted comma, as in 1,230. In a required column, it
+	// also tells a data row above the header from a title.
 	IsNumeric bool
 }
 
@@ -44,7 +45,10 @@ type Reader struct {
 	records              *csv.Reader
 	row                  []string
 	precedingLines, line int
-	err                  error
+	widths               rowWidths
+	// isPart is set for a result of SplitParts, whose end is not that of the file.
+	isPart bool
+	err    error
 }
 
 // NewReader reads source up to its header: the first row that has every required column.
@@ -99,7 +103,8 @@ func (r *Reader) Next() bool {
 		}
 		// An unquoted separator shifts the following values, also if the surplus field at the end is empty.
 		if len(row) <= r.header.width || len(row) <= r.header.fieldCount && !slices.ContainsFunc(row[r.header.width:], hasText) {
-			return true
+			r.err = r.checkRowWidth()
+			return r.err == nil
 		}
 		r.err = fmt.Errorf("line %d has %d fields and the header has %d: quote each value that contains %q, and delete surplus separators",
 			r.line, len(row), r.header.width, r.header.separator)
@@ -108,8 +113,11 @@ func (r *Reader) Next() bool {
 }
 
 func (r *Reader) describeReadError(err error) error {
-	if errors.Is(err, io.EOF) {
+	if errors.Is(err, io.EOF) && r.isPart {
 		return nil
+	}
+	if errors.Is(err, io.EOF) {
+		return r.widths.checkFile()
 	}
 	if parseError, ok := errors.AsType[*csv.ParseError](err); ok {
 		return fmt.Errorf("line %d: %w", r.precedingLines+parseError.StartLine, parseError.Err)
@@ -138,23 +146,6 @@ func (r *Reader) GetField(column int) string {
 		return ""
 	}
 	return strings.TrimSpace(r.row[index])
-}
-
-// CountFields returns the number of fields in the current row.
-func (r *Reader) CountFields() int { return len(r.row) }
-
-// EndsWithEmptyField reports whether the current row's last field has no text.
-func (r *Reader) EndsWithEmptyField() bool { return !hasText(r.row[len(r.row)-1]) }
-
-// MayBeSplitNumber reports whether the column's value and the next field could be the digit groups of one unquoted number.
-func (r *Reader) MayBeSplitNumber(column int) bool {
-	const groupDigitCount = 3
-	next := r.header.fieldIndexes[column] + 1
-	if r.header.separator != ',' || next >= len(r.row) || len(r.GetField(column)) > groupDigitCount {
-		return false
-	}
-	group, _, _ := strings.Cut(r.row[next], ".")
-	return len(group) == groupDigitCount && strings.Trim(group, "0123456789") == ""
 }
 
 // ParseText returns the value, which must be valid UTF-8.
