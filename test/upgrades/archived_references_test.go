@@ -18,7 +18,7 @@ const uniqueReference = "cafe\u0301"
 
 // startWithUniqueReference starts the previous release, and creates uniqueReference in the first log segment, which ends at height.
 func startWithUniqueReference(t *testing.T) (c *harness.Cluster, height uint64) {
-	earlierBinary := buildRelease(t, previousRelease).Binary
+	earlierBinary := buildRelease(t, version3Release).Binary
 	c = harness.StartWithBinary(t, earlierBinary, harness.Options{Accounts: 10, Shards: 1})
 	c.RunCommand(t, "account", "create", "--unique", "--reference", uniqueReference).RequireSuccess(t)
 	// The archive deletes a replica's first segment only if that has blocks, and none above the archived height.

@@ -179,7 +179,7 @@ func TestGoExampleOfEarlierReleasesWorksWithEitherSDK(t *testing.T) {
 				filepath.Join(release.SourceDirectory, "examples", "go", "checkout", "main.go"),
 				"-client-config", c.GetClientConfigPath(), "-shopper", fmt.Sprint(accounts[0]), "-merchant", fmt.Sprint(accounts[1]))
 			expected := "shopper 996500, merchant 1003400, held 0\n"
-			if slices.Contains(fullStopReleases, commit) { // Their example pays no fee.
+			if slices.Contains(unversionedReleases, commit) { // Their example pays no fee.
 				expected = "shopper 996500, merchant 1003500, held 0\n"
 			}
 			if output, err := command.CombinedOutput(); err != nil || !strings.HasSuffix(string(output), expected) {

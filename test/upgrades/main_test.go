@@ -13,14 +13,18 @@ import (
 	"github.com/pollard-pay/pollard/test/harness"
 )
 
-// previousRelease is the commit of the release whose newest cluster version is version.Max-1.
-const previousRelease = "1a356d4"
+const (
+	// previousRelease is the commit of the release whose newest cluster version is version.Max-1.
+	previousRelease = "34da23f"
+	// version3Release is the commit of the release whose only cluster version is 3.
+	version3Release = "1a356d4"
+)
 
 var (
-	// fullStopReleases has the commits of the releases that cannot run beside this one, oldest first.
-	fullStopReleases = []string{"b282e22", "73e1cfb"}
+	// unversionedReleases has the commits of the releases from before cluster versions, oldest first.
+	unversionedReleases = []string{"b282e22", "73e1cfb"}
 	// earlierReleases has the commit of each earlier release, oldest first.
-	earlierReleases = slices.Concat(fullStopReleases, []string{previousRelease})
+	earlierReleases = slices.Concat(unversionedReleases, []string{version3Release, previousRelease})
 )
 
 var runsAll = flag.Bool("all", false, "also run the tests that build earlier releases, and restart one process at a time in the rolling upgrade")

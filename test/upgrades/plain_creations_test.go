@@ -9,7 +9,7 @@ import (
 
 func TestPlainCreationsKeepTheirAccountsAcrossTheUpgrade(t *testing.T) {
 	t.Parallel()
-	c := harness.StartWithBinary(t, buildRelease(t, previousRelease).Binary, harness.Options{Accounts: 10, Shards: 2})
+	c := harness.StartWithBinary(t, buildRelease(t, version3Release).Binary, harness.Options{Accounts: 10, Shards: 2})
 	createAccount := func(text string, isUnique bool) string {
 		return c.RunCommand(t, "account", "create", "--shard=0", "--reference", text, fmt.Sprint("--unique=", isUnique)).RequireSuccess(t)
 	}

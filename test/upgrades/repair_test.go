@@ -13,7 +13,7 @@ import (
 func TestRepairReproducesTheIndexTablesOfThePreviousRelease(t *testing.T) {
 	t.Parallel()
 	location := t.TempDir()
-	c := harness.StartWithBinary(t, buildRelease(t, previousRelease).Binary,
+	c := harness.StartWithBinary(t, buildRelease(t, version3Release).Binary,
 		harness.Options{Accounts: 10, Shards: 1, Provers: 1, Arguments: []string{"--history-location", location, "--local-retention", "1s"}})
 	c.RunCommand(t, "account", "create", "--unique", "--reference=customer-1").RequireSuccess(t)
 	ledger := c.NewClient(t)

@@ -10,7 +10,7 @@ import (
 
 func TestRevocationsOfThePreviousReleaseOutlastTheUpgrade(t *testing.T) {
 	t.Parallel()
-	earlierBinary := buildRelease(t, previousRelease).Binary
+	earlierBinary := buildRelease(t, version3Release).Binary
 	c := harness.StartWithBinary(t, earlierBinary, harness.Options{Accounts: 10, Shards: 1})
 	runEarlierCommand := func(arguments ...string) harness.Result {
 		return harness.RunBinary(t, earlierBinary, append(arguments, "--client-config", c.GetClientConfigPath())...)

@@ -42,6 +42,11 @@ func (s *Service) FinishUpgrade(ctx context.Context, request *pollardv1.FinishUp
 		if chain.GetActiveVersion(config) < version.V4 && target >= version.V4 {
 			s.recordVersion3Revocations(config, processes)
 		}
+		if chain.GetActiveVersion(config) < version.V5 && target >= version.V5 {
+			if err := s.runActivationSteps(ctx, version5Steps, &activation{request: request, config: config, processes: processes}); err != nil {
+				return err
+			}
+		}
 		config.ActiveVersion = target
 		return nil
 	})
