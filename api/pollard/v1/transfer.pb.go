@@ -537,7 +537,7 @@ type Receipt struct {
 	// The machine-readable cause of a rejection or refusal, or of STATUS_UNKNOWN if it is known. Otherwise it is empty.
 	// Rejections: insufficient_funds, account_frozen, expired, cancelled, hold_not_open, exceeds_hold,
 	// payment_not_found, exceeds_payment, exceeds_debit_limit, exceeds_debt_limit, linked_operation_failed,
-	// account_closed, account_not_empty.
+	// account_closed, account_not_empty, unknown_account.
 	// Permanent refusals: invalid, conflict, unknown_account, treasury_requires_admin, permission_denied,
 	// account_closed, linked_operation_failed, amount_missing, archived.
 	// Temporary refusals, which have retry_after_ms: overloaded, inbox_full, disk_full, unavailable,
@@ -551,15 +551,19 @@ type Receipt struct {
 	Height uint64 `protobuf:"varint,7,opt,name=height,proto3" json:"height,omitempty"`
 	// The number of the operation's block in its shard.
 	Number uint64 `protobuf:"varint,8,opt,name=number,proto3" json:"number,omitempty"`
-	// For a refusal, a sentence that names the field and value. Its wording may change.
+	// For a refusal, or a rejection that is about a payee: a sentence that names the field and value. Its wording may change.
 	Message string `protobuf:"bytes,9,opt,name=message,proto3" json:"message,omitempty"`
 	// Positive exactly for a temporary refusal: the delay after which to resend the same request. For a request with the
 	// header "Pollard-Replay: possible", such a receipt has STATUS_UNKNOWN.
 	RetryAfterMs uint32 `protobuf:"varint,10,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
-	// The new account of a final creation, or the account that a refusal is about.
+	// The new account of a final creation, the account that a refusal is about, or the payee that a rejection is about.
 	Account *uint64 `protobuf:"varint,11,opt,name=account,proto3,oneof" json:"account,omitempty"`
 	// Set in a lookup of a hold whose ending is final: KIND_CAPTURE, KIND_VOID or KIND_EXPIRE_HOLD.
 	HoldEnding *Kind `protobuf:"varint,12,opt,name=hold_ending,json=holdEnding,proto3,enum=pollard.v1.Kind,oneof" json:"hold_ending,omitempty"`
+	// For STATUS_REJECTED: a height at which a read shows the cause. It is at least every height that was final before the
+	// request. It equals height unless another shard could remove the cause, as a credit does. Before cluster version 5, a
+	// rejection with such a cause has none.
+	AsOfHeight *uint64 `protobuf:"varint,13,opt,name=as_of_height,json=asOfHeight,proto3,oneof" json:"as_of_height,omitempty"`
 	// The next three fields are set by GetTransfers, for STATUS_FINAL and STATUS_REJECTED. One that cannot be read
 	// within a second is left out, since the status must not wait for it.
 	//
@@ -687,6 +691,13 @@ func (x *Receipt) GetHoldEnding() Kind {
 		return *x.HoldEnding
 	}
 	return Kind_KIND_TRANSFER
+}
+
+func (x *Receipt) GetAsOfHeight() uint64 {
+	if x != nil && x.AsOfHeight != nil {
+		return *x.AsOfHeight
+	}
+	return 0
 }
 
 func (x *Receipt) GetTransfer() *Transfer {
@@ -1315,7 +1326,7 @@ const file_pollard_v1_transfer_proto_rawDesc = "" +
 	"\vTransferKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xcf\x04\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\x87\x05\n" +
 	"\aReceipt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12*\n" +
@@ -1330,14 +1341,17 @@ const file_pollard_v1_transfer_proto_rawDesc = "" +
 	" \x01(\rR\fretryAfterMs\x12\x1d\n" +
 	"\aaccount\x18\v \x01(\x04H\x00R\aaccount\x88\x01\x01\x126\n" +
 	"\vhold_ending\x18\f \x01(\x0e2\x10.pollard.v1.KindH\x01R\n" +
-	"holdEnding\x88\x01\x01\x120\n" +
+	"holdEnding\x88\x01\x01\x12%\n" +
+	"\fas_of_height\x18\r \x01(\x04H\x02R\n" +
+	"asOfHeight\x88\x01\x01\x120\n" +
 	"\btransfer\x18\x14 \x01(\v2\x14.pollard.v1.TransferR\btransfer\x12,\n" +
-	"\x0frefunded_amount\x18\x15 \x01(\x04H\x02R\x0erefundedAmount\x88\x01\x01\x12\x1b\n" +
-	"\x06caller\x18\x16 \x01(\tH\x03R\x06caller\x88\x01\x01\x121\n" +
+	"\x0frefunded_amount\x18\x15 \x01(\x04H\x03R\x0erefundedAmount\x88\x01\x01\x12\x1b\n" +
+	"\x06caller\x18\x16 \x01(\tH\x04R\x06caller\x88\x01\x01\x121\n" +
 	"\x06limits\x18\x17 \x01(\v2\x19.pollard.v1.ChangedLimitsR\x06limitsB\n" +
 	"\n" +
 	"\b_accountB\x0e\n" +
-	"\f_hold_endingB\x12\n" +
+	"\f_hold_endingB\x0f\n" +
+	"\r_as_of_heightB\x12\n" +
 	"\x10_refunded_amountB\t\n" +
 	"\a_caller\"\xd1\x01\n" +
 	"\rChangedLimits\x12,\n" +

@@ -271,6 +271,11 @@ func (m *Receipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.AsOfHeight != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.AsOfHeight))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.HoldEnding != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.HoldEnding))
 		i--
@@ -806,6 +811,9 @@ func (m *Receipt) SizeVT() (n int) {
 	}
 	if m.HoldEnding != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.HoldEnding))
+	}
+	if m.AsOfHeight != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.AsOfHeight))
 	}
 	if m.Transfer != nil {
 		l = m.Transfer.SizeVT()
@@ -1745,6 +1753,26 @@ func (m *Receipt) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HoldEnding = &v
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AsOfHeight", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AsOfHeight = &v
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Transfer", wireType)

@@ -1117,8 +1117,12 @@ type ForwardRequest struct {
 	// How long the operations have waited since the router got them.
 	AgeMicros int64 `protobuf:"varint,8,opt,name=age_micros,json=ageMicros,proto3" json:"age_micros,omitempty"`
 	// From cluster version 4 on, the recipient of a request with a destination relays it to that node, with its sender as origin.
-	Destination   string `protobuf:"bytes,16,opt,name=destination,proto3" json:"destination,omitempty"`
-	Origin        string `protobuf:"bytes,17,opt,name=origin,proto3" json:"origin,omitempty"`
+	Destination string `protobuf:"bytes,16,opt,name=destination,proto3" json:"destination,omitempty"`
+	Origin      string `protobuf:"bytes,17,opt,name=origin,proto3" json:"origin,omitempty"`
+	// The time after which the router no longer waits for a reply.
+	TimeoutMicros int64 `protobuf:"varint,18,opt,name=timeout_micros,json=timeoutMicros,proto3" json:"timeout_micros,omitempty"`
+	// A renewal has no operations. It answers a ForwardReply with needs_renewal, and has that forward's id.
+	IsRenewal     bool `protobuf:"varint,19,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1230,6 +1234,20 @@ func (x *ForwardRequest) GetOrigin() string {
 	return ""
 }
 
+func (x *ForwardRequest) GetTimeoutMicros() int64 {
+	if x != nil {
+		return x.TimeoutMicros
+	}
+	return 0
+}
+
+func (x *ForwardRequest) GetIsRenewal() bool {
+	if x != nil {
+		return x.IsRenewal
+	}
+	return false
+}
+
 // ForwardReply answers some or all operations of a ForwardRequest.
 type ForwardReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1239,8 +1257,10 @@ type ForwardReply struct {
 	Updates []byte `protobuf:"bytes,3,opt,name=updates,proto3" json:"updates,omitempty"`
 	// The origin of a relayed request, to which the recipient relays this reply.
 	Destination string `protobuf:"bytes,4,opt,name=destination,proto3" json:"destination,omitempty"`
-	// From cluster version 4 on, it is set in the last reply to a forward of which the leader has withheld operations.
-	NeedsResend   bool `protobuf:"varint,5,opt,name=needs_resend,json=needsResend,proto3" json:"needs_resend,omitempty"`
+	// In cluster version 4, it is set in the last reply to a forward of which the leader has withheld operations.
+	NeedsResend bool `protobuf:"varint,5,opt,name=needs_resend,json=needsResend,proto3" json:"needs_resend,omitempty"`
+	// From cluster version 5 on, a reply without updates sets it while operations wait for their payer's debits to be ordered.
+	NeedsRenewal  bool `protobuf:"varint,6,opt,name=needs_renewal,json=needsRenewal,proto3" json:"needs_renewal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1306,6 +1326,13 @@ func (x *ForwardReply) GetDestination() string {
 func (x *ForwardReply) GetNeedsResend() bool {
 	if x != nil {
 		return x.NeedsResend
+	}
+	return false
+}
+
+func (x *ForwardReply) GetNeedsRenewal() bool {
+	if x != nil {
+		return x.NeedsRenewal
 	}
 	return false
 }
@@ -2186,7 +2213,7 @@ const file_shard_proto_rawDesc = "" +
 	"\vfile_set_id\x18\n" +
 	" \x01(\x04R\tfileSetId\x12'\n" +
 	"\x0fremaining_bytes\x18\v \x01(\x03R\x0eremainingBytes\x12!\n" +
-	"\fprobe_number\x18\f \x01(\x04R\vprobeNumber\"\xba\x02\n" +
+	"\fprobe_number\x18\f \x01(\x04R\vprobeNumber\"\x80\x03\n" +
 	"\x0eForwardRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x0e\n" +
@@ -2201,13 +2228,17 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"age_micros\x18\b \x01(\x03R\tageMicros\x12 \n" +
 	"\vdestination\x18\x10 \x01(\tR\vdestination\x12\x16\n" +
-	"\x06origin\x18\x11 \x01(\tR\x06origin\"\x93\x01\n" +
+	"\x06origin\x18\x11 \x01(\tR\x06origin\x12%\n" +
+	"\x0etimeout_micros\x18\x12 \x01(\x03R\rtimeoutMicros\x12\x1d\n" +
+	"\n" +
+	"is_renewal\x18\x13 \x01(\bR\tisRenewal\"\xb8\x01\n" +
 	"\fForwardReply\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x18\n" +
 	"\aupdates\x18\x03 \x01(\fR\aupdates\x12 \n" +
 	"\vdestination\x18\x04 \x01(\tR\vdestination\x12!\n" +
-	"\fneeds_resend\x18\x05 \x01(\bR\vneedsResend\"\xa1\x01\n" +
+	"\fneeds_resend\x18\x05 \x01(\bR\vneedsResend\x12#\n" +
+	"\rneeds_renewal\x18\x06 \x01(\bR\fneedsRenewal\"\xa1\x01\n" +
 	"\rLookupRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x18\n" +
