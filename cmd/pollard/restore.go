@@ -18,10 +18,13 @@ func init() {
 		Short: "Create a new cluster from a backup",
 		Long: `Create a cluster that continues the chain of a backup: for 'pollard up', or with --topology for real
 machines. It has new certificates, prover keys and tokens, so it accepts no process and no client of the
-old cluster.` + locationHelp,
+old cluster.
+
+Two clusters must never spend the same money, so a restore needs either the old cluster's seal, from
+'pollard cluster seal', or your assertion with --replaces-generation.` + locationHelp,
 		Args: cobra.NoArgs,
 	}
-	var height, generation decimalValue
+	var height, generation, replacedGeneration decimalValue
 	local, flags := newUpFlags(nil).local, command.Flags()
 	local.BasePort = config.DefaultBasePort
 	location := flags.String("from", "", "the `location` of the backup")
@@ -29,10 +32,12 @@ old cluster.` + locationHelp,
 	topologyPath := flags.String("topology", "", "YAML `file` of the hosts and zones, as for 'pollard init'")
 	flags.Var(&height, "height", "the last height to restore (default: the backup's)")
 	isReadOnly := flags.Bool("read-only", false, "make a copy for drills and analytics, which takes no payments and leaves the location alone")
-	flags.Var(&generation, "generation", "a number that no restore of this ledger has had; needed only for a copied or write-protected location")
+	flags.Var(&replacedGeneration, "replaces-generation", "assert that the cluster of this generation ran last and will never run again; not needed after 'pollard cluster seal'")
+	flags.Var(&generation, "generation", "the new cluster's generation; needed only for a write-protected location")
 	timeout := defaultCommandTimeout
 	flags.Var((*durationValue)(&timeout), "timeout", "how long a request to the location may stall")
 	command.MarkFlagsMutuallyExclusive("read-only", "generation")
+	command.MarkFlagsMutuallyExclusive("read-only", "replaces-generation")
 	flags.Var(newIntegerValue(&local.NodeCount), "nodes", "the number of local nodes (default: one per replica)")
 	flags.Var(newIntegerValue(&local.ProverCount), "provers", "the number of local prover processes")
 	flags.Var(newIntegerValue(&local.BasePort), "base-port", "the first local port; 0 selects free ports")
@@ -45,6 +50,9 @@ old cluster.` + locationHelp,
 		options := restore.Options{
 			Height: block.Height(height), Generation: block.Generation(generation), IsReadOnly: *isReadOnly,
 			Progress: newBlockProgress(command), Warn: func(warning string) { fmt.Fprintln(command.ErrOrStderr(), warning) },
+		}
+		if flags.Changed("replaces-generation") {
+			options.ReplacedGeneration = new(block.Generation(replacedGeneration))
 		}
 		if local.NodeCount = cmp.Or(local.NodeCount, local.ReplicaCount); *topologyPath == "" {
 			options.Topology, err = config.NewLocalTopology(local)

@@ -73,7 +73,7 @@ func (l *backedUpLedger) restoreAndContinue(t *testing.T, location string) {
 	expectedAccounts, old := l.exportAccounts(t, height), l.Cluster
 	l.Stop(t)
 	directory := filepath.Join(t.TempDir(), "restored")
-	arguments := []string{"restore", "--from", location, "--data-dir", directory, "--base-port", "0"}
+	arguments := []string{"restore", "--from", location, "--data-dir", directory, "--base-port", "0", old.FormatReplacementFlag(t)}
 	harness.RunCommand(t, append(arguments, "--height", fmt.Sprint(height+1))...).RequireFailure(t, "above the backup's height")
 	harness.RunCommand(t, arguments...).RequireSuccess(t)
 	harness.RunCommand(t, arguments...).RequireFailure(t, "already exists")
@@ -136,7 +136,7 @@ func TestRestoreToTopologyWithCreditsInFlight(t *testing.T) {
 	basePort, err := config.FindFreePorts(30)
 	harness.RequireNoError(t, err)
 	topology := writeDeploymentTopology(t, t.TempDir(), basePort, 1)
-	harness.RunCommand(t, "restore", "--from", location, "--data-dir", directory, "--height", "1", "--topology", topology).RequireSuccess(t)
+	harness.RunCommand(t, "restore", "--from", location, "--data-dir", directory, "--height", "1", "--topology", topology, "--replaces-generation=0").RequireSuccess(t)
 	restored := harness.Deploy(t, directory)
 	ledger := restored.NewClient(t)
 	harness.WaitUntil(t, func() error {

@@ -107,7 +107,7 @@ func checkColdHistory(t *testing.T, location string) {
 	expireAll(t, l.Cluster)
 	l.KillAll(t)
 
-	l.Cluster = restoreCluster(t, location)
+	l.Cluster = restoreCluster(t, location, "--replaces-generation=0")
 	requireSameHistory("after a restore")
 	payment := l.transfers[4]
 	excess := client.Transfer{ID: client.NewID(), Kind: client.KindRefund, From: payment.To, To: payment.From, Amount: 1, PaymentID: payment.ID}
@@ -136,7 +136,7 @@ func TestReleaseFixtureHistoryMovesToItsBackup(t *testing.T) {
 		cluster.RunCommand(t, "cluster", "set-history", "--location", location, "--local-retention", "0s").RequireSuccess(t)
 		expireAll(t, cluster)
 		cluster.Stop(t)
-		fixture.checkCluster(t, restoreCluster(t, location))
+		fixture.checkCluster(t, restoreCluster(t, location, "--replaces-generation=0"))
 	})
 }
 

@@ -34,7 +34,7 @@ func TestEveryReleasedFormatOpens(t *testing.T) {
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			directory := extractFixture(t, path)
-			harness.RunCommand(t, "restore", "--from", filepath.Join(directory, "backup"), "--data-dir", t.TempDir(), "--base-port=0").RequireSuccess(t)
+			harness.RunCommand(t, "restore", "--from", filepath.Join(directory, "backup"), "--data-dir", t.TempDir(), "--base-port=0", "--replaces-generation=0").RequireSuccess(t)
 			cluster := harness.Open(t, directory)
 			ledger := cluster.NewClient(t)
 			expected := map[uint64]uint64{1: 800, 2: 1100, 3: 1090, 4: 1010}

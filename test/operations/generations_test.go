@@ -75,20 +75,20 @@ func TestRestoreGivesNoLostNameANewMeaning(t *testing.T) {
 	harness.RequireNoError(t, err)
 	original.Stop(t)
 
-	first := restoreCluster(t, location)
+	first := restoreCluster(t, location, original.FormatReplacementFlag(t))
 	lostAgain, _, _ := createFundedAccount(t, first.NewClient(t), 1)
 	first.Stop(t)
-	second := &backedUpLedger{Cluster: restoreCluster(t, location)}
+	second := &backedUpLedger{Cluster: restoreCluster(t, location, first.FormatReplacementFlag(t))}
 	kept, _, _ := createFundedAccount(t, second.NewClient(t), 1)
 	second.writeBackup(t, location)
 	second.Stop(t)
 
 	copied := filepath.Join(t.TempDir(), "copy")
 	harness.RequireNoError(t, os.CopyFS(copied, os.DirFS(location)))
-	harness.RunCommand(t, "restore", "--from", copied, "--data-dir", t.TempDir()).RequireFailure(t, "is a copy", "--generation")
+	harness.RunCommand(t, "restore", "--from", copied, "--data-dir", t.TempDir(), second.FormatReplacementFlag(t)).RequireFailure(t, "is a copy", "--generation")
 	// The greatest generation has the longest IDs and epochs.
 	generation := fmt.Sprint(block.GetMaxGeneration(2))
-	third := restoreCluster(t, copied, "--generation", generation)
+	third := restoreCluster(t, copied, "--generation", generation, second.FormatReplacementFlag(t))
 	ledger = third.NewClient(t)
 	newest, _, _ := createFundedAccount(t, ledger, 1)
 	otherShard, _, _ := createFundedAccount(t, ledger, 0)

@@ -167,7 +167,7 @@ func BenchmarkUploadAndRestore(b *testing.B) {
 		replayedWeight -= snapshot.GetWeight()
 	}
 	directory, start := filepath.Join(b.TempDir(), "restored"), time.Now()
-	harness.RunCommand(b, "restore", "--from", target, "--data-dir", directory, "--base-port", "0").RequireSuccess(b)
+	harness.RunCommand(b, "restore", "--from", target, "--data-dir", directory, "--base-port", "0", "--replaces-generation=0").RequireSuccess(b)
 	restoreTime := time.Since(start)
 	harness.RequireFinal(b, harness.Open(b, directory).NewClient(b), client.Transfer{From: 1, To: 2, Amount: 1})
 	fmt.Printf("%.0f final/s for %.0f s, p99 %.0f ms, %d wrong, refusals %v\nupload delay p50 %s, p99 %s, max %s\n", report.FinalPerSecond, report.DurationSeconds,

@@ -36,7 +36,7 @@ func TestReclaimDiscardsBlocksWithoutClientOperations(t *testing.T) {
 	original.Stop(t)
 	keepFirstBlock(t, directory)
 
-	restored := restoreCluster(t, directory)
+	restored := restoreCluster(t, directory, "--replaces-generation=0")
 	waitForStatus(t, restored, func(status *pollardv1.GetStatusResponse) bool { return status.GetHistory().GetUploadedHeight() >= 2 })
 	restored.Stop(t)
 

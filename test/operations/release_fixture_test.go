@@ -128,7 +128,7 @@ func checkFixtureData(t *testing.T, fixture releaseFixture) {
 	location := filepath.Join(fixture.directory, "backup")
 	cluster.RunCommand(t, "backup", "--verify", "--to", location).RequireSuccess(t)
 	cluster.Stop(t)
-	harness.RunCommand(t, "restore", "--from", location, "--data-dir", t.TempDir(), "--base-port=0").RequireSuccess(t)
+	harness.RunCommand(t, "restore", "--from", location, "--data-dir", t.TempDir(), "--base-port=0", "--replaces-generation=0").RequireSuccess(t)
 }
 
 func TestReleaseFixtureBackupRestoresWhole(t *testing.T) { runOnEachRelease(t, checkFixtureBackup) }
@@ -145,7 +145,7 @@ func checkFixtureBackup(t *testing.T, fixture releaseFixture) {
 
 func (f releaseFixture) checkRestore(t *testing.T, location string, flags ...string) {
 	directory := t.TempDir()
-	arguments := []string{"restore", "--from", filepath.Join(f.directory, location), "--data-dir", directory, "--provers=1", "--base-port=0"}
+	arguments := []string{"restore", "--from", filepath.Join(f.directory, location), "--data-dir", directory, "--provers=1", "--base-port=0", "--replaces-generation=0"}
 	harness.RunCommand(t, append(arguments, flags...)...).RequireSuccess(t)
 	f.checkCluster(t, harness.Open(t, directory))
 }

@@ -74,7 +74,7 @@ func TestRestoreTakesTheLocationOverOnlyFromASilentCluster(t *testing.T) {
 	original.makePayments(t)
 	height := waitForStatus(t, original.Cluster, isSettled).GetHeight()
 	accounts := original.exportAccounts(t, height)
-	harness.RunCommand(t, "restore", "--from", location, "--data-dir", t.TempDir()).RequireFailure(t, "live cluster", "--read-only")
+	harness.RunCommand(t, "restore", "--from", location, "--data-dir", t.TempDir(), "--replaces-generation=0").RequireFailure(t, "live cluster", "--read-only")
 	if summary := original.writeBackup(t, location); summary.Height != height {
 		t.Errorf("the backup is at height %d, expected %d", summary.Height, height)
 	}
@@ -91,7 +91,7 @@ func TestRestoreTakesTheLocationOverOnlyFromASilentCluster(t *testing.T) {
 
 	// A restored cluster that is never started fences the original until the operator reclaims the location.
 	var unusedGeneration uint32
-	output := harness.RunCommand(t, "restore", "--from", location, "--data-dir", t.TempDir(), "--base-port", "0").RequireSuccess(t)
+	output := harness.RunCommand(t, "restore", "--from", location, "--data-dir", t.TempDir(), "--base-port", "0", "--replaces-generation=0").RequireSuccess(t)
 	_, err := fmt.Sscanf(output, "Restored height %d as generation %d", new(uint64), &unusedGeneration)
 	harness.RequireNoError(t, err)
 	original.Reopen(t)
@@ -104,7 +104,7 @@ func TestRestoreTakesTheLocationOverOnlyFromASilentCluster(t *testing.T) {
 	waitForStatus(t, original.Cluster, isSettled)
 	original.KillAll(t)
 
-	restored := &backedUpLedger{Cluster: restoreCluster(t, location), transfers: original.transfers, receipts: original.receipts}
+	restored := &backedUpLedger{Cluster: restoreCluster(t, location, fmt.Sprint("--replaces-generation=", unusedGeneration)), transfers: original.transfers, receipts: original.receipts}
 	restored.requireFirstOutcomes(t)
 	restored.makePayments(t)
 	status := waitForStatus(t, restored.Cluster, func(status *pollardv1.GetStatusResponse) bool {

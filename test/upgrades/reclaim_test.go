@@ -16,7 +16,7 @@ func TestReclaimPassesOverNodesOfThePreviousRelease(t *testing.T) {
 	pay(t, c)
 	c.RunCommand(t, "backup", "--to", location).RequireSuccess(t)
 	c.Stop(t)
-	harness.RunCommand(t, "restore", "--from", location, "--data-dir", t.TempDir(), "--base-port", "0").RequireSuccess(t)
+	harness.RunCommand(t, "restore", "--from", location, "--data-dir", t.TempDir(), "--base-port", "0", "--replaces-generation=0").RequireSuccess(t)
 	c.Binary = harness.GetBinary(t)
 	for _, process := range c.Processes {
 		process.Start(t)

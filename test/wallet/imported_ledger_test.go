@@ -145,7 +145,7 @@ func TestImportedLedgerWithLeastPrivilege(t *testing.T) {
 	l.Stop(t)
 
 	restoredPath := filepath.Join(directory, "restored")
-	harness.RunCommand(t, "restore", "--from", backupPath, "--data-dir", restoredPath, "--base-port=0").RequireSuccess(t)
+	harness.RunCommand(t, "restore", "--from", backupPath, "--data-dir", restoredPath, "--base-port=0", "--replaces-generation=0").RequireSuccess(t)
 	// An import by an earlier release has no table of references.
 	for _, name := range []string{"node-1", "node-2", "node-3"} {
 		harness.RequireNoError(t, os.Remove(filepath.Join(restoredPath, "config", name, "balances", "references")))

@@ -67,9 +67,11 @@ type GetBackupSettingsResponse struct {
 	ArchiveLocation   string                 `protobuf:"bytes,5,opt,name=archive_location,json=archiveLocation,proto3" json:"archive_location,omitempty"`
 	ArchivedHeight    uint64                 `protobuf:"varint,6,opt,name=archived_height,json=archivedHeight,proto3" json:"archived_height,omitempty"`
 	// Unset if the cluster does not upload by itself.
-	History       *HistorySettings `protobuf:"bytes,7,opt,name=history,proto3" json:"history,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	History *HistorySettings `protobuf:"bytes,7,opt,name=history,proto3" json:"history,omitempty"`
+	// The active cluster version.
+	ClusterVersion uint32 `protobuf:"varint,8,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetBackupSettingsResponse) Reset() {
@@ -149,6 +151,13 @@ func (x *GetBackupSettingsResponse) GetHistory() *HistorySettings {
 		return x.History
 	}
 	return nil
+}
+
+func (x *GetBackupSettingsResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 // HistorySettings configure the continuous upload.
@@ -486,7 +495,7 @@ type SetHistoryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An omitted field keeps its current value. A first call needs location, and its default retention is 7 days.
 	Settings *HistorySettings `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
-	// Takes the location back from a restored cluster that has uploaded no client's operation, and ends the fencing.
+	// A request with this field is refused: nothing ends a seal or a fencing.
 	Reclaim       bool `protobuf:"varint,2,opt,name=reclaim,proto3" json:"reclaim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -587,7 +596,7 @@ const file_pollard_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"\x17pollard/v1/backup.proto\x12\n" +
 	"pollard.v1\x1a\x1egoogle/protobuf/duration.proto\"\x1a\n" +
-	"\x18GetBackupSettingsRequest\"\xd5\x02\n" +
+	"\x18GetBackupSettingsRequest\"\xfe\x02\n" +
 	"\x19GetBackupSettingsResponse\x12%\n" +
 	"\x0econfig_version\x18\x01 \x01(\x04R\rconfigVersion\x12)\n" +
 	"\x10proof_iterations\x18\x02 \x01(\x04R\x0fproofIterations\x12*\n" +
@@ -595,7 +604,8 @@ const file_pollard_v1_backup_proto_rawDesc = "" +
 	"\x14max_blocks_per_proof\x18\x04 \x01(\rR\x11maxBlocksPerProof\x12)\n" +
 	"\x10archive_location\x18\x05 \x01(\tR\x0farchiveLocation\x12'\n" +
 	"\x0farchived_height\x18\x06 \x01(\x04R\x0earchivedHeight\x125\n" +
-	"\ahistory\x18\a \x01(\v2\x1b.pollard.v1.HistorySettingsR\ahistory\"q\n" +
+	"\ahistory\x18\a \x01(\v2\x1b.pollard.v1.HistorySettingsR\ahistory\x12'\n" +
+	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersion\"q\n" +
 	"\x0fHistorySettings\x12\x1a\n" +
 	"\blocation\x18\x01 \x01(\tR\blocation\x12B\n" +
 	"\x0flocal_retention\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x0elocalRetention\"/\n" +

@@ -364,6 +364,8 @@ type GetStatusResponse struct {
 	Generation uint32 `protobuf:"varint,43,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The cluster is a copy that accepts no operations.
 	ReadOnly bool `protobuf:"varint,44,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
+	// The chain has ended: it orders no more blocks, for good.
+	Sealed bool `protobuf:"varint,45,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	// The last 60 whole seconds, oldest first. Seconds that the reachable replicas do not know, as after a restart of all, are left out.
 	Activity      []*Activity `protobuf:"bytes,50,rep,name=activity,proto3" json:"activity,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -571,6 +573,13 @@ func (x *GetStatusResponse) GetGeneration() uint32 {
 func (x *GetStatusResponse) GetReadOnly() bool {
 	if x != nil {
 		return x.ReadOnly
+	}
+	return false
+}
+
+func (x *GetStatusResponse) GetSealed() bool {
+	if x != nil {
+		return x.Sealed
 	}
 	return false
 }
@@ -1577,8 +1586,10 @@ type HistoryStatus struct {
 	SnapshotHeight uint64 `protobuf:"varint,8,opt,name=snapshot_height,json=snapshotHeight,proto3" json:"snapshot_height,omitempty"`
 	// Data of the heights up to this one is deleted locally, and read from the location.
 	ColdHeight uint64 `protobuf:"varint,9,opt,name=cold_height,json=coldHeight,proto3" json:"cold_height,omitempty"`
-	// A restored cluster has taken the location over, so this one accepts no operations.
-	Fenced        bool `protobuf:"varint,10,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	// A restored cluster has replaced this one, which accepts no operations.
+	Fenced bool `protobuf:"varint,10,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	// The location has the seal and every block, so a restore from it loses nothing.
+	SealUploaded  bool `protobuf:"varint,11,opt,name=seal_uploaded,json=sealUploaded,proto3" json:"seal_uploaded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1683,6 +1694,13 @@ func (x *HistoryStatus) GetFenced() bool {
 	return false
 }
 
+func (x *HistoryStatus) GetSealUploaded() bool {
+	if x != nil {
+		return x.SealUploaded
+	}
+	return false
+}
+
 var File_pollard_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_pollard_v1_cluster_proto_rawDesc = "" +
@@ -1716,7 +1734,7 @@ const file_pollard_v1_cluster_proto_rawDesc = "" +
 	"\x17_original_account_count\"\\\n" +
 	"\x10GetStatusRequest\x12#\n" +
 	"\rallow_partial\x18\x01 \x01(\bR\fallowPartial\x12#\n" +
-	"\rwith_activity\x18\x02 \x01(\bR\fwithActivity\"\xd3\b\n" +
+	"\rwith_activity\x18\x02 \x01(\bR\fwithActivity\"\xeb\b\n" +
 	"\x11GetStatusResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12'\n" +
 	"\x0fordering_leader\x18\x02 \x01(\tR\x0eorderingLeader\x12/\n" +
@@ -1749,7 +1767,8 @@ const file_pollard_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18+ \x01(\rR\n" +
 	"generation\x12\x1b\n" +
-	"\tread_only\x18, \x01(\bR\breadOnly\x120\n" +
+	"\tread_only\x18, \x01(\bR\breadOnly\x12\x16\n" +
+	"\x06sealed\x18- \x01(\bR\x06sealed\x120\n" +
 	"\bactivity\x182 \x03(\v2\x14.pollard.v1.ActivityR\bactivity\"\xe6\x01\n" +
 	"\bActivity\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12#\n" +
@@ -1851,7 +1870,7 @@ const file_pollard_v1_cluster_proto_rawDesc = "" +
 	"\x15proof_duration_micros\x18\x0f \x01(\x04R\x13proofDurationMicros\x12*\n" +
 	"\x11proof_block_count\x18\x10 \x01(\rR\x0fproofBlockCount\x12*\n" +
 	"\x11proof_block_index\x18\x11 \x01(\rR\x0fproofBlockIndex\x12)\n" +
-	"\x10proof_iterations\x18\x12 \x01(\x04R\x0fproofIterations\"\x95\x03\n" +
+	"\x10proof_iterations\x18\x12 \x01(\x04R\x0fproofIterations\"\xba\x03\n" +
 	"\rHistoryStatus\x12\x1a\n" +
 	"\blocation\x18\x01 \x01(\tR\blocation\x12B\n" +
 	"\x0flocal_retention\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x0elocalRetention\x12\x1a\n" +
@@ -1865,7 +1884,8 @@ const file_pollard_v1_cluster_proto_rawDesc = "" +
 	"\vcold_height\x18\t \x01(\x04R\n" +
 	"coldHeight\x12\x16\n" +
 	"\x06fenced\x18\n" +
-	" \x01(\bR\x06fencedB9Z7github.com/pollard-pay/pollard/api/pollard/v1;pollardv1b\x06proto3"
+	" \x01(\bR\x06fenced\x12#\n" +
+	"\rseal_uploaded\x18\v \x01(\bR\fsealUploadedB9Z7github.com/pollard-pay/pollard/api/pollard/v1;pollardv1b\x06proto3"
 
 var (
 	file_pollard_v1_cluster_proto_rawDescOnce sync.Once

@@ -238,7 +238,9 @@ type Config struct {
 	// The first height after the activation of cluster version 4, which the orderers set. It is 0 if there was no activation.
 	FirstVersion4Height uint64 `protobuf:"varint,62,opt,name=first_version4_height,json=firstVersion4Height,proto3" json:"first_version4_height,omitempty"`
 	// Set only from cluster version 4 on.
-	LastNoOpCall  *NoOpCall `protobuf:"bytes,63,opt,name=last_no_op_call,json=lastNoOpCall,proto3" json:"last_no_op_call,omitempty"`
+	LastNoOpCall *NoOpCall `protobuf:"bytes,63,opt,name=last_no_op_call,json=lastNoOpCall,proto3" json:"last_no_op_call,omitempty"`
+	// Once it is set, it never changes and the chain orders no block. Set only from cluster version 5 on.
+	Seal          *Seal `protobuf:"bytes,70,opt,name=seal,proto3" json:"seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -444,6 +446,13 @@ func (x *Config) GetFirstVersion4Height() uint64 {
 func (x *Config) GetLastNoOpCall() *NoOpCall {
 	if x != nil {
 		return x.LastNoOpCall
+	}
+	return nil
+}
+
+func (x *Config) GetSeal() *Seal {
+	if x != nil {
+		return x.Seal
 	}
 	return nil
 }
@@ -1446,8 +1455,7 @@ const file_chain_proto_rawDesc = "" +
 	"\vtotal_money\x18\x02 \x01(\x04R\n" +
 	"totalMoney\x12\x1d\n" +
 	"\n" +
-	"state_root\x18\x03 \x01(\fR\tstateRoot\"\xf7\n" +
-	"\n" +
+	"state_root\x18\x03 \x01(\fR\tstateRoot\"\x9f\v\n" +
 	"\x06Config\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x127\n" +
 	"\borderers\x18\x02 \x03(\v2\x1b.pollard.wire.OrdererConfigR\borderers\x12.\n" +
@@ -1476,7 +1484,8 @@ const file_chain_proto_rawDesc = "" +
 	"\x1cversion3_revoked_token_names\x18< \x03(\tR\x19version3RevokedTokenNames\x128\n" +
 	"\x19min_prover_key_not_before\x18= \x01(\x03R\x15minProverKeyNotBefore\x122\n" +
 	"\x15first_version4_height\x18> \x01(\x04R\x13firstVersion4Height\x12=\n" +
-	"\x0flast_no_op_call\x18? \x01(\v2\x16.pollard.wire.NoOpCallR\flastNoOpCall\x1aC\n" +
+	"\x0flast_no_op_call\x18? \x01(\v2\x16.pollard.wire.NoOpCallR\flastNoOpCall\x12&\n" +
+	"\x04seal\x18F \x01(\v2\x12.pollard.wire.SealR\x04seal\x1aC\n" +
 	"\x15ShardLeaderZonesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"s\n" +
@@ -1588,6 +1597,7 @@ var file_chain_proto_goTypes = []any{
 	nil,                           // 17: pollard.wire.Config.ShardLeaderZonesEntry
 	(*Generation)(nil),            // 18: pollard.wire.Generation
 	(*HistoryConfig)(nil),         // 19: pollard.wire.HistoryConfig
+	(*Seal)(nil),                  // 20: pollard.wire.Seal
 }
 var file_chain_proto_depIdxs = []int32{
 	1,  // 0: pollard.wire.Genesis.shards:type_name -> pollard.wire.GenesisShard
@@ -1602,17 +1612,18 @@ var file_chain_proto_depIdxs = []int32{
 	4,  // 9: pollard.wire.Config.certificate_revocations:type_name -> pollard.wire.CertificateRevocation
 	17, // 10: pollard.wire.Config.shard_leader_zones:type_name -> pollard.wire.Config.ShardLeaderZonesEntry
 	3,  // 11: pollard.wire.Config.last_no_op_call:type_name -> pollard.wire.NoOpCall
-	10, // 12: pollard.wire.TokenConfig.payers:type_name -> pollard.wire.AccountRange
-	13, // 13: pollard.wire.Command.epoch_claim:type_name -> pollard.wire.EpochClaim
-	16, // 14: pollard.wire.Command.config_change:type_name -> pollard.wire.ConfigChange
-	14, // 15: pollard.wire.EpochClaim.adopted:type_name -> pollard.wire.BlockList
-	15, // 16: pollard.wire.BlockList.blocks:type_name -> pollard.wire.BlockID
-	2,  // 17: pollard.wire.ConfigChange.config:type_name -> pollard.wire.Config
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	20, // 12: pollard.wire.Config.seal:type_name -> pollard.wire.Seal
+	10, // 13: pollard.wire.TokenConfig.payers:type_name -> pollard.wire.AccountRange
+	13, // 14: pollard.wire.Command.epoch_claim:type_name -> pollard.wire.EpochClaim
+	16, // 15: pollard.wire.Command.config_change:type_name -> pollard.wire.ConfigChange
+	14, // 16: pollard.wire.EpochClaim.adopted:type_name -> pollard.wire.BlockList
+	15, // 17: pollard.wire.BlockList.blocks:type_name -> pollard.wire.BlockID
+	2,  // 18: pollard.wire.ConfigChange.config:type_name -> pollard.wire.Config
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_chain_proto_init() }

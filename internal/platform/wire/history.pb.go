@@ -94,6 +94,61 @@ func (x *Generation) GetSiblings() []*Generation {
 	return nil
 }
 
+// Seal ends a chain. At most one of its fields is set.
+type Seal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The history location at the time of `pollard cluster seal`. A restore from it needs no assertion by the operator.
+	Location string `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
+	// The generation that has replaced the cluster, if that sealed itself on reading its successor object.
+	SuccessorGeneration uint32 `protobuf:"varint,2,opt,name=successor_generation,json=successorGeneration,proto3" json:"successor_generation,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *Seal) Reset() {
+	*x = Seal{}
+	mi := &file_history_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Seal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Seal) ProtoMessage() {}
+
+func (x *Seal) ProtoReflect() protoreflect.Message {
+	mi := &file_history_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Seal.ProtoReflect.Descriptor instead.
+func (*Seal) Descriptor() ([]byte, []int) {
+	return file_history_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Seal) GetLocation() string {
+	if x != nil {
+		return x.Location
+	}
+	return ""
+}
+
+func (x *Seal) GetSuccessorGeneration() uint32 {
+	if x != nil {
+		return x.SuccessorGeneration
+	}
+	return 0
+}
+
 // HistoryConfig is the state of the continuous upload. docs/backup.md describes the mechanism.
 type HistoryConfig struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -118,7 +173,7 @@ type HistoryConfig struct {
 	ColdParentHash []byte `protobuf:"bytes,8,opt,name=cold_parent_hash,json=coldParentHash,proto3" json:"cold_parent_hash,omitempty"`
 	// The time at which cold_height was ordered.
 	ColdTimestamp uint64 `protobuf:"varint,12,opt,name=cold_timestamp,json=coldTimestamp,proto3" json:"cold_timestamp,omitempty"`
-	// Set once a restored cluster has taken the location over. This one then accepts no operation.
+	// Set, only before cluster version 5, once a restored cluster has taken the location over. This one then accepts no operation.
 	IsFenced bool `protobuf:"varint,9,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
 	// The manifest of the last fencing or reclaim. A reclaim needs a location that reaches it.
 	FirstOwnedManifest uint64 `protobuf:"varint,10,opt,name=first_owned_manifest,json=firstOwnedManifest,proto3" json:"first_owned_manifest,omitempty"`
@@ -130,7 +185,7 @@ type HistoryConfig struct {
 
 func (x *HistoryConfig) Reset() {
 	*x = HistoryConfig{}
-	mi := &file_history_proto_msgTypes[1]
+	mi := &file_history_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -142,7 +197,7 @@ func (x *HistoryConfig) String() string {
 func (*HistoryConfig) ProtoMessage() {}
 
 func (x *HistoryConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[1]
+	mi := &file_history_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -155,7 +210,7 @@ func (x *HistoryConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryConfig.ProtoReflect.Descriptor instead.
 func (*HistoryConfig) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{1}
+	return file_history_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *HistoryConfig) GetLocation() string {
@@ -271,7 +326,7 @@ type HistorySnapshot struct {
 
 func (x *HistorySnapshot) Reset() {
 	*x = HistorySnapshot{}
-	mi := &file_history_proto_msgTypes[2]
+	mi := &file_history_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -283,7 +338,7 @@ func (x *HistorySnapshot) String() string {
 func (*HistorySnapshot) ProtoMessage() {}
 
 func (x *HistorySnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[2]
+	mi := &file_history_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -296,7 +351,7 @@ func (x *HistorySnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistorySnapshot.ProtoReflect.Descriptor instead.
 func (*HistorySnapshot) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{2}
+	return file_history_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *HistorySnapshot) GetName() string {
@@ -368,7 +423,7 @@ type ShardSnapshot struct {
 
 func (x *ShardSnapshot) Reset() {
 	*x = ShardSnapshot{}
-	mi := &file_history_proto_msgTypes[3]
+	mi := &file_history_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +435,7 @@ func (x *ShardSnapshot) String() string {
 func (*ShardSnapshot) ProtoMessage() {}
 
 func (x *ShardSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[3]
+	mi := &file_history_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,7 +448,7 @@ func (x *ShardSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSnapshot.ProtoReflect.Descriptor instead.
 func (*ShardSnapshot) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{3}
+	return file_history_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ShardSnapshot) GetName() string {
@@ -432,7 +487,7 @@ type ShardSnapshotRequest struct {
 
 func (x *ShardSnapshotRequest) Reset() {
 	*x = ShardSnapshotRequest{}
-	mi := &file_history_proto_msgTypes[4]
+	mi := &file_history_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -444,7 +499,7 @@ func (x *ShardSnapshotRequest) String() string {
 func (*ShardSnapshotRequest) ProtoMessage() {}
 
 func (x *ShardSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[4]
+	mi := &file_history_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -457,7 +512,7 @@ func (x *ShardSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*ShardSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{4}
+	return file_history_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ShardSnapshotRequest) GetId() uint64 {
@@ -501,7 +556,7 @@ type ShardSnapshotReply struct {
 
 func (x *ShardSnapshotReply) Reset() {
 	*x = ShardSnapshotReply{}
-	mi := &file_history_proto_msgTypes[5]
+	mi := &file_history_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +568,7 @@ func (x *ShardSnapshotReply) String() string {
 func (*ShardSnapshotReply) ProtoMessage() {}
 
 func (x *ShardSnapshotReply) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[5]
+	mi := &file_history_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +581,7 @@ func (x *ShardSnapshotReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSnapshotReply.ProtoReflect.Descriptor instead.
 func (*ShardSnapshotReply) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{5}
+	return file_history_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ShardSnapshotReply) GetId() uint64 {
@@ -568,13 +623,17 @@ type StorageReport struct {
 	UploadLagMicros         uint64  `protobuf:"varint,5,opt,name=upload_lag_micros,json=uploadLagMicros,proto3" json:"upload_lag_micros,omitempty"`
 	VerificationDelayMicros uint64  `protobuf:"varint,6,opt,name=verification_delay_micros,json=verificationDelayMicros,proto3" json:"verification_delay_micros,omitempty"`
 	HistoryError            string  `protobuf:"bytes,7,opt,name=history_error,json=historyError,proto3" json:"history_error,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The newest manifest has the seal, and so the chain's last block.
+	IsSealUploaded bool `protobuf:"varint,8,opt,name=is_seal_uploaded,json=isSealUploaded,proto3" json:"is_seal_uploaded,omitempty"`
+	// Why the node proposes no block, or empty.
+	SuspensionCause string `protobuf:"bytes,9,opt,name=suspension_cause,json=suspensionCause,proto3" json:"suspension_cause,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StorageReport) Reset() {
 	*x = StorageReport{}
-	mi := &file_history_proto_msgTypes[6]
+	mi := &file_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +645,7 @@ func (x *StorageReport) String() string {
 func (*StorageReport) ProtoMessage() {}
 
 func (x *StorageReport) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[6]
+	mi := &file_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +658,7 @@ func (x *StorageReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageReport.ProtoReflect.Descriptor instead.
 func (*StorageReport) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{6}
+	return file_history_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StorageReport) GetFreeBytes() uint64 {
@@ -651,6 +710,20 @@ func (x *StorageReport) GetHistoryError() string {
 	return ""
 }
 
+func (x *StorageReport) GetIsSealUploaded() bool {
+	if x != nil {
+		return x.IsSealUploaded
+	}
+	return false
+}
+
+func (x *StorageReport) GetSuspensionCause() string {
+	if x != nil {
+		return x.SuspensionCause
+	}
+	return ""
+}
+
 var File_history_proto protoreflect.FileDescriptor
 
 const file_history_proto_rawDesc = "" +
@@ -661,7 +734,10 @@ const file_history_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12#\n" +
 	"\rparent_height\x18\x02 \x01(\x04R\fparentHeight\x12%\n" +
 	"\x0eaccount_counts\x18\x03 \x03(\x04R\raccountCounts\x124\n" +
-	"\bsiblings\x18\x04 \x03(\v2\x18.pollard.wire.GenerationR\bsiblings\"\xae\x04\n" +
+	"\bsiblings\x18\x04 \x03(\v2\x18.pollard.wire.GenerationR\bsiblings\"U\n" +
+	"\x04Seal\x12\x1a\n" +
+	"\blocation\x18\x01 \x01(\tR\blocation\x121\n" +
+	"\x14successor_generation\x18\x02 \x01(\rR\x13successorGeneration\"\xae\x04\n" +
 	"\rHistoryConfig\x12\x1a\n" +
 	"\blocation\x18\x01 \x01(\tR\blocation\x12)\n" +
 	"\x10retention_micros\x18\x02 \x01(\x04R\x0fretentionMicros\x12+\n" +
@@ -702,7 +778,7 @@ const file_history_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\rR\ashardId\x127\n" +
 	"\bsnapshot\x18\x03 \x01(\v2\x1b.pollard.wire.ShardSnapshotR\bsnapshot\x12\x14\n" +
-	"\x05error\x18\x04 \x01(\tR\x05error\"\xb3\x02\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\"\x88\x03\n" +
 	"\rStorageReport\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x18\x01 \x01(\x04R\tfreeBytes\x121\n" +
@@ -711,7 +787,9 @@ const file_history_proto_rawDesc = "" +
 	"\x0fuploaded_height\x18\x04 \x01(\x04R\x0euploadedHeight\x12*\n" +
 	"\x11upload_lag_micros\x18\x05 \x01(\x04R\x0fuploadLagMicros\x12:\n" +
 	"\x19verification_delay_micros\x18\x06 \x01(\x04R\x17verificationDelayMicros\x12#\n" +
-	"\rhistory_error\x18\a \x01(\tR\fhistoryErrorB7Z5github.com/pollard-pay/pollard/internal/platform/wireb\x06proto3"
+	"\rhistory_error\x18\a \x01(\tR\fhistoryError\x12(\n" +
+	"\x10is_seal_uploaded\x18\b \x01(\bR\x0eisSealUploaded\x12)\n" +
+	"\x10suspension_cause\x18\t \x01(\tR\x0fsuspensionCauseB7Z5github.com/pollard-pay/pollard/internal/platform/wireb\x06proto3"
 
 var (
 	file_history_proto_rawDescOnce sync.Once
@@ -725,22 +803,23 @@ func file_history_proto_rawDescGZIP() []byte {
 	return file_history_proto_rawDescData
 }
 
-var file_history_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_history_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_history_proto_goTypes = []any{
 	(*Generation)(nil),           // 0: pollard.wire.Generation
-	(*HistoryConfig)(nil),        // 1: pollard.wire.HistoryConfig
-	(*HistorySnapshot)(nil),      // 2: pollard.wire.HistorySnapshot
-	(*ShardSnapshot)(nil),        // 3: pollard.wire.ShardSnapshot
-	(*ShardSnapshotRequest)(nil), // 4: pollard.wire.ShardSnapshotRequest
-	(*ShardSnapshotReply)(nil),   // 5: pollard.wire.ShardSnapshotReply
-	(*StorageReport)(nil),        // 6: pollard.wire.StorageReport
+	(*Seal)(nil),                 // 1: pollard.wire.Seal
+	(*HistoryConfig)(nil),        // 2: pollard.wire.HistoryConfig
+	(*HistorySnapshot)(nil),      // 3: pollard.wire.HistorySnapshot
+	(*ShardSnapshot)(nil),        // 4: pollard.wire.ShardSnapshot
+	(*ShardSnapshotRequest)(nil), // 5: pollard.wire.ShardSnapshotRequest
+	(*ShardSnapshotReply)(nil),   // 6: pollard.wire.ShardSnapshotReply
+	(*StorageReport)(nil),        // 7: pollard.wire.StorageReport
 }
 var file_history_proto_depIdxs = []int32{
 	0, // 0: pollard.wire.Generation.siblings:type_name -> pollard.wire.Generation
-	2, // 1: pollard.wire.HistoryConfig.snapshot:type_name -> pollard.wire.HistorySnapshot
-	3, // 2: pollard.wire.HistorySnapshot.shards:type_name -> pollard.wire.ShardSnapshot
-	3, // 3: pollard.wire.ShardSnapshotRequest.previous:type_name -> pollard.wire.ShardSnapshot
-	3, // 4: pollard.wire.ShardSnapshotReply.snapshot:type_name -> pollard.wire.ShardSnapshot
+	3, // 1: pollard.wire.HistoryConfig.snapshot:type_name -> pollard.wire.HistorySnapshot
+	4, // 2: pollard.wire.HistorySnapshot.shards:type_name -> pollard.wire.ShardSnapshot
+	4, // 3: pollard.wire.ShardSnapshotRequest.previous:type_name -> pollard.wire.ShardSnapshot
+	4, // 4: pollard.wire.ShardSnapshotReply.snapshot:type_name -> pollard.wire.ShardSnapshot
 	5, // [5:5] is the sub-list for method output_type
 	5, // [5:5] is the sub-list for method input_type
 	5, // [5:5] is the sub-list for extension type_name
@@ -759,7 +838,7 @@ func file_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_history_proto_rawDesc), len(file_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

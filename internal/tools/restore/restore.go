@@ -17,7 +17,6 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/cluster/config"
 	"github.com/pollard-pay/pollard/internal/cluster/genesis"
-	"github.com/pollard-pay/pollard/internal/history/liveness"
 	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/state"
@@ -39,7 +38,9 @@ const (
 type Options struct {
 	Head   *location.Head
 	Height block.Height
-	// Generation is that of the new cluster. If it is 0, the location issues one.
+	// ReplacedGeneration, if not nil, is the operator's assertion that this generation ran last and will never run again.
+	ReplacedGeneration *block.Generation
+	// Generation is that of the new cluster. If it is 0, the restore chooses one.
 	Generation block.Generation
 	// IsReadOnly makes a copy that accepts no operation, and writes nothing to the location.
 	IsReadOnly bool
@@ -57,6 +58,8 @@ type restorer struct {
 	// snapshot is nil if the restore starts from the genesis. coldParentHash precedes its height.
 	snapshot       *wire.HistorySnapshot
 	coldParentHash block.Hash
+	// sourceConfigs has the newest configuration of each source other than Head.
+	sourceConfigs []*wire.Config
 	// claim is nil for a read-only copy.
 	claim *takeover
 }
@@ -94,80 +97,17 @@ func CreateCluster(ctx context.Context, directory string, options Options) (_ *c
 		},
 		BeforeCommit: func() error {
 			// The removal frees the space for the cluster's last file.
-			if err := os.RemoveAll(r.workDirectory); err != nil || r.claim == nil || !r.claim.isProbed {
+			if err := os.RemoveAll(r.workDirectory); err != nil {
 				return err
 			}
-			return r.claim.changeOwner(ctx, r.describeCluster())
+			return r.replaceOldCluster(ctx)
 		},
 	})
-	if err != nil && r.claim != nil && r.claim.mayHaveFenced {
-		err = fmt.Errorf("%w; the location may have been taken over: repeat the restore, or run 'pollard cluster set-history --reclaim' on the old cluster", err)
-	}
-	return cluster, err
+	return cluster, r.explainFailure(err)
 }
 
 func (r *restorer) clearWorkDirectory() error {
 	return errors.Join(os.RemoveAll(r.workDirectory), os.Mkdir(r.workDirectory, 0o700))
-}
-
-// restoreChain fills workDirectory, and makes state the first one of the new cluster.
-func (r *restorer) restoreChain(ctx context.Context, clusterDirectory string) error {
-	if r.IsReadOnly {
-		if err := r.rebuildData(ctx, clusterDirectory, true); err != nil {
-			return err
-		}
-		if r.snapshot != nil {
-			r.continueHistory(r.Head.Number)
-		}
-		r.startGeneration(block.ReadOnlyGeneration)
-		return nil
-	}
-	claim, err := beginTakeover(ctx, &r.Options, int(r.genesis.GetShardCount()))
-	if err != nil {
-		return err
-	}
-	r.claim = claim
-	// A cluster that does not continue the location must not depend on it.
-	continuesLocation := claim.isProbed && r.Height == r.Head.Height
-	group, groupContext := errgroup.WithContext(ctx)
-	group.Go(func() error { return claim.waitForSilence(groupContext) })
-	group.Go(func() error {
-		if err := r.rebuildData(groupContext, clusterDirectory, continuesLocation); err != nil {
-			return err
-		}
-		return r.checkOldClusterStopped(groupContext)
-	})
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	if r.Head.Owner == nil {
-		if err := claim.recordGeneration(ctx, r.describeCluster()); err != nil {
-			return err
-		}
-	}
-	if continuesLocation {
-		r.continueHistory(claim.head.Number + 1) // The takeover follows the probe, or fails.
-	}
-	r.startGeneration(claim.generation)
-	return nil
-}
-
-func (r *restorer) describeCluster() location.RestoredCluster {
-	config := r.genesis.GetConfig()
-	restored := location.RestoredCluster{Height: r.Height, Snapshot: r.snapshot, Endpoints: liveness.ListEndpoints(config)}
-	if config.GetHistory() == nil && r.Head.Snapshot != "" {
-		restored.Snapshot = &wire.HistorySnapshot{Name: r.Head.Snapshot}
-	}
-	return restored
-}
-
-// startGeneration gives state the new cluster's configuration, with what that keeps of the old one.
-func (r *restorer) startGeneration(generation block.Generation) {
-	next := r.genesis.GetConfig()
-	next.Generations, next.CallerNames = r.state.Config.GetGenerations(), chain.ListCallerNames(r.state.Config)
-	next.FirstVersion4Height = r.state.Config.GetFirstVersion4Height()
-	r.state.StartGeneration(generation, next)
-	r.state.RecordSiblings(r.Head.Restores)
 }
 
 // rebuildData writes the opening states to clusterDirectory, and fills workDirectory and state.

@@ -102,6 +102,9 @@ func restoreConfig(t *testing.T, objects objectstore.Store, options Options) (_ 
 	if options.Height == 0 {
 		options.Height = options.Head.Height
 	}
+	if options.ReplacedGeneration == nil && !options.IsReadOnly {
+		options.ReplacedGeneration = &options.Head.LastGeneration
+	}
 	options.Topology, err = config.NewLocalTopology(config.LocalOptions{NodeCount: 3, ReplicaCount: 3, ProverCount: 1, BasePort: config.DefaultBasePort})
 	requireNoError(t, err)
 	options.Progress, options.Warn = func(string, block.Height, block.Height) {}, func(warning string) { warnings = append(warnings, warning) }
@@ -248,7 +251,7 @@ func TestRestoreThatFailsWhileWritingTheClusterFencesNothing(t *testing.T) {
 	requireNoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	_, restoreErr := CreateCluster(ctx, t.TempDir(), Options{Head: head, Height: head.Height, Topology: topology, Progress: func(action string, _, _ block.Height) {
+	_, restoreErr := CreateCluster(ctx, t.TempDir(), Options{Head: head, Height: head.Height, ReplacedGeneration: new(block.Generation), Topology: topology, Progress: func(action string, _, _ block.Height) {
 		if strings.HasPrefix(action, "Gave ") {
 			cancel()
 		}

@@ -1,0 +1,95 @@
+package restore
+
+import (
+	"context"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pollard-pay/pollard/internal/history/liveness"
+	"github.com/pollard-pay/pollard/internal/history/location"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+// restoreChain fills workDirectory, and makes state the first one of the new cluster.
+func (r *restorer) restoreChain(ctx context.Context, clusterDirectory string) error {
+	if r.IsReadOnly {
+		if err := r.rebuildData(ctx, clusterDirectory, true); err != nil {
+			return err
+		}
+		if r.snapshot != nil {
+			r.continueHistory(r.Head.Number)
+		}
+		r.startGeneration(block.ReadOnlyGeneration)
+		return nil
+	}
+	if r.ReplacedGeneration == nil {
+		return fmt.Errorf("the old cluster is not sealed: if generation %d ran last and will never run again, pass --replaces-generation %[1]d", r.Head.LastGeneration)
+	} else if *r.ReplacedGeneration < r.Head.LastGeneration {
+		return fmt.Errorf("--replaces-generation is %d, but %s knows generation %d", *r.ReplacedGeneration, r.Head.Objects(), r.Head.LastGeneration)
+	}
+	claim, err := beginTakeover(ctx, &r.Options, int(r.genesis.GetShardCount()))
+	if err != nil {
+		return err
+	}
+	r.claim = claim
+	// A cluster that does not continue the location must not depend on it.
+	continuesLocation := claim.isProbed && r.Height == r.Head.Height
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error { return claim.waitForSilence(groupContext) })
+	group.Go(func() error {
+		if err := r.rebuildData(groupContext, clusterDirectory, continuesLocation); err != nil {
+			return err
+		}
+		return r.checkOldClusterStopped(groupContext)
+	})
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if r.Head.Owner == nil {
+		if err := claim.recordGeneration(ctx, r.describeCluster()); err != nil {
+			return err
+		}
+	}
+	if continuesLocation {
+		r.continueHistory(claim.head.Number + 1) // The takeover follows the probe, or fails.
+	}
+	r.startGeneration(claim.generation)
+	return nil
+}
+
+func (r *restorer) describeCluster() location.RestoredCluster {
+	config := r.genesis.GetConfig()
+	restored := location.RestoredCluster{Height: r.Height, Snapshot: r.snapshot, Endpoints: liveness.ListEndpoints(config)}
+	if config.GetHistory() == nil && r.Head.Snapshot != "" {
+		restored.Snapshot = &wire.HistorySnapshot{Name: r.Head.Snapshot}
+	}
+	return restored
+}
+
+// startGeneration gives state the new cluster's configuration, with what that keeps of the old one.
+func (r *restorer) startGeneration(generation block.Generation) {
+	next := r.genesis.GetConfig()
+	next.Generations, next.CallerNames = r.state.Config.GetGenerations(), chain.ListCallerNames(r.state.Config)
+	next.FirstVersion4Height = r.state.Config.GetFirstVersion4Height()
+	r.state.StartGeneration(generation, next)
+	r.state.RecordSiblings(r.Head.Restores)
+}
+
+// replaceOldCluster is the last step before the new cluster can start. Its data must be durable.
+func (r *restorer) replaceOldCluster(ctx context.Context) error {
+	if r.claim == nil || !r.claim.isProbed {
+		return nil
+	}
+	return r.claim.changeOwner(ctx, r.describeCluster())
+}
+
+// explainFailure adds to err, which may be nil, what the failed restore may have changed.
+func (r *restorer) explainFailure(err error) error {
+	if err != nil && r.claim != nil && r.claim.mayHaveFenced {
+		return fmt.Errorf("%w; the location may have been taken over: repeat the restore", err)
+	}
+	return err
+}
