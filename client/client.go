@@ -23,10 +23,6 @@ import (
 const (
 	// DefaultTimeout bounds a call whose context has no deadline.
 	DefaultTimeout = time.Minute
-	// MaxBatchSize is the most elements that one call takes.
-	MaxBatchSize = 8192
-	// MaxBatchCredits is the most credits that the splits of one call have in total.
-	MaxBatchCredits = 16384
 )
 
 // ErrClosed is the error of every call after Close.
@@ -169,13 +165,6 @@ func (c *Client) observeHeight(height uint64) {
 			return
 		}
 	}
-}
-
-func checkBatchSize(count int) error {
-	if count > MaxBatchSize {
-		return connect.Errorf(connect.CodeInvalidArgument, "the batch has %d elements, above the limit of %d", count, MaxBatchSize)
-	}
-	return nil
 }
 
 func checkResponseLength(actual, expected int) error {

@@ -53,7 +53,9 @@ type Submission struct {
 	// memory, so they are used only under mutex and for open operations.
 	transfers    []Transfer
 	buildRequest func(indexes []int32) unaryRequest
-	done         sync.WaitGroup
+	// hasManyCredits is set above maxMergedCredits. Its attempts join no message of other submissions.
+	hasManyCredits bool
+	done           sync.WaitGroup
 
 	mutex sync.Mutex
 	// receipts holds what the caller gets if the submission ends now.
@@ -93,8 +95,8 @@ type operationState struct {
 var updatesPool = sync.Pool{New: func() any { return new([]Update) }}
 
 // Wait returns one receipt for each operation, in order, also with an error. The error says why some
-// outcomes are still open: a timeout, a cancellation or a refused token. Rejections and refusals are
-// not errors, so check each status.
+// outcomes are still open, as after a timeout, a cancellation or a refused token, or that the batch was too large to
+// send. Other refusals and rejections are not errors, so check each status.
 func (s *Submission) Wait() ([]Receipt, error) {
 	s.done.Wait()
 	return s.receipts, s.err
@@ -131,7 +133,11 @@ func (s *Submission) start(ctx context.Context) *Submission {
 	}
 	indexes := make([]int32, 0, len(s.receipts))
 	for index := range int32(len(s.receipts)) {
-		if s.receipts[index].Status == StatusRefused {
+		receipt := &s.receipts[index]
+		if s.err != nil && receipt.Status != StatusRefused { // Only the batch's size can have set err so far.
+			receipt.Status, receipt.Reason, receipt.Message = StatusRefused, reasonBatchTooLarge, s.err.Error()
+		}
+		if receipt.Status == StatusRefused {
 			s.reportReceipt(index, true)
 		} else {
 			indexes = append(indexes, index)

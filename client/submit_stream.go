@@ -206,10 +206,13 @@ func (s *submitStream) fillRequest(request *pollardv1.SubmitTransfersRequest) *s
 func (s *submitStream) dequeue(batchSize int) *attempt {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.queue) == 0 || batchSize > 0 && batchSize+len(s.queue[0].indexes) > s.client.options.MaxMergedTransfers {
+	if len(s.queue) == 0 {
 		return nil
 	}
 	next := s.queue[0]
+	if batchSize > 0 && (next.submission.hasManyCredits || batchSize+len(next.indexes) > s.client.options.MaxMergedTransfers) {
+		return nil
+	}
 	s.queue[0], s.queue = nil, s.queue[1:]
 	return next
 }

@@ -131,8 +131,8 @@ func (c *Client) Submit(ctx context.Context, transfers []Transfer, options Submi
 		creditCount += len(transfer.Credits)
 	}
 	s.linkTransfers(transfers)
-	if creditCount > MaxBatchCredits {
-		s.err = fmt.Errorf("the batch has %d credits, above the limit of %d", creditCount, MaxBatchCredits)
+	if s.err == nil && creditCount > maxMergedCredits {
+		s.hasManyCredits, s.err = true, checkRequestSize(transfers, c.options.Protocol)
 	}
 	if c.options.Protocol == ProtocolStream {
 		s.transfers = transfers
@@ -140,11 +140,7 @@ func (c *Client) Submit(ctx context.Context, transfers []Transfer, options Submi
 		s.buildRequest = func(indexes []int32) unaryRequest {
 			request := &pollardv1.CreateTransfersRequest{Wait: options.getWait()}
 			for _, index := range indexes {
-				message := transfers[index].encode(&pollardv1.Transfer{})
-				if c.options.Protocol == ProtocolJSON && transfers[index].isCaptureWithoutAmount() {
-					message.WholeHold = nil // JSON implies it, and a node of the previous release refuses the field.
-				}
-				request.Transfers = append(request.Transfers, message)
+				request.Transfers = append(request.Transfers, transfers[index].encode(&pollardv1.Transfer{}))
 			}
 			return newUnaryRequest(service.CreateTransfers, request)
 		}
@@ -170,7 +166,8 @@ func (c *Client) CancelTransfers(ctx context.Context, keys ...Key) ([]Receipt, e
 }
 
 // checkEncodable finds the faults that would fail a whole request, and with it other callers'
-// transfers, and those that a node before cluster version 4 would misread. The node validates everything else.
+// transfers, and the empty capture, for which a node of an earlier release may pay the whole hold. The node validates
+// everything else.
 func (t *Transfer) checkEncodable() error {
 	if t.isCaptureWithoutAmount() && !t.WholeHold {
 		return errors.New("the capture has amount 0 and no credits: use NewFullCapture to capture the whole hold, or NewVoid to capture nothing")

@@ -251,16 +251,29 @@ func TestUnencodableTransferIsRefusedAlone(t *testing.T) {
 	}
 }
 
-func TestOversizedBatchFails(t *testing.T) {
-	ledger := openClient(t, fakeledger.Start(t, fakeledger.Hooks{}).Config, client.Options{})
-	for expected, transfers := range map[string][]client.Transfer{
-		"8193 elements": slices.Repeat([]client.Transfer{payment}, client.MaxBatchSize+1),
-		"64000 credits": slices.Repeat([]client.Transfer{client.NewSplit(1, make([]client.Credit, 64)...)}, 1000),
-	} {
-		if _, err := ledger.CreateTransfers(t.Context(), transfers, client.SubmitOptions{}); err == nil || !strings.Contains(err.Error(), expected) {
-			t.Errorf("got %v, expected %q", err, expected)
+func TestOversizedBatchIsRefusedUnsent(t *testing.T) {
+	runWithEachProtocol(t, func(t *testing.T, options client.Options) {
+		cluster := fakeledger.Start(t, fakeledger.Hooks{Submit: func(*fakeledger.Cluster, int, *pollardv1.Transfer) answers {
+			t.Error("a transfer of an oversized batch was sent")
+			return answers{final}
+		}})
+		ledger := openClient(t, cluster.Config, options)
+		largeSplit := client.NewSplit(1, slices.Repeat([]client.Credit{{To: 1 << 60, Amount: 1 << 50}}, 64)...)
+		for expected, transfers := range map[string][]client.Transfer{
+			"8193 elements":                     slices.Repeat([]client.Transfer{payment}, client.MaxBatchSize+1),
+			"bytes, above the limit of 4194304": slices.Repeat([]client.Transfer{largeSplit}, 3200),
+		} {
+			receipts, err := ledger.CreateTransfers(t.Context(), transfers, client.SubmitOptions{})
+			if err == nil || !strings.Contains(err.Error(), expected) || len(receipts) != len(transfers) {
+				t.Fatalf("got %d receipts and error %v, expected %d and %q", len(receipts), err, len(transfers), expected)
+			}
+			for _, receipt := range receipts {
+				if receipt.Status != client.StatusRefused || receipt.Reason != "batch_too_large" {
+					t.Fatalf("got %s, expected a refusal as batch_too_large", receipt)
+				}
+			}
 		}
-	}
+	})
 }
 
 func TestParseTransferReadsFieldsAsANodeDoes(t *testing.T) {
@@ -283,30 +296,20 @@ func TestExpiryOutOfRangeIsRefusedAlone(t *testing.T) {
 	}
 }
 
-func TestWholeCaptureWorksWithANodeThatLacksTheField(t *testing.T) {
-	var recorded *pollardv1.Transfer
-	cluster := fakeledger.Start(t, fakeledger.Hooks{
-		Submit: func(_ *fakeledger.Cluster, _ int, transfer *pollardv1.Transfer) answers {
-			if recorded = transfer; transfer.WholeHold != nil {
-				t.Error("the JSON request has wholeHold, expected it to be implied")
+func TestWholeCaptureSendsWholeHold(t *testing.T) {
+	runWithEachProtocol(t, func(t *testing.T, options client.Options) {
+		cluster := fakeledger.Start(t, fakeledger.Hooks{Submit: func(_ *fakeledger.Cluster, _ int, transfer *pollardv1.Transfer) answers {
+			if !transfer.GetWholeHold() {
+				t.Errorf("the request is {%v}, expected wholeHold", transfer)
 			}
 			return answers{final}
-		},
-		Lookup: func(*pollardv1.TransferKey, *pollardv1.Receipt) *pollardv1.Receipt {
-			return &pollardv1.Receipt{Status: client.StatusFinal, Transfer: recorded}
-		},
+		}})
+		if _, err := openClient(t, cluster.Config, options).Transfer(t.Context(), client.NewFullCapture(client.Key{ID: client.NewID(), From: 1})); err != nil {
+			t.Fatal(err)
+		}
 	})
-	ledger := openClient(t, cluster.Config, client.Options{Protocol: client.ProtocolJSON})
-	receipt, err := ledger.Transfer(t.Context(), client.NewFullCapture(client.Key{ID: client.NewID(), From: 1}))
-	if err != nil {
-		t.Fatal(err)
-	}
-	if records, err := ledger.DescribeTransfers(t.Context(), receipt.Key()); err != nil || !records[0].Transfer.WholeHold {
-		t.Errorf("got %+v, %v, expected a transfer with WholeHold", records, err)
-	}
 }
 
-// A node of the previous release ignores the field in binary protobuf, and fails the whole call for it in JSON.
 func TestWholeHoldWithAnAmountIsRefusedUnsent(t *testing.T) {
 	cluster := fakeledger.StartSingleNode(t, fakeledger.Hooks{Submit: func(_ *fakeledger.Cluster, _ int, transfer *pollardv1.Transfer) answers {
 		t.Errorf("the node received %v, expected nothing", transfer)
