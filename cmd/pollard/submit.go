@@ -34,6 +34,11 @@ prints the receipts and fails unless all succeeded. Repeating it returns the fir
 			if transfers[index], err = client.ParseTransfer(message); err != nil {
 				return fmt.Errorf("transfers[%d]: %w", index, err)
 			}
+			// A refusal of this capture alone would let the rest of the file run without it.
+			if transfer := &transfers[index]; transfer.Kind == client.KindCapture && transfer.Amount == 0 && len(transfer.Credits) == 0 && !transfer.WholeHold {
+				return fmt.Errorf("transfers[%d] is a capture with amount 0 and no credits (amount_missing), so nothing was sent: "+
+					"set wholeHold to capture the whole hold, or void the hold to capture nothing", index)
+			}
 		}
 		receipts, err := ledger.CreateTransfers(command.Context(), transfers, client.SubmitOptions{WaitAccepted: request.GetWait() == pollardv1.Wait_WAIT_ACCEPTED})
 		if index := slices.IndexFunc(receipts, hasFailed); index >= 0 {

@@ -157,14 +157,14 @@ func TestJSONCaptureOfZeroDoesNotPayTheWholeHold(t *testing.T) {
 		return harness.PostJSON(t, cluster.ClientConfig.Endpoints[0], cluster.ClientConfig.Token, "CreateTransfers",
 			fmt.Sprintf(`{"transfers": [{"id": "%s", "kind": "KIND_CAPTURE", "from": %d, "holdId": "%s"%s}]}`, client.NewID(), hold.From, hold.ID, amountField))
 	}
-	for _, amount := range []string{`0`, `"0"`, `0.0`} {
-		if status, answer := postCapture(`, "amount": ` + amount); status != http.StatusBadRequest || !strings.Contains(answer, "transfers[0] is a capture with amount 0") {
-			t.Errorf("amount %s got status %d: %s", amount, status, answer)
+	for _, amountField := range []string{``, `, "amount": 0`, `, "amount": "0"`, `, "amount": 0.0`} {
+		if status, answer := postCapture(amountField); status != http.StatusOK || !strings.Contains(answer, `"amount_missing"`) {
+			t.Errorf("a capture with %q got status %d: %s", amountField, status, answer)
 		}
 	}
 	harness.RequireBalances(t, ledger, map[uint64]uint64{accounts[1]: harness.InitialBalance})
-	if _, answer := postCapture(""); !strings.Contains(answer, "STATUS_FINAL") {
-		t.Errorf("a capture without an amount got %s", answer)
+	if _, answer := postCapture(`, "wholeHold": true`); !strings.Contains(answer, "STATUS_FINAL") {
+		t.Errorf("a capture with wholeHold got %s", answer)
 	}
 	harness.RequireBalances(t, ledger, map[uint64]uint64{accounts[1]: harness.InitialBalance + 500})
 }

@@ -14,16 +14,12 @@ import (
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
-	"connectrpc.com/connect/v2/connectproto"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
-
-	api "github.com/pollard-pay/pollard/api/pollard/v1"
 )
 
 const (
@@ -58,27 +54,9 @@ func newMixedTransport(config Config, endpoint string) (*mixedTransport, error) 
 	t.transports = []connect.Transport{
 		grpcTransport{channel, t.authorization},
 		connecthttp.NewTransport(t, endpoint, connecthttp.WithGRPC(), sizeLimit),
-		connecthttp.NewTransport(t, endpoint, connecthttp.WithProtoJSON(), connecthttp.WithCodecs(implicitCaptureCodec{connectproto.NewJSONCodec()}), sizeLimit),
+		connecthttp.NewTransport(t, endpoint, connecthttp.WithProtoJSON(), sizeLimit),
 	}
 	return t, nil
-}
-
-// implicitCaptureCodec leaves out wholeHold, which JSON implies and a node of the previous release does not know.
-type implicitCaptureCodec struct{ connect.Codec }
-
-func (c implicitCaptureCodec) MarshalWrite(ctx context.Context, destination io.Writer, message any) error {
-	type batch interface {
-		proto.Message
-		GetTransfers() []*api.Transfer
-	}
-	if request, isBatch := message.(batch); isBatch {
-		request = proto.CloneOf(request)
-		for _, transfer := range request.GetTransfers() {
-			transfer.WholeHold = nil
-		}
-		message = request
-	}
-	return c.Codec.MarshalWrite(ctx, destination, message)
 }
 
 func newHTTPClient(tlsConfig *tls.Config) *http.Client {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -53,15 +55,22 @@ func TestEmptyCapturePaysNothingAndAResendGetsItsOutcome(t *testing.T) {
 			t.Errorf("%+v got %s, expected a refusal as invalid", capture, receipt)
 		}
 	}
-	for _, fields := range []string{`"credits": []`, `"credits": null`, `"amount": null`, `"wholeHold": false`, `"whole_hold": null`} {
+	for _, fields := range []string{`"reference": "no amount"`, `"amount": 0`, `"credits": []`, `"credits": null`, `"amount": null`, `"wholeHold": false`, `"whole_hold": null`} {
 		status, answer := postTransfer(fmt.Sprintf(`{"id": "%s", "kind": "KIND_CAPTURE", "from": %d, "holdId": "%s", %s}`, client.NewID(), hold.From, hold.ID, fields))
-		if status != http.StatusBadRequest || !strings.Contains(answer, "transfers[0] is a capture with") {
+		if status != http.StatusOK || !strings.Contains(answer, `"amount_missing"`) {
 			t.Errorf("a capture with %s got status %d: %s", fields, status, answer)
 		}
 	}
 	if submitted, _ := submitBinary(); submitted.Reason != "amount_missing" {
 		t.Errorf("an empty binary capture got {%v}, expected amount_missing", submitted)
 	}
+	// A generated client omits an amount of 0 in JSON too.
+	if _, answer := postTransfer(protojson.Format(empty)); !strings.Contains(answer, `"amount_missing"`) {
+		t.Errorf("an empty capture in ProtoJSON got %s, expected amount_missing", answer)
+	}
+	requestFile := filepath.Join(t.TempDir(), "request.json")
+	harness.RequireNoError(t, os.WriteFile(requestFile, []byte(`{"transfers": [`+protojson.Format(empty)+`]}`), 0o600))
+	cluster.RunCommand(t, "submit", requestFile).RequireFailure(t, "amount_missing", "set wholeHold")
 	harness.RequireBalances(t, ledger, map[uint64]uint64{accounts[1]: harness.InitialBalance})
 
 	harness.RequireFinal(t, ledger, whole)
@@ -70,8 +79,10 @@ func TestEmptyCapturePaysNothingAndAResendGetsItsOutcome(t *testing.T) {
 		t.Errorf("a resend without wholeHold got {%v}, expected the recorded outcome", submitted)
 	}
 	printed := protojson.MarshalOptions{EmitDefaultValues: true}.Format(found.Transfer)
-	if _, answer := postTransfer(printed); !strings.Contains(answer, "STATUS_FINAL") {
-		t.Errorf("a resend of %s got %s, expected the recorded outcome", printed, answer)
+	for _, resend := range []string{printed, protojson.Format(empty)} {
+		if _, answer := postTransfer(resend); !strings.Contains(answer, "STATUS_FINAL") {
+			t.Errorf("a resend of %s got %s, expected the recorded outcome", resend, answer)
+		}
 	}
 	harness.RequireBalances(t, ledger, map[uint64]uint64{accounts[1]: harness.InitialBalance + 500})
 }

@@ -65,7 +65,7 @@ func (c jsonCodec) UnmarshalRead(ctx context.Context, source io.Reader, message 
 				return json.Unmarshal(data, new(json.RawMessage))
 			}
 		}
-		return resolveWholeCaptures(data, message)
+		return nil
 	})
 }
 

@@ -7,11 +7,9 @@ import (
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/gateway/auth"
-	"github.com/pollard-pay/pollard/internal/gateway/codec"
 	"github.com/pollard-pay/pollard/internal/gateway/convert"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
-	"github.com/pollard-pay/pollard/internal/platform/version"
 )
 
 // captureLookupTimeout bounds how long empty captures delay their batch, and the later batches of their stream.
@@ -29,27 +27,29 @@ var (
 
 type transferParser = func(*pollardv1.Transfer, *block.Operation) error
 
-// newTransferParser returns a parser of transfers. A shard would pay the whole hold for an empty capture, so from cluster
-// version 4 on one passes only if its ID has ended: the shard then answers with the recorded outcome, or a conflict.
+// isEmptyCapture reports whether transfer is a capture that does not say what it pays. No encoding distinguishes an
+// omitted amount from 0: generated clients omit zeros in JSON too.
+func isEmptyCapture(transfer *pollardv1.Transfer) bool {
+	return transfer.GetKind() == pollardv1.Kind_KIND_CAPTURE && transfer.GetAmount() == 0 && len(transfer.GetCredits()) == 0 && !transfer.GetWholeHold()
+}
+
+// newTransferParser returns a parser of transfers. A shard would pay the whole hold for an empty capture, so one passes
+// only if its ID has ended: the shard then answers with the recorded outcome, or a conflict.
 func (s *Service) newTransferParser(ctx context.Context, transfers []*pollardv1.Transfer) transferParser {
-	requiresWholeHold := s.ledger.IsVersionActive(version.V4)
-	needsOutcome := func(transfer *pollardv1.Transfer) bool {
-		return codec.IsEmptyCapture(transfer) && (requiresWholeHold || transfer.WholeHold != nil)
-	}
-	if !slices.ContainsFunc(transfers, needsOutcome) {
+	if !slices.ContainsFunc(transfers, isEmptyCapture) {
 		return convert.ParseTransfer
 	}
 	var lookups []receipt.Lookup
 	for _, transfer := range transfers {
 		var operation block.Operation
-		if needsOutcome(transfer) && convert.ParseTransfer(transfer, &operation) == nil && operation.Validate() == nil &&
+		if isEmptyCapture(transfer) && convert.ParseTransfer(transfer, &operation) == nil && operation.Validate() == nil &&
 			auth.GetCaller(ctx).HasPayer(operation.From) {
 			lookups = append(lookups, receipt.Lookup{Key: operation.Key()})
 		}
 	}
 	outcomes := s.lookUpOutcomes(ctx, lookups, captureLookupTimeout)
 	return func(transfer *pollardv1.Transfer, operation *block.Operation) error {
-		if err := convert.ParseTransfer(transfer, operation); err != nil || !needsOutcome(transfer) {
+		if err := convert.ParseTransfer(transfer, operation); err != nil || !isEmptyCapture(transfer) {
 			return err
 		}
 		switch outcome, wasLookedUp := outcomes[operation.Key()]; {
