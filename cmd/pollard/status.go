@@ -81,14 +81,14 @@ func printProcessStatuses(table io.Writer, status *pollardv1.GetStatusResponse) 
 		printRow(orderer, orderer.Zone, orderer.Reachable, fmt.Sprintf("%s in term %d at height %d", orderer.Role, orderer.Term, orderer.Height))
 	}
 	for _, node := range status.Nodes {
-		state := fmt.Sprintf("leads %d of its %d replicas", node.LeaderCount, node.ReplicaCount)
+		state := fmt.Sprintf("leads %s of its %d replicas", formatKnownCount(node.LeaderCount, len(status.Shards) > 0), node.ReplicaCount)
 		if node.Draining {
 			state += ", draining"
 		}
 		printRow(node, node.Zone, node.Reachable, state)
 	}
 	for _, prover := range status.Provers {
-		state := fmt.Sprintf("workers: %d", prover.WorkerCount)
+		state := "workers: " + formatKnownCount(prover.WorkerCount, prover.WorkerCount > 0)
 		if prover.Revoked {
 			state = "revoked"
 		} else if prover.Stopped {
@@ -105,10 +105,19 @@ func printShardStatuses(table io.Writer, shards []*pollardv1.ShardStatus) {
 	fmt.Fprintln(table, "\nSHARD\tLEADER\tEPOCH\tNUMBER\tUNORDERED\tINBOX LAG\tACCOUNTS\tREPLICAS")
 	for _, s := range shards {
 		var replicas []string
+		hasLeaderReport := false // Only the leader knows its backlog.
 		for _, replica := range s.Replicas {
 			replicas = append(replicas, replica.Node+" "+replica.State)
+			hasLeaderReport = hasLeaderReport || replica.Node == s.Leader && replica.State != "unreachable"
 		}
-		fmt.Fprintf(table, "%d\t%s\t%d\t%d\t%d\t%d\t%d\t%s\n", s.Shard, cmp.Or(s.Leader, "none"), s.Epoch, s.Number,
-			s.UnorderedBlocks, s.InboxLag, s.AccountCount, strings.Join(replicas, ", "))
+		fmt.Fprintf(table, "%d\t%s\t%d\t%d\t%s\t%d\t%d\t%s\n", s.Shard, cmp.Or(s.Leader, "none"), s.Epoch, s.Number,
+			formatKnownCount(s.UnorderedBlocks, hasLeaderReport), s.InboxLag, s.AccountCount, strings.Join(replicas, ", "))
 	}
+}
+
+func formatKnownCount(count uint32, isKnown bool) string {
+	if !isKnown {
+		return "unknown"
+	}
+	return fmt.Sprint(count)
 }

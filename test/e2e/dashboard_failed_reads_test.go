@@ -59,6 +59,59 @@ func TestDashboardDoesNotShowAFailedReadAsAFact(t *testing.T) {
 	page.WaitForText("#result dl", fmt.Sprintf(`Amount\s+250.*Payee\s+%d.*Refunded\s+250`, payee))
 }
 
+func TestDashboardShowsWhatAPaymentBecame(t *testing.T) {
+	t.Parallel()
+	page, cluster := browser.Start(t), harness.GetShared(t)
+	var failingMethod atomic.Value
+	endpoint := startInterceptingProxy(t, cluster.ClientConfig.Endpoints[0], func(writer http.ResponseWriter, request *http.Request) bool {
+		isFailing := path.Base(request.URL.Path) == failingMethod.Load()
+		if isFailing {
+			http.Error(writer, `{"code": "unavailable", "message": "no ordering majority"}`, http.StatusServiceUnavailable)
+		}
+		return isFailing
+	})
+	ledger, accounts := cluster.NewClient(t), cluster.AllocateAccounts(3)
+	split := harness.RequireFinal(t, ledger, client.NewSplit(accounts[0], client.Credit{To: accounts[1], Amount: 70}, client.Credit{To: accounts[2], Amount: 5}))
+	hold := harness.RequireFinal(t, ledger, client.NewHold(accounts[0], accounts[1], 1000, time.Time{}))
+	capture := harness.RequireFinal(t, ledger, client.NewPartialCapture(hold.Key(), 10))
+	page.SignIn(endpoint, cluster.ClientConfig.Token)
+
+	failingMethod.Store("TraceTransfer")
+	findPayment(page, split)
+	page.WaitForText("#result", fmt.Sprintf(`^Paid.*Payees\s+70 to %d, 5 to %d.*Its further path\s+cannot be read now`, accounts[1], accounts[2]))
+	failingMethod.Store("")
+	page.WaitForText("#result", `Consumed: 70.*Consumed: 5`)
+	harness.RequireFinal(t, ledger, client.NewRefund(split.Key(), accounts[1], 30))
+	page.WaitForText("#result", `^Paid.*Refunded\s+30`)
+	failingMethod.Store("GetTransfers")
+	page.WaitForText("#result", `^Paid.*Refunded\s+cannot be read now`)
+
+	failingMethod.Store("ListEntries")
+	findPayment(page, hold)
+	page.WaitForText("#result", `^Hold of 1,000 for account \d+: ended by a capture, whose amount cannot be read now`)
+	failingMethod.Store("")
+	page.WaitForText("#result", `^Hold of 1,000 for account \d+: 10 captured, and 990 released.*Capture\s+`+capture.ID.String())
+}
+
+func TestDashboardDoesNotShowAnUnknownCountAsZero(t *testing.T) {
+	t.Parallel()
+	var shards atomic.Value
+	shards.Store(`{"shard": 0, "leader": "node-1", "unorderedBlocks": 0, "replicas": [{"node": "node-1", "state": "unreachable"}]}`)
+	endpoint := startInterceptingProxy(t, harness.GetShared(t).ClientConfig.Endpoints[0], func(writer http.ResponseWriter, request *http.Request) bool {
+		if request.Method == http.MethodPost {
+			fmt.Fprintf(writer, `{"chainId": "", "height": "1", "accountCount": "1", "supply": "1", "inTransit": "0", "problems": [], "activity": [], "orderers": [],
+				"nodes": [{"name": "node-2", "reachable": true, "leaderCount": 0, "replicaCount": 8}],
+				"provers": [{"name": "prover-1", "reachable": true, "workerCount": 0}], "shards": [%s]}`, shards.Load())
+		}
+		return request.Method == http.MethodPost
+	})
+	page := browser.Start(t)
+	page.SignIn(endpoint, "token")
+	page.WaitForText("#shards li", `^#0: –`)
+	shards.Store("")
+	page.WaitForText("#processes", `leads – of 8.*– workers`)
+}
+
 // rewriteResponse forwards request to endpoint, and replaces the matches of pattern in the response.
 func rewriteResponse(writer http.ResponseWriter, request *http.Request, endpoint, pattern, replacement string) {
 	forwarded, err := http.NewRequestWithContext(request.Context(), request.Method, endpoint+request.URL.Path, request.Body)

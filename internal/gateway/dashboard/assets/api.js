@@ -1,7 +1,10 @@
 // The parts of pollard.v1.LedgerService that the page uses. JSON carries 64-bit integers as strings.
 
 /**
- * @typedef {{shard: number, leader: string, epoch: string, unorderedBlocks: number, inboxLag: string, problem: string}} Shard
+ * @typedef {{
+ *   shard: number, leader: string, epoch: string, unorderedBlocks: number, inboxLag: string, problem: string,
+ *   replicas?: {node: string, state: string}[],
+ * }} Shard
  * @typedef {{name: string, reachable: boolean}} Process
  * @typedef {{time: string, paymentCount: number, rejectionCount: number, meanLatencyMicros: string, maxLatencyMicros: string}} Activity
  * @typedef {{
@@ -18,7 +21,7 @@
  * }} Transfer
  * @typedef {{
  *   id: string, from: string, status: string, reason: string, message: string, shard: number, epoch: string, number: string,
- *   holdEnding?: string, transfer?: Transfer, refundedAmount?: string, caller?: string,
+ *   height: string, holdEnding?: string, transfer?: Transfer, refundedAmount?: string, caller?: string,
  * }} Receipt
  * @typedef {{block?: Block, payments: {to: string, amount: string, shard: number, consumedIn?: Block}[]}} Trace
  * @typedef {{
@@ -28,6 +31,7 @@
  * @typedef {{id: string, to: string, amount: string, expiresAt?: string, reference: string}} Hold
  * @typedef {{
  *   time: string, id: string, from: string, kind: string, counterparty: string, amount: string, balance: string, overdrawn: string, reference: string,
+ *   holdId: string,
  * }} Entry
  * @typedef {{
  *   GetStatus: Status, GetTransfers: {receipts: Receipt[]}, TraceTransfer: Trace, FindAccounts: {ids: string[]},

@@ -16,10 +16,19 @@ const resendAdvice = "The sender can resend it with the same ID, or cancel it. P
 
 /** @type {Record<string, string>} */
 const holdEndings = {
-  KIND_CAPTURE: "captured. The capture moved the money: see the payer's account.",
+  "": "open. The amount is reserved. No money has moved.",
   KIND_VOID: "voided. No money moved.",
   KIND_EXPIRE_HOLD: "expired. No money moved.",
 };
+
+/**
+ * What the page has read about one operation.
+ * @typedef {object} Findings
+ * @property {Receipt} receipt
+ * @property {Trace} [trace] The newest one that could be read.
+ * @property {boolean} [hasTraceFailed] The last attempt to read the trace failed.
+ * @property {{id: string, amount: bigint}} [capture] The capture that ended this hold.
+ */
 
 /**
  * Yields the newest view until the operation can no longer change.
@@ -34,26 +43,79 @@ export async function* followPayment(idText, fromText) {
   }
   /** With the epoch of a pending receipt, a lookup can tell a dropped operation from an unknown one. */
   let epoch = "0";
-  /** @type {Trace | undefined} */
-  let trace;
-  for (; ; await sleep(pollIntervalMillis)) {
-    const [receipt] = (await callMethod("GetTransfers", { keys: [{ ...key, epoch }] })).receipts;
+  const readReceipt = async () => (await callMethod("GetTransfers", { keys: [{ ...key, epoch }] })).receipts[0];
+  /** @type {Findings} */
+  const findings = { receipt: await readReceipt() };
+  for (;;) {
+    const { receipt } = findings;
     // The receipt stays on the page if the account cannot be read.
     if (receipt.status === "STATUS_NOT_FOUND" && !(await readAccount(key.from).catch(() => true))) {
       throw new InputError(`No account has the number ${key.from}. Enter the number of the account that paid.`);
     }
     epoch = receipt.epoch === "0" ? epoch : receipt.epoch;
-    yield createView(receipt, trace);
-    if (isOrdered(receipt) && !isConsumed(trace)) {
-      // The outcome stays on the page if a payee's shard or the orderers are down.
-      trace = await callMethod("TraceTransfer", key).catch(() => trace);
-      yield createView(receipt, trace);
+    if (receipt.holdEnding === "KIND_CAPTURE") {
+      findings.capture ??= await findCapture(receipt).catch(() => undefined);
     }
-    const isOpenHold = receipt.status === "STATUS_FINAL" && receipt.transfer?.kind === "KIND_HOLD" && !receipt.holdEnding;
-    if (isConsumed(trace) && receipt.transfer && !isOpenHold && !lacksRefundedAmount(receipt)) {
+    yield createView(findings);
+    if (isOrdered(receipt) && !isConsumed(findings.trace)) {
+      // The outcome stays on the page if a payee's shard or the orderers are down.
+      const trace = await callMethod("TraceTransfer", key).catch(() => undefined);
+      findings.hasTraceFailed = !trace?.block;
+      findings.trace = trace?.block ? trace : findings.trace;
+      yield createView(findings);
+    }
+    if (isComplete(findings)) {
       return;
     }
+    await sleep(pollIntervalMillis);
+    findings.receipt = isRefundable(receipt) ? await updateRefunds(receipt, readReceipt) : await readReceipt();
   }
+}
+
+/**
+ * Returns the receipt of a final payment with its newest refunded amount, or with none if that cannot be read.
+ * @param {Receipt} receipt
+ * @param {() => Promise<Receipt>} readReceipt
+ * @returns {Promise<Receipt>}
+ */
+async function updateRefunds(receipt, readReceipt) {
+  const newest = await readReceipt().catch(() => undefined);
+  // A restore can lose a final payment.
+  return newest?.status === "STATUS_NOT_FOUND" ? newest : { ...receipt, refundedAmount: newest?.refundedAmount };
+}
+
+/**
+ * Returns the ID and the amount of the capture that ended a hold, or undefined if the payer's statement does not show it yet.
+ * @param {Receipt} hold
+ */
+async function findCapture({ id, from, height }) {
+  const debits = [];
+  let pageToken = "";
+  do {
+    const page = await callMethod("ListEntries", { account: from, id, fromHeight: height, pageToken });
+    debits.push(...page.entries.filter((entry) => entry.from === from && entry.holdId === id && entry.amount.startsWith("-")));
+    pageToken = page.nextPageToken;
+  } while (pageToken);
+  return debits.length ? { id: debits[0].id, amount: -sumAmounts(debits) } : undefined;
+}
+
+/** @param {{amount: string}[]} elements */
+function sumAmounts(elements) {
+  return elements.reduce((sum, { amount }) => sum + BigInt(amount), 0n);
+}
+
+/**
+ * Reports whether everything has been read, and no later operation can change it.
+ * @param {Findings} findings
+ */
+function isComplete({ receipt, trace, capture }) {
+  if (!trace || !isConsumed(trace) || !receipt.transfer) {
+    return false;
+  }
+  if (receipt.status === "STATUS_FINAL" && receipt.transfer.kind === "KIND_HOLD") {
+    return receipt.holdEnding === "KIND_CAPTURE" ? Boolean(capture) : Boolean(receipt.holdEnding);
+  }
+  return !isRefundable(receipt) || BigInt(receipt.refundedAmount ?? 0) >= sumAmounts(trace.payments);
 }
 
 /** @param {Receipt} receipt */
@@ -62,8 +124,8 @@ function isOrdered({ status }) {
 }
 
 /** @param {Receipt} receipt */
-function lacksRefundedAmount({ status, transfer, refundedAmount }) {
-  return status === "STATUS_FINAL" && refundableKinds.includes(transfer?.kind ?? "") && refundedAmount === undefined;
+function isRefundable({ status, transfer }) {
+  return status === "STATUS_FINAL" && refundableKinds.includes(transfer?.kind ?? "");
 }
 
 /** @param {Trace | undefined} trace */
@@ -71,27 +133,25 @@ function isConsumed(trace) {
   return trace?.block && trace.payments.every((payment) => payment.consumedIn);
 }
 
-/**
- * @param {Receipt} receipt
- * @param {Trace | undefined} trace
- */
-function createView(receipt, trace) {
-  const [severity, text] = describeOutcome(receipt);
+/** @param {Findings} findings */
+function createView(findings) {
+  const { receipt } = findings;
+  const [severity, text] = describeOutcome(findings);
   const isExecuted = isOrdered(receipt) || receipt.status === "STATUS_ACCEPTED" || receipt.status === "STATUS_REJECTION_PENDING";
-  const stages = isExecuted ? [createElement("ol", createStageTiles(receipt, trace, severity), "tiles")] : [];
-  return [createBanner(severity, text), createDetails(receipt, trace), ...stages];
+  const stages = isExecuted ? [createElement("ol", createStageTiles(findings, severity), "tiles")] : [];
+  return [createBanner(severity, text), createDetails(findings), ...stages];
 }
 
 /**
  * Only an operation that has moved money has the severity "ok".
- * @param {Receipt} receipt
+ * @param {Findings} findings
  * @returns {[Severity, string]}
  */
-function describeOutcome(receipt) {
+function describeOutcome({ receipt, capture }) {
   const reason = receipt.reason.replaceAll("_", " ");
   switch (receipt.status) {
     case "STATUS_FINAL":
-      return receipt.transfer ? describeFinalOperation(receipt.transfer, receipt.holdEnding) : ["idle", "Final, but its kind and amount cannot be read now."];
+      return receipt.transfer ? describeFinalOperation(receipt.transfer, receipt.holdEnding, capture) : ["idle", "Final, but its kind and amount cannot be read now."];
     case "STATUS_REJECTED":
       return ["error", `Rejected: ${reason}. No money moved, and none ever will under this ID.`];
     case "STATUS_ACCEPTED":
@@ -112,11 +172,12 @@ function describeOutcome(receipt) {
 /**
  * @param {Transfer} transfer
  * @param {string | undefined} holdEnding
+ * @param {Findings["capture"]} capture
  * @returns {[Severity, string]}
  */
-function describeFinalOperation({ kind, amount, to }, holdEnding) {
+function describeFinalOperation({ kind, amount, to }, holdEnding, capture) {
   if (kind === "KIND_HOLD") {
-    const ending = holdEnding ? holdEndings[holdEnding] : "open. The amount is reserved. No money has moved.";
+    const ending = holdEnding === "KIND_CAPTURE" ? describeCapture(BigInt(amount), capture) : holdEndings[holdEnding ?? ""];
     return ["idle", `Hold of ${formatInteger(amount)} for account ${to}: ${ending}`];
   }
   if ([...refundableKinds, "KIND_REFUND"].includes(kind)) {
@@ -126,26 +187,43 @@ function describeFinalOperation({ kind, amount, to }, holdEnding) {
 }
 
 /**
- * @param {Receipt} receipt
- * @param {Trace | undefined} trace It has the amount and payee that a capture takes from its hold.
+ * @param {bigint} heldAmount
+ * @param {Findings["capture"]} capture
  */
-function createDetails(receipt, trace) {
+function describeCapture(heldAmount, capture) {
+  if (!capture) {
+    return `ended by a capture, whose amount ${unreadableText}.`;
+  }
+  const releasedAmount = heldAmount - capture.amount;
+  return `${formatInteger(capture.amount)} captured${releasedAmount ? `, and ${formatInteger(releasedAmount)} released` : ""}.`;
+}
+
+/** @param {{to: string, amount: string}[]} credits */
+function createPayeeList(credits) {
+  return createElement("span", credits.flatMap(({ to, amount }, index) => [`${index ? ", " : ""}${formatInteger(amount)} to `, createAccountLink(to)]));
+}
+
+/** @param {Findings} findings The trace has the amount and payee that a capture takes from its hold. */
+function createDetails({ receipt, trace, capture }) {
   const { id, from, transfer, refundedAmount, caller } = receipt;
-  const missingText = receipt.status === "STATUS_FINAL" && transfer?.kind === "KIND_CAPTURE" && !transfer.credits.length && unreadableText;
+  const needsTrace = receipt.status === "STATUS_FINAL" && transfer?.kind === "KIND_CAPTURE" && !transfer.credits.length;
+  const missingText = (needsTrace || (isOrdered(receipt) && !transfer)) && unreadableText;
   const credits = trace?.payments.length ? trace.payments : (transfer?.credits ?? []);
-  const amount = BigInt(transfer?.amount ?? 0) || credits.reduce((sum, credit) => sum + BigInt(credit.amount), 0n);
+  const amount = BigInt(transfer?.amount ?? 0) || sumAmounts(credits);
   const payee = credits.length === 1 ? credits[0].to : (transfer?.to ?? "0");
+  const payees = credits.length > 1 ? { Payees: createPayeeList(credits) } : { Payee: payee !== "0" ? createAccountLink(payee) : missingText };
   return createFieldList({
     ID: id,
-    Kind: transfer && formatKind(transfer.kind),
+    Kind: transfer ? formatKind(transfer.kind) : missingText,
     Amount: amount ? formatInteger(amount) : missingText,
     Payer: createAccountLink(from),
-    Payee: payee !== "0" ? createAccountLink(payee) : missingText,
+    ...payees,
     Reference: transfer?.reference,
     Expiry: transfer?.expiresAt && formatTime(transfer.expiresAt),
     Hold: transfer?.holdId && createPaymentLink(transfer.holdId, from),
+    Capture: capture && createPaymentLink(capture.id, from),
     "Refund of": transfer?.paymentId && createPaymentLink(transfer.paymentId, transfer.to),
-    Refunded: lacksRefundedAmount(receipt) ? unreadableText : refundedAmount && refundedAmount !== "0" && formatInteger(refundedAmount),
+    Refunded: isRefundable(receipt) && refundedAmount === undefined ? unreadableText : refundedAmount && refundedAmount !== "0" && formatInteger(refundedAmount),
     "Sent by token": caller,
   });
 }
@@ -156,15 +234,17 @@ function describeOrdering(block) {
 }
 
 /**
- * @param {Receipt} receipt
- * @param {Trace | undefined} trace
+ * @param {Findings} findings
  * @param {Severity} outcomeSeverity
  */
-function createStageTiles(receipt, trace, outcomeSeverity) {
+function createStageTiles({ receipt, trace, hasTraceFailed }, outcomeSeverity) {
   const severity = outcomeSeverity === "ok" ? "ok" : "idle";
   const executed = createTile(severity, "Executed", `shard ${receipt.shard}, block ${receipt.number}, epoch ${receipt.epoch}`);
+  if (!isOrdered(receipt)) {
+    return [executed, createTile("warning", "Not ordered yet", "waiting for its proof or the orderers")];
+  }
   if (!trace?.block) {
-    return isOrdered(receipt) ? [executed] : [executed, createTile("warning", "Not ordered yet", "waiting for its proof or the orderers")];
+    return [executed, hasTraceFailed ? createTile("warning", "Its further path", unreadableText) : createTile("idle", "Its further path", "is being read")];
   }
   const proofMillis = Math.round(Number(trace.block.proofDurationMicros) / 1000);
   return [
@@ -175,7 +255,7 @@ function createStageTiles(receipt, trace, outcomeSeverity) {
       const payment = `${formatInteger(amount)} to ${to}, shard ${shard}`;
       return consumedIn
         ? createTile("ok", `Consumed: ${payment}`, describeOrdering(consumedIn))
-        : createTile("idle", `Incoming: ${payment}`, "final and spendable; waiting for the payee's block");
+        : createTile("idle", `Incoming: ${payment}`, `final and spendable; ${hasTraceFailed ? `the payee's block ${unreadableText}` : "waiting for the payee's block"}`);
     }),
   ];
 }

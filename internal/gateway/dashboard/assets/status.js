@@ -9,9 +9,10 @@ import { isShardDelayed } from "./health.js";
 export function renderStatus(status) {
   setChildren("chain", [`chain ${status.chainId.slice(0, 16)}, as seen by ${status.node}`]);
   const figures = { height: status.height, accounts: status.accountCount, supply: status.supply, transit: status.inTransit };
+  // A node that has not reached the orderers reports no shards, and zeros.
+  const hasChain = status.shards.length > 0;
   for (const [id, value] of Object.entries(figures)) {
-    // A node that has not reached the orderers reports no shards, and zeros.
-    setChildren(id, [status.shards.length ? formatInteger(value) : "–"]);
+    setChildren(id, [formatCount(value, hasChain)]);
   }
   renderActivity(status.activity);
 
@@ -20,16 +21,26 @@ export function renderStatus(status) {
     status.shards.map((shard) => {
       const backlogSeverity = isShardDelayed(shard, status) ? "warning" : shard.unorderedBlocks > 0 ? "ok" : "idle";
       const tooltip = shard.problem || `epoch ${shard.epoch}, ${shard.inboxLag} unconsumed credits`;
-      return createTile(shard.problem ? "error" : backlogSeverity, `#${shard.shard}: ${shard.unorderedBlocks}`, shard.leader, tooltip);
+      // Only the leader knows its backlog.
+      const hasLeaderReport = shard.replicas?.some(({ node, state }) => node === shard.leader && state !== "unreachable") ?? true;
+      return createTile(shard.problem ? "error" : backlogSeverity, `#${shard.shard}: ${formatCount(shard.unorderedBlocks, hasLeaderReport)}`, shard.leader, tooltip);
     }),
   );
   setChildren("processes", [
     ...status.orderers.map((orderer) => createProcessTile(orderer, `${orderer.role} in term ${orderer.term}`, orderer.waitingFor)),
-    ...status.nodes.map((node) => createProcessTile(node, `leads ${node.leaderCount} of ${node.replicaCount}`, node.draining ? "draining" : "")),
+    ...status.nodes.map((node) => createProcessTile(node, `leads ${formatCount(node.leaderCount, hasChain)} of ${node.replicaCount}`, node.draining ? "draining" : "")),
     ...status.provers
       .filter((prover) => !prover.revoked && !prover.stopped)
-      .map((prover) => createProcessTile(prover, `${prover.workerCount} workers`, "")),
+      .map((prover) => createProcessTile(prover, `${formatCount(prover.workerCount, prover.workerCount > 0)} workers`, "")),
   ]);
+}
+
+/**
+ * @param {string | number} count
+ * @param {boolean} isKnown
+ */
+function formatCount(count, isKnown) {
+  return isKnown ? formatInteger(count) : "–";
 }
 
 /**
