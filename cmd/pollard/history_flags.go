@@ -20,7 +20,10 @@ import (
 
 const heightPollInterval = 250 * time.Millisecond
 
-var errBeforeGenesis = errors.New("the ledger had no balances then")
+var (
+	errBeforeGenesis = errors.New("the ledger had no balances then")
+	errFutureTime    = errors.New("has not passed")
+)
 
 // optionalHeightValue is a flag whose height is nil unless it is given.
 type optionalHeightValue struct{ height *uint64 }
@@ -85,13 +88,18 @@ func (f *heightFlags) resolveHeight(command *cobra.Command, ledger *client.Clien
 	}
 	end := f.until.GetLastInstant().UTC()
 	height, err := waitForFinalHeight(command.Context(), ledger, end)
+	if errors.Is(err, errFutureTime) {
+		return nil, fmt.Errorf("--until ends at %s, which %w, so the result would be incomplete: omit --until to include everything so far",
+			end.Format(time.RFC3339Nano), err)
+	}
 	if err == nil && height == 0 {
 		err = checkGenesisTime(command.Context(), ledger, end)
 	}
 	return &height, err
 }
 
-// waitForFinalHeight returns the last height that is ordered up to end, once the chain has a later time.
+// waitForFinalHeight returns the last height that is ordered up to end, once the chain has a later time. With
+// errFutureTime it returns the newest height.
 func waitForFinalHeight(ctx context.Context, ledger *client.Client, end time.Time) (uint64, error) {
 	height, isFinal, err := ledger.LookUpHeight(ctx, end)
 	if err != nil || isFinal {
@@ -99,8 +107,7 @@ func waitForFinalHeight(ctx context.Context, ledger *client.Client, end time.Tim
 	}
 	now, err := readLedgerTime(ctx, ledger)
 	if err == nil && end.Sub(now) > time.Second+ledgertime.MaxOffset { // The current second, as `date` prints it, is awaited.
-		return 0, fmt.Errorf("--until ends at %s, which has not passed at the ledger time %s, so the result would be incomplete: "+
-			"omit --until to include everything so far", end.Format(time.RFC3339Nano), now.Format(time.RFC3339))
+		return height, fmt.Errorf("%w at the ledger time %s", errFutureTime, now.Format(time.RFC3339))
 	}
 	for err == nil && !isFinal {
 		time.Sleep(heightPollInterval)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os/signal"
@@ -20,7 +21,7 @@ func newReceiptCommand() *cobra.Command {
 	command.Flags().Var((*decimalValue)(&key.Epoch), "epoch",
 		"the epoch of an accepted receipt; with it, a discarded acceptance is reported as dropped")
 	refuseZeroFlags(command, "epoch")
-	wait := command.Flags().Bool("wait", false, "wait while the operation is pending")
+	wait := command.Flags().Bool("wait", false, "wait while the operation is pending, and fail unless it is then final or rejected")
 	command.RunE = flags.withClient(func(command *cobra.Command, ledger *client.Client, _ []string) error {
 		if *wait {
 			receipt, err := ledger.WaitForOutcome(command.Context(), *key)
@@ -28,7 +29,8 @@ func newReceiptCommand() *cobra.Command {
 				return err
 			}
 			if !receipt.IsOrdered() {
-				return errors.Join(checkLookup(receipt), flags.printReceipt(command, receipt))
+				err = cmp.Or(checkLookup(receipt), fmt.Errorf("the operation is %s, not final or rejected: resend it with the same ID", receipt.Status))
+				return errors.Join(err, flags.printReceipt(command, receipt))
 			}
 		}
 		records, err := ledger.DescribeTransfers(command.Context(), *key)
@@ -44,10 +46,13 @@ func newReceiptCommand() *cobra.Command {
 	return command
 }
 
-// checkLookup returns an error if the lookup itself was refused, which says nothing about the operation.
+// checkLookup returns an error if the lookup says nothing about the operation.
 func checkLookup(receipt client.Receipt) error {
-	if receipt.Status == client.StatusRefused {
+	switch receipt.Status {
+	case client.StatusRefused:
 		return fmt.Errorf("the lookup was refused as %s: %s", receipt.Reason, receipt.Message)
+	case client.StatusUnknown:
+		return errors.New("the outcome cannot be read now, so the operation may have run: repeat the lookup")
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"encoding/csv"
 	"encoding/json"
 	"errors"
@@ -23,6 +24,8 @@ import (
 
 // statementTimeLayout is RFC 3339 with a fixed width, so that times sort as text.
 const statementTimeLayout = "2006-01-02T15:04:05.000000Z"
+
+var errFutureStart = errors.New("its opening balance is not settled")
 
 func init() {
 	command := &cobra.Command{
@@ -60,28 +63,15 @@ func init() {
 			return fmt.Errorf("--since %s is after --until %s", since.Start.Format(time.RFC3339Nano), heights.until.GetLastInstant().Format(time.RFC3339Nano))
 		}
 		request.Height, err = heights.resolveHeight(command, ledger)
-		// A period before the genesis has an empty list of entries, but no balances.
-		isBeforeGenesis := errors.Is(err, errBeforeGenesis)
-		if isBeforeGenesis && !*isSummary {
+		if err == nil || errors.Is(err, errBeforeGenesis) {
+			err = cmp.Or(resolveFirstHeight(command.Context(), ledger, since, request), err)
+		}
+		// A period before the genesis or in the future has an empty list of entries, but no balances.
+		lacksBalances := errors.Is(err, errBeforeGenesis) || errors.Is(err, errFutureStart)
+		if lacksBalances && !*isSummary {
 			command.PrintErrln(err)
 		} else if err != nil {
 			return err
-		}
-		// A period that starts directly after its last height is empty, and has that height's balances.
-		if request.Height != nil && max(request.FromHeight, 1)-1 > request.GetHeight() {
-			return fmt.Errorf("--from-height %d is after the statement's last height, %d", request.FromHeight, request.GetHeight())
-		}
-		// No block precedes the year 1970, and the API refuses a time before the year 1.
-		if since.isSet() && since.Start.Unix() > 0 {
-			previousHeight, isFinal, err := ledger.LookUpHeight(command.Context(), since.Start.Add(-time.Nanosecond))
-			if err != nil {
-				return err
-			}
-			// The next blocks may still be ordered before --since.
-			if !isFinal && request.Height == nil {
-				request.Height = &previousHeight
-			}
-			request.FromHeight = previousHeight + 1
 		}
 		if limit != 0 {
 			request.Limit = uint32(min(limit, client.MaxBatchSize))
@@ -95,12 +85,36 @@ func init() {
 		if err != nil {
 			return err
 		}
-		if err = output.Flush(); summary != nil && err == nil && !isBeforeGenesis {
+		err = output.Flush()
+		if summary != nil && err == nil && !lacksBalances {
 			command.PrintErrln(formatSummary(summary))
 		}
 		return err
 	})
 	rootCommand.AddCommand(command)
+}
+
+// resolveFirstHeight sets request.FromHeight from since, if that is set. With errFutureStart, request selects no entry.
+func resolveFirstHeight(ctx context.Context, ledger *client.Client, since periodValue, request *pollardv1.ListEntriesRequest) error {
+	start := fmt.Sprint("--from-height ", request.GetFromHeight())
+	// No block precedes the year 1970, and the API refuses a time before the year 1.
+	if since.isSet() && since.Start.Unix() > 0 {
+		start = "--since " + since.Start.Format(time.RFC3339Nano)
+		previousHeight, err := waitForFinalHeight(ctx, ledger, since.Start.Add(-time.Nanosecond))
+		request.FromHeight = previousHeight + 1
+		if errors.Is(err, errFutureTime) && request.Height == nil {
+			request.Height = &previousHeight
+			return fmt.Errorf("%s %v, so %w", start, err, errFutureStart)
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", start, err)
+		}
+	}
+	// A period that starts directly after its last height is empty, and has that height's balances.
+	if request.Height != nil && max(request.GetFromHeight(), 1)-1 > request.GetHeight() {
+		return fmt.Errorf("%s is after the statement's last height, %d", start, request.GetHeight())
+	}
+	return nil
 }
 
 type statementPages = iter.Seq2[*pollardv1.ListEntriesResponse, error]

@@ -24,7 +24,8 @@ func init() {
 		Long: `Print final operations in global order, one a line, until interrupted.
 
 The last event of each batch has a cursor. --cursor resumes after that batch, on any node, with no gap
-or repeat. The newest cursor also goes to standard error when the command ends.`,
+or repeat. The newest cursor also goes to standard error when the command ends.
+An interruption is an error if --count has not been reached.`,
 		Args: cobra.NoArgs,
 	}
 	flags, request := addClientFlags(command), new(pollardv1.WatchTransfersRequest)
@@ -54,7 +55,14 @@ or repeat. The newest cursor also goes to standard error when the command ends.`
 		if cursor != "" {
 			command.PrintErrln("Resume with --cursor", cursor)
 		}
-		if errors.Is(err, errEventCountReached) || command.Context().Err() != nil {
+		switch isInterrupted := command.Context().Err() != nil; {
+		case errors.Is(err, errEventCountReached):
+			return nil
+		case isInterrupted && countLimit != 0:
+			return fmt.Errorf("interrupted after %d of the %d events of --count", eventCount, countLimit)
+		case isInterrupted && cursor == "":
+			return errors.New("interrupted before any node had started the feed")
+		case isInterrupted:
 			return nil
 		}
 		return err

@@ -63,6 +63,9 @@ func (s *Service) ListEntries(ctx context.Context, request *pollardv1.ListEntrie
 	if err != nil {
 		return nil, err
 	}
+	if err := checkFirstHeight(request, height); err != nil {
+		return nil, err
+	}
 	answer, err := s.ledger.QueryShard(ctx, account.Shard(s.ledger.ShardCount), height, &wire.ShardQuery{Query: &wire.ShardQuery_Statement{Statement: statement}})
 	if err != nil {
 		return nil, err
@@ -82,6 +85,19 @@ func (s *Service) ListEntries(ctx context.Context, request *pollardv1.ListEntrie
 	}
 	response.Entries, err = s.buildEntries(ctx, page.GetEntries())
 	return response, err
+}
+
+// checkFirstHeight refuses a statement whose opening balance, that before fromHeight, lies above lastHeight. One that starts
+// directly after lastHeight is empty, and has that height's balances.
+func checkFirstHeight(request *pollardv1.ListEntriesRequest, lastHeight block.Height) error {
+	switch firstHeight := request.GetFromHeight(); {
+	case firstHeight <= uint64(lastHeight)+1:
+		return nil
+	case request.Height != nil:
+		return connect.Errorf(connect.CodeInvalidArgument, "fromHeight %d is after height %d, expected at most %d", firstHeight, lastHeight, lastHeight+1)
+	default:
+		return connect.Errorf(connect.CodeOutOfRange, "fromHeight %d is in the future: the next height is %d", firstHeight, lastHeight+1)
+	}
 }
 
 func parseStatementFilter(request *pollardv1.ListEntriesRequest, statement *wire.StatementQuery) error {
