@@ -140,9 +140,9 @@ func TestImportedFrozenAccountCannotPay(t *testing.T) {
 	cluster.RunCommand(t, "transfer", "1", "2", "5").RequireSuccess(t)
 	cluster.RunCommand(t, "audit").RequireSuccess(t)
 	cluster.RunCommand(t, "backup", "--to", backupDirectory).RequireSuccess(t)
-	harness.RunCommand(t, "restore", "--from", backupDirectory, "--data-dir", restoredDirectory, "--base-port=0").RequireFailure(t, "live cluster", cluster.ClientConfig.Endpoints[0])
+	harness.RunCommand(t, "restore", "--from", backupDirectory, "--data-dir", restoredDirectory, "--base-port=0", "--replaces-generation=0").RequireFailure(t, "live cluster", cluster.ClientConfig.Endpoints[0])
 	cluster.Stop(t)
-	output := harness.RunCommand(t, "restore", "--from", backupDirectory, "--data-dir", restoredDirectory, "--base-port=0").RequireSuccess(t)
+	output := harness.RunCommand(t, "restore", "--from", backupDirectory, "--data-dir", restoredDirectory, "--base-port=0", "--replaces-generation=0").RequireSuccess(t)
 	if !strings.Contains(output, "This cluster has no backup") {
 		t.Errorf("restore printed %q, expected a notice that its cluster has no backup", output)
 	}
