@@ -50,17 +50,21 @@ func (s *Service) ListBlocks(ctx context.Context, request *pollardv1.ListBlocksR
 
 func buildBlock(record *client.ChainRecord) (*pollardv1.Block, error) {
 	entry, header := &record.Entry, &record.Entry.Header
-	description, err := proof.Describe(record.Proof)
-	if err != nil {
-		return nil, connect.Errorf(connect.CodeDataLoss, "proof of the block at height %d: %v", entry.Height, err)
-	}
 	hash := header.Hash()
-	return &pollardv1.Block{
+	result := &pollardv1.Block{
 		Height: uint64(entry.Height), Shard: uint32(header.Shard), Number: uint64(header.Number), Epoch: uint64(header.Epoch),
 		Hash: hash.String(), ChainHash: entry.ChainHash.String(), ParentHash: header.ParentHash.String(), StateRoot: header.NewRoot.String(),
 		ExecutedAt: timestamppb.New(header.Timestamp.Time()), OrderedAt: timestamppb.New(entry.Timestamp.Time()),
 		Weight: uint32(header.Weight), AccountCount: header.AccountCount, TotalMoney: header.TotalMoney, TotalDebt: header.TotalDebt, InboxCursor: header.InboxCursor,
-		ProofDurationMicros: uint64(description.Duration.Microseconds()), ProofBlockCount: uint32(len(description.HeaderHashes)),
-		ProofBlockIndex: uint32(slices.Index(description.HeaderHashes, hash)), ProofIterations: description.Iterations,
-	}, nil
+	}
+	if len(record.Proof) == 0 { // A restore has found the block, but not its proof.
+		return result, nil
+	}
+	description, err := proof.Describe(record.Proof)
+	if err != nil {
+		return nil, connect.Errorf(connect.CodeDataLoss, "proof of the block at height %d: %v", entry.Height, err)
+	}
+	result.ProofDurationMicros, result.ProofIterations = uint64(description.Duration.Microseconds()), description.Iterations
+	result.ProofBlockCount, result.ProofBlockIndex = uint32(len(description.HeaderHashes)), uint32(slices.Index(description.HeaderHashes, hash))
+	return result, nil
 }

@@ -59,6 +59,12 @@ func (f *eventFilter) matchesAccount(id block.AccountID) bool {
 	return id != 0 && (f.accounts[id] || f.shards[id.Shard(len(f.shards))])
 }
 
+// ListAllEvents returns the feed's events for every operation of a block, with the rejected ones.
+func ListAllEvents(entry *block.Entry, body *block.Body, names convert.CallerNames) []*pollardv1.TransferEvent {
+	events, _ := buildEvents(entry, body, &eventFilter{includesAll: true, includesRejected: true}, names)
+	return events
+}
+
 // buildEvents returns the events of a block that pass filter, and their event weight. Plain transfers take
 // a constant number of allocations per block.
 func buildEvents(entry *block.Entry, body *block.Body, filter *eventFilter, names convert.CallerNames) (events []*pollardv1.TransferEvent, weight int) {

@@ -57,11 +57,15 @@ func Verify(data []byte, trustedChainHash block.Hash) (*Fact, error) {
 	return fact, nil
 }
 
-// verifyEntry accepts a proof by any key, since the chain hash does not cover it. So a Fact has nothing of the proof.
+// verifyEntry accepts a proof by any key, since the chain hash does not cover it. So a Fact has nothing of the proof, and
+// holds equally for a block whose proof was lost before a restore.
 func (e *Evidence) verifyEntry() error {
 	entry, hash := &e.Entry, e.header.Hash
 	if expected := block.ExtendChainHash(e.PreviousChainHash, entry.Height, entry.Timestamp, hash); entry.ChainHash != expected {
 		return fmt.Errorf("the block has chain hash %s, expected %s", entry.ChainHash, expected)
+	}
+	if len(e.Proof) == 0 {
+		return nil
 	}
 	run, err := VerifyProof(e.Proof)
 	if err != nil {

@@ -240,9 +240,12 @@ type Config struct {
 	// Set only from cluster version 4 on.
 	LastNoOpCall *NoOpCall `protobuf:"bytes,63,opt,name=last_no_op_call,json=lastNoOpCall,proto3" json:"last_no_op_call,omitempty"`
 	// Once it is set, it never changes and the chain orders no block. Set only from cluster version 5 on.
-	Seal          *Seal `protobuf:"bytes,70,opt,name=seal,proto3" json:"seal,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Seal *Seal `protobuf:"bytes,70,opt,name=seal,proto3" json:"seal,omitempty"`
+	// The blocks that this configuration applies to may lack a proof up to this height. Only a restore sets it, in the
+	// ChainRecord of a block that survived without its proof.
+	LastUnprovenHeight uint64 `protobuf:"varint,100,opt,name=last_unproven_height,json=lastUnprovenHeight,proto3" json:"last_unproven_height,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Config) Reset() {
@@ -455,6 +458,13 @@ func (x *Config) GetSeal() *Seal {
 		return x.Seal
 	}
 	return nil
+}
+
+func (x *Config) GetLastUnprovenHeight() uint64 {
+	if x != nil {
+		return x.LastUnprovenHeight
+	}
+	return 0
 }
 
 // NoOpCall records an admin call that found its target in the requested state, so that nodes refuse earlier calls that would change it.
@@ -1455,7 +1465,7 @@ const file_chain_proto_rawDesc = "" +
 	"\vtotal_money\x18\x02 \x01(\x04R\n" +
 	"totalMoney\x12\x1d\n" +
 	"\n" +
-	"state_root\x18\x03 \x01(\fR\tstateRoot\"\x9f\v\n" +
+	"state_root\x18\x03 \x01(\fR\tstateRoot\"\xd1\v\n" +
 	"\x06Config\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x127\n" +
 	"\borderers\x18\x02 \x03(\v2\x1b.pollard.wire.OrdererConfigR\borderers\x12.\n" +
@@ -1485,7 +1495,8 @@ const file_chain_proto_rawDesc = "" +
 	"\x19min_prover_key_not_before\x18= \x01(\x03R\x15minProverKeyNotBefore\x122\n" +
 	"\x15first_version4_height\x18> \x01(\x04R\x13firstVersion4Height\x12=\n" +
 	"\x0flast_no_op_call\x18? \x01(\v2\x16.pollard.wire.NoOpCallR\flastNoOpCall\x12&\n" +
-	"\x04seal\x18F \x01(\v2\x12.pollard.wire.SealR\x04seal\x1aC\n" +
+	"\x04seal\x18F \x01(\v2\x12.pollard.wire.SealR\x04seal\x120\n" +
+	"\x14last_unproven_height\x18d \x01(\x04R\x12lastUnprovenHeight\x1aC\n" +
 	"\x15ShardLeaderZonesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"s\n" +

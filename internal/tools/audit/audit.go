@@ -61,10 +61,18 @@ type Report struct {
 	Supply              uint64 `json:"supply"`
 	// ProverKeys has each key that signed a proof, in hexadecimal and sorted.
 	ProverKeys []string `json:"prover_keys"`
+	// UnprovenRanges has the blocks whose proofs were lost before a restore. They were re-executed like all others.
+	UnprovenRanges []HeightRange `json:"unproven_ranges,omitempty"`
+}
+
+// HeightRange includes both ends.
+type HeightRange struct {
+	First uint64 `json:"first"`
+	Last  uint64 `json:"last"`
 }
 
 func (r *Report) String() string {
-	return fmt.Sprintf(`Audit passed at height %d, chain hash %s
+	text := fmt.Sprintf(`Audit passed at height %d, chain hash %s
   %d blocks re-executed under %d valid proofs
   %d operations with unique IDs, %d of them rejected
   %d cross-shard credits consumed exactly once, %d incoming
@@ -72,6 +80,10 @@ func (r *Report) String() string {
   prover keys: %s`,
 		r.Height, r.ChainHash, r.Height, r.ProofCount, r.OperationCount, r.RejectionCount,
 		r.ConsumedCreditCount, r.IncomingCreditCount, r.AccountCount, r.Supply, strings.Join(r.ProverKeys, "\n               "))
+	for _, unproven := range r.UnprovenRanges {
+		text += fmt.Sprintf("\n  heights %d to %d re-executed without proofs, which were lost before a restore", unproven.First, unproven.Last)
+	}
+	return text
 }
 
 type auditor struct {
@@ -125,6 +137,7 @@ func Run(ctx context.Context, source Source, options Options) (*Report, error) {
 
 func (a *auditor) buildReport() *Report {
 	report := &Report{ChainID: a.chainID.String(), Height: a.height, ChainHash: a.chain.hash.String(), Supply: a.genesis.GetSupply()}
+	report.UnprovenRanges = a.chain.unprovenRanges
 	for _, shard := range a.shards {
 		report.ProverKeys = append(report.ProverKeys, shard.proverKeys...)
 		report.ProofCount += shard.proofCount

@@ -22,6 +22,14 @@ type orderedBlock struct {
 	err      error
 }
 
+// mayLackProof reports whether the block is in a range that a restore has recorded.
+func (b *orderedBlock) mayLackProof() bool {
+	return uint64(b.entry.Height) <= b.policy.GetLastUnprovenHeight()
+}
+
+// isUnproven reports whether the block's proof was lost before a restore. Such a block gets every other check.
+func (b *orderedBlock) isUnproven() bool { return b.mayLackProof() && len(b.raw.GetProof()) == 0 }
+
 func (a *auditor) replayChain(ctx context.Context) error {
 	for blocks, err := range IterateBlocks(ctx, a.source, 1, a.height) {
 		if err != nil {
@@ -77,6 +85,8 @@ type chainChecker struct {
 	timestamp block.Timestamp
 	hash      block.Hash
 	policy    *wire.Config
+	// unprovenRanges ascend.
+	unprovenRanges []HeightRange
 }
 
 func (c *chainChecker) extendChain(raw *pollardv1.RawBlock, shardCount int) (orderedBlock, error) {
@@ -101,5 +111,17 @@ func (c *chainChecker) extendChain(raw *pollardv1.RawBlock, shardCount int) (ord
 		return orderedBlock{}, err
 	}
 	c.height, c.timestamp, c.hash = entry.Height, entry.Timestamp, entry.ChainHash
-	return orderedBlock{raw: raw, entry: entry, policy: c.policy}, nil
+	ordered := orderedBlock{raw: raw, entry: entry, policy: c.policy}
+	if ordered.isUnproven() {
+		c.addUnprovenHeight(uint64(entry.Height))
+	}
+	return ordered, nil
+}
+
+func (c *chainChecker) addUnprovenHeight(height uint64) {
+	if last := len(c.unprovenRanges) - 1; last >= 0 && c.unprovenRanges[last].Last+1 == height {
+		c.unprovenRanges[last].Last = height
+	} else {
+		c.unprovenRanges = append(c.unprovenRanges, HeightRange{First: height, Last: height})
+	}
 }

@@ -50,6 +50,9 @@ func (s *shardAuditor) checkBlock(ordered *orderedBlock) error {
 }
 
 func (s *shardAuditor) checkProof(ordered *orderedBlock) (err error) {
+	if ordered.isUnproven() {
+		return nil
+	}
 	if proof := ordered.raw.GetProof(); s.proofCount == 0 || !bytes.Equal(proof, s.lastProof) {
 		if s.run, err = evidence.VerifyProof(proof); err != nil {
 			return fmt.Errorf("%w: %w", chain.ErrInvalidProof, err)
@@ -65,6 +68,9 @@ func (s *shardAuditor) checkProof(ordered *orderedBlock) (err error) {
 	}
 	if err := s.run.CheckCoverage(ordered.entry.Header.Hash()); err != nil {
 		return err
+	}
+	if ordered.mayLackProof() {
+		return nil // The configuration that was in force is lost too.
 	}
 	return chain.CheckProofPolicy(ordered.policy, s.run.Claim)
 }
