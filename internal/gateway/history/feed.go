@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"connectrpc.com/connect/v2"
-
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
@@ -24,10 +22,6 @@ const (
 	// maxFeedRecords is about the number of blocks at peak load whose bodies one step can hold.
 	maxFeedRecords     = 128
 	filterElementBytes = 48
-	// cursorFormat has a version, the last reported height and a prefix of its chain hash. With the hash,
-	// a cursor is refused by another chain, and by a restored cluster that has lost that height.
-	cursorFormat    = "v1-%d-%x"
-	cursorHashBytes = 8
 )
 
 // feed is one stream of WatchTransfers. It pulls ordered blocks from the orderers' and replicas' logs
@@ -80,13 +74,10 @@ func (s *Service) WatchTransfers(ctx context.Context, request *pollardv1.WatchTr
 }
 
 func (f *feed) seekStart(ctx context.Context, request *pollardv1.WatchTransfersRequest) (err error) {
-	cursor := request.GetCursor()
 	switch {
-	case cursor != "":
-		if _, err := fmt.Sscanf(cursor, cursorFormat, &f.height, new([]byte)); err != nil {
-			return connect.Errorf(connect.CodeInvalidArgument, "cursor %.*q is malformed", convert.MaxQuotedBytes, cursor)
-		}
-		_, err = f.service.ledger.ReachHeight(ctx, "the cursor's height", uint64(f.height))
+	case request.GetCursor() != "":
+		f.height, f.chainHash, err = f.service.resolveCursor(ctx, request.GetCursor())
+		return err
 	case request.FromHeight != nil:
 		f.height = block.Height(max(request.GetFromHeight(), 1) - 1)
 		if err := f.service.ledger.CheckGeneration(request.Generation, uint64(f.height)); err != nil {
@@ -99,18 +90,8 @@ func (f *feed) seekStart(ctx context.Context, request *pollardv1.WatchTransfersR
 	if err != nil {
 		return err
 	}
-	if f.chainHash, err = f.service.readChainHash(ctx, f.height); err != nil {
-		return err
-	}
-	if cursor != "" && cursor != f.formatCursor() {
-		return connect.Errorf(connect.CodeInvalidArgument, "cursor %.*q does not belong to this chain, whose height %d has chain hash %s",
-			convert.MaxQuotedBytes, cursor, f.height, f.chainHash)
-	}
-	return nil
-}
-
-func (f *feed) formatCursor() string {
-	return fmt.Sprintf(cursorFormat, f.height, f.chainHash[:cursorHashBytes])
+	f.chainHash, err = f.service.readChainHash(ctx, f.height)
+	return err
 }
 
 // catchUp sends the events up to the node's height, or a heartbeat if one is due.
@@ -207,7 +188,8 @@ func (f *feed) waitForLeaders(ctx context.Context, height block.Height) error {
 }
 
 func (f *feed) flush() error {
-	err := f.stream.Send(&pollardv1.WatchTransfersResponse{Events: f.events, Cursor: f.formatCursor(), Generation: f.service.ledger.GetGeneration()})
+	cursor := newFeedCursor(f.service.ledger.Chain.View(), f.height, f.chainHash)
+	err := f.stream.Send(&pollardv1.WatchTransfersResponse{Events: f.events, Cursor: cursor.String(), Generation: f.service.ledger.GetGeneration()})
 	f.events, f.weight, f.sentAt = nil, 0, time.Now()
 	return err
 }

@@ -57,19 +57,26 @@ func (v *View) ListGenerationAccounts() (list []GenerationAccounts) {
 
 // SharesHeight reports whether height means the same in this history as it did in generation.
 func (v *View) SharesHeight(generation block.Generation, height block.Height) bool {
+	sharedHeight, isKnown := v.GetSharedHeight(generation)
+	return isKnown && height <= sharedHeight
+}
+
+// GetSharedHeight returns the greatest height that means the same in this history as it did in generation. The running
+// generation shares every height.
+func (v *View) GetSharedHeight(generation block.Generation) (_ block.Height, isKnown bool) {
 	var ancestor block.Generation
 	for _, successor := range v.Config.GetGenerations() {
 		if ancestor == generation {
-			return uint64(height) <= successor.GetParentHeight()
+			return block.Height(successor.GetParentHeight()), true
 		}
 		for _, sibling := range successor.GetSiblings() {
 			if block.Generation(sibling.GetNumber()) == generation {
-				return uint64(height) <= sibling.GetParentHeight()
+				return block.Height(sibling.GetParentHeight()), true
 			}
 		}
 		ancestor = block.Generation(successor.GetNumber())
 	}
-	return ancestor == generation
+	return math.MaxUint64, ancestor == generation
 }
 
 // StartGeneration makes the state, which has been replayed from a backup, the first one of a restored cluster with
