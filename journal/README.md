@@ -81,6 +81,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [Callers of a slow, silent or stopping node](relaying.md)
 - [The SDK: batching, failure detection and connections](sdk.md)
 - [Revoking tokens](token-revocation.md)
+- [An absent value is not a zero, and a failed read is not a fact](absent-values.md)
 
 ## Operations
 

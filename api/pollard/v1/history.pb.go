@@ -27,7 +27,7 @@ type ListEntriesRequest struct {
 	Account uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
 	// The newest height to include. The default is the chain's current height.
 	Height *uint64 `protobuf:"varint,2,opt,name=height,proto3,oneof" json:"height,omitempty"`
-	// The oldest height to include.
+	// The oldest height to include. It may be at most 1 above the newest, which gives an empty statement.
 	FromHeight uint64 `protobuf:"varint,3,opt,name=from_height,json=fromHeight,proto3" json:"from_height,omitempty"`
 	// Lists the newest entry first.
 	Descending bool `protobuf:"varint,4,opt,name=descending,proto3" json:"descending,omitempty"`

@@ -276,8 +276,7 @@ type Transfer struct {
 	Force bool `protobuf:"varint,12,opt,name=force,proto3" json:"force,omitempty"`
 	// For a split or capture: the payee of exactly one of credits, which alone may refund, up to the whole amount.
 	Refunder uint64 `protobuf:"varint,13,opt,name=refunder,proto3" json:"refunder,omitempty"`
-	// For a capture without amount and credits: pays the whole hold. Binary protobuf needs it, since it transmits neither
-	// an amount of 0 nor an empty list. JSON that has none of the three fields implies it.
+	// For a capture without amount and credits: pays the whole hold. Without it, such a capture is refused as amount_missing.
 	WholeHold     *bool `protobuf:"varint,14,opt,name=whole_hold,json=wholeHold,proto3,oneof" json:"whole_hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
