@@ -279,10 +279,10 @@ type CreateTokenRequest struct {
 	Token *Token                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	// The SHA-256 hash of a secret that the caller has generated, which makes the call idempotent. If it is
 	// empty, the node generates the secret. It is refused with the name and hash of one of the last 256 tokens that were
-	// revoked in cluster version 4.
+	// revoked.
 	SecretHash []byte `protobuf:"bytes,2,opt,name=secret_hash,json=secretHash,proto3" json:"secret_hash,omitempty"`
-	// If a token with this name was revoked before cluster version 4, which kept no hashes, secret_hash is refused with
-	// failed_precondition. After that refusal, generate another secret and set this. It is refused before that version.
+	// Asserts that secret_hash was never sent to a cluster before version 4, which kept no hashes of revoked tokens. Without it,
+	// secret_hash is refused with failed_precondition for a name that such a version has revoked.
 	IsNewSecret   bool `protobuf:"varint,3,opt,name=is_new_secret,json=isNewSecret,proto3" json:"is_new_secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -525,16 +525,20 @@ type RegisterProcessRequest struct {
 	Shards    []uint32 `protobuf:"varint,7,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	// True if the name is already in the configuration and its settings are to be replaced.
 	Replace bool `protobuf:"varint,8,opt,name=replace,proto3" json:"replace,omitempty"`
-	// The notBefore time of the process's certificate, in Unix seconds. If the name was used before, its
-	// earlier certificates are revoked. It is required for the name of a removed node.
+	// The notBefore time of the process's certificate, in Unix seconds. It is required for a name that was replaced or removed
+	// before cluster version 5. Before that version, a replacement revokes the name's earlier certificates.
 	CertificateNotBefore int64 `protobuf:"varint,9,opt,name=certificate_not_before,json=certificateNotBefore,proto3" json:"certificate_not_before,omitempty"`
 	// The cluster_id of the process's config directory. If it is set and is another cluster's, the call is refused.
 	ClusterId string `protobuf:"bytes,10,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	// For a prover: the number on the line "Not-Before:" of its key file. A cluster that added or replaced a prover before
-	// cluster version 4 refuses a new public_key unless this shows that it was generated after the upgrade was finished.
-	KeyNotBefore  int64 `protobuf:"varint,11,opt,name=key_not_before,json=keyNotBefore,proto3" json:"key_not_before,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// For a prover: the number on the line "Not-Before:" of its key file. Only cluster version 4 reads it.
+	KeyNotBefore int64 `protobuf:"varint,11,opt,name=key_not_before,json=keyNotBefore,proto3" json:"key_not_before,omitempty"`
+	// The first line of the file "enrollment" in the process's config directory, which is also in its certificate and
+	// its prover key. It is required from cluster version 5 on. A replacement retires the name's previous ID.
+	EnrollmentId string `protobuf:"bytes,12,opt,name=enrollment_id,json=enrollmentId,proto3" json:"enrollment_id,omitempty"`
+	// The other lines of that file: the IDs of the directories that it has overwritten. They are retired too.
+	SupersededEnrollmentIds []string `protobuf:"bytes,13,rep,name=superseded_enrollment_ids,json=supersededEnrollmentIds,proto3" json:"superseded_enrollment_ids,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *RegisterProcessRequest) Reset() {
@@ -642,6 +646,20 @@ func (x *RegisterProcessRequest) GetKeyNotBefore() int64 {
 		return x.KeyNotBefore
 	}
 	return 0
+}
+
+func (x *RegisterProcessRequest) GetEnrollmentId() string {
+	if x != nil {
+		return x.EnrollmentId
+	}
+	return ""
+}
+
+func (x *RegisterProcessRequest) GetSupersededEnrollmentIds() []string {
+	if x != nil {
+		return x.SupersededEnrollmentIds
+	}
+	return nil
 }
 
 type SetDrainingRequest struct {
@@ -1098,7 +1116,7 @@ const file_pollard_v1_admin_proto_rawDesc = "" +
 	"\x12ListTokensResponse\x12)\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x11.pollard.v1.TokenR\x06tokens\"(\n" +
 	"\x12RevokeTokenRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xd6\x02\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xb7\x03\n" +
 	"\x16RegisterProcessRequest\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1113,7 +1131,9 @@ const file_pollard_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\n" +
 	" \x01(\tR\tclusterId\x12$\n" +
-	"\x0ekey_not_before\x18\v \x01(\x03R\fkeyNotBefore\"D\n" +
+	"\x0ekey_not_before\x18\v \x01(\x03R\fkeyNotBefore\x12#\n" +
+	"\renrollment_id\x18\f \x01(\tR\fenrollmentId\x12:\n" +
+	"\x19superseded_enrollment_ids\x18\r \x03(\tR\x17supersededEnrollmentIds\"D\n" +
 	"\x12SetDrainingRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\"\x12\n" +

@@ -75,6 +75,11 @@ type GetRoutingResponse struct {
 	ConfigVersion uint64 `protobuf:"varint,6,opt,name=config_version,json=configVersion,proto3" json:"config_version,omitempty"`
 	// By process name, in Unix seconds: a certificate with that common name and an earlier notBefore is revoked.
 	MinCertificateNotBefore map[string]int64 `protobuf:"bytes,7,rep,name=min_certificate_not_before,json=minCertificateNotBefore,proto3" json:"min_certificate_not_before,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// A certificate is also revoked if the serialNumber attribute of its subject, the enrollment ID, is one of these.
+	RetiredEnrollmentIds []string `protobuf:"bytes,80,rep,name=retired_enrollment_ids,json=retiredEnrollmentIds,proto3" json:"retired_enrollment_ids,omitempty"`
+	// If set, a certificate of the cluster's authority needs an enrollment ID, unless its common name is in unenrolled_names.
+	RequiresEnrollment bool     `protobuf:"varint,81,opt,name=requires_enrollment,json=requiresEnrollment,proto3" json:"requires_enrollment,omitempty"`
+	UnenrolledNames    []string `protobuf:"bytes,82,rep,name=unenrolled_names,json=unenrolledNames,proto3" json:"unenrolled_names,omitempty"`
 	// A port of this node that serves small unary gRPC calls at half the CPU time, or 0.
 	GrpcPort uint32 `protobuf:"varint,10,opt,name=grpc_port,json=grpcPort,proto3" json:"grpc_port,omitempty"`
 	// This node is stopping, or is much slower than another. It still serves, but new calls should go elsewhere.
@@ -158,6 +163,27 @@ func (x *GetRoutingResponse) GetConfigVersion() uint64 {
 func (x *GetRoutingResponse) GetMinCertificateNotBefore() map[string]int64 {
 	if x != nil {
 		return x.MinCertificateNotBefore
+	}
+	return nil
+}
+
+func (x *GetRoutingResponse) GetRetiredEnrollmentIds() []string {
+	if x != nil {
+		return x.RetiredEnrollmentIds
+	}
+	return nil
+}
+
+func (x *GetRoutingResponse) GetRequiresEnrollment() bool {
+	if x != nil {
+		return x.RequiresEnrollment
+	}
+	return false
+}
+
+func (x *GetRoutingResponse) GetUnenrolledNames() []string {
+	if x != nil {
+		return x.UnenrolledNames
 	}
 	return nil
 }
@@ -1707,7 +1733,7 @@ const file_pollard_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x18pollard/v1/cluster.proto\x12\n" +
 	"pollard.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x13\n" +
-	"\x11GetRoutingRequest\"\xd6\x03\n" +
+	"\x11GetRoutingRequest\"\xe8\x04\n" +
 	"\x12GetRoutingResponse\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\tR\achainId\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1f\n" +
@@ -1716,7 +1742,10 @@ const file_pollard_v1_cluster_proto_rawDesc = "" +
 	"\x06shards\x18\x04 \x03(\v2\x16.pollard.v1.ShardRouteR\x06shards\x12\x1c\n" +
 	"\tendpoints\x18\x05 \x03(\tR\tendpoints\x12%\n" +
 	"\x0econfig_version\x18\x06 \x01(\x04R\rconfigVersion\x12x\n" +
-	"\x1amin_certificate_not_before\x18\a \x03(\v2;.pollard.v1.GetRoutingResponse.MinCertificateNotBeforeEntryR\x17minCertificateNotBefore\x12\x1b\n" +
+	"\x1amin_certificate_not_before\x18\a \x03(\v2;.pollard.v1.GetRoutingResponse.MinCertificateNotBeforeEntryR\x17minCertificateNotBefore\x124\n" +
+	"\x16retired_enrollment_ids\x18P \x03(\tR\x14retiredEnrollmentIds\x12/\n" +
+	"\x13requires_enrollment\x18Q \x01(\bR\x12requiresEnrollment\x12)\n" +
+	"\x10unenrolled_names\x18R \x03(\tR\x0funenrolledNames\x12\x1b\n" +
 	"\tgrpc_port\x18\n" +
 	" \x01(\rR\bgrpcPort\x12\x14\n" +
 	"\x05avoid\x18\v \x01(\bR\x05avoid\x1aJ\n" +

@@ -232,13 +232,15 @@ type Config struct {
 	RevokedTokenDigests [][]byte `protobuf:"bytes,51,rep,name=revoked_token_digests,json=revokedTokenDigests,proto3" json:"revoked_token_digests,omitempty"`
 	// revoked_token_names at the activation of cluster version 4. Those revocations have no digest.
 	Version3RevokedTokenNames []string `protobuf:"bytes,60,rep,name=version3_revoked_token_names,json=version3RevokedTokenNames,proto3" json:"version3_revoked_token_names,omitempty"`
-	// Set at the activation of cluster version 4 if a revoked key may be missing from revoked_prover_keys. A new key must be
+	// An earlier release has set this if a revoked key may be missing from revoked_prover_keys. A new key must be
 	// at least this recent, in the unit of CertificateRevocation.min_not_before.
 	MinProverKeyNotBefore int64 `protobuf:"varint,61,opt,name=min_prover_key_not_before,json=minProverKeyNotBefore,proto3" json:"min_prover_key_not_before,omitempty"`
 	// The first height after the activation of cluster version 4, which the orderers set. It is 0 if there was no activation.
 	FirstVersion4Height uint64 `protobuf:"varint,62,opt,name=first_version4_height,json=firstVersion4Height,proto3" json:"first_version4_height,omitempty"`
 	// Set only from cluster version 4 on.
 	LastNoOpCall *NoOpCall `protobuf:"bytes,63,opt,name=last_no_op_call,json=lastNoOpCall,proto3" json:"last_no_op_call,omitempty"`
+	// The enrollment IDs whose certificates are revoked, oldest first. It only grows. Set only from cluster version 5 on.
+	RetiredEnrollmentIds []string `protobuf:"bytes,80,rep,name=retired_enrollment_ids,json=retiredEnrollmentIds,proto3" json:"retired_enrollment_ids,omitempty"`
 	// Once it is set, it never changes and the chain orders no block. Set only from cluster version 5 on.
 	Seal *Seal `protobuf:"bytes,70,opt,name=seal,proto3" json:"seal,omitempty"`
 	// The blocks that this configuration applies to may lack a proof up to this height. Only a restore sets it, in the
@@ -453,6 +455,13 @@ func (x *Config) GetLastNoOpCall() *NoOpCall {
 	return nil
 }
 
+func (x *Config) GetRetiredEnrollmentIds() []string {
+	if x != nil {
+		return x.RetiredEnrollmentIds
+	}
+	return nil
+}
+
 func (x *Config) GetSeal() *Seal {
 	if x != nil {
 		return x.Seal
@@ -529,13 +538,14 @@ func (x *NoOpCall) GetTargetName() string {
 	return ""
 }
 
-// Peers and clients refuse a process whose certificate has this name and an earlier start of validity.
+// Peers and clients refuse a process whose certificate has this name and an earlier start of validity. From cluster
+// version 5 on, a name's bound is frozen, and only its removal and its return change this message.
 type CertificateRevocation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// In Unix seconds. The largest value revokes every certificate of a removed process.
 	MinNotBefore int64 `protobuf:"varint,2,opt,name=min_not_before,json=minNotBefore,proto3" json:"min_not_before,omitempty"`
-	// The least min_not_before with which a removed process can be added again. Set only from cluster version 4 on.
+	// The min_not_before that applies once a removed process is added again. Set only from cluster version 4 on.
 	MinRejoinNotBefore int64 `protobuf:"varint,3,opt,name=min_rejoin_not_before,json=minRejoinNotBefore,proto3" json:"min_rejoin_not_before,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -598,7 +608,9 @@ type OrdererConfig struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Zone  string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
 	// The host and port that peers dial.
-	Address       string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	Address string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	// The ID in its certificate, or empty if an earlier release has issued that. Set only from cluster version 5 on.
+	EnrollmentId  string `protobuf:"bytes,80,opt,name=enrollment_id,json=enrollmentId,proto3" json:"enrollment_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -654,6 +666,13 @@ func (x *OrdererConfig) GetAddress() string {
 	return ""
 }
 
+func (x *OrdererConfig) GetEnrollmentId() string {
+	if x != nil {
+		return x.EnrollmentId
+	}
+	return ""
+}
+
 // NodeConfig describes one node.
 type NodeConfig struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -664,7 +683,9 @@ type NodeConfig struct {
 	// The URL of the public API.
 	Endpoint string `protobuf:"bytes,4,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
 	// A draining node hands over the shards that it leads.
-	Draining      bool `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
+	Draining bool `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
+	// See OrdererConfig.enrollment_id.
+	EnrollmentId  string `protobuf:"bytes,80,opt,name=enrollment_id,json=enrollmentId,proto3" json:"enrollment_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -734,6 +755,13 @@ func (x *NodeConfig) GetDraining() bool {
 	return false
 }
 
+func (x *NodeConfig) GetEnrollmentId() string {
+	if x != nil {
+		return x.EnrollmentId
+	}
+	return ""
+}
+
 // ProverConfig describes one prover process.
 type ProverConfig struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -747,7 +775,9 @@ type ProverConfig struct {
 	// Orderers refuse the proofs of a revoked key.
 	Revoked bool `protobuf:"varint,5,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	// The prover has left the pool, and has not been seen since. Nodes set and clear this, and only status depends on it.
-	Stopped       bool `protobuf:"varint,6,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	Stopped bool `protobuf:"varint,6,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	// See OrdererConfig.enrollment_id.
+	EnrollmentId  string `protobuf:"bytes,80,opt,name=enrollment_id,json=enrollmentId,proto3" json:"enrollment_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -822,6 +852,13 @@ func (x *ProverConfig) GetStopped() bool {
 		return x.Stopped
 	}
 	return false
+}
+
+func (x *ProverConfig) GetEnrollmentId() string {
+	if x != nil {
+		return x.EnrollmentId
+	}
+	return ""
 }
 
 // Placement names the nodes that host one shard.
@@ -1465,7 +1502,7 @@ const file_chain_proto_rawDesc = "" +
 	"\vtotal_money\x18\x02 \x01(\x04R\n" +
 	"totalMoney\x12\x1d\n" +
 	"\n" +
-	"state_root\x18\x03 \x01(\fR\tstateRoot\"\xd1\v\n" +
+	"state_root\x18\x03 \x01(\fR\tstateRoot\"\x87\f\n" +
 	"\x06Config\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x127\n" +
 	"\borderers\x18\x02 \x03(\v2\x1b.pollard.wire.OrdererConfigR\borderers\x12.\n" +
@@ -1494,7 +1531,8 @@ const file_chain_proto_rawDesc = "" +
 	"\x1cversion3_revoked_token_names\x18< \x03(\tR\x19version3RevokedTokenNames\x128\n" +
 	"\x19min_prover_key_not_before\x18= \x01(\x03R\x15minProverKeyNotBefore\x122\n" +
 	"\x15first_version4_height\x18> \x01(\x04R\x13firstVersion4Height\x12=\n" +
-	"\x0flast_no_op_call\x18? \x01(\v2\x16.pollard.wire.NoOpCallR\flastNoOpCall\x12&\n" +
+	"\x0flast_no_op_call\x18? \x01(\v2\x16.pollard.wire.NoOpCallR\flastNoOpCall\x124\n" +
+	"\x16retired_enrollment_ids\x18P \x03(\tR\x14retiredEnrollmentIds\x12&\n" +
 	"\x04seal\x18F \x01(\v2\x12.pollard.wire.SealR\x04seal\x120\n" +
 	"\x14last_unproven_height\x18d \x01(\x04R\x12lastUnprovenHeight\x1aC\n" +
 	"\x15ShardLeaderZonesEntry\x12\x10\n" +
@@ -1509,18 +1547,20 @@ const file_chain_proto_rawDesc = "" +
 	"\x15CertificateRevocation\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12$\n" +
 	"\x0emin_not_before\x18\x02 \x01(\x03R\fminNotBefore\x121\n" +
-	"\x15min_rejoin_not_before\x18\x03 \x01(\x03R\x12minRejoinNotBefore\"Q\n" +
+	"\x15min_rejoin_not_before\x18\x03 \x01(\x03R\x12minRejoinNotBefore\"v\n" +
 	"\rOrdererConfig\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x18\n" +
-	"\aaddress\x18\x03 \x01(\tR\aaddress\"\x86\x01\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\x12#\n" +
+	"\renrollment_id\x18P \x01(\tR\fenrollmentId\"\xab\x01\n" +
 	"\n" +
 	"NodeConfig\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1a\n" +
 	"\bendpoint\x18\x04 \x01(\tR\bendpoint\x12\x1a\n" +
-	"\bdraining\x18\x05 \x01(\bR\bdraining\"\xa7\x01\n" +
+	"\bdraining\x18\x05 \x01(\bR\bdraining\x12#\n" +
+	"\renrollment_id\x18P \x01(\tR\fenrollmentId\"\xcc\x01\n" +
 	"\fProverConfig\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
@@ -1528,7 +1568,8 @@ const file_chain_proto_rawDesc = "" +
 	"public_key\x18\x03 \x01(\fR\tpublicKey\x12\x16\n" +
 	"\x06shards\x18\x04 \x03(\rR\x06shards\x12\x18\n" +
 	"\arevoked\x18\x05 \x01(\bR\arevoked\x12\x18\n" +
-	"\astopped\x18\x06 \x01(\bR\astopped\"\x82\x01\n" +
+	"\astopped\x18\x06 \x01(\bR\astopped\x12#\n" +
+	"\renrollment_id\x18P \x01(\tR\fenrollmentId\"\x82\x01\n" +
 	"\tPlacement\x12\x1a\n" +
 	"\breplicas\x18\x01 \x03(\tR\breplicas\x12\x1a\n" +
 	"\blearners\x18\x02 \x03(\tR\blearners\x12\x1a\n" +

@@ -31,7 +31,9 @@ type Hello struct {
 	MinVersion uint32 `protobuf:"varint,4,opt,name=min_version,json=minVersion,proto3" json:"min_version,omitempty"`
 	MaxVersion uint32 `protobuf:"varint,5,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
 	// A random number that identifies this start of the sender.
-	InstanceId    uint64 `protobuf:"fixed64,6,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
+	InstanceId uint64 `protobuf:"fixed64,6,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
+	// The ID in the sender's certificate, if that has one.
+	EnrollmentId  string `protobuf:"bytes,7,opt,name=enrollment_id,json=enrollmentId,proto3" json:"enrollment_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -106,6 +108,13 @@ func (x *Hello) GetInstanceId() uint64 {
 		return x.InstanceId
 	}
 	return 0
+}
+
+func (x *Hello) GetEnrollmentId() string {
+	if x != nil {
+		return x.EnrollmentId
+	}
+	return ""
 }
 
 // ProcessInfoRequest goes from any process to any other.
@@ -349,8 +358,12 @@ type RevocationList struct {
 	Revocations []*CertificateRevocation `protobuf:"bytes,1,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	// See Config.active_version.
 	ActiveVersion uint32 `protobuf:"varint,2,opt,name=active_version,json=activeVersion,proto3" json:"active_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// See Config.retired_enrollment_ids.
+	RetiredEnrollmentIds []string `protobuf:"bytes,3,rep,name=retired_enrollment_ids,json=retiredEnrollmentIds,proto3" json:"retired_enrollment_ids,omitempty"`
+	// The members whose certificates need no enrollment ID. Set only from cluster version 5 on, before which none needs one.
+	UnenrolledNames []string `protobuf:"bytes,4,rep,name=unenrolled_names,json=unenrolledNames,proto3" json:"unenrolled_names,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RevocationList) Reset() {
@@ -397,11 +410,25 @@ func (x *RevocationList) GetActiveVersion() uint32 {
 	return 0
 }
 
+func (x *RevocationList) GetRetiredEnrollmentIds() []string {
+	if x != nil {
+		return x.RetiredEnrollmentIds
+	}
+	return nil
+}
+
+func (x *RevocationList) GetUnenrolledNames() []string {
+	if x != nil {
+		return x.UnenrolledNames
+	}
+	return nil
+}
+
 var File_transport_proto protoreflect.FileDescriptor
 
 const file_transport_proto_rawDesc = "" +
 	"\n" +
-	"\x0ftransport.proto\x12\fpollard.wire\x1a\vchain.proto\"\xcc\x01\n" +
+	"\x0ftransport.proto\x12\fpollard.wire\x1a\vchain.proto\"\xf1\x01\n" +
 	"\x05Hello\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\fR\achainId\x12+\n" +
 	"\x11advertise_address\x18\x02 \x01(\tR\x10advertiseAddress\x12\x18\n" +
@@ -411,7 +438,8 @@ const file_transport_proto_rawDesc = "" +
 	"\vmax_version\x18\x05 \x01(\rR\n" +
 	"maxVersion\x12\x1f\n" +
 	"\vinstance_id\x18\x06 \x01(\x06R\n" +
-	"instanceId\"3\n" +
+	"instanceId\x12#\n" +
+	"\renrollment_id\x18\a \x01(\tR\fenrollmentId\"3\n" +
 	"\x12ProcessInfoRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\"\xdb\x01\n" +
@@ -437,10 +465,12 @@ const file_transport_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\f\n" +
 	"\n" +
-	"PeerExited\"~\n" +
+	"PeerExited\"\xdf\x01\n" +
 	"\x0eRevocationList\x12E\n" +
 	"\vrevocations\x18\x01 \x03(\v2#.pollard.wire.CertificateRevocationR\vrevocations\x12%\n" +
-	"\x0eactive_version\x18\x02 \x01(\rR\ractiveVersionB7Z5github.com/pollard-pay/pollard/internal/platform/wireb\x06proto3"
+	"\x0eactive_version\x18\x02 \x01(\rR\ractiveVersion\x124\n" +
+	"\x16retired_enrollment_ids\x18\x03 \x03(\tR\x14retiredEnrollmentIds\x12)\n" +
+	"\x10unenrolled_names\x18\x04 \x03(\tR\x0funenrolledNamesB7Z5github.com/pollard-pay/pollard/internal/platform/wireb\x06proto3"
 
 var (
 	file_transport_proto_rawDescOnce sync.Once
