@@ -133,6 +133,7 @@ func listOptionalFields(operation *block.Operation) (fields []namedValue) {
 	addIf(limits.SetsOverdraft, "overdraft_limit", limits.Overdraft)
 	addIf(limits.SetsDailyDebit && limits.DailyDebit != block.NoLimit, "daily_debit_limit", limits.DailyDebit)
 	addIf(limits.DailyDebit == block.NoLimit, "remove_daily_debit_limit", true)
+	details.VisitFields(func(name string, value any) { addIf(true, name, value) })
 	return fields
 }
 

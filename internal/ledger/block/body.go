@@ -111,6 +111,9 @@ func (d *BodyDecoder) Decode(encoded []byte) (*Body, error) {
 	reader := codec.NewReader(encoded)
 	body := readBodyPrefix(reader)
 	d.operations = readOperations(reader, d.operations)
+	if body.Format < Format5 && slices.ContainsFunc(d.operations, hasTaggedField) {
+		reader.Failf("an operation has a tagged field in a body of format %s", body.Format)
+	}
 	d.segments = resizeSlice(d.segments, reader.ReadCount("segment count", MaxWeight))
 	d.credits = slices.Grow(d.credits[:0], min(MaxWeight, (len(encoded)-reader.Offset())/minCreditBytes))
 	body.Operations, body.Segments = d.operations, d.segments
@@ -132,6 +135,10 @@ func (d *BodyDecoder) Decode(encoded []byte) (*Body, error) {
 		return nil, fmt.Errorf("decode block body: %w", err)
 	}
 	return body, nil
+}
+
+func hasTaggedField(operation Operation) bool {
+	return operation.Details != nil && operation.Details.HasFields()
 }
 
 func (b *Body) appendPrefix(buffer []byte) []byte {

@@ -24,8 +24,10 @@ type Credit struct {
 	details unique.Handle[CreditDetails]
 }
 
-// CreditDetails holds the fields of a credit that Format3 added.
+// CreditDetails holds the fields that most credits do not need.
 type CreditDetails struct {
+	// Fields has those tagged fields of the operation that a payee may see.
+	Fields Fields
 	// TargetID is the ID of the hold that a capture ended, or of the payment that a refund returned.
 	TargetID OperationID
 	// If the payment has a refunder, the payee may refund RefundableAmount instead of the credit's amount.
@@ -46,7 +48,8 @@ func (c *Credit) GetDetails() CreditDetails {
 
 // SetDetails replaces the credit's details.
 func (c *Credit) SetDetails(details CreditDetails) {
-	if c.details = (unique.Handle[CreditDetails]{}); details != (CreditDetails{}) {
+	c.details = unique.Handle[CreditDetails]{}
+	if details != (CreditDetails{}) {
 		c.details = unique.Make(details)
 	}
 }
@@ -56,11 +59,19 @@ func (c *Credit) Key() Key { return Key{From: c.From, ID: c.ID} }
 
 // AppendEncoding appends the credit's canonical encoding.
 func (c *Credit) AppendEncoding(buffer []byte) []byte {
-	buffer = append(buffer, byte(c.Kind)|selectFlag(c.HasDetails(), hasDetailsFlag))
-	buffer = appendPayment(buffer, &c.ID, c.From, c.To, c.Amount, c.Reference)
-	if c.HasDetails() {
-		details := c.GetDetails()
+	kindOffset := len(buffer)
+	buffer = appendPayment(append(buffer, byte(c.Kind)), &c.ID, c.From, c.To, c.Amount, c.Reference)
+	if !c.HasDetails() {
+		return buffer
+	}
+	details := c.GetDetails()
+	if details != (CreditDetails{Fields: details.Fields}) {
+		buffer[kindOffset] |= hasDetailsFlag
 		buffer = appendUvarints(append(buffer, details.TargetID[:]...), details.RefundableAmount, uint64(selectFlag(details.HasRefunder, 1)))
+	}
+	if details.Fields != (Fields{}) {
+		buffer[kindOffset] |= hasFieldsFlag
+		buffer = fieldTable.appendEncoding(buffer, details.Fields)
 	}
 	return buffer
 }
@@ -68,18 +79,26 @@ func (c *Credit) AppendEncoding(buffer []byte) []byte {
 // Decode overwrites the credit with the next one of reader.
 func (c *Credit) Decode(reader *codec.Reader) {
 	kind := reader.ReadUint8()
-	if c.Kind, c.details = Kind(kind&^hasDetailsFlag), (unique.Handle[CreditDetails]{}); c.Kind >= KindCount {
+	c.Kind, c.details = Kind(kind&^(hasDetailsFlag|hasFieldsFlag)), unique.Handle[CreditDetails]{}
+	if c.Kind >= KindCount {
 		reader.Failf("kind %d is unknown", c.Kind)
 	}
 	c.From, c.To, c.Amount, c.Reference = readPayment(reader, &c.ID)
+	if kind == byte(c.Kind) {
+		return
+	}
+	var details CreditDetails
 	if kind&hasDetailsFlag != 0 {
-		var details CreditDetails
 		reader.ReadFixed(details.TargetID[:])
 		details.RefundableAmount, details.HasRefunder = reader.ReadUvarint(), reader.ReadBounded("refunder flag", 1) == 1
-		if c.SetDetails(details); !c.HasDetails() {
+		if details == (CreditDetails{}) {
 			reader.Failf("the credit's details are empty")
 		}
 	}
+	if kind&hasFieldsFlag != 0 {
+		details.Fields = fieldTable.decode(reader, audiencePayee)
+	}
+	c.SetDetails(details)
 }
 
 // AppendCredits appends the encoding of one segment's credits.

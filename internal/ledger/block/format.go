@@ -20,7 +20,7 @@ const (
 	Format3
 	// Format4 has the execution rules of cluster version 4.
 	Format4
-	// Format5 has the execution rules of cluster version 5.
+	// Format5 adds tagged fields, and has the execution rules of cluster version 5.
 	Format5
 
 	// NewestFormat is the newest format that this release reads and writes.

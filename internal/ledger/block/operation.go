@@ -91,6 +91,7 @@ type Details struct {
 	Shard    ShardID
 	Treasury bool
 	Extension
+	RequestFields
 
 	Resolved Resolved
 }
@@ -136,6 +137,8 @@ type Resolved struct {
 	HoldReference string
 	// SendsTarget makes the credits of a capture or refund name Target. It is false before Format3.
 	SendsTarget bool
+
+	ResolvedFields
 }
 
 var zeroDetails Details
@@ -146,6 +149,11 @@ func (o *Operation) GetDetails() *Details {
 		return &zeroDetails
 	}
 	return o.Details
+}
+
+// HasPayee reports whether the request names id as To or as the account of a leg.
+func (o *Operation) HasPayee(id AccountID) bool {
+	return o.To == id || o.Details != nil && o.findLeg(id) >= 0
 }
 
 // Key returns the operation's identity.
@@ -178,7 +186,8 @@ func (o *Operation) IsSameRequest(other *Operation) bool {
 	}
 	details, otherDetails := o.GetDetails(), other.GetDetails()
 	return o.Kind == KindReserveReference || o.Reference == other.Reference && o.To == other.To && o.Amount == other.Amount &&
-		details.hasSameBaseFields(otherDetails) && details.getRequestFields() == otherDetails.getRequestFields()
+		details.hasSameBaseFields(otherDetails) && details.getRequestFields() == otherDetails.getRequestFields() &&
+		details.RequestFields == otherDetails.RequestFields
 }
 
 func (d *Details) hasSameBaseFields(other *Details) bool {
@@ -220,7 +229,7 @@ func (o *Operation) NewCredit(to AccountID, amount uint64) Credit {
 	credit := Credit{ID: o.ID, From: o.From, To: to, Amount: amount, Reference: o.Reference, Kind: o.Kind}
 	if details := o.Details; details != nil {
 		credit.Reference = o.GetReference()
-		var added CreditDetails
+		added := CreditDetails{Fields: details.selectFields(audiencePayee)}
 		if details.Resolved.SendsTarget {
 			added.TargetID = details.Target.ID
 		}

@@ -14,7 +14,12 @@ const (
 	hasCallerFlag    = 0x40
 	hasExtensionFlag = 0x20
 	kindMask         = 0x1f
+	// hasFieldsFlag says that tagged fields end the encoding. It is in an operation's result byte and a credit's kind byte.
+	hasFieldsFlag = 0x40
 )
+
+// MaxOperationBytes bounds the encoding of a valid operation or credit.
+const MaxOperationBytes = 2048
 
 // typicalOperationBytes sizes buffers: a plain transfer among 40 million accounts takes about 30.
 const typicalOperationBytes = 36
@@ -22,30 +27,44 @@ const typicalOperationBytes = 36
 // AppendEncoding appends the operation's canonical encoding.
 func (o *Operation) AppendEncoding(buffer []byte) []byte {
 	d := o.Details
-	var hasDetails, hasExtension bool
+	var hasDetails, hasExtension, hasFields bool
 	kind := byte(o.Kind)
 	if d != nil {
-		hasExtension = d.hasExtension()
-		hasDetails = hasExtension || d.Resolved != Resolved{} || !d.hasSameBaseFields(&zeroDetails)
+		hasExtension, hasFields = d.hasExtension(), d.HasFields()
+		hasDetails = hasExtension || d.hasBaseFields()
 		kind |= selectFlag(hasDetails, hasDetailsFlag) | selectFlag(hasExtension, hasExtensionFlag)
 	}
-	buffer = append(buffer, kind|selectFlag(o.Caller != 0, hasCallerFlag), byte(o.Result))
+	buffer = append(buffer, kind|selectFlag(o.Caller != 0, hasCallerFlag), byte(o.Result)|selectFlag(hasFields, hasFieldsFlag))
 	buffer = appendPayment(buffer, &o.ID, o.From, o.To, o.Amount, o.Reference)
 	if o.Caller != 0 {
 		buffer = binary.AppendUvarint(buffer, uint64(o.Caller))
 	}
-	if !hasDetails {
-		return buffer
+	if hasDetails {
+		buffer = d.appendBaseFields(buffer)
 	}
+	if hasExtension {
+		buffer = d.appendExtension(buffer)
+	}
+	if hasFields {
+		buffer = fieldTable.appendEncoding(buffer, d.getFields())
+	}
+	return buffer
+}
+
+// hasBaseFields reports whether a field of Format1 is set.
+func (d *Details) hasBaseFields() bool {
+	resolved := &d.Resolved
+	return uint64(resolved.Account)|resolved.HoldSlot|resolved.HoldAmount|resolved.PaidAmount|resolved.RefundedAmount != 0 ||
+		!d.hasSameBaseFields(&zeroDetails)
+}
+
+func (d *Details) appendBaseFields(buffer []byte) []byte {
 	buffer = append(buffer, d.Target.ID[:]...)
 	buffer = appendUvarints(buffer, uint64(d.Target.From), uint64(d.ExpiresAt), uint64(d.Shard), uint64(selectFlag(d.Treasury, 1)),
 		uint64(d.Resolved.Account), d.Resolved.HoldSlot, d.Resolved.HoldAmount, d.Resolved.PaidAmount,
 		d.Resolved.RefundedAmount, uint64(len(d.Legs)))
 	for _, leg := range d.Legs {
 		buffer = appendUvarints(buffer, uint64(leg.To), leg.Amount)
-	}
-	if hasExtension {
-		buffer = d.appendExtension(buffer)
 	}
 	return buffer
 }
@@ -93,8 +112,8 @@ func (d *Details) decodeExtension(reader *codec.Reader) {
 
 // Decode overwrites the operation with the next one of reader. It keeps no reference to the buffer.
 func (o *Operation) Decode(reader *codec.Reader) {
-	kind := reader.ReadUint8()
-	o.Kind, o.Result, o.Caller, o.Details = Kind(kind&kindMask), Result(reader.ReadUint8()), 0, nil
+	kind, result := reader.ReadUint8(), reader.ReadUint8()
+	o.Kind, o.Result, o.Caller, o.Details = Kind(kind&kindMask), Result(result&^hasFieldsFlag), 0, nil
 	if o.Kind >= KindCount || o.Result >= ResultCount || kind&(hasDetailsFlag|hasExtensionFlag) == hasExtensionFlag {
 		reader.Failf("kind byte %#x or result %d is unknown", kind, o.Result)
 	}
@@ -104,11 +123,25 @@ func (o *Operation) Decode(reader *codec.Reader) {
 			reader.Failf("caller is 0")
 		}
 	}
-	if kind&hasDetailsFlag == 0 {
+	if kind&hasDetailsFlag == 0 && result&hasFieldsFlag == 0 {
 		return
 	}
 	d := new(Details)
 	o.Details = d
+	if kind&hasDetailsFlag != 0 {
+		d.decodeBaseFields(reader)
+	}
+	if kind&hasExtensionFlag != 0 {
+		d.decodeExtension(reader)
+	} else if kind&hasDetailsFlag != 0 && !d.hasBaseFields() {
+		reader.Failf("the operation's details are empty")
+	}
+	if result&hasFieldsFlag != 0 {
+		d.setFields(fieldTable.decode(reader, audienceAudit))
+	}
+}
+
+func (d *Details) decodeBaseFields(reader *codec.Reader) {
 	reader.ReadFixed(d.Target.ID[:])
 	d.Target.From = AccountID(reader.ReadUvarint())
 	d.ExpiresAt = Timestamp(reader.ReadUvarint())
@@ -126,9 +159,6 @@ func (o *Operation) Decode(reader *codec.Reader) {
 	}
 	for index := range d.Legs {
 		d.Legs[index] = Leg{To: AccountID(reader.ReadUvarint()), Amount: reader.ReadUvarint()}
-	}
-	if kind&hasExtensionFlag != 0 {
-		d.decodeExtension(reader)
 	}
 }
 

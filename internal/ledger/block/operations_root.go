@@ -75,6 +75,7 @@ func (o *Operation) Redact(format Format) Operation {
 func (d Details) redact() Details {
 	d.Extension = d.getRequestFields()
 	d.Resolved.HoldSlot, d.Resolved.PaidAmount, d.Resolved.RefundedAmount = 0, 0, 0
+	d.setFields(d.selectFields(audiencePayer))
 	return d
 }
 

@@ -68,6 +68,7 @@ func (o *Operation) buildPayeeTree(salt []byte, position int) (root Hash, path P
 // has payee's legs.
 func (o *Operation) buildPayeeView(payee AccountID, details *Details) Operation {
 	details.Target = o.Details.Target
+	details.setFields(o.Details.selectFields(audiencePayee))
 	view := Operation{ID: o.ID, From: o.From, To: payee, Reference: o.GetReference(), Kind: o.Kind, Result: o.Result, Details: details}
 	for _, leg := range details.Legs {
 		view.Amount += leg.Amount

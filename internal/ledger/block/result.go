@@ -34,6 +34,8 @@ const (
 	ResultAccountClosed
 	// ResultAccountNotEmpty means that the account to close has a balance, a debt or an open hold.
 	ResultAccountNotEmpty
+	// ResultUnknownPayee means that the leader found no account with the ID ResolvedFields.UnknownPayee. It needs Format5.
+	ResultUnknownPayee
 	// ResultCount is the number of values.
 	ResultCount
 )
@@ -41,7 +43,7 @@ const (
 var resultNames = [ResultCount]string{
 	"ok", "insufficient_funds", "account_frozen", "expired", "cancelled", "hold_not_open",
 	"exceeds_hold", "payment_not_found", "exceeds_payment", "exceeds_debit_limit", "exceeds_debt_limit",
-	"linked_operation_failed", "account_closed", "account_not_empty",
+	"linked_operation_failed", "account_closed", "account_not_empty", "unknown_account",
 }
 
 func (r Result) String() string { return resultNames[r] }

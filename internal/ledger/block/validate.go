@@ -29,6 +29,11 @@ func (o *Operation) Validate() error {
 		return err
 	}
 	details := o.GetDetails()
+	if details.HasFields() {
+		if err := fieldTable.validate(details.getFields(), o.Kind); err != nil {
+			return err
+		}
+	}
 	if link := details.Link; link != (Link{}) && (link.Count < 2 || link.Count > MaxLinkedOperations || link.Index >= link.Count) {
 		return fmt.Errorf("%d transfers are linked, expected 2 to %d", link.Count, MaxLinkedOperations)
 	}

@@ -67,6 +67,8 @@ func (m *model) decideResult(operation *block.Operation) block.Result {
 		return block.ResultOK
 	case m.isExpired(operation):
 		return block.ResultExpired
+	case operation.GetDetails().Resolved.UnknownPayee != 0:
+		return block.ResultUnknownPayee
 	case kind == block.KindExpireHold && isOpen && m.isExpired(&hold), kind == block.KindVoid && isOpen && !m.isExpired(&hold):
 		return block.ResultOK
 	case kind == block.KindExpireHold, kind == block.KindVoid, kind == block.KindCapture && (!isOpen || m.isExpired(&hold)):

@@ -109,7 +109,19 @@ func (g *requestGenerator) generateRequest(shard block.ShardID, kinds []block.Ki
 	default:
 		request.Details = nil
 	}
+	if request.Details != nil && g.draw(4) == 1 {
+		g.addLeaderInputs(request)
+	}
 	return request
+}
+
+func (g *requestGenerator) addLeaderInputs(request *block.Operation) {
+	resolved := &request.Details.Resolved
+	resolved.AsOfHeight = block.NewOptionalHeight(g.model.height - 1)
+	if request.To != 0 && request.Kind != block.KindRefund && g.draw(3) == 1 {
+		request.To += 1 << 20
+		resolved.UnknownPayee = request.To
+	}
 }
 
 func (g *requestGenerator) completeHoldEnding(request *block.Operation, shard block.ShardID) {

@@ -91,3 +91,37 @@ func TestRejectedCaptureRecordsItsHold(t *testing.T) {
 		}
 	}
 }
+
+func TestLeaderInputsAreRecordedOnlyOnRejections(t *testing.T) {
+	asOf := block.NewOptionalHeight(0)
+	newTransfer := func(amount uint64, unknownPayee block.AccountID, link block.Link) block.Operation {
+		details := &block.Details{Extension: block.Extension{Link: link}}
+		details.Resolved.AsOfHeight, details.Resolved.UnknownPayee = asOf, unknownPayee
+		return block.Operation{ID: block.OperationID{1, link.Index}, From: 1, To: 2, Amount: amount, Details: details}
+	}
+	check := func(executed *block.Operation, result block.Result, fields block.ResolvedFields) {
+		t.Helper()
+		if actual := executed.Details.Resolved.ResolvedFields; executed.Result != result || actual != fields {
+			t.Errorf("result is %s with %+v, expected %s with %+v", executed.Result, actual, result, fields)
+		}
+	}
+	builder := newRichBuilder(4)
+	runBlock(t, builder, block.Format4, func() {
+		check(builder.Execute(new(newTransfer(richBalance+1, 0, block.Link{}))), block.ResultInsufficientFunds, block.ResolvedFields{})
+	})
+	runBlock(t, builder, block.Format5, func() {
+		check(builder.Execute(new(newTransfer(1, 0, block.Link{}))), block.ResultOK, block.ResolvedFields{})
+		check(builder.Execute(new(newTransfer(richBalance, 0, block.Link{}))), block.ResultInsufficientFunds, block.ResolvedFields{AsOfHeight: asOf})
+		group := builder.ExecuteGroup([]block.Operation{newTransfer(1, 0, block.Link{Count: 2}), newTransfer(1, 2, block.Link{Index: 1, Count: 2})})
+		check(&group[0], block.ResultLinkedOperationFailed, block.ResolvedFields{AsOfHeight: asOf})
+		check(&group[1], block.ResultUnknownPayee, block.ResolvedFields{AsOfHeight: asOf, UnknownPayee: 2})
+	})
+	heightOnSuccess, otherPayee := newTransfer(1, 0, block.Link{}), newTransfer(1, 3, block.Link{})
+	otherPayee.Result = block.ResultUnknownPayee
+	for _, invalid := range []block.Operation{heightOnSuccess, otherPayee} {
+		body := &block.Body{Format: block.Format5, Shard: 1, Operations: []block.Operation{invalid}}
+		if newRichBuilder(4).State().ApplyBody(body, nil) == nil {
+			t.Errorf("ApplyBody accepted the result %s with %+v", invalid.Result, invalid.Details.Resolved)
+		}
+	}
+}

@@ -45,6 +45,7 @@ func (s *State) executeGroup(group []block.Operation, prepare func(*block.Operat
 		}
 		for other := range outcomes {
 			outcomes[other].result = block.ResultLinkedOperationFailed
+			s.copyAsOfHeight(&group[other], &outcomes[other].resolved)
 		}
 		outcomes[index].result = result
 		break

@@ -115,12 +115,20 @@ func (s *State) executeAlone(operation *block.Operation, actual *outcome) (err e
 	} else if actual.result, err = s.executeOperation(operation, &actual.resolved); err != nil || actual.result == block.ResultOK {
 		return err
 	}
+	s.copyAsOfHeight(operation, &actual.resolved)
 	return s.describeOpenHold(operation, &actual.resolved)
 }
 
+// copyAsOfHeight records the leader's input for a rejected operation.
+func (s *State) copyAsOfHeight(rejected *block.Operation, resolved *block.Resolved) {
+	if s.settings.Format >= block.Format5 {
+		resolved.AsOfHeight = rejected.GetDetails().Resolved.AsOfHeight
+	}
+}
+
 // executeOperation runs a valid operation and fills resolved, which must be zero. Of the operation's
-// own Resolved it reads only what the state cannot supply: a refund's amounts, and the slot and the
-// reference of a hold to end.
+// own Resolved it reads only what the state cannot supply: a refund's amounts, the slot and the
+// reference of a hold to end, and an unknown payee.
 func (s *State) executeOperation(operation *block.Operation, resolved *block.Resolved) (block.Result, error) {
 	details := operation.GetDetails()
 	switch operation.Kind {
@@ -141,6 +149,13 @@ func (s *State) executeOperation(operation *block.Operation, resolved *block.Res
 	}
 	if s.hasExpired(details.ExpiresAt) {
 		return block.ResultExpired, nil
+	}
+	if payee := details.Resolved.UnknownPayee; payee != 0 {
+		if s.settings.Format < block.Format5 || !operation.HasPayee(payee) {
+			return 0, fmt.Errorf("unknown payee %d is not a payee of the operation, or format %s has no such verdict", payee, s.settings.Format)
+		}
+		resolved.UnknownPayee = payee
+		return block.ResultUnknownPayee, nil
 	}
 	switch operation.Kind {
 	case block.KindTransfer, block.KindSplit, block.KindHold, block.KindRefund:

@@ -20,8 +20,6 @@ const (
 	creditFlag  = 1 << 14 // above every position, which is below block.MaxWeight
 	offsetShift = 15
 	heightFlag  = 1 << 63
-	// maxRecordBytes exceeds the largest encoded operation, a split with block.MaxLegs legs.
-	maxRecordBytes = 2048
 	// lookupBatchKeys is the number of keys whose filter blocks stay in the first-level cache.
 	lookupBatchKeys = 256
 	// maxPrefetchedRecords covers an operation and the one that ended it.
@@ -180,7 +178,7 @@ func (s *Store) prefetchRecords(fingerprints []uint64) {
 		})
 	})
 	_ = s.ForEachRead(len(entries), func(position int) error {
-		_, err := s.readIndexedRecord(entries[position], make([]byte, maxRecordBytes))
+		_, err := s.readIndexedRecord(entries[position], make([]byte, block.MaxOperationBytes))
 		return err
 	})
 }
@@ -200,7 +198,7 @@ func (r *recordReader) readRecord(entry index.Entry) (record Record, isRead bool
 		r.tipNumber = r.store.Tip().Header.Number // Tip waits for a Commit that has added only some entries.
 	}
 	if r.buffer == nil {
-		r.buffer = make([]byte, maxRecordBytes)
+		r.buffer = make([]byte, block.MaxOperationBytes)
 	}
 	switch {
 	case r.err != nil:
@@ -231,7 +229,7 @@ func (s *Store) readIndexedRecord(entry index.Entry, buffer []byte) (Record, err
 		return Record{}, err
 	}
 	offset := int(entry.Values[0] >> offsetShift)
-	start, data := info.bodyStart.add(recordHeaderBytes+hashBytes+offset), buffer[:min(maxRecordBytes, info.bodySize-offset)]
+	start, data := info.bodyStart.add(recordHeaderBytes+hashBytes+offset), buffer[:min(block.MaxOperationBytes, info.bodySize-offset)]
 	if err = s.log.readAt(data, start); s.isInLocation(err, &info) {
 		return s.readColdRecord(entry, info.height)
 	} else if errors.Is(err, ErrArchived) {

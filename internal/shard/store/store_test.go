@@ -135,8 +135,8 @@ func TestLargestOperationFitsRecordBuffer(t *testing.T) {
 			Resolved: block.Resolved{Account: largest, HoldSlot: largest, HoldAmount: largest, PaidAmount: largest, RefundedAmount: largest},
 		},
 	}
-	if size := len(operation.AppendEncoding(nil)); size > maxRecordBytes {
-		t.Fatalf("largest operation has %d bytes, above maxRecordBytes", size)
+	if size := len(operation.AppendEncoding(nil)); size > block.MaxOperationBytes {
+		t.Fatalf("largest operation has %d bytes, above block.MaxOperationBytes", size)
 	}
 }
 
