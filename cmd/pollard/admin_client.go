@@ -18,26 +18,18 @@ type adminService = pollardv1connect.AdminServiceClient
 
 type adminMethod[Request, Response any] = func(adminService, context.Context, *Request) (*Response, error)
 
-// callAdmin calls a method of AdminService, with retries on other nodes.
+// callAdmin calls a method of AdminService, with retries on other nodes. Each attempt names a version of the configuration,
+// so an abandoned one undoes no later change.
 func callAdmin[Request, Response any](command *cobra.Command, ledger *client.Client,
 	method adminMethod[Request, Response], request *Request,
 ) (response *Response, err error) {
-	err = ledger.Call(command.Context(), func(ctx context.Context, connection *connect.Client) (err error) {
-		response, err = method(pollardv1connect.NewAdminServiceClient(connection), ctx, request)
-		return err
-	})
-	return response, err
-}
-
-// atConfigVersion is for a method that could undo a later change if a paused node ran an abandoned attempt.
-func atConfigVersion[Request, Response any](method adminMethod[Request, Response]) adminMethod[Request, Response] {
-	return func(service adminService, ctx context.Context, request *Request) (response *Response, err error) {
-		err = admin.CallAtConfigVersion(ctx, func(ctx context.Context) (err error) {
-			response, err = method(service, ctx, request)
+	err = ledger.Call(command.Context(), func(ctx context.Context, connection *connect.Client) error {
+		return admin.CallAtConfigVersion(ctx, func(ctx context.Context) (err error) {
+			response, err = method(pollardv1connect.NewAdminServiceClient(connection), ctx, request)
 			return err
 		})
-		return response, err
-	}
+	})
+	return response, err
 }
 
 // withGrowingTimeout gives each attempt of method a timeout, which doubles after an attempt that has used over half of it.

@@ -41,7 +41,7 @@ func addProcessConfigFlag(command *cobra.Command) *cobra.Command {
 func revokeProver(command *cobra.Command, ledger *client.Client, arguments []string) (string, error) {
 	force, err := command.Flags().GetBool("force")
 	if err == nil {
-		_, err = callAdmin(command, ledger, atConfigVersion(adminService.RevokeProver), &pollardv1.RevokeProverRequest{Prover: arguments[0], Force: force})
+		_, err = callAdmin(command, ledger, adminService.RevokeProver, &pollardv1.RevokeProverRequest{Prover: arguments[0], Force: force})
 	}
 	return fmt.Sprintf("The key of %s is revoked.", arguments[0]), err
 }
@@ -51,7 +51,7 @@ func setProofTime(command *cobra.Command, ledger *client.Client, arguments []str
 	if !ok || proofTime < 0 {
 		return "", fmt.Errorf("proof time %q is not a duration such as 200ms or 1.5s", arguments[0])
 	}
-	_, err := callAdmin(command, ledger, atConfigVersion(adminService.SetProofTime), &pollardv1.SetProofTimeRequest{ProofTimeMicros: uint64(proofTime.Microseconds())})
+	_, err := callAdmin(command, ledger, adminService.SetProofTime, &pollardv1.SetProofTimeRequest{ProofTimeMicros: uint64(proofTime.Microseconds())})
 	return fmt.Sprintf("The proof time is %s.", proofTime), err
 }
 

@@ -15,7 +15,7 @@ func newLeaderZoneCommand(flags *clientFlags) *cobra.Command {
 	command := newChangeCommand(flags, "set-leader-zone ZONE", `Prefer a zone for the shard leaders and the ordering leader, or with "" none`, 1,
 		func(command *cobra.Command, ledger *client.Client, arguments []string) (string, error) {
 			zone := arguments[0]
-			response, err := callAdmin(command, ledger, atConfigVersion(adminService.SetLeaderZone), &pollardv1.SetLeaderZoneRequest{Zone: zone, Shards: shards})
+			response, err := callAdmin(command, ledger, adminService.SetLeaderZone, &pollardv1.SetLeaderZoneRequest{Zone: zone, Shards: shards})
 			switch missing := response.GetShardsWithoutReplica(); {
 			case zone == "":
 				return "The preference is removed. Run 'pollard cluster rebalance' to spread the shard leaders.", err

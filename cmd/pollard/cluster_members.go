@@ -51,7 +51,7 @@ func addProcess(command *cobra.Command, ledger *client.Client, _ []string) (stri
 	if err != nil {
 		return "", err
 	}
-	registration, err := callAdmin(command, ledger, atConfigVersion(adminService.RegisterProcess), request)
+	registration, err := callAdmin(command, ledger, adminService.RegisterProcess, request)
 	if err == nil && wire.Role(request.GetRole()) == wire.RoleNode {
 		if _, err = rebalanceNodes(command, ledger, nil); err == nil {
 			err = checkNodeInService(command, ledger, request.GetName(), registration)
@@ -90,7 +90,7 @@ func replaceProcess(command *cobra.Command, ledger *client.Client, arguments []s
 	if !request.GetReplace() && wire.Role(request.GetRole()) != wire.RoleNode {
 		return "", fmt.Errorf("--config is that of %s, expected that of %s: only a node's replacement can have another name", request.GetName(), arguments[0])
 	}
-	registration, err := callAdmin(command, ledger, atConfigVersion(adminService.RegisterProcess), request)
+	registration, err := callAdmin(command, ledger, adminService.RegisterProcess, request)
 	if err != nil || request.GetReplace() {
 		return fmt.Sprintf("%s is now at %s. 'pollard status' shows when it is in service.", request.GetName(), request.GetAddress()), err
 	}
@@ -103,7 +103,7 @@ func replaceProcess(command *cobra.Command, ledger *client.Client, arguments []s
 
 func removeNode(command *cobra.Command, ledger *client.Client, arguments []string) (string, error) {
 	return arguments[0] + " is removed. It can be stopped, and its data deleted. Delete its endpoint from every client.json.", repeatStep(command, func() (string, error) {
-		progress, err := callAdmin(command, ledger, atConfigVersion(adminService.RemoveNode), &pollardv1.RemoveNodeRequest{Node: arguments[0]})
+		progress, err := callAdmin(command, ledger, adminService.RemoveNode, &pollardv1.RemoveNodeRequest{Node: arguments[0]})
 		return describeMoves(progress), err
 	})
 }
@@ -127,7 +127,7 @@ func describeMoves(progress *pollardv1.StepResponse) string {
 
 func drainNode(command *cobra.Command, ledger *client.Client, arguments []string) (string, error) {
 	node := arguments[0]
-	change, err := callAdmin(command, ledger, atConfigVersion(adminService.SetDraining), &pollardv1.SetDrainingRequest{Node: node, Draining: true})
+	change, err := callAdmin(command, ledger, adminService.SetDraining, &pollardv1.SetDrainingRequest{Node: node, Draining: true})
 	if err != nil {
 		return "", err
 	}
@@ -170,7 +170,7 @@ func hasReachableMajority(status *pollardv1.GetStatusResponse, shard *pollardv1.
 }
 
 func undrainNode(command *cobra.Command, ledger *client.Client, arguments []string) (string, error) {
-	_, err := callAdmin(command, ledger, atConfigVersion(adminService.SetDraining), &pollardv1.SetDrainingRequest{Node: arguments[0]})
+	_, err := callAdmin(command, ledger, adminService.SetDraining, &pollardv1.SetDrainingRequest{Node: arguments[0]})
 	return arguments[0] + " can lead shards again.", err
 }
 

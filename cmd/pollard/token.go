@@ -2,18 +2,15 @@ package main
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"math"
 	"strings"
 	"time"
 
-	"connectrpc.com/connect/v2"
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
-	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
 	"github.com/pollard-pay/pollard/client"
 	"github.com/pollard-pay/pollard/internal/gateway/admin"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
@@ -42,18 +39,8 @@ func newCreateTokenCommand(flags *clientFlags) *cobra.Command {
 		if token.Name = arguments[0]; !expiresAt.IsZero() {
 			token.ExpiresAt = timestamppb.New(expiresAt)
 		}
-		var clusterVersion uint32
-		err := ledger.Call(command.Context(), func(ctx context.Context, connection *connect.Client) (err error) {
-			clusterVersion, err = admin.ReadClusterVersion(ctx, pollardv1connect.NewAdminServiceClient(connection))
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		secret, err := admin.CreateWithGeneratedSecret(token, clusterVersion, func(request *pollardv1.CreateTokenRequest) error {
-			_, err := callAdmin(command, ledger, adminService.CreateToken, request)
-			return err
-		})
+		secret, hash := admin.GenerateSecret()
+		_, err := callAdmin(command, ledger, adminService.CreateToken, &pollardv1.CreateTokenRequest{Token: token, SecretHash: hash, IsNewSecret: true})
 		if err != nil {
 			return err
 		}
@@ -116,7 +103,7 @@ func newListTokensCommand(flags *clientFlags) *cobra.Command {
 const firstRevocationTimeout = 5 * time.Second
 
 func revokeToken(command *cobra.Command, ledger *client.Client, arguments []string) (string, error) {
-	change, err := callAdmin(command, ledger, withGrowingTimeout(firstRevocationTimeout, atConfigVersion(adminService.RevokeToken)), &pollardv1.RevokeTokenRequest{Name: arguments[0]})
+	change, err := callAdmin(command, ledger, withGrowingTimeout(firstRevocationTimeout, adminService.RevokeToken), &pollardv1.RevokeTokenRequest{Name: arguments[0]})
 	if err != nil {
 		return "", err
 	}

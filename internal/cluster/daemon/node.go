@@ -13,6 +13,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/gateway/backend"
 	"github.com/pollard-pay/pollard/internal/node"
 	"github.com/pollard-pay/pollard/internal/ordering/client"
+	"github.com/pollard-pay/pollard/internal/platform/eventloop"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
@@ -40,6 +41,10 @@ func (d *daemon) startNode() (*service, error) {
 		imported = references
 	}
 	changes := new(admin.ChangeIndex)
+	eventloop.Repeat(d.loop, admin.ProgressInterval, func() bool {
+		changes.RecordProgress()
+		return true
+	})
 	ledgerNode, err := node.New(node.Options{
 		Name: d.Process.Name, Runtime: d.runtime, Network: d.transport, FS: d.data, Directory: d.DataDirectory,
 		Genesis: d.Process.Genesis, LoadGenesis: d.Process.LoadGenesisState, OnConfig: d.applyChainConfig, OpenLocation: openLocation,

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"fmt"
-	"maps"
 	"sync"
 	"time"
 
@@ -10,10 +9,14 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
-// configTarget is the part of the configuration that a call changes. The zero value is the whole configuration.
+// configTarget is the part of the configuration that a call changes.
 type configTarget struct{ kind, name string }
 
 var (
+	// anyTarget changes with each of the others.
+	anyTarget = configTarget{}
+	// nodesTarget has what a rebalance plans from.
+	nodesTarget      = configTarget{kind: "nodes"}
 	proofTimeTarget  = configTarget{kind: "proof time"}
 	leaderZoneTarget = configTarget{kind: "leader zone"}
 	historyTarget    = configTarget{kind: "history"}
@@ -24,11 +27,11 @@ func newTokenTarget(name string) configTarget   { return configTarget{"token", n
 func newProcessTarget(name string) configTarget { return configTarget{"process", name} }
 
 // encodeTargets returns the state of each target. It omits the fields that the cluster changes routinely, such as
-// ProverConfig.Stopped and the upload's progress. A removed process remains a target through its revocation.
+// ProverConfig.Stopped and the upload's progress. A removed process or a revoked token remains a target through its revocation.
 func encodeTargets(config *wire.Config) map[configTarget]string {
 	history := config.GetHistory()
 	states := map[configTarget]string{
-		{}:               fmt.Sprint(config.GetVersion()),
+		nodesTarget:      fmt.Sprintln(config.GetNodes(), config.GetShardLeaderZones()),
 		proofTimeTarget:  fmt.Sprint(config.GetProofTimeMicros()),
 		leaderZoneTarget: fmt.Sprintln(config.GetOrderingLeaderZone(), config.GetShardLeaderZones()),
 		historyTarget:    fmt.Sprintln(history.GetLocation(), history.GetRetentionMicros(), history.GetIsFenced(), history.GetFirstOwnedManifest()),
@@ -38,6 +41,9 @@ func encodeTargets(config *wire.Config) map[configTarget]string {
 		hosts = fmt.Appendln(hosts, placement.GetReplicas(), placement.GetLearners())
 	}
 	states[placementsTarget] = string(hosts)
+	for _, name := range config.GetRevokedTokenNames() {
+		states[newTokenTarget(name)] = "revoked"
+	}
 	for _, token := range config.GetTokens() {
 		states[newTokenTarget(token.GetName())] = string(token.GetHash())
 	}
@@ -71,6 +77,9 @@ type ChangeIndex struct {
 	states         map[configTarget]string
 	changeVersions map[configTarget]uint64
 	noOps          map[configTarget]noOpRecord
+	// forgottenVersion is at or after the last change or no-op call of every target that is in neither map.
+	forgottenVersion uint64
+	pauses           pauseDetector
 	// activationTime is when the first configuration with activeVersion arrived, which is after its commit.
 	activeVersion  uint32
 	activationTime time.Time
@@ -87,19 +96,31 @@ func (x *ChangeIndex) RecordConfig(config *wire.Config) {
 	if active := chain.GetActiveVersion(config); active != x.activeVersion {
 		x.activeVersion, x.activationTime = active, time.Now()
 	}
-	states := encodeTargets(config)
-	changeVersions := make(map[configTarget]uint64, len(states))
+	x.pauses.detectPause(time.Now(), x.version)
+	states, isConsecutive := encodeTargets(config), x.states != nil && version == x.version+1
+	changeVersions := map[configTarget]uint64{anyTarget: x.changeVersions[anyTarget]}
 	for target, state := range states {
-		changeVersions[target] = version
-		if previous, exists := x.states[target]; exists && previous == state && version == x.version+1 {
+		if previous, exists := x.states[target]; exists && previous == state && isConsecutive {
 			changeVersions[target] = x.changeVersions[target]
+		} else {
+			changeVersions[target], changeVersions[anyTarget] = version, version
+		}
+	}
+	if !isConsecutive {
+		x.forgottenVersion = version
+	}
+	for target, changeVersion := range x.changeVersions {
+		if _, exists := changeVersions[target]; !exists {
+			x.forgottenVersion = max(x.forgottenVersion, changeVersion)
+		}
+	}
+	for target, record := range x.noOps {
+		if _, exists := states[target]; !exists && time.Since(record.receiveTime) > minNoOpInterval {
+			x.forgottenVersion = max(x.forgottenVersion, record.version)
+			delete(x.noOps, target)
 		}
 	}
 	x.version, x.states, x.changeVersions = version, states, changeVersions
-	maps.DeleteFunc(x.noOps, func(target configTarget, record noOpRecord) bool {
-		_, exists := states[target]
-		return !exists && time.Since(record.receiveTime) > minNoOpInterval
-	})
 	if call := config.GetLastNoOpCall(); call != nil && call.GetConfigVersion() == version {
 		if x.noOps == nil {
 			x.noOps = map[configTarget]noOpRecord{}
@@ -125,9 +146,19 @@ func (x *ChangeIndex) getLastNoOp(target configTarget) noOpRecord {
 	return x.noOps[target]
 }
 
-// isUnchanged reports whether target is known to have one state from firstVersion to lastVersion, or does not exist.
+// isUnchanged reports whether target is known to have one state from firstVersion to lastVersion.
 func (x *ChangeIndex) isUnchanged(target configTarget, firstVersion, lastVersion uint64) bool {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	return firstVersion == lastVersion || firstVersion < lastVersion && lastVersion <= x.version && x.changeVersions[target] <= firstVersion
+	changeVersion, exists := x.changeVersions[target]
+	if !exists {
+		changeVersion = x.forgottenVersion
+	}
+	return firstVersion == lastVersion || firstVersion < lastVersion && lastVersion <= x.version && changeVersion <= firstVersion
+}
+
+// hasConflict reports whether a call that was sent at callVersion may undo a later one. With isChange, which means that the
+// call would modify target, a no-op call of target counts as a change too.
+func (x *ChangeIndex) hasConflict(target configTarget, callVersion, currentVersion uint64, isChange bool) bool {
+	return !x.isUnchanged(target, callVersion, currentVersion) || isChange && x.getLastNoOp(target).version > callVersion
 }

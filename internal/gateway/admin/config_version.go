@@ -7,8 +7,6 @@ import (
 
 	"connectrpc.com/connect/v2"
 
-	"github.com/pollard-pay/pollard/internal/ordering/chain"
-	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -21,7 +19,7 @@ const configVersionHeader = "Pollard-Config-Version"
 const minNoOpInterval = time.Second
 
 // checkConfigVersion refuses the call in ctx if target may have changed between the version that it names and currentVersion.
-// With isChange, which means that the call would modify target, a no-op call of target counts as a change too.
+// isChange is that of ChangeIndex.hasConflict.
 func (s *Service) checkConfigVersion(ctx context.Context, target configTarget, currentVersion uint64, isChange bool) error {
 	info, isCall := connect.CallInfoForServerContext(ctx)
 	if !isCall {
@@ -29,8 +27,7 @@ func (s *Service) checkConfigVersion(ctx context.Context, target configTarget, c
 	}
 	requested, current := info.RequestHeader().Get(configVersionHeader), strconv.FormatUint(currentVersion, 10)
 	requestedVersion, err := strconv.ParseUint(requested, 10, 64)
-	if requested == "" || err == nil && s.Changes.isUnchanged(target, requestedVersion, currentVersion) &&
-		(!isChange || s.Changes.getLastNoOp(target).version <= requestedVersion) {
+	if requested == "" || err == nil && !s.Changes.hasConflict(target, requestedVersion, currentVersion, isChange) {
 		return nil
 	}
 	info.ResponseHeader().Set(configVersionHeader, current)
@@ -41,7 +38,7 @@ func (s *Service) checkConfigVersion(ctx context.Context, target configTarget, c
 // firstVersion is the one that the call read first. A later record of target already refuses every earlier call.
 func (s *Service) recordNoOp(ctx context.Context, config *wire.Config, target configTarget, firstVersion uint64) error {
 	last := s.Changes.getLastNoOp(target)
-	if target == (configTarget{}) || chain.GetActiveVersion(config) < version.V4 || firstVersion < last.version && last.version <= config.GetVersion() {
+	if target == anyTarget || firstVersion < last.version && last.version <= config.GetVersion() {
 		return nil
 	}
 	select {

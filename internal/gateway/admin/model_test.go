@@ -27,6 +27,9 @@ type model struct {
 	isDead    map[string]bool
 	changes   ChangeIndex
 	maxLag    time.Duration
+	// While isChangeIndexPaused is set, unrecordedConfigs receives the configurations instead of changes.
+	isChangeIndexPaused bool
+	unrecordedConfigs   []*wire.Config
 }
 
 type modelShard struct {
@@ -165,12 +168,22 @@ func (m *model) Propose(command *wire.Command, done func(error)) {
 	err := m.view.ValidateConfigChange(config)
 	if err == nil {
 		config.Version, m.view.Config = command.GetConfigChange().GetPreviousVersion()+1, config
-		m.changes.RecordConfig(config)
+		m.unrecordedConfigs = append(m.unrecordedConfigs, config)
+		if !m.isChangeIndexPaused {
+			m.resumeChangeIndex()
+		}
 		if m.checkCopies(); m.drawOneIn(4) {
 			err = chain.ErrConflict
 		}
 	}
 	done(err)
+}
+
+func (m *model) resumeChangeIndex() {
+	for _, config := range m.unrecordedConfigs {
+		m.changes.RecordConfig(config)
+	}
+	m.isChangeIndexPaused, m.unrecordedConfigs = false, nil
 }
 
 func (m *model) GetReplicaReports(_ time.Duration, done func([]*wire.ReplicaReport)) {

@@ -13,7 +13,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
-	"github.com/pollard-pay/pollard/internal/platform/version"
 )
 
 // newCurrentVersionContext returns the context of a call that names the current version of the configuration.
@@ -138,15 +137,5 @@ func TestNoOpCallsThatOverlapShareOneRecord(t *testing.T) {
 	config := proto.CloneOf(f.model.view.Config)
 	if requireNoError(t, f.service.recordNoOp(t.Context(), config, newProcessTarget("node-1"), firstVersion)); !proto.Equal(config, f.model.view.Config) {
 		t.Errorf("a call that began at version %d proposes %v, expected no second record", firstVersion, config.GetLastNoOpCall())
-	}
-}
-
-func TestNoOpCallIsNotRecordedInVersion3(t *testing.T) {
-	f := newRemoteFixture(t)
-	f.model.view.Config.ActiveVersion = version.V4 - 1
-	expected := f.model.view.Config.GetVersion()
-	requireNoError(t, reversibleCalls["drain"](t.Context(), f, true))
-	if actual := f.model.view.Config.GetVersion(); actual != expected {
-		t.Errorf("the configuration has version %d, expected %d", actual, expected)
 	}
 }

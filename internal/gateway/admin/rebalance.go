@@ -26,9 +26,9 @@ const (
 // Rebalance implements pollard.v1.AdminService.
 func (s *Service) Rebalance(ctx context.Context, _ *pollardv1.RebalanceRequest) (progress *pollardv1.StepResponse, err error) {
 	var last survey
-	_, err = s.changeConfig(ctx, "rebalance", func(config *wire.Config) (err error) {
+	_, err = s.stepTarget(ctx, nodesTarget, "rebalance", func(config *wire.Config) (_ bool, err error) {
 		progress, err = s.stepRebalance(ctx, config, &last)
-		return err
+		return false, err // No late call can undo a rebalance, so one that changes nothing needs no record.
 	})
 	return progress, err
 }

@@ -76,7 +76,7 @@ func (s *Service) readCurrentView(ctx context.Context) (*chain.View, error) {
 // changeConfig commits the modifications that change makes to a copy of the current configuration. After a
 // conflict it calls change again. Its own proposal may have been the cause, so change must be idempotent.
 func (s *Service) changeConfig(ctx context.Context, action string, change func(config *wire.Config) error) (*pollardv1.ChangeResponse, error) {
-	return s.changeTarget(ctx, configTarget{}, action, change)
+	return s.changeTarget(ctx, anyTarget, action, change)
 }
 
 // changeTarget is changeConfig for a call whose configVersionHeader concerns only target. It also commits a call that leaves
@@ -88,7 +88,7 @@ func (s *Service) changeTarget(ctx context.Context, target configTarget, action 
 // stepTarget is changeTarget for a call that is repeated until step reports isDone. Only the last one can be a no-op call.
 func (s *Service) stepTarget(ctx context.Context, target configTarget, action string, step func(config *wire.Config) (isDone bool, err error)) (*pollardv1.ChangeResponse, error) {
 	var firstVersion uint64
-	hasProposedChange := false
+	startTime, hasProposedChange := time.Now(), false
 	for attempt := 1; ; attempt++ {
 		view, err := s.readCurrentView(ctx)
 		if err != nil {
@@ -111,7 +111,7 @@ func (s *Service) stepTarget(ctx context.Context, target configTarget, action st
 		}
 		isChange := encodeTargets(config)[target] != encodeTargets(view.Config)[target]
 		if !proto.Equal(config, view.Config) {
-			if err := s.checkConfigVersion(ctx, target, version, isChange); err != nil {
+			if err := cmp.Or(s.checkConfigVersion(ctx, target, version, isChange), s.checkPause(ctx, target, startTime, version, isChange)); err != nil {
 				return nil, err
 			}
 		}

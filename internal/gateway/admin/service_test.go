@@ -44,7 +44,7 @@ func TestUnsafeChangeIsRefusedWithItsCause(t *testing.T) {
 		`"Zone-0" is also written`:           register("node", "node-4", "new:1", "Zone-0", false),
 		`"010.0.0.1:1" is not HOST:PORT`:     register("node", "node-4", "010.0.0.1:1", "zone-0", false),
 		"last with the admin scope":          getError(s.RevokeToken(ctx, &pollardv1.RevokeTokenRequest{Name: "root"})),
-		`token "other" is not in`:            getError(s.RevokeToken(ctx, &pollardv1.RevokeTokenRequest{Name: "other"})),
+		"name has 129 bytes":                 getError(s.RevokeToken(ctx, &pollardv1.RevokeTokenRequest{Name: strings.Repeat("a", 129)})),
 		"need 3 nodes that are not draining": getError(s.RemoveNode(ctx, &pollardv1.RemoveNodeRequest{Node: "node-1"})),
 		`node "node-9" is not in`:            getError(s.RemoveNode(ctx, &pollardv1.RemoveNodeRequest{Node: "node-9"})),
 		"shard 0 has no prover":              getError(s.RevokeProver(ctx, &pollardv1.RevokeProverRequest{Prover: "prover-1"})),

@@ -7,8 +7,6 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -16,11 +14,9 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
-	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
 	"github.com/pollard-pay/pollard/internal/gateway/auth"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/rpc"
-	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -43,39 +39,6 @@ func GenerateSecret() (secret string, hash []byte) {
 	return secret, sum[:]
 }
 
-// version3RevocationMessage is part of the refusal that asks for isNewSecret.
-const version3RevocationMessage = "was revoked before cluster version 4"
-
-// clusterVersionHeader has the active cluster version in a response of ListTokens, since the token scope does not include GetStatus.
-const clusterVersionHeader = "Pollard-Cluster-Version"
-
-// ReadClusterVersion returns the active cluster version, or 0 from a node of an earlier release.
-func ReadClusterVersion(ctx context.Context, service pollardv1connect.AdminServiceClient) (uint32, error) {
-	ctx, info := connect.NewClientContext(ctx)
-	if _, err := service.ListTokens(ctx, &pollardv1.ListTokensRequest{}); err != nil {
-		return 0, err
-	}
-	clusterVersion, err := strconv.ParseUint(cmp.Or(info.ResponseHeader().Get(clusterVersionHeader), "0"), 10, 32)
-	return uint32(clusterVersion), err
-}
-
-// CreateWithGeneratedSecret creates token through create, which may repeat its request, and returns the secret. clusterVersion is a result
-// of ReadClusterVersion. It generates a second secret only for a name that version 3 revoked before that: any other revocation may be
-// that of this call's own token.
-func CreateWithGeneratedSecret(token *pollardv1.Token, clusterVersion uint32, create func(*pollardv1.CreateTokenRequest) error) (string, error) {
-	secret, hash := GenerateSecret()
-	err := create(&pollardv1.CreateTokenRequest{Token: token, SecretHash: hash})
-	if connect.CodeOf(err) == connect.CodeFailedPrecondition && strings.Contains(err.Error(), version3RevocationMessage) {
-		if clusterVersion < version.V4 {
-			return "", connect.Errorf(connect.CodeFailedPrecondition,
-				"token %q is revoked, possibly after this command had created it: repeat the command to create it with a new secret", token.GetName())
-		}
-		secret, hash = GenerateSecret()
-		err = create(&pollardv1.CreateTokenRequest{Token: token, SecretHash: hash, IsNewSecret: true})
-	}
-	return secret, err
-}
-
 // CreateToken implements pollard.v1.AdminService.
 func (s *Service) CreateToken(ctx context.Context, request *pollardv1.CreateTokenRequest) (*pollardv1.CreateTokenResponse, error) {
 	response := new(pollardv1.CreateTokenResponse)
@@ -96,39 +59,42 @@ func (s *Service) CreateToken(ctx context.Context, request *pollardv1.CreateToke
 	if token.Hash = request.GetSecretHash(); len(token.Hash) == 0 {
 		response.Secret, token.Hash = GenerateSecret()
 	}
-	_, err = s.changeConfig(ctx, "create token "+token.GetName(), func(config *wire.Config) error {
-		if request.GetIsNewSecret() && chain.GetActiveVersion(config) < version.V4 {
-			return connect.NewError(connect.CodeFailedPrecondition, "isNewSecret needs cluster version 4")
-		}
-		for _, other := range config.GetTokens() {
-			switch {
-			case proto.Equal(other, token):
-				return nil
-			case other.GetName() == token.GetName():
-				return connect.Errorf(connect.CodeAlreadyExists, "token %q already exists", token.GetName())
-			case bytes.Equal(other.GetHash(), token.GetHash()):
-				return connect.Errorf(connect.CodeAlreadyExists, "secretHash is that of token %q", other.GetName())
-			}
-		}
-		// A paused node may run a creation that its caller has long since repeated on another node.
-		if slices.ContainsFunc(config.GetRevokedTokenDigests(), func(digest []byte) bool { return bytes.Equal(digest, digestToken(token)) }) {
-			return connect.Errorf(connect.CodeFailedPrecondition, "token %q with this secretHash is revoked: use a new secret", token.GetName())
-		}
-		if !caller.IsUnrestricted() && slices.Contains(config.GetCallerNames(), token.GetName()) {
-			return connect.Errorf(connect.CodePermissionDenied,
-				"operations are recorded under the revoked token %q, so only an admin token without payers or an expiry can reuse that name", token.GetName())
-		}
-		// No request with isNewSecret has created a token before cluster version 4, so it cannot be a copy of such a creation.
-		if len(request.GetSecretHash()) > 0 && !request.GetIsNewSecret() && slices.Contains(config.GetVersion3RevokedTokenNames(), token.GetName()) {
-			return connect.Errorf(connect.CodeFailedPrecondition,
-				"token %q %s, possibly with this secretHash: generate another secret and set isNewSecret, as this release's 'pollard token create' does", token.GetName(), version3RevocationMessage)
-		}
-		config.Tokens = append(config.Tokens, token)
-		// With the name stored now, the revocation only shrinks the configuration, and cannot exceed its size limit.
-		config.CallerNames = chain.ListCallerNames(config)
-		return nil
+	// A repeated creation is not recorded as a no-op call, with which a token could delay its own revocation.
+	_, err = s.stepTarget(ctx, newTokenTarget(token.GetName()), "create token "+token.GetName(), func(config *wire.Config) (bool, error) {
+		return false, addToken(config, token, caller, request)
 	})
 	return response, err
+}
+
+// addToken does nothing if config has token already.
+func addToken(config *wire.Config, token *wire.TokenConfig, caller *auth.Caller, request *pollardv1.CreateTokenRequest) error {
+	for _, other := range config.GetTokens() {
+		switch {
+		case proto.Equal(other, token):
+			return nil
+		case other.GetName() == token.GetName():
+			return connect.Errorf(connect.CodeAlreadyExists, "token %q already exists", token.GetName())
+		case bytes.Equal(other.GetHash(), token.GetHash()):
+			return connect.Errorf(connect.CodeAlreadyExists, "secretHash is that of token %q", other.GetName())
+		}
+	}
+	// A paused node may run a creation that its caller has long since repeated on another node.
+	if slices.ContainsFunc(config.GetRevokedTokenDigests(), func(digest []byte) bool { return bytes.Equal(digest, digestToken(token)) }) {
+		return connect.Errorf(connect.CodeFailedPrecondition, "token %q with this secretHash is revoked: use a new secret", token.GetName())
+	}
+	if !caller.IsUnrestricted() && slices.Contains(config.GetCallerNames(), token.GetName()) {
+		return connect.Errorf(connect.CodePermissionDenied,
+			"operations are recorded under the revoked token %q, so only an admin token without payers or an expiry can reuse that name", token.GetName())
+	}
+	// No request with isNewSecret has created a token before cluster version 4, so it cannot be a copy of such a creation.
+	if len(request.GetSecretHash()) > 0 && !request.GetIsNewSecret() && slices.Contains(config.GetVersion3RevokedTokenNames(), token.GetName()) {
+		return connect.Errorf(connect.CodeFailedPrecondition,
+			"token %q was revoked before cluster version 4, possibly with this secretHash: generate another secret and set isNewSecret, as this release's 'pollard token create' does", token.GetName())
+	}
+	config.Tokens = append(config.Tokens, token)
+	// With the name stored now, the revocation only shrinks the configuration, and cannot exceed its size limit.
+	config.CallerNames = chain.ListCallerNames(config)
+	return nil
 }
 
 // digestToken identifies a token's name and secret. It is shorter than the token, so a revocation still shrinks the configuration.
@@ -188,9 +154,6 @@ func (s *Service) ListTokens(ctx context.Context, _ *pollardv1.ListTokensRequest
 	if err != nil {
 		return nil, err
 	}
-	if info, isCall := connect.CallInfoForServerContext(ctx); isCall {
-		info.ResponseHeader().Set(clusterVersionHeader, strconv.FormatUint(uint64(chain.GetActiveVersion(view.Config)), 10))
-	}
 	response := new(pollardv1.ListTokensResponse)
 	for _, token := range view.Config.GetTokens() {
 		response.Tokens = append(response.Tokens, buildToken(token))
@@ -200,12 +163,18 @@ func (s *Service) ListTokens(ctx context.Context, _ *pollardv1.ListTokensRequest
 
 // RevokeToken implements pollard.v1.AdminService.
 func (s *Service) RevokeToken(ctx context.Context, request *pollardv1.RevokeTokenRequest) (*pollardv1.ChangeResponse, error) {
+	if size := len(request.GetName()); size > chain.MaxNameBytes {
+		return nil, connect.Errorf(connect.CodeNotFound, "name has %d bytes, and a token's name at most %d", size, chain.MaxNameBytes)
+	}
+	var notFoundErr error
 	response, err := s.changeTarget(ctx, newTokenTarget(request.GetName()), "revoke token "+request.GetName(), func(config *wire.Config) error {
 		token, err := findMember(config.GetTokens(), "token", request.GetName())
-		if err != nil && slices.Contains(config.GetRevokedTokenNames(), request.GetName()) {
-			return nil
-		} else if err != nil {
-			return err
+		notFoundErr = nil
+		if err != nil {
+			if !slices.Contains(config.GetRevokedTokenNames(), request.GetName()) {
+				notFoundErr = err
+			}
+			return nil // An unknown name makes a no-op call too, so that an abandoned creation cannot follow.
 		}
 		if err := checkWithinCaller(auth.GetCaller(ctx), token); err != nil {
 			return err
@@ -213,20 +182,19 @@ func (s *Service) RevokeToken(ctx context.Context, request *pollardv1.RevokeToke
 		config.CallerNames = chain.ListCallerNames(config)
 		names := append(removeElement(config.GetRevokedTokenNames(), token.GetName()), token.GetName())
 		config.Tokens, config.RevokedTokenNames = removeElement(config.GetTokens(), token), names[max(len(names)-maxRevokedTokenNames, 0):]
-		if chain.GetActiveVersion(config) >= version.V4 {
-			digests := config.GetRevokedTokenDigests()
-			config.RevokedTokenDigests = append(digests[max(len(digests)+1-maxRevokedTokenNames, 0):], digestToken(token))
-		}
+		digests := config.GetRevokedTokenDigests()
+		config.RevokedTokenDigests = append(digests[max(len(digests)+1-maxRevokedTokenNames, 0):], digestToken(token))
 		if isUnrestricted(token) && !slices.ContainsFunc(config.GetTokens(), isUnrestricted) {
 			return connect.Errorf(connect.CodeFailedPrecondition,
 				"token %q is the last with the admin scope and neither payers nor an expiry: create another first", request.GetName())
 		}
 		return nil
 	})
-	if err == nil {
-		response.PendingMicros = uint64(s.waitForNodes(ctx, response.GetConfigVersion(), maxRevocationDelay).Microseconds())
+	if err := cmp.Or(err, notFoundErr); err != nil {
+		return nil, err
 	}
-	return response, err
+	response.PendingMicros = uint64(s.waitForNodes(ctx, response.GetConfigVersion(), maxRevocationDelay).Microseconds())
+	return response, nil
 }
 
 // waitForNodes waits until each node has the committed configVersion, or else must have stopped submitting, which is after maxDelay.

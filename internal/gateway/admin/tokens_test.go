@@ -58,7 +58,7 @@ func TestTokenCannotCreateOneWithAHigherRateOrARevokedName(t *testing.T) {
 }
 
 func TestRevocationDoesNotGrowTheConfiguration(t *testing.T) {
-	for _, clusterVersion := range []uint32{version.V4 - 1, version.V4} {
+	for _, clusterVersion := range []uint32{version.V4, version.V5} {
 		m, s := newModel(t, 1, 3, 0, 3)
 		m.view.Config.ActiveVersion = clusterVersion
 		prefix := strings.Repeat("a", 100)

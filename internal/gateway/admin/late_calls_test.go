@@ -1,0 +1,164 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+func newCreation(name string) *pollardv1.CreateTokenRequest {
+	_, hash := GenerateSecret()
+	return &pollardv1.CreateTokenRequest{Token: &pollardv1.Token{Name: name, Scopes: []string{"read"}}, SecretHash: hash, IsNewSecret: true}
+}
+
+// runWithoutPause advances the time as on a node that keeps running.
+func (f *remoteFixture) runWithoutPause(duration time.Duration) {
+	for range duration / ProgressInterval {
+		time.Sleep(ProgressInterval)
+		f.service.Changes.RecordProgress()
+	}
+}
+
+func TestLateCallWithoutTheHeaderUndoesNoLaterChange(t *testing.T) {
+	for name, call := range reversibleCalls {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newRemoteFixture(t)
+				f.service.Changes.RecordProgress()
+				// Other nodes serve the two calls, of which this one learns when it resumes.
+				f.service.Changes = new(ChangeIndex)
+				f.model.isChangeIndexPaused = true
+				requireNoError(t, call(t.Context(), f, false))
+				requireNoError(t, call(t.Context(), f, true))
+				time.Sleep(minPauseDuration)
+				f.service.Changes = &f.model.changes
+				f.model.resumeChangeIndex()
+				requireNoError(t, f.replayCalls(f.replays[:1]))
+			})
+		})
+	}
+}
+
+func TestPauseRefusesOnlyChangedTargetsAndOnlyBriefly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newRemoteFixture(t)
+		f.service.Changes.RecordProgress()
+		time.Sleep(minPauseDuration)
+		requireNoError(t, reversibleCalls["drain"](t.Context(), f, false))
+		// A second pause follows before the node has read its sockets.
+		time.Sleep(time.Minute)
+		if err := reversibleCalls["drain"](t.Context(), f, true); connect.CodeOf(err) != connect.CodeUnavailable {
+			t.Errorf("the call after the pauses returns %v, expected the code unavailable", err)
+		}
+		requireNoError(t, reversibleCalls["proof time"](t.Context(), f, false))
+		f.runWithoutPause(backlogDuration)
+		for _, isUndo := range []bool{true, false, true} {
+			requireNoError(t, reversibleCalls["drain"](t.Context(), f, isUndo))
+		}
+	})
+}
+
+func TestAbandonedCreationDoesNotFollowARevocationOfItsName(t *testing.T) {
+	for name, revoke := range map[string]func(t *testing.T, f *remoteFixture){
+		"that name never existed": func(t *testing.T, f *remoteFixture) {
+			if _, err := f.admin.RevokeToken(t.Context(), &pollardv1.RevokeTokenRequest{Name: "new"}); connect.CodeOf(err) != connect.CodeNotFound {
+				t.Fatalf("the revocation returns %v, expected the code not_found", err)
+			}
+		},
+		"another secret was revoked": func(t *testing.T, f *remoteFixture) {
+			requireNoError(t, getError(f.admin.CreateToken(t.Context(), newCreation("new"))))
+			requireNoError(t, getError(f.admin.RevokeToken(t.Context(), &pollardv1.RevokeTokenRequest{Name: "new"})))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newRemoteFixture(t)
+				create := func(ctx context.Context) error { return getError(f.admin.CreateToken(ctx, newCreation("new"))) }
+				runLateCall := f.abandonCall(create)
+				revoke(t, f)
+				requireNoError(t, runLateCall())
+
+				// The configuration and the index then forget the name.
+				time.Sleep(2 * minNoOpInterval)
+				for index := range maxRevokedTokenNames {
+					requireNoError(t, createReadToken(f.ctx, f.service, fmt.Sprint(index), 0))
+					requireNoError(t, getError(f.service.RevokeToken(f.ctx, &pollardv1.RevokeTokenRequest{Name: fmt.Sprint(index)})))
+				}
+				requireNoError(t, runLateCall())
+				requireNoError(t, CallAtConfigVersion(t.Context(), create))
+			})
+		})
+	}
+}
+
+func TestRetriedCreationDoesNotRestoreItsRevokedToken(t *testing.T) {
+	f := newRemoteFixture(t)
+	f.model.view.Config.Version3RevokedTokenNames = []string{"reused"}
+	for _, name := range []string{"new", "reused"} {
+		request := newCreation(name)
+		create := func(ctx context.Context) error { return getError(f.admin.CreateToken(ctx, request)) }
+		requireNoError(t, CallAtConfigVersion(t.Context(), create))
+		requireNoError(t, getError(f.admin.RevokeToken(t.Context(), &pollardv1.RevokeTokenRequest{Name: name})))
+		requireRevoked(t, CallAtConfigVersion(t.Context(), create))
+	}
+}
+
+func TestLateCreationDoesNotRestoreATokenRevokedInVersion3(t *testing.T) {
+	f, request := newRemoteFixture(t), newCreation("reused")
+	f.model.view.Config.Version3RevokedTokenNames, request.IsNewSecret = []string{"reused"}, false
+	requireRevoked(t, getError(f.admin.CreateToken(t.Context(), request)))
+	requireNoError(t, createReadToken(f.ctx, f.service, "reused", 0))
+}
+
+func TestRevocationsOfOtherTokensDelayNoCreation(t *testing.T) {
+	f, otherCount := newRemoteFixture(t), 0
+	f.beforeCall = func() {
+		otherCount++
+		requireNoError(t, createReadToken(f.ctx, f.service, fmt.Sprint(otherCount), 0))
+		requireNoError(t, getError(f.service.RevokeToken(f.ctx, &pollardv1.RevokeTokenRequest{Name: fmt.Sprint(otherCount)})))
+	}
+	for range maxRevokedTokenNames {
+		f.beforeCall()
+	}
+	requireNoError(t, CallAtConfigVersion(t.Context(), func(ctx context.Context) error { return getError(f.admin.CreateToken(ctx, newCreation("new"))) }))
+	if count := len(f.replays); count != 2 {
+		t.Errorf("the creation took %d calls, expected 2", count)
+	}
+}
+
+func TestLateRebalanceMovesNothingOffANodeThatWasDrainedSince(t *testing.T) {
+	f := newRemoteFixture(t)
+	rebalance := func(ctx context.Context) error {
+		return getError(f.admin.Rebalance(ctx, &pollardv1.RebalanceRequest{}))
+	}
+	runLateCall := f.abandonCall(rebalance)
+	requireNoError(t, reversibleCalls["drain"](t.Context(), f, false))
+	requireNoError(t, runLateCall())
+	requireNoError(t, CallAtConfigVersion(t.Context(), rebalance))
+	if !slices.ContainsFunc(f.model.view.Config.GetPlacements(), isMoving) {
+		t.Error("the current call has started no move")
+	}
+}
+
+func TestCallWithoutATargetConflictsWithEveryChangeOfAnOperator(t *testing.T) {
+	var changes ChangeIndex
+	for version, config := range []*wire.Config{
+		{ProofTimeMicros: 1, History: &wire.HistoryConfig{}},
+		{ProofTimeMicros: 2, History: &wire.HistoryConfig{}},
+		{ProofTimeMicros: 2, History: &wire.HistoryConfig{ColdHeight: 7}},
+	} {
+		config.Version = uint64(version)
+		changes.RecordConfig(config)
+	}
+	if changes.isUnchanged(anyTarget, 0, 2) || !changes.isUnchanged(anyTarget, 1, 2) {
+		t.Error("expected a conflict with the change of the proof time, and none with the progress of the upload")
+	}
+}
