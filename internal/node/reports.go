@@ -5,8 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/pollard-pay/pollard/internal/ordering/chain"
-	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/replica"
 )
@@ -78,9 +76,7 @@ func (n *Node) collectLocalReports(withActivity bool, done func([]*wire.ReplicaR
 	mapReplicas(n, createReport, func(reports []*wire.ReplicaReport) {
 		if reports = slices.DeleteFunc(reports, func(report *wire.ReplicaReport) bool { return report == nil }); len(reports) > 0 {
 			reports[0].Storage = n.createStorageReport()
-			if chain.GetActiveVersion(n.ordering.View().Config) >= version.V4 {
-				reports[0].ProversWithoutJobs = n.dispatcher.Status().ListProversWithoutJobs()
-			}
+			reports[0].ProversWithoutJobs = n.dispatcher.Status().ListProversWithoutJobs()
 		}
 		done(reports)
 	})

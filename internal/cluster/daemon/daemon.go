@@ -17,10 +17,8 @@ import (
 	"github.com/pollard-pay/pollard/internal/cluster/datadir"
 	"github.com/pollard-pay/pollard/internal/cluster/discovery"
 	"github.com/pollard-pay/pollard/internal/cluster/pki"
-	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
 	"github.com/pollard-pay/pollard/internal/platform/transport"
-	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -138,15 +136,10 @@ func (d *daemon) startService() (*service, error) {
 
 func (d *daemon) buildHostReport() *wire.HostReport {
 	report := &wire.HostReport{CertificateExpiries: d.credentials.GetExpiries(), Duplicates: d.transport.ListDuplicates()}
-	if err := d.reloadError.Load(); err != nil && *err != nil && d.getActiveVersion() >= version.V4 {
+	if err := d.reloadError.Load(); err != nil && *err != nil {
 		report.CredentialError = strings.ToValidUTF8((*err).Error(), "?")
 	}
-	if leaf := d.credentials.GetPublicCertificate().Leaf; d.getActiveVersion() >= version.V4 {
-		report.ApiCertificateLifetimeSeconds = leaf.NotAfter.Unix() - leaf.NotBefore.Unix()
-	}
+	leaf := d.credentials.GetPublicCertificate().Leaf
+	report.ApiCertificateLifetimeSeconds = leaf.NotAfter.Unix() - leaf.NotBefore.Unix()
 	return report
-}
-
-func (d *daemon) getActiveVersion() uint32 {
-	return chain.GetActiveVersion(d.chainConfig.Load())
 }

@@ -13,7 +13,7 @@ func (d *daemon) startOrderer() (*service, error) {
 	member, err := orderer.New(orderer.Options{
 		Name: d.Process.Name, Loop: d.runtime.NewLoop("orderer"), Network: d.transport, FS: d.data, Directory: d.DataDirectory,
 		Genesis: d.Process.Genesis, Verifier: proof.NewVerifier(), OnConfig: d.applyChainConfig, Logger: d.Logger, Metrics: d.metrics,
-		SavedVersion: d.getActiveVersion(), ReadSuspendedTime: readSuspendedTime,
+		ReadSuspendedTime: readSuspendedTime,
 	})
 	if err != nil {
 		return nil, err

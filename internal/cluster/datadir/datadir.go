@@ -138,10 +138,9 @@ func RaiseFormatVersion(directory string, owner Owner, formatVersion int) error 
 	return WriteFile(path, encodeOwner(formatVersion, owner))
 }
 
-// updateOwnerCopy writes no copy before cluster version 4.
 func updateOwnerCopy(directory string, owner Owner) error {
 	content, err := os.ReadFile(filepath.Join(directory, OwnerFile))
-	if err != nil || bytes.Equal(content, encodeOwner(version.V4-1, owner)) || hasOwnerCopy(directory, content) {
+	if err != nil || hasOwnerCopy(directory, content) {
 		return err
 	}
 	return WriteFile(filepath.Join(directory, ownerCopyFile), content)
@@ -156,11 +155,13 @@ func hasOwnerCopy(directory string, expected []byte) bool {
 // by itself or by its copy.
 func checkOwner(directory string, content []byte, expected Owner) error {
 	path := filepath.Join(directory, OwnerFile)
-	for formatVersion := version.Min; formatVersion <= version.Max; formatVersion++ {
-		if intact := encodeOwner(formatVersion, expected); bytes.Equal(content, intact) {
+	for formatVersion := minFormatVersion; formatVersion <= version.Max; formatVersion++ {
+		intact := encodeOwner(formatVersion, expected)
+		if bytes.Equal(content, intact) && formatVersion >= version.Min {
 			return nil
-		} else if countDifferentBytes(content, intact) <= maxDamagedBytes || !json.Valid(content) && hasOwnerCopy(directory, intact) {
-			return WriteFile(path, intact)
+		}
+		if countDifferentBytes(content, intact) <= maxDamagedBytes || !json.Valid(content) && hasOwnerCopy(directory, intact) {
+			return WriteFile(path, encodeOwner(max(formatVersion, version.Min), expected))
 		}
 	}
 	record := ownerRecord{FormatVersion: version.Min}

@@ -12,7 +12,6 @@ import (
 	"github.com/pollard-pay/pollard/internal/gateway/convert"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
-	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/query"
 )
@@ -64,17 +63,14 @@ func (s *Service) ListHolds(ctx context.Context, request *pollardv1.ListHoldsReq
 	return response, nil
 }
 
-// A page token has the generation, the account and the next slot. From cluster version 4 the page's height follows, since
-// a slot may hold another hold once a restore has lost that height.
+// A page token has the generation, the account, the next slot and the page's height, since a slot may hold another
+// hold once a restore has lost that height. A token from before cluster version 4 has no height.
 const (
 	holdsTokenFormat           = "v1-%d-%d-%d"
 	holdsTokenWithHeightFormat = holdsTokenFormat + "-%d"
 )
 
 func formatHoldsToken(view *chain.View, account, slot uint64, height block.Height) string {
-	if chain.GetActiveVersion(view.Config) < version.V4 {
-		return fmt.Sprintf(holdsTokenFormat, view.Generation(), account, slot)
-	}
 	return fmt.Sprintf(holdsTokenWithHeightFormat, view.Generation(), account, slot, height)
 }
 

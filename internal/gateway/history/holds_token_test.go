@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
-	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
@@ -12,7 +11,7 @@ import (
 )
 
 func TestHoldsTokenOutlivesARestoreThatKeepsItsHeight(t *testing.T) {
-	original := &chain.View{Config: &wire.Config{ActiveVersion: version.V4}}
+	original := &chain.View{Config: &wire.Config{ActiveVersion: version.Max}}
 	restored := &chain.View{Config: &wire.Config{Generations: []*wire.Generation{{Number: 3, ParentHeight: 10}}}}
 	for token, isValid := range map[string]bool{
 		formatHoldsToken(original, 7, 5, 10): true, formatHoldsToken(original, 7, 5, 11): false, formatHoldsToken(original, 8, 5, 10): false,
@@ -26,14 +25,7 @@ func TestHoldsTokenOutlivesARestoreThatKeepsItsHeight(t *testing.T) {
 
 // See journal/holds-token-of-version-3.md.
 func TestKnownBugHoldsTokenOfVersion3IsRefusedAfterARestore(t *testing.T) {
-	original := &chain.View{Config: &wire.Config{ActiveVersion: version.V4 - 1}}
 	restored := &chain.View{Config: &wire.Config{Generations: []*wire.Generation{{Number: 3, ParentHeight: 10}}}}
-	decodeToken := func(height block.Height) error {
-		_, err := decodeHoldsToken(restored, &pollardv1.ListHoldsRequest{Account: 7, PageToken: formatHoldsToken(original, 7, 5, height)})
-		return err
-	}
-	if decodeToken(11) == nil {
-		t.Error("the token of the lost height 11 is accepted")
-	}
-	knownbug.ExpectFailure(t, "time before a restore", decodeToken(10))
+	_, err := decodeHoldsToken(restored, &pollardv1.ListHoldsRequest{Account: 7, PageToken: "v1-0-7-5"}) // Version 3 issued it at height 10.
+	knownbug.ExpectFailure(t, "time before a restore", err)
 }

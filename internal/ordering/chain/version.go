@@ -2,8 +2,12 @@ package chain
 
 import (
 	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -13,6 +17,17 @@ const firstVersion = 3
 // GetActiveVersion returns the cluster version whose formats and messages are in use under config.
 func GetActiveVersion(config *wire.Config) uint32 {
 	return max(config.GetActiveVersion(), firstVersion)
+}
+
+// IsVersionSupported reports whether this release can run under config. It only replays the entries of an earlier version.
+func IsVersionSupported(config *wire.Config) bool { return GetActiveVersion(config) >= version.Min }
+
+// BuildVersion4Activation returns the command that raises config, which is of an earlier version, to cluster version 4.
+func BuildVersion4Activation(config *wire.Config) *wire.Command {
+	next := proto.CloneOf(config)
+	next.ActiveVersion = version.V4
+	next.Version3RevokedTokenNames = slices.Clone(config.GetRevokedTokenNames()) // Their secrets were not recorded.
+	return &wire.Command{Command: &wire.Command_ConfigChange{ConfigChange: &wire.ConfigChange{PreviousVersion: config.GetVersion(), Config: next}}}
 }
 
 // GetBlockFormat returns the format of the blocks that leaders seal under config.

@@ -40,13 +40,13 @@ type positionRecord struct {
 	fenceTerm uint64
 	// reservedTerm is the greatest term that an orderer has announced as a future fence.
 	reservedTerm uint64
-	// exposed is at or before position. It is zero before cluster version 4.
+	// exposed is at or before position. It is zero in a record from before cluster version 4.
 	exposed exposedState
 	// incarnationNumbers go wherever fenceTerm goes, so that no replaced incarnation takes part in a term range.
 	incarnationNumbers [chain.MaxOrderers]uint64
 }
 
-// encodeIncarnationNumbers returns nil before cluster version 4.
+// encodeIncarnationNumbers returns nil until an orderer has sent the numbers.
 func (r positionRecord) encodeIncarnationNumbers(ordererCount int) wire.IncarnationNumbers {
 	if r.incarnationNumbers == [chain.MaxOrderers]uint64{} {
 		return nil

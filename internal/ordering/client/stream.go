@@ -9,7 +9,6 @@ import (
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/ordering/chainsnapshot"
 	"github.com/pollard-pay/pollard/internal/platform/detector"
-	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -234,10 +233,9 @@ func (c *Client) exposeUpdate(update Update, index uint64, spans wire.LeaderSpan
 		c.routes.updatePreferences(update.View.Config, c.options.Name)
 		s.nodeNamesHash = chain.HashNodeNames(update.View.Config)
 	}
-	if view := update.View; chain.GetActiveVersion(view.Config) >= version.V4 {
-		incarnation, _ := spans.FindIncarnation(index)
-		c.positions.raiseRecord(positionRecord{exposed: exposedState{view.Height, view.ChainHash, view.Config.GetVersion(), s.nodeNamesHash, index, incarnation}})
-	}
+	view := update.View
+	incarnation, _ := spans.FindIncarnation(index)
+	c.positions.raiseRecord(positionRecord{exposed: exposedState{view.Height, view.ChainHash, view.Config.GetVersion(), s.nodeNamesHash, index, incarnation}})
 	s.view, s.index, s.waitTicks, s.stallCount = update.View, index, 0, 0
 	c.positions.runWhenDurable(func() {
 		if c.hasFoundFork {
@@ -275,7 +273,7 @@ func (c *Client) maybeStartDownload() {
 	s.waitTicks = 0
 	s.download = chainsnapshot.Start(c.loop, c.network, s.source.name, c.positions.record.encodeExposed(), &s.downloadTimer, func(result chainsnapshot.Result, err error) {
 		source := s.source
-		if err != nil || result.Message.GetPosition().GetIndex() < max(s.minSnapshotIndex, s.index) {
+		if err != nil || result.Message.GetPosition().GetIndex() < max(s.minSnapshotIndex, s.index) || !chain.IsVersionSupported(result.State.View.Config) {
 			c.logger.Info("chain snapshot is unavailable or too old", "orderer", source.name, "error", err)
 			source.penaltyTicks = penaltyTicks
 			// The next tick starts another download.

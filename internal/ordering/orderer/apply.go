@@ -12,7 +12,6 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/proof"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
-	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -82,18 +81,10 @@ func (a *applier) resetState(state *chain.State, checkpoint *wire.ChainSnapshot)
 // selects inboxes, and nil all of them.
 func (a *applier) captureCheckpoint(isIncluded func(block.ShardID) bool) func() *wire.ChainSnapshot {
 	position, isConfigRecorded, encode := a.position, a.isConfigRecorded, a.state.CaptureSnapshot(isIncluded)
-	var termSpans []*wire.TermSpan
-	var leaderSpans wire.LeaderSpans
-	if a.isVersion4Active() {
-		termSpans, leaderSpans = a.terms.encodeSpans(), a.leaders
-	}
+	termSpans, leaderSpans := a.terms.encodeSpans(), a.leaders
 	return func() *wire.ChainSnapshot {
 		return &wire.ChainSnapshot{Position: position, State: encode(), IsConfigRecorded: isConfigRecorded, TermSpans: termSpans, LeaderSpans: leaderSpans}
 	}
-}
-
-func (a *applier) isVersion4Active() bool {
-	return chain.GetActiveVersion(a.state.Config) >= version.V4
 }
 
 // getDigest returns the digest of the state after the entry at index, or nil if that is not retained.
@@ -209,7 +200,7 @@ func (a *applier) applyEntry(p *preparation) {
 			a.isConfigRecorded = false
 		}
 	}
-	if p.proposal.GetCommand().GetConfigChange() != nil && a.isVersion4Active() {
+	if p.proposal.GetCommand().GetConfigChange() != nil {
 		a.records.writeConfigResult(&wire.ConfigResult{Position: a.position, Config: a.state.Config})
 	}
 	if err != nil && !errors.Is(err, chain.ErrConflict) {

@@ -10,7 +10,6 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/ordering/ledgertime"
-	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -59,26 +58,13 @@ func newLedgerClock(options Options, env *environment, peers *peerSet, applier *
 // getTime returns the ledger time, which is 0 until this orderer has exchanged heartbeats with a majority.
 func (c *ledgerClock) getTime() block.Timestamp { return c.clock.GetTime(c.loop.Now()) }
 
+func (c *ledgerClock) getMaxLag() time.Duration { return c.clock.GetMaxLag() }
+
 func (c *ledgerClock) getStep() ledgertime.Step { return c.clock.GetStep() }
 
-func (c *ledgerClock) hasVersion4() bool {
-	return max(c.options.SavedVersion, chain.GetActiveVersion(c.applier.state.Config)) >= version.V4
-}
-
-// getSendTime returns the send_time of a RecoveryRequest, which is 0 before cluster version 4.
+// getSendTime returns the send_time of a RecoveryRequest.
 func (c *ledgerClock) getSendTime() uint64 {
-	if !c.hasVersion4() {
-		return 0
-	}
 	return uint64(c.loop.Now().Sub(c.sendTimeOrigin).Microseconds())
-}
-
-// getMaxLag returns the lag that messages may state, which is 0 before cluster version 4.
-func (c *ledgerClock) getMaxLag() time.Duration {
-	if !c.hasVersion4() {
-		return 0
-	}
-	return c.clock.GetMaxLag()
 }
 
 func (c *ledgerClock) detectSuspend() {

@@ -84,7 +84,7 @@ type cluster struct {
 
 // buildGenesis places shard i on the nodes whose index is i modulo shardCount.
 func buildGenesis(shardCount, nodeCount int) *wire.Genesis {
-	config := &wire.Config{ProofIterations: 1, Provers: []*wire.ProverConfig{{Name: "prover-1", PublicKey: make([]byte, ed25519.PublicKeySize)}}}
+	config := &wire.Config{ActiveVersion: version.Max, ProofIterations: 1, Provers: []*wire.ProverConfig{{Name: "prover-1", PublicKey: make([]byte, ed25519.PublicKeySize)}}}
 	genesis := &wire.Genesis{FormatVersion: chain.FormatVersion, ShardCount: uint32(shardCount), Supply: uint64(shardCount) << 30, Config: config}
 	for index := range ordererCount {
 		config.Orderers = append(config.Orderers, &wire.OrdererConfig{Name: fmt.Sprint("orderer-", index+1)})
@@ -144,10 +144,10 @@ func startCluster(t *testing.T, seed uint64) *cluster {
 	return c
 }
 
-// startVersion4Cluster is startCluster in cluster version 4.
-func startVersion4Cluster(t *testing.T, seed uint64) *cluster {
+// startPreviousVersionCluster is startCluster in the cluster version before the newest.
+func startPreviousVersionCluster(t *testing.T, seed uint64) *cluster {
 	c := newCluster(t, seed)
-	c.genesis.Config.ActiveVersion = version.V4
+	c.genesis.Config.ActiveVersion = version.Max - 1
 	c.startChain()
 	return c
 }

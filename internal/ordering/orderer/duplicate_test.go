@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -41,7 +40,7 @@ func (c *cluster) splitNetwork(side ...*machine) {
 // checkCopyOfPausedOrderer lets a copy recover while its original is paused. A partition then gives each of them two peers
 // and a node. With isOriginalUninformed, the original reaches only a peer that has never heard the copy.
 func checkCopyOfPausedOrderer(t *testing.T, isOriginalUninformed bool) error {
-	c := startVersion4Cluster(t, 1)
+	c := startCluster(t, 1)
 	c.orderBlocks(1)
 	c.waitForConvergence()
 	_, followers := c.waitForLeader()
@@ -95,7 +94,7 @@ func TestOriginalThatReachesNoPeerOfItsCopyDoesNotForkTheChain(t *testing.T) {
 // The original, the former leader and a third orderer are still in the same term.
 func TestOriginalDoesNotConfirmAStaleRead(t *testing.T) {
 	t.Parallel()
-	c := startVersion4Cluster(t, 1)
+	c := startCluster(t, 1)
 	c.orderBlocks(1)
 	c.waitForConvergence()
 	leader, followers := c.waitForLeader()
@@ -127,7 +126,7 @@ func TestOriginalDoesNotConfirmAStaleRead(t *testing.T) {
 // Only the nodes, which restart, connect the two majorities.
 func TestCopyThatRecoversThroughTheNodesDoesNotForkTheChain(t *testing.T) {
 	t.Parallel()
-	c := startVersion4Cluster(t, 1)
+	c := startCluster(t, 1)
 	c.orderBlocks(1)
 	c.waitForConvergence()
 	_, followers := c.waitForLeader()
@@ -152,9 +151,8 @@ func TestCopyThatRecoversThroughTheNodesDoesNotForkTheChain(t *testing.T) {
 
 func TestOriginalRecoversAgainAfterEveryPeerOfItsCopyHasRestarted(t *testing.T) {
 	t.Parallel()
-	// The original has no incarnation number, and the copy's empty disk does not know the upgrade.
+	// The copy's empty disk does not know the original's incarnation number.
 	c := startCluster(t, 1)
-	c.changeConfig(func(config *wire.Config) { config.ActiveVersion = version.V4 })
 	c.waitForConvergence()
 	_, followers := c.waitForLeader()
 	host := followers[0]
@@ -174,7 +172,7 @@ func TestOriginalRecoversAgainAfterEveryPeerOfItsCopyHasRestarted(t *testing.T) 
 
 func TestOrdererWithAnEmptyDiskAndAnEarlierClockReplacesItsPreviousStart(t *testing.T) {
 	t.Parallel()
-	c := startVersion4Cluster(t, 1)
+	c := startCluster(t, 1)
 	host := c.orderers[0]
 	for _, offset := range []time.Duration{24 * time.Hour, -24 * time.Hour, 0} {
 		c.restartWithDisk(host, c.NewDisk())
@@ -188,7 +186,7 @@ func TestOrdererWithAnEmptyDiskAndAnEarlierClockReplacesItsPreviousStart(t *test
 // A bare majority with a node down has no source for another recovery of the original.
 func TestCopyThatOnlyNodesHearDoesNotStopABareMajority(t *testing.T) {
 	t.Parallel()
-	c := startVersion4Cluster(t, 1)
+	c := startCluster(t, 1)
 	c.orderBlocks(1)
 	c.waitForConvergence()
 	leader, followers := c.waitForLeader()

@@ -14,7 +14,7 @@ import (
 // An orderer skips its own comparison while its applied position is before the node's, so the node must compare too.
 func TestNodeRejectsASnapshotWithAnotherLeadersEntryAtItsExposedIndex(t *testing.T) {
 	t.Parallel()
-	c := startVersion4Cluster(t, 1)
+	c := startCluster(t, 1)
 	var resume func()
 	c.rollBackAfter(func() {
 		c.changeConfig(func(config *wire.Config) { config.Tokens = buildTokens("lost", "read") })
@@ -46,7 +46,7 @@ func TestNodeRejectsASnapshotWithAnotherLeadersEntryAtItsExposedIndex(t *testing
 // No recovery waits for a removed node, so a block that only it has exposed could be lost.
 func TestRemovedNodeReceivesNoSnapshot(t *testing.T) {
 	t.Parallel()
-	c := startVersion4Cluster(t, 1)
+	c := startCluster(t, 1)
 	removed := &machine{name: "node-4", disk: c.NewDisk()}
 	c.changeConfig(func(config *wire.Config) { config.Nodes = append(config.Nodes, &wire.NodeConfig{Name: removed.name}) })
 	c.startMachines(removed)
@@ -75,7 +75,7 @@ func TestRemovedNodeReceivesNoSnapshot(t *testing.T) {
 // A recovery may have superseded a position of an earlier term, which a peer's heartbeats still repeat.
 func TestLeaderHaltsOnlyForAnUnreachedPositionOfItsOwnTerm(t *testing.T) {
 	t.Parallel()
-	c := startVersion4Cluster(t, 1)
+	c := startCluster(t, 1)
 	previousLeader, _ := c.waitForLeader()
 	previousTerm := previousLeader.orderer.Status().GetTerm()
 	c.cutPower(previousLeader)

@@ -36,7 +36,7 @@ func (c *cluster) captureHeartbeat(sender, recipient *machine) *wire.OrdererEnve
 
 func TestOrdererIgnoresARecoveryRequestWithALowerIncarnationNumber(t *testing.T) {
 	t.Parallel()
-	c := startVersion4Cluster(t, 1)
+	c := startCluster(t, 1)
 	c.waitForConvergence()
 	leader, followers := c.waitForLeader()
 	host := followers[0]
@@ -61,7 +61,7 @@ func TestNodeConfirmsNoReadFromATermRangeBelowItsFence(t *testing.T) {
 	t.Parallel()
 	const firstTermOfSecondRange = 1_000_000_000_000
 	for fenceTerm, expected := range map[uint64]error{firstTermOfSecondRange - 1: nil, firstTermOfSecondRange: client.ErrUnavailable} {
-		c := startVersion4Cluster(t, 1)
+		c := startCluster(t, 1)
 		c.orderBlocks(1)
 		c.waitForConvergence()
 		// A RecoveryReply would raise the orderers' term to fenceTerm.

@@ -19,23 +19,13 @@ const incarnationNumberSpread = 1 << 20
 // errIncarnationReplaced means that a copy of this orderer may have voted or acknowledged entries since its recovery.
 var errIncarnationReplaced = errors.New("another incarnation has run under this orderer's name")
 
-// maybeChooseNumber numbers an incarnation that starts in cluster version 4. One that has recovered earlier keeps 0.
-func (m *member) maybeChooseNumber() {
-	if len(m.peers.numbers) == 0 && m.applier.isVersion4Active() {
-		m.storeNumbers(make(wire.IncarnationNumbers, len(m.peers.all)))
-	}
-	if len(m.peers.numbers) > 0 && m.peers.ownNumber == 0 && !m.recovery.IsRecovered() {
-		m.chooseNumber()
-	}
-}
-
 // chooseNumber requires that the orderer is not recovered. The wall clock affects only liveness: it usually exceeds
 // a number that a previous start has sent to processes which are unreachable now.
 func (m *member) chooseNumber() {
-	self, numbers := m.peers.self, slices.Clone(m.peers.numbers)
+	self, numbers := m.peers.self, make(wire.IncarnationNumbers, len(m.peers.all))
+	copy(numbers, m.peers.numbers) // They are empty at the first start.
 	bound := max(numbers[self.getIndex()]+1, uint64(max(0, m.loop.WallTime().UnixNano())))
-	m.peers.ownNumber = bound + self.incarnation%incarnationNumberSpread
-	numbers[self.getIndex()] = m.peers.ownNumber
+	numbers[self.getIndex()] = bound + self.incarnation%incarnationNumberSpread
 	m.storeNumbers(numbers)
 	m.recovery.RestartSearch()
 }
@@ -68,7 +58,6 @@ func (m *member) mergeNumbers(numbers wire.IncarnationNumbers) bool {
 	if m.storeNumbers(merged); isReplaced {
 		m.chooseNumber()
 	}
-	m.maybeChooseNumber()
 	return !m.loop.isStopped
 }
 

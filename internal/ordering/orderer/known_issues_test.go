@@ -31,7 +31,7 @@ func TestBareMajorityResumesAfterARestartWhileANodeIsDown(t *testing.T) {
 
 func TestFourOrderersResumeAfterTwoRestartWhileANodeIsDown(t *testing.T) {
 	t.Parallel()
-	c := startVersion4Cluster(t, 1)
+	c := startCluster(t, 1)
 	c.orderBlocks(1)
 	c.cutPower(c.orderers[0], c.orderers[1], c.orderers[2], c.nodes[2])
 	c.RunFor(time.Second)

@@ -10,7 +10,6 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/client"
 	"github.com/pollard-pay/pollard/internal/platform/simulator"
-	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -45,9 +44,7 @@ func TestLeaderThatLosesLargeMessagesIsReplaced(t *testing.T) {
 	t.Parallel()
 	for _, direction := range []string{"outgoing", "incoming"} {
 		t.Run(direction, func(t *testing.T) {
-			c := newCluster(t, 1)
-			c.genesis.Config.ActiveVersion = version.V4
-			c.startChain()
+			c := startCluster(t, 1)
 			c.orderBlocks(1)
 			faulty, _ := c.waitForLeader()
 			c.network.Filter = func(from wire.Peer, to string, message proto.Message) bool {
@@ -66,7 +63,7 @@ func TestLeaderThatLosesLargeMessagesIsReplaced(t *testing.T) {
 
 func TestLeaderThatReceivesOnlySmallRunsIsReplaced(t *testing.T) {
 	t.Parallel()
-	c := startVersion4Cluster(t, 1)
+	c := startCluster(t, 1)
 	c.orderBlocks(1)
 	faulty, _ := c.waitForLeader()
 	c.network.Filter = func(_ wire.Peer, to string, message proto.Message) bool {
@@ -86,7 +83,7 @@ func TestLeaderThatReceivesOnlySmallRunsIsReplaced(t *testing.T) {
 
 func TestStoppingLeaderHandsOverToAnOrdererThatHasStalled(t *testing.T) {
 	t.Parallel()
-	c := startVersion4Cluster(t, 1)
+	c := startCluster(t, 1)
 	var stalled []*machine
 	for range 3 {
 		c.orderBlocks(1)
@@ -154,7 +151,7 @@ func TestStalledLeaderVotesForNoLogThatLacksACommittedEntry(t *testing.T) {
 
 func TestRunsThatOvertakeHeartbeatsDoNotDeposeTheLeader(t *testing.T) {
 	t.Parallel()
-	c := startVersion4Cluster(t, 1)
+	c := startCluster(t, 1)
 	leader, followers := c.waitForLeader()
 	c.waitForConvergence()
 	term := leader.orderer.Status().GetTerm()

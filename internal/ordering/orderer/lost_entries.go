@@ -6,6 +6,8 @@ import (
 	"fmt"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -45,7 +47,7 @@ func (m *member) handleExposedPosition(node string, exposed *wire.LogPosition) {
 // handleNodeReport compares what node has exposed with the chain, with at most one read in progress for each node.
 func (m *member) handleNodeReport(node string, report *wire.RecoveryReply) {
 	m.handleExposedPosition(node, report.GetPosition())
-	m.admission.observeNode(node, report.GetExposed())
+	m.admission.observeNode(node, report)
 	if !m.isComparingNode[node] {
 		m.isComparingNode[node] = true
 		m.checkExposedState(node, report.GetExposed(), func() { delete(m.isComparingNode, node) })
@@ -66,8 +68,8 @@ func (m *member) checkExposedState(node string, exposed *wire.ExposedState, done
 			errEntriesLost, node, height, exposed.GetConfigVersion(), state.Height, state.Config.GetVersion()))
 		return
 	}
-	// Only version 4 records an exposed state.
-	if index := exposed.GetIndex(); !m.applier.isVersion4Active() || m.applier.leaders.ExcludesEntry(index, exposed.GetLeaderIncarnation()) {
+	// A node records an exposed state only from version 4 on, so an earlier chain has lost that activation.
+	if index := exposed.GetIndex(); chain.GetActiveVersion(state.Config) < version.V4 || m.applier.leaders.ExcludesEntry(index, exposed.GetLeaderIncarnation()) {
 		m.fail(fmt.Errorf("%w: %s has exposed entry %d, but the log has another leader's entry at that index", errEntriesLost, node, index))
 		return
 	}

@@ -132,9 +132,12 @@ func (c *cluster) addNodeAndBlock(leader *machine) *machine {
 func recoverWithUnknownNode(t *testing.T) (c *cluster, stoppedHolder *machine) {
 	c = startCluster(t, 1)
 	holders, oldDisk := c.commitOnBareMajority(0)
+	added := &machine{name: "node-4", disk: c.NewDisk()}
+	c.changeConfig(func(config *wire.Config) { config.Nodes = append(config.Nodes, &wire.NodeConfig{Name: added.name}) })
+	c.startMachines(added)
+	c.waitUntil("a view on the new node", func() bool { return added.client.View() != nil }) // The first node's report admits it.
 	c.partitionNetwork(holders, c.nodes)
-	c.addNodeAndBlock(holders[2])
-	c.waitUntil("height 3 on the new node", func() bool { return c.exposedHeight == 3 })
+	c.requireNoError(c.proposeCommand(added, c.buildBlock(c.nodes[0], validProof)))
 	c.cutPower(holders...)
 	c.network.Heal()
 	c.restartWithDisk(holders[0], oldDisk)
@@ -143,12 +146,18 @@ func recoverWithUnknownNode(t *testing.T) (c *cluster, stoppedHolder *machine) {
 
 func TestRecoveryThroughTheNodesHearsANodeThatItDoesNotKnow(t *testing.T) {
 	t.Parallel()
-	c, holder := recoverWithUnknownNode(t)
-	c.requireNoLeader()
-	c.startMachines(holder)
-	c.waitForConvergence()
-	if c.orderBlocks(1); c.exposedHeight != 4 {
-		t.Errorf("height is %d, expected 4", c.exposedHeight)
+	for _, isNewNodeIsolated := range []bool{false, true} {
+		c, holder := recoverWithUnknownNode(t)
+		if isNewNodeIsolated {
+			c.network.Isolate("node-4")
+		}
+		c.requireNoLeader()
+		c.network.Heal()
+		c.startMachines(holder)
+		c.waitForConvergence()
+		if c.orderBlocks(1); c.exposedHeight != 4 {
+			t.Errorf("height is %d, expected 4", c.exposedHeight)
+		}
 	}
 }
 
@@ -164,7 +173,7 @@ func TestNodeDetectsAForkBelowTheCompactedLog(t *testing.T) {
 
 func TestNodeDetectsAForkBelowTheCheckpointOfRestartedOrderers(t *testing.T) {
 	t.Parallel()
-	c := startVersion4Cluster(t, 1)
+	c := startCluster(t, 1)
 	c.stopWithOldDisks()
 	c.forkChain(60)
 	c.restartWithoutFirstNode()
@@ -193,7 +202,7 @@ func (c *cluster) rollBackAfter(change func()) {
 func TestNodeDetectsAForkInTheSameTerm(t *testing.T) {
 	t.Parallel()
 	for _, blockCount := range []int{8, 60} {
-		c := startVersion4Cluster(t, 1)
+		c := startCluster(t, 1)
 		var term uint64
 		c.rollBackAfter(func() {
 			c.orderBlocks(3)
@@ -209,7 +218,7 @@ func TestNodeDetectsAForkInTheSameTerm(t *testing.T) {
 
 func TestNodeDetectsALostConfigChange(t *testing.T) {
 	t.Parallel()
-	c := startVersion4Cluster(t, 1)
+	c := startCluster(t, 1)
 	c.rollBackAfter(func() { c.changeConfig(func(config *wire.Config) { config.Tokens = buildTokens("lost", "read") }) })
 	c.forkChain(8)
 	c.waitForConvergence()
@@ -228,7 +237,7 @@ func (c *cluster) forkConfig(blockCount int) {
 func TestNodeDetectsALostConfigChangeWhoseVersionIsUsedAgain(t *testing.T) {
 	t.Parallel()
 	for _, blockCount := range []int{8, 60} {
-		c := startVersion4Cluster(t, 1)
+		c := startCluster(t, 1)
 		c.rollBackAfter(func() { c.changeConfig(func(config *wire.Config) { config.Tokens = buildTokens("lost", "read") }) })
 		if c.forkConfig(blockCount); blockCount == 60 {
 			c.restartWithoutFirstNode()
@@ -237,17 +246,17 @@ func TestNodeDetectsALostConfigChangeWhoseVersionIsUsedAgain(t *testing.T) {
 	}
 }
 
-func TestNodeDetectsALostActivationOfVersion4(t *testing.T) {
+func TestNodeDetectsALostActivation(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1)
-	c.rollBackAfter(func() { c.changeConfig(func(config *wire.Config) { config.ActiveVersion = version.V4 }) })
+	c := startPreviousVersionCluster(t, 1)
+	c.rollBackAfter(func() { c.changeConfig(func(config *wire.Config) { config.ActiveVersion = version.Max }) })
 	c.forkConfig(8)
 	c.requireHaltForFirstNode()
 }
 
 func TestNodeDetectsALostEpochInTheSameTerm(t *testing.T) {
 	t.Parallel()
-	c := startVersion4Cluster(t, 1)
+	c := startCluster(t, 1)
 	c.rollBackAfter(func() {
 		claim := buildClaimCommand(0, 2)
 		claim.GetEpochClaim().PreviousEpoch = 1
@@ -261,10 +270,10 @@ func TestNodeDetectsALostEpochInTheSameTerm(t *testing.T) {
 // The nodes miss an upgrade, leader changes, compactions and the replacement of orderers, and none of that is a fork.
 func TestNodesThatReturnAfterAnUpgradeAndLeaderChangesCauseNoHalt(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1)
+	c := startPreviousVersionCluster(t, 1)
 	c.orderBlocks(20)
 	c.cutPower(c.nodes[2])
-	c.changeConfig(func(config *wire.Config) { config.ActiveVersion = version.V4 })
+	c.changeConfig(func(config *wire.Config) { config.ActiveVersion = version.Max })
 	c.orderBlocks(1)
 	c.waitForConvergence()
 	c.cutPower(c.nodes[1])
@@ -283,7 +292,7 @@ func TestNodesThatReturnAfterAnUpgradeAndLeaderChangesCauseNoHalt(t *testing.T) 
 // Neither the chain hash nor the config version shows this loss.
 func TestNodeDetectsALostEpochBelowTheCheckpoint(t *testing.T) {
 	t.Parallel()
-	c := startVersion4Cluster(t, 1)
+	c := startCluster(t, 1)
 	c.rollBackAfter(func() {
 		leader, _ := c.waitForLeader()
 		c.restartWithDisk(leader, leader.disk.Clone())
@@ -303,7 +312,7 @@ func TestNodeDetectsALostEpochBelowTheCheckpoint(t *testing.T) {
 
 func TestDivergedMajorityHaltsForANodeThatHasExposedTheOtherState(t *testing.T) {
 	t.Parallel()
-	c := startVersion4Cluster(t, 1)
+	c := startCluster(t, 1)
 	c.changeConfig(func(config *wire.Config) { config.Tokens = buildTokens("skipped", "read") })
 	c.orderBlocks(20)
 	c.waitForConvergence()

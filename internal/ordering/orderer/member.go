@@ -83,7 +83,7 @@ func newMember(options Options, env *environment, data *storage.Storage) (*membe
 		return nil, err
 	}
 	m.applier = &applier{environment: env, verifier: options.Verifier, records: m.records, listener: m}
-	m.admission, m.isComparingNode = &nodeAdmission{environment: env, peers: m.peers}, map[string]bool{}
+	m.admission, m.isComparingNode = &nodeAdmission{environment: env, peers: m.peers, hasVersion3Position: map[string]bool{}}, map[string]bool{}
 	m.resetState(state, content.Checkpoint)
 	getConfig := func() *wire.Config { return m.applier.state.Config }
 	m.recovery = recovery.New(recovery.Options{
@@ -93,7 +93,7 @@ func newMember(options Options, env *environment, data *storage.Storage) (*membe
 	})
 	m.election = newElection(env, m.raft, m.recovery, succession{m.peers, getConfig})
 	m.clock = newLedgerClock(options, env, m.peers, m.applier, log.listEntriesAfter(m.applier.position.GetIndex()))
-	m.proposals = &proposalQueue{environment: env, raft: m.raft, clock: m.clock, applier: m.applier, expiryTicks: map[proposalKey]int{}}
+	m.proposals = &proposalQueue{environment: env, raft: m.raft, clock: m.clock, expiryTicks: map[proposalKey]int{}}
 	m.backfill = &backfill{environment: env, records: m.records, peers: m.peers.listOthers()}
 	m.expiry = &expiry{environment: env, records: m.records}
 	m.scrubber = newScrubber(env, m.records, m.peers)
@@ -111,19 +111,20 @@ func newMember(options Options, env *environment, data *storage.Storage) (*membe
 func (m *member) start() {
 	m.isStarted = true
 	m.publishConfig(m.applier.state.Config)
+	m.chooseNumber()
 	m.handleTick()
 	eventloop.Repeat(m.loop, tickInterval, m.handleTick)
 }
 
 func (m *member) handleTick() bool {
 	m.tickCount++
-	m.maybeChooseNumber()
 	m.peers.tick()
 	hadTime := m.clock.getTime() != 0
 	m.clock.update()
 	m.raft.runPeriodicWork()
 	m.recovery.Tick(tickInterval)
 	m.election.tick()
+	m.maybeProposeActivation()
 	m.proposals.tick()
 	m.applier.applyCommitted() // Resumes after a full backlog of records.
 	m.records.tick()
@@ -241,7 +242,7 @@ func (m *member) isAppliedInTerm() bool {
 
 // canServeState reports whether the applied state may reach a node, which needs the ledger time with it.
 func (m *member) canServeState() bool {
-	return m.isAppliedInTerm() && m.verifier.IsVerified() && m.clock.getTime() != 0
+	return m.isAppliedInTerm() && m.verifier.IsVerified() && m.clock.getTime() != 0 && chain.IsVersionSupported(m.applier.state.Config)
 }
 
 // getServingTerm returns the current term if nodes can use this orderer, and otherwise 0.
@@ -275,7 +276,7 @@ func (m *member) sendPeerHeartbeats() {
 		own.leaderlessPosition = m.raft.log.getLastPosition()
 	}
 	own.forwardedRunCount, own.forwardedRunBytes = m.proposals.forwardedRunCount, m.proposals.forwardedRunBytes
-	if m.isUnreached(m.newestExposed.GetPosition()) && m.applier.isVersion4Active() {
+	if m.isUnreached(m.newestExposed.GetPosition()) {
 		own.unreachedPosition = m.newestExposed
 	}
 	m.peers.sendHeartbeats(own)

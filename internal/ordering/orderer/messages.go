@@ -186,11 +186,7 @@ func (m *member) handleSnapshotRequest(from wire.Peer, request *wire.ChainSnapsh
 // canServeSnapshot does not make an orderer wait for the verification, which may need that orderer's state.
 func (m *member) canServeSnapshot(recipient wire.Peer, request *wire.ChainSnapshotRequest) bool {
 	if recipient.Role == wire.RoleNode {
-		isMember := hasNode(m.applier.state.Config, recipient.Name)
-		if request.GetExposed() != nil {
-			return m.canServeState() && isMember
-		}
-		return m.canServeState() && (!m.applier.isVersion4Active() || isMember && m.admission.admitNewNode())
+		return m.canServeState() && hasNode(m.applier.state.Config, recipient.Name) && (request.GetExposed() != nil || m.admission.admitNewNode(recipient.Name))
 	}
 	return m.verifier.IsVerified() || len(m.listDivergedPeers()) == 0
 }

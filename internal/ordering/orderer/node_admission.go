@@ -19,6 +19,8 @@ type nodeAdmission struct {
 	// knownVersion is the newest config version that such a recovery would learn, if hasKnownVersion.
 	knownVersion    uint64
 	hasKnownVersion bool
+	// hasVersion3Position has the nodes that followed the chain only before cluster version 4, which recorded no exposed state.
+	hasVersion3Position map[string]bool
 }
 
 func hasNode(config *wire.Config, name string) bool {
@@ -39,8 +41,13 @@ func (a *nodeAdmission) observeConfig(config *wire.Config) {
 	a.config = config
 }
 
-func (a *nodeAdmission) observeNode(node string, exposed *wire.ExposedState) {
-	if exposed != nil && hasNode(a.config, node) {
+func (a *nodeAdmission) observeNode(node string, report *wire.RecoveryReply) {
+	if !hasNode(a.config, node) {
+		return
+	}
+	exposed := report.GetExposed()
+	a.hasVersion3Position[node] = exposed == nil && report.GetPosition().GetIndex() != 0
+	if exposed != nil {
 		a.raiseKnownVersion(exposed.GetConfigVersion())
 	}
 }
@@ -49,9 +56,9 @@ func (a *nodeAdmission) raiseKnownVersion(version uint64) {
 	a.knownVersion, a.hasKnownVersion = max(a.knownVersion, version), true
 }
 
-// admitNewNode reports whether a node that has exposed nothing may get a snapshot. If not, it asks the nodes for reports.
-func (a *nodeAdmission) admitNewNode() bool {
-	if a.hasKnownVersion && a.knownVersion >= a.additionVersion || !slices.ContainsFunc(a.peers.listOthers(), func(other *peer) bool {
+// admitNewNode reports whether a node whose request has no exposed state may get a snapshot. If not, it asks the nodes for reports.
+func (a *nodeAdmission) admitNewNode(name string) bool {
+	if a.hasVersion3Position[name] || a.hasKnownVersion && a.knownVersion >= a.additionVersion || !slices.ContainsFunc(a.peers.listOthers(), func(other *peer) bool {
 		return other.digest == nil || other.digest.GetConfigVersion() < a.additionVersion
 	}) {
 		return true

@@ -24,7 +24,7 @@ func (c *cluster) requireNoExposedBlockIsLost() {
 // No other node learns of the addition, and one of the three orderers that know it returns with an old disk.
 func TestRecoveryThroughTheNodesWaitsForAnUnreachableNewNode(t *testing.T) {
 	t.Parallel()
-	c := startVersion4Cluster(t, 1)
+	c := startCluster(t, 1)
 	holders, oldDisk := c.commitOnBareMajority(0)
 	c.partitionNetwork(holders, c.nodes)
 	added := c.addNodeAndBlock(holders[2])
@@ -41,7 +41,7 @@ func TestRecoveryThroughTheNodesWaitsForAnUnreachableNewNode(t *testing.T) {
 // The first node has exposed the addition, but not the block. One of the four running orderers has only the addition.
 func TestRecoveryWaitsForANewNodeThatOnlyARestartedNodeHasSeen(t *testing.T) {
 	t.Parallel()
-	c := startVersion4Cluster(t, 1)
+	c := startCluster(t, 1)
 	c.orderBlocks(2)
 	c.waitForConvergence()
 	leader, followers := c.waitForLeader()
@@ -79,7 +79,7 @@ func TestRecoveryWaitsForANewNodeThatOnlyARestartedNodeHasSeen(t *testing.T) {
 func TestNewNodeNeedsAnotherNodeOrAllOrderers(t *testing.T) {
 	t.Parallel()
 	for _, areNodesDown := range []bool{false, true} {
-		c := startVersion4Cluster(t, 1)
+		c := startCluster(t, 1)
 		leader, followers := c.waitForLeader()
 		added := c.addNodeAndBlock(leader)
 		if areNodesDown {

@@ -13,7 +13,7 @@ import (
 // removeNodeOnBareMajority makes three orderers commit a block and the removal of a fourth node. Of the nodes, only that one
 // can receive the block. It returns those orderers, after the first has restarted with an old disk.
 func removeNodeOnBareMajority(t *testing.T, isBlockFirst bool) (c *cluster, holders []*machine) {
-	c = startVersion4Cluster(t, 1)
+	c = startCluster(t, 1)
 	removed := &machine{name: "node-4", disk: c.NewDisk()}
 	c.changeConfig(func(config *wire.Config) { config.Nodes = append(config.Nodes, &wire.NodeConfig{Name: removed.name}) })
 	c.startMachines(removed)

@@ -45,8 +45,6 @@ type Options struct {
 	Verifier  proof.Verifier
 	// OnConfig, if set, receives the chain's configuration on the loop, at the start and after each change.
 	OnConfig func(*wire.Config)
-	// SavedVersion is the active cluster version that an earlier start has recorded, or 0. The log may not have reached it yet.
-	SavedVersion uint32
 	// ReadSuspendedTime, if set, returns the total time for which the machine has been suspended, or less.
 	ReadSuspendedTime func() time.Duration
 	Logger            *slog.Logger

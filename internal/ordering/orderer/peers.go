@@ -73,9 +73,8 @@ type peerSet struct {
 	// all and self are immutable.
 	all  []*peer
 	self *peer
-	// ownNumber is the number of this incarnation, or 0. Once it is chosen, it equals this orderer's element of numbers.
-	numbers   wire.IncarnationNumbers
-	ownNumber uint64
+	// numbers has the highest known number of each orderer. From the member's start on, its own is that of this incarnation.
+	numbers wire.IncarnationNumbers
 	// origin is the zero of this orderer's send_time.
 	origin time.Time
 	// widenedTimeout is above 0 while the messages of most orderers keep stalling. Their round trips then understate the delay.

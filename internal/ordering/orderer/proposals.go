@@ -33,9 +33,8 @@ type proposalKey struct {
 // A node resends whatever is dropped.
 type proposalQueue struct {
 	*environment
-	raft    *raftNode
-	clock   *ledgerClock
-	applier *applier
+	raft  *raftNode
+	clock *ledgerClock
 
 	queued            []*wire.Proposal
 	isBatchScheduled  bool
@@ -64,7 +63,7 @@ func (q *proposalQueue) handleProposal(from wire.Peer, received *wire.Proposal) 
 		q.queued, q.expiryTicks[key] = append(q.queued, proposal), math.MaxInt
 		q.scheduleBatch(!isRun)
 	case leader != nil && !q.raft.isLeader() && from.Role == wire.RoleNode:
-		if isRun && q.applier.isVersion4Active() {
+		if isRun {
 			q.forwardedRunCount, q.forwardedRunBytes = q.forwardedRunCount+1, uint64(len(proposal.GetCommand().GetRun()))
 			proposal.ForwardedRunCount = q.forwardedRunCount
 		}
@@ -99,10 +98,7 @@ func (q *proposalQueue) appendBatch() {
 	q.queued, q.lastBatchTime = nil, q.loop.Now()
 	message := &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &q.raft.peers.self.id}
 	for _, proposal := range batch {
-		proposal.Timestamp, proposal.LeaderVersion = uint64(timestamp), version.Max
-		if q.applier.isVersion4Active() {
-			proposal.LeaderIncarnation = q.raft.peers.self.incarnation
-		}
+		proposal.Timestamp, proposal.LeaderVersion, proposal.LeaderIncarnation = uint64(timestamp), version.Max, q.raft.peers.self.incarnation
 		if data, err := proto.Marshal(proposal); err == nil { // It fails only for invalid UTF-8, which the transport refuses.
 			message.Entries = append(message.Entries, &raftpb.Entry{Data: data})
 		}

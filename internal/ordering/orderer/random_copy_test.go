@@ -12,7 +12,7 @@ func TestRandomFaultsWithACopy(t *testing.T) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("first-seed=", seed), func(t *testing.T) {
-			c := startVersion4Cluster(t, seed)
+			c := startCluster(t, seed)
 			host := c.orderers[c.Random.IntN(ordererCount)]
 			paused := c.pauseAndCopy(host)
 			for range 40 {

@@ -22,11 +22,11 @@ const maxFailedDisks = 2
 
 // TestRandomFaults checks the exposed chain and the linearizability of reads under random faults, and then
 // requires progress and a complete chain on every orderer.
-func TestRandomFaults(t *testing.T) { runRandomFaults(t, 0, 0) }
+func TestRandomFaults(t *testing.T) { runRandomFaults(t, 0, version.Max) }
 
-func TestRandomFaultsWithRelayedAppends(t *testing.T) { runRandomFaults(t, 1, 0) }
+func TestRandomFaultsWithRelayedAppends(t *testing.T) { runRandomFaults(t, 1, version.Max) }
 
-func TestRandomFaultsInVersion4(t *testing.T) { runRandomFaults(t, 0, version.V4) }
+func TestRandomFaultsInTheOldestVersion(t *testing.T) { runRandomFaults(t, 0, version.Min) }
 
 func runRandomFaults(t *testing.T, relayBytesPerSecond int, activeVersion uint32) {
 	t.Parallel()

@@ -12,7 +12,7 @@ import (
 // The last holder of a block's log entry has not applied it, and needs a snapshot.
 func TestChainRecordSurvivesTwoLostDisksWhileTheOthersCopyTheChain(t *testing.T) {
 	t.Parallel()
-	c := startVersion4Cluster(t, 1)
+	c := startCluster(t, 1)
 	leader, followers := c.waitForLeader()
 	c.cutPower(followers[2:]...)
 	c.orderBlocks(60)

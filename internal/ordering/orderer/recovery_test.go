@@ -243,6 +243,11 @@ func TestNodeStopsOnAnotherChain(t *testing.T) {
 	node := c.nodes[0]
 	node.process.OnFail = nil
 	c.cutPower(slices.Concat(c.orderers, c.nodes[1:])...)
+	// With the node's reports, the orderers would halt before they send it anything.
+	c.network.Filter = func(from wire.Peer, _ string, message proto.Message) bool {
+		_, isReport := message.(*wire.RecoveryReply)
+		return !isReport || from.Role != wire.RoleNode
+	}
 	for index, host := range c.orderers {
 		c.restartWithDisk(host, other.orderers[index].disk.Clone())
 	}

@@ -63,7 +63,7 @@ func (c *cluster) requireNoHaltAfterLoss(holders []*machine, oldDisk *simulator.
 // checkLossAfterRemoval loses the entry after a node's removal, which no node has exposed, and then lets that node reconnect.
 // With isLate, the node receives its removal only after that entry is committed.
 func checkLossAfterRemoval(t *testing.T, isLate bool) {
-	c := startVersion4Cluster(t, 1)
+	c := startCluster(t, 1)
 	removed := c.addFourthNode()
 	c.waitUntil("a view on node-4", func() bool { return removed.client.View() != nil })
 	holders, oldDisk := c.commitOnBareMajority(0)
@@ -93,7 +93,7 @@ func TestNodeThatLearnsOfItsRemovalLateCausesNoHalt(t *testing.T) {
 
 func TestNodeThatLearnsOfItsRemovalInALaterTermCausesNoHalt(t *testing.T) {
 	t.Parallel()
-	c := startVersion4Cluster(t, 1)
+	c := startCluster(t, 1)
 	removed := c.addFourthNode()
 	c.waitUntil("a view on node-4", func() bool { return removed.client.View() != nil })
 	c.network.Isolate(removed.name)
@@ -112,7 +112,7 @@ func TestNodeThatLearnsOfItsRemovalInALaterTermCausesNoHalt(t *testing.T) {
 // The term of the removal has ended, so the node needs a position of the new term that every recovery keeps.
 func TestNodeLearnsOfItsRemovalInALaterTermOnceAllOrderersHaveAppliedIt(t *testing.T) {
 	t.Parallel()
-	c := startVersion4Cluster(t, 1)
+	c := startCluster(t, 1)
 	removed := c.addFourthNode()
 	c.waitUntil("a view on node-4", func() bool { return removed.client.View() != nil })
 	c.network.Isolate(removed.name)
@@ -130,7 +130,7 @@ func TestNodeLearnsOfItsRemovalInALaterTermOnceAllOrderersHaveAppliedIt(t *testi
 
 func TestRemovedNodeReceivesNoFirstSnapshot(t *testing.T) {
 	t.Parallel()
-	c := startVersion4Cluster(t, 1)
+	c := startCluster(t, 1)
 	isDropping, requestCount := true, 0
 	c.network.Filter = func(from wire.Peer, _ string, message proto.Message) bool {
 		if _, isRequest := message.(*wire.ChainSnapshotRequest); !isRequest || from.Name != "node-4" {

@@ -72,22 +72,6 @@ func setScope(proposal *wire.Proposal, tokenName, scope string) {
 	}
 }
 
-func TestEntryOfAnEarlierReleaseKeepsItsScopes(t *testing.T) {
-	t.Parallel()
-	c := stopAfterRefusedToken(t)
-	for _, host := range c.orderers {
-		c.rewriteLog(host, func(proposal *wire.Proposal) {
-			proposal.LeaderVersion = 0
-			setScope(proposal, "nightly", "backup")
-		})
-	}
-	c.startMachines(c.listMachines()...)
-	c.waitForConvergence()
-	if tokens := c.listRecords()[0].Config.GetTokens(); len(tokens) != 1 || tokens[0].GetName() != "kept" {
-		t.Errorf("the tokens at height 1 are %v, expected only \"kept\"", tokens)
-	}
-}
-
 // A rewritten log stands for a release with other rules: in both cases the replay has another result than the first run.
 func TestOrdererWhoseReplayDiffersKeepsItsDataAndDoesNotStart(t *testing.T) {
 	t.Parallel()
@@ -128,7 +112,7 @@ func (c *cluster) requireReplayDiffers(host *machine, expected string) {
 func TestLastConfigChangeThatReplaysDifferentlyIsDetected(t *testing.T) {
 	t.Parallel()
 	for scope, replayedScope := range map[string]string{"read": "unknown", "unknown": "read"} {
-		c := startVersion4Cluster(t, 1)
+		c := startCluster(t, 1)
 		config := proto.CloneOf(c.genesis.GetConfig())
 		config.Tokens = buildTokens("last", scope)
 		err := c.proposeCommand(c.nodes[0], &wire.Command{Command: &wire.Command_ConfigChange{ConfigChange: &wire.ConfigChange{Config: config}}})

@@ -42,7 +42,7 @@ func (c *cluster) requireHaltForPausedNode(resume func()) {
 func TestRunningNodeHaltsAForkInTheSameTerm(t *testing.T) {
 	t.Parallel()
 	for _, lostReportCount := range []int{0, ordererCount} {
-		c := startVersion4Cluster(t, 1)
+		c := startCluster(t, 1)
 		var term uint64
 		var resume func()
 		c.rollBackAfter(func() {
@@ -72,7 +72,7 @@ func TestRunningNodeHaltsAForkInTheSameTerm(t *testing.T) {
 func TestRunningNodeHaltsAForkThatHasLostOnlyAConfigChange(t *testing.T) {
 	t.Parallel()
 	for _, blockCount := range []int{1, 60} {
-		c := startVersion4Cluster(t, 1)
+		c := startCluster(t, 1)
 		var resume func()
 		c.rollBackAfter(func() {
 			c.changeConfig(func(config *wire.Config) { config.Tokens = buildTokens("lost", "read") })
@@ -89,7 +89,7 @@ func TestRunningNodeHaltsAForkThatHasLostOnlyAConfigChange(t *testing.T) {
 func TestNodeWithoutALinkToTheLeaderHaltsAFork(t *testing.T) {
 	t.Parallel()
 	for _, isRestarted := range []bool{false, true} {
-		c := startVersion4Cluster(t, 1)
+		c := startCluster(t, 1)
 		var resume func()
 		c.rollBackAfter(func() {
 			if c.orderBlocks(20); !isRestarted {
@@ -114,7 +114,7 @@ func TestNodeWithoutALinkToTheLeaderHaltsAFork(t *testing.T) {
 // The fork has lost only an epoch, so its blocks extend the node's chain hash.
 func TestRunningNodeDoesNotFollowAForkOfALaterTerm(t *testing.T) {
 	t.Parallel()
-	c := startVersion4Cluster(t, 1)
+	c := startCluster(t, 1)
 	var resume func()
 	c.rollBackAfter(func() {
 		claim := buildClaimCommand(0, 2)

@@ -10,7 +10,7 @@ import (
 
 func TestRestartBehindSlowNodeLinksKeepsLedgerTime(t *testing.T) {
 	t.Parallel()
-	c := startVersion4Cluster(t, 1)
+	c := startCluster(t, 1)
 	c.orderBlocks(1)
 	c.cutPower(c.orderers...)
 	for _, node := range c.nodes {
@@ -33,7 +33,7 @@ func TestRestartBehindSlowNodeLinksKeepsLedgerTime(t *testing.T) {
 func TestRestartWithOneSlowNodeLinkKeepsAClockStepPending(t *testing.T) {
 	t.Parallel()
 	const step = 4 * time.Second
-	c := startVersion4Cluster(t, 1)
+	c := startCluster(t, 1)
 	c.orderBlocks(1)
 	c.cutPower(c.orderers...)
 	c.network.SendDelays[c.nodes[2].name] = 2900 * time.Millisecond

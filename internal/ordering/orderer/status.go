@@ -6,7 +6,9 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/ordering/recovery"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -56,6 +58,8 @@ func (m *member) buildStatus(requestID uint64) *wire.OrdererStatusReply {
 		status.WaitingFor = "the clocks of a majority of the orderers"
 	case !m.verifier.IsVerified():
 		status.WaitingFor = "a majority of the orderers to confirm its chain hash"
+	case !chain.IsVersionSupported(m.applier.state.Config):
+		status.WaitingFor = fmt.Sprintf("its leader to activate cluster version %d", version.Min)
 	case m.records.unverifiedTip != nil:
 		status.WaitingFor = fmt.Sprintf("chain records %d to %d from its peers", m.records.completeHeight+1, m.records.unverifiedTip.height)
 	case m.election.stall.isPenalized():

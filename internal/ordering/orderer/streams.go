@@ -130,10 +130,7 @@ func (s *streamServer) sendUpdatesTo(subscriber *subscription) {
 	}
 	for subscriber.sentIndex < lastIndex && subscriber.unacknowledgedBytes < maxUnacknowledgedBytes {
 		update, size := buildUpdate(subscriber.node, subscriber.sentIndex, history.listEntriesAfter(subscriber.sentIndex)[:lastIndex-subscriber.sentIndex])
-		update.Commit = commit
-		if s.applier.isVersion4Active() {
-			update.LeaderSpans = s.applier.leaders.SelectRange(update.GetPreviousIndex(), update.GetIndex())
-		}
+		update.Commit, update.LeaderSpans = commit, s.applier.leaders.SelectRange(update.GetPreviousIndex(), update.GetIndex())
 		subscriber.sentIndex = update.GetIndex()
 		subscriber.unacknowledged = append(subscriber.unacknowledged, sentUpdate{update.GetIndex(), size})
 		subscriber.unacknowledgedBytes += size

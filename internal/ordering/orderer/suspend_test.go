@@ -39,7 +39,7 @@ func TestNodeNoticesItsSuspendBeforeTheNextHeartbeat(t *testing.T) {
 // These orderers have no ReadSuspendedTime, like those in a virtual machine that is frozen without its kernel's knowledge.
 func TestSuspendThatNoKernelSeesCountsAsALag(t *testing.T) {
 	t.Parallel()
-	c := startVersion4Cluster(t, 1)
+	c := startCluster(t, 1)
 	c.areSuspendsHidden = true
 	for _, host := range c.listMachines() {
 		host.process.Suspend()

@@ -21,6 +21,18 @@ import (
 // could make the states diverge, so the orderer stops before the entry.
 var errNewerVersion = errors.New("a release that can read the log")
 
+// maybeProposeActivation makes a leader raise a chain from before version.Min to that version. It waits until it has
+// applied the earlier terms' entries, and until a majority has confirmed the configuration that it copies.
+func (m *member) maybeProposeActivation() {
+	config := m.applier.state.Config
+	if chain.IsVersionSupported(config) || !m.raft.isLeader() || !m.isAppliedInTerm() || !m.verifier.IsVerified() {
+		return
+	}
+	// The queue ignores the repetitions of later ticks.
+	self := wire.Peer{Name: m.peers.self.name, Role: wire.RoleOrderer}
+	m.proposals.handleProposal(self, &wire.Proposal{Proposer: self.Name, RequestId: config.GetVersion(), Command: chain.BuildVersion4Activation(config)})
+}
+
 // prepareProposal decodes the data of a log entry into proposal, and makes the checks that need no state.
 //
 // An unreadable command is merely invalid if the leader that appended it had no newer release than this orderer.

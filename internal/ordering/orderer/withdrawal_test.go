@@ -44,9 +44,9 @@ func TestStalledLeaderIsReplacedAfterARestart(t *testing.T) {
 		"leader and two followers": func(orderers, _ []*machine) []*machine { return orderers[:3] },
 		"all processes":            func(orderers, nodes []*machine) []*machine { return append(orderers, nodes...) },
 	} {
-		for seed, start := range []func(*testing.T, uint64) *cluster{startCluster, startVersion4Cluster} {
+		for seed := range uint64(2) {
 			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
-				c := start(t, uint64(seed))
+				c := startCluster(t, seed)
 				orderers := c.stallLeader()
 				c.restartMachines(selectRestarted(orderers, c.nodes)...)
 				c.orderBlocks(2)

@@ -20,11 +20,17 @@ type versionMismatchError struct {
 	// Hello is nil if the peer's release predates cluster versions.
 	Hello *wire.Hello
 	Local version.Range
+	// UnsupportedVersion, if not 0, is the newest version that either process knows to be active. It is below Local.Min.
+	UnsupportedVersion uint32
 }
 
 func (e *versionMismatchError) Error() string {
 	if e.Hello == nil {
 		return fmt.Sprintf("it runs a release from before cluster version 3, expected one with %s", e.Local)
+	}
+	if e.UnsupportedVersion != 0 {
+		return fmt.Sprintf("it runs release %s in cluster version %d, which this release cannot run: finish that upgrade first, or start every process on this release",
+			e.Hello.GetRelease(), e.UnsupportedVersion)
 	}
 	return fmt.Sprintf("it runs release %s with %s, expected one with %s", e.Hello.GetRelease(), getVersions(e.Hello), e.Local)
 }
@@ -83,6 +89,10 @@ func (t *Transport) readHello(frames *frameReader) (*wire.Hello, error) {
 func (t *Transport) checkVersions(hello *wire.Hello) error {
 	if local := t.getVersions(); !local.Overlaps(getVersions(hello)) {
 		return &versionMismatchError{Hello: hello, Local: local}
+	}
+	// Such a peer would continue a version that this release cannot run, or this process would end that version alone.
+	if active, oldest := t.activeVersion.Load(), t.options.Versions.Min; active != 0 && active < oldest && hello.GetMinVersion() < oldest {
+		return &versionMismatchError{Hello: hello, Local: t.getVersions(), UnsupportedVersion: active}
 	}
 	return nil
 }

@@ -88,3 +88,19 @@ func TestExpiredCertificateIsReportedAsTheCauseOfExclusion(t *testing.T) {
 		return err != nil && strings.Contains(err.Error(), "certificate has expired")
 	})
 }
+
+func TestProcessOnAnUnsupportedChainAvoidsPeersThatWouldRunIt(t *testing.T) {
+	authority := newAuthority(t)
+	start := func(name string, versions version.Range) *endpoint {
+		started := startEndpoint(t, endpointOptions{name: name, issuer: authority, trusted: authority, versions: versions})
+		started.SetActiveVersion(3)
+		return started
+	}
+	earlier, first, second := start("node-1", version.Range{Min: 3, Max: 4}), start("node-2", version.Range{Min: 4, Max: 5}), start("node-3", version.Range{Min: 4, Max: 5})
+	first.SetAddress("node-1", earlier.options.AdvertiseAddress)
+	first.SetAddress("node-3", second.options.AdvertiseAddress)
+	waitForExclusionError(t, first, "node-1", "in cluster version 3, which this release cannot run")
+	sendUntilDelivered(t, first, second, &wire.ReportRequest{Id: 1})
+	first.SetActiveVersion(4)
+	sendUntilDelivered(t, first, earlier, &wire.ReportRequest{Id: 2})
+}

@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// Min is the oldest cluster version in which this release can run. It still reads the data of every earlier one.
-	Min = 3
+	// Min is the oldest cluster version in which this release can run. It still reads the data of every earlier one,
+	// on which the orderers activate Min before they serve a node.
+	Min = 4
 	// Max is the newest cluster version that this release understands. A new cluster starts in it.
 	Max = 5
 

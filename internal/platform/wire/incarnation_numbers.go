@@ -3,7 +3,7 @@ package wire
 import "slices"
 
 // IncarnationNumbers has the greatest incarnation number that a process knows for each orderer, in the order of the
-// configuration. An incarnation with a lower one is replaced. It is empty before cluster version 4, and never modified.
+// configuration. An incarnation with a lower one is replaced. It is empty until one is known, and never modified.
 type IncarnationNumbers []uint64
 
 // Get returns 0 if the orderer at index has no known number.

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pollard-pay/pollard/internal/ordering/chain"
-	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/election"
 	"github.com/pollard-pay/pollard/internal/shard/peers"
@@ -83,7 +81,7 @@ func (t *tenure) startBulkComparison(byteCount, minDelayTicks int) []peers.Membe
 	followers := slices.DeleteFunc(slices.Clone(env.voters), func(voter peers.Member) bool {
 		return voter.Name == env.Name || !voter.IsConnected || !voter.Status.GetEligible()
 	})
-	if len(followers) < 2 || chain.GetActiveVersion(env.view.Config) < version.V4 {
+	if len(followers) < 2 {
 		return nil
 	}
 	t.current.bulkComparison = bulkComparison{

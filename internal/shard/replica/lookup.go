@@ -5,8 +5,6 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
-	"github.com/pollard-pay/pollard/internal/ordering/chain"
-	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/store"
 )
@@ -22,10 +20,8 @@ func (r *reader) handleLookupRequest(from string, message *wire.LookupRequest) {
 	request := r.startRequest(from, message.GetId(), message.GetCaller())
 	finish := func(updates []receipt.Update) {
 		reply := &wire.LookupReply{Shard: uint32(r.env.Shard), Id: message.GetId(), Updates: receipt.EncodeUpdates(updates), Destination: message.GetOrigin()}
-		if chain.GetActiveVersion(r.env.view.Config) >= version.V4 {
-			for index := range updates {
-				reply.HoldEndingHeight = max(reply.HoldEndingHeight, uint64(updates[index].HoldEndingHeight))
-			}
+		for index := range updates {
+			reply.HoldEndingHeight = max(reply.HoldEndingHeight, uint64(updates[index].HoldEndingHeight))
 		}
 		r.finishRequest(request, reply)
 	}

@@ -5,9 +5,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/disk"
-	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/leader"
 	"github.com/pollard-pay/pollard/internal/shard/peers"
@@ -31,9 +29,6 @@ func (r *Replica) CreateReport() *wire.ReplicaReport {
 
 // findLeaderStatus returns the status of the connected peer that leads the epoch, or nil if this replica cannot relay to one.
 func (r *Replica) findLeaderStatus() *wire.ReplicaStatus {
-	if chain.GetActiveVersion(r.env.view.Config) < version.V4 {
-		return nil
-	}
 	for _, member := range r.env.listPeers() {
 		if member.IsConnected && member.Status.GetLeading() && member.Status.GetEpoch() == uint64(r.env.getStatus().Epoch) {
 			return member.Status
@@ -45,7 +40,7 @@ func (r *Replica) findLeaderStatus() *wire.ReplicaStatus {
 // updatePublishedProblem sets the problem that a leader's heartbeats carry.
 func (r *Replica) updatePublishedProblem(summary leader.Summary) {
 	r.candidate.problem = ""
-	if r.tenure.isLeading() && chain.GetActiveVersion(r.env.view.Config) >= version.V4 {
+	if r.tenure.isLeading() {
 		// A heartbeat with invalid UTF-8 could not be encoded, and the text may quote an error.
 		r.candidate.problem = strings.ToValidUTF8(r.describeProblem(summary), "?")
 	}
