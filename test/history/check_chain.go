@@ -154,7 +154,7 @@ func (c *checker) matchesEvent(request *api.Transfer, event *api.TransferEvent) 
 		switch {
 		case event.Status == api.Status_STATUS_FINAL:
 			request.To, request.Amount = event.Transfer.To, cmp.Or(request.Amount, event.Transfer.Amount)
-		case !c.isHoldOpenAt(holdKey, event) || c.record.Format3Heights[event.Height]:
+		case !c.isHoldOpenAt(holdKey, event):
 			hold = nil // The rejection records nothing of its hold.
 		case len(request.Credits) == 0:
 			request.To, request.Amount = hold.To, cmp.Or(request.Amount, hold.Amount)

@@ -6,17 +6,16 @@ import (
 	api "github.com/pollard-pay/pollard/api/pollard/v1"
 )
 
-func TestRejectedCaptureHasTheDetailsOfAnOpenHoldFromFormat4On(t *testing.T) {
+func TestRejectedCaptureHasTheDetailsOfAnOpenHold(t *testing.T) {
 	const height = 5
 	request := &api.Transfer{Kind: api.Kind_KIND_CAPTURE, From: 1, HoldId: "hold"}
 	detailed := &api.Transfer{Kind: api.Kind_KIND_CAPTURE, From: 1, HoldId: "hold", To: 2, Amount: 5, Reference: "order"}
 	wrongPayee := &api.Transfer{Kind: api.Kind_KIND_CAPTURE, From: 1, HoldId: "hold", To: 3, Amount: 5, Reference: "order"}
 	for _, test := range []struct {
 		holdHeight, endingHeight uint64
-		isFormat3                bool
 		expected                 *api.Transfer
-	}{{4, 6, false, detailed}, {4, 6, true, request}, {3, 4, false, request}, {6, 7, false, request}} {
-		record := &Record{Format3Heights: map[uint64]bool{height: test.isFormat3}}
+	}{{4, 6, detailed}, {3, 4, request}, {6, 7, request}} {
+		record := &Record{}
 		key, hold := operationKey{1, "hold"}, &api.Transfer{Kind: api.Kind_KIND_HOLD, From: 1, To: 2, Amount: 5, Reference: "order"}
 		c := &checker{record: record, model: newModel(record), outcomes: map[operationKey]*api.TransferEvent{
 			key: {Status: api.Status_STATUS_FINAL, Height: test.holdHeight, Transfer: hold},

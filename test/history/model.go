@@ -32,7 +32,7 @@ func (m *model) addDailyDebit(v *accountVersion, request *api.Transfer, event *a
 	}
 	day, orderingDay := executedAt.UTC().Format(time.DateOnly), event.Time.AsTime().Format(time.DateOnly)
 	if day != v.debitDay {
-		if v.debitDay, v.dailyDebits = day, 0; v.lateDay == day && !m.format3Heights[event.Height] {
+		if v.debitDay, v.dailyDebits = day, 0; v.lateDay == day {
 			v.dailyDebits = v.lateDebits
 		}
 	}
@@ -44,12 +44,12 @@ func (m *model) addDailyDebit(v *accountVersion, request *api.Transfer, event *a
 	}
 }
 
-func (v *accountVersion) setLimits(change *api.LimitChange, isFormat3 bool) {
+func (v *accountVersion) setLimits(change *api.LimitChange) {
 	if change.OverdraftLimit != nil {
 		v.overdraftLimit = *change.OverdraftLimit
 	}
 	if change.DailyDebitLimit != nil || change.RemoveDailyDebitLimit {
-		if !isFormat3 && (!v.hasDailyLimit || change.RemoveDailyDebitLimit) {
+		if !v.hasDailyLimit || change.RemoveDailyDebitLimit {
 			v.dailyDebits, v.debitDay, v.lateDebits = 0, "", 0
 		}
 		v.dailyLimit, v.hasDailyLimit = change.GetDailyDebitLimit(), !change.RemoveDailyDebitLimit
@@ -77,8 +77,6 @@ type paymentKey struct {
 
 // model implements the rules of docs/api.md for the workload's accounts.
 type model struct {
-	format3Heights map[uint64]bool
-
 	shardCount  uint64
 	versions    map[uint64][]accountVersion
 	entries     map[uint64][]*api.Entry
@@ -91,7 +89,7 @@ type model struct {
 
 func newModel(record *Record) *model {
 	m := &model{
-		format3Heights: record.Format3Heights, shardCount: record.ShardCount, versions: map[uint64][]accountVersion{}, entries: map[uint64][]*api.Entry{},
+		shardCount: record.ShardCount, versions: map[uint64][]accountVersion{}, entries: map[uint64][]*api.Entry{},
 		openHolds: map[operationKey]*api.Transfer{}, holdEndings: map[operationKey]*api.TransferEvent{}, refundable: map[paymentKey]int64{},
 		refunds: map[operationKey][]*api.TransferEvent{},
 	}
@@ -211,7 +209,7 @@ func (m *model) applyEvent(event *api.TransferEvent, cause *submission, executed
 		if !proto.Equal(event.Limits, cause.limits) {
 			err = cmp.Or(err, fmt.Errorf("expected the limits {%v}", cause.limits))
 		}
-		m.addVersion(request.From, event.Height).setLimits(cause.limits, m.format3Heights[event.Height])
+		m.addVersion(request.From, event.Height).setLimits(cause.limits)
 	case api.Kind_KIND_CLOSE_ACCOUNT:
 		if payer.held != 0 || !m.isValidIncoming(request.From, event.Height, payer.balance) {
 			err = cmp.Or(err, fmt.Errorf("the account has more than incoming money: %+v", payer))

@@ -32,9 +32,8 @@ type Record struct {
 	OpeningHeight uint64
 	// ClosingHeight is the height of a transfer that was sent after all other submissions had ended.
 	ClosingHeight uint64
-	// OpeningVersion is the cluster version at the start. Format3Heights has the blocks with the rules of version 3.
+	// OpeningVersion is the cluster version at the start.
 	OpeningVersion uint32
-	Format3Heights map[uint64]bool `json:",omitempty"`
 	// IsComplete is set once Workload.Finish has read the reference history.
 	IsComplete bool
 	// Calls is ordered by End.

@@ -6,8 +6,6 @@ import (
 	"slices"
 
 	api "github.com/pollard-pay/pollard/api/pollard/v1"
-	"github.com/pollard-pay/pollard/internal/ledger/block"
-	"github.com/pollard-pay/pollard/internal/platform/version"
 )
 
 const pageSize = 1000
@@ -26,7 +24,6 @@ func (w *Workload) Finish(ctx context.Context) (*Record, error) {
 		{"wait until credits are consumed and holds have expired", w.settleAccounts},
 		{"order the closing transfer", w.orderClosingTransfer},
 		{"list the blocks", w.readReferenceBlocks},
-		{"read the blocks' formats", w.readBlockFormats},
 		{"read the feed", w.readReferenceFeed},
 		{"read the closing balances", w.readClosingBalances},
 	} {
@@ -107,28 +104,6 @@ func (w *Workload) readReferenceBlocks(ctx context.Context) error {
 				return fmt.Errorf("no block at height %d (error: %v)", nextHeight, err)
 			}
 			nextHeight += uint64(len(response.Blocks))
-		}
-		return nil
-	})
-}
-
-func (w *Workload) readBlockFormats(ctx context.Context) error {
-	nextHeight := w.record.OpeningHeight
-	w.record.Format3Heights = map[uint64]bool{}
-	return w.retryOnAnyNode(ctx, func(node int) error {
-		for w.record.OpeningVersion < version.V4 && nextHeight <= w.record.ClosingHeight {
-			response, err := w.nodes[node].ListRawBlocks(ctx, &api.ListRawBlocksRequest{FromHeight: nextHeight, Limit: pageSize})
-			if len(response.GetBlocks()) == 0 {
-				return fmt.Errorf("no raw block at height %d (error: %v)", nextHeight, err)
-			}
-			for _, raw := range response.Blocks {
-				entry, err := block.DecodeEntry(raw.Entry)
-				if err != nil {
-					return err
-				}
-				w.record.Format3Heights[nextHeight] = entry.Header.Format == block.Format3
-				nextHeight++
-			}
 		}
 		return nil
 	})
