@@ -1,25 +1,18 @@
 package main
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
 
-	"connectrpc.com/connect/v2"
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/client"
-	"github.com/pollard-pay/pollard/internal/cluster/genesis"
-	"github.com/pollard-pay/pollard/internal/tools/csv/csvinput"
-	"github.com/pollard-pay/pollard/internal/tools/csv/csvoutput"
+	"github.com/pollard-pay/pollard/internal/tools/referenceload"
 )
-
-// maxReferenceBatches keeps about 60,000 references waiting for their blocks.
-const maxReferenceBatches = 8
 
 func newFindAccountsCommand(flags *clientFlags) *cobra.Command {
 	return &cobra.Command{
@@ -47,86 +40,62 @@ func newFindAccountsCommand(flags *clientFlags) *cobra.Command {
 }
 
 func newLoadReferencesCommand(flags *clientFlags) *cobra.Command {
-	return &cobra.Command{
-		Use: "load-references FILE", Short: "Give existing accounts unique references, from a CSV file such as account-ids.csv", Args: cobra.ExactArgs(1),
+	var assumesNormalized bool
+	command := &cobra.Command{
+		Use: "load-references [FILE]", Short: "Give existing accounts unique references, from a CSV file such as account-ids.csv", Args: cobra.MaximumNArgs(1),
 		Long: `Give existing accounts unique references, from a CSV file with the columns reference and id.
+The command checks the whole file first, and loads nothing if a row is invalid or its reference
+names another account. Repeating the command changes nothing.
 
-A ledger that an earlier release imported needs this once with its whole account-ids.csv
-before it serves unique references. Repeating the command changes nothing.`,
+A ledger from before cluster version 4 needs this once, so that every Unicode form finds its references:
+with its whole account-ids.csv if it began with an import, and otherwise without FILE.`,
 		RunE: flags.withClient(func(command *cobra.Command, ledger *client.Client, arguments []string) error {
-			count, err := loadReferences(command.Context(), ledger, arguments[0])
-			if err == nil {
-				err = completeReferences(command.Context(), ledger, count)
+			loader, err := newReferenceLoader(command, ledger)
+			if err != nil {
+				return err
+			}
+			count, result := 0, "No FILE was given. No reference from before cluster version 4 is left to load."
+			switch {
+			case assumesNormalized && len(arguments) > 0:
+				return errors.New("--assume-normalized takes no FILE: load the file with a command of its own")
+			case assumesNormalized:
+				result = "A reference from before cluster version 4 that is neither NFC nor NFD is found only by its own bytes until you load it."
+				err = loader.FinishUpgrade(command.Context())
+			case len(arguments) == 0:
+				_, err = loader.Upgrade(command.Context())
+			default:
+				count, err = loadReferenceFile(command.Context(), loader, arguments[0])
+				result = fmt.Sprintf("Loaded %d references.", count)
 			}
 			if err != nil {
-				return fmt.Errorf("load %s: %w", arguments[0], err)
+				return err
 			}
 			if flags.json {
 				return printJSON(command, map[string]int{"references": count})
 			}
-			_, err = fmt.Fprintf(command.OutOrStdout(), "Loaded %d references.\n", count)
+			_, err = fmt.Fprintln(command.OutOrStdout(), result)
 			return err
 		}),
 	}
+	command.Flags().BoolVar(&assumesNormalized, "assume-normalized", false,
+		"waive that load: state that every reference from before cluster version 4 is in NFC or NFD, as ASCII text is")
+	return command
 }
 
-// completeReferences enables unique references, unless rowCount is too small for the import's whole file. An imported
-// reference that is missing would get a second account.
-func completeReferences(ctx context.Context, ledger *client.Client, rowCount int) error {
-	if _, err := ledger.FindAccounts(ctx, "any"); connect.CodeOf(err) != connect.CodeFailedPrecondition {
-		return err
-	}
-	opening, err := readGenesis(ctx, ledger)
-	if err != nil {
-		return err
-	}
-	if expected := genesis.CountAccounts(opening); uint64(rowCount) < expected {
-		return fmt.Errorf("the file has %d references, but the import had %d accounts: unique references need the whole account-ids.csv", rowCount, expected)
-	}
-	_, err = ledger.LoadReferences(ctx, &pollardv1.LoadReferencesRequest{Complete: true})
-	return err
+func newReferenceLoader(command *cobra.Command, ledger *client.Client) (*referenceload.Loader, error) {
+	opening, err := readGenesis(command.Context(), ledger)
+	return &referenceload.Loader{Cluster: ledger, Genesis: opening, Progress: command.ErrOrStderr()}, err
 }
 
-func loadReferences(parent context.Context, ledger *client.Client, path string) (count int, err error) {
-	const referenceColumn, idColumn = 0, 1
+func loadReferenceFile(ctx context.Context, loader *referenceload.Loader, path string) (int, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return 0, err
 	}
 	defer file.Close()
-	reader, err := csvinput.NewReader(file, csvinput.Column{Name: "reference", Aliases: []string{"ref"}},
-		csvinput.Column{Name: "id", Aliases: []string{"account", "account_id"}, IsNumeric: true})
+	count, err := loader.Load(ctx, file)
 	if err != nil {
-		return 0, err
+		return 0, fmt.Errorf("load %s: %w", path, err)
 	}
-	group, ctx := errgroup.WithContext(parent)
-	group.SetLimit(maxReferenceBatches)
-	for hasMore := true; hasMore && err == nil && ctx.Err() == nil; {
-		var batch []*pollardv1.AccountReference
-		for len(batch) < client.MaxBatchSize && err == nil {
-			if hasMore = reader.Next(); !hasMore {
-				break
-			}
-			reference, referenceErr := reader.ParseIdentifier(referenceColumn)
-			if reference == "" && referenceErr == nil {
-				referenceErr = reader.Errorf(referenceColumn, "is empty")
-			}
-			id, idErr := reader.ParseUint(idColumn)
-			batch, err = append(batch, &pollardv1.AccountReference{Reference: csvoutput.UnescapeFormula(reference), Account: id}), cmp.Or(referenceErr, idErr)
-		}
-		if count += len(batch); len(batch) > 0 && err == nil {
-			group.Go(func() error { return loadReferenceBatch(ctx, ledger, batch) })
-		}
-	}
-	return count, cmp.Or(group.Wait(), err, reader.Err(), context.Cause(parent))
-}
-
-func loadReferenceBatch(ctx context.Context, ledger *client.Client, batch []*pollardv1.AccountReference) error {
-	ids, err := ledger.LoadReferences(ctx, &pollardv1.LoadReferencesRequest{References: batch})
-	for index := 0; index < len(ids) && err == nil; index++ {
-		if element := batch[index]; ids[index] != element.GetAccount() {
-			err = fmt.Errorf("reference %q names account %d, so it cannot name account %d", element.GetReference(), ids[index], element.GetAccount())
-		}
-	}
-	return err
+	return count, nil
 }

@@ -18,6 +18,8 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/ledger/reference"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/query"
 )
@@ -57,16 +59,34 @@ func (n *recordingNode) Query(shard block.ShardID, _ block.Height, request *wire
 	done(answer, nil)
 }
 
-// runSubmissionCall runs test as one call of the admin token in cluster version 3, under a simulated clock.
+// runSubmissionCall runs test as one call of the admin token, under a simulated clock, in a cluster that was upgraded to version 4.
 func runSubmissionCall(t *testing.T, node backend.Node, test func(context.Context, *testing.T, *submission.Service)) {
+	runUpgradedCall(t, node, func(ctx context.Context, t *testing.T, _ *backend.Ledger, service *submission.Service) {
+		test(ctx, t, service)
+	})
+}
+
+// runUpgradedCall is runSubmissionCall, and also passes the service's ledger.
+func runUpgradedCall(t *testing.T, node backend.Node, test func(context.Context, *testing.T, *backend.Ledger, *submission.Service)) {
+	runConfiguredCall(t, node, func(*wire.Config) {}, test)
+}
+
+// runConfiguredCall is runUpgradedCall after configure.
+func runConfiguredCall(t *testing.T, node backend.Node, configure func(*wire.Config), test func(context.Context, *testing.T, *backend.Ledger, *submission.Service)) {
 	f := newFixture(t)
+	f.chain.commit(func(view *chain.View) {
+		view.Config.ActiveVersion = version.V4
+		configure(view.Config)
+	})
+	f.chain.view.Store(f.chain.committed.Load())
 	caller, err := f.gateway.authenticator.AuthenticateCaller(t.Context(), "Bearer admin")
 	requireNoError(t, err)
 	synctest.Test(t, func(t *testing.T) {
 		ctx, call := f.gateway.admission.NewCall(t.Context())
 		requireNoError(t, call.Admit(admission.Token{Name: "admin"}, admission.ClassPayment, func(func(string, []string) bool) {}))
 		defer call.End()
-		test(auth.WithCaller(ctx, caller), t, submission.NewService(context.Background(), backend.NewLedger(node, f.chain), promauto.With(nil)))
+		ledger := backend.NewLedger(node, f.chain)
+		test(auth.WithCaller(ctx, caller), t, ledger, submission.NewService(context.Background(), ledger, promauto.With(nil)))
 	})
 }
 
@@ -112,15 +132,4 @@ func TestRefusalAfterAReservationIsUnknown(t *testing.T) {
 	for _, expected := range []string{"REFUSED:overloaded UNKNOWN", "REFUSED:overloaded REFUSED:overloaded"} {
 		node.requireCreations(t, expected, newUniqueAccount(0, 1), newUniqueAccount(1, 0))
 	}
-}
-
-func TestUsedCreationIDIsRefusedWithoutAReservationBeforeVersion4(t *testing.T) {
-	node := &recordingNode{intercept: func(operation *block.Operation, _ receipt.Options) *receipt.Receipt {
-		if operation.Kind == block.KindReserveReference {
-			t.Errorf("the node received %+v, expected no reservation", operation)
-		}
-		return nil
-	}}
-	node.requireCreations(t, "FINAL", &pollardv1.NewAccount{Reference: "float", Treasury: true, Placement: new(pollardv1.NewAccount_Shard)})
-	node.requireCreations(t, "REFUSED:conflict", &pollardv1.NewAccount{Reference: "float", Unique: true, Placement: new(pollardv1.NewAccount_Shard)})
 }

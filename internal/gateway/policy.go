@@ -35,6 +35,10 @@ var ledgerAccess = map[string]access{
 	"LoadReferences":   {auth.ScopeAdmin, admission.ClassPayment},
 	"FindAccounts":     {auth.ScopeRead | auth.ScopeTransfer, admission.ClassLookup},
 	"ListHolds":        {auth.ScopeRead, admission.ClassHistory},
+
+	"CheckReferences":        {auth.ScopeAdmin, admission.ClassLookup},
+	"FinishReferenceUpgrade": {auth.ScopeAdmin, admission.ClassPayment},
+
 	// The SDK probes with GetRouting, so that must not share memory with the token's payments.
 	"GetRouting":          {auth.AllScopes, admission.ClassAdmin},
 	"GetTransfers":        {auth.ScopeRead | submitScopes, admission.ClassLookup},

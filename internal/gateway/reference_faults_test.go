@@ -2,24 +2,26 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus/promauto"
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/gateway/backend"
+	"github.com/pollard-pay/pollard/internal/gateway/references"
 	"github.com/pollard-pay/pollard/internal/gateway/submission"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/ledger/reference"
-	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/query"
-	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 const failedShard = 1
@@ -43,17 +45,6 @@ func (importedNode) Genesis() *wire.Genesis {
 type exactReferenceTable map[string]block.AccountID
 
 func (t exactReferenceTable) FindAccount(text string) (block.AccountID, error) { return t[text], nil }
-
-// runUpgradedCall is runSubmissionCall in cluster version 4.
-func runUpgradedCall(t *testing.T, node backend.Node, test func(context.Context, *testing.T, *backend.Ledger, *submission.Service)) {
-	f := newFixture(t)
-	f.chain.commit(func(view *chain.View) { view.Config.ActiveVersion = version.V4 })
-	f.chain.view.Store(f.chain.committed.Load())
-	runSubmissionCall(t, node, func(ctx context.Context, t *testing.T, _ *submission.Service) {
-		ledger := backend.NewLedger(node, f.chain)
-		test(ctx, t, ledger, submission.NewService(context.Background(), ledger, promauto.With(nil)))
-	})
-}
 
 // findReference returns a reference with prefix whose Unicode forms are reserved on shards.
 func findReference(prefix string, shards ...block.ShardID) string {
@@ -108,22 +99,18 @@ func TestStalledReservationWithholdsNoCreationWithTheSameFormShards(t *testing.T
 func TestLoadKeepsTheAccountOfEachImportedUnicodeForm(t *testing.T) {
 	table := exactReferenceTable{"\u00e9": 4, "e\u0301": 8, "a\u0301": 12, "\u00e1": 16}
 	forms, expected := []string{"\u00e9", "e\u0301", "a\u0301", "\u00e1", "\u00f3", "o\u0301"}, []uint64{4, 8, 12, 16, 20, 20}
-	for _, imported := range []backend.ImportedReferences{nil, table} {
-		runUpgradedCall(t, importedNode{newReservingNode(nil)}, func(ctx context.Context, t *testing.T, ledger *backend.Ledger, service *submission.Service) {
-			ledger.Imported = imported
-			// The last two forms follow the complete import, so they are one reference.
-			for index, form := range forms {
-				_, err := service.LoadReferences(ctx, &pollardv1.LoadReferencesRequest{
-					References: []*pollardv1.AccountReference{{Reference: form, Account: uint64(4 * (index + 1))}}, Complete: index == len(table)-1,
-				})
-				requireNoError(t, err)
-			}
-			ledger.Imported = nil
-			if ids, _, err := ledger.FindAccounts(ctx, forms); err != nil || !slices.Equal(ids, expected) {
-				t.Errorf("with the table %v, found %v, %v, expected %v", imported, ids, err, expected)
-			}
-		})
-	}
+	runUpgradedCall(t, importedNode{newReservingNode(nil)}, func(ctx context.Context, t *testing.T, ledger *backend.Ledger, service *submission.Service) {
+		ledger.Imported = table
+		// The last two forms are not in the import, so they are one reference.
+		for index, form := range forms {
+			_, err := service.LoadReferences(ctx, &pollardv1.LoadReferencesRequest{
+				References: []*pollardv1.AccountReference{{Reference: form, Account: uint64(4 * (index + 1))}}, Complete: index == len(table)-1,
+			})
+			requireNoError(t, err)
+		}
+		ledger.Imported = nil
+		requireNamedAccounts(ctx, t, ledger, forms, expected...)
+	})
 }
 
 // loadDecomposedForm loads the NFD form of "\u00e9" for account through a node without a table. It returns an error unless that
@@ -162,9 +149,28 @@ func TestLoadWithoutATableMovesNoReferenceFromOrToALaterAccount(t *testing.T) {
 	requireNoError(t, loadDecomposedForm(t, newReservingNode(map[string]block.AccountID{"\u00e9": importedAccount}), laterAccount, importedAccount))
 }
 
-// An expected failure: see journal/load-moves-a-unique-reference.md.
 func TestLoadWithoutATableMovesNoReferenceBetweenImportedAccounts(t *testing.T) {
-	knownbug.ExpectFailure(t, "moved from account 4 to 8", loadDecomposedForm(t, newReservingNode(map[string]block.AccountID{"\u00e9": 4}), 8, 4))
+	requireNoError(t, loadDecomposedForm(t, newReservingNode(map[string]block.AccountID{"\u00e9": 4}), 8, 4))
+}
+
+func TestCheckReportsEachConflictAndWritesNothing(t *testing.T) {
+	node := newReservingNode(map[string]block.AccountID{"\u00e9": 4, "unfinished": 0, "chain": 12})
+	node.intercept = func(operation *block.Operation, _ receipt.Options) *receipt.Receipt {
+		t.Errorf("the node received %+v, expected no operation", operation)
+		return nil
+	}
+	runUpgradedCall(t, importedNode{node}, func(ctx context.Context, t *testing.T, ledger *backend.Ledger, service *submission.Service) {
+		ledger.Imported = exactReferenceTable{"table": 8, "chain": 8}
+		request := new(pollardv1.CheckReferencesRequest)
+		for _, text := range []string{"free", "table", "e\u0301", "unfinished", "chain"} {
+			request.References = append(request.References, &pollardv1.AccountReference{Reference: text, Account: 8})
+		}
+		response, err := service.CheckReferences(ctx, request)
+		expected := &pollardv1.CheckReferencesResponse{Ids: []uint64{0, 8, 4, 0, 12}, Conflicts: []uint32{2, 3, 4}, NeedsUpgrade: true}
+		if err != nil || !proto.Equal(response, expected) {
+			t.Errorf("got %v, %v, expected %v", response, err, expected)
+		}
+	})
 }
 
 // createPlainAccountDuringOutage returns the receipts of a plain creation of text on shard 0 while failedShard is down.
@@ -193,7 +199,7 @@ func TestPlainCreationDoesNotTakeAnUnreadableReservationOfVersion3(t *testing.T)
 		requireOutcomes(t, createPlainAccountDuringOutage(t, node, text), "FINAL")
 		runUpgradedCall(t, node, func(ctx context.Context, t *testing.T, ledger *backend.Ledger, service *submission.Service) {
 			for _, expected := range []uint64{0, uniqueAccount} {
-				if ids, _, err := ledger.FindAccounts(ctx, []string{text}); err != nil || ids[0] != expected {
+				if ids, _, err := references.NewDirectory(ledger).FindAccounts(ctx, []string{text}); err != nil || ids[0] != expected {
 					t.Errorf("found %v, %v, expected account %d", ids, err, expected)
 				}
 				response, err := service.CreateAccounts(ctx, &pollardv1.CreateAccountsRequest{Accounts: []*pollardv1.NewAccount{{Reference: text, Unique: true, Treasury: isTreasury}}})
@@ -207,20 +213,6 @@ func TestPlainCreationDoesNotTakeAnUnreadableReservationOfVersion3(t *testing.T)
 	}
 }
 
-func TestPlainCreationInVersion3IsRefusedIfItsReservationIsUnreadable(t *testing.T) {
-	text := findReference("float", failedShard)
-	node := newReservingNode(map[string]block.AccountID{text: 0})
-	node.intercept = func(operation *block.Operation, _ receipt.Options) *receipt.Receipt {
-		t.Errorf("the node submitted %+v, expected no operation", operation)
-		return nil
-	}
-	runSubmissionCall(t, degradedNode{node}, func(ctx context.Context, t *testing.T, service *submission.Service) {
-		response, err := service.CreateAccounts(ctx, &pollardv1.CreateAccountsRequest{Accounts: []*pollardv1.NewAccount{{Reference: text, Placement: new(pollardv1.NewAccount_Shard)}}})
-		requireNoError(t, err)
-		requireOutcomes(t, response.GetReceipts(), "REFUSED:unavailable")
-	})
-}
-
 // Until the ID is ordered, the answer may be about a marked plain creation, whose account is not that of the reference.
 func TestAcceptedCreationUnderAReservationOfVersion3IsUnknown(t *testing.T) {
 	node := newReservingNode(map[string]block.AccountID{"float": 0})
@@ -228,7 +220,6 @@ func TestAcceptedCreationUnderAReservationOfVersion3IsUnknown(t *testing.T) {
 		return &receipt.Receipt{Status: receipt.StatusAccepted}
 	}
 	account := &pollardv1.NewAccount{Reference: "float", Unique: true}
-	node.requireCreations(t, "ACCEPTED", account) // Version 3 has no marks.
 	runUpgradedCall(t, node, func(ctx context.Context, t *testing.T, _ *backend.Ledger, service *submission.Service) {
 		response, err := service.CreateAccounts(ctx, &pollardv1.CreateAccountsRequest{Accounts: []*pollardv1.NewAccount{account}})
 		requireNoError(t, err)
@@ -240,15 +231,31 @@ func TestPlainCreationNeedsOnlyItsOwnShard(t *testing.T) {
 	requireOutcomes(t, createPlainAccountDuringOutage(t, newReservingNode(nil), findReference("plain", failedShard)), "FINAL")
 }
 
-// An expected failure: see journal/imported-form-gets-second-account.md.
+// Version 5 without the marker follows the restore of an earlier backup.
 func TestUnnormalizedReferenceOfAnEarlierImportIsFoundInNFC(t *testing.T) {
-	runUpgradedCall(t, importedNode{newReservingNode(nil)}, func(ctx context.Context, t *testing.T, ledger *backend.Ledger, _ *submission.Service) {
-		ledger.Imported = exactReferenceTable{"Nguy\u00ea\u0303n": 4}
-		ids, _, err := ledger.FindAccounts(ctx, []string{"Nguy\u1ec5n"})
-		if err == nil && ids[0] != 4 {
-			err = fmt.Errorf("the NFC form names account %d, expected 4", ids[0])
+	const imported, normalForm = "Nguy\u00ea\u0303n", "Nguy\u1ec5n"
+	configure := func(config *wire.Config) { config.ActiveVersion = version.V5 }
+	runConfiguredCall(t, importedNode{newReservingNode(nil)}, configure, func(ctx context.Context, t *testing.T, ledger *backend.Ledger, service *submission.Service) {
+		ledger.Imported = exactReferenceTable{imported: 4}
+		directory := references.NewDirectory(ledger)
+		requireNoError(t, directory.CheckAnswerable(ctx, []string{imported, "ascii"}))
+		_, creationErr := service.CreateAccounts(ctx, &pollardv1.CreateAccountsRequest{Accounts: []*pollardv1.NewAccount{{Reference: normalForm, Unique: true}}})
+		for _, err := range []error{creationErr, directory.CheckAnswerable(ctx, []string{"ascii", normalForm})} {
+			if connect.CodeOf(err) != connect.CodeFailedPrecondition {
+				t.Errorf("before the load, the NFC form gives %v, expected failed_precondition", err)
+			}
 		}
-		knownbug.ExpectFailure(t, "names account 0", err)
+		if obstacle, err := directory.FindUpgradeObstacle(ctx); err != nil || !strings.Contains(obstacle, "load-references account-ids.csv") {
+			t.Errorf("before the load, the obstacle is %q, %v, expected the load", obstacle, err)
+		}
+		_, err := service.LoadReferences(ctx, &pollardv1.LoadReferencesRequest{References: []*pollardv1.AccountReference{{Reference: imported, Account: 4}}})
+		requireNoError(t, err)
+		_, err = service.FinishReferenceUpgrade(ctx, new(pollardv1.FinishReferenceUpgradeRequest))
+		requireNoError(t, errors.Join(err, directory.CheckAnswerable(ctx, []string{normalForm, "caf\u00e9"})))
+		requireNamedAccounts(ctx, t, ledger, []string{normalForm}, 4)
+		if obstacle, err := directory.FindUpgradeObstacle(ctx); err != nil || obstacle != "" {
+			t.Errorf("after the load, the obstacle is %q, %v, expected none", obstacle, err)
+		}
 	})
 }
 
@@ -264,15 +271,16 @@ func TestLoadMakesEveryFormFindAnUnnormalizedReference(t *testing.T) {
 	for _, imported := range []backend.ImportedReferences{nil, table} {
 		runUpgradedCall(t, importedNode{newReservingNode(nil)}, func(ctx context.Context, t *testing.T, ledger *backend.Ledger, service *submission.Service) {
 			ledger.Imported = imported
-			for index, row := range slices.Concat(rows, rows) {
+			expected := []uint64{4, 4, 8, 12, 16}
+			if imported == nil { // Nothing shows that the import has both forms, so the fourth row is a conflict.
+				expected[4] = 12
+			}
+			for index, row := range rows {
 				_, err := service.LoadReferences(ctx, &pollardv1.LoadReferencesRequest{References: []*pollardv1.AccountReference{row}, Complete: index == len(rows)-1})
 				requireNoError(t, err)
 			}
 			for _, ledger.Imported = range []backend.ImportedReferences{nil, imported} {
-				ids, _, err := ledger.FindAccounts(ctx, []string{"Nguy\u1ec5n", "Nguye\u0302\u0303n", "K", "\u00ea\u0301", "\u1ebf"})
-				if expected := []uint64{4, 4, 8, 12, 16}; err != nil || !slices.Equal(ids, expected) {
-					t.Errorf("with the table %v, found %v, %v, expected %v", imported, ids, err, expected)
-				}
+				requireNamedAccounts(ctx, t, ledger, []string{"Nguy\u1ec5n", "Nguye\u0302\u0303n", "K", "\u00ea\u0301", "\u1ebf"}, expected...)
 			}
 		})
 	}

@@ -159,7 +159,7 @@ func TestImportedLedgerWithLeastPrivilege(t *testing.T) {
 	restored.requireSteps([][3]string{
 		{"admin", "account create --reference alice --unique", "load-references"},
 		{"admin", "account load-references " + wrongMap, "names account 7"},
-		{"admin", "account load-references " + partialMap, "the file has 1 references"},
+		{"admin", "account load-references " + partialMap, "references for 1 of the 5 imported accounts"},
 		{"admin", "account find alice", "load-references"},
 		{"admin", "backup --to " + tablelessBackupPath, "is incomplete"},
 		{"admin", "account load-references " + filepath.Join(l.Directory, "account-ids.csv"), ""},

@@ -1270,6 +1270,195 @@ func (x *LoadReferencesResponse) GetHeight() uint64 {
 	return 0
 }
 
+type CheckReferencesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 0 to 8,192 elements. Each is checked against the ledger, and not against the others.
+	References    []*AccountReference `protobuf:"bytes,1,rep,name=references,proto3" json:"references,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckReferencesRequest) Reset() {
+	*x = CheckReferencesRequest{}
+	mi := &file_pollard_v1_account_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckReferencesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckReferencesRequest) ProtoMessage() {}
+
+func (x *CheckReferencesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_account_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckReferencesRequest.ProtoReflect.Descriptor instead.
+func (*CheckReferencesRequest) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_account_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *CheckReferencesRequest) GetReferences() []*AccountReference {
+	if x != nil {
+		return x.References
+	}
+	return nil
+}
+
+type CheckReferencesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In request order: the account that each reference names now, or 0.
+	Ids []uint64 `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	// The indexes of the references that another account, or an unfinished creation, has in any Unicode form.
+	Conflicts []uint32 `protobuf:"varint,2,rep,packed,name=conflicts,proto3" json:"conflicts,omitempty"`
+	// The node lacks the imported references, and no load is complete.
+	NeedsImport bool `protobuf:"varint,3,opt,name=needs_import,json=needsImport,proto3" json:"needs_import,omitempty"`
+	// The ledger may have references from before cluster version 4, and FinishReferenceUpgrade has not been called.
+	NeedsUpgrade  bool `protobuf:"varint,4,opt,name=needs_upgrade,json=needsUpgrade,proto3" json:"needs_upgrade,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckReferencesResponse) Reset() {
+	*x = CheckReferencesResponse{}
+	mi := &file_pollard_v1_account_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckReferencesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckReferencesResponse) ProtoMessage() {}
+
+func (x *CheckReferencesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_account_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckReferencesResponse.ProtoReflect.Descriptor instead.
+func (*CheckReferencesResponse) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_account_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *CheckReferencesResponse) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *CheckReferencesResponse) GetConflicts() []uint32 {
+	if x != nil {
+		return x.Conflicts
+	}
+	return nil
+}
+
+func (x *CheckReferencesResponse) GetNeedsImport() bool {
+	if x != nil {
+		return x.NeedsImport
+	}
+	return false
+}
+
+func (x *CheckReferencesResponse) GetNeedsUpgrade() bool {
+	if x != nil {
+		return x.NeedsUpgrade
+	}
+	return false
+}
+
+type FinishReferenceUpgradeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishReferenceUpgradeRequest) Reset() {
+	*x = FinishReferenceUpgradeRequest{}
+	mi := &file_pollard_v1_account_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishReferenceUpgradeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishReferenceUpgradeRequest) ProtoMessage() {}
+
+func (x *FinishReferenceUpgradeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_account_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishReferenceUpgradeRequest.ProtoReflect.Descriptor instead.
+func (*FinishReferenceUpgradeRequest) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_account_proto_rawDescGZIP(), []int{21}
+}
+
+type FinishReferenceUpgradeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishReferenceUpgradeResponse) Reset() {
+	*x = FinishReferenceUpgradeResponse{}
+	mi := &file_pollard_v1_account_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishReferenceUpgradeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishReferenceUpgradeResponse) ProtoMessage() {}
+
+func (x *FinishReferenceUpgradeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_account_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishReferenceUpgradeResponse.ProtoReflect.Descriptor instead.
+func (*FinishReferenceUpgradeResponse) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_account_proto_rawDescGZIP(), []int{22}
+}
+
 // LimitChange replaces the limits that it sets, and leaves the others. Its identity is (account, id), in the same
 // namespace as the account's transfers.
 type LimitChange struct {
@@ -1291,7 +1480,7 @@ type LimitChange struct {
 
 func (x *LimitChange) Reset() {
 	*x = LimitChange{}
-	mi := &file_pollard_v1_account_proto_msgTypes[19]
+	mi := &file_pollard_v1_account_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1492,7 @@ func (x *LimitChange) String() string {
 func (*LimitChange) ProtoMessage() {}
 
 func (x *LimitChange) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_account_proto_msgTypes[19]
+	mi := &file_pollard_v1_account_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1505,7 @@ func (x *LimitChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitChange.ProtoReflect.Descriptor instead.
 func (*LimitChange) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_account_proto_rawDescGZIP(), []int{19}
+	return file_pollard_v1_account_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LimitChange) GetId() string {
@@ -1372,7 +1561,7 @@ type SetAccountLimitsRequest struct {
 
 func (x *SetAccountLimitsRequest) Reset() {
 	*x = SetAccountLimitsRequest{}
-	mi := &file_pollard_v1_account_proto_msgTypes[20]
+	mi := &file_pollard_v1_account_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1573,7 @@ func (x *SetAccountLimitsRequest) String() string {
 func (*SetAccountLimitsRequest) ProtoMessage() {}
 
 func (x *SetAccountLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_account_proto_msgTypes[20]
+	mi := &file_pollard_v1_account_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1586,7 @@ func (x *SetAccountLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAccountLimitsRequest.ProtoReflect.Descriptor instead.
 func (*SetAccountLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_account_proto_rawDescGZIP(), []int{20}
+	return file_pollard_v1_account_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SetAccountLimitsRequest) GetChanges() []*LimitChange {
@@ -1424,7 +1613,7 @@ type SetAccountLimitsResponse struct {
 
 func (x *SetAccountLimitsResponse) Reset() {
 	*x = SetAccountLimitsResponse{}
-	mi := &file_pollard_v1_account_proto_msgTypes[21]
+	mi := &file_pollard_v1_account_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1436,7 +1625,7 @@ func (x *SetAccountLimitsResponse) String() string {
 func (*SetAccountLimitsResponse) ProtoMessage() {}
 
 func (x *SetAccountLimitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_account_proto_msgTypes[21]
+	mi := &file_pollard_v1_account_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1449,7 +1638,7 @@ func (x *SetAccountLimitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAccountLimitsResponse.ProtoReflect.Descriptor instead.
 func (*SetAccountLimitsResponse) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_account_proto_rawDescGZIP(), []int{21}
+	return file_pollard_v1_account_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetAccountLimitsResponse) GetReceipts() []*Receipt {
@@ -1470,7 +1659,7 @@ type CloseAccountsRequest struct {
 
 func (x *CloseAccountsRequest) Reset() {
 	*x = CloseAccountsRequest{}
-	mi := &file_pollard_v1_account_proto_msgTypes[22]
+	mi := &file_pollard_v1_account_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1482,7 +1671,7 @@ func (x *CloseAccountsRequest) String() string {
 func (*CloseAccountsRequest) ProtoMessage() {}
 
 func (x *CloseAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_account_proto_msgTypes[22]
+	mi := &file_pollard_v1_account_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1495,7 +1684,7 @@ func (x *CloseAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseAccountsRequest.ProtoReflect.Descriptor instead.
 func (*CloseAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_account_proto_rawDescGZIP(), []int{22}
+	return file_pollard_v1_account_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CloseAccountsRequest) GetChanges() []*FreezeChange {
@@ -1522,7 +1711,7 @@ type CloseAccountsResponse struct {
 
 func (x *CloseAccountsResponse) Reset() {
 	*x = CloseAccountsResponse{}
-	mi := &file_pollard_v1_account_proto_msgTypes[23]
+	mi := &file_pollard_v1_account_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1723,7 @@ func (x *CloseAccountsResponse) String() string {
 func (*CloseAccountsResponse) ProtoMessage() {}
 
 func (x *CloseAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_account_proto_msgTypes[23]
+	mi := &file_pollard_v1_account_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1736,7 @@ func (x *CloseAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseAccountsResponse.ProtoReflect.Descriptor instead.
 func (*CloseAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_account_proto_rawDescGZIP(), []int{23}
+	return file_pollard_v1_account_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CloseAccountsResponse) GetReceipts() []*Receipt {
@@ -1662,7 +1851,18 @@ const file_pollard_v1_account_proto_rawDesc = "" +
 	"\x16LoadReferencesResponse\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12\x1b\n" +
 	"\x06height\x18\x02 \x01(\x04H\x00R\x06height\x88\x01\x01B\t\n" +
-	"\a_height\"\x97\x02\n" +
+	"\a_height\"V\n" +
+	"\x16CheckReferencesRequest\x12<\n" +
+	"\n" +
+	"references\x18\x01 \x03(\v2\x1c.pollard.v1.AccountReferenceR\n" +
+	"references\"\x91\x01\n" +
+	"\x17CheckReferencesResponse\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12\x1c\n" +
+	"\tconflicts\x18\x02 \x03(\rR\tconflicts\x12!\n" +
+	"\fneeds_import\x18\x03 \x01(\bR\vneedsImport\x12#\n" +
+	"\rneeds_upgrade\x18\x04 \x01(\bR\fneedsUpgrade\"\x1f\n" +
+	"\x1dFinishReferenceUpgradeRequest\" \n" +
+	"\x1eFinishReferenceUpgradeResponse\"\x97\x02\n" +
 	"\vLimitChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\x04R\aaccount\x12,\n" +
@@ -1695,60 +1895,65 @@ func file_pollard_v1_account_proto_rawDescGZIP() []byte {
 	return file_pollard_v1_account_proto_rawDescData
 }
 
-var file_pollard_v1_account_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_pollard_v1_account_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_pollard_v1_account_proto_goTypes = []any{
-	(*Account)(nil),                  // 0: pollard.v1.Account
-	(*NewAccount)(nil),               // 1: pollard.v1.NewAccount
-	(*CreateAccountsRequest)(nil),    // 2: pollard.v1.CreateAccountsRequest
-	(*CreateAccountsResponse)(nil),   // 3: pollard.v1.CreateAccountsResponse
-	(*GetAccountsRequest)(nil),       // 4: pollard.v1.GetAccountsRequest
-	(*GetAccountsResponse)(nil),      // 5: pollard.v1.GetAccountsResponse
-	(*FreezeChange)(nil),             // 6: pollard.v1.FreezeChange
-	(*FreezeAccountsRequest)(nil),    // 7: pollard.v1.FreezeAccountsRequest
-	(*FreezeAccountsResponse)(nil),   // 8: pollard.v1.FreezeAccountsResponse
-	(*UnfreezeAccountsRequest)(nil),  // 9: pollard.v1.UnfreezeAccountsRequest
-	(*UnfreezeAccountsResponse)(nil), // 10: pollard.v1.UnfreezeAccountsResponse
-	(*ListHoldsRequest)(nil),         // 11: pollard.v1.ListHoldsRequest
-	(*ListHoldsResponse)(nil),        // 12: pollard.v1.ListHoldsResponse
-	(*Hold)(nil),                     // 13: pollard.v1.Hold
-	(*FindAccountsRequest)(nil),      // 14: pollard.v1.FindAccountsRequest
-	(*FindAccountsResponse)(nil),     // 15: pollard.v1.FindAccountsResponse
-	(*AccountReference)(nil),         // 16: pollard.v1.AccountReference
-	(*LoadReferencesRequest)(nil),    // 17: pollard.v1.LoadReferencesRequest
-	(*LoadReferencesResponse)(nil),   // 18: pollard.v1.LoadReferencesResponse
-	(*LimitChange)(nil),              // 19: pollard.v1.LimitChange
-	(*SetAccountLimitsRequest)(nil),  // 20: pollard.v1.SetAccountLimitsRequest
-	(*SetAccountLimitsResponse)(nil), // 21: pollard.v1.SetAccountLimitsResponse
-	(*CloseAccountsRequest)(nil),     // 22: pollard.v1.CloseAccountsRequest
-	(*CloseAccountsResponse)(nil),    // 23: pollard.v1.CloseAccountsResponse
-	(*Receipt)(nil),                  // 24: pollard.v1.Receipt
-	(Wait)(0),                        // 25: pollard.v1.Wait
-	(*timestamppb.Timestamp)(nil),    // 26: google.protobuf.Timestamp
+	(*Account)(nil),                        // 0: pollard.v1.Account
+	(*NewAccount)(nil),                     // 1: pollard.v1.NewAccount
+	(*CreateAccountsRequest)(nil),          // 2: pollard.v1.CreateAccountsRequest
+	(*CreateAccountsResponse)(nil),         // 3: pollard.v1.CreateAccountsResponse
+	(*GetAccountsRequest)(nil),             // 4: pollard.v1.GetAccountsRequest
+	(*GetAccountsResponse)(nil),            // 5: pollard.v1.GetAccountsResponse
+	(*FreezeChange)(nil),                   // 6: pollard.v1.FreezeChange
+	(*FreezeAccountsRequest)(nil),          // 7: pollard.v1.FreezeAccountsRequest
+	(*FreezeAccountsResponse)(nil),         // 8: pollard.v1.FreezeAccountsResponse
+	(*UnfreezeAccountsRequest)(nil),        // 9: pollard.v1.UnfreezeAccountsRequest
+	(*UnfreezeAccountsResponse)(nil),       // 10: pollard.v1.UnfreezeAccountsResponse
+	(*ListHoldsRequest)(nil),               // 11: pollard.v1.ListHoldsRequest
+	(*ListHoldsResponse)(nil),              // 12: pollard.v1.ListHoldsResponse
+	(*Hold)(nil),                           // 13: pollard.v1.Hold
+	(*FindAccountsRequest)(nil),            // 14: pollard.v1.FindAccountsRequest
+	(*FindAccountsResponse)(nil),           // 15: pollard.v1.FindAccountsResponse
+	(*AccountReference)(nil),               // 16: pollard.v1.AccountReference
+	(*LoadReferencesRequest)(nil),          // 17: pollard.v1.LoadReferencesRequest
+	(*LoadReferencesResponse)(nil),         // 18: pollard.v1.LoadReferencesResponse
+	(*CheckReferencesRequest)(nil),         // 19: pollard.v1.CheckReferencesRequest
+	(*CheckReferencesResponse)(nil),        // 20: pollard.v1.CheckReferencesResponse
+	(*FinishReferenceUpgradeRequest)(nil),  // 21: pollard.v1.FinishReferenceUpgradeRequest
+	(*FinishReferenceUpgradeResponse)(nil), // 22: pollard.v1.FinishReferenceUpgradeResponse
+	(*LimitChange)(nil),                    // 23: pollard.v1.LimitChange
+	(*SetAccountLimitsRequest)(nil),        // 24: pollard.v1.SetAccountLimitsRequest
+	(*SetAccountLimitsResponse)(nil),       // 25: pollard.v1.SetAccountLimitsResponse
+	(*CloseAccountsRequest)(nil),           // 26: pollard.v1.CloseAccountsRequest
+	(*CloseAccountsResponse)(nil),          // 27: pollard.v1.CloseAccountsResponse
+	(*Receipt)(nil),                        // 28: pollard.v1.Receipt
+	(Wait)(0),                              // 29: pollard.v1.Wait
+	(*timestamppb.Timestamp)(nil),          // 30: google.protobuf.Timestamp
 }
 var file_pollard_v1_account_proto_depIdxs = []int32{
 	1,  // 0: pollard.v1.CreateAccountsRequest.accounts:type_name -> pollard.v1.NewAccount
-	24, // 1: pollard.v1.CreateAccountsResponse.receipts:type_name -> pollard.v1.Receipt
+	28, // 1: pollard.v1.CreateAccountsResponse.receipts:type_name -> pollard.v1.Receipt
 	0,  // 2: pollard.v1.GetAccountsResponse.accounts:type_name -> pollard.v1.Account
 	6,  // 3: pollard.v1.FreezeAccountsRequest.changes:type_name -> pollard.v1.FreezeChange
-	25, // 4: pollard.v1.FreezeAccountsRequest.wait:type_name -> pollard.v1.Wait
-	24, // 5: pollard.v1.FreezeAccountsResponse.receipts:type_name -> pollard.v1.Receipt
+	29, // 4: pollard.v1.FreezeAccountsRequest.wait:type_name -> pollard.v1.Wait
+	28, // 5: pollard.v1.FreezeAccountsResponse.receipts:type_name -> pollard.v1.Receipt
 	6,  // 6: pollard.v1.UnfreezeAccountsRequest.changes:type_name -> pollard.v1.FreezeChange
-	25, // 7: pollard.v1.UnfreezeAccountsRequest.wait:type_name -> pollard.v1.Wait
-	24, // 8: pollard.v1.UnfreezeAccountsResponse.receipts:type_name -> pollard.v1.Receipt
+	29, // 7: pollard.v1.UnfreezeAccountsRequest.wait:type_name -> pollard.v1.Wait
+	28, // 8: pollard.v1.UnfreezeAccountsResponse.receipts:type_name -> pollard.v1.Receipt
 	13, // 9: pollard.v1.ListHoldsResponse.holds:type_name -> pollard.v1.Hold
-	26, // 10: pollard.v1.Hold.expires_at:type_name -> google.protobuf.Timestamp
+	30, // 10: pollard.v1.Hold.expires_at:type_name -> google.protobuf.Timestamp
 	16, // 11: pollard.v1.LoadReferencesRequest.references:type_name -> pollard.v1.AccountReference
-	19, // 12: pollard.v1.SetAccountLimitsRequest.changes:type_name -> pollard.v1.LimitChange
-	25, // 13: pollard.v1.SetAccountLimitsRequest.wait:type_name -> pollard.v1.Wait
-	24, // 14: pollard.v1.SetAccountLimitsResponse.receipts:type_name -> pollard.v1.Receipt
-	6,  // 15: pollard.v1.CloseAccountsRequest.changes:type_name -> pollard.v1.FreezeChange
-	25, // 16: pollard.v1.CloseAccountsRequest.wait:type_name -> pollard.v1.Wait
-	24, // 17: pollard.v1.CloseAccountsResponse.receipts:type_name -> pollard.v1.Receipt
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	16, // 12: pollard.v1.CheckReferencesRequest.references:type_name -> pollard.v1.AccountReference
+	23, // 13: pollard.v1.SetAccountLimitsRequest.changes:type_name -> pollard.v1.LimitChange
+	29, // 14: pollard.v1.SetAccountLimitsRequest.wait:type_name -> pollard.v1.Wait
+	28, // 15: pollard.v1.SetAccountLimitsResponse.receipts:type_name -> pollard.v1.Receipt
+	6,  // 16: pollard.v1.CloseAccountsRequest.changes:type_name -> pollard.v1.FreezeChange
+	29, // 17: pollard.v1.CloseAccountsRequest.wait:type_name -> pollard.v1.Wait
+	28, // 18: pollard.v1.CloseAccountsResponse.receipts:type_name -> pollard.v1.Receipt
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_pollard_v1_account_proto_init() }
@@ -1767,14 +1972,14 @@ func file_pollard_v1_account_proto_init() {
 	file_pollard_v1_account_proto_msgTypes[12].OneofWrappers = []any{}
 	file_pollard_v1_account_proto_msgTypes[15].OneofWrappers = []any{}
 	file_pollard_v1_account_proto_msgTypes[18].OneofWrappers = []any{}
-	file_pollard_v1_account_proto_msgTypes[19].OneofWrappers = []any{}
+	file_pollard_v1_account_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pollard_v1_account_proto_rawDesc), len(file_pollard_v1_account_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -995,8 +995,10 @@ type FinishUpgradeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The call also fails if the processes do not understand this version.
 	MinClusterVersion uint32 `protobuf:"varint,1,opt,name=min_cluster_version,json=minClusterVersion,proto3" json:"min_cluster_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Finishes although the nodes cannot read the blocks that an earlier release has archived. Calls that need those are `unavailable`.
+	WaiveArchive  bool `protobuf:"varint,90,opt,name=waive_archive,json=waiveArchive,proto3" json:"waive_archive,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FinishUpgradeRequest) Reset() {
@@ -1034,6 +1036,13 @@ func (x *FinishUpgradeRequest) GetMinClusterVersion() uint32 {
 		return x.MinClusterVersion
 	}
 	return 0
+}
+
+func (x *FinishUpgradeRequest) GetWaiveArchive() bool {
+	if x != nil {
+		return x.WaiveArchive
+	}
+	return false
 }
 
 type FinishUpgradeResponse struct {
@@ -1149,9 +1158,10 @@ const file_pollard_v1_admin_proto_rawDesc = "" +
 	"\x06prover\x18\x01 \x01(\tR\x06prover\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"A\n" +
 	"\x13SetProofTimeRequest\x12*\n" +
-	"\x11proof_time_micros\x18\x01 \x01(\x04R\x0fproofTimeMicros\"F\n" +
+	"\x11proof_time_micros\x18\x01 \x01(\x04R\x0fproofTimeMicros\"k\n" +
 	"\x14FinishUpgradeRequest\x12.\n" +
-	"\x13min_cluster_version\x18\x01 \x01(\rR\x11minClusterVersion\"@\n" +
+	"\x13min_cluster_version\x18\x01 \x01(\rR\x11minClusterVersion\x12#\n" +
+	"\rwaive_archive\x18Z \x01(\bR\fwaiveArchive\"@\n" +
 	"\x15FinishUpgradeResponse\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion2\xe6\x06\n" +
 	"\fAdminService\x12N\n" +

@@ -496,7 +496,9 @@ type SetHistoryRequest struct {
 	// An omitted field keeps its current value. A first call needs location, and its default retention is 7 days.
 	Settings *HistorySettings `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
 	// A request with this field is refused: nothing ends a seal or a fencing.
-	Reclaim       bool `protobuf:"varint,2,opt,name=reclaim,proto3" json:"reclaim,omitempty"`
+	Reclaim bool `protobuf:"varint,2,opt,name=reclaim,proto3" json:"reclaim,omitempty"`
+	// The call fails unless the node finds the blocks up to this height at the location.
+	MinHeight     uint64 `protobuf:"varint,3,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -543,6 +545,13 @@ func (x *SetHistoryRequest) GetReclaim() bool {
 		return x.Reclaim
 	}
 	return false
+}
+
+func (x *SetHistoryRequest) GetMinHeight() uint64 {
+	if x != nil {
+		return x.MinHeight
+	}
+	return 0
 }
 
 type SetHistoryResponse struct {
@@ -622,10 +631,12 @@ const file_pollard_v1_backup_proto_rawDesc = "" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1d\n" +
 	"\n" +
 	"chain_hash\x18\x03 \x01(\tR\tchainHash\"\x14\n" +
-	"\x12SetArchiveResponse\"f\n" +
+	"\x12SetArchiveResponse\"\x85\x01\n" +
 	"\x11SetHistoryRequest\x127\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1b.pollard.v1.HistorySettingsR\bsettings\x12\x18\n" +
-	"\areclaim\x18\x02 \x01(\bR\areclaim\"M\n" +
+	"\areclaim\x18\x02 \x01(\bR\areclaim\x12\x1d\n" +
+	"\n" +
+	"min_height\x18\x03 \x01(\x04R\tminHeight\"M\n" +
 	"\x12SetHistoryResponse\x127\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1b.pollard.v1.HistorySettingsR\bsettings2\xdd\x03\n" +
 	"\rBackupService\x12`\n" +

@@ -25,7 +25,7 @@ var File_pollard_v1_service_proto protoreflect.FileDescriptor
 const file_pollard_v1_service_proto_rawDesc = "" +
 	"\n" +
 	"\x18pollard/v1/service.proto\x12\n" +
-	"pollard.v1\x1a\x18pollard/v1/account.proto\x1a\x18pollard/v1/cluster.proto\x1a\x18pollard/v1/history.proto\x1a\x16pollard/v1/trace.proto\x1a\x19pollard/v1/transfer.proto2\xfd\x10\n" +
+	"pollard.v1\x1a\x18pollard/v1/account.proto\x1a\x18pollard/v1/cluster.proto\x1a\x18pollard/v1/history.proto\x1a\x16pollard/v1/trace.proto\x1a\x19pollard/v1/transfer.proto2\xca\x12\n" +
 	"\rLedgerService\x12Z\n" +
 	"\x0fCreateTransfers\x12\".pollard.v1.CreateTransfersRequest\x1a#.pollard.v1.CreateTransfersResponse\x12^\n" +
 	"\x0fSubmitTransfers\x12\".pollard.v1.SubmitTransfersRequest\x1a#.pollard.v1.SubmitTransfersResponse(\x010\x01\x12Z\n" +
@@ -34,7 +34,9 @@ const file_pollard_v1_service_proto_rawDesc = "" +
 	"\rTraceTransfer\x12 .pollard.v1.TraceTransferRequest\x1a!.pollard.v1.TraceTransferResponse\x12W\n" +
 	"\x0eCreateAccounts\x12!.pollard.v1.CreateAccountsRequest\x1a\".pollard.v1.CreateAccountsResponse\x12Q\n" +
 	"\fFindAccounts\x12\x1f.pollard.v1.FindAccountsRequest\x1a .pollard.v1.FindAccountsResponse\x12W\n" +
-	"\x0eLoadReferences\x12!.pollard.v1.LoadReferencesRequest\x1a\".pollard.v1.LoadReferencesResponse\x12N\n" +
+	"\x0eLoadReferences\x12!.pollard.v1.LoadReferencesRequest\x1a\".pollard.v1.LoadReferencesResponse\x12Z\n" +
+	"\x0fCheckReferences\x12\".pollard.v1.CheckReferencesRequest\x1a#.pollard.v1.CheckReferencesResponse\x12o\n" +
+	"\x16FinishReferenceUpgrade\x12).pollard.v1.FinishReferenceUpgradeRequest\x1a*.pollard.v1.FinishReferenceUpgradeResponse\x12N\n" +
 	"\vGetAccounts\x12\x1e.pollard.v1.GetAccountsRequest\x1a\x1f.pollard.v1.GetAccountsResponse\x12H\n" +
 	"\tListHolds\x12\x1c.pollard.v1.ListHoldsRequest\x1a\x1d.pollard.v1.ListHoldsResponse\x12W\n" +
 	"\x0eFreezeAccounts\x12!.pollard.v1.FreezeAccountsRequest\x1a\".pollard.v1.FreezeAccountsResponse\x12]\n" +
@@ -57,56 +59,60 @@ const file_pollard_v1_service_proto_rawDesc = "" +
 	"\x12GetBalanceEvidence\x12%.pollard.v1.GetBalanceEvidenceRequest\x1a&.pollard.v1.GetBalanceEvidenceResponseB9Z7github.com/pollard-pay/pollard/api/pollard/v1;pollardv1b\x06proto3"
 
 var file_pollard_v1_service_proto_goTypes = []any{
-	(*CreateTransfersRequest)(nil),      // 0: pollard.v1.CreateTransfersRequest
-	(*SubmitTransfersRequest)(nil),      // 1: pollard.v1.SubmitTransfersRequest
-	(*CancelTransfersRequest)(nil),      // 2: pollard.v1.CancelTransfersRequest
-	(*GetTransfersRequest)(nil),         // 3: pollard.v1.GetTransfersRequest
-	(*TraceTransferRequest)(nil),        // 4: pollard.v1.TraceTransferRequest
-	(*CreateAccountsRequest)(nil),       // 5: pollard.v1.CreateAccountsRequest
-	(*FindAccountsRequest)(nil),         // 6: pollard.v1.FindAccountsRequest
-	(*LoadReferencesRequest)(nil),       // 7: pollard.v1.LoadReferencesRequest
-	(*GetAccountsRequest)(nil),          // 8: pollard.v1.GetAccountsRequest
-	(*ListHoldsRequest)(nil),            // 9: pollard.v1.ListHoldsRequest
-	(*FreezeAccountsRequest)(nil),       // 10: pollard.v1.FreezeAccountsRequest
-	(*UnfreezeAccountsRequest)(nil),     // 11: pollard.v1.UnfreezeAccountsRequest
-	(*SetAccountLimitsRequest)(nil),     // 12: pollard.v1.SetAccountLimitsRequest
-	(*CloseAccountsRequest)(nil),        // 13: pollard.v1.CloseAccountsRequest
-	(*GetRoutingRequest)(nil),           // 14: pollard.v1.GetRoutingRequest
-	(*GetStatusRequest)(nil),            // 15: pollard.v1.GetStatusRequest
-	(*ListBlocksRequest)(nil),           // 16: pollard.v1.ListBlocksRequest
-	(*ListEntriesRequest)(nil),          // 17: pollard.v1.ListEntriesRequest
-	(*WatchTransfersRequest)(nil),       // 18: pollard.v1.WatchTransfersRequest
-	(*FindHeightRequest)(nil),           // 19: pollard.v1.FindHeightRequest
-	(*ExportAccountsRequest)(nil),       // 20: pollard.v1.ExportAccountsRequest
-	(*GetChainRequest)(nil),             // 21: pollard.v1.GetChainRequest
-	(*ListRawBlocksRequest)(nil),        // 22: pollard.v1.ListRawBlocksRequest
-	(*GetTransferEvidenceRequest)(nil),  // 23: pollard.v1.GetTransferEvidenceRequest
-	(*GetBalanceEvidenceRequest)(nil),   // 24: pollard.v1.GetBalanceEvidenceRequest
-	(*CreateTransfersResponse)(nil),     // 25: pollard.v1.CreateTransfersResponse
-	(*SubmitTransfersResponse)(nil),     // 26: pollard.v1.SubmitTransfersResponse
-	(*CancelTransfersResponse)(nil),     // 27: pollard.v1.CancelTransfersResponse
-	(*GetTransfersResponse)(nil),        // 28: pollard.v1.GetTransfersResponse
-	(*TraceTransferResponse)(nil),       // 29: pollard.v1.TraceTransferResponse
-	(*CreateAccountsResponse)(nil),      // 30: pollard.v1.CreateAccountsResponse
-	(*FindAccountsResponse)(nil),        // 31: pollard.v1.FindAccountsResponse
-	(*LoadReferencesResponse)(nil),      // 32: pollard.v1.LoadReferencesResponse
-	(*GetAccountsResponse)(nil),         // 33: pollard.v1.GetAccountsResponse
-	(*ListHoldsResponse)(nil),           // 34: pollard.v1.ListHoldsResponse
-	(*FreezeAccountsResponse)(nil),      // 35: pollard.v1.FreezeAccountsResponse
-	(*UnfreezeAccountsResponse)(nil),    // 36: pollard.v1.UnfreezeAccountsResponse
-	(*SetAccountLimitsResponse)(nil),    // 37: pollard.v1.SetAccountLimitsResponse
-	(*CloseAccountsResponse)(nil),       // 38: pollard.v1.CloseAccountsResponse
-	(*GetRoutingResponse)(nil),          // 39: pollard.v1.GetRoutingResponse
-	(*GetStatusResponse)(nil),           // 40: pollard.v1.GetStatusResponse
-	(*ListBlocksResponse)(nil),          // 41: pollard.v1.ListBlocksResponse
-	(*ListEntriesResponse)(nil),         // 42: pollard.v1.ListEntriesResponse
-	(*WatchTransfersResponse)(nil),      // 43: pollard.v1.WatchTransfersResponse
-	(*FindHeightResponse)(nil),          // 44: pollard.v1.FindHeightResponse
-	(*ExportAccountsResponse)(nil),      // 45: pollard.v1.ExportAccountsResponse
-	(*GetChainResponse)(nil),            // 46: pollard.v1.GetChainResponse
-	(*ListRawBlocksResponse)(nil),       // 47: pollard.v1.ListRawBlocksResponse
-	(*GetTransferEvidenceResponse)(nil), // 48: pollard.v1.GetTransferEvidenceResponse
-	(*GetBalanceEvidenceResponse)(nil),  // 49: pollard.v1.GetBalanceEvidenceResponse
+	(*CreateTransfersRequest)(nil),         // 0: pollard.v1.CreateTransfersRequest
+	(*SubmitTransfersRequest)(nil),         // 1: pollard.v1.SubmitTransfersRequest
+	(*CancelTransfersRequest)(nil),         // 2: pollard.v1.CancelTransfersRequest
+	(*GetTransfersRequest)(nil),            // 3: pollard.v1.GetTransfersRequest
+	(*TraceTransferRequest)(nil),           // 4: pollard.v1.TraceTransferRequest
+	(*CreateAccountsRequest)(nil),          // 5: pollard.v1.CreateAccountsRequest
+	(*FindAccountsRequest)(nil),            // 6: pollard.v1.FindAccountsRequest
+	(*LoadReferencesRequest)(nil),          // 7: pollard.v1.LoadReferencesRequest
+	(*CheckReferencesRequest)(nil),         // 8: pollard.v1.CheckReferencesRequest
+	(*FinishReferenceUpgradeRequest)(nil),  // 9: pollard.v1.FinishReferenceUpgradeRequest
+	(*GetAccountsRequest)(nil),             // 10: pollard.v1.GetAccountsRequest
+	(*ListHoldsRequest)(nil),               // 11: pollard.v1.ListHoldsRequest
+	(*FreezeAccountsRequest)(nil),          // 12: pollard.v1.FreezeAccountsRequest
+	(*UnfreezeAccountsRequest)(nil),        // 13: pollard.v1.UnfreezeAccountsRequest
+	(*SetAccountLimitsRequest)(nil),        // 14: pollard.v1.SetAccountLimitsRequest
+	(*CloseAccountsRequest)(nil),           // 15: pollard.v1.CloseAccountsRequest
+	(*GetRoutingRequest)(nil),              // 16: pollard.v1.GetRoutingRequest
+	(*GetStatusRequest)(nil),               // 17: pollard.v1.GetStatusRequest
+	(*ListBlocksRequest)(nil),              // 18: pollard.v1.ListBlocksRequest
+	(*ListEntriesRequest)(nil),             // 19: pollard.v1.ListEntriesRequest
+	(*WatchTransfersRequest)(nil),          // 20: pollard.v1.WatchTransfersRequest
+	(*FindHeightRequest)(nil),              // 21: pollard.v1.FindHeightRequest
+	(*ExportAccountsRequest)(nil),          // 22: pollard.v1.ExportAccountsRequest
+	(*GetChainRequest)(nil),                // 23: pollard.v1.GetChainRequest
+	(*ListRawBlocksRequest)(nil),           // 24: pollard.v1.ListRawBlocksRequest
+	(*GetTransferEvidenceRequest)(nil),     // 25: pollard.v1.GetTransferEvidenceRequest
+	(*GetBalanceEvidenceRequest)(nil),      // 26: pollard.v1.GetBalanceEvidenceRequest
+	(*CreateTransfersResponse)(nil),        // 27: pollard.v1.CreateTransfersResponse
+	(*SubmitTransfersResponse)(nil),        // 28: pollard.v1.SubmitTransfersResponse
+	(*CancelTransfersResponse)(nil),        // 29: pollard.v1.CancelTransfersResponse
+	(*GetTransfersResponse)(nil),           // 30: pollard.v1.GetTransfersResponse
+	(*TraceTransferResponse)(nil),          // 31: pollard.v1.TraceTransferResponse
+	(*CreateAccountsResponse)(nil),         // 32: pollard.v1.CreateAccountsResponse
+	(*FindAccountsResponse)(nil),           // 33: pollard.v1.FindAccountsResponse
+	(*LoadReferencesResponse)(nil),         // 34: pollard.v1.LoadReferencesResponse
+	(*CheckReferencesResponse)(nil),        // 35: pollard.v1.CheckReferencesResponse
+	(*FinishReferenceUpgradeResponse)(nil), // 36: pollard.v1.FinishReferenceUpgradeResponse
+	(*GetAccountsResponse)(nil),            // 37: pollard.v1.GetAccountsResponse
+	(*ListHoldsResponse)(nil),              // 38: pollard.v1.ListHoldsResponse
+	(*FreezeAccountsResponse)(nil),         // 39: pollard.v1.FreezeAccountsResponse
+	(*UnfreezeAccountsResponse)(nil),       // 40: pollard.v1.UnfreezeAccountsResponse
+	(*SetAccountLimitsResponse)(nil),       // 41: pollard.v1.SetAccountLimitsResponse
+	(*CloseAccountsResponse)(nil),          // 42: pollard.v1.CloseAccountsResponse
+	(*GetRoutingResponse)(nil),             // 43: pollard.v1.GetRoutingResponse
+	(*GetStatusResponse)(nil),              // 44: pollard.v1.GetStatusResponse
+	(*ListBlocksResponse)(nil),             // 45: pollard.v1.ListBlocksResponse
+	(*ListEntriesResponse)(nil),            // 46: pollard.v1.ListEntriesResponse
+	(*WatchTransfersResponse)(nil),         // 47: pollard.v1.WatchTransfersResponse
+	(*FindHeightResponse)(nil),             // 48: pollard.v1.FindHeightResponse
+	(*ExportAccountsResponse)(nil),         // 49: pollard.v1.ExportAccountsResponse
+	(*GetChainResponse)(nil),               // 50: pollard.v1.GetChainResponse
+	(*ListRawBlocksResponse)(nil),          // 51: pollard.v1.ListRawBlocksResponse
+	(*GetTransferEvidenceResponse)(nil),    // 52: pollard.v1.GetTransferEvidenceResponse
+	(*GetBalanceEvidenceResponse)(nil),     // 53: pollard.v1.GetBalanceEvidenceResponse
 }
 var file_pollard_v1_service_proto_depIdxs = []int32{
 	0,  // 0: pollard.v1.LedgerService.CreateTransfers:input_type -> pollard.v1.CreateTransfersRequest
@@ -117,50 +123,54 @@ var file_pollard_v1_service_proto_depIdxs = []int32{
 	5,  // 5: pollard.v1.LedgerService.CreateAccounts:input_type -> pollard.v1.CreateAccountsRequest
 	6,  // 6: pollard.v1.LedgerService.FindAccounts:input_type -> pollard.v1.FindAccountsRequest
 	7,  // 7: pollard.v1.LedgerService.LoadReferences:input_type -> pollard.v1.LoadReferencesRequest
-	8,  // 8: pollard.v1.LedgerService.GetAccounts:input_type -> pollard.v1.GetAccountsRequest
-	9,  // 9: pollard.v1.LedgerService.ListHolds:input_type -> pollard.v1.ListHoldsRequest
-	10, // 10: pollard.v1.LedgerService.FreezeAccounts:input_type -> pollard.v1.FreezeAccountsRequest
-	11, // 11: pollard.v1.LedgerService.UnfreezeAccounts:input_type -> pollard.v1.UnfreezeAccountsRequest
-	12, // 12: pollard.v1.LedgerService.SetAccountLimits:input_type -> pollard.v1.SetAccountLimitsRequest
-	13, // 13: pollard.v1.LedgerService.CloseAccounts:input_type -> pollard.v1.CloseAccountsRequest
-	14, // 14: pollard.v1.LedgerService.GetRouting:input_type -> pollard.v1.GetRoutingRequest
-	15, // 15: pollard.v1.LedgerService.GetStatus:input_type -> pollard.v1.GetStatusRequest
-	16, // 16: pollard.v1.LedgerService.ListBlocks:input_type -> pollard.v1.ListBlocksRequest
-	17, // 17: pollard.v1.LedgerService.ListEntries:input_type -> pollard.v1.ListEntriesRequest
-	18, // 18: pollard.v1.LedgerService.WatchTransfers:input_type -> pollard.v1.WatchTransfersRequest
-	19, // 19: pollard.v1.LedgerService.FindHeight:input_type -> pollard.v1.FindHeightRequest
-	20, // 20: pollard.v1.LedgerService.ExportAccounts:input_type -> pollard.v1.ExportAccountsRequest
-	21, // 21: pollard.v1.LedgerService.GetChain:input_type -> pollard.v1.GetChainRequest
-	22, // 22: pollard.v1.LedgerService.ListRawBlocks:input_type -> pollard.v1.ListRawBlocksRequest
-	23, // 23: pollard.v1.LedgerService.GetTransferEvidence:input_type -> pollard.v1.GetTransferEvidenceRequest
-	24, // 24: pollard.v1.LedgerService.GetBalanceEvidence:input_type -> pollard.v1.GetBalanceEvidenceRequest
-	25, // 25: pollard.v1.LedgerService.CreateTransfers:output_type -> pollard.v1.CreateTransfersResponse
-	26, // 26: pollard.v1.LedgerService.SubmitTransfers:output_type -> pollard.v1.SubmitTransfersResponse
-	27, // 27: pollard.v1.LedgerService.CancelTransfers:output_type -> pollard.v1.CancelTransfersResponse
-	28, // 28: pollard.v1.LedgerService.GetTransfers:output_type -> pollard.v1.GetTransfersResponse
-	29, // 29: pollard.v1.LedgerService.TraceTransfer:output_type -> pollard.v1.TraceTransferResponse
-	30, // 30: pollard.v1.LedgerService.CreateAccounts:output_type -> pollard.v1.CreateAccountsResponse
-	31, // 31: pollard.v1.LedgerService.FindAccounts:output_type -> pollard.v1.FindAccountsResponse
-	32, // 32: pollard.v1.LedgerService.LoadReferences:output_type -> pollard.v1.LoadReferencesResponse
-	33, // 33: pollard.v1.LedgerService.GetAccounts:output_type -> pollard.v1.GetAccountsResponse
-	34, // 34: pollard.v1.LedgerService.ListHolds:output_type -> pollard.v1.ListHoldsResponse
-	35, // 35: pollard.v1.LedgerService.FreezeAccounts:output_type -> pollard.v1.FreezeAccountsResponse
-	36, // 36: pollard.v1.LedgerService.UnfreezeAccounts:output_type -> pollard.v1.UnfreezeAccountsResponse
-	37, // 37: pollard.v1.LedgerService.SetAccountLimits:output_type -> pollard.v1.SetAccountLimitsResponse
-	38, // 38: pollard.v1.LedgerService.CloseAccounts:output_type -> pollard.v1.CloseAccountsResponse
-	39, // 39: pollard.v1.LedgerService.GetRouting:output_type -> pollard.v1.GetRoutingResponse
-	40, // 40: pollard.v1.LedgerService.GetStatus:output_type -> pollard.v1.GetStatusResponse
-	41, // 41: pollard.v1.LedgerService.ListBlocks:output_type -> pollard.v1.ListBlocksResponse
-	42, // 42: pollard.v1.LedgerService.ListEntries:output_type -> pollard.v1.ListEntriesResponse
-	43, // 43: pollard.v1.LedgerService.WatchTransfers:output_type -> pollard.v1.WatchTransfersResponse
-	44, // 44: pollard.v1.LedgerService.FindHeight:output_type -> pollard.v1.FindHeightResponse
-	45, // 45: pollard.v1.LedgerService.ExportAccounts:output_type -> pollard.v1.ExportAccountsResponse
-	46, // 46: pollard.v1.LedgerService.GetChain:output_type -> pollard.v1.GetChainResponse
-	47, // 47: pollard.v1.LedgerService.ListRawBlocks:output_type -> pollard.v1.ListRawBlocksResponse
-	48, // 48: pollard.v1.LedgerService.GetTransferEvidence:output_type -> pollard.v1.GetTransferEvidenceResponse
-	49, // 49: pollard.v1.LedgerService.GetBalanceEvidence:output_type -> pollard.v1.GetBalanceEvidenceResponse
-	25, // [25:50] is the sub-list for method output_type
-	0,  // [0:25] is the sub-list for method input_type
+	8,  // 8: pollard.v1.LedgerService.CheckReferences:input_type -> pollard.v1.CheckReferencesRequest
+	9,  // 9: pollard.v1.LedgerService.FinishReferenceUpgrade:input_type -> pollard.v1.FinishReferenceUpgradeRequest
+	10, // 10: pollard.v1.LedgerService.GetAccounts:input_type -> pollard.v1.GetAccountsRequest
+	11, // 11: pollard.v1.LedgerService.ListHolds:input_type -> pollard.v1.ListHoldsRequest
+	12, // 12: pollard.v1.LedgerService.FreezeAccounts:input_type -> pollard.v1.FreezeAccountsRequest
+	13, // 13: pollard.v1.LedgerService.UnfreezeAccounts:input_type -> pollard.v1.UnfreezeAccountsRequest
+	14, // 14: pollard.v1.LedgerService.SetAccountLimits:input_type -> pollard.v1.SetAccountLimitsRequest
+	15, // 15: pollard.v1.LedgerService.CloseAccounts:input_type -> pollard.v1.CloseAccountsRequest
+	16, // 16: pollard.v1.LedgerService.GetRouting:input_type -> pollard.v1.GetRoutingRequest
+	17, // 17: pollard.v1.LedgerService.GetStatus:input_type -> pollard.v1.GetStatusRequest
+	18, // 18: pollard.v1.LedgerService.ListBlocks:input_type -> pollard.v1.ListBlocksRequest
+	19, // 19: pollard.v1.LedgerService.ListEntries:input_type -> pollard.v1.ListEntriesRequest
+	20, // 20: pollard.v1.LedgerService.WatchTransfers:input_type -> pollard.v1.WatchTransfersRequest
+	21, // 21: pollard.v1.LedgerService.FindHeight:input_type -> pollard.v1.FindHeightRequest
+	22, // 22: pollard.v1.LedgerService.ExportAccounts:input_type -> pollard.v1.ExportAccountsRequest
+	23, // 23: pollard.v1.LedgerService.GetChain:input_type -> pollard.v1.GetChainRequest
+	24, // 24: pollard.v1.LedgerService.ListRawBlocks:input_type -> pollard.v1.ListRawBlocksRequest
+	25, // 25: pollard.v1.LedgerService.GetTransferEvidence:input_type -> pollard.v1.GetTransferEvidenceRequest
+	26, // 26: pollard.v1.LedgerService.GetBalanceEvidence:input_type -> pollard.v1.GetBalanceEvidenceRequest
+	27, // 27: pollard.v1.LedgerService.CreateTransfers:output_type -> pollard.v1.CreateTransfersResponse
+	28, // 28: pollard.v1.LedgerService.SubmitTransfers:output_type -> pollard.v1.SubmitTransfersResponse
+	29, // 29: pollard.v1.LedgerService.CancelTransfers:output_type -> pollard.v1.CancelTransfersResponse
+	30, // 30: pollard.v1.LedgerService.GetTransfers:output_type -> pollard.v1.GetTransfersResponse
+	31, // 31: pollard.v1.LedgerService.TraceTransfer:output_type -> pollard.v1.TraceTransferResponse
+	32, // 32: pollard.v1.LedgerService.CreateAccounts:output_type -> pollard.v1.CreateAccountsResponse
+	33, // 33: pollard.v1.LedgerService.FindAccounts:output_type -> pollard.v1.FindAccountsResponse
+	34, // 34: pollard.v1.LedgerService.LoadReferences:output_type -> pollard.v1.LoadReferencesResponse
+	35, // 35: pollard.v1.LedgerService.CheckReferences:output_type -> pollard.v1.CheckReferencesResponse
+	36, // 36: pollard.v1.LedgerService.FinishReferenceUpgrade:output_type -> pollard.v1.FinishReferenceUpgradeResponse
+	37, // 37: pollard.v1.LedgerService.GetAccounts:output_type -> pollard.v1.GetAccountsResponse
+	38, // 38: pollard.v1.LedgerService.ListHolds:output_type -> pollard.v1.ListHoldsResponse
+	39, // 39: pollard.v1.LedgerService.FreezeAccounts:output_type -> pollard.v1.FreezeAccountsResponse
+	40, // 40: pollard.v1.LedgerService.UnfreezeAccounts:output_type -> pollard.v1.UnfreezeAccountsResponse
+	41, // 41: pollard.v1.LedgerService.SetAccountLimits:output_type -> pollard.v1.SetAccountLimitsResponse
+	42, // 42: pollard.v1.LedgerService.CloseAccounts:output_type -> pollard.v1.CloseAccountsResponse
+	43, // 43: pollard.v1.LedgerService.GetRouting:output_type -> pollard.v1.GetRoutingResponse
+	44, // 44: pollard.v1.LedgerService.GetStatus:output_type -> pollard.v1.GetStatusResponse
+	45, // 45: pollard.v1.LedgerService.ListBlocks:output_type -> pollard.v1.ListBlocksResponse
+	46, // 46: pollard.v1.LedgerService.ListEntries:output_type -> pollard.v1.ListEntriesResponse
+	47, // 47: pollard.v1.LedgerService.WatchTransfers:output_type -> pollard.v1.WatchTransfersResponse
+	48, // 48: pollard.v1.LedgerService.FindHeight:output_type -> pollard.v1.FindHeightResponse
+	49, // 49: pollard.v1.LedgerService.ExportAccounts:output_type -> pollard.v1.ExportAccountsResponse
+	50, // 50: pollard.v1.LedgerService.GetChain:output_type -> pollard.v1.GetChainResponse
+	51, // 51: pollard.v1.LedgerService.ListRawBlocks:output_type -> pollard.v1.ListRawBlocksResponse
+	52, // 52: pollard.v1.LedgerService.GetTransferEvidence:output_type -> pollard.v1.GetTransferEvidenceResponse
+	53, // 53: pollard.v1.LedgerService.GetBalanceEvidence:output_type -> pollard.v1.GetBalanceEvidenceResponse
+	27, // [27:54] is the sub-list for method output_type
+	0,  // [0:27] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

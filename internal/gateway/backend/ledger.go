@@ -9,6 +9,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/ledger/reference"
 	"github.com/pollard-pay/pollard/internal/platform/rpc"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/query"
@@ -26,6 +27,9 @@ var ErrNoMajority = connect.NewError(connect.CodeUnavailable, "this node cannot 
 
 // ErrStarting is the error of a node that has no view of the chain.
 var ErrStarting = connect.NewError(connect.CodeUnavailable, "this node has not reached the orderers since it started")
+
+// ImportedReferences finds the accounts of an imported genesis.
+type ImportedReferences = reference.ImportTable
 
 // Ledger is the handlers' access to the node and the chain.
 type Ledger struct {

@@ -70,9 +70,9 @@ func (s *Service) FindAccounts(ctx context.Context, request *pollardv1.FindAccou
 			return nil, err
 		}
 	}
-	if err := s.ledger.CheckReferencesLoaded(ctx); err != nil {
+	if err := s.references.CheckAnswerable(ctx, request.GetReferences()); err != nil {
 		return nil, err
 	}
-	ids, height, err := s.ledger.FindAccounts(ctx, request.GetReferences())
+	ids, height, err := s.references.FindAccounts(ctx, request.GetReferences())
 	return &pollardv1.FindAccountsResponse{Ids: ids, Height: new(uint64(height))}, err
 }

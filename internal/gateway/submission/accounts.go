@@ -2,7 +2,6 @@ package submission
 
 import (
 	"context"
-	"slices"
 	"sync"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
@@ -16,26 +15,28 @@ import (
 // CreateAccounts implements pollard.v1.LedgerService.
 func (s *Service) CreateAccounts(ctx context.Context, request *pollardv1.CreateAccountsRequest) (*pollardv1.CreateAccountsResponse, error) {
 	accounts := request.GetAccounts()
-	if slices.ContainsFunc(accounts, (*pollardv1.NewAccount).GetUnique) {
-		if err := s.ledger.CheckReferencesLoaded(ctx); err != nil {
+	var uniqueReferences []string
+	for _, account := range accounts {
+		if account.GetUnique() {
+			uniqueReferences = append(uniqueReferences, account.GetReference())
+		}
+	}
+	if len(uniqueReferences) > 0 {
+		if err := s.references.CheckAnswerable(ctx, uniqueReferences); err != nil {
 			return nil, err
 		}
 	}
 	response := new(pollardv1.CreateAccountsResponse)
 	receipts, err := runBatchWith(ctx, s, "accounts", accounts, pollardv1.Wait_WAIT_FINAL, s.newAccountParser(ctx),
 		func(b convert.Batch, operations []block.Operation, _ receipt.Wait) ([]receipt.Receipt, admission.Waste) {
-			creations, answers := make([]*creation, len(operations)), make([]receipt.Receipt, len(operations))
-			for position, operation := range operations {
-				creations[position] = &creation{operation: operation, isUnique: accounts[b.Indexes[position]].GetUnique()}
+			results := s.runCreations(ctx, operations, func(position int) bool { return accounts[b.Indexes[position]].GetUnique() })
+			for position := range operations {
+				b.Keys[position] = operations[position].Key()
 			}
-			waste := s.runCreations(ctx, creations)
-			for position, current := range creations {
-				b.Keys[position], answers[position] = current.operation.Key(), *current.answer
-				if height := uint64(current.readHeight); height > response.GetHeight() {
-					response.Height = &height
-				}
+			if results.readHeight > 0 {
+				response.Height = new(uint64(results.readHeight))
 			}
-			return answers, waste
+			return results.answers, results.waste
 		})
 	ids := make([]uint64, len(receipts))
 	for index, answer := range receipts {

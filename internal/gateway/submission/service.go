@@ -12,6 +12,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
 	"github.com/pollard-pay/pollard/internal/gateway/backend"
 	"github.com/pollard-pay/pollard/internal/gateway/convert"
+	"github.com/pollard-pay/pollard/internal/gateway/references"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 )
@@ -24,7 +25,8 @@ const (
 
 // Service implements the methods of pollard.v1.LedgerService that submit operations.
 type Service struct {
-	ledger *backend.Ledger
+	ledger     *backend.Ledger
+	references *references.Directory
 	// draining ends when the node stops taking new batches.
 	draining       context.Context
 	refusalCounts  *prometheus.CounterVec
@@ -34,7 +36,7 @@ type Service struct {
 // NewService returns the service of one node. Open streams end with the cause of draining.
 func NewService(draining context.Context, ledger *backend.Ledger, metrics promauto.Factory) *Service {
 	return &Service{
-		ledger: ledger, draining: draining,
+		ledger: ledger, references: references.NewDirectory(ledger), draining: draining,
 		refusalCounts: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "pollard_api_refused_operations_total", Help: "Operations that were refused before they reached a shard.",
 		}, []string{"reason"}),

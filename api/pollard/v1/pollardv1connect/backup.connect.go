@@ -84,8 +84,8 @@ type BackupServiceClient interface {
 	ReadOpeningState(context.Context, *v1.ReadOpeningStateRequest) (BackupServiceReadOpeningStateClientStream, error)
 	// ReadImportedReferences returns one part of the table of imported references.
 	ReadImportedReferences(context.Context, *v1.ReadImportedReferencesRequest) (*v1.ReadImportedReferencesResponse, error)
-	// SetArchive lets the nodes delete the block bodies up to a height, for good. The caller must have verified
-	// the archive. A cluster with a history location verifies that itself, and raises the archived height later.
+	// SetArchive makes the heights up to one expire now, whatever the retention. It needs the cluster's history location.
+	// The archived height rises once the nodes have read those blocks back.
 	SetArchive(context.Context, *v1.SetArchiveRequest) (*v1.SetArchiveResponse, error)
 	// SetHistory starts or changes the continuous upload. It alone needs the cluster scope instead.
 	SetHistory(context.Context, *v1.SetHistoryRequest) (*v1.SetHistoryResponse, error)
@@ -125,8 +125,8 @@ type BackupServiceHandler interface {
 	ReadOpeningState(context.Context, *v1.ReadOpeningStateRequest, BackupServiceReadOpeningStateServerStream) error
 	// ReadImportedReferences returns one part of the table of imported references.
 	ReadImportedReferences(context.Context, *v1.ReadImportedReferencesRequest) (*v1.ReadImportedReferencesResponse, error)
-	// SetArchive lets the nodes delete the block bodies up to a height, for good. The caller must have verified
-	// the archive. A cluster with a history location verifies that itself, and raises the archived height later.
+	// SetArchive makes the heights up to one expire now, whatever the retention. It needs the cluster's history location.
+	// The archived height rises once the nodes have read those blocks back.
 	SetArchive(context.Context, *v1.SetArchiveRequest) (*v1.SetArchiveResponse, error)
 	// SetHistory starts or changes the continuous upload. It alone needs the cluster scope instead.
 	SetHistory(context.Context, *v1.SetHistoryRequest) (*v1.SetHistoryResponse, error)

@@ -46,6 +46,12 @@ const (
 	// LedgerServiceLoadReferencesProcedure is the procedure name of the LedgerService's LoadReferences
 	// RPC.
 	LedgerServiceLoadReferencesProcedure = "/pollard.v1.LedgerService/LoadReferences"
+	// LedgerServiceCheckReferencesProcedure is the procedure name of the LedgerService's
+	// CheckReferences RPC.
+	LedgerServiceCheckReferencesProcedure = "/pollard.v1.LedgerService/CheckReferences"
+	// LedgerServiceFinishReferenceUpgradeProcedure is the procedure name of the LedgerService's
+	// FinishReferenceUpgrade RPC.
+	LedgerServiceFinishReferenceUpgradeProcedure = "/pollard.v1.LedgerService/FinishReferenceUpgrade"
 	// LedgerServiceGetAccountsProcedure is the procedure name of the LedgerService's GetAccounts RPC.
 	LedgerServiceGetAccountsProcedure = "/pollard.v1.LedgerService/GetAccounts"
 	// LedgerServiceListHoldsProcedure is the procedure name of the LedgerService's ListHolds RPC.
@@ -146,6 +152,20 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     v1.File_pollard_v1_service_proto.Services().ByName("LedgerService").Methods().ByName("LoadReferences"),
 			Procedure:  LedgerServiceLoadReferencesProcedure,
+		}
+	})
+	ledgerServiceCheckReferencesSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_pollard_v1_service_proto.Services().ByName("LedgerService").Methods().ByName("CheckReferences"),
+			Procedure:  LedgerServiceCheckReferencesProcedure,
+		}
+	})
+	ledgerServiceFinishReferenceUpgradeSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_pollard_v1_service_proto.Services().ByName("LedgerService").Methods().ByName("FinishReferenceUpgrade"),
+			Procedure:  LedgerServiceFinishReferenceUpgradeProcedure,
 		}
 	})
 	ledgerServiceGetAccountsSpec = sync.OnceValue(func() connect.Spec {
@@ -291,6 +311,11 @@ type LedgerServiceClient interface {
 	// Gives existing accounts unique references, such as those of an earlier import, and waits until that is final.
 	// It is safe to repeat. Scope: admin.
 	LoadReferences(context.Context, *v1.LoadReferencesRequest) (*v1.LoadReferencesResponse, error)
+	// Checks what LoadReferences would do, and changes nothing. Scope: admin.
+	CheckReferences(context.Context, *v1.CheckReferencesRequest) (*v1.CheckReferencesResponse, error)
+	// States that every reference from before cluster version 4 that is neither NFC nor NFD has been loaded again, so that
+	// its other Unicode forms find it. `pollard account load-references` calls it. It is safe to repeat. Scope: admin.
+	FinishReferenceUpgrade(context.Context, *v1.FinishReferenceUpgradeRequest) (*v1.FinishReferenceUpgradeResponse, error)
 	// Reads balances, all at one height. Scope: read.
 	GetAccounts(context.Context, *v1.GetAccountsRequest) (*v1.GetAccountsResponse, error)
 	// Lists one page of an account's open holds. Scope: read.
@@ -437,6 +462,11 @@ type LedgerServiceHandler interface {
 	// Gives existing accounts unique references, such as those of an earlier import, and waits until that is final.
 	// It is safe to repeat. Scope: admin.
 	LoadReferences(context.Context, *v1.LoadReferencesRequest) (*v1.LoadReferencesResponse, error)
+	// Checks what LoadReferences would do, and changes nothing. Scope: admin.
+	CheckReferences(context.Context, *v1.CheckReferencesRequest) (*v1.CheckReferencesResponse, error)
+	// States that every reference from before cluster version 4 that is neither NFC nor NFD has been loaded again, so that
+	// its other Unicode forms find it. `pollard account load-references` calls it. It is safe to repeat. Scope: admin.
+	FinishReferenceUpgrade(context.Context, *v1.FinishReferenceUpgradeRequest) (*v1.FinishReferenceUpgradeResponse, error)
 	// Reads balances, all at one height. Scope: read.
 	GetAccounts(context.Context, *v1.GetAccountsRequest) (*v1.GetAccountsResponse, error)
 	// Lists one page of an account's open holds. Scope: read.
@@ -489,6 +519,8 @@ func RegisterLedgerServiceHandler(server *connect.Server, svc LedgerServiceHandl
 		connect.Method{Spec: ledgerServiceCreateAccountsSpec(), Handler: adapter.createAccounts},
 		connect.Method{Spec: ledgerServiceFindAccountsSpec(), Handler: adapter.findAccounts},
 		connect.Method{Spec: ledgerServiceLoadReferencesSpec(), Handler: adapter.loadReferences},
+		connect.Method{Spec: ledgerServiceCheckReferencesSpec(), Handler: adapter.checkReferences},
+		connect.Method{Spec: ledgerServiceFinishReferenceUpgradeSpec(), Handler: adapter.finishReferenceUpgrade},
 		connect.Method{Spec: ledgerServiceGetAccountsSpec(), Handler: adapter.getAccounts},
 		connect.Method{Spec: ledgerServiceListHoldsSpec(), Handler: adapter.listHolds},
 		connect.Method{Spec: ledgerServiceFreezeAccountsSpec(), Handler: adapter.freezeAccounts},
@@ -599,6 +631,14 @@ func (UnimplementedLedgerServiceHandler) FindAccounts(context.Context, *v1.FindA
 
 func (UnimplementedLedgerServiceHandler) LoadReferences(context.Context, *v1.LoadReferencesRequest) (*v1.LoadReferencesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "pollard.v1.LedgerService.LoadReferences is not implemented")
+}
+
+func (UnimplementedLedgerServiceHandler) CheckReferences(context.Context, *v1.CheckReferencesRequest) (*v1.CheckReferencesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "pollard.v1.LedgerService.CheckReferences is not implemented")
+}
+
+func (UnimplementedLedgerServiceHandler) FinishReferenceUpgrade(context.Context, *v1.FinishReferenceUpgradeRequest) (*v1.FinishReferenceUpgradeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "pollard.v1.LedgerService.FinishReferenceUpgrade is not implemented")
 }
 
 func (UnimplementedLedgerServiceHandler) GetAccounts(context.Context, *v1.GetAccountsRequest) (*v1.GetAccountsResponse, error) {
@@ -732,6 +772,22 @@ func (c *ledgerServiceClient) FindAccounts(ctx context.Context, req *v1.FindAcco
 func (c *ledgerServiceClient) LoadReferences(ctx context.Context, req *v1.LoadReferencesRequest) (*v1.LoadReferencesResponse, error) {
 	var res v1.LoadReferencesResponse
 	if err := c.client.CallUnary(ctx, ledgerServiceLoadReferencesSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerServiceClient) CheckReferences(ctx context.Context, req *v1.CheckReferencesRequest) (*v1.CheckReferencesResponse, error) {
+	var res v1.CheckReferencesResponse
+	if err := c.client.CallUnary(ctx, ledgerServiceCheckReferencesSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerServiceClient) FinishReferenceUpgrade(ctx context.Context, req *v1.FinishReferenceUpgradeRequest) (*v1.FinishReferenceUpgradeResponse, error) {
+	var res v1.FinishReferenceUpgradeResponse
+	if err := c.client.CallUnary(ctx, ledgerServiceFinishReferenceUpgradeSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -957,6 +1013,30 @@ func (h ledgerServiceHandler) loadReferences(ctx context.Context, _ connect.Spec
 		return err
 	}
 	res, err := h.svc.LoadReferences(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerServiceHandler) checkReferences(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.CheckReferencesRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.CheckReferences(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerServiceHandler) finishReferenceUpgrade(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.FinishReferenceUpgradeRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.FinishReferenceUpgrade(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,214 @@
+// Package referenceload implements `pollard account load-references`. A reference is bound for ever, so a load checks the whole
+// file against itself and against the ledger before its first write.
+package referenceload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"connectrpc.com/connect/v2"
+	"golang.org/x/sync/errgroup"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
+	"github.com/pollard-pay/pollard/client"
+	"github.com/pollard-pay/pollard/internal/cluster/genesis"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/reference"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+// maxOpenBatches keeps about 60,000 references waiting for their blocks.
+const maxOpenBatches = 8
+
+// Cluster is the part of *client.Client that a Loader uses.
+type Cluster interface {
+	Call(ctx context.Context, request func(context.Context, *connect.Client) error) error
+}
+
+// Loader loads references into one ledger.
+type Loader struct {
+	Cluster  Cluster
+	Genesis  *wire.Genesis
+	Progress io.Writer
+}
+
+type service = pollardv1connect.LedgerServiceClient
+
+// callMethod retries on other nodes, also if a node's release lacks method.
+func callMethod[Request, Response any](ctx context.Context, cluster Cluster,
+	method func(service, context.Context, *Request) (*Response, error), request *Request,
+) (response *Response, err error) {
+	err = cluster.Call(ctx, func(ctx context.Context, connection *connect.Client) (err error) {
+		response, err = method(pollardv1connect.NewLedgerServiceClient(connection), ctx, request)
+		if connect.CodeOf(err) == connect.CodeUnimplemented {
+			return connect.NewError(connect.CodeUnavailable, "the release of this node cannot check references: restart a node on this release")
+		}
+		return err
+	})
+	return response, err
+}
+
+// Load gives each account in a CSV file its reference, and returns the number of rows. If the file is the account map of the
+// import, it also completes that import and upgrades the references.
+func (l *Loader) Load(ctx context.Context, source io.Reader) (rowCount int, _ error) {
+	rows, err := readRows(source)
+	var state *pollardv1.CheckReferencesResponse
+	if err == nil {
+		state, err = l.checkFile(ctx, rows)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("nothing was loaded: %w", err)
+	}
+	if err := l.loadRows(ctx, rows); err != nil {
+		return 0, fmt.Errorf("some rows may have been loaded, and a repeated load skips those: %w", err)
+	}
+	if state.GetNeedsImport() {
+		if _, err := callMethod(ctx, l.Cluster, service.LoadReferences, &pollardv1.LoadReferencesRequest{Complete: true}); err != nil {
+			return 0, err
+		}
+	}
+	// A node of the previous release reserves the NFC form of an unnormalized row only once the import is complete.
+	if err := l.loadRows(ctx, listUnnormalized(rows)); err != nil {
+		return 0, err
+	}
+	if importedCount := l.countImported(); state.GetNeedsUpgrade() && importedCount > 0 && l.countCovered(rows, state) == importedCount {
+		return len(rows), l.upgradeReservations(ctx)
+	}
+	return len(rows), nil
+}
+
+// checkFile sets each row's isNamed, and returns the state of the ledger.
+func (l *Loader) checkFile(ctx context.Context, rows []row) (*pollardv1.CheckReferencesResponse, error) {
+	state, err := l.readState(ctx)
+	if err == nil {
+		err = forEachBatch(ctx, rows, l.checkBatch)
+	}
+	if err == nil {
+		err = checkDuplicates(rows)
+	}
+	if err != nil || !state.GetNeedsImport() {
+		return state, err
+	}
+	// An imported reference that is missing would get a second account.
+	if coveredCount, importedCount := l.countCovered(rows, state), l.countImported(); coveredCount < importedCount {
+		return nil, fmt.Errorf("the file has references for %d of the %d imported accounts: unique references need the whole account-ids.csv first",
+			coveredCount, importedCount)
+	}
+	return state, nil
+}
+
+func (l *Loader) readState(ctx context.Context) (*pollardv1.CheckReferencesResponse, error) {
+	return callMethod(ctx, l.Cluster, service.CheckReferences, new(pollardv1.CheckReferencesRequest))
+}
+
+func (l *Loader) checkBatch(ctx context.Context, batch []row) error {
+	response, err := callMethod(ctx, l.Cluster, service.CheckReferences, &pollardv1.CheckReferencesRequest{References: encodeRows(batch)})
+	if err := checkResponse(batch, response.GetIds(), err); err != nil {
+		return err
+	}
+	for index := range batch {
+		if slices.Contains(response.GetConflicts(), uint32(index)) {
+			return batch[index].newConflictError(response.GetIds()[index])
+		}
+		batch[index].isNamed = response.GetIds()[index] == batch[index].account
+	}
+	return nil
+}
+
+func (l *Loader) loadRows(ctx context.Context, rows []row) error {
+	return forEachBatch(ctx, rows, func(ctx context.Context, batch []row) error {
+		response, err := callMethod(ctx, l.Cluster, service.LoadReferences, &pollardv1.LoadReferencesRequest{References: encodeRows(batch)})
+		if err := checkResponse(batch, response.GetIds(), err); err != nil {
+			return err
+		}
+		for index, owner := range response.GetIds() {
+			if owner != batch[index].account { // Another call has taken it since the check.
+				return batch[index].newConflictError(owner)
+			}
+		}
+		return nil
+	})
+}
+
+// checkResponse replaces the index of an element in a node's error with the line of its row.
+func checkResponse(batch []row, ids []uint64, err error) error {
+	if failure, hasFailed := errors.AsType[*connect.Error](err); hasFailed {
+		var index int
+		if _, scanErr := fmt.Sscanf(failure.Message(), "references[%d]:", &index); scanErr == nil && index >= 0 && index < len(batch) {
+			return fmt.Errorf("line %d: %w", batch[index].line, err)
+		}
+	}
+	if err == nil && len(ids) != len(batch) {
+		return fmt.Errorf("the node answered with %d accounts, expected %d", len(ids), len(batch))
+	}
+	return err
+}
+
+func (r *row) newConflictError(owner uint64) error {
+	if owner == 0 {
+		return fmt.Errorf("line %d: an unfinished creation has reserved reference %q, so it cannot name account %d", r.line, r.reference, r.account)
+	}
+	return fmt.Errorf("line %d: reference %q names account %d, so it cannot name account %d", r.line, r.reference, owner, r.account)
+}
+
+func forEachBatch(parent context.Context, rows []row, visit func(context.Context, []row) error) error {
+	group, ctx := errgroup.WithContext(parent)
+	group.SetLimit(maxOpenBatches)
+	for batch := range slices.Chunk(rows, client.MaxBatchSize) {
+		group.Go(func() error {
+			if ctx.Err() != nil {
+				return context.Cause(ctx)
+			}
+			return visit(ctx, batch)
+		})
+	}
+	return group.Wait()
+}
+
+func encodeRows(rows []row) []*pollardv1.AccountReference {
+	elements := make([]*pollardv1.AccountReference, len(rows))
+	for index := range rows {
+		elements[index] = &pollardv1.AccountReference{Reference: rows[index].reference, Account: rows[index].account}
+	}
+	return elements
+}
+
+func listUnnormalized(rows []row) (unnormalized []row) {
+	for _, current := range rows {
+		if reference.IsUnnormalized(current.reference) {
+			unnormalized = append(unnormalized, current)
+		}
+	}
+	return unnormalized
+}
+
+// countImported returns the number of accounts in an imported genesis, and 0 for any other.
+func (l *Loader) countImported() uint64 {
+	if l.Genesis.GetUniformBalance() != 0 {
+		return 0
+	}
+	return genesis.CountAccounts(l.Genesis)
+}
+
+// countCovered returns the number of imported accounts whose imported references may be among rows. Once the ledger has those
+// references, a row with a new one does not count.
+func (l *Loader) countCovered(rows []row, state *pollardv1.CheckReferencesResponse) (count uint64) {
+	shards := l.Genesis.GetShards()
+	isCovered := make([][]bool, len(shards))
+	for shard := range shards {
+		isCovered[shard] = make([]bool, shards[shard].GetAccountCount())
+	}
+	for _, current := range rows {
+		account := block.AccountID(current.account)
+		covered, index := isCovered[account.Shard(len(shards))], account.Index(len(shards))
+		if index < uint64(len(covered)) && !covered[index] && (current.isNamed || state.GetNeedsImport()) {
+			covered[index] = true
+			count++
+		}
+	}
+	return count
+}

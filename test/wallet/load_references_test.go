@@ -1,0 +1,45 @@
+package wallet
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/pollard-pay/pollard/client"
+	"github.com/pollard-pay/pollard/test/harness"
+)
+
+func TestInvalidReferenceFileLoadsNothing(t *testing.T) {
+	t.Parallel()
+	l := newImportedLedger(t, harness.Open(t, filepath.Join(t.TempDir(), "ledger"), "--accounts=2000", "--shards=2", "--provers=1", "--proof-time=200ms"))
+	path := filepath.Join(t.TempDir(), "references.csv")
+	load := func(text, failure string) {
+		t.Helper()
+		harness.RequireNoError(t, os.WriteFile(path, []byte(text), 0o600))
+		l.requireSteps([3]string{"admin", "account load-references " + path, failure})
+	}
+	load("reference,id\ncaf\u00e9,7\ncaf\u00e9,7\ncafe\u0301,7\n", "")
+	// The invalid row follows a whole batch of valid ones.
+	var valid strings.Builder
+	valid.WriteString("reference,id,note\n")
+	for index := range client.MaxBatchSize {
+		fmt.Fprintf(&valid, "a-%d,12\n", index)
+	}
+	for rows, failure := range map[string]string{
+		"b,1,903\n":                       "line 8194 has 3 fields and line 2 has 2",
+		"b,1903\nb,1904\n":                `line 8195: reference "b" is for account 1904, but line 8194 gives it to account 1903`,
+		"\u00f3,1\no\u0301,2\n":           `line 8195: reference "o\u0301" is another Unicode form`,
+		"2.54712E+11,5\n":                 "a spreadsheet has rounded",
+		"caf\u00e9,8\n":                   "line 8194: reference \"caf\u00e9\" names account 7",
+		"cafe\u0301,8\n":                  "names account 7",
+		"b,5\nc,2001\n":                   "line 8195: not_found",
+		strings.Repeat("b", 129) + ",5\n": "has 129 bytes",
+	} {
+		load(valid.String()+rows, failure)
+		l.requireSteps([3]string{"admin", "account find a-0", "no account has"})
+	}
+	load(valid.String(), "")
+	l.requireOutput("account find a-0 a-8191", `12       "a-0"`, `12       "a-8191"`)
+}
