@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"io/fs"
 	"os"
@@ -47,6 +48,10 @@ func Main(m *testing.M) {
 }
 
 func runTests(m *testing.M) (exitCode int, err error) {
+	// m.Run parses the command line, whose value overrides this one.
+	if err := flag.Set("test.parallel", fmt.Sprint(maxWaitingTests)); err != nil {
+		return 0, err
+	}
 	userDirectory, err := os.UserCacheDir()
 	if err != nil {
 		return 0, err
@@ -103,12 +108,12 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 		return "", err
 	}
 	// go test invalidates a cached result when a directory that the test has read changes.
-	for _, directory := range []string{"cmd", "internal"} {
+	for _, directory := range []string{"cmd", "internal", "test/harness/testproof"} {
 		if err := filepath.WalkDir(filepath.Join(root, directory), func(_ string, _ fs.DirEntry, err error) error { return err }); err != nil {
 			return "", err
 		}
 	}
-	overlay, err := writeOverlay(root, temporaryDirectory, []Edit{newProofWorkEdit(calibrationFile, HasRaceDetector())})
+	overlay, err := writeOverlay(root, temporaryDirectory, listProofEdits(HasRaceDetector()))
 	if err != nil {
 		return "", err
 	}

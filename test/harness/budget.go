@@ -1,11 +1,15 @@
 package harness
 
 import (
+	"cmp"
+	"maps"
 	"math"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 )
@@ -15,12 +19,17 @@ const (
 	DefaultProcessCount = 10
 	// WholeMachine is a process count with which a test runs alone.
 	WholeMachine = math.MaxInt32
-	// clientProcessCount is the cost of a test that only uses the shared cluster.
-	clientProcessCount = 4
+	// sharedProcessCount is the cost of the idle shared cluster, and clientProcessCount that of each test that uses it.
+	sharedProcessCount, clientProcessCount = 1, 1
 
 	// One process under a test's load needs about half of these on average. The rest is for peaks and for a slow host.
 	coresPerProcess, coresPerRaceProcess = 0.4, 1.0
 	bytesPerProcess, bytesPerRaceProcess = 200 << 20, 600 << 20
+
+	// arrivalDelay lets the parallel tests of a package, which all resume at once, arrive before the first is admitted.
+	arrivalDelay = 20 * time.Millisecond
+	// maxWaitingTests replaces the default of -parallel, with which waiting tests would keep out others that fit.
+	maxWaitingTests = 1000
 )
 
 var machineBudget = newProcessBudget(computeCapacity())
@@ -31,14 +40,15 @@ var machineBudget = newProcessBudget(computeCapacity())
 // Later calls, also by subtests, return at once, since the test's cluster is running by then. So a test must call Parallel
 // first, and a test with parallel subtests must leave the call to them.
 func WaitForCapacity(t testing.TB, processCount int) {
-	t.Cleanup(machineBudget.admit(t.Name(), processCount))
+	t.Cleanup(machineBudget.admit(t.Name(), computeCost(t, processCount)))
 }
 
 // AddProcesses counts processes that the test starts. Those beyond its reservation delay other tests.
 func AddProcesses(t testing.TB, count int) {
 	WaitForCapacity(t, count)
-	machineBudget.addRunning(t.Name(), count)
-	t.Cleanup(func() { machineBudget.addRunning(t.Name(), -count) })
+	cost := computeCost(t, count)
+	machineBudget.addRunning(t.Name(), cost)
+	t.Cleanup(func() { machineBudget.addRunning(t.Name(), -cost) })
 }
 
 // processBudget limits the processes of the tests that run at once. It always admits one test.
@@ -47,12 +57,14 @@ type processBudget struct {
 	changed  *sync.Cond
 	// demands has the names of the admitted tests as keys.
 	demands map[string]*demand
+	// waitingCounts has the requests that are not admitted yet, by test name.
+	waitingCounts map[string]int
 }
 
 type demand struct{ reservedCount, runningCount int }
 
 func newProcessBudget(capacity int) *processBudget {
-	return &processBudget{capacity: capacity, changed: sync.NewCond(new(sync.Mutex)), demands: map[string]*demand{}}
+	return &processBudget{capacity: capacity, changed: sync.NewCond(new(sync.Mutex)), demands: map[string]*demand{}, waitingCounts: map[string]int{}}
 }
 
 func (b *processBudget) admit(testName string, count int) (release func()) {
@@ -61,11 +73,31 @@ func (b *processBudget) admit(testName string, count int) (release func()) {
 	if _, isAdmitted := findEnclosingTest(b.demands, testName); isAdmitted {
 		return func() {}
 	}
-	for len(b.demands) > 0 && b.sumDemands()+count > b.capacity {
+	b.waitingCounts[testName] = count
+	b.changed.L.Unlock()
+	time.Sleep(arrivalDelay)
+	b.changed.L.Lock()
+	for b.selectNextTest() != testName {
 		b.changed.Wait()
 	}
+	delete(b.waitingCounts, testName)
 	b.demands[testName] = &demand{reservedCount: count}
+	b.changed.Broadcast()
 	return func() { b.update(func() { delete(b.demands, testName) }) }
+}
+
+// selectNextTest returns the name of the largest waiting test that fits, or "" if none does. Small tests are short, and fill
+// the rest of the capacity.
+func (b *processBudget) selectNextTest() string {
+	names := slices.SortedFunc(maps.Keys(b.waitingCounts), func(first, second string) int {
+		return cmp.Or(cmp.Compare(b.waitingCounts[second], b.waitingCounts[first]), cmp.Compare(first, second))
+	})
+	for _, name := range names {
+		if len(b.demands) == 0 || b.sumDemands()+b.waitingCounts[name] <= b.capacity {
+			return name
+		}
+	}
+	return ""
 }
 
 func (b *processBudget) addRunning(testName string, count int) {

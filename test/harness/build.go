@@ -13,7 +13,11 @@ import (
 	"testing"
 )
 
-const calibrationFile = "ledger/proof/calibrate.go"
+const (
+	calibrationFile = "ledger/proof/calibrate.go"
+	// These are the speeds that proof.Calibrate finds on a fast idle core.
+	iterationsPerMillisecond, raceIterationsPerMillisecond = 1250, 950
+)
 
 // releaseCalibrationFiles has the commits whose file is not calibrationFile.
 var releaseCalibrationFiles = map[string]string{"b282e22": "proof/calibrate.go", "73e1cfb": "proof/calibrate.go"}
@@ -46,9 +50,20 @@ func BuildWithEdits(t testing.TB, edits []Edit) string {
 // BuildPackageWithEdits is BuildWithEdits for any main package, given by its path from the module's root.
 func BuildPackageWithEdits(t testing.TB, packagePath string, edits []Edit) string {
 	t.Helper()
+	return buildPackage(t, packagePath, append(listProofEdits(false), edits...))
+}
+
+// BuildUnedited returns the path of the binary that users build, which calibrates its proofs.
+func BuildUnedited(t testing.TB) string {
+	t.Helper()
+	return buildPackage(t, "./cmd/pollard", nil)
+}
+
+func buildPackage(t testing.TB, packagePath string, edits []Edit) string {
+	t.Helper()
 	WaitForCapacity(t, DefaultProcessCount)
 	root, directory := GetModuleRoot(t), t.TempDir()
-	overlay, err := writeOverlay(root, directory, append([]Edit{newProofWorkEdit(calibrationFile, false)}, edits...))
+	overlay, err := writeOverlay(root, directory, edits)
 	RequireNoError(t, err)
 	binary := filepath.Join(directory, filepath.Base(packagePath))
 	RequireNoError(t, runTool(root, "go", "build", "-buildvcs=false", overlay, "-o", binary, packagePath))
@@ -77,16 +92,27 @@ func writeOverlay(root, directory string, edits []Edit) (string, error) {
 	return "-overlay=" + overlayPath, cmp.Or(err, os.WriteFile(overlayPath, overlay, 0o600))
 }
 
-// newProofWorkEdit makes the iteration count independent of the machine and its load. The counts are those that
-// proof.Calibrate gives on a fast idle core. A proof time out of range still reaches that function's check.
-func newProofWorkEdit(file string, hasRaceDetector bool) Edit {
-	const signature = "func Calibrate(proofTime time.Duration) (uint64, error) {"
-	iterationsPerMillisecond := 1250
+// listProofEdits connects package testproof. It edits only packages that few others import, so the rest needs no second compilation.
+func listProofEdits(hasRaceDetector bool) []Edit {
+	const flagsFile, proverFile = "../cmd/pollard/chain_flags.go", "cluster/daemon/prover.go"
+	const imports = `import ("github.com/pollard-pay/pollard/test/harness/testproof";`
+	speed := iterationsPerMillisecond
 	if hasRaceDetector {
-		iterationsPerMillisecond = 950
+		speed = raceIterationsPerMillisecond
 	}
-	return Edit{file, signature, fmt.Sprintf("%s if proofTime >= MinProofTime && proofTime <= MaxProofTime { return uint64(proofTime.Milliseconds()) * %d, nil }",
-		signature, iterationsPerMillisecond)}
+	return []Edit{
+		{flagsFile, "import (", imports},
+		{flagsFile, "proof.Calibrate(f.proofTime)", fmt.Sprintf("testproof.CountIterations(f.proofTime, %d, proof.Calibrate)", speed)},
+		{proverFile, "import (", imports},
+		{proverFile, "proof.NewProver(key)", "testproof.Prover{Prover: proof.NewProver(key)}"},
+	}
+}
+
+// newReleaseProofEdit gives an earlier release, which lacks package testproof, the same fixed iteration count.
+func newReleaseProofEdit(commit string) Edit {
+	const signature = "func Calibrate(proofTime time.Duration) (uint64, error) {"
+	return Edit{cmp.Or(releaseCalibrationFiles[commit], calibrationFile), signature, fmt.Sprintf(
+		"%s if proofTime >= MinProofTime && proofTime <= MaxProofTime { return uint64(proofTime.Milliseconds()) * %d, nil }", signature, iterationsPerMillisecond)}
 }
 
 // Release is an earlier commit of this repository.
@@ -108,7 +134,7 @@ func BuildRelease(t testing.TB, commit string) Release {
 	build, _ := releaseBuilds.LoadOrStore(commit, sync.OnceValue(func() error {
 		archive := directory + ".tar"
 		extractErr := cmp.Or(runTool(root, "git", "archive", "--prefix", commit+"/", "--output", archive, commit), runTool(temporaryDirectory, "tar", "-xf", archive))
-		overlay, err := writeOverlay(directory, directory, []Edit{newProofWorkEdit(cmp.Or(releaseCalibrationFiles[commit], calibrationFile), false)})
+		overlay, err := writeOverlay(directory, directory, []Edit{newReleaseProofEdit(commit)})
 		// With -trimpath, the build cache does not depend on the temporary directory.
 		return cmp.Or(extractErr, err, runTool(directory, "go", "build", "-buildvcs=false", "-trimpath", overlay, "-o", release.Binary, "./cmd/pollard"))
 	}))

@@ -59,6 +59,7 @@ type Cluster struct {
 	Processes []*Process
 
 	up                *Process
+	forbidsFaults     bool
 	allocatedAccounts atomic.Uint64
 }
 
@@ -83,7 +84,7 @@ func Deploy(t testing.TB, directory string) *Cluster {
 	RequireNoError(t, err)
 	c.Genesis, c.ClientConfig = loaded.Genesis, config
 	for _, member := range loaded.Processes {
-		process := &Process{ProcessRecord: launcher.NewProcessRecord(loaded, member, launcher.Options{Executable: GetBinary(t)})}
+		process := &Process{ProcessRecord: launcher.NewProcessRecord(loaded, member, launcher.Options{Executable: GetBinary(t)}), forbidsFaults: c.forbidsFaults}
 		c.Processes = append(c.Processes, process)
 		process.Start(t)
 	}
@@ -102,6 +103,7 @@ func Open(t testing.TB, directory string, arguments ...string) *Cluster {
 func newTestCluster(t testing.TB, directory string, processCount int) *Cluster {
 	AddProcesses(t, processCount)
 	c := newCluster(directory)
+	c.forbidsFaults = areFaultsForbidden(t)
 	c.addToReport(t)
 	t.Cleanup(func() {
 		if t.Failed() {
@@ -124,8 +126,9 @@ func GetShared(t testing.TB) *Cluster {
 	t.Helper()
 	WaitForCapacity(t, clientProcessCount)
 	sharedClusterOnce.Do(func() {
-		machineBudget.reservePermanently(DefaultProcessCount)
+		machineBudget.reservePermanently(sharedProcessCount)
 		sharedCluster = newCluster(filepath.Join(temporaryDirectory, "shared"))
+		sharedCluster.forbidsFaults = true
 		sharedCluster.addToReport(t)
 		sharedCluster.Reopen(t, append(Options{}.listArguments(), reserveBasePort(t))...)
 	})
@@ -160,6 +163,9 @@ func (c *Cluster) Reopen(t testing.TB, arguments ...string) {
 	processesPath := filepath.Join(c.Directory, launcher.ProcessesFile)
 	RequireNoError(t, os.RemoveAll(processesPath))
 	c.up.Argv = append([]string{cmp.Or(c.Binary, GetBinary(t)), "up", "--data-dir", c.Directory}, arguments...)
+	if c.forbidsFaults {
+		c.up.enableSleepingProofs()
+	}
 	c.up.Start(t)
 	var content []byte
 	WaitUntil(t, func() (err error) {
@@ -175,6 +181,7 @@ func (c *Cluster) Reopen(t testing.TB, arguments ...string) {
 	RequireNoError(t, json.Unmarshal(content, &c.Processes))
 	for _, process := range c.Processes {
 		var err error
+		process.forbidsFaults = c.forbidsFaults
 		process.handle, err = os.FindProcess(process.PID)
 		RequireNoError(t, err)
 	}
@@ -195,6 +202,7 @@ func (c *Cluster) KillAll(t testing.TB) {
 	t.Helper()
 	LogStep(t, "kill all processes")
 	for _, process := range c.Processes {
+		process.requireFaultsAllowed(t)
 		process.signalIfRunning(os.Kill)
 	}
 	for _, process := range c.Processes {

@@ -18,6 +18,9 @@ import (
 type Process struct {
 	launcher.ProcessRecord
 	handle *os.Process
+	// environment has further variables.
+	environment   []string
+	forbidsFaults bool
 }
 
 // Start runs the Argv of a process that has ended. It does not wait until the process serves.
@@ -35,7 +38,7 @@ func (p *Process) StartFromThread(prepareThread func() error) error {
 	}
 	defer logFile.Close()
 	command := exec.Command(p.Argv[0], p.Argv[1:]...)
-	command.Stdout, command.Stderr = logFile, logFile
+	command.Stdout, command.Stderr, command.Env = logFile, logFile, append(command.Environ(), p.environment...)
 	if _, err := startChild(command, prepareThread); err != nil {
 		return err
 	}
@@ -49,7 +52,11 @@ func (p *Process) IsRunning() bool {
 }
 
 // Kill sends SIGKILL and waits for the exit.
-func (p *Process) Kill(t testing.TB) { t.Helper(); p.stopWithSignal(t, syscall.SIGKILL) }
+func (p *Process) Kill(t testing.TB) {
+	t.Helper()
+	p.requireFaultsAllowed(t)
+	p.stopWithSignal(t, syscall.SIGKILL)
+}
 
 // Terminate sends SIGTERM, upon which a node hands over its shards, and waits for the exit.
 func (p *Process) Terminate(t testing.TB) { t.Helper(); p.stopWithSignal(t, syscall.SIGTERM) }
@@ -60,6 +67,7 @@ func (p *Process) Restart(t testing.TB) { t.Helper(); p.Kill(t); p.Start(t) }
 // Pause sends SIGSTOP.
 func (p *Process) Pause(t testing.TB) {
 	t.Helper()
+	p.requireFaultsAllowed(t)
 	LogStep(t, "pause", p.Name)
 	RequireNoError(t, p.handle.Signal(syscall.SIGSTOP))
 }
@@ -73,6 +81,7 @@ func (p *Process) Resume(t testing.TB) {
 // EraseData empties the data directory of a process that has ended.
 func (p *Process) EraseData(t testing.TB) {
 	t.Helper()
+	p.requireFaultsAllowed(t)
 	RequireNoError(t, errors.Join(os.RemoveAll(p.DataDirectory), os.Mkdir(p.DataDirectory, 0o700)))
 }
 
