@@ -67,15 +67,20 @@ func TestDivergedOrdererServesNoNodeAndRepairsItself(t *testing.T) {
 				_, isChunk := message.(*wire.ChainSnapshotChunk)
 				return !isChunk || to != c.orderers[0].name
 			}
+			if skippingCount > 1 {
+				c.RunFor(time.Second)
+				c.requireWaitingFor(c.orderers[0], "the operator to choose")
+				c.restartWithDisk(c.orderers[1], c.NewDisk())
+			}
 			c.waitUntil("a status that names the divergence", func() bool {
-				return strings.Contains(c.orderers[0].orderer.Status().GetWaitingFor(), "diverged")
+				return strings.Contains(c.orderers[0].orderer.Status().GetWaitingFor(), "has discarded a state that had diverged")
 			})
 			c.network.Filter = nil
 			c.orderBlocks(2)
 			for _, host := range c.orderers {
 				c.requireStoredChain(host)
 				isMovedAside := slices.ContainsFunc(host.disk.ListFiles(), func(path string) bool { return strings.Contains(path, "damaged") })
-				if isMovedAside != slices.Contains(c.orderers[:skippingCount], host) {
+				if isMovedAside != (host == c.orderers[0]) {
 					t.Errorf("with %d diverged orderers, the data of %s was moved aside: %t", skippingCount, host.name, isMovedAside)
 				}
 			}

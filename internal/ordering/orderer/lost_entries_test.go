@@ -1,20 +1,15 @@
 package orderer_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/pollard-pay/pollard/internal/ordering/chain"
-	"github.com/pollard-pay/pollard/internal/ordering/orderer"
-	"github.com/pollard-pay/pollard/internal/ordering/storage"
 	"github.com/pollard-pay/pollard/internal/platform/simulator"
 	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
-	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 // stopWithOldDisks stops the orderers at height 5, which only the first node has seen, and gives all their disks of height 2.
@@ -308,47 +303,4 @@ func TestNodeDetectsALostEpochBelowTheCheckpoint(t *testing.T) {
 	c.forkChain(40)
 	c.restartWithoutFirstNode()
 	c.requireHaltForFirstNode()
-}
-
-func TestDivergedMajorityHaltsForANodeThatHasExposedTheOtherState(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1)
-	c.changeConfig(func(config *wire.Config) { config.Tokens = buildTokens("skipped", "read") })
-	c.orderBlocks(20)
-	c.waitForConvergence()
-	c.cutPower(c.listMachines()...)
-	for _, host := range c.orderers[:3] {
-		c.editStorage(host, func(data *storage.Storage) {
-			content, err := data.Log.Load()
-			c.requireNoError(err)
-			state, err := chain.DecodeState(content.Checkpoint.GetState())
-			c.requireNoError(err)
-			state.Config = c.genesis.GetConfig()
-			content.Checkpoint.State = state.Encode()
-			c.requireNoError(data.Log.WriteCheckpoint(content.Checkpoint))
-		})
-	}
-	c.startMachines(c.listMachines()...)
-	c.requireNoLeader()
-	c.requireWaitingFor(c.orderers[0], "has exposed height 20 and config version 1")
-}
-
-// No node has exposed either state, so these orderers look like three correct and two diverged ones.
-func TestMajorityWithDivergedCheckpointsDoesNotPrevail(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 1)
-	for index, host := range c.orderers {
-		state := chain.NewState(proto.CloneOf(c.genesis))
-		if index < 3 {
-			state.Config.Version++
-		}
-		c.requireNoError(orderer.Restore(host.disk.Mount(c.NewProcess()), dataDirectory, host.name, state, func(func(*wire.ChainRecord, error) bool) {}))
-	}
-	c.startMachines(c.listMachines()...)
-	c.RunFor(2 * time.Second)
-	var err error
-	if host := c.orderers[4]; hasQuarantinedData(host) {
-		err = fmt.Errorf("%s has moved its correct data aside", host.name)
-	}
-	knownbug.ExpectFailure(t, "moved its correct data aside", err)
 }

@@ -91,7 +91,10 @@ func newMember(options Options, env *environment, data *storage.Storage) (*membe
 		Incarnation: m.peers.self.incarnation, Peers: m.peers.listOtherNames(), GetConfig: getConfig, OnConfig: m.publishConfig,
 		GetSendTime: func() uint64 { return m.clock.getSendTime() }, GetIncarnationNumbers: func() wire.IncarnationNumbers { return m.peers.numbers },
 	})
-	m.election = newElection(env, m.raft, m.recovery, succession{m.peers, getConfig})
+	mustYieldTo := func(candidate *peer) bool {
+		return m.verifier.IsOutnumbered() && m.verifier.IsDifferent(candidate.getIndex())
+	}
+	m.election = newElection(env, m.raft, m.recovery, succession{m.peers, getConfig, mustYieldTo})
 	m.clock = newLedgerClock(options, env, m.peers, m.applier, log.listEntriesAfter(m.applier.position.GetIndex()))
 	m.proposals = &proposalQueue{environment: env, raft: m.raft, clock: m.clock, expiryTicks: map[proposalKey]int{}}
 	m.backfill = &backfill{environment: env, records: m.records, peers: m.peers.listOthers()}

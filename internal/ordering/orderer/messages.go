@@ -188,7 +188,7 @@ func (m *member) canServeSnapshot(recipient wire.Peer, request *wire.ChainSnapsh
 	if recipient.Role == wire.RoleNode {
 		return m.canServeState() && hasNode(m.applier.state.Config, recipient.Name) && (request.GetExposed() != nil || m.admission.admitNewNode(recipient.Name))
 	}
-	return m.verifier.IsVerified() || len(m.listDivergedPeers()) == 0
+	return m.verifier.MayCopyTo(m.peers.findOther(recipient).getIndex())
 }
 
 func (m *member) findQueryRefusal(from wire.Peer) string {

@@ -3,6 +3,7 @@ package orderer
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"go.etcd.io/raft/v3"
 
@@ -48,6 +49,8 @@ func (m *member) buildStatus(requestID uint64) *wire.OrdererStatusReply {
 		status.WaitingFor = "a leader to send it a snapshot, since its disk is empty"
 	case status.GetRole() == roleRecovering:
 		status.WaitingFor = fmt.Sprintf("a leader whose log reaches its required position, entry %d of term %d", required.GetIndex(), required.GetTerm())
+	case m.verifier.IsDisputed():
+		status.WaitingFor = m.describeDispute()
 	case m.election.stall.isStalled():
 		status.WaitingFor = "a network that carries its large messages, or followers that catch up: it leads and exchanges heartbeats, but orders nothing"
 	case m.election.stall.withdrawal.isActive():
@@ -71,6 +74,12 @@ func (m *member) buildStatus(requestID uint64) *wire.OrdererStatusReply {
 		status.WaitingFor += "; it has discarded a state that had diverged from the other orderers"
 	}
 	return status
+}
+
+func (m *member) describeDispute() string {
+	state := m.applier.state
+	return fmt.Sprintf(`the operator to choose between its state, with height %d, config version %d and chain hash %s, and that of %s: see "Diverged orderers" in the runbook`,
+		state.Height, state.Config.GetVersion(), state.ChainHash, strings.Join(m.listDivergedPeers(), ", "))
 }
 
 // publishHalt leaves a status that names cause, since no further tick runs.

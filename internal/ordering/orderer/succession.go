@@ -21,6 +21,8 @@ const (
 type succession struct {
 	peers     *peerSet
 	getConfig func() *wire.Config
+	// mustYieldTo reports whether candidate has another state, and this orderer's is outnumbered. Only a leader fills an empty orderer.
+	mustYieldTo func(candidate *peer) bool
 }
 
 func (s succession) isInLeaderZone(candidate *peer) bool {
@@ -71,7 +73,7 @@ func (s succession) mayWin(candidate *peer) bool {
 }
 
 // chooseTransferee returns the orderer to which this one, the leader, should hand over and why, or nil. Except for an
-// exit, only a stable orderer gets the leadership, which damps oscillation.
+// exit or a divergence, only a stable orderer gets the leadership, which damps oscillation.
 func (s succession) chooseTransferee(isStopping bool) (transferee *peer, reason string) {
 	self := s.peers.self
 	for _, candidate := range s.listCandidates(self.id) {
@@ -79,6 +81,8 @@ func (s succession) chooseTransferee(isStopping bool) (transferee *peer, reason 
 		case candidate == self:
 		case isStopping:
 			return candidate, "the orderer is stopping"
+		case s.mustYieldTo(candidate):
+			return candidate, "more orderers have another state"
 		case !candidate.stability.IsStable():
 		case self.slowTicks >= minSlowTicks:
 			return candidate, "another orderer would commit much faster"
