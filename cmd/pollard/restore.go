@@ -10,27 +10,37 @@ import (
 	"github.com/pollard-pay/pollard/internal/cluster/datadir"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/tools/restore"
+	"github.com/pollard-pay/pollard/internal/tools/survivors"
 )
 
 func init() {
 	command := &cobra.Command{
-		Use:   "restore --from LOCATION --data-dir DIRECTORY",
-		Short: "Create a new cluster from a backup",
+		Use:   "restore [--from LOCATION] [--from-data-dir DIRECTORY]... --data-dir DIRECTORY",
+		Short: "Create a new cluster from a backup and from surviving disks",
 		Long: `Create a cluster that continues the chain of a backup: for 'pollard up', or with --topology for real
 machines. It has new certificates, prover keys and tokens, so it accepts no process and no client of the
 old cluster.
+
+A backup lacks the last blocks. Stop every node and orderer whose disk survives, and pass its data
+directory with --from-data-dir. The restore refuses to lose a block that it knows to be final, unless
+you pass --discard-above.
 
 Two clusters must never spend the same money, so a restore needs either the old cluster's seal, from
 'pollard cluster seal', or your assertion with --replaces-generation.` + locationHelp,
 		Args: cobra.NoArgs,
 	}
-	var height, generation, replacedGeneration decimalValue
+	var height, discardHeight, generation, replacedGeneration decimalValue
 	local, flags := newUpFlags(nil).local, command.Flags()
 	local.BasePort = config.DefaultBasePort
 	location := flags.String("from", "", "the `location` of the backup")
+	sourcePaths := flags.StringArray("from-data-dir", nil, "the data `directory` of a stopped node or orderer, or the directory of a stopped local cluster; repeatable")
+	configDirectory := flags.String("from-config-dir", "", "the old cluster's `directory` or a node's config directory, if no other source has the genesis")
 	directory := flags.String("data-dir", "", "the `directory` of the new cluster")
 	topologyPath := flags.String("topology", "", "YAML `file` of the hosts and zones, as for 'pollard init'")
-	flags.Var(&height, "height", "the last height to restore (default: the backup's)")
+	flags.Var(&height, "height", "the last height to restore (default: the newest)")
+	flags.Var(&discardHeight, "discard-above", "accept the loss of the final blocks above this height, and list their operations in "+restore.UnrestoredFile)
+	command.MarkFlagsMutuallyExclusive("height", "discard-above")
+	command.MarkFlagsMutuallyExclusive("from", "from-config-dir")
 	isReadOnly := flags.Bool("read-only", false, "make a copy for drills and analytics, which takes no payments and leaves the location alone")
 	flags.Var(&replacedGeneration, "replaces-generation", "assert that the cluster of this generation ran last and will never run again; not needed after 'pollard cluster seal'")
 	flags.Var(&generation, "generation", "the new cluster's generation; needed only for a write-protected location")
@@ -48,8 +58,16 @@ Two clusters must never spend the same money, so a restore needs either the old 
 	}
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		options := restore.Options{
-			Height: block.Height(height), Generation: block.Generation(generation), IsReadOnly: *isReadOnly,
+			ConfigDirectory: *configDirectory, Generation: block.Generation(generation), IsReadOnly: *isReadOnly,
 			Progress: newBlockProgress(command), Warn: func(warning string) { fmt.Fprintln(command.ErrOrStderr(), warning) },
+		}
+		switch {
+		case flags.Changed("height"):
+			options.HeightRule, options.Height = restore.ExactHeight, block.Height(height)
+		case flags.Changed("discard-above"):
+			options.HeightRule, options.Height = restore.DiscardAboveHeight, block.Height(discardHeight)
+		default:
+			options.HeightRule = restore.NewestHeight
 		}
 		if flags.Changed("replaces-generation") {
 			options.ReplacedGeneration = new(block.Generation(replacedGeneration))
@@ -62,11 +80,17 @@ Two clusters must never spend the same money, so a restore needs either the old 
 		if err != nil {
 			return err
 		}
-		if options.Head, err = openBackup(command, *location, timeout); err != nil {
+		if options.Directories, err = survivors.Open(*sourcePaths, options.Warn); err != nil {
 			return err
 		}
-		if !flags.Changed("height") {
-			options.Height = options.Head.Height
+		defer options.Directories.Close()
+		if err := options.Directories.CheckOutside(*directory); err != nil {
+			return err
+		}
+		if flags.Changed("from") {
+			if options.Head, err = openBackup(command, *location, timeout); err != nil {
+				return err
+			}
 		}
 		return datadir.RunLocked(*directory, func() error { return restoreCluster(command, *directory, options) })
 	}
@@ -78,10 +102,11 @@ func restoreCluster(command *cobra.Command, directory string, options restore.Op
 	if err != nil {
 		return err
 	}
-	if generations := c.Genesis.GetConfig().GetGenerations(); options.IsReadOnly {
-		fmt.Fprintf(command.OutOrStdout(), "Restored height %d as a read-only copy\n", options.Height)
+	generations := c.Genesis.GetConfig().GetGenerations()
+	if started := generations[len(generations)-1]; options.IsReadOnly {
+		fmt.Fprintf(command.OutOrStdout(), "Restored height %d as a read-only copy\n", started.GetParentHeight())
 	} else {
-		fmt.Fprintf(command.OutOrStdout(), "Restored height %d as generation %d\n", options.Height, generations[len(generations)-1].GetNumber())
+		fmt.Fprintf(command.OutOrStdout(), "Restored height %d as generation %d\n", started.GetParentHeight(), started.GetNumber())
 	}
 	if c.BasePort == 0 {
 		return cmp.Or(c.WriteClientConfig(), printDeployment(command, c))

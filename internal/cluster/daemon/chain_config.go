@@ -85,6 +85,13 @@ func (d *daemon) activateVersion(active uint32) error {
 	if err := datadir.RaiseFormatVersion(d.DataDirectory, d.Process.GetOwner(), int(active)); err != nil {
 		return fmt.Errorf("record cluster version %d in %s: %w", active, d.DataDirectory, err)
 	}
+	if active < version.V5 {
+		return nil
+	}
+	// A full disk must not prevent the start, and the next one tries again.
+	if err := d.Process.CopyGenesis(d.DataDirectory); err != nil {
+		d.Logger.Warn("cannot copy the genesis to the data directory", "error", err)
+	}
 	return nil
 }
 

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 	"sync"
@@ -148,10 +149,8 @@ func (s *Salvager) listSegments() error {
 	return err
 }
 
-func (s *Salvager) indexSegment(segment *salvagedSegment) error {
-	if segment.bodies != nil {
-		return nil
-	}
+// readSegment returns as much of a segment as is readable, and sets its hasReadError.
+func (s *Salvager) readSegment(segment *salvagedSegment) ([]byte, error) {
 	data, err := disk.ReadFrom(s.options.FS, segment.path, 0)
 	if segment.hasReadError = errors.Is(err, ErrCorrupt); segment.hasReadError {
 		err = nil
@@ -161,6 +160,17 @@ func (s *Salvager) indexSegment(segment *salvagedSegment) error {
 		}
 	}
 	if err != nil && !errors.Is(err, ErrCorrupt) {
+		return nil, err
+	}
+	return data, nil
+}
+
+func (s *Salvager) indexSegment(segment *salvagedSegment) error {
+	if segment.bodies != nil {
+		return nil
+	}
+	data, err := s.readSegment(segment)
+	if err != nil {
 		return err
 	}
 	segment.minNumber, segment.maxNumber, segment.bodies = math.MaxUint64, 0, findIntactBodies(data, s.seed, segment.id)
@@ -174,28 +184,67 @@ func (s *Salvager) indexSegment(segment *salvagedSegment) error {
 	return nil
 }
 
-// findIntactBodies scans a segment. After an invalid record it tries each offset, since the record's size may be wrong.
 func findIntactBodies(data []byte, seed uint64, segment uint32) map[block.Hash]savedBody {
 	bodies := map[block.Hash]savedBody{}
-	for offset, isAligned := 0, true; offset+recordHeaderBytes <= len(data); {
-		start := newLogPosition(segment, int64(offset))
-		var kind recordKind
-		var payload []byte
-		if isAligned || recordKind(data[offset+recordHeaderBytes-1]) == kindBody {
-			kind, payload = parseRecord(data[offset:], seed, start)
-		}
-		if isAligned = kind != 0; !isAligned {
-			offset++
-			continue
-		}
-		if offset += recordHeaderBytes + len(payload); kind != kindBody || len(payload) <= hashBytes {
-			continue
-		}
-		if body, err := block.PeekBody(payload[hashBytes:]); err == nil {
-			bodies[block.Hash(payload)] = savedBody{epoch: body.Epoch, number: body.Number, start: start, size: len(payload) - hashBytes}
+	for record := range iterateIntactRecords(data, seed, segment) {
+		if body, isBody := record.parseBody(); isBody {
+			bodies[block.Hash(record.payload)] = body
 		}
 	}
 	return bodies
+}
+
+type intactRecord struct {
+	start   logPosition
+	kind    recordKind
+	payload []byte
+	// followsInvalidData covers all earlier bytes of the segment.
+	followsInvalidData bool
+}
+
+func (r *intactRecord) parseBody() (_ savedBody, isBody bool) {
+	if r.kind != kindBody || len(r.payload) <= hashBytes {
+		return savedBody{}, false
+	}
+	body, err := block.PeekBody(r.payload[hashBytes:])
+	if err != nil {
+		return savedBody{}, false
+	}
+	return savedBody{epoch: body.Epoch, number: body.Number, start: r.start, size: len(r.payload) - hashBytes}, true
+}
+
+// iterateIntactRecords scans a segment. After an invalid record it tries each offset, since the record's size may be wrong.
+func iterateIntactRecords(data []byte, seed uint64, segment uint32) iter.Seq[intactRecord] {
+	return func(yield func(intactRecord) bool) {
+		var record intactRecord
+		for offset := 0; offset+recordHeaderBytes <= len(data); {
+			record.start, record.kind = newLogPosition(segment, int64(offset)), 0
+			if isPlausibleRecordHeader(data[offset:]) {
+				record.kind, record.payload = parseRecord(data[offset:], seed, record.start)
+			}
+			if record.kind == 0 {
+				offset, record.followsInvalidData = offset+1, true
+				continue
+			}
+			if offset += recordHeaderBytes + len(record.payload); !yield(record) {
+				return
+			}
+		}
+	}
+}
+
+// isPlausibleRecordHeader saves the checksum at most offsets of damaged data.
+func isPlausibleRecordHeader(header []byte) bool {
+	switch payloadSize := getRecordSize(header) - recordHeaderBytes; recordKind(header[recordHeaderBytes-1]) {
+	case kindBody:
+		return true
+	case kindCommit:
+		return payloadSize <= block.MaxEntryBytes
+	case kindSyncMarker:
+		return payloadSize == 0
+	default:
+		return false
+	}
 }
 
 // readRecord returns nil and no error if the record has become unreadable since the scan.

@@ -19,6 +19,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/disk"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
 	"github.com/pollard-pay/pollard/internal/shard/store"
+	"github.com/pollard-pay/pollard/internal/tools/survivors"
 )
 
 // maxPendingBlocks limits the blocks that are read and not yet committed: about 400 MB if all are full.
@@ -31,14 +32,18 @@ type shardStore struct {
 }
 
 func (r *restorer) newStoreOptions(shard block.ShardID) store.Options {
-	return store.Options{
-		FS: vfs.Default, Directory: node.GetShardDirectory(vfs.Default, r.workDirectory, shard), Location: r.reader,
+	options := store.Options{
+		FS: vfs.Default, Directory: node.GetShardDirectory(vfs.Default, r.workDirectory, shard),
 		ChainID: r.state.ChainID, Shard: shard, ShardCount: len(r.state.Shards),
 	}
+	if r.reader != nil {
+		options.Location = r.reader
+	}
+	return options
 }
 
 // replayBlocks applies each block above the snapshot to the ordering state and to its shard's store.
-func (r *restorer) replayBlocks(ctx context.Context, loadGenesis func(block.ShardID) (*state.State, error)) error {
+func (r *restorer) replayBlocks(ctx context.Context, history *survivors.History, loadGenesis func(block.ShardID) (*state.State, error)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	process := eventloop.NewProcess(ctx)
@@ -64,7 +69,7 @@ func (r *restorer) replayBlocks(ctx context.Context, loadGenesis func(block.Shar
 				return err
 			}
 		}
-		return r.commitBlocks(ctx, stores, records)
+		return r.commitBlocks(ctx, history, stores, records)
 	})
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
@@ -72,7 +77,7 @@ func (r *restorer) replayBlocks(ctx context.Context, loadGenesis func(block.Shar
 	return r.runForShards(ctx, func(shard block.ShardID) error { return stores[shard].verifyAndClose(ctx, r.state.Shards[shard].Root) })
 }
 
-// pendingBlock is a block on its way from the location to its store.
+// pendingBlock is a block on its way from its source to its store.
 type pendingBlock struct {
 	location.DecodedBlock
 	encodedBody []byte
@@ -82,12 +87,12 @@ type pendingBlock struct {
 }
 
 // commitBlocks decodes blocks in parallel, and commits them in order.
-func (r *restorer) commitBlocks(ctx context.Context, stores []shardStore, records io.Writer) error {
+func (r *restorer) commitBlocks(ctx context.Context, history *survivors.History, stores []shardStore, records io.Writer) error {
 	group, ctx := errgroup.WithContext(ctx)
 	queue, pending := make(chan *pendingBlock, maxPendingBlocks), semaphore.NewWeighted(maxPendingBlocks)
 	group.Go(func() error {
 		defer close(queue)
-		for raw, err := range r.Head.ReadBlocks(ctx, block.Height(r.snapshot.GetHeight())+1, r.Height) {
+		for raw, err := range history.ReadBlocks(ctx, r.Height) {
 			if err = cmp.Or(err, pending.Acquire(ctx, 1)); err != nil {
 				return err
 			}
@@ -110,6 +115,7 @@ func (r *restorer) commitBlocks(ctx context.Context, stores []shardStore, record
 			if next.err != nil {
 				return fmt.Errorf("block at height %d: %w", height, next.err)
 			}
+			r.noteCallers(&next.DecodedBlock)
 			stores[next.Entry.Header.Shard].commitBlock(next, func() { pending.Release(1) })
 			r.Progress("Re-executed", height, r.Height)
 		}

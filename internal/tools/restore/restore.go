@@ -1,11 +1,10 @@
-// Package restore creates a new cluster that continues the chain of a backup. The same re-execution repairs a backup's snapshots.
+// Package restore creates a new cluster that continues the chain of a backup and of surviving data directories. The same re-execution repairs a backup's snapshots.
 package restore
 
 import (
 	"bufio"
 	"context"
 	"errors"
-	"fmt"
 	"iter"
 	"os"
 	"path/filepath"
@@ -25,6 +24,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ordering/orderer"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/tools/backup"
+	"github.com/pollard-pay/pollard/internal/tools/survivors"
 )
 
 const (
@@ -32,12 +32,21 @@ const (
 	workDirectoryName = ".restoring"
 	// recordsFileName holds the orderers' records, as size-delimited wire.ChainRecord messages.
 	recordsFileName = "chain"
+	// indexDirectoryName, also in the work directory, holds the index of the data directories.
+	indexDirectoryName = "index"
 )
 
 // Options configure CreateCluster.
 type Options struct {
-	Head   *location.Head
-	Height block.Height
+	// Head and Directories are the sources. One of them may be nil.
+	Head        *location.Head
+	Directories *survivors.Directories
+	// ConfigDirectory, if not empty, has the genesis for a restore without Head.
+	ConfigDirectory string
+	// Height is the limit of HeightRule. In a restorer it is the last height to take from Head until rebuildData, and
+	// from then on the restored height.
+	Height     block.Height
+	HeightRule HeightRule
 	// ReplacedGeneration, if not nil, is the operator's assertion that this generation ran last and will never run again.
 	ReplacedGeneration *block.Generation
 	// Generation is that of the new cluster. If it is 0, the restore chooses one.
@@ -46,15 +55,23 @@ type Options struct {
 	IsReadOnly bool
 	Topology   *config.Topology
 	Progress   backup.ProgressFunc
-	Warn       func(string)
+	// Warn is called by one goroutine at a time.
+	Warn func(string)
 }
 
 type restorer struct {
 	Options
 	workDirectory string
 	genesis       *wire.Genesis
-	reader        *location.Reader
-	state         *chain.State
+	// reader is nil without Head. genesisDirectory then has the imported opening balances.
+	reader           *location.Reader
+	genesisDirectory string
+	settings         location.Settings
+	state            *chain.State
+	// heightLimit is the height above which the operator accepts the loss of all blocks.
+	heightLimit block.Height
+	// lastUnprovenCaller is the greatest caller in a block without a proof.
+	lastUnprovenCaller block.CallerID
 	// snapshot is nil if the restore starts from the genesis. coldParentHash precedes its height.
 	snapshot       *wire.HistorySnapshot
 	coldParentHash block.Hash
@@ -67,18 +84,15 @@ type restorer struct {
 // CreateCluster rebuilds the chain up to Height into a new cluster in directory, which the caller has locked. The
 // cluster has the old chain ID, but its own generation, certificate authority, prover keys and token.
 func CreateCluster(ctx context.Context, directory string, options Options) (_ *config.Cluster, err error) {
-	r := &restorer{Options: options, reader: options.Head.NewReader(), workDirectory: filepath.Join(directory, workDirectoryName)}
-	if r.Height > r.Head.Height {
-		return nil, fmt.Errorf("height %d is above the backup's height of %d", r.Height, r.Head.Height)
-	}
-	if r.genesis, err = r.Head.ReadGenesis(ctx); err != nil {
+	r := &restorer{Options: options, workDirectory: filepath.Join(directory, workDirectoryName)}
+	if err := r.openSources(ctx); err != nil {
 		return nil, err
 	}
 	if err := r.clearWorkDirectory(); err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(r.workDirectory)) }()
-	settings := r.Head.Settings
+	settings := r.settings
 	cluster, err := config.Create(directory, config.CreateOptions{
 		Topology: options.Topology, ShardCount: int(r.genesis.GetShardCount()),
 		ProofTime: settings.ProofTime, ProofIterations: settings.ProofIterations, MaxBlocksPerProof: settings.MaxBlocksPerProof,
@@ -112,22 +126,36 @@ func (r *restorer) clearWorkDirectory() error {
 
 // rebuildData writes the opening states to clusterDirectory, and fills workDirectory and state.
 func (r *restorer) rebuildData(ctx context.Context, clusterDirectory string, mayUseSnapshot bool) (err error) {
-	if r.state, err = r.Head.ReadChainState(ctx, ""); err != nil {
-		return err
-	}
+	r.state = chain.NewState(r.genesis)
+	r.state.Config = nil // That of r.genesis is the new cluster's. The first block has the old one's.
 	if r.genesis.GetUniformBalance() == 0 {
 		if err := r.restoreImport(ctx, clusterDirectory); err != nil {
 			return err
 		}
 	}
-	if mayUseSnapshot {
+	if mayUseSnapshot && r.Head != nil {
 		if err := r.installNewestSnapshot(ctx); err != nil {
 			return err
 		}
 	}
-	return r.replayBlocks(ctx, func(shard block.ShardID) (*state.State, error) {
+	history, err := survivors.NewHistory(ctx, survivors.HistoryOptions{
+		Directories: r.Directories, Head: r.Head, Base: &r.state.View, IndexPath: filepath.Join(r.workDirectory, indexDirectoryName), Warn: r.Warn,
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, history.Close()) }()
+	if err := r.chooseHeight(history); err != nil {
+		return err
+	}
+	err = r.replayBlocks(ctx, history, func(shard block.ShardID) (*state.State, error) {
 		return genesis.LoadState(r.genesis, clusterDirectory, shard)
 	})
+	if err != nil {
+		return r.explainGap(err, history)
+	}
+	r.nameUnknownCallers()
+	return r.accountForLaterBlocks(ctx, history, clusterDirectory)
 }
 
 func (r *restorer) readRecords(ctx context.Context, ordererName string) iter.Seq2[*wire.ChainRecord, error] {

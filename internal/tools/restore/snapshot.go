@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,12 +52,15 @@ func (r *restorer) installSnapshot(ctx context.Context, snapshot *wire.HistorySn
 // continueHistory makes the new cluster use the location, from the manifest verifiedNumber. All that its snapshot covers is cold from the start.
 func (r *restorer) continueHistory(verifiedNumber uint64) {
 	head, config := r.Head, r.genesis.GetConfig()
-	history := &wire.HistoryConfig{Location: head.Objects().String(), RetentionMicros: uint64(head.Settings.LocalRetention.Microseconds())}
+	history := &wire.HistoryConfig{Location: head.Objects().String(), RetentionMicros: uint64(cmp.Or(r.settings.LocalRetention, head.Settings.LocalRetention).Microseconds())}
 	if config.History = history; r.snapshot == nil {
 		return
 	}
 	history.VerifiedManifest, history.VerifiedHeight, history.Snapshot = verifiedNumber, uint64(r.Height), r.snapshot
 	history.VerifiedChainHash = r.state.ChainHash.String()
+	if r.Height > head.Height { // The new cluster uploads the blocks that only data directories had.
+		history.VerifiedHeight, history.VerifiedChainHash = uint64(head.Height), head.ChainHash
+	}
 	history.ColdHeight, history.ColdTimestamp, history.ColdParentHash = r.snapshot.GetHeight(), r.snapshot.GetTimestamp(), r.coldParentHash[:]
 	config.ArchiveLocation, config.ArchivedHeight = history.GetLocation(), history.GetColdHeight()
 }

@@ -1,0 +1,107 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/disk"
+	"github.com/pollard-pay/pollard/internal/tools/survivors"
+)
+
+// UnrestoredFile, in the new cluster's directory, lists the surviving operations that the restore has left out.
+const UnrestoredFile = "unrestored.json"
+
+// HeightRule says where a restore ends, and which loss the operator accepts.
+type HeightRule int
+
+const (
+	// ExactHeight ends at Options.Height, whatever follows it.
+	ExactHeight HeightRule = iota
+	// NewestHeight takes every block, and fails if one that is known to be final cannot be restored.
+	NewestHeight
+	// DiscardAboveHeight is NewestHeight up to Options.Height, and lists what follows in UnrestoredFile.
+	DiscardAboveHeight
+)
+
+// chooseHeight sets Height to the height to replay to.
+func (r *restorer) chooseHeight(history *survivors.History) error {
+	limit := r.heightLimit
+	r.Height = min(limit, history.CompleteHeight)
+	switch {
+	case limit <= history.CompleteHeight:
+		return nil
+	case r.HeightRule == ExactHeight && r.Head != nil && r.Head.Height == history.CompleteHeight:
+		return fmt.Errorf("height %d is above the backup's height of %d", limit, r.Head.Height)
+	case r.HeightRule == ExactHeight:
+		return fmt.Errorf("height %d is above the sources' height of %d: %w", limit, r.Height, history.DescribeGap())
+	default:
+		return r.checkNoFinalBlockIsLeft(history)
+	}
+}
+
+// checkNoFinalBlockIsLeft requires that Height is history.CompleteHeight. A read-only copy replaces nothing, so it loses nothing.
+func (r *restorer) checkNoFinalBlockIsLeft(history *survivors.History) error {
+	if history.Final.Height == r.Height || r.IsReadOnly {
+		return nil
+	}
+	return r.explainGap(history.DescribeGap(), history)
+}
+
+// explainGap adds the operator's choices to err if that is a gap.
+func (r *restorer) explainGap(err error, history *survivors.History) error {
+	gap, isGap := errors.AsType[*survivors.GapError](err)
+	if !isGap {
+		return err
+	}
+	remedy := "Stop the nodes and orderers whose disks survive, and pass each data directory with --from-data-dir"
+	if config := r.Directories.Config; r.Head == nil && gap.Height <= block.Height(config.GetArchivedHeight()) {
+		remedy = fmt.Sprintf("The nodes may have deleted the blocks up to height %d: add --from %s", config.GetArchivedHeight(), config.GetArchiveLocation())
+	}
+	return fmt.Errorf("%w, but blocks are final up to at least height %d, according to %s. %s. If that block is lost for good, "+
+		"--discard-above %d accepts the loss of it and of all later ones, and lists their surviving operations in %s",
+		gap, history.Final.Height, history.Final.SourceName, remedy, gap.Height-1, UnrestoredFile)
+}
+
+// accountForLaterBlocks follows the replay. It refuses a loss that the operator has not accepted, and writes UnrestoredFile
+// if there is anything to list.
+func (r *restorer) accountForLaterBlocks(ctx context.Context, history *survivors.History, clusterDirectory string) error {
+	if r.HeightRule == ExactHeight {
+		return nil
+	}
+	if err := history.RaiseFinalHeightByCredits(ctx, &r.state.View); err != nil {
+		return err
+	}
+	if r.Height < r.heightLimit {
+		if err := r.checkNoFinalBlockIsLeft(history); err != nil {
+			return err
+		}
+	}
+	path := filepath.Join(clusterDirectory, UnrestoredFile)
+	var counts survivors.Unrestored
+	err := disk.WriteFile(vfs.Default, path, func(output io.Writer) (err error) {
+		counts, err = history.WriteUnrestored(ctx, output, &r.state.View)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if history.Final.Height > r.Height {
+		r.Warn(fmt.Sprintf("The final blocks from height %d to at least %d are not restored. %s lists %d of their operations, and %d blocks that no source has",
+			r.Height+1, history.Final.Height, UnrestoredFile, counts.OrderedOperationCount, counts.MissingBlockCount))
+	}
+	if counts.UndecidedOperationCount > 0 {
+		r.Warn(fmt.Sprintf("%d operations are not restored, because no source shows whether their blocks were ordered. %s lists them with STATUS_UNKNOWN. "+
+			"The data directories of three orderers would decide that", counts.UndecidedOperationCount, UnrestoredFile))
+	}
+	if counts == (survivors.Unrestored{}) && r.HeightRule != DiscardAboveHeight {
+		return os.Remove(path)
+	}
+	return os.Chmod(path, 0o600)
+}

@@ -1,0 +1,63 @@
+package restore
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"sync"
+
+	"github.com/pollard-pay/pollard/internal/history/location"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/tools/survivors"
+)
+
+// openSources sets the genesis and the settings, and checks that the sources are of one chain.
+func (r *restorer) openSources(ctx context.Context) (err error) {
+	var warnMutex sync.Mutex
+	warn := r.Warn
+	r.Warn = func(warning string) {
+		warnMutex.Lock()
+		defer warnMutex.Unlock()
+		warn(warning)
+	}
+	if r.heightLimit = r.Height; r.HeightRule == NewestHeight {
+		r.heightLimit = math.MaxUint64
+	}
+	r.Directories = cmp.Or(r.Directories, new(survivors.Directories))
+	var sourceName string
+	if r.Head == nil {
+		r.genesis, r.genesisDirectory, err = r.Directories.FindGenesis(r.ConfigDirectory)
+		sourceName, r.Directories.Config = r.genesisDirectory, cmp.Or(r.Directories.Config, r.genesis.GetConfig())
+	} else {
+		r.genesis, err = r.Head.ReadGenesis(ctx)
+		sourceName, r.reader, r.settings = r.Head.Objects().String(), r.Head.NewReader(), r.Head.Settings
+		r.Height = min(r.heightLimit, r.Head.Height)
+	}
+	if err != nil {
+		return err
+	}
+	if config := r.Directories.Config; config != nil {
+		r.sourceConfigs = append(r.sourceConfigs, config)
+		if r.Head == nil || config.GetVersion() > r.settings.ConfigVersion {
+			r.settings = location.NewSettings(config)
+		}
+	}
+	return r.Directories.CheckChain(chain.ComputeChainID(r.genesis), sourceName)
+}
+
+func (r *restorer) noteCallers(decoded *location.DecodedBlock) {
+	if len(decoded.Record.GetProof()) > 0 {
+		return
+	}
+	for index := range decoded.Body.Operations {
+		r.lastUnprovenCaller = max(r.lastUnprovenCaller, decoded.Body.Operations[index].Caller)
+	}
+}
+
+// nameUnknownCallers keeps new tokens from inheriting the operations of one that no surviving configuration names.
+func (r *restorer) nameUnknownCallers() {
+	for names := chain.ListCallerNames(r.state.Config); len(names) < int(r.lastUnprovenCaller); r.state.Config.CallerNames = names {
+		names = append(names, fmt.Sprint("lost-token-", len(names)+1))
+	}
+}

@@ -1,0 +1,269 @@
+package survivors
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"math"
+	"runtime"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pollard-pay/pollard/internal/history/location"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/ordering/storage"
+	"github.com/pollard-pay/pollard/internal/platform/disk"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/shard/store"
+)
+
+// HistoryOptions configure NewHistory.
+type HistoryOptions struct {
+	Directories *Directories
+	// Head is nil without a location.
+	Head *location.Head
+	// Base is the view from which the caller replays: that of a snapshot or of the genesis.
+	Base *chain.View
+	// IndexPath is a new temporary directory. It takes about 1 KB for each block above Base.
+	IndexPath string
+	// Warn must be safe for concurrent use.
+	Warn func(string)
+}
+
+// History is the chain above a base, as all sources together have it.
+type History struct {
+	HistoryOptions
+	// CompleteHeight precedes the first block that the location does not list and the directories lack.
+	CompleteHeight block.Height
+	// Final is the greatest height that a source knows. Invariant: Final.Height >= CompleteHeight.
+	Final FinalHeight
+
+	index  index
+	stores []*store.Salvager
+	// isTailKnown means that no block above Final.Height can be final, and that the index has every record up to it.
+	isTailKnown bool
+	// base and uploaded are the points of Base and Head. Without a location they are equal.
+	base, uploaded chainPoint
+}
+
+// FinalHeight is the evidence that the chain has reached Height.
+type FinalHeight struct {
+	Height     block.Height
+	SourceName string
+}
+
+// Raise adds evidence.
+func (f *FinalHeight) Raise(height block.Height, sourceName string) {
+	if height > f.Height {
+		f.Height, f.SourceName = height, sourceName
+	}
+}
+
+// NewHistory reads the directories once. It fails if two sources have different final blocks at one height.
+func NewHistory(ctx context.Context, options HistoryOptions) (_ *History, err error) {
+	h := &History{HistoryOptions: options}
+	h.Base = options.Base.Clone()
+	if err := h.checkGeneration(ctx); err != nil {
+		return nil, err
+	}
+	h.base = chainPoint{FinalHeight{h.Base.Height, "the start of the restore"}, h.Base.ChainHash}
+	if h.uploaded = h.base; h.Head != nil {
+		h.uploaded.FinalHeight = FinalHeight{h.Head.Height, h.Head.Objects().String()}
+		if _, err := hex.Decode(h.uploaded.hash[:], fmt.Appendf(nil, "%.64s", h.Head.ChainHash)); err != nil {
+			return nil, fmt.Errorf("the chain hash of %s: %w", h.Head.Objects(), err)
+		}
+	}
+	if h.index, err = createIndex(options.IndexPath); err != nil {
+		return nil, err
+	}
+	for _, step := range []func(context.Context) error{h.indexDirectories, h.indexUncommittedRecords, h.measureChain} {
+		if err := step(ctx); err != nil {
+			return nil, errors.Join(err, h.Close())
+		}
+	}
+	return h, nil
+}
+
+// Close closes the index. The caller deletes it.
+func (h *History) Close() error { return h.index.database.Close() }
+
+// checkGeneration refuses directories whose history the location has left. Differing chain hashes show that only where both have a height.
+func (h *History) checkGeneration(ctx context.Context) error {
+	if h.Head == nil || h.Directories.Config == nil {
+		return nil
+	}
+	recent, err := h.Head.ReadChainState(ctx, h.Head.ChainState)
+	if errors.Is(err, location.ErrDamaged) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if view := (&chain.View{Config: h.Directories.Config}); !view.SharesHeight(recent.Generation(), recent.Height) {
+		return fmt.Errorf("%s belongs to generation %d, but %s has blocks of generation %d that are not in its history: omit one of them",
+			h.Directories.members[0].path, view.Generation(), h.Head.Objects(), recent.Generation())
+	}
+	return nil
+}
+
+// indexDirectories adds every record that is known to be final, and every body.
+func (h *History) indexDirectories(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for directoryIndex, member := range h.Directories.members {
+		if storage.Exists(vfs.Default, member.path) {
+			group.Go(func() error { return h.indexOrderer(ctx, member, uint32(directoryIndex)) })
+		}
+		for _, found := range member.listStores() {
+			salvager := store.NewSalvager(store.Options{FS: vfs.Default, Directory: found.path, ChainID: h.Base.ChainID, Shard: found.shard})
+			storeIndex := uint32(len(h.stores))
+			h.stores = append(h.stores, salvager)
+			group.Go(func() error {
+				isDamaged, err := salvager.ScanLog(ctx, h.Base.Height, store.LogVisitor{
+					VisitCommit: func(entry *block.Entry) error {
+						return h.index.addRecord(&wire.ChainRecord{Entry: entry.AppendEncoding(nil)}, uint32(directoryIndex))
+					},
+					VisitBody: func(body store.BodyLocator) error { return h.index.addBody(found.shard, bodyCopy{body, storeIndex}) },
+				})
+				if isDamaged {
+					h.Warn(fmt.Sprintf("Using only the intact records of the damaged block log in %s", found.path))
+				}
+				return err
+			})
+		}
+	}
+	return group.Wait()
+}
+
+func (h *History) indexOrderer(ctx context.Context, member *directory, directoryIndex uint32) error {
+	addRecord := func(record *wire.ChainRecord) error {
+		return errors.Join(context.Cause(ctx), h.index.addRecord(record, directoryIndex))
+	}
+	if err := storage.SalvageRecords(vfs.Default, member.path, h.Base.Height, addRecord); errors.Is(err, disk.ErrCorrupt) {
+		h.Warn(fmt.Sprintf("Using only the readable part of the chain in %s: %v", member.path, err))
+	} else if err != nil {
+		return err
+	}
+	if member.log == nil {
+		return nil
+	}
+	for _, record := range member.log.CommittedRecords {
+		if err := addRecord(record); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// indexUncommittedRecords adds the end of the most up-to-date raft log, which a majority may have committed. If a final
+// block contradicts it, a later leader has replaced it, and only the part that final blocks confirm is added.
+func (h *History) indexUncommittedRecords(context.Context) error {
+	newestIndex := h.Directories.findNewestLog()
+	if newestIndex < 0 {
+		return nil
+	}
+	records, confirmedCount := h.Directories.members[newestIndex].log.UncommittedRecords, 0
+	for position, record := range records {
+		candidate, err := newIndexedRecord(record, uint32(newestIndex))
+		if err != nil {
+			return err
+		}
+		verdict, err := h.judgeRecord(candidate)
+		if err != nil {
+			return err
+		}
+		if verdict == verdictConfirmed {
+			confirmedCount = position + 1
+		} else if verdict == verdictContradicted {
+			records = records[:confirmedCount]
+			break
+		}
+	}
+	for _, record := range records {
+		if err := h.index.addRecord(record, uint32(newestIndex)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type verdict int
+
+const (
+	verdictUnknown verdict = iota
+	verdictConfirmed
+	verdictContradicted
+)
+
+// judgeRecord compares candidate with the final blocks at its height and the next one.
+func (h *History) judgeRecord(candidate *indexedRecord) (verdict, error) {
+	height, isEqual := candidate.entry.Height, false
+	final, err := h.index.findRecord(height)
+	if final == nil && err == nil {
+		final, err = h.index.findRecord(height + 1)
+	}
+	switch {
+	case height == h.base.Height:
+		isEqual = candidate.entry.ChainHash == h.base.hash
+	case height == h.uploaded.Height:
+		isEqual = candidate.entry.ChainHash == h.uploaded.hash
+	case final == nil:
+		return verdictUnknown, err
+	case final.entry.Height == height:
+		isEqual = final.entry.ChainHash == candidate.entry.ChainHash
+	default:
+		isEqual = final.followsHash(candidate.entry.ChainHash)
+	}
+	if isEqual {
+		return verdictConfirmed, err
+	}
+	return verdictContradicted, err
+}
+
+// chainPoint is a height whose chain hash a source has.
+type chainPoint struct {
+	FinalHeight
+	hash block.Hash
+}
+
+// checkRecord returns an error if record, which is at or above the point, contradicts it.
+func (p chainPoint) checkRecord(record *indexedRecord, sourceName string) error {
+	if record.entry.Height == p.Height && record.entry.ChainHash != p.hash || record.entry.Height == p.Height+1 && !record.followsHash(p.hash) {
+		return fmt.Errorf("%s and %s have different final blocks at height %d, so they are not of one history: omit one of them", p.SourceName, sourceName, p.Height)
+	}
+	return nil
+}
+
+// measureChain sets CompleteHeight, Final and isTailKnown.
+func (h *History) measureChain(ctx context.Context) error {
+	previous, uploaded := h.base, h.uploaded
+	h.CompleteHeight, h.Final = uploaded.Height, uploaded.FinalHeight
+	contiguousHeight := uploaded.Height
+	for record, err := range h.index.scanRecords(h.Base.Height, math.MaxUint64) {
+		if err = errors.Join(err, context.Cause(ctx)); err != nil {
+			return err
+		}
+		height, sourceName := record.entry.Height, h.Directories.members[record.directoryIndex].path
+		if err := cmp.Or(previous.checkRecord(record, sourceName), uploaded.checkRecord(record, sourceName)); err != nil {
+			return err
+		}
+		previous = chainPoint{FinalHeight{height, sourceName}, record.entry.ChainHash}
+		h.Final.Raise(height, sourceName)
+		if height == contiguousHeight+1 {
+			contiguousHeight = height
+		}
+		if height == h.CompleteHeight+1 {
+			copies, err := h.index.listCopies(&record.entry.Header)
+			if err != nil {
+				return err
+			}
+			h.CompleteHeight += block.Height(min(len(copies), 1))
+		}
+	}
+	h.Directories.raiseFinalHeight(&h.Final)
+	h.isTailKnown = contiguousHeight == h.Final.Height && h.Directories.hasMajorityAt(h.Final.Height)
+	return nil
+}
