@@ -57,6 +57,9 @@ func Open(paths []string, warn func(string)) (_ *Directories, err error) {
 		}
 	}()
 	for _, path := range paths {
+		if path == "" {
+			return nil, errors.New("the path of a data directory is empty")
+		}
 		contained, err := config.ListDataDirectories(path)
 		if err != nil {
 			return nil, err
