@@ -53,6 +53,8 @@ type machine struct {
 	orderer *orderer.Orderer
 	client  *client.Client
 	updates []client.Update
+	// currentConfigs has the arguments of an orderer's OnCurrentConfig.
+	currentConfigs []*wire.Config
 	// readError, if set, fails each read of an orderer's tables.
 	readError error
 	// isDiskUnreadable extends readError to every read of every file.
@@ -221,7 +223,8 @@ func (c *cluster) startOrderer(host *machine) {
 		Name: host.name, Loop: host.process.NewLoop(""), Network: endpoint,
 		FS: errorfs.Wrap(host.disk.Mount(host.process), errorfs.InjectorFunc(host.injectReadError)), Directory: dataDirectory,
 		Genesis: c.genesis, Verifier: fixedVerifier{}, Logger: c.newLogger(host.name),
-		Tuning: orderer.Tuning{CheckpointEntries: 16, RetainedEntries: 24, SnapshotChunkBytes: 300, RelayBytesPerSecond: c.relayBytesPerSecond, DisableBackgroundWork: true},
+		OnCurrentConfig: func(config *wire.Config) { host.currentConfigs = append(host.currentConfigs, config) },
+		Tuning:          orderer.Tuning{CheckpointEntries: 16, RetainedEntries: 24, SnapshotChunkBytes: 300, RelayBytesPerSecond: c.relayBytesPerSecond, DisableBackgroundWork: true},
 	})
 	c.requireNoError(err)
 	endpoint.Handler = host.orderer.HandleMessage

@@ -19,9 +19,9 @@ import (
 // one loop. An entry passes through proposals, raft, applier and streams, in that order.
 type member struct {
 	*environment
-	storage  *storage.Storage
-	onConfig func(*wire.Config)
-	status   atomic.Pointer[wire.OrdererStatusReply]
+	storage                   *storage.Storage
+	onConfig, onCurrentConfig func(*wire.Config)
+	status                    atomic.Pointer[wire.OrdererStatusReply]
 	// resetCause is why the previous incarnation's data was discarded. It is nil once this one has caught up.
 	resetCause error
 
@@ -48,6 +48,8 @@ type member struct {
 	isStarted              bool
 	isRepairFinished       bool
 	publishedConfigVersion uint64
+	// currentConfig is the last argument of onCurrentConfig. It is nil until this member has caught up with a leader.
+	currentConfig *wire.Config
 	// announcedTerm is the serving term of the last heartbeat to the nodes.
 	announcedTerm uint64
 	// isComparingNode has the nodes whose report waits for a read of the stored chain.
@@ -57,7 +59,7 @@ type member struct {
 }
 
 func newMember(options Options, env *environment, data *storage.Storage) (*member, error) {
-	m := &member{environment: env, storage: data, onConfig: options.OnConfig, peers: newPeerSet(env, options.Genesis.GetConfig(), options.Name)}
+	m := &member{environment: env, storage: data, onConfig: options.OnConfig, onCurrentConfig: options.OnCurrentConfig, peers: newPeerSet(env, options.Genesis.GetConfig(), options.Name)}
 	content, err := data.Log.Load()
 	if err != nil {
 		return nil, err
@@ -233,6 +235,8 @@ func (m *member) handleStateChange() {
 	if m.getServingTerm() != m.announcedTerm {
 		m.sendNodeHeartbeats()
 	}
+	m.proposals.revocations.observeConfig(m.applier.state.Config)
+	m.publishCurrentConfig()
 	m.streams.sendUpdates()
 	m.checkpointer.maybeStart()
 }

@@ -45,6 +45,9 @@ type Options struct {
 	Verifier  proof.Verifier
 	// OnConfig, if set, receives the chain's configuration on the loop, at the start and after each change.
 	OnConfig func(*wire.Config)
+	// OnCurrentConfig, if set, receives it too, but only once the orderer has caught up with a leader. After a recovery that has
+	// superseded this orderer's log, its version can be lower than one that OnConfig has received.
+	OnCurrentConfig func(*wire.Config)
 	// ReadSuspendedTime, if set, returns the total time for which the machine has been suspended, or less.
 	ReadSuspendedTime func() time.Duration
 	Logger            *slog.Logger

@@ -36,6 +36,8 @@ type proposalQueue struct {
 	raft  *raftNode
 	clock *ledgerClock
 
+	revocations revocationTracker
+
 	queued            []*wire.Proposal
 	isBatchScheduled  bool
 	lastBatchTime     time.Time
@@ -55,10 +57,13 @@ func (q *proposalQueue) handleProposal(from wire.Peer, received *wire.Proposal) 
 	}
 	key := proposalKey{proposal.GetProposer(), proposal.GetRequestId()}
 	isRun := proposal.GetCommand().GetRun() != nil
+	forwarder := q.raft.peers.findOther(from)
 	if isRun {
-		q.raft.peers.observeRun(q.raft.peers.findOther(from), received)
+		q.raft.peers.observeRun(forwarder, received)
 	}
 	switch leader := q.raft.getLeader(); {
+	case forwarder != nil && !q.revocations.isKnownTo(forwarder):
+		// The proposer may be revoked. If it is not, it resends through another orderer.
 	case q.raft.isLeader() && q.expiryTicks[key] == 0:
 		q.queued, q.expiryTicks[key] = append(q.queued, proposal), math.MaxInt
 		q.scheduleBatch(!isRun)
