@@ -13,6 +13,7 @@ import (
 // TestAPIExamples runs the curl examples of docs/api.md in order.
 func TestAPIExamples(t *testing.T) {
 	t.Parallel()
+	harness.ForbidFaults(t)
 	c := harness.Start(t, harness.Options{Shards: 4})
 	page, err := os.ReadFile("../../docs/api.md")
 	harness.RequireNoError(t, err)

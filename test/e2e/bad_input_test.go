@@ -60,6 +60,7 @@ func TestBadRequestNamesFieldAndValueAndChangesNothing(t *testing.T) {
 
 func TestBadUpFlagCreatesNothing(t *testing.T) {
 	t.Parallel()
+	harness.ForbidFaults(t)
 	for flag, expected := range map[string]string{
 		"--proof-time=199ms": "199ms", "--proof-time=4s": "4s", "--accounts=0": "accounts is 0", "--accounts=1.5": "1.5",
 		"--initial-balance=9000000000000000000": "overflows", "--shards=0": "shards is 0", "--nodes=2": "2 nodes",

@@ -19,6 +19,7 @@ const microsecondLayout = "2006-01-02T15:04:05.000000Z07:00"
 
 func TestUntilNeedsAPeriodThatHasEnded(t *testing.T) {
 	t.Parallel()
+	harness.ForbidFaults(t)
 	// No other test may order a block here.
 	cluster := harness.Start(t, harness.Options{Shards: 1, Accounts: 2, InitialBalance: 100, Provers: 1})
 	harness.RequireFinal(t, cluster.NewClient(t), client.Transfer{From: 1, To: 2, Amount: 7})
@@ -132,6 +133,7 @@ func TestOutputHasNoTerminalEscapeSequences(t *testing.T) {
 
 func TestImportedFrozenAccountCannotPay(t *testing.T) {
 	t.Parallel()
+	harness.ForbidFaults(t)
 	path, backupDirectory, restoredDirectory := filepath.Join(t.TempDir(), "accounts.csv"), t.TempDir(), t.TempDir()
 	harness.RequireNoError(t, os.WriteFile(path, []byte("reference,shard,balance,frozen\nann,0,50,true\nbob,0,50,false\n"), 0o600))
 	cluster := harness.Start(t, harness.Options{Shards: 1, Provers: 1, GenesisFile: path})

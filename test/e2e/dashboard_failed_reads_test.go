@@ -18,6 +18,7 @@ import (
 // The proxy gives the answers of a node that reaches no prover, and neither the references' shard nor the payee's.
 func TestDashboardDoesNotShowAFailedReadAsAFact(t *testing.T) {
 	t.Parallel()
+	harness.ForbidFaults(t)
 	page, cluster := browser.Start(t), harness.GetShared(t)
 	var isHealed atomic.Bool
 	endpoint := startInterceptingProxy(t, cluster.ClientConfig.Endpoints[0], func(writer http.ResponseWriter, request *http.Request) bool {
@@ -131,6 +132,7 @@ func rewriteResponse(writer http.ResponseWriter, request *http.Request, endpoint
 
 func TestDashboardLooksUpInputAsItWasGiven(t *testing.T) {
 	t.Parallel()
+	harness.ForbidFaults(t)
 	page, cluster := browser.Start(t), harness.GetShared(t)
 	ledger, accounts := cluster.NewClient(t), cluster.AllocateAccounts(2)
 	page.SignIn(cluster.ClientConfig.Endpoints[0], cluster.ClientConfig.Token)

@@ -140,6 +140,7 @@ func requireRecentTotals(t *testing.T, page *browser.Page, ledger *client.Client
 
 func TestDashboardExplainsHoldsAndUnknownPayments(t *testing.T) {
 	t.Parallel()
+	harness.ForbidFaults(t)
 	page, cluster := browser.Start(t), harness.GetShared(t)
 	ledger, accounts := cluster.NewClient(t), cluster.AllocateAccounts(2)
 	payer, payee := accounts[0], accounts[1]
@@ -195,6 +196,7 @@ func TestDashboardExplainsHoldsAndUnknownPayments(t *testing.T) {
 // A cluster drops a transfer only within milliseconds of its acceptance, so a proxy gives the two receipts.
 func TestDashboardExplainsADroppedPayment(t *testing.T) {
 	t.Parallel()
+	harness.ForbidFaults(t)
 	cluster := harness.GetShared(t)
 	endpoint := startInterceptingProxy(t, cluster.ClientConfig.Endpoints[0], func(writer http.ResponseWriter, request *http.Request) bool {
 		if path.Base(request.URL.Path) != "GetTransfers" {
@@ -214,6 +216,7 @@ func TestDashboardExplainsADroppedPayment(t *testing.T) {
 
 func TestDashboardShowsAnAccountOnAPhone(t *testing.T) {
 	t.Parallel()
+	harness.ForbidFaults(t)
 	page, cluster := browser.Start(t), harness.GetShared(t)
 	ledger, accounts := cluster.NewClient(t), cluster.AllocateAccounts(2)
 	account, other := accounts[0], accounts[1]
@@ -347,6 +350,7 @@ func TestDashboardChartsPaymentsAndRejectionsFromTheNode(t *testing.T) {
 
 func TestDashboardDoesNotCallABacklogHealthy(t *testing.T) {
 	t.Parallel()
+	harness.ForbidFaults(t)
 	endpoint := startInterceptingProxy(t, harness.GetShared(t).ClientConfig.Endpoints[0], func(writer http.ResponseWriter, request *http.Request) bool {
 		if request.Method == http.MethodPost {
 			fmt.Fprint(writer, `{"chainId": "", "height": "1", "accountCount": "1", "supply": "1", "inTransit": "0", "proofTimeMicros": "250000", "problems": [],

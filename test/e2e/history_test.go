@@ -112,6 +112,7 @@ func TestExportAndAuditUnderLoad(t *testing.T) {
 // An export reads a shard in windows of 2^20 accounts.
 func TestExportSpansWindowsAndResumes(t *testing.T) {
 	t.Parallel()
+	harness.ForbidFaults(t)
 	const accountCount = 2<<20 + 1
 	ledger := harness.Start(t, harness.Options{Shards: 2, Accounts: accountCount}).NewClient(t)
 	var lastID uint64

@@ -9,6 +9,7 @@ import (
 
 func TestOperationRefusesTwoValuesOfOneFlag(t *testing.T) {
 	t.Parallel()
+	harness.ForbidFaults(t)
 	for command, expected := range map[string]string{
 		"transfer --from 1 --to 2 --to 3 --amount 5":                             `already set to "2"`,
 		"transfer --from 1 --to 2 --amount 5 --amount 50":                        `already set to "5"`,

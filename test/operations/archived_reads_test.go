@@ -11,6 +11,8 @@ import (
 )
 
 func TestReadOfArchivedHistoryNamesTheArchive(t *testing.T) {
+	t.Parallel()
+	harness.ForbidFaults(t)
 	l, location := &backedUpLedger{Cluster: harness.Start(t, harness.Options{Shards: 2, Accounts: 10, InitialBalance: 1000})}, t.TempDir()
 	l.makePayments(t)
 	payment := l.transfers[1]

@@ -54,6 +54,7 @@ func startSeaweedFS(t testing.TB) {
 }
 
 func TestRestoreFromS3(t *testing.T) {
+	harness.ForbidFaults(t)
 	const location = "s3://ledger/backups/production"
 	startSeaweedFS(t)
 	l := &backedUpLedger{Cluster: harness.Start(t, harness.Options{Shards: 2, Accounts: 10})}

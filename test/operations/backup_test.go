@@ -94,6 +94,7 @@ func (l *backedUpLedger) restoreAndContinue(t *testing.T, location string) {
 
 func TestRestoreFromDirectoryWithImportedGenesis(t *testing.T) {
 	t.Parallel()
+	harness.ForbidFaults(t)
 	genesisFile, location := filepath.Join(t.TempDir(), "accounts.csv"), t.TempDir()
 	harness.RequireNoError(t, os.WriteFile(genesisFile, []byte("reference,shard,balance\na,1,900\nb,0,800\nc,1,700\nd,0,600\ne,1,0\n"), 0o600))
 	harness.RunCommand(t, "restore", "--from", location, "--data-dir", t.TempDir()).RequireFailure(t, "holds no backup")

@@ -27,6 +27,7 @@ var fixturePayments = [][]string{
 
 func TestEveryReleasedFormatOpens(t *testing.T) {
 	t.Parallel()
+	harness.ForbidFaults(t)
 	paths, err := filepath.Glob(filepath.Join("testdata", "format-*.zip"))
 	if err != nil || len(paths) == 0 {
 		t.Fatalf("found %d fixtures, with error %v", len(paths), err)

@@ -18,6 +18,7 @@ import (
 // The proxy uses HTTP/1.1 on both sides and adds no header, so the node cannot tell it from a local caller.
 func TestCommandsWorkAndMetricsStayPrivateBehindAnHTTP1Proxy(t *testing.T) {
 	t.Parallel()
+	harness.ForbidFaults(t)
 	cluster := harness.Start(t, harness.Options{Accounts: 100, Shards: 2})
 	target, err := url.Parse(cluster.ClientConfig.Endpoints[0])
 	harness.RequireNoError(t, err)

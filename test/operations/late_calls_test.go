@@ -14,6 +14,7 @@ import (
 
 func TestNodeRefusesALateCallOnlyAfterACallOfItsTarget(t *testing.T) {
 	t.Parallel()
+	harness.ForbidFaults(t)
 	c := harness.Start(t, harness.Options{Accounts: 10, Shards: 1, Provers: 1})
 	// An empty configVersion is the same as no header.
 	setDraining := func(node string, isDraining bool, configVersion string) (response *pollardv1.ChangeResponse, err error) {

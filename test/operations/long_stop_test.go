@@ -13,6 +13,7 @@ import (
 // The fixture's cluster stopped more than an hour ago, so its ledger time resumes from its last block.
 func TestStatusNamesThePendingStepAfterALongStop(t *testing.T) {
 	t.Parallel()
+	harness.ForbidFaults(t)
 	cluster := harness.Open(t, openReleaseFixture(t).directory)
 	status, err := cluster.NewClient(t).GetStatus(t.Context())
 	harness.RequireNoError(t, err)

@@ -26,6 +26,7 @@ func openReleaseFixture(t *testing.T) releaseFixture {
 // runOnEachRelease runs check in a parallel subtest for each fixture.
 func runOnEachRelease(t *testing.T, check func(*testing.T, releaseFixture)) {
 	t.Parallel()
+	harness.ForbidFaults(t)
 	paths, err := filepath.Glob(filepath.Join("testdata", "release-*.zip"))
 	if err != nil || len(paths) < 2 {
 		t.Fatalf("found the fixtures %q with error %v, expected at least 2", paths, err)
@@ -290,6 +291,7 @@ func TestVerifyFailsForARejectedOperation(t *testing.T) {
 
 func TestBenchNeedsPermissionOnAnImportedLedger(t *testing.T) {
 	t.Parallel()
+	harness.ForbidFaults(t)
 	fixture := openReleaseFixture(t)
 	cluster := harness.Open(t, fixture.directory)
 	tracePath := filepath.Join(t.TempDir(), "trace.csv")

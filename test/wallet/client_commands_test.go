@@ -70,6 +70,7 @@ func TestCommandErrorsNameFlagAndValue(t *testing.T) {
 }
 
 func TestBenchOnEachInterfaceAndTrace(t *testing.T) {
+	harness.ForbidFaults(t)
 	cluster := harness.Start(t, harness.Options{Shards: 4})
 	trace, results := filepath.Join(t.TempDir(), "trace.csv"), filepath.Join(t.TempDir(), "results")
 	harness.RequireNoError(t, os.WriteFile(trace, fmt.Appendf(nil, "offset_ms,id,from,to,amount\n0,%s,1,2,5\n10,%s,2,3,7\n",
@@ -115,6 +116,7 @@ func TestStatusCommandNamesStuckShard(t *testing.T) {
 }
 
 func TestMisspelledSubcommandFails(t *testing.T) {
+	harness.ForbidFaults(t)
 	for _, group := range []string{"account", "certificates", "cluster", "evidence", "token"} {
 		harness.RunCommand(t, group, "misspelled").RequireFailure(t, "misspelled")
 	}

@@ -85,6 +85,7 @@ func TestRepaymentsOfConcurrentCallsStayWithinTheDebt(t *testing.T) {
 
 func TestTransferCommandRepaysTheDebtOfAClosedAccount(t *testing.T) {
 	t.Parallel()
+	harness.ForbidFaults(t)
 	c := harness.Start(t, harness.Options{Accounts: 10, Shards: 1})
 	c.RunCommand(t, "transfer", "1", "2", fmt.Sprint(harness.InitialBalance)).RequireSuccess(t)
 	c.RunCommand(t, "account", "close", "1").RequireSuccess(t)

@@ -85,6 +85,7 @@ func newImportedLedger(t *testing.T, cluster *harness.Cluster) *importedLedger {
 
 func TestImportedLedgerWithLeastPrivilege(t *testing.T) {
 	t.Parallel()
+	harness.ForbidFaults(t)
 	directory := t.TempDir()
 	accountsPath, backupPath := filepath.Join(directory, "accounts.csv"), filepath.Join(directory, "backup")
 	harness.RequireNoError(t, os.WriteFile(accountsPath, []byte(importedAccounts), 0o600))

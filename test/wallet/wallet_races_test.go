@@ -98,6 +98,7 @@ func TestHoldHasExactlyOneEnding(t *testing.T) {
 }
 
 func TestHoldExpiresOnIdleCluster(t *testing.T) {
+	harness.ForbidFaults(t)
 	cluster := harness.Start(t, harness.Options{Shards: 2})
 	w := &walletTest{walletInterface: sdkWallet{t, cluster.NewClient(t)}, t: t, cluster: cluster, shopper: 1, merchant: 2}
 	keys, expiresAt := w.placeHolds(1, 500, 3*time.Second)
