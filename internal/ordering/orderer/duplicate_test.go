@@ -149,6 +149,48 @@ func TestCopyThatRecoversThroughTheNodesDoesNotForkTheChain(t *testing.T) {
 	c.requireStoredChain(host)
 }
 
+// The copy recovers through three peers while it reaches no node. One of them forgets it, and recovers through the original and the nodes.
+func TestCopyAndALostDiskDoNotForkTheChain(t *testing.T) {
+	t.Parallel()
+	for _, isNodeInformed := range []bool{false, true} {
+		c := startCluster(t, 1)
+		c.orderBlocks(1)
+		c.waitForConvergence()
+		leader, followers := c.waitForLeader()
+		host, forgetful, uninformed, node := followers[0], followers[1], followers[2], c.nodes[1]
+		copySide := []*machine{host, leader, followers[3]}
+		paused := c.pauseAndCopy(host)
+		c.splitNetwork(append(copySide, forgetful)...)
+		c.startMachines(host)
+		c.RunFor(time.Second)
+		if isNodeInformed {
+			c.splitNetwork(append(copySide, node)...)
+			c.RunFor(time.Second)
+		}
+
+		// The node takes part in the recovery, but receives nothing of the new term range.
+		c.splitNetwork(append([]*machine{host, forgetful, uninformed}, c.nodes...)...)
+		c.network.Filter = func(_ wire.Peer, to string, message proto.Message) bool {
+			_, isRequest := message.(*wire.RecoveryRequest)
+			return isRequest || to != node.name
+		}
+		c.switchInstance(host, paused)
+		c.restartWithDisk(forgetful, c.NewDisk())
+		c.orderBlocks(1)
+
+		c.network.Filter = nil
+		c.splitNetwork(append(copySide, node)...)
+		c.switchInstance(host, paused)
+		c.RunFor(3 * time.Second)
+		if err := c.proposeCommand(node, c.buildBlock(node, validProof)); err == nil { // checkUpdate has then compared the hashes.
+			t.Fatal("the copy's side has ordered a block")
+		}
+		c.network.Heal()
+		c.orderBlocks(1)
+		c.requireStoredChain(host)
+	}
+}
+
 func TestOriginalRecoversAgainAfterEveryPeerOfItsCopyHasRestarted(t *testing.T) {
 	t.Parallel()
 	// The copy's empty disk does not know the original's incarnation number.

@@ -2,6 +2,7 @@ package orderer
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/pollard-pay/pollard/internal/platform/wire"
@@ -59,6 +60,13 @@ func (m *member) mergeNumbers(numbers wire.IncarnationNumbers) bool {
 		m.chooseNumber()
 	}
 	return !m.loop.isStopped
+}
+
+// checkTermRange must follow the handling of a message that can raise the term. A vote needs an fsync, so none has left yet.
+func (m *member) checkTermRange() {
+	if term := m.raft.getTerm(); !m.recovery.MayEnterTerm(term) {
+		m.fail(fmt.Errorf("%w, or may have: term %d is from a recovery through nodes that did not know this one", errIncarnationReplaced, term))
+	}
 }
 
 // acceptIncarnation must precede the handling of a message from sender, and follow mergeNumbers. It refuses a replaced

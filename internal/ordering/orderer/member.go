@@ -90,7 +90,7 @@ func newMember(options Options, env *environment, data *storage.Storage) (*membe
 	getConfig := func() *wire.Config { return m.applier.state.Config }
 	m.recovery = recovery.New(recovery.Options{
 		Loop: env.loop, Network: env.network, Logger: env.logger, Raft: m.raft,
-		Incarnation: m.peers.self.incarnation, Peers: m.peers.listOtherNames(), GetConfig: getConfig, OnConfig: m.publishConfig,
+		Incarnation: m.peers.self.incarnation, Peers: m.peers.listOtherNames(), Index: m.peers.self.getIndex(), GetConfig: getConfig, OnConfig: m.publishConfig,
 		GetSendTime: func() uint64 { return m.clock.getSendTime() }, GetIncarnationNumbers: func() wire.IncarnationNumbers { return m.peers.numbers },
 	})
 	mustYieldTo := func(candidate *peer) bool {

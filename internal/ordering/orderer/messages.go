@@ -16,7 +16,10 @@ func (m *member) routeMessage(from wire.Peer, message proto.Message) (task func(
 	isOrderer, isNode := sender != nil, from.Role == wire.RoleNode
 	switch message := message.(type) {
 	case *wire.OrdererEnvelope:
-		return func() { m.handleEnvelope(sender, message) }, isOrderer
+		return func() {
+			m.handleEnvelope(sender, message)
+			m.checkTermRange()
+		}, isOrderer
 	case *wire.PeerExited:
 		return func() {
 			sender.silence.Expire()
@@ -27,6 +30,7 @@ func (m *member) routeMessage(from wire.Peer, message proto.Message) (task func(
 			if numbers := message.GetIncarnationNumbers(); m.mergeNumbers(numbers) && m.acceptIncarnation(sender, message.GetIncarnation(), numbers) &&
 				!m.election.stall.withdrawal.isActive() {
 				m.recovery.HandleRequest(sender.name, message)
+				m.checkTermRange()
 			}
 		}, isOrderer
 	case *wire.ChainSnapshotChunk:
@@ -70,6 +74,7 @@ func (m *member) handleRecoveryReply(from wire.Peer, reply *wire.RecoveryReply) 
 		m.handleNodeReport(from.Name, reply)
 	}
 	m.recovery.HandleReply(from, reply)
+	m.checkTermRange()
 }
 
 func (m *member) handleEnvelope(sender *peer, envelope *wire.OrdererEnvelope) {

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// TestRandomFaultsWithACopy lets an orderer and its copy run in turn, under partitions and restarts with intact disks.
+// TestRandomFaultsWithACopy lets an orderer and its copy run in turn, under partitions, restarts and the loss of one other disk.
 func TestRandomFaultsWithACopy(t *testing.T) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
@@ -15,8 +15,12 @@ func TestRandomFaultsWithACopy(t *testing.T) {
 			c := startCluster(t, seed)
 			host := c.orderers[c.Random.IntN(ordererCount)]
 			paused := c.pauseAndCopy(host)
-			for range 40 {
+			lossStep := c.Random.IntN(10) // Later on, every process knows the copy.
+			for step := range 40 {
 				c.injectFaultWithCopy(host, paused)
+				if other := c.orderers[c.Random.IntN(ordererCount)]; step == lossStep && other != host {
+					c.restartWithDisk(other, c.NewDisk())
+				}
 				for range c.Random.IntN(50) {
 					c.submitRandomRequests()
 					c.RunFor(c.DrawDuration(0, 60*time.Millisecond))

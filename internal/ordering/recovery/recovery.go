@@ -41,6 +41,8 @@ type Options struct {
 	// Incarnation identifies this start of the orderer, and Peers names the other orderers.
 	Incarnation uint64
 	Peers       []string
+	// Index is that of this orderer in the configuration.
+	Index int
 	// GetConfig returns the configuration in the orderer's state, and OnConfig receives a newer one.
 	GetConfig func() *wire.Config
 	OnConfig  func(*wire.Config)
@@ -62,6 +64,7 @@ type Recovery struct {
 	found, exposed *wire.LogPosition
 	// abstainedTerm is at or above every term in which a vote of an earlier incarnation can still count.
 	abstainedTerm uint64
+	announcement  announcement
 
 	search *search
 	// searchAge counts from the start of the last search, and leaderlessTime from its end or the last leader.
@@ -97,7 +100,10 @@ func (r *Recovery) startSearch() {
 }
 
 // RestartSearch follows a change of this incarnation's number, which the earlier requests lacked.
-func (r *Recovery) RestartSearch() { r.startSearch() }
+func (r *Recovery) RestartSearch() {
+	r.announcement = announcement{}
+	r.startSearch()
+}
 
 // Tick accounts for one tick of the orderer's timer. interval must divide requestInterval.
 func (r *Recovery) Tick(interval time.Duration) {
@@ -121,6 +127,7 @@ func (r *Recovery) Tick(interval time.Duration) {
 		r.startSearch()
 	}
 	r.searchAge += interval
+	r.maybeAnnounceNumber(interval)
 }
 
 func (r *Recovery) sendRequests() {
@@ -186,6 +193,7 @@ func (r *Recovery) HandleReply(from wire.Peer, reply *wire.RecoveryReply) {
 		// The node accepts nothing from an earlier term, so the next leader needs a later one.
 		r.exposed = wire.MaxPosition(r.exposed, reply.GetPosition())
 		r.options.Raft.RaiseTerm(reply.GetTerm())
+		r.observeNodeNumbers(reply)
 		if r.search != nil {
 			r.search.heardNodes[from.Name] = true
 		}
