@@ -64,21 +64,59 @@ func waitForLogLine(t *testing.T, process *harness.Process, expected string) {
 	})
 }
 
+
 func TestProcessesLeftOnAnEarlierReleaseAreExcluded(t *testing.T) {
 	t.Parallel()
-	for _, commit := range unversionedReleases {
+	for _, commit := range slices.Concat(unversionedReleases, []string{version3Release}) {
+		cause, logLine := "it runs a release from before cluster version 3.*", "application protocol"
+		if commit == version3Release {
+			cause, logLine = "it runs release .* with cluster version 3, expected one with cluster versions 4 to.*", "expected one with cluster version 3"
+		}
 		// After a full stop, the orderers recover without an orderer or without a node, but not without both.
 		for _, left := range [][]string{{"orderer-1", "prover-2"}, {"node-3"}} {
-			t.Run(commit+"/"+left[0], func(t *testing.T) { checkExclusion(t, buildRelease(t, commit).Binary, left) })
+			t.Run(commit+"/"+left[0], func(t *testing.T) { checkExclusion(t, buildRelease(t, commit).Binary, left, " is excluded: "+cause, logLine) })
 		}
 	}
 }
 
-func checkExclusion(t *testing.T, earlierBinary string, left []string) {
+// The previous release can run both version 3 and version 4, so its range of versions overlaps with this release's.
+func TestOnlyAMajorityOfThisReleaseEndsVersion3OfAnEarlierOne(t *testing.T) {
+	t.Parallel()
+	previousBinary := buildRelease(t, previousRelease).Binary
+	c := harness.StartWithBinary(t, buildRelease(t, version3Release).Binary, harness.Options{Accounts: 10, Shards: 2})
+	pay(t, c)
+	restartOnBinary(t, c, previousBinary)
+	requireActiveVersion := func(expected uint32) {
+		t.Helper()
+		if status, err := c.NewClient(t).GetStatus(t.Context()); err != nil || status.GetClusterVersion() != expected {
+			t.Fatalf("the cluster version is %d with error %v, expected %d", status.GetClusterVersion(), err, expected)
+		}
+	}
+	for _, name := range []string{"orderer-1", "node-1"} {
+		waitForProblems(t, c, "")
+		process := c.GetProcess(name)
+		process.Terminate(t)
+		process.StartWithBinary(t, harness.GetBinary(t))
+		waitForLogLine(t, process, "in cluster version 3, which this release cannot run")
+		pay(t, c)
+		process.Kill(t)
+		process.StartWithBinary(t, previousBinary)
+	}
+	waitForProblems(t, c, "")
+	requireActiveVersion(3)
+
+	restartOnBinary(t, c, harness.GetBinary(t), "orderer-1")
+	waitForProblems(t, c, "")
+	requireActiveVersion(version.V4)
+	pay(t, c)
+	requirePayments(t, c, 4)
+	c.RunCommand(t, "audit").RequireSuccess(t)
+}
+
+func checkExclusion(t *testing.T, earlierBinary string, left []string, cause, logLine string) {
 	c := harness.StartWithBinary(t, earlierBinary, harness.Options{Accounts: 10, Shards: 2})
 	pay(t, c)
 	restartOnBinary(t, c, harness.GetBinary(t), left...)
-	const cause = " is excluded: it runs a release from before cluster version 3.*"
 	waitForProblems(t, c, strings.Join(left, cause+"\n")+cause)
 	pay(t, c)
 	pay(t, c)
@@ -86,7 +124,7 @@ func checkExclusion(t *testing.T, earlierBinary string, left []string) {
 	c.RunCommand(t, "cluster", "finish-upgrade").RequireFailure(t, left...)
 	for _, name := range left {
 		process := c.GetProcess(name)
-		waitForLogLine(t, process, "application protocol")
+		waitForLogLine(t, process, logLine)
 		if page, err := process.FetchMonitoringPage("/readyz"); err == nil && process.Role != wire.RoleProver {
 			t.Errorf("the excluded %s is ready: %s", name, page)
 		}
