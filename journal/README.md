@@ -87,6 +87,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 
 - [Cluster directories, first data and certificates](cluster-directories.md)
 - [Cluster versions and rolling upgrades](cluster-versions.md)
+- [The end of cluster version 3](end-of-version-3.md)
 - [Revoking certificates](certificate-revocation.md)
 - [The peer transport](peer-transport.md)
 - [Handshakes that never finish](handshake-livelock.md)

@@ -1,6 +1,6 @@
 # A `ListHolds` token of cluster version 3 is refused after a restore that keeps its height
 
-**Found by** a review of the manual, which had excepted these tokens from the promise that an earlier token stays valid. The exception is removed. **This is open.**
+**Found by** a review of the manual, which had excepted these tokens from the promise that an earlier token stays valid.
 
 **Cause.** Such a token is `v1-GENERATION-ACCOUNT-SLOT`. A page at a kept height and one at a lost height can end at the same slot, and then have the same token.
 One must be accepted and the other refused, so no decoder is right for both. A refusal costs a new listing.
@@ -13,4 +13,5 @@ One must be accepted and the other refused, so no decoder is right for both. A r
 
 **What to do.** List again from the first page.
 
-**Test.** `TestKnownBugHoldsTokenOfVersion3IsRefusedAfterARestore` is an expected failure.
+**Closed** with [the end of version 3](end-of-version-3.md): no node issues such a token any more. One from before the upgrade still works until a restore.
+`TestHoldsTokenOutlivesARestoreThatKeepsItsHeight` checks both.

@@ -64,7 +64,6 @@ func waitForLogLine(t *testing.T, process *harness.Process, expected string) {
 	})
 }
 
-
 func TestProcessesLeftOnAnEarlierReleaseAreExcluded(t *testing.T) {
 	t.Parallel()
 	for _, commit := range slices.Concat(unversionedReleases, []string{version3Release}) {
@@ -74,7 +73,9 @@ func TestProcessesLeftOnAnEarlierReleaseAreExcluded(t *testing.T) {
 		}
 		// After a full stop, the orderers recover without an orderer or without a node, but not without both.
 		for _, left := range [][]string{{"orderer-1", "prover-2"}, {"node-3"}} {
-			t.Run(commit+"/"+left[0], func(t *testing.T) { checkExclusion(t, buildRelease(t, commit).Binary, left, " is excluded: "+cause, logLine) })
+			t.Run(commit+"/"+left[0], func(t *testing.T) {
+				checkExclusion(t, buildRelease(t, commit).Binary, left, " is excluded: "+cause, logLine)
+			})
 		}
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
-	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 func TestHoldsTokenOutlivesARestoreThatKeepsItsHeight(t *testing.T) {
@@ -21,11 +20,4 @@ func TestHoldsTokenOutlivesARestoreThatKeepsItsHeight(t *testing.T) {
 			t.Errorf("token %q gives slot %d and error %v, expected validity %t", token, slot, err, isValid)
 		}
 	}
-}
-
-// See journal/holds-token-of-version-3.md.
-func TestKnownBugHoldsTokenOfVersion3IsRefusedAfterARestore(t *testing.T) {
-	restored := &chain.View{Config: &wire.Config{Generations: []*wire.Generation{{Number: 3, ParentHeight: 10}}}}
-	_, err := decodeHoldsToken(restored, &pollardv1.ListHoldsRequest{Account: 7, PageToken: "v1-0-7-5"}) // Version 3 issued it at height 10.
-	knownbug.ExpectFailure(t, "time before a restore", err)
 }

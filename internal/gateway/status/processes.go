@@ -43,8 +43,10 @@ func (s statusBuilder) addOrderers(health client.Health, orderers []client.Order
 		if orderer.WaitingFor != "" {
 			s.addProblem("%s waits for: %s", orderer.Name, orderer.WaitingFor)
 		}
-		// Both sides report a difference. The one that differs from more orderers is the likely cause.
-		if peers := orderer.DivergedPeers; len(peers) > 0 && !slices.ContainsFunc(orderers, func(other client.OrdererStatus) bool { return len(other.DivergedPeers) > len(peers) }) {
+		// Both sides report a difference. The one that differs from more orderers than any other does is the likely cause.
+		if peers := orderer.DivergedPeers; len(peers) > 0 && !slices.ContainsFunc(orderers, func(other client.OrdererStatus) bool {
+			return other.Name != orderer.Name && len(other.DivergedPeers) >= len(peers)
+		}) {
 			s.addProblem("%s has diverged: its chain hash differs from that of %s", orderer.Name, strings.Join(peers, ", "))
 		}
 	}

@@ -50,6 +50,23 @@ func TestStatusNamesTheDivergedOrderer(t *testing.T) {
 	}
 }
 
+func TestStatusBlamesNeitherSideOfADispute(t *testing.T) {
+	view, majority, minority := &chain.View{Config: &wire.Config{}, Shards: make([]chain.ShardStatus, 1)}, []string{"a", "b", "c"}, []string{"d", "e"}
+	var orderers []client.OrdererStatus
+	for _, name := range slices.Concat(majority, minority) {
+		orderer := client.OrdererStatus{Name: name, Reachable: true, DivergedPeers: majority}
+		if slices.Contains(majority, name) {
+			orderer.DivergedPeers = minority
+		}
+		orderers, view.Config.Orderers = append(orderers, orderer), append(view.Config.Orderers, &wire.OrdererConfig{Name: name})
+	}
+	status := statusBuilder{view: view, GetStatusResponse: &pollardv1.GetStatusResponse{}}
+	status.addOrderers(client.Health{Healthy: true}, orderers)
+	if len(status.GetProblems()) > 0 {
+		t.Errorf("problems are %q, expected no orderer to be named as the cause", status.GetProblems())
+	}
+}
+
 func TestStatusListsReplicasThatAreNotReady(t *testing.T) {
 	view := &chain.View{Shards: make([]chain.ShardStatus, 1), Config: &wire.Config{
 		Nodes: []*wire.NodeConfig{{Name: "a"}, {Name: "b"}, {Name: "c"}}, Placements: []*wire.Placement{{Replicas: []string{"a", "b"}, Learners: []string{"c"}}},
