@@ -24,7 +24,7 @@ const (
 // fixture plays the leader's owner. It hashes at once, and leaves reads, confirmations and commits to the test.
 type fixture struct {
 	*Leader
-	t *testing.T
+	t testing.TB
 
 	lastID              uint64
 	answers             map[*Forward][]receipt.Receipt
@@ -50,7 +50,7 @@ func newTestBuilder() *state.Builder {
 }
 
 // newFixture returns the leader of epoch 1 or, with adopted blocks, of epoch 2.
-func newFixture(t *testing.T, adopted ...*state.SealedBlock) *fixture {
+func newFixture(t testing.TB, adopted ...*state.SealedBlock) *fixture {
 	f := &fixture{t: t, answers: map[*Forward][]receipt.Receipt{}, committed: map[block.Key]block.Number{}}
 	builder, epoch := newTestBuilder(), block.Epoch(1+min(1, len(adopted)))
 	for _, sealed := range adopted {

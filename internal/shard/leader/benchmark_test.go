@@ -1,0 +1,59 @@
+package leader
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/platform/version"
+)
+
+// BenchmarkAcceptedTransfers reports the leader's time for each accepted transfer, without hashing and commits. The payers are
+// the accounts from 4 on.
+func BenchmarkAcceptedTransfers(b *testing.B) {
+	const batchSize, batchesPerBlock = 100, 40
+	for name, test := range map[string]struct{ needsReads, hasOverspender bool }{
+		"TimeOrderedIDs": {}, "RandomIDs": {needsReads: true}, "BesideAnOverspender": {hasOverspender: true},
+	} {
+		b.Run(name, func(b *testing.B) {
+			f, random := newFixture(b), rand.New(rand.NewPCG(1, 2))
+			f.env.View.Config.ActiveVersion = version.Max
+			f.env.MarkCandidates = func(keys []block.Key, number block.Number, isCandidate []bool) {
+				for index := range keys {
+					isCandidate[index] = test.needsReads && number == 0
+				}
+			}
+			var elapsed time.Duration
+			for count := 0; count < b.N; count += batchSize * batchesPerBlock {
+				if test.hasOverspender {
+					// The second transfer lacks funds only because of the first.
+					overspending := f.newTransfers(2, 2, 1)
+					overspending[1].Amount = f.sealer.builder.GetAccount(block.AccountID(2).Index(2)).Balance
+					f.submitConfirmed(overspending...)
+				}
+				for range batchesPerBlock {
+					operations := make([]block.Operation, batchSize)
+					for index := range operations {
+						f.lastID++
+						operations[index] = block.Operation{From: block.AccountID(4 + 2*random.IntN(testAccountCount-2)), To: 1, Amount: 1}
+						binary.BigEndian.PutUint64(operations[index].ID[8:], f.lastID)
+					}
+					startTime := time.Now()
+					answers := f.submit("", operations...)
+					f.completeReads(Input{})
+					elapsed += time.Since(startTime)
+					f.requireStatus(answers, receipt.StatusAccepted)
+				}
+				f.advance(BlockInterval)
+				f.commitBlocks()
+				clear(f.answers)
+				clear(f.committed)
+				f.sealed, f.copies = nil, nil
+			}
+			b.ReportMetric(float64(elapsed.Nanoseconds())/float64(b.N), "ns/op")
+		})
+	}
+}
