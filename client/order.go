@@ -4,11 +4,23 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 )
 
-// A node keeps each payer's order within one request. This file keeps it across the attempts of a submission.
+// A node keeps each payer's order within one request. This file keeps it across the attempts of a submission. Package
+// test/payerorder has the specification.
 
-const reasonRateLimited = "rate_limited"
+const (
+	reasonRateLimited    = "rate_limited"
+	reasonUnknownAccount = "unknown_account"
+)
+
+// isAboutUnknownPayer reports whether the operation of payer was refused because that payer, or a linked operation's, does not
+// exist. It may run in a later submission, once the account has been created.
+func isAboutUnknownPayer(refused *pollardv1.Receipt, payer uint64) bool {
+	return refused.Account != nil && (refused.Reason == reasonLinked || refused.Reason == reasonUnknownAccount && refused.GetAccount() == payer)
+}
 
 const (
 	// tentativeLookupTimeout limits how long confirmTentative delays a resend.
@@ -24,7 +36,7 @@ const (
 	resendNow resendRule = iota
 	// resendLater applies while an earlier operation is in an attempt, which may yet end with a drop or a refusal.
 	resendLater
-	// resendNever applies once an earlier operation has ended with a temporary refusal, so that only the caller resends it.
+	// resendNever applies once an earlier operation has ended with a refusal whose cause can lapse, so that only the caller resends it.
 	resendNever
 )
 
@@ -66,7 +78,7 @@ func (s *Submission) selectResends(queued []int32) (selected []int32) {
 		}
 		for index := first; index < end; index++ {
 			receipt, memberRule := &s.receipts[index], rule
-			if hasEnded := s.states[index].ended; hasEnded && receipt.RetryAfter > 0 {
+			if hasEnded := s.states[index].ended; hasEnded && (receipt.RetryAfter > 0 || s.states[index].hasUnknownPayer) {
 				memberRule = resendNever
 			} else if !hasEnded && memberCount == 0 {
 				memberRule = resendLater

@@ -54,15 +54,19 @@ type Receipt struct {
 	Shard  uint32
 	// Reason is the machine-readable cause of a rejection or refusal, such as "insufficient_funds".
 	Reason string
-	// Message explains a refusal, or why the outcome is still open.
+	// Message explains a refusal, a rejection that is about a payee, or why the outcome is still open.
 	Message string
 	// Epoch and Number identify the operation's block in its shard.
 	Epoch, Number uint64
 	// Height is the block's global height, once it is ordered.
 	Height uint64
+	// AsOfHeight is a height at which a read shows the cause of a rejection; 0 is the genesis. HasAsOfHeight is set for
+	// StatusRejected, except for some rejections from before cluster version 5.
+	AsOfHeight    uint64
+	HasAsOfHeight bool
 	// RetryAfter is positive exactly for a temporary refusal.
 	RetryAfter time.Duration
-	// Account is the new account of a final creation, or the account that a refusal is about.
+	// Account is the new account of a final creation, or the account that a refusal or a rejection is about.
 	Account uint64
 	// HoldEnding is KindCapture, KindVoid or KindExpireHold in a lookup of a hold that has ended, and
 	// otherwise 0.
@@ -105,6 +109,9 @@ func (r Receipt) String() string {
 	if r.Height != 0 {
 		text += fmt.Sprintf(" height=%d", r.Height)
 	}
+	if r.HasAsOfHeight {
+		text += fmt.Sprintf(" as_of_height=%d", r.AsOfHeight)
+	}
 	if r.HoldEnding != 0 {
 		text += " hold_ending=" + strings.ToLower(strings.TrimPrefix(r.HoldEnding.String(), "KIND_"))
 	}
@@ -123,6 +130,9 @@ func (r Receipt) ToProto() *pollardv1.Receipt {
 	if r.Account != 0 {
 		message.Account = &r.Account
 	}
+	if r.HasAsOfHeight {
+		message.AsOfHeight = &r.AsOfHeight
+	}
 	if r.HoldEnding != 0 {
 		message.HoldEnding = &r.HoldEnding
 	}
@@ -136,6 +146,7 @@ func (r *Receipt) setOutcome(message *pollardv1.Receipt) {
 	}
 	r.Status, r.Shard, r.Reason, r.Message = message.Status, message.Shard, message.Reason, message.Message
 	r.Epoch, r.Number, r.Height = message.Epoch, message.Number, message.Height
+	r.AsOfHeight, r.HasAsOfHeight = message.GetAsOfHeight(), message.AsOfHeight != nil
 	r.RetryAfter = time.Duration(message.RetryAfterMs) * time.Millisecond
 	r.Account, r.HoldEnding = message.GetAccount(), message.GetHoldEnding()
 }

@@ -83,6 +83,8 @@ type operationState struct {
 	inDoubt bool
 	// wasRateLimited is set if the newest attempt ended with that refusal.
 	wasRateLimited bool
+	// hasUnknownPayer is set once an attempt has ended with a refusal for which isAboutUnknownPayer holds.
+	hasUnknownPayer bool
 	// isLinked is the operation's Transfer.Linked.
 	isLinked bool
 	// mayBeDropped is set once a tentative operation's epoch has ended, or a lookup has failed to find it pending.

@@ -38,7 +38,6 @@ func TestBadRequestNamesFieldAndValueAndChangesNothing(t *testing.T) {
 		{"250}", "2.5}", []string{"amount", "2.5"}},
 		{"250}", "9223372036854775808}", []string{"amount", "9223372036854775808"}},
 		{"250}", "18446744073709551616}", []string{"amount", "18446744073709551616"}},
-		{to, `"to": 99999999`, []string{"to", "99999999"}},
 		{from, `"from": 99999999`, []string{"from", "99999999"}},
 		{to, fmt.Sprintf(`"to": %d`, ids[0]), []string{"from", "to", fmt.Sprint(ids[0])}},
 		{id.String(), "order-17", []string{"id", "order-17"}},

@@ -79,7 +79,7 @@ var plantedBugs = []plantedBug{
 	{
 		name: "RejectionWithoutCatchUp",
 		edits: []edit{
-			{"shard/leader/decision.go", "if !e.confirmer.isConfirmed(current) && e.sealer.builder.DependsOnNewCredits(operations) {", "if false {"},
+			{"shard/leader/decision.go", "case !e.confirmer.isConfirmed(current):", "case false:"},
 		},
 		scenario: "DelayChainToNode", expected: "violations of rule execution",
 	},

@@ -135,7 +135,11 @@ func (m *model) applyBlock(entry *block.Entry, body *block.Body) error {
 			}
 		}
 		if position < len(body.Operations) {
-			if err := m.applyPosition(entry, body.Operations, position); err != nil {
+			err := m.applyPosition(entry, body.Operations, position)
+			if err == nil {
+				err = m.checkAsOfHeight(entry, body.Operations, position)
+			}
+			if err != nil {
 				return fmt.Errorf("%s: %w", describeOperation(&body.Operations[position]), err)
 			}
 		}
@@ -228,6 +232,12 @@ func (m *model) listRejections(entry *block.Entry, operation *block.Operation) [
 	payer, target := m.accounts[operation.From], operation.GetDetails().Target
 	rejectIf(isExpired(operation), block.ResultExpired)
 	rejectIf(operation.Kind == block.KindCancel, block.ResultCancelled)
+	if payee := m.accounts[operation.To]; entry.Header.Format >= block.Format5 {
+		// checkAsOfHeight checks that the account is unknown.
+		rejectIf(operation.GetDetails().Resolved.UnknownPayee != 0, block.ResultUnknownPayee)
+		rejectIf(operation.GetDetails().Force && payee.closed && m.getShard(operation.To) == m.getShard(operation.From) &&
+			int64(operation.Amount) > int64(payee.incoming)-payee.balance, block.ResultExcessRepayment)
+	}
 	switch operation.Kind {
 	case block.KindRefund:
 		refundable, wasPaid := m.refundable[payment{target, operation.From}]

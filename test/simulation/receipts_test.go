@@ -77,7 +77,7 @@ func (m *model) checkReceipt(request *block.Operation, answer receipt.Receipt, i
 		return errors.New("it names no block")
 	case (answer.Result == block.ResultOK) != (answer.Status == receipt.StatusAccepted || answer.Status == receipt.StatusFinal):
 		return errors.New("status and result disagree")
-	case answer.Status.IsPending() && answer.Account != 0:
+	case answer.Status == receipt.StatusAccepted && answer.Account != 0:
 		return errors.New("it reveals an account ID that is not final")
 	case answer.Status.IsPending() && (int(answer.Number) > len(entries) || entries[answer.Number-1].Header.Epoch != answer.Epoch):
 		if ordered != nil && ordered.entry.Header.Epoch <= answer.Epoch {
@@ -97,6 +97,8 @@ func (r *record) checkReceipt(request *block.Operation, answer receipt.Receipt, 
 	case answer.Epoch != header.Epoch || answer.Number != header.Number || answer.Result != operation.Result ||
 		answer.Status.IsOrdered() && answer.Height != r.entry.Height:
 		return fmt.Errorf("P1: the chain has result %s in block %d of epoch %d at height %d", operation.Result, header.Number, header.Epoch, r.entry.Height)
+	case answer.Status.IsOrdered() && answer.AsOfHeight != r.getAsOfHeight():
+		return fmt.Errorf("expected the AsOfHeight %v", r.getAsOfHeight())
 	case isSubmission && !request.IsSameRequest(operation) && request.Kind != block.KindCancel && operation.Kind != block.KindCancel:
 		return fmt.Errorf("it is the outcome of another request: %s", describeOperation(operation))
 	case answer.Status == receipt.StatusFinal && operation.Kind == block.KindCreateAccount && answer.Account != operation.Details.Resolved.Account:
@@ -118,6 +120,9 @@ func (m *model) checkRefusal(current *attempt, answer receipt.Receipt, siblings 
 		isJustified = m.accounts[answer.Account].closed
 	case receipt.RefusalLinked:
 		isJustified = current.operation.GetDetails().Link.Count > 0
+		if answer.Account != 0 {
+			isJustified = !m.states[current.knownHeight][answer.Account].exists
+		}
 	case receipt.RefusalTreasury:
 		isJustified = !current.options.Admin && m.needsAdmin(current.operation)
 	default:
@@ -156,6 +161,10 @@ func (m *model) checkCause(ordered *record, attempts []*attempt) error {
 				last.Status.IsPending() && last.Epoch != ordered.entry.Header.Epoch {
 				continue
 			}
+		}
+		if height, isRecorded := ordered.operation.GetDetails().Resolved.AsOfHeight.Get(); isRecorded && height < candidate.knownHeight {
+			err = fmt.Errorf("rejected as of height %d, which is older than the %v", height, candidate.invocation)
+			continue
 		}
 		if ordered.fundedHeight == 0 || ordered.fundedHeight > candidate.knownHeight {
 			return nil

@@ -152,7 +152,7 @@ func TestLinkedTransfers(t *testing.T) {
 		cancelled := w.newPayment(4)
 		w.cancelTransfer(client.Key{ID: cancelled.ID, From: w.shopper})
 		w.requireOutcomes(w.submitBatch(linkToNext(w.newPayment(8)), cancelled), client.StatusRejected, failed, "cancelled")
-		w.requireOutcomes(w.submitBatch(linkToNext(w.newPayment(16)), newTransfer(w.shopper, math.MaxUint32, 1)), client.StatusRefused, failed, "unknown_account")
+		w.requireOutcomes(w.submitBatch(linkToNext(w.newPayment(16)), newTransfer(w.shopper, math.MaxUint32, 1)), client.StatusRejected, failed, "unknown_account")
 		w.requireOutcomes(w.submitBatch(linkToNext(w.newPayment(32)), w.newPayment(0)), client.StatusRefused, failed, "invalid")
 		w.requireOutcomes(w.submitBatch(linkToNext(w.newPayment(64)), linkToNext(w.newPayment(128))), client.StatusRefused, "invalid", "invalid")
 		receipts = w.submitBatch(linkToNext(w.newPayment(256)), newTransfer(w.merchant, w.shopper, 1))

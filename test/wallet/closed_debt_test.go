@@ -23,12 +23,13 @@ func TestDebtOfAClosedAccountCanBeRepaid(t *testing.T) {
 	// The shopper is on another shard, so its money takes a step through the merchant.
 	w.requireOutcomes(w.submitBatch(addForce(newTransfer(w.shopper, debtor, 50))), client.StatusRefused, closed)
 	w.requireFinal(newTransfer(w.shopper, w.merchant, 50))
-	w.requireOutcomes(w.submitBatch(newTransfer(w.merchant, debtor, 50), addForce(newTransfer(w.merchant, debtor, 51))), client.StatusRefused, closed, closed)
+	w.requireOutcomes(w.submitBatch(newTransfer(w.merchant, debtor, 50)), client.StatusRefused, closed)
+	w.requireRejected(addForce(newTransfer(w.merchant, debtor, 51)), closed)
 	repayment := addForce(newTransfer(w.merchant, debtor, 50))
 	w.requireFinal(repayment)
 	// The resend gets its outcome, although no debt remains.
 	w.requireFinal(repayment)
-	w.requireOutcomes(w.submitBatch(addForce(newTransfer(w.merchant, debtor, 1))), client.StatusRefused, closed)
+	w.requireRejected(addForce(newTransfer(w.merchant, debtor, 1)), closed)
 	w.requireAccount(debtor, &pollardv1.Account{Closed: true})
 }
 
@@ -41,12 +42,12 @@ func TestRepaymentsOfOneBatchStayWithinTheDebt(t *testing.T) {
 	w.requireFinal(resent)
 	receipts := w.submitBatch(resent, addForce(newTransfer(w.merchant, debtor, 50)), addForce(newTransfer(w.merchant, debtor, 50)))
 	w.requireOutcomes(receipts[:2], client.StatusFinal, "", "")
-	w.requireOutcomes(receipts[2:], client.StatusRefused, "account_closed")
+	w.requireOutcomes(receipts[2:], client.StatusRejected, "account_closed")
 	w.requireAccount(debtor, &pollardv1.Account{Closed: true})
 }
 
 func TestBatchWithManyExcessRepaymentsEnds(t *testing.T) {
-	const debt = 30
+	const debt = 4000
 	w := startWalletTest(t, "json")
 	debtor := w.createNeighbor(w.merchant)
 	w.requireStatus(w.closeAccount(debtor), client.StatusFinal, "")
@@ -57,7 +58,7 @@ func TestBatchWithManyExcessRepaymentsEnds(t *testing.T) {
 	}
 	for pair := range slices.Chunk(w.submitBatch(transfers...), 2) {
 		w.requireOutcomes(pair[:1], client.StatusFinal, "")
-		w.requireOutcomes(pair[1:], client.StatusRefused, "account_closed")
+		w.requireOutcomes(pair[1:], client.StatusRejected, "account_closed")
 	}
 	w.requireAccount(debtor, &pollardv1.Account{Closed: true})
 }

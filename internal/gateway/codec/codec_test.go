@@ -84,6 +84,7 @@ func TestJSONReceiptsMatchProtojson(t *testing.T) {
 	full := &pollardv1.Receipt{
 		Id: "a", From: math.MaxUint64, Status: pollardv1.Status_STATUS_FINAL, Reason: "é", Shard: math.MaxUint32, Epoch: 2, Height: 3,
 		Number: 4, Message: "\"\\\n\x00<", RetryAfterMs: 5, Account: new(uint64(6)), HoldEnding: new(pollardv1.Kind_KIND_VOID),
+		AsOfHeight: new(uint64(0)),
 	}
 	detailed := proto.CloneOf(full)
 	detailed.Transfer, detailed.RefundedAmount, detailed.Caller = &pollardv1.Transfer{Id: "b"}, new(uint64(0)), new("shop")

@@ -36,6 +36,9 @@ func appendReceiptsJSON(buffer []byte, receipts []*pollardv1.Receipt) []byte {
 		if receipt.HoldEnding != nil {
 			buffer = appendEnum(buffer, `,"holdEnding":`, pollardv1.Kind_name, int32(receipt.GetHoldEnding()))
 		}
+		if receipt.AsOfHeight != nil {
+			buffer = appendUint64(buffer, `,"asOfHeight":`, receipt.GetAsOfHeight())
+		}
 		buffer = append(buffer, '}')
 	}
 	return append(buffer, "]}"...)

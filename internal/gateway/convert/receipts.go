@@ -37,7 +37,10 @@ func (b *ReceiptBuilder) BuildReceipt(key *block.Key, answer *receipt.Receipt, o
 		public.Reason, public.Message = answer.Refusal.String(), describeRefusal(key, answer)
 		public.RetryAfterMs = uint32(answer.RetryAfter.Milliseconds())
 	} else if answer.Result != block.ResultOK && (answer.Status.IsPending() || answer.Status.IsOrdered()) {
-		public.Reason = answer.Result.String()
+		public.Reason, public.Message = answer.Result.String(), describeRejection(answer)
+	}
+	if height, exists := answer.AsOfHeight.Get(); exists && answer.Status == receipt.StatusRejected {
+		public.AsOfHeight = new(uint64(height))
 	}
 	if answer.Account != 0 {
 		public.Account = new(uint64(answer.Account))
@@ -78,8 +81,12 @@ func describeRefusal(key *block.Key, answer *receipt.Receipt) string {
 	case receipt.RefusalPermissionDenied:
 		return fmt.Sprintf("from %d is not a treasury account, so it needs a token with the transfer scope", key.From)
 	case receipt.RefusalAccountClosed:
-		return fmt.Sprintf("payee %d is closed; only a forced payment from its own shard may repay a debt, up to its amount", answer.Account)
+		return describeClosedPayee(answer.Account)
 	case receipt.RefusalLinked:
+		if answer.Account != 0 {
+			return fmt.Sprintf("account %d does not exist, and is the payer of a transfer that is linked to this one or to an earlier one "+
+				"that this one must follow", answer.Account)
+		}
 		return linkedRefusalMessage
 	case receipt.RefusalArchived:
 		if answer.Status == receipt.StatusRefused {
@@ -94,10 +101,26 @@ func describeRefusal(key *block.Key, answer *receipt.Receipt) string {
 		return "the shard's disks are nearly full"
 	case receipt.RefusalUnavailable:
 		return "the shard has no leader or cannot read its disk or the history location, the orderers have no majority, " +
-			"or the outcome depends on an expiry while their clocks are behind ledger time"
+			"the payer's earlier debits were not ordered in time, or the outcome depends on an expiry while their clocks are behind ledger time"
 	default:
 		return fmt.Sprintf("shard %d refused the operation as %s", answer.Shard, answer.Refusal)
 	}
+}
+
+// describeRejection returns "" unless the rejection is about a payee.
+func describeRejection(answer *receipt.Receipt) string {
+	switch answer.Result {
+	case block.ResultUnknownPayee:
+		return DescribeUnknownAccount("to", answer.Account)
+	case block.ResultExcessRepayment:
+		return describeClosedPayee(answer.Account)
+	default:
+		return ""
+	}
+}
+
+func describeClosedPayee(payee block.AccountID) string {
+	return fmt.Sprintf("payee %d is closed; only a forced payment from its own shard may repay a debt, up to its amount", payee)
 }
 
 // DescribeUnknownAccount words the refusal of the account in field.

@@ -58,6 +58,11 @@ func (k Kind) String() string { return kindNames[k] }
 // HasPayer reports whether an operation of this kind has a From.
 func (k Kind) HasPayer() bool { return k != KindCreateAccount && k != KindReserveReference }
 
+// SpendsFunds reports whether an operation of this kind lowers what its payer has available.
+func (k Kind) SpendsFunds() bool {
+	return k == KindTransfer || k == KindSplit || k == KindHold || k == KindRefund
+}
+
 // Leg is one credit of a split or a capture.
 type Leg struct {
 	To     AccountID

@@ -36,6 +36,9 @@ const (
 	ResultAccountNotEmpty
 	// ResultUnknownPayee means that the leader found no account with the ID ResolvedFields.UnknownPayee. It needs Format5.
 	ResultUnknownPayee
+	// ResultExcessRepayment means that a forced payment exceeds the debt of its payee, a closed account of the same shard. It
+	// needs Format5.
+	ResultExcessRepayment
 	// ResultCount is the number of values.
 	ResultCount
 )
@@ -43,7 +46,13 @@ const (
 var resultNames = [ResultCount]string{
 	"ok", "insufficient_funds", "account_frozen", "expired", "cancelled", "hold_not_open",
 	"exceeds_hold", "payment_not_found", "exceeds_payment", "exceeds_debit_limit", "exceeds_debt_limit",
-	"linked_operation_failed", "account_closed", "account_not_empty", "unknown_account",
+	"linked_operation_failed", "account_closed", "account_not_empty", "unknown_account", "account_closed",
 }
 
 func (r Result) String() string { return resultNames[r] }
+
+// DependsOnOtherShards reports whether a block of another shard, by a credit or a new account, can remove the cause of r.
+func (r Result) DependsOnOtherShards() bool {
+	return r == ResultInsufficientFunds || r == ResultExceedsDebtLimit || r == ResultAccountNotEmpty ||
+		r == ResultPaymentNotFound || r == ResultUnknownPayee
+}

@@ -172,14 +172,24 @@ func (c *Chain) runRandomStep(shard block.ShardID, builder *state.Builder) {
 		}
 	case choice == 7:
 		if group := c.requests.generateGroup(shard); block.ValidateGroup(group, ShardCount) == nil {
-			c.checkGroup(builder.ExecuteGroup(group))
+			predicted := builder.PredictRejection(group)
+			c.checkPrediction(predicted, builder.ExecuteGroup(group))
 		}
 	default:
 		request := c.requests.generateRequest(shard, requestKinds)
 		if err := request.Validate(); err != nil {
 			c.failer.Fatalf("generated request %+v: %v", request, err)
 		}
-		c.checkGroup([]block.Operation{*builder.Execute(request)})
+		predicted := builder.PredictRejection([]block.Operation{*request})
+		c.checkPrediction(predicted, []block.Operation{*builder.Execute(request)})
+	}
+}
+
+// checkPrediction is checkGroup, and also requires the outcome predicted.
+func (c *Chain) checkPrediction(predicted state.Rejection, executed []block.Operation) {
+	c.checkGroup(executed)
+	if actual := executed[predicted.Member].Result; actual != predicted.Result {
+		c.failer.Fatalf("member %d of %+v has result %s, but %s was predicted", predicted.Member, executed, actual, predicted.Result)
 	}
 }
 

@@ -88,8 +88,11 @@ func (m *model) decideResult(operation *block.Operation) block.Result {
 }
 
 func (m *model) decideDebit(operation *block.Operation) block.Result {
-	switch payer := m.accounts[operation.From]; {
+	switch payer, payee := m.accounts[operation.From], m.accounts[operation.To]; {
 	case operation.GetDetails().Force:
+		if payee.Closed && operation.To.Shard(m.shardCount) == operation.From.Shard(m.shardCount) && operation.Amount > payee.Overdrawn {
+			return block.ResultExcessRepayment
+		}
 	case payer.Closed:
 		return block.ResultAccountClosed
 	case payer.Frozen:

@@ -12,17 +12,28 @@ import (
 // MaxEncodedCount limits the elements of one encoded list.
 const MaxEncodedCount = block.MaxWeight
 
+// hasAsOfHeightFlag in an encoded status means that AsOfHeight follows the other fields. Only a block of block.Format5 records
+// such a height, so a peer in cluster version 4 never gets the flag.
+const hasAsOfHeightFlag = 0x40
+
 // EncodeUpdates encodes one shard's updates for a peer. It leaves out Last.
 func EncodeUpdates(updates []Update) []byte {
 	buffer := binary.AppendUvarint(make([]byte, 0, 2+len(updates)*16), uint64(len(updates)))
 	for index := range updates {
 		update := &updates[index]
+		status := uint64(update.Status)
+		if update.AsOfHeight != update.deriveAsOfHeight() {
+			status |= hasAsOfHeightFlag
+		}
 		for _, value := range [...]uint64{
-			uint64(update.Index), uint64(update.Status), uint64(update.Result), uint64(update.Refusal),
+			uint64(update.Index), status, uint64(update.Result), uint64(update.Refusal),
 			uint64(update.HoldEnding), uint64(update.Shard), uint64(update.Epoch), uint64(update.Number),
 			uint64(update.Height), uint64(update.Account), uint64(update.RetryAfter),
 		} {
 			buffer = binary.AppendUvarint(buffer, value)
+		}
+		if status&hasAsOfHeightFlag != 0 {
+			buffer = binary.AppendUvarint(buffer, uint64(update.AsOfHeight))
 		}
 	}
 	return buffer
@@ -33,8 +44,10 @@ func DecodeUpdates(data []byte) ([]Update, error) {
 	reader := codec.NewReader(data)
 	updates := make([]Update, reader.ReadCount("update count", MaxEncodedCount))
 	for index := range updates {
-		updates[index] = Update{Index: reader.ReadBounded("index", MaxEncodedCount-1), Receipt: Receipt{
-			Status:     Status(reader.ReadBounded("status", int(statusCount)-1)),
+		update, position := &updates[index], reader.ReadBounded("index", MaxEncodedCount-1)
+		status := reader.ReadBounded("status", hasAsOfHeightFlag|int(statusCount-1))
+		*update = Update{Index: position, Receipt: Receipt{
+			Status:     Status(status &^ hasAsOfHeightFlag),
 			Result:     block.Result(reader.ReadBounded("result", int(block.ResultCount)-1)),
 			Refusal:    Refusal(reader.ReadBounded("refusal", int(RefusalCount)-1)),
 			HoldEnding: block.Kind(reader.ReadBounded("hold ending", int(block.KindExpireHold))),
@@ -45,6 +58,13 @@ func DecodeUpdates(data []byte) ([]Update, error) {
 			Account:    block.AccountID(reader.ReadUvarint()),
 			RetryAfter: time.Duration(reader.ReadUvarint()),
 		}}
+		update.AsOfHeight = update.deriveAsOfHeight()
+		if status&hasAsOfHeightFlag != 0 {
+			update.AsOfHeight = block.OptionalHeight(reader.ReadUvarint())
+		}
+		if update.Status >= statusCount || status&hasAsOfHeightFlag != 0 && update.AsOfHeight == update.deriveAsOfHeight() {
+			reader.Failf("status %#x with the encoded asOfHeight %d is not canonical", status, update.AsOfHeight)
+		}
 	}
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("decode receipts: %w", err)

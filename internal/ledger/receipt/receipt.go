@@ -2,6 +2,7 @@
 package receipt
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
@@ -45,7 +46,7 @@ const (
 	RefusalInvalid
 	// RefusalConflict means that another request has used the operation's key.
 	RefusalConflict
-	// RefusalUnknownAccount means that Receipt.Account does not exist.
+	// RefusalUnknownAccount means that Receipt.Account does not exist. From cluster version 5 on, that is never a payee.
 	RefusalUnknownAccount
 	// RefusalTreasury means that the payer is a treasury account and Options.Admin is not set.
 	RefusalTreasury
@@ -53,7 +54,8 @@ const (
 	RefusalPermissionDenied
 	// RefusalAccountClosed means that the payee Receipt.Account is closed.
 	RefusalAccountClosed
-	// RefusalLinked means that another member of the operation's group was refused for good.
+	// RefusalLinked means that another member of the operation's group was refused for good. If Receipt.Account is set, that
+	// is an unknown payer, and the group may instead be an earlier one with the operation's payer.
 	RefusalLinked
 	// RefusalArchived means that a refund's payment is in an archived block. With StatusUnknown it means
 	// that the key itself has a record there: the operation is not executed again, and its outcome is
@@ -102,7 +104,9 @@ type Receipt struct {
 	Height block.Height
 	// HoldEndingHeight is a height that includes HoldEnding, or 0 before cluster version 4. EncodeUpdates leaves it out.
 	HoldEndingHeight block.Height
-	// Account is the new account of a final creation, or the account that a refusal is about.
+	// AsOfHeight is a height at which a read shows the cause of a rejection. A pending receipt has it only if its block does.
+	AsOfHeight block.OptionalHeight
+	// Account is the new account of a final creation, or the account that a refusal or a rejection is about.
 	Account    block.AccountID
 	RetryAfter time.Duration
 }
@@ -112,9 +116,12 @@ type Receipt struct {
 func NewPending(executed *block.Operation, shard block.ShardID, epoch block.Epoch, number block.Number) Receipt {
 	pending := Receipt{Status: StatusAccepted, Result: executed.Result, Shard: shard, Epoch: epoch, Number: number}
 	if executed.Result != block.ResultOK {
-		pending.Status = StatusRejectionPending
-	}
-	if executed.Kind == block.KindCreateAccount {
+		resolved := &executed.GetDetails().Resolved
+		pending.Status, pending.AsOfHeight, pending.Account = StatusRejectionPending, resolved.AsOfHeight, resolved.UnknownPayee
+		if executed.Result == block.ResultExcessRepayment {
+			pending.Account = executed.To
+		}
+	} else if executed.Kind == block.KindCreateAccount {
 		pending.Account = executed.GetDetails().Resolved.Account
 	}
 	return pending
@@ -134,7 +141,31 @@ func (r *Receipt) MarkOrdered(height block.Height) {
 	r.Status, r.Height = StatusFinal, height
 	if r.Result != block.ResultOK {
 		r.Status = StatusRejected
+		r.AsOfHeight = cmp.Or(r.AsOfHeight, r.deriveAsOfHeight())
 	}
+}
+
+// deriveAsOfHeight returns the AsOfHeight of an operation whose block records none. If its cause depends on other shards, that
+// block precedes block.Format5, and no height need show the cause.
+func (r *Receipt) deriveAsOfHeight() block.OptionalHeight {
+	if r.Status != StatusRejected || r.Result.DependsOnOtherShards() {
+		return 0
+	}
+	return block.NewOptionalHeight(r.Height)
+}
+
+// BlocksPayer reports whether r refuses an operation of payer for a cause that can lapse, so that a resend may run it. The
+// payer's later operations in the same call must then not run, or the resend would run after them.
+func (r *Receipt) BlocksPayer(payer block.AccountID) bool {
+	return r.Refusal.IsTemporary() || r.GetUnknownPayer(payer) != 0
+}
+
+// GetUnknownPayer returns the payer for whose absence r refuses an operation of payer, or 0. It may be a linked operation's.
+func (r *Receipt) GetUnknownPayer(payer block.AccountID) block.AccountID {
+	if r.Refusal == RefusalLinked || r.Refusal == RefusalUnknownAccount && r.Account == payer {
+		return r.Account
+	}
+	return 0
 }
 
 // Wait selects the receipt with which a submission ends.

@@ -37,27 +37,8 @@ func (b *Builder) DependsOnDay(group []block.Operation, now block.Timestamp) boo
 	return false
 }
 
-// CountsAgainstEarlierDay reports whether a debit of group would count against a daily limit on a day before that of orderingTime,
-// and not on that day too.
-func (b *Builder) CountsAgainstEarlierDay(group []block.Operation, orderingTime block.Timestamp) bool {
-	if b.state.settings.Format >= block.Format4 {
-		return false
-	}
-	for index := 0; index < len(group) && ComputeDay(orderingTime) > ComputeDay(b.state.timestamp); index++ {
-		if operation := &group[index]; isSubjectToLimits(operation) && b.getPayer(operation).HasDailyLimit {
-			return true
-		}
-	}
-	return false
-}
-
 func isSubjectToLimits(operation *block.Operation) bool {
-	return spendsFunds(operation) && !operation.GetDetails().Force
-}
-
-func spendsFunds(operation *block.Operation) bool {
-	kind := operation.Kind
-	return kind == block.KindTransfer || kind == block.KindSplit || kind == block.KindHold || kind == block.KindRefund
+	return operation.Kind.SpendsFunds() && !operation.GetDetails().Force
 }
 
 // getPayer returns the zero Account if the payer does not exist, as for a member of a group that was never admitted.
@@ -71,7 +52,7 @@ func (b *Builder) getPayer(operation *block.Operation) Account {
 // dependsOnFunds reports whether group[index] is a closure, or a debit for which its payer may lack the money.
 func (b *Builder) dependsOnFunds(group []block.Operation, index int) bool {
 	operation := &group[index]
-	if !spendsFunds(operation) {
+	if !operation.Kind.SpendsFunds() {
 		return operation.Kind == block.KindCloseAccount
 	}
 	payer := b.getPayer(operation)

@@ -28,7 +28,7 @@ func listExistingIndexes(indexes []uint32, leafCount int) []uint32 {
 }
 
 // recordArray is the transition function's only access to accounts, holds and extensions. It is either complete,
-// or partial: a prover has only the records of a witness. A complete one is a merkle.LeafSource.
+// or partial: a prover has only the records of a witness, and a fork those that it has accessed. A complete one is a merkle.LeafSource.
 type recordArray struct {
 	records []byte
 	leafFormat
@@ -37,6 +37,9 @@ type recordArray struct {
 	positions map[uint32]uint32
 	// hasMissedRecord is set once a partial array was asked for a record that it lacks.
 	hasMissedRecord bool
+	// base is nil except in a fork, which copies each record from that complete array to forkedRecords at its first access.
+	base          *recordArray
+	forkedRecords map[uint32][]byte
 
 	// accesses grows while isRecording is set.
 	isRecording bool
@@ -61,7 +64,7 @@ func (a *recordArray) cloneRecords(buffer []byte) []byte {
 //go:noinline
 func appendPreemptibly(buffer, data []byte) []byte { return append(buffer, data...) }
 
-func (a *recordArray) isPartial() bool { return a.positions != nil }
+func (a *recordArray) isPartial() bool { return a.positions != nil || a.base != nil }
 
 // getRecordAt returns the record at a position of records, and records no access.
 func (a *recordArray) getRecordAt(position int) []byte {
@@ -72,6 +75,9 @@ func (a *recordArray) getRecordAt(position int) []byte {
 // past the end appends a zero record.
 func (a *recordArray) accessRecord(index uint32) []byte {
 	if a.isPartial() {
+		if a.base != nil {
+			return a.accessForkedRecord(index)
+		}
 		position, ok := a.positions[index]
 		if !ok {
 			a.hasMissedRecord = true

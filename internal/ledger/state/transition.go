@@ -220,9 +220,13 @@ func (s *State) executeDebit(operation *block.Operation, index uint64, resolved 
 			return block.ResultExceedsPayment, nil
 		}
 	}
+	isForced := operation.GetDetails().Force
+	if isForced && s.isExcessRepayment(operation) {
+		return block.ResultExcessRepayment, nil
+	}
 	var payer accountUpdate
 	s.loadAccount(index, &payer)
-	if !operation.GetDetails().Force {
+	if !isForced {
 		if result := payer.authorizeDebit(operation.Amount, s.timestamp, s.lateDebits[operation.From]); result != block.ResultOK {
 			return result, nil
 		}
@@ -237,6 +241,21 @@ func (s *State) executeDebit(operation *block.Operation, index uint64, resolved 
 	}
 	resolved.SendsTarget = operation.Kind == block.KindRefund && s.settings.Format >= block.Format3
 	return block.ResultOK, s.payOut(operation, operation.To, operation.Amount)
+}
+
+// isExcessRepayment reports whether the forced operation pays a closed account of this shard more than it owes.
+func (s *State) isExcessRepayment(operation *block.Operation) bool {
+	if s.settings.Format < block.Format5 || operation.To.Shard(s.shardCount) != s.shard {
+		return false
+	}
+	// The credit reports a payee that does not exist.
+	index, err := s.findAccount(operation.To)
+	if err != nil {
+		return false
+	}
+	var payee accountUpdate
+	s.loadAccount(index, &payee)
+	return payee.Closed && operation.Amount > payee.Overdrawn
 }
 
 // authorizeDebit applies the rules that Force skips, and counts amount against the daily limit.

@@ -19,12 +19,15 @@ const (
 	CauseInvalid
 	CauseConflict
 	CauseUnknownAccount
+	// CauseLinkedUnknownPayer applies to the payers that are linked to an unknown one.
+	CauseLinkedUnknownPayer
 	CauseTreasury
 	CauseTreasuryOnly
 	CausePayeeClosed
 	CausePayeeInbox
 	CauseWaitTimeout
 	CauseClockLead
+	CauseOrderingQueue
 	CauseDiskLow
 	CauseChainDown
 	CauseBacklogAge
@@ -46,12 +49,14 @@ var causes = [CauseCount]struct {
 	CauseInvalid:              {"invalid", receipt.RefusalInvalid},
 	CauseConflict:             {"conflict", receipt.RefusalConflict},
 	CauseUnknownAccount:       {"unknown_account", receipt.RefusalUnknownAccount},
+	CauseLinkedUnknownPayer:   {"linked_unknown_payer", receipt.RefusalLinked},
 	CauseTreasury:             {"treasury", receipt.RefusalTreasury},
 	CauseTreasuryOnly:         {"treasury_only", receipt.RefusalPermissionDenied},
 	CausePayeeClosed:          {"payee_closed", receipt.RefusalAccountClosed},
 	CausePayeeInbox:           {"payee_inbox", receipt.RefusalInboxFull},
 	CauseWaitTimeout:          {"wait_timeout", receipt.RefusalUnavailable},
 	CauseClockLead:            {"clock_lead", receipt.RefusalUnavailable},
+	CauseOrderingQueue:        {"ordering_queue", receipt.RefusalOverloaded},
 	CauseDiskLow:              {"disk_low", receipt.RefusalDiskFull},
 	CauseChainDown:            {"chain_down", receipt.RefusalUnavailable},
 	CauseBacklogAge:           {"backlog_age", receipt.RefusalOverloaded},
@@ -221,9 +226,31 @@ func (a *admission) checkAccounts(forward *Forward, index int) verdict {
 		}
 	}
 	if payee := cmp.Or(operation.To, holdPayee); payee != 0 && len(details.Legs) == 0 {
-		return a.checkPayee(payee, payee == holdPayee || a.isRepayment(operation) && a.isWithinDebt(forward.Operations, index))
+		mayRepay := a.isRepayment(operation) && (a.env.recordsFailures() || a.isWithinDebt(forward.Operations, index))
+		return a.checkPayee(payee, payee == holdPayee || mayRepay)
 	}
 	return verdict{}
+}
+
+// isRepayment reports whether operation is a forced payment to a closed account of this shard, which may repay that account's
+// debt. No other shard knows the debt after every accepted repayment: see journal/repayments-overpay-closed-account.md.
+func (a *admission) isRepayment(operation *block.Operation) bool {
+	view := cmp.Or(a.env.NodeView, a.env.View)
+	return operation.GetDetails().Force && operation.To.Shard(len(view.Shards)) == a.env.Shard && a.env.View.HasAccount(operation.To) &&
+		view.IsClosed(operation.To)
+}
+
+// findUnknownPayee returns the first payee of operation that does not exist, or 0.
+func (a *admission) findUnknownPayee(operation *block.Operation) block.AccountID {
+	for _, leg := range operation.GetDetails().Legs {
+		if !a.env.View.HasAccount(leg.To) {
+			return leg.To
+		}
+	}
+	if operation.Kind.HasPayer() && operation.To != 0 && !a.env.View.HasAccount(operation.To) {
+		return operation.To
+	}
+	return 0
 }
 
 // checkPayee lets an inbox exceed its cap by what its shard has lately consumed, which a stalled shard has not.

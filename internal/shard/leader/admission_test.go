@@ -26,7 +26,7 @@ func TestEachLimitRefusesWithItsCause(t *testing.T) {
 		CauseInvalid: func(f *fixture) []receipt.Receipt { return f.submit("", f.newTransfers(1, 3, 2)...) },
 		CauseUnknownAccount: func(f *fixture) []receipt.Receipt {
 			defer f.confirm()
-			return f.submit("", f.newTransfers(1, 2, 1001)...)
+			return f.submit("", f.newTransfers(1, 1000, 2)...)
 		},
 		CauseDiskLow: func(f *fixture) []receipt.Receipt {
 			f.env.AreDisksLow = true

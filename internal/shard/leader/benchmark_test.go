@@ -8,7 +8,6 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
-	"github.com/pollard-pay/pollard/internal/platform/version"
 )
 
 // BenchmarkAcceptedTransfers reports the leader's time for each accepted transfer, without hashing and commits. The payers are
@@ -20,7 +19,6 @@ func BenchmarkAcceptedTransfers(b *testing.B) {
 	} {
 		b.Run(name, func(b *testing.B) {
 			f, random := newFixture(b), rand.New(rand.NewPCG(1, 2))
-			f.env.View.Config.ActiveVersion = version.Max
 			f.env.MarkCandidates = func(keys []block.Key, number block.Number, isCandidate []bool) {
 				for index := range keys {
 					isCandidate[index] = test.needsReads && number == 0

@@ -16,16 +16,16 @@ type confirmer struct {
 	sealer *sealer
 
 	// arrived counts the forwards. Those up to requested have had a Confirmation requested, those up to answered have
-	// height as its result, and those up to confirmed have had their credits consumed.
+	// height as its result, and those up to confirmed have had their credits consumed, up to confirmedHeight.
 	arrived, requested, answered, confirmed Confirmation
-	height                                  block.Height
+	height, confirmedHeight                 block.Height
 	waiting                                 []*request
 }
 
 func (c *confirmer) isConfirmed(current *call) bool { return current.sequence <= c.confirmed }
 
 func (c *confirmer) addRequest(waiting *request) {
-	waiting.isConfirming, c.waiting = true, append(c.waiting, waiting)
+	waiting.awaited, c.waiting = needsConfirmation, append(c.waiting, waiting)
 	c.requestThrough(waiting.call.sequence)
 }
 
@@ -53,11 +53,13 @@ func (c *confirmer) advance(release func(*request)) {
 	if c.confirmed == c.answered || !c.sealer.consumeInboxThrough(c.height, c.sealer.admission.weightLimit) {
 		return
 	}
-	c.confirmed = c.answered
+	c.confirmed, c.confirmedHeight = c.answered, c.height
 	c.waiting = slices.DeleteFunc(c.waiting, func(waiting *request) bool {
-		if waiting.isConfirming = !c.isConfirmed(waiting.call); !waiting.isConfirming {
-			release(waiting)
+		if !c.isConfirmed(waiting.call) {
+			return false
 		}
-		return !waiting.isConfirming
+		waiting.awaited = decided
+		release(waiting)
+		return true
 	})
 }

@@ -15,10 +15,18 @@ const (
 	needsBudget
 	// needsNextBlock means that the open block's timestamp is too old for the operation, or its day's late debits are not known.
 	needsNextBlock
+	// needsOrdering means that the operation would be rejected only because of blocks that are not ordered yet.
+	needsOrdering
+	// needsCaughtUpStore means that the store is too far behind the chain to tell.
+	needsCaughtUpStore
+	// needsPayerLock means that another caller's operation of the same payer waits for one of those two.
+	needsPayerLock
 	// needsMembers means that other members of the request's group have started a read.
 	needsMembers
 	// needsExecution is internal to a decision: the operation is new, and nothing has answered it yet.
 	needsExecution
+	// needsVerdict is needsExecution for an operation with an unknown payee.
+	needsVerdict
 )
 
 // decideRequest checks the request's input against what the store has committed since, and then decides its operation.
@@ -57,12 +65,16 @@ func (e *executor) checkInput(waiting *request) (receipt.Receipt, progress) {
 
 // decideOperation answers an operation whose key is not in the store. waiting is its request, which a refund must have.
 func (e *executor) decideOperation(current *call, index int, waiting *request) (receipt.Receipt, progress) {
-	if answer, result := e.admitOperation(current, index, waiting); result != needsExecution {
-		return answer, result
+	answer, admitted := e.admitOperation(current, index, waiting)
+	if admitted < needsExecution {
+		return answer, admitted
 	}
 	operations := current.Operations[index : index+1]
 	if current.mustWithhold(operations) {
 		return withheld, decided
+	}
+	if e.ordering.findLock(operations, waiting) != nil {
+		return receipt.Receipt{}, needsPayerLock
 	}
 	if result := e.sealer.prepareBlock(operations, current); result == decided {
 		return e.refuseForBacklog(current, index), decided
@@ -72,13 +84,29 @@ func (e *executor) decideOperation(current *call, index int, waiting *request) (
 	if e.sealer.dependsOnLead(operations) {
 		return e.refuseOperation(current, index, verdict{cause: CauseClockLead}), decided
 	}
-	if kind := operations[0].Kind; kind == block.KindRefund || kind == block.KindCapture {
+	if kind := operations[0].Kind; kind == block.KindRefund || kind == block.KindCapture || admitted == needsVerdict {
 		operations = []block.Operation{e.resolveOperation(&operations[0], waiting)}
 	}
-	if !e.confirmer.isConfirmed(current) && e.sealer.builder.DependsOnNewCredits(operations) {
-		return receipt.Receipt{}, needsConfirmation
+	if admitted == needsVerdict || e.sealer.builder.DependsOnNewCredits(operations) {
+		var result progress
+		operations, result = e.prepareRejection(current, operations)
+		if result != needsExecution {
+			return receipt.Receipt{}, result
+		}
 	}
 	return e.sealer.executeOperation(&operations[0], current.Forward), decided
+}
+
+// prepareRejection takes one operation or a linked group that may fail for a cause that another shard could remove. It
+// returns what to execute with needsExecution, or else what they lack.
+func (e *executor) prepareRejection(current *call, operations []block.Operation) ([]block.Operation, progress) {
+	switch {
+	case !e.confirmer.isConfirmed(current):
+		return nil, needsConfirmation
+	case !e.env.recordsFailures():
+		return operations, needsExecution
+	}
+	return e.resolveRejectionHeight(operations)
 }
 
 // admitOperation answers a duplicate of a pending operation, and applies admission control to any other.
@@ -103,10 +131,14 @@ func (e *executor) admitOperation(current *call, index int, waiting *request) (r
 		}
 		result = e.admission.checkAccounts(current.Forward, index)
 	}
+	admitted := needsExecution
+	if result.cause == CauseUnknownAccount && e.env.recordsFailures() && operation.Kind.HasPayer() && result.account != operation.From {
+		admitted = needsVerdict
+	}
 	switch {
 	case !isConfirmed && (result.cause == CauseUnknownAccount || result.cause == CauseNone && e.env.IsViewStale):
 		return receipt.Receipt{}, needsConfirmation
-	case result.cause != CauseNone:
+	case result.cause != CauseNone && admitted != needsVerdict:
 		return e.refuseOperation(current, index, result), decided
 	case waiting != nil && waiting.input != nil && waiting.input.PaymentRefusal != receipt.RefusalNone &&
 		(operation.Kind == block.KindRefund || e.sealer.builder.NeedsHoldReference(operation)):
@@ -116,7 +148,7 @@ func (e *executor) admitOperation(current *call, index int, waiting *request) (r
 			return receipt.Receipt{}, needsRead
 		}
 	}
-	return receipt.Receipt{}, needsExecution
+	return receipt.Receipt{}, admitted
 }
 
 func (e *executor) refuseForBacklog(current *call, index int) receipt.Receipt {
@@ -141,16 +173,19 @@ func (e *executor) findHoldReference(capture *block.Operation, waiting *request)
 	return "", waiting.inputNumber == e.backlog.getCommittedNumber()
 }
 
-// resolveOperation returns a copy of an admitted operation with what execution needs from the ID index: the amounts that
-// a refund's payment has paid and had refunded so far, or the reference of a capture's hold.
+// resolveOperation returns a copy of an admitted operation with the inputs that execution takes from the leader: an unknown
+// payee, the amounts that a refund's payment has paid and had refunded so far, and the reference of a capture's hold.
 func (e *executor) resolveOperation(operation *block.Operation, waiting *request) block.Operation {
-	resolved, details := *operation, *operation.Details
+	resolved, details := *operation, *operation.GetDetails()
 	resolved.Details = &details
-	if operation.Kind == block.KindRefund {
+	details.Resolved.UnknownPayee = e.admission.findUnknownPayee(operation)
+	switch operation.Kind {
+	case block.KindRefund:
 		sum := waiting.input.Totals.Add(e.backlog.refunds.sumSince(operation.GetRefundedPayment(), waiting.refundBaseline))
-		details.Resolved = block.Resolved{PaidAmount: sum.Paid, RefundedAmount: sum.Refunded}
-	} else {
+		details.Resolved.PaidAmount, details.Resolved.RefundedAmount = sum.Paid, sum.Refunded
+	case block.KindCapture:
 		details.Resolved.HoldReference, _ = e.findHoldReference(operation, waiting)
+	default:
 	}
 	return resolved
 }
@@ -171,10 +206,10 @@ func (e *executor) refuseOperation(current *call, index int, result verdict) rec
 	e.env.ready.RefusalCounts[result.cause]++
 	refused := receipt.NewRefused(e.env.Shard, result.cause.GetRefusal())
 	refused.Account = result.account
-	if result.cause >= CauseDiskLow {
+	if payer := current.Operations[index].From; result.cause >= CauseDiskLow {
 		current.cause = result.cause
-	} else if refused.Refusal.IsTemporary() {
-		current.refusePayer(index, result)
+	} else if refused.BlocksPayer(payer) {
+		current.refusePayer(payer, result)
 	}
 	return refused
 }
@@ -182,14 +217,14 @@ func (e *executor) refuseOperation(current *call, index int, result verdict) rec
 // passOnFailure returns the answer of a failed read.
 func (e *executor) passOnFailure(current *call, index int, answer receipt.Receipt) receipt.Receipt {
 	if answer.Refusal.IsTemporary() {
-		current.refusePayer(index, verdict{cause: CauseWaitTimeout})
+		current.refusePayer(current.Operations[index].From, verdict{cause: CauseWaitTimeout})
 	}
 	return answer
 }
 
-func (c *call) refusePayer(index int, result verdict) {
+func (c *call) refusePayer(payer block.AccountID, result verdict) {
 	if c.refusedPayers == nil {
 		c.refusedPayers = make(map[block.AccountID]verdict)
 	}
-	c.refusedPayers[c.Operations[index].From] = result
+	c.refusedPayers[payer] = result
 }

@@ -94,6 +94,8 @@ func TestDayThatEndsDuringTheOpenBlockCausesNoRejection(t *testing.T) {
 	f.env.LedgerTime += 10_000_000
 	answers := f.submit("", f.newTransfers(1, 2, 4)...)
 	f.advance(BlockInterval)
+	f.commitBlocksAt(f.backlog.blocks[0].Header.Timestamp)
+	f.advance(BlockInterval)
 	f.requireResult(answers, block.ResultOK)
 }
 
@@ -144,20 +146,8 @@ func TestDebtLimitCountsTheCreditsBeforeTheRequest(t *testing.T) {
 			operations := test.build(f)
 			f.env.View.Height, f.env.Inbox = 1, []block.InboxSegment{{Height: 1, Credits: []block.Credit{{From: 3, To: test.credited, Amount: 1}}}}
 			f.requireResult(f.submitConfirmed(operations...), block.ResultOK)
+			f.orderBacklog()
 			f.requireResult(f.submitConfirmed(newTransfer(f, 1)), block.ResultExceedsDebtLimit)
 		})
 	}
-}
-
-// Before cluster version 4, a daily limit uses only the day of a block's execution, and a statement that of its ordering.
-func TestDebitsThatAreOrderedOnOneDayStayWithinTheDailyLimit(t *testing.T) {
-	f := newFixture(t)
-	f.env.LedgerTime = block.Timestamp((24*time.Hour - 2*time.Second).Microseconds())
-	f.setLimits(block.LimitChange{SetsDailyDebit: true, DailyDebit: 1})
-	first := f.submit("", f.newTransfers(1, 2, 4)...)
-	f.requireStatus(f.submit("", f.newTransfers(1, 4, 2)...), receipt.StatusAccepted)
-	f.advance(2*time.Second + 2*BlockInterval)
-	second := f.submit("", f.newTransfers(1, 2, 4)...)
-	f.requireStatus(first, receipt.StatusAccepted)
-	f.requireResult(second, block.ResultExceedsDebitLimit)
 }

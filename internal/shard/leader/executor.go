@@ -1,8 +1,6 @@
 package leader
 
 import (
-	"slices"
-
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/platform/fairqueue"
@@ -12,7 +10,8 @@ import (
 //
 // Forwards run in slices, and callers take turns. Most operations are decided at once, because memory alone shows that
 // their ID is new. The others become requests, which wait for a disk read, a confirmation or a block. Only the later
-// operations of the same caller and payer wait behind them, which keeps that payer's order and delays nobody else.
+// operations of the same caller and payer wait behind them, which keeps that payer's order and delays nobody else. A request
+// that waits for ordering also delays the debits that other callers send for its payer: see ordering_wait.go.
 type executor struct {
 	env       *environment
 	backlog   *backlog
@@ -23,9 +22,12 @@ type executor struct {
 	queue fairqueue.Queue[task]
 	// lastForwardIDs has the newest Forward.ID of each router incarnation.
 	lastForwardIDs map[uint64]uint64
-	// callers has those with a waiting request, and heldCalls their calls, oldest first.
-	callers   map[string]*heldRequests
+	// callers has each call.queueName with a waiting request, and heldCalls their calls, oldest first.
+	callers   map[string]*callerQueues
 	heldCalls []*call
+	// renewableCalls has those of heldCalls whose router has been asked for a renewal.
+	renewableCalls map[forwardKey]*call
+	ordering       orderingWaits
 	// deferred wait for the end of the block that was opened at deferredTimestamp.
 	deferred          []*request
 	deferredTimestamp block.Timestamp
@@ -44,18 +46,12 @@ type task struct {
 	first, end int
 }
 
-// heldRequests are the waiting requests of one caller.
-type heldRequests struct {
-	// newest has the last request of each payer.
-	newest map[block.AccountID]*request
-	count  int
-}
-
 func newExecutor(env *environment, backlog *backlog, admission *admission, sealer *sealer) *executor {
 	return &executor{
 		env: env, backlog: backlog, admission: admission, sealer: sealer, confirmer: confirmer{env: env, sealer: sealer},
 		queue:          fairqueue.Queue[task]{Quantum: sliceOperations},
-		lastForwardIDs: make(map[uint64]uint64), callers: make(map[string]*heldRequests),
+		lastForwardIDs: make(map[uint64]uint64), callers: make(map[string]*callerQueues),
+		renewableCalls: make(map[forwardKey]*call), ordering: orderingWaits{locks: make(map[block.AccountID]*payerLock)},
 	}
 }
 
@@ -66,7 +62,10 @@ func (e *executor) queueForward(forward *Forward) {
 	e.lastForwardIDs[forward.Incarnation] = forward.ID
 	e.confirmer.arrived++
 	count := len(forward.Operations)
-	current := &call{Forward: forward, sequence: e.confirmer.arrived, startTick: e.env.ticks, arrivalTime: e.env.LedgerTime}
+	current := &call{
+		Forward: forward, queueName: computeQueueName(forward), sequence: e.confirmer.arrived,
+		startTime: e.env.Now, renewalTick: e.env.ticks, arrivalTime: e.env.LedgerTime,
+	}
 	// After a failover, a caller resends its operations in the backlog at once, with those that have waited for a leader.
 	if e.queue.GetCost(forward.Caller) >= maxQueuedOperations+2*e.backlog.weight {
 		for index := range count {
@@ -96,7 +95,8 @@ func (e *executor) run() {
 	}
 	e.flushRead()
 	for _, current := range e.answeredCalls {
-		e.env.ready.Replies, current.updates = append(e.env.ready.Replies, Reply{current.Forward, current.updates, e.needsResend(current)}), nil
+		e.env.ready.Replies = append(e.env.ready.Replies, Reply{Forward: current.Forward, Updates: current.updates, NeedsResend: current.needsResend()})
+		current.updates = nil
 	}
 	clear(e.answeredCalls)
 	e.answeredCalls = e.answeredCalls[:0]
@@ -112,13 +112,13 @@ func (e *executor) runSlice(current *call, first, end int) {
 	e.sealer.builder.State().PrefetchAccounts(operations)
 	e.backlog.pending.prefetchKeys(e.keys[:len(operations)])
 	e.checkCaller(current)
-	held := e.callers[current.Caller]
+	held := e.callers[current.queueName]
 	for offset := 0; offset < len(operations); offset++ {
 		operation, index := &operations[offset], first+offset
 		if operation.Details != nil && operation.Details.Link != (block.Link{}) {
 			count := block.CountLinked(operations[offset:])
 			e.holdGroup(current, index, count, e.isCandidate[offset:])
-			offset, held = offset+count-1, e.callers[current.Caller]
+			offset, held = offset+count-1, e.callers[current.queueName]
 			continue
 		}
 		if !e.admission.checkFields(operation) {
@@ -126,15 +126,16 @@ func (e *executor) runSlice(current *call, first, end int) {
 			continue
 		}
 		mustRead := e.isCandidate[offset] || operation.Kind == block.KindRefund
-		isBlocked := held != nil && held.newest[operation.From] != nil
+		isBlocked := held.hasPayer(operation.From)
 		var result progress
 		if !mustRead && !isBlocked {
 			var answer receipt.Receipt
 			answer, result = e.decideOperation(current, index, nil)
-			if mustRead = result == needsRead; result == decided {
+			if result == decided {
 				e.answerOperation(current, index, answer)
 				continue
 			}
+			mustRead = result == needsRead
 		}
 		switch waiting := e.holdOperation(current, index); {
 		case waiting == nil:
@@ -143,7 +144,7 @@ func (e *executor) runSlice(current *call, first, end int) {
 		case !isBlocked:
 			e.suspendRequest(waiting, result)
 		}
-		held = e.callers[current.Caller]
+		held = e.callers[current.queueName]
 	}
 }
 
@@ -155,21 +156,18 @@ func (e *executor) checkCaller(current *call) {
 
 // holdOperation makes the operation wait behind its payer's earlier ones. At the caller's limit it refuses it and returns nil.
 func (e *executor) holdOperation(current *call, index int) *request {
-	held := e.callers[current.Caller]
+	held := e.callers[current.queueName]
 	if held == nil {
-		held = &heldRequests{newest: make(map[block.AccountID]*request)}
-		e.callers[current.Caller] = held
+		held = &callerQueues{payers: make(map[block.AccountID]payerQueue)}
+		e.callers[current.queueName] = held
 	}
-	if held.count >= maxHeldOperations {
-		e.answerOperation(current, index, e.refuseOperation(current, index, verdict{cause: CauseHeldOperations}))
+	queue := held.payers[current.Operations[index].From]
+	if cause := held.checkCapacity(queue, 1); cause != CauseNone {
+		e.answerOperation(current, index, e.refuseOperation(current, index, verdict{cause: cause}))
 		return nil
 	}
-	waiting, payer := &request{call: current, index: index, inputNumber: e.backlog.getCommittedNumber()}, current.Operations[index].From
-	if previous := held.newest[payer]; previous != nil {
-		previous.next, waiting.isBlocked = waiting, true
-	}
-	held.newest[payer] = waiting
-	held.count++
+	waiting := &request{call: current, index: index, inputNumber: e.backlog.getCommittedNumber()}
+	held.appendRequest(queue, waiting)
 	if current.held == nil {
 		e.heldCalls = append(e.heldCalls, current)
 	}
@@ -178,32 +176,36 @@ func (e *executor) holdOperation(current *call, index int) *request {
 	return waiting
 }
 
-// finishRequest removes the first request of a payer, which has its answer, and returns the next one, if any.
+// finishRequest removes a request that has its answer, and returns the next one of its payer if that may run at once.
 func (e *executor) finishRequest(finished *request) *request {
-	current, operation := finished.call, finished.getOperation()
+	current := finished.call
 	finished.isFinished = true
 	current.heldCount--
 	if finished.isWatching {
-		e.backlog.refunds.endWatch(operation.GetRefundedPayment())
+		e.backlog.refunds.endWatch(finished.getOperation().GetRefundedPayment())
 	}
-	held := e.callers[current.Caller]
-	if held.count--; held.count == 0 {
-		delete(e.callers, current.Caller)
-	} else if finished.next == nil {
-		delete(held.newest, operation.From)
-	} else {
-		finished.next.isBlocked = false
+	held := e.callers[current.queueName]
+	next := held.removeRequest(finished)
+	if held.count == 0 {
+		delete(e.callers, current.queueName)
 	}
-	return finished.next
+	if len(e.ordering.locks) > 0 && e.releaseLocks(finished) && next != nil {
+		e.wakeRequest(next)
+		return nil
+	}
+	return next
 }
 
-func (e *executor) wakeRequest(waiting *request) {
+func (e *executor) wakeRequest(waiting *request) { e.wakeRequestAs(waiting.call.Caller, waiting) }
+
+// wakeRequestAs queues waiting for a turn of caller, if it is runnable.
+func (e *executor) wakeRequestAs(caller string, waiting *request) {
 	if g := waiting.group; g != nil && !g.isAnswered {
 		waiting = g.members[0]
 	}
 	if waiting.isRunnable() {
 		waiting.isQueued = true
-		e.queue.Push(waiting.call.Caller, task{request: waiting}, 1)
+		e.queue.Push(caller, task{request: waiting}, 1)
 	}
 }
 
@@ -231,7 +233,9 @@ func (e *executor) suspendRequest(waiting *request, lacking progress) {
 	case needsConfirmation:
 		e.confirmer.addRequest(waiting)
 	case needsNextBlock:
-		waiting.isDeferred, e.deferred, e.deferredTimestamp = true, append(e.deferred, waiting), e.sealer.openTimestamp
+		waiting.awaited, e.deferred, e.deferredTimestamp = lacking, append(e.deferred, waiting), e.sealer.openTimestamp
+	case needsOrdering, needsCaughtUpStore, needsPayerLock:
+		e.awaitOrdering(waiting, lacking)
 	case needsBudget:
 		waiting.isQueued = true
 		e.queue.PushFront(waiting.call.Caller, task{request: waiting}, 1)
@@ -248,7 +252,7 @@ func (e *executor) wakeDeferred() {
 
 func (e *executor) retryDeferred() {
 	for _, waiting := range e.deferred {
-		waiting.isDeferred = false
+		waiting.awaited = decided
 		e.wakeRequest(waiting)
 	}
 	e.deferred = nil
@@ -311,40 +315,9 @@ func (e *executor) completeRead(read *Read) {
 	}
 }
 
-// expireCalls ends the waits that have lasted waitTicks. Each large call that waits gets an empty reply, which keeps its
-// router from resending it: a resend would void the replies that are due, and repeat the reads. For small calls,
-// these replies would cost a slow loop more than the resends do.
-func (e *executor) expireCalls() {
-	e.heldCalls = slices.DeleteFunc(e.heldCalls, func(current *call) bool {
-		switch {
-		case current.heldCount == 0:
-			current.held, current.reads = nil, nil
-		case !current.isExpired && e.env.ticks-current.startTick > e.env.StepDelay.GetTicks(TickInterval, waitTicks, waitSteps):
-			current.isExpired = true
-			for _, read := range current.reads {
-				if read.Cancel != nil {
-					read.Cancel()
-				}
-			}
-			for _, waiting := range current.held {
-				e.wakeRequest(waiting)
-			}
-		case len(current.held) > maxReadOperations:
-			e.env.ready.Replies = append(e.env.ready.Replies, Reply{Forward: current.Forward})
-		}
-		return current.held == nil
-	})
-}
-
 func (e *executor) answerOperation(current *call, index int, answer receipt.Receipt) {
-	current.decidedCount++
-	if operation := &current.Operations[index]; mayRunInResend(operation, &answer) {
-		if current.withholdPayer(operation.From); answer == withheld {
-			if current.withheldCount++; e.needsResend(current) {
-				e.queueReply(current)
-			}
-			return
-		}
+	if e.withholdAnswer(current, &current.Operations[index], &answer) {
+		return
 	}
 	e.queueReply(current)
 	current.updates = append(current.updates, receipt.Update{Index: index, Receipt: answer})

@@ -11,6 +11,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/state"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/peers"
 )
@@ -40,6 +41,12 @@ type fixture struct {
 	// committed has the number of each committed key, and isRandom makes every key a candidate, as random IDs are.
 	committed map[block.Key]block.Number
 	isRandom  bool
+	// ordered is the store's state. While isStoreBehind is set, the leader cannot read it.
+	ordered       *state.State
+	isStoreBehind bool
+	// Requests for a renewal are answered at once, unless ignoresRenewalRequests is set.
+	renewalRequestCount    int
+	ignoresRenewalRequests bool
 	// isBusy defers Continue, and isContinueDue remembers it.
 	isBusy, isContinueDue bool
 }
@@ -53,6 +60,7 @@ func newTestBuilder() *state.Builder {
 func newFixture(t testing.TB, adopted ...*state.SealedBlock) *fixture {
 	f := &fixture{t: t, answers: map[*Forward][]receipt.Receipt{}, committed: map[block.Key]block.Number{}}
 	builder, epoch := newTestBuilder(), block.Epoch(1+min(1, len(adopted)))
+	f.ordered = builder.State().Clone()
 	for _, sealed := range adopted {
 		if _, err := builder.AdoptBlock(&sealed.Header, sealed.EncodedBody); err != nil {
 			t.Fatal(err)
@@ -60,6 +68,7 @@ func newFixture(t testing.TB, adopted ...*state.SealedBlock) *fixture {
 	}
 	f.Leader = New(Options{
 		Name: "a", Epoch: epoch, GetRunRemainder: func(...int) int { return 0 },
+		VisitOrderedState: f.visitOrderedState,
 		MarkCandidates: func(keys []block.Key, number block.Number, isCandidate []bool) {
 			for index, key := range keys {
 				isCandidate[index] = f.committed[key] > number || f.isRandom && number == 0 && f.backlog.getCommittedNumber() == 0
@@ -67,7 +76,7 @@ func newFixture(t testing.TB, adopted ...*state.SealedBlock) *fixture {
 		},
 	}, builder, block.Number(len(adopted)), adopted)
 	*f.Conditions() = Conditions{Now: time.Unix(1, 0), LedgerTime: 1e6, View: &chain.View{
-		Config: &wire.Config{ProofTimeMicros: 200_000},
+		Config: &wire.Config{ProofTimeMicros: 200_000, ActiveVersion: version.Max},
 		Shards: []chain.ShardStatus{{Epoch: epoch, AccountCount: testAccountCount}, {AccountCount: testAccountCount}},
 	}}
 	for _, name := range []string{"a", "b", "c"} {
@@ -75,6 +84,24 @@ func newFixture(t testing.TB, adopted ...*state.SealedBlock) *fixture {
 	}
 	f.step(func() { f.Start(new(block.Entry)) })
 	return f
+}
+
+func (f *fixture) visitOrderedState(visit func(state.OrderedState)) {
+	incoming := map[block.AccountID]uint64{}
+	for _, segment := range f.env.Inbox {
+		for _, credit := range segment.Credits {
+			incoming[credit.To] += credit.Amount
+		}
+	}
+	if !f.isStoreBehind {
+		visit(state.OrderedState{Height: f.env.View.Height, State: f.ordered, Incoming: incoming})
+	}
+}
+
+// orderCredit orders a block of the other shard with one credit.
+func (f *fixture) orderCredit(to block.AccountID, amount uint64) {
+	f.env.View.Height++
+	f.env.Inbox = append(f.env.Inbox, block.InboxSegment{Height: f.env.View.Height, Credits: []block.Credit{{From: 3, To: to, Amount: amount}}})
 }
 
 func (f *fixture) step(call func()) {
@@ -87,6 +114,12 @@ func (f *fixture) step(call func()) {
 	for _, reply := range ready.Replies {
 		if reply.NeedsResend {
 			f.resendRequestCount++
+		}
+		if reply.NeedsRenewal {
+			f.renewalRequestCount++
+			if !f.ignoresRenewalRequests {
+				f.Renew(reply.Forward.Incarnation, reply.Forward.ID)
+			}
 		}
 		for _, update := range reply.Updates {
 			f.answers[reply.Forward][update.Index] = update.Receipt
@@ -155,11 +188,27 @@ func (f *fixture) commitBlocks() { f.commitBlocksAt(f.env.LedgerTime) }
 
 func (f *fixture) commitBlocksAt(orderingTime block.Timestamp) {
 	for len(f.backlog.blocks) > 0 {
-		committed := f.Commit(&block.Entry{Header: f.backlog.blocks[0].Header, Timestamp: orderingTime})
-		f.env.getStatus().Number = committed.Number
-		for index := range committed.Body.Operations {
-			f.committed[committed.Body.Operations[index].Key()] = committed.Number
-		}
+		f.commitOldestBlock(orderingTime)
+	}
+	f.reportCaughtUp()
+}
+
+func (f *fixture) commitOldestBlock(orderingTime block.Timestamp) {
+	committed := f.Commit(&block.Entry{Header: f.backlog.blocks[0].Header, Timestamp: orderingTime})
+	f.env.getStatus().Number = committed.Number
+	f.env.View.Height++
+	f.env.Inbox = f.env.Inbox[len(committed.Body.Segments):]
+	if err := f.ordered.ApplyBody(committed.Body, nil); err != nil {
+		f.t.Fatal(err)
+	}
+	for index := range committed.Body.Operations {
+		f.committed[committed.Body.Operations[index].Key()] = committed.Number
+	}
+}
+
+func (f *fixture) reportCaughtUp() {
+	if f.AwaitsCaughtUpStore() {
+		f.step(f.HandleCaughtUpStore)
 	}
 }
 
@@ -175,6 +224,12 @@ func (f *fixture) completeReads(input Input) {
 
 func (f *fixture) confirm() {
 	f.step(func() { f.HandleConfirmation(f.confirmations[len(f.confirmations)-1], f.env.View.Height, nil) })
+}
+
+func (f *fixture) confirmIfRequested() {
+	if c := &f.executor.confirmer; c.requested > c.answered {
+		f.confirm()
+	}
 }
 
 func (f *fixture) requireStatus(answers []receipt.Receipt, expected receipt.Status) {

@@ -19,9 +19,9 @@ type Forward struct {
 	Caller      string
 	// Admin and TreasuryOnly are those of receipt.Options.
 	Admin, TreasuryOnly bool
-	// Age is how long the operations have waited at the router.
-	Age        time.Duration
-	Operations []block.Operation
+	// Age is how long the operations have waited at the router, and Timeout, if not 0, how much longer they will.
+	Age, Timeout time.Duration
+	Operations   []block.Operation
 }
 
 // Reply answers some operations of a forward. Each operation is in at most one reply. A reply without Updates and
@@ -31,6 +31,8 @@ type Reply struct {
 	Updates []receipt.Update
 	// NeedsResend is set in the last reply to a forward with withheld operations.
 	NeedsResend bool
+	// NeedsRenewal asks for a call of Leader.Renew. Such a reply has no Updates.
+	NeedsRenewal bool
 }
 
 // Read asks the store about operations, as of the block Number or any later one.
@@ -62,9 +64,13 @@ type Input struct {
 // call is a forward in progress.
 type call struct {
 	*Forward
+	// queueName is a result of computeQueueName.
+	queueName string
 	// sequence counts the forwards of the epoch, from 1.
 	sequence  Confirmation
-	startTick int
+	startTime time.Time
+	// renewalTick is that of the arrival, or of the last renewal.
+	renewalTick, nextRenewalRequestTick int
 	// arrivalTime is the ledger time at which the leader received the forward.
 	arrivalTime block.Timestamp
 	updates     []receipt.Update
@@ -74,13 +80,11 @@ type call struct {
 	reads     []*Read
 	isExpired bool
 
-	// After a temporary refusal, the later operations of the same payer are refused too, so that a caller who resends
-	// keeps each payer's order. cause applies to every payer.
+	// After a refusal for which receipt.Receipt.BlocksPayer holds, the later operations of the same payer are refused too.
+	// cause applies to every payer.
 	cause         Cause
 	refusedPayers map[block.AccountID]verdict
-	// The next three fields belong to withholding.go. decidedCount includes withheldCount.
-	withheldPayers              map[block.AccountID]bool
-	decidedCount, withheldCount int
+	withholding
 }
 
 // request is an operation that has to wait.
@@ -89,13 +93,11 @@ type request struct {
 	index int
 	// group is nil unless the operation is linked.
 	group *group
-	// isBlocked is set while an earlier request of the same caller and payer waits, whose next is then this one.
-	isBlocked bool
-	next      *request
-	// isReading and isConfirming are set while the request waits for a Read or a Confirmation.
-	isReading, isConfirming bool
-	// isDeferred is set while the request waits for the end of the open block.
-	isDeferred bool
+	// previous and next are the neighbors in the payerQueue.
+	previous, next *request
+	// awaited is what the request is suspended for, or else decided. isReading is set while it waits for a Read.
+	awaited   progress
+	isReading bool
 	// isQueued is set while the executor's queue has the request.
 	isQueued, isFinished bool
 
@@ -108,18 +110,36 @@ type request struct {
 
 func (r *request) getOperation() *block.Operation { return &r.call.Operations[r.index] }
 
+// getFirstMember returns the first request of r's group, or else r.
+func (r *request) getFirstMember() *request {
+	if r.group != nil {
+		return r.group.members[0]
+	}
+	return r
+}
+
+// listOperations returns the operations of r's group, or else its own.
+func (r *request) listOperations() []block.Operation {
+	if r.group != nil {
+		return r.call.Operations[r.group.members[0].index:][:len(r.group.members)]
+	}
+	return r.call.Operations[r.index:][:1]
+}
+
 // isRunnable reports whether the request can be decided, or refused for its timeout.
 func (r *request) isRunnable() bool {
-	if r.isFinished || r.isQueued || r.isBlocked {
+	switch {
+	case r.isFinished || r.isQueued:
 		return false
-	}
-	if r.group != nil {
+	case r.call.isExpired:
+		return true
+	case r.previous != nil:
+		return false
+	case r.group != nil:
 		return r.group.isRunnable()
 	}
 	return r.hasInputs()
 }
 
 // hasInputs reports whether the request waits for nothing but its turn.
-func (r *request) hasInputs() bool {
-	return r.call.isExpired || !r.isReading && !r.isConfirming && !r.isDeferred
-}
+func (r *request) hasInputs() bool { return !r.isReading && r.awaited == decided }

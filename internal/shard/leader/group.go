@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
@@ -21,7 +22,7 @@ type group struct {
 
 func (g *group) isRunnable() bool {
 	for position, member := range g.members {
-		if !g.isAnswered && (!member.hasInputs() || member.isBlocked && !g.followsMember[position]) {
+		if !g.isAnswered && (!member.hasInputs() || member.previous != nil && !g.followsMember[position]) {
 			return false
 		}
 	}
@@ -38,8 +39,10 @@ func (e *executor) holdGroup(current *call, index, count int, isCandidate []bool
 	}
 	if cause != CauseNone || count == 1 || block.ValidateGroup(operations, len(e.env.View.Shards)) != nil {
 		cause = CauseInvalid
-	} else if held := e.callers[current.Caller]; held != nil && held.count+count > maxHeldOperations {
-		cause = CauseHeldOperations
+	}
+	held := e.callers[current.queueName]
+	for position := 0; position < count && held != nil && cause == CauseNone; position++ {
+		cause = held.checkCapacity(held.payers[operations[position].From], count)
 	}
 	if cause != CauseNone {
 		for position := range operations {
@@ -70,12 +73,13 @@ func (e *executor) decideGroup(g *group) progress {
 	var fresh []int
 	for position, member := range g.members {
 		var result progress
-		if answers[position], result = e.checkInput(member); result == needsExecution {
+		answers[position], result = e.checkInput(member)
+		if result == needsExecution {
 			answers[position], result = e.admitOperation(current, member.index, member)
 		}
 		switch result {
 		case decided:
-		case needsExecution:
+		case needsExecution, needsVerdict:
 			fresh = append(fresh, position)
 		case needsRead:
 			e.requestRead(member)
@@ -91,13 +95,18 @@ func (e *executor) decideGroup(g *group) progress {
 		e.env.ready.RefusalCounts = refusalCounts // The answers are discarded.
 		return lacking
 	}
-	unifyRefusals(answers)
+	unifyRefusals(g.members[0].listOperations(), answers)
 	g.isAnswered = true
 	for position, member := range g.members {
-		if _, isRefused := current.refusedPayers[member.getOperation().From]; !isRefused && isTemporary(answers[position]) {
-			current.refusePayer(member.index, verdict{cause: CauseWaitTimeout})
+		answer, payer := answers[position], member.getOperation().From
+		switch _, isRefused := current.refusedPayers[payer]; {
+		case isRefused:
+		case isTemporary(answer):
+			current.refusePayer(payer, verdict{cause: CauseWaitTimeout})
+		case answer.BlocksPayer(payer):
+			current.refusePayer(payer, verdict{CauseLinkedUnknownPayer, answer.Account})
 		}
-		e.answerOperation(current, member.index, answers[position])
+		e.answerOperation(current, member.index, answer)
 	}
 	return decided
 }
@@ -105,39 +114,35 @@ func (e *executor) decideGroup(g *group) progress {
 // executeFreshMembers sets the answers of the members at the positions fresh, which have passed admission. Any other
 // member has been refused, or its ID has ended already.
 func (e *executor) executeFreshMembers(g *group, fresh []int, answers []receipt.Receipt) progress {
-	current, first := g.members[0].call, g.members[0].index
-	operations := slices.Clone(current.Operations[first : first+len(g.members)])
-	if !slices.ContainsFunc(answers, refusesGroup) {
-		if current.mustWithhold(operations) {
-			for position := range answers {
-				answers[position] = withheld
-			}
-			return decided
-		}
-		if result := e.sealer.prepareBlock(operations, current); result == decided {
-			answers[fresh[0]] = e.refuseForBacklog(current, first+fresh[0])
-		} else if result != needsExecution {
-			return result
-		}
+	current, first, operations := g.members[0].call, g.members[0].index, slices.Clone(g.members[0].listOperations())
+	if slices.ContainsFunc(answers, refusesGroup) || len(fresh) < len(operations) && e.hasForbiddenMember(g) {
+		return e.refuseFreshMembers(current, fresh, answers)
 	}
-	if !slices.ContainsFunc(answers, refusesGroup) && e.sealer.dependsOnLead(operations) {
-		answers[fresh[0]] = e.refuseOperation(current, first+fresh[0], verdict{cause: CauseClockLead})
-	}
-	if slices.ContainsFunc(answers, refusesGroup) {
-		// If this leader is deposed, the group may be final in a later epoch.
-		if !slices.ContainsFunc(answers, isTemporary) && !e.confirmer.isConfirmed(current) {
-			return needsConfirmation
-		}
-		for _, other := range fresh {
-			if answers[other].Status != receipt.StatusRefused {
-				answers[other] = receipt.NewRefused(e.env.Shard, receipt.RefusalLinked)
-			}
+	if current.mustWithhold(operations) {
+		for position := range answers {
+			answers[position] = withheld
 		}
 		return decided
 	}
+	if e.ordering.findLock(operations, g.members[0]) != nil {
+		return needsPayerLock
+	}
+	switch result := e.sealer.prepareBlock(operations, current); {
+	case result == decided:
+		answers[fresh[0]] = e.refuseForBacklog(current, first+fresh[0])
+		return e.refuseFreshMembers(current, fresh, answers)
+	case result != needsExecution:
+		return result
+	case e.sealer.dependsOnLead(operations):
+		answers[fresh[0]] = e.refuseOperation(current, first+fresh[0], verdict{cause: CauseClockLead})
+		return e.refuseFreshMembers(current, fresh, answers)
+	}
+	hasUnknownPayee := false
 	for _, position := range fresh {
-		if kind := operations[position].Kind; kind == block.KindRefund || kind == block.KindCapture {
-			operations[position] = e.resolveOperation(&operations[position], g.members[position])
+		member := &operations[position]
+		hasUnknownPayee = hasUnknownPayee || e.admission.findUnknownPayee(member) != 0
+		if hasUnknownPayee || member.Kind == block.KindRefund || member.Kind == block.KindCapture {
+			*member = e.resolveOperation(member, g.members[position])
 		}
 	}
 	if len(fresh) < len(operations) {
@@ -146,10 +151,37 @@ func (e *executor) executeFreshMembers(g *group, fresh []int, answers []receipt.
 		}
 		return decided
 	}
-	if !e.confirmer.isConfirmed(current) && e.sealer.builder.DependsOnNewCredits(operations) {
-		return needsConfirmation
+	if hasUnknownPayee || e.sealer.builder.DependsOnNewCredits(operations) {
+		var result progress
+		operations, result = e.prepareRejection(current, operations)
+		if result != needsExecution {
+			return result
+		}
 	}
 	copy(answers, e.sealer.executeGroup(operations, current.Forward))
+	return decided
+}
+
+// hasForbiddenMember reports whether a member would be refused for good if its ID had not ended. An earlier forward of the
+// group may then have been refused, and its payers' later operations have run, so the other members must stay unrecorded.
+func (e *executor) hasForbiddenMember(g *group) bool {
+	return e.env.recordsFailures() && slices.ContainsFunc(g.members, func(member *request) bool {
+		cause := e.admission.checkAccounts(member.call.Forward, member.index).cause
+		return cause == CauseTreasury || cause == CauseTreasuryOnly || cause == CausePayeeClosed
+	})
+}
+
+// refuseFreshMembers refuses the members at the positions fresh because of another one.
+func (e *executor) refuseFreshMembers(current *call, fresh []int, answers []receipt.Receipt) progress {
+	// If this leader is deposed, the group may be final in a later epoch.
+	if !slices.ContainsFunc(answers, isTemporary) && !e.confirmer.isConfirmed(current) {
+		return needsConfirmation
+	}
+	for _, position := range fresh {
+		if answers[position].Status != receipt.StatusRefused {
+			answers[position] = receipt.NewRefused(e.env.Shard, receipt.RefusalLinked)
+		}
+	}
 	return decided
 }
 
@@ -162,11 +194,18 @@ func refusesGroup(answer receipt.Receipt) bool {
 func isTemporary(answer receipt.Receipt) bool { return answer.Refusal.IsTemporary() }
 
 // unifyRefusals gives all refused members of a group a temporary refusal if one has, so that the caller resends them together.
-func unifyRefusals(answers []receipt.Receipt) {
+// Otherwise it names an unknown payer in each receipt.RefusalLinked, which then blocks that member's payer too.
+func unifyRefusals(operations []block.Operation, answers []receipt.Receipt) {
 	temporary := slices.IndexFunc(answers, isTemporary)
-	for position := 0; position < len(answers) && temporary >= 0; position++ {
-		if answers[position].Status == receipt.StatusRefused {
-			answers[position] = answers[temporary]
+	var unknownPayer block.AccountID
+	for position := range answers {
+		unknownPayer = cmp.Or(unknownPayer, answers[position].GetUnknownPayer(operations[position].From))
+	}
+	for position := range answers {
+		if answer := &answers[position]; answer.Status == receipt.StatusRefused && temporary >= 0 {
+			*answer = answers[temporary]
+		} else if answer.Refusal == receipt.RefusalLinked {
+			answer.Account = unknownPayer
 		}
 	}
 }

@@ -56,7 +56,7 @@ func TestCancelledMemberRejectsItsGroup(t *testing.T) {
 
 func TestRefusedMemberRefusesItsGroup(t *testing.T) {
 	for expected, edit := range map[[2]receipt.Refusal]func([]block.Operation){
-		{receipt.RefusalLinked, receipt.RefusalUnknownAccount}: func(group []block.Operation) { group[1].To = 1000 * testAccountCount },
+		{receipt.RefusalLinked, receipt.RefusalUnknownAccount}: func(group []block.Operation) { group[1].From = unknownAccount },
 		{receipt.RefusalInvalid, receipt.RefusalInvalid}:       func(group []block.Operation) { group[1].ID = group[0].ID },
 	} {
 		f := newFixture(t)
@@ -88,7 +88,7 @@ func TestOnlyAConfirmedLeaderRefusesAMemberAsLinked(t *testing.T) {
 func TestTemporaryRefusalOfAGroupRefusesItsPayersLaterTransfers(t *testing.T) {
 	f := newFixture(t)
 	operations := slices.Concat(f.newGroup(2, 6), f.newTransfers(1, 2, 4))
-	operations[0].To = 1000 * testAccountCount
+	operations[0].To = unknownAccount
 	f.committed[operations[1].Key()] = 1
 	answers := f.submit("", operations...)
 	f.completeReads(Input{Outcome: receipt.NewRefused(0, receipt.RefusalUnavailable)})

@@ -30,11 +30,8 @@ func newLeadFixture(t *testing.T) (*fixture, block.Operation) {
 }
 
 func (f *fixture) submitConfirmed(operations ...block.Operation) []receipt.Receipt {
-	count := len(f.confirmations)
 	answers := f.submit("backend", operations...)
-	if len(f.confirmations) > count {
-		f.confirm()
-	}
+	f.confirmIfRequested()
 	return answers
 }
 

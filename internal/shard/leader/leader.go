@@ -33,6 +33,8 @@ type Options struct {
 	MarkCandidates func(keys []block.Key, number block.Number, isCandidate []bool)
 	// GetRunRemainder returns the weight that can still join a waiting proof, after blocks of the given weights.
 	GetRunRemainder func(weights ...int) int
+	// VisitOrderedState calls visit with what a read shows after the committed blocks, unless the store is behind the chain.
+	VisitOrderedState func(visit func(state.OrderedState))
 }
 
 // Conditions are the leader's view of the world.
@@ -109,6 +111,11 @@ type environment struct {
 
 func (e *environment) getStatus() *chain.ShardStatus { return &e.View.Shards[e.Shard] }
 
+// recordsFailures reports whether the rules of block.Format5 apply to rejections.
+func (e *environment) recordsFailures() bool {
+	return chain.GetBlockFormat(e.View.Config) >= block.Format5
+}
+
 func (e *environment) chargeWork(work int) {
 	e.budget -= work
 	e.ready.Work += work
@@ -181,6 +188,9 @@ func (l *Leader) Execute(forward *Forward) {
 	}
 }
 
+// Renew extends the wait of the forward id of the router with incarnation, as a Reply with NeedsRenewal has asked.
+func (l *Leader) Renew(incarnation, id uint64) { l.executor.renewCall(forwardKey{incarnation, id}) }
+
 // Continue resumes the work that did not fit into earlier calls. Operations and background work get equal turns.
 func (l *Leader) Continue() {
 	l.env.isContinuePending = false
@@ -211,7 +221,7 @@ func (l *Leader) Tick() {
 	l.submitter.submitRuns()
 	l.sealer.expireHolds()
 	l.sealer.runBackgroundWork()
-	l.executor.expireCalls()
+	l.executor.tickCalls()
 	l.runOperations()
 }
 
@@ -238,6 +248,15 @@ func (l *Leader) HandleOrderedDay(stored state.OrderedDay, err error) {
 // HandleConfirmation takes the height that the ordering majority has confirmed, or the failure to get one.
 func (l *Leader) HandleConfirmation(confirmation Confirmation, height block.Height, err error) {
 	l.executor.confirmer.record(confirmation, height, err)
+	l.runOperations()
+}
+
+// AwaitsCaughtUpStore reports whether HandleCaughtUpStore has work to do.
+func (l *Leader) AwaitsCaughtUpStore() bool { return l.executor.hasDueWaiters() }
+
+// HandleCaughtUpStore is called when the store has committed every ordered block, if AwaitsCaughtUpStore holds.
+func (l *Leader) HandleCaughtUpStore() {
+	l.executor.wakeOrderingWaiters()
 	l.runOperations()
 }
 

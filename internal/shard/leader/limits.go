@@ -18,11 +18,17 @@ const (
 	prefixDelay = time.Second
 	// waitTicks limits an operation's wait for a disk read or for its payer's credits.
 	waitTicks, waitSteps = 30, 8
+	// renewalTicks is the interval of the requests to renew a call. Two of them fit into a router's longest retry delay.
+	renewalTicks = 5
+	// deadlineMargin lets the refusal of a call that awaits ordering arrive before its deadline: one tick, and two for the links.
+	deadlineMargin = 3 * TickInterval
 )
 
 const (
 	// taskWork is the number of operations and credits after which a call starts no further work: about a millisecond.
 	taskWork = 1024
+	// predictionWork is the work of one prediction of an operation's outcome.
+	predictionWork = 4
 	// sliceOperations is the part of a forward that runs before another caller's turn.
 	sliceOperations = 256
 	// maxReadOperations keeps one Read well within waitTicks on a disk that takes milliseconds for each access.
@@ -39,6 +45,8 @@ const (
 	maxQueuedOperations = 4 * block.MaxWeight
 	// maxHeldOperations limits one caller's operations that wait for a disk read or for credits.
 	maxHeldOperations = 4 * block.MaxWeight
+	// maxOrderingOperations limits one caller's operations that wait for the ordering of their payers' debits.
+	maxOrderingOperations = 4 * block.MaxWeight
 	// maxScaledWeight bounds the memory of the busiest shard's backlog, and of its inbox.
 	maxScaledWeight = 64 * block.MaxWeight
 	// maxProofSlowdown limits how far provers that are slower than configured raise the caps on the backlog.

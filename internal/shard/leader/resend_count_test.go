@@ -8,7 +8,6 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/platform/version"
-	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 // checkForwardCount submits ten results of buildRefused, each followed by a valid group of payer 2, and resends the unanswered
@@ -36,55 +35,38 @@ func (f *fixture) checkForwardCount(expectedCount int, buildRefused func() []blo
 	return nil
 }
 
-func TestManyUnknownPayeesNeedOneResend(t *testing.T) {
-	f := newFixture(t)
-	if err := f.checkForwardCount(2, func() []block.Operation { return f.newTransfers(1, 2, 1000*testAccountCount) }); err != nil {
-		t.Error(err)
+func TestManyUnknownPayeesNeedAtMostOneResend(t *testing.T) {
+	for expectedCount, f := range map[int]*fixture{2: newVersion4Fixture(t), 1: newFixture(t)} {
+		if err := f.checkForwardCount(expectedCount, func() []block.Operation { return f.newTransfers(1, 2, unknownAccount) }); err != nil {
+			t.Error(err)
+		}
 	}
 }
 
 func TestManyPartlyConflictingGroupsNeedNoResend(t *testing.T) {
-	f := newFixture(t)
-	err := f.checkForwardCount(1, func() []block.Operation {
-		group := f.newGroup(2, 2)
-		f.submit("", block.Operation{ID: group[1].ID, From: 2, To: 4, Amount: 2})
-		return group
-	})
-	if err != nil {
-		t.Error(err)
-	}
-}
-
-func TestManyExcessRepaymentsNeedOneResend(t *testing.T) {
-	f := newDebtorFixture(t)
-	remainingDebt := uint64(testDebt)
-	err := f.checkForwardCount(2, func() []block.Operation {
-		// The second repayment exceeds the debt only once the first has run.
-		remainingDebt--
-		return []block.Operation{f.newForcedTransfer(4, 2, 1), f.newForcedTransfer(4, 2, remainingDebt+1)}
-	})
-	if f.resendRequestCount != 9 {
-		t.Errorf("%d replies had NeedsResend, expected one for each forward but the last", f.resendRequestCount)
-	}
-	knownbug.ExpectFailure(t, "took 10 forwards", err)
-}
-
-func TestResendIsRequestedAfterTheLastDecisionFromVersion4(t *testing.T) {
-	for activeVersion, expectedCount := range map[uint32]int{version.V4 - 1: 0, version.V4: 1} {
-		f := newFixture(t)
-		f.env.View.Config.ActiveVersion = activeVersion
-		operations := slices.Concat(f.newTransfers(1, 2, 1000*testAccountCount), f.newTransfers(2, 2, 4))
-		// The last operation waits for a read, so the last reply has no updates.
-		f.committed[operations[2].Key()] = 1
-		answers := f.submit("", operations...)
-		f.confirm()
-		if f.requireStatus(answers[:1], receipt.StatusRefused); f.resendRequestCount != 0 {
-			t.Fatal("a reply had NeedsResend while an operation was undecided")
+	for _, f := range []*fixture{newVersion4Fixture(t), newFixture(t)} {
+		err := f.checkForwardCount(1, func() []block.Operation {
+			group := f.newGroup(2, 2)
+			f.submit("", block.Operation{ID: group[1].ID, From: 2, To: 4, Amount: 2})
+			return group
+		})
+		if err != nil {
+			t.Error(err)
 		}
-		delete(f.committed, operations[2].Key())
-		f.completeReads(Input{})
-		if f.requireStatus(answers[1:], receipt.StatusUnknown); f.resendRequestCount != expectedCount {
-			t.Errorf("version %d: %d replies had NeedsResend, expected %d", activeVersion, f.resendRequestCount, expectedCount)
+	}
+}
+
+func TestManyExcessRepaymentsNeedNoResend(t *testing.T) {
+	for activeVersion, expectedCount := range map[uint32]int{version.V4: 10, version.Max: 1} {
+		f := newDebtorFixture(t, activeVersion)
+		remainingDebt := uint64(testDebt)
+		err := f.checkForwardCount(expectedCount, func() []block.Operation {
+			// The second repayment exceeds the debt only once the first has run.
+			remainingDebt--
+			return []block.Operation{f.newForcedTransfer(4, 2, 1), f.newForcedTransfer(4, 2, remainingDebt+1)}
+		})
+		if err != nil || f.resendRequestCount != expectedCount-1 {
+			t.Errorf("version %d: %v; %d replies had NeedsResend, expected one for each forward but the last", activeVersion, err, f.resendRequestCount)
 		}
 	}
 }

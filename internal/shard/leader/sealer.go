@@ -16,8 +16,6 @@ const (
 	resendPeriod = time.Second
 	// resendGatherTime lets the resends of all routers join one block.
 	resendGatherTime = 10 * time.Millisecond
-	// midnightMargin shortens the wait for midnight from the cap on the backlog's age, so that it fits waitTicks with short proofs.
-	midnightMargin = time.Second
 )
 
 // sealer owns the open block: it decides when a block opens and ends, and fills it with credits and expiries.
@@ -98,11 +96,6 @@ func (s *sealer) needsLaterTimestamp(operations []block.Operation, arrivalTime b
 		if expiresAt := operations[index].GetDetails().ExpiresAt; s.openTimestamp < expiresAt && expiresAt <= s.env.LedgerTime {
 			return true
 		}
-	}
-	// A statement dates a debit by its ordering, so before block.Format4 one that may be ordered tomorrow must run tomorrow.
-	orderingDelay := s.admission.limits.age - midnightMargin
-	if s.builder.CountsAgainstEarlierDay(operations, s.env.LedgerTime+block.Timestamp(orderingDelay.Microseconds())) {
-		return true
 	}
 	now := min(arrivalTime, s.env.LedgerTime)
 	if now <= s.builder.Timestamp() {
@@ -267,6 +260,12 @@ func (s *sealer) listUnconsumedSegments() []block.InboxSegment {
 	return inbox[sort.Search(len(inbox), func(index int) bool { return inbox[index].Height > consumedHeight }):]
 }
 
+// hasUnconsumedSegment reports whether a segment at or below height is in no block yet.
+func (s *sealer) hasUnconsumedSegment(height block.Height) bool {
+	segments := s.listUnconsumedSegments()
+	return len(segments) > 0 && segments[0].Height <= height
+}
+
 // consumeInbox credits segments until the open block would weigh more than weightLimit. An empty block
 // takes any segment.
 func (s *sealer) consumeInbox(weightLimit int) {
@@ -283,15 +282,12 @@ func (s *sealer) consumeInbox(weightLimit int) {
 // consumeInboxThrough credits every segment up to height, in as many blocks as it takes. The last one stays open. It
 // returns false if the budget ends, or the backlog reaches weightLimit, first.
 func (s *sealer) consumeInboxThrough(height block.Height, weightLimit int) bool {
-	hasWork := func() bool {
-		segments := s.listUnconsumedSegments()
-		return len(segments) > 0 && segments[0].Height <= height
-	}
-	for hasWork() {
+	for s.hasUnconsumedSegment(height) {
 		if !s.env.hasBudget() || !s.builder.IsOpen() && !s.openBlock(weightLimit, 0) {
 			return false
 		}
-		if s.consumeInbox(block.MaxWeight); hasWork() {
+		s.consumeInbox(block.MaxWeight)
+		if s.hasUnconsumedSegment(height) {
 			s.sealBlock()
 		}
 	}

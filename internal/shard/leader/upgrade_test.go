@@ -11,28 +11,25 @@ import (
 )
 
 func TestOperationAfterAnActivationDoesNotJoinABlockOfTheOlderFormat(t *testing.T) {
-	f := newFixture(t)
-	f.env.View.Config.ActiveVersion = version.V4 - 1
-	f.setLimits(block.LimitChange{SetsDailyDebit: true, DailyDebit: 100})
-	f.requireResult(f.submitDebit(80), block.ResultOK)
-	f.setLimits(block.LimitChange{SetsDailyDebit: true, DailyDebit: block.NoLimit})
+	f := newVersion4Fixture(t)
 	f.requireResult(f.submit("", f.newTransfers(1, 4, 2)...), block.ResultOK)
-
-	// Only in block.Format4 does a new daily limit start from a sum of 0.
-	f.env.View.Config.ActiveVersion = version.V4
-	f.setLimits(block.LimitChange{SetsDailyDebit: true, DailyDebit: 100})
-	f.requireDailyRemainder(100)
+	// Only block.Format5 can record an unknown payee.
+	f.env.View.Config.ActiveVersion = version.V5
+	f.requireResult(f.submitConfirmed(f.newTransfers(1, 4, unknownAccount)...), block.ResultUnknownPayee)
+	f.advance(BlockInterval)
+	if len(f.sealed) != 2 || f.sealed[0].Header.Format != block.Format4 || f.sealed[1].Header.Format != block.Format5 {
+		t.Errorf("the blocks are %+v, expected one of each format", f.sealed)
+	}
 }
 
 func TestOperationWaitsForAnActivationThatOnlyTheNodeViewHas(t *testing.T) {
-	f := newFixture(t)
-	f.env.View.Config.ActiveVersion = version.V4 - 1
+	f := newVersion4Fixture(t)
 	nodeView := *f.env.View
 	nodeView.Config = proto.CloneOf(nodeView.Config)
-	nodeView.Config.ActiveVersion, f.env.NodeView = version.V4, &nodeView
+	nodeView.Config.ActiveVersion, f.env.NodeView = version.V5, &nodeView
 	answers := f.submitDebit(1)
 	f.requireStatus(answers, receipt.StatusUnknown)
-	f.env.View.Config.ActiveVersion = version.V4
+	f.env.View.Config.ActiveVersion = version.V5
 	f.advance(2 * BlockInterval)
 	f.requireResult(answers, block.ResultOK)
 }

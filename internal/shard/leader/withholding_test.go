@@ -1,17 +1,23 @@
 package leader
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
+	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
-	"github.com/pollard-pay/pollard/test/knownbug"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 )
 
-func TestPayerRunsNothingBehindARefusalThatMayBeLost(t *testing.T) {
+func newVersion4Fixture(t *testing.T) *fixture {
 	f := newFixture(t)
-	operations := slices.Concat(f.newTransfers(1, 2, 1000*testAccountCount), f.newGroup(2, 6), f.newTransfers(1, 6, 4), f.newTransfers(1, 8, 4))
+	f.env.View.Config.ActiveVersion = version.V4
+	return f
+}
+
+func TestPayerRunsNothingBehindARefusalThatMayBeLost(t *testing.T) {
+	f := newVersion4Fixture(t)
+	operations := slices.Concat(f.newTransfers(1, 2, unknownAccount), f.newGroup(2, 6), f.newTransfers(1, 6, 4), f.newTransfers(1, 8, 4))
 	answers := f.submit("", operations...)
 	f.confirm()
 	f.requireStatus(answers[:1], receipt.StatusRefused)
@@ -21,9 +27,9 @@ func TestPayerRunsNothingBehindARefusalThatMayBeLost(t *testing.T) {
 }
 
 func TestConflictDoesNotHideAnotherRefusalOfItsGroup(t *testing.T) {
-	f := newFixture(t)
+	f := newVersion4Fixture(t)
 	group := f.newGroup(2, 6, 8)
-	group[1].To = 1000 * testAccountCount
+	group[1].To = unknownAccount
 	conflicting := f.newTransfers(1, 2, 4)[0]
 	conflicting.ID = group[0].ID
 	f.requireStatus(f.submit("", conflicting), receipt.StatusAccepted)
@@ -34,30 +40,42 @@ func TestConflictDoesNotHideAnotherRefusalOfItsGroup(t *testing.T) {
 	f.requireStatus(answers[5:], receipt.StatusAccepted)
 }
 
-func TestSecondCallDoesNotRunARefusedOperationAfterItsPayersLaterOnes(t *testing.T) {
-	f := newFixture(t)
-	operations := slices.Concat(f.newTransfers(1, 2, 2*testAccountCount+1), f.newTransfers(1, 2, 4))
-	first := f.submit("", operations...)
-	f.confirm()
-	f.requireStatus(first[:1], receipt.StatusRefused)
-	f.requireStatus(f.submit("", operations[1]), receipt.StatusAccepted)
-	// The response to the client is lost, and the payee is created before it resends the batch.
-	f.env.View.Shards[1].AccountCount++
-	var err error
-	if f.submit("", operations...)[0].Status == receipt.StatusAccepted {
-		err = errors.New("the first transfer ran after the second")
-	}
-	knownbug.ExpectFailure(t, "ran after the second", err)
+func TestPayerRunsNothingBehindARefusedRepayment(t *testing.T) {
+	f := newDebtorFixture(t, version.V4)
+	answers := f.submitConfirmed(f.newForcedTransfer(4, 2, testDebt+1), f.newForcedTransfer(4, 6, 1))
+	f.requireStatus(answers[:1], receipt.StatusRefused)
+	f.requireStatus(answers[1:], receipt.StatusUnknown)
 }
 
-func TestNewOperationRunsAheadOfAResentOneOfItsPayer(t *testing.T) {
-	f := newFixture(t)
-	operations := slices.Concat(f.newTransfers(1, 2, 1000*testAccountCount), f.newTransfers(1, 2, 4))
-	first := f.submit("", operations...)
-	f.confirm()
-	f.requireStatus(first[:1], receipt.StatusRefused)
-	f.requireStatus(f.submit("", operations[1]), receipt.StatusAccepted)
-	// The client corrects the payee, and submits the whole batch again.
-	operations[0].To = 6
-	f.requireStatus(f.submit("", operations...), receipt.StatusAccepted)
+func TestResendIsRequestedAfterTheLastDecision(t *testing.T) {
+	f := newVersion4Fixture(t)
+	operations := slices.Concat(f.newTransfers(1, 2, unknownAccount), f.newTransfers(2, 2, 4))
+	// The last operation waits for a read, so the last reply has no updates.
+	f.committed[operations[2].Key()] = 1
+	answers := f.submitConfirmed(operations...)
+	f.requireStatus(answers[:1], receipt.StatusRefused)
+	if f.resendRequestCount != 0 {
+		t.Fatal("a reply had NeedsResend while an operation was undecided")
+	}
+	delete(f.committed, operations[2].Key())
+	f.completeReads(Input{})
+	f.requireStatus(answers[1:], receipt.StatusUnknown)
+	if f.resendRequestCount != 1 {
+		t.Errorf("%d replies had NeedsResend, expected 1", f.resendRequestCount)
+	}
+}
+
+func TestWithheldOperationsStayBehindARefusalAcrossTheActivation(t *testing.T) {
+	f := newVersion4Fixture(t)
+	operations := slices.Concat(f.newTransfers(1, 2, unknownAccount), f.newTransfers(1, 2, 4))
+	f.committed[operations[1].Key()] = 1
+	answers := f.submitConfirmed(operations...)
+	f.env.View.Config.ActiveVersion = version.V5
+	delete(f.committed, operations[1].Key())
+	f.completeReads(Input{})
+	f.requireStatus(answers[:1], receipt.StatusRefused)
+	f.requireStatus(answers[1:], receipt.StatusUnknown)
+	resent := f.submitConfirmed(operations...)
+	f.requireResult(resent[:1], block.ResultUnknownPayee)
+	f.requireResult(resent[1:], block.ResultOK)
 }

@@ -3,7 +3,7 @@ package query
 import "github.com/pollard-pay/pollard/internal/ledger/block"
 
 // IncomingIndex holds the sums of one replica's inbox by payee, so that a read need not scan the inbox. Only
-// reads update it, so it costs nothing on a replica without them. The zero value is empty. It is not safe
+// reads and rejections update it, so it costs nothing on a replica without them. The zero value is empty. It is not safe
 // for concurrent use.
 type IncomingIndex struct {
 	// sums covers exactly these segments.
@@ -36,13 +36,19 @@ func (x *IncomingIndex) advanceTo(inbox []block.InboxSegment) {
 	x.segments = inbox
 }
 
+// GetSums returns the sums of inbox, which is not older than that of any earlier call or read. They are valid until the next.
+func (x *IncomingIndex) GetSums(inbox []block.InboxSegment) map[block.AccountID]uint64 {
+	x.advanceTo(inbox)
+	return x.sums
+}
+
 // sumIndexedIncoming is sumIncoming through the view's index, for a reader at the view's newest block.
 func (r *reader) sumIndexedIncoming(indexes []uint64) map[uint64]uint64 {
 	view := &r.view
-	view.Incoming.advanceTo(view.Inbox)
+	inboxSums := view.Incoming.GetSums(view.Inbox)
 	var sums map[uint64]uint64
 	for _, index := range indexes {
-		if sum := view.Incoming.sums[view.Store.GetAccountID(index)]; sum != 0 {
+		if sum := inboxSums[view.Store.GetAccountID(index)]; sum != 0 {
 			if sums == nil {
 				sums = make(map[uint64]uint64)
 			}

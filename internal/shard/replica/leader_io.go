@@ -29,7 +29,7 @@ func (t *tenure) step(expected *term, call func(*leader.Leader)) {
 	for _, reply := range ready.Replies {
 		t.env.Network.SendBulk(reply.Forward.Sender, &wire.ForwardReply{
 			Shard: uint32(t.env.Shard), Id: reply.Forward.ID, Updates: receipt.EncodeUpdates(reply.Updates), Destination: reply.Forward.Origin,
-			NeedsResend: reply.NeedsResend,
+			NeedsResend: reply.NeedsResend, NeedsRenewal: reply.NeedsRenewal,
 		})
 	}
 	if ready.Refusal != nil {
@@ -52,6 +52,24 @@ func (t *tenure) updateConditions(l *leader.Leader) {
 		IsViewStale: env.Chain.GetStaleness() > client.MaxStaleness, NodeView: env.Chain.View(),
 		// A block's save is the first step to show that the disks have become slow.
 		StepDelay: max(env.Chain.GetStepDelay(), detector.NewStepDelay(t.storage.saveLatency.Get())),
+	}
+}
+
+// visitOrderedState implements leader.Options.VisitOrderedState.
+func (t *tenure) visitOrderedState(visit func(state.OrderedState)) {
+	applied := &t.storage.applied
+	if applied.Store == nil {
+		return
+	}
+	applied.Store.VisitTipState(applied.Number, func(tip *state.State) {
+		visit(state.OrderedState{Height: applied.Height, State: tip, Incoming: t.incoming.GetSums(applied.Inbox)})
+	})
+}
+
+// handleCaughtUp is called when the store has every ordered block.
+func (t *tenure) handleCaughtUp() {
+	if l := t.getLeader(); l != nil && l.AwaitsCaughtUpStore() {
+		t.step(t.current, (*leader.Leader).HandleCaughtUpStore)
 	}
 }
 
@@ -154,6 +172,10 @@ func (t *tenure) sealForProof(done func()) {
 }
 
 func (t *tenure) handleForwardRequest(from string, request *wire.ForwardRequest) {
+	if request.GetIsRenewal() {
+		t.step(t.current, func(l *leader.Leader) { l.Renew(request.GetIncarnation(), request.GetId()) })
+		return
+	}
 	operations, err := block.DecodeOperations(request.GetOperations())
 	if err != nil {
 		t.env.Logger.Warn("ignored a malformed forward", "from", from, "error", err)
@@ -162,7 +184,8 @@ func (t *tenure) handleForwardRequest(from string, request *wire.ForwardRequest)
 	t.executeForward(&leader.Forward{
 		Sender: from, Origin: request.GetOrigin(), Incarnation: request.GetIncarnation(), ID: request.GetId(), Epoch: block.Epoch(request.GetEpoch()),
 		Caller: request.GetCaller(), Admin: request.GetAdmin(), TreasuryOnly: request.GetTreasuryOnly(),
-		Age: time.Duration(request.GetAgeMicros()) * time.Microsecond, Operations: operations,
+		Age: time.Duration(request.GetAgeMicros()) * time.Microsecond, Timeout: time.Duration(request.GetTimeoutMicros()) * time.Microsecond,
+		Operations: operations,
 	})
 }
 

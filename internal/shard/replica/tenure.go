@@ -9,6 +9,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ordering/client"
 	"github.com/pollard-pay/pollard/internal/shard/leader"
 	"github.com/pollard-pay/pollard/internal/shard/peers"
+	"github.com/pollard-pay/pollard/internal/shard/query"
 )
 
 // tenure is this replica's hold on the shard's epoch: it loads the leader when the chain grants one, and resigns for a
@@ -18,6 +19,8 @@ type tenure struct {
 	storage *storage
 	cache   *blockCache
 	standby *standby
+	// incoming is the reader's.
+	incoming *query.IncomingIndex
 	// onChange is called after a resignation.
 	onChange func()
 
@@ -142,7 +145,8 @@ func (t *tenure) startLeader(replayed *replay) {
 	env, current := t.env, t.current
 	options := leader.Options{
 		Name: env.Name, Shard: env.Shard, Epoch: env.getStatus().Epoch, DebtLimit: env.DebtLimit, MarkCandidates: t.storage.store.MarkCandidates,
-		GetRunRemainder: func(weights ...int) int { return env.Dispatcher.GetRunRemainder(env.Shard, weights...) },
+		GetRunRemainder:   func(weights ...int) int { return env.Dispatcher.GetRunRemainder(env.Shard, weights...) },
+		VisitOrderedState: t.visitOrderedState,
 	}
 	var created *leader.Leader
 	current.isStarting = true

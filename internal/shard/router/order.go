@@ -18,9 +18,9 @@ func (r *Router) mayBeDropped(pending *receipt.Receipt) bool {
 	return pending.Epoch < r.status.Epoch && (pending.Number <= r.status.Number || r.status.IsExcluded(pending.Epoch, pending.Number))
 }
 
-// mayNeedResend reports whether an operation with this last receipt may run only once its caller resends it.
-func (r *Router) mayNeedResend(last *receipt.Receipt) bool {
-	return last.Status == receipt.StatusDropped || last.Refusal.IsTemporary() ||
+// mayNeedResend reports whether an operation of payer with this last receipt may run only once its caller resends it.
+func (r *Router) mayNeedResend(payer block.AccountID, last *receipt.Receipt) bool {
+	return last.Status == receipt.StatusDropped || last.BlocksPayer(payer) ||
 		last.Status == receipt.StatusUnknown && last.Refusal != receipt.RefusalArchived || last.Status.IsPending() && r.mayBeDropped(last)
 }
 
@@ -38,7 +38,7 @@ func (r *Router) finishUnforwardable(current *submission) {
 			if mustEnd && member.state == slotUnanswered {
 				r.finishOperation(current, position, &receipt.Receipt{Status: receipt.StatusUnknown, Shard: r.Shard})
 			}
-			if payer != 0 && member.state == slotFinished && r.mayNeedResend(&member.pending) {
+			if payer != 0 && member.state == slotFinished && r.mayNeedResend(payer, &member.pending) {
 				blockedPayers[payer] = true
 			}
 		}

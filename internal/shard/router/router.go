@@ -121,12 +121,18 @@ func (r *Router) HandleReply(from string, message proto.Message) {
 		if from == r.status.Leader {
 			r.directReplyTime = r.Loop.Now()
 		}
-		if updates, err = receipt.DecodeUpdates(message.GetUpdates()); err == nil && len(updates) == 0 && !message.GetNeedsResend() {
-			r.postponeResend(message.GetId())
-		} else if err == nil {
-			if r.handleForwardReply(message.GetId(), updates); message.GetNeedsResend() {
-				r.resendWithheld(message.GetId())
-			}
+		updates, err = receipt.DecodeUpdates(message.GetUpdates())
+		switch id := message.GetId(); {
+		case err != nil:
+		case message.GetNeedsRenewal():
+			r.renewForward(from, id)
+		case message.GetNeedsResend():
+			r.handleForwardReply(id, updates)
+			r.resendWithheld(id)
+		case len(updates) == 0:
+			r.postponeResend(id, 0)
+		default:
+			r.handleForwardReply(id, updates)
 		}
 	case *wire.LookupReply:
 		if from == r.status.Leader {
@@ -148,23 +154,31 @@ func (r *Router) HandleReply(from string, message proto.Message) {
 	}
 }
 
-// postponeResend handles a leader's report that the forward with id is still in progress.
-func (r *Router) postponeResend(id uint64) {
+// postponeResend handles a leader's report that the forward with id is still in progress. The next resend
+// waits as after minAttemptCount attempts, at least.
+func (r *Router) postponeResend(id uint64, minAttemptCount int) {
 	// A zero retryTime belongs to a dropped operation, which no reply will answer.
 	if current := r.forwards[id]; current != nil && !current.retryTime.IsZero() {
-		current.retryTime = r.Loop.Now().Add(r.computeRetryDelay(current.attemptCount))
+		current.retryTime = r.Loop.Now().Add(r.computeRetryDelay(max(current.attemptCount, minAttemptCount)))
 	}
 }
 
-// resendWithheld handles a leader's report that it has withheld the unanswered operations of the forward with id. If that
-// forward has answered nothing, the next one could end alike, so it waits for the retry.
-func (r *Router) resendWithheld(id uint64) {
-	if current := r.forwards[id]; current != nil && current.unansweredCount < current.forwardedCount {
-		// The forward was not lost, so it does not lengthen the retry delay.
-		current.attemptCount = max(current.attemptCount-1, 0)
-		r.forwardSubmission(current, r.Loop.Now())
-		r.scheduleScan(current)
+// renewForward answers the report, which came through sender, that the forward with id awaits the ordering of earlier debits.
+// The leader refuses its operations soon after the renewals end.
+func (r *Router) renewForward(sender string, id uint64) {
+	current := r.forwards[id]
+	if current == nil {
+		return
 	}
+	if isHeld, isEnded := current.checkInterruption(); isHeld || isEnded {
+		return
+	}
+	r.postponeResend(id, maxRetryShift)
+	renewal := &wire.ForwardRequest{Shard: uint32(r.Shard), Incarnation: r.Incarnation, Id: id, IsRenewal: true}
+	if sender != r.status.Leader {
+		renewal.Destination = r.status.Leader
+	}
+	r.Network.SendBulk(sender, renewal)
 }
 
 // ApplyUpdate must be called with every update of the chain.

@@ -129,7 +129,7 @@ func (r *Router) forwardSubmission(current *submission, now time.Time) {
 	request := &wire.ForwardRequest{
 		Shard: uint32(r.Shard), Incarnation: r.Incarnation, Id: id, Epoch: uint64(r.status.Epoch), AgeMicros: now.Sub(current.startTime).Microseconds(),
 		Caller: current.options.Caller, Admin: current.options.Admin, TreasuryOnly: current.options.TreasuryOnly,
-		Operations: block.EncodeOperations(operations),
+		TimeoutMicros: current.deadline.Sub(now).Microseconds(), Operations: block.EncodeOperations(operations),
 	}
 	r.maybeSendThroughRelay(current, request)
 	r.Network.SendBulk(r.status.Leader, request)
@@ -192,7 +192,7 @@ func (r *Router) finishOperation(current *submission, position int, answer *rece
 
 func (r *Router) queueUpdate(current *submission, position int, answer *receipt.Receipt) {
 	update := receipt.Update{Index: int(current.indexes[position]), Last: current.slots[position].state == slotFinished, Receipt: *answer}
-	if answer.Status.IsPending() {
+	if answer.Status == receipt.StatusAccepted {
 		// If the block is dropped, the next creation gets the same account ID.
 		update.Account = 0
 	}

@@ -93,10 +93,11 @@ type auditor struct {
 	chainID          block.Hash
 	height           uint64
 
-	chain    chainChecker
-	shards   []*shardAuditor
-	delivery *deliveryChecker
-	facts    *factLog
+	chain      chainChecker
+	shards     []*shardAuditor
+	delivery   *deliveryChecker
+	rejections *rejectionChecker
+	facts      *factLog
 
 	progress   io.Writer
 	progressAt time.Time
@@ -119,6 +120,9 @@ func Run(ctx context.Context, source Source, options Options) (*Report, error) {
 		return nil, fmt.Errorf("the genesis has chain ID %s, expected %s", a.chainID, chainInfo.GetChainId())
 	}
 	a.chain.hash, a.delivery = a.chainID, newDeliveryChecker(a.genesis)
+	a.rejections = newRejectionChecker(a.genesis, func(id block.AccountID) bool {
+		return a.shards[id.Shard(len(a.shards))].builder.State().HasAccount(id)
+	})
 	if a.facts, err = newFactLog(options.TemporaryDirectory); err != nil {
 		return nil, err
 	}

@@ -77,6 +77,14 @@ func (s *fakeSource) orderOperation(operation block.Operation) {
 	})
 }
 
+func (s *fakeSource) orderUnknownPayee(payee block.AccountID, asOfHeight block.OptionalHeight) {
+	details := new(block.Details)
+	details.Resolved.UnknownPayee, details.Resolved.AsOfHeight = payee, asOfHeight
+	s.orderBlock(func(builder *state.Builder) {
+		builder.Execute(&block.Operation{ID: block.OperationID{5, byte(s.Height())}, From: 1, To: payee, Amount: 1, Details: details})
+	})
+}
+
 // sendCredit orders a payment of 1 from account 2 to account 1, and returns its key.
 func (s *fakeSource) sendCredit() block.Key {
 	payment := &block.Operation{ID: block.OperationID{2, byte(s.Height())}, From: 2, To: 1, Amount: 1}
@@ -205,6 +213,17 @@ func TestTamperedDataFails(t *testing.T) {
 		}},
 		{"missing payee", "does not exist", func(s *fakeSource) {
 			s.orderOperation(block.Operation{ID: block.OperationID{3}, From: 1, To: 3000, Amount: 1})
+		}},
+		{"known payee rejected as unknown", "unknown payee 2,", func(s *fakeSource) { s.orderUnknownPayee(2, block.NewOptionalHeight(1)) }},
+		{"unknown payee without a height", "unknown payee 3000,", func(s *fakeSource) { s.orderUnknownPayee(3000, 0) }},
+		{"rejection as of its own height", "not below its block's", func(s *fakeSource) { s.orderUnknownPayee(3000, block.NewOptionalHeight(blockCount+1)) }},
+		{"created payee rejected as unknown", "height 9: operation", func(s *fakeSource) {
+			var payee block.AccountID
+			s.orderBlock(func(b *state.Builder) {
+				payee = b.Execute(&block.Operation{ID: block.OperationID{4}, Kind: block.KindCreateAccount, Details: &block.Details{Shard: 1}}).Details.Resolved.Account
+			})
+			s.orderUnknownPayee(payee, block.NewOptionalHeight(blockCount)) // This one is valid.
+			s.orderUnknownPayee(payee, block.NewOptionalHeight(blockCount+1))
 		}},
 		{"refund of no payment", "the history has 0 and 0", func(s *fakeSource) {
 			s.orderOperation(newRefund(1, block.Key{From: 2, ID: block.OperationID{4}}, 1))

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -17,9 +18,10 @@ type orderedBlock struct {
 	entry  block.Entry
 	policy *wire.Config
 	// shardAuditor.checkBlock sets these.
-	consumed []block.ConsumedSegment
-	outbox   block.Outbox
-	err      error
+	consumed   []block.ConsumedSegment
+	outbox     block.Outbox
+	rejections []*block.Operation
+	err        error
 }
 
 // mayLackProof reports whether the block is in a range that a restore has recorded.
@@ -70,7 +72,7 @@ func (a *auditor) checkBatch(ctx context.Context, rawBlocks []*pollardv1.RawBloc
 	for index := range blocks {
 		ordered := &blocks[index]
 		if ordered.err == nil {
-			ordered.err = a.delivery.checkBlock(ordered)
+			ordered.err = cmp.Or(a.delivery.checkBlock(ordered), a.rejections.checkBlock(ordered))
 		}
 		if ordered.err != nil {
 			return fmt.Errorf("height %d: %w", ordered.entry.Height, ordered.err)

@@ -42,8 +42,9 @@ func (s *shardAuditor) checkBlock(ordered *orderedBlock) error {
 	ordered.consumed, ordered.outbox = replayed.Body.Segments, replayed.Outbox
 	for index := range replayed.Body.Operations {
 		s.operationCount++
-		if replayed.Body.Operations[index].Result != block.ResultOK {
+		if operation := &replayed.Body.Operations[index]; operation.Result != block.ResultOK {
 			s.rejectionCount++
+			ordered.rejections = append(ordered.rejections, new(*operation))
 		}
 	}
 	return s.facts.recordBody(replayed.Body, s.builder.State().ShardCount())

@@ -1,0 +1,71 @@
+package leader
+
+import "slices"
+
+// A call's operations wait for waitTicks. A call that awaits ordering may need longer, so the leader asks its router to renew
+// it. The wait thus lasts until the call's deadline, but ends within waitTicks of a cancellation, a revocation of its token, a
+// resend or the loss of its router.
+
+// forwardKey identifies a forward.
+type forwardKey struct{ incarnation, id uint64 }
+
+func (c *call) getKey() forwardKey { return forwardKey{c.Incarnation, c.ID} }
+
+func (e *executor) renewCall(key forwardKey) {
+	if current := e.renewableCalls[key]; current != nil {
+		current.renewalTick = e.env.ticks
+	}
+}
+
+// tickCalls ends the waits that have timed out. Each other large call gets an empty reply, which keeps its router from
+// resending it: a resend would void the replies that are due, and repeat the reads. For small calls, these replies would cost
+// a slow loop more than the resends do.
+func (e *executor) tickCalls() {
+	timeoutTicks := e.env.StepDelay.GetTicks(TickInterval, waitTicks, waitSteps)
+	e.heldCalls = slices.DeleteFunc(e.heldCalls, func(current *call) bool {
+		switch {
+		case current.heldCount == 0:
+			current.held, current.reads = nil, nil
+			delete(e.renewableCalls, current.getKey())
+		case current.isExpired:
+			e.reportProgress(current)
+		case e.env.ticks-current.renewalTick > timeoutTicks:
+			e.expireCall(current)
+		case !e.awaitsOrdering(current):
+			e.reportProgress(current)
+		case current.Timeout > 0 && e.env.Now.Sub(current.startTime) >= current.Timeout-deadlineMargin:
+			e.expireCall(current)
+		case e.env.ticks >= current.nextRenewalRequestTick:
+			current.nextRenewalRequestTick, e.renewableCalls[current.getKey()] = e.env.ticks+renewalTicks, current
+			e.env.ready.Replies = append(e.env.ready.Replies, Reply{Forward: current.Forward, NeedsRenewal: true})
+		}
+		return current.held == nil
+	})
+}
+
+func (e *executor) reportProgress(current *call) {
+	if len(current.held) > maxReadOperations {
+		e.env.ready.Replies = append(e.env.ready.Replies, Reply{Forward: current.Forward})
+	}
+}
+
+// awaitsOrdering reports whether a request of current, which has one that waits, is in a queue that awaits ordering.
+func (e *executor) awaitsOrdering(current *call) bool {
+	queues := e.callers[current.queueName]
+	return queues.orderingCount > 0 && slices.ContainsFunc(current.held, func(waiting *request) bool {
+		return !waiting.isFinished && queues.payers[waiting.getOperation().From].awaitsOrdering
+	})
+}
+
+// expireCall has all waiting operations of current refused, also those behind a request of a call with a later deadline.
+func (e *executor) expireCall(current *call) {
+	current.isExpired = true
+	for _, read := range current.reads {
+		if read.Cancel != nil {
+			read.Cancel()
+		}
+	}
+	for _, waiting := range current.held {
+		e.wakeRequest(waiting)
+	}
+}

@@ -1,0 +1,16 @@
+package store
+
+import (
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/state"
+)
+
+// VisitTipState calls visit with the final state, if that is intact and its last block has number. visit must neither modify
+// nor keep the state. It reads only memory.
+func (s *Store) VisitTipState(number block.Number, visit func(*state.State)) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.stateErr == nil && s.tip.Header.Number == number {
+		visit(s.state)
+	}
+}
