@@ -5,3 +5,81 @@
 At the full size, 64 shards seal 256 blocks a second, and one proof for each needs at least 51 cores. One machine of 32 cores
 therefore measures a queue for provers, and hides everything else. With enough provers, which phase sets the p99 of a final receipt,
 are the machines computing or waiting, and what gives way first when calls are single or the load rises?
+
+## The runs
+
+Commit 34da23f on separate virtual machines (AMD EPYC, shared hosts): 6 nodes of 8 cores, 5 orderers of 2, 112 prover cores and 6 generators
+of 8. 40 million accounts, 64 shards, 3 replicas, fsync and TLS on every link, and Zipf payees (0.99). The proof was calibrated to 200 ms on an idle core of another
+machine, which gave 240,444 iterations. The least round trip was 2 ms, through tunnels that use the machines' cores. Each run had 8 s of warm-up and 30 s of load,
+or 20 s in the last four rows. No answer was wrong. The national peak's billion accounts and three regions were not run.
+
+Each machine ran `test/breakdown` beside `pollard bench`. Phases come from the nodes' histograms, whose buckets are 25% wide (100% for reads and waits), so
+they locate a delay but do not add up to the millisecond.
+
+**The limit** is the wait for the block (125 ms typical, 248 at p99), one proof of 200 ms, five round trips and two fsyncs (12 ms): **337 ms typical and
+460 ms at p99**. These cores took 399 ms for the typical proof, which makes the typical limit on them 536 ms.
+
+| Offered a second | Final a second | p50 | p99 | p99 / limit | Proof p50; p99 | Blocks per proof | Node cores | Refused |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 60,000 streamed, 14 in a call, 30% across shards; three runs | all | 609, 597, 557 | 869, 810, 756 | 1.9, 1.8, 1.6 | 399–411; 485–579 | 1.0–1.1 | 8.4–8.6 | 0 |
+| The same, and a node is killed | all | 564 | 818; worst second 984 | 1.8; 2.1 | 392; 499 | 1.0 | 7.2 on five | 0 |
+| 60,000 single JSON calls | 51,200 | 660 | 983–1,005 at five generators; 57,800 at one | 2.2; 126 | 407; 639 | 1.1 | 12.7 | 0 |
+| 500,000 streamed, 96% across shards | all | 654 | 953 | 2.1 | 418; 650 | 1.2 | 12.8 | 0 |
+| 1,000,000, likewise | all | 734 | 1,085 | 2.4 | 426; 656 | 1.8 | 19.6 | 0 |
+| 15,000 single JSON calls and 30,000 single reads | 14,250 | 635 | 884–912 at five; 10,200 at one | 2.0; 22 | 411; 573 | 1.1 | 14.8 | 0 |
+| **60,000 and 120,000: what backends send** | **22,700** | **9,900** | **30,000**; 58% had no outcome in 10 s | **65** | 401; 701 | 1.2 | 29.2 | 5,070 |
+
+## Phases
+
+Each cell has the typical block, the slowest 1%, and then that p99 on the median node and on the last of the six. Replication runs beside the proof.
+
+| Phase, in ms | 60,000 streamed, first run | Third run | 1,000,000 streamed | 60,000 single calls and 120,000 reads |
+| --- | --- | --- | --- | --- |
+| The block is open | 239; 268 (268, 268) | 242; 268 (268, 268) | 139; 266 (266, 267) | 211; 587 (460, 1,138) |
+| A majority has the body | 6; 26 (14, 38) | 5; 9 (9, 18) | 15; 47 (34, 69) | 14; 4,302 (4,070, 5,228) |
+| Waiting for a prover, and sending to it | 54; 232 (230, 244) | 13; 110 (107, 113) | 208; 505 (505, 507) | 80; 3,245 (2,089, 3,823) |
+| The proof | 402; 612 (602, 646) | 392; 543 (543, 543) | 421; 671 (663, 685) | 396; 715 (681, 803) |
+| From the proof until the leader has committed the block | 16; 65 (58, 74) | 15; 40 (34, 78) | 41; 273 (228, 345) | 22; 3,614 (2,763, 5,495) |
+| Within that, an orderer's log write | 1; 9 | 1; 7 | 2; 27 | 1; 7 |
+| A balance read, in the node | 6; 52 (29, 93) | 5; 25 (16, 44) | 15; 193 (132, 267) | 41; 7,551 (7,492, 7,878) |
+
+## What the machines did
+
+Shares of all cores' time. "Kernel" is the process's system calls, which send and write. "Other" is mostly the tunnels. "Stolen" is time that the host withheld.
+
+| Load | Role | Computing | Kernel | Other | Waiting for the disk | Stolen | Idle | MB/s sent by each |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 60,000 streamed, third run | Provers | **88%** | 2% | 2% | 0% | 2% | 6% | 0.7 |
+| | Nodes | 13% | 5% | 13% | 1% | 7% | 60% | 10 |
+| | Orderers | 12% | 6% | 16% | 1% | 8% | 57% | 1.6 |
+| 1,000,000 streamed | Provers | **86%** | 2% | 3% | 0% | 5% | 4% | 0.6 |
+| | Nodes | 33% | 8% | 11% | 2% | 7% | 37% | 95 |
+| | Orderers | 25% | 10% | 20% | 1% | 8% | 34% | 37 |
+| Single calls and reads | Provers | 61% | 1% | 1% | 0% | 5% | 32% | 0.5 |
+| | Nodes | **50%** | 11% | 8% | 1% | 7% | 22% | 10 |
+| | Orderers | 9% | 4% | 14% | 1% | 5% | 67% | 1.1 |
+| | Generators | **46%** | 14% | 4% | 0% | 13% | 23% | 3.4 |
+
+## Why the last were last
+
+- **Streamed loads wait for the proof, and then for a free prover.** We sized the provers for proofs of 0.35 s. They took 0.40, so 256 proofs a second kept 102 of
+  112 cores busy, and a queue formed. The three equal runs differ by 113 ms at p99, and their wait for a prover by 122 ms. Nodes, orderers and disks mostly wait.
+- **The last node was on a slower machine.** In the first and third runs, the node from which the host withheld most (36% and 12%) was the last in replication,
+  fsync and reads. It was 3 to 64 ms behind the median node at p99. The proof phases have almost no tail between nodes, since all share the provers.
+- **A killed node** cost its shards 235 ms without acceptance, and 1,450 accepted transfers were dropped and resent.
+- **A million streamed transfers a second fit on six nodes,** at 19.6 µs each. We had expected them to be refused. The generators lacked reads and regions, and the run was 20 s.
+  Blocks fill before their 250 ms, so shards need more proofs than the provers have, and that wait doubles. Ordering grows from 15 to 41 ms, with orderers of 2 cores
+  whose threads waited for a core for a third of the time.
+- **With single calls, the generator was last.** The host withheld 62% and 53% of one generator's cores in the two lighter runs, and it fell 46 s and 4 s behind its schedule.
+  The other five saw normal latency. A merged report hides that, so check `schedule_lag_p99_ms` of each generator.
+- **With the reads, the nodes starve their own protocol.** The orderers wrote as fast as ever and the provers were a third idle, yet replication and ordering took seconds
+  as the nodes saw them, and shards changed leader 105 times without a fault. In a profile of one node, the event loops that do all ledger work had 6% of the CPU time, against 34% at a
+  million streamed transfers. Allocation had 21%, background garbage collection 7% and growing goroutine stacks 7%. The generators were overloaded too, so this row measures both.
+
+## What to speed up
+
+1. **The cost of a call,** which is the only row far from the limit. Machines are busy there, so each call must do less, and the event loops must not queue behind calls.
+2. **The load generator,** or no later figure for single calls can be trusted.
+3. **The wait for a prover** at high rates, by sizing for the measured proof time and not the calibrated one.
+
+Streamed payments at 60,000 a second are within twice the limit, and their typical one is 21 to 73 ms above the limit of these cores. What remains there is the proof, whose cost is fixed.

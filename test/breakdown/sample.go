@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
 	"strings"
 	"time"
@@ -73,7 +74,9 @@ func (s *sample) readProcess(pid int) error {
 	for _, thread := range threads {
 		schedule, threadError := thread.Schedstat()
 		s.Counters["run_queue"] += float64(schedule.WaitingNanoseconds) / 1e9
-		err = errors.Join(err, threadError)
+		if !errors.Is(threadError, fs.ErrNotExist) { // A thread may have ended since it was listed.
+			err = errors.Join(err, threadError)
+		}
 	}
 	return errors.Join(statError, err)
 }
