@@ -65,9 +65,9 @@ Shares of all cores' time. "Kernel" is the process's system calls, which send an
 - **Streamed loads wait for the proof, and then for a free prover.** We sized the provers for proofs of 0.35 s. They took 0.40, so 256 proofs a second kept 102 of
   112 cores busy, and a queue formed. The three equal runs differ by 113 ms at p99, and their wait for a prover by 122 ms. Nodes, orderers and disks mostly wait.
 - **The last node was on a slower machine.** In the first and third runs, the node from which the host withheld most (36% and 12%) was the last in replication,
-  fsync and reads. It was 3 to 64 ms behind the median node at p99. The proof phases have almost no tail between nodes, since all share the provers.
+  fsync and reads. It was 5 to 64 ms behind the median node at p99. The proof phases have almost no tail between nodes, since all share the provers.
 - **A killed node** cost its shards 235 ms without acceptance, and 1,450 accepted transfers were dropped and resent.
-- **A million streamed transfers a second fit on six nodes,** at 19.6 µs each. We had expected them to be refused. The generators lacked reads and regions, and the run was 20 s.
+- **A million streamed transfers a second fit on six nodes,** at 19.6 µs each. We chose that rate to find the limit, and did not reach it. The run had no reads, one region and 20 s.
   Blocks fill before their 250 ms, so shards need more proofs than the provers have, and that wait doubles. Ordering grows from 15 to 41 ms, with orderers of 2 cores
   whose threads waited for a core for a third of the time.
 - **With single calls, the generator was last.** The host withheld 62% and 53% of one generator's cores in the two lighter runs, and it fell 46 s and 4 s behind its schedule.

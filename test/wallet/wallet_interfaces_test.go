@@ -114,9 +114,7 @@ func buildTransfersRequest(transfers []client.Transfer) map[string]any {
 		for _, credit := range transfer.Credits {
 			credits = append(credits, map[string]uint64{"to": credit.To, "amount": credit.Amount})
 		}
-		if !transfer.WholeHold {
-			fields["credits"] = credits
-		}
+		fields["credits"], fields["wholeHold"] = credits, transfer.WholeHold
 		elements = append(elements, fields)
 	}
 	return map[string]any{"transfers": elements}
