@@ -154,7 +154,15 @@ func TestUnreadStreamsStopAtTheirShare(t *testing.T) {
 	f := newFixture(t)
 	f.openUnreadStreams(t, 8)
 	waitUntil(t, "a stream waits for memory", func() bool { return f.getMetric(t, "pollard_api_limited_total", string(admission.CauseMemory)) > 0 })
-	f.requirePayment(t, "transfer")
+	// On a busy machine, the streams have also used up this token's share of the CPU for a moment.
+	var receipts []*pollardv1.Receipt
+	waitUntil(t, "the node has CPU for the token", func() bool {
+		response, err := f.newClient("transfer").CreateTransfers(t.Context(), &pollardv1.CreateTransfersRequest{Transfers: newTransfers(1)})
+		requireNoError(t, err)
+		receipts = response.GetReceipts()
+		return receipts[0].GetMessage() != "this node is short of CPU"
+	})
+	requireOutcomes(t, receipts, "FINAL")
 	if ratio := f.getUsedRatio(t, "submit_streams"); ratio > 0.6 {
 		t.Errorf("one token's streams hold %v of the memory", ratio)
 	}

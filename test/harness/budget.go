@@ -46,9 +46,11 @@ func WaitForCapacity(t testing.TB, processCount int) {
 // AddProcesses counts processes that the test starts. Those beyond its reservation delay other tests.
 func AddProcesses(t testing.TB, count int) {
 	WaitForCapacity(t, count)
-	cost := computeCost(t, count)
-	machineBudget.addRunning(t.Name(), cost)
-	t.Cleanup(func() { machineBudget.addRunning(t.Name(), -cost) })
+	// Without faults, the earlier clusters of a test are idle or stopped.
+	if !areFaultsForbidden(t) {
+		machineBudget.addRunning(t.Name(), count)
+		t.Cleanup(func() { machineBudget.addRunning(t.Name(), -count) })
+	}
 }
 
 // processBudget limits the processes of the tests that run at once. It always admits one test.
