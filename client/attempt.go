@@ -132,10 +132,6 @@ func (a *attempt) applyReceipt(position int, message *pollardv1.Receipt, last bo
 		}
 	default:
 		state.inDoubt = true
-		if message.Reason == reasonArchived {
-			receipt.setOutcome(message)
-			s.reportReceipt(index, true)
-		}
 	}
 	if last && !state.ended {
 		if message.Status == StatusUnknown || message.Reason == reasonUnavailable || a.isIndirect && message.Status != StatusRefused {

@@ -180,7 +180,7 @@ func (c *Client) WaitForOutcome(ctx context.Context, key Key) (Receipt, error) {
 			return newest, err
 		case receipt.IsPending():
 			newest, key = receipt, receipt.Key()
-		case receipt.Status != StatusUnknown || receipt.Reason == reasonArchived:
+		case receipt.Status != StatusUnknown:
 			return receipt, nil
 		}
 		select {

@@ -15,9 +15,6 @@ import (
 // status, paying again under a new ID can pay twice.
 type Status = pollardv1.Status
 
-// reasonArchived marks a StatusUnknown that no retry resolves: the outcome is only in the archive.
-const reasonArchived = "archived"
-
 // See pollardv1.Status for the meaning of each.
 const (
 	StatusUnknown          = pollardv1.Status_STATUS_UNKNOWN

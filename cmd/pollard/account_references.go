@@ -62,7 +62,7 @@ with its whole account-ids.csv if it began with an import, and otherwise without
 				result = "A reference from before cluster version 4 that is neither NFC nor NFD is found only by its own bytes until you load it."
 				err = loader.FinishUpgrade(command.Context())
 			case len(arguments) == 0:
-				_, err = loader.Upgrade(command.Context())
+				err = loader.Upgrade(command.Context())
 			default:
 				count, err = loadReferenceFile(command.Context(), loader, arguments[0])
 				result = fmt.Sprintf("Loaded %d references.", count)

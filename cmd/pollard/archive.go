@@ -15,16 +15,16 @@ import (
 func init() {
 	command := &cobra.Command{
 		Use:   "archive --to LOCATION (--older-than DURATION | --height HEIGHT)",
-		Short: "Move old block bodies from the nodes to a backup",
-		Long: `Bring the backup at the location up to date, read it back, and then let the nodes delete old block
-bodies for good. An archived ID is never executed again. Unless the cluster has a history location,
-its receipt, its refund, and reads below the archived height are no longer available from the cluster.` + locationHelp,
+		Short: "Move old blocks from the nodes' disks to the history location now",
+		Long: `Let the nodes delete old blocks now, whatever the retention. They read them from the history location
+from then on, so all history stays available. A cluster without one gets LOCATION, as by 'pollard cluster
+set-history', which needs the cluster scope. The command deletes nothing if the nodes cannot read it.` + locationHelp,
 		Example: "  pollard archive --to s3://ledger/production --older-than 90d",
 		Args:    cobra.NoArgs,
 	}
 	flags := addClientFlags(command)
 	var heightFlag decimalValue
-	location := command.Flags().String("to", "", "the `location` of the backup")
+	location := command.Flags().String("to", "", "the cluster's history `location`, or the one to give it")
 	var age time.Duration
 	command.Flags().Var((*durationValue)(&age), "older-than", "archive the blocks that were ordered at least this long ago")
 	command.Flags().Var(&heightFlag, "height", "archive the blocks up to this height")
@@ -46,7 +46,11 @@ its receipt, its refund, and reads below the archived height are no longer avail
 		if flags.json {
 			return printJSON(command, map[string]any{"archived_height": height})
 		}
-		_, err = fmt.Fprintf(command.OutOrStdout(), "The blocks up to height %d are archived in %s\n", height, options.Objects)
+		if height == 0 {
+			_, err = fmt.Fprintf(command.OutOrStdout(), "No block is old enough to archive. %s has a backup\n", options.Objects)
+			return err
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), "The blocks up to height %d are archived in %s, to which the cluster uploads continuously\n", height, options.Objects)
 		return err
 	})
 	rootCommand.AddCommand(command)

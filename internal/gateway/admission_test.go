@@ -35,7 +35,7 @@ func TestEachScopeAdmitsOnlyItsOwnMethods(t *testing.T) {
 	expectedByToken := map[string]string{
 		"": "", "wrong": "", "read": shared + read, "transfer": shared + submit + "CreateAccounts FindAccounts", "treasury": shared + submit + "CreateAccounts",
 		"account_control": shared + submit + control, "backup": shared + read + backup, "cluster": shared + cluster + "GetStatus", "token": shared + token,
-		"admin": shared + read + submit + control + token + cluster + backup + other + "CreateAccounts LoadReferences CheckReferences FinishReferenceUpgrade",
+		"admin": shared + read + submit + control + token + cluster + backup + other + "CreateAccounts LoadReferences CheckReferences UpgradeReferences",
 	}
 	server := connect.NewServer(f.gateway.interceptCall)
 	for procedure := range f.gateway.policies {

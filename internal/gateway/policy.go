@@ -36,8 +36,8 @@ var ledgerAccess = map[string]access{
 	"FindAccounts":     {auth.ScopeRead | auth.ScopeTransfer, admission.ClassLookup},
 	"ListHolds":        {auth.ScopeRead, admission.ClassHistory},
 
-	"CheckReferences":        {auth.ScopeAdmin, admission.ClassLookup},
-	"FinishReferenceUpgrade": {auth.ScopeAdmin, admission.ClassPayment},
+	"CheckReferences":   {auth.ScopeAdmin, admission.ClassLookup},
+	"UpgradeReferences": {auth.ScopeAdmin, admission.ClassPayment},
 
 	// The SDK probes with GetRouting, so that must not share memory with the token's payments.
 	"GetRouting":          {auth.AllScopes, admission.ClassAdmin},

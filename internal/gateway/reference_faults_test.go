@@ -250,12 +250,32 @@ func TestUnnormalizedReferenceOfAnEarlierImportIsFoundInNFC(t *testing.T) {
 		}
 		_, err := service.LoadReferences(ctx, &pollardv1.LoadReferencesRequest{References: []*pollardv1.AccountReference{{Reference: imported, Account: 4}}})
 		requireNoError(t, err)
-		_, err = service.FinishReferenceUpgrade(ctx, new(pollardv1.FinishReferenceUpgradeRequest))
+		_, err = service.UpgradeReferences(ctx, &pollardv1.UpgradeReferencesRequest{Complete: true})
 		requireNoError(t, errors.Join(err, directory.CheckAnswerable(ctx, []string{normalForm, "caf\u00e9"})))
 		requireNamedAccounts(ctx, t, ledger, []string{normalForm}, 4)
 		if obstacle, err := directory.FindUpgradeObstacle(ctx); err != nil || obstacle != "" {
 			t.Errorf("after the load, the obstacle is %q, %v, expected none", obstacle, err)
 		}
+	})
+}
+
+func TestUpgradeGivesEveryFormTheUnfinishedCreationOfVersion3(t *testing.T) {
+	const reserved, normalForm, account = "Nguy\u00ea\u0303n", "Nguy\u1ec5n", 12
+	earlier := map[string]block.AccountID{reserved: 0}
+	node := upgradedNode{newReservingNode(earlier), newReservingNode(earlier)}
+	node.intercept = func(operation *block.Operation, _ receipt.Options) *receipt.Receipt {
+		if operation.Kind == block.KindCreateAccount {
+			operation.Details.Resolved.Account = account
+		}
+		return nil
+	}
+	configure := func(config *wire.Config) { config.FirstVersion4Height = testHeight }
+	runConfiguredCall(t, node, configure, func(ctx context.Context, t *testing.T, ledger *backend.Ledger, service *submission.Service) {
+		_, err := service.UpgradeReferences(ctx, &pollardv1.UpgradeReferencesRequest{References: []string{reserved, "\u212a"}})
+		requireNoError(t, err)
+		_, err = service.CreateAccounts(ctx, &pollardv1.CreateAccountsRequest{Accounts: []*pollardv1.NewAccount{{Reference: normalForm, Unique: true}}})
+		requireNoError(t, err)
+		requireNamedAccounts(ctx, t, ledger, []string{reserved, normalForm, "Nguye\u0302\u0303n", "K"}, account, account, account, 0)
 	})
 }
 

@@ -3,7 +3,6 @@ package longhistory
 import (
 	"context"
 	"encoding/binary"
-	"fmt"
 	"math/rand/v2"
 	"path/filepath"
 	"testing"
@@ -243,9 +242,5 @@ func (l *ledger) getConfig() *wire.Config {
 func (l *ledger) answerQuery(ctx context.Context, height block.Height, request *wire.ShardQuery) (*wire.ShardAnswer, error) {
 	s := l.shards[0]
 	view := query.View{Store: s.store.WithContext(ctx), ShardCount: shardCount, Height: l.tip.Height, Number: s.store.Tip().Header.Number, Inbox: s.inbox}
-	answer, err := query.Answer(view, height, request)
-	if err == nil && answer.GetIsArchived() {
-		err = fmt.Errorf("the answer at height %d is archived", height)
-	}
-	return answer, err
+	return query.Answer(view, height, request)
 }

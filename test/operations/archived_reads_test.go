@@ -1,16 +1,19 @@
 package operations
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
-	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/test/harness"
 )
 
-func TestReadOfArchivedHistoryNamesTheArchive(t *testing.T) {
+func TestArchivedHistoryStaysReadable(t *testing.T) {
 	t.Parallel()
 	harness.ForbidFaults(t)
 	l, location := &backedUpLedger{Cluster: harness.Start(t, harness.Options{Shards: 2, Accounts: 10, InitialBalance: 1000})}, t.TempDir()
@@ -21,6 +24,21 @@ func TestReadOfArchivedHistoryNamesTheArchive(t *testing.T) {
 	l.makePayments(t)
 	height := l.writeBackup(t, location).Height
 	l.makePayments(t)
+	read := func(arguments string) string { // A cursor follows the chain's height.
+		return regexp.MustCompile(` cursor="[^"]*"`).ReplaceAllString(l.RunCommand(t, strings.Fields(arguments)...).RequireSuccess(t), "")
+	}
+	expected := map[string]string{}
+	for _, arguments := range []string{"statement 1", "watch --from-height 1 --count 12", fmt.Sprintf("evidence transfer --from %d --id %s", payment.From, payment.ID)} {
+		expected[arguments] = read(arguments)
+	}
+
+	// A token that may not choose the history location deletes nothing.
+	backupConfig, configPath := l.ClientConfig, filepath.Join(t.TempDir(), "client.json")
+	backupConfig.Token = strings.TrimSpace(l.RunCommand(t, "token", "create", "backups", "--scopes", "backup").RequireSuccess(t))
+	encoded, err := json.Marshal(backupConfig)
+	harness.RequireNoError(t, errors.Join(err, os.WriteFile(configPath, encoded, 0o600)))
+	archiveAll := []string{"archive", "--to", location, "--older-than", "0s", "--client-config", configPath}
+	harness.RunCommand(t, archiveAll...).RequireFailure(t, "nothing was deleted")
 	l.RunCommand(t, "archive", "--to", location, "--height", fmt.Sprint(height)).RequireSuccess(t)
 	harness.WaitUntil(t, func() error {
 		segments, err := filepath.Glob(filepath.Join(l.Directory, "data", "node-*", "shard-*", "00000001.log"))
@@ -29,35 +47,11 @@ func TestReadOfArchivedHistoryNamesTheArchive(t *testing.T) {
 		}
 		return err
 	})
-
-	expected := fmt.Sprintf("moved to the archive at %s: the archived height is %d,", location, height)
-	for method, request := range map[string]string{
-		"ListEntries":         `{"account": 1}`,
-		"ListRawBlocks":       `{"fromHeight": 1}`,
-		"GetTransferEvidence": fmt.Sprintf(`{"from": %d, "id": "%s"}`, payment.From, payment.ID),
-	} {
-		for _, endpoint := range l.ClientConfig.Endpoints {
-			if _, body := harness.PostJSON(t, endpoint, l.ClientConfig.Token, method, request); !strings.Contains(body, "out_of_range") || !strings.Contains(body, expected) {
-				t.Errorf("%s %s gives %s, expected out_of_range with %q", method, request, body, expected)
-			}
+	for arguments, output := range expected {
+		if actual := read(arguments); actual != output {
+			t.Errorf("after the archive, %q prints\n%s\nexpected\n%s", arguments, actual, output)
 		}
 	}
-	for _, arguments := range []string{"statement 1", "watch --from-height 1 --count 1", fmt.Sprintf("evidence transfer --from %d --id %s", payment.From, payment.ID)} {
-		l.RunCommand(t, strings.Fields(arguments)...).RequireFailure(t, expected)
-	}
-
-	page, err := l.NewClient(t).ListEntries(t.Context(), &pollardv1.ListEntriesRequest{Account: 1, FromHeight: height + 1})
-	if entries := page.GetEntries(); err != nil || len(entries) != 1 || entries[0].GetBalance() != 1000-3*payment.Amount {
-		t.Errorf("the statement above the archived height is %v with error %v, expected the third payment", entries, err)
-	}
-	descending := &pollardv1.ListEntriesRequest{Account: 1, Descending: true}
-	page, err = l.NewClient(t).ListEntries(t.Context(), descending)
-	if entries := page.GetEntries(); err != nil || len(entries) == 0 || entries[0].GetBalance() != 1000-3*payment.Amount {
-		t.Fatalf("the descending statement is %v with error %v, expected the third payment first", entries, err)
-	}
-	descending.PageToken = page.GetNextPageToken()
-	if _, err := l.NewClient(t).ListEntries(t.Context(), descending); !strings.Contains(fmt.Sprint(err), expected) {
-		t.Errorf("the descending statement's next page has error %v, expected %q", err, expected)
-	}
-	l.RunCommand(t, "evidence", "balance", "1").RequireSuccess(t)
+	harness.RunCommand(t, archiveAll...).RequireSuccess(t)
+	l.RunCommand(t, "archive", "--to", t.TempDir(), "--older-than", "0s").RequireFailure(t, "the only possible archive")
 }

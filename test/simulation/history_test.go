@@ -20,7 +20,7 @@ type history struct {
 	termRangeStarts    []termRangeStart
 	hasOrdererLostData bool
 	streamedHashes     map[termRangeHeight]block.Hash
-	// archivedHeight is the greatest height up to which nodes may have deleted bodies.
+	// archivedHeight is the greatest height that was archived without a location, which must delete nothing.
 	archivedHeight block.Height
 	// bodies has every encoded body that a replica has sent, by hash.
 	bodies map[block.Hash][]byte
@@ -133,7 +133,6 @@ func (s *simulation) checkHistory() error {
 	if err != nil {
 		return err
 	}
-	reference.archivedHeight = s.archivedHeight
 	for _, current := range s.attempts {
 		key := current.operation.Key()
 		siblings := s.attemptsByKey[key]

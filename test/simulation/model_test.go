@@ -16,9 +16,7 @@ type model struct {
 	lateDebits map[payerDay]uint64
 	shardCount int
 	supply     int64
-	// archivedHeight is the height up to which an answer may say that a record has moved.
-	archivedHeight block.Height
-	accounts       map[block.AccountID]modelAccount
+	accounts   map[block.AccountID]modelAccount
 	// states has the accounts at each height.
 	states  []map[block.AccountID]modelAccount
 	shards  []modelShard

@@ -151,7 +151,7 @@ func (s *simulation) requireOutcomes() {
 		}
 		s.lookUp(drawElement(s.Scheduler, s.nodes...), unsettled, func(answers []receipt.Receipt) {
 			isSettled = !slices.ContainsFunc(answers, func(answer receipt.Receipt) bool {
-				return answer.Status.IsPending() || answer.Status == receipt.StatusUnknown && answer.Refusal != receipt.RefusalArchived
+				return answer.Status.IsPending() || answer.Status == receipt.StatusUnknown
 			})
 		})
 		return "P4: an accepted operation is neither ordered nor dropped"

@@ -62,9 +62,6 @@ func (m *model) checkReceipt(request *block.Operation, answer receipt.Receipt, i
 	entries := m.shards[shard].entries
 	switch {
 	case answer.Status == receipt.StatusUnknown:
-		if answer.Refusal == receipt.RefusalArchived && !m.isArchived(request.Key()) {
-			return errors.New("no record of the key is archived")
-		}
 		return nil
 	case answer.Shard != shard || answer.Epoch == 0:
 		return fmt.Errorf("expected shard %d and an epoch", shard)
@@ -114,8 +111,6 @@ func (m *model) checkRefusal(current *attempt, answer receipt.Receipt, siblings 
 		isJustified = slices.ContainsFunc(siblings, func(other *attempt) bool { return !other.operation.IsSameRequest(current.operation) })
 	case receipt.RefusalUnknownAccount:
 		isJustified = answer.Account != 0 && !m.states[current.knownHeight][answer.Account].exists
-	case receipt.RefusalArchived:
-		isJustified = m.isArchived(current.operation.GetDetails().Target)
 	case receipt.RefusalAccountClosed:
 		isJustified = m.accounts[answer.Account].closed
 	case receipt.RefusalLinked:
@@ -137,10 +132,6 @@ func (m *model) checkRefusal(current *attempt, answer receipt.Receipt, siblings 
 		return fmt.Errorf("the same request was ordered at height %d, so its outcome was expected", ordered.entry.Height)
 	}
 	return nil
-}
-
-func (m *model) isArchived(key block.Key) bool {
-	return m.records[key] != nil && m.records[key].entry.Height <= m.archivedHeight
 }
 
 func (m *model) needsAdmin(operation *block.Operation) bool {

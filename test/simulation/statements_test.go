@@ -55,8 +55,6 @@ func (s *simulation) readStatement() {
 				})
 			}
 			switch next := answer.GetStatement().GetNext(); {
-			case answer.GetIsArchived() && s.archivedHeight > 0:
-				s.coverage["read: archived"]++
 			case next != nil && len(lines) < maxStatementLines:
 				readPage(next)
 			case err == nil:

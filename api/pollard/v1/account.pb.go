@@ -1323,7 +1323,7 @@ type CheckReferencesResponse struct {
 	Conflicts []uint32 `protobuf:"varint,2,rep,packed,name=conflicts,proto3" json:"conflicts,omitempty"`
 	// The node lacks the imported references, and no load is complete.
 	NeedsImport bool `protobuf:"varint,3,opt,name=needs_import,json=needsImport,proto3" json:"needs_import,omitempty"`
-	// The ledger may have references from before cluster version 4, and FinishReferenceUpgrade has not been called.
+	// The ledger may have references from before cluster version 4, and no UpgradeReferences was complete.
 	NeedsUpgrade  bool `protobuf:"varint,4,opt,name=needs_upgrade,json=needsUpgrade,proto3" json:"needs_upgrade,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1387,26 +1387,30 @@ func (x *CheckReferencesResponse) GetNeedsUpgrade() bool {
 	return false
 }
 
-type FinishReferenceUpgradeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+type UpgradeReferencesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 0 to 8,192 elements. Any that is free, or whose NFC form is taken, is skipped.
+	References []string `protobuf:"bytes,1,rep,name=references,proto3" json:"references,omitempty"`
+	// States that no other such reference is left.
+	Complete      bool `protobuf:"varint,2,opt,name=complete,proto3" json:"complete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *FinishReferenceUpgradeRequest) Reset() {
-	*x = FinishReferenceUpgradeRequest{}
+func (x *UpgradeReferencesRequest) Reset() {
+	*x = UpgradeReferencesRequest{}
 	mi := &file_pollard_v1_account_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *FinishReferenceUpgradeRequest) String() string {
+func (x *UpgradeReferencesRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*FinishReferenceUpgradeRequest) ProtoMessage() {}
+func (*UpgradeReferencesRequest) ProtoMessage() {}
 
-func (x *FinishReferenceUpgradeRequest) ProtoReflect() protoreflect.Message {
+func (x *UpgradeReferencesRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_pollard_v1_account_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1418,31 +1422,45 @@ func (x *FinishReferenceUpgradeRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use FinishReferenceUpgradeRequest.ProtoReflect.Descriptor instead.
-func (*FinishReferenceUpgradeRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use UpgradeReferencesRequest.ProtoReflect.Descriptor instead.
+func (*UpgradeReferencesRequest) Descriptor() ([]byte, []int) {
 	return file_pollard_v1_account_proto_rawDescGZIP(), []int{21}
 }
 
-type FinishReferenceUpgradeResponse struct {
+func (x *UpgradeReferencesRequest) GetReferences() []string {
+	if x != nil {
+		return x.References
+	}
+	return nil
+}
+
+func (x *UpgradeReferencesRequest) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
+
+type UpgradeReferencesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *FinishReferenceUpgradeResponse) Reset() {
-	*x = FinishReferenceUpgradeResponse{}
+func (x *UpgradeReferencesResponse) Reset() {
+	*x = UpgradeReferencesResponse{}
 	mi := &file_pollard_v1_account_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *FinishReferenceUpgradeResponse) String() string {
+func (x *UpgradeReferencesResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*FinishReferenceUpgradeResponse) ProtoMessage() {}
+func (*UpgradeReferencesResponse) ProtoMessage() {}
 
-func (x *FinishReferenceUpgradeResponse) ProtoReflect() protoreflect.Message {
+func (x *UpgradeReferencesResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_pollard_v1_account_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1454,8 +1472,8 @@ func (x *FinishReferenceUpgradeResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use FinishReferenceUpgradeResponse.ProtoReflect.Descriptor instead.
-func (*FinishReferenceUpgradeResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use UpgradeReferencesResponse.ProtoReflect.Descriptor instead.
+func (*UpgradeReferencesResponse) Descriptor() ([]byte, []int) {
 	return file_pollard_v1_account_proto_rawDescGZIP(), []int{22}
 }
 
@@ -1860,9 +1878,13 @@ const file_pollard_v1_account_proto_rawDesc = "" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12\x1c\n" +
 	"\tconflicts\x18\x02 \x03(\rR\tconflicts\x12!\n" +
 	"\fneeds_import\x18\x03 \x01(\bR\vneedsImport\x12#\n" +
-	"\rneeds_upgrade\x18\x04 \x01(\bR\fneedsUpgrade\"\x1f\n" +
-	"\x1dFinishReferenceUpgradeRequest\" \n" +
-	"\x1eFinishReferenceUpgradeResponse\"\x97\x02\n" +
+	"\rneeds_upgrade\x18\x04 \x01(\bR\fneedsUpgrade\"V\n" +
+	"\x18UpgradeReferencesRequest\x12\x1e\n" +
+	"\n" +
+	"references\x18\x01 \x03(\tR\n" +
+	"references\x12\x1a\n" +
+	"\bcomplete\x18\x02 \x01(\bR\bcomplete\"\x1b\n" +
+	"\x19UpgradeReferencesResponse\"\x97\x02\n" +
 	"\vLimitChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\x04R\aaccount\x12,\n" +
@@ -1897,37 +1919,37 @@ func file_pollard_v1_account_proto_rawDescGZIP() []byte {
 
 var file_pollard_v1_account_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_pollard_v1_account_proto_goTypes = []any{
-	(*Account)(nil),                        // 0: pollard.v1.Account
-	(*NewAccount)(nil),                     // 1: pollard.v1.NewAccount
-	(*CreateAccountsRequest)(nil),          // 2: pollard.v1.CreateAccountsRequest
-	(*CreateAccountsResponse)(nil),         // 3: pollard.v1.CreateAccountsResponse
-	(*GetAccountsRequest)(nil),             // 4: pollard.v1.GetAccountsRequest
-	(*GetAccountsResponse)(nil),            // 5: pollard.v1.GetAccountsResponse
-	(*FreezeChange)(nil),                   // 6: pollard.v1.FreezeChange
-	(*FreezeAccountsRequest)(nil),          // 7: pollard.v1.FreezeAccountsRequest
-	(*FreezeAccountsResponse)(nil),         // 8: pollard.v1.FreezeAccountsResponse
-	(*UnfreezeAccountsRequest)(nil),        // 9: pollard.v1.UnfreezeAccountsRequest
-	(*UnfreezeAccountsResponse)(nil),       // 10: pollard.v1.UnfreezeAccountsResponse
-	(*ListHoldsRequest)(nil),               // 11: pollard.v1.ListHoldsRequest
-	(*ListHoldsResponse)(nil),              // 12: pollard.v1.ListHoldsResponse
-	(*Hold)(nil),                           // 13: pollard.v1.Hold
-	(*FindAccountsRequest)(nil),            // 14: pollard.v1.FindAccountsRequest
-	(*FindAccountsResponse)(nil),           // 15: pollard.v1.FindAccountsResponse
-	(*AccountReference)(nil),               // 16: pollard.v1.AccountReference
-	(*LoadReferencesRequest)(nil),          // 17: pollard.v1.LoadReferencesRequest
-	(*LoadReferencesResponse)(nil),         // 18: pollard.v1.LoadReferencesResponse
-	(*CheckReferencesRequest)(nil),         // 19: pollard.v1.CheckReferencesRequest
-	(*CheckReferencesResponse)(nil),        // 20: pollard.v1.CheckReferencesResponse
-	(*FinishReferenceUpgradeRequest)(nil),  // 21: pollard.v1.FinishReferenceUpgradeRequest
-	(*FinishReferenceUpgradeResponse)(nil), // 22: pollard.v1.FinishReferenceUpgradeResponse
-	(*LimitChange)(nil),                    // 23: pollard.v1.LimitChange
-	(*SetAccountLimitsRequest)(nil),        // 24: pollard.v1.SetAccountLimitsRequest
-	(*SetAccountLimitsResponse)(nil),       // 25: pollard.v1.SetAccountLimitsResponse
-	(*CloseAccountsRequest)(nil),           // 26: pollard.v1.CloseAccountsRequest
-	(*CloseAccountsResponse)(nil),          // 27: pollard.v1.CloseAccountsResponse
-	(*Receipt)(nil),                        // 28: pollard.v1.Receipt
-	(Wait)(0),                              // 29: pollard.v1.Wait
-	(*timestamppb.Timestamp)(nil),          // 30: google.protobuf.Timestamp
+	(*Account)(nil),                   // 0: pollard.v1.Account
+	(*NewAccount)(nil),                // 1: pollard.v1.NewAccount
+	(*CreateAccountsRequest)(nil),     // 2: pollard.v1.CreateAccountsRequest
+	(*CreateAccountsResponse)(nil),    // 3: pollard.v1.CreateAccountsResponse
+	(*GetAccountsRequest)(nil),        // 4: pollard.v1.GetAccountsRequest
+	(*GetAccountsResponse)(nil),       // 5: pollard.v1.GetAccountsResponse
+	(*FreezeChange)(nil),              // 6: pollard.v1.FreezeChange
+	(*FreezeAccountsRequest)(nil),     // 7: pollard.v1.FreezeAccountsRequest
+	(*FreezeAccountsResponse)(nil),    // 8: pollard.v1.FreezeAccountsResponse
+	(*UnfreezeAccountsRequest)(nil),   // 9: pollard.v1.UnfreezeAccountsRequest
+	(*UnfreezeAccountsResponse)(nil),  // 10: pollard.v1.UnfreezeAccountsResponse
+	(*ListHoldsRequest)(nil),          // 11: pollard.v1.ListHoldsRequest
+	(*ListHoldsResponse)(nil),         // 12: pollard.v1.ListHoldsResponse
+	(*Hold)(nil),                      // 13: pollard.v1.Hold
+	(*FindAccountsRequest)(nil),       // 14: pollard.v1.FindAccountsRequest
+	(*FindAccountsResponse)(nil),      // 15: pollard.v1.FindAccountsResponse
+	(*AccountReference)(nil),          // 16: pollard.v1.AccountReference
+	(*LoadReferencesRequest)(nil),     // 17: pollard.v1.LoadReferencesRequest
+	(*LoadReferencesResponse)(nil),    // 18: pollard.v1.LoadReferencesResponse
+	(*CheckReferencesRequest)(nil),    // 19: pollard.v1.CheckReferencesRequest
+	(*CheckReferencesResponse)(nil),   // 20: pollard.v1.CheckReferencesResponse
+	(*UpgradeReferencesRequest)(nil),  // 21: pollard.v1.UpgradeReferencesRequest
+	(*UpgradeReferencesResponse)(nil), // 22: pollard.v1.UpgradeReferencesResponse
+	(*LimitChange)(nil),               // 23: pollard.v1.LimitChange
+	(*SetAccountLimitsRequest)(nil),   // 24: pollard.v1.SetAccountLimitsRequest
+	(*SetAccountLimitsResponse)(nil),  // 25: pollard.v1.SetAccountLimitsResponse
+	(*CloseAccountsRequest)(nil),      // 26: pollard.v1.CloseAccountsRequest
+	(*CloseAccountsResponse)(nil),     // 27: pollard.v1.CloseAccountsResponse
+	(*Receipt)(nil),                   // 28: pollard.v1.Receipt
+	(Wait)(0),                         // 29: pollard.v1.Wait
+	(*timestamppb.Timestamp)(nil),     // 30: google.protobuf.Timestamp
 }
 var file_pollard_v1_account_proto_depIdxs = []int32{
 	1,  // 0: pollard.v1.CreateAccountsRequest.accounts:type_name -> pollard.v1.NewAccount

@@ -25,7 +25,7 @@ var File_pollard_v1_service_proto protoreflect.FileDescriptor
 const file_pollard_v1_service_proto_rawDesc = "" +
 	"\n" +
 	"\x18pollard/v1/service.proto\x12\n" +
-	"pollard.v1\x1a\x18pollard/v1/account.proto\x1a\x18pollard/v1/cluster.proto\x1a\x18pollard/v1/history.proto\x1a\x16pollard/v1/trace.proto\x1a\x19pollard/v1/transfer.proto2\xca\x12\n" +
+	"pollard.v1\x1a\x18pollard/v1/account.proto\x1a\x18pollard/v1/cluster.proto\x1a\x18pollard/v1/history.proto\x1a\x16pollard/v1/trace.proto\x1a\x19pollard/v1/transfer.proto2\xbb\x12\n" +
 	"\rLedgerService\x12Z\n" +
 	"\x0fCreateTransfers\x12\".pollard.v1.CreateTransfersRequest\x1a#.pollard.v1.CreateTransfersResponse\x12^\n" +
 	"\x0fSubmitTransfers\x12\".pollard.v1.SubmitTransfersRequest\x1a#.pollard.v1.SubmitTransfersResponse(\x010\x01\x12Z\n" +
@@ -35,8 +35,8 @@ const file_pollard_v1_service_proto_rawDesc = "" +
 	"\x0eCreateAccounts\x12!.pollard.v1.CreateAccountsRequest\x1a\".pollard.v1.CreateAccountsResponse\x12Q\n" +
 	"\fFindAccounts\x12\x1f.pollard.v1.FindAccountsRequest\x1a .pollard.v1.FindAccountsResponse\x12W\n" +
 	"\x0eLoadReferences\x12!.pollard.v1.LoadReferencesRequest\x1a\".pollard.v1.LoadReferencesResponse\x12Z\n" +
-	"\x0fCheckReferences\x12\".pollard.v1.CheckReferencesRequest\x1a#.pollard.v1.CheckReferencesResponse\x12o\n" +
-	"\x16FinishReferenceUpgrade\x12).pollard.v1.FinishReferenceUpgradeRequest\x1a*.pollard.v1.FinishReferenceUpgradeResponse\x12N\n" +
+	"\x0fCheckReferences\x12\".pollard.v1.CheckReferencesRequest\x1a#.pollard.v1.CheckReferencesResponse\x12`\n" +
+	"\x11UpgradeReferences\x12$.pollard.v1.UpgradeReferencesRequest\x1a%.pollard.v1.UpgradeReferencesResponse\x12N\n" +
 	"\vGetAccounts\x12\x1e.pollard.v1.GetAccountsRequest\x1a\x1f.pollard.v1.GetAccountsResponse\x12H\n" +
 	"\tListHolds\x12\x1c.pollard.v1.ListHoldsRequest\x1a\x1d.pollard.v1.ListHoldsResponse\x12W\n" +
 	"\x0eFreezeAccounts\x12!.pollard.v1.FreezeAccountsRequest\x1a\".pollard.v1.FreezeAccountsResponse\x12]\n" +
@@ -59,60 +59,60 @@ const file_pollard_v1_service_proto_rawDesc = "" +
 	"\x12GetBalanceEvidence\x12%.pollard.v1.GetBalanceEvidenceRequest\x1a&.pollard.v1.GetBalanceEvidenceResponseB9Z7github.com/pollard-pay/pollard/api/pollard/v1;pollardv1b\x06proto3"
 
 var file_pollard_v1_service_proto_goTypes = []any{
-	(*CreateTransfersRequest)(nil),         // 0: pollard.v1.CreateTransfersRequest
-	(*SubmitTransfersRequest)(nil),         // 1: pollard.v1.SubmitTransfersRequest
-	(*CancelTransfersRequest)(nil),         // 2: pollard.v1.CancelTransfersRequest
-	(*GetTransfersRequest)(nil),            // 3: pollard.v1.GetTransfersRequest
-	(*TraceTransferRequest)(nil),           // 4: pollard.v1.TraceTransferRequest
-	(*CreateAccountsRequest)(nil),          // 5: pollard.v1.CreateAccountsRequest
-	(*FindAccountsRequest)(nil),            // 6: pollard.v1.FindAccountsRequest
-	(*LoadReferencesRequest)(nil),          // 7: pollard.v1.LoadReferencesRequest
-	(*CheckReferencesRequest)(nil),         // 8: pollard.v1.CheckReferencesRequest
-	(*FinishReferenceUpgradeRequest)(nil),  // 9: pollard.v1.FinishReferenceUpgradeRequest
-	(*GetAccountsRequest)(nil),             // 10: pollard.v1.GetAccountsRequest
-	(*ListHoldsRequest)(nil),               // 11: pollard.v1.ListHoldsRequest
-	(*FreezeAccountsRequest)(nil),          // 12: pollard.v1.FreezeAccountsRequest
-	(*UnfreezeAccountsRequest)(nil),        // 13: pollard.v1.UnfreezeAccountsRequest
-	(*SetAccountLimitsRequest)(nil),        // 14: pollard.v1.SetAccountLimitsRequest
-	(*CloseAccountsRequest)(nil),           // 15: pollard.v1.CloseAccountsRequest
-	(*GetRoutingRequest)(nil),              // 16: pollard.v1.GetRoutingRequest
-	(*GetStatusRequest)(nil),               // 17: pollard.v1.GetStatusRequest
-	(*ListBlocksRequest)(nil),              // 18: pollard.v1.ListBlocksRequest
-	(*ListEntriesRequest)(nil),             // 19: pollard.v1.ListEntriesRequest
-	(*WatchTransfersRequest)(nil),          // 20: pollard.v1.WatchTransfersRequest
-	(*FindHeightRequest)(nil),              // 21: pollard.v1.FindHeightRequest
-	(*ExportAccountsRequest)(nil),          // 22: pollard.v1.ExportAccountsRequest
-	(*GetChainRequest)(nil),                // 23: pollard.v1.GetChainRequest
-	(*ListRawBlocksRequest)(nil),           // 24: pollard.v1.ListRawBlocksRequest
-	(*GetTransferEvidenceRequest)(nil),     // 25: pollard.v1.GetTransferEvidenceRequest
-	(*GetBalanceEvidenceRequest)(nil),      // 26: pollard.v1.GetBalanceEvidenceRequest
-	(*CreateTransfersResponse)(nil),        // 27: pollard.v1.CreateTransfersResponse
-	(*SubmitTransfersResponse)(nil),        // 28: pollard.v1.SubmitTransfersResponse
-	(*CancelTransfersResponse)(nil),        // 29: pollard.v1.CancelTransfersResponse
-	(*GetTransfersResponse)(nil),           // 30: pollard.v1.GetTransfersResponse
-	(*TraceTransferResponse)(nil),          // 31: pollard.v1.TraceTransferResponse
-	(*CreateAccountsResponse)(nil),         // 32: pollard.v1.CreateAccountsResponse
-	(*FindAccountsResponse)(nil),           // 33: pollard.v1.FindAccountsResponse
-	(*LoadReferencesResponse)(nil),         // 34: pollard.v1.LoadReferencesResponse
-	(*CheckReferencesResponse)(nil),        // 35: pollard.v1.CheckReferencesResponse
-	(*FinishReferenceUpgradeResponse)(nil), // 36: pollard.v1.FinishReferenceUpgradeResponse
-	(*GetAccountsResponse)(nil),            // 37: pollard.v1.GetAccountsResponse
-	(*ListHoldsResponse)(nil),              // 38: pollard.v1.ListHoldsResponse
-	(*FreezeAccountsResponse)(nil),         // 39: pollard.v1.FreezeAccountsResponse
-	(*UnfreezeAccountsResponse)(nil),       // 40: pollard.v1.UnfreezeAccountsResponse
-	(*SetAccountLimitsResponse)(nil),       // 41: pollard.v1.SetAccountLimitsResponse
-	(*CloseAccountsResponse)(nil),          // 42: pollard.v1.CloseAccountsResponse
-	(*GetRoutingResponse)(nil),             // 43: pollard.v1.GetRoutingResponse
-	(*GetStatusResponse)(nil),              // 44: pollard.v1.GetStatusResponse
-	(*ListBlocksResponse)(nil),             // 45: pollard.v1.ListBlocksResponse
-	(*ListEntriesResponse)(nil),            // 46: pollard.v1.ListEntriesResponse
-	(*WatchTransfersResponse)(nil),         // 47: pollard.v1.WatchTransfersResponse
-	(*FindHeightResponse)(nil),             // 48: pollard.v1.FindHeightResponse
-	(*ExportAccountsResponse)(nil),         // 49: pollard.v1.ExportAccountsResponse
-	(*GetChainResponse)(nil),               // 50: pollard.v1.GetChainResponse
-	(*ListRawBlocksResponse)(nil),          // 51: pollard.v1.ListRawBlocksResponse
-	(*GetTransferEvidenceResponse)(nil),    // 52: pollard.v1.GetTransferEvidenceResponse
-	(*GetBalanceEvidenceResponse)(nil),     // 53: pollard.v1.GetBalanceEvidenceResponse
+	(*CreateTransfersRequest)(nil),      // 0: pollard.v1.CreateTransfersRequest
+	(*SubmitTransfersRequest)(nil),      // 1: pollard.v1.SubmitTransfersRequest
+	(*CancelTransfersRequest)(nil),      // 2: pollard.v1.CancelTransfersRequest
+	(*GetTransfersRequest)(nil),         // 3: pollard.v1.GetTransfersRequest
+	(*TraceTransferRequest)(nil),        // 4: pollard.v1.TraceTransferRequest
+	(*CreateAccountsRequest)(nil),       // 5: pollard.v1.CreateAccountsRequest
+	(*FindAccountsRequest)(nil),         // 6: pollard.v1.FindAccountsRequest
+	(*LoadReferencesRequest)(nil),       // 7: pollard.v1.LoadReferencesRequest
+	(*CheckReferencesRequest)(nil),      // 8: pollard.v1.CheckReferencesRequest
+	(*UpgradeReferencesRequest)(nil),    // 9: pollard.v1.UpgradeReferencesRequest
+	(*GetAccountsRequest)(nil),          // 10: pollard.v1.GetAccountsRequest
+	(*ListHoldsRequest)(nil),            // 11: pollard.v1.ListHoldsRequest
+	(*FreezeAccountsRequest)(nil),       // 12: pollard.v1.FreezeAccountsRequest
+	(*UnfreezeAccountsRequest)(nil),     // 13: pollard.v1.UnfreezeAccountsRequest
+	(*SetAccountLimitsRequest)(nil),     // 14: pollard.v1.SetAccountLimitsRequest
+	(*CloseAccountsRequest)(nil),        // 15: pollard.v1.CloseAccountsRequest
+	(*GetRoutingRequest)(nil),           // 16: pollard.v1.GetRoutingRequest
+	(*GetStatusRequest)(nil),            // 17: pollard.v1.GetStatusRequest
+	(*ListBlocksRequest)(nil),           // 18: pollard.v1.ListBlocksRequest
+	(*ListEntriesRequest)(nil),          // 19: pollard.v1.ListEntriesRequest
+	(*WatchTransfersRequest)(nil),       // 20: pollard.v1.WatchTransfersRequest
+	(*FindHeightRequest)(nil),           // 21: pollard.v1.FindHeightRequest
+	(*ExportAccountsRequest)(nil),       // 22: pollard.v1.ExportAccountsRequest
+	(*GetChainRequest)(nil),             // 23: pollard.v1.GetChainRequest
+	(*ListRawBlocksRequest)(nil),        // 24: pollard.v1.ListRawBlocksRequest
+	(*GetTransferEvidenceRequest)(nil),  // 25: pollard.v1.GetTransferEvidenceRequest
+	(*GetBalanceEvidenceRequest)(nil),   // 26: pollard.v1.GetBalanceEvidenceRequest
+	(*CreateTransfersResponse)(nil),     // 27: pollard.v1.CreateTransfersResponse
+	(*SubmitTransfersResponse)(nil),     // 28: pollard.v1.SubmitTransfersResponse
+	(*CancelTransfersResponse)(nil),     // 29: pollard.v1.CancelTransfersResponse
+	(*GetTransfersResponse)(nil),        // 30: pollard.v1.GetTransfersResponse
+	(*TraceTransferResponse)(nil),       // 31: pollard.v1.TraceTransferResponse
+	(*CreateAccountsResponse)(nil),      // 32: pollard.v1.CreateAccountsResponse
+	(*FindAccountsResponse)(nil),        // 33: pollard.v1.FindAccountsResponse
+	(*LoadReferencesResponse)(nil),      // 34: pollard.v1.LoadReferencesResponse
+	(*CheckReferencesResponse)(nil),     // 35: pollard.v1.CheckReferencesResponse
+	(*UpgradeReferencesResponse)(nil),   // 36: pollard.v1.UpgradeReferencesResponse
+	(*GetAccountsResponse)(nil),         // 37: pollard.v1.GetAccountsResponse
+	(*ListHoldsResponse)(nil),           // 38: pollard.v1.ListHoldsResponse
+	(*FreezeAccountsResponse)(nil),      // 39: pollard.v1.FreezeAccountsResponse
+	(*UnfreezeAccountsResponse)(nil),    // 40: pollard.v1.UnfreezeAccountsResponse
+	(*SetAccountLimitsResponse)(nil),    // 41: pollard.v1.SetAccountLimitsResponse
+	(*CloseAccountsResponse)(nil),       // 42: pollard.v1.CloseAccountsResponse
+	(*GetRoutingResponse)(nil),          // 43: pollard.v1.GetRoutingResponse
+	(*GetStatusResponse)(nil),           // 44: pollard.v1.GetStatusResponse
+	(*ListBlocksResponse)(nil),          // 45: pollard.v1.ListBlocksResponse
+	(*ListEntriesResponse)(nil),         // 46: pollard.v1.ListEntriesResponse
+	(*WatchTransfersResponse)(nil),      // 47: pollard.v1.WatchTransfersResponse
+	(*FindHeightResponse)(nil),          // 48: pollard.v1.FindHeightResponse
+	(*ExportAccountsResponse)(nil),      // 49: pollard.v1.ExportAccountsResponse
+	(*GetChainResponse)(nil),            // 50: pollard.v1.GetChainResponse
+	(*ListRawBlocksResponse)(nil),       // 51: pollard.v1.ListRawBlocksResponse
+	(*GetTransferEvidenceResponse)(nil), // 52: pollard.v1.GetTransferEvidenceResponse
+	(*GetBalanceEvidenceResponse)(nil),  // 53: pollard.v1.GetBalanceEvidenceResponse
 }
 var file_pollard_v1_service_proto_depIdxs = []int32{
 	0,  // 0: pollard.v1.LedgerService.CreateTransfers:input_type -> pollard.v1.CreateTransfersRequest
@@ -124,7 +124,7 @@ var file_pollard_v1_service_proto_depIdxs = []int32{
 	6,  // 6: pollard.v1.LedgerService.FindAccounts:input_type -> pollard.v1.FindAccountsRequest
 	7,  // 7: pollard.v1.LedgerService.LoadReferences:input_type -> pollard.v1.LoadReferencesRequest
 	8,  // 8: pollard.v1.LedgerService.CheckReferences:input_type -> pollard.v1.CheckReferencesRequest
-	9,  // 9: pollard.v1.LedgerService.FinishReferenceUpgrade:input_type -> pollard.v1.FinishReferenceUpgradeRequest
+	9,  // 9: pollard.v1.LedgerService.UpgradeReferences:input_type -> pollard.v1.UpgradeReferencesRequest
 	10, // 10: pollard.v1.LedgerService.GetAccounts:input_type -> pollard.v1.GetAccountsRequest
 	11, // 11: pollard.v1.LedgerService.ListHolds:input_type -> pollard.v1.ListHoldsRequest
 	12, // 12: pollard.v1.LedgerService.FreezeAccounts:input_type -> pollard.v1.FreezeAccountsRequest
@@ -151,7 +151,7 @@ var file_pollard_v1_service_proto_depIdxs = []int32{
 	33, // 33: pollard.v1.LedgerService.FindAccounts:output_type -> pollard.v1.FindAccountsResponse
 	34, // 34: pollard.v1.LedgerService.LoadReferences:output_type -> pollard.v1.LoadReferencesResponse
 	35, // 35: pollard.v1.LedgerService.CheckReferences:output_type -> pollard.v1.CheckReferencesResponse
-	36, // 36: pollard.v1.LedgerService.FinishReferenceUpgrade:output_type -> pollard.v1.FinishReferenceUpgradeResponse
+	36, // 36: pollard.v1.LedgerService.UpgradeReferences:output_type -> pollard.v1.UpgradeReferencesResponse
 	37, // 37: pollard.v1.LedgerService.GetAccounts:output_type -> pollard.v1.GetAccountsResponse
 	38, // 38: pollard.v1.LedgerService.ListHolds:output_type -> pollard.v1.ListHoldsResponse
 	39, // 39: pollard.v1.LedgerService.FreezeAccounts:output_type -> pollard.v1.FreezeAccountsResponse

@@ -33,7 +33,7 @@ func (b *ReceiptBuilder) BuildReceipt(key *block.Key, answer *receipt.Receipt, o
 	}
 	public.Status, public.Shard = pollardv1.Status(answer.Status), uint32(answer.Shard)
 	public.Epoch, public.Height, public.Number = uint64(answer.Epoch), uint64(answer.Height), uint64(answer.Number)
-	if answer.Status == receipt.StatusRefused || answer.Refusal == receipt.RefusalArchived {
+	if answer.Status == receipt.StatusRefused {
 		public.Reason, public.Message = answer.Refusal.String(), describeRefusal(key, answer)
 		public.RetryAfterMs = uint32(answer.RetryAfter.Milliseconds())
 	} else if answer.Result != block.ResultOK && (answer.Status.IsPending() || answer.Status.IsOrdered()) {
@@ -88,11 +88,6 @@ func describeRefusal(key *block.Key, answer *receipt.Receipt) string {
 				"that this one must follow", answer.Account)
 		}
 		return linkedRefusalMessage
-	case receipt.RefusalArchived:
-		if answer.Status == receipt.StatusRefused {
-			return "the payment to refund, or the reference of the hold to capture, has moved to the archive"
-		}
-		return fmt.Sprintf("id %s is not executed again, and its outcome has moved to the archive", key.ID)
 	case receipt.RefusalOverloaded:
 		return "the shard's backlog is at its limit"
 	case receipt.RefusalInboxFull:

@@ -2,7 +2,6 @@ package lookup
 
 import (
 	"context"
-	"errors"
 
 	"connectrpc.com/connect/v2"
 
@@ -10,7 +9,6 @@ import (
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
 	"github.com/pollard-pay/pollard/internal/gateway/convert"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
-	"github.com/pollard-pay/pollard/internal/shard/query"
 )
 
 // GetAccounts implements pollard.v1.LedgerService.
@@ -30,9 +28,6 @@ func (s *Service) GetAccounts(ctx context.Context, request *pollardv1.GetAccount
 		ids[index] = block.AccountID(id)
 	}
 	results, err := s.ledger.ReadAccounts(ctx, ids, height)
-	if errors.Is(err, query.ErrArchived) {
-		return nil, s.ledger.NewArchivedError()
-	}
 	if err != nil {
 		return nil, err
 	}

@@ -5,10 +5,12 @@ package references
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"connectrpc.com/connect/v2"
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/pollard-pay/pollard/internal/gateway/backend"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
@@ -71,6 +73,25 @@ func (d *Directory) PlanLoads(ctx context.Context, texts []string, accounts []bl
 	}
 	height, err := d.runLookups(ctx, lookups)
 	return loads, height, err
+}
+
+// PlanAliases returns the reservations that let every Unicode form find those of texts that only their own bytes find.
+func (d *Directory) PlanAliases(ctx context.Context, texts []string) (aliases []block.Operation, _ error) {
+	forms := slices.Clone(texts)
+	for _, text := range texts {
+		forms = append(forms, norm.NFC.String(text))
+	}
+	lookups, _, err := d.lookUp(ctx, forms)
+	if err != nil {
+		return nil, err
+	}
+	rules := d.getRules()
+	for index := range texts {
+		if binding := lookups[index].Binding; binding.IsReserved && !lookups[len(texts)+index].Binding.IsReserved {
+			aliases = append(aliases, rules.NewAlias(binding))
+		}
+	}
+	return aliases, nil
 }
 
 // runLookups ends lookups at the current height. They advance in rounds, so that each round has one read for each shard.

@@ -20,6 +20,9 @@ var errNeedsImport = connect.NewError(connect.CodeFailedPrecondition,
 	"this node lacks the references of the imported accounts, so it cannot tell whether a reference is free: "+
 		"copy balances/references from another node's config directory and restart it or, if no node has that file, run 'pollard account load-references account-ids.csv' once")
 
+// UpgradeWithoutImport is the remedy in the obstacle of a ledger without an import. It needs no file, so a command can run it.
+const UpgradeWithoutImport = "run 'pollard account load-references' once"
+
 // CheckAnswerable returns an error if one of texts may name an account although a lookup finds none.
 func (d *Directory) CheckAnswerable(ctx context.Context, texts []string) error {
 	if needsImport, err := d.NeedsImport(ctx); err != nil {
@@ -59,12 +62,12 @@ func (d *Directory) FindUpgradeObstacle(ctx context.Context) (string, error) {
 }
 
 func (d *Directory) describeUpgrade() string {
-	command := "pollard account load-references"
+	remedy := UpgradeWithoutImport
 	if d.hasImport() {
-		command += " account-ids.csv"
+		remedy = "run 'pollard account load-references account-ids.csv' once"
 	}
-	return fmt.Sprintf("a reference from before cluster version 4 may not be found in its other Unicode forms: run '%s' once, "+
-		"or waive that with 'pollard account load-references --assume-normalized'", command)
+	return fmt.Sprintf("a reference from before cluster version 4 may not be found in its other Unicode forms: %s, "+
+		"or waive that with 'pollard account load-references --assume-normalized'", remedy)
 }
 
 // NeedsImport reports whether the node lacks the table of an imported genesis, and the chain lacks its references too.

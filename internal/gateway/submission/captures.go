@@ -55,7 +55,7 @@ func (s *Service) newTransferParser(ctx context.Context, transfers []*pollardv1.
 		switch outcome, wasLookedUp := outcomes[operation.Key()]; {
 		case !wasLookedUp || outcome.Status == receipt.StatusNotFound:
 			return errAmountMissing
-		case !outcome.Status.IsOrdered() && outcome.Refusal != receipt.RefusalArchived:
+		case !outcome.Status.IsOrdered():
 			return errCaptureUnsettled
 		}
 		return nil

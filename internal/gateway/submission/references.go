@@ -95,15 +95,27 @@ func (s *Service) CheckReferences(ctx context.Context, request *pollardv1.CheckR
 	return response, err
 }
 
-// FinishReferenceUpgrade implements pollard.v1.LedgerService.
-func (s *Service) FinishReferenceUpgrade(ctx context.Context, _ *pollardv1.FinishReferenceUpgradeRequest) (*pollardv1.FinishReferenceUpgradeResponse, error) {
+// UpgradeReferences implements pollard.v1.LedgerService.
+func (s *Service) UpgradeReferences(ctx context.Context, request *pollardv1.UpgradeReferencesRequest) (*pollardv1.UpgradeReferencesResponse, error) {
+	for index, text := range request.GetReferences() {
+		if err := convert.CheckReference("references", index, text); err != nil {
+			return nil, err
+		}
+	}
 	if err := s.ledger.WaitUntilWritable(ctx); err != nil {
 		return nil, err
 	}
-	if err := s.requireReserved(ctx, reference.NewUpgradeMarker(s.ledger.ShardCount)); err != nil {
-		return nil, connect.Errorf(connect.CodeUnavailable, "repeat the call: %v", err)
+	aliases, err := s.references.PlanAliases(ctx, request.GetReferences())
+	if err == nil {
+		err = s.requireReserved(ctx, aliases...)
 	}
-	return new(pollardv1.FinishReferenceUpgradeResponse), nil
+	if err == nil && request.GetComplete() {
+		err = s.requireReserved(ctx, reference.NewUpgradeMarker(s.ledger.ShardCount))
+	}
+	if err != nil {
+		return nil, connect.Errorf(connect.CodeUnavailable, "some references may have been upgraded, so repeat the call: %v", err)
+	}
+	return new(pollardv1.UpgradeReferencesResponse), nil
 }
 
 // planLoads checks elements, and reads what their references name now.

@@ -164,6 +164,9 @@ func (r *Reader) getHead(ctx context.Context, height block.Height) (*Head, error
 	if head != nil && height <= head.Height {
 		return head, nil
 	}
+	if config.GetLocation() == "" {
+		return nil, fmt.Errorf("%w: run 'pollard cluster set-history' on the archive that has height %d", errNotConfigured, height)
+	}
 	if config.GetVerifiedManifest() == 0 {
 		return nil, fmt.Errorf("height %d has not been read back from the history location yet", height)
 	}

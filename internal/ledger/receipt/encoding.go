@@ -58,6 +58,7 @@ func DecodeUpdates(data []byte) ([]Update, error) {
 			Account:    block.AccountID(reader.ReadUvarint()),
 			RetryAfter: time.Duration(reader.ReadUvarint()),
 		}}
+		updates[index].replaceArchived()
 		update.AsOfHeight = update.deriveAsOfHeight()
 		if status&hasAsOfHeightFlag != 0 {
 			update.AsOfHeight = block.OptionalHeight(reader.ReadUvarint())
@@ -70,6 +71,17 @@ func DecodeUpdates(data []byte) ([]Update, error) {
 		return nil, fmt.Errorf("decode receipts: %w", err)
 	}
 	return updates, nil
+}
+
+// replaceArchived gives the answers of this release to a failed read.
+func (r *Receipt) replaceArchived() {
+	switch {
+	case r.Refusal != refusalArchived:
+	case r.Status == StatusRefused:
+		*r = NewRefused(r.Shard, RefusalUnavailable)
+	default:
+		r.Refusal = RefusalNone
+	}
 }
 
 // EncodeLookups encodes lookups for a peer.

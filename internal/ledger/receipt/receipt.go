@@ -57,10 +57,8 @@ const (
 	// RefusalLinked means that another member of the operation's group was refused for good. If Receipt.Account is set, that
 	// is an unknown payer, and the group may instead be an earlier one with the operation's payer.
 	RefusalLinked
-	// RefusalArchived means that a refund's payment is in an archived block. With StatusUnknown it means
-	// that the key itself has a record there: the operation is not executed again, and its outcome is
-	// in the archive.
-	RefusalArchived
+	// refusalArchived comes only from the previous release, which could not read a block. DecodeUpdates replaces it.
+	refusalArchived
 	// RefusalOverloaded means that the shard's backlog is at its limit.
 	RefusalOverloaded
 	// RefusalInboxFull means that the inbox of the shard of Receipt.Account is at its limit.
@@ -76,7 +74,7 @@ const (
 
 var refusalNames = [RefusalCount]string{
 	"", "invalid", "conflict", "unknown_account", "treasury_requires_admin", "permission_denied", "account_closed",
-	"linked_operation_failed", "archived", "overloaded", "inbox_full", "disk_full", "unavailable",
+	"linked_operation_failed", "", "overloaded", "inbox_full", "disk_full", "unavailable",
 }
 
 func (r Refusal) String() string { return refusalNames[r] }

@@ -80,3 +80,11 @@ func (l *Load) ListReservations() (reservations []block.Operation) {
 	}
 	return reservations
 }
+
+// NewAlias returns the reservation that gives the NFC form of an unnormalized reference the binding of its bytes. Both then name one
+// account, also if its creation has yet to run.
+func (l *Ledger) NewAlias(binding Binding) block.Operation {
+	alias := NewReservation(binding.Reference, binding.Shard, binding.Account, l.ShardCount)
+	alias.Details.UsesUniqueID = binding.UsesUniqueID || binding.Account != 0
+	return alias
+}

@@ -295,7 +295,7 @@ type ShardAnswer struct {
 	Statement *StatementPage `protobuf:"bytes,3,opt,name=statement,proto3" json:"statement,omitempty"`
 	// Unset if the operation or account does not exist.
 	Path *MerklePath `protobuf:"bytes,4,opt,name=path,proto3" json:"path,omitempty"`
-	// Replaces any answer that needs a body which has left the nodes.
+	// Only the previous release sets it, in place of an answer that needs a body which no history location has.
 	IsArchived bool               `protobuf:"varint,5,opt,name=is_archived,json=isArchived,proto3" json:"is_archived,omitempty"`
 	Payments   []*RecordedPayment `protobuf:"bytes,7,rep,name=payments,proto3" json:"payments,omitempty"`
 	// Replaces the path of an account while a credit to it, ordered up to the query's height, is unconsumed.

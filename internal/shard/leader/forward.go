@@ -54,9 +54,8 @@ type Input struct {
 	Recorded *block.Operation
 	// Outcome with no Recorded is the answer to give because a read failed, or else zero.
 	Outcome receipt.Receipt
-	// Totals are those of a refund's payment after exactly the block Read.Number. PaymentRefusal says why they are missing.
-	Totals         block.PaymentTotals
-	PaymentRefusal receipt.Refusal
+	// Totals are those of a refund's payment after exactly the block Read.Number.
+	Totals block.PaymentTotals
 	// HoldReference is nil unless the operation is a capture and the store has its hold.
 	HoldReference *string
 }

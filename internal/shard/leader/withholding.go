@@ -49,7 +49,7 @@ func mayRunInResend(operation *block.Operation, refused *receipt.Receipt) bool {
 		return false
 	}
 	// Once another call ends the ID of a group's refused member, the other members run and are rejected.
-	return refused.Refusal == receipt.RefusalUnknownAccount || refused.Refusal == receipt.RefusalArchived ||
+	return refused.Refusal == receipt.RefusalUnknownAccount ||
 		refused.Refusal == receipt.RefusalAccountClosed && operation.GetDetails().Force ||
 		operation.GetDetails().Link.Count > 0 && refused.Refusal != receipt.RefusalInvalid && !refused.Refusal.IsTemporary()
 }

@@ -14,8 +14,9 @@ import (
 func TestOnlyStatementsThatReachColdBlocksNeedTheLocation(t *testing.T) {
 	const shard = 1
 	f := newFixture(t, 200)
-	coldHeight, err := f.stores[shard].WithContext(t.Context()).GetHeight(f.stores[shard].GetColdNumber())
+	coldEntry, _, err := f.stores[shard].WithContext(t.Context()).ReadBlock(f.stores[shard].GetColdNumber())
 	requireNoError(t, err)
+	coldHeight := coldEntry.Height
 	filledCount := 0
 	for index := range uint64(8) {
 		account := uint64(block.NewAccountID(shard, index, shardCount))

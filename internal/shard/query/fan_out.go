@@ -78,9 +78,6 @@ type accountsRead struct {
 }
 
 func (r *accountsRead) handleAnswer(slots []resultSlot, answer *wire.ShardAnswer, err error) {
-	if answer.GetIsArchived() {
-		err = ErrArchived
-	}
 	if err == nil {
 		decoder := NewAccountDecoder(answer)
 		for _, slot := range slots {

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
@@ -89,25 +88,17 @@ func (r *reader) listHolds(query *wire.HoldsQuery) (*wire.HoldsPage, error) {
 	if len(holds) > limit {
 		page.NextSlot, holds = holds[limit].Slot, holds[:limit]
 	}
-	keys := make([]block.Key, len(holds))
-	for index, open := range holds {
-		keys[index] = block.Key{From: account, ID: open.ID}
-		page.Holds = append(page.Holds, &wire.OpenHold{Id: open.ID[:], To: uint64(open.To), Amount: open.Amount, ExpiresAt: uint64(open.ExpiresAt)})
+	var keys []block.Key
+	var referenced []*wire.OpenHold
+	for _, open := range holds {
+		listed := &wire.OpenHold{Id: open.ID[:], To: uint64(open.To), Amount: open.Amount, ExpiresAt: uint64(open.ExpiresAt)}
+		page.Holds = append(page.Holds, listed)
+		if open.MayHaveReference {
+			keys, referenced = append(keys, block.Key{From: account, ID: open.ID}), append(referenced, listed)
+		}
 	}
 	err = r.view.visitOperations(keys, r.view.Store.Tip().Header.Number, func(keyIndex int, operation *block.Operation) {
-		page.Holds[keyIndex].Reference = operation.Reference
+		referenced[keyIndex].Reference = operation.Reference
 	})
-	if errors.Is(err, store.ErrArchived) {
-		err = r.view.Store.ForEachRead(len(keys), func(index int) error {
-			if !holds[index].MayHaveReference {
-				return nil
-			}
-			reference, err := r.view.Store.GetHoldReference(keys[index])
-			if reference != nil {
-				page.Holds[index].Reference = *reference
-			}
-			return err
-		})
-	}
 	return page, err
 }

@@ -44,12 +44,9 @@ type reader struct {
 }
 
 // Answer runs request at height. An error means that another replica may be able to answer; that an
-// account or operation does not exist, or that history is archived, is part of the answer.
+// account or operation does not exist is part of the answer.
 func Answer(view View, height block.Height, request *wire.ShardQuery) (*wire.ShardAnswer, error) {
 	answer, err := dispatchQuery(view, height, request)
-	if errors.Is(err, store.ErrArchived) {
-		return &wire.ShardAnswer{IsArchived: true}, nil
-	}
 	if err != nil {
 		return nil, fmt.Errorf("query shard %d at height %d: %w", view.Shard, height, err)
 	}

@@ -3,7 +3,6 @@ package query
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -200,9 +199,6 @@ func (s *statementScan) scanBlocks() error {
 		numbers, listErr := s.listBlocks(&blocks)
 		for _, number := range numbers {
 			entry, err := s.addBlock(number)
-			if s.descending && errors.Is(err, store.ErrArchived) {
-				return s.endWindowAbove(number, err)
-			}
 			if err != nil {
 				return err
 			}
@@ -238,15 +234,6 @@ func (s *statementScan) hasEnoughEntries(height block.Height) bool {
 		}
 	}
 	return count >= s.neededCount
-}
-
-// endWindowAbove ends a descending page before an archived block, so that only the next page fails with archivedErr.
-func (s *statementScan) endWindowAbove(number block.Number, archivedErr error) error {
-	height, err := s.top.view.Store.GetHeight(number)
-	if s.bottom = height + 1; err == nil && s.bottom > s.top.height {
-		return archivedErr
-	}
-	return err
 }
 
 func (s *statementScan) narrowWindow(last *block.Entry) {

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"errors"
-
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/shard/leader"
@@ -11,25 +9,6 @@ import (
 
 // The functions in this file read the disk, so they run off the loop. An error is store.ErrUnavailable, or means that the
 // store has failed.
-
-// findRecords is store.FindRecords, and calls onArchived for each key whose records are in an archive that cannot be read.
-func findRecords(source *store.Store, keys []block.Key, visit func(index int, record store.Record), onArchived func(index int)) error {
-	err := source.FindRecords(keys, visit)
-	switch {
-	case !errors.Is(err, store.ErrArchived):
-		return err
-	case len(keys) == 1:
-		onArchived(0)
-		return nil
-	}
-	for index := range keys {
-		err := findRecords(source, keys[index:index+1], func(_ int, record store.Record) { visit(index, record) }, func(int) { onArchived(index) })
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
 
 // isOwnRecord reports whether record is the operation with the identity key, and not one that refers to it.
 func isOwnRecord(record store.Record, key block.Key) bool {
@@ -42,10 +21,6 @@ func newOrderedReceipt(shard block.ShardID, record store.Record) receipt.Receipt
 	return answer
 }
 
-func newArchivedReceipt(shard block.ShardID) receipt.Receipt {
-	return receipt.Receipt{Status: receipt.StatusUnknown, Refusal: receipt.RefusalArchived, Shard: shard}
-}
-
 // readInputs sets read.Inputs.
 func readInputs(source *store.Store, shard block.ShardID, read *leader.Read) error {
 	keys, inputs := make([]block.Key, len(read.Operations)), make([]leader.Input, len(read.Operations))
@@ -53,22 +28,18 @@ func readInputs(source *store.Store, shard block.ShardID, read *leader.Read) err
 		keys[index] = operation.Key()
 	}
 	read.Inputs = inputs
-	err := findRecords(source, keys, func(index int, record store.Record) {
+	err := source.FindRecords(keys, func(index int, record store.Record) {
 		if isOwnRecord(record, keys[index]) {
 			inputs[index] = leader.Input{Recorded: record.Operation, Outcome: newOrderedReceipt(shard, record)}
 		}
-	}, func(index int) { inputs[index] = leader.Input{Outcome: newArchivedReceipt(shard)} })
+	})
 	for index := 0; index < len(inputs) && err == nil; index++ {
 		switch operation, input := read.Operations[index], &inputs[index]; {
 		case input.Recorded != nil:
 		case operation.Kind == block.KindRefund:
-			if input.Totals, err = source.GetPaymentTotals(operation.GetRefundedPayment(), read.Number); errors.Is(err, store.ErrArchived) {
-				input.PaymentRefusal, err = receipt.RefusalArchived, nil
-			}
+			input.Totals, err = source.GetPaymentTotals(operation.GetRefundedPayment(), read.Number)
 		case operation.Kind == block.KindCapture && operation.Reference == "":
-			if input.HoldReference, err = source.GetHoldReference(operation.Details.Target); errors.Is(err, store.ErrArchived) {
-				input.PaymentRefusal, err = receipt.RefusalArchived, nil
-			}
+			input.HoldReference, err = source.GetHoldReference(operation.Details.Target)
 		}
 	}
 	return err
@@ -90,12 +61,12 @@ func readOutcomes(source *store.Store, shard block.ShardID, lookups []receipt.Lo
 	for index := range lookups {
 		keys[index] = lookups[index].Key
 	}
-	return findRecords(source, keys, func(index int, record store.Record) {
+	return source.FindRecords(keys, func(index int, record store.Record) {
 		if outcome := &outcomes[index]; isOwnRecord(record, keys[index]) {
 			outcome.receipt = newOrderedReceipt(shard, record)
 			outcome.isHold = record.Operation.Kind == block.KindHold && outcome.receipt.Status == receipt.StatusFinal
 		} else if record.Operation != nil {
 			outcome.holdEnding, outcome.holdEndingHeight = record.Operation.Kind, record.Height
 		}
-	}, func(index int) { outcomes[index] = storedOutcome{receipt: newArchivedReceipt(shard)} })
+	})
 }

@@ -59,14 +59,9 @@ func readBodies(source bodySource, first block.Number, hashes []block.Hash) (bod
 	return bodies, nil
 }
 
-// isDeleted reports whether err says that a block has left the local disk.
-func isDeleted(err error) bool {
-	return errors.Is(err, store.ErrArchived) || errors.Is(err, store.ErrUnavailable)
-}
-
 // ignoreAbsence returns err unless it only says that the store lacks a block.
 func ignoreAbsence(err error) error {
-	if errors.Is(err, store.ErrNotFound) || isDeleted(err) {
+	if errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrUnavailable) {
 		return nil
 	}
 	return err
@@ -95,7 +90,7 @@ func (s *supplier) handleBodyRequest(from string, request *wire.BodyRequest) {
 		for _, body := range bodies {
 			s.env.Network.SendBulk(from, &wire.BlockBody{Shard: uint32(s.env.Shard), Body: body})
 		}
-		if isDeleted(err) {
+		if errors.Is(err, store.ErrUnavailable) {
 			s.env.Network.Send(from, &wire.BodyArchived{Shard: uint32(s.env.Shard), Number: request.GetFirstNumber() + uint64(len(bodies))})
 		}
 	}

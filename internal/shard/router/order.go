@@ -21,7 +21,7 @@ func (r *Router) mayBeDropped(pending *receipt.Receipt) bool {
 // mayNeedResend reports whether an operation of payer with this last receipt may run only once its caller resends it.
 func (r *Router) mayNeedResend(payer block.AccountID, last *receipt.Receipt) bool {
 	return last.Status == receipt.StatusDropped || last.BlocksPayer(payer) ||
-		last.Status == receipt.StatusUnknown && last.Refusal != receipt.RefusalArchived || last.Status.IsPending() && r.mayBeDropped(last)
+		last.Status == receipt.StatusUnknown || last.Status.IsPending() && r.mayBeDropped(last)
 }
 
 // finishUnforwardable ends as unknown each unanswered operation that must not be forwarded again: one that is linked to

@@ -66,6 +66,9 @@ func newQueryReply(message *wire.QueryReply) reply {
 	if message.GetError() != "" {
 		return reply{err: errors.New(message.GetError())}
 	}
+	if message.GetAnswer().GetIsArchived() {
+		return reply{err: errors.New("a replica on the previous release has deleted the block, and no history location has it")}
+	}
 	return reply{answer: message.GetAnswer()}
 }
 
@@ -94,9 +97,7 @@ var errNoReply = errors.New("no replica answered in time")
 // Lookup calls done with one receipt for each lookup. Those that no replica answers in time are unknown.
 func (r *Router) Lookup(lookups []receipt.Lookup, options query.Options, done func([]receipt.Receipt)) {
 	receipts := slices.Repeat([]receipt.Receipt{{Status: receipt.StatusUnknown, Shard: r.Shard}}, len(lookups))
-	isOpen := func(answer receipt.Receipt) bool {
-		return answer.Status == receipt.StatusUnknown && answer.Refusal != receipt.RefusalArchived
-	}
+	isOpen := func(answer receipt.Receipt) bool { return answer.Status == receipt.StatusUnknown }
 	// An attempt asks only for the open keys, since a replica that runs out of time answers the first ones.
 	attemptIndexes := map[uint64][]int{}
 	current := &read{finish: func() { done(receipts) }}

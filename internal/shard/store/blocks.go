@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"sort"
@@ -130,7 +131,7 @@ func (s *Store) ReadBlock(number block.Number) (block.Entry, []byte, error) {
 			err = disk.NewCorruptionError("the body at %v has hash %v, expected %v", info.bodyStart, hash, entry.Header.BodyHash)
 		}
 	}
-	if s.isInLocation(err, &info) {
+	if errors.Is(err, errSegmentDeleted) {
 		entry, encoded, err = s.readColdBlock(number, info.height)
 	}
 	return entry, encoded, s.wrapBlockError(number, err)
@@ -157,12 +158,6 @@ func (s *Store) readEntry(number block.Number) (block.Entry, blockInfo, error) {
 		err = disk.NewCorruptionError("the commit at %v has number %d, expected %d", info.commitStart, entry.Header.Number, number)
 	}
 	return entry, info, err
-}
-
-// GetHeight returns the height of a committed block, also of an archived one.
-func (s *Store) GetHeight(number block.Number) (block.Height, error) {
-	info, err := s.getBlockInfo(number)
-	return info.height, s.wrapBlockError(number, err)
 }
 
 // FindNumber returns the newest committed block at or below height, or 0. Its cost is logarithmic in that

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"errors"
 	"io"
 	"math"
 
@@ -90,11 +89,6 @@ func (s *Store) PrefetchBlocks(numbers []block.Number) {
 			return err
 		})
 	}
-}
-
-// isInLocation reports whether logErr, of a read of a block from the log, means that the location has the block.
-func (s *Store) isInLocation(logErr error, info *blockInfo) bool {
-	return errors.Is(logErr, ErrArchived) && (info.bodyStart == 0 || info.height <= max(s.cold.Load().Height, block.Height(s.uploadedHeight.Load())))
 }
 
 func (s *Store) readColdBlock(number block.Number, height block.Height) (block.Entry, []byte, error) {

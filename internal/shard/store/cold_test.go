@@ -257,7 +257,7 @@ func TestOutageDelaysDeletionAndReads(t *testing.T) {
 // requireOnlyUnavailability takes the joined errors of verifyStore.
 func (f *fixture) requireOnlyUnavailability(err error) {
 	f.t.Helper()
-	if !errors.Is(err, ErrUnavailable) || errors.Is(err, ErrCorrupt) || errors.Is(err, ErrArchived) || errors.Is(err, ErrNotFound) || f.process.Err() != nil {
+	if !errors.Is(err, ErrUnavailable) || errors.Is(err, ErrCorrupt) || errors.Is(err, errSegmentDeleted) || errors.Is(err, ErrNotFound) || f.process.Err() != nil {
 		f.t.Fatalf("the errors are %v and %v, expected only ErrUnavailable", err, f.process.Err())
 	}
 }
@@ -402,17 +402,6 @@ func TestCrashAtEveryWriteOfInstallation(t *testing.T) {
 			t.Fatalf("tip is %d after a fault at write %d and error %v", number, faultIndex, err)
 		}
 	}
-}
-
-func TestArchivedBodiesAreReadFromLocation(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, newHistory(t, 1, 40, 8), 1)
-	requireNoError(t, f.openStore())
-	f.commitThrough(40)
-	f.store.SetHistory(&wire.Config{ArchivedHeight: 90, History: &wire.HistoryConfig{VerifiedHeight: 90}})
-	f.finishAndVerify()
-	_, _, err := f.store.ReadBlock(1)
-	requireError(t, err, ErrUnavailable)
 }
 
 func TestMergeLeavesReserveFree(t *testing.T) {

@@ -3,11 +3,12 @@ package store
 import (
 	"errors"
 	"reflect"
+	"slices"
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
-	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/shard/store/index"
 )
 
 // deletionRetryDelay is the wait after the location has failed a deleter.
@@ -31,27 +32,20 @@ type deleter struct {
 }
 
 type deletionLimit struct {
-	// snapshot has the blocks up to coldHeight. The bodies up to archivedHeight may go, and their index entries stay.
-	snapshot                   *wire.ShardSnapshot
-	coldHeight, archivedHeight block.Height
-	// mayWriteCopies is false while the previous release, which would delete manifest.CopyTables, may open the store again.
-	mayWriteCopies bool
+	// snapshot has the blocks up to coldHeight.
+	snapshot   *wire.ShardSnapshot
+	coldHeight block.Height
 }
 
-// SetHistory follows the chain's configuration, at a height up to which the store has every block. It deletes, in the
-// background, all data up to the cold height and the bodies up to the archived height.
+// SetHistory follows the chain's configuration, at a height up to which the store has every block. It deletes all data up to
+// the cold height in the background. The archived height deletes nothing, since the nodes may be unable to read an archive.
 func (s *Store) SetHistory(config *wire.Config) {
 	history := config.GetHistory()
-	s.uploadedHeight.Store(history.GetVerifiedHeight())
 	limit := deletionLimit{coldHeight: block.Height(history.GetColdHeight())}
 	if shards := history.GetSnapshot().GetShards(); int(s.options.Shard) < len(shards) {
 		limit.snapshot = shards[s.options.Shard]
 	}
-	// An archived height that only follows the cold height must not bypass the deleter's first step.
-	if config.GetArchivedHeight() > history.GetColdHeight() {
-		limit.archivedHeight, limit.mayWriteCopies = block.Height(config.GetArchivedHeight()), config.GetActiveVersion() >= version.V4
-	}
-	if d := &s.deleter; limit.coldHeight > d.limit.coldHeight || limit.archivedHeight > d.limit.archivedHeight || limit.mayWriteCopies && !d.limit.mayWriteCopies {
+	if d := &s.deleter; limit.coldHeight > d.limit.coldHeight {
 		d.limit, d.mayForceSnapshot = limit, true
 		d.schedule()
 	} else if limit.coldHeight > 0 && limit.coldHeight == d.limit.coldHeight && limit.snapshot.GetName() != d.limit.snapshot.GetName() {
@@ -62,14 +56,16 @@ func (s *Store) SetHistory(config *wire.Config) {
 
 func (d *deleter) schedule() {
 	s, limit := d.store, d.limit
-	if d.isPending = true; d.isRunning || limit == (deletionLimit{}) || s.jobs.isStopped() {
+	d.isPending = true
+	if d.isRunning || limit == (deletionLimit{}) || s.jobs.isStopped() {
 		return
 	}
 	d.isRunning, d.isPending = true, false
 	var needsSnapshot bool
 	var err error
 	s.jobs.run(func() error {
-		if needsSnapshot, err = s.WithContext(s.jobs.ctx).deleteUpTo(limit); errors.Is(err, ErrUnavailable) {
+		needsSnapshot, err = s.WithContext(s.jobs.ctx).deleteUpTo(limit)
+		if errors.Is(err, ErrUnavailable) {
 			return s.jobs.ctx.Err()
 		}
 		return err
@@ -90,7 +86,8 @@ func (d *deleter) schedule() {
 }
 
 func (d *deleter) finishJob(shouldRepeat bool) {
-	if d.isRunning = false; shouldRepeat {
+	d.isRunning = false
+	if shouldRepeat {
 		d.schedule()
 	}
 }
@@ -102,18 +99,10 @@ func (s *Store) deleteUpTo(limit deletionLimit) (needsSnapshot bool, _ error) {
 	if err != nil {
 		return false, err
 	}
-	archivedNumber, err := s.FindNumber(max(limit.archivedHeight, cold.Height))
-	if err != nil {
-		return false, err
-	}
-	if uint64(limit.archivedHeight) > s.uploadedHeight.Load() {
-		if archivedNumber, err = s.excludeLateBlocks(archivedNumber); err != nil {
-			return false, err
-		}
-	}
 	listed := s.catalog.getManifest()
 	coldNumber = min(coldNumber, block.Number(limit.snapshot.GetNumber()))
-	if needsSnapshot, coldNumber = coldNumber > listed.Snapshot.Number, min(coldNumber, listed.Snapshot.Number); coldNumber > cold.Number {
+	needsSnapshot, coldNumber = coldNumber > listed.Snapshot.Number, min(coldNumber, listed.Snapshot.Number)
+	if coldNumber > cold.Number {
 		if cold, err = s.prepareColdInfo(limit.snapshot, coldNumber); err != nil {
 			return false, err
 		}
@@ -125,23 +114,13 @@ func (s *Store) deleteUpTo(limit deletionLimit) (needsSnapshot bool, _ error) {
 		}
 		cold.Spans = descriptor.Spans
 	}
-	lastNumber := max(cold.Number, archivedNumber)
-	dropCount, isBlocked := listed.countObsoleteSegments(lastNumber)
-	if dropCount > 0 && limit.archivedHeight > 0 {
-		err = s.jobs.holdSlot(largeJobSlots, func(slot *jobSlot) (err error) {
-			lastNumber, err = s.copyReferenceRecords(slot, cold.Number+1, listed.SealedSegments[dropCount-1].MaxNumber, limit.mayWriteCopies)
-			return err
-		})
-		if err != nil {
-			return false, err
-		}
-		dropCount, _ = listed.countObsoleteSegments(lastNumber)
-	}
+	dropCount, isBlocked := listed.countObsoleteSegments(cold.Number)
 	if dropCount == 0 && reflect.DeepEqual(cold, listed.Cold) {
 		return needsSnapshot || isBlocked, nil
 	}
 	return needsSnapshot || isBlocked, s.catalog.updateManifest(func(next *manifest) {
 		next.Cold, next.SealedSegments = cold, next.SealedSegments[dropCount:]
+		next.CopyTables = slices.DeleteFunc(slices.Clone(next.CopyTables), func(table index.TableInfo) bool { return table.LastNumber <= uint64(cold.Number) })
 		// A reader that sees the store's boundary finds the trees' at least as far.
 		for tree := range s.trees {
 			s.trees[tree].SetCold(cold.getTreePart(tree))

@@ -3,7 +3,6 @@ package store
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
@@ -17,17 +16,6 @@ func TestNewIDNeedsNoLocationAfterTheFingerprintsWrap(t *testing.T) {
 	f, _ := newColdFixture(t, g.buildHistory(t, 30, 20), 3)
 	key := block.Key{From: 1, ID: g.drawIDAt(testStartMilliseconds + wrapMilliseconds + 3000)}
 	knownbug.ExpectFailure(t, ErrUnavailable.Error(), f.store.FindRecords([]block.Key{key}, nil))
-}
-
-func TestOutcomeOfAnIDOutlivesAnArchive(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, newHistory(t, 1, 60, 10), 1)
-	requireNoError(t, f.openStore())
-	f.commitThrough(30)
-	f.store.SetHistory(&wire.Config{ArchivedHeight: uint64(f.store.Tip().Height)})
-	f.commitThrough(len(f.blocks))
-	f.scheduler.RunFor(time.Second)
-	knownbug.ExpectFailure(t, ErrArchived.Error(), f.store.FindRecords(f.keys, func(int, Record) {}))
 }
 
 func TestLocalFilesStayFlatWithRandomIDs(t *testing.T) {

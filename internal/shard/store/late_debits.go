@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"sort"
 
@@ -8,8 +9,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/state"
 )
 
-// ReadOrderedDay describes the blocks up to the committed block last that were ordered on the same UTC day as last. It
-// omits those that were archived and are in no history location: see excludeLateBlocks.
+// ReadOrderedDay describes the blocks up to the committed block last that were ordered on the same UTC day as last.
 func (s *Store) ReadOrderedDay(last *block.Entry) (state.OrderedDay, error) {
 	ordered := state.OrderedDay{Day: state.ComputeDay(last.Timestamp)}
 	first, err := s.findFirstBlockOfDay(ordered.Day, last.Header.Number)
@@ -19,7 +19,7 @@ func (s *Store) ReadOrderedDay(last *block.Entry) (state.OrderedDay, error) {
 	for number := first; number <= last.Header.Number; number++ {
 		entry, encoded, err := s.ReadBlock(number)
 		if err != nil || state.ComputeDay(entry.Header.Timestamp) >= ordered.Day {
-			return ordered, ignoreArchived(err)
+			return ordered, err
 		}
 		body, err := block.DecodeBody(encoded)
 		if err != nil {
@@ -30,48 +30,46 @@ func (s *Store) ReadOrderedDay(last *block.Entry) (state.OrderedDay, error) {
 	return ordered, nil
 }
 
-// excludeLateBlocks lowers the committed number last so that it precedes the late debits of the tip's day, which a new
-// leader reads. No leader needs those of an earlier day.
-func (s *Store) excludeLateBlocks(last block.Number) (block.Number, error) {
-	tip := s.Tip()
-	ordered, err := s.ReadOrderedDay(&tip)
-	if err != nil || len(ordered.LateDebits) == 0 {
-		return last, err
-	}
-	first, err := s.findFirstBlockOfDay(ordered.Day, tip.Header.Number)
-	return min(last, first-1), err
-}
-
-// findFirstBlockOfDay returns the first readable block up to last that was ordered on day or later, or else last + 1. It
-// searches backwards, so it needs the location only if the day began in a block that is not local.
+// findFirstBlockOfDay returns the first block up to last that was ordered on day or later, or else last + 1. It needs the location
+// only if no block on this disk is from an earlier day.
 func (s *Store) findFirstBlockOfDay(day uint32, last block.Number) (block.Number, error) {
 	var err error
-	isBeforeDay := func(number block.Number) bool {
-		if number == 0 || err != nil {
+	// newestDeleted is the greatest probed number that only the location has.
+	var newestDeleted block.Number
+	first := searchBackwards(last, func(number block.Number) bool {
+		entry, readErr := block.Entry{}, errSegmentDeleted
+		if number > s.GetColdNumber() {
+			entry, _, readErr = s.readEntry(number)
+		}
+		if errors.Is(readErr, errSegmentDeleted) {
+			newestDeleted = max(newestDeleted, number)
+		} else {
+			err = cmp.Or(err, s.wrapBlockError(number, readErr))
+		}
+		return readErr != nil || state.ComputeDay(entry.Timestamp) < day
+	})
+	if err != nil || first-1 != newestDeleted {
+		return first, err
+	}
+	first = searchBackwards(newestDeleted, func(number block.Number) bool {
+		if err != nil {
 			return true
 		}
-		entry, _, readErr := s.readEntry(number)
-		if errors.Is(readErr, ErrArchived) {
-			entry, _, readErr = s.ReadBlock(number)
-		}
-		err = s.wrapBlockError(number, ignoreArchived(readErr))
-		return readErr != nil || state.ComputeDay(entry.Timestamp) < day
-	}
-	firstLocal := s.GetColdNumber() + 1
-	// Invariant: the blocks from first to last are not before day.
-	first, probe := last+1, last
-	for step := block.Number(1); !isBeforeDay(probe); step *= 2 {
-		if first, probe = probe, probe-min(step, probe); first > firstLocal {
-			probe = max(probe, firstLocal)
-		}
-	}
-	offset := sort.Search(int(first-probe-1), func(offset int) bool { return !isBeforeDay(probe + 1 + block.Number(offset)) })
-	return probe + 1 + block.Number(offset), err
+		var entry block.Entry
+		entry, _, err = s.ReadBlock(number)
+		return err != nil || state.ComputeDay(entry.Timestamp) < day
+	})
+	return first, err
 }
 
-func ignoreArchived(err error) error {
-	if errors.Is(err, ErrArchived) {
-		return nil
+// searchBackwards returns the lowest number up to last + 1 from which isEarlier is false. It calls isEarlier with the number before
+// that, unless that is 0. Its cost is logarithmic in the distance from last.
+func searchBackwards(last block.Number, isEarlier func(block.Number) bool) block.Number {
+	// Invariant: isEarlier is false from first to last.
+	first, probe := last+1, last
+	for step := block.Number(1); probe > 0 && !isEarlier(probe); step *= 2 {
+		first, probe = probe, probe-min(step, probe)
 	}
-	return err
+	offset := sort.Search(int(first-probe-1), func(offset int) bool { return !isEarlier(probe + 1 + block.Number(offset)) })
+	return probe + 1 + block.Number(offset)
 }

@@ -1,14 +1,11 @@
 package store
 
 import (
-	"fmt"
 	"maps"
 	"testing"
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
-	"github.com/pollard-pay/pollard/internal/platform/wire"
-	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 // newLateDebitHistory returns blocks of which three, from the number firstLate on, are ordered a day late, and their debits.
@@ -53,50 +50,26 @@ func TestReadOrderedDaySumsTheLateDebits(t *testing.T) {
 	}
 }
 
-func TestArchiveKeepsLateDebitsUntilTheNextDay(t *testing.T) {
+// An earlier release deleted archived bodies regardless of late debits.
+func TestLateDebitsThatAnEarlierReleaseArchivedAreCounted(t *testing.T) {
 	t.Parallel()
-	const blockCount, firstLate = 60, 20
-	h, expected := newLateDebitHistory(blockCount, firstLate)
-	h.timeOffset = 48 * time.Hour
-	for range blockCount {
-		h.blocks = append(h.blocks, h.buildBlock(8))
+	const blockCount, archivedCount = 60, 30
+	for firstLate, expectedErr := range map[int]error{1: ErrUnavailable, 10: ErrUnavailable, archivedCount + 2: nil, 45: nil} {
+		h, expected := newLateDebitHistory(blockCount, firstLate)
+		f := newFixture(t, h, 1)
+		requireNoError(t, f.openStore())
+		f.commitThrough(blockCount)
+		f.scheduler.RunFor(time.Second)
+		f.deleteAsEarlierArchive(archivedCount)
+		last := &h.blocks[blockCount-1].entry
+		for _, isDown := range []bool{true, false} {
+			f.location.IsDown.Store(isDown)
+			actual, err := f.store.WithContext(t.Context()).ReadOrderedDay(last)
+			if isDown && expectedErr != nil {
+				requireError(t, err, expectedErr)
+			} else if err != nil || !maps.Equal(actual.LateDebits, expected) {
+				t.Errorf("with the first late block %d, the late debits are %v with error %v, expected %v", firstLate, actual.LateDebits, err, expected)
+			}
+		}
 	}
-	f := newFixture(t, h, 1)
-	requireNoError(t, f.openStore())
-	f.commitThrough(blockCount)
-	last := &h.blocks[blockCount-1].entry
-	f.store.SetHistory(&wire.Config{ArchivedHeight: uint64(last.Height)})
-	f.scheduler.RunFor(time.Second)
-	if actual, err := f.store.ReadOrderedDay(last); err != nil || !maps.Equal(actual.LateDebits, expected) {
-		t.Errorf("after the archive, the late debits are %v with error %v, expected %v", actual.LateDebits, err, expected)
-	}
-	_, _, err := f.store.ReadBlock(1)
-	requireError(t, err, ErrArchived)
-
-	f.commitThrough(len(h.blocks))
-	f.scheduler.RunFor(time.Second)
-	_, _, err = f.store.ReadBlock(firstLate)
-	requireError(t, err, ErrArchived)
-}
-
-// The previous release deletes archived bodies regardless of late debits. Blocks of a later day make this one delete them too.
-func TestKnownBugLateDebitsThatThePreviousReleaseArchivedAreCounted(t *testing.T) {
-	t.Parallel()
-	const blockCount, firstLate = 60, 20
-	h, expected := newLateDebitHistory(blockCount, firstLate)
-	h.timeOffset = 48 * time.Hour
-	for range blockCount {
-		h.blocks = append(h.blocks, h.buildBlock(8))
-	}
-	f := newFixture(t, h, 1)
-	requireNoError(t, f.openStore())
-	f.commitThrough(len(h.blocks))
-	last := &h.blocks[blockCount-1].entry
-	f.store.SetHistory(&wire.Config{ArchivedHeight: uint64(last.Height)})
-	f.scheduler.RunFor(time.Second)
-	var failure error
-	if actual, err := f.store.ReadOrderedDay(last); err == nil && !maps.Equal(actual.LateDebits, expected) {
-		failure = fmt.Errorf("the late debits are %v, expected %v or an error", actual.LateDebits, expected)
-	}
-	knownbug.ExpectFailure(t, `the late debits are map\[\]`, failure)
 }

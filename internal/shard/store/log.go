@@ -161,6 +161,9 @@ func (l *blockLog) getPath(segment uint32) string {
 	return l.catalog.getPath(formatSegmentName(segment))
 }
 
+// errSegmentDeleted means that a record has left this disk. The block is then read from the location.
+var errSegmentDeleted = errors.New("the log segment was deleted")
+
 // readAt fills buffer from within one record. The caller verifies the data.
 func (l *blockLog) readAt(buffer []byte, start logPosition) error {
 	if l.readBuffered(buffer, start) {
@@ -168,7 +171,7 @@ func (l *blockLog) readAt(buffer []byte, start logPosition) error {
 	}
 	segment := start.getSegment()
 	if segment < l.firstSegment.Load() {
-		return ErrArchived
+		return errSegmentDeleted
 	}
 	l.fileMutex.RLock()
 	if segment == l.fileSegment {
@@ -182,7 +185,7 @@ func (l *blockLog) readAt(buffer []byte, start logPosition) error {
 	// A sealed segment is opened for each read, so a store holds one file descriptor whatever its history.
 	err := disk.ReadAt(l.catalog.fs, l.getPath(segment), buffer, start.getOffset())
 	if errors.Is(err, ErrCorrupt) && segment < l.firstSegment.Load() {
-		return ErrArchived
+		return errSegmentDeleted
 	}
 	return err
 }

@@ -47,7 +47,7 @@ type manifest struct {
 	Cold          coldInfo                     `json:",omitzero"`
 	Tables        [treeCount][]index.TableInfo `json:"Runs"`
 	IndexedNumber block.Number
-	// CopyTables are those of the store's copyTree. They need cluster version 4.
+	// CopyTables were written by an archive in cluster version 4. Only that release reads them. They stay until their blocks are cold.
 	CopyTables []index.TableInfo `json:",omitempty"`
 	// TrimmedEntries counts the entries that have left Tables.
 	TrimmedEntries int `json:",omitempty"`

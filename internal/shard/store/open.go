@@ -23,7 +23,7 @@ func Open(options Options) (*Store, error) {
 	s.jobs = newJobGroup(&s.options)
 	s.catalog = &catalog{fs: options.FS, directory: options.Directory}
 	s.log = newBlockLog(s.catalog, s.jobs)
-	for _, step := range []func() error{s.loadManifest, s.openTrees, s.openCopyTree, s.loadIndexedState, s.replayLog} {
+	for _, step := range []func() error{s.loadManifest, s.openTrees, s.loadIndexedState, s.replayLog} {
 		if err := step(); err != nil {
 			s.log.replaceFile(nil, 0)
 			return nil, fmt.Errorf("open store %s: %w", options.Directory, err)

@@ -102,8 +102,8 @@ func (s *Store) MarkCandidates(keys []block.Key, number block.Number, isCandidat
 }
 
 // FindRecords visits the committed records that block.Body.VisitKeys lists under each key, those of one key
-// oldest first. That is at most block.MaxLegs per key. It fails with ErrArchived if a record of some key may
-// be in a removed block.
+// oldest first. That is at most block.MaxLegs per key. It fails with ErrUnavailable if a record of some key may
+// be in a block that only the location has.
 func (s *Store) FindRecords(keys []block.Key, visit func(keyIndex int, record Record)) error {
 	return s.findRecords(keys, visit, func(int) {})
 }
@@ -230,10 +230,9 @@ func (s *Store) readIndexedRecord(entry index.Entry, buffer []byte) (Record, err
 	}
 	offset := int(entry.Values[0] >> offsetShift)
 	start, data := info.bodyStart.add(recordHeaderBytes+hashBytes+offset), buffer[:min(block.MaxOperationBytes, info.bodySize-offset)]
-	if err = s.log.readAt(data, start); s.isInLocation(err, &info) {
+	err = s.log.readAt(data, start)
+	if errors.Is(err, errSegmentDeleted) {
 		return s.readColdRecord(entry, info.height)
-	} else if errors.Is(err, ErrArchived) {
-		data, err = s.readRecordCopy(entry)
 	}
 	if err != nil {
 		return Record{}, err

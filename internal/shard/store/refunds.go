@@ -27,8 +27,7 @@ type legacyRefundKey struct {
 const maxUncachedLegacyRefunds = 16
 
 // GetPaymentTotals returns what a payment had paid to its payee, and what that payee had refunded of it,
-// after block number. Its cost does not depend on the number of refunds. It fails with ErrArchived if the
-// payment may be in a removed block.
+// after block number. Its cost does not depend on the number of refunds. It fails as FindRecords does.
 func (s *Store) GetPaymentTotals(payment block.Payment, number block.Number) (block.PaymentTotals, error) {
 	for {
 		coldNumber := s.trees[idTree].GetCold().Number

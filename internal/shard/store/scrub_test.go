@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/pollard-pay/pollard/internal/platform/disk"
-	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 // scrubFixture is a store with a complete history, whose scrubber ran while the history was written.
@@ -71,7 +70,7 @@ func TestScrubSkipsFilesThatTheStoreRemoved(t *testing.T) {
 	t.Parallel()
 	f := newScrubFixture(t, newHistory(t, 1, 20, 6), time.Second)
 	f.scheduler.RunUntil(time.Hour, func() bool { return len(f.store.scrubber.remaining) == len(f.disk.ListFiles())-1 })
-	f.store.SetHistory(&wire.Config{ArchivedHeight: uint64(f.store.Tip().Height)})
+	f.deleteAsEarlierArchive(len(f.blocks))
 	f.scheduler.RunFor(time.Second / 2)
 	isListed := f.store.catalog.current.getNameSet()
 	if !slices.ContainsFunc(f.store.scrubber.remaining, func(file File) bool { return !isListed[file.Name] }) {

@@ -47,11 +47,7 @@ func (s *Store) computeTermKey(account block.AccountID, term string) uint64 {
 
 // appendSearchEntries appends the terms of body, which follows the tip.
 func (s *Store) appendSearchEntries(entries []index.Entry, body *block.Body) []index.Entry {
-	if entries = s.appendHoldEntries(entries, body); s.omittedCopyEntryCount < s.options.OmittedCopyEntryCount {
-		s.omittedCopyEntryCount += len(appendReferenceEntries(nil, body))
-	} else {
-		entries = appendReferenceEntries(entries, body)
-	}
+	entries = s.appendCopyEntries(entries, body)
 	if body.Format < block.Format3 {
 		return entries
 	}

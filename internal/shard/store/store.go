@@ -30,8 +30,6 @@ import (
 var (
 	// ErrCorrupt means that the store is damaged and must be replaced from a peer.
 	ErrCorrupt = disk.ErrCorrupt
-	// ErrArchived means that the answer is in a block that was archived, and that no history location has.
-	ErrArchived = errors.New("the block was moved to the archive")
 	// ErrNotFound means that the store does not have the block yet.
 	ErrNotFound = errors.New("block not found")
 )
@@ -49,7 +47,7 @@ type Options struct {
 	LoadGenesis func() (*state.State, error)
 	// Location is required once the store has exported or installed a snapshot, or the chain has a cold height.
 	Location Location
-	// OmittedCopyEntryCount makes the store index blocks as the previous release did, without the copies of unique references,
+	// OmittedCopyEntryCount makes the store index blocks as cluster version 3 did, without the copies of unique references,
 	// until it has omitted that many entries. It is only for reproducing exports.
 	OmittedCopyEntryCount int
 	// OnError is called on the loop, at most once, when background work finds damage or lacks file descriptors or
@@ -115,11 +113,8 @@ type content struct {
 	jobs     *jobGroup
 	scrubber scrubber
 	deleter  deleter
-	// copyTree is described in reference_copies.go.
-	copyTree *index.Tree
-	// cold is the manifest's. The location has the blocks up to uploadedHeight.
-	cold           atomic.Pointer[coldInfo]
-	uploadedHeight atomic.Uint64
+	// cold is the manifest's.
+	cold atomic.Pointer[coldInfo]
 	// legacyRefunds maps a legacyRefundKey to a refundTotal; see refunds.go.
 	legacyRefunds sync.Map
 

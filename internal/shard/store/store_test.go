@@ -16,7 +16,6 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
-	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/store/index"
 )
 
@@ -157,34 +156,6 @@ func TestOpenRefusesForeignDirectory(t *testing.T) {
 	requireRefusal(options, "expected shard 1 of chain 02")
 	requireNoError(t, f.store.catalog.updateManifest(func(next *manifest) { next.Version = 4 }))
 	requireRefusal(f.getOptions(), "format version is 4")
-}
-
-func TestArchivingKeepsIDsAndBalances(t *testing.T) {
-	t.Parallel()
-	const archivedNumber = 30
-	f := newFixture(t, newHistory(t, 1, 60, 10), 1)
-	requireNoError(t, f.openStore())
-	f.commitThrough(archivedNumber)
-	f.store.SetHistory(&wire.Config{ArchivedHeight: uint64(f.store.Tip().Height)})
-	f.commitThrough(len(f.blocks))
-	f.scheduler.RunFor(time.Second)
-	f.waitFor(f.store.Close)
-	requireNoError(t, f.openStore())
-	if err := f.verifyStore(t, f.store); errors.Is(err, ErrCorrupt) {
-		t.Fatal(err)
-	}
-	_, err := f.store.GetStateAt(1, 0, math.MaxUint64)
-	requireNoError(t, err)
-	_, _, err = f.store.ReadBlock(archivedNumber - 10)
-	requireError(t, err, ErrArchived)
-	for _, key := range f.keys {
-		isFound := false
-		err := f.store.FindRecords([]block.Key{key}, func(int, Record) { isFound = true })
-		if number := f.records[key][0].Number; !isFound && (number > archivedNumber || !errors.Is(err, ErrArchived)) {
-			t.Fatalf("key of block %d was not found, with error %v", number, err)
-		}
-	}
-	requireNoError(t, f.store.FindRecords([]block.Key{{From: 1, ID: f.drawID()}}, nil))
 }
 
 func TestSnapshotChecksOrderedRoot(t *testing.T) {

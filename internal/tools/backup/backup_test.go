@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connectinprocess"
@@ -27,9 +28,10 @@ type fakeCluster struct {
 	pollardv1connect.UnimplementedLedgerServiceHandler
 	pollardv1connect.UnimplementedBackupServiceHandler
 	*locationtest.Chain
-	archived *pollardv1.SetArchiveRequest
-	history  *pollardv1.HistorySettings
-	findErr  error
+	archived   *pollardv1.SetArchiveRequest
+	history    *pollardv1.HistorySettings
+	findErr    error
+	historyErr error
 }
 
 func newFakeCluster(t *testing.T, seed uint64, blockCount int) *fakeCluster {
@@ -76,6 +78,13 @@ func (c *fakeCluster) GetBackupSettings(context.Context, *pollardv1.GetBackupSet
 func (c *fakeCluster) SetArchive(_ context.Context, request *pollardv1.SetArchiveRequest) (*pollardv1.SetArchiveResponse, error) {
 	c.archived = request
 	return new(pollardv1.SetArchiveResponse), nil
+}
+
+func (c *fakeCluster) SetHistory(_ context.Context, request *pollardv1.SetHistoryRequest) (*pollardv1.SetHistoryResponse, error) {
+	if c.historyErr == nil {
+		c.history = request.GetSettings()
+	}
+	return new(pollardv1.SetHistoryResponse), c.historyErr
 }
 
 // newOptions makes chunks of one block, and a manifest for every 15.
@@ -205,12 +214,25 @@ func TestArchiveRequiresEveryObjectIntact(t *testing.T) {
 	}
 	objects.Corrupt = nil
 	requireErrorText(t, archiveThrough(34), "height 34 is above")
-	if cluster.archived != nil {
-		t.Fatalf("a failed run archived %v", cluster.archived)
+	cluster.historyErr = connect.NewError(connect.CodeFailedPrecondition, "the node finds no block")
+	requireErrorText(t, archiveThrough(32), "nothing was deleted")
+	if cluster.archived != nil || cluster.history != nil {
+		t.Fatalf("a failed run archived %v, and set the history %v", cluster.archived, cluster.history)
 	}
+	cluster.historyErr = nil
 	requireNoError(t, errors.Join(archiveThrough(32), archiveThrough(5)))
 	if cluster.archived.GetHeight() != 32 || cluster.archived.GetChainHash() != cluster.GetChainHash(32).String() {
 		t.Fatalf("archived %v, expected height 32", cluster.archived)
+	}
+	// The test chain's blocks are decades old.
+	if retention := cluster.history.GetLocalRetention().AsDuration(); cluster.history.GetLocation() != "memory" || retention < 365*24*time.Hour {
+		t.Fatalf("the history is %v, expected the archive with a retention above the age of height 32", cluster.history)
+	}
+	other := objectstoretest.New("other")
+	_, err := Archive(t.Context(), cluster.newOptions(other), 33)
+	requireErrorText(t, err, "the only possible archive")
+	if names := other.ListNames(""); len(names) > 0 {
+		t.Errorf("the refused run wrote %v", names)
 	}
 	first := objects.ListNames("blocks/")[0]
 	objects.DeleteObject(first)

@@ -2,7 +2,6 @@ package referenceload
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"hash/maphash"
 	"io"
@@ -56,9 +55,6 @@ func readRows(source io.Reader) (rows []row, _ error) {
 			return nil, reader.Errorf(referenceColumn, "exceeds the limit of %d rows", genesis.MaxAccounts)
 		}
 		rows = append(rows, row{reference: strings.Clone(text), account: account, line: uint32(reader.Line())})
-	}
-	if len(rows) == 0 && reader.Err() == nil {
-		return nil, errors.New("the file has no rows")
 	}
 	return rows, reader.Err()
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/client"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/reference"
 )
@@ -14,56 +15,40 @@ import (
 // Before cluster version 4, a reference was keyed by its bytes. If those are neither NFC nor NFD, no other form finds it until
 // it is loaded again. The chain has the text of each reservation, but only account-ids.csv has that of an imported reference.
 
-// Upgrade loads the unnormalized references of a ledger without an import again. It reports whether that was needed.
-func (l *Loader) Upgrade(ctx context.Context) (wasNeeded bool, _ error) {
+// Upgrade loads the unnormalized references of a ledger without an import again, if that is needed.
+func (l *Loader) Upgrade(ctx context.Context) error {
 	switch state, err := l.readState(ctx); {
 	case err != nil:
-		return false, err
+		return err
 	case l.countImported() > 0 && (state.GetNeedsUpgrade() || state.GetNeedsImport()):
-		return true, errors.New("the ledger began with an import, so the command needs that import's account-ids.csv")
+		return errors.New("the ledger began with an import, so the command needs that import's account-ids.csv")
 	case !state.GetNeedsUpgrade():
-		return false, nil
+		return nil
 	}
-	return true, l.upgradeReservations(ctx)
+	return l.upgradeReservations(ctx)
 }
 
 // FinishUpgrade records that no unnormalized reference is left to load.
 func (l *Loader) FinishUpgrade(ctx context.Context) error {
-	_, err := callMethod(ctx, l.Cluster, service.FinishReferenceUpgrade, new(pollardv1.FinishReferenceUpgradeRequest))
+	_, err := callMethod(ctx, l.Cluster, service.UpgradeReferences, &pollardv1.UpgradeReferencesRequest{Complete: true})
 	return err
 }
 
 func (l *Loader) upgradeReservations(ctx context.Context) error {
 	fmt.Fprintln(l.Progress, "Reading the unique references in the blocks from before cluster version 4")
-	rows, err := l.readUnnormalizedReservations(ctx)
+	texts, err := l.readUnnormalizedReservations(ctx)
 	if err != nil {
 		return fmt.Errorf("read the blocks from before cluster version 4: %w", err)
 	}
-	err = forEachBatch(ctx, rows, func(ctx context.Context, batch []row) error {
-		request := new(pollardv1.FindAccountsRequest)
-		for _, current := range batch {
-			request.References = append(request.References, current.reference)
-		}
-		response, err := callMethod(ctx, l.Cluster, service.FindAccounts, request)
-		if err := checkResponse(batch, response.GetIds(), err); err != nil {
+	for batch := range slices.Chunk(texts, client.MaxBatchSize) {
+		if _, err := callMethod(ctx, l.Cluster, service.UpgradeReferences, &pollardv1.UpgradeReferencesRequest{References: batch}); err != nil {
 			return err
 		}
-		for index, owner := range response.GetIds() {
-			batch[index].account = owner
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	if err := l.loadRows(ctx, slices.DeleteFunc(rows, func(current row) bool { return current.account == 0 })); err != nil {
-		return err
 	}
 	return l.FinishUpgrade(ctx)
 }
 
-// readUnnormalizedReservations returns a row for each, without its account.
-func (l *Loader) readUnnormalizedReservations(ctx context.Context) (rows []row, _ error) {
+func (l *Loader) readUnnormalizedReservations(ctx context.Context) (texts []string, _ error) {
 	chain, err := callMethod(ctx, l.Cluster, service.GetChain, new(pollardv1.GetChainRequest))
 	if err != nil {
 		return nil, err
@@ -80,15 +65,15 @@ func (l *Loader) readUnnormalizedReservations(ctx context.Context) (rows []row, 
 			body, err := block.DecodeBody(raw.GetBody())
 			// A block of format 4 follows the activation, and no later reservation of unnormalized bytes counts.
 			if err != nil || body.Format >= block.Format4 {
-				return rows, err
+				return texts, err
 			}
 			for index := range body.Operations {
 				if operation := &body.Operations[index]; operation.Kind == block.KindReserveReference && reference.IsUnnormalized(operation.Reference) {
-					rows = append(rows, row{reference: operation.Reference})
+					texts = append(texts, operation.Reference)
 				}
 			}
 			height++
 		}
 	}
-	return rows, nil
+	return texts, nil
 }

@@ -111,6 +111,10 @@ func repairHistoryTables(t *testing.T, isOld ...bool) error {
 			omittedCount = math.MaxInt
 		}
 		ordered := chain.AppendBlock(0, func(builder *state.Builder) {
+			// Only blocks before format 5 have copies.
+			builder.AbandonEmptyBlock()
+			builder.Configure(state.Settings{Format: block.Format4})
+			builder.OpenBlock(0)
 			builder.Execute(&block.Operation{Kind: block.KindCreateAccount, ID: reference.DeriveUniqueID(text), Reference: text, Details: new(block.Details)})
 		})
 		process := scheduler.NewProcess()

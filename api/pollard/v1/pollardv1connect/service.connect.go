@@ -49,9 +49,9 @@ const (
 	// LedgerServiceCheckReferencesProcedure is the procedure name of the LedgerService's
 	// CheckReferences RPC.
 	LedgerServiceCheckReferencesProcedure = "/pollard.v1.LedgerService/CheckReferences"
-	// LedgerServiceFinishReferenceUpgradeProcedure is the procedure name of the LedgerService's
-	// FinishReferenceUpgrade RPC.
-	LedgerServiceFinishReferenceUpgradeProcedure = "/pollard.v1.LedgerService/FinishReferenceUpgrade"
+	// LedgerServiceUpgradeReferencesProcedure is the procedure name of the LedgerService's
+	// UpgradeReferences RPC.
+	LedgerServiceUpgradeReferencesProcedure = "/pollard.v1.LedgerService/UpgradeReferences"
 	// LedgerServiceGetAccountsProcedure is the procedure name of the LedgerService's GetAccounts RPC.
 	LedgerServiceGetAccountsProcedure = "/pollard.v1.LedgerService/GetAccounts"
 	// LedgerServiceListHoldsProcedure is the procedure name of the LedgerService's ListHolds RPC.
@@ -161,11 +161,11 @@ var (
 			Procedure:  LedgerServiceCheckReferencesProcedure,
 		}
 	})
-	ledgerServiceFinishReferenceUpgradeSpec = sync.OnceValue(func() connect.Spec {
+	ledgerServiceUpgradeReferencesSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
-			Schema:     v1.File_pollard_v1_service_proto.Services().ByName("LedgerService").Methods().ByName("FinishReferenceUpgrade"),
-			Procedure:  LedgerServiceFinishReferenceUpgradeProcedure,
+			Schema:     v1.File_pollard_v1_service_proto.Services().ByName("LedgerService").Methods().ByName("UpgradeReferences"),
+			Procedure:  LedgerServiceUpgradeReferencesProcedure,
 		}
 	})
 	ledgerServiceGetAccountsSpec = sync.OnceValue(func() connect.Spec {
@@ -313,9 +313,9 @@ type LedgerServiceClient interface {
 	LoadReferences(context.Context, *v1.LoadReferencesRequest) (*v1.LoadReferencesResponse, error)
 	// Checks what LoadReferences would do, and changes nothing. Scope: admin.
 	CheckReferences(context.Context, *v1.CheckReferencesRequest) (*v1.CheckReferencesResponse, error)
-	// States that every reference from before cluster version 4 that is neither NFC nor NFD has been loaded again, so that
-	// its other Unicode forms find it. `pollard account load-references` calls it. It is safe to repeat. Scope: admin.
-	FinishReferenceUpgrade(context.Context, *v1.FinishReferenceUpgradeRequest) (*v1.FinishReferenceUpgradeResponse, error)
+	// Lets every Unicode form find references from before cluster version 4 that are neither NFC nor NFD.
+	// `pollard account load-references` calls it. It is safe to repeat. Scope: admin.
+	UpgradeReferences(context.Context, *v1.UpgradeReferencesRequest) (*v1.UpgradeReferencesResponse, error)
 	// Reads balances, all at one height. Scope: read.
 	GetAccounts(context.Context, *v1.GetAccountsRequest) (*v1.GetAccountsResponse, error)
 	// Lists one page of an account's open holds. Scope: read.
@@ -464,9 +464,9 @@ type LedgerServiceHandler interface {
 	LoadReferences(context.Context, *v1.LoadReferencesRequest) (*v1.LoadReferencesResponse, error)
 	// Checks what LoadReferences would do, and changes nothing. Scope: admin.
 	CheckReferences(context.Context, *v1.CheckReferencesRequest) (*v1.CheckReferencesResponse, error)
-	// States that every reference from before cluster version 4 that is neither NFC nor NFD has been loaded again, so that
-	// its other Unicode forms find it. `pollard account load-references` calls it. It is safe to repeat. Scope: admin.
-	FinishReferenceUpgrade(context.Context, *v1.FinishReferenceUpgradeRequest) (*v1.FinishReferenceUpgradeResponse, error)
+	// Lets every Unicode form find references from before cluster version 4 that are neither NFC nor NFD.
+	// `pollard account load-references` calls it. It is safe to repeat. Scope: admin.
+	UpgradeReferences(context.Context, *v1.UpgradeReferencesRequest) (*v1.UpgradeReferencesResponse, error)
 	// Reads balances, all at one height. Scope: read.
 	GetAccounts(context.Context, *v1.GetAccountsRequest) (*v1.GetAccountsResponse, error)
 	// Lists one page of an account's open holds. Scope: read.
@@ -520,7 +520,7 @@ func RegisterLedgerServiceHandler(server *connect.Server, svc LedgerServiceHandl
 		connect.Method{Spec: ledgerServiceFindAccountsSpec(), Handler: adapter.findAccounts},
 		connect.Method{Spec: ledgerServiceLoadReferencesSpec(), Handler: adapter.loadReferences},
 		connect.Method{Spec: ledgerServiceCheckReferencesSpec(), Handler: adapter.checkReferences},
-		connect.Method{Spec: ledgerServiceFinishReferenceUpgradeSpec(), Handler: adapter.finishReferenceUpgrade},
+		connect.Method{Spec: ledgerServiceUpgradeReferencesSpec(), Handler: adapter.upgradeReferences},
 		connect.Method{Spec: ledgerServiceGetAccountsSpec(), Handler: adapter.getAccounts},
 		connect.Method{Spec: ledgerServiceListHoldsSpec(), Handler: adapter.listHolds},
 		connect.Method{Spec: ledgerServiceFreezeAccountsSpec(), Handler: adapter.freezeAccounts},
@@ -637,8 +637,8 @@ func (UnimplementedLedgerServiceHandler) CheckReferences(context.Context, *v1.Ch
 	return nil, connect.NewError(connect.CodeUnimplemented, "pollard.v1.LedgerService.CheckReferences is not implemented")
 }
 
-func (UnimplementedLedgerServiceHandler) FinishReferenceUpgrade(context.Context, *v1.FinishReferenceUpgradeRequest) (*v1.FinishReferenceUpgradeResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, "pollard.v1.LedgerService.FinishReferenceUpgrade is not implemented")
+func (UnimplementedLedgerServiceHandler) UpgradeReferences(context.Context, *v1.UpgradeReferencesRequest) (*v1.UpgradeReferencesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "pollard.v1.LedgerService.UpgradeReferences is not implemented")
 }
 
 func (UnimplementedLedgerServiceHandler) GetAccounts(context.Context, *v1.GetAccountsRequest) (*v1.GetAccountsResponse, error) {
@@ -785,9 +785,9 @@ func (c *ledgerServiceClient) CheckReferences(ctx context.Context, req *v1.Check
 	return &res, nil
 }
 
-func (c *ledgerServiceClient) FinishReferenceUpgrade(ctx context.Context, req *v1.FinishReferenceUpgradeRequest) (*v1.FinishReferenceUpgradeResponse, error) {
-	var res v1.FinishReferenceUpgradeResponse
-	if err := c.client.CallUnary(ctx, ledgerServiceFinishReferenceUpgradeSpec(), req, &res); err != nil {
+func (c *ledgerServiceClient) UpgradeReferences(ctx context.Context, req *v1.UpgradeReferencesRequest) (*v1.UpgradeReferencesResponse, error) {
+	var res v1.UpgradeReferencesResponse
+	if err := c.client.CallUnary(ctx, ledgerServiceUpgradeReferencesSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -1031,12 +1031,12 @@ func (h ledgerServiceHandler) checkReferences(ctx context.Context, _ connect.Spe
 	return stream.Send(res)
 }
 
-func (h ledgerServiceHandler) finishReferenceUpgrade(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
-	var req v1.FinishReferenceUpgradeRequest
+func (h ledgerServiceHandler) upgradeReferences(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.UpgradeReferencesRequest
 	if err := stream.Receive(&req); err != nil {
 		return err
 	}
-	res, err := h.svc.FinishReferenceUpgrade(ctx, &req)
+	res, err := h.svc.UpgradeReferences(ctx, &req)
 	if err != nil {
 		return err
 	}
