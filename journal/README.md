@@ -59,12 +59,14 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [A restore must not reuse a name](restore-generations.md)
 - [Continuous upload, expiry and a restore from a snapshot](continuous-upload.md)
 - [Reading a shard's old history from the location](cold-history.md)
+- [One history mode: a body is deleted only if the nodes can read it back](one-history-mode.md)
 - [An audit whose memory does not grow with the history](audit-memory.md)
 
 ## Wallet rules and reads
 
 - [Limits, debt and linked transfers without a cost for other accounts](wallet-rules.md)
 - [Finding a payment, its refunds and an account's reference](finding-payments.md)
+- [Unique references: state machines, and the last two Unicode cases](references-as-state-machines.md)
 - [Reads at a height](reads-at-a-height.md)
 - [Reads beside the peak](reads-beside-the-peak.md)
 - [Evidence that shows one account only](evidence-privacy.md)
@@ -218,6 +220,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [The load balancers failed calls to nodes that were only slow](load-balancer-timeouts.md)
 - [A test of the load generator could lose its own fault](load-generator-test-loses-its-fault.md)
 - [A load moved a unique reference to another account](load-moves-a-unique-reference.md)
+- [`load-references` bound rows of a file that was wrong](load-references-checks-first.md)
 - [`load-references` made one reference name two accounts](load-references-with-a-missing-table.md)
 - [`load-references` refused an earlier import with two forms of a reference](load-references-with-two-forms.md)
 - [A node without a link to a shard's leader could not look up pending operations](lookup-without-a-link-to-the-leader.md)

@@ -33,3 +33,5 @@ Only the archive has that, so those references give `out_of_range` until `pollar
 
 **A test that missed its fix.** An independent reader found that `TestUniqueReferenceOfThePreviousReleaseOutlivesAnArchive` passed without the fix. Its few operations never flushed the
 previous release's index, so the new release indexed those blocks again, with copies. The test now pays until every replica has flushed, and fails on the commit before the fix.
+
+**Closed since** by [a later design](one-history-mode.md).

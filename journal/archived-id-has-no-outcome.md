@@ -17,3 +17,5 @@ but not lookups, and would add that digest to the index of every payment. The pr
 **What to do.** Run `pollard cluster set-history` with the archive's location.
 
 **Test.** `TestOutcomeOfAnIDOutlivesAnArchive` is an expected failure.
+
+**Closed since** by [a later design](one-history-mode.md).

@@ -18,3 +18,5 @@ still create a second account, which then takes the reference from the first on 
 **Cost.** A lookup in another form than NFC first reads one shard.
 
 **Tests.** `TestReferenceTableHasTheNFCForm`, `TestLoadMakesEveryFormFindAnUnnormalizedReference`, and `TestUnnormalizedReferenceOfAnEarlierImportIsFoundInNFC` as an expected failure.
+
+**Closed since** by [a later design](references-as-state-machines.md).

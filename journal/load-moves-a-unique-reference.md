@@ -20,3 +20,5 @@ only repeat the caller's claim that the file is the import's own.
 **Cost.** If another form of an imported reference names a later account, a node without the table cannot load that row. It needs a copy of the table.
 
 **Tests.** `TestLoadWithoutATableMovesNoReferenceFromOrToALaterAccount`, and `TestLoadWithoutATableMovesNoReferenceBetweenImportedAccounts` as an expected failure.
+
+**Closed since** by [a later design](references-as-state-machines.md).

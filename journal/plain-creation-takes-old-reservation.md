@@ -19,3 +19,5 @@ release takes no lock, and a second read comes after the binding that `FindAccou
 **Cost.** In cluster version 3, a creation without `unique` and `id` needs one read of another shard, and is refused if that fails. Version 4 [marks the creation instead](plain-creation-needs-another-shard.md).
 
 **Tests.** `TestPlainCreationDoesNotTakeAReservationOfVersion3`, and `TestPlainCreationLosesARaceWithAReservationOfVersion3` as an expected failure.
+
+**Closed since** by [a later design](references-as-state-machines.md).

@@ -538,7 +538,7 @@ type Receipt struct {
 	// payment_not_found, exceeds_payment, exceeds_debit_limit, exceeds_debt_limit, linked_operation_failed,
 	// account_closed, account_not_empty, unknown_account.
 	// Permanent refusals: invalid, conflict, unknown_account, treasury_requires_admin, permission_denied,
-	// account_closed, linked_operation_failed, amount_missing, archived.
+	// account_closed, linked_operation_failed, amount_missing.
 	// Temporary refusals, which have retry_after_ms: overloaded, inbox_full, disk_full, unavailable,
 	// rate_limited.
 	Reason string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
