@@ -11,7 +11,7 @@ import (
 const (
 	day  = 24 * time.Hour
 	year = 365 * day
-	// heartbeatInterval is that of real orderers. Most tests use longer ticks, which are cheaper.
+	// heartbeatInterval is that of real orderers.
 	heartbeatInterval = 50 * time.Millisecond
 )
 
@@ -30,16 +30,14 @@ type host struct {
 
 // group is five orderers whose reports take one tick, and then delay, which the recipient knows only as a bound.
 type group struct {
-	t                   *testing.T
-	hosts               []*host
-	now                 time.Time
-	tickInterval, delay time.Duration
+	t     *testing.T
+	hosts []*host
+	now   time.Time
+	delay time.Duration
 }
 
-func newGroup(t *testing.T) *group { return newGroupWithTick(t, maxUpdateInterval) }
-
-func newGroupWithTick(t *testing.T, tickInterval time.Duration) *group {
-	g := &group{t: t, now: startTime, tickInterval: tickInterval}
+func newGroup(t *testing.T) *group {
+	g := &group{t: t, now: startTime}
 	for range 5 {
 		g.hosts = append(g.hosts, &host{Clock: Clock{Majority: 3}, monotonicTime: time.Unix(1, 0)})
 	}
@@ -49,8 +47,8 @@ func newGroupWithTick(t *testing.T, tickInterval time.Duration) *group {
 }
 
 func (g *group) runFor(duration time.Duration) {
-	for range duration / g.tickInterval {
-		g.now = g.now.Add(g.tickInterval)
+	for range duration / heartbeatInterval {
+		g.now = g.now.Add(heartbeatInterval)
 		reports := make([]*Reading, len(g.hosts))
 		for index, h := range g.hosts {
 			if !h.isSuspended {
@@ -70,11 +68,11 @@ func (g *group) updateHost(h *host) *Reading {
 			peers = append(peers, *other.report)
 		}
 	}
-	h.monotonicTime = h.monotonicTime.Add(g.tickInterval + h.extraTick)
+	h.monotonicTime = h.monotonicTime.Add(heartbeatInterval + h.extraTick)
 	h.Update(h.monotonicTime, Reading{WallTime: block.NewTimestamp(g.now.Add(h.wallOffset)), LoggedTime: h.loggedTime}, peers)
 	return &Reading{
 		WallTime: block.NewTimestamp(g.now.Add(h.wallOffset - g.delay)), LedgerTime: h.GetTime(h.monotonicTime.Add(-g.delay)), LoggedTime: h.loggedTime,
-		Step: h.GetStep(), MaxLag: h.GetMaxLag(), MinAge: g.tickInterval, MaxAge: g.tickInterval + 2*g.delay,
+		Step: h.GetStep(), MaxLag: h.GetMaxLag(), MinAge: heartbeatInterval, MaxAge: heartbeatInterval + 2*g.delay,
 	}
 }
 
@@ -163,7 +161,7 @@ func TestSmallOffsetIsSlewedAt500PPM(t *testing.T) {
 }
 
 func TestLastingForwardStepIsAdoptedDespiteRestarts(t *testing.T) {
-	g := newGroupWithTick(t, heartbeatInterval)
+	g := newGroup(t)
 	setWallOffset(day, g.hosts...)
 	for _, h := range g.hosts {
 		g.runFor(StepDelay/5 - time.Second)
@@ -201,7 +199,7 @@ func TestPauseDoesNotAgeAStep(t *testing.T) {
 }
 
 func TestLastingBackwardStepIsFollowedAtHalfSpeed(t *testing.T) {
-	g := newGroupWithTick(t, heartbeatInterval)
+	g := newGroup(t)
 	setWallOffset(-time.Minute, g.hosts...)
 	g.runFor(StepDelay)
 	g.requireError(0, 0)
@@ -224,11 +222,11 @@ func TestTwoWrongWallClocksNeverMoveLedgerTime(t *testing.T) {
 
 func TestTwoWrongMonotonicClocksDoNotMoveLedgerTime(t *testing.T) {
 	for _, extraTick := range []time.Duration{heartbeatInterval / 10, -heartbeatInterval / 10} {
-		g := newGroupWithTick(t, heartbeatInterval)
+		g := newGroup(t)
 		g.hosts[0].extraTick, g.hosts[1].extraTick = extraTick, extraTick
 		for _, offset := range []time.Duration{0, day, -day} {
 			setWallOffset(offset, g.hosts...)
-			g.runFor(time.Minute)
+			g.runFor(10 * time.Minute)
 			g.requireError(-tolerance, tolerance)
 		}
 	}
@@ -273,7 +271,7 @@ func TestRestartOfAllHosts(t *testing.T) {
 		"a step beside a running node":      {stopTime: time.Minute, wallOffset: 30 * time.Minute, hasNode: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			g := newGroupWithTick(t, heartbeatInterval)
+			g := newGroup(t)
 			g.restartHosts(g.hosts...)
 			// One host has lost its disk.
 			g.now, g.hosts[0].loggedTime = g.now.Add(test.stopTime), 0
@@ -300,7 +298,7 @@ func TestRestartOfAllHosts(t *testing.T) {
 }
 
 func TestRestartWaitsForMoreNodesIfTheFirstDisagreesWithTheClocks(t *testing.T) {
-	g := newGroupWithTick(t, heartbeatInterval)
+	g := newGroup(t)
 	g.restartHosts(g.hosts...)
 	g.now = g.now.Add(time.Minute)
 	// The first node was suspended, or has read an old heartbeat after a pause.
@@ -319,11 +317,11 @@ func TestLedgerTimeIsNeverBeforeTheLog(t *testing.T) {
 		h.loggedTime = block.NewTimestamp(g.now.Add(day))
 	}
 	g.runFor(time.Second)
-	g.requireError(day-maxUpdateInterval, day)
+	g.requireError(day-heartbeatInterval, day)
 }
 
 func TestFirstStartWaitsForMoreClocksIfAMajorityDisagrees(t *testing.T) {
-	g := newGroupWithTick(t, heartbeatInterval)
+	g := newGroup(t)
 	for _, h := range g.hosts {
 		h.Clock, h.report = Clock{Majority: 3}, nil
 	}

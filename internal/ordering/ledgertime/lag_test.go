@@ -89,8 +89,8 @@ func TestReadingsFromBeforeASuspendEndNoLag(t *testing.T) {
 	for _, h := range g.hosts {
 		h.ObserveSuspend(h.monotonicTime, day)
 	}
-	for range 30 {
-		g.runFor(g.tickInterval)
+	for range 15 * time.Second / heartbeatInterval {
+		g.runFor(heartbeatInterval)
 		g.requireMaxLag(day)
 	}
 }

@@ -12,8 +12,8 @@ func TestOneWrongClockDoesNotAdvanceAStartWithSlowReports(t *testing.T) {
 	g.restartHosts(g.hosts...)
 	g.suspendHosts(time.Minute, g.hosts...)
 	g.delay, g.hosts[0].wallOffset = 5*time.Second, 5*time.Second
-	for range 30 {
-		g.runFor(g.tickInterval)
+	for range 15 * time.Second / heartbeatInterval {
+		g.runFor(heartbeatInterval)
 		for index, h := range g.hosts {
 			now := h.GetTime(h.monotonicTime)
 			if offset := now.Time().Sub(g.now); now != 0 && (offset > MaxOffset || offset < -MaxOffset-h.GetMaxLag()) {
