@@ -84,6 +84,13 @@ var plantedBugs = []plantedBug{
 		scenario: "DelayChainToNode", expected: "violations of rule execution",
 	},
 	{
+		name: "RejectionOnUnorderedDebits",
+		edits: []edit{
+			{"shard/leader/ordering_wait.go", "case isRejected:", "case isRejected || true:"},
+		},
+		scenario: "KillAll", expected: "does not show the cause",
+	},
+	{
 		name: "RefusalAfterForward",
 		edits: []edit{
 			{"shard/router/submit.go", "case slot.wasForwarded:", "case false:"},

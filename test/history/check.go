@@ -25,7 +25,7 @@ const (
 	RuleAcceptance      Rule = "acceptance"      // A pending receipt is ordered as given, or reported dropped and never ordered.
 	RuleIdentity        Rule = "identity"        // An ID runs once, with the fields of a request that was sent.
 	RuleRefusal         Rule = "refusal"         // A refusal or an error has a cause, and a refusal has no effect.
-	RuleExecution       Rule = "execution"       // Each success and each rejection follows from the model's state.
+	RuleExecution       Rule = "execution"       // Each success and each rejection follows from the model's state, also at its asOfHeight.
 	RuleBatchOrder      Rule = "batch-order"     // One payer's operations in a batch run in request order.
 	RuleProtocol        Rule = "protocol"        // A response has the elements of its request.
 	RuleCompletion      Rule = "completion"      // The cluster heals and settles every operation.
@@ -105,7 +105,9 @@ type checker struct {
 	outcomes     map[operationKey]*api.TransferEvent
 	batches      [][]*submission
 	submissions  map[operationKey][]*submission
-	model        *model
+	// receipts has those of all submissions and lookups.
+	receipts map[operationKey][]*api.Receipt
+	model    *model
 }
 
 // Check verifies a record against every rule.
@@ -121,6 +123,7 @@ func Check(record *Record) *Verdict {
 	}
 	c.indexCalls()
 	c.indexSubmissions()
+	c.indexReceipts()
 	c.checkContradictions()
 	if !record.IsComplete {
 		c.reportViolation(RuleCompletion, "the record is incomplete, so receipts were compared only with each other")

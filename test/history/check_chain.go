@@ -103,6 +103,9 @@ func (c *checker) replayEvents() {
 				c.reportViolation(RuleRealTime, "%v: event {%v} is not above height %d, which was known before the call", cause.call, event, knownHeight)
 			}
 			err = c.model.applyEvent(event, cause, block.ExecutedAt.AsTime(), knownHeight)
+			if event.Status == api.Status_STATUS_REJECTED {
+				err = cmp.Or(err, c.checkAsOfHeight(event, cause, knownHeight))
+			}
 		}
 		if err != nil {
 			c.reportViolation(RuleExecution, "event {%v}: %v", event, err)

@@ -2,6 +2,7 @@ package history
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/anishathalye/porcupine"
@@ -64,14 +65,15 @@ func (c *checker) listPairTransfers(pair [2]uint64) (operations []porcupine.Oper
 		}
 		for _, receipt := range response.GetReceipts() {
 			key, payer, isFinal := getKey(receipt), slices.Index(pair[:], receipt.From), receipt.Status == api.Status_STATUS_FINAL
-			// A rejection may miss a concurrent credit from another shard, so RuleExecution checks it instead.
-			if payer < 0 || isListed[key] || !isOrdered(receipt.Status) || isCrossShard && !isFinal || len(c.submissions[key]) == 0 {
+			// Until finish-upgrade, a rejection of cluster version 4 may miss a concurrent credit from another shard.
+			isFromVersion4 := isCrossShard && !isFinal && c.mayPrecedeAsOfHeight(receipt)
+			if payer < 0 || isListed[key] || !isOrdered(receipt.Status) || isFromVersion4 || len(c.submissions[key]) == 0 {
 				continue
 			}
 			isListed[key] = true
 			first := c.submissions[key][0]
 			operations = append(operations, porcupine.Operation{Call: int64(first.call.Start), Return: int64(call.End), Input: pairTransfer{payer, first.request.Amount}, Output: isFinal})
-			c.incrementCount("porcupine", "transfers")
+			c.incrementCount("porcupine", strings.ToLower(strings.TrimPrefix(receipt.Status.String(), "STATUS_")))
 		}
 	}
 	return operations

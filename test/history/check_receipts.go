@@ -11,8 +11,7 @@ import (
 
 var temporaryRefusals = []string{"overloaded", "inbox_full", "disk_full", "unavailable", "rate_limited"}
 
-// checkContradictions needs no reference history, so it also finds wrong answers of a cluster that never heals.
-func (c *checker) checkContradictions() {
+func (c *checker) indexReceipts() {
 	receipts := map[operationKey][]*api.Receipt{}
 	for key, submissions := range c.submissions {
 		for _, s := range submissions {
@@ -24,7 +23,12 @@ func (c *checker) checkContradictions() {
 			receipts[getKey(receipt)] = append(receipts[getKey(receipt)], receipt)
 		}
 	}
-	for _, list := range receipts {
+	c.receipts = receipts
+}
+
+// checkContradictions needs no reference history, so it also finds wrong answers of a cluster that never heals.
+func (c *checker) checkContradictions() {
+	for _, list := range c.receipts {
 		index := slices.IndexFunc(list, func(receipt *api.Receipt) bool { return isOrdered(receipt.Status) })
 		if index < 0 {
 			continue

@@ -83,6 +83,8 @@ type model struct {
 	openHolds   map[operationKey]*api.Transfer
 	holdEndings map[operationKey]*api.TransferEvent
 	refundable  map[paymentKey]int64
+	// paymentHeights has the height of each key of refundable.
+	paymentHeights map[paymentKey]uint64
 	// refunds has each payment's final refunds.
 	refunds map[operationKey][]*api.TransferEvent
 }
@@ -91,7 +93,7 @@ func newModel(record *Record) *model {
 	m := &model{
 		shardCount: record.ShardCount, versions: map[uint64][]accountVersion{}, entries: map[uint64][]*api.Entry{},
 		openHolds: map[operationKey]*api.Transfer{}, holdEndings: map[operationKey]*api.TransferEvent{}, refundable: map[paymentKey]int64{},
-		refunds: map[operationKey][]*api.TransferEvent{},
+		refunds: map[operationKey][]*api.TransferEvent{}, paymentHeights: map[paymentKey]uint64{},
 	}
 	for _, account := range record.Accounts {
 		m.addVersion(account, record.OpeningHeight).balance = openingBalance
@@ -167,6 +169,7 @@ func (m *model) listRejections(request *api.Transfer, payer accountVersion, even
 	isDebit := needsFunds(request)
 	m.addDailyDebit(&payer, request, event, executedAt)
 	addReason("cancelled", request.Kind == api.Kind_KIND_CANCEL)
+	addReason("unknown_account", request.To == unknownPayee)
 	addReason("expired", isExpired(request, executedAt))
 	addReason("account_frozen", payer.isFrozen && (isDebit || request.Kind == api.Kind_KIND_CAPTURE))
 	addReason("account_closed", payer.isClosed && (isDebit || request.Kind == api.Kind_KIND_SET_LIMITS || request.Kind == api.Kind_KIND_CLOSE_ACCOUNT))
@@ -237,15 +240,9 @@ func (m *model) checkRejection(event *api.TransferEvent, cause *submission, exec
 	for _, entry := range m.listEntries(request.From, knownHeight+1, event.Height) {
 		payer.balance -= m.getIncomingAmount(request.From, entry)
 	}
-	// The workload's groups have only payments. Those before the failed one had run, and were undone.
-	for _, member := range cause.group[:max(0, slices.Index(cause.group, cause))] {
-		for _, credit := range listCredits(member.request) {
-			if credit.To == request.From {
-				payer.balance += int64(credit.Amount)
-			}
-		}
+	payer.balance += cause.sumEarlierMembers()
+	for _, member := range cause.listEarlierMembers() {
 		if member.request.From == request.From {
-			payer.balance -= int64(member.request.Amount)
 			m.addDailyDebit(&payer, member.request, event, executedAt)
 		}
 	}
@@ -304,7 +301,9 @@ func (m *model) moveMoney(event *api.TransferEvent) {
 			m.refundable[refunded] -= int64(credit.Amount)
 			m.refunds[refunded.payment] = append(m.refunds[refunded.payment], event)
 		} else {
-			m.refundable[paymentKey{getKey(transfer), cmp.Or(transfer.Refunder, credit.To)}] += int64(credit.Amount)
+			paid := paymentKey{getKey(transfer), cmp.Or(transfer.Refunder, credit.To)}
+			m.refundable[paid] += int64(credit.Amount)
+			m.paymentHeights[paid] = event.Height
 		}
 	}
 }

@@ -129,6 +129,8 @@ func (w *Workload) drawTransfer() *api.Transfer {
 		transfer.Force = true
 	case percentile < 40:
 		transfer.ExpiresAt = newExpiry(rand.N(time.Second) - time.Second/2)
+	case percentile < 41 && w.record.OpeningVersion >= firstAsOfVersion:
+		transfer.To = unknownPayee
 	}
 	transfer.Id, transfer.Reference = newID(), drawElement([]string{"", "order"})
 	return transfer
@@ -186,7 +188,7 @@ func (w *Workload) observeReceipts(transfers []*api.Transfer, receipts []*api.Re
 			if createdAt, ok := w.createdAt[key]; ok {
 				delete(w.createdAt, key)
 				w.progress[receipt.Shard] = max(w.progress[receipt.Shard], createdAt)
-				if transfer.Kind == api.Kind_KIND_TRANSFER || len(transfer.Credits) > 0 {
+				if transfer.Kind == api.Kind_KIND_TRANSFER && transfer.To != unknownPayee || len(transfer.Credits) > 0 {
 					w.payments = append(w.payments, transfer)
 				}
 			}
