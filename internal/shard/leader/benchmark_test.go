@@ -3,6 +3,7 @@ package leader
 import (
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,8 +11,8 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 )
 
-// BenchmarkAcceptedTransfers reports the leader's time for each accepted transfer, without hashing and commits. The payers are
-// the accounts from 4 on.
+// BenchmarkAcceptedTransfers reports the leader's time for each accepted transfer of the median batch, without hashing and
+// commits. The payers are the accounts from 4 on.
 func BenchmarkAcceptedTransfers(b *testing.B) {
 	const batchSize, batchesPerBlock = 100, 40
 	for name, test := range map[string]struct{ needsReads, hasOverspender bool }{
@@ -24,7 +25,7 @@ func BenchmarkAcceptedTransfers(b *testing.B) {
 					isCandidate[index] = test.needsReads && number == 0
 				}
 			}
-			var elapsed time.Duration
+			var batchTimes []time.Duration
 			for count := 0; count < b.N; count += batchSize * batchesPerBlock {
 				if test.hasOverspender {
 					// The second transfer lacks funds only because of the first.
@@ -42,7 +43,7 @@ func BenchmarkAcceptedTransfers(b *testing.B) {
 					startTime := time.Now()
 					answers := f.submit("", operations...)
 					f.completeReads(Input{})
-					elapsed += time.Since(startTime)
+					batchTimes = append(batchTimes, time.Since(startTime))
 					f.requireStatus(answers, receipt.StatusAccepted)
 				}
 				f.advance(BlockInterval)
@@ -51,7 +52,8 @@ func BenchmarkAcceptedTransfers(b *testing.B) {
 				clear(f.committed)
 				f.sealed, f.copies = nil, nil
 			}
-			b.ReportMetric(float64(elapsed.Nanoseconds())/float64(b.N), "ns/op")
+			slices.Sort(batchTimes)
+			b.ReportMetric(float64(batchTimes[len(batchTimes)/2].Nanoseconds())/batchSize, "ns/op")
 		})
 	}
 }

@@ -53,7 +53,7 @@ func (e *executor) reportProgress(current *call) {
 func (e *executor) awaitsOrdering(current *call) bool {
 	queues := e.callers[current.queueName]
 	return queues.orderingCount > 0 && slices.ContainsFunc(current.held, func(waiting *request) bool {
-		return !waiting.isFinished && queues.payers[waiting.getOperation().From].awaitsOrdering
+		return !waiting.isFinished && queues.awaitsOrdering(waiting.getOperation().From)
 	})
 }
 

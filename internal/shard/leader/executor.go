@@ -158,16 +158,16 @@ func (e *executor) checkCaller(current *call) {
 func (e *executor) holdOperation(current *call, index int) *request {
 	held := e.callers[current.queueName]
 	if held == nil {
-		held = &callerQueues{payers: make(map[block.AccountID]payerQueue)}
+		held = &callerQueues{newest: make(map[block.AccountID]*request)}
 		e.callers[current.queueName] = held
 	}
-	queue := held.payers[current.Operations[index].From]
-	if cause := held.checkCapacity(queue, 1); cause != CauseNone {
+	payer := current.Operations[index].From
+	if cause := held.checkCapacity(payer, 1); cause != CauseNone {
 		e.answerOperation(current, index, e.refuseOperation(current, index, verdict{cause: cause}))
 		return nil
 	}
 	waiting := &request{call: current, index: index, inputNumber: e.backlog.getCommittedNumber()}
-	held.appendRequest(queue, waiting)
+	held.appendRequest(payer, waiting)
 	if current.held == nil {
 		e.heldCalls = append(e.heldCalls, current)
 	}

@@ -42,7 +42,7 @@ func (e *executor) holdGroup(current *call, index, count int, isCandidate []bool
 	}
 	held := e.callers[current.queueName]
 	for position := 0; position < count && held != nil && cause == CauseNone; position++ {
-		cause = held.checkCapacity(held.payers[operations[position].From], count)
+		cause = held.checkCapacity(operations[position].From, count)
 	}
 	if cause != CauseNone {
 		for position := range operations {

@@ -6,22 +6,17 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 )
 
-// payerQueue has the waiting requests of one payer in one callerQueues, in the order of their arrival.
-type payerQueue struct {
-	newest *request
-	count  int
-	// awaitsOrdering is set from the first wait of ordering_wait.go until the queue is empty.
-	awaitsOrdering bool
-}
-
-// callerQueues has the waiting requests of the calls with one queueName.
+// callerQueues has the waiting requests of the calls with one queueName, in one queue for each payer.
 //
-// A queue that awaits ordering can stay long for seconds. Those queues therefore have a limit of their own, so that they
-// cannot use up the capacity for other payers' reads and confirmations.
+// A queue awaits ordering from its first wait of ordering_wait.go until it is empty, which can take seconds. Those queues
+// therefore have a limit of their own, so that they cannot use up the capacity for other payers' reads and confirmations.
 type callerQueues struct {
-	payers map[block.AccountID]payerQueue
-	// count is the sum over all queues, and orderingCount that over the queues with awaitsOrdering.
-	count, orderingCount int
+	// newest has the last request of each queue, and count is the sum of their lengths.
+	newest map[block.AccountID]*request
+	count  int
+	// orderingLengths has the length of each queue that awaits ordering, and orderingCount is their sum.
+	orderingLengths map[block.AccountID]int
+	orderingCount   int
 }
 
 // computeQueueName returns the caller's name or, for a forward that only restricts payers, another name that is unique to
@@ -38,16 +33,20 @@ func isAccountControl(kind block.Kind) bool {
 }
 
 func (q *callerQueues) hasPayer(payer block.AccountID) bool {
-	return q != nil && q.payers[payer].newest != nil
+	return q != nil && q.newest[payer] != nil
 }
 
-// checkCapacity returns the cause for which queue cannot take count more requests, if any. A queue that awaits ordering
-// may be as long as the remaining capacity, so that one payer never fills it.
-func (q *callerQueues) checkCapacity(queue payerQueue, count int) Cause {
-	switch {
-	case queue.awaitsOrdering && queue.count+count > maxOrderingOperations-q.orderingCount-count:
+func (q *callerQueues) awaitsOrdering(payer block.AccountID) bool {
+	return q.orderingCount > 0 && q.orderingLengths[payer] > 0
+}
+
+// checkCapacity returns the cause for which the queue of payer cannot take count more requests, if any. A queue that awaits
+// ordering may be as long as the remaining capacity, so that one payer never fills it.
+func (q *callerQueues) checkCapacity(payer block.AccountID, count int) Cause {
+	switch awaitsOrdering := q.awaitsOrdering(payer); {
+	case awaitsOrdering && q.orderingLengths[payer]+count > maxOrderingOperations-q.orderingCount-count:
 		return CauseOrderingQueue
-	case !queue.awaitsOrdering && q.count-q.orderingCount+count > maxHeldOperations:
+	case !awaitsOrdering && q.count-q.orderingCount+count > maxHeldOperations:
 		return CauseHeldOperations
 	}
 	return CauseNone
@@ -55,52 +54,57 @@ func (q *callerQueues) checkCapacity(queue payerQueue, count int) Cause {
 
 // markAwaitingOrdering moves the queue of payer under the limit for ordering. It returns false if that has no capacity.
 func (q *callerQueues) markAwaitingOrdering(payer block.AccountID) bool {
-	queue := q.payers[payer]
-	if queue.awaitsOrdering {
+	if q.awaitsOrdering(payer) {
 		return true
 	}
-	if q.orderingCount+queue.count > maxOrderingOperations {
+	length := 0
+	for waiting := q.newest[payer]; waiting != nil; waiting = waiting.previous {
+		length++
+	}
+	if q.orderingCount+length > maxOrderingOperations {
 		return false
 	}
-	queue.awaitsOrdering = true
-	q.payers[payer] = queue
-	q.orderingCount += queue.count
+	if q.orderingLengths == nil {
+		q.orderingLengths = make(map[block.AccountID]int)
+	}
+	q.addOrderingLength(payer, length)
 	return true
 }
 
-// appendRequest adds waiting to queue, which is the current one of its payer.
-func (q *callerQueues) appendRequest(queue payerQueue, waiting *request) {
-	if queue.newest != nil {
-		queue.newest.next, waiting.previous = waiting, queue.newest
+func (q *callerQueues) addOrderingLength(payer block.AccountID, change int) {
+	q.orderingCount += change
+	q.orderingLengths[payer] += change
+	if q.orderingLengths[payer] == 0 {
+		delete(q.orderingLengths, payer)
 	}
-	if queue.awaitsOrdering {
-		q.orderingCount++
+}
+
+func (q *callerQueues) appendRequest(payer block.AccountID, waiting *request) {
+	if previous := q.newest[payer]; previous != nil {
+		previous.next, waiting.previous = waiting, previous
 	}
-	queue.newest = waiting
-	queue.count++
-	q.payers[waiting.getOperation().From] = queue
+	q.newest[payer] = waiting
 	q.count++
+	if q.awaitsOrdering(payer) {
+		q.addOrderingLength(payer, 1)
+	}
 }
 
 // removeRequest returns the request that finished has blocked, if that is now the first of its queue.
 func (q *callerQueues) removeRequest(finished *request) *request {
 	payer, previous, next := finished.getOperation().From, finished.previous, finished.next
-	queue := q.payers[payer]
-	if queue.awaitsOrdering {
-		q.orderingCount--
-	}
-	q.count--
-	queue.count--
 	finished.previous, finished.next = nil, nil
-	if next == nil {
-		queue.newest = previous
-	} else {
-		next.previous = previous
+	q.count--
+	if q.awaitsOrdering(payer) {
+		q.addOrderingLength(payer, -1)
 	}
-	if queue.count == 0 {
-		delete(q.payers, payer)
-	} else {
-		q.payers[payer] = queue
+	switch {
+	case next != nil:
+		next.previous = previous
+	case previous != nil:
+		q.newest[payer] = previous
+	default:
+		delete(q.newest, payer)
 	}
 	if previous != nil {
 		previous.next = next
