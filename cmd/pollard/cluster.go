@@ -28,6 +28,7 @@ func init() {
 		revoke,
 		newLeaderZoneCommand(flags),
 		newSetHistoryCommand(flags),
+		newSealCommand(flags),
 	)
 	rootCommand.AddCommand(parent)
 }

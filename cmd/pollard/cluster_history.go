@@ -1,12 +1,10 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -19,14 +17,11 @@ import (
 	"github.com/pollard-pay/pollard/internal/gateway/admin"
 	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore"
-	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 const (
 	retentionUsage = "how long history stays on the local disks, such as 12h or 7d"
-	// missingRetentionMessage is the refusal by a node that supports only cluster version 3.
-	missingRetentionMessage = "localRetention is missing"
 
 	noBackupNotice = "This cluster has no backup, and its disks grow by about 73 bytes per transfer and replica until they are full:\n" +
 		"1.1 TB a day at 60,000 transfers/s. 'pollard status' shows when. 'pollard cluster set-history' solves both.\n"
@@ -54,58 +49,33 @@ func newSetHistoryCommand(flags *clientFlags) *cobra.Command {
 			if command.Flags().Changed("local-retention") {
 				settings.LocalRetention = durationpb.New(time.Duration(retention))
 			}
-			status, err := ledger.GetStatus(command.Context())
-			if err != nil {
-				return "", err
+			if shouldReclaim {
+				return "", errors.New("--reclaim is no longer supported, since a fenced or sealed cluster never pays again: continue the ledger with 'pollard restore'")
 			}
-			fillHistorySettings(settings, status)
-			request := &pollardv1.SetHistoryRequest{Settings: settings, Reclaim: shouldReclaim}
-			if shouldReclaim && status.GetClusterVersion() < version.V4 {
-				// A node of the previous release would end the fencing for any location, even an empty one. It refuses a request
-				// without a retention, so that follows in a second call.
-				reclaim := &pollardv1.SetHistoryRequest{Settings: &pollardv1.HistorySettings{Location: settings.GetLocation()}, Reclaim: true}
-				if _, err := callSetHistory(command.Context(), ledger, reclaim); err != nil {
-					return "", err
-				}
-				request.Reclaim = false
-			}
-			stored, err := callSetHistory(command.Context(), ledger, request)
-			settings = cmp.Or(stored, settings)
+			settings, err := callSetHistory(command.Context(), ledger, &pollardv1.SetHistoryRequest{Settings: settings})
 			return fmt.Sprintf("The cluster uploads to %s, and keeps %s of history on its disks. 'pollard status' shows the progress.",
-				settings.Location, formatDuration(settings.LocalRetention.AsDuration())), err
+				settings.GetLocation(), formatDuration(settings.GetLocalRetention().AsDuration())), err
 		})
 	command.Long = `Make the nodes upload every block to the location within seconds, and delete local history once it is older
 than the retention and another host has read it back. All history stays readable. An omitted flag keeps its
 current value. A directory must be one that all nodes share. S3 credentials come from the nodes' environment.`
 	command.Flags().Var(&target, "location", "a directory that all nodes share, or s3://BUCKET/PREFIX")
 	command.Flags().Var(&retention, "local-retention", retentionUsage)
-	command.Flags().BoolVar(&shouldReclaim, "reclaim", false, "take the location back from a restored cluster that has never accepted a payment and never will")
+	command.Flags().BoolVar(&shouldReclaim, "reclaim", false, "")
+	cobra.CheckErr(command.Flags().MarkHidden("reclaim"))
 	return command
 }
 
-// callSetHistory returns the resulting settings, which a node of the previous release omits. It tries another node if such a
-// one refuses a reclaim without a retention.
+// callSetHistory returns the resulting settings.
 func callSetHistory(ctx context.Context, ledger *client.Client, request *pollardv1.SetHistoryRequest) (settings *pollardv1.HistorySettings, err error) {
 	err = ledger.Call(ctx, func(ctx context.Context, connection *connect.Client) error {
-		err := admin.CallAtConfigVersion(ctx, func(ctx context.Context) error {
+		return admin.CallAtConfigVersion(ctx, func(ctx context.Context) error {
 			response, err := pollardv1connect.NewBackupServiceClient(connection).SetHistory(ctx, request)
 			settings = response.GetSettings()
 			return err
 		})
-		if request.GetReclaim() && err != nil && strings.Contains(err.Error(), missingRetentionMessage) {
-			return connect.NewError(connect.CodeUnavailable, "the release of this node does not check the location of a reclaim: restart a node on this release")
-		}
-		return err
 	})
 	return settings, err
-}
-
-// fillHistorySettings sets the omitted settings from status before cluster version 4, in which a node may need both.
-func fillHistorySettings(settings *pollardv1.HistorySettings, status *pollardv1.GetStatusResponse) {
-	if status.GetClusterVersion() < version.V4 {
-		settings.Location = cmp.Or(settings.GetLocation(), status.GetHistory().GetLocation())
-		settings.LocalRetention = cmp.Or(settings.GetLocalRetention(), status.GetHistory().GetLocalRetention(), durationpb.New(admin.DefaultLocalRetention))
-	}
 }
 
 // newHistoryFlags holds the flags that give a new cluster a history location.

@@ -8,10 +8,7 @@ import (
 	"testing"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/durationpb"
 
-	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/history/location"
 )
 
@@ -33,20 +30,5 @@ func TestNewClusterNeedsConditionalWrites(t *testing.T) {
 	command.SetContext(t.Context())
 	if _, err := flags.buildConfig(command); !errors.Is(err, location.ErrUnconditionalWrites) {
 		t.Errorf("the error is %v, expected %v", err, location.ErrUnconditionalWrites)
-	}
-}
-
-func TestOmittedHistorySettingsAreSentOnlyBeforeVersion4(t *testing.T) {
-	for clusterVersion, expected := range map[uint32]*pollardv1.HistorySettings{
-		3: {Location: "/old", LocalRetention: durationpb.New(0)},
-		4: {},
-	} {
-		settings := new(pollardv1.HistorySettings)
-		fillHistorySettings(settings, &pollardv1.GetStatusResponse{
-			ClusterVersion: clusterVersion, History: &pollardv1.HistoryStatus{Location: "/old", LocalRetention: durationpb.New(0)},
-		})
-		if !proto.Equal(settings, expected) {
-			t.Errorf("in cluster version %d the settings are %v, expected %v", clusterVersion, settings, expected)
-		}
 	}
 }

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"testing"
 
@@ -15,7 +14,6 @@ import (
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/query"
-	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 func (c *fakeChain) setFenced(isFenced bool) {
@@ -85,22 +83,4 @@ func TestClosureIsNotFinalAfterAFencingDuringItsWait(t *testing.T) {
 		requireNoError(t, err)
 		requireOutcomes(t, response.GetReceipts(), "UNKNOWN")
 	})
-}
-
-// See journal/operator-fenced-cluster-finishes-open-call.md.
-func TestKnownBugLookupInAFencedClusterShowsAnOperationAsFinal(t *testing.T) {
-	f := newFixture(t)
-	transfers := newTransfers(stalledAccount)
-	stream, err := f.newClient("transfer").SubmitTransfers(t.Context())
-	requireNoError(t, err)
-	requireNoError(t, stream.Send(&pollardv1.SubmitTransfersRequest{Transfers: transfers}))
-	f.fenceOpenSubmission(t)
-	response, err := f.newClient("read").GetTransfers(t.Context(), &pollardv1.GetTransfersRequest{
-		Keys: []*pollardv1.TransferKey{{Id: transfers[0].GetId(), From: stalledAccount}}, StatusOnly: true,
-	})
-	requireNoError(t, err)
-	if status := response.GetReceipts()[0].GetStatus(); status == pollardv1.Status_STATUS_FINAL {
-		err = fmt.Errorf("an operation that was ordered after the fencing has %v", status)
-	}
-	knownbug.ExpectFailure(t, "has STATUS_FINAL", err)
 }

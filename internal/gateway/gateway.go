@@ -61,6 +61,8 @@ type Options struct {
 	GetCondition func() *peers.Condition
 	// GetFenceState is that of backend.Ledger.
 	GetFenceState func() (isUnchecked, hasCause bool)
+	// GetSuspensionCause is that of backend.Ledger.
+	GetSuspensionCause func() error
 	// NewPeerTLSConfig returns the configuration that verifies another node's public certificate.
 	NewPeerTLSConfig func() *tls.Config
 	// OnAuthenticated, if not nil, gets the context of each call that has a valid token.
@@ -112,7 +114,7 @@ type ledgerService struct {
 // New returns a gateway. It refuses calls until the node has learned the chain's configuration.
 func New(options Options) *Gateway {
 	ledger, factory := backend.NewLedger(options.Node, options.Chain), promauto.With(options.Metrics)
-	ledger.GetFenceState = options.GetFenceState
+	ledger.GetFenceState, ledger.GetSuspensionCause = options.GetFenceState, options.GetSuspensionCause
 	ledger.Peers, ledger.Imported = options.Peers, options.Imported
 	g := &Gateway{
 		ledger: ledger, authenticator: auth.NewAuthenticator(ledger), sendTimeout: sendTimeout,
@@ -145,10 +147,7 @@ func New(options Options) *Gateway {
 		connecthttp.WithReadMaxBytes(admission.MaxRequestBytes))
 	chainID := chain.ComputeChainID(g.ledger.Node.Genesis()).String()
 	g.mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, request *http.Request) {
-		// A node without a view accepts operations as soon as it reaches the orderers. A removed one accepts none.
-		if view := g.ledger.Chain.View(); view == nil || g.ledger.CheckWritable() == nil && chain.FindNode(view.Config, g.ledger.Node.Name()) != nil {
-			liveness.MarkWritable(writer, request, chainID)
-		}
+		liveness.MarkWritable(writer, request, chainID, g.ledger.ConfirmWritable)
 		fmt.Fprintln(writer, "ok")
 	})
 	g.mux.HandleFunc("GET /readyz", g.serveReadiness)

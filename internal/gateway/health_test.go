@@ -1,14 +1,13 @@
 package gateway
 
 import (
-	"errors"
 	"net/http"
 	"testing"
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/peers"
-	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 func TestReconnectedNodeIsReadyOnceItHearsEveryLeader(t *testing.T) {
@@ -32,32 +31,23 @@ func TestReconnectedNodeIsReadyOnceItHearsEveryLeader(t *testing.T) {
 	}
 }
 
-func TestRemovedNodeDoesNotCountAsALiveClusterForARestore(t *testing.T) {
-	f := newFixture(t)
-	chainID := chain.ComputeChainID(f.node.Genesis()).String()
-	for _, isRemoved := range []bool{false, true} {
-		if isRemoved {
-			f.chain.commit(func(view *chain.View) { view.Config.Nodes = view.Config.GetNodes()[1:] })
-			f.chain.catchUp()
-		}
-		response, err := f.server.Client().Get(f.server.URL + "/healthz?chainId=" + chainID)
+func TestOnlyAMemberOfAnUnsealedClusterWithAMajorityBlocksARestore(t *testing.T) {
+	for name, change := range map[string]func(*fakeChain){
+		"live":        func(*fakeChain) {},
+		"no majority": func(c *fakeChain) { c.lacksMajority.Store(true) },
+		// The node's own view has neither of these yet.
+		"removed": func(c *fakeChain) {
+			c.commit(func(view *chain.View) { view.Config.Nodes = view.Config.GetNodes()[1:] })
+		},
+		"sealed": func(c *fakeChain) { c.commit(func(view *chain.View) { view.Config.Seal = new(wire.Seal) }) },
+	} {
+		f := newFixture(t)
+		change(f.chain)
+		response, err := f.server.Client().Get(f.server.URL + "/healthz?chainId=" + chain.ComputeChainID(f.node.Genesis()).String())
 		requireNoError(t, err)
 		requireNoError(t, response.Body.Close())
-		if header := response.Header.Get("Pollard-Writable"); (header == "") != isRemoved {
-			t.Errorf("with isRemoved %t, the header Pollard-Writable is %q", isRemoved, header)
+		if header := response.Header.Get("Pollard-Writable"); (header != "") != (name == "live") || response.StatusCode != http.StatusOK {
+			t.Errorf("%s: the status is %d and the header Pollard-Writable %q", name, response.StatusCode, header)
 		}
 	}
-}
-
-// See journal/backup-removed-node-blocks-restore.md.
-func TestKnownBugNodeThatHasMissedItsRemovalBlocksARestore(t *testing.T) {
-	f := newFixture(t)
-	f.chain.commit(func(view *chain.View) { view.Config.Nodes = view.Config.GetNodes()[1:] })
-	response, err := f.server.Client().Get(f.server.URL + "/healthz?chainId=" + chain.ComputeChainID(f.node.Genesis()).String())
-	requireNoError(t, err)
-	requireNoError(t, response.Body.Close())
-	if response.Header.Get("Pollard-Writable") != "" {
-		err = errors.New("a removed node reports itself as writable")
-	}
-	knownbug.ExpectFailure(t, "reports itself as writable", err)
 }

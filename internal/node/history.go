@@ -67,6 +67,10 @@ func (n *Node) createStorageReport() *wire.StorageReport {
 	report := &wire.StorageReport{
 		Uploader: status.Uploader, UploadedHeight: uint64(status.UploadedHeight),
 		UploadLagMicros: uint64(status.UploadLag.Microseconds()), VerificationDelayMicros: uint64(status.VerificationDelay.Microseconds()),
+		IsSealUploaded: status.IsSealUploaded,
+	}
+	if status.SuspensionCause != nil {
+		report.SuspensionCause = status.SuspensionCause.Error()
 	}
 	if status.Err != nil {
 		report.HistoryError = status.Err.Error()
@@ -77,3 +81,6 @@ func (n *Node) createStorageReport() *wire.StorageReport {
 
 // GetFenceState is that of uploader.Service.
 func (n *Node) GetFenceState() (isUnchecked, hasCause bool) { return n.uploader.GetFenceState() }
+
+// GetSuspensionCause returns what in the history location keeps this node from proposing blocks, or nil.
+func (n *Node) GetSuspensionCause() error { return n.uploader.GetStatus().SuspensionCause }

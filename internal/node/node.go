@@ -103,6 +103,7 @@ func New(options Options) (*Node, error) {
 		Name: options.Name, Incarnation: n.incarnation, Loop: options.Runtime.NewLoop("ordering"), Network: options.Network,
 		FS: options.FS, Directory: options.Directory, Genesis: options.Genesis, Logger: options.Logger, Metrics: options.Metrics,
 		OnUpdate: n.publishUpdate, ColdChain: n.location, ReadSuspendedTime: options.ReadSuspendedTime,
+		CheckRun: func() error { return n.uploader.CheckProposal() },
 	})
 	if err != nil {
 		return nil, fmt.Errorf("start %s: %w", options.Name, err)

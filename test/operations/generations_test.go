@@ -85,7 +85,7 @@ func TestRestoreGivesNoLostNameANewMeaning(t *testing.T) {
 
 	copied := filepath.Join(t.TempDir(), "copy")
 	harness.RequireNoError(t, os.CopyFS(copied, os.DirFS(location)))
-	harness.RunCommand(t, "restore", "--from", copied, "--data-dir", t.TempDir(), second.FormatReplacementFlag(t)).RequireFailure(t, "is a copy", "--generation")
+	harness.RunCommand(t, "restore", "--from", copied, "--data-dir", t.TempDir(), first.FormatReplacementFlag(t)).RequireFailure(t, "has since created generation")
 	// The greatest generation has the longest IDs and epochs.
 	generation := fmt.Sprint(block.GetMaxGeneration(2))
 	third := restoreCluster(t, copied, "--generation", generation, second.FormatReplacementFlag(t))

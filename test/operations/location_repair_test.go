@@ -30,9 +30,9 @@ func TestClusterRecoversFromLostManifestsStatesAndIndexTables(t *testing.T) {
 	// The first manifest that has a block stays. It precedes every snapshot.
 	objects, err := objectstore.Open(directory, 0)
 	harness.RequireNoError(t, err)
-	var keptNumber, keptHeight uint64
+	keptNumber, keptHeight := location.GetFirstManifestNumber(0)-1, uint64(0)
 	for _, name := range listFiles(t, directory) {
-		isManifest := strings.HasPrefix(name, "manifests/numbered/") && strings.Count(name, "/") == 4 && !strings.Contains(name, ".")
+		isManifest := strings.HasPrefix(name, "generations/0000000/manifests/") && strings.Count(name, "/") == 5 && !strings.Contains(name, ".")
 		if isManifest && keptHeight == 0 {
 			keptNumber++
 			head, err := location.OpenManifest(t.Context(), objects, keptNumber)

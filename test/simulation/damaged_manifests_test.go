@@ -6,13 +6,12 @@ import (
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/history/location"
-	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 // truncateNewestManifests damages count manifests until the returned function is called.
 func (s *simulation) truncateNewestManifests(count int) func() {
 	var undoFunctions []func()
-	for names := s.location.ListNames("manifests/numbered/"); count > 0; count-- {
+	for names := s.listManifestNames(); count > 0; count-- {
 		name := names[len(names)-count]
 		undoFunctions = append(undoFunctions, s.deleteObjects(name))
 		_ = s.location.WriteObject(context.Background(), name, nil) // Without hooks, no request fails.
@@ -59,45 +58,6 @@ func TestRestartedClusterUploadsPastDamagedManifestsThatAloneListExpiredHeights(
 		s.startClients()
 		s.waitForColdHeight(damaged.Height + 1)
 	})
-}
-
-func TestDamagedTakeoverFences(t *testing.T) {
-	t.Parallel()
-	const rolledBackProbeNumber = 2
-	for name, test := range map[string]struct {
-		isRolledBack bool
-		damagedCount int
-	}{
-		"rolled-back location":                    {true, 1},
-		"damaged probe":                           {false, 2},
-		"damaged probe of a rolled-back location": {true, 2},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runLocationScenario(t, func(s *simulation) {
-				s.waitForHistory("a verified manifest above the takeover", func(history *wire.HistoryConfig) bool {
-					return history.GetVerifiedManifest() > rolledBackProbeNumber+1
-				})
-				s.waitForIdleLocation()
-				restart := s.crash(s.nodes...)
-				if test.isRolledBack {
-					for _, name := range s.location.ListNames("manifests/numbered/")[rolledBackProbeNumber-1:] {
-						defer s.deleteObjects(name)() // The final checks read expired history.
-					}
-				}
-				probe, err := s.openLocation().Probe(t.Context())
-				if err == nil {
-					_, err = probe.TakeOver(t.Context(), 1, location.RestoredCluster{})
-				}
-				defer s.truncateNewestManifests(test.damagedCount)()
-				restart()
-				s.runFor(15 * time.Second)
-				if s.observeNodes(); err != nil || !s.config.GetHistory().GetIsFenced() || uint64(len(s.location.ListNames("manifests/numbered/"))) != probe.Number+1 {
-					s.failf("the history is %v with error %v, expected fencing and no upload", s.config.GetHistory(), err)
-				}
-				s.hasLocation = false
-			})
-		})
-	}
 }
 
 func TestRebuildReadsABlockThatOnlyDamagedManifestsList(t *testing.T) {

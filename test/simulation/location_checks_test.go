@@ -3,14 +3,13 @@ package simulation
 import (
 	"context"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pollard-pay/pollard/internal/history/location"
-	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -46,37 +45,6 @@ func (s *simulation) deleteObjects(prefix string) func() {
 	}
 }
 
-func TestProbeIsAnsweredFromTheManifestAlone(t *testing.T) {
-	t.Parallel()
-	runLocationScenario(t, func(s *simulation) {
-		head := s.waitForIdleLocation()
-		defer s.deleteObjects("chain/")() // No writer can be opened.
-		probe, err := head.Probe(context.Background())
-		if s.runFor(time.Second); err != nil || s.openLocation().Number == probe.Number {
-			s.failf("no node has answered the probe, with error %v", err)
-		}
-	})
-}
-
-func TestClusterThatLacksAnUploadedBlockIsFenced(t *testing.T) {
-	t.Parallel()
-	for name, heightOffset := range map[string]int{"location ahead": 5, "same height": 0, "cluster ahead": -1} {
-		t.Run(name, func(t *testing.T) {
-			runLocationScenario(t, func(s *simulation) {
-				diverged, err := s.waitForIdleLocation().Amend(context.Background(), func(next *location.Manifest) {
-					next.Height, next.ChainHash = block.Height(int(next.Height)+heightOffset), strings.Repeat("0", len(next.ChainHash))
-				})
-				s.runFor(2 * time.Second)
-				if s.observeNodes(); err != nil || !s.config.GetHistory().GetIsFenced() || s.openLocation().Number != diverged.Number ||
-					s.config.GetHistory().GetFirstOwnedManifest() != diverged.Number {
-					s.failf("the history is %v at manifest %d, with error %v, expected fencing and no upload", s.config.GetHistory(), s.openLocation().Number, err)
-				}
-				s.hasLocation = false
-			}, func(p *parameters) { p.localRetention = time.Hour })
-		})
-	}
-}
-
 func TestIdleClusterExpiresNothingThatTheLocationHasLost(t *testing.T) {
 	t.Parallel()
 	for name, prefix := range map[string]string{"all objects": "", "chunks": "blocks/", "snapshots": "snapshots/"} {
@@ -85,7 +53,10 @@ func TestIdleClusterExpiresNothingThatTheLocationHasLost(t *testing.T) {
 			runLocationScenario(t, func(s *simulation) {
 				s.runFor(retention/2 - s.Now())
 				s.areClientsStopped = true
-				s.waitForHistory("a snapshot", func(history *wire.HistoryConfig) bool { return history.GetSnapshot() != nil })
+				// A snapshot that followed the loss would replace the lost one.
+				s.waitForHistory("a snapshot of the last block", func(history *wire.HistoryConfig) bool {
+					return history.GetSnapshot().GetHeight() == uint64(s.observeNodes())
+				})
 				s.runFor(3 * time.Second) // The manifest that names it follows.
 				undo := s.deleteObjects(prefix)
 				s.runFor(500 * time.Millisecond) // A proposal may be in flight.
@@ -115,7 +86,7 @@ func TestIdleClusterReportsAnEmptiedLocation(t *testing.T) {
 
 // truncateNewestManifest damages that manifest, as a power failure can.
 func (s *simulation) truncateNewestManifest() {
-	names := s.location.ListNames("manifests/numbered/")
+	names := s.listManifestNames()
 	_ = s.location.WriteObject(context.Background(), names[len(names)-1], nil) // Without hooks, no request fails.
 }
 
@@ -129,22 +100,6 @@ func TestRestartedClusterUploadsPastADamagedManifest(t *testing.T) {
 			s.failf("manifest %d of height %d has no successor", damaged.Number, damaged.Height)
 		}
 	}, func(p *parameters) { p.localRetention = time.Hour })
-}
-
-func TestDamagedSuccessorOfAProbeFences(t *testing.T) {
-	t.Parallel()
-	runLocationScenario(t, func(s *simulation) {
-		probe, err := s.waitForIdleLocation().Probe(context.Background())
-		if err == nil {
-			_, err = probe.TakeOver(context.Background(), 1, location.RestoredCluster{})
-		}
-		s.truncateNewestManifest()
-		s.runFor(5 * time.Second)
-		if s.observeNodes(); err != nil || !s.config.GetHistory().GetIsFenced() || uint64(len(s.location.ListNames("manifests/numbered/"))) != probe.Number+1 {
-			s.failf("the history is %v with error %v, expected fencing and no upload", s.config.GetHistory(), err)
-		}
-		s.hasLocation = false
-	})
 }
 
 func TestIsolatedUploaderWithAnOpenSnapshotRoundIsReplaced(t *testing.T) {
@@ -171,7 +126,7 @@ func TestIdleClusterSupersedesADamagedManifest(t *testing.T) {
 	for name, isProbed := range map[string]bool{"upload": false, "answer to a probe": true} {
 		t.Run(name, func(t *testing.T) {
 			runLocationScenario(t, func(s *simulation) {
-				if head := s.waitForIdleLocation(); isProbed {
+				if head := s.waitForIdleLocation(); isProbed { // Only version 4 has probes.
 					if _, err := head.Probe(context.Background()); err != nil {
 						s.failf("probe: %v", err)
 					}
@@ -185,102 +140,11 @@ func TestIdleClusterSupersedesADamagedManifest(t *testing.T) {
 					s.failf("the history is %v at manifest %d, expected no fencing and a successor of manifest %d with its blocks",
 						s.config.GetHistory(), head.Number, damaged.Number)
 				}
-			}, func(p *parameters) { p.localRetention = time.Hour })
-		})
-	}
-}
-
-// proposeReclaim ends the fencing as SetHistory does if manifest number is the newest one.
-func (s *simulation) proposeReclaim(number uint64) {
-	config := proto.CloneOf(s.config)
-	config.History.IsFenced, config.History.FirstOwnedManifest = false, number
-	change := &wire.ConfigChange{PreviousVersion: config.GetVersion(), Config: config}
-	s.nodes[0].node.Ordering().Propose(&wire.Command{Command: &wire.Command_ConfigChange{ConfigChange: change}}, func(error) {})
-}
-
-func TestReclaimOverrulesEarlierPolls(t *testing.T) {
-	t.Parallel()
-	runLocationScenario(t, func(s *simulation) {
-		probe, err := s.waitForIdleLocation().Probe(context.Background())
-		if err == nil {
-			_, err = probe.Amend(context.Background(), func(*location.Manifest) {})
-		}
-		s.truncateNewestManifest()
-		s.waitForHistory("fencing", (*wire.HistoryConfig).GetIsFenced)
-		s.runFor(5 * time.Second) // Every node finds the damage.
-		names := s.location.ListNames("manifests/numbered/")
-		s.location.DeleteObject(names[len(names)-1])
-		s.proposeReclaim(probe.Number)
-		s.runFor(5 * time.Second)
-		if s.observeNodes(); err != nil || s.config.GetHistory().GetIsFenced() || s.openLocation().Number <= probe.Number {
-			s.failf("the history is %v with error %v, expected no fencing and an upload", s.config.GetHistory(), err)
-		}
-	}, func(p *parameters) { p.localRetention = time.Hour })
-}
-
-func TestTakeoverOfARolledBackLocationFences(t *testing.T) {
-	t.Parallel()
-	for name, isReclaimed := range map[string]bool{"lost reclaim": true, "lost read-back": false} {
-		t.Run(name, func(t *testing.T) {
-			runLocationScenario(t, func(s *simulation) {
-				const takeoverNumber = 2
-				head := s.waitForIdleLocation()
-				lostNumber := s.config.GetHistory().GetVerifiedManifest()
-				if isReclaimed {
-					reclaim, err := head.Amend(context.Background(), func(*location.Manifest) {})
-					if err != nil {
-						s.failf("write the reclaim's manifest: %v", err)
-						return
-					}
-					lostNumber = reclaim.Number
-					s.proposeReclaim(lostNumber)
-					s.runFor(5 * time.Second)
-				}
-				restart := s.crash(s.nodes...)
-				for _, name := range s.location.ListNames("manifests/numbered/")[takeoverNumber-1:] {
-					defer s.deleteObjects(name)() // The final checks read expired history.
-				}
-				_, err := s.openLocation().TakeOver(context.Background(), 1, location.RestoredCluster{})
-				restart()
-				s.runFor(10 * time.Second)
-				if s.observeNodes(); err != nil || lostNumber <= takeoverNumber || !s.config.GetHistory().GetIsFenced() {
-					s.failf("the history is %v with error %v, expected fencing by a manifest below %d", s.config.GetHistory(), err, lostNumber)
-				}
-				s.hasLocation = false
 			}, func(p *parameters) {
-				if isReclaimed {
-					p.localRetention = time.Hour
+				if p.localRetention = time.Hour; isProbed {
+					p.activeVersion = version.V4
 				}
 			})
 		})
 	}
-}
-
-// A reclaim can be ordered long after its check of the location, if its node pauses.
-func TestLateReclaimAdmitsNoOperationWhileTheCauseOfFencingPersists(t *testing.T) {
-	t.Parallel()
-	runLocationScenario(t, func(s *simulation) {
-		probe, err := s.waitForIdleLocation().Probe(context.Background())
-		if err == nil {
-			_, err = probe.TakeOver(context.Background(), 1, location.RestoredCluster{})
-		}
-		s.truncateNewestManifest()
-		s.waitForHistory("fencing", (*wire.HistoryConfig).GetIsFenced)
-		s.runFor(5 * time.Second) // Every node finds the damage.
-		fencedVersion := s.config.GetVersion()
-		s.proposeReclaim(probe.Number)
-		for range 500 {
-			s.runFor(10 * time.Millisecond)
-			for index, machine := range s.nodes {
-				if isUnchecked, hasCause := machine.node.GetFenceState(); !isUnchecked && !hasCause {
-					s.failf("the node of index %d admits operations", index)
-					return
-				}
-			}
-		}
-		if s.observeNodes(); err != nil || !s.config.GetHistory().GetIsFenced() || s.config.GetVersion() < fencedVersion+2 {
-			s.failf("the history is %v with error %v, expected a reclaim and another fencing", s.config.GetHistory(), err)
-		}
-		s.hasLocation = false
-	}, func(p *parameters) { p.localRetention = time.Hour })
 }

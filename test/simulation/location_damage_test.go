@@ -47,7 +47,8 @@ func TestUploadRewindsWithoutTheVerifiedManifest(t *testing.T) {
 		})
 		restart := s.crash(s.nodes...)
 		s.location.DeleteObject(head.Spans[len(head.Spans)-1].Name)
-		for _, name := range s.location.ListNames("manifests/numbered/")[:head.Number-1] {
+		names := s.listManifestNames()
+		for _, name := range names[:len(names)-1] {
 			_ = s.location.WriteObject(context.Background(), name, nil) // Without hooks, no request fails.
 		}
 		restart()

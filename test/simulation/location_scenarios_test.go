@@ -1,16 +1,12 @@
 package simulation
 
 import (
-	"context"
-	"errors"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore/objectstoretest"
@@ -135,42 +131,6 @@ func TestNothingExpiresIfEachHostHasItsOwnDirectory(t *testing.T) {
 	}); err != nil {
 		t.Fatal(err)
 	}
-}
-
-func TestIdleClusterAnswersAProbeAndIsFencedByATakeover(t *testing.T) {
-	t.Parallel()
-	runLocationScenario(t, func(s *simulation) {
-		s.areClientsStopped = true
-		s.requireExpiry()
-		s.runFor(30 * time.Second)
-		s.requireExpiry()
-		idleNumber := s.openLocation().Number
-		if s.runFor(10 * time.Second); s.openLocation().Number != idleNumber {
-			s.failf("an idle cluster has written the manifests %d to %d", idleNumber+1, s.openLocation().Number)
-		}
-		restart := s.crash(s.drawUploader())
-		probe, err := s.openLocation().Probe(context.Background())
-		if s.runFor(location.ProbeTimeout); err != nil || s.openLocation().Number == probe.Number {
-			s.failf("no node has answered the probe, with error %v", err)
-			return
-		}
-		restart()
-		_, staleErr := probe.TakeOver(context.Background(), 1, location.RestoredCluster{})
-		taken, err := s.openLocation().TakeOver(context.Background(), 1, location.RestoredCluster{Snapshot: s.config.GetHistory().GetSnapshot()})
-		if s.runFor(2 * time.Second); err != nil || !errors.Is(staleErr, location.ErrConflict) || slices.ContainsFunc(s.nodes, func(m *machine) bool {
-			return !m.node.Ordering().View().Config.GetHistory().GetIsFenced()
-		}) {
-			s.failf("the takeovers returned %v and %v, and the history is %v", staleErr, err, s.config.GetHistory())
-			return
-		}
-		// Only the gateway refuses operations, so the simulated clients can still make blocks.
-		coldHeight := s.getColdHeight()
-		s.requireRecovery()
-		if s.runFor(10 * time.Second); s.openLocation().Number != taken.Number || s.getColdHeight() != coldHeight {
-			s.failf("the fenced cluster has written manifest %d after %d, or expired height %d after %d", s.openLocation().Number, taken.Number, s.getColdHeight(), coldHeight)
-		}
-		s.hasLocation = false
-	})
 }
 
 func TestReplicaWhoseCopyOutlastsTheRetentionCatchesUp(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -150,6 +151,11 @@ func (s *simulation) openLocation() *location.Head {
 		return new(location.Head)
 	}
 	return head
+}
+
+// listManifestNames returns the manifests of generation 0 in the order of their numbers.
+func (s *simulation) listManifestNames() []string {
+	return slices.Concat(s.location.ListNames("manifests/numbered/"), s.location.ListNames("generations/0000000/manifests/"))
 }
 
 // drawUploader returns the node that wrote the newest manifest, or else a random one.

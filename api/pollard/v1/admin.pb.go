@@ -1089,6 +1089,105 @@ func (x *FinishUpgradeResponse) GetClusterVersion() uint32 {
 	return 0
 }
 
+type SealChainRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SealChainRequest) Reset() {
+	*x = SealChainRequest{}
+	mi := &file_pollard_v1_admin_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealChainRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealChainRequest) ProtoMessage() {}
+
+func (x *SealChainRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_admin_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealChainRequest.ProtoReflect.Descriptor instead.
+func (*SealChainRequest) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{19}
+}
+
+type SealChainResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The chain's last height.
+	Height uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// The history location that the seal names, from which a restore needs no --replaces-generation. It may be empty.
+	Location string `protobuf:"bytes,2,opt,name=location,proto3" json:"location,omitempty"`
+	// Not 0 if the cluster had sealed itself, because this generation has replaced it.
+	SuccessorGeneration uint32 `protobuf:"varint,3,opt,name=successor_generation,json=successorGeneration,proto3" json:"successor_generation,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *SealChainResponse) Reset() {
+	*x = SealChainResponse{}
+	mi := &file_pollard_v1_admin_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealChainResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealChainResponse) ProtoMessage() {}
+
+func (x *SealChainResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_admin_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealChainResponse.ProtoReflect.Descriptor instead.
+func (*SealChainResponse) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *SealChainResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *SealChainResponse) GetLocation() string {
+	if x != nil {
+		return x.Location
+	}
+	return ""
+}
+
+func (x *SealChainResponse) GetSuccessorGeneration() uint32 {
+	if x != nil {
+		return x.SuccessorGeneration
+	}
+	return 0
+}
+
 var File_pollard_v1_admin_proto protoreflect.FileDescriptor
 
 const file_pollard_v1_admin_proto_rawDesc = "" +
@@ -1163,7 +1262,12 @@ const file_pollard_v1_admin_proto_rawDesc = "" +
 	"\x13min_cluster_version\x18\x01 \x01(\rR\x11minClusterVersion\x12#\n" +
 	"\rwaive_archive\x18Z \x01(\bR\fwaiveArchive\"@\n" +
 	"\x15FinishUpgradeResponse\x12'\n" +
-	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion2\xe6\x06\n" +
+	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\"\x12\n" +
+	"\x10SealChainRequest\"z\n" +
+	"\x11SealChainResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
+	"\blocation\x18\x02 \x01(\tR\blocation\x121\n" +
+	"\x14successor_generation\x18\x03 \x01(\rR\x13successorGeneration2\xb0\a\n" +
 	"\fAdminService\x12N\n" +
 	"\vCreateToken\x12\x1e.pollard.v1.CreateTokenRequest\x1a\x1f.pollard.v1.CreateTokenResponse\x12K\n" +
 	"\n" +
@@ -1177,7 +1281,8 @@ const file_pollard_v1_admin_proto_rawDesc = "" +
 	"\rSetLeaderZone\x12 .pollard.v1.SetLeaderZoneRequest\x1a!.pollard.v1.SetLeaderZoneResponse\x12K\n" +
 	"\fRevokeProver\x12\x1f.pollard.v1.RevokeProverRequest\x1a\x1a.pollard.v1.ChangeResponse\x12K\n" +
 	"\fSetProofTime\x12\x1f.pollard.v1.SetProofTimeRequest\x1a\x1a.pollard.v1.ChangeResponse\x12T\n" +
-	"\rFinishUpgrade\x12 .pollard.v1.FinishUpgradeRequest\x1a!.pollard.v1.FinishUpgradeResponseB9Z7github.com/pollard-pay/pollard/api/pollard/v1;pollardv1b\x06proto3"
+	"\rFinishUpgrade\x12 .pollard.v1.FinishUpgradeRequest\x1a!.pollard.v1.FinishUpgradeResponse\x12H\n" +
+	"\tSealChain\x12\x1c.pollard.v1.SealChainRequest\x1a\x1d.pollard.v1.SealChainResponseB9Z7github.com/pollard-pay/pollard/api/pollard/v1;pollardv1b\x06proto3"
 
 var (
 	file_pollard_v1_admin_proto_rawDescOnce sync.Once
@@ -1191,7 +1296,7 @@ func file_pollard_v1_admin_proto_rawDescGZIP() []byte {
 	return file_pollard_v1_admin_proto_rawDescData
 }
 
-var file_pollard_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_pollard_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_pollard_v1_admin_proto_goTypes = []any{
 	(*ChangeResponse)(nil),         // 0: pollard.v1.ChangeResponse
 	(*StepResponse)(nil),           // 1: pollard.v1.StepResponse
@@ -1212,11 +1317,13 @@ var file_pollard_v1_admin_proto_goTypes = []any{
 	(*SetProofTimeRequest)(nil),    // 16: pollard.v1.SetProofTimeRequest
 	(*FinishUpgradeRequest)(nil),   // 17: pollard.v1.FinishUpgradeRequest
 	(*FinishUpgradeResponse)(nil),  // 18: pollard.v1.FinishUpgradeResponse
-	(*timestamppb.Timestamp)(nil),  // 19: google.protobuf.Timestamp
+	(*SealChainRequest)(nil),       // 19: pollard.v1.SealChainRequest
+	(*SealChainResponse)(nil),      // 20: pollard.v1.SealChainResponse
+	(*timestamppb.Timestamp)(nil),  // 21: google.protobuf.Timestamp
 }
 var file_pollard_v1_admin_proto_depIdxs = []int32{
 	3,  // 0: pollard.v1.Token.payers:type_name -> pollard.v1.AccountRange
-	19, // 1: pollard.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
+	21, // 1: pollard.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
 	2,  // 2: pollard.v1.CreateTokenRequest.token:type_name -> pollard.v1.Token
 	2,  // 3: pollard.v1.ListTokensResponse.tokens:type_name -> pollard.v1.Token
 	4,  // 4: pollard.v1.AdminService.CreateToken:input_type -> pollard.v1.CreateTokenRequest
@@ -1230,19 +1337,21 @@ var file_pollard_v1_admin_proto_depIdxs = []int32{
 	15, // 12: pollard.v1.AdminService.RevokeProver:input_type -> pollard.v1.RevokeProverRequest
 	16, // 13: pollard.v1.AdminService.SetProofTime:input_type -> pollard.v1.SetProofTimeRequest
 	17, // 14: pollard.v1.AdminService.FinishUpgrade:input_type -> pollard.v1.FinishUpgradeRequest
-	5,  // 15: pollard.v1.AdminService.CreateToken:output_type -> pollard.v1.CreateTokenResponse
-	7,  // 16: pollard.v1.AdminService.ListTokens:output_type -> pollard.v1.ListTokensResponse
-	0,  // 17: pollard.v1.AdminService.RevokeToken:output_type -> pollard.v1.ChangeResponse
-	0,  // 18: pollard.v1.AdminService.RegisterProcess:output_type -> pollard.v1.ChangeResponse
-	0,  // 19: pollard.v1.AdminService.SetDraining:output_type -> pollard.v1.ChangeResponse
-	1,  // 20: pollard.v1.AdminService.Rebalance:output_type -> pollard.v1.StepResponse
-	1,  // 21: pollard.v1.AdminService.RemoveNode:output_type -> pollard.v1.StepResponse
-	14, // 22: pollard.v1.AdminService.SetLeaderZone:output_type -> pollard.v1.SetLeaderZoneResponse
-	0,  // 23: pollard.v1.AdminService.RevokeProver:output_type -> pollard.v1.ChangeResponse
-	0,  // 24: pollard.v1.AdminService.SetProofTime:output_type -> pollard.v1.ChangeResponse
-	18, // 25: pollard.v1.AdminService.FinishUpgrade:output_type -> pollard.v1.FinishUpgradeResponse
-	15, // [15:26] is the sub-list for method output_type
-	4,  // [4:15] is the sub-list for method input_type
+	19, // 15: pollard.v1.AdminService.SealChain:input_type -> pollard.v1.SealChainRequest
+	5,  // 16: pollard.v1.AdminService.CreateToken:output_type -> pollard.v1.CreateTokenResponse
+	7,  // 17: pollard.v1.AdminService.ListTokens:output_type -> pollard.v1.ListTokensResponse
+	0,  // 18: pollard.v1.AdminService.RevokeToken:output_type -> pollard.v1.ChangeResponse
+	0,  // 19: pollard.v1.AdminService.RegisterProcess:output_type -> pollard.v1.ChangeResponse
+	0,  // 20: pollard.v1.AdminService.SetDraining:output_type -> pollard.v1.ChangeResponse
+	1,  // 21: pollard.v1.AdminService.Rebalance:output_type -> pollard.v1.StepResponse
+	1,  // 22: pollard.v1.AdminService.RemoveNode:output_type -> pollard.v1.StepResponse
+	14, // 23: pollard.v1.AdminService.SetLeaderZone:output_type -> pollard.v1.SetLeaderZoneResponse
+	0,  // 24: pollard.v1.AdminService.RevokeProver:output_type -> pollard.v1.ChangeResponse
+	0,  // 25: pollard.v1.AdminService.SetProofTime:output_type -> pollard.v1.ChangeResponse
+	18, // 26: pollard.v1.AdminService.FinishUpgrade:output_type -> pollard.v1.FinishUpgradeResponse
+	20, // 27: pollard.v1.AdminService.SealChain:output_type -> pollard.v1.SealChainResponse
+	16, // [16:28] is the sub-list for method output_type
+	4,  // [4:16] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name
@@ -1259,7 +1368,7 @@ func file_pollard_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pollard_v1_admin_proto_rawDesc), len(file_pollard_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

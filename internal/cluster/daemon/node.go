@@ -65,10 +65,11 @@ func (d *daemon) startNode() (*service, error) {
 	}
 	api, err := d.startAPI(gateway.Options{
 		Node: ledgerNode, Chain: ledgerNode.Ordering(), Peers: d, Imported: imported, Logger: d.Logger, Metrics: d.metrics,
-		Services:         []func(*connect.Server){adminService.Register, backupService.Register},
-		GetProverWorkers: func() map[string]int { return mapProverWorkers(ledgerNode) },
-		GetCondition:     ledgerNode.GetCondition,
-		GetFenceState:    ledgerNode.GetFenceState,
+		Services:           []func(*connect.Server){adminService.Register, backupService.Register},
+		GetProverWorkers:   func() map[string]int { return mapProverWorkers(ledgerNode) },
+		GetCondition:       ledgerNode.GetCondition,
+		GetFenceState:      ledgerNode.GetFenceState,
+		GetSuspensionCause: ledgerNode.GetSuspensionCause,
 	})
 	if err != nil {
 		return nil, err

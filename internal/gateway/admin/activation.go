@@ -27,7 +27,9 @@ type activation struct {
 type activationStep func(s *Service, ctx context.Context, attempt *activation) error
 
 // version5Steps run in this order. Their changes are committed in one entry with the new version.
-var version5Steps = []activationStep{}
+var version5Steps = []activationStep{
+	(*Service).checkUnfenced,
+}
 
 // runActivationSteps reports the obstacles of all steps in one error.
 func (s *Service) runActivationSteps(ctx context.Context, steps []activationStep, attempt *activation) error {

@@ -50,7 +50,7 @@ func (s *BackupService) GetBackupSettings(ctx context.Context, _ *pollardv1.GetB
 	config := view.Config
 	response := &pollardv1.GetBackupSettingsResponse{
 		ConfigVersion: config.GetVersion(), ProofIterations: config.GetProofIterations(), ProofTimeMicros: config.GetProofTimeMicros(),
-		MaxBlocksPerProof: config.GetMaxBlocksPerProof(), ArchiveLocation: config.GetArchiveLocation(), ArchivedHeight: config.GetArchivedHeight(),
+		ClusterVersion: chain.GetActiveVersion(config), MaxBlocksPerProof: config.GetMaxBlocksPerProof(), ArchiveLocation: config.GetArchiveLocation(), ArchivedHeight: config.GetArchivedHeight(),
 	}
 	if history := config.GetHistory(); history != nil {
 		retention := time.Duration(history.GetRetentionMicros()) * time.Microsecond

@@ -34,7 +34,7 @@ func encodeTargets(config *wire.Config) map[configTarget]string {
 		nodesTarget:      fmt.Sprintln(config.GetNodes(), config.GetShardLeaderZones()),
 		proofTimeTarget:  fmt.Sprint(config.GetProofTimeMicros()),
 		leaderZoneTarget: fmt.Sprintln(config.GetOrderingLeaderZone(), config.GetShardLeaderZones()),
-		historyTarget:    fmt.Sprintln(history.GetLocation(), history.GetRetentionMicros(), history.GetIsFenced(), history.GetFirstOwnedManifest()),
+		historyTarget:    fmt.Sprintln(history.GetLocation(), history.GetRetentionMicros(), history.GetIsFenced(), history.GetFirstOwnedManifest(), chain.IsSealed(config)),
 	}
 	var hosts []byte
 	for _, placement := range config.GetPlacements() {

@@ -19,8 +19,6 @@ import (
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
-	"github.com/pollard-pay/pollard/internal/history/location"
-	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore/objectstoretest"
 	"github.com/pollard-pay/pollard/internal/platform/version"
@@ -204,37 +202,6 @@ func TestChangeOfAnotherTargetDelaysNoCall(t *testing.T) {
 				t.Errorf("the change took %d calls, expected 2", count)
 			}
 		})
-	}
-}
-
-func TestLateReclaimLeavesTheLocationToALaterRestore(t *testing.T) {
-	f, objects := newRemoteFixture(t), objectstoretest.New("/history")
-	f.openLocation = func() objectstore.Store { return objects }
-	reclaim := &pollardv1.SetHistoryRequest{Settings: &pollardv1.HistorySettings{Location: objects.String()}, Reclaim: true}
-	takeOver := func(generation block.Generation) {
-		head, err := location.OpenOrEmpty(t.Context(), objects)
-		requireNoError(t, err)
-		requireNoError(t, getError(head.Amend(t.Context(), func(next *location.Manifest) {
-			next.ChainID, next.ChainHash, next.Origin, next.Owner = f.model.view.ChainID.String(), f.model.view.ChainHash.String(), "origin", &generation
-		})))
-	}
-	requireNoError(t, getError(f.backup.SetHistory(t.Context(), &pollardv1.SetHistoryRequest{Settings: reclaim.GetSettings()})))
-	takeOver(7)
-	// The node pauses inside the call, during which the repeated call and another restore complete.
-	f.openLocation = func() objectstore.Store {
-		f.openLocation = func() objectstore.Store { return objects }
-		requireNoError(t, getError(f.backup.SetHistory(t.Context(), reclaim)))
-		takeOver(8)
-		return objects
-	}
-	ctx, info := connect.NewClientContext(t.Context())
-	info.RequestHeader().Set(configVersionHeader, fmt.Sprint(f.model.view.Config.GetVersion()))
-	if _, err := f.backup.SetHistory(ctx, reclaim); connect.CodeOf(err) != connect.CodeAborted {
-		t.Errorf("the late reclaim has the error %v, expected the code aborted", err)
-	}
-	head, err := location.Open(t.Context(), objects)
-	if requireNoError(t, err); *head.Owner != 8 {
-		t.Errorf("the location's owner is generation %d, expected 8", *head.Owner)
 	}
 }
 

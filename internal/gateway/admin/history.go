@@ -14,7 +14,6 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
-	"github.com/pollard-pay/pollard/internal/history/liveness"
 	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
@@ -29,6 +28,9 @@ var errExpiredHistoryMissing = errors.New("the location lacks expired history")
 
 // SetHistory implements pollard.v1.BackupService.
 func (s *BackupService) SetHistory(ctx context.Context, request *pollardv1.SetHistoryRequest) (*pollardv1.SetHistoryResponse, error) {
+	if request.GetReclaim() {
+		return nil, connect.NewError(connect.CodeInvalidArgument, "reclaim is no longer supported: continue the ledger with 'pollard restore'")
+	}
 	view, err := s.Admin.readCurrentView(ctx)
 	if err != nil {
 		return nil, err
@@ -42,12 +44,10 @@ func (s *BackupService) SetHistory(ctx context.Context, request *pollardv1.SetHi
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
 	}
-	head, err := s.prepareLocation(ctx, target, request.GetReclaim())
+	head, err := s.prepareLocation(ctx, target)
 	switch {
 	case connect.CodeOf(err) == connect.CodeAborted:
 		return nil, err
-	case errors.Is(err, location.ErrReclaimIncomplete):
-		return nil, connect.NewError(connect.CodeUnavailable, err.Error())
 	case err != nil:
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err.Error())
 	}
@@ -61,20 +61,15 @@ func (s *BackupService) SetHistory(ctx context.Context, request *pollardv1.SetHi
 			currentRetention = time.Duration(config.GetHistory().GetRetentionMicros()) * time.Microsecond
 		}
 		response.Settings = &pollardv1.HistorySettings{Location: target, LocalRetention: cmp.Or(retention, durationpb.New(currentRetention))}
-		err := checkFenceLocation(config.GetHistory(), head)
+		err := checkNotReplaced(config)
 		if err == nil {
-			if err = continueHistory(ctx, config, head); err != nil && request.GetReclaim() && config.GetHistory().GetIsFenced() && !errors.Is(err, errExpiredHistoryMissing) {
-				return connect.Errorf(connect.CodeUnavailable, "%v: %v", location.ErrReclaimIncomplete, err)
-			}
+			err = continueHistory(ctx, config, head)
 		}
 		if err != nil {
 			return connect.NewError(connect.CodeFailedPrecondition, err.Error())
 		}
 		history := config.History
 		history.Location, history.RetentionMicros = target, uint64(response.GetSettings().GetLocalRetention().AsDuration().Microseconds())
-		if request.GetReclaim() {
-			history.IsFenced, history.FirstOwnedManifest = false, head.Number
-		}
 		if config.GetArchivedHeight() > 0 {
 			config.ArchiveLocation = target
 		}
@@ -98,7 +93,7 @@ func parseHistoryLocation(text string) (string, error) {
 }
 
 // prepareLocation returns the newest head of a location that this node can write and the cluster may continue.
-func (s *BackupService) prepareLocation(ctx context.Context, target string, shouldReclaim bool) (*location.Head, error) {
+func (s *BackupService) prepareLocation(ctx context.Context, target string) (*location.Head, error) {
 	objects, err := s.OpenLocation(target)
 	if err != nil {
 		return nil, fmt.Errorf("in the nodes' environment, %w", err)
@@ -111,32 +106,18 @@ func (s *BackupService) prepareLocation(ctx context.Context, target string, shou
 	if err != nil {
 		return nil, err
 	}
-	// A reclaim's write is conditional on head, and view is newer than head, so a late call cannot undo a later takeover.
-	if err := s.Admin.checkConfigVersion(ctx, historyTarget, view.Config.GetVersion(), shouldReclaim && head.IsOwnedByOther(view.Generation())); err != nil {
-		return nil, err
-	}
-	if err := checkFenceLocation(view.Config.GetHistory(), head); err != nil {
+	if err := cmp.Or(s.Admin.checkConfigVersion(ctx, historyTarget, view.Config.GetVersion(), false), checkNotReplaced(view.Config)); err != nil {
 		return nil, err
 	}
 	cluster := location.Cluster{
-		ChainID: view.ChainID.String(), Height: view.Height, Generation: view.Generation(),
-		Settings: location.NewSettings(view.Config), Endpoints: liveness.ListEndpoints(view.Config),
+		ChainID: view.ChainID.String(), Height: view.Height, Generation: view.Generation(), MayReplace: view.MayContinueUploads,
 		ReadChainHash: func(height block.Height) (string, error) { return s.readChainHash(ctx, view, height) },
 	}
-	if shouldReclaim && head.IsOwnedByOther(cluster.Generation) {
-		return head.Reclaim(ctx, cluster, func(planned *location.Head) error { return continueHistory(ctx, proto.CloneOf(view.Config), planned) })
-	}
-	if shouldReclaim || !view.Config.GetHistory().GetIsFenced() {
-		if head, err = relistExpiredHistory(ctx, view.Config, cluster, head); err != nil {
-			return nil, err
-		}
-	}
-	err = head.CheckContinuation(cluster)
-	switch isTakenOver := errors.Is(err, location.ErrTakenOver); {
-	case err != nil && !isTakenOver:
+	if head, err = relistExpiredHistory(ctx, view.Config, cluster, head); err != nil {
 		return nil, err
-	case !shouldReclaim && (isTakenOver || view.Config.GetHistory().GetIsFenced()):
-		return nil, fmt.Errorf("%w; if that cluster has never accepted a payment and never will, pass --reclaim", location.ErrTakenOver)
+	}
+	if err := head.CheckContinuation(ctx, cluster); err != nil {
+		return nil, err
 	}
 	return head, location.CheckConditionalWrites(ctx, objects)
 }
@@ -155,7 +136,7 @@ func relistExpiredHistory(ctx context.Context, config *wire.Config, cluster loca
 	}
 	// Below the verified height the cluster may lack the chain hash, and the search for the later chunks checks it instead.
 	if uint64(head.Height) >= history.GetVerifiedHeight() {
-		if err := head.CheckContinuation(cluster); err != nil {
+		if err := head.CheckContinuation(ctx, cluster); err != nil {
 			return nil, err
 		}
 	}
@@ -166,15 +147,10 @@ func relistExpiredHistory(ctx context.Context, config *wire.Config, cluster loca
 	return relisted, nil
 }
 
-// checkFenceLocation returns an error if the cluster is fenced, and head cannot show what another cluster has done since.
-func checkFenceLocation(history *wire.HistoryConfig, head *location.Head) error {
-	switch fencingNumber := max(history.GetFirstOwnedManifest(), 1); {
-	case !history.GetIsFenced():
-		return nil
-	case head.Objects().String() != history.GetLocation():
-		return fmt.Errorf("%s has fenced this cluster, and only --reclaim with that location ends the fencing", history.GetLocation())
-	case head.Number < fencingNumber:
-		return fmt.Errorf("%s ends at manifest %d, before the one that has fenced this cluster: it is not mounted, or has lost objects", history.GetLocation(), head.Number)
+// checkNotReplaced keeps a replaced cluster from writing its history to any location.
+func checkNotReplaced(config *wire.Config) error {
+	if chain.IsReplaced(config) {
+		return fmt.Errorf("%s has fenced this cluster for good: stop it, and use a cluster that is restored from there", config.GetHistory().GetLocation())
 	}
 	return nil
 }
@@ -213,6 +189,6 @@ func continueHistory(ctx context.Context, config *wire.Config, head *location.He
 		return fmt.Errorf("%w: the blocks up to height %d, or their snapshot, are only in %s: copy all its objects to %s first",
 			errExpiredHistoryMissing, config.GetArchivedHeight(), config.GetArchiveLocation(), objects)
 	}
-	config.History = &wire.HistoryConfig{IsFenced: history.GetIsFenced()}
+	config.History = new(wire.HistoryConfig)
 	return nil
 }

@@ -2,19 +2,15 @@ package admin
 
 import (
 	"errors"
-	"slices"
 	"testing"
 	"time"
 
-	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
-	"github.com/pollard-pay/pollard/internal/history/liveness"
 	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/history/locationtest"
-	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore/objectstoretest"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
@@ -58,21 +54,6 @@ func TestLocationWithoutTheLastReadBackIsContinuedFromItsSnapshot(t *testing.T) 
 	}
 }
 
-func TestFencedClusterNeedsTheManifestThatFencedIt(t *testing.T) {
-	fenced := &wire.HistoryConfig{Location: "original", IsFenced: true, FirstOwnedManifest: 5}
-	for _, target := range []string{"original", "other"} {
-		head, err := location.OpenOrEmpty(t.Context(), objectstoretest.New(target))
-		if err != nil {
-			t.Fatal(err)
-		}
-		for _, head.Number = range []uint64{0, 4, 5} {
-			if err := checkFenceLocation(fenced, head); (err == nil) != (target == "original" && head.Number == 5) {
-				t.Errorf("manifest %d of %s gives the error %v", head.Number, target, err)
-			}
-		}
-	}
-}
-
 func TestOmittedHistorySettingKeepsItsValue(t *testing.T) {
 	_, s := newModel(t, 1, 3, 0, 3)
 	service := BackupService{Admin: s, OpenLocation: func(name string) (objectstore.Store, error) { return objectstoretest.New(name), nil }}
@@ -94,41 +75,5 @@ func TestOmittedHistorySettingKeepsItsValue(t *testing.T) {
 		if !proto.Equal(response.GetSettings(), expected) || !proto.Equal(stored.GetHistory(), expected) {
 			t.Errorf("the response has %v and the configuration %v, expected %v", response.GetSettings(), stored.GetHistory(), expected)
 		}
-	}
-}
-
-// A restore takes its settings, and the addresses at which it looks for a live cluster, from the newest manifest.
-func TestReclaimRecordsTheSettingsOfItsOwnCluster(t *testing.T) {
-	_, s := newModel(t, 1, 3, 0, 3)
-	objects := objectstoretest.New("/history")
-	service := BackupService{Admin: s, OpenLocation: func(string) (objectstore.Store, error) { return objects, nil }}
-	settings := &pollardv1.HistorySettings{Location: objects.String()}
-	_, err := service.SetHistory(t.Context(), &pollardv1.SetHistoryRequest{Settings: settings})
-	requireNoError(t, err)
-	view := s.chain.View()
-	head, err := location.OpenOrEmpty(t.Context(), objects)
-	requireNoError(t, err)
-	_, err = head.Amend(t.Context(), func(next *location.Manifest) {
-		next.ChainID, next.ChainHash, next.Origin, next.Owner = view.ChainID.String(), view.ChainHash.String(), "origin", new(block.Generation(7))
-		next.Settings, next.Endpoints = location.Settings{ConfigVersion: 20, ProofTime: time.Hour}, []string{"https://restored"}
-	})
-	requireNoError(t, err)
-	objects.Hook = func(operation objectstoretest.Operation, _ string) error {
-		if operation == objectstoretest.AfterWrite {
-			return errors.New("injected loss of the response")
-		}
-		return nil
-	}
-	reclaim := &pollardv1.SetHistoryRequest{Settings: settings, Reclaim: true}
-	if _, err = service.SetHistory(t.Context(), reclaim); connect.CodeOf(err) != connect.CodeUnavailable {
-		t.Errorf("a reclaim whose manifest is stored has the error %v, expected the code unavailable", err)
-	}
-	objects.Hook = nil
-	_, err = service.SetHistory(t.Context(), reclaim)
-	requireNoError(t, err)
-	head, err = location.Open(t.Context(), objects)
-	requireNoError(t, err)
-	if expected := location.NewSettings(view.Config); head.Settings != expected || !slices.Equal(head.Endpoints, liveness.ListEndpoints(view.Config)) {
-		t.Errorf("the manifest has the settings %+v and the endpoints %q, expected %+v and those of the cluster", head.Settings, head.Endpoints, expected)
 	}
 }

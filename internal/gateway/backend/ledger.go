@@ -41,6 +41,8 @@ type Ledger struct {
 	ShardCount int
 	// GetFenceState, if not nil, reports whether the node has yet to read its history location, and whether that fences the cluster.
 	GetFenceState func() (isUnchecked, hasCause bool)
+	// GetSuspensionCause, if not nil, returns what in that location keeps the node from proposing blocks, or nil.
+	GetSuspensionCause func() error
 
 	leases leaseTracker
 }

@@ -7,6 +7,7 @@ import (
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -26,6 +27,7 @@ func (s statusBuilder) addHistory(reports []*wire.ReplicaReport) {
 	config := s.view.Config
 	history := config.GetHistory()
 	s.Generation, s.ReadOnly = uint32(s.view.Generation()), s.view.Generation() == block.ReadOnlyGeneration
+	s.Sealed = chain.IsSealed(config)
 	s.ArchiveLocation, s.ArchivedHeight = config.GetArchiveLocation(), config.GetArchivedHeight()
 	byNode := map[string]*wire.StorageReport{}
 	for _, report := range reports {
@@ -34,6 +36,7 @@ func (s statusBuilder) addHistory(reports []*wire.ReplicaReport) {
 		}
 	}
 	var best *wire.StorageReport // of the node that knows the newest manifest
+	isSealUploaded := false
 	for _, node := range s.Nodes {
 		report := byNode[node.GetName()]
 		if report == nil {
@@ -43,13 +46,22 @@ func (s statusBuilder) addHistory(reports []*wire.ReplicaReport) {
 			seconds := min(float64(report.GetFreeBytes())/report.GetUsedBytesPerSecond(), maxDiskForecast.Seconds())
 			node.DiskFullIn = durationpb.New(time.Duration(seconds) * time.Second)
 		}
-		if report.GetHistoryError() != "" && !history.GetIsFenced() {
+		if report.GetHistoryError() != "" && !chain.IsReplaced(config) {
 			s.addProblem("history on %s: %s", node.GetName(), report.GetHistoryError())
 		}
+		if report.GetSuspensionCause() != "" && !chain.IsReplaced(config) {
+			s.addProblem("%s proposes no blocks: %s", node.GetName(), report.GetSuspensionCause())
+		}
+		isSealUploaded = isSealUploaded || report.GetIsSealUploaded()
 		if best == nil || report.GetUploadedHeight() > best.GetUploadedHeight() ||
 			report.GetUploadedHeight() == best.GetUploadedHeight() && report.GetUploadLagMicros() < best.GetUploadLagMicros() {
 			best = report
 		}
+	}
+	if successor := config.GetSeal().GetSuccessorGeneration(); successor != 0 {
+		s.addProblem("the chain is sealed, because a restored cluster of generation %d has replaced this one: stop it", successor)
+	} else if s.Sealed {
+		s.addProblem("the chain is sealed, so this cluster accepts no operations: continue the ledger with 'pollard restore'")
 	}
 	if history == nil {
 		return
@@ -59,11 +71,12 @@ func (s statusBuilder) addHistory(reports []*wire.ReplicaReport) {
 		Location: history.GetLocation(), LocalRetention: durationpb.New(convertMicros(history.GetRetentionMicros())),
 		Uploader: best.GetUploader(), UploadedHeight: max(best.GetUploadedHeight(), history.GetVerifiedHeight()), UploadLag: durationpb.New(lag),
 		Verified: history.GetVerifiedManifest() != 0, VerifiedHeight: history.GetVerifiedHeight(),
-		SnapshotHeight: history.GetSnapshot().GetHeight(), ColdHeight: history.GetColdHeight(), Fenced: history.GetIsFenced(),
+		SnapshotHeight: history.GetSnapshot().GetHeight(), ColdHeight: history.GetColdHeight(), Fenced: chain.IsReplaced(config), SealUploaded: isSealUploaded,
 	}
 	switch {
 	case history.GetIsFenced():
 		s.addProblem("a restored cluster has taken %s over, or that location has final blocks that this cluster lacks, so it accepts no operations: stop it", history.GetLocation())
+	case chain.IsReplaced(config):
 	case lag > maxUploadLag:
 		s.addProblem("%s lacks the transfers of the last %s", history.GetLocation(), lag.Round(time.Second))
 	case verificationDelay > maxVerificationDelay:

@@ -19,12 +19,19 @@ const (
 	writableHeader = "Pollard-Writable"
 	// requestTimeout is what each restore waits for machines that are gone.
 	requestTimeout = 5 * time.Second
+	// confirmationTimeout allows for an election of the orderers, and leaves time to send the answer.
+	confirmationTimeout = requestTimeout - time.Second
 )
 
-// MarkWritable extends the response to GET /healthz of a node that may accept operations of the chain chainID. Only a
-// caller that knows that ID learns anything.
-func MarkWritable(writer http.ResponseWriter, request *http.Request, chainID string) {
-	if request.URL.Query().Get(chainParameter) == chainID {
+// MarkWritable extends the response to GET /healthz if isWritable confirms that the node's cluster can accept operations
+// of the chain chainID. Only a caller that knows that ID learns anything, or causes a call of isWritable.
+func MarkWritable(writer http.ResponseWriter, request *http.Request, chainID string, isWritable func(context.Context) bool) {
+	if request.URL.Query().Get(chainParameter) != chainID {
+		return
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), confirmationTimeout)
+	defer cancel()
+	if isWritable(ctx) {
 		writer.Header().Set(writableHeader, "true")
 	}
 }
@@ -39,7 +46,7 @@ func ListEndpoints(config *wire.Config) (endpoints []string) {
 	return endpoints
 }
 
-// FindWritable returns those of endpoints at which a node may accept operations of the chain chainID.
+// FindWritable returns those of endpoints at which a cluster can accept operations of the chain chainID.
 func FindWritable(ctx context.Context, endpoints []string, chainID string) []string {
 	// A backup has no certificate authority. The request has no secret, and a forged answer can only refuse a restore.
 	transport := &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}

@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -9,7 +10,9 @@ import (
 
 func TestFindWritableReturnsOnlyNodesOfTheChain(t *testing.T) {
 	startNode := func(chainID string) *httptest.Server {
-		server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { MarkWritable(writer, request, chainID) }))
+		server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			MarkWritable(writer, request, chainID, func(context.Context) bool { return true })
+		}))
 		t.Cleanup(server.Close)
 		return server
 	}

@@ -35,14 +35,17 @@ type Head struct {
 
 // Open reads the newest manifest. The error wraps ErrNoBackup if there is none.
 func Open(ctx context.Context, objects objectstore.Store) (*Head, error) {
-	switch number, err := findNewestManifest(ctx, objects); {
-	case err != nil:
+	number, err := findNewestManifest(ctx, objects)
+	if err != nil {
 		return nil, err
-	case number == 0:
+	} else if number == 0 {
 		return openLegacyHead(ctx, objects)
-	default:
-		return OpenManifest(ctx, objects, number)
 	}
+	head, err := OpenManifest(ctx, objects, number)
+	if err != nil {
+		return nil, err
+	}
+	return head.openLaterPrefix(ctx)
 }
 
 // OpenOrEmpty is Open, but returns an empty head for a location that holds no backup.
@@ -61,7 +64,7 @@ func (h *Head) IsEmpty() bool { return h.ChainID == "" }
 func OpenManifest(ctx context.Context, objects objectstore.Store, number uint64) (*Head, error) {
 	manifest, err := readManifest(ctx, objects, number)
 	if errors.Is(err, objectstore.ErrNotFound) {
-		err = newMissingError(objects, formatManifestName(number))
+		err = newMissingError(objects, FormatManifestName(number))
 	}
 	if err != nil {
 		return nil, err
@@ -72,7 +75,11 @@ func OpenManifest(ctx context.Context, objects objectstore.Store, number uint64)
 // Objects returns the location's store.
 func (h *Head) Objects() objectstore.Store { return h.objects }
 
-// Refresh returns the newest head, which may be h. It costs one request if nothing has changed.
+// IsCopy reports whether the objects were copied from another location.
+func (h *Head) IsCopy() bool { return h.Location != "" && h.Location != h.objects.String() }
+
+// Refresh returns the newest head of h's generation, which may be h, or a head of a later generation. It costs one request
+// if nothing has changed.
 func (h *Head) Refresh(ctx context.Context) (*Head, error) {
 	return h.RefreshReportingDamage(ctx, func() {})
 }
@@ -80,7 +87,7 @@ func (h *Head) Refresh(ctx context.Context) (*Head, error) {
 // RefreshReportingDamage is Refresh, but calls reportDamage at a damaged manifest, before it lists the later ones.
 func (h *Head) RefreshReportingDamage(ctx context.Context, reportDamage func()) (*Head, error) {
 	for range maxRefreshSteps {
-		manifest, err := readManifest(ctx, h.objects, h.Number+1)
+		manifest, err := readManifest(ctx, h.objects, h.getNextNumber())
 		if errors.Is(err, objectstore.ErrNotFound) {
 			return h, nil
 		} else if err != nil {
@@ -102,11 +109,11 @@ func (h *Head) CheckStored(ctx context.Context) (isDamaged bool, _ error) {
 	}
 	switch stored, err := readManifest(ctx, h.objects, h.Number); {
 	case errors.Is(err, objectstore.ErrNotFound):
-		return false, newMissingError(h.objects, formatManifestName(h.Number))
+		return false, newMissingError(h.objects, FormatManifestName(h.Number))
 	case errors.Is(err, ErrDamaged):
 		return true, nil
 	case err == nil && stored.checksum != h.checksum:
-		return false, newDamageError(h.objects, formatManifestName(h.Number), "its content has changed")
+		return false, newDamageError(h.objects, FormatManifestName(h.Number), "its content has changed")
 	default:
 		return false, err
 	}
@@ -114,20 +121,26 @@ func (h *Head) CheckStored(ctx context.Context) (isDamaged bool, _ error) {
 
 // Amend creates the next manifest, which is h's as change modifies it. It returns ErrConflict unless h is the newest.
 func (h *Head) Amend(ctx context.Context, change func(*Manifest)) (*Head, error) {
-	next := &Head{Manifest: h.Manifest, objects: h.objects}
-	next.IsProbe, next.Nonce = false, ""
-	change(&next.Manifest)
-	next.Version, next.Number, next.Location = formatVersion, h.Number+1, h.objects.String()
-	if err := h.prepareSuccessor(ctx, &next.Manifest); err != nil {
-		return nil, err
-	}
-	if err := createManifest(ctx, h.objects, &next.Manifest); err != nil {
-		return nil, err
-	}
-	return next, nil
+	next := h.Manifest
+	next.clearTransientFields()
+	change(&next)
+	next.Number = h.getNextNumber()
+	return h.createNext(ctx, next)
 }
 
-func (h *Head) prepareSuccessor(ctx context.Context, next *Manifest) (err error) {
+// createNext creates next, which has its number, as the manifest after h.
+func (h *Head) createNext(ctx context.Context, next Manifest) (*Head, error) {
+	next.Location = h.objects.String()
+	if err := h.prepareNext(ctx, &next); err != nil {
+		return nil, err
+	}
+	if err := createManifest(ctx, h.objects, &next); err != nil {
+		return nil, err
+	}
+	return &Head{Manifest: next, objects: h.objects}, nil
+}
+
+func (h *Head) prepareNext(ctx context.Context, next *Manifest) (err error) {
 	if h.Number == 0 {
 		if next.Origin == "" {
 			if next.Origin, err = h.legacyOrigin.write(ctx, h.objects); err != nil {

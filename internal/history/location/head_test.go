@@ -8,7 +8,6 @@ import (
 	"github.com/pollard-pay/pollard/internal/history/locationtest"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore/objectstoretest"
-	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 func TestReplacedManifestWithTheSameBlocksIsDetected(t *testing.T) {
@@ -38,25 +37,4 @@ func TestReplacedManifestWithTheSameBlocksIsDetected(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestKnownBugWriterThatIsPausedBeforeItsManifestMissesATakeover(t *testing.T) {
-	objects := objectstoretest.New("memory")
-	requireNoError(t, upload(t, objects, locationtest.NewChain(t, 1, 2), 2))
-	base := openHead(t, objects.Connect())
-	known, err := openHead(t, objects).Amend(t.Context(), func(*location.Manifest) {})
-	requireNoError(t, err)
-	objects.Hook = func(_ objectstoretest.Operation, name string) error {
-		if name == "manifests/numbered/000000/000/003" {
-			objects.DeleteObject("manifests/numbered/000000/000/002")
-			_, err := base.Amend(t.Context(), func(next *location.Manifest) { next.Owner = new(block.Generation(5)) })
-			requireNoError(t, err)
-		}
-		return nil
-	}
-	var failure error
-	if _, err := known.Amend(t.Context(), func(*location.Manifest) {}); err == nil {
-		failure = errors.New("the old cluster's manifest follows the takeover")
-	}
-	knownbug.ExpectFailure(t, "follows the takeover", failure)
 }

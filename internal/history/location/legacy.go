@@ -63,6 +63,6 @@ func openLegacyHead(ctx context.Context, objects objectstore.Store) (*Head, erro
 // writeVersionMarker makes earlier releases refuse the location. They take the last name for the newest manifest,
 // and would otherwise restore a stale one.
 func writeVersionMarker(ctx context.Context, objects objectstore.Store) error {
-	_, err := writeJSON(ctx, objects, legacyManifestDirectory+"/version", struct{ Version int }{formatVersion})
+	_, err := writeJSON(ctx, objects, legacyManifestDirectory+"/version", struct{ Version int }{sharedFormatVersion})
 	return err
 }

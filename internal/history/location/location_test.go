@@ -9,7 +9,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/cryptotest"
 
 	"google.golang.org/protobuf/proto"
 
@@ -225,45 +224,6 @@ func TestStrayFilesAreIgnored(t *testing.T) {
 	requireNoError(t, objects.WriteObject(t.Context(), "manifests/numbered/000009/005/.DS_Store", nil))
 	requireNoError(t, upload(t, objects, chain.Extend(2), 2))
 	requireBlocks(t, openHead(t, objects).ReadBlocks(t.Context(), 1, 6), chain.Raw)
-}
-
-func TestEachRestoreGetsItsOwnGeneration(t *testing.T) {
-	objects := objectstoretest.New("original")
-	requireNoError(t, upload(t, objects, locationtest.NewChain(t, 8, 2), 2))
-	var previous block.Generation
-	for range 150 {
-		head := openHead(t, objects)
-		generation, err := head.ChooseGeneration(0, block.MaxShardCount)
-		if _, takeErr := head.TakeOver(t.Context(), generation, location.RestoredCluster{}); generation <= previous || err != nil || takeErr != nil {
-			t.Fatalf("generation is %d with errors %v and %v, expected one above %d", generation, err, takeErr, previous)
-		}
-		previous = generation
-		if _, err := head.TakeOver(t.Context(), generation, location.RestoredCluster{}); !errors.Is(err, location.ErrConflict) {
-			t.Fatalf("a concurrent restore with generation %d got error %v, expected ErrConflict", generation, err)
-		}
-	}
-	copied := openHead(t, objects.Copy("copy"))
-	for requested, expected := range map[block.Generation]string{
-		0: "is a copy of original", previous: "may be in use", previous + 1: "<nil>", block.GetMaxGeneration(block.MaxShardCount) + 1: "above the limit",
-	} {
-		if _, err := copied.ChooseGeneration(requested, block.MaxShardCount); !strings.Contains(fmt.Sprint(err), expected) {
-			t.Errorf("generation %d of a copy gives error %v, expected %q", requested, err, expected)
-		}
-	}
-}
-
-func TestSeparateBackupsOfOneLedgerIssueDifferentGenerations(t *testing.T) {
-	cryptotest.SetGlobalRandom(t, 1)
-	chain, isIssued := locationtest.NewChain(t, 8, 2), map[block.Generation]bool{}
-	for index := range 7 {
-		objects := objectstoretest.New(fmt.Sprint("backup-", index))
-		requireNoError(t, upload(t, objects, chain, 2))
-		generation, err := openHead(t, objects).ChooseGeneration(0, 64)
-		if err != nil || isIssued[generation] {
-			t.Fatalf("%s gives generation %d and error %v, expected none of %v", objects, generation, err, isIssued)
-		}
-		isIssued[generation] = true
-	}
 }
 
 func TestLargeStepIsSplitIntoChunks(t *testing.T) {

@@ -1,15 +1,10 @@
 package location
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"path"
-	"regexp"
-	"slices"
-	"strconv"
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
@@ -19,11 +14,9 @@ import (
 
 const (
 	// formatVersion covers a manifest and the objects that it lists.
-	formatVersion = 3
-
-	// A manifest's number is split over manifestDepth levels, so three short listings find the newest of billions.
-	manifestDirectory = "manifests/numbered"
-	manifestDepth     = 3
+	formatVersion = 4
+	// sharedFormatVersion is that of the shared prefix, which releases without cluster version 5 read. They refuse formatVersion.
+	sharedFormatVersion = 3
 )
 
 var (
@@ -33,15 +26,15 @@ var (
 	ErrConflict = errors.New("another process has written to the location")
 	// ErrUnconditionalWrites means that a store replaces an object that it is asked only to create.
 	ErrUnconditionalWrites = errors.New("ignores the header If-None-Match, which continuous upload needs: upgrade the server")
-
-	manifestElementPattern = regexp.MustCompile(`^([0-9]{3}|[0-9]{6})$`)
 )
 
 // Manifest describes a location at Height. It is written after the objects that it lists, and never modified.
 type Manifest struct {
 	Version int
-	// Number starts at 1. A manifest of format 1 has none.
+	// Number includes the prefix: see GetFirstManifestNumber. A manifest of format 1 has none.
 	Number uint64
+	// NextGeneration is set only in the last manifest of the shared prefix. The next one starts that generation's prefix.
+	NextGeneration *block.Generation `json:",omitempty"`
 	// Location is where the manifest was written, so that a copy can be recognized.
 	Location string
 	ChainID  string
@@ -75,7 +68,9 @@ type Manifest struct {
 	UploaderHost string `json:",omitempty"`
 	// Endpoints are the API addresses of the cluster that has last uploaded or been restored.
 	Endpoints []string `json:",omitempty"`
-	// IsProbe asks the owner, if it is alive, to write the next manifest.
+	// SealLocation is set once the owner's chain is sealed and Height is its last one. It is the location that the seal names.
+	SealLocation string `json:",omitempty"`
+	// IsProbe, only in the shared prefix, asks the owner to write the next manifest if it is alive.
 	IsProbe bool `json:",omitempty"`
 	// Nonce distinguishes the manifests of concurrent restores.
 	Nonce string `json:",omitempty"`
@@ -83,6 +78,8 @@ type Manifest struct {
 	// checksum is that of the object that was read or created. Number does not identify a manifest, since a location
 	// that has lost its last manifests uses their numbers again.
 	checksum string
+	// isTakeover means that the manifest has NextGeneration, and must fence a cluster of version 4. See maskTakeover.
+	isTakeover bool
 }
 
 // Settings is the part of the cluster's configuration that a restored cluster continues.
@@ -111,42 +108,51 @@ func (m *Manifest) GetLastTime() block.Timestamp {
 	return m.Spans[len(m.Spans)-1].LastTime
 }
 
+// clearTransientFields removes what describes only m itself, and not the manifests that continue it.
+func (m *Manifest) clearTransientFields() {
+	m.IsProbe, m.Nonce, m.NextGeneration, m.isTakeover = false, "", nil, false
+}
+
 // IsOwnedByOther reports whether a cluster of another generation has the sole right to upload.
 func (m *Manifest) IsOwnedByOther(generation block.Generation) bool {
 	return m.Owner != nil && *m.Owner != generation
 }
 
-func formatManifestName(number uint64) string {
-	return fmt.Sprintf("%s/%06d/%03d/%03d", manifestDirectory, number/1e6, number/1e3%1e3, number%1e3)
-}
-
-// encode returns a line with the SHA-256 hash of the rest, which is JSON. It sets m.checksum to that hash.
-func (m *Manifest) encode() ([]byte, error) {
-	content, err := json.Marshal(m)
-	m.checksum = formatDigest(content)
-	return append([]byte(m.checksum+"\n"), content...), err
+// encode returns a line with the SHA-256 hash of the rest, which is JSON. It sets m.checksum to that hash, and m.Version.
+func (m *Manifest) encode() (data []byte, _ error) {
+	if m.Version = formatVersion; m.ContinuesSharedPrefix() || m.isTakeover {
+		m.Version = sharedFormatVersion
+	}
+	stored := *m
+	if m.isTakeover {
+		stored = maskTakeover(stored)
+	}
+	content, err := json.Marshal(&stored)
+	data, m.checksum = prependChecksum(content)
+	return data, err
 }
 
 // readManifest returns objectstore.ErrNotFound itself if the number is free.
 func readManifest(ctx context.Context, objects objectstore.Store, number uint64) (manifest Manifest, _ error) {
-	name := formatManifestName(number)
+	name := FormatManifestName(number)
 	data, err := objects.ReadObject(ctx, name)
 	if errors.Is(err, objectstore.ErrNotFound) {
 		return manifest, objectstore.ErrNotFound
 	} else if err != nil {
 		return manifest, wrapReadError(objects, name, err)
 	}
-	digest, content, _ := bytes.Cut(data, []byte("\n"))
-	if string(digest) != formatDigest(content) {
+	content, checksum, isIntact := splitChecksum(data)
+	if !isIntact {
 		return manifest, newDamageError(objects, name, "its checksum does not match. Before removing it, read \"Damaged manifests\" in docs/backup.md")
 	}
-	manifest.checksum = string(digest)
+	manifest.checksum = checksum
 	switch err = json.Unmarshal(content, &manifest); {
-	case manifest.Version != formatVersion:
+	case manifest.Version != formatVersion && manifest.Version != sharedFormatVersion:
 		return manifest, fmt.Errorf("%s/%s has format version %d, but this release supports up to %d", objects, name, manifest.Version, formatVersion)
 	case manifest.Number != number:
 		return manifest, newDamageError(objects, name, "it has the number %d", manifest.Number)
 	}
+	manifest.unmaskTakeover()
 	return manifest, err
 }
 
@@ -156,56 +162,11 @@ func createManifest(ctx context.Context, objects objectstore.Store, manifest *Ma
 	if err != nil {
 		return err
 	}
-	name := formatManifestName(manifest.Number)
-	if err = objects.CreateObject(ctx, name, data); errors.Is(err, objectstore.ErrExists) {
-		// A request whose response was lost is repeated, and then finds its own object.
-		var existing []byte
-		if existing, err = objects.ReadObject(ctx, name); err == nil && !bytes.Equal(existing, data) {
-			return ErrConflict
-		}
-	}
-	if err != nil {
-		return fmt.Errorf("write %s/%s: %w", objects, name, err)
-	}
-	return nil
-}
-
-// findNewestManifest returns the greatest manifest number, or 0. A listing can be stale, as from an NFS client's cache,
-// whereas a read is not.
-func findNewestManifest(ctx context.Context, objects objectstore.Store) (uint64, error) {
-	number, err := findNewestNumber(ctx, objects, manifestDirectory, "", manifestDepth)
-	for ; err == nil; number++ {
-		name := formatManifestName(number + 1)
-		if _, err = objects.ReadObject(ctx, name); errors.Is(err, objectstore.ErrNotFound) {
-			return number, nil
-		}
-		err = wrapReadError(objects, name, err)
-	}
-	return 0, err
-}
-
-// findNewestNumber returns the greatest manifest number below directory, whose own digits are prefix, or 0. It
-// ignores stray files and empty subdirectories.
-func findNewestNumber(ctx context.Context, objects objectstore.Store, directory, prefix string, depth int) (uint64, error) {
-	if depth == 0 {
-		return strconv.ParseUint(prefix, 10, 64)
-	}
-	children, err := objects.ListChildren(ctx, directory)
-	if err != nil {
-		return 0, fmt.Errorf("list %s: %w", objects, err)
-	}
-	for _, child := range slices.Backward(children.ListNames()) {
-		if manifestElementPattern.MatchString(child) {
-			if number, err := findNewestNumber(ctx, objects, path.Join(directory, child), prefix+child, depth-1); number != 0 || err != nil {
-				return number, err
-			}
-		}
-	}
-	return 0, nil
+	return createObject(ctx, objects, FormatManifestName(manifest.Number), data)
 }
 
 // CheckConditionalWrites returns an error unless the location accepts a write and refuses to repeat it. Without that,
-// a restore could not fence the old cluster.
+// nothing would order its writers.
 func CheckConditionalWrites(ctx context.Context, objects objectstore.Store) error {
 	const name = "conditional-write-check"
 	for range 2 {

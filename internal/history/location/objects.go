@@ -1,12 +1,13 @@
 // Package location is the format of a backup or history location, with its readers and its writer.
 //
-// A location holds immutable objects that are named by their SHA-256 hash, and a sequence of numbered manifests. A
-// manifest describes the whole location at one height, and is created only if its number is free. That one
-// conditional write orders all writers: uploaders, `pollard backup` and the restores that take the location over. A
-// writer that loses leaves only objects that no manifest lists. docs/backup.md describes the objects.
+// A location holds immutable objects that are named by their SHA-256 hash, and for each generation a sequence of numbered
+// manifests. A manifest describes the whole location at one height, and is created only if its number is free. That
+// conditional write orders the writers of one generation, and that of a Successor orders the generations. A writer that
+// loses leaves only objects that no manifest lists. docs/backup.md describes the objects.
 package location
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -61,6 +62,34 @@ func writeObject(ctx context.Context, objects objectstore.Store, prefix string, 
 		return "", fmt.Errorf("write %s/%s: %w", objects, name, err)
 	}
 	return name, nil
+}
+
+// createObject returns ErrConflict if name exists with other content.
+func createObject(ctx context.Context, objects objectstore.Store, name string, data []byte) error {
+	err := objects.CreateObject(ctx, name, data)
+	if errors.Is(err, objectstore.ErrExists) {
+		// A request whose response was lost is repeated, and then finds its own object.
+		var existing []byte
+		if existing, err = objects.ReadObject(ctx, name); err == nil && !bytes.Equal(existing, data) {
+			return ErrConflict
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("write %s/%s: %w", objects, name, err)
+	}
+	return nil
+}
+
+// prependChecksum returns a line with the SHA-256 hash of content and then content, and that hash.
+func prependChecksum(content []byte) (data []byte, checksum string) {
+	checksum = formatDigest(content)
+	return append([]byte(checksum+"\n"), content...), checksum
+}
+
+// splitChecksum is the inverse of prependChecksum.
+func splitChecksum(data []byte) (content []byte, checksum string, isIntact bool) {
+	digest, content, _ := bytes.Cut(data, []byte("\n"))
+	return content, string(digest), string(digest) == formatDigest(content)
 }
 
 func readObject(ctx context.Context, objects objectstore.Store, name string) ([]byte, error) {

@@ -41,7 +41,7 @@ func OpenWriterFromSnapshot(ctx context.Context, head *Head, config *wire.Config
 		}
 	}
 	if listedHeight := w.Next.getListedHeight(); listedHeight != w.state.Height {
-		return nil, newDamageError(head.objects, formatManifestName(base.Number), "its chunks end at height %d, expected %d", listedHeight, w.state.Height)
+		return nil, newDamageError(head.objects, FormatManifestName(base.Number), "its chunks end at height %d, expected %d", listedHeight, w.state.Height)
 	}
 	return w, nil
 }

@@ -25,7 +25,7 @@ type Span struct {
 	LastTime block.Timestamp
 	// Size is that of a chunk with an offset table. It is 0 for a chunk of format 1.
 	Size int `json:",omitempty"`
-	// TableChecksum is that of the chunk's offset table, which ties a range read to this object. It is 0 before cluster version 4.
+	// TableChecksum is that of the chunk's offset table, which ties a range read to this object. It is 0 if that was listed before cluster version 4.
 	TableChecksum uint32 `json:",omitempty"`
 }
 
@@ -65,7 +65,7 @@ func (h *Head) walkSpans(ctx context.Context, first, last block.Height, readPage
 		}
 		for pending, next := h.Spans, max(first, 1); next <= last; {
 			if len(pending) == 0 || pending[0].First > next {
-				yield(Span{}, newDamageError(h.objects, formatManifestName(h.Number), "it lists no chunk with height %d", next))
+				yield(Span{}, newDamageError(h.objects, FormatManifestName(h.Number), "it lists no chunk with height %d", next))
 				return
 			}
 			span := pending[0]

@@ -5,9 +5,7 @@ import (
 	"errors"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
-	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore"
-	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -15,9 +13,7 @@ import (
 func (h *Head) RecordVerified(config *wire.Config, snapshot *wire.HistorySnapshot) {
 	history := config.GetHistory()
 	history.VerifiedManifest, history.VerifiedHeight, history.Snapshot = h.Number, uint64(h.Height), snapshot
-	if chain.GetActiveVersion(config) >= version.V4 {
-		history.VerifiedChainHash = h.ChainHash
-	}
+	history.VerifiedChainHash = h.ChainHash
 }
 
 // openVerified returns the manifest that history records as verified. If that is lost, it returns the newest one,
@@ -52,7 +48,7 @@ func (h *Head) checkHistory(ctx context.Context, history *wire.HistoryConfig) er
 	case snapshot == nil || h.listsSnapshot(snapshot):
 		return nil
 	case snapshot.GetChainState() == "":
-		return newDamageError(h.objects, formatManifestName(h.Number), "it does not list the snapshot %s", snapshot.GetName())
+		return newDamageError(h.objects, FormatManifestName(h.Number), "it does not list the snapshot %s", snapshot.GetName())
 	default: // A read-only copy may have started from an earlier snapshot.
 		state, err := h.ReadChainState(ctx, snapshot.GetChainState())
 		if err != nil {
@@ -74,7 +70,7 @@ func (h *Head) checkChainHash(ctx context.Context, height block.Height, expected
 		actual = entry.ChainHash.String()
 	}
 	if actual != expected {
-		return newDamageError(h.objects, formatManifestName(h.Number), "it is of another history, which lacks chain hash %s at height %d", expected, height)
+		return newDamageError(h.objects, FormatManifestName(h.Number), "it is of another history, which lacks chain hash %s at height %d", expected, height)
 	}
 	return nil
 }

@@ -43,13 +43,9 @@ func TestColdReadChecksTheChainHashOfTheVerifiedManifest(t *testing.T) {
 		verified := objectstoretest.New("memory")
 		requireNoError(t, upload(t, verified, locationtest.NewChain(t, 1, verifiedHeight), verifiedHeight))
 		head, config := openHead(t, verified), &wire.Config{ActiveVersion: activeVersion, History: &wire.HistoryConfig{Location: "memory"}}
-		var snapshot *wire.HistorySnapshot
-		if activeVersion == version.V4-1 {
-			snapshot = &wire.HistorySnapshot{Name: "snapshots/earlier", ChainState: head.ChainState}
-		}
-		head.RecordVerified(config, snapshot)
-		if isRecorded := config.History.GetVerifiedChainHash() != ""; isRecorded != (activeVersion == version.V4) {
-			t.Errorf("version %d has recorded %v", activeVersion, config.History)
+		if head.RecordVerified(config, nil); activeVersion < version.V4 {
+			config.History.VerifiedChainHash = ""
+			config.History.Snapshot = &wire.HistorySnapshot{Name: "snapshots/earlier", ChainState: head.ChainState}
 		}
 		chainState, err := verified.ReadObject(t.Context(), head.ChainState)
 		requireNoError(t, err)

@@ -36,6 +36,8 @@ type Writer struct {
 	Next Manifest
 	// Generation is that of the cluster whose blocks the caller appends.
 	Generation block.Generation
+	// ClusterVersion is that cluster's active one. From version 5 on, Commit writes under the generation's own prefix.
+	ClusterVersion uint32
 	// WrittenBytes counts the chunks.
 	WrittenBytes int64
 
@@ -84,7 +86,7 @@ func OpenWriter(ctx context.Context, head, base *Head) (_ *Writer, err error) {
 		}
 	}
 	if w.state.ChainHash.String() != base.ChainHash {
-		return nil, newDamageError(base.objects, formatManifestName(base.Number), "its blocks lead to chain hash %s, expected %s", w.state.ChainHash, base.ChainHash)
+		return nil, newDamageError(base.objects, FormatManifestName(base.Number), "its blocks lead to chain hash %s, expected %s", w.state.ChainHash, base.ChainHash)
 	}
 	return w, nil
 }
@@ -92,7 +94,8 @@ func OpenWriter(ctx context.Context, head, base *Head) (_ *Writer, err error) {
 // setBase takes the blocks from base. What restores have recorded stays that of the newest manifest.
 func (w *Writer) setBase(base Manifest) {
 	w.Next = base
-	w.Next.IsProbe, w.Next.Nonce, w.Next.Owner, w.Next.LastGeneration = false, "", w.head.Owner, w.head.LastGeneration
+	w.Next.clearTransientFields()
+	w.Next.Owner, w.Next.LastGeneration = w.head.Owner, w.head.LastGeneration
 	w.Next.Restores, w.Next.Endpoints = w.head.Restores, w.head.Endpoints
 }
 
@@ -106,7 +109,6 @@ func (w *Writer) View() *chain.View { return &w.state.View }
 // chunkBytes, since one connection to an object store carries only a part of what a node's link does.
 func (w *Writer) AppendBlocks(ctx context.Context, blocks []*pollardv1.RawBlock) error {
 	var chunks []Span
-	var chunkVersions []uint32
 	var weight uint64
 	firstHeight := w.state.Height + 1
 	for remaining := blocks; len(remaining) > 0; {
@@ -116,7 +118,6 @@ func (w *Writer) AppendBlocks(ctx context.Context, blocks []*pollardv1.RawBlock)
 			return fmt.Errorf("the cluster's blocks do not continue those in %s: %w", w.head.objects, err)
 		}
 		chunks = append(chunks, Span{First: first, Last: w.state.Height, LastTime: w.state.Timestamp})
-		chunkVersions = append(chunkVersions, chain.GetActiveVersion(w.state.Config))
 		remaining, weight = remaining[count:], weight+chunkWeight
 	}
 	err := parallel.ForEach(len(chunks), maxConcurrentWrites, func(index int) error {
@@ -125,9 +126,7 @@ func (w *Writer) AppendBlocks(ctx context.Context, blocks []*pollardv1.RawBlock)
 		if err != nil {
 			return err
 		}
-		if chunk.Size = len(data); chunkVersions[index] >= version.V4 {
-			chunk.TableChecksum = chunk.getTableChecksum(data)
-		}
+		chunk.Size, chunk.TableChecksum = len(data), chunk.getTableChecksum(data)
 		chunk.Name, err = writeObject(ctx, w.head.objects, formatHeightPrefix("blocks", uint64(chunk.First)), data)
 		return err
 	})
@@ -154,9 +153,7 @@ func (w *Writer) AdoptChunk(ctx context.Context, chunk Span, blocks []*pollardv1
 	if err != nil {
 		return newDamageError(w.head.objects, chunk.Name, "%v", err)
 	}
-	if chunk.LastTime = w.state.Timestamp; chain.GetActiveVersion(w.state.Config) < version.V4 {
-		chunk.TableChecksum = 0
-	}
+	chunk.LastTime = w.state.Timestamp
 	return w.listChunks(ctx, []Span{chunk}, weight)
 }
 
@@ -199,14 +196,19 @@ func (w *Writer) WriteChainState(ctx context.Context) (err error) {
 }
 
 // Commit creates the next manifest. It returns ErrConflict if another writer has done so.
-func (w *Writer) Commit(ctx context.Context) error {
+func (w *Writer) Commit(ctx context.Context) (err error) {
 	if w.newChunkCount >= chainStateChunks || w.newChunkBytes >= chainStateBytes || w.newChunkCount > 0 && w.Next.ChainState == "" {
 		if err := w.WriteChainState(ctx); err != nil {
 			return err
 		}
 	}
 	w.recordGeneration()
-	head, err := w.head.Amend(ctx, func(next *Manifest) { *next = w.Next })
+	var head *Head
+	if w.ClusterVersion < version.V5 && w.head.ContinuesSharedPrefix() {
+		head, err = w.head.Amend(ctx, func(next *Manifest) { *next = w.Next })
+	} else {
+		head, err = w.head.commitInOwnPrefix(ctx, w.Next, w.Generation)
+	}
 	if err == nil {
 		w.head, w.Next = head, head.Manifest
 	}

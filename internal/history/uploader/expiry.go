@@ -5,6 +5,7 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
@@ -77,7 +78,7 @@ func (e *expiry) expireHeight(objects objectstore.Store, history *wire.HistoryCo
 func (e *expiry) proposeColdHeight(basis *wire.HistoryConfig, entry *block.Entry, parentHash block.Hash) {
 	e.changeConfig(func(config *wire.Config) bool {
 		history := config.History
-		if history.GetIsFenced() || history.GetRetentionMicros() != basis.GetRetentionMicros() || uint64(entry.Height) <= history.GetColdHeight() {
+		if chain.IsReplaced(config) || history.GetRetentionMicros() != basis.GetRetentionMicros() || uint64(entry.Height) <= history.GetColdHeight() {
 			return false
 		}
 		history.ColdHeight, history.ColdParentHash, history.ColdTimestamp = uint64(entry.Height), parentHash[:], uint64(entry.Timestamp)

@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -29,8 +30,10 @@ func newMetrics(s *Service) *metrics {
 		func(status Status, _ *wire.HistoryConfig) float64 { return status.VerificationDelay.Seconds() })
 	addGauge("failing", "1 while this node's last access to the location has failed.",
 		func(status Status, _ *wire.HistoryConfig) float64 { return convertBool(status.Err != nil) })
-	addGauge("fenced", "1 if a restored cluster has taken the location over.",
-		func(status Status, _ *wire.HistoryConfig) float64 { return convertBool(status.IsFenced) })
+	addGauge("fenced", "1 if the chain is sealed, or the location shows that this cluster must order no block.",
+		func(status Status, _ *wire.HistoryConfig) float64 {
+			return convertBool(chain.IsSealed(s.Chain.View().Config) || status.SuspensionCause != nil || status.fence.isFenced)
+		})
 	addGauge("uploaded_height", "Height of the newest manifest that this node has seen.",
 		func(status Status, _ *wire.HistoryConfig) float64 { return float64(status.UploadedHeight) })
 	addGauge("snapshot_height", "Height from which a restore starts.",

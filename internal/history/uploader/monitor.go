@@ -11,7 +11,6 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/ordering/client"
-	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -38,7 +37,7 @@ type monitor struct {
 	divergedNumber uint64
 	// damageCount is the number of polls that have found damage since the newest manifest was last intact.
 	damageCount int
-	// hasPollSeenDamage is set, also off the loop, from the read of a damaged manifest until a poll succeeds.
+	// hasPollSeenDamage is set, also off the loop, from the read of a damaged manifest until a poll succeeds. See fenceCheck.
 	hasPollSeenDamage atomic.Bool
 	// caughtUpTime is the ledger time at which the location last had every block that the node knew.
 	caughtUpTime block.Timestamp
@@ -47,8 +46,8 @@ type monitor struct {
 	// pollTime is the start of the last poll, and readTime that of the last successful one.
 	pollTime, readTime time.Time
 	// rereadTime is when a poll last read the known manifest again, to tell an idle location from an emptied one.
-	rereadTime                        time.Time
-	isPolling, isComparing, isFencing bool
+	rereadTime             time.Time
+	isPolling, isComparing bool
 	// shouldRelist makes the next poll find the newest manifest anew, in case the known one is gone.
 	shouldRelist bool
 
@@ -63,17 +62,6 @@ func (m *monitor) tick() {
 	}
 	if !m.isPolling && (!m.Loop.Now().Before(m.nextPollTime) || m.pollTime.Before(m.fenceCheck.startTime)) {
 		m.poll()
-	}
-	if number, cause := m.getFencingCause(); cause != nil && !m.tickHistory.GetIsFenced() && !m.isFencing {
-		m.Logger.Error("this cluster accepts no more operations", "location", m.location, "cause", cause)
-		m.isFencing = true
-		m.changeConfig(func(config *wire.Config) bool {
-			if config.History.GetFirstOwnedManifest() != m.tickHistory.GetFirstOwnedManifest() {
-				return false // A reclaim during this tick may overrule cause.
-			}
-			config.History.IsFenced, config.History.FirstOwnedManifest = true, number
-			return true
-		}, func() { m.Loop.AfterFunc(tickInterval, func() { m.isFencing = false }) })
 	}
 }
 
@@ -158,11 +146,9 @@ func (m *monitor) markHeadDamaged() {
 
 // readHead runs off the loop. It returns the newest head. known may be nil.
 func (m *monitor) readHead(known *location.Head, view *chain.View, isDamagePersistent bool) (*location.Head, error) {
-	switch objects, err := m.Reader.OpenStore(); {
+	switch objects, err := m.openStore(); {
 	case err != nil:
 		return nil, err
-	case objects.String() != m.location:
-		return nil, fmt.Errorf("the location is changing from %s to %s", objects, m.location)
 	case isDamagePersistent:
 		head, err := location.OpenBeforeDamage(m.ctx, objects)
 		if err == nil && head.IsDamaged && !canReplaceDamaged(head, view) {
@@ -178,40 +164,15 @@ func (m *monitor) readHead(known *location.Head, view *chain.View, isDamagePersi
 
 // canReplaceDamaged reports whether the cluster may act on head, which stands in for damaged manifests.
 func canReplaceDamaged(head *location.Head, view *chain.View) bool {
-	history := view.Config.GetHistory()
-	switch firstOwned := history.GetFirstOwnedManifest(); {
-	case head.Owner == nil:
-		return false
-	case head.IsProbe && (*head.Owner == view.Generation() || head.Number < history.GetVerifiedManifest()):
-		return true // A possible takeover must fence, also where lost numbers are used again.
-	case *head.Owner < view.Generation() || head.Number-head.DamagedCount < firstOwned && firstOwned <= head.Number:
-		return false // A damaged manifest may be the one that gave the location to this cluster.
-	default:
-		// Before version 4, a restore may leave no marker of its probe.
-		return head.DamagedCount == 1 || head.IsProbe || *head.Owner > view.Generation() || chain.GetActiveVersion(view.Config) >= version.V4
+	if head.Owner != nil && head.ContinuesSharedPrefix() {
+		return canReplaceDamagedShared(head, view)
 	}
-}
-
-// mayBeTakeover reports whether head, which may be nil, stands in for a damaged successor of a probe.
-func mayBeTakeover(head *location.Head) bool { return head != nil && head.IsDamaged && head.IsProbe }
-
-// answerProbe runs off the loop. If head is a probe of this cluster, it returns a successor. Every node that has not been
-// removed answers, and needs neither a writer nor the orderers for it, so the time does not depend on the upload's backlog.
-func (m *monitor) answerProbe(head *location.Head, view *chain.View) (*location.Head, error) {
-	if !head.IsProbe || head.IsDamaged || head.ChainID != view.ChainID.String() || head.IsOwnedByOther(view.Generation()) ||
-		view.Config.GetHistory().GetIsFenced() || chain.FindNode(view.Config, m.Name) == nil {
-		return head, nil
-	}
-	answer, err := head.Amend(m.ctx, func(*location.Manifest) {})
-	if errors.Is(err, location.ErrConflict) {
-		return head.Refresh(m.ctx)
-	}
-	return answer, err
+	return head.Owner != nil && *head.Owner >= view.Generation()
 }
 
 // adoptHead makes head the known one once its last block has proven to be this cluster's. Polls continue meanwhile.
 func (m *monitor) adoptHead(head *location.Head) {
-	if head.Height == 0 || mayBeTakeover(head) || head.IsOwnedByOther(m.Chain.View().Generation()) || m.head != nil && m.head.ChainHash == head.ChainHash {
+	if head.Height == 0 || mayBeTakeover(head) || m.isForeign(head) || m.head != nil && m.head.ChainHash == head.ChainHash {
 		m.chainErr, m.divergedNumber = nil, 0
 		m.setHead(head)
 		return
@@ -227,8 +188,8 @@ func (m *monitor) adoptHead(head *location.Head) {
 			m.divergedNumber = 0
 			m.setHead(head)
 		case errors.Is(err, errDiverged):
-			// Without an owner, the blocks may be those of another generation's backup.
-			if m.head = nil; head.Owner != nil {
+			// A backup by command, or an earlier generation, may have blocks that a restore has left out.
+			if m.head = nil; head.Owner != nil && *head.Owner == m.Chain.View().Generation() {
 				m.divergedNumber = head.Number
 			}
 		}
@@ -280,13 +241,13 @@ func (m *monitor) checkHead(head *location.Head, verifiedNumber uint64) error {
 	case mayBeTakeover(head) || head.Owner != nil && !view.SharesHeight(*head.Owner, 0):
 		// A takeover must fence also if the location has lost manifests before it. It then has a lower number than m.head,
 		// and maybe a lower generation than this cluster.
-		if !m.hasSeenTakeover() {
+		if !m.isForeign(m.head) {
 			m.head = nil
 		}
 	case head.Number < verifiedNumber:
 		m.head = nil
-		return fmt.Errorf("%s ends at manifest %d on %s, but had manifest %d: mount it, or if it has lost objects for good, run 'pollard cluster set-history'",
-			m.location, head.Number, m.Name, verifiedNumber)
+		return fmt.Errorf("%s ends at %s on %s, but had %s: mount it, or if it has lost objects for good, run 'pollard cluster set-history'",
+			m.location, location.FormatManifestName(head.Number), m.Name, location.FormatManifestName(verifiedNumber))
 	}
 	return nil
 }
@@ -314,48 +275,25 @@ func (m *monitor) getReadTime() time.Time {
 	return m.readTime
 }
 
-// isExaminingDamage reports whether a poll has found damage, and none has yet looked at what precedes it.
-func (m *monitor) isExaminingDamage() bool {
-	return (m.hasPollSeenDamage.Load() || errors.Is(m.err, location.ErrDamaged)) && m.damageCount <= damageAttempts
-}
-
 func (m *monitor) getError() error { return cmp.Or(m.err, m.chainErr, m.loadErr) }
 
-// getFencingCause returns no cause unless the location shows that the cluster must accept no operation. number is the
-// manifest that the location must still have for a reclaim. It may be below an earlier reclaim's, since a location that
-// has lost its last manifests uses their numbers again.
-func (m *monitor) getFencingCause() (number uint64, cause error) {
+// getConflict returns no cause unless the manifest of number shows that another history has the location.
+func (m *monitor) getConflict() (number uint64, cause error) {
 	switch {
-	case m.hasSeenTakeover():
-		return m.head.Number, fmt.Errorf("%w as generation %d", location.ErrTakenOver, *m.head.Owner)
+	case m.isForeign(m.head):
+		return m.head.Number, fmt.Errorf("%w as generation %d", location.ErrReplaced, *m.head.Owner)
 	case mayBeTakeover(m.head):
 		return m.head.Number - m.head.DamagedCount, fmt.Errorf("manifest %d is damaged and follows a probe, so it may be a takeover", m.head.Number)
 	case m.divergedNumber != 0:
-		return m.divergedNumber, errDiverged
+		return m.divergedNumber, fmt.Errorf("%w: stop the cluster, and restore from %s", errDiverged, m.location)
 	}
 	return 0, nil
 }
 
-func (m *monitor) hasSeenTakeover() bool {
-	return m.head != nil && m.head.IsOwnedByOther(m.Chain.View().Generation())
-}
-
-// isOutdatedByReclaim reports whether history has a reclaim since the last tick, which overrules the damage or divergence
-// that earlier polls have found. It overrules no later takeover. A node that lags may never see the fenced configuration.
-func (m *monitor) isOutdatedByReclaim(history *wire.HistoryConfig) bool {
-	firstOwned := history.GetFirstOwnedManifest()
-	isReclaimed := !history.GetIsFenced() && (m.tickHistory.GetIsFenced() || firstOwned > m.tickHistory.GetFirstOwnedManifest())
-	return isReclaimed && (!m.hasSeenTakeover() || m.head.Number < firstOwned)
-}
-
-func (m *monitor) isFenced() bool {
-	_, cause := m.getFencingCause()
-	return m.getHistory().GetIsFenced() || cause != nil
-}
-
-// isWritable reports whether, as far as the node knows, the cluster may write to the location.
-func (m *monitor) isWritable() bool {
-	return m.head != nil && !m.head.IsOwnedByOther(m.Chain.View().Generation()) && !m.isFenced()
+// isForeign reports whether head, which may be nil, belongs to a generation whose uploads the cluster must not continue.
+func (m *monitor) isForeign(head *location.Head) bool {
+	view := m.Chain.View()
+	return head != nil && head.IsOwnedByOther(view.Generation()) && !view.MayContinueUploads(*head.Owner)
 }
 
 func (m *monitor) getLag() time.Duration {

@@ -23,9 +23,9 @@ func (c fixedChain) View() *chain.View { return c.view }
 
 func (fixedChain) LedgerTime() block.Timestamp { return 0 }
 
-// createSession returns the session of node-1 of generation 0, which knows head as the newest one.
+// createSession returns the session of node-1 of generation 0 in cluster version 4, which knows head as the newest one.
 func createSession(history *wire.HistoryConfig, head *location.Head) *session {
-	view := &chain.View{Config: &wire.Config{History: history}}
+	view := &chain.View{Config: &wire.Config{ActiveVersion: version.V4, History: history}}
 	service := New(Options{Name: "node-1", Chain: fixedChain{view: view}, Loop: synchronousLoop{}, Metrics: prometheus.NewRegistry()})
 	service.startSession(history.GetLocation())
 	service.session.tickHistory, service.session.monitor.head = history, head
@@ -69,7 +69,7 @@ func TestTakeoverByALowerGenerationFences(t *testing.T) {
 		if current.monitor.checkHead(head, 9) == nil {
 			current.monitor.adoptHead(head)
 		}
-		if actual := current.monitor.isFenced(); actual != isFenced {
+		if actual := current.getConflict() != nil; actual != isFenced {
 			t.Errorf("with owner %d in a rolled-back location, generation 5 has isFenced %t, expected %t", owner, actual, isFenced)
 		}
 	}
@@ -77,18 +77,15 @@ func TestTakeoverByALowerGenerationFences(t *testing.T) {
 
 func TestDamagedManifestsAreReplacedOnlyIfTheyHideNoOwner(t *testing.T) {
 	for name, test := range map[string]struct {
-		activeVersion            uint32
 		damagedCount, firstOwned uint64
 		isProbe, expected        bool
 	}{
-		"one in version 3":                 {version.V4 - 1, 1, 0, false, true},
-		"two in version 3":                 {version.V4 - 1, 2, 0, false, false},
-		"two with a marker in version 3":   {version.V4 - 1, 2, 0, true, true},
-		"two in version 4":                 {version.V4, 2, 7, false, true},
-		"reclaim":                          {version.V4, 2, 8, false, false},
-		"takeover with a reclaim's number": {version.V4, 1, 9, true, true},
+		"two":                              {2, 7, false, true},
+		"two with a marker":                {2, 0, true, true},
+		"reclaim":                          {2, 8, false, false},
+		"takeover with a reclaim's number": {1, 9, true, true},
 	} {
-		view := &chain.View{Config: &wire.Config{ActiveVersion: test.activeVersion, History: &wire.HistoryConfig{FirstOwnedManifest: test.firstOwned}}}
+		view := &chain.View{Config: &wire.Config{ActiveVersion: version.V4, History: &wire.HistoryConfig{FirstOwnedManifest: test.firstOwned}}}
 		head := &location.Head{IsDamaged: true, DamagedCount: test.damagedCount, Manifest: location.Manifest{Number: 9, Owner: new(block.Generation), IsProbe: test.isProbe}}
 		if actual := canReplaceDamaged(head, view); actual != test.expected {
 			t.Errorf("%s: canReplaceDamaged returned %t, expected %t", name, actual, test.expected)

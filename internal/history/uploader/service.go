@@ -1,19 +1,21 @@
 // Package uploader moves a cluster's history to its location, and decides what may be deleted locally. Every node
 // runs the same parts, on one loop:
 //
-//	monitor   reads the newest manifest, answers probes, and fences the cluster if another history has the location
+//	monitor   reads the newest manifest, and compares it with the chain
+//	watch     reads the successor object, and seals the chain if a restored cluster has replaced this one
 //	upload    writes blocks and manifests, on the node that wrote the last one
 //	round     collects a snapshot of every shard from the replicas, which an exporter on each node serves
 //	verifier  reads all of that back on another host, and records it on the chain
 //	expiry    raises the cold height, below a verified snapshot and behind the retention
 //
 // No role is elected. The conditional write of a manifest and the compare-and-swap of the configuration make it safe
-// for several nodes to act at once, and a delay by rank makes that rare. Nothing here is on a payment's path.
+// for several nodes to act at once, and a delay by rank makes that rare. Only CheckProposal is on a payment's path.
 package uploader
 
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync/atomic"
@@ -27,6 +29,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/ordering/client"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
+	"github.com/pollard-pay/pollard/internal/platform/objectstore"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -69,8 +72,10 @@ type Options struct {
 
 // Status is what one node knows about the location.
 type Status struct {
-	// IsFenced means that a restored cluster has taken the location over, or that it has final blocks which the cluster lacks.
-	IsFenced       bool
+	// SuspensionCause is set, from cluster version 5 on, while the location shows that the cluster must order no block.
+	SuspensionCause error
+	// IsSealUploaded means that the location has the seal and every block.
+	IsSealUploaded bool
 	Uploader       string
 	UploadedHeight block.Height
 	// UploadLag is the age of the oldest final block that the location lacks.
@@ -80,10 +85,11 @@ type Status struct {
 	// Err is the failure that has not yet been followed by a success of the same task.
 	Err error
 
-	fenceCheck fenceCheck
-	// location is the one that fenceCheck is about, and isViewStale means that the chain may name another.
-	location    string
-	isViewStale bool
+	// location is the one that the other fields are about.
+	location string
+	// successorReadTime is the start of the latest read of the successor object that has ended.
+	successorReadTime time.Time
+	fence             fenceStatus
 }
 
 // Service is one node's part of the mechanism. Its methods are safe for concurrent use.
@@ -93,24 +99,27 @@ type Service struct {
 	status  atomic.Pointer[Status]
 
 	// The remaining fields belong to the loop.
-	isTicking  bool
-	session    *session
-	exporter   exporter
+	isTicking bool
+	session   *session
+	exporter  exporter
+	// These are used only in cluster version 4.
 	fenceCheck fenceCheck
 	viewCheck  viewCheck
 }
 
-// session is the state that belongs to one location. A reclaim starts a new one.
+// session is the state that belongs to one location.
 type session struct {
 	*Service
 	location string
-	// tickHistory is the configuration with which the latest tick began.
+	// These are used only in cluster version 4. tickHistory is the configuration with which the latest tick began.
 	tickHistory *wire.HistoryConfig
+	isFencing   bool
 	// ctx ends with the session.
 	ctx    context.Context
 	cancel context.CancelFunc
 
 	monitor  monitor
+	watch    successorWatch
 	upload   upload
 	verifier verifier
 	expiry   expiry
@@ -137,9 +146,12 @@ func (s *Service) SetConfig(config *wire.Config) {
 		return
 	}
 	s.Loop.Post(func() {
-		if !s.isTicking && s.Chain.View().Generation() != block.ReadOnlyGeneration {
+		if s.Chain.View().Generation() == block.ReadOnlyGeneration {
+			return
+		}
+		s.handleTick() // After an upgrade or a move, proposals wait for the first read.
+		if !s.isTicking {
 			s.isTicking = true
-			s.handleTick()
 			eventloop.Repeat(s.Loop, tickInterval, s.handleTick)
 		}
 	})
@@ -163,41 +175,64 @@ func (s *Service) HandleMessage(from string, message proto.Message) bool {
 }
 
 func (s *Service) handleTick() bool {
-	s.updateViewCheck()
-	history := s.getHistory()
-	isReclaimed := s.session != nil && s.session.monitor.isOutdatedByReclaim(history)
-	if isReclaimed {
-		s.fenceCheck = fenceCheck{} // The reclaim may have been ordered long after its own check of the location.
+	view := s.Chain.View()
+	isMoved := s.session != nil && s.session.location != view.Config.GetHistory().GetLocation()
+	if s.session == nil || isMoved {
+		s.startSession(view.Config.GetHistory().GetLocation())
 	}
-	isMoved := s.session != nil && s.session.location != history.GetLocation()
-	if isMoved {
-		s.fenceCheck = fenceCheck{isAfterMove: true} // A node may learn of a move after a restore from the new location.
-	}
-	if s.session == nil || isMoved || isReclaimed {
-		s.startSession(history.GetLocation())
+	if watchesSuccessor(view) {
+		s.session.watch.tick()
+	} else {
+		s.tickFence(view.Config.GetHistory(), isMoved)
 	}
 	current := s.session
-	current.tickHistory = history
-	s.fenceCheck.isExaminingDamage = current.monitor.isExaminingDamage()
-	s.fenceCheck.update(s.Loop.Now(), current.monitor.getReadTime())
 	current.monitor.tick()
 	// A removed node's manifest would make a restore take the cluster for a live one.
-	if current.monitor.isWritable() && chain.FindNode(s.Chain.View().Config, s.Name) != nil {
+	if current.isWritable() && chain.FindNode(view.Config, s.Name) != nil {
 		current.upload.tick()
 		current.verifier.tick()
 		current.expiry.tick()
 		current.references.tick()
 	}
+	current.publishStatus()
+	return true
+}
+
+func (s *session) publishStatus() {
 	status := &Status{
-		IsFenced: current.monitor.isFenced(), UploadLag: current.monitor.getLag(), VerificationDelay: current.verifier.getDelay(),
-		Err:        cmp.Or(current.monitor.getError(), current.upload.getError(), current.verifier.err, current.expiry.err, current.references.err),
-		fenceCheck: s.fenceCheck, location: current.location, isViewStale: s.viewCheck.isPending(),
+		UploadLag: s.monitor.getLag(), VerificationDelay: s.verifier.getDelay(), location: s.location, successorReadTime: s.watch.getReadTime(),
+		Err: cmp.Or(s.monitor.getError(), s.upload.getError(), s.verifier.err, s.expiry.err, s.references.err),
 	}
-	if head := current.monitor.head; head != nil {
+	if watchesSuccessor(s.Chain.View()) {
+		status.SuspensionCause = s.getConflict()
+	} else {
+		status.fence = s.getFenceStatus()
+	}
+	if head := s.monitor.head; head != nil {
 		status.Uploader, status.UploadedHeight = head.Uploader, head.Height
+		status.IsSealUploaded = head.SealLocation != "" && !head.IsDamaged && !s.monitor.isForeign(head)
 	}
 	s.status.Store(status)
-	return true
+}
+
+// getConflict returns what shows that another history has the location, or nil.
+func (s *session) getConflict() error {
+	_, cause := s.monitor.getConflict()
+	return cmp.Or(s.watch.getCause(), cause)
+}
+
+// isWritable reports whether, as far as the node knows, the cluster may write to the location.
+func (s *session) isWritable() bool {
+	return s.monitor.head != nil && s.getConflict() == nil && !chain.IsReplaced(s.Chain.View().Config)
+}
+
+// openStore runs off the loop.
+func (s *session) openStore() (objectstore.Store, error) {
+	objects, err := s.Reader.OpenStore()
+	if err == nil && objects.String() != s.location {
+		return nil, fmt.Errorf("the location is changing from %s to %s", objects, s.location)
+	}
+	return objects, err
 }
 
 func (s *Service) startSession(target string) {
@@ -208,7 +243,7 @@ func (s *Service) startSession(target string) {
 	next.ctx, next.cancel = context.WithCancel(context.Background())
 	next.monitor = monitor{session: next, caughtUpTime: s.Chain.LedgerTime()}
 	next.upload, next.verifier, next.expiry = upload{session: next}, verifier{session: next}, expiry{session: next}
-	next.references, s.session = referenceUpload{session: next}, next
+	next.watch, next.references, s.session = successorWatch{session: next}, referenceUpload{session: next}, next
 }
 
 func (s *Service) getHistory() *wire.HistoryConfig { return s.Chain.View().Config.GetHistory() }

@@ -11,7 +11,6 @@ import (
 	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
-	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -103,6 +102,7 @@ func (u *upload) tick() {
 func (u *upload) needsManifest(head *location.Head) bool {
 	view := u.Chain.View()
 	return head.Height < view.Height || head.IsDamaged || head.Uploader == "" || head.Settings.ConfigVersion < view.Config.GetVersion() ||
+		head.IsOwnedByOther(view.Generation()) || watchesSuccessor(view) && head.ContinuesSharedPrefix() ||
 		u.needsRepair(&head.Manifest) || u.round != nil || u.isSnapshotDue(&head.Manifest)
 }
 
@@ -234,8 +234,9 @@ func (u *upload) startStep() {
 
 func (u *upload) writeStep(blocks []*pollardv1.RawBlock) {
 	writer, writtenBytes := u.writer, u.writer.WrittenBytes
-	u.describeCluster(&writer.Next)
-	writer.Generation = *writer.Next.Owner
+	view := u.Chain.View()
+	u.describeCluster(&writer.Next, view, writer.Next.Height+block.Height(len(blocks)))
+	writer.Generation, writer.ClusterVersion = view.Generation(), chain.GetActiveVersion(view.Config)
 	if u.round != nil && u.round.snapshot.GetPrevious() != writer.Next.Snapshot {
 		u.round = nil // `set-history` has replaced the snapshot that the round continues.
 	}
@@ -268,27 +269,26 @@ func (u *upload) writeStep(blocks []*pollardv1.RawBlock) {
 		if startsRound {
 			u.round = u.newRound(writer, previous)
 		}
-		if u.monitor.isWritable() {
+		if u.isWritable() {
 			u.tick()
 		}
 	})
 }
 
-// describeCluster brings the fields of next that do not describe blocks up to date.
-func (u *upload) describeCluster(next *location.Manifest) {
-	view := u.Chain.View()
+// describeCluster brings the fields of next that do not describe blocks up to date. height is the one that next will have.
+func (u *upload) describeCluster(next *location.Manifest, view *chain.View, height block.Height) {
 	config, generation := view.Config, view.Generation()
-	// Without an owner, Settings may be from another generation's backup, whose ConfigVersion is not comparable.
-	isViewStale := next.Owner != nil && config.GetVersion() < next.Settings.ConfigVersion
+	// The ConfigVersion of another generation, or of a backup by command, is not comparable.
+	isViewStale := next.Owner != nil && *next.Owner == generation && config.GetVersion() < next.Settings.ConfigVersion
 	next.Owner, next.LastGeneration = &generation, max(next.LastGeneration, generation)
 	next.Uploader, next.UploaderHost = u.Name, getHost(chain.FindNode(config, u.Name))
 	if isViewStale {
 		return
 	}
-	if chain.GetActiveVersion(config) >= version.V4 {
-		next.Endpoints = liveness.ListEndpoints(config)
+	next.Endpoints, next.Settings, next.SealLocation = liveness.ListEndpoints(config), location.NewSettings(config), ""
+	if height == view.Height {
+		next.SealLocation = config.GetSeal().GetLocation()
 	}
-	next.Settings = location.NewSettings(config)
 	// A pending snapshot continues next.Snapshot. If the chain has another one, it is verified by now, or never will be.
 	if name := config.GetHistory().GetSnapshot().GetName(); name != next.Snapshot || name == next.PendingSnapshot {
 		next.Snapshot, next.PendingSnapshot = name, ""

@@ -45,12 +45,13 @@ func TestOnlyTheOwnersNewerSettingsAreKept(t *testing.T) {
 		expectedVersion uint64
 	}{
 		"backup without an owner": {nil, 5},
+		"another generation":      {new(block.Generation(3)), 5},
 		"stale view of the owner": {new(block.Generation), 40},
 	} {
 		current := createSession(new(wire.HistoryConfig), nil)
 		current.Chain.View().Config.Version = 5
 		next := location.Manifest{Owner: test.owner, Settings: location.Settings{ConfigVersion: 40}}
-		if current.upload.describeCluster(&next); next.Settings.ConfigVersion != test.expectedVersion {
+		if current.upload.describeCluster(&next, current.Chain.View(), 0); next.Settings.ConfigVersion != test.expectedVersion {
 			t.Errorf("%s: ConfigVersion is %d, expected %d", name, next.Settings.ConfigVersion, test.expectedVersion)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/history/location"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/store"
 )
@@ -146,7 +147,7 @@ func (v *verifier) finishReadBack(head *location.Head, snapshot *wire.HistorySna
 	}
 	v.changeConfig(func(config *wire.Config) bool {
 		switch history := config.History; {
-		case history.GetVerifiedManifest() != v.baseNumber || history.GetDamagedManifest() > head.RepairedManifest || history.GetIsFenced():
+		case history.GetVerifiedManifest() != v.baseNumber || history.GetDamagedManifest() > head.RepairedManifest || chain.IsReplaced(config):
 			return false
 		case err == nil:
 			head.RecordVerified(config, snapshot)

@@ -30,6 +30,9 @@ func (s *State) applyRun(run *verifiedRun, timestamp block.Timestamp) ([]Event, 
 	if first == len(run.Blocks) {
 		return nil, nil
 	}
+	if IsSealed(s.Config) {
+		return nil, ErrSealed
+	}
 	status, inbox := *current, s.inboxes[shard]
 	for index := first; index < len(run.Blocks); index++ {
 		candidate := &run.Blocks[index]

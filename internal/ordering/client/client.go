@@ -54,6 +54,8 @@ type Options struct {
 	OnUpdate func(Update)
 	// ReadSuspendedTime, if set, returns the total time for which the machine has been suspended, or less.
 	ReadSuspendedTime func() time.Duration
+	// CheckRun, if set, is called before a run is proposed, and its error refuses that. It must not block.
+	CheckRun func() error
 }
 
 // Update is one step of the chain: a Snapshot or Events.

@@ -19,6 +19,9 @@ import (
 // proposalRetryInterval is the first wait before a probe. It doubles with each one.
 const proposalRetryInterval = 150 * time.Millisecond
 
+// heldRunDelay limits the rate at which a caller repeats a run that Options.CheckRun refuses.
+const heldRunDelay = 100 * time.Millisecond
+
 type proposal struct {
 	requestID uint64
 	command   *wire.Command
@@ -67,9 +70,23 @@ func (e refusalError) Unwrap() error {
 
 // Propose submits command. done gets nil after OnUpdate has delivered the command's events. Otherwise
 // its error matches chain.ErrInvalid, chain.ErrInvalidProof, chain.ErrConflict or, after requestTimeout
-// without progress, ErrUnavailable. Until then, pending commands are resent in order across a failover.
+// without progress, ErrUnavailable. Until then, pending commands are resent in order across a failover. A run can also get
+// the error of Options.CheckRun.
 func (c *Client) Propose(command *wire.Command, done func(error)) {
-	c.loop.Post(func() { c.proposer.addProposal(c.allocateRequestID(), command, done) })
+	c.loop.Post(func() {
+		if err := c.checkCommand(command); err != nil {
+			c.loop.AfterFunc(heldRunDelay, func() { done(err) })
+		} else {
+			c.proposer.addProposal(c.allocateRequestID(), command, done)
+		}
+	})
+}
+
+func (c *Client) checkCommand(command *wire.Command) error {
+	if command.GetRun() == nil || c.options.CheckRun == nil {
+		return nil
+	}
+	return c.options.CheckRun()
 }
 
 // ProbeLog reports whether the orderers commit and apply a small entry within a proposal's timeout. The entry is an epoch

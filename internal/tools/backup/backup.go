@@ -129,7 +129,7 @@ func (r *run) inspect(ctx context.Context) (err error) {
 	if r.settings, err = callMethod(ctx, r.Cluster, services.GetBackupSettings, new(pollardv1.GetBackupSettingsRequest)); err != nil {
 		return err
 	}
-	return r.head.CheckContinuation(location.Cluster{
+	return r.head.CheckContinuation(ctx, location.Cluster{
 		ChainID: r.chain.GetChainId(), Height: block.Height(r.chain.GetHeight()), Generation: block.Generation(r.chain.GetGeneration()),
 		ReadChainHash: func(height block.Height) (string, error) {
 			return callMethod(ctx, r.Cluster, services.fetchChainHash, height)
@@ -199,7 +199,7 @@ func (r *run) writeBlocks(ctx context.Context, lastHeight block.Height, settings
 		return err
 	}
 	next := &r.writer.Next
-	r.writer.Generation = block.Generation(r.chain.GetGeneration())
+	r.writer.Generation, r.writer.ClusterVersion = block.Generation(r.chain.GetGeneration()), r.settings.GetClusterVersion()
 	next.Settings, next.LastGeneration = settings, max(next.LastGeneration, r.writer.Generation)
 	if r.Repair {
 		if err := r.repairChunks(ctx); err != nil {

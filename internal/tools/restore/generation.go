@@ -25,22 +25,17 @@ func (r *restorer) restoreChain(ctx context.Context, clusterDirectory string) er
 		r.startGeneration(block.ReadOnlyGeneration)
 		return nil
 	}
-	if r.ReplacedGeneration == nil {
-		return fmt.Errorf("the old cluster is not sealed: if generation %d ran last and will never run again, pass --replaces-generation %[1]d", r.Head.LastGeneration)
-	} else if *r.ReplacedGeneration < r.Head.LastGeneration {
-		return fmt.Errorf("--replaces-generation is %d, but %s knows generation %d", *r.ReplacedGeneration, r.Head.Objects(), r.Head.LastGeneration)
-	}
-	claim, err := beginTakeover(ctx, &r.Options, int(r.genesis.GetShardCount()))
+	claim, err := r.beginSuccession(ctx)
 	if err != nil {
 		return err
 	}
 	r.claim = claim
 	// A cluster that does not continue the location must not depend on it.
-	continuesLocation := claim.isProbed && r.Height == r.Head.Height
+	continuesLocation := claim.state == successionPending && r.Head.Owner != nil && r.Height >= r.Head.Height
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return claim.waitForSilence(groupContext) })
 	group.Go(func() error {
-		if err := r.rebuildData(groupContext, clusterDirectory, continuesLocation); err != nil {
+		if err := r.rebuildData(groupContext, clusterDirectory, continuesLocation); err != nil || claim.isSealed {
 			return err
 		}
 		return r.checkOldClusterStopped(groupContext)
@@ -48,13 +43,8 @@ func (r *restorer) restoreChain(ctx context.Context, clusterDirectory string) er
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	if r.Head.Owner == nil {
-		if err := claim.recordGeneration(ctx, r.describeCluster()); err != nil {
-			return err
-		}
-	}
 	if continuesLocation {
-		r.continueHistory(claim.head.Number + 1) // The takeover follows the probe, or fails.
+		r.continueHistory(location.GetFirstManifestNumber(claim.generation))
 	}
 	r.startGeneration(claim.generation)
 	return nil
@@ -75,21 +65,23 @@ func (r *restorer) startGeneration(generation block.Generation) {
 	next.Generations, next.CallerNames = r.state.Config.GetGenerations(), chain.ListCallerNames(r.state.Config)
 	next.FirstVersion4Height = r.state.Config.GetFirstVersion4Height()
 	r.state.StartGeneration(generation, next)
-	r.state.RecordSiblings(r.Head.Restores)
+	if r.Head != nil {
+		r.state.RecordSiblings(r.Head.Restores)
+	}
 }
 
 // replaceOldCluster is the last step before the new cluster can start. Its data must be durable.
 func (r *restorer) replaceOldCluster(ctx context.Context) error {
-	if r.claim == nil || !r.claim.isProbed {
+	if r.claim == nil || r.claim.state == successionUnrecorded {
 		return nil
 	}
-	return r.claim.changeOwner(ctx, r.describeCluster())
+	return r.claim.handOver(ctx, r.describeCluster())
 }
 
 // explainFailure adds to err, which may be nil, what the failed restore may have changed.
 func (r *restorer) explainFailure(err error) error {
-	if err != nil && r.claim != nil && r.claim.mayHaveFenced {
-		return fmt.Errorf("%w; the location may have been taken over: repeat the restore", err)
+	if err != nil && r.claim != nil && r.claim.state == successionAttempted {
+		return fmt.Errorf("%w; the location may already name generation %d, which will never run: repeat the restore with --replaces-generation %[2]d", err, r.claim.generation)
 	}
 	return err
 }

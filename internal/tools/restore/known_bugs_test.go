@@ -1,32 +1,14 @@
 package restore
 
 import (
-	"fmt"
 	"syscall"
 	"testing"
-	"testing/cryptotest"
 
 	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore/objectstoretest"
 	"github.com/pollard-pay/pollard/test/knownbug"
 )
-
-func TestKnownBugSeparateLocationsCanIssueOneGeneration(t *testing.T) {
-	var generations [2]block.Generation
-	for index := range generations {
-		head, err := location.Open(t.Context(), newLocation(t, nil))
-		requireNoError(t, err)
-		cryptotest.SetGlobalRandom(t, 1) // Nothing but the random draw separates them.
-		generations[index], err = head.ChooseGeneration(0, 64)
-		requireNoError(t, err)
-	}
-	var err error
-	if generations[0] == generations[1] {
-		err = fmt.Errorf("both locations issue generation %d", generations[0])
-	}
-	knownbug.ExpectFailure(t, "both locations issue", err)
-}
 
 // See journal/restore-needs-space-in-its-location.md.
 func TestKnownBugRestoreFailsOnAFullLocation(t *testing.T) {

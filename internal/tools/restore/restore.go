@@ -78,7 +78,7 @@ type restorer struct {
 	// sourceConfigs has the newest configuration of each source other than Head.
 	sourceConfigs []*wire.Config
 	// claim is nil for a read-only copy.
-	claim *takeover
+	claim *succession
 }
 
 // CreateCluster rebuilds the chain up to Height into a new cluster in directory, which the caller has locked. The

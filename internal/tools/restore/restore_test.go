@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
@@ -103,7 +104,11 @@ func restoreConfig(t *testing.T, objects objectstore.Store, options Options) (_ 
 		options.Height = options.Head.Height
 	}
 	if options.ReplacedGeneration == nil && !options.IsReadOnly {
-		options.ReplacedGeneration = &options.Head.LastGeneration
+		predecessors, err := findPredecessors(t.Context(), options.Head, nil)
+		if err != nil {
+			return nil, nil, err
+		}
+		options.ReplacedGeneration = new(slices.Max(predecessors))
 	}
 	options.Topology, err = config.NewLocalTopology(config.LocalOptions{NodeCount: 3, ReplicaCount: 3, ProverCount: 1, BasePort: config.DefaultBasePort})
 	requireNoError(t, err)
@@ -157,30 +162,40 @@ func getGeneration(restored *wire.Config) uint32 {
 
 func TestInterruptedRestoresNeverShareAGeneration(t *testing.T) {
 	t.Parallel()
-	objects := newLocation(t, nil)
-	var generations, recorded []uint32
-	for requestLimit := int64(0); len(generations) < 2; requestLimit++ {
+	complete, usedUpCount := newLocation(t, nil), 0
+	for requestLimit := int64(0); ; requestLimit++ {
+		objects := complete.Copy("memory")
+		failing := objects.Connect()
 		var requestCount atomic.Int64
-		objects.Hook = func(objectstoretest.Operation, string) error {
+		failing.Hook = func(objectstoretest.Operation, string) error {
 			if requestCount.Add(1) > requestLimit {
 				return errors.New("injected failure")
 			}
 			return nil
 		}
-		if restored, _, err := restoreConfig(t, objects, Options{}); err == nil {
-			generations = append(generations, getGeneration(restored))
-		} else if !strings.Contains(err.Error(), "injected failure") {
-			t.Fatalf("a failure after %d requests gives the error %v", requestLimit, err)
+		var restoreErr error
+		synctest.Test(t, func(t *testing.T) { _, _, restoreErr = restoreConfig(t, failing, Options{Generation: 7}) })
+		if restoreErr == nil {
+			break
 		}
-		head, err := location.Open(t.Context(), objects.Connect())
-		if err != nil {
-			t.Fatal(err)
+		head, err := location.Open(t.Context(), objects)
+		requireNoError(t, err)
+		isUsedUp := head.GetGeneration() == 7
+		if text := restoreErr.Error(); !strings.Contains(text, "injected failure") || isUsedUp && !strings.Contains(text, "--replaces-generation 7") {
+			t.Fatalf("a failure after %d requests gives the error %v, and the location has generation %d", requestLimit, restoreErr, head.GetGeneration())
 		}
-		recorded = slices.Compact(append(recorded, uint32(head.LastGeneration)))
+		if !isUsedUp {
+			continue
+		}
+		usedUpCount++
+		_, _, reuseErr := restoreConfig(t, objects, Options{Generation: 7})
+		restored, _, err := restoreConfig(t, objects, Options{})
+		if !strings.Contains(fmt.Sprint(reuseErr), "may be in use") || err != nil || getGeneration(restored) <= 7 {
+			t.Fatalf("after a failure at request %d, the next restores have the errors %v and %v, and the configuration %v", requestLimit, reuseErr, err, restored)
+		}
 	}
-	// One attempt has lost the response to its takeover, and so has used up a generation.
-	if !slices.IsSorted(recorded) || !slices.Equal(generations, recorded[2:]) {
-		t.Fatalf("the generations are %v, expected all but the first two of the recorded %v, in ascending order", generations, recorded)
+	if usedUpCount == 0 {
+		t.Error("no attempt has failed after recording its generation")
 	}
 }
 
@@ -200,7 +215,7 @@ func TestOnlyTheTipOfAWritableLocationIsContinued(t *testing.T) {
 	}{
 		"tip":                {Options{}, false, "cold height 40, is the owner: true, 0 warnings"},
 		"earlier height":     {Options{Height: 45}, false, "cold height 0, is the owner: true, 0 warnings"},
-		"protected":          {Options{}, true, "pass --generation"},
+		"protected":          {Options{}, true, "and --generation"},
 		"protected, by hand": {Options{Generation: 9}, true, "generation 9, owner 0, cold height 0, is the owner: false, 1 warnings"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -227,11 +242,11 @@ func TestOnlyTheTipOfAWritableLocationIsContinued(t *testing.T) {
 
 func TestFailedWriteIsNotTakenForWriteProtection(t *testing.T) {
 	t.Parallel()
-	for _, owner := range []*block.Generation{nil, new(block.Generation)} {
+	for failedName, owner := range map[string]*block.Generation{"conditional-write-check": nil, "manifests/": new(block.Generation)} {
 		objects := newLocation(t, owner)
 		var hasFailed atomic.Bool
 		objects.Hook = func(operation objectstoretest.Operation, name string) error {
-			if operation == objectstoretest.BeforeWrite && strings.HasPrefix(name, "manifests/") && !hasFailed.Swap(true) {
+			if operation == objectstoretest.BeforeWrite && strings.HasPrefix(name, failedName) && !hasFailed.Swap(true) {
 				return errors.New("injected failure")
 			}
 			return nil

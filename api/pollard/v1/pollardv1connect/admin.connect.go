@@ -47,6 +47,8 @@ const (
 	AdminServiceSetProofTimeProcedure = "/pollard.v1.AdminService/SetProofTime"
 	// AdminServiceFinishUpgradeProcedure is the procedure name of the AdminService's FinishUpgrade RPC.
 	AdminServiceFinishUpgradeProcedure = "/pollard.v1.AdminService/FinishUpgrade"
+	// AdminServiceSealChainProcedure is the procedure name of the AdminService's SealChain RPC.
+	AdminServiceSealChainProcedure = "/pollard.v1.AdminService/SealChain"
 )
 
 var (
@@ -127,6 +129,13 @@ var (
 			Procedure:  AdminServiceFinishUpgradeProcedure,
 		}
 	})
+	adminServiceSealChainSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_pollard_v1_admin_proto.Services().ByName("AdminService").Methods().ByName("SealChain"),
+			Procedure:  AdminServiceSealChainProcedure,
+		}
+	})
 )
 
 // AdminServiceClient is a client for the pollard.v1.AdminService service.
@@ -158,6 +167,8 @@ type AdminServiceClient interface {
 	// Activates the newest cluster version that any process understands. It fails with "failed_precondition" unless
 	// every process answers and understands that version. Afterwards no process can return to an earlier release.
 	FinishUpgrade(context.Context, *v1.FinishUpgradeRequest) (*v1.FinishUpgradeResponse, error)
+	// Ends the chain for good: it orders no more blocks. GetStatus shows when the history location has them all.
+	SealChain(context.Context, *v1.SealChainRequest) (*v1.SealChainResponse, error)
 }
 
 // NewAdminServiceClient constructs a client for the pollard.v1.AdminService service. Multiple
@@ -195,6 +206,8 @@ type AdminServiceHandler interface {
 	// Activates the newest cluster version that any process understands. It fails with "failed_precondition" unless
 	// every process answers and understands that version. Afterwards no process can return to an earlier release.
 	FinishUpgrade(context.Context, *v1.FinishUpgradeRequest) (*v1.FinishUpgradeResponse, error)
+	// Ends the chain for good: it orders no more blocks. GetStatus shows when the history location has them all.
+	SealChain(context.Context, *v1.SealChainRequest) (*v1.SealChainResponse, error)
 }
 
 // RegisterAdminServiceHandler registers svc as the pollard.v1.AdminService implementation on
@@ -213,6 +226,7 @@ func RegisterAdminServiceHandler(server *connect.Server, svc AdminServiceHandler
 		connect.Method{Spec: adminServiceRevokeProverSpec(), Handler: adapter.revokeProver},
 		connect.Method{Spec: adminServiceSetProofTimeSpec(), Handler: adapter.setProofTime},
 		connect.Method{Spec: adminServiceFinishUpgradeSpec(), Handler: adapter.finishUpgrade},
+		connect.Method{Spec: adminServiceSealChainSpec(), Handler: adapter.sealChain},
 	)
 }
 
@@ -261,6 +275,10 @@ func (UnimplementedAdminServiceHandler) SetProofTime(context.Context, *v1.SetPro
 
 func (UnimplementedAdminServiceHandler) FinishUpgrade(context.Context, *v1.FinishUpgradeRequest) (*v1.FinishUpgradeResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "pollard.v1.AdminService.FinishUpgrade is not implemented")
+}
+
+func (UnimplementedAdminServiceHandler) SealChain(context.Context, *v1.SealChainRequest) (*v1.SealChainResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "pollard.v1.AdminService.SealChain is not implemented")
 }
 
 type adminServiceClient struct {
@@ -350,6 +368,14 @@ func (c *adminServiceClient) SetProofTime(ctx context.Context, req *v1.SetProofT
 func (c *adminServiceClient) FinishUpgrade(ctx context.Context, req *v1.FinishUpgradeRequest) (*v1.FinishUpgradeResponse, error) {
 	var res v1.FinishUpgradeResponse
 	if err := c.client.CallUnary(ctx, adminServiceFinishUpgradeSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *adminServiceClient) SealChain(ctx context.Context, req *v1.SealChainRequest) (*v1.SealChainResponse, error) {
+	var res v1.SealChainResponse
+	if err := c.client.CallUnary(ctx, adminServiceSealChainSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -483,6 +509,18 @@ func (h adminServiceHandler) finishUpgrade(ctx context.Context, _ connect.Spec, 
 		return err
 	}
 	res, err := h.svc.FinishUpgrade(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h adminServiceHandler) sealChain(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.SealChainRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.SealChain(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,8 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
@@ -37,7 +39,7 @@ func waitForAdmission(t *testing.T, cluster *harness.Cluster, expected string) {
 	for _, endpoint := range cluster.ClientConfig.Endpoints {
 		harness.WaitUntil(t, func() error {
 			// The account does not exist, so the request changes nothing while it is still admitted.
-			request := fmt.Sprintf(`{"transfers": [{"id": "%s", "from": 1, "to": 999999, "amount": 1}]}`, client.NewID())
+			request := fmt.Sprintf(`{"transfers": [{"id": "%s", "from": 999999, "to": 1, "amount": 1}]}`, client.NewID())
 			if _, body := harness.PostJSON(t, endpoint, cluster.ClientConfig.Token, "CreateTransfers", request); !strings.Contains(body, expected) {
 				return fmt.Errorf("%s answers %s, expected %q", endpoint, body, expected)
 			}
@@ -61,7 +63,7 @@ func listFiles(t *testing.T, directory string) (paths []string) {
 	return paths
 }
 
-func TestRestoreTakesTheLocationOverOnlyFromASilentCluster(t *testing.T) {
+func TestRestoreReplacesOnlyASilentClusterWhichThenSealsItself(t *testing.T) {
 	t.Parallel()
 	location := t.TempDir()
 	original := &backedUpLedger{Cluster: harness.Start(t, harness.Options{Shards: 2, Accounts: 10, InitialBalance: 1000})}
@@ -74,6 +76,7 @@ func TestRestoreTakesTheLocationOverOnlyFromASilentCluster(t *testing.T) {
 	original.makePayments(t)
 	height := waitForStatus(t, original.Cluster, isSettled).GetHeight()
 	accounts := original.exportAccounts(t, height)
+	harness.RunCommand(t, "restore", "--from", location, "--data-dir", t.TempDir()).RequireFailure(t, "pollard cluster seal", "--replaces-generation 0")
 	harness.RunCommand(t, "restore", "--from", location, "--data-dir", t.TempDir(), "--replaces-generation=0").RequireFailure(t, "live cluster", "--read-only")
 	if summary := original.writeBackup(t, location); summary.Height != height {
 		t.Errorf("the backup is at height %d, expected %d", summary.Height, height)
@@ -89,21 +92,22 @@ func TestRestoreTakesTheLocationOverOnlyFromASilentCluster(t *testing.T) {
 	}
 	drill.Stop(t)
 
-	// A restored cluster that is never started fences the original until the operator reclaims the location.
+	// A restored cluster that is never started seals the original too.
 	var unusedGeneration uint32
 	output := harness.RunCommand(t, "restore", "--from", location, "--data-dir", t.TempDir(), "--base-port", "0", "--replaces-generation=0").RequireSuccess(t)
 	_, err := fmt.Sscanf(output, "Restored height %d as generation %d", new(uint64), &unusedGeneration)
 	harness.RequireNoError(t, err)
 	original.Reopen(t)
-	requireNoPayments(t, original.Cluster, "taken this ledger over")
-	original.RunCommand(t, "status").RequireFailure(t)
-	original.RunCommand(t, "cluster", "set-history", "--location", t.TempDir()).RequireFailure(t, "--reclaim")
-	original.RunCommand(t, "cluster", "set-history", "--reclaim").RequireSuccess(t)
-	waitForAdmission(t, original.Cluster, "unknown_account")
-	original.makePayments(t)
-	waitForStatus(t, original.Cluster, isSettled)
-	original.KillAll(t)
+	requireNoPayments(t, original.Cluster, "is sealed")
+	original.RunCommand(t, "status").RequireFailure(t, fmt.Sprint("generation ", unusedGeneration))
+	original.RunCommand(t, "cluster", "set-history", "--location", t.TempDir()).RequireFailure(t, "fenced this cluster for good")
+	original.RunCommand(t, "cluster", "set-history", "--reclaim").RequireFailure(t, "no longer supported")
+	original.RunCommand(t, "cluster", "seal").RequireFailure(t, "has replaced this cluster")
+	if actual := original.exportAccounts(t, height); actual != accounts {
+		t.Errorf("the sealed cluster has the accounts\n%s\nexpected\n%s", actual, accounts)
+	}
 
+	harness.RunCommand(t, "restore", "--from", location, "--data-dir", t.TempDir(), "--replaces-generation=0").RequireFailure(t, fmt.Sprint("--replaces-generation ", unusedGeneration))
 	restored := &backedUpLedger{Cluster: restoreCluster(t, location, fmt.Sprint("--replaces-generation=", unusedGeneration)), transfers: original.transfers, receipts: original.receipts}
 	restored.requireFirstOutcomes(t)
 	restored.makePayments(t)
@@ -113,9 +117,48 @@ func TestRestoreTakesTheLocationOverOnlyFromASilentCluster(t *testing.T) {
 	if status.GetGeneration() <= unusedGeneration || status.GetHistory().GetLocalRetention().AsDuration().Hours() != 30*24 {
 		t.Errorf("the restored cluster has generation %d, history %v and problems %q", status.GetGeneration(), status.GetHistory(), status.GetProblems())
 	}
-	original.Reopen(t)
-	requireNoPayments(t, original.Cluster, "taken this ledger over")
-	original.RunCommand(t, "cluster", "set-history", "--reclaim").RequireFailure(t, "diverged")
-	original.RunCommand(t, "cluster", "set-history", "--reclaim", "--location", t.TempDir()).RequireFailure(t, "has fenced this cluster")
+	restored.RunCommand(t, "audit").RequireSuccess(t)
+}
+
+func TestRestoreAfterASealUnderLoadLosesNoFinalPayment(t *testing.T) {
+	t.Parallel()
+	location := t.TempDir()
+	original := harness.Start(t, harness.Options{Shards: 2, Accounts: 10, InitialBalance: 1000, Provers: 1, Arguments: []string{"--history-location", location}})
+	ledger := original.NewClient(t)
+	var payers sync.WaitGroup
+	var finalCount atomic.Int64
+	var sent [8][]client.Transfer
+	var receipts [8][]client.Receipt
+	for index := range sent {
+		payers.Go(func() {
+			for {
+				payment := client.Transfer{ID: client.NewID(), From: uint64(index + 1), To: uint64(index + 2), Amount: 1}
+				receipt, err := ledger.Transfer(t.Context(), payment)
+				if err != nil {
+					return
+				}
+				sent[index], receipts[index] = append(sent[index], payment), append(receipts[index], receipt)
+				finalCount.Add(1)
+			}
+		})
+	}
+	waitForStatus(t, original, func(*pollardv1.GetStatusResponse) bool { return finalCount.Load() >= int64(2*len(sent)) })
+	output := original.RunCommand(t, "cluster", "seal", "--timeout="+harness.Timeout.String()).RequireSuccess(t)
+	var height uint64
+	_, err := fmt.Sscanf(output, "The chain is sealed at height %d", &height)
+	harness.RequireNoError(t, err)
+
+	// The sealed cluster goes on running.
+	restored := &backedUpLedger{Cluster: restoreCluster(t, location)}
+	payers.Wait()
+	restored.transfers, restored.receipts = slices.Concat(sent[:]...), slices.Concat(receipts[:]...)
+	restored.requireFirstOutcomes(t)
+	restored.makePayments(t)
+	harness.RunCommand(t, "restore", "--from", location, "--data-dir", t.TempDir()).RequireFailure(t, "--replaces-generation")
+	requireNoPayments(t, original, "is sealed")
+	if status := waitForStatus(t, original, (*pollardv1.GetStatusResponse).GetSealed); status.GetHeight() != height {
+		t.Errorf("the sealed cluster has height %d, expected %d", status.GetHeight(), height)
+	}
+	waitForStatus(t, restored.Cluster, isSettled)
 	restored.RunCommand(t, "audit").RequireSuccess(t)
 }

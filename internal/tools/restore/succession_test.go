@@ -18,7 +18,7 @@ func TestRestoreThatLosesItsLastResponseSucceeds(t *testing.T) {
 	t.Parallel()
 	objects, manifestCount := newLocation(t, new(block.Generation)), 0
 	objects.Hook = func(operation objectstoretest.Operation, name string) error {
-		if operation == objectstoretest.AfterWrite && strings.HasPrefix(name, "manifests/") {
+		if operation == objectstoretest.AfterWrite && strings.Contains(name, "manifests/") {
 			if manifestCount++; manifestCount >= 2 {
 				return errors.New("injected failure")
 			}
@@ -33,7 +33,7 @@ func TestRestoreThatLosesItsLastResponseSucceeds(t *testing.T) {
 	}
 }
 
-func TestTakeoverOutlastsAShortOutageAndAnInterruption(t *testing.T) {
+func TestHandOverOutlastsAShortOutageAndAnInterruption(t *testing.T) {
 	t.Parallel()
 	complete := newLocation(t, new(block.Generation))
 	for outage, isExpectedToSucceed := range map[time.Duration]bool{5 * time.Second: true, time.Hour: false} {
@@ -41,13 +41,13 @@ func TestTakeoverOutlastsAShortOutageAndAnInterruption(t *testing.T) {
 			objects := complete.Copy(complete.String())
 			head, err := location.Open(t.Context(), objects)
 			requireNoError(t, err)
-			claim, err := beginTakeover(t.Context(), &Options{Head: head}, 1)
-			requireNoError(t, err)
+			claim := &succession{head: head, generation: 1, predecessors: []block.Generation{0}}
+			requireNoError(t, claim.checkWritable(t.Context(), false, nil))
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
 			var recoveryTime time.Time
 			objects.Hook = func(operation objectstoretest.Operation, _ string) error {
-				if operation == objectstoretest.AfterWrite {
+				if operation == objectstoretest.AfterWrite && recoveryTime.IsZero() {
 					recoveryTime = time.Now().Add(outage)
 					cancel()
 				}
@@ -56,8 +56,8 @@ func TestTakeoverOutlastsAShortOutageAndAnInterruption(t *testing.T) {
 				}
 				return nil
 			}
-			if err := claim.changeOwner(ctx, location.RestoredCluster{}); (err == nil) != isExpectedToSucceed || !claim.mayHaveFenced {
-				t.Errorf("after an outage of %v, the error is %v and mayHaveFenced is %t", outage, err, claim.mayHaveFenced)
+			if err := claim.handOver(ctx, location.RestoredCluster{}); (err == nil) != isExpectedToSucceed || claim.state != successionAttempted {
+				t.Errorf("after an outage of %v, the error is %v and the state %d", outage, err, claim.state)
 			}
 		})
 	}

@@ -167,7 +167,7 @@ func TestFenceCheckFindsATakeoverWithTheKnownNumber(t *testing.T) {
 		if current.monitor.poll(); !current.monitor.getReadTime().IsZero() {
 			t.Error("the first poll has ended the fence check, expected it to find the manifest replaced")
 		}
-		if current.monitor.poll(); !current.monitor.isFenced() {
+		if current.monitor.poll(); current.getConflict() == nil {
 			t.Errorf("the cluster is not fenced after the second poll, whose error is %v", current.monitor.err)
 		}
 	})

@@ -1,0 +1,75 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/client"
+)
+
+const sealPollInterval = 100 * time.Millisecond
+
+func newSealCommand(flags *clientFlags) *cobra.Command {
+	command := newChangeCommand(flags, "seal", "End the chain for good, and wait for the upload, so that a restore loses nothing", 0,
+		func(command *cobra.Command, ledger *client.Client, _ []string) (string, error) {
+			seal, err := callAdmin(command, ledger, adminService.SealChain, new(pollardv1.SealChainRequest))
+			if err != nil {
+				return "", err
+			}
+			if successor := seal.GetSuccessorGeneration(); successor != 0 {
+				return "", fmt.Errorf("the chain is already sealed at height %d, because generation %d has replaced this cluster", seal.GetHeight(), successor)
+			}
+			status, err := waitForSealUpload(command.Context(), ledger.GetStatus, seal, flags.timeout)
+			if err != nil {
+				return "", fmt.Errorf("the chain is sealed at height %d, but %w. Repeat this command to go on waiting", seal.GetHeight(), err)
+			}
+			return describeSeal(seal, status), nil
+		})
+	command.Long = `End the chain: the cluster orders no more blocks and refuses every operation, but still answers reads.
+Nothing undoes a seal. The command then waits until the history location has every block, after which
+'pollard restore' continues the ledger from there. It fails if the upload makes no progress for --timeout.`
+	return command
+}
+
+// waitForSealUpload returns the first status in which the history location, if there is one, has all that a restore needs.
+func waitForSealUpload(ctx context.Context, getStatus func(context.Context) (*pollardv1.GetStatusResponse, error),
+	seal *pollardv1.SealChainResponse, timeout time.Duration,
+) (*pollardv1.GetStatusResponse, error) {
+	for reached, progressTime := uint64(0), time.Now(); ; time.Sleep(sealPollInterval) {
+		status, err := getStatus(ctx)
+		if err != nil {
+			return nil, fmt.Errorf("the state of its upload is unknown: %w", err)
+		}
+		history := status.GetHistory()
+		isUploaded := history == nil || history.GetUploadedHeight() >= seal.GetHeight() && (history.GetSealUploaded() || seal.GetLocation() == "")
+		switch {
+		case status.GetSealed() && isUploaded:
+			return status, nil
+		case history.GetUploadedHeight() > reached:
+			reached, progressTime = history.GetUploadedHeight(), time.Now()
+		case time.Since(progressTime) > timeout:
+			return nil, errors.New(strings.Join(append([]string{
+				fmt.Sprintf("its upload to %s is stuck at height %d", history.GetLocation(), reached),
+			}, status.GetProblems()...), "; "))
+		}
+	}
+}
+
+func describeSeal(seal *pollardv1.SealChainResponse, status *pollardv1.GetStatusResponse) string {
+	location, assertion := status.GetHistory().GetLocation(), fmt.Sprint(" --replaces-generation ", status.GetGeneration())
+	if location == "" {
+		return fmt.Sprintf("The chain is sealed at height %d. It has no history location, so continue the ledger with:\n\n"+
+			"  pollard backup --to LOCATION\n  pollard restore --from LOCATION --data-dir DIRECTORY%s", seal.GetHeight(), assertion)
+	}
+	if location == seal.GetLocation() {
+		assertion = ""
+	}
+	return fmt.Sprintf("The chain is sealed at height %d, and %s has every block. Continue the ledger with:\n\n  pollard restore --from %[2]s --data-dir DIRECTORY%s",
+		seal.GetHeight(), location, assertion)
+}

@@ -1,0 +1,123 @@
+package restore
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"math/big"
+	"slices"
+	"strings"
+
+	"github.com/pollard-pay/pollard/internal/history/liveness"
+	"github.com/pollard-pay/pollard/internal/history/location"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+)
+
+// generationRangeDivisor limits a restore's choice to a part of the remaining generations, which leaves enough for
+// hundreds of further restores.
+const generationRangeDivisor = 32
+
+// beginSuccession decides whether the restored cluster may be writable, and chooses its generation. A destroyed cluster and
+// a partitioned one look alike, so that takes the old chain's seal or the operator's assertion.
+func (r *restorer) beginSuccession(ctx context.Context) (_ *succession, err error) {
+	s := &succession{head: r.Head}
+	// newest is the last generation that a source knows to have been restored, and used the greatest one in any use.
+	var newest, used block.Generation
+	if r.Head != nil {
+		if s.predecessors, err = findPredecessors(ctx, r.Head, r.ReplacedGeneration); err != nil {
+			return nil, err
+		}
+		newest, used = slices.Max(s.predecessors), r.Head.LastGeneration
+	}
+	for _, config := range r.sourceConfigs {
+		newest = max(newest, (&chain.View{Config: config}).Generation())
+	}
+	switch asserted := r.ReplacedGeneration; {
+	case newest == block.ReadOnlyGeneration:
+		return nil, errors.New("a source belongs to a read-only copy, from which only --read-only can restore")
+	case asserted == nil:
+		if err := r.checkSeal(newest); err != nil {
+			return nil, fmt.Errorf("%w. If generation %d is the one that ran last, and it will never run again, pass --replaces-generation %[2]d", err, newest)
+		}
+		s.isSealed = true
+	case *asserted < newest:
+		return nil, fmt.Errorf("--replaces-generation is %d, but a restore has since created generation %d: if that one will never run either, pass --replaces-generation %[2]d",
+			*asserted, newest)
+	default:
+		newest = *asserted
+	}
+	if s.generation, err = chooseGeneration(r.Generation, max(newest, used), int(r.genesis.GetShardCount())); err != nil || r.Head == nil {
+		return s, err
+	}
+	if newest != r.Head.GetGeneration() {
+		r.Warn(fmt.Sprintf("%s has no manifest of generation %d, so the restore lacks what only that cluster has ordered.", r.Head.Objects(), newest))
+	}
+	if err := s.checkWritable(ctx, r.Generation != 0, r.Warn); err != nil {
+		return nil, err
+	}
+	if sealed := r.Head.SealLocation; sealed != "" && (sealed != r.Head.Objects().String() || s.state == successionUnrecorded) {
+		r.Warn(fmt.Sprintf("The old cluster's seal names %s, which will not learn of this restore: never restore from there.", sealed))
+	}
+	return s, nil
+}
+
+// checkSeal returns an error unless the location has the seal of the generation newest, and is the one that this names. Only
+// there does the successor object exclude every other restore that relies on the seal.
+func (r *restorer) checkSeal(newest block.Generation) error {
+	switch {
+	case r.Head == nil:
+		return errors.New("without --from, nothing shows that the old cluster has ended and that no other restore has replaced it")
+	case newest != r.Head.GetGeneration():
+		return fmt.Errorf("a restore has already replaced generation %d", r.Head.GetGeneration())
+	case r.Head.SealLocation == "":
+		return fmt.Errorf("%s has no seal, so the old cluster may still pay: if it runs and uploads there, end it with 'pollard cluster seal'", r.Head.Objects())
+	case r.Head.SealLocation != r.Head.Objects().String():
+		return fmt.Errorf("the old cluster's seal names the location %s, and not %s", r.Head.SealLocation, r.Head.Objects())
+	}
+	return nil
+}
+
+// chooseGeneration returns requested or, for 0, a generation above used. That one is random, which makes it unlikely to
+// be in use even if the operator has forgotten a restore.
+func chooseGeneration(requested, used block.Generation, shardCount int) (block.Generation, error) {
+	switch limit := block.GetMaxGeneration(shardCount); {
+	case used >= limit:
+		return 0, fmt.Errorf("no generation follows %d: the limit is %d", used, limit)
+	case requested > limit:
+		return 0, fmt.Errorf("--generation %d is above the limit of %d", requested, limit)
+	case requested == 0:
+		offset, err := rand.Int(rand.Reader, big.NewInt(int64(limit-used-1)/generationRangeDivisor+1))
+		if err != nil {
+			return 0, err
+		}
+		return used + 1 + block.Generation(offset.Uint64()), nil
+	case requested <= used:
+		return 0, fmt.Errorf("--generation %d may be in use, as are those up to %d", requested, used)
+	default:
+		return requested, nil
+	}
+}
+
+// checkOldClusterStopped returns an error if an unsealed cluster with an ordering majority answers at an address that a
+// source records. It follows rebuildData.
+func (r *restorer) checkOldClusterStopped(ctx context.Context) error {
+	var endpoints []string
+	for _, config := range append(slices.Clip(r.sourceConfigs), r.state.Config) {
+		endpoints = append(endpoints, liveness.ListEndpoints(config)...)
+	}
+	if r.Head != nil {
+		endpoints = append(endpoints, r.Head.Endpoints...)
+		// The nodes may have moved after the restored height.
+		if recent, err := r.Head.ReadChainState(ctx, r.Head.ChainState); err == nil {
+			endpoints = append(endpoints, liveness.ListEndpoints(recent.Config)...)
+		} else if !errors.Is(err, location.ErrDamaged) {
+			return err
+		}
+	}
+	if live := liveness.FindWritable(ctx, endpoints, r.state.ChainID.String()); len(live) > 0 {
+		return fmt.Errorf("a live cluster of this ledger answers at %s: %s", strings.Join(live, ", "), liveClusterAdvice)
+	}
+	return context.Cause(ctx)
+}
