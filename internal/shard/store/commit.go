@@ -37,6 +37,8 @@ func (s *Store) CommitEncoded(entry *block.Entry, body *block.Body, encoded []by
 	if err != nil {
 		return fmt.Errorf("commit block %d: %w", header.Number, err)
 	}
+	// A restore from this directory alone takes only the blocks that have a commit record.
+	s.log.writeUnsynced()
 	s.maybeStartFlush()
 	return nil
 }

@@ -20,6 +20,8 @@ type blockLog struct {
 	catalog   *catalog
 	jobs      *jobGroup
 	committer *groupcommit.Committer
+	// isSyncRequested means that the committer's next write must be durable.
+	isSyncRequested bool
 	// firstSegment is the oldest segment that has not been deleted.
 	firstSegment atomic.Uint32
 	// writtenEnd is the position after the last completed batch.
@@ -77,17 +79,44 @@ func (l *blockLog) sync(done func()) {
 	if l.open.data == nil && l.writing.data == nil {
 		l.jobs.options.Loop.Post(done)
 	} else {
+		l.isSyncRequested = true
 		l.committer.Commit(done)
+	}
+}
+
+// writeUnsynced hands the records appended so far to the kernel, which keeps them if the process is killed. They stay
+// in the open batch, so the next sync writes the same bytes again.
+func (l *blockLog) writeUnsynced() {
+	if l.committer.CountWaiting() == 0 {
+		l.committer.Commit(func() {})
 	}
 }
 
 // startWrite is the committer's write function.
 func (l *blockLog) startWrite(done func()) {
-	if l.open.data == nil {
+	batch, isSynced := l.open, l.isSyncRequested
+	l.isSyncRequested = false
+	switch {
+	case batch.data == nil:
 		done()
-		return
+	case isSynced:
+		l.startSyncedWrite(batch, done)
+	default:
+		l.jobs.run(func() error {
+			_, err := l.file.WriteAt(batch.data, batch.start.getOffset())
+			return l.wrapWriteError(batch.start, err)
+		}, done)
 	}
-	batch := l.open
+}
+
+func (l *blockLog) wrapWriteError(start logPosition, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("write block log at %v in %s: %w", start, l.catalog.directory, err)
+}
+
+func (l *blockLog) startSyncedWrite(batch logBatch, done func()) {
 	next := logBatch{start: l.getEnd().add(recordHeaderBytes), maxNumber: batch.maxNumber}
 	var sealed *segmentInfo
 	if end := next.start; end.getOffset() >= int64(l.jobs.options.Tuning.SegmentBytes) {
@@ -120,7 +149,7 @@ func (l *blockLog) writeBatch(start logPosition, data []byte, sealed *segmentInf
 		err = l.file.SyncData()
 	}
 	if err != nil {
-		return fmt.Errorf("write block log at %v in %s: %w", start, l.catalog.directory, err)
+		return l.wrapWriteError(start, err)
 	}
 	l.writtenEnd.Store(uint64(markerStart.add(recordHeaderBytes)))
 	if sealed != nil {

@@ -36,6 +36,7 @@ func newScrubFixture(t *testing.T, h *history, stepInterval time.Duration) *scru
 	f.store, err = Open(options)
 	requireNoError(t, err)
 	f.finishAndVerify()
+	f.waitFor(f.store.log.sync) // The scrubber ignores the unsynced end of the log.
 	requireNoError(t, errors.Join(f.reported...))
 	return f
 }
