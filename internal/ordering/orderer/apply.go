@@ -189,15 +189,8 @@ func (a *applier) applyEntry(p *preparation) {
 		events, err = a.state.Apply(p.prepared, block.Timestamp(p.proposal.GetTimestamp()))
 	}
 	for _, event := range events {
-		switch {
-		case event.Block != nil:
-			record := &wire.ChainRecord{Entry: event.Block.Entry.AppendEncoding(make([]byte, 0, block.EntryBytes)), Proof: p.prepared.Run().Proof}
-			if !a.isConfigRecorded {
-				record.Config, a.isConfigRecorded = a.state.Config, true
-			}
+		if record := buildRecord(event, p.prepared, a.state.Config, &a.isConfigRecorded); record != nil {
 			a.records.queueRecord(record, chainTip{event.Block.Entry.Height, event.Block.Entry.ChainHash})
-		case event.Config != nil:
-			a.isConfigRecorded = false
 		}
 	}
 	if p.proposal.GetCommand().GetConfigChange() != nil {

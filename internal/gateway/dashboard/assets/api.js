@@ -14,7 +14,7 @@
  *   nodes: (Process & {endpoint: string, draining: boolean, replicaCount: number, leaderCount: number})[],
  *   provers: (Process & {revoked: boolean, stopped: boolean, workerCount: number})[],
  * }} Status
- * @typedef {{height: string, orderedAt: string, proofDurationMicros: string, proofBlockCount: number}} Block
+ * @typedef {{height: string, orderedAt: string, proofDurationMicros?: string, proofBlockCount?: number}} Block
  * @typedef {{
  *   kind: string, from: string, to: string, amount: string, reference: string, expiresAt?: string, holdId: string, paymentId: string,
  *   credits: {to: string, amount: string}[],

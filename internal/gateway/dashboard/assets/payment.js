@@ -247,9 +247,10 @@ function createStageTiles({ receipt, trace, hasTraceFailed }, outcomeSeverity) {
     return [executed, hasTraceFailed ? createTile("warning", "Its further path", unreadableText) : createTile("idle", "Its further path", "is being read")];
   }
   const proofMillis = Math.round(Number(trace.block.proofDurationMicros) / 1000);
+  const { proofBlockCount } = trace.block;
   return [
     executed,
-    createTile(severity, "Proven", `in ${proofMillis} ms; blocks in the proof: ${trace.block.proofBlockCount}`),
+    createTile(severity, "Proven", proofBlockCount ? `in ${proofMillis} ms; blocks in the proof: ${proofBlockCount}` : "before a restore, which has not kept the proof"),
     createTile(severity, "Ordered", describeOrdering(trace.block)),
     ...trace.payments.map(({ to, amount, shard, consumedIn }) => {
       const payment = `${formatInteger(amount)} to ${to}, shard ${shard}`;
