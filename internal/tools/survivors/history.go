@@ -44,6 +44,8 @@ type History struct {
 
 	index  index
 	stores []*store.Salvager
+	// lastRecordHeight is the greatest height of which the location or the index has a record.
+	lastRecordHeight block.Height
 	// isTailKnown means that no block above Final.Height can be final, and that the index has every record up to it.
 	isTailKnown bool
 	// base and uploaded are the points of Base and Head. Without a location they are equal.
@@ -237,7 +239,7 @@ func (p chainPoint) checkRecord(record *indexedRecord, sourceName string) error 
 	return nil
 }
 
-// measureChain sets CompleteHeight, Final and isTailKnown.
+// measureChain sets CompleteHeight, Final, lastRecordHeight and isTailKnown.
 func (h *History) measureChain(ctx context.Context) error {
 	previous, uploaded := h.base, h.uploaded
 	h.CompleteHeight, h.Final = uploaded.Height, uploaded.FinalHeight
@@ -263,6 +265,7 @@ func (h *History) measureChain(ctx context.Context) error {
 			h.CompleteHeight += block.Height(min(len(copies), 1))
 		}
 	}
+	h.lastRecordHeight = h.Final.Height
 	h.Directories.raiseFinalHeight(&h.Final)
 	h.isTailKnown = contiguousHeight == h.Final.Height && h.Directories.hasMajorityAt(h.Final.Height)
 	return nil

@@ -23,15 +23,7 @@ type Unrestored struct {
 	// UndecidedOperationCount is for the blocks that no source shows to be ordered or dropped.
 	OrderedOperationCount, UndecidedOperationCount int
 	// MissingBlockCount is the number of final blocks whose operations no source has.
-	MissingBlockCount int
-}
-
-// encodeMissingBlock returns an element of missingBlocks.
-func encodeMissingBlock(gap *GapError) []byte {
-	if gap.Header == nil {
-		return fmt.Appendf(nil, `{"height": "%d"}`, gap.Height)
-	}
-	return fmt.Appendf(nil, `{"height": "%d", "shard": %d, "number": "%d"}`, gap.Height, gap.Header.Shard, gap.Header.Number)
+	MissingBlockCount block.Height
 }
 
 // WriteUnrestored writes a JSON object with the operations above restored, as the feed would show them, and the heights of the missing blocks.
@@ -39,12 +31,10 @@ func (h *History) WriteUnrestored(ctx context.Context, output io.Writer, restore
 	names := convert.CallerNames(chain.ListCallerNames(selectNewerConfig(restored.Config, h.Directories.Config)))
 	writer := &listWriter{output: output}
 	writer.startList(fmt.Sprintf(`{"restoredHeight": "%d", "operations"`, restored.Height))
-	for raw, err := range h.scanBlocks(ctx, restored.Height+1, h.Final.Height) {
+	missing := missingBlockList{index: h.index}
+	for raw, err := range h.scanBlocks(ctx, restored.Height+1, h.lastRecordHeight) {
 		if gap, isGap := errors.AsType[*GapError](err); isGap {
-			if err = h.index.addMissingBlock(gap.Height, encodeMissingBlock(gap)); err == nil && gap.Header != nil {
-				err = h.index.markOrdered(gap.Header)
-			}
-			counts.MissingBlockCount++
+			err = missing.addGap(gap)
 		} else if err == nil {
 			var decoded location.DecodedBlock
 			if decoded, err = location.DecodeBlock(raw, len(restored.Shards), new(block.BodyDecoder)); err == nil {
@@ -56,6 +46,10 @@ func (h *History) WriteUnrestored(ctx context.Context, output io.Writer, restore
 			return counts, err
 		}
 	}
+	if err := missing.addRange(max(restored.Height, h.lastRecordHeight)+1, h.Final.Height); err != nil {
+		return counts, err
+	}
+	counts.MissingBlockCount = missing.count
 	err := h.visitUndecidedBodies(ctx, restored, func(body *block.Body) {
 		events := history.ListAllEvents(new(block.Entry), body, names)
 		for _, event := range events {
@@ -67,8 +61,8 @@ func (h *History) WriteUnrestored(ctx context.Context, output io.Writer, restore
 		return counts, err
 	}
 	writer.startList("\n], \"missingBlocks\"")
-	for missing, err := range h.index.scanMissingBlocks() {
-		writer.writeElement(missing, err)
+	for element, err := range h.index.scanMissingBlocks() {
+		writer.writeElement(element, err)
 	}
 	writer.writeText("\n]}\n")
 	return counts, writer.err
@@ -117,6 +111,35 @@ func (h *History) visitUndecidedBodies(ctx context.Context, restored *chain.View
 		}
 	}
 	return nil
+}
+
+// missingBlockList stores the elements of missingBlocks in the index. It joins adjacent blocks of which nothing is known.
+type missingBlockList struct {
+	index index
+	count block.Height
+	// The newest range without headers covers the heights from first to last.
+	first, last block.Height
+}
+
+func (l *missingBlockList) addGap(gap *GapError) error {
+	if gap.Header == nil {
+		return l.addRange(gap.Height, gap.Height)
+	}
+	l.count++
+	element := fmt.Appendf(nil, `{"firstHeight": "%d", "lastHeight": "%[1]d", "shard": %d, "number": "%d"}`, gap.Height, gap.Header.Shard, gap.Header.Number)
+	return errors.Join(l.index.addMissingBlock(gap.Height, element), l.index.markOrdered(gap.Header))
+}
+
+// addRange takes ascending ranges, which may be empty.
+func (l *missingBlockList) addRange(first, last block.Height) error {
+	if first > last {
+		return nil
+	}
+	if l.count += last - first + 1; l.first == 0 || first != l.last+1 {
+		l.first = first
+	}
+	l.last = last
+	return l.index.addMissingBlock(l.first, fmt.Appendf(nil, `{"firstHeight": "%d", "lastHeight": "%d"}`, l.first, l.last))
 }
 
 // listWriter writes JSON arrays with one element on each line, and keeps its first error.
