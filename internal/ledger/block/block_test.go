@@ -80,6 +80,32 @@ func TestLateDebitsHaveOneEncoding(t *testing.T) {
 	}
 }
 
+func TestUnknownSectionsAreRefused(t *testing.T) {
+	body := newSampleBody()
+	body.Format = Format5
+	prefix := body.Encode()
+	body.LateDebits = LateDebits{3: 20}
+	encoded := append(bytes.Clone(prefix), 1, 1, 3, 20)
+	if decoded, err := DecodeBody(encoded); err != nil || !reflect.DeepEqual(decoded, body) || !bytes.Equal(body.Encode(), encoded) {
+		t.Errorf("DecodeBody returned %+v, %v", decoded, err)
+	}
+	if size := body.VisitEncodings(func(int, []byte) {}); size != len(encoded) {
+		t.Errorf("VisitEncodings returned %d, expected %d", size, len(encoded))
+	}
+	for _, suffix := range [][]byte{{0}, {1}, {1, 0}, {2}, {1, 1, 3, 20, 1, 1, 4, 20}} {
+		if _, err := DecodeBody(append(bytes.Clone(prefix), suffix...)); err == nil {
+			t.Errorf("DecodeBody accepted the sections %v", suffix)
+		}
+	}
+	header := (&Header{Format: Format5}).AppendEncoding(nil)
+	header[len(header)-1] = 1
+	reader := codec.NewReader(header)
+	new(Header).Decode(reader)
+	if reader.Finish() == nil {
+		t.Error("Decode accepted a header with a section")
+	}
+}
+
 func TestHeaderHashCoversEveryField(t *testing.T) {
 	for _, field := range reflect.VisibleFields(reflect.TypeFor[Header]()) {
 		header := Header{Format: Format3}
@@ -96,7 +122,7 @@ func TestHeaderHashCoversEveryField(t *testing.T) {
 			t.Errorf("hash does not depend on %s", field.Name)
 		}
 	}
-	if size := len((&Entry{Header: Header{Format: Format3}}).AppendEncoding(nil)); size != EntryBytes {
+	if size := len((&Entry{Header: Header{Format: NewestFormat}}).AppendEncoding(nil)); size != EntryBytes {
 		t.Errorf("entry has %d bytes, expected %d", size, EntryBytes)
 	}
 }

@@ -80,7 +80,40 @@ func (b *Body) Encode() []byte {
 		buffer = appendUvarints(buffer, uint64(segment.Position), uint64(segment.Height))
 		buffer = AppendCredits(buffer, segment.Credits)
 	}
+	return b.appendSections(buffer)
+}
+
+// From Format5 on, a body ends with its sections that are not empty, each after its tag. The tags ascend. A body of Format4 may
+// end with late debits, without a tag.
+const lateDebitsTag = 1
+
+func (b *Body) appendSections(buffer []byte) []byte {
+	if len(b.LateDebits) == 0 {
+		return buffer
+	}
+	if b.Format >= Format5 {
+		buffer = append(buffer, lateDebitsTag)
+	}
 	return b.LateDebits.appendEncoding(buffer)
+}
+
+// readSections is the inverse of appendSections, for a body of size bytes.
+func (b *Body) readSections(reader *codec.Reader, size int) {
+	if b.Format == Format4 && reader.Offset() < size {
+		b.LateDebits = readLateDebits(reader)
+	}
+	for previous := uint8(0); b.Format >= Format5 && reader.Offset() < size; {
+		tag := reader.ReadUint8()
+		switch {
+		case tag <= previous:
+			reader.Failf("section tag %d follows tag %d", tag, previous)
+		case tag == lateDebitsTag:
+			b.LateDebits = readLateDebits(reader)
+		default:
+			reader.Failf("section tag %d is unknown", tag)
+		}
+		previous = tag
+	}
 }
 
 // HashBody returns the value of Header.BodyHash for an encoded body.
@@ -128,9 +161,7 @@ func (d *BodyDecoder) Decode(encoded []byte) (*Body, error) {
 			reader.Failf("segment %d is empty or its position %d is out of order", index, segment.Position)
 		}
 	}
-	if body.Format >= Format4 && reader.Offset() < len(encoded) {
-		body.LateDebits = readLateDebits(reader)
-	}
+	body.readSections(reader, len(encoded))
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("decode block body: %w", err)
 	}

@@ -19,5 +19,5 @@ func (b *Body) VisitEncodings(visit func(offset int, encoding []byte)) int {
 			offset += len(encoding)
 		}
 	}
-	return offset + len(b.LateDebits.appendEncoding(buffer))
+	return offset + len(b.appendSections(buffer))
 }

@@ -9,7 +9,7 @@ import (
 
 // The sizes of the encodings of a block without debt or closures. They are for sizing buffers.
 const (
-	HeaderBytes = 1 + 8*32 + 8*8 + 2
+	HeaderBytes = 1 + 8*32 + 8*8 + 3
 	EntryBytes  = HeaderBytes + 2*8 + 32
 )
 
@@ -100,7 +100,11 @@ func (h *Header) AppendEncoding(buffer []byte) []byte {
 	if h.Format < Format3 {
 		return buffer
 	}
-	return codec.AppendString(binary.AppendUvarint(buffer, h.TotalDebt), string(h.Closures))
+	buffer = codec.AppendString(binary.AppendUvarint(buffer, h.TotalDebt), string(h.Closures))
+	if h.Format >= Format5 {
+		buffer = append(buffer, 0) // The number of tagged sections. No tag is defined: see journal/state-layout.md.
+	}
+	return buffer
 }
 
 // Decode overwrites the header with the next one of reader.
@@ -120,11 +124,15 @@ func (h *Header) decodeFields(reader *codec.Reader) {
 	h.Shard, h.Weight = ShardID(shard), int(weight)
 	h.Epoch, h.Number, h.Timestamp = Epoch(readUint64(reader)), Number(readUint64(reader)), Timestamp(readUint64(reader))
 	h.AccountCount, h.TotalMoney, h.InboxCursor = readUint64(reader), readUint64(reader), readUint64(reader)
-	if h.TotalDebt, h.Closures = 0, ""; h.Format >= Format3 {
+	h.TotalDebt, h.Closures = 0, ""
+	if h.Format >= Format3 {
 		h.TotalDebt, h.Closures = reader.ReadUvarint(), Closures(reader.ReadBytes("closure bytes", maxClosuresBytes))
 		if err := h.Closures.decodeIndexes(func(uint64) {}); err != nil {
 			reader.Failf("closures: %w", err)
 		}
+	}
+	if h.Format >= Format5 {
+		reader.ReadBounded("header section count", 0)
 	}
 }
 

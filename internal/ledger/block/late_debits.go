@@ -11,11 +11,8 @@ import (
 // Each sum is from 1 to MaxAmount.
 type LateDebits map[AccountID]uint64
 
-// appendEncoding appends nothing if l is empty, so it must end the encoding of a body.
+// appendEncoding requires that l is not empty.
 func (l LateDebits) appendEncoding(buffer []byte) []byte {
-	if len(l) == 0 {
-		return buffer
-	}
 	buffer = appendUvarints(buffer, uint64(len(l)))
 	for _, payer := range slices.Sorted(maps.Keys(l)) {
 		buffer = appendUvarints(buffer, uint64(payer), l[payer])

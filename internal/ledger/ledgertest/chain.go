@@ -52,6 +52,8 @@ type Chain struct {
 	Snapshots []Snapshot
 	// Inboxes has the unconsumed segments. A caller that consumes one itself also removes it.
 	Inboxes [ShardCount][]block.InboxSegment
+	// UpgradeHeight is the last height with a block of block.Format4. Later ones have the newest format.
+	UpgradeHeight block.Height
 
 	builders [ShardCount]*state.Builder
 	model    model
@@ -114,7 +116,11 @@ func (c *Chain) Payments() []Payment { return c.model.payments }
 func (c *Chain) AppendBlock(shard block.ShardID, fill func(*state.Builder)) Block {
 	height, builder := c.Height()+1, c.builders[shard]
 	c.model.height, c.model.now = height, c.model.now+1
-	builder.Configure(state.Settings{Format: block.NewestFormat, DebtLimit: debtLimit})
+	c.model.format = block.NewestFormat
+	if height <= c.UpgradeHeight {
+		c.model.format = block.Format4
+	}
+	builder.Configure(state.Settings{Format: c.model.format, DebtLimit: debtLimit})
 	builder.OpenBlock(c.model.now)
 	fill(builder)
 	sealed := builder.Seal()

@@ -33,9 +33,10 @@ type model struct {
 	holds          map[block.Key]block.Operation
 	paid, refunded map[block.Payment]uint64
 	payments       []Payment
-	// height and now belong to the block that is being built.
+	// height, now and format belong to the block that is being built.
 	height block.Height
 	now    block.Timestamp
+	format block.Format
 }
 
 func (m *model) clone() model {
@@ -90,7 +91,7 @@ func (m *model) decideResult(operation *block.Operation) block.Result {
 func (m *model) decideDebit(operation *block.Operation) block.Result {
 	switch payer, payee := m.accounts[operation.From], m.accounts[operation.To]; {
 	case operation.GetDetails().Force:
-		if payee.Closed && operation.To.Shard(m.shardCount) == operation.From.Shard(m.shardCount) && operation.Amount > payee.Overdrawn {
+		if m.format >= block.Format5 && payee.Closed && operation.To.Shard(m.shardCount) == operation.From.Shard(m.shardCount) && operation.Amount > payee.Overdrawn {
 			return block.ResultExcessRepayment
 		}
 	case payer.Closed:

@@ -109,7 +109,7 @@ func (g *requestGenerator) generateRequest(shard block.ShardID, kinds []block.Ki
 	default:
 		request.Details = nil
 	}
-	if request.Details != nil && g.draw(4) == 1 {
+	if request.Details != nil && g.model.format >= block.Format5 && g.draw(4) == 1 {
 		g.addLeaderInputs(request)
 	}
 	return request

@@ -2,26 +2,12 @@ package state
 
 import (
 	"encoding/binary"
-	"math"
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 )
 
-// Most accounts have a balance, a held amount and two flags, which fit a record of two words. An account that gets
-// a limit, a debt or a closure moves to a record of six words in a second array, the extensions, and stays there. Its
-// short record then holds the extension's index, in a form that no short record has: more is held than its
-// balance. So other accounts cost neither memory nor a branch on another cache line, and a state without extensions
-// keeps the root that earlier formats gave it. See journal/wallet-rules.md.
-const (
-	accountBytes   = 16
-	extensionBytes = 8 * len(AccountWords{})
-	flagBit        = 1 << 63
-	// extensionMarker is the second word of a short record whose first word is an extension's index.
-	extensionMarker = math.MaxUint64
-
-	microsecondsPerDay = 24 * 60 * 60 * 1_000_000
-)
+const microsecondsPerDay = 24 * 60 * 60 * 1_000_000
 
 // Account is the state of one account. No amount in it exceeds block.MaxAmount.
 type Account struct {
@@ -80,115 +66,25 @@ func (a *Account) FormatDebitDay() string {
 // ComputeDay returns the number of UTC days from 1970 to now.
 func ComputeDay(now block.Timestamp) uint32 { return uint32(now / microsecondsPerDay) }
 
-// IsShort reports whether EncodeShort keeps all of the account.
-func (a *Account) IsShort() bool {
-	return a.Overdrawn|a.OverdraftLimit|a.DailyDebitLimit|a.DailyDebits|uint64(a.DebitDay) == 0 && a.Held <= a.Balance && !a.Closed && !a.HasDailyLimit
-}
-
-// ShortWords is a short record: Balance with Frozen in the top bit, and Held with Treasury.
-type ShortWords [2]uint64
-
-// NewExtensionMarker returns the short record of the account whose extension has index.
-func NewExtensionMarker(index uint32) ShortWords { return ShortWords{uint64(index), extensionMarker} }
-
-// IsExtensionMarker reports whether w is a result of NewExtensionMarker.
-func (w ShortWords) IsExtensionMarker() bool { return isExtensionMarker(w[0], w[1]) }
-
-func isExtensionMarker(first, second uint64) bool {
-	return second == extensionMarker && first <= math.MaxUint32
-}
-
-// EncodeShort requires IsShort.
-func (a *Account) EncodeShort() ShortWords {
-	first, second := a.getShort()
-	return ShortWords{first, second}
-}
-
-func (a *Account) getShort() (first, second uint64) {
-	first, second = a.Balance, a.Held
-	if a.Frozen {
-		first |= flagBit
-	}
-	if a.Treasury {
-		second |= flagBit
-	}
-	return first, second
-}
-
-// Decode is the inverse of Account.EncodeShort.
-func (w ShortWords) Decode() (account Account) {
-	account.setShort(w[0], w[1])
-	return account
-}
-
-func (a *Account) setShort(first, second uint64) {
-	a.Balance, a.Held, a.Frozen, a.Treasury = first&^flagBit, second&^flagBit, first >= flagBit, second >= flagBit
-}
-
-func readShortWords(record []byte) ShortWords {
-	return ShortWords{binary.LittleEndian.Uint64(record), binary.LittleEndian.Uint64(record[8:])}
-}
-
-func (w ShortWords) write(record []byte) {
-	binary.LittleEndian.PutUint64(record, w[0])
-	binary.LittleEndian.PutUint64(record[8:], w[1])
-}
-
-// AccountWords is an extension's record, which can hold any account.
-type AccountWords [6]uint64
-
-func (a *Account) listFlags() [4]*bool {
-	return [...]*bool{&a.Frozen, &a.Treasury, &a.Closed, &a.HasDailyLimit}
-}
-
-// Encode returns all of the account.
-func (a *Account) Encode() AccountWords {
-	dayAndFlags := uint64(a.DebitDay) << 8
-	for bit, isSet := range a.listFlags() {
-		if *isSet {
-			dayAndFlags |= 1 << bit
-		}
-	}
-	return AccountWords{uint64(a.GetNetBalance()), a.Held, a.OverdraftLimit, a.DailyDebitLimit, a.DailyDebits, dayAndFlags}
-}
-
-// Decode is the inverse of Account.Encode.
-func (w *AccountWords) Decode() Account {
-	net := int64(w[0])
-	account := Account{
-		Balance: uint64(max(net, 0)), Overdrawn: uint64(max(-net, 0)), Held: w[1],
-		OverdraftLimit: w[2], DailyDebitLimit: w[3], DailyDebits: w[4], DebitDay: uint32(w[5] >> 8),
-	}
-	for bit, isSet := range account.listFlags() {
-		*isSet = w[5]&(1<<bit) != 0
-	}
-	return account
-}
-
-func decodeExtension(record []byte) Account {
-	var words AccountWords
-	for position := range words {
-		words[position] = binary.LittleEndian.Uint64(record[8*position:])
-	}
-	return words.Decode()
-}
-
-func (a *Account) writeExtension(record []byte) {
-	for position, word := range a.Encode() {
-		binary.LittleEndian.PutUint64(record[8*position:], word)
-	}
-}
-
 // GetAccount returns the account at index, or the zero Account if index is not below AccountCount.
-func (s *State) GetAccount(index uint64) Account {
+func (s *State) GetAccount(index uint64) (account Account) {
 	if index >= s.accountCount {
 		return Account{}
 	}
-	words := readShortWords(s.accounts.getRecordAt(int(index)))
-	if words.IsExtensionMarker() {
-		return decodeExtension(s.extensions.getRecordAt(int(words[0])))
+	switch words := readShortWords(s.accounts.getRecordAt(int(index))); {
+	case !words.IsMarker():
+		account.setShort(words[0], words[1])
+	case words.IsLongMarker():
+		account.setLong(s.accounts.long.getRecord(longHandle(words[0])))
+	default:
+		account = decodeExtension(s.extensions.getRecordAt(int(words[0])))
 	}
-	return words.Decode()
+	return account
+}
+
+// hasOnlyShortAccounts reports whether no account has a limit, a debt or a closure.
+func (s *State) hasOnlyShortAccounts() bool {
+	return s.extensionCount == 0 && s.accounts.long.count == 0
 }
 
 // accountUpdate is an account that the transition function has read and may write. It is valid until the
@@ -196,7 +92,7 @@ func (s *State) GetAccount(index uint64) Account {
 type accountUpdate struct {
 	Account
 	index uint64
-	// extension is nil while the account has none.
+	// extension is nil unless record has an extension's marker.
 	record, extension []byte
 	// storedBalance and storedOverdrawn are the account's part of the shard's totals.
 	storedBalance, storedOverdrawn uint64
@@ -206,42 +102,75 @@ type accountUpdate struct {
 // ShortWords go through the stack, which nearly doubles the time to apply a transfer.
 func (s *State) loadAccount(index uint64, update *accountUpdate) {
 	update.index, update.record = index, s.accounts.accessRecord(uint32(index))
-	first, second := binary.LittleEndian.Uint64(update.record), binary.LittleEndian.Uint64(update.record[8:])
-	if isExtensionMarker(first, second) {
+	switch first, second := update.readWords(); {
+	case !isMarker(first, second):
+		update.setShort(first, second)
+	case second == longMarker:
+		update.setLong(s.accounts.long.getRecord(longHandle(first)))
+	default:
 		update.extension = s.extensions.accessRecord(uint32(first))
 		update.Account = decodeExtension(update.extension)
-	} else {
-		update.setShort(first, second)
 	}
 	update.storedBalance, update.storedOverdrawn = update.Balance, update.Overdrawn
 }
 
-func (u *accountUpdate) decodeStored() (account Account) {
-	if u.extension != nil {
-		return decodeExtension(u.extension)
+func (u *accountUpdate) readWords() (first, second uint64) {
+	return binary.LittleEndian.Uint64(u.record), binary.LittleEndian.Uint64(u.record[8:])
+}
+
+func (u *accountUpdate) writeShort() {
+	first, second := u.getShort()
+	binary.LittleEndian.PutUint64(u.record, first)
+	binary.LittleEndian.PutUint64(u.record[8:], second)
+}
+
+func (s *State) decodeStored(update *accountUpdate) (account Account) {
+	switch first, second := update.readWords(); {
+	case !isMarker(first, second):
+		account.setShort(first, second)
+	case second == longMarker:
+		account.setLong(s.accounts.long.getRecord(longHandle(first)))
+	default:
+		account = decodeExtension(update.extension)
 	}
-	account.setShort(binary.LittleEndian.Uint64(u.record), binary.LittleEndian.Uint64(u.record[8:]))
 	return account
 }
 
 // storeAccount writes the account, and keeps the shard's totals in step with it.
 func (s *State) storeAccount(update *accountUpdate) {
 	if s.visitAccount != nil && s.visitedAccounts.add(uint32(update.index)) {
-		s.visitAccount(update.index, update.decodeStored())
+		s.visitAccount(update.index, s.decodeStored(update))
 	}
 	if s.isLinking {
-		s.addAccountUndo(update.index, update.decodeStored())
+		s.addAccountUndo(update.index, s.decodeStored(update))
 	}
 	s.totalMoney += update.Balance - update.storedBalance
 	s.totalDebt += update.Overdrawn - update.storedOverdrawn
 	update.storedBalance, update.storedOverdrawn = update.Balance, update.Overdrawn
+	switch first, second := update.readWords(); {
+	case !isMarker(first, second) && update.IsShort():
+		update.writeShort()
+	case s.settings.Format >= block.Format5 || isLongMarker(first, second):
+		s.storeLongAccount(update)
+	default:
+		s.storeExtension(update)
+	}
+}
+
+// storeLongAccount leaves an earlier extension in its array, where nothing refers to it.
+func (s *State) storeLongAccount(update *accountUpdate) {
+	update.extension = nil
+	if update.IsShort() {
+		s.accounts.clearRecord(update.record)
+		update.writeShort()
+		return
+	}
+	var buffer [maxLongRecordBytes]byte
+	s.accounts.setLongRecord(update.record, update.AppendLongRecord(buffer[:0]))
+}
+
+func (s *State) storeExtension(update *accountUpdate) {
 	if update.extension == nil {
-		if update.IsShort() {
-			first, second := update.getShort()
-			binary.LittleEndian.PutUint64(update.record, first)
-			binary.LittleEndian.PutUint64(update.record[8:], second)
-			return
-		}
 		index := uint32(s.extensionCount)
 		s.extensionCount++
 		update.extension = s.extensions.accessRecord(index)

@@ -21,16 +21,34 @@ const benchmarkAccountCount = 25_000_000
 func BenchmarkBlock(b *testing.B) {
 	for _, accountCount := range []uint64{625_000, 6_250_000} {
 		for _, weight := range []int{300, 1500, block.MaxWeight} {
-			b.Run(fmt.Sprintf("accounts=%d/weight=%d", accountCount, weight), func(b *testing.B) { benchmarkBlocks(b, accountCount, weight) })
+			b.Run(fmt.Sprintf("accounts=%d/weight=%d", accountCount, weight), func(b *testing.B) {
+				benchmarkBlocks(b, accountCount, weight, block.NewestFormat, 0)
+			})
 		}
 	}
 }
 
-func benchmarkBlocks(b *testing.B, accountCount uint64, weight int) {
+// BenchmarkLimitedAccounts is BenchmarkBlock with a daily limit on some or all accounts. They have extensions in format 4,
+// and long records in format 5.
+func BenchmarkLimitedAccounts(b *testing.B) {
+	for _, percent := range []uint64{1, 100} {
+		for _, format := range []block.Format{block.Format4, block.Format5} {
+			b.Run(fmt.Sprintf("percent=%d/format=%s", percent, format), func(b *testing.B) { benchmarkBlocks(b, 625_000, 1500, format, percent) })
+		}
+	}
+}
+
+func benchmarkBlocks(b *testing.B, accountCount uint64, weight int, format block.Format, limitedPercent uint64) {
 	var builders []*state.Builder
 	var replicas []*state.State
 	for range benchmarkAccountCount / accountCount {
-		builder := newRichBuilder(accountCount)
+		shardState := state.NewState(state.SaltKey{}, 1, 64, accountCount, func(uint64) state.Account { return state.Account{Balance: richBalance} })
+		// Accounts get their limits in another order than that of their indexes.
+		for _, index := range rand.New(rand.NewPCG(3, 4)).Perm(int(accountCount))[:accountCount*limitedPercent/100] {
+			shardState.SetAccount(format, uint64(index), state.Account{Balance: richBalance, HasDailyLimit: true, DailyDebitLimit: richBalance, DailyDebits: 5000})
+		}
+		builder := state.NewBuilder(shardState, block.Hash{1}, 1, 0, block.Hash{})
+		builder.Configure(state.Settings{Format: format})
 		builders, replicas = append(builders, builder), append(replicas, builder.State().Clone())
 	}
 	durations := map[string][]time.Duration{}

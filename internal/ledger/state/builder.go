@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
-	"github.com/pollard-pay/pollard/internal/ledger/merkle"
 )
 
 // Builder is a shard leader's tentative state with its trees. It executes operations as they arrive
@@ -46,7 +45,7 @@ func NewBackgroundBuilder(state *State, chainID block.Hash, epoch block.Epoch, t
 func newBuilder(state *State, chainID block.Hash, epoch block.Epoch, tipNumber block.Number, tipHash block.Hash, workerCount int) *Builder {
 	tip := &sealedTip{chainID: chainID, number: tipNumber, hash: tipHash}
 	for position, array := range state.listArrays() {
-		tip.trees[position], array.isRecording = merkle.NewTree(array, workerCount), true
+		tip.trees[position], array.isRecording = newArrayTree(array, workerCount), true
 	}
 	tip.setSummary(state.summary)
 	state.expiries = newExpiryIndex()
@@ -148,7 +147,7 @@ func (b *Builder) hasRoom(operation *block.Operation, weight int) bool {
 // findHold returns the open hold with key, or the zero hold. It records no access.
 func (b *Builder) findHold(key block.Key) hold {
 	if slot := b.state.findHoldSlot(key); slot != 0 {
-		return decodeHold((*holdRecord)(b.state.holds.getRecordAt(int(slot - 1))))
+		return b.state.decodeHold(b.state.holds.getRecordAt(int(slot - 1)))
 	}
 	return hold{}
 }

@@ -4,10 +4,27 @@ import "github.com/pollard-pay/pollard/internal/ledger/block"
 
 // SetAccount lets a test play an executor that changes an account outside the rules.
 func (b *Builder) SetAccount(index uint64, account Account) {
+	b.state.SetAccount(b.state.settings.Format, index, account)
+}
+
+// SetAccount writes an account as a block of format would.
+func (s *State) SetAccount(format block.Format, index uint64, account Account) {
+	s.settings.Format = format
 	var update accountUpdate
-	b.state.loadAccount(index, &update)
+	s.loadAccount(index, &update)
 	update.Account = account
-	b.state.storeAccount(&update)
+	s.storeAccount(&update)
+}
+
+// CountLongRecords returns the number of long records of the accounts and the holds, and the bytes of their used and free slots.
+func (s *State) CountLongRecords() (count, byteCount int) {
+	for _, array := range s.listArrays() {
+		count += array.long.count
+		for _, slab := range array.long.slabs {
+			byteCount += len(slab.slots)
+		}
+	}
+	return count, byteCount
 }
 
 // ResetInboxHeight lets a test play an executor that consumes a segment again.

@@ -10,7 +10,7 @@ import (
 // runBlock calls execute in a new block of the format, and verifies that block.
 func runBlock(t *testing.T, builder *state.Builder, format block.Format, execute func()) {
 	t.Helper()
-	builder.Configure(state.Settings{Format: format})
+	builder.Configure(state.Settings{Format: format, DebtLimit: richBalance})
 	builder.OpenBlock(24 * 60 * 60 * 1e6)
 	execute()
 	sealed := builder.Seal()

@@ -10,40 +10,6 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/merkle"
 )
 
-// holdRecord is an encoded hold.
-type holdRecord = [holdBytes]byte
-
-// hold is the content of one slot, which is one leaf. Slots count from 1. In a free slot only
-// nextFreeSlot may be set.
-type hold struct {
-	key          block.Key
-	to           block.AccountID
-	amount       uint64
-	expiresAt    block.Timestamp
-	nextFreeSlot uint64
-	// referenceDigest is 0 for a hold from before block.Format3.
-	referenceDigest uint64
-}
-
-func decodeHold(encoded *holdRecord) hold {
-	getWord := func(index int) uint64 { return binary.LittleEndian.Uint64(encoded[16+8*index:]) }
-	return hold{
-		key:             block.Key{ID: block.OperationID(encoded[:]), From: block.AccountID(getWord(0))},
-		to:              block.AccountID(getWord(1)),
-		amount:          getWord(2),
-		expiresAt:       block.Timestamp(getWord(3)),
-		nextFreeSlot:    getWord(4),
-		referenceDigest: getWord(5),
-	}
-}
-
-func (h hold) encode(encoded *holdRecord) {
-	copy(encoded[:], h.key.ID[:])
-	for index, word := range [...]uint64{uint64(h.key.From), uint64(h.to), h.amount, uint64(h.expiresAt), h.nextFreeSlot, h.referenceDigest} {
-		binary.LittleEndian.PutUint64(encoded[16+8*index:], word)
-	}
-}
-
 var emptyReferenceDigest = digestReference("")
 
 // digestReference returns 64 bits of a reference's hash, which are not all zero.
@@ -52,14 +18,12 @@ func digestReference(reference string) uint64 {
 	return binary.LittleEndian.Uint64(hash[:]) | 1
 }
 
-func (s *State) getHoldRecord(slot uint64) *holdRecord {
-	return (*holdRecord)(s.holds.accessRecord(uint32(slot - 1)))
-}
+func (s *State) getHoldRecord(slot uint64) []byte { return s.holds.accessRecord(uint32(slot - 1)) }
 
 // visitOpenHolds needs a complete state. It records no access.
 func (s *State) visitOpenHolds(visit func(slot uint64, open hold)) {
 	for index := range s.holdSlotCount {
-		if content := decodeHold((*holdRecord)(s.holds.getRecordAt(int(index)))); content.amount != 0 {
+		if content := s.decodeHold(s.holds.getRecordAt(int(index))); content.amount != 0 {
 			visit(index+1, content)
 		}
 	}
@@ -96,8 +60,8 @@ func (s *State) fillSlot(opened hold) (slot uint64) {
 		slot = s.holdSlotCount
 	}
 	encoded := s.getHoldRecord(slot)
-	s.freeHoldSlot = decodeHold(encoded).nextFreeSlot
-	opened.encode(encoded)
+	s.freeHoldSlot = s.decodeHold(encoded).nextFreeSlot
+	s.storeHold(encoded, opened)
 	if s.holdSlots != nil {
 		s.holdSlots[opened.key] = slot
 	}
@@ -188,7 +152,7 @@ func (s *State) readClaimedHold(key block.Key, slot uint64) (hold, error) {
 		return hold{}, nil
 	}
 	if slot <= s.holdSlotCount {
-		if content := decodeHold(s.getHoldRecord(slot)); content.key == key {
+		if content := s.decodeHold(s.getHoldRecord(slot)); content.key == key {
 			return content, nil
 		}
 	}
@@ -196,7 +160,7 @@ func (s *State) readClaimedHold(key block.Key, slot uint64) (hold, error) {
 }
 
 func (s *State) freeSlot(slot uint64, key block.Key) {
-	hold{nextFreeSlot: s.freeHoldSlot}.encode(s.getHoldRecord(slot))
+	s.storeHold(s.getHoldRecord(slot), hold{nextFreeSlot: s.freeHoldSlot})
 	s.freeHoldSlot = slot
 	delete(s.holdSlots, key)
 	if s.expiries != nil {
@@ -220,9 +184,8 @@ type OpenHold struct {
 func (s *State) AppendOpenHolds(holds []OpenHold, payer block.AccountID, firstSlot, slotCount uint64) (_ []OpenHold, nextSlot uint64) {
 	slot := firstSlot
 	for ; slot <= s.holdSlotCount && slot-firstSlot < slotCount; slot++ {
-		record := (*holdRecord)(s.holds.getRecordAt(int(slot - 1)))
-		if binary.LittleEndian.Uint64(record[len(block.OperationID{}):]) == uint64(payer) {
-			open := decodeHold(record)
+		if record := s.holds.getRecordAt(int(slot - 1)); readHoldPayer(record) == payer {
+			open := s.decodeHold(record)
 			holds = append(holds, OpenHold{
 				Slot: slot, ID: open.key.ID, To: open.to, Amount: open.amount, ExpiresAt: open.expiresAt,
 				MayHaveReference: open.referenceDigest != emptyReferenceDigest,

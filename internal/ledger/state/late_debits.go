@@ -49,7 +49,7 @@ func (b *Builder) NeedsLateDebits(group []block.Operation) bool {
 
 // needsLateDebits reports whether operation would start a day's sum, for a payer that has the sum of an earlier day.
 func (b *Builder) needsLateDebits(operation *block.Operation) bool {
-	if b.state.settings.Format < block.Format4 || b.state.extensionCount == 0 || !isSubjectToLimits(operation) {
+	if b.state.settings.Format < block.Format4 || b.state.hasOnlyShortAccounts() || !isSubjectToLimits(operation) {
 		return false
 	}
 	payer := b.getPayer(operation)

@@ -30,6 +30,7 @@ func requireNoError(t ledgertest.Failer, err error) {
 
 func newRandomChain(t testing.TB, blockCount int) *ledgertest.Chain {
 	chain := ledgertest.NewChain(t, rand.New(rand.NewPCG(1, 1)).IntN)
+	chain.UpgradeHeight = block.Height(blockCount / 4)
 	chain.AppendRandomBlocks(blockCount)
 	return chain
 }
@@ -66,6 +67,12 @@ func checkAllRoles(t ledgertest.Failer, chain *ledgertest.Chain) {
 		if root := shardState.ComputeRoot(); root != header.NewRoot || sum != header.TotalMoney || debt != header.TotalDebt {
 			t.Fatalf("replica has root %s, sum %d and debt %d, expected %s, %d and %d", root, sum, debt, header.NewRoot, header.TotalMoney, header.TotalDebt)
 		}
+		id := shardState.GetAccountID(uint64(header.Number) % shardState.AccountCount())
+		path, err := shardState.ProveAccount(id)
+		requireNoError(t, err)
+		if account, err := state.VerifyAccount(header.NewRoot, id, path); err != nil || account != shardState.GetAccount(id.Index(ledgertest.ShardCount)) {
+			t.Fatalf("the path of account %d shows %+v, %v", id, account, err)
+		}
 		if header.Number%4 == 0 {
 			var snapshot bytes.Buffer
 			_, err = shardState.WriteTo(&snapshot)
@@ -79,6 +86,7 @@ func checkAllRoles(t ledgertest.Failer, chain *ledgertest.Chain) {
 func TestAllRolesAgreeWithTheModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		chain := ledgertest.NewChain(t, func(limit int) int { return rapid.IntRange(0, limit-1).Draw(t, "choice") })
+		chain.UpgradeHeight = block.Height(rapid.IntRange(0, 60).Draw(t, "upgradeHeight"))
 		chain.AppendRandomBlocks(rapid.IntRange(1, 60).Draw(t, "blockCount"))
 		checkAllRoles(t, chain)
 	})

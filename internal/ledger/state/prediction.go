@@ -90,6 +90,9 @@ func (a *recordArray) accessForkedRecord(index uint32) []byte {
 	if int(index) < a.base.LeafCount() {
 		copy(record, a.base.getRecordAt(int(index)))
 	}
+	if long := a.base.getLongRecord(record); long != nil {
+		a.writeLongMarker(record, a.long.addRecord(long))
+	}
 	if a.forkedRecords == nil {
 		a.forkedRecords = make(map[uint32][]byte)
 	}

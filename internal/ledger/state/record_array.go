@@ -6,9 +6,12 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/merkle"
 )
 
-// leafFormat describes the leaves of one tree. A leaf is one record, its salt if there are salts, and zeros.
+// leafFormat describes the leaves of one tree. A leaf is one record, its salt if there are salts, and zeros. long_records.go
+// has the leaf of a record with a marker.
 type leafFormat struct {
 	recordBytes int
+	// markerOffset is the position of the two words of a marker in a record, and longWordCount the length of a long record.
+	markerOffset, longWordCount int
 	// salts is nil for holds, whose hashes no evidence contains.
 	salts *saltGenerator
 }
@@ -31,6 +34,7 @@ func listExistingIndexes(indexes []uint32, leafCount int) []uint32 {
 // or partial: a prover has only the records of a witness, and a fork those that it has accessed. A complete one is a merkle.LeafSource.
 type recordArray struct {
 	records []byte
+	long    longRecords
 	leafFormat
 
 	// positions maps a record's index to its position in records. It is nil in a complete array.
@@ -46,14 +50,15 @@ type recordArray struct {
 	accesses    accessLog
 }
 
-func (a *recordArray) cloneRecords(buffer []byte) []byte {
-	if cap(buffer) < len(a.records) {
-		buffer = merkle.AllocateArray(len(a.records))
+// cloneArray copies source, into buffer if that is large enough.
+func cloneArray(buffer, source []byte) []byte {
+	if cap(buffer) < len(source) {
+		buffer = merkle.AllocateArray(len(source))
 	}
 	// The runtime cannot preempt a copy, so a long one would extend the garbage collector's pauses.
 	const stepBytes = 256 << 10
 	buffer = buffer[:0]
-	for step := range slices.Chunk(a.records, stepBytes) {
+	for step := range slices.Chunk(source, stepBytes) {
 		buffer = appendPreemptibly(buffer, step)
 	}
 	return buffer
@@ -91,6 +96,9 @@ func (a *recordArray) accessRecord(index uint32) []byte {
 	record := a.getRecordAt(int(index))
 	if a.isRecording {
 		a.accesses.indexes, a.accesses.originals = append(a.accesses.indexes, index), append(a.accesses.originals, record...)
+		if a.long.count > 0 {
+			a.logLongRecord(record)
+		}
 	}
 	return record
 }
@@ -100,11 +108,22 @@ func (a *recordArray) LeafCount() int { return len(a.records) / a.recordBytes }
 
 // ReadLeaves implements merkle.LeafSource.
 func (a *recordArray) ReadLeaves(output []byte, indexes []uint32) {
+	a.readLeaves(output, indexes, a.hashLongRecord)
+}
+
+func (a *recordArray) hashLongRecord(handle longHandle) merkle.Hash {
+	return hashLongRecord(a.long.getRecord(handle))
+}
+
+func (a *recordArray) readLeaves(output []byte, indexes []uint32, getHash func(longHandle) merkle.Hash) {
 	clear(output)
 	for position, index := range listExistingIndexes(indexes, a.LeafCount()) {
 		copy(output[position*merkle.LeafBytes:], a.getRecordAt(int(index)))
 	}
 	a.writeSalts(output, indexes, a.LeafCount())
+	if a.long.count > 0 {
+		a.completeLongLeaves(output[:len(indexes)*merkle.LeafBytes], getHash)
+	}
 }
 
 // buildPartialLeaves is ReadLeaves for a partial array in a tree of leafCount leaves. indexes lists all its records.
@@ -114,4 +133,7 @@ func (a *recordArray) buildPartialLeaves(output []byte, indexes []uint32, leafCo
 		copy(output[position*merkle.LeafBytes:], a.getRecordAt(position))
 	}
 	a.writeSalts(output, indexes, leafCount)
+	if a.long.count > 0 {
+		a.completeLongLeaves(output[:len(indexes)*merkle.LeafBytes], a.hashLongRecord)
+	}
 }

@@ -11,6 +11,41 @@ import (
 type accessLog struct {
 	indexes   []uint32
 	originals []byte
+	// longOriginals has the long record of each marker in originals, whose handle is its offset here.
+	longOriginals []byte
+}
+
+// logLongRecord completes the last access, which was to record.
+func (a *recordArray) logLongRecord(record []byte) {
+	if long, log := a.getLongRecord(record), &a.accesses; long != nil {
+		a.writeLongMarker(log.originals[len(log.originals)-a.recordBytes:], longHandle(len(log.longOriginals)))
+		log.longOriginals = appendSizedRecord(log.longOriginals, long)
+	}
+}
+
+// arrayTree is the Merkle tree of a complete recordArray.
+type arrayTree struct {
+	*merkle.Tree
+	longHashes longHashes
+}
+
+func newArrayTree(array *recordArray, workerCount int) *arrayTree {
+	source := cachingSource{array, newLongHashes(&array.long)}
+	return &arrayTree{Tree: merkle.NewTree(source, workerCount), longHashes: source.hashes}
+}
+
+// cachingSource is a merkle.LeafSource that keeps the hash of each long record that it reads.
+type cachingSource struct {
+	*recordArray
+	hashes longHashes
+}
+
+func (s cachingSource) ReadLeaves(output []byte, indexes []uint32) {
+	s.readLeaves(output, indexes, func(handle longHandle) merkle.Hash {
+		hash := s.hashLongRecord(handle)
+		s.hashes.setHash(handle, hash)
+		return hash
+	})
 }
 
 // recordChanges is one block's effect on a complete recordArray. It shares no mutable memory with the array.
@@ -20,6 +55,12 @@ type recordChanges struct {
 	leafCount int
 	// groups has, for each access, the merkle.GroupSize records of its group after the block.
 	groups []byte
+	// longOffsets is empty if the array has no long record after the block. Otherwise it has, for each access to a record
+	// that then has a marker, the offset of its long record in longResults.
+	longOffsets []uint32
+	longResults []byte
+	// longHashes is that of the tree in updateTree.
+	longHashes longHashes
 
 	// sortKeys has, for each accessed record, its index above the position of its first access.
 	sortKeys []uint64
@@ -33,17 +74,29 @@ var blockChangesPool = sync.Pool{New: func() any { return new(blockChanges) }}
 
 // takeFrom empties the access log of array, and copies the records that updateTree hashes.
 func (c *recordChanges) takeFrom(array *recordArray) {
-	c.accessLog, array.accesses = array.accesses, accessLog{indexes: c.indexes[:0], originals: c.originals[:0]}
+	c.accessLog, array.accesses = array.accesses, accessLog{indexes: c.indexes[:0], originals: c.originals[:0], longOriginals: c.longOriginals[:0]}
 	c.leafFormat, c.leafCount = array.leafFormat, array.LeafCount()
 	groupBytes := merkle.GroupSize * c.recordBytes
 	c.groups = slices.Grow(c.groups[:0], len(c.indexes)*groupBytes)[:len(c.indexes)*groupBytes]
 	for position, index := range c.indexes {
 		copy(c.groups[position*groupBytes:][:groupBytes], array.records[int(index/merkle.GroupSize)*groupBytes:])
 	}
+	c.longOffsets, c.longResults = c.longOffsets[:0], c.longResults[:0]
+	for position := 0; position < len(c.indexes) && array.long.count > 0; position++ {
+		c.longOffsets = append(c.longOffsets, uint32(len(c.longResults)))
+		if long := array.getLongRecord(c.getGroupRecord(position, c.indexes[position])); long != nil {
+			c.longResults = appendSizedRecord(c.longResults, long)
+		}
+	}
+}
+
+// getGroupRecord returns the record at index after the block. It must be in the group of the access at position.
+func (c *recordChanges) getGroupRecord(position int, index uint32) []byte {
+	return c.groups[(position*merkle.GroupSize+int(index%merkle.GroupSize))*c.recordBytes:][:c.recordBytes]
 }
 
 // updateTree returns the multiproof of the accessed records' previous values. It is valid until takeFrom.
-func (c *recordChanges) updateTree(tree *merkle.Tree) recordProof {
+func (c *recordChanges) updateTree(tree *arrayTree) recordProof {
 	c.sortKeys = c.sortKeys[:0]
 	for position, index := range c.indexes {
 		c.sortKeys = append(c.sortKeys, uint64(index)<<32|uint64(position))
@@ -56,8 +109,36 @@ func (c *recordChanges) updateTree(tree *merkle.Tree) recordProof {
 		proof.Indexes = append(proof.Indexes, uint32(key>>32))
 		proof.records = append(proof.records, c.originals[int(uint32(key))*c.recordBytes:][:c.recordBytes]...)
 	}
+	c.copyLongOriginals()
+	c.hashLongResults(&tree.longHashes)
+	c.longHashes = tree.longHashes
 	proof.Siblings = tree.Update(c, proof.Indexes, proof.Siblings[:0])
+	c.longHashes = nil
 	return *proof
+}
+
+// copyLongOriginals gives the proof the long record of each of its markers, and clears their handles.
+func (c *recordChanges) copyLongOriginals() {
+	proof := &c.proof
+	proof.longRecords = proof.longRecords[:0]
+	for records := proof.records; len(records) > 0 && len(c.longOriginals) > 0; records = records[c.recordBytes:] {
+		if offset, isLong := c.findLongHandle(records); isLong {
+			proof.longRecords = appendSizedRecord(proof.longRecords, cutSizedRecord(c.longOriginals[offset:]))
+			c.writeLongMarker(records, 0)
+		}
+	}
+}
+
+func (c *recordChanges) hashLongResults(hashes *longHashes) {
+	if len(c.longOffsets) == 0 {
+		return
+	}
+	for _, key := range c.sortKeys {
+		position := int(uint32(key))
+		if handle, isLong := c.findLongHandle(c.getGroupRecord(position, uint32(key>>32))); isLong {
+			hashes.setHash(handle, hashLongRecord(cutSizedRecord(c.longResults[c.longOffsets[position]:])))
+		}
+	}
 }
 
 // LeafCount implements merkle.LeafSource.
@@ -71,8 +152,10 @@ func (c *recordChanges) ReadLeaves(output []byte, indexes []uint32) {
 		for uint32(keys[0]>>32)/merkle.GroupSize < index/merkle.GroupSize {
 			keys = keys[1:]
 		}
-		record := int(uint32(keys[0])*merkle.GroupSize + index%merkle.GroupSize)
-		copy(output[position*merkle.LeafBytes:], c.groups[record*c.recordBytes:][:c.recordBytes])
+		copy(output[position*merkle.LeafBytes:], c.getGroupRecord(int(uint32(keys[0])), index))
 	}
 	c.writeSalts(output, indexes, c.leafCount)
+	if len(c.longOffsets) > 0 {
+		c.completeLongLeaves(output[:len(indexes)*merkle.LeafBytes], c.longHashes.getHash)
+	}
 }

@@ -34,12 +34,12 @@ type saltGenerator struct {
 	domain uint64
 }
 
-func newSaltedFormat(recordBytes int, key SaltKey, domain uint64) leafFormat {
+func newSaltGenerator(key SaltKey, domain uint64) *saltGenerator {
 	blockCipher, err := aes.NewCipher(key[:])
 	if err != nil {
 		panic(fmt.Sprintf("salt key of %d bytes: %v", len(key), err))
 	}
-	return leafFormat{recordBytes: recordBytes, salts: &saltGenerator{cipher: blockCipher, domain: domain}}
+	return &saltGenerator{cipher: blockCipher, domain: domain}
 }
 
 // writeSalts puts AES(key, domain ‖ index) at offset into the leaf of each of indexes.

@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
-	"github.com/pollard-pay/pollard/internal/ledger/merkle"
 	"github.com/pollard-pay/pollard/internal/platform/parallel"
 )
 
@@ -37,7 +36,7 @@ type sealedTip struct {
 	number     block.Number
 	hash, root block.Hash
 	summary    summary
-	trees      [arrayCount]*merkle.Tree
+	trees      [arrayCount]*arrayTree
 }
 
 // setSummary requires that the trees are those of the same state.

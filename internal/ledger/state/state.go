@@ -13,6 +13,8 @@ import (
 const (
 	// formatVersion is the first byte of an encoded state, a witness and an account's path.
 	formatVersion = 1
+	// longFormatVersion replaces it in a state or a witness that has a long record, which only a block of Format5 can cause.
+	longFormatVersion = 2
 
 	holdBytes = merkle.LeafBytes
 
@@ -26,7 +28,7 @@ type State struct {
 	summary
 	accounts recordArray
 	holds    recordArray
-	// extensions has the accounts that do not fit a short record; see account.go.
+	// extensions grows only before Format5; see account_records.go.
 	extensions recordArray
 
 	// generation, settings and lateDebits are those of the block that is being executed.
@@ -64,16 +66,18 @@ func NewState(saltKey SaltKey, shard block.ShardID, shardCount int, accountCount
 
 // assembleState takes ownership of the encoded records.
 func assembleState(fields summary, accounts, holds, extensions []byte) *State {
-	return &State{
-		summary:    fields,
-		accounts:   recordArray{records: accounts, leafFormat: newSaltedFormat(accountBytes, fields.saltKey, uint64(fields.shard))},
-		holds:      recordArray{records: holds, leafFormat: leafFormat{recordBytes: holdBytes}},
-		extensions: recordArray{records: extensions, leafFormat: newSaltedFormat(extensionBytes, fields.saltKey, extensionSaltDomain|uint64(fields.shard))},
-	}
+	s := &State{summary: fields}
+	s.accounts.records, s.holds.records, s.extensions.records = accounts, holds, extensions
+	s.accounts.leafFormat = leafFormat{recordBytes: accountBytes, longWordCount: accountWordCount, salts: newSaltGenerator(s.saltKey, uint64(s.shard))}
+	s.holds.leafFormat = leafFormat{recordBytes: holdBytes, markerOffset: holdMarkerOffset, longWordCount: holdWordCount}
+	s.extensions.leafFormat = leafFormat{recordBytes: extensionBytes, salts: newSaltGenerator(s.saltKey, extensionSaltDomain|uint64(s.shard))}
+	return s
 }
 
 // arrayCount is the number of a state's arrays. Each has a Merkle tree.
 const arrayCount = 3
+
+var arrayNames = [arrayCount]string{"accounts", "holds", "extensions"}
 
 // listArrays gives the order of the arrays in every encoding and list.
 func (s *State) listArrays() [arrayCount]*recordArray {
@@ -93,7 +97,11 @@ func NewCloneBuffer(accountCount uint64) CloneBuffer {
 
 // CloneInto is Clone, and takes ownership of buffer.
 func (s *State) CloneInto(buffer CloneBuffer) *State {
-	return assembleState(s.summary, s.accounts.cloneRecords(buffer), s.holds.cloneRecords(nil), s.extensions.cloneRecords(nil))
+	clone := assembleState(s.summary, cloneArray(buffer, s.accounts.records), cloneArray(nil, s.holds.records), cloneArray(nil, s.extensions.records))
+	for position, array := range clone.listArrays() {
+		array.long = s.listArrays()[position].long.clone()
+	}
+	return clone
 }
 
 // SaltKey returns the argument of NewState.

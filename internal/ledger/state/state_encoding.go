@@ -2,39 +2,129 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 
 	"github.com/pollard-pay/pollard/internal/ledger/merkle"
 	"github.com/pollard-pay/pollard/internal/platform/codec"
 )
 
-// An encoded state has up to four sections, each followed by its CRC-32C: the version and the summary,
-// the accounts, the holds, and the extensions if there are any. The first gives the sizes of the others,
-// and is verified before they are allocated.
+// An encoded state is a list of sections, each followed by its CRC-32C. An earlier section gives the size of each later one,
+// and is verified before that is allocated:
+//
+//  1. the version and the summary;
+//  2. the fixed records of each array, except for the extensions if there are none;
+//  3. with longFormatVersion, the sizes of the remaining sections: the summary's long record, and those of each array in the
+//     order of their markers.
+//
+// The encoding depends only on the state's content, so every replica writes the same bytes.
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
-// WriteTo writes the state's encoding.
-func (s *State) WriteTo(writer io.Writer) (int64, error) {
-	var total int64
-	sections := [][]byte{s.appendEncoding([]byte{formatVersion}), s.accounts.records, s.holds.records}
-	if s.extensionCount > 0 {
-		sections = append(sections, s.extensions.records)
+// encodingChunkBytes is the size of the buffer through which markers and long records are written.
+const encodingChunkBytes = 1 << 20
+
+// sectionWriter ignores all calls after its first error.
+type sectionWriter struct {
+	writer    io.Writer
+	checksum  uint32
+	byteCount int64
+	err       error
+}
+
+func (w *sectionWriter) writeData(data []byte) {
+	if w.err == nil {
+		var count int
+		count, w.err = w.writer.Write(data)
+		w.checksum, w.byteCount = crc32.Update(w.checksum, checksumTable, data), w.byteCount+int64(count)
 	}
-	for _, section := range sections {
-		checksum := binary.LittleEndian.AppendUint32(nil, crc32.Checksum(section, checksumTable))
-		for _, data := range [][]byte{section, checksum} {
-			count, err := writer.Write(data)
-			total += int64(count)
-			if err != nil {
-				return total, fmt.Errorf("write state of shard %d: %w", s.shard, err)
+}
+
+// endSection writes the last data of a section, and its checksum.
+func (w *sectionWriter) endSection(data []byte) {
+	w.writeData(data)
+	w.writeData(binary.LittleEndian.AppendUint32(nil, w.checksum))
+	w.checksum = 0
+}
+
+// writeFixedRecords clears the handles in what it writes. It returns the size of the array's section of long records.
+func (w *sectionWriter) writeFixedRecords(array *recordArray) (longBytes uint64) {
+	if array.long.count == 0 {
+		w.endSection(array.records)
+		return 0
+	}
+	var buffer []byte
+	for chunk := range slices.Chunk(array.records, encodingChunkBytes/array.recordBytes*array.recordBytes) {
+		buffer = append(buffer[:0], chunk...)
+		for record := range slices.Chunk(buffer, array.recordBytes) {
+			if long := array.getLongRecord(record); long != nil {
+				longBytes += uint64(1 + len(long))
+				array.writeLongMarker(record, 0)
 			}
 		}
+		w.writeData(buffer)
 	}
-	return total, nil
+	w.endSection(nil)
+	return longBytes
+}
+
+func (w *sectionWriter) writeLongRecords(array *recordArray) {
+	var buffer []byte
+	for record := range slices.Chunk(array.records, array.recordBytes) {
+		if long := array.getLongRecord(record); long != nil {
+			buffer = appendSizedRecord(buffer, long)
+		}
+		if len(buffer) >= encodingChunkBytes {
+			w.writeData(buffer)
+			buffer = buffer[:0]
+		}
+	}
+	w.endSection(buffer)
+}
+
+// WriteTo writes the state's encoding.
+func (s *State) WriteTo(writer io.Writer) (int64, error) {
+	long, version := s.appendLongRecord(nil), byte(formatVersion)
+	if len(long)+s.accounts.long.count+s.holds.long.count > 0 {
+		version = longFormatVersion
+	}
+	output, sizes := sectionWriter{writer: writer}, []uint64{uint64(len(long))}
+	output.endSection(s.appendEncoding([]byte{version}))
+	for _, array := range s.listEncodedArrays() {
+		sizes = append(sizes, output.writeFixedRecords(array))
+	}
+	if version == longFormatVersion {
+		output.endSection(appendWords(nil, sizes...))
+		output.endSection(long)
+		for _, array := range s.listEncodedArrays() {
+			output.writeLongRecords(array)
+		}
+	}
+	if output.err != nil {
+		return output.byteCount, fmt.Errorf("write state of shard %d: %w", s.shard, output.err)
+	}
+	return output.byteCount, nil
+}
+
+func (s *State) listEncodedArrays() []*recordArray {
+	arrays := s.listArrays()
+	if s.extensionCount == 0 {
+		return arrays[:arrayCount-1]
+	}
+	return arrays[:]
+}
+
+// readFormatVersion reads the first byte of a state or a witness.
+func readFormatVersion(reader *codec.Reader) (hasLongRecords bool) {
+	version := reader.ReadUint8()
+	if version != formatVersion && version != longFormatVersion {
+		reader.Failf("format version is %d, expected %d or %d", version, formatVersion, longFormatVersion)
+	}
+	return version == longFormatVersion
 }
 
 // ReadState is the inverse of WriteTo. It reads nothing past the end of the encoding.
@@ -53,26 +143,47 @@ func ReadState(reader io.Reader) (*State, error) {
 	}
 	var decoded summary
 	decoder := codec.NewReader(prefix)
-	decoder.ReadVersion(formatVersion)
+	hasLongRecords := readFormatVersion(decoder)
 	decoded.decode(decoder)
 	if err := decoder.Finish(); err != nil {
 		return nil, fmt.Errorf("read state summary: %w", err)
 	}
-	accounts, err := readSection(reader, "accounts", int(decoded.accountCount)*accountBytes)
-	if err != nil {
-		return nil, err
-	}
-	holds, err := readSection(reader, "holds", int(decoded.holdSlotCount)*holdBytes)
-	if err != nil {
-		return nil, err
-	}
-	var extensions []byte
-	if decoded.extensionCount > 0 {
-		if extensions, err = readSection(reader, "extensions", int(decoded.extensionCount)*extensionBytes); err != nil {
+	s := assembleState(decoded, nil, nil, nil)
+	for position, array := range s.listEncodedArrays() {
+		array.records, err = readSection(reader, arrayNames[position], int(s.listRecordCounts()[position])*array.recordBytes)
+		if err != nil {
 			return nil, err
 		}
 	}
-	return assembleState(decoded, accounts, holds, extensions), nil
+	var longSections [1 + arrayCount][]byte
+	if hasLongRecords {
+		if err := s.readLongSections(reader, &longSections); err != nil {
+			return nil, err
+		}
+	}
+	err = s.decodeLongRecord(longSections[0])
+	for position, array := range s.listArrays() {
+		err = cmp.Or(err, array.attachLongRecords(longSections[1+position]))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read state: %w", err)
+	}
+	return s, nil
+}
+
+// readLongSections reads the section of the summary, and then that of each encoded array.
+func (s *State) readLongSections(reader io.Reader, sections *[1 + arrayCount][]byte) error {
+	counts := s.listRecordCounts()
+	recordCounts := append([]uint64{1}, counts[:len(s.listEncodedArrays())]...)
+	sizes, err := readSection(reader, "long record sizes", 8*len(recordCounts))
+	for position := 0; position < len(recordCounts) && err == nil; position++ {
+		size, limit := binary.LittleEndian.Uint64(sizes[8*position:]), recordCounts[position]*(1+maxLongRecordBytes)
+		if size > limit {
+			return fmt.Errorf("read state: section %d of long records has %d bytes, above the limit of %d", position, size, limit)
+		}
+		sections[position], err = readSection(reader, "long records", int(size))
+	}
+	return err
 }
 
 func readSection(reader io.Reader, name string, size int) ([]byte, error) {

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 const (
 	domainState         = 0x30
 	domainPrivateFields = 0x31
+	domainLongRecord    = 0x32
 )
 
 // dimensions is the part of a summary that locates an account, and the only part that evidence shows.
@@ -118,10 +120,47 @@ func (s *summary) decode(reader *codec.Reader) {
 	}
 }
 
+// The words of the summary's long record, which has what appendEncoding lacks. Add new ones at the end.
+const (
+	// totalDebtWord is set in a state without extensions.
+	totalDebtWord = iota
+	summaryWordCount
+)
+
+// appendLongRecord appends nothing if every word is 0, as in each state before Format5.
+func (s *summary) appendLongRecord(buffer []byte) []byte {
+	var words [summaryWordCount]uint64
+	if s.extensionCount == 0 {
+		words[totalDebtWord] = s.totalDebt
+	}
+	if words == [summaryWordCount]uint64{} {
+		return buffer
+	}
+	return appendSparseWords(buffer, words[:])
+}
+
+// decodeLongRecord completes decode.
+func (s *summary) decodeLongRecord(long []byte) error {
+	if len(long) == 0 {
+		return nil
+	}
+	var words [summaryWordCount]uint64
+	if err := decodeSparseWords(long, words[:]); err != nil {
+		return fmt.Errorf("decode the summary's long record: %w", err)
+	}
+	if s.extensionCount == 0 {
+		s.totalDebt = words[totalDebtWord]
+	}
+	if s.totalDebt > block.MaxAmount || !bytes.Equal(s.appendLongRecord(nil), long) {
+		return fmt.Errorf("the summary's long record %x is not canonical, or its total debt is out of range", long)
+	}
+	return nil
+}
+
 // hashPrivateFields commits to everything but the accounts and their extensions. saltKey is in the preimage, so it hides the rest.
 func (s *summary) hashPrivateFields(holdsRoot merkle.Hash) block.Hash {
 	buffer := append(make([]byte, 0, 256), domainPrivateFields)
-	return sha256.Sum256(s.appendEncoding(append(buffer, holdsRoot[:]...)))
+	return sha256.Sum256(s.appendLongRecord(s.appendEncoding(append(buffer, holdsRoot[:]...))))
 }
 
 // arrayRoots has the root of each of State.listArrays.

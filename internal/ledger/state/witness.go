@@ -32,12 +32,14 @@ type witness struct {
 type recordProof struct {
 	merkle.Multiproof
 	records []byte
+	// longRecords is the argument of attachLongRecords.
+	longRecords []byte
 }
 
 func (w *witness) encode() []byte {
 	size := 256
 	for _, proof := range w.proofs {
-		size += len(proof.Indexes)*binary.MaxVarintLen32 + len(proof.records) + len(proof.Siblings)
+		size += len(proof.Indexes)*binary.MaxVarintLen32 + len(proof.records) + len(proof.Siblings) + len(proof.longRecords)
 	}
 	buffer := append(make([]byte, 0, size), formatVersion)
 	buffer = w.summary.appendEncoding(append(append(buffer, w.chainID[:]...), w.parentHash[:]...))
@@ -50,19 +52,45 @@ func (w *witness) encode() []byte {
 		}
 		buffer = codec.AppendString(codec.AppendString(buffer, proof.records), proof.Siblings)
 	}
+	return w.appendLongRecords(buffer)
+}
+
+// appendLongRecords ends the encoding in buffer with the long records of the summary and of each array, if there are any.
+func (w *witness) appendLongRecords(buffer []byte) []byte {
+	long := w.summary.appendLongRecord(nil)
+	if len(long) == 0 && !slices.ContainsFunc(w.proofs[:], func(proof recordProof) bool { return len(proof.longRecords) > 0 }) {
+		return buffer
+	}
+	buffer[0] = longFormatVersion
+	buffer = codec.AppendString(buffer, long)
+	for _, proof := range w.proofs {
+		buffer = codec.AppendString(buffer, proof.longRecords)
+	}
 	return buffer
+}
+
+func (w *witness) readLongRecords(reader *codec.Reader) {
+	if err := w.summary.decodeLongRecord(reader.ReadBytes("summary bytes", maxLongRecordBytes)); err != nil {
+		reader.Failf("%w", err)
+	}
+	for position := range w.proofs {
+		w.proofs[position].longRecords = reader.ReadBytes("long record bytes", MaxWitnessBytes)
+	}
 }
 
 // decodeWitness returns a witness that owns its records. Its siblings alias encoded.
 func decodeWitness(encoded []byte) (*witness, error) {
 	w := new(witness)
 	reader := codec.NewReader(encoded)
-	reader.ReadVersion(formatVersion)
+	hasLongRecords := readFormatVersion(reader)
 	reader.ReadFixed(w.chainID[:])
 	reader.ReadFixed(w.parentHash[:])
 	w.summary.decode(reader)
 	for position, recordBytes := range [arrayCount]int{accountBytes, holdBytes, extensionBytes} {
 		w.proofs[position] = readRecordProof(reader, int(w.summary.listRecordCounts()[position]), recordBytes)
+	}
+	if hasLongRecords {
+		w.readLongRecords(reader)
 	}
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("decode witness: %w", err)
@@ -90,6 +118,9 @@ func (w *witness) openState(root block.Hash) (*State, error) {
 	state := assembleState(w.summary, w.proofs[0].records, w.proofs[1].records, w.proofs[2].records)
 	for position, array := range state.listArrays() {
 		array.positions = w.proofs[position].mapPositions()
+		if err := array.attachLongRecords(w.proofs[position].longRecords); err != nil {
+			return nil, fmt.Errorf("witness of array %d: %w", position, err)
+		}
 	}
 	actual, err := w.computeRoot(state)
 	if err != nil {

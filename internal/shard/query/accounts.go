@@ -3,6 +3,7 @@ package query
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/state"
@@ -10,7 +11,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
-// MaxRangeAccounts limits one AccountRangeQuery. An account takes at most 28 bytes of the answer, or 64 with limits.
+// MaxRangeAccounts limits one AccountRangeQuery. An account takes at most 28 bytes of the answer, or 80 with limits.
 const MaxRangeAccounts = 1 << 19
 
 // AccountResult is an account at one height.
@@ -23,7 +24,7 @@ type AccountResult struct {
 }
 
 // An encoded account is a byte of these flags, and then a varint for each of the first three that is set. With
-// extendedFlag, only incomingFlag applies, and the words of state.Account.Encode replace the balance.
+// extendedFlag or longFlag, only incomingFlag applies, and the account's extension or long record replaces the balance.
 const (
 	existsFlag = 1 << iota // followed by the balance
 	incomingFlag
@@ -31,13 +32,19 @@ const (
 	frozenFlag
 	treasuryFlag
 	extendedFlag
+	longFlag
 
 	typicalAccountBytes = 5
 )
 
-// appendAccount credits incoming to account, and appends the result.
-func appendAccount(buffer []byte, account *state.Account, incoming uint64) []byte {
+// appendAccount credits incoming to account, and appends the result. format is that of any ordered block of the shard,
+// which every process can therefore read.
+func appendAccount(buffer []byte, account *state.Account, incoming uint64, format block.Format) []byte {
 	account.AddCredit(incoming)
+	if !account.IsShort() && format >= block.Format5 {
+		var scratch [math.MaxUint8]byte
+		return binary.AppendUvarint(codec.AppendString(append(buffer, longFlag|incomingFlag), account.AppendLongRecord(scratch[:0])), incoming)
+	}
 	if !account.IsShort() {
 		buffer = append(buffer, extendedFlag|incomingFlag)
 		for _, word := range account.Encode() {
@@ -83,7 +90,15 @@ func (d *AccountDecoder) DecodeAccount(id block.AccountID) AccountResult {
 		}
 		return d.reader.ReadUvarint()
 	}
-	result := AccountResult{ID: id, Exists: flags&(existsFlag|extendedFlag) != 0}
+	result := AccountResult{ID: id, Exists: flags&(existsFlag|extendedFlag|longFlag) != 0}
+	if flags&longFlag != 0 {
+		account, err := state.DecodeLongRecord(d.reader.ReadBytes("long record bytes", math.MaxUint8))
+		if err != nil {
+			d.reader.Failf("%w", err)
+		}
+		result.Account, result.Incoming = account, readOptional(incomingFlag)
+		return result
+	}
 	if flags&extendedFlag != 0 {
 		var words state.AccountWords
 		for position := range words {
@@ -118,10 +133,10 @@ func (r *reader) encodeAccounts(indexes []uint64) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	buffer := make([]byte, 0, 2*typicalAccountBytes*len(indexes))
+	buffer, format := make([]byte, 0, 2*typicalAccountBytes*len(indexes)), r.view.Store.Tip().Header.Format
 	for position, index := range indexes {
 		if index < accountCount {
-			buffer = appendAccount(buffer, &accounts[position], incoming[index])
+			buffer = appendAccount(buffer, &accounts[position], incoming[index], format)
 		} else {
 			buffer = append(buffer, 0)
 		}
@@ -141,9 +156,9 @@ func (r *reader) encodeAccountRange(query *wire.AccountRangeQuery) ([]byte, erro
 	if err != nil {
 		return nil, err
 	}
-	buffer := make([]byte, 0, typicalAccountBytes*len(accounts))
+	buffer, format := make([]byte, 0, typicalAccountBytes*len(accounts)), r.view.Store.Tip().Header.Format
 	for position := range accounts {
-		buffer = appendAccount(buffer, &accounts[position], incoming[query.GetFirstIndex()+uint64(position)])
+		buffer = appendAccount(buffer, &accounts[position], incoming[query.GetFirstIndex()+uint64(position)], format)
 	}
 	return buffer, nil
 }

@@ -42,6 +42,7 @@ type fixture struct {
 
 func newFixture(t *testing.T, blockCount int) *fixture {
 	f := &fixture{Chain: ledgertest.NewChain(t, rand.New(rand.NewPCG(2, 2)).IntN), t: t, viewHeight: block.Height(blockCount)}
+	f.UpgradeHeight = block.Height(blockCount / 2)
 	f.AppendRandomBlocks(blockCount)
 	f.location = storetest.NewLocation()
 	scheduler := simulator.NewScheduler(1)
@@ -282,8 +283,23 @@ func TestOnlySmallReadsAtTheTipAreCheap(t *testing.T) {
 	}
 }
 
+func TestAnswerHasLongRecordsOnlyFromFormat5(t *testing.T) {
+	account := state.Account{Overdrawn: 900, Held: 3, DailyDebitLimit: 8, DailyDebits: 2, DebitDay: 20_000, Frozen: true, HasDailyLimit: true}
+	for format, expectedFlag := range map[block.Format]byte{block.Format4: extendedFlag, block.Format5: longFlag} {
+		credited := account
+		encoded := appendAccount(nil, &credited, 7, format)
+		decoder := NewAccountDecoder(&wire.ShardAnswer{Accounts: encoded})
+		actual, expected := decoder.DecodeAccount(1), AccountResult{ID: 1, Exists: true, Account: credited, Incoming: 7}
+		if err := decoder.Finish(); actual != expected || err != nil || encoded[0] != expectedFlag|incomingFlag {
+			t.Errorf("format %s: the flags are %#x and the account is %+v (%v), expected %+v", format, encoded[0], actual, err, expected)
+		}
+	}
+}
+
 func FuzzAccountDecoder(f *testing.F) {
-	f.Add(appendAccount(nil, &state.Account{Balance: 900, Held: 3, Frozen: true}, 7))
+	f.Add(appendAccount(nil, &state.Account{Balance: 900, Held: 3, Frozen: true}, 7, block.Format5))
+	f.Add(appendAccount(nil, &state.Account{Overdrawn: 900}, 7, block.Format4))
+	f.Add(appendAccount(nil, &state.Account{Overdrawn: 900}, 7, block.Format5))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		decoder := NewAccountDecoder(&wire.ShardAnswer{Accounts: data})
 		for count := 1; decoder.HasNext(); count++ {

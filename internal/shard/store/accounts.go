@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
@@ -16,8 +17,8 @@ import (
 // n or, without one, the current value. Readers take the current value first, so a concurrent Commit only
 // adds entries that give the same answer.
 //
-// The entry of an account that is not state.Account.IsShort holds a marker, and three entries of the same block
-// under firstExtensionKey plus its index hold the account.
+// The entry of an account that is not state.Account.IsShort holds a marker. Entries of the same block under
+// firstExtensionKey plus its index then hold its long record or, before block.Format5, its extension.
 const (
 	firstExtensionKey = state.MaxAccountCount
 
@@ -25,11 +26,15 @@ const (
 	copyChunkAccounts = 1 << 16
 )
 
-func appendAccountEntries(entries []index.Entry, accountIndex uint64, number block.Number, account *state.Account) []index.Entry {
-	entry := index.Entry{Key: accountIndex, Number: uint64(number)}
+func appendAccountEntries(entries []index.Entry, accountIndex uint64, header *block.Header, account *state.Account) []index.Entry {
+	entry := index.Entry{Key: accountIndex, Number: uint64(header.Number)}
 	if account.IsShort() {
 		entry.Values = account.EncodeShort()
 		return append(entries, entry)
+	}
+	if header.Format >= block.Format5 {
+		entry.Values = state.NewLongMarker()
+		return appendByteEntries(append(entries, entry), firstExtensionKey+accountIndex, header.Number, account.AppendLongRecord(nil))
 	}
 	entry.Values = state.NewExtensionMarker(0)
 	entries = append(entries, entry)
@@ -42,19 +47,37 @@ func appendAccountEntries(entries []index.Entry, accountIndex uint64, number blo
 
 // decodeAccount returns the account that an entry of its history describes.
 func (s *Store) decodeAccount(entry index.Entry) (state.Account, error) {
-	if short := state.ShortWords(entry.Values); !short.IsExtensionMarker() {
+	short := state.ShortWords(entry.Values)
+	if !short.IsMarker() {
 		return short.Decode(), nil
 	}
-	var words state.AccountWords
-	count := 0
+	var values []uint64
 	err := s.trees[historyTree].ScanEntries(index.Query{Key: firstExtensionKey + entry.Key, First: entry.Number, Last: entry.Number}, func(part index.Entry) bool {
-		count += copy(words[count:], part.Values[:])
-		return count < len(words)
+		values = append(values, part.Values[:]...)
+		return len(values) < countRecordValues(short, values[0])
 	})
-	if err == nil && count < len(words) {
+	if err == nil && (len(values) == 0 || len(values) < countRecordValues(short, values[0])) {
 		err = s.newMissingEntryError(block.Number(entry.Number), fmt.Sprintf("account %d", entry.Key))
 	}
-	return words.Decode(), err
+	switch {
+	case err != nil:
+		return state.Account{}, err
+	case !short.IsLongMarker():
+		return (*state.AccountWords)(values).Decode(), nil
+	}
+	var encoded []byte
+	for _, value := range values {
+		encoded = binary.LittleEndian.AppendUint64(encoded, value)
+	}
+	return state.DecodeLongRecord(encoded[1:][:encoded[0]])
+}
+
+// countRecordValues returns the number of values that the record of marker needs. A long record starts with a byte for its size.
+func countRecordValues(marker state.ShortWords, firstValue uint64) int {
+	if marker.IsLongMarker() {
+		return 1 + int(uint8(firstValue))/8
+	}
+	return len(state.AccountWords{})
 }
 
 // CloneState returns a copy of the final state and the entry of its last block. It delays a Commit by one
@@ -131,7 +154,7 @@ func (s *Store) GetStateAt(number block.Number, firstIndex, count uint64) ([]sta
 	keys := index.KeyRange{First: firstIndex, Last: firstIndex + uint64(len(accounts)) - 1}
 	extended := make(map[uint64]index.Entry)
 	err = s.trees[historyTree].VisitRange(keys, uint64(number)+1, uint64(last), func(entry index.Entry) {
-		if short := state.ShortWords(entry.Values); short.IsExtensionMarker() {
+		if short := state.ShortWords(entry.Values); short.IsMarker() {
 			extended[entry.Key] = entry
 		} else {
 			accounts[entry.Key-firstIndex] = short.Decode()

@@ -82,7 +82,7 @@ func (s *Store) applyBlock(entry *block.Entry, body *block.Body, encoded []byte,
 	defer s.mutex.Unlock()
 	accountCount := s.state.AccountCount()
 	s.stateErr = applyBody(s.state, header, body, func(accountIndex uint64, before state.Account) {
-		history = appendAccountEntries(history, accountIndex, header.Number, &before)
+		history = appendAccountEntries(history, accountIndex, header, &before)
 	})
 	if s.stateErr != nil {
 		return s.stateErr

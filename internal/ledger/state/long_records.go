@@ -1,0 +1,232 @@
+package state
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"math"
+
+	"github.com/pollard-pay/pollard/internal/ledger/merkle"
+	"github.com/pollard-pay/pollard/internal/platform/codec"
+)
+
+// From block.Format5 on, an account or a hold that does not fit its array's fixed record has a long record, of variable size.
+// The fixed record then holds a marker, and the second half of its leaf is the long record's hash:
+//
+//	account leaf   0, longMarker | salt              | SHA-256(domainLongRecord, long record)
+//	hold leaf      payer, 0      | longMarker, 0     | SHA-256(domainLongRecord, long record)
+//
+// So a long record needs no Merkle path of its own, and a state without any has the root that earlier formats gave it. In
+// memory, the word before longMarker is a longHandle. No hash and no encoding has that. See journal/state-layout.md.
+const (
+	longMarker = math.MaxUint64 - 1
+	// longHashOffset is the position of the hash in a leaf.
+	longHashOffset = merkle.LeafBytes - len(merkle.Hash{})
+	// maxLongRecordBytes lets one byte hold the size.
+	maxLongRecordBytes = math.MaxUint8
+	// slotStepBytes is the difference between the slot sizes of two size classes.
+	slotStepBytes = 16
+)
+
+// longHandle locates a long record in memory: its size class above its slot.
+type longHandle uint64
+
+// maxLongHandle is far below the balance that a short account record with the second word longMarker would have.
+const maxLongHandle = 1<<40 - 1
+
+func (h longHandle) getClass() int { return int(h >> 32) }
+func (h longHandle) getSlot() int  { return int(uint32(h)) }
+
+func isLongMarker(first, second uint64) bool { return second == longMarker && first <= maxLongHandle }
+
+// findLongHandle returns the handle in a fixed record, and whether that has a marker.
+func (f *leafFormat) findLongHandle(record []byte) (longHandle, bool) {
+	words := readShortWords(record[f.markerOffset:])
+	return longHandle(words[0]), isLongMarker(words[0], words[1])
+}
+
+func (f *leafFormat) writeLongMarker(record []byte, handle longHandle) {
+	ShortWords{uint64(handle), longMarker}.write(record[f.markerOffset:])
+}
+
+// completeLongLeaves turns each marker in leaves into the leaf of its long record.
+func (f *leafFormat) completeLongLeaves(leaves []byte, getHash func(longHandle) merkle.Hash) {
+	for ; len(leaves) > 0; leaves = leaves[merkle.LeafBytes:] {
+		if handle, isLong := f.findLongHandle(leaves); isLong {
+			f.writeLongLeaf(leaves, getHash(handle))
+		}
+	}
+}
+
+func (f *leafFormat) writeLongLeaf(leaf []byte, hash merkle.Hash) {
+	f.writeLongMarker(leaf, 0)
+	*(*merkle.Hash)(leaf[longHashOffset:]) = hash
+}
+
+func hashLongRecord(long []byte) merkle.Hash {
+	var scratch [1 + maxLongRecordBytes]byte
+	return sha256.Sum256(append(append(scratch[:0], domainLongRecord), long...))
+}
+
+// longRecords holds the long records of one array. It has no pointer for each record, so the garbage collector never scans it.
+type longRecords struct {
+	// slabs has one element for each size class up to the largest that was used.
+	slabs []slab
+	count int
+}
+
+// slab holds slots of one size. A used slot has the size of its record, and the record. A free one has the next freeSlot.
+type slab struct {
+	slots []byte
+	// freeSlot is the first free slot plus 1, or 0.
+	freeSlot uint32
+}
+
+func computeSlotBytes(class int) int { return (class + 1) * slotStepBytes }
+
+func (r *longRecords) getSlot(handle longHandle) []byte {
+	size := computeSlotBytes(handle.getClass())
+	return r.slabs[handle.getClass()].slots[handle.getSlot()*size:][:size]
+}
+
+// getRecord returns memory that is valid until the next change.
+func (r *longRecords) getRecord(handle longHandle) []byte { return cutSizedRecord(r.getSlot(handle)) }
+
+// addRecord takes the slot of its size class that was freed last, if there is one.
+func (r *longRecords) addRecord(long []byte) longHandle {
+	class := len(long) / slotStepBytes
+	for len(r.slabs) <= class {
+		r.slabs = append(r.slabs, slab{})
+	}
+	target, handle := &r.slabs[class], longHandle(class)<<32
+	if target.freeSlot == 0 {
+		handle |= longHandle(len(target.slots) / computeSlotBytes(class))
+		target.slots = merkle.GrowArray(target.slots, len(target.slots)+computeSlotBytes(class))
+	} else {
+		handle |= longHandle(target.freeSlot - 1)
+		target.freeSlot = binary.LittleEndian.Uint32(r.getSlot(handle))
+	}
+	appendSizedRecord(r.getSlot(handle)[:0], long)
+	r.count++
+	return handle
+}
+
+// newLongRecords allocates the slots for a list of results of appendSizedRecord at once, and adds no record.
+func newLongRecords(encoded []byte) (records longRecords) {
+	var counts []int
+	for offset := 0; offset < len(encoded); offset += 1 + int(encoded[offset]) {
+		class := int(encoded[offset]) / slotStepBytes
+		counts = append(counts, make([]int, max(class+1-len(counts), 0))...)
+		counts[class]++
+	}
+	for class, count := range counts {
+		records.slabs = append(records.slabs, slab{slots: merkle.AllocateArray(count * computeSlotBytes(class))[:0]})
+	}
+	return records
+}
+
+func (r *longRecords) removeRecord(handle longHandle) {
+	target := &r.slabs[handle.getClass()]
+	binary.LittleEndian.PutUint32(r.getSlot(handle), target.freeSlot)
+	target.freeSlot = uint32(handle.getSlot()) + 1
+	r.count--
+}
+
+func (r *longRecords) clone() longRecords {
+	clone := longRecords{count: r.count}
+	for _, source := range r.slabs {
+		clone.slabs = append(clone.slabs, slab{slots: cloneArray(nil, source.slots), freeSlot: source.freeSlot})
+	}
+	return clone
+}
+
+func appendSizedRecord(buffer, long []byte) []byte {
+	if len(long) > maxLongRecordBytes {
+		panic(fmt.Sprintf("long record has %d bytes, above the limit of %d", len(long), maxLongRecordBytes))
+	}
+	return append(append(buffer, byte(len(long))), long...)
+}
+
+// cutSizedRecord returns the record that appendSizedRecord wrote at the start of data.
+func cutSizedRecord(data []byte) []byte { return data[1:][:data[0]] }
+
+// readSizedRecord is cutSizedRecord for input that may be malformed.
+func readSizedRecord(reader *codec.Reader, buffer *[maxLongRecordBytes]byte) []byte {
+	long := buffer[:reader.ReadUint8()]
+	reader.ReadFixed(long)
+	return long
+}
+
+// getLongRecord returns the long record of one of the array's fixed records, or nil. It is valid until the array changes.
+func (a *recordArray) getLongRecord(record []byte) []byte {
+	if handle, isLong := a.findLongHandle(record); isLong {
+		return a.long.getRecord(handle)
+	}
+	return nil
+}
+
+// clearRecord zeroes a result of accessRecord, and frees its long record if it has one.
+func (a *recordArray) clearRecord(record []byte) {
+	if handle, isLong := a.findLongHandle(record); isLong {
+		a.long.removeRecord(handle)
+	}
+	clear(record)
+}
+
+// setLongRecord replaces a result of accessRecord by a marker for a copy of long.
+func (a *recordArray) setLongRecord(record, long []byte) {
+	a.clearRecord(record)
+	a.writeLongMarker(record, a.long.addRecord(long))
+}
+
+// attachLongRecords completes an array whose markers have no handles. encoded has a result of appendSizedRecord for each.
+func (a *recordArray) attachLongRecords(encoded []byte) error {
+	var buffer [maxLongRecordBytes]byte
+	a.long = newLongRecords(encoded)
+	reader, words := codec.NewReader(encoded), make([]uint64, a.longWordCount)
+	for records := a.records; len(records) > 0 && reader.Err() == nil; records = records[a.recordBytes:] {
+		handle, isLong := a.findLongHandle(records)
+		if !isLong {
+			continue
+		}
+		long := readSizedRecord(reader, &buffer)
+		if err := decodeSparseWords(long, words); err != nil {
+			reader.Failf("%w", err)
+		} else if tail := records[min(longHashOffset, a.recordBytes):a.recordBytes]; handle != 0 || len(bytes.Trim(tail, "\x00")) > 0 {
+			reader.Failf("a marker has the handle %d and the tail %x, expected zeros", handle, tail)
+		}
+		a.writeLongMarker(records, a.long.addRecord(long))
+	}
+	if err := reader.Finish(); err != nil {
+		return fmt.Errorf("decode long records: %w", err)
+	}
+	return nil
+}
+
+// longHashes has the hash of each long record of an array, by size class and slot. With it, a block hashes only the records
+// that it accesses, and not the others in their groups of leaves.
+type longHashes [][]byte
+
+func newLongHashes(records *longRecords) (hashes longHashes) {
+	for class, source := range records.slabs {
+		hashes = append(hashes, merkle.AllocateArray(len(source.slots)/computeSlotBytes(class)*len(merkle.Hash{})))
+	}
+	return hashes
+}
+
+func (h longHashes) getHash(handle longHandle) merkle.Hash {
+	return merkle.Hash(h[handle.getClass()][handle.getSlot()*len(merkle.Hash{}):])
+}
+
+// setHash is safe for concurrent use with the handles that newLongHashes has seen.
+func (h *longHashes) setHash(handle longHandle, hash merkle.Hash) {
+	for len(*h) <= handle.getClass() {
+		*h = append(*h, nil)
+	}
+	hashes, offset := &(*h)[handle.getClass()], handle.getSlot()*len(hash)
+	if offset >= len(*hashes) {
+		*hashes = merkle.GrowArray(*hashes, offset+len(hash))
+	}
+	copy((*hashes)[offset:], hash[:])
+}
