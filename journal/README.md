@@ -45,6 +45,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 ## State and storage
 
 - [The state tree: leaf size and hashing](state-tree.md)
+- [Block format 5: tagged fields and long records](state-layout.md)
 - [The block log and snapshots](block-log-and-snapshots.md)
 - [The ID index and the account history: Pebble against log-structured runs](indexes.md)
 - [Scrubbing](scrubbing.md)
@@ -65,6 +66,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 ## Wallet rules and reads
 
 - [Limits, debt and linked transfers without a cost for other accounts](wallet-rules.md)
+- [A model of the wallet rules, and ten mistakes in their design](wallet-model.md)
 - [Finding a payment, its refunds and an account's reference](finding-payments.md)
 - [Unique references: state machines, and the last two Unicode cases](references-as-state-machines.md)
 - [Reads at a height](reads-at-a-height.md)

@@ -1,0 +1,66 @@
+# Block format 5: tagged fields and long records
+
+## Problem
+
+The [wallet rules](wallet-model.md) need an account code, 16 freeze causes, five limits, four counters, holds that remember what they counted, escrows, profiles and up to 64 assets.
+None had room. An account record had no spare bit, and an extension and a hold each filled their leaf. A new field of an operation needed its own lines in the encoder, the decoder, the
+validation, the request identity, the credit and the evidence.
+
+The constraints: earlier blocks replay byte for byte; the activation does no work that grows with the accounts; a dormant account with a code stays at 16 bytes; a plain transfer stays within 3%;
+and a payment between two accounts with full profiles should cost at most 1.5 times a plain one.
+
+## Fields of operations and credits
+
+| Option | Result |
+| --- | --- |
+| All optional fields become tags in format 5 | Not built. A hold would shrink by about 25 bytes. But records, evidence and forwards are decoded without their block, so each would need the format, and one operation would have two encodings |
+| A count byte after every operation | Not built. One byte more for each transfer, and the same need for the format |
+| **A flag in an unused bit, and tags only for new fields** | A plain transfer does not grow, and an operation has one encoding in every format |
+
+One table in `block/fields.go` gives each field's tag, limit, kinds and audience. Its struct says whether it is part of the request. Credits use the same table, and carry the fields that a payee may see.
+No field has that audience yet, so a test changes one row to run that path. The table uses reflection, but only for an operation that has a tagged field. The decoder also refuses empty details now, which no release wrote.
+
+## Records
+
+| Option | Activation | Merkle paths for a limited account | Result |
+| --- | --- | --- | --- |
+| Widen every record | Rewrites the state | 1 | Not built: dormant accounts grow |
+| More arrays like the extensions, for limits, counters and holds | None | 2 or 3 | The existing extensions show its cost: 2 paths double a payment, below |
+| One array of records that span several leaves | None | 2 | Not built, for the same reason. Its size would also be fixed again |
+| **The hash of a record of variable size, in the unused half of the account's leaf** | None | 1 | Built |
+
+An account's leaf had 16 bytes of record, 16 of salt and 32 zeros. With a *long record*, the first 16 are a marker and the last 32 its hash. A long record is a bitmap and the varints of the words that are not zero,
+so a new word changes no stored hash. Every hold of format 5 has one too, and so does the summary if it has a word that is not zero.
+
+- **The activation is no event.** A state of format 4 is a state of format 5, with the same root and the same snapshot. An account leaves its extension with its first write, in an ordinary proven block. The abandoned extension stays
+  in memory and in the root, at 48 bytes: removing it would need a free list in the state, for a set that no longer grows. A genesis still uses extensions, because the audit rebuilds it from the accounts.
+- **A long record's position is in no root,** so memory needs no consensus. Slots are in size classes of 16 bytes, without pointers. An account that fits its short record again frees its slot, which an extension never did.
+  A snapshot lists long records in the order of their accounts, so all replicas write the same bytes.
+- **A leader keeps each long record's hash,** at 32 bytes. Its tree stores no level below groups of four leaves, so it would otherwise copy and hash three neighbours for each access.
+- The history index and the answers between nodes use the same encoding from format 5 on.
+
+A mistake: a hold's marker leaves 32 bytes of its fixed record unused, and the first witness decoder ignored them. It could not change a result, but the test that flips every byte of a witness found it. They must now be zero.
+
+## Where the rest goes
+
+Nothing below has code yet. Each item is absent while it is zero, so adding it changes no stored block, root or snapshot.
+
+| What | Where |
+| --- | --- |
+| Code and freeze causes 1 to 15 of an account without counters | A third form of the 16-byte record. First word: cause 0 in bit 63, 0 in bit 62, and the balance below it. Second word: treasury in bit 63, 1 in bit 62, 0 in bit 61, then 16 bits of code, 15 of causes and 30 of held amount. More would be held than the balance, so no short record equals it, and both markers have bit 61. A balance from 2^62 or holds from 2^30 need a long record. The history index stores the two words as they are |
+| The same in a long record | `freezeCausesWord`, and a new word for the code |
+| An account's own limits | Four new words, each with a bit in `flagsWord` that says it is set |
+| Counters | A sum and an end for each, like `dailyDebitSumWord` and `dailyDebitEndWord`. The end is in minutes, so any UTC offset fits. `Account.DebitDay` then becomes that end. The two debit counters also get a serial number |
+| The source of serial numbers | A summary word that only grows. The model counts them for each account, but then an account could never drop its ended counters and become short again |
+| What a hold counted; its code and external ID | New hold words: a serial number and an amount for the day and for the month, the code, and a digest like that of the reference |
+| An escrow | A long record in the hold array of the coordinator, under the remote member's key, with the deadline as its expiry. New words have the group's key, the request's hash and what was counted. The slot claim and the expiry queue then serve it as they are |
+| A credit's group, hash, deadline and counted amounts, and the mark of a forced credit | Tagged fields. The group's must not be in a payee's evidence or in a payout, so they need a fourth audience |
+| An escrow's ending; a payment's diverted, released and returned amounts | The ID index, like refund totals: the leader supplies them as tagged fields, and the audit checks them. The ending is an operation under the member's key |
+| Profiles and the UTC offset | Body section 2 has a whole new version, and header section 2 its number and hash, which the orderers compare with the chain's. Summary words keep the number, size and hash. The bytes end each snapshot and witness, so a prover needs no proof of absence. That needs a limit of a few hundred profiles |
+| An asset's accounts | Asset 0 keeps the indexes below 2^30, to which `MaxAccountCount` falls. Asset a has 2^24 from 2^30 + (a - 1) × 2^24, in an array and a tree of its own. A summary word has a bit for each asset in use. Their counts, generations and roots form one hash, which follows the extensions' root in the state root's preimage and ends an account's path. Their totals are private, and their sections end the snapshot and the witness |
+| Overflow and escrow accounts | The last range of 2^24, which no asset has: 2a and 2a + 1 from its start, in generation 0. They exist without a creation, so a credit to them cannot fail. One more array has all 128 |
+| Assets in a header | Header section 1 lists, for each asset above 0 that the block changed, its count, money and debt. The existing fields stay those of asset 0. Closures are indexes, and so already name their asset. A header of format 5 ends with its number of sections, which is 0 today |
+| Totals by code | Nowhere. Stored totals would add a leaf to every transfer between two codes. `GetTotals` scans the accounts as an export does. That is quick at the tip; an old height also costs the changes since, and can get a derived index if that is too slow |
+
+With all of these, an account has 22 words and an escrow about 20, within the 255 bytes of a long record. Three limits need a look then: `query.MaxRangeAccounts` assumes 80 bytes for an account,
+`block.MaxOperationBytes` assumes references of 128 bytes, and a leader must close a block of format 4 before it consumes a credit whose tagged fields change execution.
