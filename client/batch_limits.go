@@ -25,6 +25,9 @@ const reasonBatchTooLarge = "batch_too_large"
 // requestFieldBytes is above the encoded size of a request's fields other than its transfers.
 const requestFieldBytes = 32
 
+// maxUncheckedJSONTransfers fit into a request beside maxMergedCredits, although JSON escapes a byte of a reference as up to 6.
+const maxUncheckedJSONTransfers = MaxRequestBytes / (6*block.MaxReferenceBytes + 1024)
+
 func checkBatchSize(count int) error {
 	if count > MaxBatchSize {
 		return connect.Errorf(connect.CodeInvalidArgument, "the batch has %d elements, above the limit of %d", count, MaxBatchSize)

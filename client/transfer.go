@@ -131,8 +131,9 @@ func (c *Client) Submit(ctx context.Context, transfers []Transfer, options Submi
 		creditCount += len(transfer.Credits)
 	}
 	s.linkTransfers(transfers)
-	if s.err == nil && creditCount > maxMergedCredits {
-		s.hasManyCredits, s.err = true, checkRequestSize(transfers, c.options.Protocol)
+	s.hasManyCredits = creditCount > maxMergedCredits
+	if s.err == nil && (s.hasManyCredits || c.options.Protocol == ProtocolJSON && len(transfers) > maxUncheckedJSONTransfers) {
+		s.err = checkRequestSize(transfers, c.options.Protocol)
 	}
 	if c.options.Protocol == ProtocolStream {
 		s.transfers = transfers

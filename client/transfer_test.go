@@ -259,10 +259,15 @@ func TestOversizedBatchIsRefusedUnsent(t *testing.T) {
 		}})
 		ledger := openClient(t, cluster.Config, options)
 		largeSplit := client.NewSplit(1, slices.Repeat([]client.Credit{{To: 1 << 60, Amount: 1 << 50}}, 64)...)
-		for expected, transfers := range map[string][]client.Transfer{
+		batches := map[string][]client.Transfer{
 			"8193 elements":                     slices.Repeat([]client.Transfer{payment}, client.MaxBatchSize+1),
 			"bytes, above the limit of 4194304": slices.Repeat([]client.Transfer{largeSplit}, 3200),
-		} {
+		}
+		if options.Protocol == client.ProtocolJSON {
+			escapedPayment := client.Transfer{From: 1, To: 2, Amount: 1, Reference: strings.Repeat("\x01", 128)}
+			batches["needs a request of"] = slices.Repeat([]client.Transfer{escapedPayment}, client.MaxBatchSize)
+		}
+		for expected, transfers := range batches {
 			receipts, err := ledger.CreateTransfers(t.Context(), transfers, client.SubmitOptions{})
 			if err == nil || !strings.Contains(err.Error(), expected) || len(receipts) != len(transfers) {
 				t.Fatalf("got %d receipts and error %v, expected %d and %q", len(receipts), err, len(transfers), expected)
