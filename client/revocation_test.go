@@ -27,18 +27,36 @@ func mustSucceed[T any](value T, err error) T {
 	return value
 }
 
-func TestRemovedNodeGetsNoFurtherRequest(t *testing.T) {
+func TestRevokedNodeGetsNoFurtherRequest(t *testing.T) {
+	id := pki.GenerateEnrollmentID()
+	t.Run("removed", func(t *testing.T) {
+		checkRevokedNode(t, id, func(routing *pollardv1.GetRoutingResponse) {
+			routing.MinCertificateNotBefore = map[string]int64{"node-1": math.MaxInt64}
+		})
+	})
+	t.Run("replaced", func(t *testing.T) {
+		checkRevokedNode(t, id, func(routing *pollardv1.GetRoutingResponse) { routing.RetiredEnrollmentIds = []string{id, "2", "1"} })
+	})
+	t.Run("replaced without an ID", func(t *testing.T) {
+		checkRevokedNode(t, "", func(routing *pollardv1.GetRoutingResponse) {
+			routing.RequiresEnrollment, routing.UnenrolledNames = true, []string{"node-2"}
+		})
+	})
+}
+
+func checkRevokedNode(t *testing.T, enrollmentID string, revoke func(*pollardv1.GetRoutingResponse)) {
 	path := filepath.Join(t.TempDir(), "authority.pem")
 	if err := os.WriteFile(path, mustSucceed(pki.GenerateAuthority()), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	authority := mustSucceed(pki.LoadAuthority(path))
-	identity := mustSucceed(authority.IssueIdentity("node-1", "node", "127.0.0.1"))
+	identity := mustSucceed(authority.IssueIdentity("node-1", "node", enrollmentID, "127.0.0.1"))
 
 	var isRemoved atomic.Bool
 	cluster := fakeledger.Start(t, fakeledger.Hooks{Route: func(node int, response *pollardv1.GetRoutingResponse) {
 		if isRemoved.Load() && node != 0 {
-			response.ConfigVersion, response.MinCertificateNotBefore = 1, map[string]int64{"node-1": math.MaxInt64}
+			response.ConfigVersion = 1
+			revoke(response)
 		}
 	}})
 	// unusedCount is the number of connections that were opened since the last request.

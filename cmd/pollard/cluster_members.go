@@ -1,7 +1,6 @@
 package main
 
 import (
-	"crypto/ed25519"
 	"fmt"
 	"slices"
 	"time"
@@ -25,25 +24,16 @@ func loadRegistration(command *cobra.Command) (*pollardv1.RegisterProcessRequest
 	if err != nil {
 		return nil, err
 	}
-	credentials, err := process.LoadCredentials()
+	enrollment, err := process.LoadEnrollment()
 	if err != nil {
 		return nil, err
 	}
-	request := &pollardv1.RegisterProcessRequest{
+	return &pollardv1.RegisterProcessRequest{
 		Role: string(process.Role), Name: process.Name, Address: process.Advertise, Zone: process.Zone, ClusterId: process.ClusterID,
-		Endpoint: process.Endpoint, Shards: process.Shards, CertificateNotBefore: credentials.GetCertificate().Leaf.NotBefore.Unix(),
-	}
-	if process.Role == wire.RoleProver {
-		key, err := process.LoadProverKey()
-		if err != nil {
-			return nil, err
-		}
-		request.PublicKey = key.Public().(ed25519.PublicKey)
-		if request.KeyNotBefore, err = process.LoadProverKeyNotBefore(); err != nil {
-			return nil, err
-		}
-	}
-	return request, nil
+		Endpoint: process.Endpoint, Shards: process.Shards, PublicKey: enrollment.GetPublicKey(),
+		EnrollmentId: enrollment.ID, SupersededEnrollmentIds: enrollment.SupersededIDs,
+		CertificateNotBefore: enrollment.CertificateNotBefore, KeyNotBefore: enrollment.ProverKey.NotBefore,
+	}, nil
 }
 
 func addProcess(command *cobra.Command, ledger *client.Client, _ []string) (string, error) {

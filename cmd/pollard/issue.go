@@ -29,7 +29,7 @@ func init() {
 	name := command.Flags().String("name", "", "the process, such as node-4")
 	topologyPath := command.Flags().String("topology", "", "the updated YAML `file` of the hosts and zones; a local cluster has none, and the process gets free ports")
 	directory := command.Flags().String("cluster-dir", "", "the `directory` from 'pollard init' or 'pollard up'")
-	replace := command.Flags().Bool("replace", false, "overwrite the config directory of an orderer or node that moves to another host")
+	replace := command.Flags().Bool("replace", false, "overwrite the config directory of an orderer or node; 'pollard cluster replace' then revokes its earlier certificates")
 	requireFlagsOrArguments(command, "name", "cluster-dir")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		c, err := config.Open(*directory)

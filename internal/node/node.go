@@ -84,7 +84,9 @@ type Node struct {
 	reportPolls  map[uint64]*reportPoll
 
 	stopping, diskLow atomic.Bool
-	treeBuildCount    atomic.Int32
+	// hasConfig is set once OnConfig has had the first view's configuration.
+	hasConfig      atomic.Bool
+	treeBuildCount atomic.Int32
 }
 
 // New starts a node. Its replicas open in the background once the node has reached an orderer.
@@ -147,6 +149,9 @@ func (n *Node) Dispatcher() *dispatcher.Dispatcher { return n.dispatcher }
 
 // HandleMessage is the node's wire.Handler.
 func (n *Node) HandleMessage(from wire.Peer, message proto.Message) bool {
+	if !n.admitMessage(from, message) {
+		return true
+	}
 	if from.Role != wire.RoleNode {
 		return n.ordering.HandleMessage(from, message) || n.dispatcher.HandleMessage(from, message)
 	}
@@ -195,6 +200,7 @@ func (n *Node) publishUpdate(update client.Update) {
 		if n.options.OnConfig != nil {
 			n.options.OnConfig(update.View.Config)
 		}
+		n.hasConfig.Store(true)
 		n.dispatcher.SetConfig(update.View.Config)
 		n.monitor.SetConfig(update.View.Config)
 		n.uploader.SetConfig(update.View.Config)

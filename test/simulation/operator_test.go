@@ -2,7 +2,9 @@ package simulation
 
 import (
 	"context"
+	"encoding/base32"
 	"errors"
+	"fmt"
 	"iter"
 	"slices"
 	"time"
@@ -100,6 +102,11 @@ func (s *simulation) archiveBodies() func() {
 	})
 }
 
+// drawEnrollmentID replaces pki.GenerateEnrollmentID, whose results no seed determines.
+func (s *simulation) drawEnrollmentID() string {
+	return base32.StdEncoding.EncodeToString(fmt.Appendf(nil, "%020d", s.Random.Uint64()))
+}
+
 // replaceProver adds a prover and revokes the key of another, which keeps running.
 func (s *simulation) replaceProver() func() {
 	return s.startOperatorTask("replacement of a prover", func(o operator) {
@@ -109,6 +116,7 @@ func (s *simulation) replaceProver() func() {
 		added := newProverConfig(s.provers[len(s.provers)-1].name)
 		callAdmin(o, (*admin.Service).RegisterProcess, &pollardv1.RegisterProcessRequest{
 			Role: string(wire.RoleProver), Name: added.GetName(), Address: unusedAddress, PublicKey: added.GetPublicKey(), Shards: old.GetShards(),
+			EnrollmentId: s.drawEnrollmentID(),
 		})
 		callAdmin(o, (*admin.Service).RevokeProver, &pollardv1.RevokeProverRequest{Prover: old.GetName()})
 	})
@@ -127,7 +135,7 @@ func (s *simulation) moveReplicas() func() {
 	return s.startOperatorTask("addition of a node", func(o operator) {
 		callAdmin(o, (*admin.Service).RegisterProcess, &pollardv1.RegisterProcessRequest{
 			Role: string(wire.RoleNode), Name: formatName(wire.RoleNode, s.machineCounts[wire.RoleNode]),
-			Address: unusedAddress, Endpoint: "http://" + unusedAddress,
+			Address: unusedAddress, Endpoint: "http://" + unusedAddress, EnrollmentId: s.drawEnrollmentID(),
 		})
 		s.nodes = s.addMachines(wire.RoleNode, s.nodes, 1)
 		callAdmin(o, (*admin.Service).Rebalance, &pollardv1.RebalanceRequest{})

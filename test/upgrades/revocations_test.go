@@ -5,46 +5,56 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/test/harness"
 )
 
-func TestRevocationsOfThePreviousReleaseOutlastTheUpgrade(t *testing.T) {
+func TestRevocationsBesideThePreviousReleaseOutlastTheUpgrade(t *testing.T) {
 	t.Parallel()
-	earlierBinary := buildRelease(t, version3Release).Binary
-	c := harness.StartWithBinary(t, earlierBinary, harness.Options{Accounts: 10, Shards: 1})
-	runEarlierCommand := func(arguments ...string) harness.Result {
-		return harness.RunBinary(t, earlierBinary, append(arguments, "--client-config", c.GetClientConfigPath())...)
+	earlierBinary, binary := buildRelease(t, previousRelease).Binary, harness.GetBinary(t)
+	c := harness.StartWithBinary(t, earlierBinary, harness.Options{Accounts: 10, Shards: 1, Provers: 1})
+	runCommand := func(binary string, arguments ...string) harness.Result {
+		return harness.RunBinary(t, binary, append(arguments, "--client-config", c.GetClientConfigPath())...)
 	}
-	c.RunCommand(t, "token", "create", "shop", "--scopes=read").RequireSuccess(t)
-	c.RunCommand(t, "token", "revoke", "shop").RequireSuccess(t)
+	copyDirectory := func(directory string) string {
+		copied := t.TempDir()
+		harness.RequireNoError(t, os.CopyFS(copied, os.DirFS(directory)))
+		return copied
+	}
+	replace := func(name, directory string) harness.Result {
+		return runCommand(binary, "cluster", "replace", name, "--config", directory)
+	}
+	originalOrderer := copyDirectory(filepath.Join(c.Directory, "config", "orderer-2"))
 
-	proverDirectory := filepath.Join(c.Directory, "config", "prover-3")
-	keyPath := filepath.Join(proverDirectory, "prover-key.pem")
-	issueProver := func(binary string) {
-		harness.RequireNoError(t, os.RemoveAll(proverDirectory))
-		harness.RunBinary(t, binary, "issue", "--name=prover-3", "--cluster-dir", c.Directory).RequireSuccess(t)
-	}
-	replaceProver := func() harness.Result {
-		return c.RunCommand(t, "cluster", "replace", "prover-3", "--config", proverDirectory)
-	}
-	issueProver(earlierBinary)
-	revokedKey, err := os.ReadFile(keyPath)
-	harness.RequireNoError(t, err)
-	c.RunCommand(t, "cluster", "add", "--config", proverDirectory).RequireSuccess(t)
-	c.RunCommand(t, "cluster", "revoke-prover", "prover-3").RequireSuccess(t)
-	issueProver(harness.GetBinary(t))
-	runEarlierCommand("cluster", "replace", "prover-3", "--config", proverDirectory).RequireSuccess(t)
-	c.RunCommand(t, "cluster", "revoke-prover", "prover-3").RequireSuccess(t)
+	// Nodes of the previous release register this release's directories.
+	removedNode := copyDirectory(c.AddProcess(t, wire.RoleNode, "node-4").Directory)
+	runCommand(binary, "cluster", "add", "--config", removedNode).RequireSuccess(t)
+	runCommand(binary, "cluster", "add", "--config", c.AddProcess(t, wire.RoleProver, "prover-2").Directory).RequireSuccess(t)
+	runCommand(binary, "token", "create", "shop", "--scopes=read").RequireSuccess(t)
 
-	restartOnBinary(t, c, harness.GetBinary(t))
+	// Nodes of this release revoke beside an ordering majority of the previous one.
+	restartOnBinary(t, c, binary, "orderer-1", "orderer-3", "orderer-4", "prover-1")
 	waitForProblems(t, c, "")
-	c.RunCommand(t, "cluster", "finish-upgrade").RequireSuccess(t)
+	replacedOrderer := copyDirectory(c.AddProcess(t, wire.RoleOrderer, "orderer-2").Directory)
+	replace("orderer-2", replacedOrderer).RequireSuccess(t)
+	runCommand(earlierBinary, "cluster", "remove", "node-4").RequireSuccess(t)
+	runCommand(binary, "cluster", "revoke-prover", "prover-1").RequireSuccess(t)
+	runCommand(binary, "token", "revoke", "shop").RequireSuccess(t)
+	runCommand(binary, "cluster", "add", "--config", removedNode).RequireFailure(t, "is revoked")
+	replace("orderer-2", originalOrderer).RequireFailure(t, "is revoked")
+	pay(t, c)
 
-	runEarlierCommand("token", "create", "shop", "--scopes=read").RequireFailure(t, "revoked before cluster version 4")
-	c.RunCommand(t, "token", "create", "shop", "--scopes=read").RequireSuccess(t)
-	issueProver(c.Binary)
-	harness.RequireNoError(t, os.WriteFile(keyPath, revokedKey, 0o600))
-	replaceProver().RequireFailure(t, "revoked before cluster version 4")
-	issueProver(c.Binary)
-	replaceProver().RequireSuccess(t)
+	restartOnBinary(t, c, binary)
+	waitForProblems(t, c, "")
+	runCommand(binary, "cluster", "finish-upgrade").RequireSuccess(t)
+	harness.RunCommand(t, "certificates", "renew", "--cluster-dir", c.Directory).RequireSuccess(t)
+	waitForProblems(t, c, "")
+	runCommand(binary, "cluster", "add", "--config", removedNode).RequireFailure(t, "is revoked")
+	replace("orderer-2", c.AddProcess(t, wire.RoleOrderer, "orderer-2").Directory).RequireSuccess(t)
+	replace("orderer-2", replacedOrderer).RequireFailure(t, "is revoked")
+	runCommand(binary, "cluster", "add", "--config", c.AddProcess(t, wire.RoleNode, "node-4").Directory).RequireSuccess(t)
+	harness.RunBinary(t, earlierBinary, "issue", "prover-3", "--cluster-dir", c.Directory).RequireSuccess(t)
+	runCommand(binary, "cluster", "add", "--config", filepath.Join(c.Directory, "config", "prover-3")).RequireFailure(t, "enrollmentId is missing")
+	waitForProblems(t, c, "")
+	pay(t, c)
 }

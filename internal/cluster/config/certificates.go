@@ -27,7 +27,7 @@ func (c *Cluster) RenewCertificates() error {
 	return cmp.Or(c.RenewProcessCertificates(), c.writeMonitoringCredentials(), c.WriteClientConfig())
 }
 
-// RenewProcessCertificates gives every config directory a new certificate and key, and the trusted authorities.
+// RenewProcessCertificates gives every config directory a new certificate and key, and the trusted authorities. It keeps the enrollment IDs.
 func (c *Cluster) RenewProcessCertificates() error {
 	for _, process := range c.Processes {
 		if err := c.writeProcessCredentials(process); err != nil {
@@ -108,20 +108,24 @@ func (c *Cluster) encodeTrustedAuthorities() ([]byte, error) {
 }
 
 func (c *Cluster) writeProcessCredentials(process *Process) error {
-	return c.writeCredentials(process.Directory, process.Name, string(process.Role), process.listCertificateHosts())
+	ids, err := readEnrollmentIDs(process.Directory)
+	if err != nil {
+		return err
+	}
+	return c.writeCredentials(process.Directory, process.Name, string(process.Role), cmp.Or(ids...), process.listCertificateHosts())
 }
 
 func (c *Cluster) writeMonitoringCredentials() error {
-	return c.writeCredentials(c.GetPath(MonitoringDirectory), MonitorRole, MonitorRole, nil)
+	return c.writeCredentials(c.GetPath(MonitoringDirectory), MonitorRole, MonitorRole, "", nil)
 }
 
-func (c *Cluster) writeCredentials(directory, name, role string, hosts []string) error {
+func (c *Cluster) writeCredentials(directory, name, role, enrollmentID string, hosts []string) error {
 	authority, err := pki.LoadAuthority(c.GetPath(authorityDirectory, currentAuthorityFile))
 	if err != nil {
 		return err
 	}
 	trusted, trustErr := c.encodeTrustedAuthorities()
-	identity, identityErr := authority.IssueIdentity(name, role, hosts...)
+	identity, identityErr := authority.IssueIdentity(name, role, enrollmentID, hosts...)
 	if err := cmp.Or(trustErr, identityErr); err != nil {
 		return fmt.Errorf("issue the certificate of %s: %w", name, err)
 	}

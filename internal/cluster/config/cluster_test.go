@@ -164,7 +164,7 @@ func TestEveryIntegerSettingIsChecked(t *testing.T) {
 func TestConfigDirectoryHoldsOnlyItsOwnSecrets(t *testing.T) {
 	c := createTestCluster(t)
 	for _, process := range c.Processes {
-		expected := []string{pki.TrustFile, genesisFile, pki.IdentityFile, processFile}
+		expected := []string{pki.TrustFile, enrollmentFile, genesisFile, pki.IdentityFile, processFile}
 		if process.Role == wire.RoleProver {
 			expected = append(expected, proverKeyFile)
 		}

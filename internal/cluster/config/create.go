@@ -17,7 +17,6 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/cluster/datadir"
 	"github.com/pollard-pay/pollard/internal/cluster/genesis"
-	"github.com/pollard-pay/pollard/internal/cluster/pki"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
@@ -110,10 +109,16 @@ func (c *Cluster) createConfig(options CreateOptions) (*wire.Config, error) {
 	}
 	config.ProofIterations, config.ProofTimeMicros = options.ProofIterations, uint64(options.ProofTime.Microseconds())
 	config.MaxBlocksPerProof, config.ActiveVersion = options.MaxBlocksPerProof, version.Max
-	for _, prover := range config.Provers {
-		if prover.PublicKey, err = c.writeProverKey(prover.Name); err != nil {
+	publicKeys := map[string][]byte{}
+	for _, member := range options.Topology.ListMembers() {
+		var id string
+		if id, publicKeys[member.Name], err = c.startEnrollment(member.Name, member.Role); err != nil {
 			return nil, err
 		}
+		chain.SetEnrollmentID(config, member.Name, id)
+	}
+	for _, prover := range config.Provers {
+		prover.PublicKey = publicKeys[prover.Name]
 	}
 	token := rand.Text()
 	tokenHash := sha256.Sum256([]byte(token))
@@ -135,7 +140,7 @@ func (c *Cluster) initializeData(process *Process, options CreateOptions) error 
 }
 
 // IssueProcess writes the config directory of a process that joins the running cluster, or replaces that
-// of a process with the same name. A prover gets a new key. peers are the orderers at their current
+// of a process with the same name. It gets a new enrollment ID, and a prover a new key. peers are the orderers at their current
 // addresses, or nil for those of the genesis. It changes nothing on the chain.
 func (c *Cluster) IssueProcess(member *Member, peers []*Member) (*Process, error) {
 	if err := member.Resolve(); err != nil {
@@ -145,10 +150,8 @@ func (c *Cluster) IssueProcess(member *Member, peers []*Member) (*Process, error
 		func(orderer *wire.OrdererConfig) bool { return orderer.GetName() == member.Name }) {
 		return nil, fmt.Errorf("the cluster has no orderer %s: a replacement keeps the name of the orderer that it replaces", member.Name)
 	}
-	if member.Role == wire.RoleProver {
-		if _, err := c.writeProverKey(member.Name); err != nil {
-			return nil, err
-		}
+	if _, _, err := c.startEnrollment(member.Name, member.Role); err != nil {
+		return nil, err
 	}
 	process, err := c.writeProcess(member, peers)
 	if err != nil {
@@ -159,14 +162,6 @@ func (c *Cluster) IssueProcess(member *Member, peers []*Member) (*Process, error
 		return nil, err
 	}
 	return process, cmp.Or(c.updatePinnedPeer(member), c.writeScrapeTargets(), c.writeClientEndpoint(process, replaced))
-}
-
-func (c *Cluster) writeProverKey(name string) ([]byte, error) {
-	publicKey, encoded, err := pki.GenerateProverKey()
-	if err != nil {
-		return nil, err
-	}
-	return publicKey, datadir.WriteFile(c.GetPath(configDirectory, name, proverKeyFile), encoded)
 }
 
 func (c *Cluster) writeProcess(member *Member, peers []*Member) (*Process, error) {

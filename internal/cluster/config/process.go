@@ -90,12 +90,8 @@ func (p *Process) LoadCredentials() (*pki.Credentials, error) {
 
 // LoadProverKey reads the key with which a prover signs proofs.
 func (p *Process) LoadProverKey() (ed25519.PrivateKey, error) {
-	return pki.LoadProverKey(filepath.Join(p.Directory, proverKeyFile))
-}
-
-// LoadProverKeyNotBefore is pki.LoadProverKeyNotBefore for the key of LoadProverKey.
-func (p *Process) LoadProverKeyNotBefore() (int64, error) {
-	return pki.LoadProverKeyNotBefore(filepath.Join(p.Directory, proverKeyFile))
+	key, err := pki.LoadProverKey(filepath.Join(p.Directory, proverKeyFile))
+	return key.PrivateKey, err
 }
 
 // LoadGenesisState returns a shard's state at height 0.

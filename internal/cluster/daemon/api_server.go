@@ -12,12 +12,10 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/pollard-pay/pollard/internal/cluster/config"
-	"github.com/pollard-pay/pollard/internal/cluster/pki"
 	"github.com/pollard-pay/pollard/internal/gateway"
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
 	"github.com/pollard-pay/pollard/internal/gateway/dashboard"
 	"github.com/pollard-pay/pollard/internal/platform/connlimit"
-	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 const (
@@ -91,7 +89,7 @@ func (s *apiServer) shutDown(ctx context.Context) error {
 // newPeerTLSConfig expects another node's public certificate to have the same kind of authority as this node's.
 func (d *daemon) newPeerTLSConfig() *tls.Config {
 	config := &tls.Config{VerifyConnection: func(state tls.ConnectionState) error {
-		return pki.Revocations(wire.MapRevocations(d.GetKnownConfig().GetCertificateRevocations())).CheckCertificate(state.PeerCertificates[0])
+		return d.transport.CheckRevocation(state.PeerCertificates[0])
 	}}
 	if d.credentials.GetPublicCertificate().Leaf.Equal(d.credentials.GetCertificate().Leaf) {
 		config.RootCAs = d.credentials.GetRoots()

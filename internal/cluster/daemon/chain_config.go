@@ -45,7 +45,15 @@ func (d *daemon) SurveyProcesses(ctx context.Context, names []string) map[string
 // applyChainConfig adopts and saves a configuration from the chain, unless the process knows a newer one. One
 // goroutine at a time may call it, before the process acts on config.
 func (d *daemon) applyChainConfig(config *wire.Config) {
-	if config.GetVersion() < d.chainConfig.Load().GetVersion() {
+	if config.GetVersion() >= d.chainConfig.Load().GetVersion() {
+		d.replaceChainConfig(config)
+	}
+}
+
+// replaceChainConfig is applyChainConfig for the chain's current configuration. The known one may have a higher version, if
+// a recovery has superseded the log entries that this orderer took it from.
+func (d *daemon) replaceChainConfig(config *wire.Config) {
+	if config == d.chainConfig.Load() {
 		return
 	}
 	d.adoptChainConfig(config)
@@ -69,7 +77,7 @@ func (d *daemon) adoptChainConfig(config *wire.Config) {
 		config = d.Process.ApplyPeers(config)
 	}
 	setAddresses(d.transport, config)
-	d.transport.SetRevocations(config.GetCertificateRevocations())
+	d.transport.SetRevocations(chain.BuildRevocationList(config))
 }
 
 // activateVersion blocks on the disk once per upgrade, since no data of a new format may precede the mark that keeps

@@ -63,6 +63,8 @@ type daemon struct {
 // service is the part of a process that depends on its role.
 type service struct {
 	handleMessage wire.Handler
+	// observeMessage, if not nil, also sees the messages that the discovery service takes.
+	observeMessage func(from wire.Peer, message proto.Message)
 	// readiness serves /readyz.
 	readiness http.Handler
 	// handOver, if not nil, blocks until other processes have taken over or ctx ends.
@@ -122,6 +124,9 @@ func (d *daemon) startService() (*service, error) {
 		return nil, err
 	}
 	d.transport.Serve(func(from wire.Peer, message proto.Message) bool {
+		if role.observeMessage != nil {
+			role.observeMessage(from, message)
+		}
 		return d.discovery.HandleMessage(from, message) || role.handleMessage(from, message)
 	})
 	if d.Process.Role != wire.RoleProver {

@@ -32,7 +32,7 @@ func issueCredentials(t *testing.T, roles ...string) (issued []*pki.Credentials)
 		t.Fatal(err)
 	}
 	for _, role := range roles {
-		identity, err := authority.IssueIdentity(role, role)
+		identity, err := authority.IssueIdentity(role, role, pki.GenerateEnrollmentID())
 		writeFile(pki.IdentityFile, identity, err)
 		credentials, err := pki.LoadCredentials(directory, role, role)
 		if err != nil {

@@ -57,7 +57,7 @@ func (d *daemon) startNode() (*service, error) {
 		d.publishPinnedAddresses(ledgerNode.Ordering())
 	}
 	adminService := admin.NewService(adminNode{ledgerNode, d}, ledgerNode.Ordering(), d.Logger)
-	adminService.ClusterID, adminService.GenesisProvers = d.Process.ClusterID, ledgerNode.Genesis().GetConfig().GetProvers()
+	adminService.ClusterID = d.Process.ClusterID
 	adminService.Changes = changes
 	backupService := &admin.BackupService{
 		Admin: adminService, ListEntries: ledgerNode.Ordering().ListEntries, LoadGenesis: d.Process.LoadGenesisState, OpenLocation: openLocation,

@@ -7,25 +7,31 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ledger/proof"
 	"github.com/pollard-pay/pollard/internal/ordering/orderer"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 func (d *daemon) startOrderer() (*service, error) {
+	announcer := &revocationAnnouncer{network: d.transport}
 	member, err := orderer.New(orderer.Options{
 		Name: d.Process.Name, Loop: d.runtime.NewLoop("orderer"), Network: d.transport, FS: d.data, Directory: d.DataDirectory,
 		Genesis: d.Process.Genesis, Verifier: proof.NewVerifier(), OnConfig: d.applyChainConfig, Logger: d.Logger, Metrics: d.metrics,
 		ReadSuspendedTime: readSuspendedTime,
+		OnCurrentConfig: func(config *wire.Config) {
+			d.replaceChainConfig(config)
+			announcer.setConfig(config)
+		},
 	})
 	if err != nil {
 		return nil, err
 	}
 	member.Start()
-	d.announceRevocations()
+	announcer.start(d.loop)
 	handOver := func(ctx context.Context) {
 		ctx, done := context.WithCancel(ctx)
 		member.HandOver(done)
 		<-ctx.Done()
 	}
-	return &service{handleMessage: member.HandleMessage, handOver: handOver, readiness: newCheckHandler(func() error {
+	return &service{handleMessage: member.HandleMessage, observeMessage: announcer.observeMessage, handOver: handOver, readiness: newCheckHandler(func() error {
 		switch status := member.Status(); {
 		case status.GetWaitingFor() != "":
 			return fmt.Errorf("waiting for %s", status.GetWaitingFor())

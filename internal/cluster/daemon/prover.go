@@ -35,10 +35,9 @@ func (d *daemon) startProver() (*service, error) {
 			}
 		}
 	}
-	ordererCount := len(d.Process.Genesis.GetConfig().GetOrderers())
 	server := worker.NewServer(options)
-	handleMessage := newRevocationHandler(ordererCount, d.applyRevocations, server.HandleMessage)
-	return &service{handleMessage: handleMessage, readiness: newCheckHandler(func() error { return nil }), handOver: func(ctx context.Context) {
+	gate := d.startRevocationGate(server.HandleMessage)
+	return &service{handleMessage: gate.handleMessage, readiness: newCheckHandler(gate.checkOpen), handOver: func(ctx context.Context) {
 		d.waitForHandOver(ctx, server.Drain)
 	}}, nil
 }

@@ -22,6 +22,8 @@ const (
 	authorityLifetime   = 10 * CertificateLifetime
 	// maxClockLag backdates certificates, so that a machine whose clock is behind accepts them.
 	maxClockLag = 7 * 24 * time.Hour
+	// authorityNamePrefix starts the common name of every release's authorities.
+	authorityNamePrefix = "Pollard authority "
 )
 
 // Authority signs certificates.
@@ -31,7 +33,7 @@ type Authority struct{ keyPair tls.Certificate }
 func GenerateAuthority() ([]byte, error) {
 	return generateKeyPair(nil, &x509.Certificate{
 		// A unique subject lets every TLS library tell two authorities apart during a rotation.
-		Subject:  pkix.Name{CommonName: "Pollard authority " + rand.Text()},
+		Subject:  pkix.Name{CommonName: authorityNamePrefix + rand.Text()},
 		NotAfter: time.Now().Add(authorityLifetime),
 		KeyUsage: x509.KeyUsageCertSign,
 		IsCA:     true, MaxPathLenZero: true,
@@ -51,10 +53,10 @@ func LoadAuthority(path string) (*Authority, error) {
 func (a *Authority) EncodeCertificate() []byte { return encodeCertificate(a.keyPair.Leaf.Raw) }
 
 // IssueIdentity returns the PEM text of a new certificate and its private key. name is the common name
-// and a DNS name, role is the organizational unit, and hosts are further DNS names or IP addresses.
-func (a *Authority) IssueIdentity(name, role string, hosts ...string) ([]byte, error) {
+// and a DNS name, role is the organizational unit, and hosts are further DNS names or IP addresses. enrollmentID may be empty.
+func (a *Authority) IssueIdentity(name, role, enrollmentID string, hosts ...string) ([]byte, error) {
 	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: name, OrganizationalUnit: []string{role}},
+		Subject:     pkix.Name{CommonName: name, OrganizationalUnit: []string{role}, SerialNumber: enrollmentID},
 		DNSNames:    []string{name},
 		NotAfter:    time.Now().Add(min(CertificateLifetime, time.Until(a.keyPair.Leaf.NotAfter))),
 		KeyUsage:    x509.KeyUsageDigitalSignature,

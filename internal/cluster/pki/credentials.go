@@ -118,6 +118,9 @@ func (c *Credentials) parseIdentity(content []byte, next *credentialSet) error {
 	if subject := keyPair.Leaf.Subject; subject.CommonName != c.name || !slices.Equal(subject.OrganizationalUnit, []string{c.role}) {
 		return fmt.Errorf("the certificate belongs to %s %v, expected %s [%s]", subject.CommonName, subject.OrganizationalUnit, c.name, c.role)
 	}
+	if current := c.current.Load(); current != nil && GetEnrollmentID(current.identity.Leaf) != "" && GetEnrollmentID(keyPair.Leaf) == "" {
+		return errors.New("an earlier release has issued the certificate without its enrollment ID, so peers would refuse it: renew it with this release")
+	}
 	chains, err := keyPair.Leaf.Verify(x509.VerifyOptions{Roots: next.roots})
 	if err != nil {
 		return fmt.Errorf("the certificate is not valid under %s: %w", TrustFile, err)

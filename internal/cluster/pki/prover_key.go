@@ -9,38 +9,41 @@ import (
 	"time"
 )
 
-// notBeforeFormat is the first line of a prover's key file. PEM parsers skip it.
-const notBeforeFormat = "Not-Before: %d\n"
+// keyHeaderFormat starts a prover's key file. PEM parsers skip it. Earlier releases wrote only its first line, or none.
+const keyHeaderFormat = "Not-Before: %d\nEnrollment-ID: %s\n"
 
-// GenerateProverKey returns a new public key for signing proofs, and the PEM text of its private key.
-func GenerateProverKey() (ed25519.PublicKey, []byte, error) {
+// ProverKey is the content of a prover's key file.
+type ProverKey struct {
+	PrivateKey ed25519.PrivateKey
+	// NotBefore is ComputeNotBefore of the time of the key's generation, in Unix seconds, or 0. Only cluster version 4 needs it.
+	NotBefore int64
+	// EnrollmentID is empty for a key of an earlier release.
+	EnrollmentID string
+}
+
+// GenerateProverKey returns a new public key for signing proofs, and the text of its key file.
+func GenerateProverKey(enrollmentID string) (ed25519.PublicKey, []byte, error) {
 	publicKey, privateKey, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return nil, nil, err
 	}
 	encoded, err := encodePrivateKey(privateKey)
-	return publicKey, append(fmt.Appendf(nil, notBeforeFormat, ComputeNotBefore(time.Now()).Unix()), encoded...), err
+	return publicKey, append(fmt.Appendf(nil, keyHeaderFormat, ComputeNotBefore(time.Now()).Unix(), enrollmentID), encoded...), err
 }
 
-// LoadProverKey reads a private key that GenerateProverKey returned.
-func LoadProverKey(path string) (ed25519.PrivateKey, error) {
+// LoadProverKey reads a file that holds the text from GenerateProverKey.
+func LoadProverKey(path string) (key ProverKey, _ error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
-		return nil, err
+		return key, err
 	}
 	if encoded, _ := pem.Decode(content); encoded != nil {
-		parsed, err := x509.ParsePKCS8PrivateKey(encoded.Bytes)
-		if key, ok := parsed.(ed25519.PrivateKey); ok && err == nil {
-			return key, nil
-		}
+		parsed, _ := x509.ParsePKCS8PrivateKey(encoded.Bytes) // It is nil after an error.
+		key.PrivateKey, _ = parsed.(ed25519.PrivateKey)
 	}
-	return nil, fmt.Errorf("%s does not hold a PEM-encoded Ed25519 private key", path)
-}
-
-// LoadProverKeyNotBefore returns ComputeNotBefore of the time at which GenerateProverKey made a key, in Unix seconds, or 0 for
-// a key of an earlier release. Unlike a certificate's, it does not change with a renewal.
-func LoadProverKeyNotBefore(path string) (notBefore int64, _ error) {
-	content, err := os.ReadFile(path)
-	_, _ = fmt.Sscanf(string(content), notBeforeFormat, &notBefore) // It stays 0 without that line.
-	return notBefore, err
+	if key.PrivateKey == nil {
+		return key, fmt.Errorf("%s does not hold a PEM-encoded Ed25519 private key", path)
+	}
+	_, _ = fmt.Sscanf(string(content), keyHeaderFormat, &key.NotBefore, &key.EnrollmentID) // A missing line leaves the zero value.
+	return key, nil
 }

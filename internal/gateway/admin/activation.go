@@ -28,6 +28,7 @@ type activationStep func(s *Service, ctx context.Context, attempt *activation) e
 
 // version5Steps run in this order. Their changes are committed in one entry with the new version.
 var version5Steps = []activationStep{
+	(*Service).enrollMembers,
 	(*Service).checkUnfenced,
 }
 

@@ -55,7 +55,7 @@ func encodeTargets(config *wire.Config) map[configTarget]string {
 		addProcess(node.GetName(), node)
 	}
 	for _, prover := range config.GetProvers() {
-		addProcess(prover.GetName(), prover.GetAddress(), prover.GetPublicKey(), prover.GetShards(), prover.GetRevoked())
+		addProcess(prover.GetName(), prover.GetAddress(), prover.GetPublicKey(), prover.GetShards(), prover.GetRevoked(), prover.GetEnrollmentId())
 	}
 	for _, revocation := range config.GetCertificateRevocations() {
 		addProcess(revocation.GetName(), revocation)

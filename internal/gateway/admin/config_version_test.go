@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
+	"github.com/pollard-pay/pollard/internal/cluster/pki"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore/objectstoretest"
 	"github.com/pollard-pay/pollard/internal/platform/version"
@@ -112,7 +114,7 @@ var reversibleCalls = map[string]func(ctx context.Context, f *remoteFixture, isU
 	},
 	"revoke prover": func(ctx context.Context, f *remoteFixture, isUndo bool) error {
 		if isUndo {
-			return replaceProverKey(f.model.t, f.service, 2, 0)
+			return replaceProverKey(f.model.t, f.service, 2)
 		}
 		return getError(f.admin.RevokeProver(ctx, &pollardv1.RevokeProverRequest{Prover: "prover-1", Force: true}))
 	},
@@ -129,15 +131,16 @@ var reversibleCalls = map[string]func(ctx context.Context, f *remoteFixture, isU
 		if isUndo {
 			return callRemoveNodeUntilDone(ctx, f, "node-7")
 		}
-		// The removal does not revoke a certificate from this time.
+		// The removal revokes neither a certificate from this time, nor an enrollment that was not registered.
 		return getError(f.admin.RegisterProcess(ctx, &pollardv1.RegisterProcessRequest{
 			Role: string(wire.RoleNode), Name: "node-7", Zone: "zone-0", Address: "host:1", Endpoint: "https://host:2", CertificateNotBefore: 1,
+			EnrollmentId: pki.GenerateEnrollmentID(),
 		}))
 	},
 	"replace": func(ctx context.Context, f *remoteFixture, isUndo bool) error {
 		return getError(f.admin.RegisterProcess(ctx, &pollardv1.RegisterProcessRequest{
 			Role: string(wire.RoleNode), Name: "node-1", Zone: "zone-0", Endpoint: "https://host:2", Replace: true,
-			Address: map[bool]string{false: "host:3", true: "host:1"}[isUndo],
+			Address: map[bool]string{false: "host:3", true: "host:1"}[isUndo], EnrollmentId: strings.Repeat("A", 26),
 		}))
 	},
 	"proof time": func(ctx context.Context, f *remoteFixture, isUndo bool) error {

@@ -13,6 +13,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/cluster/placement"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -57,7 +58,8 @@ func newModel(t *testing.T, seed uint64, nodeCount, zoneCount, replicaCount int)
 	const shardCount = 24
 	_, hash := GenerateSecret()
 	config := &wire.Config{
-		Orderers: []*wire.OrdererConfig{{Name: "orderer-1"}}, ProofIterations: 1001, ProofTimeMicros: 400_000,
+		ActiveVersion: version.Max,
+		Orderers:      []*wire.OrdererConfig{{Name: "orderer-1"}}, ProofIterations: 1001, ProofTimeMicros: 400_000,
 		Provers: []*wire.ProverConfig{{Name: "prover-1", PublicKey: bytes.Repeat([]byte{1}, 32)}},
 		Tokens:  []*wire.TokenConfig{{Name: "root", Hash: hash, Scopes: []string{"admin"}}},
 	}

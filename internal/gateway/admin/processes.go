@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
@@ -24,41 +23,33 @@ func (s *Service) RegisterProcess(ctx context.Context, request *pollardv1.Regist
 	if !syntax.IsDialableAddress(address) {
 		return nil, connect.Errorf(connect.CodeInvalidArgument, "address %q is not HOST:PORT", address)
 	}
-	if notBefore := request.GetCertificateNotBefore(); notBefore < 0 || notBefore > max(time.Now().Unix(), s.chain.LedgerTime().Time().Unix()) {
-		return nil, connect.Errorf(connect.CodeInvalidArgument, "certificateNotBefore is %d, expected a past time in Unix seconds", notBefore)
-	}
 	var stoppedAddress string
 	return s.changeTarget(ctx, newProcessTarget(name), "register "+name, func(config *wire.Config) error {
 		if err := checkSpellings(config, request); err != nil {
 			return connect.Errorf(connect.CodeInvalidArgument, "%v", err)
 		}
-		if isRemoved(config, name) && request.GetCertificateNotBefore() == 0 {
-			return connect.Errorf(connect.CodeInvalidArgument, "certificateNotBefore is 0, which would restore the certificates of the removed %s", name)
-		}
-		if err := preserveRevocations(config, request); err != nil {
+		id, err := s.enrollProcess(config, request)
+		if err != nil {
 			return err
-		}
-		if isRemoved(config, name) || request.GetReplace() && request.GetCertificateNotBefore() != 0 {
-			revokeCertificates(config, name, request.GetCertificateNotBefore())
 		}
 		switch wire.Role(request.GetRole()) {
 		case wire.RoleOrderer:
 			if err := s.checkOldOrdererStopped(ctx, config, request, &stoppedAddress); err != nil {
 				return err
 			}
-			return putMember(&config.Orderers, request, &wire.OrdererConfig{Name: name, Zone: zone, Address: address})
+			return putMember(&config.Orderers, request, &wire.OrdererConfig{Name: name, Zone: zone, Address: address, EnrollmentId: id})
 		case wire.RoleNode:
 			if _, ok := syntax.ParseURL(request.GetEndpoint()); !ok {
 				return connect.Errorf(connect.CodeInvalidArgument, "endpoint %q is not a URL", request.GetEndpoint())
 			}
 			return putMember(&config.Nodes, request, &wire.NodeConfig{
-				Name: name, Zone: zone, Address: address, Endpoint: request.GetEndpoint(), Draining: isDraining(config, name),
+				Name: name, Zone: zone, Address: address, Endpoint: request.GetEndpoint(), Draining: isDraining(config, name), EnrollmentId: id,
 			})
 		case wire.RoleProver:
 			existing, _ := findMember(config.GetProvers(), "prover", name) // It is nil for a new name.
 			return putMember(&config.Provers, request, &wire.ProverConfig{
 				Name: name, Address: address, PublicKey: request.GetPublicKey(), Shards: request.GetShards(),
-				Stopped: existing.GetStopped() && !request.GetReplace(),
+				Stopped: existing.GetStopped() && !request.GetReplace(), EnrollmentId: id,
 			})
 		}
 		return connect.Errorf(connect.CodeInvalidArgument, `role %q is unknown, expected "orderer", "node" or "prover"`, request.GetRole())

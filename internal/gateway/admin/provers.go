@@ -8,6 +8,7 @@ import (
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/ledger/proof"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -19,6 +20,7 @@ func (s *Service) RevokeProver(ctx context.Context, request *pollardv1.RevokePro
 			return err
 		}
 		prover.Revoked = true
+		chain.RetireEnrollment(config, prover.GetEnrollmentId())
 		for shard := range uint32(len(config.GetPlacements())) {
 			canProve := func(other *wire.ProverConfig) bool {
 				return !other.GetRevoked() && (!other.GetStopped() || prover.GetStopped()) && other.ServesShard(shard)

@@ -3,6 +3,7 @@ package admin
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
@@ -20,7 +21,7 @@ func TestLastRunningProverIsNotRevoked(t *testing.T) {
 
 func TestStoppedProverCanBeRegisteredAgain(t *testing.T) {
 	m, s := newModel(t, 1, 3, 0, 3)
-	request := &pollardv1.RegisterProcessRequest{Role: "prover", Name: "prover-2", Address: "prover-2:7000", PublicKey: bytes.Repeat([]byte{2}, 32)}
+	request := issueProcess("prover-2", time.Now()).RegisterProcessRequest
 	requireNoError(t, getError(s.RegisterProcess(t.Context(), request)))
 	m.view.Config.Provers[1].Stopped = true
 	requireNoError(t, getError(s.RegisterProcess(t.Context(), request)))

@@ -38,7 +38,7 @@ func (s *Service) RemoveNode(ctx context.Context, request *pollardv1.RemoveNodeR
 	var last survey
 	_, err = s.stepTarget(ctx, newProcessTarget(request.GetNode()), "remove "+request.GetNode(), func(config *wire.Config) (bool, error) {
 		node, err := findMember(config.GetNodes(), "node", request.GetNode())
-		if isRemoved(config, request.GetNode()) {
+		if chain.IsRemoved(config, request.GetNode()) {
 			progress = &pollardv1.StepResponse{Done: true}
 			return true, nil
 		} else if err != nil {
@@ -46,8 +46,7 @@ func (s *Service) RemoveNode(ctx context.Context, request *pollardv1.RemoveNodeR
 		}
 		node.Draining = true
 		if progress, err = s.stepRebalance(ctx, config, &last); progress.GetDone() {
-			config.Nodes = removeElement(config.GetNodes(), node)
-			s.revokeAllCertificates(config, node.GetName())
+			s.removeNode(config, node)
 		}
 		return progress.GetDone(), err
 	})

@@ -13,6 +13,7 @@ import (
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/cluster/discovery"
+	"github.com/pollard-pay/pollard/internal/cluster/pki"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/test/knownbug"
@@ -22,7 +23,7 @@ const maxStepCount = 500
 
 func addNode(t *testing.T, service *Service, node *wire.NodeConfig) {
 	_, err := service.RegisterProcess(t.Context(), &pollardv1.RegisterProcessRequest{
-		Role: "node", Name: node.GetName(), Zone: node.GetZone(), Address: node.GetAddress(), Endpoint: node.GetEndpoint(),
+		Role: "node", Name: node.GetName(), Zone: node.GetZone(), Address: node.GetAddress(), Endpoint: node.GetEndpoint(), EnrollmentId: pki.GenerateEnrollmentID(),
 	})
 	requireNoError(t, err)
 }
@@ -53,8 +54,8 @@ func removeNode(t *testing.T, m *model, service *Service, name string) {
 		t.Errorf("a repeated removal of %s returns %v, %v, expected done", name, progress, err)
 	}
 	_, err := service.RegisterProcess(t.Context(), &pollardv1.RegisterProcessRequest{Role: "node", Name: name, Address: "new:1", Endpoint: "https://new:2"})
-	if err == nil || !isRemoved(m.view.Config, name) {
-		t.Errorf("registering %s without certificateNotBefore returns %v, expected its certificates to stay revoked", name, err)
+	if err == nil || !chain.IsRemoved(m.view.Config, name) {
+		t.Errorf("registering %s without enrollmentId returns %v, expected its certificates to stay revoked", name, err)
 	}
 }
 
@@ -287,7 +288,7 @@ func TestDeadProcessesAreReplacedWhileTheUploadChangesTheConfiguration(t *testin
 			service := NewService(uploadingModel{m}, uploadingModel{m}, nil)
 			service.Changes = &m.changes
 			removeNode(t, m, service, "node-1")
-			replacement := &pollardv1.RegisterProcessRequest{Role: "orderer", Name: "orderer-1", Address: "new:1", Replace: true}
+			replacement := &pollardv1.RegisterProcessRequest{Role: "orderer", Name: "orderer-1", Address: "new:1", Replace: true, EnrollmentId: pki.GenerateEnrollmentID()}
 			requireNoError(t, getError(service.RegisterProcess(t.Context(), replacement)))
 		})
 	}

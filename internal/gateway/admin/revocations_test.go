@@ -2,16 +2,22 @@ package admin
 
 import (
 	"bytes"
-	"fmt"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/cluster/discovery"
 	"github.com/pollard-pay/pollard/internal/cluster/pki"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/transport"
 	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
@@ -23,181 +29,238 @@ func requireRevoked(t *testing.T, err error) {
 	}
 }
 
-func TestRegistrationRestoresNoRevokedCertificate(t *testing.T) {
-	m, s := newModel(t, 1, 3, 0, 3)
-	now := time.Now()
-	m.view.Config.ActiveVersion, m.view.Timestamp = version.V4, block.NewTimestamp(now)
-	register := func(issueOffset time.Duration, replace bool) error {
-		return getError(s.RegisterProcess(t.Context(), &pollardv1.RegisterProcessRequest{
-			Role: "node", Name: "node-4", Address: "new:1", Endpoint: "https://new:2", Replace: replace,
-			CertificateNotBefore: pki.ComputeNotBefore(now.Add(issueOffset)).Unix(),
-		}))
-	}
-	requireNoError(t, register(-2*time.Hour, false))
-	for range 2 {
-		requireNoError(t, register(-time.Hour, true))
-	}
-	requireRevoked(t, register(-2*time.Hour, true))
-	for step := 0; step < 1000 && !isRemoved(m.view.Config, "node-4"); step++ {
-		requireNoError(t, getError(s.RemoveNode(t.Context(), &pollardv1.RemoveNodeRequest{Node: "node-4"})))
-	}
-	requireRevoked(t, register(-time.Hour, false))
-	requireNoError(t, register(0, false))
+// issuedProcess is the registration of one config directory.
+type issuedProcess struct {
+	*pollardv1.RegisterProcessRequest
 }
 
-func TestRevokedProverKeyOutlastsItsReplacement(t *testing.T) {
-	m, s := newModel(t, 1, 3, 0, 3)
-	m.view.Config.ActiveVersion = version.V4
-	register := func(name string, keyByte byte) error {
-		return getError(s.RegisterProcess(t.Context(), &pollardv1.RegisterProcessRequest{
-			Role: "prover", Name: name, Address: "new:1", Replace: name == "prover-1", PublicKey: bytes.Repeat([]byte{keyByte}, 32),
-		}))
+// issueProcess returns a directory of this release, for a name such as node-4.
+func issueProcess(name string, issueTime time.Time) issuedProcess {
+	role, _, _ := strings.Cut(name, "-")
+	request := &pollardv1.RegisterProcessRequest{
+		Role: role, Name: name, Address: "new:1", Endpoint: "https://new:2",
+		EnrollmentId: pki.GenerateEnrollmentID(), CertificateNotBefore: pki.ComputeNotBefore(issueTime).Unix(),
 	}
-	requireNoError(t, getError(s.RevokeProver(t.Context(), &pollardv1.RevokeProverRequest{Prover: "prover-1", Force: true})))
-	requireNoError(t, register("prover-1", 2))
-	requireRevoked(t, register("prover-2", 1))
-	requireRevoked(t, register("prover-1", 1))
+	if wire.Role(role) == wire.RoleProver {
+		_, request.PublicKey = GenerateSecret()
+		request.KeyNotBefore = request.GetCertificateNotBefore()
+	}
+	return issuedProcess{request}
 }
 
-func newVersion3Model(t *testing.T) (*model, *Service) {
+func issueWithEarlierRelease(name string, issueTime time.Time) issuedProcess {
+	process := issueProcess(name, issueTime)
+	process.EnrollmentId = ""
+	return process
+}
+
+func (p issuedProcess) renewCertificate(issueTime time.Time) issuedProcess {
+	renewed := proto.CloneOf(p.RegisterProcessRequest)
+	renewed.CertificateNotBefore = pki.ComputeNotBefore(issueTime).Unix()
+	return issuedProcess{renewed}
+}
+
+func (p issuedProcess) register(t *testing.T, s *Service, replace bool) error {
+	p.Replace = replace
+	return getError(s.RegisterProcess(t.Context(), p.RegisterProcessRequest))
+}
+
+// checkCertificate returns the verdict of a peer that has the model's configuration.
+func (p issuedProcess) checkCertificate(m *model) error {
+	return transport.ConvertRevocations(chain.BuildRevocationList(m.view.Config)).CheckCertificate(&x509.Certificate{
+		Subject: pkix.Name{CommonName: p.GetName(), SerialNumber: p.GetEnrollmentId()},
+		Issuer:  pkix.Name{CommonName: "Pollard authority A"}, NotBefore: time.Unix(p.GetCertificateNotBefore(), 0),
+	})
+}
+
+func (p issuedProcess) requireRefused(t *testing.T, m *model, s *Service) {
+	t.Helper()
+	requireRevoked(t, p.checkCertificate(m))
+	requireRevoked(t, p.register(t, s, false))
+	requireRevoked(t, p.register(t, s, true))
+}
+
+func newVersion4Model(t *testing.T) (*model, *Service) {
 	m, s := newModel(t, 1, 3, 0, 3)
-	m.view.Config.ActiveVersion, m.view.Timestamp = version.V4-1, block.NewTimestamp(time.Now())
-	s.GenesisProvers = m.view.Config.GetProvers()
+	m.view.Config.ActiveVersion, m.view.Timestamp = version.V4, block.NewTimestamp(time.Now())
+	m.changes = ChangeIndex{}
+	m.changes.RecordConfig(m.view.Config)
 	return m, s
 }
 
-func finishUpgrade(t *testing.T, m *model, s *Service) {
-	t.Helper()
-	finishUpgradeWithClockOffsets(t, m, s, nil)
-}
-
-func finishUpgradeWithClockOffsets(t *testing.T, m *model, s *Service, offsets map[string]time.Duration) {
+// finishUpgrade lets running, and for the other members a certificate of an earlier release, answer the survey.
+func finishUpgrade(t *testing.T, m *model, s *Service, running ...issuedProcess) {
 	t.Helper()
 	m.processes = map[string]discovery.Process{}
 	for _, name := range discovery.ListProcesses(m.view.Config) {
-		m.processes[name] = discovery.Process{Hello: &wire.Hello{MaxVersion: version.V4}, ClockOffset: offsets[name]}
+		m.processes[name] = discovery.Process{Hello: &wire.Hello{MaxVersion: version.V5}}
+	}
+	for _, process := range running {
+		m.processes[process.GetName()].Hello.EnrollmentId = process.GetEnrollmentId()
 	}
 	requireNoError(t, getError(s.FinishUpgrade(t.Context(), &pollardv1.FinishUpgradeRequest{})))
+	m.processes = nil
 }
 
-func TestRegistrationUndoesNoRemovalOfVersion3(t *testing.T) {
-	m, s := newVersion3Model(t)
-	m.view.Config.Nodes = append(m.view.Config.Nodes, newModelNode(3, 0))
-	for step := 0; !isRemoved(m.view.Config, "node-4"); step++ {
-		if step == 10_000 {
-			t.Fatalf("node-4 is not removed after %d calls of RemoveNode", step)
+// replaceProverKey gives prover-1 a new enrollment with a key of 32 times keyByte. The genesis has the keyByte 1.
+func replaceProverKey(t *testing.T, s *Service, keyByte byte) error {
+	prover := issueProcess("prover-1", time.Now())
+	prover.PublicKey = bytes.Repeat([]byte{keyByte}, 32)
+	return prover.register(t, s, true)
+}
+
+func revokeProver(t *testing.T, s *Service, name string) {
+	requireNoError(t, getError(s.RevokeProver(t.Context(), &pollardv1.RevokeProverRequest{Prover: name, Force: true})))
+}
+
+func TestReplacementRevokesItsPredecessorWhateverTheClocks(t *testing.T) {
+	for _, name := range []string{"orderer-1", "node-1", "prover-1"} {
+		m, s := newModel(t, 1, 3, 0, 3)
+		now := time.Now()
+		original, first, second := issueWithEarlierRelease(name, now), issueProcess(name, now.Add(time.Hour)), issueProcess(name, now.Add(-time.Hour))
+		// A replacement can take part before it is registered.
+		requireNoError(t, original.checkCertificate(m))
+		requireNoError(t, first.checkCertificate(m))
+		for range 2 {
+			requireNoError(t, first.register(t, s, true))
 		}
-		requireNoError(t, getError(s.RemoveNode(t.Context(), &pollardv1.RemoveNodeRequest{Node: "node-4"})))
-	}
-	finishUpgrade(t, m, s)
-	register := func(issueOffset time.Duration) error {
-		return getError(s.RegisterProcess(t.Context(), &pollardv1.RegisterProcessRequest{
-			Role: "node", Name: "node-4", Address: "old:1", Endpoint: "https://old:2",
-			CertificateNotBefore: pki.ComputeNotBefore(time.Now().Add(issueOffset)).Unix(),
-		}))
-	}
-	requireRevoked(t, register(-time.Hour))
-	requireNoError(t, register(0))
-}
-
-func TestOldConfigDirectoryUndoesNoProverReplacementOfVersion3(t *testing.T) {
-	m, s := newVersion3Model(t)
-	revokedKey := m.view.Config.GetProvers()[0].GetPublicKey()
-	register := func(key []byte, issueOffset time.Duration) error {
-		return getError(s.RegisterProcess(t.Context(), &pollardv1.RegisterProcessRequest{
-			Role: "prover", Name: "prover-1", Address: "new:1", Replace: true, PublicKey: key,
-			CertificateNotBefore: pki.ComputeNotBefore(time.Now().Add(issueOffset)).Unix(),
-		}))
-	}
-	requireNoError(t, getError(s.RevokeProver(t.Context(), &pollardv1.RevokeProverRequest{Prover: "prover-1", Force: true})))
-	requireNoError(t, register(bytes.Repeat([]byte{2}, 32), 0))
-	finishUpgrade(t, m, s)
-	requireRevoked(t, register(revokedKey, -time.Hour))
-}
-
-// replaceProverKey gives prover-1 a key of 32 times keyByte, with no certificate. The genesis has the keyByte 1.
-func replaceProverKey(t *testing.T, s *Service, keyByte byte, keyNotBefore int64) error {
-	return getError(s.RegisterProcess(t.Context(), &pollardv1.RegisterProcessRequest{
-		Role: "prover", Name: "prover-1", Address: "new:1", Replace: true, PublicKey: bytes.Repeat([]byte{keyByte}, 32), KeyNotBefore: keyNotBefore,
-	}))
-}
-
-func TestProverKeyThatVersion3HasForgottenStaysRevoked(t *testing.T) {
-	m, s := newVersion3Model(t)
-	earlierNotBefore := pki.ComputeNotBefore(m.LedgerTime().Time().Add(-time.Hour)).Unix()
-	for _, keyByte := range []byte{2, 3} {
-		requireNoError(t, getError(s.RevokeProver(t.Context(), &pollardv1.RevokeProverRequest{Prover: "prover-1", Force: true})))
-		requireNoError(t, replaceProverKey(t, s, keyByte, earlierNotBefore))
-	}
-	finishUpgrade(t, m, s)
-	requireRevoked(t, replaceProverKey(t, s, 1, 0))
-	requireRevoked(t, replaceProverKey(t, s, 2, earlierNotBefore))
-	requireNoError(t, replaceProverKey(t, s, 3, 0))
-	requireNoError(t, replaceProverKey(t, s, 4, pki.ComputeNotBefore(m.LedgerTime().Time()).Unix()))
-}
-
-// newModelThatReturnedToTheGenesisKey has revoked and replaced key 2 in cluster version 3.
-func newModelThatReturnedToTheGenesisKey(t *testing.T) (*model, *Service) {
-	m, s := newVersion3Model(t)
-	requireNoError(t, replaceProverKey(t, s, 2, 0))
-	requireNoError(t, getError(s.RevokeProver(t.Context(), &pollardv1.RevokeProverRequest{Prover: "prover-1", Force: true})))
-	requireNoError(t, replaceProverKey(t, s, 1, 0))
-	return m, s
-}
-
-func TestProverKeyStaysRevokedAfterThisReleaseReturnedToTheGenesisKey(t *testing.T) {
-	m, s := newModelThatReturnedToTheGenesisKey(t)
-	finishUpgrade(t, m, s)
-	requireRevoked(t, replaceProverKey(t, s, 2, 0))
-}
-
-func TestClusterWithItsGenesisProversAcceptsAKeyOfAnEarlierRelease(t *testing.T) {
-	m, s := newVersion3Model(t)
-	for _, keyByte := range []byte{2, 3} {
-		finishUpgrade(t, m, s)
-		requireNoError(t, replaceProverKey(t, s, keyByte, 0))
+		original.requireRefused(t, m, s)
+		requireNoError(t, second.register(t, s, true))
+		first.renewCertificate(now.Add(2*time.Hour)).requireRefused(t, m, s)
+		requireNoError(t, second.renewCertificate(now).register(t, s, true))
+		requireNoError(t, second.checkCertificate(m))
 	}
 }
 
-func TestRevocationBoundFollowsTheTrueTime(t *testing.T) {
-	const day = 24 * time.Hour
-	// nodeOffset is the error of the serving node's wall clock, and firstOrdererOffset that of one orderer's.
-	for name, test := range map[string]struct{ lag, nodeOffset, firstOrdererOffset time.Duration }{
-		"ledger time lags":                 {lag: 30 * day},
-		"node is ahead":                    {nodeOffset: day},
-		"node is behind":                   {nodeOffset: -day},
-		"node is ahead during a lag":       {lag: 30 * day, nodeOffset: day},
-		"its host's orderer is also ahead": {nodeOffset: day, firstOrdererOffset: day},
-		"orderer is behind during a lag":   {lag: 30 * day, firstOrdererOffset: -day},
+func TestReplacementRevokesADirectoryThatWasNeverRegistered(t *testing.T) {
+	m, s := newModel(t, 1, 3, 0, 3)
+	unregistered, next, other := issueProcess("node-1", time.Now()), issueProcess("node-1", time.Now()), issueProcess("node-2", time.Now())
+	requireNoError(t, other.register(t, s, true))
+	for expected, ids := range map[string][]string{
+		"is the ID of node-2": {other.GetEnrollmentId()}, "without enrollmentId": {next.GetEnrollmentId()}, `"" is not an enrollment ID`: {""},
+		"expected at most 1024": slices.Repeat([]string{unregistered.GetEnrollmentId()}, maxSupersededIDs+1),
 	} {
-		for _, activeVersion := range []uint32{version.V4 - 1, version.V4} {
-			t.Run(fmt.Sprintf("%s in version %d", name, activeVersion), func(t *testing.T) {
-				synctest.Test(t, func(t *testing.T) {
-					m, s := newVersion3Model(t)
-					trueTime := time.Now().Add(-test.nodeOffset)
-					config := m.view.Config
-					config.ActiveVersion, m.view.Timestamp = activeVersion, block.NewTimestamp(trueTime.Add(-test.lag))
-					config.Orderers = append(config.Orderers, &wire.OrdererConfig{Name: "orderer-2"}, &wire.OrdererConfig{Name: "orderer-3"})
-					if activeVersion == version.V4 {
-						m.maxLag = test.lag
-					}
-					s.revokeAllCertificates(config, "node-4")
-					bounds := []int64{getRevocationBound(config, "node-4")}
-					if activeVersion < version.V4 {
-						s.GenesisProvers = nil
-						finishUpgradeWithClockOffsets(t, m, s, map[string]time.Duration{
-							"orderer-1": test.firstOrdererOffset - test.nodeOffset, "orderer-2": -test.nodeOffset, "orderer-3": -test.nodeOffset,
-						})
-						bounds = []int64{getRevocationBound(m.view.Config, "node-4"), m.view.Config.GetMinProverKeyNotBefore()}
-					}
-					expected := pki.ComputeNotBefore(trueTime).Unix()
-					for _, bound := range bounds {
-						if bound > expected || bound < expected-int64(clockTolerance.Seconds()) {
-							t.Errorf("the bound is %d, expected %d or up to %v less", bound, expected, clockTolerance)
-						}
-					}
-				})
-			})
+		next.SupersededEnrollmentIds = ids
+		if err := next.register(t, s, true); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error is %v, expected it to contain %q", err, expected)
 		}
+	}
+	next.SupersededEnrollmentIds = []string{unregistered.GetEnrollmentId()}
+	requireNoError(t, next.register(t, s, true))
+	unregistered.requireRefused(t, m, s)
+}
+
+func TestRemovedNodeReturnsOnlyWithANewEnrollment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, s := newModel(t, 1, 3, 0, 3)
+		// The clocks of the issuing machine, of the serving node and of the orderers all disagree.
+		m.view.Timestamp = block.NewTimestamp(time.Now().Add(-48 * time.Hour))
+		removed, returning := issueProcess("node-4", time.Now().Add(24*time.Hour)), issueProcess("node-4", time.Now().Add(-72*time.Hour))
+		requireNoError(t, removed.register(t, s, false))
+		removeNode(t, m, s, "node-4")
+		removed.requireRefused(t, m, s)
+		requireRevoked(t, returning.checkCertificate(m))
+		requireNoError(t, returning.register(t, s, false))
+		requireNoError(t, returning.checkCertificate(m))
+		removed.requireRefused(t, m, s)
+	})
+}
+
+func TestCertificateWithoutAnIDIsValidOnlyForAMemberWithoutOne(t *testing.T) {
+	m, s := newVersion4Model(t)
+	member, unregistered, prover := issueWithEarlierRelease("node-4", time.Now()), issueWithEarlierRelease("node-5", time.Now()), issueWithEarlierRelease("prover-2", time.Now())
+	requireNoError(t, member.register(t, s, false))
+	requireNoError(t, prover.register(t, s, false))
+	requireNoError(t, unregistered.checkCertificate(m))
+	finishUpgrade(t, m, s)
+	unregistered.requireRefused(t, m, s)
+	requireNoError(t, member.renewCertificate(time.Now().Add(time.Hour)).checkCertificate(m))
+	requireNoError(t, member.register(t, s, false))
+	requireRevoked(t, member.register(t, s, true)) // It could not revoke its predecessor.
+	requireNoError(t, prover.checkCertificate(m))
+	revokeProver(t, s, "prover-2")
+	prover.requireRefused(t, m, s)
+}
+
+func TestRevokedProverKeyOutlastsItsReplacement(t *testing.T) {
+	for _, activeVersion := range []uint32{version.V4, version.V5} {
+		m, s := newModel(t, 1, 3, 0, 3)
+		m.view.Config.ActiveVersion = activeVersion
+		revokeProver(t, s, "prover-1")
+		requireNoError(t, replaceProverKey(t, s, 2))
+		requireRevoked(t, replaceProverKey(t, s, 1))
+		other := issueProcess("prover-2", time.Now())
+		other.PublicKey = bytes.Repeat([]byte{1}, 32)
+		requireRevoked(t, other.register(t, s, false))
+	}
+}
+
+func TestRevocationOfAProverRetiresItsCertificate(t *testing.T) {
+	m, s := newModel(t, 1, 3, 0, 3)
+	prover := issueProcess("prover-2", time.Now())
+	requireNoError(t, prover.register(t, s, false))
+	revokeProver(t, s, "prover-2")
+	prover.requireRefused(t, m, s)
+}
+
+// The configuration has no trace of a key that version 3 has revoked and then replaced with the genesis key.
+func TestProverKeyStaysRevokedAfterVersion3ReturnedToTheGenesisKey(t *testing.T) {
+	m, s := newVersion4Model(t)
+	finishUpgrade(t, m, s)
+	for _, name := range []string{"prover-1", "prover-2"} {
+		requireRevoked(t, issueWithEarlierRelease(name, time.Now()).register(t, s, name == "prover-1"))
+	}
+}
+
+func TestVersion4HonorsTheStoredBoundOfProverKeys(t *testing.T) {
+	m, s := newVersion4Model(t)
+	m.view.Config.MinProverKeyNotBefore = pki.ComputeNotBefore(time.Now()).Unix()
+	requireRevoked(t, issueProcess("prover-2", time.Now().Add(-time.Hour)).register(t, s, false))
+	requireNoError(t, issueProcess("prover-2", time.Now()).register(t, s, false))
+}
+
+func TestRevocationsOfVersion4OutlastTheUpgrade(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, s := newVersion4Model(t)
+		now := time.Now()
+		replaced, replacement, removed := issueProcess("node-1", now.Add(-2*time.Hour)), issueProcess("node-1", now.Add(-time.Hour)), issueProcess("node-4", now.Add(-time.Hour))
+		requireNoError(t, replaced.register(t, s, true))
+		requireNoError(t, replacement.register(t, s, true))
+		requireNoError(t, removed.register(t, s, false))
+		removeNode(t, m, s, "node-4")
+		replaced.requireRefused(t, m, s)
+		removed.requireRefused(t, m, s)
+		if config := m.view.Config; len(config.GetRetiredEnrollmentIds()) > 0 || chain.GetEnrollmentID(config, "node-1") != "" {
+			t.Fatalf("the configuration of version 4 has fields that the previous release cannot read: %v", config)
+		}
+
+		finishUpgrade(t, m, s, replacement)
+		requireNoError(t, replacement.checkCertificate(m))
+		for _, name := range []string{"node-1", "node-4"} {
+			next := issueProcess(name, now)
+			requireNoError(t, next.register(t, s, name == "node-1"))
+			requireNoError(t, next.checkCertificate(m))
+		}
+		for _, process := range []issuedProcess{replaced, replacement, removed} {
+			process.requireRefused(t, m, s)
+		}
+	})
+}
+
+func TestRemovalInVersion4ReadsNoClockOfItsNode(t *testing.T) {
+	const day = 24 * time.Hour
+	// nodeOffset is the error of the serving node's wall clock.
+	for _, test := range []struct{ lag, nodeOffset time.Duration }{{0, 0}, {0, day}, {0, -day}, {30 * day, 0}, {30 * day, day}, {2 * day, -day}} {
+		synctest.Test(t, func(t *testing.T) {
+			m, s := newVersion4Model(t)
+			trueTime := time.Now().Add(-test.nodeOffset)
+			m.view.Timestamp, m.maxLag = block.NewTimestamp(trueTime.Add(-test.lag)), test.lag
+			removed := issueWithEarlierRelease("node-4", trueTime.Add(-time.Second))
+			requireNoError(t, removed.register(t, s, false))
+			removeNode(t, m, s, "node-4")
+			removed.requireRefused(t, m, s)
+			requireNoError(t, issueWithEarlierRelease("node-4", trueTime).register(t, s, false))
+			requireRevoked(t, removed.checkCertificate(m))
+		})
 	}
 }

@@ -45,8 +45,6 @@ type Chain interface {
 type Service struct {
 	// ClusterID is the cluster_id of the node's config directory. Set it before the first call.
 	ClusterID string
-	// GenesisProvers are the provers with which the cluster started. Set them before the first call.
-	GenesisProvers []*wire.ProverConfig
 	// Changes must receive every configuration of the chain. Replace it only before the first call.
 	Changes *ChangeIndex
 

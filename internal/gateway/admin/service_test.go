@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/cluster/pki"
 	"github.com/pollard-pay/pollard/internal/gateway/auth"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
@@ -29,7 +30,7 @@ func TestUnsafeChangeIsRefusedWithItsCause(t *testing.T) {
 	ctx := newAdminContext(t)
 	register := func(role, name, address, zone string, replace bool) error {
 		return getError(s.RegisterProcess(ctx, &pollardv1.RegisterProcessRequest{
-			Role: role, Name: name, Address: address, Zone: zone, Endpoint: "https://new:2", Replace: replace,
+			Role: role, Name: name, Address: address, Zone: zone, Endpoint: "https://new:2", Replace: replace, EnrollmentId: pki.GenerateEnrollmentID(),
 		}))
 	}
 	createToken := func(name string, scopes ...string) error {

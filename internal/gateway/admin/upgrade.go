@@ -39,9 +39,6 @@ func (s *Service) FinishUpgrade(ctx context.Context, request *pollardv1.FinishUp
 		if len(obstacles) > 0 {
 			return connect.Errorf(connect.CodeFailedPrecondition, "every process must understand cluster version %d, but %s", target, strings.Join(obstacles, "; "))
 		}
-		if chain.GetActiveVersion(config) < version.V4 && target >= version.V4 {
-			s.recordVersion3Revocations(config, processes)
-		}
 		if chain.GetActiveVersion(config) < version.V5 && target >= version.V5 {
 			if err := s.runActivationSteps(ctx, version5Steps, &activation{request: request, config: config, processes: processes}); err != nil {
 				return err

@@ -15,9 +15,10 @@ import (
 
 func TestUpgradeFinishesOnlyOnceEveryProcessIsNew(t *testing.T) {
 	m, service := newModel(t, 1, 3, 0, 3)
+	m.view.Config.ActiveVersion = 4
 	m.processes = map[string]discovery.Process{}
 	for _, name := range discovery.ListProcesses(m.view.Config) {
-		m.processes[name] = discovery.Process{Hello: &wire.Hello{MaxVersion: 4}}
+		m.processes[name] = discovery.Process{Hello: &wire.Hello{MaxVersion: 5}}
 	}
 	upgraded := m.processes["prover-1"]
 	for _, test := range []struct {
@@ -25,25 +26,25 @@ func TestUpgradeFinishesOnlyOnceEveryProcessIsNew(t *testing.T) {
 		minVersion uint32
 		expected   string
 	}{
-		{discovery.Process{Hello: &wire.Hello{Release: "v1", MaxVersion: 3}}, 0, "version 4, but prover-1 runs the older release v1"},
+		{discovery.Process{Hello: &wire.Hello{Release: "v1", MaxVersion: 4}}, 0, "version 5, but prover-1 runs the older release v1"},
 		{discovery.Process{}, 0, "prover-1 does not answer"},
 		{discovery.Process{ExclusionError: errors.New("too old")}, 0, "prover-1 is excluded: too old"},
-		{upgraded, 5, "version 5, but orderer-1 runs the older release"},
+		{upgraded, 6, "version 6, but orderer-1 runs the older release"},
 	} {
 		m.processes["prover-1"] = test.prover
 		_, err := service.FinishUpgrade(t.Context(), &pollardv1.FinishUpgradeRequest{MinClusterVersion: test.minVersion})
-		if active := chain.GetActiveVersion(m.view.Config); err == nil || !strings.Contains(err.Error(), test.expected) || active != 3 {
-			t.Errorf("got error %v and active version %d, expected %q and 3", err, active, test.expected)
+		if active := chain.GetActiveVersion(m.view.Config); err == nil || !strings.Contains(err.Error(), test.expected) || active != 4 {
+			t.Errorf("got error %v and active version %d, expected %q and 4", err, active, test.expected)
 		}
 	}
 	for range 2 {
 		response, err := service.FinishUpgrade(t.Context(), &pollardv1.FinishUpgradeRequest{})
-		if err != nil || response.GetClusterVersion() != 4 || chain.GetActiveVersion(m.view.Config) != 4 {
-			t.Errorf("got %v and error %v, expected version 4 to be active", response, err)
+		if err != nil || response.GetClusterVersion() != 5 || chain.GetActiveVersion(m.view.Config) != 5 {
+			t.Errorf("got %v and error %v, expected version 5 to be active", response, err)
 		}
 	}
 	lowered := proto.CloneOf(m.view.Config)
-	if lowered.ActiveVersion = 3; m.view.ValidateConfigChange(lowered) == nil {
+	if lowered.ActiveVersion = 4; m.view.ValidateConfigChange(lowered) == nil {
 		t.Error("the chain accepts a lower active version")
 	}
 }

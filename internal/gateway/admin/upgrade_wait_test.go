@@ -23,10 +23,10 @@ func (unreportedModel) GetReplicaReports(_ time.Duration, done func([]*wire.Repl
 
 func TestUpgradeWaitsForNodesThatHaveNotConfirmedIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		m, _ := newModel(t, 1, 3, 0, 3)
+		m, _ := newVersion4Model(t)
 		m.processes = map[string]discovery.Process{}
 		for _, name := range discovery.ListProcesses(m.view.Config) {
-			m.processes[name] = discovery.Process{Hello: &wire.Hello{MaxVersion: version.V4}}
+			m.processes[name] = discovery.Process{Hello: &wire.Hello{MaxVersion: version.V5}}
 		}
 		service := NewService(unreportedModel{m}, unreportedModel{m}, nil)
 		for range 2 {
@@ -42,10 +42,10 @@ func TestUpgradeWaitsForNodesThatHaveNotConfirmedIt(t *testing.T) {
 
 func TestRepeatedUpgradeCountsItsWaitFromTheActivation(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		m, _ := newModel(t, 1, 3, 0, 3)
+		m, _ := newVersion4Model(t)
 		m.processes = map[string]discovery.Process{}
 		for _, name := range discovery.ListProcesses(m.view.Config) {
-			m.processes[name] = discovery.Process{Hello: &wire.Hello{MaxVersion: version.V4}}
+			m.processes[name] = discovery.Process{Hello: &wire.Hello{MaxVersion: version.V5}}
 		}
 		time.Sleep(time.Minute)
 		// Each call reaches another node, and ends before that node has waited for maxRevocationDelay.

@@ -8,6 +8,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/ordering/client"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -20,6 +21,8 @@ func (s statusBuilder) addProcessProblems(name, address string, isReachable bool
 		s.addProblem("%s is unreachable", name)
 	case process.Hello != nil && process.Hello.GetAdvertiseAddress() != address:
 		s.addProblem("%s runs at %s, but the chain has %s: 'pollard cluster replace' records the change", name, process.Hello.GetAdvertiseAddress(), address)
+	case process.Hello != nil && chain.GetActiveVersion(s.view.Config) >= version.V5 && process.Hello.GetEnrollmentId() != chain.GetEnrollmentID(s.view.Config, name):
+		s.addProblem("%s runs with a certificate that is not registered: 'pollard cluster replace' records it, and revokes the previous one", name)
 	}
 }
 
@@ -98,6 +101,8 @@ func (s statusBuilder) addProvers(workerCounts map[string]int) {
 		})
 		switch {
 		case member.GetRevoked():
+		case !member.GetStopped() && !isReachable && hello != nil:
+			s.addProblem("%s answers, but offers no worker: it may not have reached a majority of the orderers since it started", name)
 		case !member.GetStopped() || s.processes[name].ExclusionError != nil:
 			s.addProcessProblems(name, member.GetAddress(), isReachable)
 		default:

@@ -5,7 +5,6 @@ import (
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
-	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 // GetRouting implements pollard.v1.LedgerService.
@@ -29,6 +28,9 @@ func (s *Service) GetRouting(context.Context, *pollardv1.GetRoutingRequest) (*po
 			response.Endpoints = append(response.Endpoints, node.GetEndpoint())
 		}
 	}
-	response.ConfigVersion, response.MinCertificateNotBefore = view.Config.GetVersion(), wire.MapRevocations(view.Config.GetCertificateRevocations())
+	revocations := chain.BuildRevocationList(view.Config)
+	response.ConfigVersion, response.MinCertificateNotBefore = view.Config.GetVersion(), revocations.MapBounds()
+	response.RetiredEnrollmentIds, response.UnenrolledNames = revocations.GetRetiredEnrollmentIds(), revocations.GetUnenrolledNames()
+	response.RequiresEnrollment = revocations.RequiresEnrollment()
 	return response, nil
 }

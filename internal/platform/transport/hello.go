@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 
+	"github.com/pollard-pay/pollard/internal/cluster/pki"
 	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
@@ -37,10 +38,11 @@ func (e *versionMismatchError) Error() string {
 
 func isVersionMismatch(err error) bool { return errors.As(err, new(*versionMismatchError)) }
 
-// GetExclusionError returns nil unless the last connection to a peer failed for its versions or for an expired or untrusted certificate.
+// GetExclusionError returns nil unless the last connection to a peer failed for its versions or for an expired, untrusted or revoked certificate.
 func (t *Transport) GetExclusionError(name string) error {
 	if err := t.getPeer(name).lastError.Load(); err != nil &&
-		(isVersionMismatch(*err) || errors.As(*err, new(x509.CertificateInvalidError)) || errors.As(*err, new(x509.UnknownAuthorityError))) {
+		(isVersionMismatch(*err) || errors.Is(*err, pki.ErrRevoked) ||
+			errors.As(*err, new(x509.CertificateInvalidError)) || errors.As(*err, new(x509.UnknownAuthorityError))) {
 		return *err
 	}
 	return nil
@@ -52,9 +54,10 @@ func (t *Transport) SetActiveVersion(active uint32) { t.activeVersion.Store(acti
 // BuildHello returns the description of this process that its peers receive.
 func (t *Transport) BuildHello() *wire.Hello {
 	versions := t.getVersions()
+	certificate, _ := t.options.GetCredentials()
 	return &wire.Hello{
 		ChainId: t.options.ChainID[:], AdvertiseAddress: t.options.AdvertiseAddress, InstanceId: t.instanceID,
-		Release: version.GetRelease(), MinVersion: versions.Min, MaxVersion: versions.Max,
+		Release: version.GetRelease(), MinVersion: versions.Min, MaxVersion: versions.Max, EnrollmentId: pki.GetEnrollmentID(certificate.Leaf),
 	}
 }
 

@@ -43,5 +43,5 @@ func parseIdentity(certificate *x509.Certificate) (identity, error) {
 }
 
 func (t *Transport) checkRevocation(holder identity) error {
-	return t.revocations.Load().CheckCertificate(holder.certificate)
+	return t.CheckRevocation(holder.certificate)
 }

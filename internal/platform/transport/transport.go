@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -150,8 +151,21 @@ func (t *Transport) SuggestAddress(name, address string) {
 func (t *Transport) ListAddresses(name string) []string { return t.getPeer(name).addresses.listKnown() }
 
 // SetRevocations replaces the list of revoked certificates. It also applies to open connections.
-func (t *Transport) SetRevocations(revocations []*wire.CertificateRevocation) {
-	t.revocations.Store(new(pki.Revocations(wire.MapRevocations(revocations))))
+func (t *Transport) SetRevocations(list *wire.RevocationList) {
+	t.revocations.Store(ConvertRevocations(list))
+}
+
+// CheckRevocation returns an error if the last list of SetRevocations revokes certificate.
+func (t *Transport) CheckRevocation(certificate *x509.Certificate) error {
+	return t.revocations.Load().CheckCertificate(certificate)
+}
+
+// ConvertRevocations returns the form of list that checks certificates.
+func ConvertRevocations(list *wire.RevocationList) *pki.Revocations {
+	return &pki.Revocations{
+		MinNotBefore: list.MapBounds(), RetiredIDs: slices.Sorted(slices.Values(list.GetRetiredEnrollmentIds())),
+		RequiresEnrollment: list.RequiresEnrollment(), UnenrolledNames: list.GetUnenrolledNames(),
+	}
 }
 
 // Send implements wire.Network.

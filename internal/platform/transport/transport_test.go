@@ -79,7 +79,7 @@ type endpointOptions struct {
 
 func startEndpoint(t *testing.T, options endpointOptions) *endpoint {
 	t.Helper()
-	identity := mustSucceed(options.issuer.IssueIdentity(options.name, string(cmp.Or(options.role, wire.RoleNode))))
+	identity := mustSucceed(options.issuer.IssueIdentity(options.name, string(cmp.Or(options.role, wire.RoleNode)), pki.GenerateEnrollmentID()))
 	certificate, roots := mustSucceed(tls.X509KeyPair(identity, identity)), x509.NewCertPool()
 	roots.AppendCertsFromPEM(options.trusted.EncodeCertificate())
 	certificate = *cmp.Or(options.certificate, &certificate)
@@ -231,6 +231,19 @@ func FuzzReadMessage(f *testing.F) {
 }
 
 func TestRevocationAppliesToAnOpenConnection(t *testing.T) {
+	t.Run("bound", func(t *testing.T) {
+		checkRevocationOfAnOpenConnection(t, func(certificate *x509.Certificate) *wire.RevocationList {
+			return &wire.RevocationList{Revocations: []*wire.CertificateRevocation{{Name: "node-1", MinNotBefore: certificate.NotBefore.Unix() + 1}}}
+		})
+	})
+	t.Run("enrollment", func(t *testing.T) {
+		checkRevocationOfAnOpenConnection(t, func(certificate *x509.Certificate) *wire.RevocationList {
+			return &wire.RevocationList{RetiredEnrollmentIds: []string{pki.GetEnrollmentID(certificate), "2", "1"}}
+		})
+	})
+}
+
+func checkRevocationOfAnOpenConnection(t *testing.T, revoke func(*x509.Certificate) *wire.RevocationList) {
 	authority := newAuthority(t)
 	sender := startEndpoint(t, endpointOptions{name: "node-1", issuer: authority, trusted: authority})
 	receiver := startEndpoint(t, endpointOptions{name: "node-2", issuer: authority, trusted: authority})
@@ -238,10 +251,13 @@ func TestRevocationAppliesToAnOpenConnection(t *testing.T) {
 	certificate, _ := sender.options.GetCredentials()
 	notBefore := certificate.Leaf.NotBefore.Unix()
 
-	receiver.SetRevocations([]*wire.CertificateRevocation{{Name: "node-1", MinNotBefore: notBefore}, {Name: "node-3", MinNotBefore: notBefore + 1}})
+	receiver.SetRevocations(&wire.RevocationList{
+		Revocations:   []*wire.CertificateRevocation{{Name: "node-1", MinNotBefore: notBefore}, {Name: "node-3", MinNotBefore: notBefore + 1}},
+		ActiveVersion: version.V5, RetiredEnrollmentIds: []string{pki.GenerateEnrollmentID()},
+	})
 	sendUntilDelivered(t, sender, receiver, &wire.ReportRequest{Id: 1})
 
-	receiver.SetRevocations([]*wire.CertificateRevocation{{Name: "node-1", MinNotBefore: notBefore + 1}})
+	receiver.SetRevocations(revoke(certificate.Leaf))
 	refused := &wire.ReportRequest{Id: 2}
 	for deadline := time.Now().Add(testTimeout); time.Now().Before(deadline); {
 		sender.SendBulk("node-2", refused)
@@ -268,7 +284,7 @@ func TestNothingIsSentToARevokedCertificate(t *testing.T) {
 		if sender.SetAddress("node-2", receiver.options.AdvertiseAddress); isConnected {
 			sendUntilDelivered(t, sender, receiver, &wire.ReportRequest{Id: 1})
 		}
-		if sender.SetRevocations([]*wire.CertificateRevocation{{Name: "node-2", MinNotBefore: time.Now().Unix()}}); !isConnected {
+		if sender.SetRevocations(&wire.RevocationList{Revocations: []*wire.CertificateRevocation{{Name: "node-2", MinNotBefore: time.Now().Unix()}}}); !isConnected {
 			sender.SendBulk("node-2", &wire.ReportRequest{Id: 2})
 		}
 		select {
@@ -276,6 +292,7 @@ func TestNothingIsSentToARevokedCertificate(t *testing.T) {
 			if !strings.Contains(line, "node-2 is revoked") || !isConnected && len(receiver.deliveries) > 0 {
 				t.Errorf("the sender logged %q after %d deliveries, expected a revoked certificate and none", line, len(receiver.deliveries))
 			}
+			waitForExclusionError(t, sender, "node-2", "node-2 is revoked")
 		case <-time.After(testTimeout):
 			t.Fatalf("with isConnected %t, the sender kept its connection", isConnected)
 		}

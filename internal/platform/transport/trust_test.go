@@ -24,7 +24,7 @@ func TestOpenConnectionsEndWithTheTrustInTheirPeer(t *testing.T) {
 		t.Run(expected, func(t *testing.T) {
 			t.Parallel()
 			authority := newAuthority(t)
-			identity := mustSucceed(authority.IssueIdentity("node-1", string(wire.RoleNode)))
+			identity := mustSucceed(authority.IssueIdentity("node-1", string(wire.RoleNode), ""))
 			renewed := mustSucceed(tls.X509KeyPair(identity, identity))
 			renewed.Leaf.NotAfter = renewed.Leaf.NotAfter.AddDate(2, 0, 0)
 			verifier := startEndpoint(t, endpointOptions{name: "node-1", issuer: authority, trusted: authority, certificate: &renewed})
@@ -62,9 +62,9 @@ func TestRenewedCertificateOutlastsTheRevocationOfItsPredecessor(t *testing.T) {
 	sendUntilDelivered(t, sender, receiver, &wire.ReportRequest{Id: 1})
 
 	time.Sleep(time.Second) // NotBefore has a resolution of one second.
-	identity := mustSucceed(authority.IssueIdentity("node-1", string(wire.RoleNode)))
+	identity := mustSucceed(authority.IssueIdentity("node-1", string(wire.RoleNode), ""))
 	renewed := mustSucceed(tls.X509KeyPair(identity, identity))
 	sender.certificate.Store(&renewed)
-	receiver.SetRevocations([]*wire.CertificateRevocation{{Name: "node-1", MinNotBefore: renewed.Leaf.NotBefore.Unix()}})
+	receiver.SetRevocations(&wire.RevocationList{Revocations: []*wire.CertificateRevocation{{Name: "node-1", MinNotBefore: renewed.Leaf.NotBefore.Unix()}}})
 	sendUntilDelivered(t, sender, receiver, &wire.ReportRequest{Id: 2})
 }

@@ -1,0 +1,47 @@
+package admin
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/cluster/pki"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+// Until finish-upgrade, processes of the previous release must understand each revocation. They know only a bound on a
+// certificate's start of validity. This file goes with cluster version 4.
+
+// enrollInVersion4 is the part of enrollProcess that checks and raises the bounds.
+func (s *Service) enrollInVersion4(config *wire.Config, request *pollardv1.RegisterProcessRequest) error {
+	name, notBefore := request.GetName(), request.GetCertificateNotBefore()
+	isNewKey := wire.Role(request.GetRole()) == wire.RoleProver &&
+		!slices.ContainsFunc(config.GetProvers(), func(prover *wire.ProverConfig) bool {
+			return bytes.Equal(prover.GetPublicKey(), request.GetPublicKey())
+		})
+	switch {
+	case notBefore < 0 || notBefore > max(time.Now().Unix(), s.chain.LedgerTime().Time().Unix()):
+		return connect.Errorf(connect.CodeInvalidArgument, "certificateNotBefore is %d, expected a past time in Unix seconds", notBefore)
+	case notBefore == 0 && chain.IsRemoved(config, name):
+		return connect.Errorf(connect.CodeInvalidArgument, "certificateNotBefore is 0, which would restore the certificates of the removed %s", name)
+	case notBefore != 0 && notBefore < chain.GetCertificateBound(config, name):
+		return newRevokedError(name)
+	case isNewKey && request.GetKeyNotBefore() < config.GetMinProverKeyNotBefore():
+		return connect.Errorf(connect.CodeFailedPrecondition,
+			"public_key of %s may have been revoked before cluster version 4: keyNotBefore is %d, expected at least %d. Issue a new prover with this release",
+			name, request.GetKeyNotBefore(), config.GetMinProverKeyNotBefore())
+	case notBefore != 0 && (request.GetReplace() || chain.IsRemoved(config, name)):
+		chain.SetCertificateBound(config, name, notBefore)
+	}
+	return nil
+}
+
+// computeVersion4RemovalBound returns the start of validity of a certificate that is issued at the latest time that the orderers'
+// clocks allow. It reads no clock of this node. Too high a bound only delays the name's return, whereas too low a one omits a certificate.
+func (s *Service) computeVersion4RemovalBound() int64 {
+	return pki.ComputeNotBefore(s.chain.View().SubtractLead(s.chain.LedgerTime()).Time().Add(s.chain.GetMaxLag())).Unix()
+}
