@@ -93,6 +93,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [Cluster versions and rolling upgrades](cluster-versions.md)
 - [The end of cluster version 3](end-of-version-3.md)
 - [Revoking certificates](certificate-revocation.md)
+- [Enrollment IDs replace revocation by time](enrollment-ids.md)
 - [The peer transport](peer-transport.md)
 - [Handshakes that never finish](handshake-livelock.md)
 - [Timeouts on slow machines](slow-machines.md)
@@ -302,7 +303,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [Healthy shard leaders resigned while the orderers committed nothing](ordering-stall-moves-leaders.md)
 - [The leader of a bare majority stayed although it lost large packets](ordering-stalled-leader-of-bare-majority.md)
 - [Orderers that started during a read outage stayed empty](ordering-start-during-read-errors.md)
-- [Two orderers kept the revocation of a superseded removal (open)](ordering-superseded-revocation-stays.md)
+- [Two orderers kept the revocation of a superseded removal](ordering-superseded-revocation-stays.md)
 - [What expired during an unnoticed freeze stayed valid](ordering-unnoticed-freeze.md)
 - [A recovery lost what only a new node had exposed](ordering-unreachable-new-node.md)
 - [An orderer with an unreadable table exited at every start](ordering-unreadable-table-crash-loop.md)
@@ -347,7 +348,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [After the restore of an old backup, `cluster add` accepted a removed node's certificate](revocation-bound-lags-after-restore.md)
 - [`token revoke` reported a successful revocation as failed](revocation-reported-as-failed.md)
 - [A remote `token revoke` failed while the configuration kept changing](revocation-starves-beside-config-changes.md)
-- [A revoked certificate works at a process that is behind on the chain](revoked-certificate-behind-the-chain.md)
+- [A revoked certificate worked at a process that was behind on the chain](revoked-certificate-behind-the-chain.md)
 - [A rewind undid a `backup --repair` that was not verified yet](rewind-undoes-a-repair.md)
 - [Eight tests of the SDK could count an abandoned attempt](sdk-tests-count-abandoned-attempts.md)
 - [A read that timed out could lack `context.DeadlineExceeded`](sdk-timeout-without-context-error.md)

@@ -1,5 +1,7 @@
 # Revoking certificates
 
+[Enrollment IDs](enrollment-ids.md) have replaced the bounds from cluster version 5 on.
+
 **Problem.** A node's certificate may forward operations with the admin flag and propose configurations. After
 `pollard cluster remove`, the removed machine kept that power for up to a year, unless the operator replaced the
 authority in three steps. The manual said so in a caveat, which is how it was found.

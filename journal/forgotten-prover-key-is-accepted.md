@@ -19,10 +19,7 @@ as the bound for new keys if a key may have been forgotten: a prover has another
 
 **Cost.** In a cluster with the bound, a new prover needs this release's commands, and a key that was issued after `finish-upgrade`.
 
-**Still open.** Version 3 can return a prover to its genesis key through API calls without `certificateNotBefore`, which the commands always send. That leaves the provers as
-the genesis has them. A node of this release therefore adds a certificate bound of 0 when it replaces a revoked key, which revokes nothing, is valid in version 3, and makes
-`finish-upgrade` set the bound for keys (`TestProverKeyStaysRevokedAfterThisReleaseReturnedToTheGenesisKey`). If a node of an earlier release served that call,
-the configuration has no trace of it, so only the last rejected option would cover the key in between.
+**What that missed.** Version 3 can return a prover to its genesis key through API calls without `certificateNotBefore`, which the commands always send. The configuration
+then has no trace of the key in between. [Enrollment IDs](enrollment-ids.md) close that: from cluster version 5 on, no key of an earlier `issue` can be registered.
 
-**Tests.** `TestProverKeyThatVersion3HasForgottenStaysRevoked`, and `TestRevocationsOfThePreviousReleaseOutlastTheUpgrade` on real processes.
-`TestProverKeyStaysRevokedAfterVersion3ReturnedToTheGenesisKey` is an expected failure.
+**Test.** `TestProverKeyStaysRevokedAfterVersion3ReturnedToTheGenesisKey`.

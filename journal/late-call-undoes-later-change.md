@@ -19,11 +19,24 @@ A reclaim also writes to the location, so it checks the version after it has rea
 
 **Cost.** One more call for each of these commands and each step of `remove`, and another for each concurrent change of the same target.
 
-**What remains.** A program that sends no header, and an earlier release's command or node, behave as before. A node cannot tell such a call from a new one, and refusing it would break those programs:
-`TestLateCallWithoutTheHeaderUndoesNoLaterChange` is an expected failure.
-No fix is left: that test's late request has the same bytes as a second, intended `drain`. A node that refused calls after its own pause would not see one that a proxy or a network has held.
+## Calls without the header
+
+We first held that nothing could be done for them. But the usual cause is a pause of the node, which the node can see.
+
+| Option | Outcome |
+| --- | --- |
+| Require the header | Rejected. It breaks the documented `curl` call |
+| Assume the version that the node had when it read the call | Rejected. A node that is a few milliseconds behind would refuse a caller who alternates between nodes |
+| Refuse every such call after a pause | Rejected. It would delay a token's revocation for no reason |
+| After a pause of 1 s or more, assume the version from before it, for calls that start within 2 s or have started already | Chosen. The refusal is `unavailable`, which callers repeat, and needs a change of that very target |
+
+Every command now sends the header. `Rebalance` has the list of nodes as its target, since a late step would move replicas off a node that has been drained since. A call without a target
+of its own conflicts with every operator's change, but not with the upload's progress.
+
+**What no fix can cover.** A proxy or the network can hold a call without the header for any time, and the node does not pause. That call has the same bytes as a second, intended one, and arrives at a node in the
+same state. So a node that runs the documented call also runs the late one. The same holds for a pause that is too short to tell from normal scheduling. Only the caller can add the missing information, and the header is that.
 
 A second gap, [a later call that changed nothing](late-call-undoes-no-op-call.md), is closed.
 
-**Tests.** `TestLateCallUndoesNoLaterChange` and `TestLateReclaimLeavesTheLocationToALaterRestore`. No process was paused for them.
+**Tests.** `late_calls_test.go`, `TestLateCallUndoesNoLaterChange` and `TestLateReclaimLeavesTheLocationToALaterRestore`. No process was paused for them.
 The first gained a case for `add` later: no other test noticed if a removed process stopped being a target.

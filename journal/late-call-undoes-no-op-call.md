@@ -23,6 +23,7 @@ each node sees every version, and counts a gap as a change of all targets. A no-
 
 **Cost.** One change of the configuration for each no-op call, and up to 1 s for a repeat of one. An endless loop of them can still starve a change of the same target whose round trip and checks take over 1 s.
 
-**What remains.** `token create` sends no header. Its abandoned call can create a token after a `token revoke` that changed nothing, but the failed command has printed no secret.
+**`token create`** sent no header at first, so its abandoned call could follow a revocation that changed nothing. Sending it was not enough, since a target that does not exist
+counted as unchanged. A revoked name is now a target, the revocation of an unknown name is a no-op call before it answers `not_found`, and the index keeps the newest version of the targets that it has forgotten.
 
 **Tests.** `TestLateCallUndoesNoLaterCallThatChangedNothing` and the others in its file, and `TestNodeRefusesALateCallOnlyAfterACallOfItsTarget` on real processes.

@@ -1,4 +1,4 @@
-# Two orderers kept the revocation of a superseded removal (open)
+# Two orderers kept the revocation of a superseded removal
 
 **Found by** an independent test of the core, from an earlier one's reading of the code.
 
@@ -8,7 +8,8 @@ One configuration change ended it.
 
 **Cause.** A process ignores a configuration with a lower version than it has saved, so that a replay or an empty disk cannot bring a revoked certificate back. After a recovery, a lower version can be the right one.
 
-**Not built.** The finder suggested adopting the state's configuration without that check once the orderer may serve nodes. An orderer that is merely behind would then forget a true revocation until it has caught up,
-unless the discarded log is recorded durably as the reason. We kept the refusal, which needs three failed orderers and costs one node two of its five links.
+**Fix.** An orderer adopts its state's configuration without that check once it is as new as one that the leader has applied in its own term.
+The finder had suggested doing so once the orderer may serve nodes, which we rejected at first: one that is merely behind may do that too, and would forget a true revocation.
+[A starting prover](revoked-certificate-behind-the-chain.md) then needed the stricter condition anyway.
 
-**Test.** `TestKnownBugRevocationOfASupersededLogIsForgotten`, as an expected failure. It shows the process's rule, not the recovery.
+**Tests.** `TestCurrentConfigLacksTheRevocationOfASupersededLog` runs the recovery, and `TestRevocationOfASupersededLogIsForgotten` the process's rule.

@@ -1,5 +1,7 @@
 # `cluster add` and `cluster replace` could undo a revocation
 
+[Enrollment IDs](enrollment-ids.md) have since replaced these bounds and their tests.
+
 **Found by** a review of the code, and confirmed in unit tests.
 
 **Cause.** A registration set a name's certificate bound to that of its config directory, even if that was lower. So an old directory restored

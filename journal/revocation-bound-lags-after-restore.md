@@ -14,7 +14,7 @@ orderers' heartbeats. Those have none before cluster version 4, so `finish-upgra
 **Cost.** If the serving node and an ordering majority are all ahead, the bound is ahead at once, where it used to be after 15 minutes. So it is if only that majority has been ahead for longer.
 Until that time a removed node needs another name, and after such a `finish-upgrade` a new prover key may be refused.
 
-**Still open.** If the serving node's clock is behind during a lag, the bound is too low by that error, and at most by the lag. The reported lag is only an upper limit, so it cannot replace that clock.
-`TestKnownBugNodeClockThatIsBehindDuringALagLowersTheRevocationBound` is an expected failure.
+**What that missed.** If the serving node's clock was behind during a lag, the bound was too low by that error. [Enrollment IDs](enrollment-ids.md) need no bound, and
+a removal in cluster version 4 now adds the whole reported lag to ledger time.
 
-**Test.** `TestRevocationBoundFollowsTheTrueTime`.
+**Tests.** `TestRemovedNodeReturnsOnlyWithANewEnrollment` and `TestRemovalInVersion4ReadsNoClockOfItsNode`.

@@ -24,4 +24,8 @@ The version is a response header of `ListTokens`, which is linearizable and need
 
 **Cost.** One more call for each `token create`.
 
-**Test.** `TestRepeatedCreationGeneratesNoSecondSecretAfterItsRevocationAndTheUpgrade`.
+## Without version 3
+
+The command now sends one secret, always with `isNewSecret`, since no running version refuses that flag. The second secret and the extra call are gone.
+
+**Test.** `TestRetriedCreationDoesNotRestoreItsRevokedToken` replaces the earlier ones.
