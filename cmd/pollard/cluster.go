@@ -8,7 +8,6 @@ import (
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/client"
 	"github.com/pollard-pay/pollard/internal/platform/syntax"
-	"github.com/pollard-pay/pollard/internal/platform/version"
 )
 
 func init() {
@@ -24,7 +23,7 @@ func init() {
 		newChangeCommand(flags, "undrain NODE", "Let a node lead shards again", 1, undrainNode),
 		newChangeCommand(flags, "rebalance", "Spread replicas and leaders over the nodes that are not draining", 0, rebalanceNodes),
 		newChangeCommand(flags, "set-proof-time DURATION", "Change the time that each proof must take", 1, setProofTime),
-		newChangeCommand(flags, "finish-upgrade", "Activate this release's formats once every process runs it; no process can go back afterwards", 0, finishUpgrade),
+		newFinishUpgradeCommand(flags),
 		revoke,
 		newLeaderZoneCommand(flags),
 		newSetHistoryCommand(flags),
@@ -54,9 +53,4 @@ func setProofTime(command *cobra.Command, ledger *client.Client, arguments []str
 	}
 	_, err := callAdmin(command, ledger, adminService.SetProofTime, &pollardv1.SetProofTimeRequest{ProofTimeMicros: uint64(proofTime.Microseconds())})
 	return fmt.Sprintf("The proof time is %s.", proofTime), err
-}
-
-func finishUpgrade(command *cobra.Command, ledger *client.Client, _ []string) (string, error) {
-	response, err := callAdmin(command, ledger, adminService.FinishUpgrade, &pollardv1.FinishUpgradeRequest{MinClusterVersion: version.Max})
-	return fmt.Sprintf("Cluster version %d is active.", response.GetClusterVersion()), err
 }

@@ -24,7 +24,8 @@ func printHistoryStatus(output io.Writer, status *pollardv1.GetStatusResponse) {
 			history.GetLocation(), history.GetUploadedHeight(), history.GetUploadLag().AsDuration().Round(100*time.Millisecond), history.GetVerifiedHeight(),
 			history.GetSnapshotHeight(), formatDuration(history.GetLocalRetention().AsDuration()), status.GetArchivedHeight()+1)
 	case status.GetArchivedHeight() > 0:
-		fmt.Fprintf(output, "no continuous backup; the blocks up to height %d are archived in %s\n", status.GetArchivedHeight(), status.GetArchiveLocation())
+		fmt.Fprintf(output, "no continuous backup; the blocks up to height %d are unavailable until 'pollard cluster set-history --location %s'\n",
+			status.GetArchivedHeight(), status.GetArchiveLocation())
 	default:
 		fmt.Fprintln(output, "no backup: nothing is uploaded, and history stays on the disks (see 'pollard cluster set-history')")
 	}

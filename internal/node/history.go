@@ -32,9 +32,6 @@ func (n *Node) newUploader() *uploader.Service {
 func (n uploadedShards) ReadBodies(shard block.ShardID, height block.Height, bodies *wire.BodiesQuery, timeout time.Duration, done func([][]byte, error)) {
 	request := &wire.ShardQuery{Query: &wire.ShardQuery_Bodies{Bodies: bodies}}
 	n.Query(shard, height, request, query.Options{Timeout: timeout, Caller: uploaderCaller}, func(answer *wire.ShardAnswer, err error) {
-		if answer.GetIsArchived() {
-			err = query.ErrArchived
-		}
 		done(answer.GetBodies(), err)
 	})
 }

@@ -20,8 +20,6 @@ type history struct {
 	termRangeStarts    []termRangeStart
 	hasOrdererLostData bool
 	streamedHashes     map[termRangeHeight]block.Hash
-	// archivedHeight is the greatest height that was archived without a location, which must delete nothing.
-	archivedHeight block.Height
 	// bodies has every encoded body that a replica has sent, by hash.
 	bodies map[block.Hash][]byte
 

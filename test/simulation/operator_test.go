@@ -82,13 +82,11 @@ func (s *simulation) changeProofTime() func() {
 	})
 }
 
-// archiveBodies lets the nodes delete the bodies that have been ordered so far.
+// archiveBodies expires the blocks that have been ordered so far. Without a location, it raises the archived height as a node of the
+// previous release does, which must delete nothing.
 func (s *simulation) archiveBodies() func() {
 	return s.startOperatorTask("archiving", func(o operator) {
 		height := s.observeNodes()
-		if !s.hasLocation {
-			s.archivedHeight = height
-		}
 		o.retryCall(func(ctx context.Context, backend adminBackend) (err error) {
 			change := &wire.ConfigChange{PreviousVersion: s.config.GetVersion(), Config: proto.CloneOf(s.config)}
 			if history := change.Config.GetHistory(); history != nil {

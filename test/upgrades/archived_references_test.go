@@ -6,21 +6,25 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/pollard-pay/pollard/client"
 	"github.com/pollard-pay/pollard/test/harness"
-	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 // uniqueReference is in NFD, so version 4 also reads it at the height of the upgrade.
 const uniqueReference = "cafe\u0301"
 
-// startWithUniqueReference starts the previous release, and creates uniqueReference in the first log segment, which ends at height.
-func startWithUniqueReference(t *testing.T) (c *harness.Cluster, height uint64) {
-	earlierBinary := buildRelease(t, version3Release).Binary
+var archivedPayment = []string{"transfer", "--from=3", "--to=4", "--amount=5", "--id=0194f0a2-7c1e-7d3a-9b55-3f2a1c9e8d40"}
+
+// startWithUniqueReference starts earlierRelease, and runs archivedPayment and creates uniqueReference in the first log segment, which ends at height.
+func startWithUniqueReference(t *testing.T, earlierRelease string) (c *harness.Cluster, height uint64) {
+	earlierBinary := buildRelease(t, earlierRelease).Binary
 	c = harness.StartWithBinary(t, earlierBinary, harness.Options{Accounts: 10, Shards: 1})
 	c.RunCommand(t, "account", "create", "--unique", "--reference", uniqueReference).RequireSuccess(t)
+	c.RunCommand(t, archivedPayment...).RequireSuccess(t)
 	// The archive deletes a replica's first segment only if that has blocks, and none above the archived height.
 	ledger := c.NewClient(t)
 	harness.WaitUntil(t, func() error {
@@ -65,8 +69,9 @@ func payUntilIndexesAreFlushed(t *testing.T, c *harness.Cluster) {
 	})
 }
 
-func archiveFirstSegment(t *testing.T, c *harness.Cluster, height uint64) {
-	c.RunCommand(t, "archive", "--to", t.TempDir(), fmt.Sprint("--height=", height)).RequireSuccess(t)
+func archiveFirstSegment(t *testing.T, c *harness.Cluster, height uint64) (location string) {
+	location = t.TempDir()
+	c.RunCommand(t, "archive", "--to", location, fmt.Sprint("--height=", height)).RequireSuccess(t)
 	harness.WaitUntil(t, func() error {
 		segments, err := filepath.Glob(filepath.Join(c.Directory, "data", "node-*", "shard-*", "00000001.log"))
 		if len(segments) > 0 {
@@ -74,32 +79,51 @@ func archiveFirstSegment(t *testing.T, c *harness.Cluster, height uint64) {
 		}
 		return err
 	})
+	return location
 }
 
-func TestUniqueReferenceOfThePreviousReleaseOutlivesAnArchive(t *testing.T) {
-	t.Parallel()
-	c, height := startWithUniqueReference(t)
-	restartOnBinary(t, c, harness.GetBinary(t))
-	waitForProblems(t, c, "")
-	c.RunCommand(t, "cluster", "finish-upgrade").RequireSuccess(t)
-	expected := c.RunCommand(t, "account", "find", uniqueReference).RequireSuccess(t)
-	archiveFirstSegment(t, c, height)
-	if actual := c.RunCommand(t, "account", "find", uniqueReference).RequireSuccess(t); actual != expected {
-		t.Errorf("found %q, expected %q", actual, expected)
-	}
-}
-
-// See journal/archive-breaks-unique-references.md.
-func TestUniqueReferenceThatThePreviousReleaseArchivedIsFound(t *testing.T) {
-	t.Parallel()
-	c, height := startWithUniqueReference(t)
-	archiveFirstSegment(t, c, height)
+// startWithArchive returns a cluster on this release in which earlierRelease has archived a payment and uniqueReference.
+func startWithArchive(t *testing.T, earlierRelease string) (c *harness.Cluster, location string) {
+	c, height := startWithUniqueReference(t, earlierRelease)
+	location = archiveFirstSegment(t, c, height)
 	restartOnBinary(t, c, harness.GetBinary(t))
 	c.WaitUntilReady(t)
-	var err error
-	if found := c.RunCommand(t, "account", "find", uniqueReference); found.ExitCode != 0 {
-		err = errors.New(found.Stderr)
+	c.RunCommand(t, "cluster", "finish-upgrade").RequireFailure(t, "set-history --location "+location)
+	return c, location
+}
+
+func requireArchivedHistory(t *testing.T, c *harness.Cluster) {
+	t.Helper()
+	if found := c.RunCommand(t, "account", "find", uniqueReference).RequireSuccess(t); !strings.Contains(found, "\n11 ") {
+		t.Errorf("found %q, expected account 11", found)
 	}
-	// A replica that saved the block only after the restart still has it.
-	knownbug.ExpectIntermittentFailure(t, "moved to the archive", err)
+	c.RunCommand(t, archivedPayment...).RequireSuccess(t)
+	c.RunCommand(t, "audit").RequireSuccess(t)
+	harness.RequireBalances(t, c.NewClient(t), map[uint64]uint64{3: harness.InitialBalance - 5})
+}
+
+func TestUniqueReferenceThatThePreviousReleaseArchivedIsFound(t *testing.T) {
+	t.Parallel()
+	c, location := startWithArchive(t, version3Release)
+	c.RunCommand(t, "cluster", "set-history", "--location", location).RequireSuccess(t)
+	harness.WaitUntil(t, func() error {
+		if result := c.RunCommand(t, "cluster", "finish-upgrade"); result.ExitCode != 0 {
+			return errors.New(result.Stderr)
+		}
+		return nil
+	})
+	requireArchivedHistory(t, c)
+}
+
+func TestWaivedArchiveIsUnavailableUntilItIsTheLocation(t *testing.T) {
+	t.Parallel()
+	c, location := startWithArchive(t, previousRelease)
+	c.RunCommand(t, "cluster", "finish-upgrade", "--waive-archive").RequireSuccess(t)
+	c.RunCommand(t, "transfer", "--from=5", "--to=6", "--amount=1").RequireSuccess(t)
+	c.RunCommand(t, "account", "create", "--unique", "--reference", "new").RequireSuccess(t)
+	for _, arguments := range [][]string{archivedPayment, {"account", "find", uniqueReference}, {"statement", "3"}} {
+		c.RunCommand(t, append(slices.Clone(arguments), "--timeout=2s")...).RequireFailure(t, "unavailable")
+	}
+	c.RunCommand(t, "archive", "--to", location, "--older-than=0s").RequireSuccess(t)
+	requireArchivedHistory(t, c)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/gateway"
 	"github.com/pollard-pay/pollard/internal/gateway/admin"
 	"github.com/pollard-pay/pollard/internal/gateway/backend"
+	"github.com/pollard-pay/pollard/internal/gateway/references"
 	"github.com/pollard-pay/pollard/internal/node"
 	"github.com/pollard-pay/pollard/internal/ordering/client"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
@@ -34,11 +35,11 @@ type adminNode struct {
 
 func (d *daemon) startNode() (*service, error) {
 	var imported backend.ImportedReferences
-	references, err := genesis.OpenReferences(d.Process.Genesis, d.Process.Directory)
+	table, err := genesis.OpenReferences(d.Process.Genesis, d.Process.Directory)
 	if err != nil {
 		return nil, err
-	} else if references != nil {
-		imported = references
+	} else if table != nil {
+		imported = table
 	}
 	changes := new(admin.ChangeIndex)
 	eventloop.Repeat(d.loop, admin.ProgressInterval, func() bool {
@@ -48,7 +49,7 @@ func (d *daemon) startNode() (*service, error) {
 	ledgerNode, err := node.New(node.Options{
 		Name: d.Process.Name, Runtime: d.runtime, Network: d.transport, FS: d.data, Directory: d.DataDirectory,
 		Genesis: d.Process.Genesis, LoadGenesis: d.Process.LoadGenesisState, OnConfig: d.applyChainConfig, OpenLocation: openLocation,
-		ReadReferences: references.ReadPart, Logger: d.Logger, Metrics: d.metrics, ReadSuspendedTime: readSuspendedTime, RecordConfig: changes.RecordConfig,
+		ReadReferences: table.ReadPart, Logger: d.Logger, Metrics: d.metrics, ReadSuspendedTime: readSuspendedTime, RecordConfig: changes.RecordConfig,
 	})
 	if err != nil {
 		return nil, err
@@ -59,9 +60,12 @@ func (d *daemon) startNode() (*service, error) {
 	adminService := admin.NewService(adminNode{ledgerNode, d}, ledgerNode.Ordering(), d.Logger)
 	adminService.ClusterID = d.Process.ClusterID
 	adminService.Changes = changes
+	ledger := backend.NewLedger(ledgerNode, ledgerNode.Ordering())
+	ledger.Imported = imported
+	adminService.FindReferenceObstacle = references.NewDirectory(ledger).FindUpgradeObstacle
 	backupService := &admin.BackupService{
 		Admin: adminService, ListEntries: ledgerNode.Ordering().ListEntries, LoadGenesis: d.Process.LoadGenesisState, OpenLocation: openLocation,
-		ReadReferences: references.ReadPart,
+		ReadReferences: table.ReadPart,
 	}
 	api, err := d.startAPI(gateway.Options{
 		Node: ledgerNode, Chain: ledgerNode.Ordering(), Peers: d, Imported: imported, Logger: d.Logger, Metrics: d.metrics,

@@ -30,6 +30,7 @@ type activationStep func(s *Service, ctx context.Context, attempt *activation) e
 var version5Steps = []activationStep{
 	(*Service).enrollMembers,
 	(*Service).checkUnfenced,
+	(*Service).checkStoredData,
 }
 
 // runActivationSteps reports the obstacles of all steps in one error.

@@ -115,18 +115,14 @@ func (s *BackupService) SetArchive(ctx context.Context, request *pollardv1.SetAr
 	if chainHash != request.GetChainHash() {
 		return nil, connect.Errorf(connect.CodeFailedPrecondition, "chainHash %.64q is not the cluster's at height %d", request.GetChainHash(), height)
 	}
-	if view.Config.GetHistory() == nil && request.GetHeight() > view.Config.GetArchivedHeight() {
-		if err := s.Admin.checkReplicasAreCurrent(ctx); err != nil {
-			return nil, err
-		}
-	}
 	_, err = s.Admin.changeConfig(ctx, "set archive", func(config *wire.Config) error {
 		if request.GetHeight() < config.GetArchivedHeight() {
 			return connect.Errorf(connect.CodeFailedPrecondition, "height %d is below the archived height of %d", height, config.GetArchivedHeight())
 		}
 		switch history := config.GetHistory(); {
 		case history == nil:
-			config.ArchiveLocation, config.ArchivedHeight = request.GetLocation(), request.GetHeight()
+			return connect.NewError(connect.CodeFailedPrecondition,
+				"the nodes delete only blocks that they can read from the history location: run 'pollard cluster set-history' on the archive first")
 		case history.GetLocation() == request.GetLocation():
 			history.RequestedHeight = max(history.GetRequestedHeight(), request.GetHeight())
 		default:
@@ -135,19 +131,6 @@ func (s *BackupService) SetArchive(ctx context.Context, request *pollardv1.SetAr
 		return nil
 	})
 	return new(pollardv1.SetArchiveResponse), err
-}
-
-// checkReplicasAreCurrent fails while a replica needs its peers' old bodies. Without a history location, a replica whose
-// copy ends below the archived height can only copy again, so regular archiving could keep it from ever finishing.
-func (s *Service) checkReplicasAreCurrent(ctx context.Context) error {
-	reports, err := rpc.AwaitValue(ctx, func(done func([]*wire.ReplicaReport)) { s.node.GetReplicaReports(reportTimeout, done) })
-	for _, report := range reports {
-		if state := report.GetState(); state != wire.ReplicaReady {
-			return connect.Errorf(connect.CodeUnavailable, "the replica of shard %d on %s is %s and needs its peers' old blocks: archive once it is ready, or stop that node",
-				report.GetShard(), report.GetNode(), state)
-		}
-	}
-	return err
 }
 
 // readChainHash returns the chain hash at a height of view, in hexadecimal.

@@ -44,7 +44,7 @@ func (s *BackupService) SetHistory(ctx context.Context, request *pollardv1.SetHi
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
 	}
-	head, err := s.prepareLocation(ctx, target)
+	head, err := s.prepareLocation(ctx, target, block.Height(request.GetMinHeight()))
 	switch {
 	case connect.CodeOf(err) == connect.CodeAborted:
 		return nil, err
@@ -92,8 +92,8 @@ func parseHistoryLocation(text string) (string, error) {
 	return normalized, err
 }
 
-// prepareLocation returns the newest head of a location that this node can write and the cluster may continue.
-func (s *BackupService) prepareLocation(ctx context.Context, target string) (*location.Head, error) {
+// prepareLocation returns the newest head of a location that this node can write and the cluster may continue, and that reaches minHeight.
+func (s *BackupService) prepareLocation(ctx context.Context, target string, minHeight block.Height) (*location.Head, error) {
 	objects, err := s.OpenLocation(target)
 	if err != nil {
 		return nil, fmt.Errorf("in the nodes' environment, %w", err)
@@ -101,6 +101,9 @@ func (s *BackupService) prepareLocation(ctx context.Context, target string) (*lo
 	head, err := location.OpenOrEmpty(ctx, objects)
 	if err != nil {
 		return nil, err
+	}
+	if head.Height < minHeight {
+		return nil, fmt.Errorf("this node finds height %d at %s, expected at least %d: mount that directory on every node, or use S3", head.Height, objects, minHeight)
 	}
 	view, err := s.Admin.readCurrentView(ctx)
 	if err != nil {

@@ -47,6 +47,8 @@ type Service struct {
 	ClusterID string
 	// Changes must receive every configuration of the chain. Replace it only before the first call.
 	Changes *ChangeIndex
+	// FindReferenceObstacle, if not nil, is references.Directory.FindUpgradeObstacle. Set it before the first call.
+	FindReferenceObstacle func(context.Context) (string, error)
 
 	node   Node
 	chain  Chain

@@ -102,16 +102,12 @@ func (l *Ledger) QueryShard(ctx context.Context, shard block.ShardID, height blo
 	if err != nil {
 		return nil, err
 	}
-	answer, err := rpc.Await(ctx, func(done func(*wire.ShardAnswer, error)) {
+	return rpc.Await(ctx, func(done func(*wire.ShardAnswer, error)) {
 		l.Node.Query(shard, height, request, NewReadOptions(ctx, timeout), func(answer *wire.ShardAnswer, err error) {
 			release()
 			done(answer, err)
 		})
 	})
-	if answer.GetIsArchived() {
-		return nil, l.NewArchivedError()
-	}
-	return answer, err
 }
 
 // ReadAccounts returns the state of each of ids at height.
@@ -124,11 +120,4 @@ func (l *Ledger) ReadAccounts(ctx context.Context, ids []block.AccountID, height
 // LookUpReceipts returns the receipt of each of lookups. Those that no replica answers within timeout are unknown.
 func (l *Ledger) LookUpReceipts(ctx context.Context, lookups []receipt.Lookup, timeout time.Duration) ([]receipt.Receipt, error) {
 	return rpc.AwaitValue(ctx, func(done func([]receipt.Receipt)) { l.Node.Lookup(lookups, NewReadOptions(ctx, timeout), done) })
-}
-
-// NewArchivedError returns the error of a read that needs archived blocks.
-func (l *Ledger) NewArchivedError() error {
-	config := l.Chain.View().Config
-	return connect.Errorf(connect.CodeOutOfRange, "%v at %s: the archived height is %d, so read from height %d on",
-		query.ErrArchived, config.GetArchiveLocation(), config.GetArchivedHeight(), config.GetArchivedHeight()+1)
 }

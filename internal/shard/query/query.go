@@ -6,7 +6,6 @@
 package query
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
@@ -16,9 +15,6 @@ import (
 
 // maxCheapWork limits the accounts and inbox credits that a query visits on the shard's loop.
 const maxCheapWork = 8192
-
-// ErrArchived is the meaning of wire.ShardAnswer.IsArchived.
-var ErrArchived = errors.New("the read needs block bodies that have moved to the archive")
 
 // View is an immutable description of a replica that has applied the chain up to Height. The store
 // may have advanced since.
