@@ -206,14 +206,18 @@ func (s *simulation) checkLocation() error {
 	if head.IsEmpty() {
 		return nil
 	}
+	return s.restoreCluster(restore.Options{Head: head, IsReadOnly: true})
+}
+
+// restoreCluster restores every block of options.Head, and discards the result.
+func (s *simulation) restoreCluster(options restore.Options) error {
 	topology, err := config.NewLocalTopology(config.LocalOptions{NodeCount: 3, ReplicaCount: 3, ProverCount: 1, BasePort: config.DefaultBasePort})
 	directory, directoryErr := os.MkdirTemp("", "restore")
 	if err = errors.Join(err, directoryErr); err != nil {
 		return err
 	}
-	_, err = restore.CreateCluster(ctx, directory, restore.Options{
-		Head: head, Height: head.Height, IsReadOnly: true, Topology: topology,
-		Progress: func(string, block.Height, block.Height) {}, Warn: func(warning string) { s.failf("restore: %s", warning) },
-	})
+	options.Height, options.Topology = options.Head.Height, topology
+	options.Progress, options.Warn = func(string, block.Height, block.Height) {}, func(warning string) { s.failf("restore: %s", warning) }
+	_, err = restore.CreateCluster(context.Background(), directory, options)
 	return errors.Join(err, s.failure, os.RemoveAll(directory))
 }

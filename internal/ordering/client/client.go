@@ -54,7 +54,7 @@ type Options struct {
 	OnUpdate func(Update)
 	// ReadSuspendedTime, if set, returns the total time for which the machine has been suspended, or less.
 	ReadSuspendedTime func() time.Duration
-	// CheckRun, if set, is called before a run is proposed, and its error refuses that. It must not block.
+	// CheckRun, if set, is called before a run is sent or resent, which its error prevents. It must not block.
 	CheckRun func() error
 }
 
@@ -132,7 +132,10 @@ func New(options Options) (*Client, error) {
 	}
 	c.suspends.readSuspendedTime = options.ReadSuspendedTime
 	c.suspends.coveredTime.Store(int64(c.suspends.getLag()))
-	c.proposer = &proposer{loop: c.loop, send: c.network.SendBulk, seconds: c.metrics.proposalSeconds, chooseTarget: c.chooseTarget, getStepDelay: c.GetStepDelay}
+	c.proposer = &proposer{
+		loop: c.loop, send: c.network.SendBulk, seconds: c.metrics.proposalSeconds,
+		chooseTarget: c.chooseTarget, getStepDelay: c.GetStepDelay, checkCommand: c.checkCommand,
+	}
 	c.logProber = new(*c.proposer)
 	c.logProber.send = c.network.Send
 	var err error

@@ -44,6 +44,8 @@ type proposer struct {
 	// chooseTarget may return nil.
 	chooseTarget func(retryCount int) *orderer
 	getStepDelay func() detector.StepDelay
+	// checkCommand returns an error if no copy of the command may be sent now.
+	checkCommand func(*wire.Command) error
 
 	// pending is in the order of submission, since a run depends on its predecessor.
 	pending          []*proposal
@@ -111,7 +113,8 @@ func (p *proposer) addProposal(requestID uint64, command *wire.Command, done fun
 func (p *proposer) sendCopy(sent *proposal, recipient *orderer, retryCount int) {
 	p.lastSendSequence++
 	sent.sentAt, sent.sendSequence, sent.recipient, sent.retryCount = p.loop.Now(), p.lastSendSequence, recipient, retryCount
-	if recipient != nil {
+	// A resend can follow a long pause of the process.
+	if recipient != nil && p.checkCommand(sent.command) == nil {
 		p.send(recipient.name, &wire.Proposal{RequestId: sent.requestID, Command: sent.command, SendSequence: sent.sendSequence})
 	}
 }
