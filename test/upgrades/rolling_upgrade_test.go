@@ -80,6 +80,8 @@ type upgradeTest struct {
 	load     *harness.Load
 	// accounts are those of load.
 	accounts []uint64
+	// location is the cluster's history location.
+	location string
 	// earlierVersion is the cluster version before the upgrade.
 	earlierVersion int
 	// hasNewFraming means that the later release logs newFramingLine.
@@ -168,7 +170,9 @@ func (u *upgradeTest) rollForwardBackAndForward(earlier string, laterEdits []har
 	later := harness.BuildWithEdits(t, laterEdits)
 	// The checker verifies evidence, so it too must be of the later release.
 	checker := harness.BuildPackageWithEdits(t, "./test/history/cmd/historycheck", laterEdits)
-	u.Cluster = harness.StartWithBinary(t, earlier, harness.Options{Shards: 3})
+	// Nodes of both releases take turns to upload, verify and expire, and the checker reads expired history through them.
+	u.location = t.TempDir()
+	u.Cluster = harness.StartWithBinary(t, earlier, harness.Options{Shards: 3, Arguments: []string{"--history-location", u.location, "--local-retention=10s"}})
 	config, err := history.LoadConfig(u.GetClientConfigPath())
 	harness.RequireNoError(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
@@ -191,6 +195,7 @@ func (u *upgradeTest) rollForwardBackAndForward(earlier string, laterEdits []har
 	u.restartInTurn(earlier, hosts...)
 	u.requireVersions(u.earlierVersion, nil)
 	u.RunCommand(t, "audit").RequireSuccess(t)
+	u.RunCommand(t, "backup", "--verify", "--to", u.location).RequireSuccess(t)
 
 	slices.Reverse(hosts)
 	u.restartInTurn(later, hosts...)
@@ -213,6 +218,7 @@ func (u *upgradeTest) rollForwardBackAndForward(earlier string, laterEdits []har
 
 	u.checkLoads(checker)
 	u.RunCommand(t, "audit").RequireSuccess(t)
+	u.RunCommand(t, "backup", "--verify", "--to", u.location).RequireSuccess(t)
 	harness.RunBinary(t, earlier, "audit", "--client-config", u.GetClientConfigPath()).RequireFailure(t, fmt.Sprint("format version is ", u.earlierVersion+1))
 	for _, name := range []string{"orderer-2", "node-2"} {
 		u.requireNoWayBack(earlier, u.GetProcess(name))
