@@ -59,6 +59,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [Backup and archive: blocks, not files](backup.md)
 - [A restore must not reuse a name](restore-generations.md)
 - [Continuous upload, expiry and a restore from a snapshot](continuous-upload.md)
+- [Fencing is a seal on the chain](seal.md)
 - [Reading a shard's old history from the location](cold-history.md)
 - [One history mode: a body is deleted only if the nodes can read it back](one-history-mode.md)
 - [An audit whose memory does not grow with the history](audit-memory.md)

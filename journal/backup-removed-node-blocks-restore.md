@@ -18,3 +18,5 @@
 | The same, but the answer has a config version, and the restore probes again | The removed node can win each probe, so it must also read its removal from the location. That changes the manifest, the monitor and `/healthz`, all of them part of the fence, to save an operator from stopping one process |
 
 **Tests.** `TestRemovedNodeAnswersNoProbe`, `TestRemovedNodeDoesNotCountAsALiveClusterForARestore`.
+
+**From cluster version 5 on,** [the seal](seal.md) replaces this fence, and its tests replace the expected failures.

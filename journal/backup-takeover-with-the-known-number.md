@@ -21,3 +21,5 @@ Every poll of a fence check now reads it.
 still writes its manifest (`TestKnownBugWriterThatIsPausedBeforeItsManifestMissesATakeover`, in memory). A manifest that names its predecessor's checksum would let readers refuse it. That changes the format, and was not built.
 
 **Tests.** `TestReplacedManifestWithTheSameBlocksIsDetected`, `TestFenceCheckFindsATakeoverWithTheKnownNumber`.
+
+**From cluster version 5 on,** [the seal](seal.md) replaces this fence, and its tests replace the expected failures.

@@ -1,6 +1,6 @@
 # A cluster that reaches neither its location nor the restoring host is not fenced
 
-**Found by** a review of the documented limits. It keeps paying beside the restored cluster. **This is open, and no fix keeps the other promises.**
+**Found by** a review of the documented limits. It keeps paying beside the restored cluster. **No fix keeps the other promises.**
 
 ## Proof
 
@@ -24,3 +24,5 @@ protocol between these parties avoids that, with or without exact clocks.
 What can be known is used: the probe, the takeover, and [the check of the old API addresses](backup-live-cluster-misses-probe.md). The old cluster fences itself as soon as it reads the location again.
 
 **Test.** `TestKnownBugClusterThatCannotReadItsLocationIsNotFenced` is an expected failure. It is run C, and `TestFailingLocationStopsNoPaymentAndExpiresNothing` is run A.
+
+**From cluster version 5 on,** [the seal](seal.md) replaces this fence, and its tests replace the expected failures.

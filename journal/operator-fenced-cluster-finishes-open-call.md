@@ -24,3 +24,5 @@ would also hide which payments the restore has lost. Stopping the orderers is a 
 
 **Tests.** `TestFenceHoldsAndEndsSubmissions`, `TestOpenCallOfAFencedClusterGetsNoFinalReceipt`, `TestOpenStreamOfAFencedClusterGetsNoFinalReceipt`,
 `TestFinalReceiptWaitsForTheReadOfTheLocation`, and for the open part `TestKnownBugLookupInAFencedClusterShowsAnOperationAsFinal`.
+
+**From cluster version 5 on,** [the seal](seal.md) replaces this fence, and its tests replace the expected failures.

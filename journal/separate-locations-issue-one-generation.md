@@ -23,3 +23,5 @@ collide with the sum of the squared probabilities, which is at least 1/N. Only a
 **What to do.** Record each restore's generation, and pass a greater one as `--generation`.
 
 **Test.** `TestKnownBugSeparateLocationsCanIssueOneGeneration` is an expected failure.
+
+**From cluster version 5 on,** a new generation is above the one that [the operator asserts](seal.md), and `TestSeparateLocationsNeverIssueOneGeneration` replaces that test.

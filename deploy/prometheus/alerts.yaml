@@ -116,7 +116,7 @@ groups:
         expr: max(pollard_history_fenced) == 1
         labels: {severity: critical}
         annotations:
-          summary: "A restored cluster has taken the history location over, so this one accepts no operations."
+          summary: "The chain is sealed, or another history may have its location, so this cluster accepts no operations."
           runbook: docs/runbook.md#pollardclusterfenced
       - alert: PollardSlowDisk
         expr: histogram_quantile(0.99, rate(pollard_follower_fsync_seconds_bucket[5m])) > 0.1 or histogram_quantile(0.99, rate(pollard_orderer_log_write_seconds_bucket[5m])) > 0.1
