@@ -135,21 +135,26 @@ func (v *futureTimeValue) Set(text string) error {
 // requireFlagsOrArguments makes flags required, and accepts their values as positional arguments too.
 func requireFlagsOrArguments(command *cobra.Command, names ...string) {
 	command.Args = func(command *cobra.Command, arguments []string) error {
-		for _, name := range names {
-			if command.Flags().Changed(name) {
-				continue
-			}
-			if len(arguments) == 0 {
-				return fmt.Errorf("--%s is required (see '%s --help')", name, command.CommandPath())
-			}
-			if err := command.Flags().Set(name, arguments[0]); err != nil {
-				return err
-			}
-			arguments = arguments[1:]
-		}
-		if len(arguments) > 0 {
-			return fmt.Errorf("argument %q is unexpected (see '%s --help')", arguments[0], command.CommandPath())
-		}
-		return nil
+		return setRequiredFlags(command, arguments, names...)
 	}
+}
+
+// setRequiredFlags gives each of those flags that was not passed the next of arguments.
+func setRequiredFlags(command *cobra.Command, arguments []string, names ...string) error {
+	for _, name := range names {
+		if command.Flags().Changed(name) {
+			continue
+		}
+		if len(arguments) == 0 {
+			return fmt.Errorf("--%s is required (see '%s --help')", name, command.CommandPath())
+		}
+		if err := command.Flags().Set(name, arguments[0]); err != nil {
+			return err
+		}
+		arguments = arguments[1:]
+	}
+	if len(arguments) > 0 {
+		return fmt.Errorf("argument %q is unexpected (see '%s --help')", arguments[0], command.CommandPath())
+	}
+	return nil
 }

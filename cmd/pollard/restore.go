@@ -52,7 +52,12 @@ Two clusters must never spend the same money, so a restore needs either the old 
 	flags.Var(newIntegerValue(&local.ProverCount), "provers", "the number of local prover processes")
 	flags.Var(newIntegerValue(&local.BasePort), "base-port", "the first local port; 0 selects free ports")
 	refuseZeroFlags(command, "generation", "nodes", "timeout")
-	requireFlagsOrArguments(command, "from", "data-dir")
+	command.Args = func(command *cobra.Command, arguments []string) error {
+		if flags.Changed("from-data-dir") {
+			return setRequiredFlags(command, arguments, "data-dir")
+		}
+		return setRequiredFlags(command, arguments, "from", "data-dir")
+	}
 	for _, name := range []string{"nodes", "provers", "base-port"} {
 		command.MarkFlagsMutuallyExclusive("topology", name)
 	}

@@ -147,7 +147,7 @@ func New(options Options) *Gateway {
 		connecthttp.WithReadMaxBytes(admission.MaxRequestBytes))
 	chainID := chain.ComputeChainID(g.ledger.Node.Genesis()).String()
 	g.mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, request *http.Request) {
-		liveness.MarkWritable(writer, request, chainID, g.ledger.ConfirmWritable)
+		liveness.WriteState(writer, request, chainID, g.readLivenessState)
 		fmt.Fprintln(writer, "ok")
 	})
 	g.mux.HandleFunc("GET /readyz", g.serveReadiness)

@@ -3,7 +3,11 @@ package operations
 import (
 	"cmp"
 	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"os"
@@ -12,7 +16,10 @@ import (
 	"strings"
 	"testing"
 
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/client"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/evidence"
 	"github.com/pollard-pay/pollard/test/harness"
 )
 
@@ -162,4 +169,131 @@ func TestRestoreAfterAKillOfEveryProcessLosesNoFinalPayment(t *testing.T) {
 	if report := l.RunCommand(t, "audit").RequireSuccess(t); strings.Contains(report, "without proofs") {
 		t.Errorf("proofs were lost although the orderers' data survived:\n%s", report)
 	}
+}
+
+func (l *loadedLedger) destroyProcesses(t *testing.T, names ...string) {
+	t.Helper()
+	for _, name := range names {
+		l.GetProcess(name).Kill(t)
+	}
+	for _, name := range names {
+		l.GetProcess(name).EraseData(t)
+	}
+}
+
+func TestRestoreAfterTheLossOfThreeOrderersNeedsNoLocation(t *testing.T) {
+	t.Parallel()
+	l := startLoadedLedger(t, harness.Options{})
+	l.destroyProcesses(t, "orderer-1", "orderer-2", "orderer-3")
+	l.GetProcess("node-1").Restart(t)
+	l.killAll(t)
+	l.replaceCluster(t, l.formatSourceFlags("orderer-4", "orderer-5", "node-1", "node-2", "node-3")...)
+	l.requireEveryOutcome(t)
+	harness.RequireFinal(t, l.NewClient(t), client.Transfer{From: 1, To: 2, Amount: 1})
+	l.RunCommand(t, "audit").RequireSuccess(t)
+}
+
+func TestRestoreFromOneNodeAlone(t *testing.T) {
+	t.Parallel()
+	l, location := startLoadedLedger(t, harness.Options{}), t.TempDir()
+	l.ordered = l.load.Finish(t)
+	// This read waits until the node's replicas have every block.
+	_, err := l.NewNodeClient(t, "node-2").GetAccounts(t.Context(), l.accounts...)
+	harness.RequireNoError(t, err)
+	l.GetProcess("node-2").Terminate(t)
+	l.KillAll(t)
+	disk := filepath.Join(t.TempDir(), "disk")
+	harness.RequireNoError(t, os.Rename(filepath.Join(l.Directory, "data", "node-2"), disk))
+
+	height := l.replaceCluster(t, "--from-data-dir", disk)
+	l.requireEveryOutcome(t)
+	l.RunCommand(t, "blocks").RequireSuccess(t)
+	receipt := l.ordered[slices.IndexFunc(l.ordered, func(payment harness.Payment) bool { return payment.Receipt.Status == client.StatusFinal })].Receipt
+	proven, err := l.NewClient(t).GetTransferEvidence(t.Context(), receipt.Key(), nil)
+	harness.RequireNoError(t, err)
+	anchor, err := l.NewClient(t).GetChain(t.Context(), &proven.AnchorHeight)
+	harness.RequireNoError(t, err)
+	chainHash, err := hex.DecodeString(anchor.GetChainHash())
+	harness.RequireNoError(t, err)
+	_, err = evidence.Verify(proven.GetData(), block.Hash(chainHash))
+	harness.RequireNoError(t, err)
+
+	l.RunCommand(t, "cluster", "set-history", "--location", location).RequireSuccess(t)
+	l.payAndUpload(t, location)
+	l.Stop(t)
+	l.replaceCluster(t, "--from", location)
+	l.requireEveryOutcome(t)
+	if report, expected := l.RunCommand(t, "audit").RequireSuccess(t), fmt.Sprintf("heights 1 to %d re-executed without proofs", height); !strings.Contains(report, expected) {
+		t.Errorf("the audit's report lacks %q:\n%s", expected, report)
+	}
+}
+
+func TestRestoreDiscardsThePaymentsOfHealthyShardsOnlyOnRequest(t *testing.T) {
+	t.Parallel()
+	location := filepath.Join(t.TempDir(), "location")
+	l := startLoadedLedger(t, harness.Options{Nodes: 6, Provers: 1, Arguments: []string{"--history-location", location}})
+	l.ordered = l.load.Finish(t)
+	l.RunCommand(t, "backup", "--to", location).RequireSuccess(t)
+	ledger := l.NewClient(t)
+	status, err := ledger.GetStatus(t.Context())
+	harness.RequireNoError(t, err)
+	var lostNodes []string
+	for _, replica := range status.GetShards()[0].GetReplicas() {
+		lostNodes = append(lostNodes, replica.GetNode())
+	}
+	isLost := func(replica *pollardv1.ReplicaStatus) bool { return slices.Contains(lostNodes, replica.GetNode()) }
+	healthyShard := uint64(slices.IndexFunc(status.GetShards(), func(shard *pollardv1.ShardStatus) bool { return !slices.ContainsFunc(shard.GetReplicas(), isLost) }))
+	healthyNode := status.GetShards()[healthyShard].GetReplicas()[0].GetNode()
+
+	unblock := blockLocation(t, location)
+	lost, err := ledger.Transfer(t.Context(), client.Transfer{From: 4, To: 8, Amount: 1})
+	harness.RequireNoError(t, err)
+	l.destroyProcesses(t, lostNodes...)
+	unblock()
+	later, err := l.NewNodeClient(t, healthyNode).Transfer(t.Context(), client.Transfer{From: healthyShard, To: healthyShard + 4, Amount: 1})
+	harness.RequireNoError(t, err)
+	var cursor string
+	_ = l.NewNodeClient(t, healthyNode).WatchTransfers(t.Context(), new(pollardv1.WatchTransfersRequest), func(response *pollardv1.WatchTransfersResponse) error {
+		cursor = response.GetCursor()
+		return io.EOF
+	})
+	harness.WaitUntil(t, func() error {
+		if notes, err := filepath.Glob(filepath.Join(location, "backlog", "*", "0*[0-9]")); len(notes) == 0 {
+			return cmp.Or(err, errors.New("the location has no note of its backlog"))
+		}
+		return nil
+	})
+	l.KillAll(t)
+
+	result, _ := l.runRestore(t, "--from", location)
+	result.RequireFailure(t, "--from-data-dir", "--discard-above")
+	sources := []string{"--from", location, "--from-data-dir", l.Directory}
+	result, _ = l.runRestore(t, sources...)
+	result.RequireFailure(t, "of shard 0", fmt.Sprintf("--discard-above %d ", lost.Height-1))
+	height := l.replaceCluster(t, append(sources, fmt.Sprint("--discard-above=", lost.Height-1))...)
+	l.requireEveryOutcome(t)
+	unrestored, err := os.ReadFile(filepath.Join(l.Directory, "unrestored.json"))
+	if err != nil || !json.Valid(unrestored) || !strings.Contains(string(unrestored), later.ID.String()) {
+		t.Errorf("unrestored.json lacks %s, with error %v:\n%s", later, err, unrestored)
+	}
+	// The cursor is above the chain, and then within it.
+	for range 2 {
+		l.RunCommand(t, "watch", "--cursor", cursor).RequireFailure(t, fmt.Sprintf("restored at height %d,", height))
+		l.payAndUpload(t, location)
+	}
+	l.RunCommand(t, "audit").RequireSuccess(t)
+}
+
+func TestReleaseFixtureDataDirectoriesRestoreWhole(t *testing.T) {
+	runOnEachRelease(t, func(t *testing.T, fixture releaseFixture) {
+		harness.ForbidFaults(t)
+		directory := t.TempDir()
+		arguments := []string{"restore", "--from-data-dir", fixture.directory, "--data-dir", directory, "--provers=1", "--base-port=0", "--replaces-generation=0"}
+		// The nodes of a cluster with a location have deleted its oldest blocks.
+		if _, err := os.Stat(filepath.Join(fixture.directory, "history")); err == nil {
+			arguments = append(arguments, "--from", filepath.Join(fixture.directory, "history"), "--generation=1")
+		}
+		harness.RunCommand(t, arguments...).RequireSuccess(t)
+		fixture.checkCluster(t, harness.Open(t, directory))
+	})
 }

@@ -4,21 +4,24 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
-	"slices"
+	"reflect"
 	"testing"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
 )
 
-func TestFindWritableReturnsOnlyNodesOfTheChain(t *testing.T) {
+func TestOnlyNodesOfTheChainAnswer(t *testing.T) {
+	state := State{IsWritable: true, Progress: &Progress{Generation: 3, Height: new(block.Height(70))}}
 	startNode := func(chainID string) *httptest.Server {
 		server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			MarkWritable(writer, request, chainID, func(context.Context) bool { return true })
+			WriteState(writer, request, chainID, func(context.Context) State { return state })
 		}))
 		t.Cleanup(server.Close)
 		return server
 	}
 	live, foreign, stopped := startNode("aa"), startNode("bb"), startNode("aa")
 	stopped.Close()
-	if actual := FindWritable(t.Context(), []string{stopped.URL, live.URL, foreign.URL, live.URL}, "aa"); !slices.Equal(actual, []string{live.URL}) {
-		t.Errorf("the writable endpoints are %q, expected only %s", actual, live.URL)
+	if actual := AskNodes(t.Context(), []string{stopped.URL, live.URL, foreign.URL, live.URL}, "aa"); !reflect.DeepEqual(actual, []Answer{{live.URL, state}}) {
+		t.Errorf("the answers are %+v, expected only that of %s", actual, live.URL)
 	}
 }

@@ -4,6 +4,7 @@
 //	monitor   reads the newest manifest, and compares it with the chain
 //	watch     reads the successor object, and seals the chain if a restored cluster has replaced this one
 //	upload    writes blocks and manifests, on the node that wrote the last one
+//	backlog   tells the location of the final blocks that a stalled upload has not delivered
 //	round     collects a snapshot of every shard from the replicas, which an exporter on each node serves
 //	verifier  reads all of that back on another host, and records it on the chain
 //	expiry    raises the cold height, below a verified snapshot and behind the retention
@@ -125,6 +126,7 @@ type session struct {
 	expiry   expiry
 
 	references referenceUpload
+	backlog    backlogRecorder
 }
 
 // New returns a service that does nothing until SetConfig names a location.
@@ -193,6 +195,7 @@ func (s *Service) handleTick() bool {
 		current.verifier.tick()
 		current.expiry.tick()
 		current.references.tick()
+		current.backlog.tick()
 	}
 	current.publishStatus()
 	return true
@@ -243,7 +246,8 @@ func (s *Service) startSession(target string) {
 	next.ctx, next.cancel = context.WithCancel(context.Background())
 	next.monitor = monitor{session: next, caughtUpTime: s.Chain.LedgerTime()}
 	next.upload, next.verifier, next.expiry = upload{session: next}, verifier{session: next}, expiry{session: next}
-	next.watch, next.references, s.session = successorWatch{session: next}, referenceUpload{session: next}, next
+	next.watch, next.references, next.backlog = successorWatch{session: next}, referenceUpload{session: next}, backlogRecorder{session: next}
+	s.session = next
 }
 
 func (s *Service) getHistory() *wire.HistoryConfig { return s.Chain.View().Config.GetHistory() }

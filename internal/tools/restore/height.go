@@ -10,13 +10,17 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/pollard-pay/pollard/internal/history/liveness"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/disk"
 	"github.com/pollard-pay/pollard/internal/tools/survivors"
 )
 
 // UnrestoredFile, in the new cluster's directory, lists the surviving operations that the restore has left out.
 const UnrestoredFile = "unrestored.json"
+
+const survivorsAdvice = "Stop the nodes and orderers whose disks survive, and pass each data directory with --from-data-dir"
 
 // HeightRule says where a restore ends, and which loss the operator accepts.
 type HeightRule int
@@ -60,13 +64,40 @@ func (r *restorer) explainGap(err error, history *survivors.History) error {
 	if !isGap {
 		return err
 	}
-	remedy := "Stop the nodes and orderers whose disks survive, and pass each data directory with --from-data-dir"
+	remedy := survivorsAdvice
 	if config := r.Directories.Config; r.Head == nil && gap.Height <= block.Height(config.GetArchivedHeight()) {
 		remedy = fmt.Sprintf("The nodes may have deleted the blocks up to height %d: add --from %s", config.GetArchivedHeight(), config.GetArchiveLocation())
 	}
 	return fmt.Errorf("%w, but blocks are final up to at least height %d, according to %s. %s. If that block is lost for good, "+
 		"--discard-above %d accepts the loss of it and of all later ones, and lists their surviving operations in %s",
 		gap, history.Final.Height, history.Final.SourceName, remedy, gap.Height-1, UnrestoredFile)
+}
+
+// checkNoNodeIsAhead refuses the loss of blocks that only a running node of the last generation shows.
+func (r *restorer) checkNoNodeIsAhead(answers []liveness.Answer) error {
+	if r.Height >= r.heightLimit {
+		return nil
+	}
+	generation := max(r.state.Generation(), (&chain.View{Config: r.Directories.Config}).Generation())
+	if r.Head != nil {
+		generation = max(generation, r.Head.GetGeneration())
+	}
+	for _, answer := range answers {
+		var finding string
+		switch progress := answer.Progress; {
+		case progress == nil || progress.Generation < generation || progress.Generation == block.ReadOnlyGeneration:
+			continue
+		case progress.Height == nil:
+			finding = "runs without the orderers, and may have later blocks"
+		case *progress.Height > r.Height:
+			finding = fmt.Sprint("has seen final blocks up to height ", *progress.Height)
+		default:
+			continue
+		}
+		return fmt.Errorf("the sources end at height %d, but the node at %s %s. %s. Otherwise --discard-above %[1]d accepts their loss",
+			r.Height, answer.Endpoint, finding, survivorsAdvice)
+	}
+	return nil
 }
 
 // accountForLaterBlocks follows the replay. It refuses a loss that the operator has not accepted, and writes UnrestoredFile

@@ -101,7 +101,7 @@ func chooseGeneration(requested, used block.Generation, shardCount int) (block.G
 }
 
 // checkOldClusterStopped returns an error if an unsealed cluster with an ordering majority answers at an address that a
-// source records. It follows rebuildData.
+// source records, or a node that may have blocks which the restore would lose. It follows rebuildData.
 func (r *restorer) checkOldClusterStopped(ctx context.Context) error {
 	var endpoints []string
 	for _, config := range append(slices.Clip(r.sourceConfigs), r.state.Config) {
@@ -116,8 +116,15 @@ func (r *restorer) checkOldClusterStopped(ctx context.Context) error {
 			return err
 		}
 	}
-	if live := liveness.FindWritable(ctx, endpoints, r.state.ChainID.String()); len(live) > 0 {
+	answers := liveness.AskNodes(ctx, endpoints, r.state.ChainID.String())
+	var live []string
+	for _, answer := range answers {
+		if answer.IsWritable {
+			live = append(live, answer.Endpoint)
+		}
+	}
+	if len(live) > 0 {
 		return fmt.Errorf("a live cluster of this ledger answers at %s: %s", strings.Join(live, ", "), liveClusterAdvice)
 	}
-	return context.Cause(ctx)
+	return errors.Join(r.checkNoNodeIsAhead(answers), context.Cause(ctx))
 }

@@ -1,6 +1,7 @@
 package survivors_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io/fs"
@@ -218,7 +219,7 @@ func (r *remains) runRestore(options restore.Options, names ...string) (result o
 		}
 		paths = append(paths, name)
 	}
-	options.Topology, options.ReplacedGeneration = newTopology(r), new(block.Generation)
+	options.Topology, options.ReplacedGeneration = newTopology(r), cmp.Or(options.ReplacedGeneration, new(block.Generation))
 	options.Progress, options.Warn = func(string, block.Height, block.Height) {}, func(warning string) { result.warnings += warning + "\n" }
 	if options.Directories, result.err = survivors.Open(paths, options.Warn); result.err != nil {
 		return result

@@ -267,6 +267,31 @@ func (h *History) measureChain(ctx context.Context) error {
 	}
 	h.lastRecordHeight = h.Final.Height
 	h.Directories.raiseFinalHeight(&h.Final)
+	if err := h.raiseFinalHeightByLocation(ctx); err != nil {
+		return err
+	}
 	h.isTailKnown = contiguousHeight == h.Final.Height && h.Directories.hasMajorityAt(h.Final.Height)
+	return nil
+}
+
+// raiseFinalHeightByLocation adds the height that the location knows its newest generation to have reached without uploading it.
+func (h *History) raiseFinalHeightByLocation(ctx context.Context) error {
+	if h.Head == nil {
+		return nil
+	}
+	height, err := h.Head.ReadFinalHeight(ctx)
+	if err != nil {
+		return err
+	}
+	generation, view := h.Head.GetGeneration(), &chain.View{Config: h.Directories.Config}
+	switch {
+	case view.Config == nil || view.SharesHeight(generation, height):
+	case view.Generation() > generation:
+		return nil // The restore that created the directories has left those blocks out.
+	case height > max(h.Head.Height, h.Head.Restores[generation]):
+		return fmt.Errorf("%s belongs to generation %d, but according to %s generation %d has since ordered blocks up to height %d: pass the directories of that one",
+			h.Directories.members[0].path, view.Generation(), h.Head.Objects(), generation, height)
+	}
+	h.Final.Raise(height, h.Head.Objects().String())
 	return nil
 }

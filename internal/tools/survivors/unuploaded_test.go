@@ -1,0 +1,68 @@
+package survivors_test
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"testing"
+
+	"github.com/pollard-pay/pollard/internal/history/liveness"
+	"github.com/pollard-pay/pollard/internal/history/location"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+)
+
+func (r *remains) openHead() *location.Head {
+	head, err := location.Open(r.Context(), r.objects)
+	requireNoError(r, err)
+	return head
+}
+
+func TestLocationKnowsOfTheBacklogThatItLacks(t *testing.T) {
+	t.Parallel()
+	r := newRemains(t)
+	r.writeLocation(20)
+	_, err := r.openHead().RecordBacklog(t.Context(), 9, 90) // Another generation's note has no effect.
+	requireNoError(t, err)
+	r.restoreNewest().requireChain(t, r.chain.Blocks[:20])
+
+	for _, height := range []block.Height{30, 35} {
+		if noted, err := r.openHead().RecordBacklog(t.Context(), 0, height); err != nil || noted != 30 {
+			t.Fatalf("the note of height %d gives %d and error %v, expected the first one to stand", height, noted, err)
+		}
+	}
+	r.restoreNewest().requireFailure(t, "up to at least height 30, according to memory", "--from-data-dir", "--discard-above 20")
+	if result := r.restoreDiscarding(20); result.err != nil || !slices.Equal(result.missingHeights, listHeights(21, 30)) {
+		t.Errorf("the missing heights are %v with error %v, expected 21 to 30", result.missingHeights, result.err)
+	}
+	r.writeNode("node-1", allShards, r.chain.Blocks, nil)
+	r.restoreNewest("node-1").requireChain(t, r.chain.Blocks)
+}
+
+func TestNodeThatAnswersWithLaterBlocksStopsTheRestore(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		progress liveness.Progress
+		expected string
+	}{
+		{liveness.Progress{Height: new(block.Height(21))}, "has seen final blocks up to height 21"},
+		{liveness.Progress{}, "may have later blocks"},
+		{liveness.Progress{Height: new(block.Height(20))}, ""},
+		{liveness.Progress{Height: new(block.Height(21)), Generation: block.ReadOnlyGeneration}, ""},
+	} {
+		r := newRemains(t)
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			liveness.WriteState(writer, request, r.chain.ChainID.String(), func(context.Context) liveness.State { return liveness.State{Progress: &test.progress} })
+		}))
+		t.Cleanup(server.Close)
+		r.writeLocation(20)
+		_, err := r.openHead().Amend(t.Context(), func(next *location.Manifest) { next.Endpoints = []string{server.URL} })
+		requireNoError(t, err)
+		if test.expected == "" {
+			r.restoreNewest().requireChain(t, r.chain.Blocks[:20])
+			continue
+		}
+		r.restoreNewest().requireFailure(t, server.URL, test.expected, "--from-data-dir", "--discard-above 20")
+		r.restoreDiscarding(20).requireChain(t, r.chain.Blocks[:20])
+	}
+}
