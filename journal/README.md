@@ -58,6 +58,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 
 - [Backup and archive: blocks, not files](backup.md)
 - [A restore must not reuse a name](restore-generations.md)
+- [A restore uses every surviving copy](restore-from-survivors.md)
 - [Continuous upload, expiry and a restore from a snapshot](continuous-upload.md)
 - [Fencing is a seal on the chain](seal.md)
 - [Reading a shard's old history from the location](cold-history.md)

@@ -22,6 +22,7 @@ Only another design avoids the wait: a counter that no disk image rolls back, mo
 
 A restore has only the backup, which is the same whether or not later transfers became final. So it cannot recover them, or know which IDs they used.
 The gap closes only if finality waits for the upload. Every outage of the location would then stop all payments.
+That holds only if no disk survives: a restore now [reads those too](restore-from-survivors.md).
 
 ## An object that the location loses after expiry is gone
 
