@@ -36,6 +36,8 @@ func (e *executor) tickCalls() {
 		case current.Timeout > 0 && e.env.Now.Sub(current.startTime) >= current.Timeout-deadlineMargin:
 			e.expireCall(current)
 		case e.env.ticks >= current.nextRenewalRequestTick:
+			// The earlier it is confirmed, the more of its payer's fundsHistory is valid for it.
+			e.confirmer.requestThrough(current.sequence)
 			current.nextRenewalRequestTick, e.renewableCalls[current.getKey()] = e.env.ticks+renewalTicks, current
 			e.env.ready.Replies = append(e.env.ready.Replies, Reply{Forward: current.Forward, NeedsRenewal: true})
 		}

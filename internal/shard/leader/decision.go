@@ -106,7 +106,7 @@ func (e *executor) prepareRejection(current *call, operations []block.Operation)
 	case !e.env.recordsFailures():
 		return operations, needsExecution
 	}
-	return e.resolveRejectionHeight(operations)
+	return e.resolveRejectionHeight(current, operations)
 }
 
 // admitOperation answers a duplicate of a pending operation, and applies admission control to any other.

@@ -92,7 +92,7 @@ type request struct {
 	index int
 	// group is nil unless the operation is linked.
 	group *group
-	// previous and next are the neighbors in the payerQueue.
+	// previous and next are the neighbors in its payer's queue.
 	previous, next *request
 	// awaited is what the request is suspended for, or else decided. isReading is set while it waits for a Read.
 	awaited   progress

@@ -44,7 +44,7 @@ func (w *orderingWaits) findLock(operations []block.Operation, waiting *request)
 // resolveRejectionHeight sets the AsOfHeight of operations, which are one operation or a linked group, if the open block will
 // reject them for a cause that another shard could remove. It returns them with needsExecution, or else what they lack.
 // It modifies neither the operations that it is given nor their details.
-func (e *executor) resolveRejectionHeight(operations []block.Operation) ([]block.Operation, progress) {
+func (e *executor) resolveRejectionHeight(current *call, operations []block.Operation) ([]block.Operation, progress) {
 	rejection := e.sealer.builder.PredictRejection(operations)
 	e.env.chargeWork(predictionWork * len(operations))
 	if !rejection.Result.DependsOnOtherShards() {
@@ -54,7 +54,7 @@ func (e *executor) resolveRejectionHeight(operations []block.Operation) ([]block
 	height := e.confirmer.confirmedHeight
 	if rejection.Result != block.ResultUnknownPayee && rejection.Result != block.ResultPaymentNotFound {
 		var result progress
-		height, result = e.checkOrderedState(operations, rejection)
+		height, result = e.checkOrderedState(current, operations, rejection)
 		if result != needsExecution {
 			return nil, result
 		}
@@ -68,8 +68,13 @@ func (e *executor) resolveRejectionHeight(operations []block.Operation) ([]block
 	return operations, needsExecution
 }
 
-// checkOrderedState returns needsExecution and the height of the ordered state, if that rejects operations as the open block does.
-func (e *executor) checkOrderedState(operations []block.Operation, expected state.Rejection) (height block.Height, _ progress) {
+// checkOrderedState returns needsExecution and the height of an ordered state that rejects operations as the open block does, or
+// else what they lack.
+func (e *executor) checkOrderedState(current *call, operations []block.Operation, expected state.Rejection) (height block.Height, _ progress) {
+	payer, funds := operations[0].From, new(fundsHistory)
+	if queues := e.callers[current.queueName]; queues.awaitsOrdering(payer) {
+		funds = &queues.ordering[payer].funds
+	}
 	var isCurrent, isRejected bool
 	e.env.VisitOrderedState(func(ordered state.OrderedState) {
 		height, isCurrent = ordered.Height, ordered.Height >= e.confirmer.confirmedHeight
@@ -77,6 +82,7 @@ func (e *executor) checkOrderedState(operations []block.Operation, expected stat
 			var work int
 			isRejected, work = e.sealer.builder.IsRejectedIn(ordered, operations, expected)
 			e.env.chargeWork(work)
+			funds.addSample(fundsSample{confirmed: e.confirmer.confirmed, height: height, spendable: ordered.GetSpendable(payer)})
 		}
 	})
 	switch {
@@ -84,10 +90,12 @@ func (e *executor) checkOrderedState(operations []block.Operation, expected stat
 		return 0, needsCaughtUpStore
 	case isRejected:
 		return height, needsExecution
-	case !e.sealer.hasUnconsumedSegment(height):
-		return 0, needsOrdering
-	case e.sealer.consumeInboxThrough(height, e.admission.weightLimit) || e.env.budget <= 0:
+	case e.sealer.hasUnconsumedSegment(height) && (e.sealer.consumeInboxThrough(height, e.admission.weightLimit) || e.env.budget <= 0):
 		return 0, needsBudget
+	}
+	height, hasShortfall := funds.findShortfall(current.sequence, operations[0].Amount)
+	if hasShortfall && len(operations) == 1 && expected.Result == block.ResultInsufficientFunds {
+		return height, needsExecution
 	}
 	return 0, needsOrdering
 }

@@ -122,6 +122,23 @@ func TestEveryRejectionShowsAtItsHeight(t *testing.T) {
 	}
 }
 
+func TestQueuedDebitIsRejectedAsOfAnEarlierHeightSinceItsRequest(t *testing.T) {
+	f := newFixture(t)
+	f.setBalance(2, 10)
+	f.submitConfirmed(f.newPayments(2, 9, 2, 1, 1)...)
+	early := f.submit("backend", f.newPayments(2, 5, 2)...)
+	f.advance(TickInterval)
+	f.confirm()
+	f.orderBacklog() // The payer has 1 at height 2.
+	late := f.submit("backend", f.newPayments(2, 1)...)
+	f.orderCredit(2, 7)
+	f.orderBacklog()
+	f.confirmIfRequested()
+	f.requireResult(early[:1], block.ResultOK)
+	f.requireAsOfHeight(early[1:], 2)
+	f.requireStatus(late, receipt.StatusAccepted)
+}
+
 func TestEveryKindOfRejectionThatACreditRemovesWaits(t *testing.T) {
 	for name, test := range map[string]struct {
 		build    func(f *fixture) []block.Operation

@@ -14,9 +14,14 @@ type callerQueues struct {
 	// newest has the last request of each queue, and count is the sum of their lengths.
 	newest map[block.AccountID]*request
 	count  int
-	// orderingLengths has the length of each queue that awaits ordering, and orderingCount is their sum.
-	orderingLengths map[block.AccountID]int
-	orderingCount   int
+	// ordering describes each queue that awaits ordering, and orderingCount is the sum of their lengths.
+	ordering      map[block.AccountID]*orderingQueue
+	orderingCount int
+}
+
+type orderingQueue struct {
+	length int
+	funds  fundsHistory
 }
 
 // computeQueueName returns the caller's name or, for a forward that only restricts payers, another name that is unique to
@@ -37,14 +42,14 @@ func (q *callerQueues) hasPayer(payer block.AccountID) bool {
 }
 
 func (q *callerQueues) awaitsOrdering(payer block.AccountID) bool {
-	return q.orderingCount > 0 && q.orderingLengths[payer] > 0
+	return q != nil && q.orderingCount > 0 && q.ordering[payer] != nil
 }
 
 // checkCapacity returns the cause for which the queue of payer cannot take count more requests, if any. A queue that awaits
 // ordering may be as long as the remaining capacity, so that one payer never fills it.
 func (q *callerQueues) checkCapacity(payer block.AccountID, count int) Cause {
 	switch awaitsOrdering := q.awaitsOrdering(payer); {
-	case awaitsOrdering && q.orderingLengths[payer]+count > maxOrderingOperations-q.orderingCount-count:
+	case awaitsOrdering && q.ordering[payer].length+count > maxOrderingOperations-q.orderingCount-count:
 		return CauseOrderingQueue
 	case !awaitsOrdering && q.count-q.orderingCount+count > maxHeldOperations:
 		return CauseHeldOperations
@@ -64,18 +69,20 @@ func (q *callerQueues) markAwaitingOrdering(payer block.AccountID) bool {
 	if q.orderingCount+length > maxOrderingOperations {
 		return false
 	}
-	if q.orderingLengths == nil {
-		q.orderingLengths = make(map[block.AccountID]int)
+	if q.ordering == nil {
+		q.ordering = make(map[block.AccountID]*orderingQueue)
 	}
+	q.ordering[payer] = new(orderingQueue)
 	q.addOrderingLength(payer, length)
 	return true
 }
 
 func (q *callerQueues) addOrderingLength(payer block.AccountID, change int) {
 	q.orderingCount += change
-	q.orderingLengths[payer] += change
-	if q.orderingLengths[payer] == 0 {
-		delete(q.orderingLengths, payer)
+	queue := q.ordering[payer]
+	queue.length += change
+	if queue.length == 0 {
+		delete(q.ordering, payer)
 	}
 }
 

@@ -1,0 +1,10 @@
+package state
+
+import "github.com/pollard-pay/pollard/internal/ledger/block"
+
+// GetSpendable returns the most that the account id, which must exist, could pay according to a read at o.Height.
+func (o *OrderedState) GetSpendable(id block.AccountID) uint64 {
+	account := o.State.GetAccount(id.Index(o.State.shardCount))
+	account.AddCredit(o.Incoming[id])
+	return account.getSpendable()
+}
