@@ -30,7 +30,11 @@ func (g *generator) drawAccount() block.AccountID {
 	case len(g.createdAccounts) > 0 && g.DrawBool(0.1):
 		return drawRecent(g.Scheduler, g.createdAccounts)
 	}
-	return block.AccountID(1 + g.Random.IntN(count))
+	account := block.AccountID(1 + g.Random.IntN(count))
+	if g.isReservedPayer(account) {
+		return account + block.AccountID(g.shardCount)
+	}
+	return account
 }
 
 func (g *generator) drawPayee(payer block.AccountID) block.AccountID {

@@ -36,6 +36,10 @@ type parameters struct {
 	// activeVersion is the cluster version, or 0 for version.Max.
 	activeVersion uint32
 
+	// reservesLoadPayers keeps the random clients from the payers of loadEveryShard. A drained payer waits for the ordering of its
+	// debits, which a measurement would take for a delay of the provers.
+	reservesLoadPayers bool
+
 	callInterval       time.Duration
 	timeOrderedIDShare float64
 	maxLatency         time.Duration

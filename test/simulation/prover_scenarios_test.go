@@ -18,7 +18,7 @@ func runPoolScenario(t *testing.T, override func(*parameters), script func(*simu
 	s := newSimulation(*firstSeed, getLogOutput(), func(p *parameters) {
 		*p = parameters{
 			shardCount: 8, nodeCount: 4, replicaCount: 3, proverCount: 4, workerCount: 16, proofTime: 200 * time.Millisecond,
-			timeOrderedIDShare: 1, maxLatency: time.Millisecond,
+			timeOrderedIDShare: 1, maxLatency: time.Millisecond, reservesLoadPayers: true,
 		}
 		p.ordererTuning.DisableBackgroundWork = true
 		override(p)
@@ -32,11 +32,18 @@ func runPoolScenario(t *testing.T, override func(*parameters), script func(*simu
 	}
 }
 
+// loadPayerIndex is the index of the payers of loadEveryShard in their shards.
+const loadPayerIndex = 2
+
+func (s *simulation) isReservedPayer(id block.AccountID) bool {
+	return s.reservesLoadPayers && id.Index(s.shardCount) == loadPayerIndex
+}
+
 // loadEveryShard gives each shard five transfers a second, so that it seals a block in every interval.
 func (s *simulation) loadEveryShard(duration time.Duration) (payments []*attempt) {
 	interval := 200 * time.Millisecond / time.Duration(s.shardCount)
 	for index := range int(duration / interval) {
-		payer := block.NewAccountID(block.ShardID(index%s.shardCount), 2, s.shardCount)
+		payer := block.NewAccountID(block.ShardID(index%s.shardCount), loadPayerIndex, s.shardCount)
 		transfer := &block.Operation{ID: s.generator.drawID(), From: payer, To: payer + 1, Amount: 1}
 		payments = append(payments, s.submitBatch(s.nodes[3], []*block.Operation{transfer}, receipt.Options{Timeout: time.Minute})...)
 		s.runFor(interval)

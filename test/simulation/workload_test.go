@@ -181,7 +181,7 @@ func (s *simulation) followUp(earlier *attempt, answer receipt.Receipt) {
 		s.submitBatch(target, []*block.Operation{{ID: s.generator.drawID(), From: 2, To: answer.Account, Amount: 5}}, s.drawOptions())
 	case isFinal && operation.To != 0 && choice == 0:
 		s.readLatest(target, []block.AccountID{operation.From, operation.To}, nil)
-	case isFinal && operation.To != 0 && choice == 1:
+	case isFinal && operation.To != 0 && choice == 1 && !s.isReservedPayer(operation.To):
 		s.spendBalance(target, operation.To)
 	case choice == 2:
 		s.submitBatch(target, s.generator.listResent(operation), s.drawOptions())
