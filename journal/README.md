@@ -14,6 +14,8 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [Losing the leader region](losing-the-leader-region.md)
 - [A lazy state tree against a warm successor](lazy-state-tree.md)
 - [A node learns an outcome from the chain, not from the leader](receipts-from-the-chain.md)
+- [Rejections rest on ordered state](rejections-rest-on-ordered-state.md)
+- [A failure whose cause can lapse is recorded](recorded-failures.md)
 - [Moving replicas under load](replica-moves.md)
 - [Time on a shard's loop](shard-loop-time.md)
 - [The leader's and the router's cost per transfer](leader-hot-path.md)

@@ -1,6 +1,6 @@
 # Each excess repayment in a batch costs a resend
 
-**Found by** an independent test of [the fix for repayments](repayments-overpay-closed-account.md), on real processes. That fix caused it.
+**Found by** an independent test of [the fix for repayments](repayments-overpay-closed-account.md), on real processes. That fix caused it. Cluster version 5 [rejects the excess](recorded-failures.md) instead.
 
 **Symptom.** One payer sent two repayments of the whole debt to each of 30 closed accounts, in pairs. After 30 s, 19 of 61 operations were still unknown. With the duplicates
 at the end of the batch, it took 0.8 s.

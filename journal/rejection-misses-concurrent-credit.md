@@ -1,6 +1,6 @@
 # A rejection that misses a concurrent credit
 
-**This bug is open.** It was found while [the outside check](outside-check.md) was designed. With a balance of 50, a debit of 50 and then a rejection of 30 execute.
+**Cluster version 5 [fixes this](rejections-rest-on-ordered-state.md), with the first of the four designs below.** It was found while [the outside check](outside-check.md) was designed. With a balance of 50, a debit of 50 and then a rejection of 30 execute.
 A credit of 100 from another shard is ordered before their block. Readers see 150 and then 100, never less than 30, so the history is not linearizable.
 
 **Cause.** A block is executed a proof time before it gets its height, and other shards' blocks are ordered meanwhile.

@@ -1,6 +1,6 @@
 # The resend of a final transfer can be refused
 
-**Found by** a review of this journal. Above its token's rate limit, the resend of a final transfer gets `STATUS_REFUSED` with `rate_limited`. **This is open.**
+**Found by** a review of this journal. Above its token's rate limit, the resend of a final transfer gets `STATUS_REFUSED` with `rate_limited`. It was listed as a wrong answer, and is none: the refusal says nothing about the ID, and an isolated node cannot know more.
 
 **Cause.** The gateway refuses before it reads anything. As [the API](../docs/api.md) says, a refusal is about this submission, and an earlier one may have had an effect.
 
@@ -20,4 +20,5 @@ a batch run after a refusal. They now say what the API page does: a temporary re
 
 **What to do.** Resend the same ID after `retryAfterMs`. Never pay under a new ID because a resend was refused.
 
-**Test.** `TestResendOfAFinalTransferIsNeverRefused` is an expected failure.
+**Tests.** What matters is that a resend never gets another outcome. `TestResendAboveTheRateLimitGetsItsOutcomeOrATemporaryRefusal`,
+`TestResendThroughAnIsolatedNodeGetsNoOtherOutcome` and `TestResendOfAFinalTransferNeverGetsAnotherOutcome` check that, as the simulation and the history checker do for every resend.

@@ -1,6 +1,6 @@
 # A second call runs an operation that the first one refused
 
-**This bug is open, and no node can fix it without its client.** It was found with [the fix for a lost refusal](lost-refusal-reorders-batch.md).
+**Cluster version 5 fixes this by [recording the failure](recorded-failures.md), the second option below.** It was found with [the fix for a lost refusal](lost-refusal-reorders-batch.md).
 
 **Symptom.** A batch has two payments of one payer. The first is refused as `unknown_account`, and the second runs. The response is lost, that account is created, and the
 client resends the batch. The first payment then runs after the second.
