@@ -28,6 +28,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/ordering/client"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/peers"
 	"github.com/pollard-pay/pollard/internal/shard/query"
@@ -199,7 +200,8 @@ func newTestToken(name string, rateLimit uint64, scopes ...string) *wire.TokenCo
 
 func newFixture(t testing.TB, services ...func(*connect.Server)) *fixture {
 	view := &chain.View{Height: testHeight, Config: &wire.Config{
-		Nodes: []*wire.NodeConfig{{Name: "node-1", Endpoint: "http://node-1"}, {Name: "node-2", Endpoint: "http://node-2", Draining: true}},
+		ActiveVersion: version.Max,
+		Nodes:         []*wire.NodeConfig{{Name: "node-1", Endpoint: "http://node-1"}, {Name: "node-2", Endpoint: "http://node-2", Draining: true}},
 		Tokens: []*wire.TokenConfig{
 			newTestToken("read", 0, "read"), newTestToken("transfer", 0, "transfer"), newTestToken("admin", 0, "admin"),
 			newTestToken("limited", 2, "read", "transfer"), newTestToken("treasury", 0, "treasury"), newTestToken("backup", 0, "backup"),

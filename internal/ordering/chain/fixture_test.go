@@ -9,6 +9,7 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/proof"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -35,7 +36,7 @@ func proveBlocks(key ed25519.PrivateKey, iterations uint64, blocks ...block.RunB
 }
 
 func newTestGenesis() *wire.Genesis {
-	config := &wire.Config{Version: 1, ProofIterations: testIterations, MaxBlocksPerProof: 3}
+	config := &wire.Config{Version: 1, ActiveVersion: version.Max, ProofIterations: testIterations, MaxBlocksPerProof: 3}
 	for index, zone := range []string{"a", "b", "c", "a", "b"} {
 		config.Orderers = append(config.Orderers, &wire.OrdererConfig{Name: fmt.Sprint("orderer-", index+1), Zone: zone})
 		config.Nodes = append(config.Nodes, &wire.NodeConfig{Name: fmt.Sprint("node-", index+1), Zone: zone})

@@ -16,6 +16,7 @@ func TestNewestClusterVersionSelectsTheNewestBlockFormat(t *testing.T) {
 
 func TestActivationOfVersion4RecordsTheNextHeight(t *testing.T) {
 	chain := newTestChain(t)
+	chain.state.Config.ActiveVersion, chain.follower.Config.ActiveVersion = 0, 0
 	expected := uint64(chain.state.Height) + 2 // One block precedes the activation.
 	for range 2 {
 		chain.expectEvents(newRun(chain.buildBlock(0, nil, 5)), 1)

@@ -12,6 +12,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ordering/client"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
 	"github.com/pollard-pay/pollard/internal/platform/simulator"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/query"
 )
@@ -56,7 +57,8 @@ func TestSlowLookupRepeatsNoWork(t *testing.T) {
 	eventloop.Repeat(r.Loop, TickInterval, func() bool { return r.Tick(r.Loop.Now()) || true })
 	network.router = r
 	r.ApplyUpdate(&client.Update{View: &chain.View{Shards: []chain.ShardStatus{{Leader: "leader"}}, Config: &wire.Config{
-		Placements: []*wire.Placement{{Replicas: []string{"own", "leader", "third"}}},
+		ActiveVersion: version.Max,
+		Placements:    []*wire.Placement{{Replicas: []string{"own", "leader", "third"}}},
 	}}})
 	lookups := make([]receipt.Lookup, expectedRequestCount*slowReplicaKeys)
 	for index := range lookups {

@@ -6,8 +6,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/pollard-pay/pollard/internal/ordering/chain"
-	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -51,7 +49,7 @@ func (r *Router) selectRelay(attemptCount int) string {
 	relays := slices.DeleteFunc(slices.Clone(r.config.GetPlacements()[r.Shard].GetReplicas()), func(name string) bool {
 		return name == r.Name || name == r.status.Leader
 	})
-	if len(relays) == 0 || r.status.Leader == r.Name || chain.GetActiveVersion(r.config) < version.V4 {
+	if len(relays) == 0 || r.status.Leader == r.Name {
 		return ""
 	}
 	return relays[attemptCount%len(relays)]

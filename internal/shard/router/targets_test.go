@@ -11,6 +11,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ordering/client"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
 	"github.com/pollard-pay/pollard/internal/platform/simulator"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/query"
 )
@@ -41,8 +42,9 @@ func TestReadsPreferTheirZoneAndAvoidASilentReplica(t *testing.T) {
 	eventloop.Repeat(r.Loop, TickInterval, func() bool { return r.Tick(r.Loop.Now()) || true })
 	network.router = r
 	r.ApplyUpdate(&client.Update{View: &chain.View{Shards: []chain.ShardStatus{{Leader: "leader"}}, Config: &wire.Config{
-		Nodes:      []*wire.NodeConfig{{Name: "own", Zone: "a"}, {Name: "neighbor", Zone: "a"}, {Name: "leader", Zone: "b"}, {Name: "third", Zone: "c"}},
-		Placements: []*wire.Placement{{Replicas: []string{"third", "leader", "neighbor"}}},
+		ActiveVersion: version.Max,
+		Nodes:         []*wire.NodeConfig{{Name: "own", Zone: "a"}, {Name: "neighbor", Zone: "a"}, {Name: "leader", Zone: "b"}, {Name: "third", Zone: "c"}},
+		Placements:    []*wire.Placement{{Replicas: []string{"third", "leader", "neighbor"}}},
 	}}})
 	requireRecipients := func(expected ...string) {
 		t.Helper()
