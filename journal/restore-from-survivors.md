@@ -69,3 +69,19 @@ Imported opening balances stay in the config directories, at 16 bytes or more fo
 **The sources are indexed on disk.** A merge of the logs in memory needs a position for each block of the current segment of each replica: an estimated 7 MB for a segment of small blocks, times 192 replicas.
 It also cannot rely on a body being near its commit, since a replica that catches up stores new bodies among old ones. A temporary Pebble database sorts the entries by height and the bodies by shard and number instead.
 A scan goes from the newest segment backwards, and the store's manifest lets it skip those below the snapshot. Pebble's read-only mode still truncates its `LOCK` file, so the orderers' databases are opened without that lock, under the lock of the data directory.
+
+## Measurements
+
+One run each of `BenchmarkRestoreFromOneNode`, on 3 cores of a busy 32-core EPYC machine: one node's directory with 8 shards and 80,000 accounts, no cross-shard transfers, restored to 5 orderers and 3 nodes.
+
+| Blocks | Transfers | Time | Of that, the index | Greatest live heap |
+| --- | --- | --- | --- | --- |
+| 100,000 | 100,000 | 9.2 s | 1.8 s | 32 MiB |
+| 1,000,000 | 1,000,000 | 89 s | 20 s | 161 MiB |
+| 3,000 | 3 million | 1.6 s | 0.1 s | 350 MiB |
+| 30,000 | 30 million | 20 s | 0.6 s | 665 MiB |
+
+I had expected the index to be the risk for memory, but the last row first took 2,234 MiB and 18 s, and the one before it 448 MiB. The cause was older: a store never makes a commit wait, since a node's load paces it, and
+the replay outran the one flush that 3 cores allow. The replay now holds a block's slot until its store has caught up, which bounds each store at two memtables and the 512 pending blocks. The first two rows are from before that change.
+
+A real cluster with 4 million accounts in 2 shards was killed after 3.9 million transfers. Its location alone restored in 1.6 s, from a snapshot. With all eight data directories that took 4.0 s.

@@ -61,3 +61,24 @@ func TestLogScanSkipsOnlySegmentsBelowItsHeight(t *testing.T) {
 		t.Errorf("the scan visits the commits %v and the bodies %v, expected %v and no early body", commits, bodies, expected)
 	}
 }
+
+func TestFlushIsBehindOnlyWhileTheNextOneIsDue(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, newHistory(t, 1, 40, 6), 1)
+	requireNoError(t, f.openStore())
+	for _, next := range f.blocks {
+		f.waitFor(func(done func()) { f.store.SaveBody(next.entry.Header.BodyHash, next.encoded, done) })
+	}
+	for index, next := range f.blocks {
+		requireNoError(t, f.store.Commit(&next.entry, nil))
+		if index == 0 && f.store.IsFlushBehind() {
+			t.Error("the flush is behind after one block")
+		}
+	}
+	if !f.store.IsFlushBehind() {
+		t.Errorf("the flush is not behind after %d blocks without a pause", len(f.blocks))
+	}
+	if f.scheduler.RunFor(time.Minute); f.store.IsFlushBehind() {
+		t.Error("the flush is still behind after a minute")
+	}
+}

@@ -42,6 +42,10 @@ func (s *Store) isFlushDue() bool {
 		s.options.Loop.Now().Sub(s.flushTime) >= busyFlushInterval*time.Duration(s.flushThreshold)/time.Duration(tuning.MemtableEntries)
 }
 
+// IsFlushBehind reports whether a flush is running although the next one has enough entries. Commit never waits, so a
+// caller that nothing else paces must, or the memtables grow with all that it commits.
+func (s *Store) IsFlushBehind() bool { return s.isFlushing && s.unflushedEntries >= s.flushThreshold }
+
 // maybeStartFlush writes the memtables as tables, after the commits that they derive from are durable.
 func (s *Store) maybeStartFlush() {
 	if s.isFlushing || !s.isFlushDue() || s.jobs.isStopped() {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -22,8 +23,12 @@ import (
 	"github.com/pollard-pay/pollard/internal/tools/survivors"
 )
 
-// maxPendingBlocks limits the blocks that are read and not yet committed: about 400 MB if all are full.
-const maxPendingBlocks = 512
+const (
+	// maxPendingBlocks limits the blocks that are read and not yet committed, or whose store is behind with its index:
+	// about 400 MB if all are full.
+	maxPendingBlocks  = 512
+	flushPollInterval = 20 * time.Millisecond
+)
 
 // shardStore is a shard's store on its own loop, as in a node, so shards are rebuilt in parallel.
 type shardStore struct {
@@ -135,9 +140,18 @@ func (s shardStore) commitBlock(next *pendingBlock, done func()) {
 			if err := s.Commit(&next.Entry, next.Body); err != nil {
 				s.loop.Fail(err)
 			}
-			done()
+			s.waitForFlush(done)
 		})
 	})
+}
+
+// waitForFlush calls done on the loop once the store's memory allows further blocks.
+func (s shardStore) waitForFlush(done func()) {
+	if s.IsFlushBehind() {
+		s.loop.AfterFunc(flushPollInterval, func() { s.waitForFlush(done) })
+	} else {
+		done()
+	}
 }
 
 func (s shardStore) verifyAndClose(ctx context.Context, expectedRoot block.Hash) error {
