@@ -117,6 +117,17 @@ func TestRestoreWithoutALocationNamesTheOneWithTheExpiredBlocks(t *testing.T) {
 	r.restoreNewest("node-1").requireFailure(t, "add --from s3://ledger")
 }
 
+func TestRestoreWithoutALocationWarnsOfTheOneThatItBypasses(t *testing.T) {
+	t.Parallel()
+	r := newRemains(t)
+	r.writeNode("node-1", allShards, r.chain.Blocks, nil)
+	r.saveConfig("node-1", func(saved *wire.Config) { saved.History = &wire.HistoryConfig{Location: "s3://ledger"} })
+	result := r.restoreNewest("node-1")
+	if result.requireChain(t, r.chain.Blocks); !strings.Contains(result.warnings, "s3://ledger does not learn of this restore") {
+		t.Errorf("the warnings are %q, expected one about the old location", result.warnings)
+	}
+}
+
 func TestNewTokenInheritsNoCallerOfALostConfiguration(t *testing.T) {
 	t.Parallel()
 	r := newRemains(t)
