@@ -21,6 +21,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/cluster/launcher"
 	"github.com/pollard-pay/pollard/test/harness"
 	"github.com/pollard-pay/pollard/test/history"
+	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 const (
@@ -226,6 +227,26 @@ func (c *testCluster) waitUntil(check func() error) {
 		}
 		return err
 	})
+}
+
+// waitUntilSteady is waitUntil for a check that a stall of the machine can fail. With -idle-machine, it must then keep passing.
+func (c *testCluster) waitUntilSteady(check func() error) {
+	c.t.Helper()
+	if c.waitUntil(check); *isMachineIdle {
+		for range 3 {
+			harness.RequireNoError(c.t, check())
+		}
+	}
+}
+
+// excuseOnBusyMachine treats an err that matches symptom as a known issue, except with -idle-machine.
+func (c *testCluster) excuseOnBusyMachine(symptom string, err error) {
+	c.t.Helper()
+	if *isMachineIdle {
+		harness.RequireNoError(c.t, err)
+	} else {
+		knownbug.ExpectIntermittentFailure(c.t, symptom, err)
+	}
 }
 
 // waitForProgress returns once each shard but the excluded ones has ordered an operation sent after the call.

@@ -118,8 +118,8 @@ func (c *testCluster) requireSingleDelivery(startLoadBalancer loadBalancerStarte
 		}
 		writer.WriteHeader(status)
 	})...)
-	// A stall of this process is a failure of every fake node, and starts the series again.
-	c.waitUntil(func() error {
+	// A stall of this process is a failure of every fake node.
+	c.waitUntilSteady(func() error {
 		for _, outcome := range []string{"200", "503", "504", "500", "abort", "200"} {
 			for range 2 * zoneCount {
 				target := fmt.Sprintf("/%s?call=%s", outcome, uuid.NewString())

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 
 	"github.com/pollard-pay/pollard/test/harness"
-	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 // waitForExpiry returns once everything that is ordered now is cold.
@@ -32,7 +31,7 @@ func afterExpiry(injectFaults func(*testCluster)) func(*testCluster) {
 		c.healCluster()
 		c.waitForExpiry()
 		// The history checker judges each answer, so only a missing one is excused.
-		knownbug.ExpectIntermittentFailure(c.t, `^one lookup left \d+ of \d+ ordered payments unsettled`, c.workload.LookUpOldestPayments(c.t.Context()))
+		c.excuseOnBusyMachine(`^one lookup left \d+ of \d+ ordered payments unsettled`, c.workload.LookUpOldestPayments(c.t.Context()))
 	}
 }
 

@@ -11,7 +11,6 @@ import (
 	"github.com/google/uuid"
 
 	api "github.com/pollard-pay/pollard/api/pollard/v1"
-	"github.com/pollard-pay/pollard/test/harness"
 )
 
 var proverStallDuration = flag.Duration("prover-stall", faultDuration, "the time for which a full backlog must stay constant")
@@ -62,19 +61,13 @@ func requireBoundedBacklog(c *testCluster) {
 		}
 		return nil
 	})
-	checkConstantBacklog := func() error {
+	// A stall of the machine can change the leader, or raise the cap.
+	c.waitUntilSteady(func() error {
 		before := c.getStatus("node-1").Shards[0]
 		time.Sleep(*proverStallDuration)
 		if after := c.getStatus("node-1").Shards[0]; after.UnorderedBlocks != before.UnorderedBlocks || after.Epoch != before.Epoch || after.Problem == "" {
 			return fmt.Errorf("shard {%v} became {%v}, expected a constant backlog and epoch, and a problem", before, after)
 		}
 		return nil
-	}
-	c.waitUntil(checkConstantBacklog)
-	// A stall of the machine can change the leader, or raise the cap.
-	if *isMachineIdle {
-		for range 3 {
-			harness.RequireNoError(c.t, checkConstantBacklog())
-		}
-	}
+	})
 }

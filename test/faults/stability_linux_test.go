@@ -14,7 +14,6 @@ import (
 	api "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/client"
 	"github.com/pollard-pay/pollard/test/harness"
-	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 const (
@@ -112,7 +111,7 @@ func (c *testCluster) requireStableLeadership(keepFault func()) {
 				c.t.Error(err)
 			} else {
 				// The race detector can saturate the machine, and each stall beyond the heartbeat timeout costs an election.
-				knownbug.ExpectIntermittentFailure(c.t, "changed its leader [45] times", err)
+				c.excuseOnBusyMachine("changed its leader [45] times", err)
 			}
 		}
 	}
