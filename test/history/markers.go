@@ -7,7 +7,8 @@ import (
 )
 
 // A marker is a recorded payment that a scenario sends at a chosen moment. It is forced, so it is never rejected,
-// and no client of the workload resends or cancels it.
+// and no client of the workload resends or cancels it. Its payer sends nothing else: an earlier debit that awaits ordering
+// would keep the marker from being accepted while the provers are paused.
 
 // SubmitMarker sends a new marker from an account of shard, and waits for its acceptance. If the call fails, the receipt has only the marker's key.
 func (w *Workload) SubmitMarker(ctx context.Context, node int, shard uint32) (*api.Receipt, error) {
@@ -21,7 +22,7 @@ func (w *Workload) ResendMarker(ctx context.Context, node int, marker *api.Recei
 
 func (w *Workload) sendMarker(ctx context.Context, node int, shard uint32, id string) (*api.Receipt, error) {
 	shardCount := min(w.record.ShardCount, maxShards)
-	marker := &api.Transfer{Id: id, From: w.accounts[shard], To: w.accounts[shardCount+uint64(shard)], Amount: 1, Force: true}
+	marker := &api.Transfer{Id: id, From: w.markerPayers[shard], To: w.accounts[shardCount+uint64(shard)], Amount: 1, Force: true}
 	return w.SubmitTransfer(ctx, node, api.Wait_WAIT_ACCEPTED, marker)
 }
 

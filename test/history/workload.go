@@ -42,8 +42,10 @@ var callTimeouts = []time.Duration{400 * time.Millisecond, time.Second, 3 * time
 // processes is not repeatable anyway: the Record is the evidence of a failure.
 type Workload struct {
 	*recorder
-	// accounts, closable and scriptedPayer are Record.Accounts without Record.Pairs.
+	// accounts, closable, markerPayers and scriptedPayer are Record.Accounts without Record.Pairs.
 	accounts, closable []uint64
+	// markerPayers has one account for each shard, which sends only markers.
+	markerPayers []uint64
 	// scriptedPayer belongs to RecordEveryResponse.
 	scriptedPayer uint64
 	probePair     [2]uint64
@@ -103,7 +105,7 @@ func (w *Workload) openAccounts(ctx context.Context) error {
 	shardCount := uint32(min(w.record.ShardCount, maxShards))
 	// These are the probe pair, a pair on one shard, a pair on two, and scriptedPayer.
 	shards := []uint32{0, 1 % shardCount, 0, 0, 1 % shardCount, 2 % shardCount, 0}
-	for index := range shardCount*accountsPerShard + closableCount {
+	for index := range shardCount*(1+accountsPerShard) + closableCount {
 		shards = append(shards, index%shardCount)
 		w.progress[index%shardCount] = 0
 	}
@@ -116,7 +118,7 @@ func (w *Workload) openAccounts(ctx context.Context) error {
 		if err == nil {
 			w.record.Accounts, w.record.Pairs = ids, [][2]uint64{{ids[0], ids[1]}, {ids[2], ids[3]}, {ids[4], ids[5]}}
 			w.probePair, w.scriptedPayer = w.record.Pairs[0], ids[6]
-			w.accounts, w.closable = ids[7:len(ids)-closableCount], ids[len(ids)-closableCount:]
+			w.markerPayers, w.accounts, w.closable = ids[7:7+shardCount], ids[7+shardCount:len(ids)-closableCount], ids[len(ids)-closableCount:]
 		}
 		return err
 	})
