@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// noFaultCostDivisor reduces the cost of a test without faults. Its cluster takes about 0.4 cores, and no stall can fail it.
-	noFaultCostDivisor = 4
+	// These reduce the cost of a test without faults, which a stall does not fail. Its cluster takes about 0.4 cores, or 1 to 2
+	// with the race detector.
+	noFaultCostDivisor, raceNoFaultCostDivisor = 4, 3
 	// sleepingWorkerCount is the number of workers of each prover with sleeping proofs, which need no cores.
 	sleepingWorkerCount = 8
 )
@@ -38,10 +39,13 @@ func areFaultsForbidden(t testing.TB) bool {
 
 // computeCost returns what processCount processes of the test take from the machine's budget.
 func computeCost(t testing.TB, processCount int) int {
-	if areFaultsForbidden(t) {
-		return max(processCount/noFaultCostDivisor, 1)
+	switch {
+	case !areFaultsForbidden(t):
+		return processCount
+	case HasRaceDetector():
+		return max(processCount/raceNoFaultCostDivisor, 1)
 	}
-	return processCount
+	return max(processCount/noFaultCostDivisor, 1)
 }
 
 // enableSleepingProofs changes the next start of `pollard up`.
