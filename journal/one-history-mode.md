@@ -24,6 +24,9 @@ read into a sum of 0.
 **What stays.** The copies of references are still written for blocks before format 5, and never read. The previous release reads them after a rollback, and `backup --repair` must reproduce an exported
 table byte by byte. Format 5 has none. `copies-A-B.run` files stay listed until their blocks are cold.
 
+**Beside the previous release,** the router takes its `is_archived` for a failed read and tries the next replica, and the decoder of receipts turns `archived` into `unavailable` or a plain unknown status.
+A cluster with one node on this release was checked by hand: before and after `archive` set the location, and after that node's rollback.
+
 **A trap.** The search for a day's first block probes backwards in growing steps. Once a deleted block was an error instead of "an earlier day", a probe that overshot into an old archive would have
 refused the first debit of every limited account. The search now runs on the local blocks first, and needs the location only if none of them is from an earlier day.
 

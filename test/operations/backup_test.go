@@ -116,7 +116,8 @@ func TestRestoreFromDirectoryWithImportedGenesis(t *testing.T) {
 	l.makePayments(t)
 	l.RunCommand(t, "audit", "--archive", location).RequireSuccess(t)
 	l.restoreAndContinue(t, location)
-	if ids, err := l.NewClient(t).FindAccounts(t.Context(), "d", "absent"); err != nil || !slices.Equal(ids, []uint64{4, 0}) {
+	// The ledger began after version 4, as its archived first block shows, so a reference with several Unicode forms needs no load.
+	if ids, err := l.NewClient(t).FindAccounts(t.Context(), "d", "abs\u00e9nt"); err != nil || !slices.Equal(ids, []uint64{4, 0}) {
 		t.Errorf("the imported references name the accounts %v with error %v, expected 4 and none", ids, err)
 	}
 	if blocks, err := os.Stat(filepath.Join(location, "blocks")); err != nil || blocks.Mode().Perm() != 0o700 {
