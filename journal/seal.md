@@ -25,7 +25,7 @@ These therefore remain, and each needs `--replaces-generation`:
 - **The asserted generation still runs.** It pays until it reads its location, and what it has ordered since the restore began is not in the restored cluster.
 - **A later generation has run, and no source knows it.** The restored cluster lacks its payments, and with a chance of 1 in 2,000 at 64 shards gets its number.
 - **A sealed ledger is restored twice, first from elsewhere.** A restore from a copy, from data directories alone or from a write-protected location cannot write the successor object where the seal points. That location
-  then looks exactly like one from which nobody has restored, and the same holds if it loses the restore's objects. A restore from a copy or a protected location warns of this.
+  then looks exactly like one from which nobody has restored, and the same holds if it loses the restore's objects. The earlier restore warns of this if a source names that location.
 
 ## Options
 
@@ -68,6 +68,8 @@ It reads only the shared prefix, and would take the last manifest there for the 
 - Refusing the first proposal inside the client with the error of a timeout was considered. A leader takes timeouts for its own stall, and would hand its shard over. The refusal has an error of its own.
 - A successor object for each generation seemed enough to order the writers. But a location that has lost a restore's objects is back at the old owner, and nothing like a reclaim remained to continue it. A cluster may now continue
   the uploads of a generation that it descends from, if it has all their blocks, and creates the successor object first.
+- The sealed manifest seemed to be the end of the upload. In seed 36 the location had stored a chunk with damage, and with a long retention the next read-back was 10 minutes away. A seal now makes it due at once.
+  `cluster seal` does not wait for it: it shows no progress for up to a minute at the peak (an estimate), and the restore reads the same bytes.
 - A test raised the number of requests after which a restore fails, in one location, and never ended. Each attempt that failed before its first manifest added a successor object, and so more than one request to the next attempt.
 
 ## Left as it is
@@ -78,4 +80,4 @@ all operations, in a cluster that is about to be stopped.
 ## Tests
 
 `test/simulation/location_seal_test.go` has the protocol. With the check in `applyRun` and the gate both removed, 5 of its tests fail. `TestRestoreAfterASealAmidFaultsHasEveryFinalBlock` seals at a random
-time among random faults, and restores twice. `TestWritableRestoreNeedsTheSealOrTheAssertion` has the 21 cases of who may restore. `TestRestoreAfterASealUnderLoadLosesNoFinalPayment` uses real processes.
+time among random faults, and restores twice. `TestWritableRestoreNeedsTheSealOrTheAssertion` has the cases of who may restore. `TestRestoreAfterASealUnderLoadLosesNoFinalPayment` uses real processes.

@@ -67,6 +67,7 @@ func TestRestoreAfterASealAmidFaultsHasEveryFinalBlock(t *testing.T) {
 			s.startClients()
 			s.requireRecovery()
 			s.AfterFunc(s.DrawDuration(0, 4*time.Second), func() { s.sealChain() })
+			s.drawDamageBudget(false)
 			s.injectFaults()
 			s.waitUntilResolved(func() string {
 				if s.sealChain(); s.openLocation().SealLocation == "" {
@@ -76,8 +77,8 @@ func TestRestoreAfterASealAmidFaultsHasEveryFinalBlock(t *testing.T) {
 			})
 			s.requireHeight(s.openLocation().Height, 10*time.Second)
 			s.waitUntilResolved(func() string {
-				if len(s.lostObjects) > 0 && s.config.GetHistory().GetVerifiedHeight() < uint64(s.observeNodes()) {
-					return "objects that were stored with damage have not been read back"
+				if uint64(s.observeNodes()) > s.config.GetHistory().GetVerifiedHeight() {
+					return "the last blocks have not been read back"
 				}
 				return ""
 			})

@@ -201,13 +201,16 @@ func TestCommandsAndFlagsOfEarlierReleasesExist(t *testing.T) {
 	}
 }
 
+// removedFlags each have an upgrade step in the changelog.
+var removedFlags = []string{"cluster set-history --reclaim"}
+
 // compareHelp compares a command and its subcommands with those of earlierBinary, and returns the number of their flags.
 func compareHelp(t *testing.T, earlierBinary string, command ...string) int {
 	arguments := append(slices.Clone(command), "--help")
 	earlier, current := harness.RunBinary(t, earlierBinary, arguments...).RequireSuccess(t), harness.RunCommand(t, arguments...).RequireSuccess(t)
 	flags := flagPattern.FindAllStringSubmatch(earlier, -1)
 	for _, flag := range flags {
-		if !strings.Contains(current, flag[1]+" ") {
+		if !strings.Contains(current, flag[1]+" ") && !slices.Contains(removedFlags, strings.Join(command, " ")+" "+flag[1]) {
 			t.Errorf("pollard %q has lost the flag %s", command, flag[1])
 		}
 	}

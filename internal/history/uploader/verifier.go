@@ -69,6 +69,9 @@ func (v *verifier) tick() {
 
 func (v *verifier) isDue(head *location.Head, history *wire.HistoryConfig) bool {
 	interval := min(max(v.getRetention(), minVerificationInterval), maxVerificationInterval)
+	if head.SealLocation != "" {
+		interval = 0 // A restore is about to read these blocks, and only this cluster can write a damaged one again.
+	}
 	hasNewSnapshot := head.PendingSnapshot != "" && head.PendingSnapshot != history.GetSnapshot().GetName()
 	hasOldBlocks := uint64(head.Height) > history.GetVerifiedHeight() && v.Loop.Now().Sub(v.baseTime) >= interval
 	return head.Number > v.baseNumber && (v.baseNumber == 0 || hasNewSnapshot || hasOldBlocks || head.RelistedManifest > v.baseNumber)

@@ -43,6 +43,7 @@ func (r *restorer) restoreChain(ctx context.Context, clusterDirectory string) er
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	r.warnOfUninformedLocations()
 	if continuesLocation {
 		r.continueHistory(location.GetFirstManifestNumber(claim.generation))
 	}

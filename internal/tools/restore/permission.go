@@ -31,12 +31,12 @@ func (r *restorer) beginSuccession(ctx context.Context) (_ *succession, err erro
 		}
 		newest, used = slices.Max(s.predecessors), r.Head.LastGeneration
 	}
+	var survivingGeneration block.Generation
 	for _, config := range r.sourceConfigs {
-		newest = max(newest, (&chain.View{Config: config}).Generation())
+		survivingGeneration = max(survivingGeneration, (&chain.View{Config: config}).Generation())
 	}
+	newest = max(newest, survivingGeneration)
 	switch asserted := r.ReplacedGeneration; {
-	case newest == block.ReadOnlyGeneration:
-		return nil, errors.New("a source belongs to a read-only copy, from which only --read-only can restore")
 	case asserted == nil:
 		if err := r.checkSeal(newest); err != nil {
 			return nil, fmt.Errorf("%w. If generation %d is the one that ran last, and it will never run again, pass --replaces-generation %[2]d", err, newest)
@@ -51,16 +51,27 @@ func (r *restorer) beginSuccession(ctx context.Context) (_ *succession, err erro
 	if s.generation, err = chooseGeneration(r.Generation, max(newest, used), int(r.genesis.GetShardCount())); err != nil || r.Head == nil {
 		return s, err
 	}
-	if newest != r.Head.GetGeneration() {
+	if newest > max(r.Head.GetGeneration(), survivingGeneration) {
 		r.Warn(fmt.Sprintf("%s has no manifest of generation %d, so the restore lacks what only that cluster has ordered.", r.Head.Objects(), newest))
 	}
-	if err := s.checkWritable(ctx, r.Generation != 0, r.Warn); err != nil {
-		return nil, err
+	return s, s.checkWritable(ctx, r.Generation != 0, r.Warn)
+}
+
+// warnOfUninformedLocations names the old cluster's locations that get no successor object. One that has a seal, now or
+// later, would allow another restore without an assertion. It follows rebuildData.
+func (r *restorer) warnOfUninformedLocations() {
+	names := []string{r.state.Config.GetHistory().GetLocation()}
+	for _, config := range r.sourceConfigs {
+		names = append(names, config.GetHistory().GetLocation(), config.GetSeal().GetLocation())
 	}
-	if sealed := r.Head.SealLocation; sealed != "" && (sealed != r.Head.Objects().String() || s.state == successionUnrecorded) {
-		r.Warn(fmt.Sprintf("The old cluster's seal names %s, which will not learn of this restore: never restore from there.", sealed))
+	if r.Head != nil {
+		names = append(names, r.Head.SealLocation)
 	}
-	return s, nil
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		if name != "" && (r.claim.state == successionUnrecorded || name != r.Head.Objects().String()) {
+			r.Warn(fmt.Sprintf("The old cluster's location %s will not learn of this restore: never restore from there.", name))
+		}
+	}
 }
 
 // checkSeal returns an error unless the location has the seal of the generation newest, and is the one that this names. Only

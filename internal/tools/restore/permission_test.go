@@ -10,6 +10,7 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore/objectstoretest"
 	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
@@ -68,7 +69,7 @@ func TestWritableRestoreNeedsTheSealOrTheAssertion(t *testing.T) {
 		"last possible assertion":   {unsealed, assert(block.GetMaxGeneration(64)), 0, "no generation follows"},
 		"asserted new generation":   {unsealed, Options{ReplacedGeneration: new(block.Generation(9)), Generation: 9}, 0, "may be in use"},
 		"copy of a seal":            {sealed.Copy("copy"), Options{}, 0, "seal names the location memory, and not copy"},
-		"asserted copy of a seal":   {sealed.Copy("copy"), assert(3), 0, "never restore from there"},
+		"asserted copy of a seal":   {sealed.Copy("copy"), assert(3), 0, "predecessors [3], 0 warnings"},
 		"used seal":                 {replaced, Options{}, 0, "pass --replaces-generation 7"},
 		"used assertion":            {replaced, assert(3), 0, "has since created generation 7"},
 		"interrupted restore":       {interrupted, Options{}, 0, "has already replaced generation 3"},
@@ -77,6 +78,7 @@ func TestWritableRestoreNeedsTheSealOrTheAssertion(t *testing.T) {
 		"protected seal":            {protected, Options{Generation: 9}, 0, "pass --replaces-generation, and --generation"},
 		"seal and a later source":   {sealed, Options{}, 5, "pass --replaces-generation 5"},
 		"assertion, a later source": {unsealed, assert(3), 5, "has since created generation 5"},
+		"asserted later source":     {unsealed, assert(5), 5, "predecessors [3 5], 0 warnings"},
 		"no location":               {nil, Options{}, 5, "pass --replaces-generation 5"},
 		"no location, assertion":    {nil, assert(5), 5, "predecessors [], 0 warnings"},
 	} {
@@ -93,6 +95,23 @@ func TestWritableRestoreNeedsTheSealOrTheAssertion(t *testing.T) {
 		if !strings.Contains(actual, test.expected) {
 			t.Errorf("%s: got %q, expected %q", name, actual, test.expected)
 		}
+	}
+}
+
+func TestRestoreNamesEachLocationThatWillNotLearnOfIt(t *testing.T) {
+	t.Parallel()
+	sealed := newUploadedLocation(t, 0, "memory")
+	for name, isWarned := range map[string]bool{"memory": false, "copy": true} {
+		_, warnings, err := restoreConfig(t, sealed.Copy(name), Options{})
+		if err != nil || strings.Contains(fmt.Sprint(warnings), "location memory will not learn") != isWarned {
+			t.Errorf("a restore from %s has the warnings %q and the error %v", name, warnings, err)
+		}
+	}
+	var warnings []string
+	r := newRestorer(t, nil, Options{}, &warnings)
+	r.state, r.claim, r.sourceConfigs = new(chain.State), new(succession), []*wire.Config{{History: &wire.HistoryConfig{Location: "memory"}}}
+	if r.warnOfUninformedLocations(); len(warnings) != 1 {
+		t.Errorf("a restore from data directories alone has the warnings %q, expected one", warnings)
 	}
 }
 
