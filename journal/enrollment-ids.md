@@ -29,6 +29,8 @@ configuration of that version lists all that will ever exist. A configuration of
 | A node is removed while it runs with an unregistered certificate | A removal still revokes the whole name, until that returns. `status` reports such a process |
 | This release issues a certificate in version 4, whose configuration cannot store the ID | Each process states its ID in its `Hello`, and `finish-upgrade` records those |
 | Such a certificate is also revoked in version 4 | The stored bounds apply to every certificate, with or without an ID. So a name that returns keeps its bound |
+| Version 3 has removed a node or replaced a key, and a full stop activates version 4 with no bound for either. An independent test registered the removed directory before `finish-upgrade` | Such a registration needs an ID in version 4 already |
+| A certificate with an ID belongs to a prover that version 4 has revoked, which `finish-upgrade` does not survey. The same test found it valid for ever | `finish-upgrade` sets a last bound for each revoked prover |
 | An earlier release's `renew` drops the IDs, which would stop the whole cluster | A running process keeps its old certificate and reports the files as invalid. The file `enrollment` lets this release's `renew` repair them |
 | `api.pem` has a node's name, but never an ID | Only a certificate of a Pollard authority needs one |
 

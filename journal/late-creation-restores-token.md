@@ -29,4 +29,4 @@ old call has it. `pollard token create` answers the refusal with another secret 
 
 **Cost.** For these names only, the previous release's `token create` is refused after `finish-upgrade`, as is a program that sends `secretHash` without the flag.
 
-**Tests.** `TestLateCreationDoesNotRestoreATokenRevokedInVersion3`, and `TestRevocationsOfThePreviousReleaseOutlastTheUpgrade` on real processes.
+**Tests.** `TestLateCreationDoesNotRestoreATokenRevokedInVersion3`.

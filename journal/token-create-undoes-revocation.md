@@ -7,8 +7,6 @@ was revoked before the retry. The command then created it again with another sec
 
 **Fix.** It generates a second secret only if the name was revoked before cluster version 4. Otherwise it fails, and the token stays revoked. There is no cost.
 
-**Test.** `TestRepeatedCreationGeneratesNoSecondSecretAfterItsRevocation`.
-
 ## Across `finish-upgrade`
 
 **Found by** a reading of that fix, and reproduced on the model of a cluster. If both the revocation and `finish-upgrade` fell between the lost response and the retry,

@@ -16,9 +16,15 @@ import (
 
 // enrollMembers is the activationStep that records the IDs of the certificates that this release has issued in cluster
 // version 4, whose configuration could not store them.
-func (*Service) enrollMembers(_ context.Context, attempt *activation) error {
+func (s *Service) enrollMembers(_ context.Context, attempt *activation) error {
 	for name, process := range attempt.processes {
 		chain.SetEnrollmentID(attempt.config, name, process.Hello.GetEnrollmentId())
+	}
+	// The survey omits revoked provers, so their IDs stay unknown. They get the last bounds.
+	for _, prover := range attempt.config.GetProvers() {
+		if name := prover.GetName(); prover.GetRevoked() {
+			chain.SetCertificateBound(attempt.config, name, s.computeVersion4Bound(attempt.config, name))
+		}
 	}
 	return nil
 }
@@ -38,8 +44,7 @@ func (s *Service) enrollProcess(config *wire.Config, request *pollardv1.Register
 		if !request.GetReplace() && slices.Contains(chain.BuildRevocationList(config).GetUnenrolledNames(), name) {
 			return "", nil
 		}
-		return "", connect.Errorf(connect.CodeFailedPrecondition,
-			"enrollmentId is missing, so the certificate or key of %s may be a revoked one: get a new config directory with this release's 'pollard issue'", name)
+		return "", newMissingIDError(name)
 	}
 	for _, other := range append([]string{id}, request.GetSupersededEnrollmentIds()...) {
 		if !pki.IsEnrollmentID(other) {
@@ -78,6 +83,11 @@ func retireSuperseded(config *wire.Config, request *pollardv1.RegisterProcessReq
 	return nil
 }
 
+func newMissingIDError(name string) error {
+	return connect.Errorf(connect.CodeFailedPrecondition,
+		"enrollmentId is missing, so the certificate or key of %s may be a revoked one: get a new config directory with this release's 'pollard issue'", name)
+}
+
 func newRevokedError(name string) error {
 	return connect.Errorf(connect.CodeFailedPrecondition, "this certificate of %s is revoked: get a new one with 'pollard issue --replace'", name)
 }
@@ -101,7 +111,7 @@ func (s *Service) removeNode(config *wire.Config, node *wire.NodeConfig) {
 	chain.RetireEnrollment(config, node.GetEnrollmentId())
 	bound := chain.GetCertificateBound(config, node.GetName())
 	if chain.GetActiveVersion(config) < version.V5 {
-		bound = max(bound, s.computeVersion4RemovalBound())
+		bound = s.computeVersion4Bound(config, node.GetName())
 	}
 	chain.MarkRemoved(config, node.GetName(), bound)
 }

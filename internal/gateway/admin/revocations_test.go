@@ -264,3 +264,29 @@ func TestRemovalInVersion4ReadsNoClockOfItsNode(t *testing.T) {
 		})
 	}
 }
+
+// The automatic activation of version 4 records no bound for what version 3 has revoked.
+func TestRevocationsOfVersion3HoldAfterAFullStop(t *testing.T) {
+	m, s := newVersion4Model(t)
+	m.view.Config.FirstVersion4Height = 1
+	chain.MarkRemoved(m.view.Config, "node-4", 0)
+	for _, name := range []string{"node-4", "prover-2"} {
+		requireRevoked(t, issueWithEarlierRelease(name, time.Now().Add(-time.Hour)).register(t, s, false))
+		requireNoError(t, issueProcess(name, time.Now()).register(t, s, false))
+	}
+	requireNoError(t, issueWithEarlierRelease("node-5", time.Now()).register(t, s, false))
+}
+
+// finish-upgrade does not survey a revoked prover, so it never learns that ID.
+func TestCertificateOfAProverThatVersion4HasRevokedEndsWithTheUpgrade(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, s := newVersion4Model(t)
+		revoked := issueProcess("prover-2", time.Now().Add(-time.Hour))
+		requireNoError(t, revoked.register(t, s, false))
+		revokeProver(t, s, "prover-2")
+		finishUpgrade(t, m, s)
+		revoked.requireRefused(t, m, s)
+		requireNoError(t, issueProcess("prover-2", time.Now()).register(t, s, true))
+		revoked.requireRefused(t, m, s)
+	})
+}

@@ -23,7 +23,13 @@ func (s *Service) enrollInVersion4(config *wire.Config, request *pollardv1.Regis
 		!slices.ContainsFunc(config.GetProvers(), func(prover *wire.ProverConfig) bool {
 			return bytes.Equal(prover.GetPublicKey(), request.GetPublicKey())
 		})
+	// Version 3 kept neither the time of a removal nor a replaced key. If no finish-upgrade has bounded those since, only an ID shows
+	// that a directory is newer.
+	isUnbounded := chain.IsRemoved(config, name) && chain.GetCertificateBound(config, name) == 0 ||
+		isNewKey && config.GetFirstVersion4Height() != 0 && config.GetMinProverKeyNotBefore() == 0
 	switch {
+	case isUnbounded && request.GetEnrollmentId() == "":
+		return newMissingIDError(name)
 	case notBefore < 0 || notBefore > max(time.Now().Unix(), s.chain.LedgerTime().Time().Unix()):
 		return connect.Errorf(connect.CodeInvalidArgument, "certificateNotBefore is %d, expected a past time in Unix seconds", notBefore)
 	case notBefore == 0 && chain.IsRemoved(config, name):
@@ -40,8 +46,9 @@ func (s *Service) enrollInVersion4(config *wire.Config, request *pollardv1.Regis
 	return nil
 }
 
-// computeVersion4RemovalBound returns the start of validity of a certificate that is issued at the latest time that the orderers'
+// computeVersion4Bound returns a bound that revokes the certificates of name that were issued before the latest time that the orderers'
 // clocks allow. It reads no clock of this node. Too high a bound only delays the name's return, whereas too low a one omits a certificate.
-func (s *Service) computeVersion4RemovalBound() int64 {
-	return pki.ComputeNotBefore(s.chain.View().SubtractLead(s.chain.LedgerTime()).Time().Add(s.chain.GetMaxLag())).Unix()
+func (s *Service) computeVersion4Bound(config *wire.Config, name string) int64 {
+	latestTime := s.chain.View().SubtractLead(s.chain.LedgerTime()).Time().Add(s.chain.GetMaxLag())
+	return max(chain.GetCertificateBound(config, name), pki.ComputeNotBefore(latestTime).Unix())
 }
