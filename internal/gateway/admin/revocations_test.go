@@ -114,22 +114,24 @@ func revokeProver(t *testing.T, s *Service, name string) {
 }
 
 func TestReplacementRevokesItsPredecessorWhateverTheClocks(t *testing.T) {
-	for _, name := range []string{"orderer-1", "node-1", "prover-1"} {
-		m, s := newModel(t, 1, 3, 0, 3)
-		now := time.Now()
-		original, first, second := issueWithEarlierRelease(name, now), issueProcess(name, now.Add(time.Hour)), issueProcess(name, now.Add(-time.Hour))
-		// A replacement can take part before it is registered.
-		requireNoError(t, original.checkCertificate(m))
-		requireNoError(t, first.checkCertificate(m))
-		for range 2 {
-			requireNoError(t, first.register(t, s, true))
+	synctest.Test(t, func(t *testing.T) {
+		for _, name := range []string{"orderer-1", "node-1", "prover-1"} {
+			m, s := newModel(t, 1, 3, 0, 3)
+			now := time.Now()
+			original, first, second := issueWithEarlierRelease(name, now), issueProcess(name, now.Add(time.Hour)), issueProcess(name, now.Add(-time.Hour))
+			// A replacement can take part before it is registered.
+			requireNoError(t, original.checkCertificate(m))
+			requireNoError(t, first.checkCertificate(m))
+			for range 2 {
+				requireNoError(t, first.register(t, s, true))
+			}
+			original.requireRefused(t, m, s)
+			requireNoError(t, second.register(t, s, true))
+			first.renewCertificate(now.Add(2*time.Hour)).requireRefused(t, m, s)
+			requireNoError(t, second.renewCertificate(now).register(t, s, true))
+			requireNoError(t, second.checkCertificate(m))
 		}
-		original.requireRefused(t, m, s)
-		requireNoError(t, second.register(t, s, true))
-		first.renewCertificate(now.Add(2*time.Hour)).requireRefused(t, m, s)
-		requireNoError(t, second.renewCertificate(now).register(t, s, true))
-		requireNoError(t, second.checkCertificate(m))
-	}
+	})
 }
 
 func TestReplacementRevokesADirectoryThatWasNeverRegistered(t *testing.T) {
@@ -167,19 +169,21 @@ func TestRemovedNodeReturnsOnlyWithANewEnrollment(t *testing.T) {
 }
 
 func TestCertificateWithoutAnIDIsValidOnlyForAMemberWithoutOne(t *testing.T) {
-	m, s := newVersion4Model(t)
-	member, unregistered, prover := issueWithEarlierRelease("node-4", time.Now()), issueWithEarlierRelease("node-5", time.Now()), issueWithEarlierRelease("prover-2", time.Now())
-	requireNoError(t, member.register(t, s, false))
-	requireNoError(t, prover.register(t, s, false))
-	requireNoError(t, unregistered.checkCertificate(m))
-	finishUpgrade(t, m, s)
-	unregistered.requireRefused(t, m, s)
-	requireNoError(t, member.renewCertificate(time.Now().Add(time.Hour)).checkCertificate(m))
-	requireNoError(t, member.register(t, s, false))
-	requireRevoked(t, member.register(t, s, true)) // It could not revoke its predecessor.
-	requireNoError(t, prover.checkCertificate(m))
-	revokeProver(t, s, "prover-2")
-	prover.requireRefused(t, m, s)
+	synctest.Test(t, func(t *testing.T) {
+		m, s := newVersion4Model(t)
+		member, unregistered, prover := issueWithEarlierRelease("node-4", time.Now()), issueWithEarlierRelease("node-5", time.Now()), issueWithEarlierRelease("prover-2", time.Now())
+		requireNoError(t, member.register(t, s, false))
+		requireNoError(t, prover.register(t, s, false))
+		requireNoError(t, unregistered.checkCertificate(m))
+		finishUpgrade(t, m, s)
+		unregistered.requireRefused(t, m, s)
+		requireNoError(t, member.renewCertificate(time.Now().Add(time.Hour)).checkCertificate(m))
+		requireNoError(t, member.register(t, s, false))
+		requireRevoked(t, member.register(t, s, true)) // It could not revoke its predecessor.
+		requireNoError(t, prover.checkCertificate(m))
+		revokeProver(t, s, "prover-2")
+		prover.requireRefused(t, m, s)
+	})
 }
 
 func TestRevokedProverKeyOutlastsItsReplacement(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -67,18 +68,20 @@ func TestUnsafeChangeIsRefusedWithItsCause(t *testing.T) {
 }
 
 func TestTokenChangesSurviveAConflictWithTheirOwnProposal(t *testing.T) {
-	m, s := newModel(t, 1, 3, 0, 3)
-	for range 20 {
-		created, err := s.CreateToken(newAdminContext(t), &pollardv1.CreateTokenRequest{Token: &pollardv1.Token{Name: "shop", Scopes: []string{"read"}}})
-		requireNoError(t, err)
-		hash := sha256.Sum256([]byte(created.GetSecret()))
-		if tokens := m.view.Config.GetTokens(); len(tokens) != 2 || !bytes.Equal(tokens[1].GetHash(), hash[:]) {
-			t.Fatalf("tokens are %v, expected root and one with the hash of the returned secret", tokens)
+	synctest.Test(t, func(t *testing.T) {
+		m, s := newModel(t, 1, 3, 0, 3)
+		for range 20 {
+			created, err := s.CreateToken(newAdminContext(t), &pollardv1.CreateTokenRequest{Token: &pollardv1.Token{Name: "shop", Scopes: []string{"read"}}})
+			requireNoError(t, err)
+			hash := sha256.Sum256([]byte(created.GetSecret()))
+			if tokens := m.view.Config.GetTokens(); len(tokens) != 2 || !bytes.Equal(tokens[1].GetHash(), hash[:]) {
+				t.Fatalf("tokens are %v, expected root and one with the hash of the returned secret", tokens)
+			}
+			for range 2 { // The second call is a retry after a lost response.
+				requireNoError(t, getError(s.RevokeToken(newAdminContext(t), &pollardv1.RevokeTokenRequest{Name: "shop"})))
+			}
 		}
-		for range 2 { // The second call is a retry after a lost response.
-			requireNoError(t, getError(s.RevokeToken(newAdminContext(t), &pollardv1.RevokeTokenRequest{Name: "shop"})))
-		}
-	}
+	})
 }
 
 func TestRevocationKeepsEveryCallerID(t *testing.T) {
