@@ -41,6 +41,57 @@ so a new word changes no stored hash. Every hold of format 5 has one too, and so
 
 A mistake: a hold's marker leaves 32 bytes of its fixed record unused, and the first witness decoder ignored them. It could not change a result, but the test that flips every byte of a witness found it. They must now be zero.
 
+## Measurements
+
+All ran on 3 cores of a 32-thread virtual machine, which other work kept at a load average of 30 to 90. A figure is the sum of execute, close, seal, verify and apply, in ns per transfer.
+
+### A plain transfer
+
+`BenchmarkBlock`, before the tagged fields (a155624) and with both changes. The first three rows ran the two binaries alternately, and the next two at the same time on different cores.
+
+| Accounts per shard, weight | Before | After |
+| --- | --- | --- |
+| 625,000, 1,500, a draft | 4,729; 5,013; 4,733 | 4,602; 4,427; 4,635 |
+| 625,000, 1,500 | 4,712; 4,603; 5,259; 5,001 | 4,858; 4,574; 5,016; 4,710 |
+| 6,250,000, 8,192 | 5,278; 5,139; 5,386 | 4,882; 5,838; 5,753 |
+| 6,250,000, 8,192, at the same time | 4,657; 5,153; 4,843; 5,660 | 4,857; 5,388; 4,786; 5,314 |
+| 625,000, 300, at the same time | 5,463; 4,773; 5,755; 5,740 | 5,791; 4,849; 5,413; 5,179 |
+
+Pairs differ by -12% to +14%, so these cannot show 3%. I therefore linked both versions of the packages into one program with the same traffic, which alternates between them block by block and takes the median block:
+
+| Accounts per shard, weight | Before | After | Change |
+| --- | --- | --- | --- |
+| 625,000, 300 | 5,459; 4,600; 5,088 | 5,492; 4,602; 5,111 | +0.6%; 0.0%; +0.4% |
+| 625,000, 1,500 | 3,860; 4,164; 4,954 | 3,850; 4,190; 4,969 | -0.3%; +0.6%; +0.3% |
+| 6,250,000, 8,192 | 5,307; 4,876; 4,945 | 5,291; 4,772; 4,930 | -0.3%; -2.1%; -0.3% |
+
+No phase of any of these runs rose by more than 2.3%. The witness has the same size.
+
+### Accounts with limits
+
+`BenchmarkLimitedAccounts`, with 625,000 accounts per shard and weight 1,500, where a plain transfer took about 4,800 and 496 bytes of witness. The first run of each cell is of a draft.
+
+| Accounts with a daily limit | Extensions | Long records |
+| --- | --- | --- |
+| 1% | 5,000; 4,910; 5,118; 5,154 | 4,577; 4,682; 4,446; 4,807 |
+| All | 9,759; 9,132; 10,140; 10,264 | 7,992; 8,333; 8,539; 7,710 |
+| All: witness bytes | 1,056 | 530 |
+
+So a payment between two limited accounts costs about 1.7 times a plain one, down from 2.1, and **misses the goal of 1.5**. I had guessed 1.25, by counting hashes and not cache misses. In a profile, the largest new costs are
+loading the record after its marker, the neighbours' cached hashes, and SHA-256. The first two are not prefetched yet, and execute and apply are no faster than with extensions. Prefetching needs no change of format. Further counters add bytes to the record, and no path.
+
+One shard of 6,250,000 accounts, three runs, in ms:
+
+| | All short | All with extensions | All long |
+| --- | --- | --- | --- |
+| Bytes for an account in memory; in a snapshot | 16; 16 | 64; 64 | 48; 33 |
+| `NewBuilder` | 491; 237; 239 | 862; 500; 469 | 706; 645; 751 |
+| `WriteTo` | 18; 16; 16 | 76; 66; 70 | 178; 141; 143 |
+| `ReadState` | 251; 40; 281 | 142; 112; 127 | 529; 511; 509 |
+| Reading every account | 68; 63; 64 | 310; 275; 283 | 215; 202; 185 |
+
+Long records make a start slower, and a failover without a warm successor. `ReadState` first took 546 to 1,232 ms, because it grew each size class step by step; it now counts the records first.
+
 ## Where the rest goes
 
 Nothing below has code yet. Each item is absent while it is zero, so adding it changes no stored block, root or snapshot.
@@ -60,7 +111,7 @@ Nothing below has code yet. Each item is absent while it is zero, so adding it c
 | An asset's accounts | Asset 0 keeps the indexes below 2^30, to which `MaxAccountCount` falls. Asset a has 2^24 from 2^30 + (a - 1) × 2^24, in an array and a tree of its own. A summary word has a bit for each asset in use. Their counts, generations and roots form one hash, which follows the extensions' root in the state root's preimage and ends an account's path. Their totals are private, and their sections end the snapshot and the witness |
 | Overflow and escrow accounts | The last range of 2^24, which no asset has: 2a and 2a + 1 from its start, in generation 0. They exist without a creation, so a credit to them cannot fail. One more array has all 128 |
 | Assets in a header | Header section 1 lists, for each asset above 0 that the block changed, its count, money and debt. The existing fields stay those of asset 0. Closures are indexes, and so already name their asset. A header of format 5 ends with its number of sections, which is 0 today |
-| Totals by code | Nowhere. Stored totals would add a leaf to every transfer between two codes. `GetTotals` scans the accounts as an export does. That is quick at the tip; an old height also costs the changes since, and can get a derived index if that is too slow |
+| Totals by code | Nowhere. Stored totals would add a leaf to every transfer between two codes. `GetTotals` scans the accounts as an export does. At the rates above, 40 million take 0.4 to 1.4 s of one core at the tip, which the shards divide. An old height also costs the changes since, and can get a derived index if that is too slow |
 
 With all of these, an account has 22 words and an escrow about 20, within the 255 bytes of a long record. Three limits need a look then: `query.MaxRangeAccounts` assumes 80 bytes for an account,
 `block.MaxOperationBytes` assumes references of 128 bytes, and a leader must close a block of format 4 before it consumes a credit whose tagged fields change execution.
