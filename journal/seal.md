@@ -41,7 +41,7 @@ These therefore remain, and each needs `--replaces-generation`:
 | | Listing the prefixes | A stale listing would do the same |
 | | **Both** | Chosen. It costs one listing and one read more |
 | Noticing a live cluster | The probe, 6 s | Kept only for a location of version 4 |
-| | **Its API, and 2 s without a new block in the location** | Chosen. An idle cluster that neither shows has uploaded everything, and seals itself. After a seal nothing is awaited |
+| | **Its API, and 2 s without a new block in the location** | Chosen. An idle cluster that neither shows has uploaded everything, and seals itself. After a seal only the API is asked |
 | A damaged successor object | Seal | One flipped bit would end a ledger for good |
 | | **Suspend proposals** | Chosen. The same holds for a location with blocks that the cluster lacks, or with a later generation's manifests and no successor object |
 
@@ -70,6 +70,8 @@ It reads only the shared prefix, and would take the last manifest there for the 
   the uploads of a generation that it descends from, if it has all their blocks, and creates the successor object first.
 - The sealed manifest seemed to be the end of the upload. In seed 36 the location had stored a chunk with damage, and with a long retention the next read-back was 10 minutes away. A seal now makes it due at once.
   `cluster seal` does not wait for it: it shows no progress for up to a minute at the peak (an estimate), and the restore reads the same bytes.
+- An independent test found three more. A restore on a seal asked no node, and so succeeded beside a cluster that had been restored from the disks and ran at the same addresses: it now always asks. A mistyped
+  `--replaces-generation 1023998` left one generation for all later restores: one beyond four random draws now needs `--generation`. And a sealed cluster reported each shard as stalled, and the evidence of an unconsumed credit as temporarily unavailable.
 - A test raised the number of requests after which a restore fails, in one location, and never ended. Each attempt that failed before its first manifest added a successor object, and so more than one request to the next attempt.
 
 ## Left as it is

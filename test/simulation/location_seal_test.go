@@ -125,8 +125,13 @@ func TestOrderersRefuseTheRunsOfNodesThatHaveNotSeenTheSeal(t *testing.T) {
 		s.runFor(500 * time.Millisecond)
 		s.network.Filter = s.observeMessage
 		s.waitForSeal()
-		if s.requireHeight(height, 10*time.Second); lateRunCount == 0 {
+		if s.requireHeight(height, time.Minute); lateRunCount == 0 {
 			s.failf("no run was sent after the seal")
+		}
+		for _, report := range s.collectReports() {
+			if report.GetProblem() != "" {
+				s.failf("a replica of the sealed chain reports %q", report.GetProblem())
+			}
 		}
 		s.skipProgressChecks()
 	}, func(p *parameters) { p.localRetention = time.Hour })

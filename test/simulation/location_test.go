@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/cluster/config"
+	"github.com/pollard-pay/pollard/internal/history/liveness"
 	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
@@ -218,6 +219,7 @@ func (s *simulation) restoreCluster(options restore.Options) error {
 	}
 	options.Height, options.Topology = options.Head.Height, topology
 	options.Progress, options.Warn = func(string, block.Height, block.Height) {}, func(warning string) { s.failf("restore: %s", warning) }
+	options.AskNodes = func(context.Context, []string, string) []liveness.Answer { return nil } // The simulated nodes have no API.
 	_, err = restore.CreateCluster(context.Background(), directory, options)
 	return errors.Join(err, s.failure, os.RemoveAll(directory))
 }

@@ -112,6 +112,9 @@ func (s *Service) waitForAccountPath(ctx context.Context, account block.AccountI
 		if !answer.GetHasIncoming() {
 			return answer, err
 		}
+		if view := s.ledger.Chain.View(); chain.IsSealed(view.Config) && view.Height == height {
+			return nil, connect.Errorf(connect.CodeFailedPrecondition, "the chain was sealed before account %d consumed its credits: ask the restored cluster", account)
+		}
 		if time.Until(deadline) < incomingPollInterval {
 			return nil, connect.Errorf(connect.CodeUnavailable, "the shard of account %d has not yet consumed its credits up to height %d", account, height)
 		}

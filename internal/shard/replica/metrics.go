@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/shard/leader"
 	"github.com/pollard-pay/pollard/internal/shard/store"
 )
@@ -39,7 +40,10 @@ var shardGauges = []struct {
 	{"unordered_blocks", "Sealed blocks that are not yet ordered.", func(_ *environment, summary *leader.Summary) float64 {
 		return float64(summary.UnorderedCount)
 	}},
-	{"backlog_age_seconds", "Time since the oldest unordered block was sealed.", func(_ *environment, summary *leader.Summary) float64 {
+	{"backlog_age_seconds", "Time since the oldest unordered block was sealed.", func(env *environment, summary *leader.Summary) float64 {
+		if chain.IsSealed(env.view.Config) {
+			return 0 // No block is awaited.
+		}
 		return summary.Age.Seconds()
 	}},
 	{"inbox_lag", "Ordered credits that no ordered block has consumed.", func(env *environment, _ *leader.Summary) float64 {

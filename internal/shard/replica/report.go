@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/disk"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/leader"
@@ -101,7 +102,7 @@ func (r *Replica) describeProblem(summary leader.Summary) string {
 		return ""
 	case env.areDisksLow():
 		return "the disks of most of the shard's replicas are nearly full"
-	case summary.StalledNumber == 0:
+	case summary.StalledNumber == 0, chain.IsSealed(env.view.Config):
 		return ""
 	}
 	problem := fmt.Sprintf("block %d has waited %s for %s", summary.StalledNumber, summary.Age.Round(100*time.Millisecond), summary.StalledOn)

@@ -35,7 +35,7 @@ func (r *restorer) restoreChain(ctx context.Context, clusterDirectory string) er
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return claim.waitForSilence(groupContext) })
 	group.Go(func() error {
-		if err := r.rebuildData(groupContext, clusterDirectory, continuesLocation); err != nil || claim.isSealed {
+		if err := r.rebuildData(groupContext, clusterDirectory, continuesLocation); err != nil {
 			return err
 		}
 		return r.checkOldClusterStopped(groupContext)

@@ -19,6 +19,9 @@ import (
 // hundreds of further restores.
 const generationRangeDivisor = 32
 
+// maxUnknownRestores limits the generations that a mistyped --replaces-generation can use up to an eighth of those that remain.
+const maxUnknownRestores = 4
+
 // beginSuccession decides whether the restored cluster may be writable, and chooses its generation. A destroyed cluster and
 // a partitioned one look alike, so that takes the old chain's seal or the operator's assertion.
 func (r *restorer) beginSuccession(ctx context.Context) (_ *succession, err error) {
@@ -45,6 +48,9 @@ func (r *restorer) beginSuccession(ctx context.Context) (_ *succession, err erro
 	case *asserted < newest:
 		return nil, fmt.Errorf("--replaces-generation is %d, but a restore has since created generation %d: if that one will never run either, pass --replaces-generation %[2]d",
 			*asserted, newest)
+	case r.Generation == 0 && *asserted > computeMaxPlausibleGeneration(r.Head, survivingGeneration, int(r.genesis.GetShardCount())):
+		return nil, fmt.Errorf("--replaces-generation is %d, far above any that a source knows, and would use up the generations below it for good: "+
+			"check the number and, if it is right, add --generation with a greater one", *asserted)
 	default:
 		newest = *asserted
 	}
@@ -55,6 +61,15 @@ func (r *restorer) beginSuccession(ctx context.Context) (_ *succession, err erro
 		r.Warn(fmt.Sprintf("%s has no manifest of generation %d, so the restore lacks what only that cluster has ordered.", r.Head.Objects(), newest))
 	}
 	return s, s.checkWritable(ctx, r.Generation != 0, r.Warn)
+}
+
+// computeMaxPlausibleGeneration bounds the generations that maxUnknownRestores after those of the sources can have drawn. head may be nil.
+func computeMaxPlausibleGeneration(head *location.Head, known block.Generation, shardCount int) block.Generation {
+	if head != nil {
+		known = max(known, head.LastGeneration)
+	}
+	limit := max(block.GetMaxGeneration(shardCount), known)
+	return known + maxUnknownRestores*((limit-known)/generationRangeDivisor+1)
 }
 
 // warnOfUninformedLocations names the old cluster's locations that get no successor object. One that has a seal, now or
@@ -112,7 +127,8 @@ func chooseGeneration(requested, used block.Generation, shardCount int) (block.G
 }
 
 // checkOldClusterStopped returns an error if an unsealed cluster with an ordering majority answers at an address that a
-// source records, or a node that may have blocks which the restore would lose. It follows rebuildData.
+// source records, or a node that may have blocks which the restore would lose. After a seal, such a cluster is
+// one that was restored from elsewhere. It follows rebuildData.
 func (r *restorer) checkOldClusterStopped(ctx context.Context) error {
 	var endpoints []string
 	for _, config := range append(slices.Clip(r.sourceConfigs), r.state.Config) {
@@ -127,7 +143,11 @@ func (r *restorer) checkOldClusterStopped(ctx context.Context) error {
 			return err
 		}
 	}
-	answers := liveness.AskNodes(ctx, endpoints, r.state.ChainID.String())
+	askNodes := r.AskNodes
+	if askNodes == nil {
+		askNodes = liveness.AskNodes
+	}
+	answers := askNodes(ctx, endpoints, r.state.ChainID.String())
 	var live []string
 	for _, answer := range answers {
 		if answer.IsWritable {
@@ -136,6 +156,9 @@ func (r *restorer) checkOldClusterStopped(ctx context.Context) error {
 	}
 	if len(live) > 0 {
 		return fmt.Errorf("a live cluster of this ledger answers at %s: %s", strings.Join(live, ", "), liveClusterAdvice)
+	}
+	if r.claim.isSealed {
+		return context.Cause(ctx) // The location has the chain's last block.
 	}
 	return errors.Join(r.checkNoNodeIsAhead(answers), context.Cause(ctx))
 }

@@ -1,13 +1,18 @@
 package restore
 
 import (
+	"context"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"strings"
 	"sync"
 	"testing"
 	"testing/cryptotest"
 
+	"github.com/pollard-pay/pollard/internal/cluster/config"
+	"github.com/pollard-pay/pollard/internal/history/liveness"
 	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
@@ -66,7 +71,9 @@ func TestWritableRestoreNeedsTheSealOrTheAssertion(t *testing.T) {
 		"assertion":                 {unsealed, assert(3), 0, "predecessors [3], 0 warnings"},
 		"earlier assertion":         {sealed, assert(2), 0, "has since created generation 3"},
 		"later assertion":           {unsealed, assert(9), 0, "predecessors [3 9], 1 warnings"},
-		"last possible assertion":   {unsealed, assert(block.GetMaxGeneration(64)), 0, "no generation follows"},
+		"last possible assertion":   {unsealed, Options{ReplacedGeneration: new(block.GetMaxGeneration(64)), Generation: 1}, 0, "no generation follows"},
+		"mistyped assertion":        {unsealed, assert(60_000), 0, "check the number"},
+		"confirmed assertion":       {unsealed, Options{ReplacedGeneration: new(block.Generation(60_000)), Generation: 60_001}, 0, "predecessors [3 60000], 1 warnings"},
 		"asserted new generation":   {unsealed, Options{ReplacedGeneration: new(block.Generation(9)), Generation: 9}, 0, "may be in use"},
 		"copy of a seal":            {sealed.Copy("copy"), Options{}, 0, "seal names the location memory, and not copy"},
 		"asserted copy of a seal":   {sealed.Copy("copy"), assert(3), 0, "predecessors [3], 0 warnings"},
@@ -115,6 +122,26 @@ func TestRestoreNamesEachLocationThatWillNotLearnOfIt(t *testing.T) {
 	}
 }
 
+func TestSealDoesNotAllowARestoreBesideALiveCluster(t *testing.T) {
+	t.Parallel()
+	objects := newUploadedLocation(t, 0, "memory")
+	head, err := location.Open(t.Context(), objects)
+	requireNoError(t, err)
+	// A cluster that was restored from the disks alone runs at the old address.
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		liveness.WriteState(writer, request, head.ChainID, func(context.Context) liveness.State { return liveness.State{IsWritable: true} })
+	}))
+	defer server.Close()
+	head, err = head.Amend(t.Context(), func(next *location.Manifest) { next.Endpoints = []string{server.URL} })
+	requireNoError(t, err)
+	topology, err := config.NewLocalTopology(config.LocalOptions{NodeCount: 3, ReplicaCount: 3, ProverCount: 1, BasePort: config.DefaultBasePort})
+	requireNoError(t, err)
+	_, err = CreateCluster(t.Context(), t.TempDir(), Options{Head: head, HeightRule: NewestHeight, Topology: topology, Progress: ignoreProgress})
+	if !strings.Contains(fmt.Sprint(err), "answers at "+server.URL) {
+		t.Errorf("the error is %v, expected it to name the live cluster", err)
+	}
+}
+
 func TestOneOfConcurrentRestoresFromASealBecomesWritable(t *testing.T) {
 	t.Parallel()
 	objects := newUploadedLocation(t, 0, "memory")
@@ -130,7 +157,7 @@ func TestOneOfConcurrentRestoresFromASealBecomesWritable(t *testing.T) {
 		restores.Go(func() { errs[index] = claim.handOver(t.Context(), location.RestoredCluster{}) })
 	}
 	restores.Wait()
-	if text := fmt.Sprint(errs); strings.Count(text, "<nil>") != 1 || strings.Count(text, "another restore") != len(claims)-1 {
+	if text := fmt.Sprint(errs); strings.Count(text, "<nil>") != 1 || strings.Count(text, "another restore has") != len(claims)-1 {
 		t.Errorf("the errors are %s, expected one success and refusals", text)
 	}
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/cluster/config"
 	"github.com/pollard-pay/pollard/internal/cluster/genesis"
+	"github.com/pollard-pay/pollard/internal/history/liveness"
 	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/state"
@@ -55,6 +56,8 @@ type Options struct {
 	IsReadOnly bool
 	Topology   *config.Topology
 	Progress   backup.ProgressFunc
+	// AskNodes, if not nil, replaces liveness.AskNodes.
+	AskNodes func(ctx context.Context, endpoints []string, chainID string) []liveness.Answer
 	// Warn is called by one goroutine at a time.
 	Warn func(string)
 }

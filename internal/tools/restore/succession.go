@@ -135,8 +135,10 @@ func (s *succession) handOver(ctx context.Context, restored location.RestoredClu
 	for attempt := 1; ; attempt++ {
 		_, err := s.head.HandOver(writeContext, restored)
 		if errors.Is(err, location.ErrConflict) {
-			s.state = successionPending
-			return s.newLiveError()
+			if s.state = successionPending; s.head.ContinuesSharedPrefix() {
+				return s.newLiveError()
+			}
+			return fmt.Errorf("another restore has replaced the old cluster in %s meanwhile: use the cluster of that one", s.head.Objects())
 		}
 		if s.state = successionAttempted; err == nil || attempt == maxHandOverAttempts || writeContext.Err() != nil {
 			return s.explainWriteError(err)
