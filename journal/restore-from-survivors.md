@@ -39,8 +39,11 @@ a node that outlives the orderers always has some. One that has consumed a credi
 
 **A commit record is written at once, without a sync.** It used to wait in memory for the next body's sync or an idle second, so the disk of a killed node lacked the
 entries of its last blocks, and each shard lacked other ones. With 4 shards, 3 nodes and 2,000 transfers/s offered on 3 busy cores, every process was killed 5 times, and each
-node's directory was restored alone, beside the location. Data of 34da23f lacked 100 final payments in 3 of those 15 restores, and data of this release none. The location alone lacked up to 2,000, and all directories together none.
+node's directory was restored alone, beside the location. Data of 34da23f lacked 100 final payments in 3 of those 15 restores, and data of this release none, nor in 30 further ones. The location alone lacked up to 2,000, and all directories together none.
 A sync for each commit would double the log's syncs, and still not cover a block that this node had not yet heard of. After a power loss, or for that last moment, only an orderer's directory or another node's has the entry.
+
+**A node's position file counts as evidence.** I had overlooked it, and an independent test found two losses with exit 0: a surviving node that hosted only an idle shard, and a power loss
+that took the last commit record. A node syncs that file, with a height and its chain hash, before it exposes the height. It therefore bounds all that the node has reported as final, for every shard.
 
 **Any known loss needs `--discard-above`.** The first design refused only if final bodies survived above the gap. But a location and one orderer prove that blocks are
 missing without having any of them, and they may be on a node that the operator forgot. So the test is the greatest height that any source knows to be final.

@@ -197,7 +197,8 @@ func TestRestoreFromOneNodeAlone(t *testing.T) {
 	t.Parallel()
 	l, location := startLoadedLedger(t, harness.Options{}), t.TempDir()
 	l.ordered = l.load.Finish(t)
-	// This read waits until the node's replicas have every block.
+	waitForStatus(t, l.Cluster, func(status *pollardv1.GetStatusResponse) bool { return status.GetInTransit() == 0 })
+	// No block follows, and this read waits until the node's replicas have every one.
 	_, err := l.NewNodeClient(t, "node-2").GetAccounts(t.Context(), l.accounts...)
 	harness.RequireNoError(t, err)
 	l.GetProcess("node-2").Terminate(t)
@@ -233,10 +234,7 @@ func TestRestoreDiscardsThePaymentsOfHealthyShardsOnlyOnRequest(t *testing.T) {
 	location := filepath.Join(t.TempDir(), "location")
 	l := startLoadedLedger(t, harness.Options{Nodes: 6, Provers: 1, Arguments: []string{"--history-location", location}})
 	l.ordered = l.load.Finish(t)
-	l.RunCommand(t, "backup", "--to", location).RequireSuccess(t)
-	ledger := l.NewClient(t)
-	status, err := ledger.GetStatus(t.Context())
-	harness.RequireNoError(t, err)
+	ledger, status := l.NewClient(t), waitForStatus(t, l.Cluster, isSettled)
 	var lostNodes []string
 	for _, replica := range status.GetShards()[0].GetReplicas() {
 		lostNodes = append(lostNodes, replica.GetNode())

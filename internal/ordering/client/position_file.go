@@ -165,7 +165,30 @@ func openPositionFile(loop eventloop.Loop, fs vfs.FS, directory string, chainID 
 	return p, nil
 }
 
+// ReadExposedHeight returns the greatest height that the stopped node with the data in directory has seen to be final, and
+// its chain hash. It changes nothing. The height is 0 if the file is missing, damaged or from before cluster version 4.
+func ReadExposedHeight(fs vfs.FS, directory string, chainID block.Hash) (block.Height, block.Hash, error) {
+	path := fs.PathJoin(directory, positionFileName)
+	file, err := fs.Open(path)
+	p := &positionFile{file: file, chainID: chainID}
+	if err == nil {
+		err = errors.Join(p.readSlots(), file.Close())
+	}
+	if err = disk.WrapReadError(path, err); errors.Is(err, disk.ErrCorrupt) {
+		err = nil
+	}
+	return p.record.exposed.height, p.record.exposed.chainHash, err
+}
+
 func (p *positionFile) loadRecord() error {
+	if err := p.readSlots(); err != nil {
+		return err
+	}
+	// The previous process may have stopped between its write and its fsync.
+	return p.file.SyncData()
+}
+
+func (p *positionFile) readSlots() error {
 	for index := range positionSlotCount {
 		var slot [positionSlotBytes]byte
 		if _, err := p.file.ReadAt(slot[:], int64(index)*positionSlotBytes); err != nil && !errors.Is(err, io.EOF) {
@@ -179,8 +202,7 @@ func (p *positionFile) loadRecord() error {
 			p.record, p.nextSlot = merged, (index+1)%positionSlotCount
 		}
 	}
-	// The previous process may have stopped between its write and its fsync.
-	return p.file.SyncData()
+	return nil
 }
 
 // raiseRecord raises each field of the record to that of other.

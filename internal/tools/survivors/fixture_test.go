@@ -2,8 +2,10 @@ package survivors_test
 
 import (
 	"cmp"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -144,6 +146,14 @@ func (r *remains) writeNode(name string, shards []block.ShardID, committed, unco
 		loop.Post(func() { opened.Close(func() { done <- nil }) })
 		<-done
 	}
+}
+
+// writeWitness records that the node has exposed the view after ordered, in the first slot of its position file.
+func (r *remains) writeWitness(name string, ordered ledgertest.Block) {
+	slot := append(append([]byte{1}, r.chain.ChainID[:]...), 2, 100, 2, 2)
+	slot = append(append(binary.AppendUvarint(slot, uint64(ordered.Entry.Height)), 1, 0), ordered.Entry.ChainHash[:]...)
+	slot = append(append(slot, 100), make([]byte, 4096-crc32.Size-len(slot)-1)...)
+	requireNoError(r, os.WriteFile(filepath.Join(r.GetDataDirectory(name), "witness"), binary.LittleEndian.AppendUint32(slot, crc32.ChecksumIEEE(slot)), 0o600))
 }
 
 func (r *remains) getStorePath(name string, shard block.ShardID) string {

@@ -1,9 +1,7 @@
 package survivors
 
 import (
-	"cmp"
 	"context"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"math"
@@ -48,8 +46,10 @@ type History struct {
 	lastRecordHeight block.Height
 	// isTailKnown means that no block above Final.Height can be final, and that the index has every record up to it.
 	isTailKnown bool
-	// base and uploaded are the points of Base and Head. Without a location they are equal.
-	base, uploaded chainPoint
+	// points has the chain hashes that sources know without a record: those of Base, of Head and of each node's last view.
+	points map[block.Height]chainPoint
+	// uploaded is the height of Head, or without a location that of Base.
+	uploaded FinalHeight
 }
 
 // FinalHeight is the evidence that the chain has reached Height.
@@ -72,12 +72,8 @@ func NewHistory(ctx context.Context, options HistoryOptions) (_ *History, err er
 	if err := h.checkGeneration(ctx); err != nil {
 		return nil, err
 	}
-	h.base = chainPoint{FinalHeight{h.Base.Height, "the start of the restore"}, h.Base.ChainHash}
-	if h.uploaded = h.base; h.Head != nil {
-		h.uploaded.FinalHeight = FinalHeight{h.Head.Height, h.Head.Objects().String()}
-		if _, err := hex.Decode(h.uploaded.hash[:], fmt.Appendf(nil, "%.64s", h.Head.ChainHash)); err != nil {
-			return nil, fmt.Errorf("the chain hash of %s: %w", h.Head.Objects(), err)
-		}
+	if err := h.collectPoints(); err != nil {
+		return nil, err
 	}
 	if h.index, err = createIndex(options.IndexPath); err != nil {
 		return nil, err
@@ -207,11 +203,9 @@ func (h *History) judgeRecord(candidate *indexedRecord) (verdict, error) {
 	if final == nil && err == nil {
 		final, err = h.index.findRecord(height + 1)
 	}
-	switch {
-	case height == h.base.Height:
-		isEqual = candidate.entry.ChainHash == h.base.hash
-	case height == h.uploaded.Height:
-		isEqual = candidate.entry.ChainHash == h.uploaded.hash
+	switch point, hasPoint := h.points[height]; {
+	case hasPoint:
+		isEqual = candidate.entry.ChainHash == point.hash
 	case final == nil:
 		return verdictUnknown, err
 	case final.entry.Height == height:
@@ -225,32 +219,19 @@ func (h *History) judgeRecord(candidate *indexedRecord) (verdict, error) {
 	return verdictContradicted, err
 }
 
-// chainPoint is a height whose chain hash a source has.
-type chainPoint struct {
-	FinalHeight
-	hash block.Hash
-}
-
-// checkRecord returns an error if record, which is at or above the point, contradicts it.
-func (p chainPoint) checkRecord(record *indexedRecord, sourceName string) error {
-	if record.entry.Height == p.Height && record.entry.ChainHash != p.hash || record.entry.Height == p.Height+1 && !record.followsHash(p.hash) {
-		return fmt.Errorf("%s and %s have different final blocks at height %d, so they are not of one history: omit one of them", p.SourceName, sourceName, p.Height)
-	}
-	return nil
-}
-
 // measureChain sets CompleteHeight, Final, lastRecordHeight and isTailKnown.
 func (h *History) measureChain(ctx context.Context) error {
-	previous, uploaded := h.base, h.uploaded
-	h.CompleteHeight, h.Final = uploaded.Height, uploaded.FinalHeight
-	contiguousHeight := uploaded.Height
+	h.CompleteHeight, h.Final = h.uploaded.Height, h.uploaded
+	previous, contiguousHeight := h.points[h.Base.Height], h.uploaded.Height
 	for record, err := range h.index.scanRecords(h.Base.Height, math.MaxUint64) {
 		if err = errors.Join(err, context.Cause(ctx)); err != nil {
 			return err
 		}
 		height, sourceName := record.entry.Height, h.Directories.members[record.directoryIndex].path
-		if err := cmp.Or(previous.checkRecord(record, sourceName), uploaded.checkRecord(record, sourceName)); err != nil {
-			return err
+		for _, known := range []chainPoint{previous, h.points[height], h.points[height-1]} {
+			if known.contradicts(record) {
+				return known.newConflictError(sourceName)
+			}
 		}
 		previous = chainPoint{FinalHeight{height, sourceName}, record.entry.ChainHash}
 		h.Final.Raise(height, sourceName)
@@ -266,6 +247,9 @@ func (h *History) measureChain(ctx context.Context) error {
 		}
 	}
 	h.lastRecordHeight = h.Final.Height
+	for _, point := range h.points {
+		h.Final.Raise(point.Height, point.SourceName)
+	}
 	h.Directories.raiseFinalHeight(&h.Final)
 	if err := h.raiseFinalHeightByLocation(ctx); err != nil {
 		return err

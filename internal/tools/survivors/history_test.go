@@ -90,6 +90,23 @@ func TestBodiesWithoutARecordAreListedAndNotRestored(t *testing.T) {
 	r.restoreDiscarding(30, "node-1", "node-2").requireUnrestored(t, nil, r.chain.Blocks[30:])
 }
 
+func TestHeightThatANodeHasExposedIsFinal(t *testing.T) {
+	t.Parallel()
+	r, fork := newRemains(t), forkChain(t, 30)
+	// A power loss has taken the last commit record, which was not synced.
+	r.writeNode("node-1", allShards, r.chain.Blocks[:30], slices.Concat(r.chain.Blocks[30:31], fork.Blocks[30:31]))
+	r.writeWitness("node-1", r.chain.Blocks[30])
+	r.restoreNewest("node-1").requireFailure(t, "up to at least height 31, according to "+r.GetDataDirectory("node-1"), "--discard-above 30")
+
+	r.writeOrderer("orderer-1", 2, fork.Blocks[:31], 30)
+	r.restoreNewest("node-1", "orderer-1").requireFailure(t, "--discard-above 30")
+	r.writeOrderer("orderer-2", 3, r.chain.Blocks[:31], 30)
+	r.restoreNewest("node-1", "orderer-1", "orderer-2").requireChain(t, r.chain.Blocks[:31])
+
+	r.writeWitness("node-2", fork.Blocks[30])
+	r.restoreNewest("node-1", "node-2").requireFailure(t, "have different final blocks at height 31")
+}
+
 func TestBlocksAboveALostShardAreDiscardedOnlyOnRequest(t *testing.T) {
 	t.Parallel()
 	r := newRemains(t)
