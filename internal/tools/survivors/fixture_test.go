@@ -144,7 +144,7 @@ func (r *remains) writeNode(name string, shards []block.ShardID, committed, unco
 			requireNoError(r, <-done)
 		}
 		loop.Post(func() { opened.Close(func() { done <- nil }) })
-		<-done
+		requireNoError(r, <-done)
 	}
 }
 

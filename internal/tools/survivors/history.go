@@ -198,11 +198,12 @@ const (
 
 // judgeRecord compares candidate with the final blocks at its height and the next one.
 func (h *History) judgeRecord(candidate *indexedRecord) (verdict, error) {
-	height, isEqual := candidate.entry.Height, false
+	height := candidate.entry.Height
 	final, err := h.index.findRecord(height)
 	if final == nil && err == nil {
 		final, err = h.index.findRecord(height + 1)
 	}
+	var isEqual bool
 	switch point, hasPoint := h.points[height]; {
 	case hasPoint:
 		isEqual = candidate.entry.ChainHash == point.hash

@@ -10,6 +10,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/history/liveness"
 	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/tools/restore"
 )
 
 func (r *remains) openHead() *location.Head {
@@ -37,6 +38,23 @@ func TestLocationKnowsOfTheBacklogThatItLacks(t *testing.T) {
 	}
 	r.writeNode("node-1", allShards, r.chain.Blocks, nil)
 	r.restoreNewest("node-1").requireChain(t, r.chain.Blocks)
+}
+
+func TestDirectoriesOfAReplacedGenerationCannotHideTheBacklogOfItsSuccessor(t *testing.T) {
+	t.Parallel()
+	r := newRemains(t)
+	r.writeLocation(20)
+	r.writeNode("node-1", allShards, r.chain.Blocks, nil)
+	head, err := r.openHead().HandOver(t.Context(), location.RestoredCluster{Generation: 7, Predecessors: []block.Generation{0}, Height: 25})
+	requireNoError(t, err)
+	options := restore.Options{HeightRule: restore.NewestHeight, ReplacedGeneration: new(block.Generation(7))}
+	// Generation 7 has not uploaded the blocks that it took from data directories, and has no block of its own.
+	r.runRestore(options).requireFailure(t, "up to at least height 25", "--discard-above 20")
+	r.runRestore(options, "node-1").requireChain(t, r.chain.Blocks)
+
+	_, err = head.RecordBacklog(t.Context(), 7, 30)
+	requireNoError(t, err)
+	r.runRestore(options, "node-1").requireFailure(t, "generation 7 has since ordered blocks up to height 30")
 }
 
 func TestNodeThatAnswersWithLaterBlocksStopsTheRestore(t *testing.T) {
