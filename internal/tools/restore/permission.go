@@ -84,7 +84,8 @@ func (r *restorer) warnOfUninformedLocations() {
 	}
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
 		if name != "" && (r.claim.state == successionUnrecorded || name != r.Head.Objects().String()) {
-			r.Warn(fmt.Sprintf("The old cluster's location %s will not learn of this restore: never restore from there.", name))
+			r.Warn(fmt.Sprintf("The old cluster's location %s does not learn of this restore. Do not restore from it "+
+				"unless 'pollard cluster set-history' has given it to the new cluster.", name))
 		}
 	}
 }

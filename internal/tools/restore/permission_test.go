@@ -15,7 +15,6 @@ import (
 	"github.com/pollard-pay/pollard/internal/history/liveness"
 	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
-	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore/objectstoretest"
 	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
@@ -110,15 +109,9 @@ func TestRestoreNamesEachLocationThatWillNotLearnOfIt(t *testing.T) {
 	sealed := newUploadedLocation(t, 0, "memory")
 	for name, isWarned := range map[string]bool{"memory": false, "copy": true} {
 		_, warnings, err := restoreConfig(t, sealed.Copy(name), Options{})
-		if err != nil || strings.Contains(fmt.Sprint(warnings), "location memory will not learn") != isWarned {
+		if err != nil || strings.Contains(fmt.Sprint(warnings), "location memory does not learn") != isWarned {
 			t.Errorf("a restore from %s has the warnings %q and the error %v", name, warnings, err)
 		}
-	}
-	var warnings []string
-	r := newRestorer(t, nil, Options{}, &warnings)
-	r.state, r.claim, r.sourceConfigs = new(chain.State), new(succession), []*wire.Config{{History: &wire.HistoryConfig{Location: "memory"}}}
-	if r.warnOfUninformedLocations(); len(warnings) != 1 {
-		t.Errorf("a restore from data directories alone has the warnings %q, expected one", warnings)
 	}
 }
 

@@ -42,10 +42,6 @@ func (r *restorer) openSources(ctx context.Context) (err error) {
 		if r.Head == nil || config.GetVersion() > r.settings.ConfigVersion {
 			r.settings = location.NewSettings(config)
 		}
-		if unused := config.GetHistory().GetLocation(); r.Head == nil && unused != "" && !r.IsReadOnly {
-			r.Warn(fmt.Sprintf("Without --from, the old cluster's location %s does not learn of this restore. Do not restore from it "+
-				"unless 'pollard cluster set-history' has given it to the new cluster", unused))
-		}
 	}
 	return r.Directories.CheckChain(chain.ComputeChainID(r.genesis), sourceName)
 }
