@@ -3,11 +3,13 @@ package orderer_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/ordering/storage"
+	"github.com/pollard-pay/pollard/internal/platform/simulator"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -15,14 +17,20 @@ import (
 // The first node has exposed the change only if isChangeExposed; no other node has.
 func stopWithSkippedChange(t *testing.T, seed uint64, wrongCount int, isChangeExposed bool) (c *cluster, wrong, correct []*machine) {
 	c = startCluster(t, seed)
+	c.waitForConvergence()
+	var earlierDisks []*simulator.Disk
+	for _, node := range c.nodes {
+		earlierDisks = append(earlierDisks, node.disk.Clone())
+	}
 	c.changeConfig(func(config *wire.Config) { config.Tokens = buildTokens("skipped", "read") })
 	c.orderBlocks(20)
 	c.waitForConvergence()
 	c.RunFor(2 * time.Second)
 	c.cutPower(c.listMachines()...)
+	c.RunFor(time.Second) // A heartbeat in flight would tell the next start about its sender.
 	for index, node := range c.nodes {
 		if index > 0 || !isChangeExposed {
-			node.disk, node.updates = c.NewDisk(), nil
+			node.disk, node.updates = earlierDisks[index], nil
 		}
 	}
 	shuffled := slices.Clone(c.orderers)
@@ -108,19 +116,28 @@ func TestTieBetweenTwoStatesFillsNoEmptyOrderer(t *testing.T) {
 	c.requireCorrectStateEverywhere()
 }
 
-// The absent orderer may share the state of the one that differs.
-func TestOrdererKeepsItsStateUntilAllOthersDiffer(t *testing.T) {
+// The absent orderer may share the state of the one that differs. The others start first, as hosts do in turn.
+func TestThreeOrderersDoNotOutvoteOneWhileTheFifthIsAbsent(t *testing.T) {
 	t.Parallel()
-	c, wrong, correct := stopWithSkippedChange(t, 1, 1, true)
-	c.startMachines(slices.Concat(wrong, correct[1:], c.nodes)...)
-	c.orderBlocks(2)
-	c.RunFor(3 * time.Second)
-	if hasQuarantinedData(wrong[0]) {
-		t.Fatalf("%s has moved its data aside while %s was down", wrong[0].name, correct[0].name)
+	for seed := range uint64(6) {
+		wrongCount := []int{1, 3}[seed%2]
+		c, wrong, correct := stopWithSkippedChange(t, seed, wrongCount, false)
+		three, fourth, fifth := wrong, correct[0], correct[1]
+		if wrongCount == 1 {
+			three, fourth, fifth = correct[1:], wrong[0], correct[0]
+		}
+		c.startMachines(slices.Concat(three, c.nodes)...)
+		c.RunFor(time.Second)
+		c.startMachines(fourth)
+		c.requireDispute()
+		c.requireWaitingFor(three[0], "the operator to choose")
+		if c.startMachines(fifth); wrongCount == 3 {
+			c.requireDispute()
+			continue
+		}
+		c.waitUntil("the repair", func() bool { return hasQuarantinedData(fourth) })
+		c.requireCorrectStateEverywhere()
 	}
-	c.startMachines(correct[0])
-	c.waitUntil("the repair", func() bool { return hasQuarantinedData(wrong[0]) })
-	c.requireCorrectStateEverywhere()
 }
 
 // Without the correct orderer, the others cannot find a difference among themselves.
@@ -129,5 +146,8 @@ func TestDivergedMajorityHaltsForANodeThatHasExposedTheOtherState(t *testing.T) 
 	c, wrong, _ := stopWithSkippedChange(t, 1, 4, true)
 	c.startMachines(slices.Concat(wrong, c.nodes)...)
 	c.requireNoLeader()
-	c.requireWaitingFor(wrong[0], "has exposed height 20 and config version 1")
+	// One of them may still be recovering when the others halt.
+	if count := strings.Count(c.describeOrderers(), "has exposed height 20 and config version 1"); count < 3 {
+		t.Errorf("%d orderers have halted for node-1, expected a majority:\n%s", count, c.describeOrderers())
+	}
 }

@@ -16,10 +16,10 @@ var ErrDiverged = errors.New("the state differs from that of the other orderers"
 //
 // Raft makes the logs equal, but a checkpoint may come from a release that skipped entries which it could not read.
 // So a state is verified only once it equals that of a majority, or of a verified peer, and only a verified state reaches a
-// node. One release can make several orderers wrong alike, so a majority does not outvote two: the state is then disputed.
-// An orderer discards its data only if it stands alone. See journal/ordering-diverged-majority.md.
+// node. One release can make several orderers wrong alike, so a majority outvotes only an orderer that is known to stand
+// alone, and only that one discards its data. See journal/ordering-diverged-majority.md.
 type Verifier struct {
-	// Invariant: isVerified is false while IsDisputed.
+	// Invariant: while a peer differs, isVerified means that all other peers are equal.
 	isVerified bool
 	// peers is in the order of the configuration's orderers. The orderer's own element stays zero.
 	peers []peerComparison
@@ -52,15 +52,16 @@ func (v *Verifier) IsDifferent(peerIndex int) bool {
 	return v.peers[peerIndex].result == resultDifferent
 }
 
-// IsDisputed reports whether more than one orderer has another state.
-func (v *Verifier) IsDisputed() bool { return v.countPeers(resultDifferent) > 1 }
+// IsDisputed reports whether a peer's different state keeps this one from being verified.
+func (v *Verifier) IsDisputed() bool { return !v.isVerified && v.countPeers(resultDifferent) > 0 }
 
 // IsOutnumbered reports whether more orderers differ from this state than have it.
 func (v *Verifier) IsOutnumbered() bool { return v.countPeers(resultDifferent) > v.countHolders() }
 
 // MayCopyTo reports whether the state may replace that of the peer. An unverified one may need that peer for its majority.
 func (v *Verifier) MayCopyTo(peerIndex int) bool {
-	return v.isVerified || !v.IsDisputed() && !v.IsDifferent(peerIndex) && v.countHolders() > v.countPeers(resultDifferent)
+	differentCount := v.countPeers(resultDifferent)
+	return v.isVerified || differentCount <= 1 && v.countHolders() > differentCount && !v.IsDifferent(peerIndex)
 }
 
 // countHolders returns how many orderers have this state, this one included.
@@ -115,7 +116,12 @@ func (v *Verifier) CompareDigests(appliedIndex uint64, getOwn func(index uint64)
 			comparison.result = resultDifferent
 		}
 	}
-	v.isVerified = !v.IsDisputed() && (v.isVerified || v.countHolders() >= chain.ComputeMajority(len(v.peers)))
+	if v.countPeers(resultDifferent) == 0 {
+		v.isVerified = v.isVerified || v.countHolders() >= chain.ComputeMajority(len(v.peers))
+	} else {
+		// An orderer that has not been compared may side with the one that differs.
+		v.isVerified = v.countHolders() == len(v.peers)-1 && v.countHolders() >= chain.ComputeMajority(len(v.peers))
+	}
 	if v.countPeers(resultDifferent) == len(v.peers)-1 {
 		return differenceFromVerified
 	}
