@@ -117,6 +117,9 @@ func (a *attempt) applyReceipt(position int, message *pollardv1.Receipt, last bo
 			receipt.forgetOutcome()
 		}
 	case StatusRefused:
+		if s.isBlockedByOtherSubmission(message) {
+			break
+		}
 		state.hasUnknownPayer = isAboutUnknownPayer(message, receipt.From)
 		// Validation is stateless, so every attempt of an invalid operation was refused.
 		if !state.inDoubt || message.Reason == reasonInvalid {

@@ -40,6 +40,20 @@ const (
 	resendNever
 )
 
+// isBlockedByOtherSubmission reports whether refused is caused by an unknown payer in a linked group of another submission, which
+// shared its request on a stream. No order holds between submissions, so the operation is resent.
+func (s *Submission) isBlockedByOtherSubmission(refused *pollardv1.Receipt) bool {
+	if refused.Reason != reasonLinked || refused.Account == nil {
+		return false
+	}
+	for index := 0; s.hasLinks && index < len(s.states); index++ {
+		if s.receipts[index].From == refused.GetAccount() && (s.states[index].isLinked || index > 0 && s.states[index-1].isLinked) {
+			return false
+		}
+	}
+	return true
+}
+
 // selectResends returns those of the ascending queued indexes that cannot overtake an earlier operation of their payer.
 // It queues the others again, or ends them.
 //

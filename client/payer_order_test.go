@@ -43,3 +43,19 @@ func TestSDKKeepsEachPayersOrder(t *testing.T) {
 		})
 	}
 }
+
+// Concurrent submissions share requests, and a node cannot tell them apart.
+func TestTransferIsResentIfAnotherSubmissionsUnknownPayerBlocksIt(t *testing.T) {
+	blocked := &pollardv1.Receipt{Status: client.StatusRefused, Reason: "linked_operation_failed", Account: new(uint64(999))}
+	requestCount := 0
+	cluster := fakeledger.StartSingleNode(t, fakeledger.Hooks{Submit: func(*fakeledger.Cluster, int, *pollardv1.Transfer) answers {
+		requestCount++
+		if requestCount == 1 {
+			return answers{blocked}
+		}
+		return answers{final}
+	}})
+	if _, err := openClient(t, cluster.Config, client.Options{}).Transfer(t.Context(), client.Transfer{From: 1, To: 2, Amount: 1}); err != nil {
+		t.Error(err)
+	}
+}

@@ -13,6 +13,9 @@ the SDK run its 21 cases. The rule existed three times before, and the cases sho
 | An unknown payer | A refusal that covers its later operations in the call, and those of every payer that is linked to it | No shard can record an operation of an account that does not exist. Each such receipt names that account, so a router or the SDK needs no other receipt to apply the rule |
 | A closed payee, a missing scope, an invalid field | A refusal that covers nothing else | The same request can never run |
 
+A mistake, found by reading: the SDK merges concurrent submissions into one request. One caller's group with an unknown payer then had another caller's transfer of a linked payer
+refused for good. The SDK now resends an operation whose refusal names a payer that none of its own groups has.
+
 The cost is that a mistyped payee ends the ID, and takes a round of finality instead of a confirmation. The caller corrects it under a new ID.
 
 ## Groups that are refused for good
