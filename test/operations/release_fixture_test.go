@@ -124,12 +124,31 @@ func checkFixtureData(t *testing.T, fixture releaseFixture) {
 		}
 	}
 	fixture.checkCluster(t, cluster)
+	fixture.checkUpgrade(t, cluster, format)
 
 	// This release continues the release's backup.
 	location := filepath.Join(fixture.directory, "backup")
 	cluster.RunCommand(t, "backup", "--verify", "--to", location).RequireSuccess(t)
 	cluster.Stop(t)
 	harness.RunCommand(t, "restore", "--from", location, "--data-dir", t.TempDir(), "--base-port=0", "--replaces-generation=0").RequireSuccess(t)
+}
+
+// checkUpgrade activates the newest cluster version, in which the release's history and IDs must be the same.
+func (f releaseFixture) checkUpgrade(t *testing.T, cluster *harness.Cluster, format int) {
+	balances, height := cluster.RunCommand(t, "export").RequireSuccess(t), f.readFile(t, "expected/height")
+	if format == 3 { // Only that format's imports keyed references by their bytes.
+		cluster.RunCommand(t, "cluster", "finish-upgrade").RequireFailure(t, "load-references")
+		cluster.RunCommand(t, "account", "load-references", filepath.Join(f.directory, "account-ids.csv")).RequireSuccess(t)
+	}
+	cluster.RunCommand(t, "cluster", "finish-upgrade").RequireSuccess(t)
+	cluster.RunCommand(t, "transfer", "--from=1", "--to=2", "--amount=1").RequireSuccess(t)
+	cluster.RunCommand(t, "transfer", "--from=2", "--to=1", "--amount=1").RequireSuccess(t)
+	f.resendOperations(t, cluster)
+	if actual := cluster.RunCommand(t, "export").RequireSuccess(t); actual != balances {
+		t.Errorf("the export after the upgrade is\n%s\nexpected\n%s", actual, balances)
+	}
+	f.requireCSV(t, "export.csv", cluster.RunCommand(t, "export", "--height", height))
+	cluster.RunCommand(t, "audit").RequireSuccess(t)
 }
 
 func TestReleaseFixtureBackupRestoresWhole(t *testing.T) { runOnEachRelease(t, checkFixtureBackup) }
@@ -193,14 +212,7 @@ func (f releaseFixture) checkCluster(t *testing.T, cluster *harness.Cluster) {
 	}
 	f.checkSearches(t, cluster, height)
 
-	// Each resend has its first outcome and changes nothing.
-	for line := range strings.Lines(f.readFile(t, "expected/operations.tsv")) {
-		// An argument may be the path of a file of the fixture.
-		fields := strings.Split(strings.ReplaceAll(strings.TrimSpace(line), "\texpected/", "\t"+f.directory+"/expected/"), "\t")
-		if result := cluster.RunCommand(t, fields[1:]...); strconv.Itoa(result.ExitCode) != fields[0] {
-			t.Fatalf("the resend %q has exit code %d, expected %s\n%s%s", fields[1:], result.ExitCode, fields[0], result.Stdout, result.Stderr)
-		}
-	}
+	f.resendOperations(t, cluster)
 	f.requireCSV(t, "export.csv", cluster.RunCommand(t, "export"))
 
 	for _, step := range []struct{ arguments, reason string }{
@@ -226,6 +238,17 @@ func (f releaseFixture) checkCluster(t *testing.T, cluster *harness.Cluster) {
 	cluster.RunCommand(t, "audit", "--height", height, "--chain-hash", f.readFile(t, "expected/chain-hash")).RequireSuccess(t)
 	cluster.RunCommand(t, "audit").RequireSuccess(t)
 	cluster.RunCommand(t, "backup", "--verify", "--to", t.TempDir()).RequireSuccess(t)
+}
+
+// resendOperations checks that each of the release's operations has its first outcome.
+func (f releaseFixture) resendOperations(t *testing.T, cluster *harness.Cluster) {
+	for line := range strings.Lines(f.readFile(t, "expected/operations.tsv")) {
+		// An argument may be the path of a file of the fixture.
+		fields := strings.Split(strings.ReplaceAll(strings.TrimSpace(line), "\texpected/", "\t"+f.directory+"/expected/"), "\t")
+		if result := cluster.RunCommand(t, fields[1:]...); strconv.Itoa(result.ExitCode) != fields[0] {
+			t.Fatalf("the resend %q has exit code %d, expected %s\n%s%s", fields[1:], result.ExitCode, fields[0], result.Stdout, result.Stderr)
+		}
+	}
 }
 
 // requireCSV compares the columns that the release printed. A later release may add columns, and may fill in
