@@ -92,13 +92,17 @@ func newBlockProgress(command *cobra.Command) backup.ProgressFunc {
 	}
 }
 
+func openObjects(command *cobra.Command, target string, timeout time.Duration) (objectstore.Store, error) {
+	return objectstore.OpenWithRetries(target, timeout, func(warning string) { fmt.Fprintln(command.ErrOrStderr(), warning) })
+}
+
 func newBackupOptions(command *cobra.Command, ledger *client.Client, target string, timeout time.Duration) (backup.Options, error) {
-	objects, err := objectstore.Open(target, timeout)
+	objects, err := openObjects(command, target, timeout)
 	return backup.Options{Cluster: ledger, Objects: objects, Progress: newBlockProgress(command), Timeout: timeout}, err
 }
 
 func openBackup(command *cobra.Command, source string, timeout time.Duration) (*location.Head, error) {
-	objects, err := objectstore.Open(source, timeout)
+	objects, err := openObjects(command, source, timeout)
 	if err != nil {
 		return nil, err
 	}

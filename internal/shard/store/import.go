@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/state"
@@ -16,20 +17,41 @@ import (
 // ErrInvalidSnapshot means that a snapshot's objects are intact, and that their content is wrong.
 var ErrInvalidSnapshot = errors.New("the snapshot is invalid")
 
-// errorRecorder keeps the error of the Location reads that a verification makes.
+// errorRecorder keeps the first error of a Location's reads. ErrUnavailable hides whether a read has failed, an object is
+// damaged, or its content is wrong.
 type errorRecorder struct {
 	Location
-	err error
+	firstErr atomic.Pointer[error]
 }
 
-func (r *errorRecorder) ReadObject(ctx context.Context, name string) (data []byte, err error) {
-	data, r.err = r.Location.ReadObject(ctx, name)
-	return data, r.err
+func (r *errorRecorder) recordError(err error) error {
+	if err != nil {
+		r.firstErr.CompareAndSwap(nil, &err)
+	}
+	return err
 }
 
-func (r *errorRecorder) ReadBlock(ctx context.Context, height block.Height) (entry block.Entry, body []byte, err error) {
-	entry, body, r.err = r.Location.ReadBlock(ctx, height)
-	return entry, body, r.err
+func (r *errorRecorder) ReadObject(ctx context.Context, name string) ([]byte, error) {
+	data, err := r.Location.ReadObject(ctx, name)
+	return data, r.recordError(err)
+}
+
+func (r *errorRecorder) ReadRange(ctx context.Context, name string, offset int64, size int, verify func([]byte) error) ([]byte, error) {
+	data, err := r.Location.ReadRange(ctx, name, offset, size, verify)
+	return data, r.recordError(err)
+}
+
+func (r *errorRecorder) ReadBlock(ctx context.Context, height block.Height) (block.Entry, []byte, error) {
+	entry, body, err := r.Location.ReadBlock(ctx, height)
+	return entry, body, r.recordError(err)
+}
+
+// findCause returns the error of the location or of ctx that has led to err, or else an ErrInvalidSnapshot.
+func (r *errorRecorder) findCause(ctx context.Context, err error) error {
+	if readErr := r.firstErr.Load(); readErr != nil {
+		return *readErr
+	}
+	return cmp.Or(ctx.Err(), fmt.Errorf("%w: %v", ErrInvalidSnapshot, err))
 }
 
 // VerifySnapshot reads back every object that snapshot adds to previous. It checks that the indexes have no gap, and
@@ -38,7 +60,7 @@ func (r *errorRecorder) ReadBlock(ctx context.Context, height block.Height) (ent
 func VerifySnapshot(ctx context.Context, location Location, chainID block.Hash, snapshot, previous *wire.ShardSnapshot) error {
 	recorder := &errorRecorder{Location: location}
 	if err := verifySnapshot(ctx, recorder, chainID, snapshot, previous); err != nil {
-		return cmp.Or(recorder.err, ctx.Err(), fmt.Errorf("%w: %v", ErrInvalidSnapshot, err))
+		return recorder.findCause(ctx, err)
 	}
 	return nil
 }
@@ -109,8 +131,18 @@ func readSnapshotState(ctx context.Context, location Location, chainID block.Has
 
 // InstallSnapshot replaces options.Directory with a store whose tip is the block of snapshot, and whose blocks are all
 // cold. It reads the state and the entries of random and future-dated IDs. It blocks, and does nothing if snapshot
-// has no block.
+// has no block. A failed read returns the location's own error.
 func InstallSnapshot(ctx context.Context, options Options, snapshot *wire.ShardSnapshot) error {
+	recorder := &errorRecorder{Location: options.Location}
+	options.Location = recorder
+	err := installSnapshot(ctx, options, snapshot)
+	if errors.Is(err, ErrUnavailable) {
+		return recorder.findCause(ctx, err)
+	}
+	return err
+}
+
+func installSnapshot(ctx context.Context, options Options, snapshot *wire.ShardSnapshot) error {
 	if snapshot.GetNumber() == 0 {
 		return nil
 	}

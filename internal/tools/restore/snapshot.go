@@ -23,7 +23,7 @@ func (r *restorer) installNewestSnapshot(ctx context.Context) error {
 				return nil
 			}
 		}
-		if errors.Is(err, location.ErrDamaged) || errors.Is(err, store.ErrInvalidSnapshot) || errors.Is(err, store.ErrUnavailable) {
+		if errors.Is(err, location.ErrDamaged) || errors.Is(err, store.ErrInvalidSnapshot) {
 			r.Warn(fmt.Sprintf("Starting from an earlier snapshot, or else from the genesis: %v", err))
 			err = r.clearWorkDirectory()
 		}
