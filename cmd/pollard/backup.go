@@ -20,7 +20,9 @@ import (
 const locationHelp = `
 
 A location is a directory or s3://BUCKET/PREFIX. S3 takes AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY,
-and optionally AWS_SESSION_TOKEN, AWS_REGION and AWS_ENDPOINT_URL_S3 or AWS_ENDPOINT_URL, from the environment.`
+and optionally AWS_SESSION_TOKEN, AWS_REGION and AWS_ENDPOINT_URL_S3 or AWS_ENDPOINT_URL, from the environment.
+For temporary credentials, set AWS_WEB_IDENTITY_TOKEN_FILE, AWS_SHARED_CREDENTIALS_FILE, AWS_PROFILE or
+AWS_CONTAINER_CREDENTIALS_FULL_URI instead of the key.`
 
 func init() {
 	command := &cobra.Command{

@@ -65,8 +65,9 @@ func openBucket(bucketAndPrefix string, stallTimeout time.Duration) (Store, erro
 	if err != nil {
 		return nil, err
 	}
-	if os.Getenv("AWS_ACCESS_KEY_ID") == "" || os.Getenv("AWS_SECRET_ACCESS_KEY") == "" {
-		return nil, errors.New("an s3:// location needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	provider, err := selectProvider()
+	if err != nil {
+		return nil, err
 	}
 	isSecure := endpoint.Scheme == "https"
 	transport, err := minio.DefaultTransport(isSecure)
@@ -83,7 +84,7 @@ func openBucket(bucketAndPrefix string, stallTimeout time.Duration) (Store, erro
 		return &stallDetector{Conn: connection, timeout: stallTimeout}, nil
 	}
 	client, err := minio.New(endpoint.Host, &minio.Options{
-		Creds: credentials.NewEnvAWS(), Secure: isSecure, Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
+		Creds: credentials.New(&guardedProvider{Provider: provider}), Secure: isSecure, Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
 		Transport: transport, MaxRetries: maxAttempts,
 	})
 	bucket, prefix, _ := strings.Cut(bucketAndPrefix, "/")

@@ -52,7 +52,7 @@ func (s *retryingStore) isTemporary(err error) bool {
 			status == http.StatusTooManyRequests || status == http.StatusRequestTimeout || response.Code == "RequestTimeout"
 	}
 	isConnectionError := errors.As(err, new(*url.Error)) || errors.As(err, new(*net.OpError)) || errors.Is(err, io.ErrUnexpectedEOF)
-	return isConnectionError && s.hasAnswered.Load()
+	return (isConnectionError || errors.As(err, new(credentialsError))) && s.hasAnswered.Load()
 }
 
 func retryRequest[T any](ctx context.Context, s *retryingStore, request func() (T, error)) (T, error) {
