@@ -141,6 +141,8 @@ type fakeChain struct {
 	// staleness applies while the chain is healthy.
 	staleness atomic.Int64
 	maxLag    atomic.Int64
+	// lastReadTime is the start of the newest ReadIndex.
+	lastReadTime atomic.Pointer[time.Time]
 }
 
 func (c *fakeChain) LedgerTime() block.Timestamp { return block.Timestamp(c.ledgerTime.Load()) }
@@ -161,6 +163,7 @@ func (c *fakeChain) GetStaleness() time.Duration {
 }
 
 func (c *fakeChain) ReadIndex(done func(block.Height, error)) {
+	c.lastReadTime.Store(new(time.Now()))
 	if c.isHung.Load() {
 		return
 	}

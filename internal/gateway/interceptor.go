@@ -14,6 +14,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
 	"github.com/pollard-pay/pollard/internal/gateway/auth"
 	"github.com/pollard-pay/pollard/internal/gateway/relay"
+	"github.com/pollard-pay/pollard/internal/platform/rpc"
 )
 
 // interceptCall surrounds every call, before its request is read.
@@ -34,6 +35,9 @@ func (g *Gateway) interceptCall(next connect.ServerFunc) connect.ServerFunc {
 
 func (g *Gateway) serveCall(ctx context.Context, p *policy, e *exchange, spec connect.Spec, stream connect.ServerStream, next connect.ServerFunc) error {
 	start := time.Now()
+	if p.class == admission.ClassAdmin {
+		ctx = rpc.WithArrivalTime(ctx, start)
+	}
 	info, _ := connect.CallInfoForServerContext(ctx)
 	holder, err := g.authorizeCaller(ctx, info.RequestHeader().Get("Authorization"), p.method, p.scopes)
 	if err != nil {

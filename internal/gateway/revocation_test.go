@@ -15,6 +15,7 @@ import (
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
 	"github.com/pollard-pay/pollard/internal/gateway/auth"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/rpc"
 )
 
 // revokeTokens revokes every token on the chain. The node learns of it at its next ReadIndex.
@@ -159,6 +160,27 @@ func TestInterruptedChangeDoesNotClaimToHaveHadNoEffect(t *testing.T) {
 	defer cancel()
 	_, err := pollardv1connect.NewAdminServiceClient(f.dialGRPC("admin")).Rebalance(ctx, &pollardv1.RebalanceRequest{})
 	requireCode(t, err, connect.CodeUnavailable)
+}
+
+// arrivalService reports the arrival time of each Rebalance call.
+type arrivalService struct {
+	pollardv1connect.UnimplementedAdminServiceHandler
+	arrivalTimes chan time.Time
+}
+
+func (s arrivalService) Rebalance(ctx context.Context, _ *pollardv1.RebalanceRequest) (*pollardv1.StepResponse, error) {
+	s.arrivalTimes <- rpc.GetArrivalTime(ctx)
+	return &pollardv1.StepResponse{}, nil
+}
+
+func TestArrivalTimeOfAnAdminCallPrecedesTheConfirmationOfItsToken(t *testing.T) {
+	service := arrivalService{arrivalTimes: make(chan time.Time, 1)}
+	f := newFixture(t, func(server *connect.Server) { pollardv1connect.RegisterAdminServiceHandler(server, service) })
+	_, err := pollardv1connect.NewAdminServiceClient(f.dialGRPC("admin")).Rebalance(t.Context(), &pollardv1.RebalanceRequest{})
+	requireNoError(t, err)
+	if delay := (<-service.arrivalTimes).Sub(*f.chain.lastReadTime.Load()); delay > 0 {
+		t.Errorf("the arrival time is %v after the start of ReadIndex, expected an earlier one", delay)
+	}
 }
 
 func TestStaleNodeConfirmsTheTokenAlthoughItSeemsHealthy(t *testing.T) {

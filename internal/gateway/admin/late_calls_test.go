@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/platform/rpc"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -62,6 +63,20 @@ func TestPauseRefusesOnlyChangedTargetsAndOnlyBriefly(t *testing.T) {
 		f.runWithoutPause(backlogDuration)
 		for _, isUndo := range []bool{true, false, true} {
 			requireNoError(t, reversibleCalls["drain"](t.Context(), f, isUndo))
+		}
+	})
+}
+
+func TestLateCallIsRefusedAfterASlowCheckOfItsToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newRemoteFixture(t)
+		f.service.Changes.RecordProgress()
+		time.Sleep(minPauseDuration)
+		requireNoError(t, reversibleCalls["drain"](t.Context(), f, false))
+		f.ctx = rpc.WithArrivalTime(f.ctx, time.Now())
+		f.runWithoutPause(2 * backlogDuration)
+		if err := reversibleCalls["drain"](t.Context(), f, true); connect.CodeOf(err) != connect.CodeUnavailable {
+			t.Errorf("the call that arrived at the end of the pause returns %v, expected the code unavailable", err)
 		}
 	})
 }

@@ -88,7 +88,7 @@ func (s *Service) changeTarget(ctx context.Context, target configTarget, action 
 // stepTarget is changeTarget for a call that is repeated until step reports isDone. Only the last one can be a no-op call.
 func (s *Service) stepTarget(ctx context.Context, target configTarget, action string, step func(config *wire.Config) (isDone bool, err error)) (*pollardv1.ChangeResponse, error) {
 	var firstVersion uint64
-	startTime, hasProposedChange := time.Now(), false
+	arrivalTime, hasProposedChange := rpc.GetArrivalTime(ctx), false
 	for attempt := 1; ; attempt++ {
 		view, err := s.readCurrentView(ctx)
 		if err != nil {
@@ -111,7 +111,7 @@ func (s *Service) stepTarget(ctx context.Context, target configTarget, action st
 		}
 		isChange := encodeTargets(config)[target] != encodeTargets(view.Config)[target]
 		if !proto.Equal(config, view.Config) {
-			if err := cmp.Or(s.checkConfigVersion(ctx, target, version, isChange), s.checkPause(ctx, target, startTime, version, isChange)); err != nil {
+			if err := cmp.Or(s.checkConfigVersion(ctx, target, version, isChange), s.checkPause(ctx, target, arrivalTime, version, isChange)); err != nil {
 				return nil, err
 			}
 		}

@@ -1,0 +1,22 @@
+package rpc
+
+import (
+	"context"
+	"time"
+)
+
+type arrivalTimeKey struct{}
+
+// WithArrivalTime records when the server began to serve the call of ctx. Its handler can start much later, since the check of
+// its token may wait for the orderers.
+func WithArrivalTime(ctx context.Context, arrivalTime time.Time) context.Context {
+	return context.WithValue(ctx, arrivalTimeKey{}, arrivalTime)
+}
+
+// GetArrivalTime returns the time from WithArrivalTime, or else the current one.
+func GetArrivalTime(ctx context.Context) time.Time {
+	if arrivalTime, exists := ctx.Value(arrivalTimeKey{}).(time.Time); exists {
+		return arrivalTime
+	}
+	return time.Now()
+}
