@@ -100,11 +100,13 @@ func (t Target) runRequest(ctx context.Context, client *connect.Client, request 
 
 // Call runs request on the node for account, and after a temporary error on other nodes, until it
 // succeeds, ctx ends, or the attempts have failed for retryTimeout. An attempt that itself lasts longer
-// than retryTimeout, such as a stream, restarts that timeout.
+// than retryTimeout, such as a stream, restarts that timeout. Every available node gets an attempt before any gets
+// another, since only some may have a method or a file.
 func (p *Pool) Call(ctx context.Context, account uint64, retryTimeout time.Duration,
 	request func(context.Context, *connect.Client) error,
 ) error {
 	var failedNode *Node
+	var triedNodes []*Node
 	lastError, startedAt := ErrNoNode, time.Now()
 	for failureCount := 0; ; failureCount++ {
 		routes, err := p.GetRoutes(startedAt)
@@ -114,7 +116,12 @@ func (p *Pool) Call(ctx context.Context, account uint64, retryTimeout time.Durat
 		case err != nil && failedNode == nil:
 			lastError = err
 		case err == nil:
-			target, attemptedAt := routes.Targets[routes.SelectTarget(account, failedNode)], time.Now()
+			target, isUntried := routes.selectUntriedTarget(account, triedNodes)
+			if !isUntried {
+				target, triedNodes = routes.Targets[routes.SelectTarget(account, failedNode)], nil
+			}
+			triedNodes = append(triedNodes, target.Node)
+			attemptedAt := time.Now()
 			if err = target.Call(ctx, request); err == nil || IsPermanent(err) {
 				return err
 			}

@@ -75,3 +75,29 @@ func TestCallNamesWhyItLeftANode(t *testing.T) {
 		}
 	})
 }
+
+func TestCallTriesEveryNodeBeforeItRepeatsOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const nodeCount = 5
+		routes := &Routes{leaders: []int{2}}
+		for range nodeCount {
+			routes.Targets = append(routes.Targets, Target{Node: &Node{Calls: new(connect.Client)}, Available: t.Context()})
+		}
+		p := &Pool{ctx: t.Context()}
+		p.routes.Store(routes)
+		attemptCounts, attemptCount := make(map[*connect.Client]int), 0
+		err := p.Call(t.Context(), 0, time.Minute, func(_ context.Context, connection *connect.Client) error {
+			attemptCounts[connection]++
+			attemptCount++
+			if attemptCount < 2*nodeCount {
+				return connect.NewError(connect.CodeUnavailable, "this node lacks the file")
+			}
+			return nil
+		})
+		for index, target := range routes.Targets {
+			if count := attemptCounts[target.Calls]; err != nil || count != 2 {
+				t.Errorf("node %d got %d attempts, and the error is %v, expected 2 and none", index, count, err)
+			}
+		}
+	})
+}

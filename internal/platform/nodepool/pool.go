@@ -97,6 +97,17 @@ func (r *Routes) SelectTarget(account uint64, excluded *Node) int {
 	return index
 }
 
+// selectUntriedTarget returns the node for an account or, if that is among triedNodes, the next one that is not.
+func (r *Routes) selectUntriedTarget(account uint64, triedNodes []*Node) (_ Target, isFound bool) {
+	first := r.SelectTarget(account, nil)
+	for offset := range r.Targets {
+		if target := r.Targets[(first+offset)%len(r.Targets)]; !slices.Contains(triedNodes, target.Node) {
+			return target, true
+		}
+	}
+	return Target{}, false
+}
+
 // IsIndirect reports whether node has to forward the operations of account, and the pool has another node to try.
 func (r *Routes) IsIndirect(account uint64, node *Node) bool {
 	return r.nodeCount > 1 && r.leaderNodes[account%uint64(len(r.leaderNodes))] != node
