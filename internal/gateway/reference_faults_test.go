@@ -166,7 +166,9 @@ func TestCheckReportsEachConflictAndWritesNothing(t *testing.T) {
 			request.References = append(request.References, &pollardv1.AccountReference{Reference: text, Account: 8})
 		}
 		response, err := service.CheckReferences(ctx, request)
-		expected := &pollardv1.CheckReferencesResponse{Ids: []uint64{0, 8, 4, 0, 12}, Conflicts: []uint32{2, 3, 4}, NeedsUpgrade: true}
+		expected := &pollardv1.CheckReferencesResponse{
+			Ids: []uint64{0, 8, 4, 0, 12}, Conflicts: []uint32{2, 3, 4}, NotImported: []uint32{0, 2, 3}, NeedsUpgrade: true,
+		}
 		if err != nil || !proto.Equal(response, expected) {
 			t.Errorf("got %v, %v, expected %v", response, err, expected)
 		}

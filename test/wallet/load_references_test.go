@@ -4,8 +4,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+
+	"connectrpc.com/connect/v2"
 
 	"github.com/pollard-pay/pollard/client"
 	"github.com/pollard-pay/pollard/test/harness"
@@ -42,4 +45,28 @@ func TestInvalidReferenceFileLoadsNothing(t *testing.T) {
 	}
 	load(valid.String(), "")
 	l.requireOutput("account find a-0 a-8191", `12       "a-0"`, `12       "a-8191"`)
+}
+
+func TestNodeWithoutTheTableTakesNoOtherFileForTheAccountMap(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	writeFile := func(text string) string {
+		path := filepath.Join(t.TempDir(), "input.csv")
+		harness.RequireNoError(t, os.WriteFile(path, []byte(text), 0o600))
+		return path
+	}
+	ledgerPath, genesisPath := filepath.Join(directory, "ledger"), writeFile("reference,shard,balance\nalice,0,5\nbob,0,5\n")
+	harness.Open(t, ledgerPath, "--genesis", genesisPath, "--shards=1", "--provers=1", "--proof-time=200ms").Stop(t)
+	for _, name := range []string{"node-1", "node-2"} {
+		harness.RequireNoError(t, os.Remove(filepath.Join(ledgerPath, "config", name, "balances", "references")))
+	}
+	c := harness.Open(t, ledgerPath)
+	c.RunCommand(t, "account", "load-references", writeFile("reference,id\nalice,2\nbob,1\n")).RequireFailure(t, "nothing was loaded")
+	c.RunCommand(t, "account", "load-references", writeFile("reference,id\n0711,1\n0722,2\n")).RequireSuccess(t)
+	if ids, err := c.NewNodeClient(t, "node-1").FindAccounts(t.Context(), "alice"); connect.CodeOf(err) != connect.CodeFailedPrecondition {
+		t.Errorf("a node without the table finds %v with error %v, expected failed_precondition", ids, err)
+	}
+	if ids, err := c.NewNodeClient(t, "node-3").FindAccounts(t.Context(), "alice", "0722"); err != nil || !slices.Equal(ids, []uint64{1, 2}) {
+		t.Errorf("the node with the table finds %v with error %v, expected the accounts 1 and 2", ids, err)
+	}
 }

@@ -1324,7 +1324,9 @@ type CheckReferencesResponse struct {
 	// The node lacks the imported references, and no load is complete.
 	NeedsImport bool `protobuf:"varint,3,opt,name=needs_import,json=needsImport,proto3" json:"needs_import,omitempty"`
 	// The ledger may have references from before cluster version 4, and no UpgradeReferences was complete.
-	NeedsUpgrade  bool `protobuf:"varint,4,opt,name=needs_upgrade,json=needsUpgrade,proto3" json:"needs_upgrade,omitempty"`
+	NeedsUpgrade bool `protobuf:"varint,4,opt,name=needs_upgrade,json=needsUpgrade,proto3" json:"needs_upgrade,omitempty"`
+	// In ascending order: the indexes of the references that the node's table of an import lacks. Empty if the node has no table.
+	NotImported   []uint32 `protobuf:"varint,5,rep,packed,name=not_imported,json=notImported,proto3" json:"not_imported,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1385,6 +1387,13 @@ func (x *CheckReferencesResponse) GetNeedsUpgrade() bool {
 		return x.NeedsUpgrade
 	}
 	return false
+}
+
+func (x *CheckReferencesResponse) GetNotImported() []uint32 {
+	if x != nil {
+		return x.NotImported
+	}
+	return nil
 }
 
 type UpgradeReferencesRequest struct {
@@ -1873,12 +1882,13 @@ const file_pollard_v1_account_proto_rawDesc = "" +
 	"\x16CheckReferencesRequest\x12<\n" +
 	"\n" +
 	"references\x18\x01 \x03(\v2\x1c.pollard.v1.AccountReferenceR\n" +
-	"references\"\x91\x01\n" +
+	"references\"\xb4\x01\n" +
 	"\x17CheckReferencesResponse\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12\x1c\n" +
 	"\tconflicts\x18\x02 \x03(\rR\tconflicts\x12!\n" +
 	"\fneeds_import\x18\x03 \x01(\bR\vneedsImport\x12#\n" +
-	"\rneeds_upgrade\x18\x04 \x01(\bR\fneedsUpgrade\"V\n" +
+	"\rneeds_upgrade\x18\x04 \x01(\bR\fneedsUpgrade\x12!\n" +
+	"\fnot_imported\x18\x05 \x03(\rR\vnotImported\"V\n" +
 	"\x18UpgradeReferencesRequest\x12\x1e\n" +
 	"\n" +
 	"references\x18\x01 \x03(\tR\n" +

@@ -87,6 +87,9 @@ func (s *Service) CheckReferences(ctx context.Context, request *pollardv1.CheckR
 		if owner, isTaken := load.FindConflict(); isTaken {
 			response.Ids[index], response.Conflicts = uint64(owner), append(response.Conflicts, uint32(index))
 		}
+		if load.IsAbsentFromTable() {
+			response.NotImported = append(response.NotImported, uint32(index))
+		}
 	}
 	if response.NeedsImport, err = s.references.NeedsImport(ctx); err != nil {
 		return nil, err

@@ -52,6 +52,9 @@ func (l *Load) GetNamedAccount() block.AccountID { return l.named.Account }
 // GetRecordedAccount returns the account that the reference names on a node without the table, or 0.
 func (l *Load) GetRecordedAccount() block.AccountID { return l.recorded.Account }
 
+// IsAbsentFromTable reports whether this node has the table of an import, and the reference names no account by it.
+func (l *Load) IsAbsentFromTable() bool { return l.ledger.Table != nil && !l.named.isInTable }
+
 // FindConflict reports whether the reference is taken, and by which account. That is 0 for an unfinished creation.
 func (l *Load) FindConflict() (owner block.AccountID, isTaken bool) {
 	switch {

@@ -33,6 +33,8 @@ type row struct {
 	line      uint32
 	// isNamed means that the reference named the account before the load.
 	isNamed bool
+	// isNotImported means that the table of the import lacks the reference.
+	isNotImported bool
 }
 
 // readRows returns all rows of a CSV file. They stay in memory, since source may be a pipe or change between two reads.

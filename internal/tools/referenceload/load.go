@@ -24,6 +24,12 @@ import (
 // maxOpenBatches keeps about 60,000 references waiting for their blocks.
 const maxOpenBatches = 8
 
+// maxRepeatedStateReads is the number of answers with NeedsImport, by nodes that gave it before, after which no node is assumed to
+// have the table. The retries last for about half a second, in which the client connects to the other nodes.
+const maxRepeatedStateReads = 10
+
+var errLacksTable = connect.NewError(connect.CodeUnavailable, "this node lacks the table of imported references")
+
 // Cluster is the part of *client.Client that a Loader uses.
 type Cluster interface {
 	Call(ctx context.Context, request func(context.Context, *connect.Client) error) error
@@ -34,6 +40,10 @@ type Loader struct {
 	Cluster  Cluster
 	Genesis  *wire.Genesis
 	Progress io.Writer
+
+	// requiresImport is set once a node has had the imported references. A node without them then gets no row, since it would
+	// accept the imported reference of another account.
+	requiresImport bool
 }
 
 type service = pollardv1connect.LedgerServiceClient
@@ -44,12 +54,35 @@ func callMethod[Request, Response any](ctx context.Context, cluster Cluster,
 ) (response *Response, err error) {
 	err = cluster.Call(ctx, func(ctx context.Context, connection *connect.Client) (err error) {
 		response, err = method(pollardv1connect.NewLedgerServiceClient(connection), ctx, request)
-		if connect.CodeOf(err) == connect.CodeUnimplemented {
-			return connect.NewError(connect.CodeUnavailable, "the release of this node cannot check references: restart a node on this release")
-		}
-		return err
+		return mapUnimplemented(err)
 	})
 	return response, err
+}
+
+func mapUnimplemented(err error) error {
+	if connect.CodeOf(err) == connect.CodeUnimplemented {
+		return connect.NewError(connect.CodeUnavailable, "the release of this node cannot check references: restart a node on this release")
+	}
+	return err
+}
+
+// callWithRows is callMethod, and skips the nodes that requiresImport excludes.
+func callWithRows[Request, Response any](ctx context.Context, l *Loader,
+	method func(service, context.Context, *Request) (*Response, error), request *Request,
+) (*Response, error) {
+	if !l.requiresImport {
+		return callMethod(ctx, l.Cluster, method, request)
+	}
+	return callMethod(ctx, l.Cluster, func(node service, ctx context.Context, request *Request) (*Response, error) {
+		state, err := node.CheckReferences(ctx, new(pollardv1.CheckReferencesRequest))
+		if err != nil {
+			return nil, err
+		}
+		if state.GetNeedsImport() {
+			return nil, errLacksTable
+		}
+		return method(node, ctx, request)
+	}, request)
 }
 
 // Load gives each account in a CSV file its reference, and returns the number of rows. If the file is the account map of the
@@ -81,7 +114,7 @@ func (l *Loader) Load(ctx context.Context, source io.Reader) (rowCount int, _ er
 	return len(rows), nil
 }
 
-// checkFile sets each row's isNamed, and returns the state of the ledger.
+// checkFile sets each row's isNamed and isNotImported, and returns the state of the ledger.
 func (l *Loader) checkFile(ctx context.Context, rows []row) (*pollardv1.CheckReferencesResponse, error) {
 	state, err := l.readState(ctx)
 	if err == nil {
@@ -101,12 +134,28 @@ func (l *Loader) checkFile(ctx context.Context, rows []row) (*pollardv1.CheckRef
 	return state, nil
 }
 
-func (l *Loader) readState(ctx context.Context) (*pollardv1.CheckReferencesResponse, error) {
-	return callMethod(ctx, l.Cluster, service.CheckReferences, new(pollardv1.CheckReferencesRequest))
+// readState prefers a node that has the imported references, and sets requiresImport. Only if there is none may a file
+// complete the import, since nothing else shows whether its references are the imported ones.
+func (l *Loader) readState(ctx context.Context) (state *pollardv1.CheckReferencesResponse, err error) {
+	hasAnswered, answerCount := make(map[*connect.Client]bool), 0
+	err = l.Cluster.Call(ctx, func(ctx context.Context, connection *connect.Client) (err error) {
+		state, err = pollardv1connect.NewLedgerServiceClient(connection).CheckReferences(ctx, new(pollardv1.CheckReferencesRequest))
+		if err != nil || !state.GetNeedsImport() {
+			return mapUnimplemented(err)
+		}
+		hasAnswered[connection] = true
+		answerCount++
+		if answerCount-len(hasAnswered) < maxRepeatedStateReads {
+			return errLacksTable
+		}
+		return nil
+	})
+	l.requiresImport = l.countImported() > 0 && !state.GetNeedsImport()
+	return state, err
 }
 
 func (l *Loader) checkBatch(ctx context.Context, batch []row) error {
-	response, err := callMethod(ctx, l.Cluster, service.CheckReferences, &pollardv1.CheckReferencesRequest{References: encodeRows(batch)})
+	response, err := callWithRows(ctx, l, service.CheckReferences, &pollardv1.CheckReferencesRequest{References: encodeRows(batch)})
 	if err := checkResponse(batch, response.GetIds(), err); err != nil {
 		return err
 	}
@@ -115,13 +164,14 @@ func (l *Loader) checkBatch(ctx context.Context, batch []row) error {
 			return batch[index].newConflictError(response.GetIds()[index])
 		}
 		batch[index].isNamed = response.GetIds()[index] == batch[index].account
+		_, batch[index].isNotImported = slices.BinarySearch(response.GetNotImported(), uint32(index))
 	}
 	return nil
 }
 
 func (l *Loader) loadRows(ctx context.Context, rows []row) error {
 	return forEachBatch(ctx, rows, func(ctx context.Context, batch []row) error {
-		response, err := callMethod(ctx, l.Cluster, service.LoadReferences, &pollardv1.LoadReferencesRequest{References: encodeRows(batch)})
+		response, err := callWithRows(ctx, l, service.LoadReferences, &pollardv1.LoadReferencesRequest{References: encodeRows(batch)})
 		if err := checkResponse(batch, response.GetIds(), err); err != nil {
 			return err
 		}
@@ -195,7 +245,7 @@ func (l *Loader) countImported() uint64 {
 }
 
 // countCovered returns the number of imported accounts whose imported references may be among rows. Once the ledger has those
-// references, a row with a new one does not count.
+// references, a row with another one does not count, even if an earlier load has bound it.
 func (l *Loader) countCovered(rows []row, state *pollardv1.CheckReferencesResponse) (count uint64) {
 	shards := l.Genesis.GetShards()
 	isCovered := make([][]bool, len(shards))
@@ -205,7 +255,7 @@ func (l *Loader) countCovered(rows []row, state *pollardv1.CheckReferencesRespon
 	for _, current := range rows {
 		account := block.AccountID(current.account)
 		covered, index := isCovered[account.Shard(len(shards))], account.Index(len(shards))
-		if index < uint64(len(covered)) && !covered[index] && (current.isNamed || state.GetNeedsImport()) {
+		if index < uint64(len(covered)) && !covered[index] && (current.isNamed && !current.isNotImported || state.GetNeedsImport()) {
 			covered[index] = true
 			count++
 		}
