@@ -27,8 +27,22 @@ A ledger whose import was never loaded needs nothing, since it serves no unique 
 
 The first version loaded each reservation for its account, and so skipped one whose creation had never run. A resend then got a second account. `UpgradeReferences` copies the binding itself to the key of the NFC form.
 
-**Not covered.** A restore that replays from the genesis takes
-an import of version 3 for a later one if no block at all was ordered before version 4.
+**Three ways to a second account, found on real processes.**
+
+| Case | Cause | Fix |
+| --- | --- | --- |
+| A file with another reference for each imported account, such as its phone number, is loaded twice | The second run found every account named by its row, took the file for the account map, and set the marker | `CheckReferences` lists the rows that the table lacks, and those do not count |
+| One node has lost its table, and such a file is loaded | If that node answered first, the file completed the import, and the node then called every imported reference free. It also accepted another account's imported reference | The command looks for a node with the table, and sends rows only to such nodes |
+| An import of version 3 has no block before version 4, and is restored from nodes whose saved configurations are missing or damaged | The genesis configuration lacks `first_version4_height`, and the first block has format 4 | The restore sets that height above the restored one if a data directory has a version that the configuration lacks |
+
+The first guess for the last case was any restore from the genesis. Five such restores were right, from backups and from data directories, since the record of the first block has the configuration with the activation. The true
+height is lost with the configuration. One above the restored height counts no reservation as late, as 0 did.
+
+The first search for a node with the table made 64 separate calls, and its test failed: the client sends a call to a shard's leader and a retry to the next node, so with one shard it never reached the third. `backup`
+searched for the table in that way too. A call now tries every available node before it repeats one.
+
+**Not covered.** If no running node has the table, nothing can show that a file with a row for each imported account is the account map.
 
 **Tests.** `TestLoadWithoutATableMovesNoReferenceBetweenImportedAccounts`, `TestUnnormalizedReferenceOfAnEarlierImportIsFoundInNFC`, `TestPlainCreationDoesNotTakeARacingReservationOfVersion3`, and on real processes
-`TestUpgradeMakesEveryFormFindAReservationOfVersion3` and `TestUpgradeRequiresTheLoadOfAnEarlierImport`.
+`TestUpgradeMakesEveryFormFindAReservationOfVersion3`, `TestUpgradeRequiresTheLoadOfAnEarlierImport`, `TestNodeWithoutTheTableTakesNoOtherFileForTheAccountMap` and
+`TestRestoreWithoutASavedConfigurationRequiresTheLoadOfAnEarlierImport`.

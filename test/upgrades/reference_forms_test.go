@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/pollard-pay/pollard/internal/cluster/datadir"
 	"github.com/pollard-pay/pollard/test/harness"
 )
 
@@ -61,9 +62,12 @@ func TestUpgradeRequiresTheLoadOfAnEarlierImport(t *testing.T) {
 	// One node stays on the previous release, which cannot check a file.
 	restartOnBinary(t, c, harness.GetBinary(t), "node-1")
 	waitForProblems(t, c, "")
-	c.RunCommand(t, "account", "load-references", writeFile(t, "reference,id\na,1\nb,2\nc,3\n")).RequireSuccess(t)
+	otherReferences := writeFile(t, "reference,id\na,1\nb,2\nc,3\n")
+	c.RunCommand(t, "account", "load-references", otherReferences).RequireSuccess(t)
 	restartOnBinary(t, c, harness.GetBinary(t))
 	waitForProblems(t, c, "")
+	// Each imported account now has its row of that file, which still is not the account map.
+	c.RunCommand(t, "account", "load-references", otherReferences).RequireSuccess(t)
 	c.RunCommand(t, "cluster", "finish-upgrade").RequireFailure(t, "load-references account-ids.csv")
 	c.RunCommand(t, "account", "load-references").RequireFailure(t, "needs that import's account-ids.csv")
 	c.RunCommand(t, "account", "load-references", filepath.Join(c.Directory, "account-ids.csv")).RequireSuccess(t)
@@ -71,4 +75,27 @@ func TestUpgradeRequiresTheLoadOfAnEarlierImport(t *testing.T) {
 	for reference, expected := range map[string]uint64{importedNormalForm: 1, "caf\u00e9": 2, "cafe\u0301": 3, reservedNormalForm: 4, "c": 3} {
 		requireNamedAccount(t, c, reference, expected)
 	}
+}
+
+// The first block has format 4, and the only configuration that survives is that of the genesis.
+func TestRestoreWithoutASavedConfigurationRequiresTheLoadOfAnEarlierImport(t *testing.T) {
+	t.Parallel()
+	accounts := writeFile(t, "reference,shard,balance\n"+importedReference+",0,5\nother,0,5\n")
+	c := harness.StartWithBinary(t, buildRelease(t, version3Release).Binary, harness.Options{GenesisFile: accounts, Shards: 1})
+	restartOnBinary(t, c, harness.GetBinary(t))
+	waitForProblems(t, c, "")
+	c.RunCommand(t, "transfer", "--from=1", "--to=2", "--amount=1").RequireSuccess(t)
+	c.Stop(t)
+	arguments, restored := []string{"restore", "--from-config-dir", c.Directory}, filepath.Join(t.TempDir(), "restored")
+	for _, name := range []string{"node-1", "node-2", "node-3"} {
+		directory := filepath.Join(c.Directory, "data", name)
+		harness.RequireNoError(t, os.WriteFile(filepath.Join(directory, datadir.ChainConfigFile), []byte("damaged"), 0o600))
+		arguments = append(arguments, "--from-data-dir", directory)
+	}
+	harness.RunCommand(t, append(arguments, "--data-dir", restored, "--base-port=0", "--replaces-generation=0")...).RequireSuccess(t)
+	accountMap := filepath.Join(c.Directory, "account-ids.csv")
+	c = harness.Open(t, restored)
+	c.RunCommand(t, "account", "create", "--unique", "--reference", importedNormalForm).RequireFailure(t, "load-references")
+	c.RunCommand(t, "account", "load-references", accountMap).RequireSuccess(t)
+	requireNamedAccount(t, c, importedNormalForm, 1)
 }

@@ -64,7 +64,8 @@ func (r *restorer) describeCluster() location.RestoredCluster {
 func (r *restorer) startGeneration(generation block.Generation) {
 	next := r.genesis.GetConfig()
 	next.Generations, next.CallerNames = r.state.Config.GetGenerations(), chain.ListCallerNames(r.state.Config)
-	next.FirstVersion4Height = r.state.Config.GetFirstVersion4Height()
+	// The configuration of a block without a proof may be from above the restored height.
+	next.FirstVersion4Height = min(r.state.Config.GetFirstVersion4Height(), uint64(r.state.Height)+1)
 	r.state.StartGeneration(generation, next)
 	if r.Head != nil {
 		r.state.RecordSiblings(r.Head.Restores)

@@ -14,6 +14,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -79,6 +80,10 @@ func (h *History) ReadBlocks(ctx context.Context, last block.Height) iter.Seq2[*
 func (h *History) buildUnprovenConfig(recorded *wire.Config, last block.Height) *wire.Config {
 	config := chain.RemoveTokens(cmp.Or(selectNewerConfig(h.Directories.Config, recorded), new(wire.Config)))
 	// A process records the activation of a version before it saves that configuration.
+	if config.GetActiveVersion() < version.V4 && h.Directories.formatVersion >= version.V4 {
+		// The height of that activation is lost, but the data may be from before it.
+		config.FirstVersion4Height = uint64(last) + 1
+	}
 	config.ActiveVersion = max(config.GetActiveVersion(), uint32(h.Directories.formatVersion))
 	config.Seal, config.LastUnprovenHeight = nil, uint64(last)
 	return config
