@@ -22,13 +22,16 @@ read into a sum of 0.
 - `finish-upgrade` requires that the archived height is not above the height that was read back. The waiver is not stored: nothing behaves differently with it, and a later `set-history` still works.
 
 **What stays.** The copies of references are still written for blocks before format 5, and never read. The previous release reads them after a rollback, and `backup --repair` must reproduce an exported
-table byte by byte. Format 5 has none. `copies-A-B.run` files stay listed until their blocks are cold.
+table byte by byte. Format 5 has none. `TestPreviousReleaseCanReadTheCopiesUntilFormat5` reads them with that release's keys. `copies-A-B.run` files stay listed until their blocks are cold.
 
 **Beside the previous release,** the router takes its `is_archived` for a failed read and tries the next replica, and the decoder of receipts turns `archived` into `unavailable` or a plain unknown status.
 A cluster with one node on this release was checked by hand: before and after `archive` set the location, and after that node's rollback.
 
 **A trap.** The search for a day's first block probes backwards in growing steps. Once a deleted block was an error instead of "an earlier day", a probe that overshot into an old archive would have
 refused the first debit of every limited account. The search now runs on the local blocks first, and needs the location only if none of them is from an earlier day.
+
+A second one: a capture whose ID collides in the filter is read together with its hold, and a failed read of that hold refused it although the hold had no reference. After a waiver that ID could never run. The
+read now reports the hold's failure separately, and the leader refuses only a capture that needs the reference.
 
 **Cost.** Until `set-history`, a node on this release answers `unavailable` for archived unique references and holds' references, which the previous one read from its copies. After a waiver, a
 descending statement that reaches the archive fails as a whole unless it has `fromHeight`, and on the UTC day of the archive's last block, accounts with a daily limit may be unable to make a first debit.

@@ -19,9 +19,9 @@ func TestCaptureNeverLosesTheReferenceOfAnUnreadableHold(t *testing.T) {
 		f.advance(BlockInterval)
 		f.commitBlocks()
 		capture := f.newOperation(block.KindCapture, 0, block.Details{Target: holds[0].Key()})
-		capture.Reference = test.captureReference
+		capture.Reference, f.committed[capture.Key()] = test.captureReference, 1 // A collision of fingerprints causes a read in each case.
 		answers := f.submit("", capture)
-		f.completeReads(Input{Outcome: receipt.NewRefused(0, receipt.RefusalUnavailable)})
+		f.completeReads(Input{IsHoldUnreadable: true})
 		if answer := answers[0]; answer.Refusal != test.expected || (answer.Status == receipt.StatusAccepted) != (test.expected == receipt.RefusalNone) {
 			t.Errorf("the answer is %+v in the case %+v", answer, test)
 		}

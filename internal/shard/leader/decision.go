@@ -140,6 +140,8 @@ func (e *executor) admitOperation(current *call, index int, waiting *request) (r
 		return receipt.Receipt{}, needsConfirmation
 	case result.cause != CauseNone && admitted != needsVerdict:
 		return e.refuseOperation(current, index, result), decided
+	case waiting != nil && waiting.input != nil && waiting.input.IsHoldUnreadable && e.sealer.builder.NeedsHoldReference(operation):
+		return e.passOnFailure(current, index, receipt.NewRefused(e.env.Shard, receipt.RefusalUnavailable)), decided
 	case operation.Kind == block.KindCapture:
 		if _, isKnown := e.findHoldReference(operation, waiting); !isKnown {
 			return receipt.Receipt{}, needsRead

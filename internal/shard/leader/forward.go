@@ -58,6 +58,8 @@ type Input struct {
 	Totals block.PaymentTotals
 	// HoldReference is nil unless the operation is a capture and the store has its hold.
 	HoldReference *string
+	// IsHoldUnreadable means that the read of a capture's hold has failed, after that of the capture's own key found nothing.
+	IsHoldUnreadable bool
 }
 
 // call is a forward in progress.

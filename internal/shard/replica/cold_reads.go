@@ -124,7 +124,9 @@ func (t *tenure) startColdInputRead(current *term, single *leader.Read) {
 	shard := t.env.Shard
 	cold := newColdRead(coldPointReadTimeout, func(source *store.Store) error { return readInputs(source, shard, single) })
 	t.storage.startRead(workpool.ClassColdPoint, single.Caller, 0, cold.run, func(err error) {
-		if t.env.Metrics.recordColdRead(err); err != nil {
+		t.env.Metrics.recordColdRead(err)
+		// Only the leader knows whether a capture needs its hold's record.
+		if err != nil && !single.Inputs[0].IsHoldUnreadable {
 			single.Inputs[0] = leader.Input{Outcome: receipt.NewRefused(shard, receipt.RefusalUnavailable)}
 		}
 		t.step(current, func(l *leader.Leader) { l.HandleRead(single) })

@@ -40,6 +40,7 @@ func readInputs(source *store.Store, shard block.ShardID, read *leader.Read) err
 			input.Totals, err = source.GetPaymentTotals(operation.GetRefundedPayment(), read.Number)
 		case operation.Kind == block.KindCapture && operation.Reference == "":
 			input.HoldReference, err = source.GetHoldReference(operation.Details.Target)
+			input.IsHoldUnreadable = err != nil
 		}
 	}
 	return err
