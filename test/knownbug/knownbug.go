@@ -1,4 +1,4 @@
-// Package knownbug marks the tests of the README's known issues as expected failures. Such a test runs its real
+// Package knownbug marks the tests of docs/known-issues.md as expected failures. Such a test runs its real
 // assertions and passes their error here.
 package knownbug
 
@@ -11,7 +11,7 @@ import (
 func ExpectFailure(t testing.TB, symptom string, err error) {
 	t.Helper()
 	if err == nil {
-		t.Errorf("the known issue with the symptom %q is gone: remove this mark and the issue in README.md", symptom)
+		t.Errorf("the known issue with the symptom %q is gone: remove this mark and the issue in docs/known-issues.md", symptom)
 		return
 	}
 	ExpectIntermittentFailure(t, symptom, err)
