@@ -62,6 +62,7 @@ type policy struct {
 	method string
 	// needsCurrentConfig checks the token against the ordering majority's configuration, not only the node's.
 	needsCurrentConfig bool
+	mayChangeConfig    bool
 	isStream           bool
 	// duration is nil for a stream.
 	duration prometheus.Observer
@@ -74,6 +75,8 @@ func (g *Gateway) newPolicy(spec connect.Spec) *policy {
 		access: access{auth.ScopeAdmin, admission.ClassAdmin}, method: method,
 		needsCurrentConfig: service == pollardv1connect.AdminServiceName, isStream: spec.StreamType != connect.StreamTypeUnary,
 	}
+	p.mayChangeConfig = service == pollardv1connect.AdminServiceName ||
+		spec.Procedure == pollardv1connect.BackupServiceSetHistoryProcedure || spec.Procedure == pollardv1connect.BackupServiceSetArchiveProcedure
 	switch row, exists := ledgerAccess[method]; {
 	case service == pollardv1connect.LedgerServiceName && exists:
 		p.access = row

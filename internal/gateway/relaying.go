@@ -8,6 +8,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
 	"github.com/pollard-pay/pollard/internal/gateway/relay"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/rpc"
 )
 
 func (g *Gateway) getRelayCondition() relay.Condition {
@@ -27,9 +28,10 @@ func (g *Gateway) getRelayCondition() relay.Condition {
 }
 
 // relayCall passes a call to peer. It returns false for a call that this node answers itself: GetRouting, which
-// describes this node, and one that it refuses.
+// describes this node, one that it refuses, and a change of the configuration without rpc.ConfigVersionHeader. Only this node
+// knows whether its pause has delayed that one.
 func (g *Gateway) relayCall(ctx context.Context, p *policy, e *exchange, peer http.Handler, writer http.ResponseWriter, request *http.Request) bool {
-	if p.method == "GetRouting" {
+	if p.method == "GetRouting" || p.mayChangeConfig && request.Header.Get(rpc.ConfigVersionHeader) == "" {
 		return false
 	}
 	holder, err := g.authorizeCaller(ctx, request.Header.Get("Authorization"), p.method, p.scopes)

@@ -9,11 +9,14 @@ import (
 	"testing"
 
 	"connectrpc.com/connect/v2"
+	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/nodepool"
+	"github.com/pollard-pay/pollard/internal/platform/rpc"
 	"github.com/pollard-pay/pollard/internal/shard/peers"
 )
 
@@ -96,6 +99,31 @@ func TestRelayedCallIsNotRelayedAgain(t *testing.T) {
 	requireNoError(t, response.Body.Close())
 	if operations, _ := slow.node.takeOperations(); len(operations) != 1 {
 		t.Errorf("the node submitted %d operations, expected 1", len(operations))
+	}
+}
+
+func TestConfigChangeIsRelayedOnlyWithAVersionHeader(t *testing.T) {
+	register := func(server *connect.Server) {
+		pollardv1connect.RegisterAdminServiceHandler(server, pollardv1connect.UnimplementedAdminServiceHandler{})
+		pollardv1connect.RegisterBackupServiceHandler(server, pollardv1connect.UnimplementedBackupServiceHandler{})
+	}
+	slow, healthy := newFixture(t, register), newFixture(t, register)
+	slow.slowDown(healthy.server.URL)
+	waitUntil(t, "the node relays", slow.gateway.relay.IsRelaying)
+	for _, procedure := range []string{
+		pollardv1connect.AdminServiceCreateTokenProcedure, pollardv1connect.BackupServiceSetHistoryProcedure, pollardv1connect.BackupServiceSetArchiveProcedure,
+	} {
+		for version, expectedCount := range map[string]float64{"": 0, "7": 1} {
+			request, previousCount := slow.newRequest(t, "admin", "", "application/json", strings.NewReader("{}")), testutil.ToFloat64(slow.gateway.metrics.relayed)
+			request.URL.Path = procedure
+			request.Header.Set(rpc.ConfigVersionHeader, version)
+			response, err := slow.h2c.Do(request)
+			requireNoError(t, err)
+			requireNoError(t, response.Body.Close())
+			if count := testutil.ToFloat64(slow.gateway.metrics.relayed) - previousCount; count != expectedCount || response.StatusCode != http.StatusNotImplemented {
+				t.Errorf("%s with version %q is relayed %v times and has status %d, expected %v and 501", procedure, version, count, response.StatusCode, expectedCount)
+			}
+		}
 	}
 }
 

@@ -7,12 +7,9 @@ import (
 
 	"connectrpc.com/connect/v2"
 
+	"github.com/pollard-pay/pollard/internal/platform/rpc"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
-
-// configVersionHeader makes a call fail if its target has changed since that version. A refusal has the current one.
-// Earlier releases ignore a header, whereas they may refuse an unknown field.
-const configVersionHeader = "Pollard-Config-Version"
 
 // minNoOpInterval separates the recorded no-op calls of one target. Each refuses a concurrent change of that target,
 // so a loop of them would otherwise starve a caller with a longer round trip.
@@ -25,13 +22,13 @@ func (s *Service) checkConfigVersion(ctx context.Context, target configTarget, c
 	if !isCall {
 		return nil
 	}
-	requested, current := info.RequestHeader().Get(configVersionHeader), strconv.FormatUint(currentVersion, 10)
+	requested, current := info.RequestHeader().Get(rpc.ConfigVersionHeader), strconv.FormatUint(currentVersion, 10)
 	requestedVersion, err := strconv.ParseUint(requested, 10, 64)
 	if requested == "" || err == nil && !s.Changes.hasConflict(target, requestedVersion, currentVersion, isChange) {
 		return nil
 	}
-	info.ResponseHeader().Set(configVersionHeader, current)
-	return connect.Errorf(connect.CodeAborted, "the header %s is %.20q, but the call's target may have changed up to version %s", configVersionHeader, requested, current)
+	info.ResponseHeader().Set(rpc.ConfigVersionHeader, current)
+	return connect.Errorf(connect.CodeAborted, "the header %s is %.20q, but the call's target may have changed up to version %s", rpc.ConfigVersionHeader, requested, current)
 }
 
 // recordNoOp adds a call that leaves target as it is to config, the copy of the current configuration that the call proposes.
@@ -56,9 +53,9 @@ func CallAtConfigVersion(ctx context.Context, call func(context.Context) error) 
 	version := "unknown"
 	for attempt := 0; ; attempt++ {
 		callContext, info := connect.NewClientContext(ctx)
-		info.RequestHeader().Set(configVersionHeader, version)
+		info.RequestHeader().Set(rpc.ConfigVersionHeader, version)
 		err := call(callContext)
-		if version = info.ResponseHeader().Get(configVersionHeader); connect.CodeOf(err) != connect.CodeAborted || version == "" || attempt == maxChangeAttempts {
+		if version = info.ResponseHeader().Get(rpc.ConfigVersionHeader); connect.CodeOf(err) != connect.CodeAborted || version == "" || attempt == maxChangeAttempts {
 			return err
 		}
 	}

@@ -13,12 +13,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/platform/rpc"
 )
 
 // newCurrentVersionContext returns the context of a call that names the current version of the configuration.
 func (f *remoteFixture) newCurrentVersionContext() context.Context {
 	ctx, info := connect.NewClientContext(f.model.t.Context())
-	info.RequestHeader().Set(configVersionHeader, fmt.Sprint(f.model.view.Config.GetVersion()))
+	info.RequestHeader().Set(rpc.ConfigVersionHeader, fmt.Sprint(f.model.view.Config.GetVersion()))
 	return ctx
 }
 

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2"
+
+	"github.com/pollard-pay/pollard/internal/platform/rpc"
 )
 
 const (
@@ -57,10 +59,10 @@ func (x *ChangeIndex) findPause(startTime time.Time) (configVersion uint64, isFo
 	return x.pauses.configVersion, startTime.Before(x.pauses.backlogEndTime)
 }
 
-// checkPause is checkConfigVersion for a call without configVersionHeader, which began at startTime. Its caller may have given up
+// checkPause is checkConfigVersion for a call without rpc.ConfigVersionHeader, which began at startTime. Its caller may have given up
 // during a pause of this node, and may since have changed target through another one.
 func (s *Service) checkPause(ctx context.Context, target configTarget, startTime time.Time, currentVersion uint64, isChange bool) error {
-	if info, isCall := connect.CallInfoForServerContext(ctx); !isCall || info.RequestHeader().Get(configVersionHeader) != "" {
+	if info, isCall := connect.CallInfoForServerContext(ctx); !isCall || info.RequestHeader().Get(rpc.ConfigVersionHeader) != "" {
 		return nil
 	}
 	pauseVersion, isPaused := s.Changes.findPause(startTime)

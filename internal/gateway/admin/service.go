@@ -79,7 +79,7 @@ func (s *Service) changeConfig(ctx context.Context, action string, change func(c
 	return s.changeTarget(ctx, anyTarget, action, change)
 }
 
-// changeTarget is changeConfig for a call whose configVersionHeader concerns only target. It also commits a call that leaves
+// changeTarget is changeConfig for a call whose rpc.ConfigVersionHeader concerns only target. It also commits a call that leaves
 // target as it is, so that an earlier, abandoned call cannot change target afterwards.
 func (s *Service) changeTarget(ctx context.Context, target configTarget, action string, change func(config *wire.Config) error) (*pollardv1.ChangeResponse, error) {
 	return s.stepTarget(ctx, target, action, func(config *wire.Config) (bool, error) { return true, change(config) })

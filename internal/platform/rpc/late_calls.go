@@ -5,6 +5,10 @@ import (
 	"time"
 )
 
+// ConfigVersionHeader makes an admin call fail if its target has changed since that version. A refusal has the current one.
+// Earlier releases ignore a header, whereas they may refuse an unknown field.
+const ConfigVersionHeader = "Pollard-Config-Version"
+
 type arrivalTimeKey struct{}
 
 // WithArrivalTime records when the server began to serve the call of ctx. Its handler can start much later, since the check of
