@@ -41,6 +41,9 @@ height is lost with the configuration. One above the restored height counts no r
 The first search for a node with the table made 64 separate calls, and its test failed: the client sends a call to a shard's leader and a retry to the next node, so with one shard it never reached the third. `backup`
 searched for the table in that way too. A call now tries every available node before it repeats one.
 
+After `--assume-normalized`, a load without a file saw the marker, read nothing, and reported that nothing was left. It now reads the blocks in any case. With an unreadable archive and a `--timeout` below a node's own, that
+read never ended, because `Call` takes such an attempt for a stream that has made progress. Each request of a load now has a deadline.
+
 **Not covered.** If no running node has the table, nothing can show that a file with a row for each imported account is the account map.
 
 **Tests.** `TestLoadWithoutATableMovesNoReferenceBetweenImportedAccounts`, `TestUnnormalizedReferenceOfAnEarlierImportIsFoundInNFC`, `TestPlainCreationDoesNotTakeARacingReservationOfVersion3`, and on real processes

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -50,11 +51,11 @@ names another account. Repeating the command changes nothing.
 A ledger from before cluster version 4 needs this once, so that every Unicode form finds its references:
 with its whole account-ids.csv if it began with an import, and otherwise without FILE.`,
 		RunE: flags.withClient(func(command *cobra.Command, ledger *client.Client, arguments []string) error {
-			loader, err := newReferenceLoader(command, ledger)
+			loader, err := newReferenceLoader(command, ledger, flags.timeout)
 			if err != nil {
 				return err
 			}
-			count, result := 0, "No FILE was given. No reference from before cluster version 4 is left to load."
+			count, result := 0, "No FILE was given. Every Unicode form finds the unique references in the blocks from before cluster version 4."
 			switch {
 			case assumesNormalized && len(arguments) > 0:
 				return errors.New("--assume-normalized takes no FILE: load the file with a command of its own")
@@ -82,9 +83,9 @@ with its whole account-ids.csv if it began with an import, and otherwise without
 	return command
 }
 
-func newReferenceLoader(command *cobra.Command, ledger *client.Client) (*referenceload.Loader, error) {
+func newReferenceLoader(command *cobra.Command, ledger *client.Client, timeout time.Duration) (*referenceload.Loader, error) {
 	opening, err := readGenesis(command.Context(), ledger)
-	return &referenceload.Loader{Cluster: ledger, Genesis: opening, Progress: command.ErrOrStderr()}, err
+	return &referenceload.Loader{Cluster: ledger, Genesis: opening, Progress: command.ErrOrStderr(), Timeout: timeout}, err
 }
 
 func loadReferenceFile(ctx context.Context, loader *referenceload.Loader, path string) (int, error) {

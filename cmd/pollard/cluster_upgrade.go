@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect/v2"
 	"github.com/spf13/cobra"
@@ -21,7 +22,7 @@ func newFinishUpgradeCommand(flags *clientFlags) *cobra.Command {
 			response, err := callAdmin(command, ledger, adminService.FinishUpgrade, request)
 			// Without an import, the chain has all that this step needs.
 			if connect.CodeOf(err) == connect.CodeFailedPrecondition && strings.Contains(err.Error(), references.UpgradeWithoutImport) {
-				if loadErr := upgradeReferences(command, ledger); loadErr != nil {
+				if loadErr := upgradeReferences(command, ledger, flags.timeout); loadErr != nil {
 					return "", errors.Join(err, loadErr)
 				}
 				response, err = callAdmin(command, ledger, adminService.FinishUpgrade, request)
@@ -33,8 +34,8 @@ func newFinishUpgradeCommand(flags *clientFlags) *cobra.Command {
 	return command
 }
 
-func upgradeReferences(command *cobra.Command, ledger *client.Client) error {
-	loader, err := newReferenceLoader(command, ledger)
+func upgradeReferences(command *cobra.Command, ledger *client.Client, timeout time.Duration) error {
+	loader, err := newReferenceLoader(command, ledger, timeout)
 	if err != nil {
 		return err
 	}

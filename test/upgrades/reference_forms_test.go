@@ -50,6 +50,18 @@ func TestUpgradeMakesEveryFormFindAReservationOfVersion3(t *testing.T) {
 	requireNamedAccount(t, c, reservedNormalForm, 11)
 }
 
+func TestLoadAfterAWaiverMakesEveryFormFindAReservationOfVersion3(t *testing.T) {
+	t.Parallel()
+	c := harness.StartWithBinary(t, buildRelease(t, version3Release).Binary, harness.Options{Accounts: 10, Shards: 1})
+	c.RunCommand(t, "account", "create", "--unique", "--reference", reservedReference).RequireSuccess(t)
+	restartOnBinary(t, c, harness.GetBinary(t))
+	waitForProblems(t, c, "")
+	c.RunCommand(t, "account", "load-references", "--assume-normalized").RequireSuccess(t)
+	requireNamedAccount(t, c, reservedNormalForm, 0)
+	c.RunCommand(t, "account", "load-references").RequireSuccess(t)
+	requireNamedAccount(t, c, reservedNormalForm, 11)
+}
+
 func TestUpgradeRequiresTheLoadOfAnEarlierImport(t *testing.T) {
 	t.Parallel()
 	accounts := strings.Join([]string{"reference,shard,balance", importedReference + ",0,5", "caf\u00e9,0,5", "cafe\u0301,0,5"}, "\n")

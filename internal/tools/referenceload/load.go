@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect/v2"
 	"golang.org/x/sync/errgroup"
@@ -40,6 +41,8 @@ type Loader struct {
 	Cluster  Cluster
 	Genesis  *wire.Genesis
 	Progress io.Writer
+	// Timeout limits one request with its retries.
+	Timeout time.Duration
 
 	// requiresImport is set once a node has had the imported references. A node without them then gets no row, since it would
 	// accept the imported reference of another account.
@@ -48,11 +51,18 @@ type Loader struct {
 
 type service = pollardv1connect.LedgerServiceClient
 
+// callCluster sets a deadline, without which Call retries for as long as each attempt outlasts the client's timeout.
+func (l *Loader) callCluster(ctx context.Context, request func(context.Context, *connect.Client) error) error {
+	ctx, cancel := context.WithTimeout(ctx, l.Timeout)
+	defer cancel()
+	return l.Cluster.Call(ctx, request)
+}
+
 // callMethod retries on other nodes, also if a node's release lacks method.
-func callMethod[Request, Response any](ctx context.Context, cluster Cluster,
+func callMethod[Request, Response any](ctx context.Context, l *Loader,
 	method func(service, context.Context, *Request) (*Response, error), request *Request,
 ) (response *Response, err error) {
-	err = cluster.Call(ctx, func(ctx context.Context, connection *connect.Client) (err error) {
+	err = l.callCluster(ctx, func(ctx context.Context, connection *connect.Client) (err error) {
 		response, err = method(pollardv1connect.NewLedgerServiceClient(connection), ctx, request)
 		return mapUnimplemented(err)
 	})
@@ -71,9 +81,9 @@ func callWithRows[Request, Response any](ctx context.Context, l *Loader,
 	method func(service, context.Context, *Request) (*Response, error), request *Request,
 ) (*Response, error) {
 	if !l.requiresImport {
-		return callMethod(ctx, l.Cluster, method, request)
+		return callMethod(ctx, l, method, request)
 	}
-	return callMethod(ctx, l.Cluster, func(node service, ctx context.Context, request *Request) (*Response, error) {
+	return callMethod(ctx, l, func(node service, ctx context.Context, request *Request) (*Response, error) {
 		state, err := node.CheckReferences(ctx, new(pollardv1.CheckReferencesRequest))
 		if err != nil {
 			return nil, err
@@ -100,7 +110,7 @@ func (l *Loader) Load(ctx context.Context, source io.Reader) (rowCount int, _ er
 		return 0, fmt.Errorf("some rows may have been loaded, and a repeated load skips those: %w", err)
 	}
 	if state.GetNeedsImport() {
-		if _, err := callMethod(ctx, l.Cluster, service.LoadReferences, &pollardv1.LoadReferencesRequest{Complete: true}); err != nil {
+		if _, err := callMethod(ctx, l, service.LoadReferences, &pollardv1.LoadReferencesRequest{Complete: true}); err != nil {
 			return 0, err
 		}
 	}
@@ -138,7 +148,7 @@ func (l *Loader) checkFile(ctx context.Context, rows []row) (*pollardv1.CheckRef
 // complete the import, since nothing else shows whether its references are the imported ones.
 func (l *Loader) readState(ctx context.Context) (state *pollardv1.CheckReferencesResponse, err error) {
 	hasAnswered, answerCount := make(map[*connect.Client]bool), 0
-	err = l.Cluster.Call(ctx, func(ctx context.Context, connection *connect.Client) (err error) {
+	err = l.callCluster(ctx, func(ctx context.Context, connection *connect.Client) (err error) {
 		state, err = pollardv1connect.NewLedgerServiceClient(connection).CheckReferences(ctx, new(pollardv1.CheckReferencesRequest))
 		if err != nil || !state.GetNeedsImport() {
 			return mapUnimplemented(err)
