@@ -18,6 +18,8 @@ The rows stay in memory, since the file may be a pipe or change between two read
 
 **Cost.** In one run with a million rows, on 3 shared cores that also ran the cluster, a conflict in the last row was reported after 1.3 s. The whole load took 22 s, and the command 197 MB.
 
+The shared check at first refused a clean file, `id,reference` with the row `12,903`, and advised deleting columns that it did not have. A row whose last field is required cannot have lost one, so it is not ambiguous.
+
 **What cannot be detected.** `12e45` is a common short hash, so a rounded number needs a decimal mark or a signed exponent. A rounded number that was formatted back to `254712000000` shows only as a duplicate. A row as wide as all
 others, in a file that also has an unsplit number above 999, is well formed.
 

@@ -54,3 +54,13 @@ func TestNumberWithAStrayCommaIsRefused(t *testing.T) {
 		requireError(t, rows, readAccountMap("reference,id,note\n"+rows), expected)
 	}
 }
+
+func TestRequiredLastFieldIsNoDigitGroup(t *testing.T) {
+	for text, expected := range map[string]string{
+		"id,reference\n12,903\n13,904\n": "",
+		"id,reference,note\n1,903,a-4\n": "line 2: the id may continue after the comma",
+		"id,reference\n1,903,a-4\n":      "line 2 has 3 fields and the header has 2",
+	} {
+		requireError(t, text, readAccountMap(text), expected)
+	}
+}

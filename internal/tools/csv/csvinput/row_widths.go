@@ -3,6 +3,7 @@ package csvinput
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -18,7 +19,7 @@ type rowWidths struct {
 	narrowest rowWidth
 	// widestSplit is the widest row with a number that may continue in the next field.
 	widestSplit rowWidth
-	// firstRequiredSplit is the first row in which that number is in a required column.
+	// firstRequiredSplit is the first row in which that number is in a required column, and whose last field could be omitted.
 	firstRequiredSplit rowWidth
 	// hasUnambiguousRow means that a row ends with an empty field, or has a required number of several digit groups in one field.
 	hasUnambiguousRow bool
@@ -37,7 +38,7 @@ func (r *Reader) checkRowWidth() error {
 		column := &r.columns[index]
 		if r.mayBeSplitNumber(index) {
 			row.widestSplit = rowWidth{line: r.line, fieldCount: len(r.row), column: column.Name}
-			if !column.Optional {
+			if !column.Optional && !r.isLastFieldRequired() {
 				row.firstRequiredSplit = row.widestSplit
 			}
 		} else if !column.Optional && !r.widths.hasUnambiguousRow {
@@ -46,6 +47,12 @@ func (r *Reader) checkRowWidth() error {
 		}
 	}
 	return r.widths.merge(row)
+}
+
+// isLastFieldRequired reports whether the row would lack a required value if two of its fields were one number.
+func (r *Reader) isLastFieldRequired() bool {
+	column := slices.Index(r.header.fieldIndexes, len(r.row)-1)
+	return column >= 0 && !r.columns[column].Optional
 }
 
 // mayBeSplitNumber reports whether the column's value and the next field could be the digit groups of one unquoted number.
