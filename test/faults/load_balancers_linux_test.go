@@ -20,6 +20,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"testing"
 	"testing/iotest"
 	"time"
 
@@ -152,6 +153,21 @@ func (c *testCluster) requireCallsToSlowNodes(startLoadBalancer loadBalancerStar
 		}
 		return nil
 	})
+}
+
+// Without sni, HAProxy 3.3 and later verify a node's certificate against the call's Host. Earlier versions do not show that.
+func TestHAProxyServersHaveTheirOwnServerName(t *testing.T) {
+	content, err := os.ReadFile("../../deploy/haproxy/haproxy.cfg")
+	harness.RequireNoError(t, err)
+	servers := regexp.MustCompile(`(?m)^ *server (\S+) .*`).FindAllStringSubmatch(string(content), -1)
+	if len(servers) == 0 {
+		t.Fatal("the file has no server line")
+	}
+	for _, server := range servers {
+		if expected := " sni str(" + server[1] + ") "; !strings.Contains(server[0], expected) {
+			t.Errorf("the line %q lacks %q", server[0], expected)
+		}
+	}
 }
 
 // failNodesBehindHAProxy adds the checks that apply only to HAProxy.
@@ -477,20 +493,38 @@ func startHAProxy(c *testCluster, address string, replacements ...string) waitFo
 	}
 }
 
+// failNodesBehindNginx adds a restart after SIGKILL, which leaves nginx no time to remove a file.
+func failNodesBehindNginx(c *testCluster) {
+	address := c.findFreeAddress()
+	arguments := c.configureNginx(address)
+	for range 2 {
+		killServer := c.startServer("nginx", arguments...)
+		c.waitUntil(func() error { return c.payThroughLoadBalancer(address, 1) })
+		killServer()
+	}
+	failNodesBehind(startNginx)(c)
+}
+
 func startNginx(c *testCluster, address string, replacements ...string) waitForHealthChecks {
-	// The path of a socket is limited to 107 bytes, which t.TempDir can exceed.
-	directory, err := os.MkdirTemp("", "nginx")
+	c.startServer("nginx", c.configureNginx(address, replacements...)...)
+	// nginx checks the node of each call.
+	return func(...string) {}
+}
+
+func (c *testCluster) configureNginx(address string, replacements ...string) (arguments []string) {
+	innerPorts, directory := []string{"8451", "8452", "8453", "8461", "8462", "8463"}, c.t.TempDir()
+	basePort, err := config.FindFreePorts(len(innerPorts))
 	harness.RequireNoError(c.t, err)
-	c.t.Cleanup(func() { os.RemoveAll(directory) })
-	included := c.adaptConfiguration("nginx/pollard.conf", append(replacements, "8443", address, "/run/", directory+"/")...)
-	main := "daemon off; master_process off; pid nginx.pid; events {} http { access_log off; map_hash_bucket_size 256; include " + included + ";"
+	for index, port := range innerPorts {
+		replacements = append(replacements, port, strconv.Itoa(basePort+index))
+	}
+	included := c.adaptConfiguration("nginx/pollard.conf", append(replacements, "8443", address)...)
+	main := "daemon off; master_process off; pid nginx.pid; events {} http { access_log off; include " + included + ";"
 	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 		main += " " + kind + "_temp_path temporary;"
 	}
 	harness.RequireNoError(c.t, os.WriteFile(filepath.Join(directory, "nginx.conf"), []byte(main+"}"), 0o600))
-	c.startServer("nginx", "-e", "stderr", "-p", directory, "-c", "nginx.conf")
-	// nginx checks the node of each call.
-	return func(...string) {}
+	return []string{"-e", "stderr", "-p", directory, "-c", "nginx.conf"}
 }
 
 // adaptConfiguration returns the path of a copy of a file in deploy/, with this cluster's addresses and
@@ -515,7 +549,7 @@ func (c *testCluster) adaptConfiguration(name string, replacements ...string) st
 }
 
 // startServer runs a program until the test ends, and skips the test if it is not installed.
-func (c *testCluster) startServer(program string, arguments ...string) {
+func (c *testCluster) startServer(program string, arguments ...string) (killServer func()) {
 	if _, err := exec.LookPath(program); err != nil {
 		c.finishWorkload()
 		c.t.Skip(err)
@@ -524,9 +558,14 @@ func (c *testCluster) startServer(program string, arguments ...string) {
 	command := exec.CommandContext(c.t.Context(), program, arguments...)
 	command.Stdout, command.Stderr = &output, &output
 	harness.RequireNoError(c.t, command.Start())
+	waitForExit := sync.OnceValue(command.Wait)
 	c.t.Cleanup(func() {
-		if err := command.Wait(); c.t.Failed() {
+		if err := waitForExit(); c.t.Failed() {
 			c.t.Logf("%s ended with %v:\n%s", program, err, &output)
 		}
 	})
+	return func() {
+		harness.RequireNoError(c.t, command.Process.Kill())
+		_ = waitForExit()
+	}
 }

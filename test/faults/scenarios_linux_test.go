@@ -85,7 +85,7 @@ var scenarios = []scenario{
 
 	// These need a series of calls without a refusal or a timeout, so on a busy machine no shard may wait for a worker.
 	{name: "HAProxy", injectFaults: failNodesBehindHAProxy, workersPerProver: 3},
-	{name: "Nginx", injectFaults: failNodesBehind(startNginx), workersPerProver: 3},
+	{name: "Nginx", injectFaults: failNodesBehindNginx, workersPerProver: 3},
 
 	{name: "SlowProver", injectFaults: throttleProver},
 	{name: "SlowPinnedProver", injectFaults: throttleProver, hasPinnedProvers: true},
