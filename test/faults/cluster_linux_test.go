@@ -56,7 +56,7 @@ type testCluster struct {
 func (s scenario) countNodes() int { return cmp.Or(s.nodeCount, zoneCount) }
 
 func (s scenario) countWorkersPerProver() int {
-	if *isMachineIdle {
+	if hasReservedCores() {
 		return 1
 	}
 	return cmp.Or(s.workersPerProver, 1)
@@ -144,7 +144,7 @@ func (c *testCluster) waitUntilReady() {
 func (c *testCluster) requireTimelyOutcomes() {
 	c.t.Helper()
 	// On a busy machine, the workload alone can keep blocks waiting that long for a prover.
-	c.workload.SetIdle(!*isMachineIdle)
+	c.workload.SetIdle(!hasReservedCores())
 	defer c.workload.SetIdle(false)
 	c.waitUntil(func() error {
 		ctx, cancel := context.WithTimeout(c.t.Context(), maxHealedLatency)

@@ -478,7 +478,7 @@ func startHAProxy(c *testCluster, address string, replacements ...string) waitFo
 				if slices.Contains(readyNodes, node) {
 					// On a busy machine, the checks of ready_nodes may time out, but must fail in no other way.
 					patterns = []string{"ready_nodes,%s,.*(L7OK|L[467]TOUT),", "slow_nodes,%s,.*,UP,.*L7OK,", "all_nodes,%s,.*,UP,.*L7OK,"}
-					if *isMachineIdle {
+					if hasReservedCores() {
 						patterns[0] = "ready_nodes,%s,.*,UP,.*L7OK,"
 					}
 				}

@@ -9,9 +9,12 @@ import (
 
 var (
 	runsAll       = flag.Bool("all", false, "run all scenarios and the planted bugs, instead of the quick scenarios")
-	isMachineIdle = flag.Bool("idle-machine", false, "add the checks that only hold on an otherwise idle machine")
+	reservesCores = flag.Bool("reserved-cores", false, "add the checks that need 5 cores for each scenario, and that outlast a stall")
+	isMachineIdle = flag.Bool("idle-machine", false, "add those of -reserved-cores, and the checks that one stall of a core or a disk can fail")
 	waitTimeout   = flag.Duration("wait-timeout", harness.Timeout, "the time after which a scenario reports a stall; the default is also the maximum")
 )
+
+func hasReservedCores() bool { return *reservesCores || *isMachineIdle }
 
 type scenario struct {
 	name             string
