@@ -115,6 +115,9 @@ func (r *Router) Lookup(lookups []receipt.Lookup, options query.Options, done fu
 		indexes := attemptIndexes[next.id]
 		delete(attemptIndexes, next.id)
 		for _, update := range next.updates {
+			if update.Status.IsPending() && r.isAboveSeal(update.Number) {
+				update.Receipt = r.newDroppedReceipt(update.Epoch)
+			}
 			if update.Index < len(indexes) && !receipts[indexes[update.Index]].Status.IsOrdered() {
 				receipts[indexes[update.Index]] = update.Receipt
 			}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 )
 
 // watch holds the submissions that wait for one block. One start of one process leads an epoch, and it
@@ -52,12 +53,21 @@ func (r *Router) checkWatches() {
 			r.fetchEntry(current)
 			return false
 		}
-		if r.status.IsExcluded(current.epoch, current.number) {
+		if r.status.IsExcluded(current.epoch, current.number) || r.isAboveSeal(current.number) {
 			r.endWatch(current, 0)
 			return true
 		}
 		return false
 	})
+}
+
+// isAboveSeal reports whether the chain has ended before the shard's block of number. The leader keeps such a block pending.
+func (r *Router) isAboveSeal(number block.Number) bool {
+	return chain.IsSealed(r.config) && number > r.status.Number
+}
+
+func (r *Router) newDroppedReceipt(epoch block.Epoch) receipt.Receipt {
+	return receipt.Receipt{Status: receipt.StatusDropped, Shard: r.Shard, Epoch: epoch}
 }
 
 func (r *Router) fetchEntry(current *watch) {
@@ -77,7 +87,7 @@ func (r *Router) fetchEntry(current *watch) {
 
 // endWatch reports that the block was ordered at height, or was dropped if height is 0.
 func (r *Router) endWatch(ended *watch, height block.Height) {
-	dropped := receipt.Receipt{Status: receipt.StatusDropped, Shard: r.Shard, Epoch: ended.epoch}
+	dropped := r.newDroppedReceipt(ended.epoch)
 	for _, current := range ended.submissions {
 		for position := range current.slots {
 			switch slot := &current.slots[position]; {
@@ -85,7 +95,7 @@ func (r *Router) endWatch(ended *watch, height block.Height) {
 			case height != 0:
 				slot.pending.MarkOrdered(height)
 				r.finishOperation(current, position, &slot.pending)
-			case current.options.Wait == receipt.WaitFinal:
+			case current.options.Wait == receipt.WaitFinal && !chain.IsSealed(r.config):
 				r.setState(current, position, slotUnanswered)
 				current.retryTime, r.scanTime = time.Time{}, time.Time{}
 			default:

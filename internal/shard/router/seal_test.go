@@ -1,0 +1,73 @@
+package router
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/ordering/client"
+	"github.com/pollard-pay/pollard/internal/platform/simulator"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/shard/query"
+)
+
+// setSeal gives r a view in which block 5 of epoch 1 is the last ordered one. seal may be nil.
+func setSeal(r *Router, seal *wire.Seal) {
+	r.ApplyUpdate(&client.Update{View: &chain.View{
+		Config: &wire.Config{Seal: seal, Placements: []*wire.Placement{{Replicas: []string{"node-1"}}}},
+		Shards: []chain.ShardStatus{{Epoch: 1, Number: 5, Leader: "node-1"}},
+	}})
+}
+
+func newUnsealedRouter(network wire.Network) *Router {
+	r := New(Options{
+		Incarnation: 2, Loop: simulator.NewScheduler(1).NewProcess().NewLoop(""), Network: network, StartTicking: func() {},
+		GetStepDelay: getZeroDelay, ListImpairedNodes: func() []string { return nil },
+	})
+	setSeal(r, nil)
+	return r
+}
+
+func TestOpenCallEndsAsDroppedAtASeal(t *testing.T) {
+	for _, wait := range []receipt.Wait{receipt.WaitFinal, receipt.WaitOutcome} {
+		network := &forwardRecorder{}
+		r := newUnsealedRouter(network)
+		var last receipt.Update
+		r.Submit([]block.Operation{{From: 1, To: 2, Amount: 1}}, []int32{0}, receipt.Options{Wait: wait, Timeout: time.Minute},
+			func(updates []receipt.Update) { last = updates[0] })
+		r.handleForwardReply(network.ids[0], []receipt.Update{{Receipt: receipt.Receipt{Status: receipt.StatusAccepted, Epoch: 1, Number: 6}}})
+		if r.Tick(r.Loop.Now()); last.Last {
+			t.Fatalf("wait %d: the call has ended with %v before the seal", wait, last.Status)
+		}
+		setSeal(r, new(wire.Seal))
+		if r.Tick(r.Loop.Now()); !last.Last || last.Status != receipt.StatusDropped || last.Epoch != 1 || len(network.ids) != 1 {
+			t.Errorf("wait %d: the last update is %+v after %d forwards, expected a drop in epoch 1 and no resend", wait, last, len(network.ids))
+		}
+	}
+}
+
+func TestLookupReportsOnlyTheBlocksAboveASealAsDropped(t *testing.T) {
+	for _, test := range []struct {
+		seal             *wire.Seal
+		number           block.Number
+		answer, expected receipt.Status
+	}{
+		{nil, 6, receipt.StatusAccepted, receipt.StatusAccepted},
+		{new(wire.Seal), 6, receipt.StatusAccepted, receipt.StatusDropped},
+		{new(wire.Seal), 6, receipt.StatusRejectionPending, receipt.StatusDropped},
+		// The leader has yet to learn that this block is ordered.
+		{new(wire.Seal), 5, receipt.StatusAccepted, receipt.StatusAccepted},
+		{new(wire.Seal), 5, receipt.StatusFinal, receipt.StatusFinal},
+	} {
+		r := newUnsealedRouter(&forwardRecorder{})
+		setSeal(r, test.seal)
+		var actual receipt.Receipt
+		r.Lookup(make([]receipt.Lookup, 1), query.Options{Timeout: time.Minute}, func(receipts []receipt.Receipt) { actual = receipts[0] })
+		r.handleReadReply(r.lastID, reply{updates: []receipt.Update{{Receipt: receipt.Receipt{Status: test.answer, Epoch: 1, Number: test.number}}}})
+		if actual.Status != test.expected || actual.Epoch != 1 {
+			t.Errorf("%+v: the receipt is %+v", test, actual)
+		}
+	}
+}
