@@ -21,6 +21,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/evidence"
 	"github.com/pollard-pay/pollard/internal/ledger/state"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 )
 
 const (
@@ -129,11 +130,33 @@ func (r *run) inspect(ctx context.Context) (err error) {
 	if r.settings, err = callMethod(ctx, r.Cluster, services.GetBackupSettings, new(pollardv1.GetBackupSettingsRequest)); err != nil {
 		return err
 	}
+	if r.isAwaitingHandOver(r.head) {
+		if err := r.waitForHandOver(ctx); err != nil {
+			return err
+		}
+		return r.inspect(ctx)
+	}
 	return r.head.CheckContinuation(ctx, location.Cluster{
 		ChainID: r.chain.GetChainId(), Height: block.Height(r.chain.GetHeight()), Generation: block.Generation(r.chain.GetGeneration()),
 		ReadChainHash: func(height block.Height) (string, error) {
 			return callMethod(ctx, r.Cluster, services.fetchChainHash, height)
 		},
+	})
+}
+
+// isAwaitingHandOver reports whether head is an earlier generation's in the cluster's own location, as just after
+// `set-history` or after a loss of the location's newest objects. Only the nodes may continue it.
+func (r *run) isAwaitingHandOver(head *location.Head) bool {
+	return r.isHistoryLocation() && r.settings.GetClusterVersion() >= version.V5 && head.Owner != nil && *head.Owner < block.Generation(r.chain.GetGeneration())
+}
+
+func (r *run) waitForHandOver(ctx context.Context) error {
+	return r.waitForHeight(ctx, "upload to "+r.Objects.String(), r.head.Height, func() (_ block.Height, isValid bool, _ error) {
+		head, err := location.OpenOrEmpty(ctx, r.Objects)
+		if err != nil {
+			return 0, false, err
+		}
+		return head.Height, !r.isAwaitingHandOver(head), nil
 	})
 }
 

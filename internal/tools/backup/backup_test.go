@@ -28,10 +28,11 @@ type fakeCluster struct {
 	pollardv1connect.UnimplementedLedgerServiceHandler
 	pollardv1connect.UnimplementedBackupServiceHandler
 	*locationtest.Chain
-	archived   *pollardv1.SetArchiveRequest
-	history    *pollardv1.HistorySettings
-	findErr    error
-	historyErr error
+	archived                   *pollardv1.SetArchiveRequest
+	history                    *pollardv1.HistorySettings
+	findErr                    error
+	historyErr                 error
+	generation, clusterVersion uint32
 }
 
 func newFakeCluster(t *testing.T, seed uint64, blockCount int) *fakeCluster {
@@ -57,7 +58,7 @@ func (c *fakeCluster) GetChain(_ context.Context, request *pollardv1.GetChainReq
 		height = block.Height(request.GetHeight())
 	}
 	genesis, err := proto.Marshal(c.Genesis)
-	return &pollardv1.GetChainResponse{ChainId: c.ChainID.String(), Height: uint64(height), ChainHash: c.GetChainHash(height).String(), Genesis: genesis}, err
+	return &pollardv1.GetChainResponse{ChainId: c.ChainID.String(), Height: uint64(height), ChainHash: c.GetChainHash(height).String(), Genesis: genesis, Generation: c.generation}, err
 }
 
 func (c *fakeCluster) ReadOpeningState(_ context.Context, request *pollardv1.ReadOpeningStateRequest, stream pollardv1connect.BackupServiceReadOpeningStateServerStream) error {
@@ -72,7 +73,7 @@ func (c *fakeCluster) ReadImportedReferences(_ context.Context, request *pollard
 }
 
 func (c *fakeCluster) GetBackupSettings(context.Context, *pollardv1.GetBackupSettingsRequest) (*pollardv1.GetBackupSettingsResponse, error) {
-	return &pollardv1.GetBackupSettingsResponse{ProofIterations: 1, History: c.history, ArchiveLocation: c.archived.GetLocation(), ArchivedHeight: c.archived.GetHeight()}, nil
+	return &pollardv1.GetBackupSettingsResponse{ProofIterations: 1, History: c.history, ArchiveLocation: c.archived.GetLocation(), ArchivedHeight: c.archived.GetHeight(), ClusterVersion: c.clusterVersion}, nil
 }
 
 func (c *fakeCluster) SetArchive(_ context.Context, request *pollardv1.SetArchiveRequest) (*pollardv1.SetArchiveResponse, error) {
