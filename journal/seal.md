@@ -24,8 +24,8 @@ These therefore remain, and each needs `--replaces-generation`:
 
 - **The asserted generation still runs.** It pays until it reads its location, and what it has ordered since the restore began is not in the restored cluster.
 - **A later generation has run, and no source knows it.** The restored cluster lacks its payments, and with a chance of 1 in 2,000 at 64 shards gets its number.
-- **A sealed ledger is restored twice, first from elsewhere.** A restore from a copy, from data directories alone or from a write-protected location cannot write the successor object where the seal points. That location
-  then looks exactly like one from which nobody has restored, and the same holds if it loses the restore's objects. The earlier restore warns of this if a source names that location.
+- **A sealed ledger is restored twice, first from elsewhere, while its location cannot be reached or written.** That location then looks exactly like one from which nobody has restored, and the same holds if it loses
+  the restore's objects. The earlier restore warns of this if a source names that location. A copy with the original's name, such as the same path on another site, cannot be told from it, and needs no flag.
 
 ## Options
 
@@ -74,10 +74,25 @@ It reads only the shared prefix, and would take the last manifest there for the 
   `--replaces-generation 1023998` left one generation for all later restores: one beyond four random draws now needs `--generation`. And a sealed cluster reported each shard as stalled, and the evidence of an unconsumed credit as temporarily unavailable.
 - A test raised the number of requests after which a restore fails, in one location, and never ended. Each attempt that failed before its first manifest added a successor object, and so more than one request to the next attempt.
 
-## Left as it is
+## A restore from elsewhere
 
-An operation that was accepted but not ordered at the seal stays pending in the sealed cluster, and is not found in the restored one, where it is resent. Reporting it as dropped would need a new epoch on every shard and leaders that refuse
-all operations, in a cluster that is about to be stopped.
+At first a restore from a copy or from disks alone only warned about the old location, and an independent check got two writable clusters in two ways. A sealed location allowed one more restore without any flag. And disks whose
+seal named their successor accepted `--replaces-generation 0` again, since only their own generation was read.
+
+| Option | Verdict |
+| --- | --- |
+| Require the assertion after a seal too | Rejected. The refusal would suggest the old generation, which is just as false |
+| Refuse unless the named location can be written | Rejected. Its loss is the usual reason to restore from elsewhere |
+| Write a successor object to every recorded location | Rejected. A writable drill from a copy, on a host that reaches the bucket but not the API, would end the live ledger for good through a location that the command does not name |
+| **Read every recorded location, and write to a sealed one** | Chosen. A sealed chain has nothing left to lose. The read also finds a later restore, and final blocks that a stale copy lacks |
+
+That write precedes the one to the source, so of concurrent restores from a sealed location and from its copies only one wins. The location then names a generation that has no manifest there. That generation can take it with
+`set-history`, and a later one needs another location. In the test of this, `backup` ran before the nodes' first manifest, and said that generation 0 had "taken the location over". It now waits for that manifest.
+
+## Operations that are pending at the seal
+
+They first stayed pending for ever, against P4, because a drop seemed to need a new epoch on every shard. It does not: a sealed chain's last block numbers are final, so the router reports every pending receipt above them as dropped,
+in open calls and in lookups. The leaders are unchanged.
 
 ## Tests
 

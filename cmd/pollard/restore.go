@@ -9,6 +9,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/cluster/config"
 	"github.com/pollard-pay/pollard/internal/cluster/datadir"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/objectstore"
 	"github.com/pollard-pay/pollard/internal/tools/restore"
 	"github.com/pollard-pay/pollard/internal/tools/survivors"
 )
@@ -65,6 +66,7 @@ Two clusters must never spend the same money, so a restore needs either the old 
 		options := restore.Options{
 			ConfigDirectory: *configDirectory, Generation: block.Generation(generation), IsReadOnly: *isReadOnly,
 			Progress: newBlockProgress(command), Warn: func(warning string) { fmt.Fprintln(command.ErrOrStderr(), warning) },
+			OpenLocation: func(name string) (objectstore.Store, error) { return openObjects(command, name, timeout) },
 		}
 		switch {
 		case flags.Changed("height"):

@@ -162,3 +162,29 @@ func TestRestoreAfterASealUnderLoadLosesNoFinalPayment(t *testing.T) {
 	waitForStatus(t, restored.Cluster, isSettled)
 	restored.RunCommand(t, "audit").RequireSuccess(t)
 }
+
+func TestSealDropsAPendingPaymentAndAllowsNoRestoreAfterOneFromDisks(t *testing.T) {
+	t.Parallel()
+	location := t.TempDir()
+	l := &loadedLedger{Cluster: harness.Start(t, harness.Options{Shards: 2, Accounts: 10, InitialBalance: 1000, Provers: 1, Arguments: []string{"--history-location", location}})}
+	ledger := l.NewClient(t)
+	harness.RequireFinal(t, ledger, client.Transfer{From: 1, To: 3, Amount: 1})
+	l.GetProcess("prover-1").Kill(t)
+	payment := client.Transfer{ID: client.NewID(), From: 1, To: 3, Amount: 1}
+	receipts, err := ledger.CreateTransfers(t.Context(), []client.Transfer{payment}, client.SubmitOptions{WaitAccepted: true})
+	harness.RequireNoError(t, err)
+	lookup := fmt.Sprintf(`{"keys": [{"id": "%s", "from": 1, "epoch": %d}]}`, payment.ID, receipts[0].Epoch)
+	requireAnswer(t, l.Cluster, "GetTransfers", lookup, "STATUS_ACCEPTED")
+	l.RunCommand(t, "cluster", "seal", "--timeout="+harness.Timeout.String()).RequireSuccess(t)
+	waitForAdmission(t, l.Cluster, "is sealed")
+	requireAnswer(t, l.Cluster, "GetTransfers", lookup, "STATUS_DROPPED")
+	l.KillAll(t)
+
+	sourceFlags := []string{"--from-data-dir", l.Directory}
+	l.replaceCluster(t, sourceFlags...)
+	harness.RequireFinal(t, l.NewClient(t), payment)
+	harness.RunCommand(t, "restore", "--from", location, "--data-dir", t.TempDir()).RequireFailure(t, "has already replaced generation 0")
+	harness.RunCommand(t, append(sourceFlags, "restore", "--data-dir", t.TempDir(), "--replaces-generation=0")...).RequireFailure(t, "has since created generation")
+	l.RunCommand(t, "cluster", "set-history", "--location", location).RequireSuccess(t)
+	l.RunCommand(t, "backup", "--to", location, "--verify").RequireSuccess(t)
+}

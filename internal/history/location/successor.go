@@ -81,6 +81,17 @@ func (s *Successor) create(ctx context.Context, objects objectstore.Store) error
 	return createObject(ctx, objects, FormatSuccessorName(s.Predecessor), data)
 }
 
+// CreateSuccessors records that generation has replaced each of predecessors. It returns ErrConflict if another attempt was first.
+func CreateSuccessors(ctx context.Context, objects objectstore.Store, chainID string, predecessors []block.Generation, generation block.Generation, attempt string) error {
+	for _, predecessor := range predecessors {
+		successor := Successor{ChainID: chainID, Predecessor: predecessor, Generation: generation, Attempt: attempt}
+		if err := successor.create(ctx, objects); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // RestoredCluster describes the result of a restore.
 type RestoredCluster struct {
 	Generation block.Generation
@@ -167,11 +178,8 @@ func (h *Head) startPrefix(ctx context.Context, first Manifest, generation block
 		}
 		first.Origin = h.Origin // Format 1 had no such object.
 	}
-	for _, predecessor := range predecessors {
-		successor := Successor{ChainID: first.ChainID, Predecessor: predecessor, Generation: generation, Attempt: attempt}
-		if err := successor.create(ctx, h.objects); err != nil {
-			return nil, err
-		}
+	if err := CreateSuccessors(ctx, h.objects, first.ChainID, predecessors, generation, attempt); err != nil {
+		return nil, err
 	}
 	first.Number = GetFirstManifestNumber(generation)
 	return h.createNext(ctx, first)

@@ -43,7 +43,9 @@ func (r *restorer) restoreChain(ctx context.Context, clusterDirectory string) er
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	r.warnOfUninformedLocations()
+	if err := r.checkRecordedLocations(ctx); err != nil {
+		return err
+	}
 	if continuesLocation {
 		r.continueHistory(location.GetFirstManifestNumber(claim.generation))
 	}
@@ -74,15 +76,18 @@ func (r *restorer) startGeneration(generation block.Generation) {
 
 // replaceOldCluster is the last step before the new cluster can start. Its data must be durable.
 func (r *restorer) replaceOldCluster(ctx context.Context) error {
-	if r.claim == nil || r.claim.state == successionUnrecorded {
+	if r.claim == nil {
 		return nil
+	}
+	if err := r.claimSealedLocations(ctx); err != nil || r.claim.state == successionUnrecorded {
+		return err
 	}
 	return r.claim.handOver(ctx, r.describeCluster())
 }
 
 // explainFailure adds to err, which may be nil, what the failed restore may have changed.
 func (r *restorer) explainFailure(err error) error {
-	if err != nil && r.claim != nil && r.claim.state == successionAttempted {
+	if err != nil && r.claim != nil && (r.claim.state == successionAttempted || r.claim.hasWrittenSealedLocation) {
 		return fmt.Errorf("%w; the location may already name generation %d, which will never run: repeat the restore with --replaces-generation %[2]d", err, r.claim.generation)
 	}
 	return err

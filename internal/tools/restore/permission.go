@@ -25,7 +25,7 @@ const maxUnknownRestores = 4
 // beginSuccession decides whether the restored cluster may be writable, and chooses its generation. A destroyed cluster and
 // a partitioned one look alike, so that takes the old chain's seal or the operator's assertion.
 func (r *restorer) beginSuccession(ctx context.Context) (_ *succession, err error) {
-	s := &succession{head: r.Head}
+	s := &succession{head: r.Head, attempt: rand.Text()}
 	// newest is the last generation that a source knows to have been restored, and used the greatest one in any use.
 	var newest, used block.Generation
 	if r.Head != nil {
@@ -34,11 +34,10 @@ func (r *restorer) beginSuccession(ctx context.Context) (_ *succession, err erro
 		}
 		newest, used = slices.Max(s.predecessors), r.Head.LastGeneration
 	}
-	var survivingGeneration block.Generation
 	for _, config := range r.sourceConfigs {
-		survivingGeneration = max(survivingGeneration, (&chain.View{Config: config}).Generation())
+		recorded := max((&chain.View{Config: config}).Generation(), block.Generation(config.GetSeal().GetSuccessorGeneration()))
+		newest, used = max(newest, recorded), max(used, recorded)
 	}
-	newest = max(newest, survivingGeneration)
 	switch asserted := r.ReplacedGeneration; {
 	case asserted == nil:
 		if err := r.checkSeal(newest); err != nil {
@@ -46,48 +45,46 @@ func (r *restorer) beginSuccession(ctx context.Context) (_ *succession, err erro
 		}
 		s.isSealed = true
 	case *asserted < newest:
-		return nil, fmt.Errorf("--replaces-generation is %d, but a restore has since created generation %d: if that one will never run either, pass --replaces-generation %[2]d",
-			*asserted, newest)
-	case r.Generation == 0 && *asserted > computeMaxPlausibleGeneration(r.Head, survivingGeneration, int(r.genesis.GetShardCount())):
+		return nil, newStaleAssertionError(*asserted, newest)
+	case r.Generation == 0 && *asserted > computeMaxPlausibleGeneration(used, int(r.genesis.GetShardCount())):
 		return nil, fmt.Errorf("--replaces-generation is %d, far above any that a source knows, and would use up the generations below it for good: "+
 			"check the number and, if it is right, add --generation with a greater one", *asserted)
 	default:
 		newest = *asserted
 	}
-	if s.generation, err = chooseGeneration(r.Generation, max(newest, used), int(r.genesis.GetShardCount())); err != nil || r.Head == nil {
-		return s, err
+	s.replaced = newest
+	if s.generation, err = chooseGeneration(r.Generation, max(newest, used), int(r.genesis.GetShardCount())); err != nil {
+		return nil, err
 	}
-	if newest > max(r.Head.GetGeneration(), survivingGeneration) {
-		r.Warn(fmt.Sprintf("%s has no manifest of generation %d, so the restore lacks what only that cluster has ordered.", r.Head.Objects(), newest))
+	if newest > r.getSourceGeneration() {
+		r.Warn(fmt.Sprintf("No source has data of generation %d, so the restore lacks what only that cluster has ordered.", newest))
+	}
+	if r.Head == nil {
+		return s, nil
 	}
 	return s, s.checkWritable(ctx, r.Generation != 0, r.Warn)
 }
 
-// computeMaxPlausibleGeneration bounds the generations that maxUnknownRestores after those of the sources can have drawn. head may be nil.
-func computeMaxPlausibleGeneration(head *location.Head, known block.Generation, shardCount int) block.Generation {
-	if head != nil {
-		known = max(known, head.LastGeneration)
-	}
-	limit := max(block.GetMaxGeneration(shardCount), known)
-	return known + maxUnknownRestores*((limit-known)/generationRangeDivisor+1)
+func newStaleAssertionError(asserted, newest block.Generation) error {
+	return fmt.Errorf("--replaces-generation is %d, but a restore has since created generation %d: if that one will never run either, pass --replaces-generation %[2]d",
+		asserted, newest)
 }
 
-// warnOfUninformedLocations names the old cluster's locations that get no successor object. One that has a seal, now or
-// later, would allow another restore without an assertion. It follows rebuildData.
-func (r *restorer) warnOfUninformedLocations() {
-	names := []string{r.state.Config.GetHistory().GetLocation()}
-	for _, config := range r.sourceConfigs {
-		names = append(names, config.GetHistory().GetLocation(), config.GetSeal().GetLocation())
-	}
+// getSourceGeneration returns the greatest generation whose data a source has.
+func (r *restorer) getSourceGeneration() (generation block.Generation) {
 	if r.Head != nil {
-		names = append(names, r.Head.SealLocation)
+		generation = r.Head.GetGeneration()
 	}
-	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
-		if name != "" && (r.claim.state == successionUnrecorded || name != r.Head.Objects().String()) {
-			r.Warn(fmt.Sprintf("The old cluster's location %s does not learn of this restore. Do not restore from it "+
-				"unless 'pollard cluster set-history' has given it to the new cluster.", name))
-		}
+	for _, config := range r.sourceConfigs {
+		generation = max(generation, (&chain.View{Config: config}).Generation())
 	}
+	return generation
+}
+
+// computeMaxPlausibleGeneration bounds the generations that maxUnknownRestores after known can have drawn.
+func computeMaxPlausibleGeneration(known block.Generation, shardCount int) block.Generation {
+	limit := max(block.GetMaxGeneration(shardCount), known)
+	return known + maxUnknownRestores*((limit-known)/generationRangeDivisor+1)
 }
 
 // checkSeal returns an error unless the location has the seal of the generation newest, and is the one that this names. Only

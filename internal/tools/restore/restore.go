@@ -23,6 +23,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/node"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/ordering/orderer"
+	"github.com/pollard-pay/pollard/internal/platform/objectstore"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/tools/backup"
 	"github.com/pollard-pay/pollard/internal/tools/survivors"
@@ -58,6 +59,8 @@ type Options struct {
 	Progress   backup.ProgressFunc
 	// AskNodes, if not nil, replaces liveness.AskNodes.
 	AskNodes func(ctx context.Context, endpoints []string, chainID string) []liveness.Answer
+	// OpenLocation opens a location that a source records for the old cluster. If it is nil, none of them is accessed.
+	OpenLocation func(name string) (objectstore.Store, error)
 	// Warn is called by one goroutine at a time.
 	Warn func(string)
 }

@@ -2,7 +2,6 @@ package restore
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -39,14 +38,19 @@ const (
 // succession makes the new generation the successor of the old one in the location. That happens only once every process's
 // data is durable, so a restore that fails or is refused before stops nothing.
 type succession struct {
-	state      successionState
-	generation block.Generation
+	state successionState
+	// generation replaces replaced, the one that ran last. attempt is that of location.Successor.
+	generation, replaced block.Generation
+	attempt              string
 	// head is nil without a location. Otherwise it is the one that is restored, or a probe with its blocks.
 	head *location.Head
 	// predecessors are the generations that get a successor object, in ascending order.
 	predecessors []block.Generation
 	// isSealed means that the restore relies on the old chain's seal, and not on the operator's assertion.
 	isSealed bool
+	// sealedLocations are no sources, and get only successor objects. hasWrittenSealedLocation means that one may name generation.
+	sealedLocations          []sealedLocation
+	hasWrittenSealedLocation bool
 }
 
 // checkWritable decides whether the location will record the succession, and probes an owner of cluster version 4.
@@ -80,6 +84,10 @@ func (s *succession) checkWritable(ctx context.Context, isGenerationExplicit boo
 
 func (s *succession) newLiveError() error {
 	return fmt.Errorf("a live cluster or another restore is writing to %s: %s", s.head.Objects(), liveClusterAdvice)
+}
+
+func newLostRaceError(objects objectstore.Store) error {
+	return fmt.Errorf("another restore has replaced the old cluster in %s meanwhile: use the cluster of that one", objects)
 }
 
 func (s *succession) explainWriteError(err error) error {
@@ -131,14 +139,14 @@ func (s *succession) handOver(ctx context.Context, restored location.RestoredClu
 	writeContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(handOverGracePeriod, cancel) })()
-	restored.Generation, restored.Predecessors, restored.Attempt = s.generation, s.predecessors, rand.Text()
+	restored.Generation, restored.Predecessors, restored.Attempt = s.generation, s.predecessors, s.attempt
 	for attempt := 1; ; attempt++ {
 		_, err := s.head.HandOver(writeContext, restored)
 		if errors.Is(err, location.ErrConflict) {
 			if s.state = successionPending; s.head.ContinuesSharedPrefix() {
 				return s.newLiveError()
 			}
-			return fmt.Errorf("another restore has replaced the old cluster in %s meanwhile: use the cluster of that one", s.head.Objects())
+			return newLostRaceError(s.head.Objects())
 		}
 		if s.state = successionAttempted; err == nil || attempt == maxHandOverAttempts || writeContext.Err() != nil {
 			return s.explainWriteError(err)

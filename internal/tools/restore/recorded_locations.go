@@ -1,0 +1,124 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/history/location"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+// A restore from a copy or from data directories also reads the locations that its sources record for the old cluster, since
+// those may know of a later restore or of later blocks. It writes only to one whose chain is sealed, which would otherwise
+// allow another restore without an assertion. In any other, a successor object would end a cluster that the operator has
+// not named. See journal/seal.md.
+
+// recordedLocationTimeout limits the reads of one such location, and its writes. Its outage may be the reason for the restore.
+const recordedLocationTimeout = 10 * time.Second
+
+// sealedLocation is a recorded location in which predecessors get a successor object.
+type sealedLocation struct {
+	head         *location.Head
+	predecessors []block.Generation
+}
+
+// listRecordedLocations follows rebuildData.
+func (r *restorer) listRecordedLocations() []string {
+	names := []string{r.state.Config.GetHistory().GetLocation()}
+	for _, config := range r.sourceConfigs {
+		names = append(names, config.GetHistory().GetLocation(), config.GetSeal().GetLocation())
+	}
+	if r.Head != nil {
+		names = append(names, r.Head.SealLocation)
+	}
+	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(names))), func(name string) bool { return name == "" })
+}
+
+// checkRecordedLocations returns an error if one of them forbids the restore, and sets claim.sealedLocations. It follows rebuildData.
+func (r *restorer) checkRecordedLocations(ctx context.Context) error {
+	for _, name := range r.listRecordedLocations() {
+		if r.Head != nil && name == r.Head.Objects().String() {
+			if r.claim.state == successionUnrecorded {
+				r.warnOfUninformedLocation(name, errors.New("it is write-protected"))
+			}
+			continue
+		}
+		head, predecessors, err := r.readRecordedLocation(ctx, name)
+		if err != nil {
+			r.warnOfUninformedLocation(name, err)
+			continue
+		}
+		if newest := slices.Max(predecessors); newest > r.claim.replaced {
+			return fmt.Errorf("according to the old cluster's location %s, %w", name, newStaleAssertionError(r.claim.replaced, newest))
+		}
+		if err := r.checkLocationNotAhead(head); err != nil {
+			return err
+		}
+		isNamedBySeal := func(config *wire.Config) bool { return config.GetSeal().GetLocation() == name }
+		// The location may get the manifest with the seal only after this restore.
+		if head.SealLocation != "" || slices.ContainsFunc(r.sourceConfigs, isNamedBySeal) || r.Head != nil && r.Head.SealLocation == name {
+			r.claim.sealedLocations = append(r.claim.sealedLocations, sealedLocation{head, predecessors})
+		} else {
+			r.warnOfUninformedLocation(name, errors.New("it has no seal, and is not the source"))
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// readRecordedLocation returns the newest manifest of the location name, and the result of findPredecessors.
+func (r *restorer) readRecordedLocation(ctx context.Context, name string) (*location.Head, []block.Generation, error) {
+	if r.OpenLocation == nil {
+		return nil, nil, errors.New("the restore accesses only its sources")
+	}
+	ctx, cancel := context.WithTimeout(ctx, recordedLocationTimeout)
+	defer cancel()
+	objects, err := r.OpenLocation(name)
+	if err != nil {
+		return nil, nil, err
+	}
+	head, err := location.Open(ctx, objects)
+	if err != nil {
+		return nil, nil, err
+	}
+	if head.ChainID != r.state.ChainID.String() {
+		return nil, nil, fmt.Errorf("it holds chain %s", head.ChainID)
+	}
+	predecessors, err := findPredecessors(ctx, head, &r.claim.replaced)
+	return head, predecessors, err
+}
+
+// checkLocationNotAhead refuses the loss of blocks that only a recorded location has. An earlier generation's manifest, and
+// one that a restore has written, may list blocks whose loss the operator has already accepted.
+func (r *restorer) checkLocationNotAhead(head *location.Head) error {
+	if r.Height >= min(r.heightLimit, head.Height) || head.Uploader == "" || head.GetGeneration() < r.getSourceGeneration() {
+		return nil
+	}
+	return fmt.Errorf("the sources end at height %d, but the old cluster's location %s has final blocks up to height %d: pass it with --from. "+
+		"Otherwise --discard-above %[1]d accepts their loss", r.Height, head.Objects(), head.Height)
+}
+
+// claimSealedLocations creates the successor objects of claim.sealedLocations. It fails only if another restore was first.
+func (r *restorer) claimSealedLocations(ctx context.Context) error {
+	for _, sealed := range r.claim.sealedLocations {
+		objects := sealed.head.Objects()
+		writeContext, cancel := context.WithTimeout(ctx, recordedLocationTimeout)
+		err := location.CreateSuccessors(writeContext, objects, sealed.head.ChainID, sealed.predecessors, r.claim.generation, r.claim.attempt)
+		cancel()
+		if errors.Is(err, location.ErrConflict) {
+			return newLostRaceError(objects)
+		}
+		if r.claim.hasWrittenSealedLocation = true; err != nil {
+			r.warnOfUninformedLocation(objects.String(), err)
+		}
+	}
+	return context.Cause(ctx)
+}
+
+func (r *restorer) warnOfUninformedLocation(name string, cause error) {
+	r.Warn(fmt.Sprintf("The old cluster's location %s does not learn of this restore (%v). Do not restore from it "+
+		"unless 'pollard cluster set-history' has given it to the new cluster.", name, cause))
+}

@@ -1,0 +1,112 @@
+package restore
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/pollard-pay/pollard/internal/cluster/config"
+	"github.com/pollard-pay/pollard/internal/history/location"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/objectstore"
+	"github.com/pollard-pay/pollard/internal/platform/objectstore/objectstoretest"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/tools/survivors"
+)
+
+func TestRestoreFromDisksKnowsTheSuccessorInTheirSeal(t *testing.T) {
+	t.Parallel()
+	// The successor is far enough from generation 0 to count as mistyped if no source knew it.
+	const successor = 30_000
+	for asserted, expected := range map[block.Generation]string{0: "has since created generation 30000", successor: "No source has data of generation 30000"} {
+		var warnings []string
+		r := newRestorer(t, nil, Options{ReplacedGeneration: &asserted}, &warnings)
+		r.sourceConfigs = []*wire.Config{{Seal: &wire.Seal{SuccessorGeneration: successor}}}
+		claim, err := r.beginSuccession(t.Context())
+		if actual := fmt.Sprint(err, warnings); !strings.Contains(actual, expected) || err == nil && claim.generation <= successor {
+			t.Errorf("assertion %d: got %q and %+v, expected %q", asserted, actual, claim, expected)
+		}
+	}
+}
+
+func TestRestoreFromACopyConsultsTheRecordedLocation(t *testing.T) {
+	t.Parallel()
+	topology, err := config.NewLocalTopology(config.LocalOptions{NodeCount: 3, ReplicaCount: 3, ProverCount: 1, BasePort: config.DefaultBasePort})
+	requireNoError(t, err)
+	amendManifest := func(change func(*location.Manifest)) func(*objectstoretest.Memory) {
+		return func(objects *objectstoretest.Memory) {
+			head, err := location.Open(t.Context(), objects)
+			requireNoError(t, err)
+			_, err = head.Amend(t.Context(), change)
+			requireNoError(t, err)
+		}
+	}
+	failWrites := func(err error) func(*objectstoretest.Memory) {
+		return func(objects *objectstoretest.Memory) {
+			objects.Hook = func(operation objectstoretest.Operation, _ string) error {
+				return map[objectstoretest.Operation]error{objectstoretest.BeforeWrite: err}[operation]
+			}
+		}
+	}
+	writeSuccessor := func(objects *objectstoretest.Memory) {
+		head, err := location.Open(t.Context(), objects)
+		requireNoError(t, err)
+		requireNoError(t, location.CreateSuccessors(t.Context(), objects, head.ChainID, []block.Generation{0}, 7, "other attempt"))
+	}
+	loseRace := func(objects *objectstoretest.Memory) {
+		objects.Hook = func(operation objectstoretest.Operation, _ string) error {
+			if operation == objectstoretest.BeforeWrite {
+				objects.Hook = nil
+				writeSuccessor(objects)
+			}
+			return nil
+		}
+	}
+	addBlocks := amendManifest(func(next *location.Manifest) { next.Height, next.Uploader = 60, "node-1" })
+	removeSeal := amendManifest(func(next *location.Manifest) { next.SealLocation = "" })
+	keepLocation := func(*objectstoretest.Memory) {}
+	sealed := newUploadedLocation(t, 0, "memory")
+	for name, test := range map[string]struct {
+		changeOriginal func(*objectstoretest.Memory)
+		// isCopyUnsealed means that only a data directory's configuration records the original.
+		isCopyUnsealed bool
+		heightRule     HeightRule
+		expected       string
+		// expectedSuccessor is the last generation that the original knows after the restore, which creates generation 9.
+		expectedSuccessor block.Generation
+	}{
+		"sealed":               {keepLocation, false, NewestHeight, "<nil> []", 9},
+		"copy before the seal": {keepLocation, true, NewestHeight, "<nil> []", 9},
+		"seal not uploaded":    {removeSeal, false, NewestHeight, "<nil> []", 9},
+		"unsealed":             {removeSeal, true, NewestHeight, "<nil> [The old cluster's location memory does not learn", 0},
+		"already restored":     {writeSuccessor, false, NewestHeight, "pass --replaces-generation 7", 7},
+		"concurrent restore":   {loseRace, false, NewestHeight, "another restore has replaced the old cluster in memory", 7},
+		"write-protected":      {failWrites(os.ErrPermission), false, NewestHeight, "<nil> [The old cluster's location memory does not learn", 0},
+		"later blocks":         {addBlocks, true, NewestHeight, "has final blocks up to height 60", 0},
+		"accepted loss":        {addBlocks, true, DiscardAboveHeight, "<nil>", 9},
+	} {
+		t.Run(name, func(t *testing.T) {
+			original, copied := sealed.Copy("memory"), sealed.Copy("copy")
+			test.changeOriginal(original)
+			var warnings []string
+			options := Options{
+				ReplacedGeneration: new(block.Generation), Generation: 9, Height: 50, HeightRule: test.heightRule, Topology: topology, Progress: ignoreProgress,
+				OpenLocation: func(string) (objectstore.Store, error) { return original, nil },
+			}
+			if test.isCopyUnsealed {
+				removeSeal(copied)
+				options.Directories = &survivors.Directories{Config: &wire.Config{History: &wire.HistoryConfig{Location: "memory"}}}
+			}
+			options = newRestorer(t, copied, options, &warnings).Options
+			_, err := CreateCluster(t.Context(), t.TempDir(), options)
+			successor, readErr := location.FindLastSuccessor(t.Context(), original, options.Head.ChainID, 0)
+			if actual := fmt.Sprint(err, " ", warnings); !strings.Contains(actual, test.expected) || successor != test.expectedSuccessor || readErr != nil {
+				t.Errorf("got %q and successor %d with error %v, expected %q and %d", actual, successor, readErr, test.expected, test.expectedSuccessor)
+			}
+			if err != nil && len(copied.ListNames(location.FormatSuccessorName(0))) > 0 {
+				t.Error("a refused restore has written a successor object to the copy")
+			}
+		})
+	}
+}
