@@ -96,21 +96,42 @@ func TestStalledReservationWithholdsNoCreationWithTheSameFormShards(t *testing.T
 	})
 }
 
+// requireLoad loads row, which must then name the account expected. If that is not the row's own, both the check before the load
+// and the load's response must tell the caller so.
+func requireLoad(ctx context.Context, t *testing.T, service *submission.Service, row *pollardv1.AccountReference, isComplete bool, expected uint64) {
+	t.Helper()
+	rows := []*pollardv1.AccountReference{row}
+	checked, err := service.CheckReferences(ctx, &pollardv1.CheckReferencesRequest{References: rows})
+	requireNoError(t, err)
+	loaded, err := service.LoadReferences(ctx, &pollardv1.LoadReferencesRequest{References: rows, Complete: isComplete})
+	requireNoError(t, err)
+	if isConflict := expected != row.GetAccount(); (len(checked.GetConflicts()) > 0) != isConflict || !slices.Equal(loaded.GetIds(), []uint64{expected}) {
+		t.Errorf("{%v} has the conflicts %v and the ids %v, expected account %d and isConflict %t", row, checked.GetConflicts(), loaded.GetIds(), expected, isConflict)
+	}
+}
+
 func TestLoadKeepsTheAccountOfEachImportedUnicodeForm(t *testing.T) {
 	table := exactReferenceTable{"\u00e9": 4, "e\u0301": 8, "a\u0301": 12, "\u00e1": 16}
-	forms, expected := []string{"\u00e9", "e\u0301", "a\u0301", "\u00e1", "\u00f3", "o\u0301"}, []uint64{4, 8, 12, 16, 20, 20}
-	runUpgradedCall(t, importedNode{newReservingNode(nil)}, func(ctx context.Context, t *testing.T, ledger *backend.Ledger, service *submission.Service) {
-		ledger.Imported = table
-		// The last two forms are not in the import, so they are one reference.
-		for index, form := range forms {
-			_, err := service.LoadReferences(ctx, &pollardv1.LoadReferencesRequest{
-				References: []*pollardv1.AccountReference{{Reference: form, Account: uint64(4 * (index + 1))}}, Complete: index == len(table)-1,
-			})
-			requireNoError(t, err)
-		}
-		ledger.Imported = nil
-		requireNamedAccounts(ctx, t, ledger, forms, expected...)
-	})
+	// The last two forms are not in the import, so they are one reference.
+	forms := []string{"\u00e9", "e\u0301", "a\u0301", "\u00e1", "\u00f3", "o\u0301"}
+	for _, test := range []struct {
+		imported backend.ImportedReferences
+		expected []uint64
+	}{
+		{table, []uint64{4, 8, 12, 16, 20, 20}},
+		// Nothing shows that the import has both forms, so each second one is a conflict.
+		{nil, []uint64{4, 4, 12, 12, 20, 20}},
+	} {
+		runUpgradedCall(t, importedNode{newReservingNode(nil)}, func(ctx context.Context, t *testing.T, ledger *backend.Ledger, service *submission.Service) {
+			ledger.Imported = test.imported
+			for index, form := range forms {
+				row := &pollardv1.AccountReference{Reference: form, Account: uint64(4 * (index + 1))}
+				requireLoad(ctx, t, service, row, index == len(table)-1, test.expected[index])
+			}
+			ledger.Imported = nil
+			requireNamedAccounts(ctx, t, ledger, forms, test.expected...)
+		})
+	}
 }
 
 // loadDecomposedForm loads the NFD form of "\u00e9" for account through a node without a table. It returns an error unless that
@@ -297,9 +318,8 @@ func TestLoadMakesEveryFormFindAnUnnormalizedReference(t *testing.T) {
 			if imported == nil { // Nothing shows that the import has both forms, so the fourth row is a conflict.
 				expected[4] = 12
 			}
-			for index, row := range rows {
-				_, err := service.LoadReferences(ctx, &pollardv1.LoadReferencesRequest{References: []*pollardv1.AccountReference{row}, Complete: index == len(rows)-1})
-				requireNoError(t, err)
+			for index, row := range slices.Concat(rows, rows) {
+				requireLoad(ctx, t, service, row, index == len(rows)-1, expected[1+index%len(rows)])
 			}
 			for _, ledger.Imported = range []backend.ImportedReferences{nil, imported} {
 				requireNamedAccounts(ctx, t, ledger, []string{"Nguy\u1ec5n", "Nguye\u0302\u0303n", "K", "\u00ea\u0301", "\u1ebf"}, expected...)
