@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -33,6 +34,13 @@ func (s *simulation) handLocationOver() {
 	}); err != nil {
 		s.failf("hand the location over: %v", err)
 	}
+}
+
+// hasSeenSeal reports whether the view of the node nodeName has a seal, after which no resend can succeed.
+func (s *simulation) hasSeenSeal(nodeName string) bool {
+	return slices.ContainsFunc(s.nodes, func(m *machine) bool {
+		return m.name == nodeName && m.node != nil && m.node.Ordering().View() != nil && chain.IsSealed(m.node.Ordering().View().Config)
+	})
 }
 
 // waitForSeal returns the height of the first view that has a seal.

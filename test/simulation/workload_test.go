@@ -158,7 +158,7 @@ func (s *simulation) recordUpdate(current *attempt, update receipt.Update) {
 	s.logger.Debug("receipt", "node", current.node, "id", current.operation.ID, "update", update)
 	wait := current.options.Wait
 	if current.isFinished || !update.Last && (wait != receipt.WaitOutcome || !update.Status.IsPending()) ||
-		update.Status == receipt.StatusDropped && wait == receipt.WaitFinal {
+		update.Status == receipt.StatusDropped && wait == receipt.WaitFinal && !s.hasSeenSeal(current.node) {
 		s.failf("%v with %+v got %+v after %+v", current.invocation, current.options, update, current.receipts)
 	}
 	current.receipts, current.isFinished = append(current.receipts, timedReceipt{update.Receipt, s.Now()}), update.Last

@@ -115,16 +115,25 @@ func (r *Router) Lookup(lookups []receipt.Lookup, options query.Options, done fu
 		indexes := attemptIndexes[next.id]
 		delete(attemptIndexes, next.id)
 		for _, update := range next.updates {
-			if update.Status.IsPending() && r.isAboveSeal(update.Number) {
-				update.Receipt = r.newDroppedReceipt(update.Epoch)
-			}
 			if update.Index < len(indexes) && !receipts[indexes[update.Index]].Status.IsOrdered() {
-				receipts[indexes[update.Index]] = update.Receipt
+				receipts[indexes[update.Index]] = r.applySeal(lookups[indexes[update.Index]], update.Receipt)
 			}
 		}
 		return !slices.ContainsFunc(receipts, isOpen)
 	}
 	r.startRead(options, current)
+}
+
+// applySeal replaces a pending answer whose block will never be ordered with what a lookup gives after a failover.
+func (r *Router) applySeal(lookup receipt.Lookup, answer receipt.Receipt) receipt.Receipt {
+	switch {
+	case !answer.Status.IsPending() || !r.isAboveSeal(answer.Number):
+		return answer
+	case lookup.Epoch != 0 && lookup.Epoch.Generation() == answer.Epoch.Generation():
+		return r.newDroppedReceipt(lookup.Epoch)
+	default:
+		return receipt.Receipt{Status: receipt.StatusNotFound, Shard: r.Shard}
+	}
 }
 
 func (r *Router) startRead(options query.Options, current *read) {

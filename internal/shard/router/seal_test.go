@@ -52,21 +52,24 @@ func TestLookupReportsOnlyTheBlocksAboveASealAsDropped(t *testing.T) {
 	for _, test := range []struct {
 		seal             *wire.Seal
 		number           block.Number
+		lookupEpoch      block.Epoch
 		answer, expected receipt.Status
 	}{
-		{nil, 6, receipt.StatusAccepted, receipt.StatusAccepted},
-		{new(wire.Seal), 6, receipt.StatusAccepted, receipt.StatusDropped},
-		{new(wire.Seal), 6, receipt.StatusRejectionPending, receipt.StatusDropped},
+		{nil, 6, 1, receipt.StatusAccepted, receipt.StatusAccepted},
+		{new(wire.Seal), 6, 1, receipt.StatusAccepted, receipt.StatusDropped},
+		{new(wire.Seal), 6, 1, receipt.StatusRejectionPending, receipt.StatusDropped},
+		{new(wire.Seal), 6, 0, receipt.StatusAccepted, receipt.StatusNotFound},
+		{new(wire.Seal), 6, block.Generation(7).FirstEpoch(), receipt.StatusAccepted, receipt.StatusNotFound},
 		// The leader has yet to learn that this block is ordered.
-		{new(wire.Seal), 5, receipt.StatusAccepted, receipt.StatusAccepted},
-		{new(wire.Seal), 5, receipt.StatusFinal, receipt.StatusFinal},
+		{new(wire.Seal), 5, 1, receipt.StatusAccepted, receipt.StatusAccepted},
+		{new(wire.Seal), 5, 1, receipt.StatusFinal, receipt.StatusFinal},
 	} {
 		r := newUnsealedRouter(&forwardRecorder{})
 		setSeal(r, test.seal)
 		var actual receipt.Receipt
-		r.Lookup(make([]receipt.Lookup, 1), query.Options{Timeout: time.Minute}, func(receipts []receipt.Receipt) { actual = receipts[0] })
+		r.Lookup([]receipt.Lookup{{Epoch: test.lookupEpoch}}, query.Options{Timeout: time.Minute}, func(receipts []receipt.Receipt) { actual = receipts[0] })
 		r.handleReadReply(r.lastID, reply{updates: []receipt.Update{{Receipt: receipt.Receipt{Status: test.answer, Epoch: 1, Number: test.number}}}})
-		if actual.Status != test.expected || actual.Epoch != 1 {
+		if actual.Status != test.expected || actual.Status != receipt.StatusNotFound && actual.Epoch != 1 {
 			t.Errorf("%+v: the receipt is %+v", test, actual)
 		}
 	}
