@@ -127,6 +127,7 @@ type session struct {
 
 	references referenceUpload
 	backlog    backlogRecorder
+	lag        lagReporter
 }
 
 // New returns a service that does nothing until SetConfig names a location.
@@ -189,6 +190,7 @@ func (s *Service) handleTick() bool {
 	}
 	current := s.session
 	current.monitor.tick()
+	current.lag.tick()
 	// A removed node's manifest would make a restore take the cluster for a live one.
 	if current.isWritable() && chain.FindNode(view.Config, s.Name) != nil {
 		current.upload.tick()
@@ -203,7 +205,7 @@ func (s *Service) handleTick() bool {
 
 func (s *session) publishStatus() {
 	status := &Status{
-		UploadLag: s.monitor.getLag(), VerificationDelay: s.verifier.getDelay(), location: s.location, successorReadTime: s.watch.getReadTime(),
+		UploadLag: s.lag.getLag(), VerificationDelay: s.verifier.getDelay(), location: s.location, successorReadTime: s.watch.getReadTime(),
 		Err: cmp.Or(s.monitor.getError(), s.upload.getError(), s.verifier.err, s.expiry.err, s.references.err),
 	}
 	if watchesSuccessor(s.Chain.View()) {
@@ -247,6 +249,7 @@ func (s *Service) startSession(target string) {
 	next.monitor = monitor{session: next, caughtUpTime: s.Chain.LedgerTime()}
 	next.upload, next.verifier, next.expiry = upload{session: next}, verifier{session: next}, expiry{session: next}
 	next.watch, next.references, next.backlog = successorWatch{session: next}, referenceUpload{session: next}, backlogRecorder{session: next}
+	next.lag = lagReporter{session: next, startTime: s.Chain.LedgerTime()}
 	s.session = next
 }
 
