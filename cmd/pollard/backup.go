@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -98,9 +99,25 @@ func openObjects(command *cobra.Command, target string, timeout time.Duration) (
 	return objectstore.OpenWithRetries(target, timeout, func(warning string) { fmt.Fprintln(command.ErrOrStderr(), warning) })
 }
 
+// checkBucket is location.CheckConditionalWrites for a bucket. A directory cannot ignore the condition, and a write would
+// create it for this user instead of the nodes'.
+func checkBucket(command *cobra.Command, objects objectstore.Store) error {
+	if filepath.IsAbs(objects.String()) {
+		return nil
+	}
+	return location.CheckConditionalWrites(command.Context(), objects)
+}
+
 func newBackupOptions(command *cobra.Command, ledger *client.Client, target string, timeout time.Duration) (backup.Options, error) {
 	objects, err := openObjects(command, target, timeout)
-	return backup.Options{Cluster: ledger, Objects: objects, Progress: newBlockProgress(command), Timeout: timeout}, err
+	if err != nil {
+		return backup.Options{}, err
+	}
+	// Other errors are left to the backup, which writes nothing to the cluster's own location.
+	if err := checkBucket(command, objects); errors.Is(err, location.ErrUnconditionalWrites) {
+		return backup.Options{}, err
+	}
+	return backup.Options{Cluster: ledger, Objects: objects, Progress: newBlockProgress(command), Timeout: timeout}, nil
 }
 
 func openBackup(command *cobra.Command, source string, timeout time.Duration) (*location.Head, error) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -103,9 +102,9 @@ func (f *newHistoryFlags) buildConfig(command *cobra.Command) (*wire.HistoryConf
 	if err == nil {
 		head, err = location.OpenOrEmpty(command.Context(), objects)
 	}
-	// A directory cannot ignore the condition, and a write would create it for this user instead of the nodes'.
-	if err == nil && head.IsEmpty() && !filepath.IsAbs(objects.String()) {
-		if err = location.CheckConditionalWrites(command.Context(), objects); errors.Is(err, location.ErrUnconditionalWrites) {
+	if err == nil && head.IsEmpty() {
+		err = checkBucket(command, objects)
+		if errors.Is(err, location.ErrUnconditionalWrites) {
 			return nil, err
 		}
 	}

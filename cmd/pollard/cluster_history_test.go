@@ -12,7 +12,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/history/location"
 )
 
-func TestNewClusterNeedsConditionalWrites(t *testing.T) {
+func TestNewClusterAndBackupNeedConditionalWrites(t *testing.T) {
 	// The server has no object, and accepts every write.
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Query().Has("list-type") {
@@ -30,5 +30,8 @@ func TestNewClusterNeedsConditionalWrites(t *testing.T) {
 	command.SetContext(t.Context())
 	if _, err := flags.buildConfig(command); !errors.Is(err, location.ErrUnconditionalWrites) {
 		t.Errorf("the error is %v, expected %v", err, location.ErrUnconditionalWrites)
+	}
+	if _, err := newBackupOptions(command, nil, "s3://bucket", defaultCommandTimeout); !errors.Is(err, location.ErrUnconditionalWrites) {
+		t.Errorf("the error of a backup is %v, expected %v", err, location.ErrUnconditionalWrites)
 	}
 }

@@ -25,7 +25,7 @@ var (
 	// ErrConflict means that another writer has created the next manifest.
 	ErrConflict = errors.New("another process has written to the location")
 	// ErrUnconditionalWrites means that a store replaces an object that it is asked only to create.
-	ErrUnconditionalWrites = errors.New("ignores the header If-None-Match, which continuous upload needs: upgrade the server")
+	ErrUnconditionalWrites = errors.New("ignores the header If-None-Match, without which two writers overwrite each other: use a store that docs/backup.md lists")
 )
 
 // Manifest describes a location at Height. It is written after the objects that it lists, and never modified.

@@ -87,8 +87,13 @@ func openBucket(bucketAndPrefix string, stallTimeout time.Duration) (Store, erro
 		Creds: credentials.New(&guardedProvider{Provider: provider}), Secure: isSecure, Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
 		Transport: transport, MaxRetries: maxAttempts,
 	})
+	if err != nil {
+		return nil, err
+	}
+	// By default minio-go replaces an AWS host with its dual-stack one, which bypasses the private DNS of a VPC endpoint.
+	client.SetS3EnableDualstack(strings.Contains(endpoint.Host, ".dualstack."))
 	bucket, prefix, _ := strings.Cut(bucketAndPrefix, "/")
-	return &bucketStore{client: minio.Core{Client: client}, bucket: bucket, prefix: prefix}, err
+	return &bucketStore{client: minio.Core{Client: client}, bucket: bucket, prefix: prefix}, nil
 }
 
 // stallDetector fails a connection on which nothing has moved in either direction for timeout. That bounds every

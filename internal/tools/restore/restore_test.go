@@ -286,8 +286,13 @@ func (s unconditionalStore) CreateObject(ctx context.Context, name string, data 
 
 func TestTakeoverNeedsConditionalWrites(t *testing.T) {
 	t.Parallel()
-	if _, _, err := restoreConfig(t, unconditionalStore{newLocation(t, new(block.Generation))}, Options{}); !strings.Contains(fmt.Sprint(err), "If-None-Match") {
-		t.Errorf("the error is %v, expected it to name If-None-Match", err)
+	for name, owner := range map[string]*block.Generation{"history location": new(block.Generation), "backup": nil} {
+		objects := unconditionalStore{newLocation(t, owner)}
+		if _, _, err := restoreConfig(t, objects, Options{}); !strings.Contains(fmt.Sprint(err), "If-None-Match") {
+			t.Errorf("the error for a %s is %v, expected it to name If-None-Match", name, err)
+		}
+		_, _, err := restoreConfig(t, objects, Options{IsReadOnly: true})
+		requireNoError(t, err)
 	}
 }
 

@@ -59,10 +59,8 @@ func (s *succession) checkWritable(ctx context.Context, isGenerationExplicit boo
 	objects := s.head.Objects()
 	err := location.CheckConditionalWrites(ctx, objects)
 	switch {
-	case errors.Is(err, location.ErrUnconditionalWrites) && s.head.Owner != nil:
-		return fmt.Errorf("%w, or restore from a copy of its objects", err)
 	case errors.Is(err, location.ErrUnconditionalWrites):
-		warn(fmt.Sprintf("%s ignores the header If-None-Match, so it cannot refuse another restore that runs at the same time.", objects))
+		return fmt.Errorf("%w, and restore from a copy of the objects there, or pass --read-only", err)
 	case objectstore.IsWriteProtected(err) && isGenerationExplicit && !s.isSealed:
 		warn(fmt.Sprintf("The location does not record generation %d, so it cannot refuse another restore or stop the old cluster: %v", s.generation, err))
 		return nil
