@@ -59,6 +59,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 ## History and backup
 
 - [Backup and archive: blocks, not files](backup.md)
+- [S3, load balancers and systemd as they behave in production](outside-services.md)
 - [A restore must not reuse a name](restore-generations.md)
 - [A restore uses every surviving copy](restore-from-survivors.md)
 - [Continuous upload, expiry and a restore from a snapshot](continuous-upload.md)
