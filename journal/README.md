@@ -115,6 +115,8 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [Tests on a busy machine](tests-on-a-busy-machine.md)
 - [One budget for all test clusters](test-budget.md)
 - [Tests that cause what they check](causing-faults.md)
+- [Shorter tests: sleeping proofs, and lanes of cores](ci-lanes.md)
+- [The remaining loosened tests](loosened-tests.md)
 - [The code against its libraries' contracts](library-review.md)
 - [The baseline](baseline.md)
 - [CPU time of nodes and orderers at 60,000 transfers/s](cpu-at-the-peak.md)

@@ -1,0 +1,82 @@
+# Shorter tests: sleeping proofs, and lanes of cores
+
+## Problem
+
+`.ci/run` took 35 to 43 minutes on 32 cores, and `scripts/test` 25 to 35 on 2. The goals were 20 and 12, with no weaker test.
+[Too many clusters at once](test-budget.md) had already failed whole runs, so a fault test was to keep its reservation of cores.
+
+All figures are single runs on a few cores of a 32-core virtual machine whose other cores were busy. Third-party packages were already compiled.
+
+## Where the time went
+
+| On 2 cores | Wall | CPU | Largest parts |
+| --- | --- | --- | --- |
+| Unit tests | 247 s | 415 s | Simulation 159 s, compiling and linking at least 73 s, orderer 41 s |
+| `wallet` | 205 s | 247 s | Provers 134 s. Its 58 tests on the shared cluster ran one at a time |
+| `e2e` | 260 s | at least 312 s | Provers 158 s |
+| `operations` | 699 s | 609 s | Provers 164 s. It mostly waits: 1.5 s for each start, 6 s for each restore, 19 s for a halted shard |
+| `faults` and `upgrades` | 208 s | 367 s | Provers 154 s |
+
+That is 27 minutes, and 1,950 s of CPU, which alone is 16 minutes on 2 cores. Unit tests with the race detector take 900 s of CPU, Spin 162 s and the linters 349 s.
+
+On 32 cores the limit is the reservations, and not the CPU: a cluster with the race detector reserves 10 cores and uses about 3. Those clusters are about 40% of all reserved time, and
+the fault suite 30%. Besides, stages ran one after another, so a test without `t.Parallel`, and the last test of each package, had the machine to itself.
+
+## Sleeping proofs
+
+| Option | Verdict |
+| --- | --- |
+| A second binary with a sleeping prover | One more link in each package. A restored chain could get the other binary, and proofs of 1 ms |
+| A variable that each prover reads | Every way to start a process would have to pass it on |
+| Fewer steps of the usual size, each followed by a sleep | The count of a sleeping proof of 3 s would exceed that of a computed one of 200 ms |
+| **A count of at most 6,000 iterations means "sleep 0.5 ms for each"** | Chosen. The chain carries the choice through restarts, restores and `set-proof-time`, and the proofs stay valid |
+
+`test/harness/testproof` enters the binary only through a build overlay. One test builds without any, sets the variable, and requires a calibrated count.
+The shared cluster has sleeping proofs, and so has a test that calls `ForbidFaults`. A kill, a pause or an erased disk fails such a test. Sleeping workers are free, so each prover has 8.
+
+These tests reserve a quarter of a cluster, or a third with the race detector. At a quarter, the tests of the stored releases took up to 140 s on 6 cores that also ran fault scenarios.
+
+| Change, on 2 cores | Before | After |
+| --- | --- | --- |
+| Sleeping proofs in the shared cluster: the CPU of all provers of `wallet` | 134 s | 18 s |
+| With that, four tests at once on the shared cluster: `wallet`, with about 20 s of compiling | 205 s | 86 s |
+| The same two changes: `e2e`, most of whose tests inject faults | 260 s | 233 s |
+
+The wall times of the first two changes were not measured apart. The budget now admits the largest waiting test first. `-parallel` no longer limits it, since waiting tests filled those slots.
+
+**Twelve minutes are out of reach** while fault tests keep computed proofs and run one at a time on 2 cores.
+
+## The schedule
+
+| Option | Verdict |
+| --- | --- |
+| One budget across processes, with all cluster packages at once | By estimate 2 minutes faster. It needs shared state, fairness and recovery of our own, and every package's output would come at the end. Not built |
+| CTest, with `PROCESSORS`, `PROCESSOR_AFFINITY` and `COST` | It fits, but stages of 10 and 12 cores leave no choice of packing, and it prints a passed stage only line by line, with a prefix. Not built |
+| Unit tests at idle priority beside the clusters | It would save about 100 s. Tests with real timeouts would starve. Not built |
+| **`xargs -P` over lanes of at least 10 cores, longest stage first** | Chosen. 32 cores give lanes of 12, 10 and 10, and fewer than 20 give one |
+
+A stage is pinned to its lane, so compilers and unit tests never take a cluster's cores, and the harness derives its budget from the lane. Its lock is now one for each core.
+The whole machine still runs 6 fault scenarios, or 3 clusters with the race detector. One share has shrunk: the four scenarios with the race detector ran two at a time on 32 cores, and now one at a time on 12, which is their reservation.
+
+| Stage | Measured | Estimate on a lane |
+| --- | --- | --- |
+| `race-operations` | 508 s of fault tests, one at a time, and 1,172 s of others, three at a time | 850 s |
+| `faults` | 39 of the 57 scenarios took 1,157 s, one at a time on 5 or 6 shared cores | 780 s |
+| `planted-bugs` | 4 of 14 took 31 to 46 s each | 380 s |
+| `race-e2e` | 311 s on 6 cores | 290 s |
+| `upgrades` | 710 s one at a time, of which the rolling upgrades are 179 and 157 s | 280 s |
+| `operations` | 430 s on 5 cores | 260 s |
+| `race-upgrades`, `race-faults` | 110 and 93 s without the race detector | 200 and 170 s |
+| `race-unit`, `unit`, `lint`, `model` | The CPU times above | 330 s |
+| `e2e`, `race-wallet`, `wallet` | 180 s on 5 cores, 84 s on 6 and 39 s on 5 | 200 s |
+
+The sum is 3,740 s, or 21 minutes on three lanes, plus the installation. The estimates come from a busy machine. No stage exceeds a third of the sum, so none is split.
+A wrong estimate costs time and never a share of cores. `.ci/run` prints each stage's duration: if one exceeds that third, split it with `-run` and `-skip`.
+
+Inside a stage, tests start by size and then by name. Starting the longest first would need a list of durations, to save at most the last test's length.
+
+## Wrong guesses
+
+- Chromium's software rendering seemed to take 260 s of CPU in `e2e`, which the sampler had not seen. Without the GPU process, three tests took 13.5 s of CPU against 14.9. The excess did not recur, and is unexplained.
+- The overlay that fixes the iteration count edited package `proof`, so most packages were compiled twice. It now edits two that few others import. The gain was not measured by itself.
+- `TestUnreadStreamsStopAtTheirShare` failed once on saturated cores. Its streams had used up the token's share of the CPU, and the node rightly refused the next payment. The test now repeats it after that refusal only.

@@ -1,0 +1,47 @@
+# The remaining loosened tests
+
+[An earlier entry](restored-fault-checks.md) restored about half of the checks that a review had found weaker than in 73e1cfb. This one has the rest, judged by a reader who had written none of them.
+
+## Checks that need a quiet machine
+
+They were strict only with `-idle-machine`, which CI never passed. We ran all 57 scenarios with that flag, on 5 or 6 cores that mostly ran another cluster too. 56 passed.
+`PausePinnedProvers` saw its backlog grow from 16 to 17 blocks after 22 s without provers. A stall of about 2 s raises the cap on a backlog's age that far, which is the likely cause; the log does not record the cap.
+That check has no retry, and no reservation of cores prevents a stall of a shared disk. So the flag is split:
+
+| Check | Strict with |
+| --- | --- |
+| One worker for each prover behind the load balancers | `-reserved-cores`, which CI passes from 5 cores on |
+| HAProxy has each ready node in its first tier, with the shipped check of 60 ms | The same |
+| An outcome through every node within 6 s after each scenario, under load | The same |
+| At most 3 leader changes, never 4 or 5 | Always without the race detector, as CI runs these scenarios. With it, `-idle-machine` |
+| A constant backlog, and a series of single deliveries, three more times without a retry | `-idle-machine` |
+| One call settles a page of cold lookups | `-idle-machine`, where all 5 scenarios passed |
+
+The first three wait for a good period, so they outlast a stall.
+A repeated series of deliveries hides little: a call that reaches two nodes fails the test at once, and a load balancer that counts failed calls against the nodes fails every series.
+
+Drops after a heartbeat timeout [are still excused](stall-during-a-planned-change.md), and so are cold lookups on a saturated machine. Neither bug was fixed.
+
+## The others
+
+| Change | Verdict |
+| --- | --- |
+| Fewer clusters at once, which hid [an overloaded cluster without an ordering leader](handshake-livelock.md) | Kept. `Starvation` and the slow seeds of the simulation now cause that overload on purpose, and require progress |
+| A node's slow links may raise the worst latency by one more proof time | Kept. The earlier bound ignored the wait for the only worker, and fails for 5 of 12 seeds. **The present one fails for 2 of them**, with rises of 0.72 and 0.77 s against 0.6, so it holds only for typical schedules. The added check of each shard's share of jobs held for all |
+| Two planted bugs forget only the IDs of transfers | As strict for the product. Planted bugs test the checker, and a node that stops gives it nothing to find. With the IDs of holds forgotten at a failover, at least 5 default seeds of the simulation fail |
+| Five scripted steps run concurrently | As strict. No assertion changed, and they only produce responses for the checker's own test |
+| No cluster ran the released calibration | Restored: `TestReleasedBinaryCalibratesAndHasNoSleepingProofs` |
+| Clock tests with ticks of 500 ms, and 1 minute of drift | Restored to 50 ms and 10 minutes, for about 10 s of CPU |
+| The test of 15 minutes after a long stop runs three orderers for most of them | Kept. It passes with five too, and the two that return must now learn the step's age, which is a further check |
+| Generations need only ascend | As strict as the rule: a generation has a random step, so no exact value exists. Other tests require that none is issued twice |
+| `go test` has a longer timeout | It limits no test: each wait has its own 3 minutes |
+| The simulation does not run with the race detector | As strict, since it has one goroutine |
+| The live page may show any positive payment rate, and its totals go unchecked after 30 s | Weaker, but a rate of 10 a second measured the machine. The totals cover 60 s, so later they have no fixed value. The test logs when it skips them |
+| `OfferDroppedBlocks` repeats its fault | As strict. Only a missed window is repeated, and the planted bug `DroppedBlockAdopted` shows that it detects |
+| A cluster of mixed releases need not serve; an outside schedule was split | Weaker. Both meet the known issue that the orderers' recovery can need every node, which has its own expected-failure test. Neither was run again |
+| Outside schedules return to proofs of 200 ms before they require progress | They are not in the repository. Finality with 3 s proofs exceeded their clients' timeouts |
+
+## A scenario that had come to depend on chance
+
+Since a debit that awaits ordering blocks its payer, a marker from one of the workload's accounts was rarely accepted while the provers were paused. `AdoptAfterFaults` still passed, after 19 attempts and 160 of its 180 s.
+Only its duration showed it. Markers now have payers of their own, and the three scenarios that pause the provers for a marker needed one attempt for each.
