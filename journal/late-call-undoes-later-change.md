@@ -36,6 +36,7 @@ of its own conflicts with every operator's change, but not with the upload's pro
 A call first counted as started when its handler began the change. With real processes, a token was then created after its name's revocation in 9 of 10 trials in which the resumed node was also cut off
 from the orderers for 1 to 4 s, and in none of 6 without that. We blamed the confirmation of the token, which precedes the handler and can outlast the 2 s, and now date a call from its arrival. 3 of 10 trials still failed.
 The logs showed another node making those changes: the resumed node had found itself slow and relayed the call to a peer, which knew of no pause. Such a call is no longer relayed.
+Then all 16 trials passed. A unit test showed that a second pause replaced the version for a call that was still open from the first, so such a call now assumes version 0.
 
 **What no fix can cover.** A proxy or the network can hold a call without the header for any time, and the node does not pause. That call has the same bytes as a second, intended one, and arrives at a node in the
 same state. So a node that runs the documented call also runs the late one. The same holds for a pause that is too short to tell from normal scheduling. Only the caller can add the missing information, and the header is that.

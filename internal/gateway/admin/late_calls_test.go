@@ -68,17 +68,20 @@ func TestPauseRefusesOnlyChangedTargetsAndOnlyBriefly(t *testing.T) {
 }
 
 func TestLateCallIsRefusedAfterASlowCheckOfItsToken(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := newRemoteFixture(t)
-		f.service.Changes.RecordProgress()
-		time.Sleep(minPauseDuration)
-		requireNoError(t, reversibleCalls["drain"](t.Context(), f, false))
-		f.ctx = rpc.WithArrivalTime(f.ctx, time.Now())
-		f.runWithoutPause(2 * backlogDuration)
-		if err := reversibleCalls["drain"](t.Context(), f, true); connect.CodeOf(err) != connect.CodeUnavailable {
-			t.Errorf("the call that arrived at the end of the pause returns %v, expected the code unavailable", err)
-		}
-	})
+	for _, secondPauseDuration := range []time.Duration{0, minPauseDuration} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newRemoteFixture(t)
+			f.service.Changes.RecordProgress()
+			time.Sleep(minPauseDuration)
+			requireNoError(t, reversibleCalls["drain"](t.Context(), f, false))
+			f.ctx = rpc.WithArrivalTime(f.ctx, time.Now())
+			f.runWithoutPause(2 * backlogDuration)
+			time.Sleep(secondPauseDuration)
+			if err := reversibleCalls["drain"](t.Context(), f, true); connect.CodeOf(err) != connect.CodeUnavailable {
+				t.Errorf("with a second pause of %v, the call that arrived after the first returns %v, expected the code unavailable", secondPauseDuration, err)
+			}
+		})
+	}
 }
 
 func TestAbandonedCreationDoesNotFollowARevocationOfItsName(t *testing.T) {

@@ -25,6 +25,8 @@ type pauseDetector struct {
 	// had when that pause began.
 	backlogEndTime time.Time
 	configVersion  uint64
+	// previousEndTime is the backlogEndTime of the pause before that one. An earlier request may date from any version.
+	previousEndTime time.Time
 }
 
 // detectPause must precede each change of configVersion.
@@ -35,7 +37,7 @@ func (d *pauseDetector) detectPause(now time.Time, configVersion uint64) {
 	// Only the wall clock advances while a machine is suspended.
 	if max(now.Sub(d.progressTime), now.Round(0).Sub(d.progressTime)) >= minPauseDuration {
 		if d.progressTime.After(d.backlogEndTime) {
-			d.configVersion = configVersion
+			d.configVersion, d.previousEndTime = configVersion, d.backlogEndTime
 		}
 		d.backlogEndTime = now.Add(backlogDuration)
 	}
@@ -56,6 +58,9 @@ func (x *ChangeIndex) findPause(startTime time.Time) (configVersion uint64, isFo
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.pauses.detectPause(time.Now(), x.version)
+	if startTime.Before(x.pauses.previousEndTime) {
+		return 0, true
+	}
 	return x.pauses.configVersion, startTime.Before(x.pauses.backlogEndTime)
 }
 
