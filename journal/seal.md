@@ -89,10 +89,16 @@ seal named their successor accepted `--replaces-generation 0` again, since only 
 That write precedes the one to the source, so of concurrent restores from a sealed location and from its copies only one wins. The location then names a generation that has no manifest there. That generation can take it with
 `set-history`, and a later one needs another location. In the test of this, `backup` ran before the nodes' first manifest, and said that generation 0 had "taken the location over". It now waits for that manifest.
 
+## Continuing an earlier generation's location
+
+A location was rolled back to its sealed generation under a restored cluster, and `set-history` was run. In 3 of 6 runs on real processes, the upload resumed but nothing was read back again. A poll reads only the next manifest of the prefix
+that it knows, so a standby that had polled before the uploader's first manifest stayed in the earlier generation's prefix. It could neither verify nor take the upload over. The first guess, a snapshot that had survived the rollback, was wrong.
+A node, and `backup`, now list the location for as long as its newest manifest is in an earlier generation's prefix.
+
 ## Operations that are pending at the seal
 
 They first stayed pending for ever, against P4, because a drop seemed to need a new epoch on every shard. It does not: a sealed chain's last block numbers are final, so the router reports every pending receipt above them as dropped,
-in open calls and in lookups. The leaders are unchanged.
+in open calls and in lookups with an epoch. The leaders are unchanged.
 
 ## Tests
 

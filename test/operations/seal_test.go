@@ -187,4 +187,5 @@ func TestSealDropsAPendingPaymentAndAllowsNoRestoreAfterOneFromDisks(t *testing.
 	harness.RunCommand(t, append(sourceFlags, "restore", "--data-dir", t.TempDir(), "--replaces-generation=0")...).RequireFailure(t, "has since created generation")
 	l.RunCommand(t, "cluster", "set-history", "--location", location).RequireSuccess(t)
 	l.RunCommand(t, "backup", "--to", location, "--verify").RequireSuccess(t)
+	waitForStatus(t, l.Cluster, isSettled)
 }

@@ -85,6 +85,12 @@ func (m *Manifest) GetGeneration() block.Generation {
 	}
 }
 
+// IsInPrefixBefore reports whether the manifests that follow m have the prefix of a generation below generation. Refresh then
+// misses those of generation, since no manifest of that prefix leads to them.
+func (m *Manifest) IsInPrefixBefore(generation block.Generation) bool {
+	return !m.ContinuesSharedPrefix() && m.GetGeneration() < generation
+}
+
 // findNewestManifest returns the greatest manifest number of the last prefix that a listing shows, or 0.
 func findNewestManifest(ctx context.Context, objects objectstore.Store) (uint64, error) {
 	children, err := objects.ListChildren(ctx, generationsDirectory)

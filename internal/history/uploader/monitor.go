@@ -155,7 +155,7 @@ func (m *monitor) readHead(known *location.Head, view *chain.View, isDamagePersi
 			return location.Open(m.ctx, objects)
 		}
 		return head, err
-	case known == nil:
+	case known == nil || known.IsInPrefixBefore(view.Generation()):
 		return location.OpenOrEmpty(m.ctx, objects)
 	default:
 		return known.RefreshReportingDamage(m.ctx, func() { m.hasPollSeenDamage.Store(true) })

@@ -108,3 +108,18 @@ func TestRemovedNodeAnswersNoProbe(t *testing.T) {
 		}
 	}
 }
+
+func TestStandbyFindsItsOwnPrefixAfterThatOfAnEarlierGeneration(t *testing.T) {
+	f := newWatchFixture(t)
+	view := f.Chain.View()
+	view.Config.Generations = []*wire.Generation{{Number: 7}}
+	empty, openErr := location.OpenOrEmpty(t.Context(), f.objects)
+	shared, sharedErr := empty.Amend(t.Context(), func(next *location.Manifest) { next.ChainID, next.Origin = view.ChainID.String(), "origin" })
+	known, knownErr := shared.HandOver(t.Context(), location.RestoredCluster{Generation: 3})
+	// The uploader starts the cluster's prefix after this node has read the location.
+	_, uploadErr := known.HandOver(t.Context(), location.RestoredCluster{Generation: 7, Predecessors: []block.Generation{3}})
+	head, err := f.session.monitor.readHead(known, view, false)
+	if err = errors.Join(openErr, sharedErr, knownErr, uploadErr, err); err != nil || head.GetGeneration() != 7 {
+		t.Errorf("the head is %+v with error %v, expected one of generation 7", head, err)
+	}
+}

@@ -191,7 +191,12 @@ func (r *run) repairInPlace(ctx context.Context) (err error) {
 func (r *run) waitForUpload(ctx context.Context, height block.Height) (*location.Head, error) {
 	head := r.head
 	err := r.waitForHeight(ctx, "upload to "+r.Objects.String(), height, func() (_ block.Height, isValid bool, err error) {
-		if head, err = head.Refresh(ctx); err != nil {
+		if head.IsInPrefixBefore(block.Generation(r.chain.GetGeneration())) {
+			head, err = location.Open(ctx, r.Objects)
+		} else {
+			head, err = head.Refresh(ctx)
+		}
+		if err != nil {
 			return 0, false, err
 		}
 		return head.Height, !head.IsEmpty(), nil

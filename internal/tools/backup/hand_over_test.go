@@ -36,3 +36,17 @@ func TestBackupWaitsUntilTheNodesContinueAnEarlierGeneration(t *testing.T) {
 		t.Errorf("the backup has generation %d, expected 7", result.GetGeneration())
 	}
 }
+
+func TestBackupSeesTheUploadThatFollowsAnEarlierGenerationsBackup(t *testing.T) {
+	cluster, objects := newFakeCluster(t, 1, 3), objectstoretest.New("memory")
+	cluster.clusterVersion = version.V5
+	earlier, err := Write(t.Context(), cluster.newOptions(objects))
+	requireNoError(t, err)
+	r := &run{Options: cluster.newOptions(objects), head: earlier.Head, chain: &pollardv1.GetChainResponse{Generation: 7}}
+	_, err = earlier.HandOver(t.Context(), location.RestoredCluster{Generation: 7, Predecessors: []block.Generation{0}, Height: earlier.Height})
+	requireNoError(t, err)
+	head, err := r.waitForUpload(t.Context(), earlier.Height)
+	if requireNoError(t, err); head.GetGeneration() != 7 {
+		t.Errorf("the head has generation %d, expected 7", head.GetGeneration())
+	}
+}
