@@ -103,6 +103,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [Handshakes that never finish](handshake-livelock.md)
 - [Timeouts on slow machines](slow-machines.md)
 - [Faults of the host that nothing reported](host-faults.md)
+- [Detecting a hung disk](hung-disks.md)
 - [A copy of a running process](duplicate-identity.md)
 - [Input that was silently misread](command-input.md)
 - [One reading for every ID, number, time and host name](input-syntax.md)

@@ -69,7 +69,9 @@ func printProcessStatuses(table io.Writer, status *pollardv1.GetStatusResponse) 
 	fmt.Fprintln(table, "\nPROCESS\tZONE\tSTATE\tVERSION")
 	var upgradedCount int
 	printRow := func(process processStatus, zone string, reachable bool, state string) {
-		if !reachable {
+		if withDisk, hasDisk := process.(interface{ GetDiskHung() bool }); hasDisk && withDisk.GetDiskHung() {
+			state = "failed: its disk hangs"
+		} else if !reachable {
 			state = "unreachable"
 		}
 		if process.GetMaxClusterVersion() > status.ClusterVersion {

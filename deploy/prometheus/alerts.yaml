@@ -163,3 +163,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot write its log."
           runbook: docs/runbook.md#pollardloglineslost
+  # A hung disk must be known before the next restart. With a scrape every 2 s, this fires within 10 s.
+  - name: pollard-disks
+    interval: 1s
+    rules:
+      - alert: PollardDiskHung
+        expr: pollard_disk_hung == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.directory }} on {{ $labels.instance }} hangs, so that process counts as failed."
+          runbook: docs/runbook.md#pollarddiskhung

@@ -168,3 +168,21 @@ tests:
           - {labels: '{alertname="PollardDuplicateIdentity", severity="critical"}', value: 1}
           - {labels: '{alertname="PollardLogLinesLost", severity="warning"}', value: 1}
       - {expr: *firing, eval_time: 20m, exp_samples: []}
+
+  - name: a hung disk fires at the first scrape that shows it, and a slow one does not
+    interval: 15s
+    input_series:
+      - {series: 'pollard_follower_healthy{instance="node-1"}', values: 1x3}
+      - {series: 'pollard_disk_hung{instance="orderer-1", directory="/var/lib/pollard/orderer-1"}', values: 0 1 0}
+      - {series: 'pollard_disk_hung{instance="node-1", directory="/var/lib/pollard/node-1"}', values: 0 0 0}
+      - {series: 'pollard_disk_oldest_operation_seconds{instance="node-1"}', values: 4 4 4}
+    alert_rule_test:
+      - {alertname: PollardDiskHung, eval_time: 0s, exp_alerts: []}
+      - alertname: PollardDiskHung
+        eval_time: 15s
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: orderer-1, directory: /var/lib/pollard/orderer-1}
+            exp_annotations:
+              summary: "The disk of /var/lib/pollard/orderer-1 on orderer-1 hangs, so that process counts as failed."
+              runbook: docs/runbook.md#pollarddiskhung
+      - {alertname: PollardDiskHung, eval_time: 30s, exp_alerts: []}

@@ -11,11 +11,11 @@ import (
 	"github.com/pollard-pay/pollard/test/harness"
 )
 
-// slowDisk delays each fsync and fdatasync of one unmodified process. A seccomp filter, which needs no
+// slowDisk delays some system calls of one unmodified process. A seccomp filter, which needs no
 // privilege, suspends those system calls until the test lets them continue.
 type slowDisk struct {
 	delay     atomic.Int64
-	syncCount atomic.Int64
+	callCount atomic.Int64
 }
 
 // seccompNotification and seccompResponse are struct seccomp_notif and struct seccomp_notif_resp.
@@ -31,13 +31,17 @@ type (
 	}
 )
 
-// attachSlowDisk restarts a process with a disk that has no delay yet.
+// attachSlowDisk restarts a process with a disk whose fsync and fdatasync have no delay yet.
 func (c *testCluster) attachSlowDisk(name string) *slowDisk {
+	return c.attachSystemCallDelay(name, unix.SYS_FSYNC, unix.SYS_FDATASYNC)
+}
+
+func (c *testCluster) attachSystemCallDelay(name string, systemCalls ...uint32) *slowDisk {
 	c.killProcesses(name)
 	var listener int
 	var filterErr error
 	err := c.GetProcess(name).StartFromThread(func() error {
-		listener, filterErr = installSyncFilter()
+		listener, filterErr = installNotificationFilter(systemCalls)
 		return filterErr
 	})
 	if filterErr != nil {
@@ -52,20 +56,27 @@ func (c *testCluster) attachSlowDisk(name string) *slowDisk {
 	go disk.serveNotifications(c.t.Context(), listener)
 	c.slowDisks = append(c.slowDisks, disk)
 	c.healCluster()
-	if disk.syncCount.Load() == 0 {
-		c.t.Fatalf("%s serves without an intercepted fsync", name)
+	if disk.callCount.Load() == 0 {
+		c.t.Fatalf("%s serves without an intercepted system call of %v", name, systemCalls)
 	}
 	return disk
 }
 
-func installSyncFilter() (listener int, err error) {
+func installNotificationFilter(systemCalls []uint32) (listener int, err error) {
+	// The Go runtime reads its CPU quota from the lowest descriptors, on the thread that also frees the processors of blocked
+	// system calls. The offsets are those of the system call's number and, in little-endian order, of its first argument.
+	const maxRuntimeDescriptor, numberOffset, descriptorOffset = 4, 0, 16
 	filter := []unix.SockFilter{
-		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS}, // Offset 0 is the system call's number.
-		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: unix.SYS_FSYNC, Jt: 2},
-		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: unix.SYS_FDATASYNC, Jt: 1},
-		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW},
-		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_USER_NOTIF},
+		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: descriptorOffset},
+		{Code: unix.BPF_JMP | unix.BPF_JGT | unix.BPF_K, K: maxRuntimeDescriptor, Jf: uint8(len(systemCalls) + 1)},
+		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: numberOffset},
 	}
+	for index, number := range systemCalls {
+		filter = append(filter, unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: number, Jt: uint8(len(systemCalls) - index)})
+	}
+	filter = append(filter,
+		unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW},
+		unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_USER_NOTIF})
 	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
 		return 0, err
 	}
@@ -91,7 +102,7 @@ func (d *slowDisk) serveNotifications(ctx context.Context, listener int) {
 			var notification seccompNotification
 			if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(listener), unix.SECCOMP_IOCTL_NOTIF_RECV, uintptr(unsafe.Pointer(&notification))); errno == 0 {
 				calls = append(calls, suspendedCall{notification.id, time.Now()})
-				d.syncCount.Add(1)
+				d.callCount.Add(1)
 			}
 		}
 		for ; len(calls) > 0 && time.Since(calls[0].since) >= time.Duration(d.delay.Load()); calls = calls[1:] {

@@ -838,7 +838,7 @@ func (x *ShardStatus) GetProblem() string {
 type ReplicaStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	// The state that the replica reports, or "unreachable".
+	// The state that the replica reports, "unreachable", or "disk_hung".
 	State   string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	Leading bool   `protobuf:"varint,3,opt,name=leading,proto3" json:"leading,omitempty"`
 	// A learner copies the shard and does not count in its majority.
@@ -943,6 +943,8 @@ type OrdererStatus struct {
 	Height       uint64 `protobuf:"varint,8,opt,name=height,proto3" json:"height,omitempty"`
 	// What the orderer needs before it votes. It is empty if it votes.
 	WaitingFor string `protobuf:"bytes,9,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	// An operation of its disk has lately taken 5 s, so the process counts as failed. problems names the operation.
+	DiskHung bool `protobuf:"varint,10,opt,name=disk_hung,json=diskHung,proto3" json:"disk_hung,omitempty"`
 	// The process's release, and the newest cluster version that it understands. Both are unset unless it has answered.
 	Version           string `protobuf:"bytes,30,opt,name=version,proto3" json:"version,omitempty"`
 	MaxClusterVersion uint32 `protobuf:"varint,31,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
@@ -1043,6 +1045,13 @@ func (x *OrdererStatus) GetWaitingFor() string {
 	return ""
 }
 
+func (x *OrdererStatus) GetDiskHung() bool {
+	if x != nil {
+		return x.DiskHung
+	}
+	return false
+}
+
 func (x *OrdererStatus) GetVersion() string {
 	if x != nil {
 		return x.Version
@@ -1072,7 +1081,9 @@ type NodeStatus struct {
 	MaxClusterVersion uint32 `protobuf:"varint,31,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
 	FreeDiskBytes     uint64 `protobuf:"varint,40,opt,name=free_disk_bytes,json=freeDiskBytes,proto3" json:"free_disk_bytes,omitempty"`
 	// The time until the disk is full, at the rate of up to the last hour. Unset if the free space does not shrink.
-	DiskFullIn    *durationpb.Duration `protobuf:"bytes,41,opt,name=disk_full_in,json=diskFullIn,proto3" json:"disk_full_in,omitempty"`
+	DiskFullIn *durationpb.Duration `protobuf:"bytes,41,opt,name=disk_full_in,json=diskFullIn,proto3" json:"disk_full_in,omitempty"`
+	// An operation of its disk has lately taken 5 s, so the process counts as failed. problems names the operation.
+	DiskHung      bool `protobuf:"varint,42,opt,name=disk_hung,json=diskHung,proto3" json:"disk_hung,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1182,6 +1193,13 @@ func (x *NodeStatus) GetDiskFullIn() *durationpb.Duration {
 		return x.DiskFullIn
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetDiskHung() bool {
+	if x != nil {
+		return x.DiskHung
+	}
+	return false
 }
 
 // ProverStatus is the answering node's view of one prover.
@@ -1828,7 +1846,7 @@ const file_pollard_v1_cluster_proto_rawDesc = "" +
 	"\alearner\x18\x04 \x01(\bR\alearner\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\x04R\x06number\x12%\n" +
 	"\x0eapplied_height\x18\x06 \x01(\x04R\rappliedHeight\x12\x18\n" +
-	"\aproblem\x18\a \x01(\tR\aproblem\"\xc8\x02\n" +
+	"\aproblem\x18\a \x01(\tR\aproblem\"\xe5\x02\n" +
 	"\rOrdererStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x1c\n" +
@@ -1839,9 +1857,11 @@ const file_pollard_v1_cluster_proto_rawDesc = "" +
 	"\rapplied_index\x18\a \x01(\x04R\fappliedIndex\x12\x16\n" +
 	"\x06height\x18\b \x01(\x04R\x06height\x12\x1f\n" +
 	"\vwaiting_for\x18\t \x01(\tR\n" +
-	"waitingFor\x12\x18\n" +
+	"waitingFor\x12\x1b\n" +
+	"\tdisk_hung\x18\n" +
+	" \x01(\bR\bdiskHung\x12\x18\n" +
 	"\aversion\x18\x1e \x01(\tR\aversion\x12.\n" +
-	"\x13max_cluster_version\x18\x1f \x01(\rR\x11maxClusterVersion\"\x81\x03\n" +
+	"\x13max_cluster_version\x18\x1f \x01(\rR\x11maxClusterVersion\"\x9e\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1855,7 +1875,8 @@ const file_pollard_v1_cluster_proto_rawDesc = "" +
 	"\x13max_cluster_version\x18\x1f \x01(\rR\x11maxClusterVersion\x12&\n" +
 	"\x0ffree_disk_bytes\x18( \x01(\x04R\rfreeDiskBytes\x12;\n" +
 	"\fdisk_full_in\x18) \x01(\v2\x19.google.protobuf.DurationR\n" +
-	"diskFullIn\"\xf9\x01\n" +
+	"diskFullIn\x12\x1b\n" +
+	"\tdisk_hung\x18* \x01(\bR\bdiskHung\"\xf9\x01\n" +
 	"\fProverStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x12\x18\n" +

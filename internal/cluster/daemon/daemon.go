@@ -17,6 +17,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/cluster/datadir"
 	"github.com/pollard-pay/pollard/internal/cluster/discovery"
 	"github.com/pollard-pay/pollard/internal/cluster/pki"
+	"github.com/pollard-pay/pollard/internal/platform/disk"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
 	"github.com/pollard-pay/pollard/internal/platform/transport"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
@@ -47,6 +48,8 @@ type daemon struct {
 	runtime     *eventloop.Process
 	// data is nil if DataDirectory is empty.
 	data *datadir.Directory
+	// diskMonitor measures the operations on data.
+	diskMonitor disk.Monitor
 	// loop runs the daemon's own timers.
 	loop      eventloop.Loop
 	transport *transport.Transport
@@ -86,7 +89,7 @@ func Run(ctx context.Context, options Options) error {
 			return err
 		}
 		go d.watchDataDirectory()
-		d.registerDiskMetrics()
+		d.startDiskMonitor()
 	}
 	tuneGarbageCollector(d.loop, process.Role)
 	role, err := d.startService()
@@ -140,7 +143,7 @@ func (d *daemon) startService() (*service, error) {
 }
 
 func (d *daemon) buildHostReport() *wire.HostReport {
-	report := &wire.HostReport{CertificateExpiries: d.credentials.GetExpiries(), Duplicates: d.transport.ListDuplicates()}
+	report := &wire.HostReport{CertificateExpiries: d.credentials.GetExpiries(), Duplicates: d.transport.ListDuplicates(), DiskHang: d.describeDiskHang()}
 	if err := d.reloadError.Load(); err != nil && *err != nil {
 		report.CredentialError = strings.ToValidUTF8((*err).Error(), "?")
 	}

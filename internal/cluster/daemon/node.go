@@ -47,7 +47,7 @@ func (d *daemon) startNode() (*service, error) {
 		return true
 	})
 	ledgerNode, err := node.New(node.Options{
-		Name: d.Process.Name, Runtime: d.runtime, Network: d.transport, FS: d.data, Directory: d.DataDirectory,
+		Name: d.Process.Name, Runtime: d.runtime, Network: d.transport, FS: d.diskMonitor.WrapFS(d.data), Directory: d.DataDirectory,
 		Genesis: d.Process.Genesis, LoadGenesis: d.Process.LoadGenesisState, OnConfig: d.applyChainConfig, OpenLocation: openLocation,
 		ReadReferences: table.ReadPart, Logger: d.Logger, Metrics: d.metrics, ReadSuspendedTime: readSuspendedTime, RecordConfig: changes.RecordConfig,
 	})

@@ -13,7 +13,7 @@ import (
 func (d *daemon) startOrderer() (*service, error) {
 	announcer := &revocationAnnouncer{network: d.transport}
 	member, err := orderer.New(orderer.Options{
-		Name: d.Process.Name, Loop: d.runtime.NewLoop("orderer"), Network: d.transport, FS: d.data, Directory: d.DataDirectory,
+		Name: d.Process.Name, Loop: d.runtime.NewLoop("orderer"), Network: d.transport, FS: d.diskMonitor.WrapFS(d.data), Directory: d.DataDirectory,
 		Genesis: d.Process.Genesis, Verifier: proof.NewVerifier(), OnConfig: d.applyChainConfig, Logger: d.Logger, Metrics: d.metrics,
 		ReadSuspendedTime: readSuspendedTime,
 		OnCurrentConfig: func(config *wire.Config) {
@@ -32,7 +32,9 @@ func (d *daemon) startOrderer() (*service, error) {
 		<-ctx.Done()
 	}
 	return &service{handleMessage: member.HandleMessage, observeMessage: announcer.observeMessage, handOver: handOver, readiness: newCheckHandler(func() error {
-		switch status := member.Status(); {
+		switch status, diskHang := member.Status(), d.describeDiskHang(); {
+		case diskHang != "":
+			return fmt.Errorf("the disk hangs: %s", diskHang)
 		case status.GetWaitingFor() != "":
 			return fmt.Errorf("waiting for %s", status.GetWaitingFor())
 		case status.GetLeader() == "":

@@ -63,6 +63,18 @@ func (s statusBuilder) addCertificates(now time.Time) {
 	}
 }
 
+func (s statusBuilder) isDiskHung(name string) bool {
+	return s.processes[name].Host.GetDiskHang() != ""
+}
+
+func (s statusBuilder) addHungDisks() {
+	for _, name := range slices.Sorted(maps.Keys(s.processes)) {
+		if s.isDiskHung(name) {
+			s.addProblem("%s counts as failed, because its disk hangs: %s", name, s.processes[name].Host.GetDiskHang())
+		}
+	}
+}
+
 func (s statusBuilder) addDuplicates() {
 	var problems []string
 	for _, process := range s.processes {

@@ -40,7 +40,7 @@ func (s statusBuilder) addOrderers(health client.Health, orderers []client.Order
 		s.Orderers = append(s.Orderers, &pollardv1.OrdererStatus{
 			Name: orderer.Name, Zone: member.GetZone(), Reachable: orderer.Reachable, Role: orderer.Role, Term: orderer.Term,
 			CommitIndex: orderer.CommitIndex, AppliedIndex: orderer.AppliedIndex, Height: uint64(orderer.Height), WaitingFor: orderer.WaitingFor,
-			Version: hello.GetRelease(), MaxClusterVersion: hello.GetMaxVersion(),
+			Version: hello.GetRelease(), MaxClusterVersion: hello.GetMaxVersion(), DiskHung: s.isDiskHung(orderer.Name),
 		})
 		s.addProcessProblems(orderer.Name, member.GetAddress(), orderer.Reachable)
 		if orderer.WaitingFor != "" {
@@ -75,7 +75,7 @@ func (s statusBuilder) addNodes(reports []*wire.ReplicaReport) {
 		s.Nodes = append(s.Nodes, &pollardv1.NodeStatus{
 			Name: name, Zone: member.GetZone(), Endpoint: member.GetEndpoint(), Draining: member.GetDraining(),
 			Reachable: isReachable, ReplicaCount: uint32(replicaCount), LeaderCount: leaderCounts[name],
-			Version: hello.GetRelease(), MaxClusterVersion: hello.GetMaxVersion(),
+			Version: hello.GetRelease(), MaxClusterVersion: hello.GetMaxVersion(), DiskHung: s.isDiskHung(name),
 		})
 		if !isReachable && hello != nil {
 			s.addProblem("%s answers, but none of its replicas does: it may not have reached the orderers since it started", name)

@@ -20,8 +20,12 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
-// stateUnreachable is the state of a replica that has sent no report.
-const stateUnreachable = "unreachable"
+const (
+	// stateUnreachable is the state of a replica that has sent no report.
+	stateUnreachable = "unreachable"
+	// stateDiskHung replaces the state that a replica reports while its node's disk hangs.
+	stateDiskHung = "disk_hung"
+)
 
 // reportTimeout is the time after which GetStatus calls a node unreachable.
 const reportTimeout = time.Second
@@ -72,6 +76,7 @@ func (s *Service) GetStatus(ctx context.Context, request *pollardv1.GetStatusReq
 		ConfigVersion: view.Config.GetVersion(), ProofTimeMicros: view.Config.GetProofTimeMicros(),
 		MaxBlocksPerProof: view.Config.GetMaxBlocksPerProof(), ClusterVersion: chain.GetActiveVersion(view.Config),
 	}}
+	status.addHungDisks()
 	status.addOrderers(s.ledger.Chain.Health(), orderers)
 	status.addNodes(reports)
 	status.addProvers(s.getProverWorkers())
@@ -120,6 +125,9 @@ func (s statusBuilder) addShards(reports []*wire.ReplicaReport) {
 			if report := reportsByShard[index][name]; report != nil {
 				replica.State, replica.Leading, replica.Problem = report.GetState(), report.GetLeading(), report.GetProblem()
 				replica.Number, replica.AppliedHeight = report.GetNumber(), report.GetAppliedHeight()
+				if s.isDiskHung(name) {
+					replica.State = stateDiskHung
+				}
 				if !replica.GetLearner() && report.GetReachesLeader() && report.GetEpoch() == shard.GetEpoch() {
 					relay = report
 				}
@@ -148,19 +156,26 @@ func (s statusBuilder) addShards(reports []*wire.ReplicaReport) {
 func describeShardProblem(shard *pollardv1.ShardStatus, relay *wire.ReplicaReport) string {
 	replicas := slices.DeleteFunc(slices.Clone(shard.GetReplicas()), (*pollardv1.ReplicaStatus).GetLearner)
 	var leader *pollardv1.ReplicaStatus
-	var unreachable []string
+	var unreachable, hung []string
 	for _, replica := range replicas {
 		if replica.GetNode() == shard.GetLeader() {
 			leader = replica
 		}
-		if replica.GetState() == stateUnreachable {
+		switch replica.GetState() {
+		case stateUnreachable:
 			unreachable = append(unreachable, replica.GetNode())
+		case stateDiskHung:
+			hung = append(hung, replica.GetNode())
 		}
 	}
+	failed := slices.Concat(unreachable, hung)
+	slices.Sort(failed) // The live page groups shards by the text.
+	hasMajority := len(replicas)-len(failed) >= chain.ComputeMajority(len(replicas))
 	switch {
-	case len(replicas)-len(unreachable) < chain.ComputeMajority(len(replicas)):
-		slices.Sort(unreachable) // The live page groups shards by this text.
-		return fmt.Sprintf("its %d replicas have no majority, because %v are unreachable", len(replicas), unreachable)
+	case !hasMajority && len(hung) == 0:
+		return fmt.Sprintf("its %d replicas have no majority, because %v are unreachable", len(replicas), failed)
+	case !hasMajority:
+		return fmt.Sprintf("its %d replicas have no majority, because %v are unreachable or have a hung disk", len(replicas), failed)
 	case leader == nil:
 		return "no replica has claimed the first epoch"
 	case leader.GetProblem() != "":

@@ -18,6 +18,9 @@ type Mapping struct {
 	isMapped bool
 	path     string
 	observer MappedReadObserver
+	// monitor, if not nil, measures the reads under the name of directory.
+	monitor   *Monitor
+	directory string
 }
 
 // MappedReadObserver is a simulated file system that learns of the reads that would be page faults on a real one.
@@ -30,6 +33,10 @@ func (m *Mapping) Slice(offset, size int) []byte {
 	}
 	return m.Data[offset : offset+size]
 }
+
+// StartRead registers accesses of Data, whose page faults wait for the disk, with the file system's Monitor. One read may
+// cover the mappings of one directory, but must wait for nothing else. Defer its end, since a fault may panic.
+func (m *Mapping) StartRead() OperationHandle { return m.monitor.startOperation("read", m.directory) }
 
 // MapFile maps the file at path, which must have expectedSize bytes. A file of an in-memory file system
 // is copied instead.
@@ -56,7 +63,10 @@ func MapFile(fs vfs.FS, path string, expectedSize int64) (_ *Mapping, err error)
 	if err != nil {
 		return nil, err
 	}
-	mapping := &Mapping{Data: data, isMapped: true}
+	mapping := &Mapping{Data: data, isMapped: true, directory: fs.PathDir(path)}
+	if monitored, isMonitored := file.(*monitoredFile); isMonitored {
+		mapping.monitor = monitored.monitor
+	}
 	runtime.AddCleanup(mapping, func(data []byte) { _ = unix.Munmap(data) }, data)
 	return mapping, nil
 }
@@ -86,6 +96,7 @@ func (m *Mapping) Load(offset, size int) {
 // adviseKernel requires a page-aligned start. It ignores a refusal, which costs only speed.
 func (m *Mapping) adviseKernel(start, end, advice int) {
 	if m.isMapped {
+		defer m.StartRead().FinishOperation()
 		_ = unix.Madvise(m.Data[start:end], advice)
 		runtime.KeepAlive(m)
 	}

@@ -252,8 +252,10 @@ type HostReport struct {
 	CredentialError string `protobuf:"bytes,3,opt,name=credential_error,json=credentialError,proto3" json:"credential_error,omitempty"`
 	// The validity period of the certificate on the API port. Set only from cluster version 4 on.
 	ApiCertificateLifetimeSeconds int64 `protobuf:"varint,4,opt,name=api_certificate_lifetime_seconds,json=apiCertificateLifetimeSeconds,proto3" json:"api_certificate_lifetime_seconds,omitempty"`
-	unknownFields                 protoimpl.UnknownFields
-	sizeCache                     protoimpl.SizeCache
+	// The operation for which the disk of the data directory counts as hung, or empty. Earlier releases ignore it.
+	DiskHang      string `protobuf:"bytes,5,opt,name=disk_hang,json=diskHang,proto3" json:"disk_hang,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HostReport) Reset() {
@@ -312,6 +314,13 @@ func (x *HostReport) GetApiCertificateLifetimeSeconds() int64 {
 		return x.ApiCertificateLifetimeSeconds
 	}
 	return 0
+}
+
+func (x *HostReport) GetDiskHang() string {
+	if x != nil {
+		return x.DiskHang
+	}
+	return ""
 }
 
 // PeerExited is not sent: the transport delivers it in the name of a peer whose address has begun to refuse
@@ -449,7 +458,7 @@ const file_transport_proto_rawDesc = "" +
 	"\x05hello\x18\x02 \x01(\v2\x13.pollard.wire.HelloR\x05hello\x127\n" +
 	"\borderers\x18\x03 \x03(\v2\x1b.pollard.wire.OrdererConfigR\borderers\x12,\n" +
 	"\x04host\x18\x04 \x01(\v2\x18.pollard.wire.HostReportR\x04host\x12\x1b\n" +
-	"\twall_time\x18\x14 \x01(\x03R\bwallTime\"\xb7\x03\n" +
+	"\twall_time\x18\x14 \x01(\x03R\bwallTime\"\xd4\x03\n" +
 	"\n" +
 	"HostReport\x12d\n" +
 	"\x14certificate_expiries\x18\x01 \x03(\v21.pollard.wire.HostReport.CertificateExpiriesEntryR\x13certificateExpiries\x12H\n" +
@@ -457,7 +466,8 @@ const file_transport_proto_rawDesc = "" +
 	"duplicates\x18\x02 \x03(\v2(.pollard.wire.HostReport.DuplicatesEntryR\n" +
 	"duplicates\x12)\n" +
 	"\x10credential_error\x18\x03 \x01(\tR\x0fcredentialError\x12G\n" +
-	" api_certificate_lifetime_seconds\x18\x04 \x01(\x03R\x1dapiCertificateLifetimeSeconds\x1aF\n" +
+	" api_certificate_lifetime_seconds\x18\x04 \x01(\x03R\x1dapiCertificateLifetimeSeconds\x12\x1b\n" +
+	"\tdisk_hang\x18\x05 \x01(\tR\bdiskHang\x1aF\n" +
 	"\x18CertificateExpiriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a=\n" +

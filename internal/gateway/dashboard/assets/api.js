@@ -5,7 +5,7 @@
  *   shard: number, leader: string, epoch: string, unorderedBlocks: number, inboxLag: string, problem: string,
  *   replicas?: {node: string, state: string}[],
  * }} Shard
- * @typedef {{name: string, reachable: boolean}} Process
+ * @typedef {{name: string, reachable: boolean, diskHung?: boolean}} Process
  * @typedef {{time: string, paymentCount: number, rejectionCount: number, meanLatencyMicros: string, maxLatencyMicros: string}} Activity
  * @typedef {{
  *   height: string, chainId: string, node: string, supply: string, inTransit: string, accountCount: string, orderingLeader: string,

@@ -49,6 +49,9 @@ function formatCount(count, isKnown) {
  * @param {string} warning
  */
 function createProcessTile(process, detail, warning) {
+  if (process.diskHung) {
+    return createTile("error", process.name, "its disk hangs");
+  }
   if (!process.reachable) {
     return createTile("error", process.name, "unreachable");
   }

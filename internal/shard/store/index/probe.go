@@ -61,14 +61,21 @@ func (s *keySearch) visitTables(tables []*table) error {
 	})
 }
 
-// visitProbes first loads the filter blocks in a loop without dependencies. The cache misses of all tables
-// then overlap, even for one key.
-func (s *keySearch) visitProbes(probes []probe) error {
+// loadFilterBlocks is a loop without dependencies, so the cache misses of all tables overlap, even for one key.
+func loadFilterBlocks(probes []probe) {
+	if len(probes) == 0 {
+		return
+	}
+	defer probes[0].table.mapping.StartRead().FinishOperation()
 	var sum byte
 	for _, p := range probes {
 		sum += p.table.mapping.Data[p.filterOffset]
 	}
 	runtime.KeepAlive(sum)
+}
+
+func (s *keySearch) visitProbes(probes []probe) error {
+	loadFilterBlocks(probes)
 	for _, p := range probes {
 		key := s.keys[p.keyIndex]
 		block, err := p.table.readUnit(p.filterOffset, filterBlockBytes)
@@ -87,6 +94,7 @@ func (t *table) mayContain(key uint64) (bool, error) {
 	if isInRange := t.KeyRanges.contains(key); !isInRange || t.FilterBlockCount == 0 {
 		return isInRange, nil
 	}
+	defer t.mapping.StartRead().FinishOperation()
 	block, err := t.readUnit(t.filterOffset+t.getFilterOffset(key), filterBlockBytes)
 	return err == nil && isInFilterBlock((*[filterBlockBytes]byte)(block), key), err
 }

@@ -161,6 +161,7 @@ func (t *table) readFence(index int) ([]byte, error) {
 }
 
 func (t *table) readPage(index int, result *page) error {
+	defer t.mapping.StartRead().FinishOperation()
 	fence, err := t.readFence(index)
 	if err != nil {
 		return err
@@ -174,6 +175,7 @@ func (t *table) readPage(index int, result *page) error {
 
 // loadPages is disk.Mapping.Load for up to count pages from index. readPage verifies what it relies on.
 func (t *table) loadPages(index, count int) {
+	defer t.mapping.StartRead().FinishOperation()
 	start, _ := getPageExtent(t.mapping.Data[t.fenceOffset+index*fenceBytes:])
 	last, size := getPageExtent(t.mapping.Data[t.fenceOffset+(min(index+count, t.pageCount)-1)*fenceBytes:])
 	if size += last - start; size > 0 && size <= count*maxPageBytes {
@@ -186,6 +188,7 @@ func (t *table) hasHashedKeys() bool { return t.KeyRanges[1].First <= t.KeyRange
 // findPage returns the page in which query starts. The search reads fences unverified. Its result is right
 // if the two fences around it are intact: the upper one is verified here, and the lower one by readPage.
 func (t *table) findPage(query Query) (int, error) {
+	defer t.mapping.StartRead().FinishOperation()
 	upper := sort.Search(t.pageCount, func(index int) bool {
 		fence := t.mapping.Data[t.fenceOffset+index*fenceBytes:]
 		return query.isAboveStart(binary.LittleEndian.Uint64(fence), binary.LittleEndian.Uint64(fence[8:]))
