@@ -44,7 +44,11 @@ These tests reserve a quarter of a cluster, or a third with the race detector. A
 
 The wall times of the first two changes were not measured apart. The budget now admits the largest waiting test first. `-parallel` no longer limits it, since waiting tests filled those slots.
 
-**Twelve minutes are out of reach** while fault tests keep computed proofs and run one at a time on 2 cores.
+**The goal on 2 cores is missed, and the whole run has hardly gained.** With the tests of cluster version 5, 1,475 in place of 1,310, `scripts/test` passed in 26 minutes: about 300 s for the unit tests, 256 for `e2e`,
+106 for `faults`, 721 for `operations`, 130 for `upgrades` and 61 for `wallet`. Busy loops ran on the neighboring cores for 6 of those minutes. We had expected `operations` to fall by 160 s, since its tests
+without faults now run two at a time. It has 7 more tests, but this run has no durations for each, so the difference is not explained.
+
+The run took 2,146 s of CPU, which alone is 18 minutes. Twelve are out of reach while fault tests keep computed proofs and run one at a time.
 
 ## The schedule
 

@@ -17,7 +17,7 @@ That check has no retry, and no reservation of cores prevents a stall of a share
 | A constant backlog, and a series of single deliveries, three more times without a retry | `-idle-machine` |
 | One call settles a page of cold lookups | `-idle-machine`, where all 5 scenarios passed |
 
-The first three wait for a good period, so they outlast a stall.
+The first three wait for a good period, so they outlast a stall. `HAProxy` passed another 3 of 3 runs, and `Nginx` 5 of 5, on only 4 cores.
 A repeated series of deliveries hides little: a call that reaches two nodes fails the test at once, and a load balancer that counts failed calls against the nodes fails every series.
 
 Drops after a heartbeat timeout [are still excused](stall-during-a-planned-change.md), and so are cold lookups on a saturated machine. Neither bug was fixed.
@@ -26,7 +26,7 @@ Drops after a heartbeat timeout [are still excused](stall-during-a-planned-chang
 
 | Change | Verdict |
 | --- | --- |
-| Fewer clusters at once, which hid [an overloaded cluster without an ordering leader](handshake-livelock.md) | Kept. `Starvation` and the slow seeds of the simulation now cause that overload on purpose, and require progress |
+| Fewer clusters at once, which hid [an overloaded cluster without an ordering leader](handshake-livelock.md) | Kept. `Starvation` and the slow seeds of the simulation now cause that overload on purpose, and require progress. We also repeated the failed run at about four times the capacity: one cluster with the race detector on 2 cores, beside 5 busy loops. 4 of 4 tests passed, with progress after 8 to 36 s |
 | A node's slow links may raise the worst latency by one more proof time | Kept. The earlier bound ignored the wait for the only worker, and fails for 5 of 12 seeds. **The present one fails for 2 of them**, with rises of 0.72 and 0.77 s against 0.6, so it holds only for typical schedules. The added check of each shard's share of jobs held for all |
 | Two planted bugs forget only the IDs of transfers | As strict for the product. Planted bugs test the checker, and a node that stops gives it nothing to find. With the IDs of holds forgotten at a failover, at least 5 default seeds of the simulation fail |
 | Five scripted steps run concurrently | As strict. No assertion changed, and they only produce responses for the checker's own test |
