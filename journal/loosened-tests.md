@@ -45,3 +45,6 @@ Drops after a heartbeat timeout [are still excused](stall-during-a-planned-chang
 
 Since a debit that awaits ordering blocks its payer, a marker from one of the workload's accounts was rarely accepted while the provers were paused. `AdoptAfterFaults` still passed, after 19 attempts and 160 of its 180 s.
 Only its duration showed it. Markers now have payers of their own, and the three scenarios that pause the provers for a marker needed one attempt for each.
+
+Those payers broke `historycheck` on 13 shards or more: it funded its accounts with one split, which then had over 64 credits. No test ran it on that many shards.
+It now sends several splits, and `TestHistoryWorkloadPassesOnSixteenShards` runs it with its largest set of accounts.

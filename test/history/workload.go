@@ -19,6 +19,8 @@ const (
 	// maxShards bounds the shards that have accounts of the workload.
 	maxShards        = 16
 	accountsPerShard = 3
+	// maxCreditsPerSplit is the limit of the API.
+	maxCreditsPerSplit = 64
 	// minClientCount is the least number of writers, and of readers. Each calls one node only, so that an
 	// unresponsive node neither stalls the others nor loses its clients.
 	minClientCount = 12
@@ -125,18 +127,20 @@ func (w *Workload) openAccounts(ctx context.Context) error {
 }
 
 func (w *Workload) fundAccounts(ctx context.Context, fundingAccount uint64) error {
-	split := &api.Transfer{Id: newID(), From: fundingAccount}
-	for _, account := range w.record.Accounts {
-		split.Credits = append(split.Credits, &api.Credit{To: account, Amount: openingBalance})
+	for payees := range slices.Chunk(w.record.Accounts, maxCreditsPerSplit) {
+		split := &api.Transfer{Id: newID(), From: fundingAccount}
+		for _, account := range payees {
+			split.Credits = append(split.Credits, &api.Credit{To: account, Amount: openingBalance})
+		}
+		receipt, err := w.resendUntilOrdered(ctx, split)
+		if err != nil {
+			return err
+		}
+		if receipt.Status != api.Status_STATUS_FINAL {
+			return fmt.Errorf("the receipt is {%v}, expected STATUS_FINAL", receipt)
+		}
 	}
-	receipt, err := w.resendUntilOrdered(ctx, split)
-	if err != nil {
-		return err
-	}
-	if receipt.Status != api.Status_STATUS_FINAL {
-		return fmt.Errorf("the receipt is {%v}, expected STATUS_FINAL", receipt)
-	}
-	err = w.settleAccounts(ctx)
+	err := w.settleAccounts(ctx)
 	w.record.OpeningHeight = w.height
 	return err
 }
