@@ -56,6 +56,8 @@ var plantedBugs = []plantedBug{
 		name: "SkippedBodyWrite",
 		edits: []edit{
 			{"shard/store/log.go", "l.committer.Commit(done)", "l.jobs.options.Loop.Post(done)"},
+			// Without this edit the write of each commit record also writes the bodies before it.
+			{"shard/store/log.go", "if l.committer.CountWaiting() == 0 {", "if false {"},
 			{"shard/store/log.go", "func (l *blockLog) isDurable(start logPosition) bool {", "func (l *blockLog) isDurable(start logPosition) bool { return true;"},
 		},
 		scenario: "KillAll", expected: "no reachable replica has supplied the body of ordered block", flags: stallFlags,
