@@ -77,6 +77,10 @@ The whole machine still runs 6 fault scenarios, or 3 clusters with the race dete
 The sum is 3,740 s, or 21 minutes on three lanes, plus the installation. The estimates come from a busy machine. No stage exceeds a third of the sum, so none is split.
 A wrong estimate costs time and never a share of cores. `.ci/run` prints each stage's duration: if one exceeds that third, split it with `-run` and `-skip`.
 
+The first whole run on 32 idle cores, with warm build caches, took **1,044 s** against 2,125 s for 34da23f. Its longest stages were `faults` (779 s), `race-operations` (689 s),
+`operations` (290 s) and `upgrades` (288 s), and the lanes ended within 2 s of each other. It failed in one planted bug, `SkippedBodyWrite`: the new write of each commit record
+also wrote the bodies that the bug skipped, so there was no bug left to detect. The bug now skips that write too.
+
 Inside a stage, tests start by size and then by name. Starting the longest first would need a list of durations, to save at most the last test's length.
 
 ## Wrong guesses

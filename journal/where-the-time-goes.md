@@ -83,3 +83,17 @@ Shares of all cores' time. "Kernel" is the process's system calls, which send an
 3. **The wait for a prover** at high rates, by sizing for the measured proof time and not the calibrated one.
 
 Streamed payments at 60,000 a second are within twice the limit, and their typical one is 21 to 73 ms above the limit of these cores. What remains there is the proof, whose cost is fixed.
+
+## What cluster version 5 costs
+
+The fixes of losses and wrong answers add a write for each commit, a larger header and new rules in the leader. We ran them alternately with 34da23f on one
+idle machine of 32 cores, with 40 million accounts, 30% across shards and no history location. No answer was wrong and nothing was refused.
+
+| Load | Figure | 34da23f | Version 5 |
+| --- | --- | --- | --- |
+| 60,000 a second for 40 s on 64 shards, 92 in a call. Provers are short: 4.5 blocks per proof, proof p99 527–546 ms | Final p99, ms | 1,373, 1,341, 1,356 | 1,389, 1,356, 1,368 (c2eb24f) |
+| | CPU seconds of the nodes | 205, 188, 185 | 190, 186, 193 |
+| 250,000 a second for 20 s on 8 shards, in large batches. Proof p99 381–409 ms | Final p99, ms | 635, 648, 682 | 634, 648, 647 (cce106e) |
+| | Cores of the nodes | 4.92, 5.45, 5.55 | 5.34, 5.51, 5.47 |
+
+At 60,000 a second, version 5 was 1% slower in each pair, which is less than the range of either. We saw no other difference.
