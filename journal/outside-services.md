@@ -23,6 +23,7 @@ A connection error is repeated only once the store has answered, so that a misty
 minio-go's usual chain ends with the instance metadata service, and its `IAM` provider falls back to that too. So one provider is selected by its variable, and none is a default.
 Used directly, the providers have three traps. A missing token file wraps `fs.ErrNotExist`, which is the store's `ErrNotFound`, so an intact object would have been reported as missing.
 A profile without keys sends anonymous requests. A failed refresh discards credentials that have a fifth of their lifetime left. A small wrapper removes all three.
+A review found a fourth: the INI parser quotes a malformed line, such as `aws_secret_access_key SECRET`, and a node's history error reaches its log and every `read` token through `GetStatus`. The wrapper keeps only the kind of such an error.
 The tests use a mock on loopback. ECS's relative URI and AWS's own STS have fixed addresses, and are untested.
 
 ## The upload lag
@@ -32,6 +33,7 @@ The node now reads the timestamp of the first block above the newest manifest. I
 That overstates the lag by the interval of the read-back, normally 10 minutes at most. `status` and the alert prefer a node that has the exact value.
 Recording each upload on the chain would be exact, at one configuration change a second. A local file would not survive a replaced disk. The tasks still go by the observed
 time, because their delays by rank would all have passed at once after a restart.
+After `set-history` to an empty location, `status` therefore fails until the first upload ends: for 1.1 s after a load of 14 s at 2,000 transfers/s. That stays, since the location does lack them, and a grace period would hide an outage at each restart.
 
 ## Conditional writes
 

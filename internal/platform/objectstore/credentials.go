@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"os"
+	"regexp"
 	"time"
 
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -37,6 +38,17 @@ type credentialsError string
 
 func (e credentialsError) Error() string { return "get the credentials for S3: " + string(e) }
 
+// syntaxErrorPattern matches the start of each error in which minio-go's INI parser quotes a line of the credentials file.
+var syntaxErrorPattern = regexp.MustCompile(`^(key-value delimiter not found|empty key name|missing closing key quote|unclosed section)`)
+
+// newCredentialsError omits a quoted line, which may contain a secret. The text reaches the log and every caller of GetStatus.
+func newCredentialsError(cause error) credentialsError {
+	if description := syntaxErrorPattern.FindString(cause.Error()); description != "" {
+		return credentialsError("the credentials or configuration file has a syntax error: " + description)
+	}
+	return credentialsError(cause.Error())
+}
+
 // guardedProvider keeps unexpired credentials while their refresh fails. credentials.Credentials serializes its calls.
 type guardedProvider struct {
 	credentials.Provider
@@ -60,7 +72,7 @@ func (p *guardedProvider) RetrieveWithCredContext(context *credentials.CredConte
 	case validity > 0:
 		p.retryTime = time.Now().Add(min(validity/2, refreshRetryInterval))
 	default:
-		return credentials.Value{}, credentialsError(err.Error())
+		return credentials.Value{}, newCredentialsError(err)
 	}
 	return p.current, nil
 }

@@ -80,6 +80,24 @@ func TestTemporaryCredentialsAreRefreshed(t *testing.T) {
 	}
 }
 
+func TestSyntaxErrorRevealsNoLineOfTheCredentialsFile(t *testing.T) {
+	const secret = "wJalrXUtnFEMI"
+	path := filepath.Join(t.TempDir(), "credentials")
+	setOnlyAWSVariables(t, map[string]string{"AWS_SHARED_CREDENTIALS_FILE": path})
+	for _, lineFormat := range []string{"aws_secret_access_key %s", "%s", "= %s", `"aws_secret_access_key = %s`, `aws_secret_access_key = """%s`, "[%s"} {
+		line := fmt.Sprintf(lineFormat, secret)
+		writeErr := os.WriteFile(path, []byte("[default]\naws_access_key_id = id\n"+line+"\n"), 0o600)
+		provider, err := selectProvider()
+		if err := errors.Join(writeErr, err); err != nil {
+			t.Fatal(err)
+		}
+		_, err = credentials.New(&guardedProvider{Provider: provider}).GetWithContext(nil)
+		if text := fmt.Sprint(err); strings.Contains(text, secret) || !strings.Contains(text, "syntax error") {
+			t.Errorf("the line %q gives the error %q, expected a syntax error without the secret", line, text)
+		}
+	}
+}
+
 func TestNoProviderIsADefault(t *testing.T) {
 	for _, variables := range []map[string]string{
 		{}, {"AWS_ROLE_ARN": "role", "AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE": "token"}, {"AWS_ACCESS_KEY_ID": "id", "AWS_PROFILE": "profile"},
