@@ -50,3 +50,6 @@ A node of 34da23f ignores the new field, so `status` through it stays silent, as
 
 **Tests.** The fault scenarios `HungDiskSyncs` and `HungDiskReads`, and `monitor_test.go`. The first `HungDiskReads` suspended every `pread64`, and in one of four runs the node stopped answering altogether.
 `/proc/PID/task/*/syscall` showed a thread suspended in a read of the cgroup's CPU quota. That is the runtime's monitor thread, without which blocked system calls keep their processors. The filter now lets those descriptors pass.
+
+The probe's sync satisfied the slow-disk scenarios' check that a process has called `fsync`, so that check now resolves each descriptor and ignores the probe's.
+Three of four runs of the two scenarios counted `internal` errors, all on streams of the slow node, 3 s after its disk returned. The node then stops relaying, and its reverse proxy resets the streams that are open.

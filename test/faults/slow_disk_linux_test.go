@@ -2,6 +2,9 @@ package faults
 
 import (
 	"context"
+	"fmt"
+	"os"
+	"strings"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -14,15 +17,18 @@ import (
 // slowDisk delays some system calls of one unmodified process. A seccomp filter, which needs no
 // privilege, suspends those system calls until the test lets them continue.
 type slowDisk struct {
-	delay     atomic.Int64
-	callCount atomic.Int64
+	delay atomic.Int64
+	// hasStoreCall is set by an intercepted call on any file except the disk monitor's probe.
+	hasStoreCall atomic.Bool
 }
 
 // seccompNotification and seccompResponse are struct seccomp_notif and struct seccomp_notif_resp.
 type (
 	seccompNotification struct {
-		id uint64
-		_  [72]byte
+		id        uint64
+		threadID  uint32
+		_         [20]byte
+		arguments [6]uint64
 	}
 	seccompResponse struct {
 		id    uint64
@@ -33,7 +39,11 @@ type (
 
 // attachSlowDisk restarts a process with a disk whose fsync and fdatasync have no delay yet.
 func (c *testCluster) attachSlowDisk(name string) *slowDisk {
-	return c.attachSystemCallDelay(name, unix.SYS_FSYNC, unix.SYS_FDATASYNC)
+	disk := c.attachSystemCallDelay(name, unix.SYS_FSYNC, unix.SYS_FDATASYNC)
+	if !disk.hasStoreCall.Load() {
+		c.t.Fatalf("%s serves without an intercepted fsync, apart from the disk monitor's probe", name)
+	}
+	return disk
 }
 
 func (c *testCluster) attachSystemCallDelay(name string, systemCalls ...uint32) *slowDisk {
@@ -56,9 +66,6 @@ func (c *testCluster) attachSystemCallDelay(name string, systemCalls ...uint32) 
 	go disk.serveNotifications(c.t.Context(), listener)
 	c.slowDisks = append(c.slowDisks, disk)
 	c.healCluster()
-	if disk.callCount.Load() == 0 {
-		c.t.Fatalf("%s serves without an intercepted system call of %v", name, systemCalls)
-	}
 	return disk
 }
 
@@ -88,6 +95,12 @@ func installNotificationFilter(systemCalls []uint32) (listener int, err error) {
 	return int(result), nil
 }
 
+// isStoreCall reports whether the suspended call's first argument is the descriptor of a file other than the disk monitor's probe.
+func (n seccompNotification) isStoreCall() bool {
+	path, err := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", n.threadID, n.arguments[0]))
+	return err == nil && !strings.Contains(path, "/.disk-probe")
+}
+
 // serveNotifications closes listener when ctx ends. It ignores errors, which mean that a signal has interrupted the call or ended the process.
 func (d *slowDisk) serveNotifications(ctx context.Context, listener int) {
 	defer unix.Close(listener)
@@ -102,7 +115,9 @@ func (d *slowDisk) serveNotifications(ctx context.Context, listener int) {
 			var notification seccompNotification
 			if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(listener), unix.SECCOMP_IOCTL_NOTIF_RECV, uintptr(unsafe.Pointer(&notification))); errno == 0 {
 				calls = append(calls, suspendedCall{notification.id, time.Now()})
-				d.callCount.Add(1)
+				if !d.hasStoreCall.Load() {
+					d.hasStoreCall.Store(notification.isStoreCall())
+				}
 			}
 		}
 		for ; len(calls) > 0 && time.Since(calls[0].since) >= time.Duration(d.delay.Load()); calls = calls[1:] {
