@@ -44,6 +44,10 @@ the original A, E and every node, in a new term range. One node that is fenced i
 | No orderer enters a term range on a node's word | Not built. A recovery that is abandoned after it has fenced a node would cut that node off, and B could still pass the term on |
 | A recovered orderer sends its number to the nodes every 500 ms until one confirms it, and notes that node's range. It recovers again instead of entering a later range that may have begun without the number | Built. It needs no new field, so nodes of 34da23f take part |
 
+**That fix was incomplete.** It let A' enter the range in which its own recovery ended. If the reply of C to the last round is late, A' still holds the reply that D sent before it lost its disk.
+The fenced node raises the term of A' meanwhile, so the recovery ends in the new range, and the chain forked as before (`isSearchDelayed` in the same test). A search now asks again if its result is in a range that it
+did not know when the round began. Discarding the replies of replaced incarnations was not built: it relies on D's new number arriving with the term.
+
 **Cost.** An orderer that has heard no node since its start recovers once more after another's recovery through the nodes. The three random tests and `TestRandomFaultsWithACopy`, which now also loses one disk,
 pass 40 seeds each. The numbers are not in the Spin model. If the node with the number loses its disk too, that is a third failure.
 

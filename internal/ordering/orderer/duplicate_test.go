@@ -1,6 +1,7 @@
 package orderer_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -149,10 +150,24 @@ func TestCopyThatRecoversThroughTheNodesDoesNotForkTheChain(t *testing.T) {
 	c.requireStoredChain(host)
 }
 
+// dropRepliesAfterFirstRound keeps the second round of a search from getting the reply of sender.
+func (c *cluster) dropRepliesAfterFirstRound(sender *machine) {
+	var firstRound uint64
+	c.network.Filter = func(from wire.Peer, _ string, message proto.Message) bool {
+		reply, isReply := message.(*wire.RecoveryReply)
+		if !isReply || from.Name != sender.name {
+			return true
+		}
+		firstRound = cmp.Or(firstRound, reply.GetRound())
+		return reply.GetRound() == firstRound
+	}
+}
+
 // The copy recovers through three peers while it reaches no node. One of them forgets it, and recovers through the original and the nodes.
 func TestCopyAndALostDiskDoNotForkTheChain(t *testing.T) {
 	t.Parallel()
-	for _, isNodeInformed := range []bool{false, true} {
+	// With isSearchDelayed, the copy's last round ends only after it has learned of the new term range.
+	for _, test := range []struct{ isNodeInformed, isSearchDelayed bool }{{}, {isNodeInformed: true}, {isSearchDelayed: true}} {
 		c := startCluster(t, 1)
 		c.orderBlocks(1)
 		c.waitForConvergence()
@@ -161,9 +176,12 @@ func TestCopyAndALostDiskDoNotForkTheChain(t *testing.T) {
 		copySide := []*machine{host, leader, followers[3]}
 		paused := c.pauseAndCopy(host)
 		c.splitNetwork(append(copySide, forgetful)...)
+		if test.isSearchDelayed {
+			c.dropRepliesAfterFirstRound(followers[3])
+		}
 		c.startMachines(host)
 		c.RunFor(time.Second)
-		if isNodeInformed {
+		if test.isNodeInformed {
 			c.splitNetwork(append(copySide, node)...)
 			c.RunFor(time.Second)
 		}
@@ -179,8 +197,16 @@ func TestCopyAndALostDiskDoNotForkTheChain(t *testing.T) {
 		c.orderBlocks(1)
 
 		c.network.Filter = nil
-		c.splitNetwork(append(copySide, node)...)
 		c.switchInstance(host, paused)
+		if test.isSearchDelayed {
+			for _, reachable := range []*machine{node, followers[3]} {
+				c.splitNetwork(host, reachable)
+				c.partitionNetwork([]*machine{leader, followers[3]}, append([]*machine{forgetful, uninformed}, c.nodes...))
+				c.partitionNetwork([]*machine{node}, []*machine{forgetful, uninformed})
+				c.RunFor(200 * time.Millisecond)
+			}
+		}
+		c.splitNetwork(append(copySide, node)...)
 		c.RunFor(3 * time.Second)
 		if err := c.proposeCommand(node, c.buildBlock(node, validProof)); err == nil { // checkUpdate has then compared the hashes.
 			t.Fatal("the copy's side has ordered a block")

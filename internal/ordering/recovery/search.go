@@ -45,6 +45,9 @@ type search struct {
 
 	round             uint64
 	current, previous map[string]*wire.RecoveryReply
+	// knownRange is the greatest term range that was known when the round began, and bounds that of a result. An orderer
+	// that has replied in this round may since have lost its disk and started a later one: see announcement.
+	knownRange uint64
 	// requestCount counts the calls of visitRequests, and repliedAt has its value at each sender's last reply.
 	requestCount int
 	repliedAt    map[string]int
@@ -171,12 +174,18 @@ func (s *search) evaluateRound(own *wire.RecoveryReply, mayRepeatRound bool) (re
 		result, isRoundComplete := trySource(own)
 		if result != nil {
 			result.term = max(result.term, own.GetTerm())
-			return result, false
+			if getTermRange(result.term) <= s.knownRange {
+				return result, false
+			}
 		}
 		isNewRound = isNewRound || isRoundComplete
 	}
 	if !isNewRound || !mayRepeatRound && s.previous != nil {
 		return nil, false
+	}
+	s.knownRange = max(s.knownRange, getTermRange(own.GetTerm()))
+	for _, reply := range s.current {
+		s.knownRange = max(s.knownRange, getTermRange(reply.GetTerm()))
 	}
 	s.round, s.previous, s.current = s.round+1, s.current, map[string]*wire.RecoveryReply{}
 	return nil, true

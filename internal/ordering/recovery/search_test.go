@@ -100,3 +100,23 @@ func TestNodesAreFencedInAnUnusedTermRange(t *testing.T) {
 		}
 	}
 }
+
+// The sender of an earlier reply may since have lost its disk, and have started that range without this incarnation's number.
+func TestResultInANewTermRangeNeedsRepliesToALaterRound(t *testing.T) {
+	for _, isSenderReachable := range []bool{false, true} {
+		f := newSearchFixture("a", "b", "c")
+		requireNoPosition(t, f.exchangeMessages(1))
+		early, leader := f.processes["a"], f.processes["c"]
+		delete(f.processes, "c")
+		requireNoPosition(t, f.exchangeMessages(1))
+		delete(f.processes, "a")
+		leader.IsLeader, leader.Term, f.processes["c"] = true, termsPerRange+1, leader
+		requireNoPosition(t, f.exchangeMessages(1))
+		if isSenderReachable {
+			f.processes["a"] = early
+			requirePosition(t, f.exchangeMessages(1), 10, termsPerRange+1)
+		} else {
+			requireNoPosition(t, f.exchangeMessages(10))
+		}
+	}
+}
