@@ -86,6 +86,8 @@ seal named their successor accepted `--replaces-generation 0` again, since only 
 | Write a successor object to every recorded location | Rejected. A writable drill from a copy, on a host that reaches the bucket but not the API, would end the live ledger for good through a location that the command does not name |
 | **Read every recorded location, and write to a sealed one** | Chosen. A sealed chain has nothing left to lose. The read also finds a later restore, and final blocks that a stale copy lacks |
 
+The read first compared only the height of an uploaded manifest. It missed a backlog note, and the first manifest of a restored cluster that had uploaded nothing yet, so a stale copy lost known blocks without consent.
+
 That write precedes the one to the source, so of concurrent restores from a sealed location and from its copies only one wins. The location then names a generation that has no manifest there. That generation can take it with
 `set-history`, and a later one needs another location. In the test of this, `backup` ran before the nodes' first manifest, and said that generation 0 had "taken the location over". It now waits for that manifest.
 

@@ -20,10 +20,13 @@ import (
 // recordedLocationTimeout limits the reads of one such location, and its writes. Its outage may be the reason for the restore.
 const recordedLocationTimeout = 10 * time.Second
 
-// sealedLocation is a recorded location in which predecessors get a successor object.
-type sealedLocation struct {
-	head         *location.Head
+// recordedLocation is the result of reading one such location.
+type recordedLocation struct {
+	head *location.Head
+	// predecessors get a successor object if the location is sealed.
 	predecessors []block.Generation
+	// finalHeight is the greatest height that the generation of head is known to have reached.
+	finalHeight block.Height
 }
 
 // listRecordedLocations follows rebuildData.
@@ -47,21 +50,21 @@ func (r *restorer) checkRecordedLocations(ctx context.Context) error {
 			}
 			continue
 		}
-		head, predecessors, err := r.readRecordedLocation(ctx, name)
+		recorded, err := r.readRecordedLocation(ctx, name)
 		if err != nil {
 			r.warnOfUninformedLocation(name, err)
 			continue
 		}
-		if newest := slices.Max(predecessors); newest > r.claim.replaced {
+		if newest := slices.Max(recorded.predecessors); newest > r.claim.replaced {
 			return fmt.Errorf("according to the old cluster's location %s, %w", name, newStaleAssertionError(r.claim.replaced, newest))
 		}
-		if err := r.checkLocationNotAhead(head); err != nil {
+		if err := r.checkLocationNotAhead(recorded); err != nil {
 			return err
 		}
 		isNamedBySeal := func(config *wire.Config) bool { return config.GetSeal().GetLocation() == name }
 		// The location may get the manifest with the seal only after this restore.
-		if head.SealLocation != "" || slices.ContainsFunc(r.sourceConfigs, isNamedBySeal) || r.Head != nil && r.Head.SealLocation == name {
-			r.claim.sealedLocations = append(r.claim.sealedLocations, sealedLocation{head, predecessors})
+		if recorded.head.SealLocation != "" || slices.ContainsFunc(r.sourceConfigs, isNamedBySeal) || r.Head != nil && r.Head.SealLocation == name {
+			r.claim.sealedLocations = append(r.claim.sealedLocations, recorded)
 		} else {
 			r.warnOfUninformedLocation(name, errors.New("it has no seal, and is not the source"))
 		}
@@ -69,36 +72,43 @@ func (r *restorer) checkRecordedLocations(ctx context.Context) error {
 	return context.Cause(ctx)
 }
 
-// readRecordedLocation returns the newest manifest of the location name, and the result of findPredecessors.
-func (r *restorer) readRecordedLocation(ctx context.Context, name string) (*location.Head, []block.Generation, error) {
+func (r *restorer) readRecordedLocation(ctx context.Context, name string) (*recordedLocation, error) {
 	if r.OpenLocation == nil {
-		return nil, nil, errors.New("the restore accesses only its sources")
+		return nil, errors.New("the restore accesses only its sources")
 	}
 	ctx, cancel := context.WithTimeout(ctx, recordedLocationTimeout)
 	defer cancel()
 	objects, err := r.OpenLocation(name)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	head, err := location.Open(ctx, objects)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if head.ChainID != r.state.ChainID.String() {
-		return nil, nil, fmt.Errorf("it holds chain %s", head.ChainID)
+		return nil, fmt.Errorf("it holds chain %s", head.ChainID)
 	}
 	predecessors, err := findPredecessors(ctx, head, &r.claim.replaced)
-	return head, predecessors, err
+	if err != nil {
+		return nil, err
+	}
+	finalHeight, err := head.ReadFinalHeight(ctx)
+	// A manifest that a restore has written may list blocks whose loss the operator has already accepted.
+	if restoredHeight, isRestored := head.Restores[head.GetGeneration()]; isRestored && head.Uploader == "" && restoredHeight < head.Height {
+		finalHeight = restoredHeight
+	}
+	return &recordedLocation{head: head, predecessors: predecessors, finalHeight: finalHeight}, err
 }
 
-// checkLocationNotAhead refuses the loss of blocks that only a recorded location has. An earlier generation's manifest, and
-// one that a restore has written, may list blocks whose loss the operator has already accepted.
-func (r *restorer) checkLocationNotAhead(head *location.Head) error {
-	if r.Height >= min(r.heightLimit, head.Height) || head.Uploader == "" || head.GetGeneration() < r.getSourceGeneration() {
+// checkLocationNotAhead refuses the loss of blocks that only a recorded location knows of. An earlier generation's manifest
+// may list blocks whose loss the operator has already accepted.
+func (r *restorer) checkLocationNotAhead(recorded *recordedLocation) error {
+	if r.Height >= min(r.heightLimit, recorded.finalHeight) || recorded.head.GetGeneration() < r.getSourceGeneration() {
 		return nil
 	}
-	return fmt.Errorf("the sources end at height %d, but the old cluster's location %s has final blocks up to height %d: pass it with --from. "+
-		"Otherwise --discard-above %[1]d accepts their loss", r.Height, head.Objects(), head.Height)
+	return fmt.Errorf("the sources end at height %d, but the old cluster's location %s knows of final blocks up to height %d: pass it with --from. "+
+		"Otherwise --discard-above %[1]d accepts their loss", r.Height, recorded.head.Objects(), recorded.finalHeight)
 }
 
 // claimSealedLocations creates the successor objects of claim.sealedLocations. It fails only if another restore was first.

@@ -64,6 +64,17 @@ func TestRestoreFromACopyConsultsTheRecordedLocation(t *testing.T) {
 		}
 	}
 	addBlocks := amendManifest(func(next *location.Manifest) { next.Height, next.Uploader = 60, "node-1" })
+	recordRestore := func(restoredHeight block.Height) func(*objectstoretest.Memory) {
+		return amendManifest(func(next *location.Manifest) {
+			next.Height, next.Uploader, next.Restores = 60, "", map[block.Generation]block.Height{next.GetGeneration(): restoredHeight}
+		})
+	}
+	recordBacklog := func(objects *objectstoretest.Memory) {
+		head, err := location.Open(t.Context(), objects)
+		requireNoError(t, err)
+		_, err = head.RecordBacklog(t.Context(), 0, 70)
+		requireNoError(t, err)
+	}
 	removeSeal := amendManifest(func(next *location.Manifest) { next.SealLocation = "" })
 	keepLocation := func(*objectstoretest.Memory) {}
 	sealed := newUploadedLocation(t, 0, "memory")
@@ -83,10 +94,14 @@ func TestRestoreFromACopyConsultsTheRecordedLocation(t *testing.T) {
 		"already restored":     {writeSuccessor, false, NewestHeight, "pass --replaces-generation 7", 7},
 		"concurrent restore":   {loseRace, false, NewestHeight, "another restore has replaced the old cluster in memory", 7},
 		"write-protected":      {failWrites(os.ErrPermission), false, NewestHeight, "<nil> [The old cluster's location memory does not learn", 0},
-		"later blocks":         {addBlocks, true, NewestHeight, "has final blocks up to height 60", 0},
+		"later blocks":         {addBlocks, true, NewestHeight, "final blocks up to height 60", 0},
+		"backlog":              {recordBacklog, true, NewestHeight, "final blocks up to height 70", 0},
+		"restored, no upload":  {recordRestore(60), true, NewestHeight, "final blocks up to height 60", 0},
+		"restored with a loss": {recordRestore(50), true, NewestHeight, "<nil>", 9},
 		"accepted loss":        {addBlocks, true, DiscardAboveHeight, "<nil>", 9},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			original, copied := sealed.Copy("memory"), sealed.Copy("copy")
 			test.changeOriginal(original)
 			var warnings []string

@@ -49,7 +49,7 @@ type succession struct {
 	// isSealed means that the restore relies on the old chain's seal, and not on the operator's assertion.
 	isSealed bool
 	// sealedLocations are no sources, and get only successor objects. hasWrittenSealedLocation means that one may name generation.
-	sealedLocations          []sealedLocation
+	sealedLocations          []*recordedLocation
 	hasWrittenSealedLocation bool
 }
 
