@@ -87,6 +87,7 @@ seal named their successor accepted `--replaces-generation 0` again, since only 
 | **Read every recorded location, and write to a sealed one** | Chosen. A sealed chain has nothing left to lose. The read also finds a later restore, and final blocks that a stale copy lacks |
 
 The read first compared only the height of an uploaded manifest. It missed a backlog note, and the first manifest of a restored cluster that had uploaded nothing yet, so a stale copy lost known blocks without consent.
+That fix had two such holes of its own, which a second reader found: a restore's accepted loss hid a later backlog note, and a failed listing of the notes discarded the manifest that had been read. The two heights are now computed apart, and a failed listing is a warning of its own.
 
 That write precedes the one to the source, so of concurrent restores from a sealed location and from its copies only one wins. The location then names a generation that has no manifest there. That generation can take it with
 `set-history`, and a later one needs another location. In the test of this, `backup` ran before the nodes' first manifest, and said that generation 0 had "taken the location over". It now waits for that manifest.

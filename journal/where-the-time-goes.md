@@ -96,4 +96,5 @@ idle machine of 32 cores, with 40 million accounts, 30% across shards and no his
 | 250,000 a second for 20 s on 8 shards, in large batches. Proof p99 381–409 ms | Final p99, ms | 635, 648, 682 | 634, 648, 647 (cce106e) |
 | | Cores of the nodes | 4.92, 5.45, 5.55 | 5.34, 5.51, 5.47 |
 
-At 60,000 a second, version 5 was 1% slower in each pair, which is less than the range of either. We saw no other difference.
+At 60,000 a second, version 5 was 1% slower in each pair, which is less than the range of either. A second series, of e315072, had 1,407, 1,340 and 1,371 ms against
+1,536, 1,320 and 1,400. We saw no other difference.

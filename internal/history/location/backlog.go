@@ -16,7 +16,7 @@ func formatBacklogDirectory(generation block.Generation) string {
 // RecordBacklog notes that the blocks of generation are final up to finalHeight, unless an earlier note is still above the location's height.
 // So a restore knows that the location lacks blocks that may survive elsewhere. It returns the noted height.
 func (h *Head) RecordBacklog(ctx context.Context, generation block.Generation, finalHeight block.Height) (block.Height, error) {
-	if noted, err := h.readBacklog(ctx, generation); err != nil || noted > h.Height {
+	if noted, err := h.ReadBacklog(ctx, generation); err != nil || noted > h.Height {
 		return noted, err
 	}
 	name := fmt.Sprintf("%s/%020d", formatBacklogDirectory(generation), finalHeight)
@@ -28,12 +28,12 @@ func (h *Head) RecordBacklog(ctx context.Context, generation block.Generation, f
 
 // ReadFinalHeight returns the greatest height that the location knows its newest generation to have reached. It may lack those blocks.
 func (h *Head) ReadFinalHeight(ctx context.Context) (block.Height, error) {
-	noted, err := h.readBacklog(ctx, h.GetGeneration())
+	noted, err := h.ReadBacklog(ctx, h.GetGeneration())
 	return max(h.Height, h.Restores[h.GetGeneration()], noted), err
 }
 
-// readBacklog returns the greatest noted height, or 0.
-func (h *Head) readBacklog(ctx context.Context, generation block.Generation) (height block.Height, _ error) {
+// ReadBacklog returns the greatest noted height, or 0.
+func (h *Head) ReadBacklog(ctx context.Context, generation block.Generation) (height block.Height, _ error) {
 	directory := formatBacklogDirectory(generation)
 	children, err := h.objects.ListChildren(ctx, directory)
 	if err != nil {

@@ -93,12 +93,18 @@ func (r *restorer) readRecordedLocation(ctx context.Context, name string) (*reco
 	if err != nil {
 		return nil, err
 	}
-	finalHeight, err := head.ReadFinalHeight(ctx)
+	restoredHeight, isRestored := head.Restores[head.GetGeneration()]
+	finalHeight := max(head.Height, restoredHeight)
 	// A manifest that a restore has written may list blocks whose loss the operator has already accepted.
-	if restoredHeight, isRestored := head.Restores[head.GetGeneration()]; isRestored && head.Uploader == "" && restoredHeight < head.Height {
+	if isRestored && head.Uploader == "" {
 		finalHeight = restoredHeight
 	}
-	return &recordedLocation{head: head, predecessors: predecessors, finalHeight: finalHeight}, err
+	// What has been read so far holds without the backlog.
+	notedHeight, err := head.ReadBacklog(ctx, head.GetGeneration())
+	if err != nil {
+		r.Warn(fmt.Sprintf("The old cluster's location %s may know of final blocks above height %d, which this restore would lose (%v).", name, finalHeight, err))
+	}
+	return &recordedLocation{head: head, predecessors: predecessors, finalHeight: max(finalHeight, notedHeight)}, nil
 }
 
 // checkLocationNotAhead refuses the loss of blocks that only a recorded location knows of. An earlier generation's manifest

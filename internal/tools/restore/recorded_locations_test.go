@@ -87,18 +87,28 @@ func TestRestoreFromACopyConsultsTheRecordedLocation(t *testing.T) {
 		// expectedSuccessor is the last generation that the original knows after the restore, which creates generation 9.
 		expectedSuccessor block.Generation
 	}{
-		"sealed":               {keepLocation, false, NewestHeight, "<nil> []", 9},
-		"copy before the seal": {keepLocation, true, NewestHeight, "<nil> []", 9},
-		"seal not uploaded":    {removeSeal, false, NewestHeight, "<nil> []", 9},
-		"unsealed":             {removeSeal, true, NewestHeight, "<nil> [The old cluster's location memory does not learn", 0},
-		"already restored":     {writeSuccessor, false, NewestHeight, "pass --replaces-generation 7", 7},
-		"concurrent restore":   {loseRace, false, NewestHeight, "another restore has replaced the old cluster in memory", 7},
-		"write-protected":      {failWrites(os.ErrPermission), false, NewestHeight, "<nil> [The old cluster's location memory does not learn", 0},
-		"later blocks":         {addBlocks, true, NewestHeight, "final blocks up to height 60", 0},
-		"backlog":              {recordBacklog, true, NewestHeight, "final blocks up to height 70", 0},
-		"restored, no upload":  {recordRestore(60), true, NewestHeight, "final blocks up to height 60", 0},
-		"restored with a loss": {recordRestore(50), true, NewestHeight, "<nil>", 9},
-		"accepted loss":        {addBlocks, true, DiscardAboveHeight, "<nil>", 9},
+		"sealed":                             {keepLocation, false, NewestHeight, "<nil> []", 9},
+		"copy before the seal":               {keepLocation, true, NewestHeight, "<nil> []", 9},
+		"seal not uploaded":                  {removeSeal, false, NewestHeight, "<nil> []", 9},
+		"unsealed":                           {removeSeal, true, NewestHeight, "<nil> [The old cluster's location memory does not learn", 0},
+		"already restored":                   {writeSuccessor, false, NewestHeight, "pass --replaces-generation 7", 7},
+		"concurrent restore":                 {loseRace, false, NewestHeight, "another restore has replaced the old cluster in memory", 7},
+		"write-protected":                    {failWrites(os.ErrPermission), false, NewestHeight, "<nil> [The old cluster's location memory does not learn", 0},
+		"later blocks":                       {addBlocks, true, NewestHeight, "final blocks up to height 60", 0},
+		"backlog":                            {recordBacklog, true, NewestHeight, "final blocks up to height 70", 0},
+		"restored, no upload":                {recordRestore(60), true, NewestHeight, "final blocks up to height 60", 0},
+		"restored with a loss":               {recordRestore(50), true, NewestHeight, "<nil>", 9},
+		"restored with a loss, then backlog": {func(objects *objectstoretest.Memory) { recordRestore(50)(objects); recordBacklog(objects) }, true, NewestHeight, "final blocks up to height 70", 0},
+		"later blocks, backlog listing fails": {func(objects *objectstoretest.Memory) {
+			addBlocks(objects)
+			objects.Hook = func(_ objectstoretest.Operation, name string) error {
+				if strings.Contains(name, "backlog") {
+					return os.ErrDeadlineExceeded
+				}
+				return nil
+			}
+		}, true, NewestHeight, "final blocks up to height 60", 0},
+		"accepted loss": {addBlocks, true, DiscardAboveHeight, "<nil>", 9},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
