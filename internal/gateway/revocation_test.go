@@ -127,10 +127,10 @@ func TestWaitingSubmissionEndsWithItsToken(t *testing.T) {
 
 			endToken(f.chain)
 			f.chain.catchUp()
-			select {
-			case <-options.Done:
-			case <-time.After(time.Minute):
-				t.Fatal("the submission is still open after its token has ended")
+			for deadline := time.Now().Add(time.Minute); options.Context.Err() == nil; time.Sleep(time.Millisecond) {
+				if time.Now().After(deadline) {
+					t.Fatal("the submission is still open after its token has ended")
+				}
 			}
 			_, err = stream.Receive()
 			requireCode(t, err, connect.CodeUnauthenticated)

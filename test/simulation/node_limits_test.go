@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -36,11 +37,12 @@ func TestCancelledCallsEndAndSendNothingMore(t *testing.T) {
 	t.Parallel()
 	s := startScenario(t)
 	s.crash(s.nodes[0], s.nodes[1])
-	done, endedCount := make(chan struct{}), 0
-	s.nodes[2].node.Submit([]block.Operation{s.newTransfer(2, 4)}, receipt.Options{Timeout: time.Hour, Done: done}, func([]receipt.Update) { endedCount++ })
-	s.nodes[2].node.Query(0, 1000, &wire.ShardQuery{}, query.Options{Timeout: time.Hour, Done: done}, func(*wire.ShardAnswer, error) { endedCount++ })
+	ctx, cancel := context.WithCancel(t.Context())
+	endedCount := 0
+	s.nodes[2].node.Submit([]block.Operation{s.newTransfer(2, 4)}, receipt.Options{Timeout: time.Hour, Context: ctx}, func([]receipt.Update) { endedCount++ })
+	s.nodes[2].node.Query(0, 1000, &wire.ShardQuery{}, query.Options{Timeout: time.Hour, Done: ctx.Done()}, func(*wire.ShardAnswer, error) { endedCount++ })
 	s.runFor(time.Second)
-	close(done)
+	cancel()
 	s.runFor(2 * time.Second)
 	s.network.Filter = func(_ wire.Peer, _ string, message proto.Message) bool {
 		switch message.(type) {

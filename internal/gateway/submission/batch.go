@@ -87,7 +87,7 @@ func (s *Service) submitOperations(ctx context.Context, operations []block.Opera
 	s.submittedCount.Add(float64(len(operations)))
 	admission.AdjustOpenOperations(ctx, len(operations))
 	arrivalHeight, arrivalTime := s.ledger.Chain.View().Height, time.Now()
-	options.Caller, options.Done, options.CheckFence = auth.GetCaller(ctx).Name, ctx.Done(), s.ledger.NewFenceCheck()
+	options.Caller, options.Context, options.CheckFence = auth.GetCaller(ctx).Name, ctx, s.ledger.NewFenceCheck()
 	s.ledger.Node.Submit(operations, options, func(updates []receipt.Update) {
 		counts, finalCount := tally{}, 0
 		for index := range updates {

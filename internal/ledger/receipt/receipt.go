@@ -184,10 +184,10 @@ type Options struct {
 	Timeout time.Duration
 	// Caller is the name of the submitting token. Shards share their capacity between callers.
 	Caller string
-	// Done, once closed, ends the submission as its timeout would. It may be nil.
-	Done <-chan struct{}
+	// Context, once it has an error, ends the submission as its timeout would. It may be nil. It is polled and must not block.
+	Context interface{ Err() error }
 	// CheckFence, if not nil, is called before each forward, and must not block. Nothing is forwarded while isHeld, and
-	// isFenced ends the submission as Done does.
+	// isFenced ends the submission as Context does.
 	CheckFence func() (isHeld, isFenced bool)
 	// Admin permits operations on treasury accounts.
 	Admin bool

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -25,11 +26,12 @@ func (r *requestRecorder) SendBulk(to string, message proto.Message) {
 }
 
 func TestForwardIsRenewedUntilItsCallEnds(t *testing.T) {
-	scheduler, network, done := simulator.NewScheduler(1), &requestRecorder{}, make(chan struct{})
+	scheduler, network := simulator.NewScheduler(1), &requestRecorder{}
+	ctx, cancel := context.WithCancel(t.Context())
 	loop := scheduler.NewProcess().NewLoop("")
 	r := New(Options{Incarnation: 2, Loop: loop, Network: network, StartTicking: func() {}, GetStepDelay: getZeroDelay})
 	r.status = &chain.ShardStatus{Epoch: 1, Leader: "leader"}
-	r.Submit([]block.Operation{{From: 1, To: 2, Amount: 1}}, []int32{0}, receipt.Options{Timeout: time.Minute, Done: done}, func([]receipt.Update) {})
+	r.Submit([]block.Operation{{From: 1, To: 2, Amount: 1}}, []int32{0}, receipt.Options{Timeout: time.Minute, Context: ctx}, func([]receipt.Update) {})
 	forward := network.requests[0]
 	if expected := (time.Minute - TickInterval).Microseconds(); forward.GetTimeoutMicros() != expected {
 		t.Errorf("timeout_micros is %d, expected %d", forward.GetTimeoutMicros(), expected)
@@ -44,7 +46,7 @@ func TestForwardIsRenewedUntilItsCallEnds(t *testing.T) {
 			t.Fatalf("sent %v to %v, expected a last request {%v} to %s and no resend", network.requests, network.recipients, expected, step.sender)
 		}
 	}
-	close(done)
+	cancel()
 	network.requests = nil
 	r.HandleReply("leader", report)
 	if len(network.requests) > 0 {

@@ -237,7 +237,7 @@ func (s *submission) checkInterruption() (isHeld, isEnded bool) {
 	if s.options.CheckFence != nil {
 		isHeld, isEnded = s.options.CheckFence()
 	}
-	return isHeld, isEnded || isClosed(s.options.Done)
+	return isHeld, isEnded || s.options.Context != nil && s.options.Context.Err() != nil
 }
 
 // scheduleScan makes sure that a scan comes in time for the submission's deadline and retry.

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -122,12 +123,13 @@ func TestOperationIsNotForwardedAheadOfOneThatItsCallerMustResend(t *testing.T) 
 }
 
 func TestEndedCallIsNotForwarded(t *testing.T) {
-	network, loop, done := &forwardRecorder{}, simulator.NewScheduler(1).NewProcess().NewLoop(""), make(chan struct{})
+	network, loop := &forwardRecorder{}, simulator.NewScheduler(1).NewProcess().NewLoop("")
 	r := New(Options{Incarnation: 2, Loop: loop, Network: network, StartTicking: func() {}, GetStepDelay: getZeroDelay})
 	r.status = &chain.ShardStatus{Epoch: 1, Leader: "node-1"}
-	close(done)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
 	var status receipt.Status
-	r.Submit([]block.Operation{{From: 1, To: 2, Amount: 1}}, []int32{0}, receipt.Options{Timeout: time.Minute, Done: done},
+	r.Submit([]block.Operation{{From: 1, To: 2, Amount: 1}}, []int32{0}, receipt.Options{Timeout: time.Minute, Context: ctx},
 		func(updates []receipt.Update) { status = updates[0].Status })
 	if r.tickSubmissions(loop.Now()); len(network.ids) != 0 || status != receipt.StatusRefused {
 		t.Errorf("got %d forwards and the status %v, expected none and a refusal", len(network.ids), status)
