@@ -21,6 +21,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Presence says whether the cluster expects a process to answer. It is set only from cluster version 5 on.
+type Presence int32
+
+const (
+	Presence_PRESENCE_PRESENT Presence = 0
+	// The node has been silent for the dead node timeout, so its replicas move. This ends when it answers again.
+	Presence_PRESENCE_DEAD Presence = 1
+	// `pollard cluster recover` has retired the process. This ends only with its replacement or its removal.
+	Presence_PRESENCE_LOST Presence = 2
+)
+
+// Enum value maps for Presence.
+var (
+	Presence_name = map[int32]string{
+		0: "PRESENCE_PRESENT",
+		1: "PRESENCE_DEAD",
+		2: "PRESENCE_LOST",
+	}
+	Presence_value = map[string]int32{
+		"PRESENCE_PRESENT": 0,
+		"PRESENCE_DEAD":    1,
+		"PRESENCE_LOST":    2,
+	}
+)
+
+func (x Presence) Enum() *Presence {
+	p := new(Presence)
+	*p = x
+	return p
+}
+
+func (x Presence) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Presence) Descriptor() protoreflect.EnumDescriptor {
+	return file_chain_proto_enumTypes[0].Descriptor()
+}
+
+func (Presence) Type() protoreflect.EnumType {
+	return &file_chain_proto_enumTypes[0]
+}
+
+func (x Presence) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Presence.Descriptor instead.
+func (Presence) EnumDescriptor() ([]byte, []int) {
+	return file_chain_proto_rawDescGZIP(), []int{0}
+}
+
 // Genesis is the state of a chain at height 0. All fields but config determine the chain ID.
 type Genesis struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -246,8 +298,12 @@ type Config struct {
 	// The blocks that this configuration applies to may lack a proof up to this height. Only a restore sets it, in the
 	// ChainRecord of a block that survived without its proof.
 	LastUnprovenHeight uint64 `protobuf:"varint,100,opt,name=last_unproven_height,json=lastUnprovenHeight,proto3" json:"last_unproven_height,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The silence after which a node counts as dead. Read it with chain.GetDeadNodeTimeout. Set only from cluster version 5 on.
+	DeadNodeTimeoutMicros *uint64 `protobuf:"varint,140,opt,name=dead_node_timeout_micros,json=deadNodeTimeoutMicros,proto3,oneof" json:"dead_node_timeout_micros,omitempty"`
+	// Set only from cluster version 5 on.
+	LastRepairs   *ShardRepairs `protobuf:"bytes,141,opt,name=last_repairs,json=lastRepairs,proto3" json:"last_repairs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Config) Reset() {
@@ -476,6 +532,75 @@ func (x *Config) GetLastUnprovenHeight() uint64 {
 	return 0
 }
 
+func (x *Config) GetDeadNodeTimeoutMicros() uint64 {
+	if x != nil && x.DeadNodeTimeoutMicros != nil {
+		return *x.DeadNodeTimeoutMicros
+	}
+	return 0
+}
+
+func (x *Config) GetLastRepairs() *ShardRepairs {
+	if x != nil {
+		return x.LastRepairs
+	}
+	return nil
+}
+
+// ShardRepairs records a change that has replaced the replicas of shards without a majority, and has ended their epochs.
+type ShardRepairs struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version of the configuration that first has this record.
+	ConfigVersion uint64 `protobuf:"varint,1,opt,name=config_version,json=configVersion,proto3" json:"config_version,omitempty"`
+	// By shard, the block that a majority of the new replicas has. The change is refused unless that is the shard's tip.
+	TipNumbers    map[uint32]uint64 `protobuf:"bytes,2,rep,name=tip_numbers,json=tipNumbers,proto3" json:"tip_numbers,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardRepairs) Reset() {
+	*x = ShardRepairs{}
+	mi := &file_chain_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardRepairs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardRepairs) ProtoMessage() {}
+
+func (x *ShardRepairs) ProtoReflect() protoreflect.Message {
+	mi := &file_chain_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardRepairs.ProtoReflect.Descriptor instead.
+func (*ShardRepairs) Descriptor() ([]byte, []int) {
+	return file_chain_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ShardRepairs) GetConfigVersion() uint64 {
+	if x != nil {
+		return x.ConfigVersion
+	}
+	return 0
+}
+
+func (x *ShardRepairs) GetTipNumbers() map[uint32]uint64 {
+	if x != nil {
+		return x.TipNumbers
+	}
+	return nil
+}
+
 // NoOpCall records an admin call that found its target in the requested state, so that nodes refuse earlier calls that would change it.
 type NoOpCall struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -489,7 +614,7 @@ type NoOpCall struct {
 
 func (x *NoOpCall) Reset() {
 	*x = NoOpCall{}
-	mi := &file_chain_proto_msgTypes[3]
+	mi := &file_chain_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +626,7 @@ func (x *NoOpCall) String() string {
 func (*NoOpCall) ProtoMessage() {}
 
 func (x *NoOpCall) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[3]
+	mi := &file_chain_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +639,7 @@ func (x *NoOpCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoOpCall.ProtoReflect.Descriptor instead.
 func (*NoOpCall) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{3}
+	return file_chain_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *NoOpCall) GetConfigVersion() uint64 {
@@ -553,7 +678,7 @@ type CertificateRevocation struct {
 
 func (x *CertificateRevocation) Reset() {
 	*x = CertificateRevocation{}
-	mi := &file_chain_proto_msgTypes[4]
+	mi := &file_chain_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +690,7 @@ func (x *CertificateRevocation) String() string {
 func (*CertificateRevocation) ProtoMessage() {}
 
 func (x *CertificateRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[4]
+	mi := &file_chain_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +703,7 @@ func (x *CertificateRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateRevocation.ProtoReflect.Descriptor instead.
 func (*CertificateRevocation) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{4}
+	return file_chain_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CertificateRevocation) GetName() string {
@@ -610,14 +735,16 @@ type OrdererConfig struct {
 	// The host and port that peers dial.
 	Address string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	// The ID in its certificate, or empty if an earlier release has issued that. Set only from cluster version 5 on.
-	EnrollmentId  string `protobuf:"bytes,80,opt,name=enrollment_id,json=enrollmentId,proto3" json:"enrollment_id,omitempty"`
+	EnrollmentId string `protobuf:"bytes,80,opt,name=enrollment_id,json=enrollmentId,proto3" json:"enrollment_id,omitempty"`
+	// Never PRESENCE_DEAD.
+	Presence      Presence `protobuf:"varint,140,opt,name=presence,proto3,enum=pollard.wire.Presence" json:"presence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OrdererConfig) Reset() {
 	*x = OrdererConfig{}
-	mi := &file_chain_proto_msgTypes[5]
+	mi := &file_chain_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +756,7 @@ func (x *OrdererConfig) String() string {
 func (*OrdererConfig) ProtoMessage() {}
 
 func (x *OrdererConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[5]
+	mi := &file_chain_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +769,7 @@ func (x *OrdererConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrdererConfig.ProtoReflect.Descriptor instead.
 func (*OrdererConfig) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{5}
+	return file_chain_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *OrdererConfig) GetName() string {
@@ -673,6 +800,13 @@ func (x *OrdererConfig) GetEnrollmentId() string {
 	return ""
 }
 
+func (x *OrdererConfig) GetPresence() Presence {
+	if x != nil {
+		return x.Presence
+	}
+	return Presence_PRESENCE_PRESENT
+}
+
 // NodeConfig describes one node.
 type NodeConfig struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -683,7 +817,8 @@ type NodeConfig struct {
 	// The URL of the public API.
 	Endpoint string `protobuf:"bytes,4,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
 	// A draining node hands over the shards that it leads.
-	Draining bool `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
+	Draining bool     `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
+	Presence Presence `protobuf:"varint,140,opt,name=presence,proto3,enum=pollard.wire.Presence" json:"presence,omitempty"`
 	// See OrdererConfig.enrollment_id.
 	EnrollmentId  string `protobuf:"bytes,80,opt,name=enrollment_id,json=enrollmentId,proto3" json:"enrollment_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -692,7 +827,7 @@ type NodeConfig struct {
 
 func (x *NodeConfig) Reset() {
 	*x = NodeConfig{}
-	mi := &file_chain_proto_msgTypes[6]
+	mi := &file_chain_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +839,7 @@ func (x *NodeConfig) String() string {
 func (*NodeConfig) ProtoMessage() {}
 
 func (x *NodeConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[6]
+	mi := &file_chain_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +852,7 @@ func (x *NodeConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeConfig.ProtoReflect.Descriptor instead.
 func (*NodeConfig) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{6}
+	return file_chain_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodeConfig) GetName() string {
@@ -755,6 +890,13 @@ func (x *NodeConfig) GetDraining() bool {
 	return false
 }
 
+func (x *NodeConfig) GetPresence() Presence {
+	if x != nil {
+		return x.Presence
+	}
+	return Presence_PRESENCE_PRESENT
+}
+
 func (x *NodeConfig) GetEnrollmentId() string {
 	if x != nil {
 		return x.EnrollmentId
@@ -784,7 +926,7 @@ type ProverConfig struct {
 
 func (x *ProverConfig) Reset() {
 	*x = ProverConfig{}
-	mi := &file_chain_proto_msgTypes[7]
+	mi := &file_chain_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +938,7 @@ func (x *ProverConfig) String() string {
 func (*ProverConfig) ProtoMessage() {}
 
 func (x *ProverConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[7]
+	mi := &file_chain_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +951,7 @@ func (x *ProverConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProverConfig.ProtoReflect.Descriptor instead.
 func (*ProverConfig) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{7}
+	return file_chain_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ProverConfig) GetName() string {
@@ -871,14 +1013,19 @@ type Placement struct {
 	// The node that a move in progress removes: a replica until the learner takes its position, then a learner.
 	Outgoing string `protobuf:"bytes,3,opt,name=outgoing,proto3" json:"outgoing,omitempty"`
 	// The version of the configuration that made outgoing a learner, or 0 if that is unknown.
-	SwapVersion   uint64 `protobuf:"varint,4,opt,name=swap_version,json=swapVersion,proto3" json:"swap_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SwapVersion uint64 `protobuf:"varint,4,opt,name=swap_version,json=swapVersion,proto3" json:"swap_version,omitempty"`
+	// Unless 0, the version of the configuration from which the nodes continue this move or repair by themselves.
+	// Set only from cluster version 5 on.
+	AutomaticVersion uint64 `protobuf:"varint,140,opt,name=automatic_version,json=automaticVersion,proto3" json:"automatic_version,omitempty"`
+	// The replicas and learners that will be the replicas of a shard without a majority. Set only from cluster version 5 on.
+	RepairReplicas []string `protobuf:"bytes,141,rep,name=repair_replicas,json=repairReplicas,proto3" json:"repair_replicas,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_chain_proto_msgTypes[8]
+	mi := &file_chain_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +1037,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[8]
+	mi := &file_chain_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +1050,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{8}
+	return file_chain_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Placement) GetReplicas() []string {
@@ -934,6 +1081,20 @@ func (x *Placement) GetSwapVersion() uint64 {
 	return 0
 }
 
+func (x *Placement) GetAutomaticVersion() uint64 {
+	if x != nil {
+		return x.AutomaticVersion
+	}
+	return 0
+}
+
+func (x *Placement) GetRepairReplicas() []string {
+	if x != nil {
+		return x.RepairReplicas
+	}
+	return nil
+}
+
 // TokenConfig describes one API token.
 type TokenConfig struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -954,7 +1115,7 @@ type TokenConfig struct {
 
 func (x *TokenConfig) Reset() {
 	*x = TokenConfig{}
-	mi := &file_chain_proto_msgTypes[9]
+	mi := &file_chain_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +1127,7 @@ func (x *TokenConfig) String() string {
 func (*TokenConfig) ProtoMessage() {}
 
 func (x *TokenConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[9]
+	mi := &file_chain_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +1140,7 @@ func (x *TokenConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenConfig.ProtoReflect.Descriptor instead.
 func (*TokenConfig) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{9}
+	return file_chain_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TokenConfig) GetName() string {
@@ -1035,7 +1196,7 @@ type AccountRange struct {
 
 func (x *AccountRange) Reset() {
 	*x = AccountRange{}
-	mi := &file_chain_proto_msgTypes[10]
+	mi := &file_chain_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1208,7 @@ func (x *AccountRange) String() string {
 func (*AccountRange) ProtoMessage() {}
 
 func (x *AccountRange) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[10]
+	mi := &file_chain_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1221,7 @@ func (x *AccountRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountRange.ProtoReflect.Descriptor instead.
 func (*AccountRange) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{10}
+	return file_chain_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AccountRange) GetFirst() uint64 {
@@ -1090,7 +1251,7 @@ type ClockRecord struct {
 
 func (x *ClockRecord) Reset() {
 	*x = ClockRecord{}
-	mi := &file_chain_proto_msgTypes[11]
+	mi := &file_chain_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1263,7 @@ func (x *ClockRecord) String() string {
 func (*ClockRecord) ProtoMessage() {}
 
 func (x *ClockRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[11]
+	mi := &file_chain_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1276,7 @@ func (x *ClockRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockRecord.ProtoReflect.Descriptor instead.
 func (*ClockRecord) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{11}
+	return file_chain_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ClockRecord) GetTimestamp() uint64 {
@@ -1140,6 +1301,7 @@ type Command struct {
 	//	*Command_Run
 	//	*Command_EpochClaim
 	//	*Command_ConfigChange
+	//	*Command_ForcedRecovery
 	Command       isCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1147,7 +1309,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_chain_proto_msgTypes[12]
+	mi := &file_chain_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1321,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[12]
+	mi := &file_chain_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1334,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{12}
+	return file_chain_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Command) GetCommand() isCommand_Command {
@@ -1209,6 +1371,15 @@ func (x *Command) GetConfigChange() *ConfigChange {
 	return nil
 }
 
+func (x *Command) GetForcedRecovery() *ForcedRecovery {
+	if x != nil {
+		if x, ok := x.Command.(*Command_ForcedRecovery); ok {
+			return x.ForcedRecovery
+		}
+	}
+	return nil
+}
+
 type isCommand_Command interface {
 	isCommand_Command()
 }
@@ -1226,11 +1397,71 @@ type Command_ConfigChange struct {
 	ConfigChange *ConfigChange `protobuf:"bytes,3,opt,name=config_change,json=configChange,proto3,oneof"`
 }
 
+type Command_ForcedRecovery struct {
+	ForcedRecovery *ForcedRecovery `protobuf:"bytes,4,opt,name=forced_recovery,json=forcedRecovery,proto3,oneof"`
+}
+
 func (*Command_Run) isCommand_Command() {}
 
 func (*Command_EpochClaim) isCommand_Command() {}
 
 func (*Command_ConfigChange) isCommand_Command() {}
+
+func (*Command_ForcedRecovery) isCommand_Command() {}
+
+// ForcedRecovery retires processes and starts a generation. It is valid from cluster version 5 on.
+type ForcedRecovery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The orderers and nodes that become PRESENCE_LOST.
+	LostNames     []string `protobuf:"bytes,1,rep,name=lost_names,json=lostNames,proto3" json:"lost_names,omitempty"`
+	Generation    uint32   `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForcedRecovery) Reset() {
+	*x = ForcedRecovery{}
+	mi := &file_chain_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForcedRecovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForcedRecovery) ProtoMessage() {}
+
+func (x *ForcedRecovery) ProtoReflect() protoreflect.Message {
+	mi := &file_chain_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForcedRecovery.ProtoReflect.Descriptor instead.
+func (*ForcedRecovery) Descriptor() ([]byte, []int) {
+	return file_chain_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ForcedRecovery) GetLostNames() []string {
+	if x != nil {
+		return x.LostNames
+	}
+	return nil
+}
+
+func (x *ForcedRecovery) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
 
 // EpochClaim grants epoch previous_epoch + 1 if the shard's epoch is previous_epoch.
 type EpochClaim struct {
@@ -1248,7 +1479,7 @@ type EpochClaim struct {
 
 func (x *EpochClaim) Reset() {
 	*x = EpochClaim{}
-	mi := &file_chain_proto_msgTypes[13]
+	mi := &file_chain_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1491,7 @@ func (x *EpochClaim) String() string {
 func (*EpochClaim) ProtoMessage() {}
 
 func (x *EpochClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[13]
+	mi := &file_chain_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1504,7 @@ func (x *EpochClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochClaim.ProtoReflect.Descriptor instead.
 func (*EpochClaim) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{13}
+	return file_chain_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *EpochClaim) GetShard() uint32 {
@@ -1323,7 +1554,7 @@ type BlockList struct {
 
 func (x *BlockList) Reset() {
 	*x = BlockList{}
-	mi := &file_chain_proto_msgTypes[14]
+	mi := &file_chain_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1566,7 @@ func (x *BlockList) String() string {
 func (*BlockList) ProtoMessage() {}
 
 func (x *BlockList) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[14]
+	mi := &file_chain_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1579,7 @@ func (x *BlockList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockList.ProtoReflect.Descriptor instead.
 func (*BlockList) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{14}
+	return file_chain_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BlockList) GetParentHash() []byte {
@@ -1378,7 +1609,7 @@ type BlockID struct {
 
 func (x *BlockID) Reset() {
 	*x = BlockID{}
-	mi := &file_chain_proto_msgTypes[15]
+	mi := &file_chain_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1621,7 @@ func (x *BlockID) String() string {
 func (*BlockID) ProtoMessage() {}
 
 func (x *BlockID) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[15]
+	mi := &file_chain_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1634,7 @@ func (x *BlockID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockID.ProtoReflect.Descriptor instead.
 func (*BlockID) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{15}
+	return file_chain_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BlockID) GetEpoch() uint64 {
@@ -1439,7 +1670,7 @@ type ConfigChange struct {
 
 func (x *ConfigChange) Reset() {
 	*x = ConfigChange{}
-	mi := &file_chain_proto_msgTypes[16]
+	mi := &file_chain_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1682,7 @@ func (x *ConfigChange) String() string {
 func (*ConfigChange) ProtoMessage() {}
 
 func (x *ConfigChange) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[16]
+	mi := &file_chain_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1695,7 @@ func (x *ConfigChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigChange.ProtoReflect.Descriptor instead.
 func (*ConfigChange) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{16}
+	return file_chain_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ConfigChange) GetPreviousVersion() uint64 {
@@ -1502,7 +1733,7 @@ const file_chain_proto_rawDesc = "" +
 	"\vtotal_money\x18\x02 \x01(\x04R\n" +
 	"totalMoney\x12\x1d\n" +
 	"\n" +
-	"state_root\x18\x03 \x01(\fR\tstateRoot\"\x87\f\n" +
+	"state_root\x18\x03 \x01(\fR\tstateRoot\"\xa3\r\n" +
 	"\x06Config\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x127\n" +
 	"\borderers\x18\x02 \x03(\v2\x1b.pollard.wire.OrdererConfigR\borderers\x12.\n" +
@@ -1534,10 +1765,20 @@ const file_chain_proto_rawDesc = "" +
 	"\x0flast_no_op_call\x18? \x01(\v2\x16.pollard.wire.NoOpCallR\flastNoOpCall\x124\n" +
 	"\x16retired_enrollment_ids\x18P \x03(\tR\x14retiredEnrollmentIds\x12&\n" +
 	"\x04seal\x18F \x01(\v2\x12.pollard.wire.SealR\x04seal\x120\n" +
-	"\x14last_unproven_height\x18d \x01(\x04R\x12lastUnprovenHeight\x1aC\n" +
+	"\x14last_unproven_height\x18d \x01(\x04R\x12lastUnprovenHeight\x12=\n" +
+	"\x18dead_node_timeout_micros\x18\x8c\x01 \x01(\x04H\x00R\x15deadNodeTimeoutMicros\x88\x01\x01\x12>\n" +
+	"\flast_repairs\x18\x8d\x01 \x01(\v2\x1a.pollard.wire.ShardRepairsR\vlastRepairs\x1aC\n" +
 	"\x15ShardLeaderZonesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"s\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x1b\n" +
+	"\x19_dead_node_timeout_micros\"\xc1\x01\n" +
+	"\fShardRepairs\x12%\n" +
+	"\x0econfig_version\x18\x01 \x01(\x04R\rconfigVersion\x12K\n" +
+	"\vtip_numbers\x18\x02 \x03(\v2*.pollard.wire.ShardRepairs.TipNumbersEntryR\n" +
+	"tipNumbers\x1a=\n" +
+	"\x0fTipNumbersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"s\n" +
 	"\bNoOpCall\x12%\n" +
 	"\x0econfig_version\x18\x01 \x01(\x04R\rconfigVersion\x12\x1f\n" +
 	"\vtarget_kind\x18\x02 \x01(\tR\n" +
@@ -1547,19 +1788,21 @@ const file_chain_proto_rawDesc = "" +
 	"\x15CertificateRevocation\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12$\n" +
 	"\x0emin_not_before\x18\x02 \x01(\x03R\fminNotBefore\x121\n" +
-	"\x15min_rejoin_not_before\x18\x03 \x01(\x03R\x12minRejoinNotBefore\"v\n" +
+	"\x15min_rejoin_not_before\x18\x03 \x01(\x03R\x12minRejoinNotBefore\"\xab\x01\n" +
 	"\rOrdererConfig\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12#\n" +
-	"\renrollment_id\x18P \x01(\tR\fenrollmentId\"\xab\x01\n" +
+	"\renrollment_id\x18P \x01(\tR\fenrollmentId\x123\n" +
+	"\bpresence\x18\x8c\x01 \x01(\x0e2\x16.pollard.wire.PresenceR\bpresence\"\xe0\x01\n" +
 	"\n" +
 	"NodeConfig\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1a\n" +
 	"\bendpoint\x18\x04 \x01(\tR\bendpoint\x12\x1a\n" +
-	"\bdraining\x18\x05 \x01(\bR\bdraining\x12#\n" +
+	"\bdraining\x18\x05 \x01(\bR\bdraining\x123\n" +
+	"\bpresence\x18\x8c\x01 \x01(\x0e2\x16.pollard.wire.PresenceR\bpresence\x12#\n" +
 	"\renrollment_id\x18P \x01(\tR\fenrollmentId\"\xcc\x01\n" +
 	"\fProverConfig\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -1569,12 +1812,14 @@ const file_chain_proto_rawDesc = "" +
 	"\x06shards\x18\x04 \x03(\rR\x06shards\x12\x18\n" +
 	"\arevoked\x18\x05 \x01(\bR\arevoked\x12\x18\n" +
 	"\astopped\x18\x06 \x01(\bR\astopped\x12#\n" +
-	"\renrollment_id\x18P \x01(\tR\fenrollmentId\"\x82\x01\n" +
+	"\renrollment_id\x18P \x01(\tR\fenrollmentId\"\xda\x01\n" +
 	"\tPlacement\x12\x1a\n" +
 	"\breplicas\x18\x01 \x03(\tR\breplicas\x12\x1a\n" +
 	"\blearners\x18\x02 \x03(\tR\blearners\x12\x1a\n" +
 	"\boutgoing\x18\x03 \x01(\tR\boutgoing\x12!\n" +
-	"\fswap_version\x18\x04 \x01(\x04R\vswapVersion\"\xbf\x01\n" +
+	"\fswap_version\x18\x04 \x01(\x04R\vswapVersion\x12,\n" +
+	"\x11automatic_version\x18\x8c\x01 \x01(\x04R\x10automaticVersion\x12(\n" +
+	"\x0frepair_replicas\x18\x8d\x01 \x03(\tR\x0erepairReplicas\"\xbf\x01\n" +
 	"\vTokenConfig\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x16\n" +
@@ -1589,13 +1834,20 @@ const file_chain_proto_rawDesc = "" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"?\n" +
 	"\vClockRecord\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x12\n" +
-	"\x04lead\x18\x02 \x01(\x04R\x04lead\"\xa8\x01\n" +
+	"\x04lead\x18\x02 \x01(\x04R\x04lead\"\xf1\x01\n" +
 	"\aCommand\x12\x12\n" +
 	"\x03run\x18\x01 \x01(\fH\x00R\x03run\x12;\n" +
 	"\vepoch_claim\x18\x02 \x01(\v2\x18.pollard.wire.EpochClaimH\x00R\n" +
 	"epochClaim\x12A\n" +
-	"\rconfig_change\x18\x03 \x01(\v2\x1a.pollard.wire.ConfigChangeH\x00R\fconfigChangeB\t\n" +
-	"\acommand\"\xb6\x01\n" +
+	"\rconfig_change\x18\x03 \x01(\v2\x1a.pollard.wire.ConfigChangeH\x00R\fconfigChange\x12G\n" +
+	"\x0fforced_recovery\x18\x04 \x01(\v2\x1c.pollard.wire.ForcedRecoveryH\x00R\x0eforcedRecoveryB\t\n" +
+	"\acommand\"O\n" +
+	"\x0eForcedRecovery\x12\x1d\n" +
+	"\n" +
+	"lost_names\x18\x01 \x03(\tR\tlostNames\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\rR\n" +
+	"generation\"\xb6\x01\n" +
 	"\n" +
 	"EpochClaim\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12%\n" +
@@ -1613,7 +1865,11 @@ const file_chain_proto_rawDesc = "" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\"g\n" +
 	"\fConfigChange\x12)\n" +
 	"\x10previous_version\x18\x01 \x01(\x04R\x0fpreviousVersion\x12,\n" +
-	"\x06config\x18\x02 \x01(\v2\x14.pollard.wire.ConfigR\x06configB7Z5github.com/pollard-pay/pollard/internal/platform/wireb\x06proto3"
+	"\x06config\x18\x02 \x01(\v2\x14.pollard.wire.ConfigR\x06config*F\n" +
+	"\bPresence\x12\x14\n" +
+	"\x10PRESENCE_PRESENT\x10\x00\x12\x11\n" +
+	"\rPRESENCE_DEAD\x10\x01\x12\x11\n" +
+	"\rPRESENCE_LOST\x10\x02B7Z5github.com/pollard-pay/pollard/internal/platform/wireb\x06proto3"
 
 var (
 	file_chain_proto_rawDescOnce sync.Once
@@ -1627,55 +1883,65 @@ func file_chain_proto_rawDescGZIP() []byte {
 	return file_chain_proto_rawDescData
 }
 
-var file_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_chain_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_chain_proto_goTypes = []any{
-	(*Genesis)(nil),               // 0: pollard.wire.Genesis
-	(*GenesisShard)(nil),          // 1: pollard.wire.GenesisShard
-	(*Config)(nil),                // 2: pollard.wire.Config
-	(*NoOpCall)(nil),              // 3: pollard.wire.NoOpCall
-	(*CertificateRevocation)(nil), // 4: pollard.wire.CertificateRevocation
-	(*OrdererConfig)(nil),         // 5: pollard.wire.OrdererConfig
-	(*NodeConfig)(nil),            // 6: pollard.wire.NodeConfig
-	(*ProverConfig)(nil),          // 7: pollard.wire.ProverConfig
-	(*Placement)(nil),             // 8: pollard.wire.Placement
-	(*TokenConfig)(nil),           // 9: pollard.wire.TokenConfig
-	(*AccountRange)(nil),          // 10: pollard.wire.AccountRange
-	(*ClockRecord)(nil),           // 11: pollard.wire.ClockRecord
-	(*Command)(nil),               // 12: pollard.wire.Command
-	(*EpochClaim)(nil),            // 13: pollard.wire.EpochClaim
-	(*BlockList)(nil),             // 14: pollard.wire.BlockList
-	(*BlockID)(nil),               // 15: pollard.wire.BlockID
-	(*ConfigChange)(nil),          // 16: pollard.wire.ConfigChange
-	nil,                           // 17: pollard.wire.Config.ShardLeaderZonesEntry
-	(*Generation)(nil),            // 18: pollard.wire.Generation
-	(*HistoryConfig)(nil),         // 19: pollard.wire.HistoryConfig
-	(*Seal)(nil),                  // 20: pollard.wire.Seal
+	(Presence)(0),                 // 0: pollard.wire.Presence
+	(*Genesis)(nil),               // 1: pollard.wire.Genesis
+	(*GenesisShard)(nil),          // 2: pollard.wire.GenesisShard
+	(*Config)(nil),                // 3: pollard.wire.Config
+	(*ShardRepairs)(nil),          // 4: pollard.wire.ShardRepairs
+	(*NoOpCall)(nil),              // 5: pollard.wire.NoOpCall
+	(*CertificateRevocation)(nil), // 6: pollard.wire.CertificateRevocation
+	(*OrdererConfig)(nil),         // 7: pollard.wire.OrdererConfig
+	(*NodeConfig)(nil),            // 8: pollard.wire.NodeConfig
+	(*ProverConfig)(nil),          // 9: pollard.wire.ProverConfig
+	(*Placement)(nil),             // 10: pollard.wire.Placement
+	(*TokenConfig)(nil),           // 11: pollard.wire.TokenConfig
+	(*AccountRange)(nil),          // 12: pollard.wire.AccountRange
+	(*ClockRecord)(nil),           // 13: pollard.wire.ClockRecord
+	(*Command)(nil),               // 14: pollard.wire.Command
+	(*ForcedRecovery)(nil),        // 15: pollard.wire.ForcedRecovery
+	(*EpochClaim)(nil),            // 16: pollard.wire.EpochClaim
+	(*BlockList)(nil),             // 17: pollard.wire.BlockList
+	(*BlockID)(nil),               // 18: pollard.wire.BlockID
+	(*ConfigChange)(nil),          // 19: pollard.wire.ConfigChange
+	nil,                           // 20: pollard.wire.Config.ShardLeaderZonesEntry
+	nil,                           // 21: pollard.wire.ShardRepairs.TipNumbersEntry
+	(*Generation)(nil),            // 22: pollard.wire.Generation
+	(*HistoryConfig)(nil),         // 23: pollard.wire.HistoryConfig
+	(*Seal)(nil),                  // 24: pollard.wire.Seal
 }
 var file_chain_proto_depIdxs = []int32{
-	1,  // 0: pollard.wire.Genesis.shards:type_name -> pollard.wire.GenesisShard
-	2,  // 1: pollard.wire.Genesis.config:type_name -> pollard.wire.Config
-	5,  // 2: pollard.wire.Config.orderers:type_name -> pollard.wire.OrdererConfig
-	6,  // 3: pollard.wire.Config.nodes:type_name -> pollard.wire.NodeConfig
-	7,  // 4: pollard.wire.Config.provers:type_name -> pollard.wire.ProverConfig
-	8,  // 5: pollard.wire.Config.placements:type_name -> pollard.wire.Placement
-	9,  // 6: pollard.wire.Config.tokens:type_name -> pollard.wire.TokenConfig
-	18, // 7: pollard.wire.Config.generations:type_name -> pollard.wire.Generation
-	19, // 8: pollard.wire.Config.history:type_name -> pollard.wire.HistoryConfig
-	4,  // 9: pollard.wire.Config.certificate_revocations:type_name -> pollard.wire.CertificateRevocation
-	17, // 10: pollard.wire.Config.shard_leader_zones:type_name -> pollard.wire.Config.ShardLeaderZonesEntry
-	3,  // 11: pollard.wire.Config.last_no_op_call:type_name -> pollard.wire.NoOpCall
-	20, // 12: pollard.wire.Config.seal:type_name -> pollard.wire.Seal
-	10, // 13: pollard.wire.TokenConfig.payers:type_name -> pollard.wire.AccountRange
-	13, // 14: pollard.wire.Command.epoch_claim:type_name -> pollard.wire.EpochClaim
-	16, // 15: pollard.wire.Command.config_change:type_name -> pollard.wire.ConfigChange
-	14, // 16: pollard.wire.EpochClaim.adopted:type_name -> pollard.wire.BlockList
-	15, // 17: pollard.wire.BlockList.blocks:type_name -> pollard.wire.BlockID
-	2,  // 18: pollard.wire.ConfigChange.config:type_name -> pollard.wire.Config
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	2,  // 0: pollard.wire.Genesis.shards:type_name -> pollard.wire.GenesisShard
+	3,  // 1: pollard.wire.Genesis.config:type_name -> pollard.wire.Config
+	7,  // 2: pollard.wire.Config.orderers:type_name -> pollard.wire.OrdererConfig
+	8,  // 3: pollard.wire.Config.nodes:type_name -> pollard.wire.NodeConfig
+	9,  // 4: pollard.wire.Config.provers:type_name -> pollard.wire.ProverConfig
+	10, // 5: pollard.wire.Config.placements:type_name -> pollard.wire.Placement
+	11, // 6: pollard.wire.Config.tokens:type_name -> pollard.wire.TokenConfig
+	22, // 7: pollard.wire.Config.generations:type_name -> pollard.wire.Generation
+	23, // 8: pollard.wire.Config.history:type_name -> pollard.wire.HistoryConfig
+	6,  // 9: pollard.wire.Config.certificate_revocations:type_name -> pollard.wire.CertificateRevocation
+	20, // 10: pollard.wire.Config.shard_leader_zones:type_name -> pollard.wire.Config.ShardLeaderZonesEntry
+	5,  // 11: pollard.wire.Config.last_no_op_call:type_name -> pollard.wire.NoOpCall
+	24, // 12: pollard.wire.Config.seal:type_name -> pollard.wire.Seal
+	4,  // 13: pollard.wire.Config.last_repairs:type_name -> pollard.wire.ShardRepairs
+	21, // 14: pollard.wire.ShardRepairs.tip_numbers:type_name -> pollard.wire.ShardRepairs.TipNumbersEntry
+	0,  // 15: pollard.wire.OrdererConfig.presence:type_name -> pollard.wire.Presence
+	0,  // 16: pollard.wire.NodeConfig.presence:type_name -> pollard.wire.Presence
+	12, // 17: pollard.wire.TokenConfig.payers:type_name -> pollard.wire.AccountRange
+	16, // 18: pollard.wire.Command.epoch_claim:type_name -> pollard.wire.EpochClaim
+	19, // 19: pollard.wire.Command.config_change:type_name -> pollard.wire.ConfigChange
+	15, // 20: pollard.wire.Command.forced_recovery:type_name -> pollard.wire.ForcedRecovery
+	17, // 21: pollard.wire.EpochClaim.adopted:type_name -> pollard.wire.BlockList
+	18, // 22: pollard.wire.BlockList.blocks:type_name -> pollard.wire.BlockID
+	3,  // 23: pollard.wire.ConfigChange.config:type_name -> pollard.wire.Config
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_chain_proto_init() }
@@ -1684,23 +1950,26 @@ func file_chain_proto_init() {
 		return
 	}
 	file_history_proto_init()
-	file_chain_proto_msgTypes[12].OneofWrappers = []any{
+	file_chain_proto_msgTypes[2].OneofWrappers = []any{}
+	file_chain_proto_msgTypes[13].OneofWrappers = []any{
 		(*Command_Run)(nil),
 		(*Command_EpochClaim)(nil),
 		(*Command_ConfigChange)(nil),
+		(*Command_ForcedRecovery)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chain_proto_rawDesc), len(file_chain_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   18,
+			NumEnums:      1,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_chain_proto_goTypes,
 		DependencyIndexes: file_chain_proto_depIdxs,
+		EnumInfos:         file_chain_proto_enumTypes,
 		MessageInfos:      file_chain_proto_msgTypes,
 	}.Build()
 	File_chain_proto = out.File
