@@ -49,8 +49,6 @@ The rule for starts, pauses and moves is one: a read of the successor object beg
 A hung location therefore delays payments by 2 s after such an event, and not otherwise. The first read also waits, for at most those 2 s, until the newest manifest has been compared with the chain. Without that,
 a cluster that starts from old copies of its disks would order blocks that version 4 did not.
 
-A recovery that keeps the chain but starts a new generation would have to exempt the nodes that take part in its attempt from sealing. Nothing does that yet, so there is no such exemption.
-
 ## The previous release
 
 It reads only the shared prefix, and would take the last manifest there for the newest one for ever.
@@ -88,6 +86,7 @@ seal named their successor accepted `--replaces-generation 0` again, since only 
 
 The read first compared only the height of an uploaded manifest. It missed a backlog note, and the first manifest of a restored cluster that had uploaded nothing yet, so a stale copy lost known blocks without consent.
 That fix had two such holes of its own, which a second reader found: a restore's accepted loss hid a later backlog note, and a failed listing of the notes discarded the manifest that had been read. The two heights are now computed apart, and a failed listing is a warning of its own.
+A third reader found two more of the kind. An unreadable successor object discarded the manifest too. And the blocks that `pollard backup` had added for a restored cluster counted as an accepted loss, because that command names no uploader: the generation of the last block now decides.
 
 That write precedes the one to the source, so of concurrent restores from a sealed location and from its copies only one wins. The location then names a generation that has no manifest there. That generation can take it with
 `set-history`, and a later one needs another location. In the test of this, `backup` ran before the nodes' first manifest, and said that generation 0 had "taken the location over". It now waits for that manifest.

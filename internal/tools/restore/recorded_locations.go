@@ -25,6 +25,8 @@ type recordedLocation struct {
 	head *location.Head
 	// predecessors get a successor object if the location is sealed.
 	predecessors []block.Generation
+	// successionErr is why predecessors is empty.
+	successionErr error
 	// finalHeight is the greatest height that the generation of head is known to have reached.
 	finalHeight block.Height
 }
@@ -55,11 +57,15 @@ func (r *restorer) checkRecordedLocations(ctx context.Context) error {
 			r.warnOfUninformedLocation(name, err)
 			continue
 		}
-		if newest := slices.Max(recorded.predecessors); newest > r.claim.replaced {
+		if newest := slices.Max(append(recorded.predecessors, recorded.head.GetGeneration())); newest > r.claim.replaced {
 			return fmt.Errorf("according to the old cluster's location %s, %w", name, newStaleAssertionError(r.claim.replaced, newest))
 		}
 		if err := r.checkLocationNotAhead(recorded); err != nil {
 			return err
+		}
+		if recorded.successionErr != nil {
+			r.warnOfUninformedLocation(name, recorded.successionErr)
+			continue
 		}
 		isNamedBySeal := func(config *wire.Config) bool { return config.GetSeal().GetLocation() == name }
 		// The location may get the manifest with the seal only after this restore.
@@ -89,22 +95,31 @@ func (r *restorer) readRecordedLocation(ctx context.Context, name string) (*reco
 	if head.ChainID != r.state.ChainID.String() {
 		return nil, fmt.Errorf("it holds chain %s", head.ChainID)
 	}
-	predecessors, err := findPredecessors(ctx, head, &r.claim.replaced)
-	if err != nil {
-		return nil, err
-	}
-	restoredHeight, isRestored := head.Restores[head.GetGeneration()]
-	finalHeight := max(head.Height, restoredHeight)
-	// A manifest that a restore has written may list blocks whose loss the operator has already accepted.
-	if isRestored && head.Uploader == "" {
-		finalHeight = restoredHeight
-	}
-	// What has been read so far holds without the backlog.
+	// Each of the further reads can fail by itself, and what the others have shown still holds.
+	recorded := &recordedLocation{head: head, finalHeight: findListedFinalHeight(ctx, head)}
+	recorded.predecessors, recorded.successionErr = findPredecessors(ctx, head, &r.claim.replaced)
 	notedHeight, err := head.ReadBacklog(ctx, head.GetGeneration())
 	if err != nil {
-		r.Warn(fmt.Sprintf("The old cluster's location %s may know of final blocks above height %d, which this restore would lose (%v).", name, finalHeight, err))
+		r.Warn(fmt.Sprintf("The old cluster's location %s may know of final blocks above height %d, which this restore would lose (%v).", name, recorded.finalHeight, err))
 	}
-	return &recordedLocation{head: head, predecessors: predecessors, finalHeight: max(finalHeight, notedHeight)}, nil
+	recorded.finalHeight = max(recorded.finalHeight, notedHeight)
+	return recorded, nil
+}
+
+// findListedFinalHeight returns the greatest height that head shows its generation to have reached. A manifest that a restore
+// has written may list blocks whose loss the operator has already accepted. One that `pollard backup` has written has no
+// uploader either, but ends in a block of its own generation.
+func findListedFinalHeight(ctx context.Context, head *location.Head) block.Height {
+	restoredHeight, isRestored := head.Restores[head.GetGeneration()]
+	if !isRestored || head.Uploader != "" || head.Height <= restoredHeight {
+		return max(head.Height, restoredHeight)
+	}
+	for raw := range head.ReadBlocks(ctx, head.Height, head.Height) { // An unreadable block is nil, and shows nothing.
+		if entry, err := block.DecodeEntry(raw.GetEntry()); err == nil && entry.Header.Epoch.Generation() == head.GetGeneration() {
+			return head.Height
+		}
+	}
+	return restoredHeight
 }
 
 // checkLocationNotAhead refuses the loss of blocks that only a recorded location knows of. An earlier generation's manifest

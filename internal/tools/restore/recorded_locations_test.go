@@ -135,3 +135,37 @@ func TestRestoreFromACopyConsultsTheRecordedLocation(t *testing.T) {
 		})
 	}
 }
+
+func TestDamagedSuccessorObjectHidesNoFinalBlockOfTheRecordedLocation(t *testing.T) {
+	t.Parallel()
+	topology, err := config.NewLocalTopology(config.LocalOptions{NodeCount: 3, ReplicaCount: 3, ProverCount: 1, BasePort: config.DefaultBasePort})
+	requireNoError(t, err)
+	original := newUploadedLocation(t, 0, "memory")
+	copied := original.Copy("copy")
+	head, err := location.Open(t.Context(), original)
+	requireNoError(t, err)
+	_, err = head.RecordBacklog(t.Context(), 0, 70)
+	requireNoError(t, err)
+	requireNoError(t, original.WriteObject(t.Context(), location.FormatSuccessorName(0), nil))
+	options := newRestorer(t, copied, Options{
+		ReplacedGeneration: new(block.Generation), Generation: 9, Height: 50, HeightRule: NewestHeight, Topology: topology, Progress: ignoreProgress,
+		OpenLocation: func(string) (objectstore.Store, error) { return original, nil },
+	}, new([]string)).Options
+	const expected = "final blocks up to height 70"
+	if _, err := CreateCluster(t.Context(), t.TempDir(), options); !strings.Contains(fmt.Sprint(err), expected) {
+		t.Errorf("the restore returns %v, expected %q", err, expected)
+	}
+}
+
+func TestOnlyAnEarlierGenerationsBlocksCountAsAnAcceptedLoss(t *testing.T) {
+	t.Parallel()
+	// The location has 50 blocks of generation 0.
+	for generation, expected := range map[block.Generation]block.Height{0: 50, 3: 40} {
+		head, err := location.Open(t.Context(), newUploadedLocation(t, generation, ""))
+		requireNoError(t, err)
+		head.Uploader, head.Restores = "", map[block.Generation]block.Height{generation: 40}
+		if actual := findListedFinalHeight(t.Context(), head); actual != expected {
+			t.Errorf("generation %d has reached height %d, expected %d", generation, actual, expected)
+		}
+	}
+}
