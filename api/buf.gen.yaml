@@ -15,3 +15,7 @@ plugins:
       - pollard.v1.CreateTransfersResponse
       - pollard.v1.SubmitTransfersRequest
       - pollard.v1.SubmitTransfersResponse
+      - pollard.v1.GetTransfersRequest
+      - pollard.v1.GetTransfersResponse
+      - pollard.v1.GetAccountsRequest
+      - pollard.v1.GetAccountsResponse

@@ -1,5 +1,4 @@
-// Package codec has the Connect codecs of the public API. They are the protobuf runtime's, with fast
-// paths for the messages that carry transfers and receipts.
+// Package codec has the codecs of the public API. They are the protobuf runtime's, with fast paths.
 package codec
 
 import (
@@ -13,15 +12,25 @@ import (
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connectproto"
 	"google.golang.org/protobuf/encoding/protojson"
-
-	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"google.golang.org/protobuf/proto"
 )
+
+// Codec is a connect.Codec that also works on byte slices.
+type Codec interface {
+	connect.Codec
+	// Unmarshal decodes data into message, which does not refer to data afterwards.
+	Unmarshal(data []byte, message any) error
+	// MarshalAppend appends the encoding of message to buffer.
+	MarshalAppend(buffer []byte, message any) ([]byte, error)
+}
+
+var jsonOptions = protojson.MarshalOptions{EmitDefaultValues: true}
 
 var (
 	// Binary is the protobuf wire format. Its fast path does not check that strings are UTF-8.
-	Binary connect.Codec = binaryCodec{connectproto.NewBinaryCodec()}
+	Binary Codec = binaryCodec{connectproto.NewBinaryCodec()}
 	// JSON is the protobuf JSON mapping. It refuses unknown fields and prints zero values.
-	JSON connect.Codec = jsonCodec{&connectproto.JSONCodec{MarshalOptions: protojson.MarshalOptions{EmitDefaultValues: true}}}
+	JSON Codec = jsonCodec{&connectproto.JSONCodec{MarshalOptions: jsonOptions}}
 )
 
 var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
@@ -40,73 +49,92 @@ func readMessage(source io.Reader, decode func([]byte) error) error {
 	return decode(buffer.Bytes())
 }
 
-// getScratch returns an empty slice with room for size bytes, in the destination's own buffer if it has one.
-func getScratch(destination io.Writer, size int) []byte {
-	if buffer, isBuffer := destination.(interface {
-		Grow(int)
-		AvailableBuffer() []byte
-	}); isBuffer {
-		buffer.Grow(size)
-		return buffer.AvailableBuffer()
+// writeMessage encodes in the destination's own buffer if it has one.
+func writeMessage(codec Codec, destination io.Writer, message any) error {
+	var scratch []byte
+	if buffer, isBuffer := destination.(interface{ AvailableBuffer() []byte }); isBuffer {
+		scratch = buffer.AvailableBuffer()
 	}
-	return make([]byte, 0, size)
+	encoded, err := codec.MarshalAppend(scratch, message)
+	if err == nil {
+		_, err = destination.Write(encoded)
+	}
+	return err
+}
+
+// appendWithRuntime is MarshalAppend for a codec of the protobuf runtime.
+func appendWithRuntime(codec connect.Codec, buffer []byte, message any) ([]byte, error) {
+	destination := bytes.NewBuffer(buffer)
+	err := codec.MarshalWrite(context.Background(), destination, message)
+	return destination.Bytes(), err
 }
 
 type jsonCodec struct{ connect.Codec }
 
-func (c jsonCodec) UnmarshalRead(ctx context.Context, source io.Reader, message any) error {
-	return readMessage(source, func(data []byte) error {
-		if request, isBatch := message.(*pollardv1.CreateTransfersRequest); !isBatch || !scanRequest(string(data), request) {
-			if err := c.Codec.UnmarshalRead(ctx, bytes.NewBuffer(data), message); err != nil {
-				return err
-			}
-			// protojson accepts some text that is not JSON, such as an exponent without digits.
-			if !json.Valid(data) {
-				return json.Unmarshal(data, new(json.RawMessage))
-			}
-		}
-		return nil
-	})
+func (c jsonCodec) UnmarshalRead(_ context.Context, source io.Reader, message any) error {
+	return readMessage(source, func(data []byte) error { return c.Unmarshal(data, message) })
 }
 
-func (c jsonCodec) MarshalWrite(ctx context.Context, destination io.Writer, message any) error {
-	var receipts []*pollardv1.Receipt
-	switch message := message.(type) {
-	case *pollardv1.CreateTransfersResponse:
-		receipts = message.GetReceipts()
-	case *pollardv1.GetTransfersResponse:
-		if receipts = message.GetReceipts(); message.Height != nil || slices.ContainsFunc(receipts, hasDetails) {
-			return c.Codec.MarshalWrite(ctx, destination, message)
-		}
-	default:
-		return c.Codec.MarshalWrite(ctx, destination, message)
+func (c jsonCodec) MarshalWrite(_ context.Context, destination io.Writer, message any) error {
+	return writeMessage(c, destination, message)
+}
+
+func (c jsonCodec) Unmarshal(data []byte, message any) error {
+	if generated, isGenerated := message.(generatedMessage); isGenerated && scanMessage(data, generated) {
+		return nil
 	}
-	_, err := destination.Write(appendReceiptsJSON(getScratch(destination, (len(receipts)+1)*typicalReceiptJSONBytes), receipts))
-	return err
+	if err := c.Codec.UnmarshalRead(context.Background(), bytes.NewBuffer(data), message); err != nil {
+		return err
+	}
+	// protojson accepts some text that is not JSON, such as an exponent without digits.
+	if !json.Valid(data) {
+		return json.Unmarshal(data, new(json.RawMessage))
+	}
+	return nil
+}
+
+func (c jsonCodec) MarshalAppend(buffer []byte, message any) ([]byte, error) {
+	if generated, isGenerated := message.(generatedMessage); isGenerated {
+		if encoded := appendJSON(buffer, generated); encoded != nil {
+			return encoded, nil
+		}
+	}
+	return appendWithRuntime(c.Codec, buffer, message)
+}
+
+// generatedMessage is a pointer to a struct of protoc-gen-go.
+type generatedMessage interface {
+	proto.Message
+	Descriptor() ([]byte, []int)
 }
 
 type binaryCodec struct{ connect.Codec }
 
-func (c binaryCodec) UnmarshalRead(ctx context.Context, source io.Reader, message any) error {
-	if generated, isGenerated := message.(interface{ UnmarshalVT([]byte) error }); isGenerated {
-		return readMessage(source, generated.UnmarshalVT)
-	}
-	return c.Codec.UnmarshalRead(ctx, source, message)
+func (c binaryCodec) UnmarshalRead(_ context.Context, source io.Reader, message any) error {
+	return readMessage(source, func(data []byte) error { return c.Unmarshal(data, message) })
 }
 
-func (c binaryCodec) MarshalWrite(ctx context.Context, destination io.Writer, message any) error {
+func (c binaryCodec) MarshalWrite(_ context.Context, destination io.Writer, message any) error {
+	return writeMessage(c, destination, message)
+}
+
+func (c binaryCodec) Unmarshal(data []byte, message any) error {
+	if generated, isGenerated := message.(interface{ UnmarshalVT([]byte) error }); isGenerated {
+		return generated.UnmarshalVT(data)
+	}
+	return c.Codec.UnmarshalRead(context.Background(), bytes.NewBuffer(data), message)
+}
+
+func (c binaryCodec) MarshalAppend(buffer []byte, message any) ([]byte, error) {
 	generated, isGenerated := message.(interface {
 		SizeVT() int
 		MarshalToSizedBufferVT([]byte) (int, error)
 	})
 	if !isGenerated {
-		return c.Codec.MarshalWrite(ctx, destination, message)
+		return appendWithRuntime(c.Codec, buffer, message)
 	}
-	size := generated.SizeVT()
-	encoded := getScratch(destination, size)[:size]
-	if _, err := generated.MarshalToSizedBufferVT(encoded); err != nil {
-		return err
-	}
-	_, err := destination.Write(encoded)
-	return err
+	start, size := len(buffer), generated.SizeVT()
+	buffer = slices.Grow(buffer, size)[:start+size]
+	_, err := generated.MarshalToSizedBufferVT(buffer[start:])
+	return buffer, err
 }

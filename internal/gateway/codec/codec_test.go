@@ -6,14 +6,12 @@ import (
 	"encoding/json"
 	"math"
 	"math/rand/v2"
-	"reflect"
 	"slices"
 	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 )
@@ -24,8 +22,8 @@ const mixedRequest = `{"transfers": [
 ], "wait": "WAIT_ACCEPTED"}`
 
 func TestScannerHandlesAMixedBatch(t *testing.T) {
-	if !scanRequest(mixedRequest, new(pollardv1.CreateTransfersRequest)) {
-		t.Error("scanRequest left the request to protojson")
+	if !scanMessage([]byte(mixedRequest), new(pollardv1.CreateTransfersRequest)) {
+		t.Error("scanMessage left the request to protojson")
 	}
 }
 
@@ -80,32 +78,6 @@ func TestOnlyValidJSONIsDecoded(t *testing.T) {
 	}
 }
 
-func TestJSONReceiptsMatchProtojson(t *testing.T) {
-	full := &pollardv1.Receipt{
-		Id: "a", From: math.MaxUint64, Status: pollardv1.Status_STATUS_FINAL, Reason: "é", Shard: math.MaxUint32, Epoch: 2, Height: 3,
-		Number: 4, Message: "\"\\\n\x00<", RetryAfterMs: 5, Account: new(uint64(6)), HoldEnding: new(pollardv1.Kind_KIND_VOID),
-		AsOfHeight: new(uint64(0)),
-	}
-	detailed := proto.CloneOf(full)
-	detailed.Transfer, detailed.RefundedAmount, detailed.Caller = &pollardv1.Transfer{Id: "b"}, new(uint64(0)), new("shop")
-	detailed.Limits = &pollardv1.ChangedLimits{RemoveDailyDebitLimit: true}
-	requireAllFields(t, detailed)
-	for _, message := range []proto.Message{
-		&pollardv1.CreateTransfersResponse{Receipts: []*pollardv1.Receipt{full, {}, {Status: 99}}}, &pollardv1.GetTransfersResponse{},
-		&pollardv1.GetTransfersResponse{Receipts: []*pollardv1.Receipt{full, detailed}},
-	} {
-		var encoded bytes.Buffer
-		if err := JSON.MarshalWrite(t.Context(), &encoded, message); err != nil {
-			t.Fatal(err)
-		}
-		reference := protojson.MarshalOptions{EmitDefaultValues: true}.Format(message)
-		var actual, expected any
-		if json.Unmarshal(encoded.Bytes(), &actual) != nil || json.Unmarshal([]byte(reference), &expected) != nil || !reflect.DeepEqual(actual, expected) {
-			t.Errorf("encoded %s, expected %s", &encoded, reference)
-		}
-	}
-}
-
 // addMutations adds text as a seed, also with each byte removed and with each byte repeated.
 func addMutations(f *testing.F, text string) {
 	f.Add(text)
@@ -124,13 +96,4 @@ func compareDecoders(t *testing.T, text string, actual, expected proto.Message) 
 		t.Errorf("decoded %v with error %v, expected %v with error %v", actual, err, expected, expectedErr)
 	}
 	return err
-}
-
-func requireAllFields(t *testing.T, message proto.Message) {
-	t.Helper()
-	setCount := 0
-	message.ProtoReflect().Range(func(protoreflect.FieldDescriptor, protoreflect.Value) bool { setCount++; return true })
-	if fieldCount := message.ProtoReflect().Descriptor().Fields().Len(); setCount != fieldCount {
-		t.Fatalf("the test sets %d fields of %T, expected all %d", setCount, message, fieldCount)
-	}
 }

@@ -24,33 +24,36 @@ type Limits struct {
 	Admit func(ctx context.Context, elementCount, nestedCount int, excess error) error
 }
 
+// Unmarshal is codec.Unmarshal within the limits.
+func (l *Limits) Unmarshal(ctx context.Context, codec Codec, data []byte, message any) error {
+	counter := elementCounter{limits: l}
+	if codec.Name() == connect.CodecNameProto {
+		counter.countBinary(data, message.(proto.Message).ProtoReflect().Descriptor(), false)
+	} else {
+		counter.countJSON(data)
+	}
+	if counter.nestedCount > l.MaxNestedCount {
+		counter.excess = connect.Errorf(connect.CodeInvalidArgument, "the request's nested lists, such as credits, have more than %d elements in all",
+			l.MaxNestedCount)
+	}
+	if err := l.Admit(ctx, counter.elementCount, counter.nestedCount, counter.excess); err != nil {
+		return err
+	}
+	return codec.Unmarshal(data, message)
+}
+
 // LimitElements returns codec with limits.
-func LimitElements(codec connect.Codec, limits Limits) connect.Codec {
+func LimitElements(codec Codec, limits Limits) connect.Codec {
 	return &limitedCodec{codec, limits}
 }
 
 type limitedCodec struct {
-	connect.Codec
+	Codec
 	limits Limits
 }
 
 func (c *limitedCodec) UnmarshalRead(ctx context.Context, source io.Reader, message any) error {
-	return readMessage(source, func(data []byte) error {
-		counter := elementCounter{limits: &c.limits}
-		if c.Name() == connect.CodecNameProto {
-			counter.countBinary(data, message.(proto.Message).ProtoReflect().Descriptor(), false)
-		} else {
-			counter.countJSON(data)
-		}
-		if counter.nestedCount > c.limits.MaxNestedCount {
-			counter.excess = connect.Errorf(connect.CodeInvalidArgument, "the request's nested lists, such as credits, have more than %d elements in all",
-				c.limits.MaxNestedCount)
-		}
-		if err := c.limits.Admit(ctx, counter.elementCount, counter.nestedCount, counter.excess); err != nil {
-			return err
-		}
-		return c.Codec.UnmarshalRead(ctx, bytes.NewBuffer(data), message)
-	})
+	return readMessage(source, func(data []byte) error { return c.limits.Unmarshal(ctx, c.Codec, data, message) })
 }
 
 // elementCounter counts at least the elements that a decoder would allocate before it ends or fails.
