@@ -14,8 +14,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/tools/loadgen"
 )
 
-// singleCallGCPercent makes collections rarer, since each scans a goroutine stack or two for every open call:
-// see journal/single-transfer-calls.md.
+// singleCallGCPercent makes collections rarer, since each scans every open call: see journal/single-transfer-calls.md.
 const singleCallGCPercent = 250
 
 func init() {
@@ -71,6 +70,9 @@ func (b *benchCommand) addRunFlags(command *cobra.Command) {
 	flags.StringVar(&o.Interface, "interface", "", "stream, sdk, grpc or json (default: stream, or grpc with --batch-size 1)")
 	flags.Var(newIntegerValue(&o.BatchSize), "batch-size", "most transfers or reads in one request")
 	flags.Var((*durationValue)(&o.BatchInterval), "batch-interval", "interval at which due transfers are sent (default: 1ms per 150,000 transfers/s)")
+	flags.Var(newIntegerValue(&o.ConnectionCount), "connections", "connections to each node for --batch-size 1 (default: 1 per 25,000 calls/s, or up to 10,000 with --http1)")
+	flags.BoolVar(&o.UsesHTTP1, "http1", false, "use HTTP/1.1 for --batch-size 1 and --interface json")
+	flags.Var((*durationValue)(&o.AttemptTimeout), "attempt-timeout", "cancel and resend a call of --batch-size 1 that has no answer after this time")
 	flags.BoolVar(&o.RetryRefusals, "retry-refusals", false, "resend temporary refusals after their hint, until --timeout")
 	flags.Var(newFloatValue(&o.ReadRate), "read-rate", "concurrent reads per second, half balances and half receipts")
 	flags.Var(newIntegerValue(&o.CheckedAccounts), "checked-accounts", "most accounts whose balances are checked, at 17 bytes each")
@@ -81,7 +83,7 @@ func (b *benchCommand) addRunFlags(command *cobra.Command) {
 	flags.BoolVar(&b.allowsRealAccounts, "allow-real-accounts", false, "move money even on a ledger whose opening balances were imported")
 	flags.StringVar(&b.outputPath, "output", "", "write the raw results to a `file`, for 'pollard bench merge'")
 	flags.StringVar(&b.profilePath, "cpu-profile", "", "write the generator's CPU profile to a `file`")
-	refuseZeroFlags(command, "batch-interval")
+	refuseZeroFlags(command, "batch-interval", "connections", "attempt-timeout")
 }
 
 func (b *benchCommand) runLoad(command *cobra.Command, _ []string) (err error) {

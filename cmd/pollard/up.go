@@ -49,6 +49,7 @@ A process that exits is reported and not restarted.`,
 	flags.Var(newIntegerValue(&f.proverWorkers), "prover-workers", "the concurrent proofs of each prover (default: the cores, divided among the provers)")
 	flags.BoolVar(&f.pinProvers, "pin-provers", false, "pin each shard to one prover instead of sharing the provers")
 	flags.Var(newIntegerValue(&f.local.BasePort), "base-port", "the first port; a cluster uses 2 per process and 1 more per node; 0 selects free ports")
+	flags.BoolVar(&f.local.UsesTLS, "tls", false, "serve the API with TLS, as in production")
 	refuseZeroFlags(command, "prover-workers", "replicas")
 	requireFlagsOrArguments(command, "data-dir")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -104,6 +105,7 @@ func (f *upFlags) openOrCreateCluster() (*config.Cluster, error) {
 	config := c.Genesis.GetConfig()
 	err = cmp.Or(f.checkCluster(c), checkFlagValues(f.command, c, map[string]any{
 		"nodes": len(config.GetNodes()), "replicas": len(config.GetPlacements()[0].GetReplicas()), "provers": len(config.GetProvers()),
+		"tls":         c.HasTLSEndpoint(),
 		"pin-provers": slices.ContainsFunc(config.GetProvers(), func(prover *wire.ProverConfig) bool { return len(prover.GetShards()) > 0 }),
 	}))
 	if err == nil && f.command.Flags().Changed("base-port") && (f.local.BasePort != c.BasePort || c.BasePort == 0) {

@@ -13,6 +13,7 @@ import (
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
+	"google.golang.org/protobuf/proto"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
@@ -82,6 +83,7 @@ func Start(t testing.TB, hooks Hooks) *Cluster {
 		node.server = httptest.NewUnstartedServer(node.NewHandler())
 		node.server.Config.Protocols = &http.Protocols{}
 		node.server.Config.Protocols.SetUnencryptedHTTP2(true)
+		node.server.Config.Protocols.SetHTTP1(true)
 		node.server.Start()
 		t.Cleanup(node.Kill)
 		c.Nodes[index], c.Config.Endpoints = node, append(c.Config.Endpoints, node.server.URL)
@@ -206,13 +208,21 @@ func (n *Node) CreateTransfers(ctx context.Context, request *pollardv1.CreateTra
 	batch, response := n.submitBatch(request.Transfers), &pollardv1.CreateTransfersResponse{}
 	for position, receipt := range batch.Receipts {
 		if batch.Last[position] {
-			response.Receipts = append(response.Receipts, receipt)
+			transfer := request.Transfers[batch.Indexes[position]]
+			response.Receipts = append(response.Receipts, addKey(receipt, transfer.Id, transfer.From))
 		}
 	}
 	if len(response.Receipts) < len(request.Transfers) {
 		<-ctx.Done()
 	}
 	return response, ctx.Err()
+}
+
+// addKey returns a copy of receipt with an identity, unless a hook has given it one.
+func addKey(receipt *pollardv1.Receipt, id string, from uint64) *pollardv1.Receipt {
+	keyed := &pollardv1.Receipt{Id: id, From: from}
+	proto.Merge(keyed, receipt)
+	return keyed
 }
 
 // GetTransfers implements pollard.v1.LedgerService.
@@ -228,7 +238,7 @@ func (n *Node) GetTransfers(_ context.Context, request *pollardv1.GetTransfersRe
 		if c.hooks.Lookup != nil {
 			receipt = c.hooks.Lookup(key, receipt)
 		}
-		response.Receipts = append(response.Receipts, receipt)
+		response.Receipts = append(response.Receipts, addKey(receipt, key.Id, key.From))
 	}
 	return response, nil
 }

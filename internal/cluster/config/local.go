@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"net"
+	"slices"
 	"strconv"
 
 	"github.com/pollard-pay/pollard/internal/cluster/datadir"
@@ -28,6 +29,8 @@ type LocalOptions struct {
 	PinnedShardCount int
 	// BasePort is the first of the cluster's consecutive ports. 0 selects free ports.
 	BasePort int
+	// UsesTLS makes the nodes serve the API with TLS.
+	UsesTLS bool
 }
 
 // NewLocalTopology returns a topology on loopback.
@@ -50,7 +53,7 @@ func NewLocalTopology(options LocalOptions) (*Topology, error) {
 		prover.Shards = append(prover.Shards, uint32(shard))
 	}
 	var err error
-	if topology.basePort, err = assignLocalPorts(topology.ListMembers(), options.BasePort); err != nil {
+	if topology.basePort, err = assignLocalPorts(topology.ListMembers(), options.BasePort, options.UsesTLS); err != nil {
 		return nil, err
 	}
 	return topology, topology.resolve()
@@ -94,7 +97,7 @@ func (c *Cluster) MoveToPorts(basePort int) error {
 		members = append(members, &process.Member)
 	}
 	var err error
-	if c.BasePort, err = assignLocalPorts(members, basePort); err != nil {
+	if c.BasePort, err = assignLocalPorts(members, basePort, c.HasTLSEndpoint()); err != nil {
 		return err
 	}
 	for _, process := range c.Processes {
@@ -104,6 +107,11 @@ func (c *Cluster) MoveToPorts(basePort int) error {
 		}
 	}
 	return cmp.Or(c.writeScrapeTargets(), datadir.WriteJSON(c.GetPath(manifestFile), c.Manifest))
+}
+
+// HasTLSEndpoint reports whether any node serves its API with TLS.
+func (c *Cluster) HasTLSEndpoint() bool {
+	return slices.ContainsFunc(c.Processes, func(process *Process) bool { return process.HasTLSEndpoint() })
 }
 
 // updatePinnedPeer replaces the address that MoveToPorts pinned for member's name, which the next start would put back on the chain.
@@ -120,7 +128,7 @@ func (c *Cluster) updatePinnedPeer(member *Member) error {
 }
 
 // assignLocalPorts gives out the nodes' API ports, and then two ports per process. It returns the first port.
-func assignLocalPorts(members []*Member, basePort int) (int, error) {
+func assignLocalPorts(members []*Member, basePort int, usesTLS bool) (int, error) {
 	var nodes []*Member
 	for _, member := range members {
 		if member.Role == wire.RoleNode {
@@ -140,6 +148,9 @@ func assignLocalPorts(members []*Member, basePort int) (int, error) {
 	for index, node := range nodes {
 		node.APIListen = formatLoopbackAddress(basePort + index)
 		node.Endpoint = node.buildURL(node.APIListen)
+		if usesTLS {
+			node.Endpoint = "https://" + node.APIListen
+		}
 	}
 	for index, member := range members {
 		port := basePort + len(nodes) + 2*index

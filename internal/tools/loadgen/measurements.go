@@ -67,8 +67,8 @@ type Measurements struct {
 	WindowFinalCount     int64
 	LongestFinalityPause time.Duration
 
-	AcceptedLatency, FinalLatency, HotLatency, OtherLatency, RefusalLatency histogram
-	BalanceReadLatency, ReceiptReadLatency, VisibleLatency                  histogram
+	AcceptedLatency, FinalLatency, HotLatency, OtherLatency, RefusalLatency    histogram
+	BalanceReadLatency, ReceiptReadLatency, VisibleLatency, ReadRefusalLatency histogram
 	// ScheduleLag is the delay from the scheduled time to the submission of each batch's first transfer.
 	ScheduleLag, ProofTime            histogram
 	FailedReadCount, ProvenBlockCount int64
@@ -148,7 +148,7 @@ func (m *Measurements) Merge(other *Measurements) error {
 func (m *Measurements) listHistograms() []*histogram {
 	return []*histogram{
 		&m.AcceptedLatency, &m.FinalLatency, &m.HotLatency, &m.OtherLatency, &m.RefusalLatency,
-		&m.BalanceReadLatency, &m.ReceiptReadLatency, &m.VisibleLatency, &m.ScheduleLag, &m.ProofTime,
+		&m.BalanceReadLatency, &m.ReceiptReadLatency, &m.VisibleLatency, &m.ReadRefusalLatency, &m.ScheduleLag, &m.ProofTime,
 	}
 }
 

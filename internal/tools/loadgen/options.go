@@ -3,9 +3,11 @@
 package loadgen
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"time"
 
 	"github.com/pollard-pay/pollard/client"
@@ -36,6 +38,11 @@ const (
 	// The default batch interval is 1 ms for each ratePerIntervalMillisecond. Receipts return in one group
 	// per batch and shard, and the cost of the groups limits the rate: see journal/load-generator.md.
 	ratePerIntervalMillisecond = 150_000
+	// By default each node gets one HTTP/2 connection for each callRatePerConnection, so that several calls share a write.
+	callRatePerConnection = 25_000
+	// An HTTP/1.1 connection carries one call at a time, so its default is only an upper limit.
+	defaultHTTP1Connections = 10_000
+	maxConnections          = 60_000
 	// maxTimelineIntervals limits the length of the timeline.
 	maxTimelineIntervals = 200_000
 )
@@ -55,8 +62,13 @@ type Options struct {
 	// If it is 0, it is at least 1 ms and grows with Rate.
 	BatchSize     int
 	BatchInterval time.Duration
-	RandomIDs     bool
-	RetryRefusals bool
+	// ConnectionCount, UsesHTTP1 and AttemptTimeout apply to single calls. ConnectionCount is for each node, and 0 selects the
+	// default. A call without an answer within a positive AttemptTimeout is cancelled and resent.
+	ConnectionCount int
+	UsesHTTP1       bool
+	AttemptTimeout  time.Duration
+	RandomIDs       bool
+	RetryRefusals   bool
 	// ReadRate is the reads per second, half of them balances and half receipts.
 	ReadRate float64
 	// CheckedAccounts limits the model, which covers the accounts with the lowest IDs.
@@ -107,12 +119,30 @@ func (o *Options) getCallSize() int {
 	return o.BatchSize
 }
 
+// makesSingleCalls reports whether the load bypasses the SDK, which alone knows what every proxy passes.
+func (o *Options) makesSingleCalls() bool {
+	return o.BatchSize == 1 && (o.Interface == InterfaceGRPC || o.Interface == InterfaceJSON) && !o.Config.ViaProxy
+}
+
+func (o *Options) getConnectionCount() int {
+	if o.UsesHTTP1 {
+		return cmp.Or(o.ConnectionCount, defaultHTTP1Connections)
+	}
+	return cmp.Or(o.ConnectionCount, int(math.Ceil((o.Rate+o.ReadRate)/callRatePerConnection)))
+}
+
 func (o *Options) validate() error {
 	if _, known := interfaceProtocols[o.Interface]; !known {
 		return fmt.Errorf("--interface %q is not stream, sdk, grpc or json", o.Interface)
 	}
 	if o.Trace != nil && o.PartitionCount != 1 {
 		return errors.New("--partition-count does not apply to --trace")
+	}
+	if (o.ConnectionCount != 0 || o.UsesHTTP1 || o.AttemptTimeout != 0) && !o.makesSingleCalls() {
+		return errors.New("--connections, --http1 and --attempt-timeout need --batch-size 1, --interface grpc or json, and no proxy")
+	}
+	if o.UsesHTTP1 && o.Interface != InterfaceJSON {
+		return errors.New("--http1 needs --interface json, since gRPC needs HTTP/2")
 	}
 	const maxDuration = 7 * 24 * time.Hour
 	return errors.Join(
@@ -121,6 +151,8 @@ func (o *Options) validate() error {
 		checkRange("duration", o.Duration, time.Millisecond, maxDuration),
 		checkRange("warmup", o.Warmup, 0, maxDuration),
 		checkRange("batch-size", o.BatchSize, 1, client.MaxBatchSize),
+		checkRange("connections", o.ConnectionCount, 0, maxConnections),
+		checkRange("attempt-timeout", o.AttemptTimeout, 0, maxDuration),
 		checkRange("batch-interval", o.BatchInterval, 0, time.Minute),
 		checkRange("timeline-interval", o.TimelineInterval, 10*time.Millisecond, maxDuration),
 		checkRange("cross-shard", o.CrossShard, 0, 1),

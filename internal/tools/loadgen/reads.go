@@ -1,11 +1,9 @@
 package loadgen
 
 import (
-	"context"
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/pollard-pay/pollard/client"
@@ -15,7 +13,7 @@ const (
 	// recentFinalCount is the number of final transfers from which reads draw their subjects.
 	recentFinalCount = 1 << 16
 	// maxOpenReadCalls bounds the calls in progress. A read that is due beyond it counts as failed.
-	maxOpenReadCalls = 50_000
+	maxOpenReadCalls = 200_000
 	// visibilitySamplesPerSecond is the rate at which a final receipt is followed by a read of the payee.
 	visibilitySamplesPerSecond = 200
 )
@@ -36,37 +34,22 @@ type read struct {
 
 // reader runs the reads beside the transfers.
 type reader struct {
-	ctx      context.Context
+	caller   caller
 	recorder *recorder
-	// For InterfaceSDK these make the SDK's single calls, which it merges.
-	getAccounts  func(context.Context, ...uint64) ([]client.Account, error)
-	getTransfers func(context.Context, ...client.Key) ([]client.Receipt, error)
-	callSize     int
+	callSize int
 	// sampleShare is the probability that a final transfer's visibility is measured.
-	sampleShare                float64
-	calls                      sync.WaitGroup
-	openCallCount, failedCount atomic.Int64
-	// The recorder's mutex guards recent and finalCount.
-	recent     []finalTransfer
-	finalCount int
+	sampleShare float64
+	calls       sync.WaitGroup
+	// The recorder's mutex guards the other fields.
+	openCallCount int
+	recent        []finalTransfer
+	finalCount    int
 }
 
-func newReader(ctx context.Context, ledger *client.Client, recorder *recorder, options *Options) *reader {
-	r := &reader{
-		ctx: ctx, recorder: recorder, getAccounts: ledger.GetAccounts, getTransfers: ledger.GetTransfers,
-		callSize: options.getCallSize(), sampleShare: visibilitySamplesPerSecond / options.Rate,
+func newReader(calls caller, recorder *recorder, options *Options) *reader {
+	return &reader{
+		caller: calls, recorder: recorder, callSize: options.getCallSize(), sampleShare: visibilitySamplesPerSecond / options.Rate,
 		recent: make([]finalTransfer, recentFinalCount),
-	}
-	if options.Interface == InterfaceSDK {
-		r.getAccounts, r.getTransfers = adaptSingleRead(ledger.GetAccount), adaptSingleRead(ledger.GetTransfer)
-	}
-	return r
-}
-
-func adaptSingleRead[Query, Result any](read func(context.Context, Query) (Result, error)) func(context.Context, ...Query) ([]Result, error) {
-	return func(ctx context.Context, queries ...Query) ([]Result, error) {
-		result, err := read(ctx, queries[0])
-		return []Result{result}, err
 	}
 }
 
@@ -77,7 +60,9 @@ func (r *reader) handleFinal(transfer *payment, height uint64) {
 	r.finalCount++
 	if rand.Float64() < r.sampleShare {
 		sample := read{offset: transfer.offset, account: final.to, expected: r.recorder.getExpectation(final.to)}
-		r.startCall([]read{sample}, func(reads []read) { r.readBalances(reads, &r.recorder.VisibleLatency) })
+		if r.reserveCall(1) {
+			r.readBalances([]read{sample}, &r.recorder.VisibleLatency)
+		}
 	}
 }
 
@@ -86,9 +71,9 @@ func (r *reader) runSchedule(pacer *pacer, rate float64, prepare func(*read), ex
 	var due []time.Duration
 	for sequence := 0; ; sequence++ {
 		offset := time.Duration(float64(sequence) / rate * float64(time.Second))
-		if isEnd := offset >= r.recorder.Warmup+r.recorder.Duration; isEnd || offset > pacer.tick {
+		if isEnd := offset >= r.recorder.Warmup+r.recorder.Duration; isEnd || offset > pacer.tick || len(due) == client.MaxBatchSize {
 			for reads := range slices.Chunk(r.drawReads(due, prepare), r.callSize) {
-				r.startCall(reads, execute)
+				execute(reads)
 			}
 			if due = due[:0]; isEnd || !pacer.waitUntil(offset) {
 				return
@@ -98,31 +83,35 @@ func (r *reader) runSchedule(pacer *pacer, rate float64, prepare func(*read), ex
 	}
 }
 
-// drawReads returns a read of a recent final transfer for each offset, or none before the first.
+// drawReads returns a read of a recent final transfer for each offset, or none before the first. It reserves their calls.
 func (r *reader) drawReads(offsets []time.Duration, prepare func(*read)) []read {
 	r.recorder.mutex.Lock()
 	defer r.recorder.mutex.Unlock()
 	if r.finalCount == 0 {
 		return nil
 	}
-	reads := make([]read, len(offsets))
-	for index, offset := range offsets {
-		reads[index] = read{finalTransfer: r.recent[rand.IntN(min(r.finalCount, recentFinalCount))], offset: offset}
-		prepare(&reads[index])
+	reads := make([]read, 0, len(offsets))
+	for callOffsets := range slices.Chunk(offsets, r.callSize) {
+		if !r.reserveCall(len(callOffsets)) {
+			continue
+		}
+		for _, offset := range callOffsets {
+			reads = append(reads, read{finalTransfer: r.recent[rand.IntN(min(r.finalCount, recentFinalCount))], offset: offset})
+			prepare(&reads[len(reads)-1])
+		}
 	}
 	return reads
 }
 
-func (r *reader) startCall(reads []read, execute func([]read)) {
-	if r.openCallCount.Load() >= maxOpenReadCalls {
-		r.failedCount.Add(int64(len(reads)))
-		return
+// reserveCall runs under the recorder's mutex. If it returns true, recordAnswers must follow.
+func (r *reader) reserveCall(readCount int) bool {
+	if r.openCallCount >= maxOpenReadCalls {
+		r.recorder.FailedReadCount += int64(readCount)
+		return false
 	}
-	r.openCallCount.Add(1)
-	r.calls.Go(func() {
-		defer r.openCallCount.Add(-1)
-		execute(reads)
-	})
+	r.openCallCount++
+	r.calls.Add(1)
+	return true
 }
 
 func (r *reader) prepareBalanceRead(next *read) {
@@ -139,10 +128,15 @@ func (r *reader) readBalances(reads []read, latency *histogram) {
 	for index := range reads {
 		ids[index] = reads[index].account
 	}
-	accounts, err := r.getAccounts(r.ctx, ids...)
-	r.recordAnswers(err, reads, latency, func(index int) bool {
-		r.recorder.checkBalanceRead(&accounts[index], &reads[index].expected)
-		return true
+	r.caller.readAccounts(ids, func(accounts []client.Account, err error) {
+		r.recordAnswers(err, reads, latency, func(index int) bool {
+			if accounts[index].ID != ids[index] {
+				r.recorder.reportWrong("a read of account %d returned account %d", ids[index], accounts[index].ID)
+			} else {
+				r.recorder.checkBalanceRead(&accounts[index], &reads[index].expected)
+			}
+			return true
+		})
 	})
 }
 
@@ -151,13 +145,14 @@ func (r *reader) readReceipts(reads []read) {
 	for index := range reads {
 		keys[index] = reads[index].key
 	}
-	receipts, err := r.getTransfers(r.ctx, keys...)
-	r.recordAnswers(err, reads, &r.recorder.ReceiptReadLatency, func(index int) bool {
-		actual, height := &receipts[index], reads[index].height
-		if actual.Status != client.StatusUnknown && (actual.Status != client.StatusFinal || actual.Height != height) {
-			r.recorder.reportWrong("a lookup returned %s after a final receipt at height %d", actual, height)
-		}
-		return actual.Status != client.StatusUnknown
+	r.caller.readReceipts(keys, func(receipts []client.Receipt, err error) {
+		r.recordAnswers(err, reads, &r.recorder.ReceiptReadLatency, func(index int) bool {
+			actual, height := &receipts[index], reads[index].height
+			if actual.Status != client.StatusUnknown && (actual.Status != client.StatusFinal || actual.Height != height) {
+				r.recorder.reportWrong("a lookup returned %s after a final receipt at height %d", actual, height)
+			}
+			return actual.Status != client.StatusUnknown
+		})
 	})
 }
 
@@ -166,11 +161,17 @@ func (r *reader) readReceipts(reads []read) {
 func (r *reader) recordAnswers(err error, reads []read, latency *histogram, checkAnswer func(index int) bool) {
 	now := r.recorder.lock()
 	defer r.recorder.mutex.Unlock()
+	defer r.calls.Done()
+	r.openCallCount--
 	for index := range reads {
-		if offset := reads[index].offset; err != nil || !checkAnswer(index) {
-			r.failedCount.Add(1)
-		} else if offset >= r.recorder.Warmup {
-			latency.record(now - offset)
+		isMeasured, elapsed := reads[index].offset >= r.recorder.Warmup, now-reads[index].offset
+		if err != nil || !checkAnswer(index) {
+			r.recorder.FailedReadCount++
+		} else if isMeasured {
+			latency.record(elapsed)
+		}
+		if isMeasured && isRefusal(err) {
+			r.recorder.ReadRefusalLatency.record(elapsed)
 		}
 	}
 }

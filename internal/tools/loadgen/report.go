@@ -41,12 +41,14 @@ type Report struct {
 	BlocksPerProof  float64 `json:"blocks_per_proof"`
 	ProofIterations float64 `json:"proof_iterations"`
 
-	ReadsPerSecond  float64 `json:"reads_per_second"`
-	FailedReadCount int64   `json:"failed_read_count"`
-	BalanceReadP50  float64 `json:"balance_read_p50_ms"`
-	BalanceReadP99  float64 `json:"balance_read_p99_ms"`
-	ReceiptReadP50  float64 `json:"receipt_read_p50_ms"`
-	ReceiptReadP99  float64 `json:"receipt_read_p99_ms"`
+	ReadsPerSecond   float64 `json:"reads_per_second"`
+	FailedReadCount  int64   `json:"failed_read_count"`
+	RefusedReadCount int64   `json:"refused_read_count"`
+	ReadRefusalP99   float64 `json:"read_refusal_p99_ms"`
+	BalanceReadP50   float64 `json:"balance_read_p50_ms"`
+	BalanceReadP99   float64 `json:"balance_read_p99_ms"`
+	ReceiptReadP50   float64 `json:"receipt_read_p50_ms"`
+	ReceiptReadP99   float64 `json:"receipt_read_p99_ms"`
 
 	LongestFinalityPause   float64 `json:"longest_finality_pause_ms"`
 	LongestAcceptancePause float64 `json:"longest_acceptance_pause_ms"`
@@ -95,6 +97,7 @@ func (m *Measurements) CreateReport() (*Report, error) {
 		ProofP50: m.ProofTime.getPercentile(50), ProofP99: m.ProofTime.getPercentile(99),
 		BalanceReadP50: m.BalanceReadLatency.getPercentile(50), ReceiptReadP50: m.ReceiptReadLatency.getPercentile(50),
 		BalanceReadP99: m.BalanceReadLatency.getPercentile(99), ReceiptReadP99: m.ReceiptReadLatency.getPercentile(99),
+		RefusedReadCount: m.ReadRefusalLatency.getCount(), ReadRefusalP99: m.ReadRefusalLatency.getPercentile(99),
 
 		ProofIterations:      divide(float64(m.ProofIterationSum), float64(m.ProofTime.getCount())),
 		BlocksPerProof:       divide(float64(m.ProvenBlockCount), float64(m.ProofTime.getCount())),
@@ -169,6 +172,9 @@ func (r *Report) String() string {
 	if r.ReadsPerSecond > 0 || r.FailedReadCount > 0 {
 		printLine("reads", "%.0f/s, balance p99 %.1f ms, receipt p99 %.1f ms, %d failed",
 			r.ReadsPerSecond, r.BalanceReadP99, r.ReceiptReadP99, r.FailedReadCount)
+	}
+	if r.RefusedReadCount > 0 {
+		printLine("shed", "%d of the failed reads were refused, at p99 %.1f ms", r.RefusedReadCount, r.ReadRefusalP99)
 	}
 	printLine("pauses", "%.0f ms in finality, %.0f ms in one shard's acceptance", r.LongestFinalityPause, r.LongestAcceptancePause)
 	printLine("generator", "%.2f cores, schedule lag p99 %.1f ms", r.GeneratorCores, r.ScheduleLagP99)

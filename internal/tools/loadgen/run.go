@@ -132,6 +132,18 @@ func (r *run) createSchedules(space *accountSpace) error {
 }
 
 func (r *run) offerLoad(ctx context.Context) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	defer context.AfterFunc(ctx, r.ledger.Close)()
+	var calls caller = &sdkCaller{ctx: ctx, ledger: r.ledger, options: &r.Options, stop: stop}
+	if r.makesSingleCalls() {
+		single, err := newSingleCaller(&r.Options, stop)
+		if err != nil {
+			return err
+		}
+		context.AfterFunc(ctx, single.pool.Close)
+		calls = single
+	}
 	startedAt := time.Now()
 	if !r.StartAt.IsZero() {
 		delay := r.StartAt.Sub(startedAt)
@@ -142,16 +154,13 @@ func (r *run) offerLoad(ctx context.Context) error {
 		startedAt = startedAt.Add(delay) // Unlike StartAt, the sum has a monotonic clock reading.
 	}
 	r.recorder.StartedAt = startedAt
-	ctx, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
-	defer context.AfterFunc(ctx, r.ledger.Close)()
 	interval := cmp.Or(r.BatchInterval, time.Duration(min(max(r.Rate/ratePerIntervalMillisecond, 1), 10)*float64(time.Millisecond)))
 	newPacer := func() *pacer {
 		return &pacer{ctx: ctx, startedAt: startedAt, interval: interval, tick: -interval}
 	}
-	reader := newReader(ctx, r.ledger, r.recorder, &r.Options)
+	reader := newReader(calls, r.recorder, &r.Options)
 	r.recorder.onFinal = reader.handleFinal
-	submitter := &submitter{options: &r.Options, ledger: r.ledger, recorder: r.recorder, stop: stop}
+	submitter := &submitter{options: &r.Options, caller: calls, recorder: r.recorder}
 
 	cpuBefore := getProcessCPU()
 	stopProgress := r.startProgress(startedAt)
@@ -172,7 +181,6 @@ func (r *run) offerLoad(ctx context.Context) error {
 	schedules.Wait()
 	submitter.calls.Wait()
 	reader.calls.Wait()
-	r.recorder.FailedReadCount = reader.failedCount.Load()
 	stopProgress()
 	r.recorder.finishMeasurements()
 	r.recorder.GeneratorCPU = getProcessCPU() - cpuBefore
@@ -215,7 +223,11 @@ func (r *run) resolveTimeouts(ctx context.Context) error {
 	}
 	var submissions []*client.Submission
 	for payments := range slices.Chunk(r.recorder.unresolved, client.MaxBatchSize) {
-		submissions = append(submissions, r.ledger.Submit(ctx, createTransfers(payments), client.SubmitOptions{}))
+		transfers := make([]client.Transfer, len(payments))
+		for index := range payments {
+			payments[index].fillTransfer(&transfers[index])
+		}
+		submissions = append(submissions, r.ledger.Submit(ctx, transfers, client.SubmitOptions{}))
 	}
 	for chunkIndex, submission := range submissions {
 		receipts, err := submission.Wait()

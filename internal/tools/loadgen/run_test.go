@@ -3,7 +3,9 @@ package loadgen
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -50,13 +52,17 @@ func alterOneAttempt(alter func(*fakeledger.Cluster, *pollardv1.Transfer) answer
 }
 
 func TestCorrectLedgerPassesOnEachInterface(t *testing.T) {
-	for name := range interfaceProtocols {
+	const http1 = "http1"
+	for _, name := range append(slices.Collect(maps.Keys(interfaceProtocols)), http1) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			cluster := fakeledger.Start(t, fakeledger.Hooks{})
 			options := newTestOptions(cluster)
 			// Large amounts from a hot payer cause rejections, and balances that fall while they are read.
 			options.Interface, options.BatchSize, options.HotPayer, options.MaxAmount = name, 1, 0.3, 20_000
+			if name == http1 {
+				options.Interface, options.UsesHTTP1 = InterfaceJSON, true
+			}
 			options.Warmup, options.ReadRate, options.TimelineInterval = 100*time.Millisecond, 1000, 100*time.Millisecond
 			report := runToReport(t, options)
 			if report.WrongCount != 0 || report.Offered != transferCount || report.Final+report.Rejected != transferCount ||

@@ -3,7 +3,6 @@ package loadgen
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -28,8 +27,9 @@ func (p *pacer) waitUntil(offset time.Duration) bool {
 	if offset <= p.tick {
 		return true
 	}
+	// Ticks are multiples of interval, so that the calls of all schedules share their writes.
 	select {
-	case <-time.After(max(offset, p.tick+p.interval) - time.Since(p.startedAt)):
+	case <-time.After(max(offset, p.tick.Truncate(p.interval)+p.interval) - time.Since(p.startedAt)):
 		p.tick = time.Since(p.startedAt)
 	case <-p.ctx.Done():
 	}
@@ -39,21 +39,17 @@ func (p *pacer) waitUntil(offset time.Duration) bool {
 // submitter sends scheduled payments without waiting for earlier answers.
 type submitter struct {
 	options  *Options
-	ledger   *client.Client
+	caller   caller
 	recorder *recorder
 	calls    sync.WaitGroup
-	// stop ends the run after an error that every call would get, such as a token without the scope.
-	stop context.CancelCauseFunc
 }
 
 func (s *submitter) runSchedule(pacer *pacer, payments schedule) {
 	var due, sorted []payment
-	isFirst := true
 	flush := func() {
 		sorted = sortByShard(sorted, due, len(s.recorder.Shards))
 		for chunk := range slices.Chunk(sorted, s.options.getCallSize()) {
-			s.submitPayments(chunk, isFirst)
-			isFirst = false
+			s.submitPayments(chunk)
 		}
 		due = due[:0]
 	}
@@ -91,7 +87,7 @@ func sortByShard(buffer, payments []payment, shardCount int) []payment {
 	return sorted
 }
 
-func (s *submitter) submitPayments(payments []payment, watchError bool) {
+func (s *submitter) submitPayments(payments []payment) {
 	b, now := &batch{transfers: make([]transferState, len(payments))}, time.Now()
 	for index := range payments {
 		if payments[index].id == uuid.Nil {
@@ -103,32 +99,15 @@ func (s *submitter) submitPayments(payments []payment, watchError bool) {
 		return
 	}
 	s.calls.Add(1)
-	transfers := createTransfers(payments)
-	options := client.SubmitOptions{ReturnRefusals: !s.options.RetryRefusals, OnUpdates: func(updates []client.Update) {
+	s.caller.submitBatch(b, func(updates []client.Update) {
 		if s.recorder.recordUpdates(b, updates); b.openCount == 0 {
 			s.calls.Done()
 		}
-	}}
-	if s.options.Interface == InterfaceSDK {
-		go func() { s.waitForSubmission(s.ledger.Submit(context.Background(), transfers, options)) }()
-	} else if submission := s.ledger.Submit(context.Background(), transfers, options); watchError {
-		go s.waitForSubmission(submission)
-	}
+	})
 }
 
-func createTransfers(payments []payment) []client.Transfer {
-	transfers := make([]client.Transfer, len(payments))
-	for index := range payments {
-		next, transfer := &payments[index], &transfers[index]
-		transfer.ID, transfer.From, transfer.To, transfer.Amount = next.id, next.from, next.to, next.amount
-	}
-	return transfers
-}
-
-func (s *submitter) waitForSubmission(submission *client.Submission) {
-	if _, err := submission.Wait(); err != nil && !errors.Is(err, context.DeadlineExceeded) {
-		s.stop(err)
-	}
+func (p *payment) fillTransfer(transfer *client.Transfer) {
+	transfer.ID, transfer.From, transfer.To, transfer.Amount = p.id, p.from, p.to, p.amount
 }
 
 // generateID returns a UUID of version 7 or, if isRandom, 4. Unlike client.NewID, it takes no lock and
