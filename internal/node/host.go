@@ -17,8 +17,11 @@ import (
 	"github.com/pollard-pay/pollard/internal/shard/store"
 )
 
-// maxShortBytes is the size of a forward that costs less than waking a thread: see journal/accepted-latency.md.
+// maxShortBytes is the size of a request that costs less than waking a thread: see journal/accepted-latency.md.
 const maxShortBytes = 256
+
+// maxShortForwardBytes holds the single payments of several routing intervals.
+const maxShortForwardBytes = 1024
 
 // host is the loop of one shard's replica on one node. It creates and removes the replica as the placement changes.
 type host struct {
@@ -153,7 +156,7 @@ func (h *host) postMessage(from string, message proto.Message) {
 func isShort(message proto.Message) bool {
 	switch message := message.(type) {
 	case *wire.ForwardRequest:
-		return len(message.GetOperations()) <= maxShortBytes
+		return len(message.GetOperations()) <= maxShortForwardBytes
 	case *wire.QueryRequest:
 		return len(message.GetQuery().GetAccounts().GetIndexes()) <= maxShortBytes/8
 	}

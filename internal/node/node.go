@@ -78,6 +78,7 @@ type Node struct {
 	hosts        []*host
 	routes       []route
 	routingLoops []*routingLoop
+	routingPacer *pacer
 
 	// newestUpdate belongs to the ordering client's loop, and reportPolls to loop.
 	newestUpdate *linkedUpdate

@@ -19,6 +19,11 @@ func (n *Node) Submit(operations []block.Operation, options receipt.Options, del
 	groupByShard(operations, len(n.hosts), getShard, func(shard block.ShardID, group []block.Operation, indexes []int32) {
 		n.routes[shard].loop.queueSubmission(queuedSubmission{n.routes[shard].router, group, indexes, options, deliver, now})
 	})
+	if len(operations) >= minUnpacedOperations {
+		n.routeQueuedSubmissions()
+	} else {
+		n.routingPacer.requestRelease(now)
+	}
 }
 
 // Lookup calls done with one receipt for each lookup, in order.

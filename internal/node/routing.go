@@ -21,6 +21,10 @@ const (
 	coresPerRoutingLoop = 4
 	// routedOperationsPerTask is well under a millisecond of work.
 	routedOperationsPerTask = 1024
+	// routingInterval is the least time between two wakeups of the routing loops for calls of fewer than minUnpacedOperations.
+	// The calls of one interval share wakeups, messages and system calls: see journal/forward-batches.md.
+	routingInterval      = 2 * time.Millisecond
+	minUnpacedOperations = 64
 )
 
 // routingLoop runs the routers of several shards, apart from every replica's loop. So a shard that is busy or stuck
@@ -54,9 +58,10 @@ type route struct {
 func (n *Node) createRoutes() {
 	for range max(1, n.options.CoreCount/coresPerRoutingLoop) {
 		current := &routingLoop{submissions: fairqueue.Queue[queuedSubmission]{Quantum: routedOperationsPerTask / 4}}
-		current.chainLoop = newChainLoop(n, "router", current.applyUpdate, nil)
+		current.chainLoop = newChainLoop(n, "router", current.applyUpdate, current.flushForwards)
 		n.routingLoops = append(n.routingLoops, current)
 	}
+	n.routingPacer = &pacer{loop: n.loop, interval: routingInterval, release: n.routeQueuedSubmissions}
 	for shard := range int(n.options.Genesis.GetShardCount()) {
 		loop := n.routingLoops[shard%len(n.routingLoops)]
 		created := router.New(router.Options{
@@ -76,6 +81,12 @@ func (l *routingLoop) applyUpdate(update *client.Update) bool {
 	return true
 }
 
+func (l *routingLoop) flushForwards() {
+	for _, current := range l.routers {
+		current.FlushForwards()
+	}
+}
+
 // startTicking ticks the routers until none has a request.
 func (l *routingLoop) startTicking() {
 	if l.isTicking {
@@ -92,15 +103,23 @@ func (l *routingLoop) startTicking() {
 	})
 }
 
-// queueSubmission is safe for concurrent use.
+// queueSubmission is safe for concurrent use. A call of routeQueuedSubmissions must follow.
 func (l *routingLoop) queueSubmission(item queuedSubmission) {
 	l.mutex.Lock()
 	l.submissions.Push(item.options.Caller, item, len(item.operations))
-	wasPosted := l.isPosted
-	l.isPosted = true
 	l.mutex.Unlock()
-	if !wasPosted {
-		l.PostShort(l.routeSubmissions)
+}
+
+// routeQueuedSubmissions wakes the routing loops that have new submissions. It is safe for concurrent use.
+func (n *Node) routeQueuedSubmissions() {
+	for _, l := range n.routingLoops {
+		l.mutex.Lock()
+		needsPost := !l.isPosted && !l.submissions.IsEmpty()
+		l.isPosted = l.isPosted || needsPost
+		l.mutex.Unlock()
+		if needsPost {
+			l.PostShort(l.routeSubmissions)
+		}
 	}
 }
 

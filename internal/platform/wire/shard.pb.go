@@ -1122,7 +1122,10 @@ type ForwardRequest struct {
 	// The time after which the router no longer waits for a reply.
 	TimeoutMicros int64 `protobuf:"varint,18,opt,name=timeout_micros,json=timeoutMicros,proto3" json:"timeout_micros,omitempty"`
 	// A renewal has no operations. It answers a ForwardReply with needs_renewal, and has that forward's id.
-	IsRenewal     bool `protobuf:"varint,19,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
+	IsRenewal bool `protobuf:"varint,19,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
+	// From cluster version 5 on, further forwards with the next ids may follow. Each has three values here: the number of its
+	// operations, which follow those of its predecessor, its age_micros and its timeout_micros.
+	LaterForwards []int64 `protobuf:"varint,20,rep,packed,name=later_forwards,json=laterForwards,proto3" json:"later_forwards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1248,6 +1251,13 @@ func (x *ForwardRequest) GetIsRenewal() bool {
 	return false
 }
 
+func (x *ForwardRequest) GetLaterForwards() []int64 {
+	if x != nil {
+		return x.LaterForwards
+	}
+	return nil
+}
+
 // ForwardReply answers some or all operations of a ForwardRequest.
 type ForwardReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1260,7 +1270,10 @@ type ForwardReply struct {
 	// In cluster version 4, it is set in the last reply to a forward of which the leader has withheld operations.
 	NeedsResend bool `protobuf:"varint,5,opt,name=needs_resend,json=needsResend,proto3" json:"needs_resend,omitempty"`
 	// From cluster version 5 on, a reply without updates sets it while operations wait for their payer's debits to be ordered.
-	NeedsRenewal  bool `protobuf:"varint,6,opt,name=needs_renewal,json=needsRenewal,proto3" json:"needs_renewal,omitempty"`
+	NeedsRenewal bool `protobuf:"varint,6,opt,name=needs_renewal,json=needsRenewal,proto3" json:"needs_renewal,omitempty"`
+	// From cluster version 5 on, replies to further forwards may follow one with only updates. Each has two values here: the
+	// number of its updates, which follow those of its predecessor, and the difference of its id from id.
+	LaterReplies  []int64 `protobuf:"varint,7,rep,packed,name=later_replies,json=laterReplies,proto3" json:"later_replies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1335,6 +1348,13 @@ func (x *ForwardReply) GetNeedsRenewal() bool {
 		return x.NeedsRenewal
 	}
 	return false
+}
+
+func (x *ForwardReply) GetLaterReplies() []int64 {
+	if x != nil {
+		return x.LaterReplies
+	}
+	return nil
 }
 
 // LookupRequest asks a replica about keys.
@@ -2213,7 +2233,7 @@ const file_shard_proto_rawDesc = "" +
 	"\vfile_set_id\x18\n" +
 	" \x01(\x04R\tfileSetId\x12'\n" +
 	"\x0fremaining_bytes\x18\v \x01(\x03R\x0eremainingBytes\x12!\n" +
-	"\fprobe_number\x18\f \x01(\x04R\vprobeNumber\"\x80\x03\n" +
+	"\fprobe_number\x18\f \x01(\x04R\vprobeNumber\"\xa7\x03\n" +
 	"\x0eForwardRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x0e\n" +
@@ -2231,14 +2251,16 @@ const file_shard_proto_rawDesc = "" +
 	"\x06origin\x18\x11 \x01(\tR\x06origin\x12%\n" +
 	"\x0etimeout_micros\x18\x12 \x01(\x03R\rtimeoutMicros\x12\x1d\n" +
 	"\n" +
-	"is_renewal\x18\x13 \x01(\bR\tisRenewal\"\xb8\x01\n" +
+	"is_renewal\x18\x13 \x01(\bR\tisRenewal\x12%\n" +
+	"\x0elater_forwards\x18\x14 \x03(\x03R\rlaterForwards\"\xdd\x01\n" +
 	"\fForwardReply\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x18\n" +
 	"\aupdates\x18\x03 \x01(\fR\aupdates\x12 \n" +
 	"\vdestination\x18\x04 \x01(\tR\vdestination\x12!\n" +
 	"\fneeds_resend\x18\x05 \x01(\bR\vneedsResend\x12#\n" +
-	"\rneeds_renewal\x18\x06 \x01(\bR\fneedsRenewal\"\xa1\x01\n" +
+	"\rneeds_renewal\x18\x06 \x01(\bR\fneedsRenewal\x12#\n" +
+	"\rlater_replies\x18\a \x03(\x03R\flaterReplies\"\xa1\x01\n" +
 	"\rLookupRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x18\n" +

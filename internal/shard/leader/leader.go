@@ -180,12 +180,15 @@ func (l *Leader) TakeReady() Ready {
 	return ready
 }
 
-// Execute runs a forward at most once. A draining leader ignores it, and the router sends it to the next one.
-func (l *Leader) Execute(forward *Forward) {
-	if !l.sealer.isDraining {
-		l.executor.queueForward(forward)
-		l.runOperations()
+// Execute runs each forward at most once. A draining leader ignores them, and the router sends them to the next one.
+func (l *Leader) Execute(forwards ...*Forward) {
+	if l.sealer.isDraining {
+		return
 	}
+	for _, forward := range forwards {
+		l.executor.queueForward(forward)
+	}
+	l.runOperations()
 }
 
 // Renew extends the wait of the forward id of the router with incarnation, as a Reply with NeedsRenewal has asked.

@@ -3,10 +3,8 @@ package replica
 import (
 	"cmp"
 	"errors"
-	"time"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
-	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/ledger/state"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/ordering/client"
@@ -26,12 +24,7 @@ func (t *tenure) step(expected *term, call func(*leader.Leader)) {
 	ready := expected.leader.TakeReady()
 	t.env.Loop.RecordWork(ready.Work)
 	t.env.Metrics.recordRefusals(&ready.RefusalCounts)
-	for _, reply := range ready.Replies {
-		t.env.Network.SendBulk(reply.Forward.Sender, &wire.ForwardReply{
-			Shard: uint32(t.env.Shard), Id: reply.Forward.ID, Updates: receipt.EncodeUpdates(reply.Updates), Destination: reply.Forward.Origin,
-			NeedsResend: reply.NeedsResend, NeedsRenewal: reply.NeedsRenewal,
-		})
-	}
+	t.sendReplies(ready.Replies)
 	if ready.Refusal != nil {
 		t.resignForRefusal(ready.Refusal)
 		return
@@ -169,43 +162,4 @@ func (t *tenure) sealForProof(done func()) {
 	}
 	t.current.onEnqueued = done
 	t.step(t.current, (*leader.Leader).SealForProof)
-}
-
-func (t *tenure) handleForwardRequest(from string, request *wire.ForwardRequest) {
-	if request.GetIsRenewal() {
-		t.step(t.current, func(l *leader.Leader) { l.Renew(request.GetIncarnation(), request.GetId()) })
-		return
-	}
-	operations, err := block.DecodeOperations(request.GetOperations())
-	if err != nil {
-		t.env.Logger.Warn("ignored a malformed forward", "from", from, "error", err)
-		return
-	}
-	t.executeForward(&leader.Forward{
-		Sender: from, Origin: request.GetOrigin(), Incarnation: request.GetIncarnation(), ID: request.GetId(), Epoch: block.Epoch(request.GetEpoch()),
-		Caller: request.GetCaller(), Admin: request.GetAdmin(), TreasuryOnly: request.GetTreasuryOnly(),
-		Age: time.Duration(request.GetAgeMicros()) * time.Microsecond, Timeout: time.Duration(request.GetTimeoutMicros()) * time.Microsecond,
-		Operations: operations,
-	})
-}
-
-// executeForward runs a forward if this replica leads its epoch. Otherwise there is no reply, and the router sends again
-// when it sees the next epoch.
-func (t *tenure) executeForward(forward *leader.Forward) {
-	switch epoch := t.env.getStatus().Epoch; {
-	case forward.Epoch == epoch && t.getLeader() != nil:
-		t.step(t.current, func(l *leader.Leader) { l.Execute(forward) })
-	case (forward.Epoch > epoch || forward.Epoch == epoch && t.isLeading()) && t.earlyOperationCount < maxEarlyOperations:
-		t.earlyOperationCount += max(1, len(forward.Operations))
-		t.earlyForwards = append(t.earlyForwards, forward)
-	}
-}
-
-// executeEarlyForwards also discards those of an epoch that this replica does not lead.
-func (t *tenure) executeEarlyForwards() {
-	forwards := t.earlyForwards
-	t.earlyForwards, t.earlyOperationCount = nil, 0
-	for _, forward := range forwards {
-		t.executeForward(forward)
-	}
 }

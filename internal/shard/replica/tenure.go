@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/ordering/client"
 	"github.com/pollard-pay/pollard/internal/shard/leader"
 	"github.com/pollard-pay/pollard/internal/shard/peers"
@@ -13,7 +14,7 @@ import (
 )
 
 // tenure is this replica's hold on the shard's epoch: it loads the leader when the chain grants one, and resigns for a
-// successor or after a refused block. adoption.go fetches the adopted blocks, and leader_io.go carries out the leader's effects.
+// successor or after a refused block. adoption.go fetches the adopted blocks, forwards.go passes operations in and receipts out, and leader_io.go carries out the leader's effects.
 type tenure struct {
 	env     *environment
 	storage *storage
@@ -34,9 +35,10 @@ type tenure struct {
 	stallTick int
 	// missingHash is the adopted block for whose lack this replica last gave up an epoch.
 	missingHash []byte
-	// earlyForwards arrived before the replica had started to lead their epoch.
-	earlyForwards       []*leader.Forward
+	// earlyForwards has the forwards of each request that arrived before the replica had started to lead its epoch.
+	earlyForwards       [][]*leader.Forward
 	earlyOperationCount int
+	updateBuffer        []receipt.Update
 }
 
 // term is the state of one held epoch.

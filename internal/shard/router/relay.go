@@ -14,10 +14,14 @@ const firstRelayedAttempt = 4
 
 const lossNoticeInterval = time.Second
 
-// maybeSendThroughRelay sends a copy of request through another replica, if the leader has sent this router no reply for
-// twice the longest retry delay. The copy has the same ID, so the leader runs at most one of the two.
+// needsRelay reports whether the leader has sent this router no reply for twice the longest retry delay.
+func (r *Router) needsRelay(current *submission) bool {
+	return current.attemptCount >= firstRelayedAttempt && r.Loop.Now().Sub(r.directReplyTime) >= r.computeRetryDelay(maxRetryShift+1)
+}
+
+// maybeSendThroughRelay sends a copy of request through another replica. The copy has the same ID, so the leader runs at most one of the two.
 func (r *Router) maybeSendThroughRelay(current *submission, request *wire.ForwardRequest) {
-	if current.attemptCount < firstRelayedAttempt || r.Loop.Now().Sub(r.directReplyTime) < r.computeRetryDelay(maxRetryShift+1) {
+	if !r.needsRelay(current) {
 		return
 	}
 	if relay := r.selectRelay(current.attemptCount); relay != "" {

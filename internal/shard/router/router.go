@@ -76,6 +76,7 @@ type Router struct {
 	maxRetryDelay time.Duration
 	// forwards has the submissions that wait for a reply, by the ID of their newest forward.
 	forwards map[uint64]*submission
+	batch    forwardBatch
 	// oldestAnsweredID is the lowest forward ID among the recent replies, the last of which came at oldestAnsweredTime.
 	oldestAnsweredID   uint64
 	oldestAnsweredTime time.Time
@@ -132,7 +133,7 @@ func (r *Router) HandleReply(from string, message proto.Message) {
 		case len(updates) == 0:
 			r.postponeResend(id, 0)
 		default:
-			r.handleForwardReply(id, updates)
+			err = message.VisitReplies(len(updates), func(id uint64, start, end int) { r.handleForwardReply(id, updates[start:end]) })
 		}
 	case *wire.LookupReply:
 		if from == r.status.Leader {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
-	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 type slotState uint8
@@ -126,13 +125,7 @@ func (r *Router) forwardSubmission(current *submission, now time.Time) {
 	current.attemptCount++
 	current.forwardedCount = current.unansweredCount
 	r.forwards[id] = current
-	request := &wire.ForwardRequest{
-		Shard: uint32(r.Shard), Incarnation: r.Incarnation, Id: id, Epoch: uint64(r.status.Epoch), AgeMicros: now.Sub(current.startTime).Microseconds(),
-		Caller: current.options.Caller, Admin: current.options.Admin, TreasuryOnly: current.options.TreasuryOnly,
-		TimeoutMicros: current.deadline.Sub(now).Microseconds(), Operations: block.EncodeOperations(operations),
-	}
-	r.maybeSendThroughRelay(current, request)
-	r.Network.SendBulk(r.status.Leader, request)
+	r.sendForward(current, operations, now)
 }
 
 func (r *Router) handleForwardReply(id uint64, updates []receipt.Update) {
