@@ -86,6 +86,8 @@ type Client struct {
 	logger  *slog.Logger
 	metrics metrics
 
+	orderingTimes orderingTimes
+
 	view       atomic.Pointer[chain.View]
 	health     atomic.Pointer[Health]
 	clock      atomic.Pointer[ledgertime.Sample]

@@ -243,6 +243,7 @@ func (c *Client) exposeUpdate(update Update, index uint64, spans wire.LeaderSpan
 		}
 		s.exposedIndex = index
 		if update.Snapshot != nil || len(update.Events) > 0 {
+			c.orderingTimes.addUpdate(&update)
 			c.view.Store(update.View)
 			c.metrics.height.Set(float64(update.View.Height))
 			c.options.OnUpdate(update)

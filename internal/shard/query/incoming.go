@@ -17,20 +17,32 @@ func (v *View) prefetchBlocks(first, last block.Number) {
 // reader's height and not yet consumed there. Those that later blocks have consumed are read from
 // those blocks, so the cost depends on the inbox's lag at that height and not on the height's age.
 func (r *reader) visitIncoming(visit func(segment block.InboxSegment)) error {
+	return r.visitIncomingFrom(func(number block.Number) ([]block.ConsumedSegment, error) {
+		_, body, err := r.view.decodeBlock(number)
+		if err != nil {
+			return nil, err
+		}
+		return body.Segments, nil
+	}, visit)
+}
+
+// visitIncomingFrom is visitIncoming with the segments that readSegments returns for a block, which may lack credits.
+func (r *reader) visitIncomingFrom(readSegments func(block.Number) ([]block.ConsumedSegment, error), visit func(segment block.InboxSegment)) error {
 	r.view.prefetchBlocks(r.number+1, min(r.number+typicalInboxLag, r.view.Number))
 	for number := r.number; number < r.view.Number; {
-		entry, body, err := r.view.decodeBlock(number + 1)
+		segments, err := readSegments(number + 1)
 		if err != nil {
 			return err
 		}
-		for _, segment := range body.Segments {
+		for _, segment := range segments {
 			if segment.Height > r.height {
 				return nil
 			}
 			visit(segment.InboxSegment)
 		}
-		if number++; len(body.Segments) == 0 {
-			if number, err = r.view.findLastBlockWithCursor(number, entry.Header.InboxCursor); err != nil {
+		number++
+		if len(segments) == 0 {
+			if number, err = r.view.findLastBlockWithCursor(number); err != nil {
 				return err
 			}
 		}
@@ -45,14 +57,18 @@ func (r *reader) visitIncoming(visit func(segment block.InboxSegment)) error {
 }
 
 // findLastBlockWithCursor skips the blocks after number that consume nothing, by exponential search.
-// cursor is the inbox cursor of block number.
-func (v *View) findLastBlockWithCursor(number block.Number, cursor uint64) (block.Number, error) {
+func (v *View) findLastBlockWithCursor(number block.Number) (block.Number, error) {
+	first, err := v.Store.ReadEntry(number)
+	if err != nil {
+		return 0, err
+	}
+	cursor := first.Header.InboxCursor
 	if v.Store.Tip().Header.InboxCursor == cursor {
 		return v.Number, nil
 	}
 	for last, step := v.Number, block.Number(1); number < last; {
 		probe := number + min(step, (last-number+1)/2)
-		entry, _, err := v.Store.ReadBlock(probe)
+		entry, err := v.Store.ReadEntry(probe)
 		switch {
 		case err != nil:
 			return 0, err

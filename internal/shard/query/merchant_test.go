@@ -34,10 +34,12 @@ func newMerchantView(t testing.TB, fs vfs.FS, accountCount uint64, blockCount, w
 	loop := eventloop.NewProcess(ctx).NewLoop("shard")
 	shardState := state.NewState(state.SaltKey{}, 1, merchantShardCount, accountCount, func(index uint64) state.Account { return state.Account{Balance: min(index, 1) << 30} })
 	builder := state.NewBuilder(shardState.Clone(), block.Hash{}, 1, 0, block.Hash{})
+	builder.Configure(state.Settings{Format: block.NewestFormat})
 	shardStore, err := store.Open(store.Options{
 		FS: fs, Directory: fs.PathJoin(t.TempDir(), "shard"), Loop: loop, Shard: 1, ShardCount: merchantShardCount,
-		LoadGenesis: func() (*state.State, error) { return shardState.Clone(), nil },
-		OnError:     func(err error) { panic(err) },
+		LoadGenesis:     func() (*state.State, error) { return shardState.Clone(), nil },
+		OnError:         func(err error) { panic(err) },
+		GetOrderingTime: func(block.Height) block.Timestamp { return 1 },
 	})
 	requireNoError(t, err)
 	results := make(chan error)
@@ -59,7 +61,8 @@ func newMerchantView(t testing.TB, fs vfs.FS, accountCount uint64, blockCount, w
 	for ; view.Number < block.Number(blockCount); view.Number++ {
 		segment := block.InboxSegment{Height: view.Height + 1, Credits: make([]block.Credit, weight*3/10)}
 		for index := range segment.Credits {
-			segment.Credits[index] = newPayment(2).NewCredit(merchant, 1)
+			payment := newPayment(2)
+			segment.Credits[index] = payment.NewCredit(payment.To, 1)
 		}
 		builder.OpenBlock(1)
 		if view.Inbox = append(view.Inbox, segment); len(view.Inbox) > merchantInboxLag {
@@ -136,5 +139,35 @@ func BenchmarkMerchantShard(b *testing.B) {
 				}
 			})
 		}
+	}
+}
+
+// BenchmarkShopperStatement reads pages of 100 entries, each in another block.
+func BenchmarkShopperStatement(b *testing.B) {
+	const accountCount, shopperCount, weight = 625_000, 200, 2400
+	const otherPairCount = (accountCount - shopperCount) / 2
+	random, paymentCount := rand.New(rand.NewPCG(6, 6)), 0
+	getAccount := func(index int) block.AccountID { return block.NewAccountID(1, uint64(index), merchantShardCount) }
+	view := newMerchantView(b, vfs.Default, accountCount, *merchantBlockCount, weight, func(payment *block.Operation) {
+		// Other payers have even indexes, and other payees odd ones.
+		payment.From = block.NewAccountID(payment.From.Shard(merchantShardCount), uint64(shopperCount+2*random.IntN(otherPairCount)), merchantShardCount)
+		payment.To = getAccount(shopperCount + 2*random.IntN(otherPairCount) + 1)
+		// The rotation gives each shopper both local payments and credits.
+		const spacing = weight / shopperCount
+		if paymentCount++; paymentCount%spacing == 0 && paymentCount%(4*weight) < weight {
+			payment.To = getAccount((paymentCount/spacing + 7*(paymentCount/weight)) % shopperCount)
+		}
+	})
+	for _, isDescending := range []bool{true, false} {
+		b.Run(fmt.Sprintf("descending=%t", isDescending), func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				statement := &wire.StatementQuery{Account: uint64(getAccount(random.IntN(shopperCount))), Descending: isDescending, Limit: 100}
+				answer, err := Answer(view, view.Height, &wire.ShardQuery{Query: &wire.ShardQuery_Statement{Statement: statement}})
+				if count := len(answer.GetStatement().GetEntries()); err != nil || count != 100 {
+					b.Fatalf("the page has %d entries and error %v", count, err)
+				}
+			}
+		})
 	}
 }

@@ -98,11 +98,17 @@ func (r *reader) readStatement(query *wire.StatementQuery) (*wire.StatementPage,
 
 // collectEntries narrows the window and fills entries, in the page's direction and with balances.
 func (s *statementScan) collectEntries() error {
-	if err := s.scanBlocks(); err != nil {
+	parts := s.top.view.Store.NewAccountReader()
+	defer parts.Close()
+	if err := s.scanBlocks(parts); err != nil {
 		return err
 	}
 	consumedCount := len(s.entries)
-	if err := s.top.visitIncoming(s.addCredits); err != nil {
+	accountIndex := s.account.Index(s.top.view.ShardCount)
+	readSegments := func(number block.Number) ([]block.ConsumedSegment, error) {
+		return parts.ReadSegments(accountIndex, number)
+	}
+	if err := s.top.visitIncomingFrom(readSegments, func(segment block.InboxSegment) { s.addCredits(segment, 0) }); err != nil {
 		return err
 	}
 	if len(s.entries) == 0 {
@@ -111,7 +117,7 @@ func (s *statementScan) collectEntries() error {
 	if s.filter != nil {
 		return s.addFilteredBalances()
 	}
-	accounts, err := s.top.view.Store.GetAccountsAt([]uint64{s.account.Index(s.top.view.ShardCount)}, s.top.number)
+	accounts, err := s.top.view.Store.GetAccountsAt([]uint64{accountIndex}, s.top.number)
 	if err != nil {
 		return err
 	}
@@ -170,21 +176,27 @@ func (s *statementScan) matchesFilter(entry *wire.StatementEntry) bool {
 }
 
 // listBlocks returns the account's next blocks. It lists no more than the page may need, since each may be a cold one.
-func (s *statementScan) listBlocks(blocks *store.BlockRange) (numbers []block.Number, err error) {
+func (s *statementScan) listBlocks(blocks *store.BlockRange) (listed []store.AccountBlock, err error) {
 	view := &s.top.view
 	blocks.Limit = min(max(s.neededCount-len(s.entries), minBlockBatchSize), maxBlockBatchSize)
 	if s.filter != nil {
-		numbers, err = view.Store.SearchBlocks(*s.filter, *blocks)
+		listed, err = view.Store.SearchBlocks(*s.filter, *blocks)
 	} else {
-		numbers, err = view.Store.ListAccountBlocks(s.account.Index(view.ShardCount), *blocks)
+		listed, err = view.Store.ListAccountBlocks(s.account.Index(view.ShardCount), *blocks)
 	}
-	view.Store.PrefetchBlocks(numbers)
-	return numbers, err
+	var coldNumbers []block.Number
+	for _, source := range listed {
+		if source.Number <= view.Store.GetColdNumber() {
+			coldNumbers = append(coldNumbers, source.Number)
+		}
+	}
+	view.Store.PrefetchBlocks(coldNumbers)
+	return listed, err
 }
 
 // scanBlocks adds the entries of the account's blocks in the window, in the page's direction. Once
 // it has enough, it moves the far end of the window to the last block that it has read.
-func (s *statementScan) scanBlocks() error {
+func (s *statementScan) scanBlocks(parts *store.AccountReader) error {
 	view := &s.top.view
 	previous, err := view.findNumber(s.bottom - 1)
 	if err != nil {
@@ -196,14 +208,17 @@ func (s *statementScan) scanBlocks() error {
 	blocks := store.BlockRange{First: previous + 1, Last: s.top.number, IsDescending: s.descending}
 	for weight := 0; blocks.First <= blocks.Last; {
 		// The page may be complete before the part of the list that has failed.
-		numbers, listErr := s.listBlocks(&blocks)
-		for _, number := range numbers {
-			entry, err := s.addBlock(number)
+		listed, listErr := s.listBlocks(&blocks)
+		for _, source := range listed {
+			part, err := parts.ReadPart(source)
 			if err != nil {
 				return err
 			}
-			if weight += blockReadWeight + entry.Header.Weight; weight >= maxStatementWeight || s.hasEnoughEntries(entry.Height) {
-				s.narrowWindow(&entry)
+			s.addBlockPart(part)
+			number := source.Number
+			weight += blockReadWeight + part.DecodedWeight
+			if weight >= maxStatementWeight || s.hasEnoughEntries(part.Height) {
+				s.narrowWindow(part.Height, number)
 				return nil
 			}
 			if s.descending {
@@ -212,7 +227,7 @@ func (s *statementScan) scanBlocks() error {
 				blocks.First = number + 1
 			}
 		}
-		if listErr != nil || len(numbers) < blocks.Limit {
+		if listErr != nil || len(listed) < blocks.Limit {
 			return listErr
 		}
 	}
@@ -236,38 +251,38 @@ func (s *statementScan) hasEnoughEntries(height block.Height) bool {
 	return count >= s.neededCount
 }
 
-func (s *statementScan) narrowWindow(last *block.Entry) {
+// narrowWindow ends the window at the block with height and number.
+func (s *statementScan) narrowWindow(height block.Height, number block.Number) {
 	if s.descending {
-		s.bottom = last.Height
+		s.bottom = height
 	} else {
-		s.top.height, s.top.number = last.Height, last.Header.Number
+		s.top.height, s.top.number = height, number
 	}
 }
 
-func (s *statementScan) addBlock(number block.Number) (block.Entry, error) {
-	entry, body, err := s.top.view.decodeBlock(number)
-	if err != nil {
-		return entry, err
+func (s *statementScan) addBlockPart(part *store.BlockPart) {
+	for index, segment := range part.Segments {
+		s.addCredits(segment.InboxSegment, part.SegmentTimes[index])
 	}
-	for _, segment := range body.Segments {
-		s.addCredits(segment.InboxSegment)
-	}
-	for index := range body.Operations {
-		operation := &body.Operations[index]
+	for index := range part.Operations {
+		operation := &part.Operations[index]
 		operation.VisitPayments(func(to block.AccountID, amount uint64) {
 			if operation.From == s.account || to == s.account {
 				payment := operation.NewCredit(to, amount)
-				s.addPayment(&payment, entry.Height, entry.Timestamp)
+				s.addPayment(&payment, part.Height, part.Timestamp)
 			}
 		})
 	}
-	return entry, nil
 }
 
-func (s *statementScan) addCredits(segment block.InboxSegment) {
+// addCredits takes the segment's ordering time, or 0. An entry keeps that 0 unless the height is recent.
+func (s *statementScan) addCredits(segment block.InboxSegment, timestamp block.Timestamp) {
 	for index := range segment.Credits {
 		if credit := &segment.Credits[index]; credit.To == s.account {
-			s.addPayment(credit, segment.Height, 0)
+			if timestamp == 0 {
+				timestamp = s.top.view.Store.GetOrderingTime(segment.Height)
+			}
+			s.addPayment(credit, segment.Height, timestamp)
 		}
 	}
 }

@@ -77,7 +77,7 @@ func (s *storage) openDirectory(directory string, prepare func() error) {
 	options := store.Options{
 		FS: env.FS, Directory: directory, Loop: env.Loop, ChainID: env.view.ChainID, Shard: env.Shard,
 		ShardCount: len(env.view.Shards), LoadGenesis: env.LoadGenesis, Location: env.Location, Logger: env.Logger, Tuning: env.Tuning.Store,
-		OnError: func(err error) { s.handleError(id, err) },
+		OnError: func(err error) { s.handleError(id, err) }, GetOrderingTime: env.Chain.GetOrderingTime,
 	}
 	var opened *store.Store
 	var err error

@@ -26,8 +26,8 @@ const (
 	copyChunkAccounts = 1 << 16
 )
 
-func appendAccountEntries(entries []index.Entry, accountIndex uint64, header *block.Header, account *state.Account) []index.Entry {
-	entry := index.Entry{Key: accountIndex, Number: uint64(header.Number)}
+func appendAccountEntries(entries []index.Entry, accountIndex uint64, header *block.Header, account *state.Account, record locator) []index.Entry {
+	entry := index.Entry{Key: accountIndex, Number: uint64(header.Number), LocalValue: uint64(record)}
 	if account.IsShort() {
 		entry.Values = account.EncodeShort()
 		return append(entries, entry)
@@ -207,22 +207,22 @@ type BlockRange struct {
 }
 
 // ListAccountBlocks returns the blocks that wrote an account. With an error, it returns those that come before the failure.
-func (s *Store) ListAccountBlocks(accountIndex uint64, blocks BlockRange) ([]block.Number, error) {
+func (s *Store) ListAccountBlocks(accountIndex uint64, blocks BlockRange) ([]AccountBlock, error) {
 	if accountIndex >= firstExtensionKey {
 		return nil, nil
 	}
 	return s.listHistoryBlocks(accountIndex, blocks)
 }
 
-// listHistoryBlocks returns the numbers of the entries of key.
-func (s *Store) listHistoryBlocks(key uint64, blocks BlockRange) (numbers []block.Number, _ error) {
+// listHistoryBlocks returns the blocks of the entries of key.
+func (s *Store) listHistoryBlocks(key uint64, blocks BlockRange) (listed []AccountBlock, _ error) {
 	if blocks.Limit <= 0 || blocks.First > blocks.Last {
 		return nil, nil
 	}
 	query := index.Query{Key: key, First: uint64(blocks.First), Last: uint64(blocks.Last), IsDescending: blocks.IsDescending}
 	err := s.trees[historyTree].ScanEntries(query, func(entry index.Entry) bool {
-		numbers = append(numbers, block.Number(entry.Number))
-		return len(numbers) < blocks.Limit
+		listed = append(listed, AccountBlock{Number: block.Number(entry.Number), locator: locator(entry.LocalValue)})
+		return len(listed) < blocks.Limit
 	})
-	return numbers, err
+	return listed, err
 }

@@ -54,6 +54,7 @@ type replicaBenchmark struct {
 
 func newReplicaBenchmark(b *testing.B, accountCount uint64, randomIDPercent int) *replicaBenchmark {
 	r := &replicaBenchmark{b: b, generator: newGenerator(1, accountCount, randomIDPercent)}
+	r.upgradeNumber = 1
 	r.options = Options{
 		FS: vfs.Default, Directory: filepath.Join(b.TempDir(), "shard"), Loop: eventloop.NewProcess(b.Context()).NewLoop("shard"),
 		ChainID: testChainID, Shard: testShard, ShardCount: testShardCount, LoadGenesis: r.loadGenesis,

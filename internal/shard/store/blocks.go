@@ -39,6 +39,8 @@ type blockInfo struct {
 	height                 block.Height
 	epoch                  block.Epoch
 	previousAccountCount   uint64
+	// timestamp is the ordering time if the block has locators, and otherwise 0.
+	timestamp block.Timestamp
 }
 
 func (b *blockInfo) appendEntries(entries []index.Entry, number block.Number) []index.Entry {
@@ -47,16 +49,18 @@ func (b *blockInfo) appendEntries(entries []index.Entry, number block.Number) []
 	} {
 		entries = append(entries, index.Entry{Key: firstBlockKey + uint64(number), Number: uint64(number), Values: values})
 	}
+	entries[len(entries)-1].LocalValue = uint64(b.timestamp)
 	return entries
 }
 
 // getBlockInfo requires a committed number.
 func (s *Store) getBlockInfo(number block.Number) (blockInfo, error) {
 	var values [blockEntryCount][2]uint64
+	var timestamp uint64
 	count := 0
 	query := index.Query{Key: firstBlockKey + uint64(number), First: uint64(number), Last: uint64(number)}
 	err := s.trees[historyTree].ScanEntries(query, func(entry index.Entry) bool {
-		values[count] = entry.Values
+		values[count], timestamp = entry.Values, entry.LocalValue
 		count++
 		return count < blockEntryCount
 	})
@@ -66,7 +70,7 @@ func (s *Store) getBlockInfo(number block.Number) (blockInfo, error) {
 	return blockInfo{
 		bodyStart: logPosition(values[0][0]), bodySize: int(values[0][1]),
 		commitStart: logPosition(values[1][0]), epoch: block.Epoch(values[1][1]),
-		height: block.Height(values[2][0]), previousAccountCount: values[2][1],
+		height: block.Height(values[2][0]), previousAccountCount: values[2][1], timestamp: block.Timestamp(timestamp),
 	}, err
 }
 
@@ -78,8 +82,8 @@ func (s *Store) newMissingEntryError(number block.Number, subject string) error 
 	return disk.NewCorruptionError("the index in %s lacks %s of block %d", s.options.Directory, subject, number)
 }
 
-func (s *Store) readBodyAt(start logPosition, size int) (block.Hash, []byte, error) {
-	payload, err := s.log.readRecord(new([]byte), start, kindBody, hashBytes+size)
+func (s *Store) readBodyAt(buffer *[]byte, start logPosition, size int) (block.Hash, []byte, error) {
+	payload, err := s.log.readRecord(buffer, start, kindBody, hashBytes+size)
 	if err != nil {
 		return block.Hash{}, nil, err
 	}
@@ -105,7 +109,7 @@ func (s *Store) ReadBody(number block.Number, hash block.Hash) ([]byte, error) {
 	var encoded []byte
 	var err error
 	if isSaved {
-		storedHash, encoded, err = s.readBodyAt(saved.start, saved.size)
+		storedHash, encoded, err = s.readBodyAt(new([]byte), saved.start, saved.size)
 		err = s.wrapBlockError(number, err)
 	} else {
 		var entry block.Entry
@@ -120,6 +124,11 @@ func (s *Store) ReadBody(number block.Number, hash block.Hash) ([]byte, error) {
 
 // ReadBlock returns a committed block's entry and encoded body, or ErrNotFound.
 func (s *Store) ReadBlock(number block.Number) (block.Entry, []byte, error) {
+	return s.readBlock(new([]byte), number)
+}
+
+// readBlock is ReadBlock with a local body in the capacity of the empty buffer.
+func (s *Store) readBlock(buffer *[]byte, number block.Number) (block.Entry, []byte, error) {
 	if number == 0 || number > s.Tip().Header.Number {
 		return block.Entry{}, nil, s.wrapBlockError(number, ErrNotFound)
 	}
@@ -127,7 +136,7 @@ func (s *Store) ReadBlock(number block.Number) (block.Entry, []byte, error) {
 	var encoded []byte
 	if err == nil {
 		var hash block.Hash
-		if hash, encoded, err = s.readBodyAt(info.bodyStart, info.bodySize); err == nil && hash != entry.Header.BodyHash {
+		if hash, encoded, err = s.readBodyAt(buffer, info.bodyStart, info.bodySize); err == nil && hash != entry.Header.BodyHash {
 			err = disk.NewCorruptionError("the body at %v has hash %v, expected %v", info.bodyStart, hash, entry.Header.BodyHash)
 		}
 	}
@@ -135,6 +144,15 @@ func (s *Store) ReadBlock(number block.Number) (block.Entry, []byte, error) {
 		entry, encoded, err = s.readColdBlock(number, info.height)
 	}
 	return entry, encoded, s.wrapBlockError(number, err)
+}
+
+// ReadEntry is ReadBlock without the body, for a block up to the tip.
+func (s *Store) ReadEntry(number block.Number) (block.Entry, error) {
+	entry, info, err := s.readEntry(number)
+	if errors.Is(err, errSegmentDeleted) {
+		entry, _, err = s.readColdBlock(number, info.height)
+	}
+	return entry, s.wrapBlockError(number, err)
 }
 
 // readEntry reads the log only.

@@ -27,7 +27,7 @@ func newTestLocation(h *history) *storetest.Location {
 // newPeer returns another open replica with the same location.
 func (f *fixture) newPeer(seed uint64) *fixture {
 	peer := newFixture(f.t, f.history, seed)
-	peer.location, peer.tuning = f.location, f.tuning
+	peer.location, peer.tuning, peer.getOrderingTime = f.location, f.tuning, f.getOrderingTime
 	requireNoError(f.t, peer.openStore())
 	return peer
 }
@@ -119,7 +119,9 @@ func TestExportDoesNotDependOnReplica(t *testing.T) {
 	f := newFixture(t, newHistory(t, 1, 30, 20), 1)
 	requireNoError(t, f.openStore())
 	f.tuning.SegmentBytes, f.tuning.MemtableEntries = 1000, 700
-	if own, other := f.exportAt(30, nil), f.newPeer(2).exportAt(30, nil); own.GetName() != other.GetName() {
+	own := f.exportAt(30, nil)
+	f.getOrderingTime = nil
+	if other := f.newPeer(2).exportAt(30, nil); own.GetName() != other.GetName() {
 		t.Fatalf("the replicas exported %v and %v", own, other)
 	}
 }
@@ -219,11 +221,11 @@ func TestColdReadsMakeFewRequests(t *testing.T) {
 		t.Errorf("the receipt prefetched the pages of its block %d times, expected once", count)
 	}
 	requireRequests("blocks of a dormant account", 6, func(s *Store) (bool, error) {
-		numbers, err := s.ListAccountBlocks(101, BlockRange{Last: blockCount, IsDescending: true, Limit: 100})
+		numbers, err := listBlockNumbers(s, 101, BlockRange{Last: blockCount, IsDescending: true, Limit: 100})
 		return slices.Equal(numbers, []block.Number{100}), err
 	})
 	requireRequests("newest blocks of a busy account", 0, func(s *Store) (bool, error) {
-		numbers, err := s.ListAccountBlocks(0, BlockRange{Last: blockCount, IsDescending: true, Limit: 2})
+		numbers, err := listBlockNumbers(s, 0, BlockRange{Last: blockCount, IsDescending: true, Limit: 2})
 		return slices.Equal(numbers, []block.Number{blockCount, blockCount - 1}), err
 	})
 	requireRequests("number of a height after the cold one", 0, func(s *Store) (bool, error) {

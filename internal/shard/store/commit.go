@@ -15,6 +15,7 @@ type commitBuffers struct {
 	entries      [treeCount][]index.Entry
 	recordValues [][2]uint64
 	decoder      block.BodyDecoder
+	locators     locatorTable
 }
 
 var commitBufferPool = sync.Pool{New: func() any { return new(commitBuffers) }}
@@ -76,13 +77,15 @@ func (s *Store) applyBlock(entry *block.Entry, body *block.Body, encoded []byte,
 	}
 
 	history := s.appendSearchEntries(buffers.entries[historyTree][:0], body)
+	history = s.appendSegmentEntries(history, body, buffers.recordValues)
+	buffers.locators.setRecords(body, buffers.recordValues, s.options.ShardCount)
 
 	// Readers of old balances rely on the state and the history changing together.
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	accountCount := s.state.AccountCount()
 	s.stateErr = applyBody(s.state, header, body, func(accountIndex uint64, before state.Account) {
-		history = appendAccountEntries(history, accountIndex, header, &before)
+		history = appendAccountEntries(history, accountIndex, header, &before, buffers.locators.getLocator(accountIndex))
 	})
 	if s.stateErr != nil {
 		return s.stateErr
@@ -90,6 +93,9 @@ func (s *Store) applyBlock(entry *block.Entry, body *block.Body, encoded []byte,
 	info := blockInfo{
 		bodyStart: saved.start, bodySize: saved.size, commitStart: logCommit(),
 		height: entry.Height, epoch: header.Epoch, previousAccountCount: accountCount,
+	}
+	if body.Format >= block.Format5 {
+		info.timestamp = entry.Timestamp
 	}
 	buffers.entries[historyTree] = info.appendEntries(history, header.Number)
 	for tree, entries := range buffers.entries {

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
@@ -94,7 +95,8 @@ func (s *Store) exportSnapshot(previous *wire.ShardSnapshot) (*wire.ShardSnapsho
 	converter := entryConverter{firstNumber: uint64(descriptor.Number) + 1}
 	export := index.Export{
 		Previous: descriptor.Spans[historyTree], LastNumber: uint64(next.Number), LastHeight: uint64(entry.Height),
-		Convert: converter.convertHistoryEntry, Attachments: next.StateObjects, Pace: s.newPacer(func() bool { return false }),
+		LocalKeys: &index.KeyRange{First: firstSegmentKey, Last: math.MaxUint64},
+		Convert:   converter.convertHistoryEntry, Attachments: next.StateObjects, Pace: s.newPacer(func() bool { return false }),
 	}
 	if next.Spans[historyTree], err = s.trees[historyTree].ExportEntries(export); err != nil {
 		return nil, err
@@ -102,7 +104,7 @@ func (s *Store) exportSnapshot(previous *wire.ShardSnapshot) (*wire.ShardSnapsho
 	if err := converter.checkBlocks(next.Number); err != nil {
 		return nil, err
 	}
-	export.Previous, export.Convert, export.Attachments = descriptor.Spans[idTree], converter.convertIDEntry, nil
+	export.Previous, export.Convert, export.Attachments, export.LocalKeys = descriptor.Spans[idTree], converter.convertIDEntry, nil, nil
 	if next.Spans[idTree], err = s.trees[idTree].ExportEntries(export); err != nil {
 		return nil, err
 	}

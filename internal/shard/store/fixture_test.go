@@ -31,11 +31,12 @@ type fixture struct {
 	store     *Store
 	location  *storetest.Location
 	// savedCount is the number of blocks whose SaveBody was acknowledged.
-	savedCount int
+	savedCount      int
+	getOrderingTime func(block.Height) block.Timestamp
 }
 
 func newFixture(t *testing.T, h *history, seed uint64) *fixture {
-	f := &fixture{history: h, t: t, scheduler: simulator.NewScheduler(seed), location: newTestLocation(h)}
+	f := &fixture{history: h, t: t, scheduler: simulator.NewScheduler(seed), location: newTestLocation(h), getOrderingTime: getTestOrderingTime}
 	f.tuning = Tuning{SegmentBytes: 3000, MemtableEntries: 100, SnapshotEntries: 400, ChunkBytes: 1}
 	f.disk = f.scheduler.NewDisk()
 	f.restartProcess()
@@ -54,6 +55,7 @@ func (f *fixture) getOptions() Options {
 	return Options{
 		FS: f.fs, Directory: testDirectory, Loop: f.process.NewLoop("shard"), ChainID: testChainID,
 		Shard: testShard, ShardCount: testShardCount, LoadGenesis: f.loadGenesis, Location: f.location, Tuning: f.tuning,
+		GetOrderingTime: f.getOrderingTime,
 	}
 }
 
@@ -140,13 +142,14 @@ func (h *history) verifyStore(t *testing.T, s *Store) error {
 	for index := range state.AccountCount() {
 		from := block.Number(index) % (tipNumber + 1)
 		isInRange := func(number block.Number) bool { return number <= tipNumber }
-		numbers, err := s.ListAccountBlocks(index, BlockRange{First: from, Last: math.MaxUint64, Limit: math.MaxInt})
+		numbers, err := listBlockNumbers(s, index, BlockRange{First: from, Last: math.MaxUint64, Limit: math.MaxInt})
 		expected := filterSlice(h.accountBlocks[index], func(number block.Number) bool { return from <= number && isInRange(number) })
 		v.compare("ListAccountBlocks ascending", index, filterSlice(numbers, isInRange), expected, err)
-		numbers, err = s.ListAccountBlocks(index, BlockRange{Last: from, IsDescending: true, Limit: 5})
+		numbers, err = listBlockNumbers(s, index, BlockRange{Last: from, IsDescending: true, Limit: 5})
 		expected = filterSlice(h.accountBlocks[index], func(number block.Number) bool { return number <= from })
 		slices.Reverse(expected)
 		v.compare("ListAccountBlocks descending", index, numbers, expected[:min(5, len(expected))], err)
+		h.verifyParts(v, s, index, tipNumber)
 	}
 	return v.err
 }
@@ -190,4 +193,12 @@ func requireError(t *testing.T, err, expected error) {
 	if !errors.Is(err, expected) {
 		t.Fatalf("error is %v, expected %v", err, expected)
 	}
+}
+
+func listBlockNumbers(s *Store, accountIndex uint64, blocks BlockRange) (numbers []block.Number, _ error) {
+	listed, err := s.ListAccountBlocks(accountIndex, blocks)
+	for _, source := range listed {
+		numbers = append(numbers, source.Number)
+	}
+	return numbers, err
 }

@@ -41,6 +41,8 @@ type generator struct {
 	// hasAllKinds adds holds, captures, freezes, large splits and new accounts.
 	hasAllKinds bool
 	number      uint64
+	// upgradeNumber, if not 0, is the first block of the newest format. The earlier ones have block.Format3.
+	upgradeNumber uint64
 	// timeOffset is added to the timestamps of new blocks.
 	timeOffset time.Duration
 }
@@ -95,6 +97,9 @@ func (g *generator) buildBlock(transferCount int) testBlock {
 
 func (g *generator) buildBlockWith(execute func()) testBlock {
 	g.number++
+	if g.number == g.upgradeNumber {
+		g.builder.Configure(state.Settings{Format: block.NewestFormat})
+	}
 	timestamp := block.Timestamp((testStartMilliseconds+g.number*250)*1000) + block.Timestamp(g.timeOffset.Microseconds())
 	g.builder.OpenBlock(timestamp)
 	execute()
@@ -163,7 +168,7 @@ func newHistory(t testing.TB, seed uint64, blockCount, maxTransfers int) *histor
 
 func (g *generator) buildHistory(t testing.TB, blockCount, maxTransfers int) *history {
 	h := &history{generator: g, records: map[block.Key][]Record{}, accountBlocks: map[uint64][]block.Number{}}
-	h.hasAllKinds = true
+	h.hasAllKinds, h.upgradeNumber = true, uint64(blockCount/2)
 	shardState, _ := h.loadGenesis()
 	h.recordState(shardState)
 	for range blockCount {

@@ -1,16 +1,13 @@
 package store
 
 import (
-	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
-	"github.com/pollard-pay/pollard/internal/platform/disk"
 	"github.com/pollard-pay/pollard/internal/platform/groupcommit"
 )
 
@@ -188,59 +185,4 @@ func (l *blockLog) replaceFile(file vfs.File, segment uint32) {
 
 func (l *blockLog) getPath(segment uint32) string {
 	return l.catalog.getPath(formatSegmentName(segment))
-}
-
-// errSegmentDeleted means that a record has left this disk. The block is then read from the location.
-var errSegmentDeleted = errors.New("the log segment was deleted")
-
-// readAt fills buffer from within one record. The caller verifies the data.
-func (l *blockLog) readAt(buffer []byte, start logPosition) error {
-	if l.readBuffered(buffer, start) {
-		return nil
-	}
-	segment := start.getSegment()
-	if segment < l.firstSegment.Load() {
-		return errSegmentDeleted
-	}
-	l.fileMutex.RLock()
-	if segment == l.fileSegment {
-		defer l.fileMutex.RUnlock()
-		if _, err := l.file.ReadAt(buffer, start.getOffset()); err != nil {
-			return disk.WrapReadError(l.getPath(segment), err)
-		}
-		return nil
-	}
-	l.fileMutex.RUnlock()
-	// A sealed segment is opened for each read, so a store holds one file descriptor whatever its history.
-	err := disk.ReadAt(l.catalog.fs, l.getPath(segment), buffer, start.getOffset())
-	if errors.Is(err, ErrCorrupt) && segment < l.firstSegment.Load() {
-		return errSegmentDeleted
-	}
-	return err
-}
-
-func (l *blockLog) readBuffered(buffer []byte, start logPosition) bool {
-	l.batchMutex.RLock()
-	defer l.batchMutex.RUnlock()
-	for _, batch := range [...]*logBatch{&l.writing, &l.open} {
-		if start >= batch.start && start < batch.start.add(len(batch.data)) {
-			copy(buffer, batch.data[start-batch.start:])
-			return true
-		}
-	}
-	return false
-}
-
-// readRecord returns the verified payload of the record at start, in the capacity of the empty buffer.
-func (l *blockLog) readRecord(buffer *[]byte, start logPosition, expectedKind recordKind, payloadSize int) ([]byte, error) {
-	*buffer = slices.Grow(*buffer, recordHeaderBytes+payloadSize)
-	data := (*buffer)[:recordHeaderBytes+payloadSize]
-	if err := l.readAt(data, start); err != nil {
-		return nil, err
-	}
-	kind, payload := parseRecord(data, l.catalog.seed, start)
-	if kind != expectedKind || len(payload) != payloadSize {
-		return nil, disk.NewCorruptionError("log record at %v in %s is invalid", start, l.catalog.directory)
-	}
-	return payload, nil
 }

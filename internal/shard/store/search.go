@@ -98,34 +98,38 @@ func hasTerms(id *block.OperationID, reference string, kind block.Kind) bool {
 
 // SearchBlocks is ListAccountBlocks for the blocks that have a payment which search selects. It may return
 // other blocks too.
-func (s *Store) SearchBlocks(search Search, blocks BlockRange) ([]block.Number, error) {
+func (s *Store) SearchBlocks(search Search, blocks BlockRange) ([]AccountBlock, error) {
 	term, isInIDTree := search.Reference, false
-	var numbers []block.Number
+	var found []AccountBlock
 	if search.ID != (block.OperationID{}) {
-		var err error
-		if numbers, isInIDTree, err = s.searchIDTree(search, blocks); err != nil {
+		numbers, isComplete, err := s.searchIDTree(search, blocks)
+		if err != nil {
 			return nil, err
 		}
-		term = string(search.ID[:])
+		for _, number := range numbers {
+			found = append(found, AccountBlock{Number: number})
+		}
+		term, isInIDTree = string(search.ID[:]), isComplete
 	}
 	listed, err := s.listHistoryBlocks(s.computeTermKey(search.Account, term), blocks)
 	if err != nil {
 		return nil, err
 	}
-	var unindexed []block.Number
+	var unindexed []AccountBlock
 	if !isInIDTree {
 		if unindexed, err = s.listUnindexedBlocks(search.Account, blocks); err != nil {
 			return nil, err
 		}
 	}
-	numbers = slices.DeleteFunc(slices.Concat(numbers, listed, unindexed), func(number block.Number) bool {
-		return number < blocks.First || number > blocks.Last
+	found = slices.DeleteFunc(slices.Concat(found, listed, unindexed), func(candidate AccountBlock) bool {
+		return candidate.Number < blocks.First || candidate.Number > blocks.Last
 	})
-	slices.Sort(numbers)
-	if numbers = slices.Compact(numbers); blocks.IsDescending {
-		slices.Reverse(numbers)
+	slices.SortFunc(found, func(a, b AccountBlock) int { return cmp.Compare(a.Number, b.Number) })
+	found = slices.CompactFunc(found, func(a, b AccountBlock) bool { return a.Number == b.Number })
+	if blocks.IsDescending {
+		slices.Reverse(found)
 	}
-	return numbers[:min(blocks.Limit, len(numbers))], nil
+	return found[:min(blocks.Limit, len(found))], nil
 }
 
 // searchIDTree returns the blocks in which the account paid under the ID. If isComplete is set, they include those
@@ -143,14 +147,14 @@ func (s *Store) searchIDTree(search Search, blocks BlockRange) (_ []block.Number
 }
 
 // listUnindexedBlocks is ListAccountBlocks for the blocks that may lack terms.
-func (s *Store) listUnindexedBlocks(account block.AccountID, blocks BlockRange) ([]block.Number, error) {
+func (s *Store) listUnindexedBlocks(account block.AccountID, blocks BlockRange) ([]AccountBlock, error) {
 	// The tip is read first: if it has the new format, the tree has the entry.
 	if s.Tip().Header.Format >= block.Format3 {
 		firstIndexed, err := s.listHistoryBlocks(firstIndexedKey, BlockRange{First: max(blocks.First, 1) + 1, Last: math.MaxUint64, Limit: 1})
 		if len(firstIndexed) == 0 {
 			return nil, err
 		}
-		blocks.Last = min(blocks.Last, firstIndexed[0]-1)
+		blocks.Last = min(blocks.Last, firstIndexed[0].Number-1)
 	}
 	return s.ListAccountBlocks(account.Index(s.options.ShardCount), blocks)
 }

@@ -47,6 +47,8 @@ type Options struct {
 	LoadGenesis func() (*state.State, error)
 	// Location is required once the store has exported or installed a snapshot, or the chain has a cold height.
 	Location Location
+	// GetOrderingTime, if not nil, returns the time of a recent height or 0. It is called from any goroutine, and must not block.
+	GetOrderingTime func(block.Height) block.Timestamp
 	// OmittedCopyEntryCount makes the store index blocks as cluster version 3 did, without the copies of unique references,
 	// until it has omitted that many entries. It is only for reproducing exports.
 	OmittedCopyEntryCount int

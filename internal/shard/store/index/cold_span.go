@@ -133,7 +133,9 @@ type Export struct {
 	// Previous are the spans of all earlier blocks.
 	Previous               []Span
 	LastNumber, LastHeight uint64
-	// Convert is called with each entry, in order, and may change its values.
+	// LocalKeys, if not nil, has the keys whose entries are left out.
+	LocalKeys *KeyRange
+	// Convert is called with each other entry, in order, and may change its values.
 	Convert func(*Entry)
 	// Attachments are names that FindSpan returns.
 	Attachments []string
@@ -179,6 +181,10 @@ func (t *Tree) ExportEntries(export Export) ([]Span, error) {
 			return err
 		}
 		return t.client.writeSpan(&span, spanDescriptor{Attachments: export.Attachments}, pageSource(merged.readPage).filterEntries(func(entry *Entry) bool {
+			if export.LocalKeys != nil && export.LocalKeys.contains(entry.Key) {
+				return false
+			}
+			entry.LocalValue = 0
 			export.Convert(entry)
 			return true
 		}))

@@ -27,6 +27,8 @@ type Entry struct {
 	// Number is the block that added the entry.
 	Number uint64
 	Values [2]uint64
+	// LocalValue may differ between replicas, and is 0 in the cold part. Releases before cluster version 5 read only tables in which it is 0.
+	LocalValue uint64
 }
 
 // match is an entry for the key at keyIndex of a FindEntries call.

@@ -1,0 +1,132 @@
+package store
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/shard/store/index"
+)
+
+// A locator lets a statement read an account's record without the rest of its block. It is the local value of the account's
+// entry in the history tree (accounts.go): the record's offset in the body, locatorCreditFlag and the record's checksum. The
+// blocks before block.Format5 and the cold ones have none. See journal/statement-pages.md.
+type locator uint64
+
+const (
+	// wholeBlock means that the account has several payment records in the block, or that they are unknown.
+	wholeBlock locator = 0
+	// noPayment means that the block wrote the account without paying it or from it. No record has the offset 0.
+	noPayment locator = 1
+
+	locatorCreditFlag  = 1 << 32
+	locatorOffsetShift = 33
+
+	// Under firstSegmentKey plus a block's number, the history tree has a local entry for each segment that the block
+	// consumed: the offset of its first credit, its height and, as the local value, its ordering time or 0.
+	firstSegmentKey = firstBlockKey | 1<<61
+)
+
+// newLocator takes the values of the record's entry in the ID tree.
+func newLocator(values [2]uint64) locator {
+	return locator(values[0]>>offsetShift<<locatorOffsetShift | values[0]&creditFlag*(locatorCreditFlag/creditFlag) | values[1])
+}
+
+func (l locator) getOffset() int { return int(l >> locatorOffsetShift) }
+
+// locatorTable is a hash table with open addressing that maps the accounts of one block to their locators.
+type locatorTable struct {
+	slots []locatorSlot
+	shift uint
+}
+
+type locatorSlot struct {
+	// key is the account's index plus 1, or 0 in a free slot.
+	key     uint64
+	locator locator
+}
+
+// findSlot returns the account's slot, or the free one that it would take.
+func (t *locatorTable) findSlot(accountIndex uint64) *locatorSlot {
+	const multiplier = 0x9e3779b97f4a7c15
+	for position := accountIndex * multiplier >> t.shift; ; position = (position + 1) & uint64(len(t.slots)-1) {
+		if slot := &t.slots[position]; slot.key == 0 || slot.key == accountIndex+1 {
+			return slot
+		}
+	}
+}
+
+// setRecords replaces the content with the locators of body, whose records have recordValues in the ID tree.
+func (t *locatorTable) setRecords(body *block.Body, recordValues [][2]uint64, shardCount int) {
+	t.slots = t.slots[:0]
+	if body.Format < block.Format5 {
+		return
+	}
+	// A unit of weight has at most two accounts, so a third of the slots stays free.
+	size := bits.Len(uint(3 * body.Weight()))
+	t.slots, t.shift = slices.Grow(t.slots, 1<<size)[:1<<size], uint(64-size)
+	clear(t.slots)
+	var current locator
+	addAccount := func(account block.AccountID) {
+		if account.Shard(shardCount) != body.Shard {
+			return
+		}
+		accountIndex := account.Index(shardCount)
+		if slot := t.findSlot(accountIndex); slot.key == 0 {
+			*slot = locatorSlot{key: accountIndex + 1, locator: current}
+		} else if slot.locator != current {
+			slot.locator = wholeBlock
+		}
+	}
+	for position := range body.Operations {
+		operation := &body.Operations[position]
+		current = newLocator(recordValues[position])
+		operation.VisitPayments(func(to block.AccountID, _ uint64) {
+			addAccount(operation.From)
+			addAccount(to)
+		})
+	}
+	creditValues := recordValues[len(body.Operations):]
+	for _, segment := range body.Segments {
+		for position := range segment.Credits {
+			current = newLocator(creditValues[position])
+			addAccount(segment.Credits[position].To)
+		}
+		creditValues = creditValues[len(segment.Credits):]
+	}
+}
+
+// getLocator returns that of an account which the block wrote.
+func (t *locatorTable) getLocator(accountIndex uint64) locator {
+	if len(t.slots) == 0 {
+		return wholeBlock
+	}
+	if slot := t.findSlot(accountIndex); slot.key != 0 {
+		return slot.locator
+	}
+	return noPayment
+}
+
+// appendSegmentEntries appends the entries of the segments that body consumed.
+func (s *Store) appendSegmentEntries(entries []index.Entry, body *block.Body, recordValues [][2]uint64) []index.Entry {
+	if body.Format < block.Format5 {
+		return entries
+	}
+	position := len(body.Operations)
+	for _, segment := range body.Segments {
+		entries = append(entries, index.Entry{
+			Key: firstSegmentKey + uint64(body.Number), Number: uint64(body.Number),
+			Values: [2]uint64{recordValues[position][0] >> offsetShift, uint64(segment.Height)}, LocalValue: uint64(s.GetOrderingTime(segment.Height)),
+		})
+		position += len(segment.Credits)
+	}
+	return entries
+}
+
+// GetOrderingTime is Options.GetOrderingTime.
+func (s *Store) GetOrderingTime(height block.Height) block.Timestamp {
+	if s.options.GetOrderingTime == nil {
+		return 0
+	}
+	return s.options.GetOrderingTime(height)
+}
