@@ -17,6 +17,8 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [Rejections rest on ordered state](rejections-rest-on-ordered-state.md)
 - [A failure whose cause can lapse is recorded](recorded-failures.md)
 - [Moving replicas under load](replica-moves.md)
+- [Replacing dead nodes without an operator](dead-nodes.md)
+- [Repairing a shard without a majority](shard-repair.md)
 - [Time on a shard's loop](shard-loop-time.md)
 - [The leader's and the router's cost per transfer](leader-hot-path.md)
 - [400 million accounts](large-states.md)
@@ -372,7 +374,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [A shard leader that stayed without a majority](shard-leader-without-majority-stays.md)
 - [A linked group that overflowed its block](shard-linked-group-overflows-block.md)
 - [A missing file that stopped the node](shard-missing-file-stops-node.md)
-- [A shard that loses its majority in phase 2 of a move is not repaired (open)](shard-stuck-after-a-swap.md)
+- [A shard that loses its majority in phase 2 of a move was not repaired](shard-stuck-after-a-swap.md)
 - [A passing read error that stopped a shard](shard-transient-read-error-stops-shard.md)
 - [A shard waited for a copy that it did not need](shard-waits-for-a-slow-copy.md)
 - [A stall during a planned change can drop accepted transfers](stall-during-a-planned-change.md)

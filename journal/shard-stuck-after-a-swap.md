@@ -1,4 +1,4 @@
-# A shard that loses its majority in phase 2 of a move is not repaired (open)
+# A shard that loses its majority in phase 2 of a move was not repaired
 
 **Found by** an independent test of the core, which recorded clients under faults.
 
@@ -17,4 +17,4 @@ in 20 of 20 seeds, against 0 of 20 without the change. That trades a hang for a 
 
 **To avoid it,** drain dead nodes before any other change. To recover, start a dead node, or an empty process under its name, which the finder verified.
 
-**Test.** `TestKnownBugShardThatLosesItsMajorityAfterASwapIsRepaired`, as an expected failure.
+**Since fixed** by [a repair that ends the epoch](shard-repair.md).

@@ -22,6 +22,7 @@ func init() {
 		newChangeCommand(flags, "drain NODE", "Make a node hand over the shards that it leads", 1, drainNode),
 		newChangeCommand(flags, "undrain NODE", "Let a node lead shards again", 1, undrainNode),
 		newChangeCommand(flags, "rebalance", "Spread replicas and leaders over the nodes that are not draining", 0, rebalanceNodes),
+		newChangeCommand(flags, "set-dead-node-timeout DURATION", "Set the silence after which a node's replicas move by themselves; 0 for never", 1, setDeadNodeTimeout),
 		newChangeCommand(flags, "set-proof-time DURATION", "Change the time that each proof must take", 1, setProofTime),
 		newFinishUpgradeCommand(flags),
 		revoke,

@@ -25,6 +25,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/platform/workpool"
 	"github.com/pollard-pay/pollard/internal/prover/dispatcher"
+	"github.com/pollard-pay/pollard/internal/shard/deadnodes"
 	"github.com/pollard-pay/pollard/internal/shard/peers"
 	"github.com/pollard-pay/pollard/internal/shard/replica"
 	"github.com/pollard-pay/pollard/internal/shard/router"
@@ -73,6 +74,7 @@ type Node struct {
 	shardMetrics *replica.Metrics
 	location     *location.Reader
 	uploader     *uploader.Service
+	replacer     *deadnodes.Replacer
 	diskTrend    diskTrend
 	// hosts and routes have one element per shard.
 	hosts        []*host
@@ -129,7 +131,7 @@ func New(options Options) (*Node, error) {
 		Logger: options.Logger, ProbeChain: n.ordering.ReadIndex, IsChainElecting: n.ordering.IsElecting, GetStallTime: n.pool.GetStallTime,
 		OnChange: func(id block.ShardID) { n.hosts[id].postToReplica((*replica.Replica).HandlePeerChange) },
 	})
-	n.uploader = n.newUploader()
+	n.uploader, n.replacer = n.newUploader(), n.newReplacer()
 	n.createRoutes()
 	n.monitorDisk()
 	n.ordering.Start()
@@ -175,7 +177,7 @@ func (n *Node) HandleMessage(from wire.Peer, message proto.Message) bool {
 			n.hosts[index].postMessage(from.Name, message)
 		}
 	default:
-		return n.monitor.HandleMessage(from.Name, message) || n.uploader.HandleMessage(from.Name, message)
+		return n.monitor.HandleMessage(from.Name, message) || n.uploader.HandleMessage(from.Name, message) || n.replacer.HandleMessage(from.Name, message)
 	}
 	return true
 }

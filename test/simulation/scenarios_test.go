@@ -14,9 +14,9 @@ import (
 // gives that seed another trace.
 
 // runScenario calls script with shard 0's leader and another node, and then makes all the usual checks.
-func runScenario(t *testing.T, script func(s *simulation, leader, other *machine)) {
+func runScenario(t *testing.T, script func(s *simulation, leader, other *machine), overrides ...func(*parameters)) {
 	t.Helper()
-	s := newSimulation(*firstSeed, getLogOutput())
+	s := newSimulation(*firstSeed, getLogOutput(), overrides...)
 	if err := s.run(func() {
 		s.requireRecovery()
 		name := s.nodes[0].node.Ordering().View().Shards[0].Leader

@@ -9,6 +9,7 @@ package pollardv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
@@ -893,6 +894,51 @@ func (x *SetLeaderZoneResponse) GetShardsWithoutReplica() []uint32 {
 	return nil
 }
 
+type SetDeadNodeTimeoutRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 5 seconds to 30 days, or 0 for never. It is 10 minutes in a new or restored cluster.
+	Timeout       *durationpb.Duration `protobuf:"bytes,1,opt,name=timeout,proto3" json:"timeout,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetDeadNodeTimeoutRequest) Reset() {
+	*x = SetDeadNodeTimeoutRequest{}
+	mi := &file_pollard_v1_admin_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetDeadNodeTimeoutRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetDeadNodeTimeoutRequest) ProtoMessage() {}
+
+func (x *SetDeadNodeTimeoutRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_admin_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetDeadNodeTimeoutRequest.ProtoReflect.Descriptor instead.
+func (*SetDeadNodeTimeoutRequest) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *SetDeadNodeTimeoutRequest) GetTimeout() *durationpb.Duration {
+	if x != nil {
+		return x.Timeout
+	}
+	return nil
+}
+
 type RevokeProverRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Prover string                 `protobuf:"bytes,1,opt,name=prover,proto3" json:"prover,omitempty"`
@@ -904,7 +950,7 @@ type RevokeProverRequest struct {
 
 func (x *RevokeProverRequest) Reset() {
 	*x = RevokeProverRequest{}
-	mi := &file_pollard_v1_admin_proto_msgTypes[15]
+	mi := &file_pollard_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +962,7 @@ func (x *RevokeProverRequest) String() string {
 func (*RevokeProverRequest) ProtoMessage() {}
 
 func (x *RevokeProverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_admin_proto_msgTypes[15]
+	mi := &file_pollard_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +975,7 @@ func (x *RevokeProverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeProverRequest.ProtoReflect.Descriptor instead.
 func (*RevokeProverRequest) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RevokeProverRequest) GetProver() string {
@@ -956,7 +1002,7 @@ type SetProofTimeRequest struct {
 
 func (x *SetProofTimeRequest) Reset() {
 	*x = SetProofTimeRequest{}
-	mi := &file_pollard_v1_admin_proto_msgTypes[16]
+	mi := &file_pollard_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1014,7 @@ func (x *SetProofTimeRequest) String() string {
 func (*SetProofTimeRequest) ProtoMessage() {}
 
 func (x *SetProofTimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_admin_proto_msgTypes[16]
+	mi := &file_pollard_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1027,7 @@ func (x *SetProofTimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetProofTimeRequest.ProtoReflect.Descriptor instead.
 func (*SetProofTimeRequest) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SetProofTimeRequest) GetProofTimeMicros() uint64 {
@@ -1003,7 +1049,7 @@ type FinishUpgradeRequest struct {
 
 func (x *FinishUpgradeRequest) Reset() {
 	*x = FinishUpgradeRequest{}
-	mi := &file_pollard_v1_admin_proto_msgTypes[17]
+	mi := &file_pollard_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1061,7 @@ func (x *FinishUpgradeRequest) String() string {
 func (*FinishUpgradeRequest) ProtoMessage() {}
 
 func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_admin_proto_msgTypes[17]
+	mi := &file_pollard_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1074,7 @@ func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinishUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FinishUpgradeRequest) GetMinClusterVersion() uint32 {
@@ -1054,7 +1100,7 @@ type FinishUpgradeResponse struct {
 
 func (x *FinishUpgradeResponse) Reset() {
 	*x = FinishUpgradeResponse{}
-	mi := &file_pollard_v1_admin_proto_msgTypes[18]
+	mi := &file_pollard_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1112,7 @@ func (x *FinishUpgradeResponse) String() string {
 func (*FinishUpgradeResponse) ProtoMessage() {}
 
 func (x *FinishUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_admin_proto_msgTypes[18]
+	mi := &file_pollard_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1125,7 @@ func (x *FinishUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinishUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FinishUpgradeResponse) GetClusterVersion() uint32 {
@@ -1097,7 +1143,7 @@ type SealChainRequest struct {
 
 func (x *SealChainRequest) Reset() {
 	*x = SealChainRequest{}
-	mi := &file_pollard_v1_admin_proto_msgTypes[19]
+	mi := &file_pollard_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1155,7 @@ func (x *SealChainRequest) String() string {
 func (*SealChainRequest) ProtoMessage() {}
 
 func (x *SealChainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_admin_proto_msgTypes[19]
+	mi := &file_pollard_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1168,7 @@ func (x *SealChainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealChainRequest.ProtoReflect.Descriptor instead.
 func (*SealChainRequest) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 type SealChainResponse struct {
@@ -1139,7 +1185,7 @@ type SealChainResponse struct {
 
 func (x *SealChainResponse) Reset() {
 	*x = SealChainResponse{}
-	mi := &file_pollard_v1_admin_proto_msgTypes[20]
+	mi := &file_pollard_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1197,7 @@ func (x *SealChainResponse) String() string {
 func (*SealChainResponse) ProtoMessage() {}
 
 func (x *SealChainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_admin_proto_msgTypes[20]
+	mi := &file_pollard_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1210,7 @@ func (x *SealChainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealChainResponse.ProtoReflect.Descriptor instead.
 func (*SealChainResponse) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SealChainResponse) GetHeight() uint64 {
@@ -1193,7 +1239,7 @@ var File_pollard_v1_admin_proto protoreflect.FileDescriptor
 const file_pollard_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x16pollard/v1/admin.proto\x12\n" +
-	"pollard.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"^\n" +
+	"pollard.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"^\n" +
 	"\x0eChangeResponse\x12%\n" +
 	"\x0econfig_version\x18\x01 \x01(\x04R\rconfigVersion\x12%\n" +
 	"\x0epending_micros\x18\x02 \x01(\x04R\rpendingMicros\"l\n" +
@@ -1252,7 +1298,9 @@ const file_pollard_v1_admin_proto_rawDesc = "" +
 	"\x04zone\x18\x01 \x01(\tR\x04zone\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\"M\n" +
 	"\x15SetLeaderZoneResponse\x124\n" +
-	"\x16shards_without_replica\x18\x01 \x03(\rR\x14shardsWithoutReplica\"C\n" +
+	"\x16shards_without_replica\x18\x01 \x03(\rR\x14shardsWithoutReplica\"P\n" +
+	"\x19SetDeadNodeTimeoutRequest\x123\n" +
+	"\atimeout\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\atimeout\"C\n" +
 	"\x13RevokeProverRequest\x12\x16\n" +
 	"\x06prover\x18\x01 \x01(\tR\x06prover\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"A\n" +
@@ -1267,7 +1315,7 @@ const file_pollard_v1_admin_proto_rawDesc = "" +
 	"\x11SealChainResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
 	"\blocation\x18\x02 \x01(\tR\blocation\x121\n" +
-	"\x14successor_generation\x18\x03 \x01(\rR\x13successorGeneration2\xb0\a\n" +
+	"\x14successor_generation\x18\x03 \x01(\rR\x13successorGeneration2\x89\b\n" +
 	"\fAdminService\x12N\n" +
 	"\vCreateToken\x12\x1e.pollard.v1.CreateTokenRequest\x1a\x1f.pollard.v1.CreateTokenResponse\x12K\n" +
 	"\n" +
@@ -1278,7 +1326,8 @@ const file_pollard_v1_admin_proto_rawDesc = "" +
 	"\tRebalance\x12\x1c.pollard.v1.RebalanceRequest\x1a\x18.pollard.v1.StepResponse\x12E\n" +
 	"\n" +
 	"RemoveNode\x12\x1d.pollard.v1.RemoveNodeRequest\x1a\x18.pollard.v1.StepResponse\x12T\n" +
-	"\rSetLeaderZone\x12 .pollard.v1.SetLeaderZoneRequest\x1a!.pollard.v1.SetLeaderZoneResponse\x12K\n" +
+	"\rSetLeaderZone\x12 .pollard.v1.SetLeaderZoneRequest\x1a!.pollard.v1.SetLeaderZoneResponse\x12W\n" +
+	"\x12SetDeadNodeTimeout\x12%.pollard.v1.SetDeadNodeTimeoutRequest\x1a\x1a.pollard.v1.ChangeResponse\x12K\n" +
 	"\fRevokeProver\x12\x1f.pollard.v1.RevokeProverRequest\x1a\x1a.pollard.v1.ChangeResponse\x12K\n" +
 	"\fSetProofTime\x12\x1f.pollard.v1.SetProofTimeRequest\x1a\x1a.pollard.v1.ChangeResponse\x12T\n" +
 	"\rFinishUpgrade\x12 .pollard.v1.FinishUpgradeRequest\x1a!.pollard.v1.FinishUpgradeResponse\x12H\n" +
@@ -1296,65 +1345,70 @@ func file_pollard_v1_admin_proto_rawDescGZIP() []byte {
 	return file_pollard_v1_admin_proto_rawDescData
 }
 
-var file_pollard_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_pollard_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_pollard_v1_admin_proto_goTypes = []any{
-	(*ChangeResponse)(nil),         // 0: pollard.v1.ChangeResponse
-	(*StepResponse)(nil),           // 1: pollard.v1.StepResponse
-	(*Token)(nil),                  // 2: pollard.v1.Token
-	(*AccountRange)(nil),           // 3: pollard.v1.AccountRange
-	(*CreateTokenRequest)(nil),     // 4: pollard.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),    // 5: pollard.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),      // 6: pollard.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),     // 7: pollard.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),     // 8: pollard.v1.RevokeTokenRequest
-	(*RegisterProcessRequest)(nil), // 9: pollard.v1.RegisterProcessRequest
-	(*SetDrainingRequest)(nil),     // 10: pollard.v1.SetDrainingRequest
-	(*RebalanceRequest)(nil),       // 11: pollard.v1.RebalanceRequest
-	(*RemoveNodeRequest)(nil),      // 12: pollard.v1.RemoveNodeRequest
-	(*SetLeaderZoneRequest)(nil),   // 13: pollard.v1.SetLeaderZoneRequest
-	(*SetLeaderZoneResponse)(nil),  // 14: pollard.v1.SetLeaderZoneResponse
-	(*RevokeProverRequest)(nil),    // 15: pollard.v1.RevokeProverRequest
-	(*SetProofTimeRequest)(nil),    // 16: pollard.v1.SetProofTimeRequest
-	(*FinishUpgradeRequest)(nil),   // 17: pollard.v1.FinishUpgradeRequest
-	(*FinishUpgradeResponse)(nil),  // 18: pollard.v1.FinishUpgradeResponse
-	(*SealChainRequest)(nil),       // 19: pollard.v1.SealChainRequest
-	(*SealChainResponse)(nil),      // 20: pollard.v1.SealChainResponse
-	(*timestamppb.Timestamp)(nil),  // 21: google.protobuf.Timestamp
+	(*ChangeResponse)(nil),            // 0: pollard.v1.ChangeResponse
+	(*StepResponse)(nil),              // 1: pollard.v1.StepResponse
+	(*Token)(nil),                     // 2: pollard.v1.Token
+	(*AccountRange)(nil),              // 3: pollard.v1.AccountRange
+	(*CreateTokenRequest)(nil),        // 4: pollard.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),       // 5: pollard.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),         // 6: pollard.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),        // 7: pollard.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),        // 8: pollard.v1.RevokeTokenRequest
+	(*RegisterProcessRequest)(nil),    // 9: pollard.v1.RegisterProcessRequest
+	(*SetDrainingRequest)(nil),        // 10: pollard.v1.SetDrainingRequest
+	(*RebalanceRequest)(nil),          // 11: pollard.v1.RebalanceRequest
+	(*RemoveNodeRequest)(nil),         // 12: pollard.v1.RemoveNodeRequest
+	(*SetLeaderZoneRequest)(nil),      // 13: pollard.v1.SetLeaderZoneRequest
+	(*SetLeaderZoneResponse)(nil),     // 14: pollard.v1.SetLeaderZoneResponse
+	(*SetDeadNodeTimeoutRequest)(nil), // 15: pollard.v1.SetDeadNodeTimeoutRequest
+	(*RevokeProverRequest)(nil),       // 16: pollard.v1.RevokeProverRequest
+	(*SetProofTimeRequest)(nil),       // 17: pollard.v1.SetProofTimeRequest
+	(*FinishUpgradeRequest)(nil),      // 18: pollard.v1.FinishUpgradeRequest
+	(*FinishUpgradeResponse)(nil),     // 19: pollard.v1.FinishUpgradeResponse
+	(*SealChainRequest)(nil),          // 20: pollard.v1.SealChainRequest
+	(*SealChainResponse)(nil),         // 21: pollard.v1.SealChainResponse
+	(*timestamppb.Timestamp)(nil),     // 22: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),       // 23: google.protobuf.Duration
 }
 var file_pollard_v1_admin_proto_depIdxs = []int32{
 	3,  // 0: pollard.v1.Token.payers:type_name -> pollard.v1.AccountRange
-	21, // 1: pollard.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
+	22, // 1: pollard.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
 	2,  // 2: pollard.v1.CreateTokenRequest.token:type_name -> pollard.v1.Token
 	2,  // 3: pollard.v1.ListTokensResponse.tokens:type_name -> pollard.v1.Token
-	4,  // 4: pollard.v1.AdminService.CreateToken:input_type -> pollard.v1.CreateTokenRequest
-	6,  // 5: pollard.v1.AdminService.ListTokens:input_type -> pollard.v1.ListTokensRequest
-	8,  // 6: pollard.v1.AdminService.RevokeToken:input_type -> pollard.v1.RevokeTokenRequest
-	9,  // 7: pollard.v1.AdminService.RegisterProcess:input_type -> pollard.v1.RegisterProcessRequest
-	10, // 8: pollard.v1.AdminService.SetDraining:input_type -> pollard.v1.SetDrainingRequest
-	11, // 9: pollard.v1.AdminService.Rebalance:input_type -> pollard.v1.RebalanceRequest
-	12, // 10: pollard.v1.AdminService.RemoveNode:input_type -> pollard.v1.RemoveNodeRequest
-	13, // 11: pollard.v1.AdminService.SetLeaderZone:input_type -> pollard.v1.SetLeaderZoneRequest
-	15, // 12: pollard.v1.AdminService.RevokeProver:input_type -> pollard.v1.RevokeProverRequest
-	16, // 13: pollard.v1.AdminService.SetProofTime:input_type -> pollard.v1.SetProofTimeRequest
-	17, // 14: pollard.v1.AdminService.FinishUpgrade:input_type -> pollard.v1.FinishUpgradeRequest
-	19, // 15: pollard.v1.AdminService.SealChain:input_type -> pollard.v1.SealChainRequest
-	5,  // 16: pollard.v1.AdminService.CreateToken:output_type -> pollard.v1.CreateTokenResponse
-	7,  // 17: pollard.v1.AdminService.ListTokens:output_type -> pollard.v1.ListTokensResponse
-	0,  // 18: pollard.v1.AdminService.RevokeToken:output_type -> pollard.v1.ChangeResponse
-	0,  // 19: pollard.v1.AdminService.RegisterProcess:output_type -> pollard.v1.ChangeResponse
-	0,  // 20: pollard.v1.AdminService.SetDraining:output_type -> pollard.v1.ChangeResponse
-	1,  // 21: pollard.v1.AdminService.Rebalance:output_type -> pollard.v1.StepResponse
-	1,  // 22: pollard.v1.AdminService.RemoveNode:output_type -> pollard.v1.StepResponse
-	14, // 23: pollard.v1.AdminService.SetLeaderZone:output_type -> pollard.v1.SetLeaderZoneResponse
-	0,  // 24: pollard.v1.AdminService.RevokeProver:output_type -> pollard.v1.ChangeResponse
-	0,  // 25: pollard.v1.AdminService.SetProofTime:output_type -> pollard.v1.ChangeResponse
-	18, // 26: pollard.v1.AdminService.FinishUpgrade:output_type -> pollard.v1.FinishUpgradeResponse
-	20, // 27: pollard.v1.AdminService.SealChain:output_type -> pollard.v1.SealChainResponse
-	16, // [16:28] is the sub-list for method output_type
-	4,  // [4:16] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	23, // 4: pollard.v1.SetDeadNodeTimeoutRequest.timeout:type_name -> google.protobuf.Duration
+	4,  // 5: pollard.v1.AdminService.CreateToken:input_type -> pollard.v1.CreateTokenRequest
+	6,  // 6: pollard.v1.AdminService.ListTokens:input_type -> pollard.v1.ListTokensRequest
+	8,  // 7: pollard.v1.AdminService.RevokeToken:input_type -> pollard.v1.RevokeTokenRequest
+	9,  // 8: pollard.v1.AdminService.RegisterProcess:input_type -> pollard.v1.RegisterProcessRequest
+	10, // 9: pollard.v1.AdminService.SetDraining:input_type -> pollard.v1.SetDrainingRequest
+	11, // 10: pollard.v1.AdminService.Rebalance:input_type -> pollard.v1.RebalanceRequest
+	12, // 11: pollard.v1.AdminService.RemoveNode:input_type -> pollard.v1.RemoveNodeRequest
+	13, // 12: pollard.v1.AdminService.SetLeaderZone:input_type -> pollard.v1.SetLeaderZoneRequest
+	15, // 13: pollard.v1.AdminService.SetDeadNodeTimeout:input_type -> pollard.v1.SetDeadNodeTimeoutRequest
+	16, // 14: pollard.v1.AdminService.RevokeProver:input_type -> pollard.v1.RevokeProverRequest
+	17, // 15: pollard.v1.AdminService.SetProofTime:input_type -> pollard.v1.SetProofTimeRequest
+	18, // 16: pollard.v1.AdminService.FinishUpgrade:input_type -> pollard.v1.FinishUpgradeRequest
+	20, // 17: pollard.v1.AdminService.SealChain:input_type -> pollard.v1.SealChainRequest
+	5,  // 18: pollard.v1.AdminService.CreateToken:output_type -> pollard.v1.CreateTokenResponse
+	7,  // 19: pollard.v1.AdminService.ListTokens:output_type -> pollard.v1.ListTokensResponse
+	0,  // 20: pollard.v1.AdminService.RevokeToken:output_type -> pollard.v1.ChangeResponse
+	0,  // 21: pollard.v1.AdminService.RegisterProcess:output_type -> pollard.v1.ChangeResponse
+	0,  // 22: pollard.v1.AdminService.SetDraining:output_type -> pollard.v1.ChangeResponse
+	1,  // 23: pollard.v1.AdminService.Rebalance:output_type -> pollard.v1.StepResponse
+	1,  // 24: pollard.v1.AdminService.RemoveNode:output_type -> pollard.v1.StepResponse
+	14, // 25: pollard.v1.AdminService.SetLeaderZone:output_type -> pollard.v1.SetLeaderZoneResponse
+	0,  // 26: pollard.v1.AdminService.SetDeadNodeTimeout:output_type -> pollard.v1.ChangeResponse
+	0,  // 27: pollard.v1.AdminService.RevokeProver:output_type -> pollard.v1.ChangeResponse
+	0,  // 28: pollard.v1.AdminService.SetProofTime:output_type -> pollard.v1.ChangeResponse
+	19, // 29: pollard.v1.AdminService.FinishUpgrade:output_type -> pollard.v1.FinishUpgradeResponse
+	21, // 30: pollard.v1.AdminService.SealChain:output_type -> pollard.v1.SealChainResponse
+	18, // [18:31] is the sub-list for method output_type
+	5,  // [5:18] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_pollard_v1_admin_proto_init() }
@@ -1368,7 +1422,7 @@ func file_pollard_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pollard_v1_admin_proto_rawDesc), len(file_pollard_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,4 +1,4 @@
-// Package placement assigns shard replicas and preferred leaders to nodes. It is pure and deterministic.
+// Package placement assigns shard replicas and preferred leaders to nodes, and moves replicas in safe steps. It is pure and deterministic.
 package placement
 
 import (
@@ -15,14 +15,14 @@ func Plan(nodes []*wire.NodeConfig, shardCount, replicaCount int) ([]*wire.Place
 }
 
 // Rebalance returns the target placements for nodes, keeping as many of the current replicas as it
-// can. Draining nodes and nodes that are not listed get no replica, and the result has no learners.
+// can. Nodes that are draining, absent or not listed get no replica, and the result has no learners.
 // In order of priority: a shard's replicas are in different zones, its leader is in its zone of leaderZones,
 // nodes hold equally many replicas, nodes lead equally many shards, and the shards of one leader fail over to
 // different nodes. Rebalancing the result changes nothing.
 func Rebalance(nodes []*wire.NodeConfig, current []*wire.Placement, replicaCount int, leaderZones map[uint32]string) ([]*wire.Placement, error) {
 	p := newPlanner(nodes, current, replicaCount, leaderZones)
 	if len(p.nodes) < replicaCount {
-		return nil, fmt.Errorf("%d replicas per shard need %d nodes that are not draining, but there are %d",
+		return nil, fmt.Errorf("%d replicas per shard need %d nodes that are not draining, dead or lost, but there are %d",
 			replicaCount, replicaCount, len(p.nodes))
 	}
 	// One replica per shard and round, so that the first round spreads the leaders.
@@ -74,7 +74,7 @@ func newPlanner(nodes []*wire.NodeConfig, current []*wire.Placement, replicaCoun
 	p := &planner{replicaCount: replicaCount, leaderZones: leaderZones, shards: make([][]int, len(current)), sharedShards: map[[2]int]int{}}
 	indexes := map[string]int{}
 	for _, node := range nodes {
-		if !node.GetDraining() {
+		if !node.GetDraining() && node.GetPresence() == wire.Presence_PRESENCE_PRESENT {
 			indexes[node.GetName()] = len(p.nodes)
 			p.nodes = append(p.nodes, node)
 		}

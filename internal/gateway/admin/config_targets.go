@@ -21,6 +21,8 @@ var (
 	leaderZoneTarget = configTarget{kind: "leader zone"}
 	historyTarget    = configTarget{kind: "history"}
 	placementsTarget = configTarget{kind: "placements"}
+
+	deadNodeTimeoutTarget = configTarget{kind: "dead node timeout"}
 )
 
 func newTokenTarget(name string) configTarget   { return configTarget{"token", name} }
@@ -36,6 +38,7 @@ func encodeTargets(config *wire.Config) map[configTarget]string {
 		leaderZoneTarget: fmt.Sprintln(config.GetOrderingLeaderZone(), config.GetShardLeaderZones()),
 		historyTarget:    fmt.Sprintln(history.GetLocation(), history.GetRetentionMicros(), history.GetIsFenced(), history.GetFirstOwnedManifest(), chain.IsSealed(config)),
 	}
+	states[deadNodeTimeoutTarget] = chain.GetDeadNodeTimeout(config).String()
 	var hosts []byte
 	for _, placement := range config.GetPlacements() {
 		hosts = fmt.Appendln(hosts, placement.GetReplicas(), placement.GetLearners())

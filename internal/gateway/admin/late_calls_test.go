@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/cluster/placement"
 	"github.com/pollard-pay/pollard/internal/platform/rpc"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
@@ -161,7 +162,7 @@ func TestLateRebalanceMovesNothingOffANodeThatWasDrainedSince(t *testing.T) {
 	requireNoError(t, reversibleCalls["drain"](t.Context(), f, false))
 	requireNoError(t, runLateCall())
 	requireNoError(t, CallAtConfigVersion(t.Context(), rebalance))
-	if !slices.ContainsFunc(f.model.view.Config.GetPlacements(), isMoving) {
+	if !slices.ContainsFunc(f.model.view.Config.GetPlacements(), placement.IsMoving) {
 		t.Error("the current call has started no move")
 	}
 }

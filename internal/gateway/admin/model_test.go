@@ -169,7 +169,14 @@ func (m *model) Propose(command *wire.Command, done func(error)) {
 	config := command.GetConfigChange().GetConfig()
 	err := m.view.ValidateConfigChange(config)
 	if err == nil {
-		config.Version, m.view.Config = command.GetConfigChange().GetPreviousVersion()+1, config
+		config.Version = command.GetConfigChange().GetPreviousVersion() + 1
+		previous := m.view.Clone()
+		requireNoError(m.t, m.view.ApplyEvent(chain.Event{Config: config}))
+		for index, tip := range m.view.Shards {
+			if shard := &m.shards[index]; tip.Epoch != previous.Shards[index].Epoch { // A repair has ended the epoch.
+				shard.blocks, shard.leaderConfig = shard.blocks[:tip.Number], config
+			}
+		}
 		m.unrecordedConfigs = append(m.unrecordedConfigs, config)
 		if !m.isChangeIndexPaused {
 			m.resumeChangeIndex()

@@ -42,9 +42,11 @@ func (s *Service) RegisterProcess(ctx context.Context, request *pollardv1.Regist
 			if _, ok := syntax.ParseURL(request.GetEndpoint()); !ok {
 				return connect.Errorf(connect.CodeInvalidArgument, "endpoint %q is not a URL", request.GetEndpoint())
 			}
-			return putMember(&config.Nodes, request, &wire.NodeConfig{
-				Name: name, Zone: zone, Address: address, Endpoint: request.GetEndpoint(), Draining: isDraining(config, name), EnrollmentId: id,
-			})
+			node := &wire.NodeConfig{Name: name, Zone: zone, Address: address, Endpoint: request.GetEndpoint(), Draining: isDraining(config, name), EnrollmentId: id}
+			if !request.GetReplace() {
+				node.Presence = chain.FindNode(config, name).GetPresence()
+			}
+			return putMember(&config.Nodes, request, node)
 		case wire.RoleProver:
 			existing, _ := findMember(config.GetProvers(), "prover", name) // It is nil for a new name.
 			return putMember(&config.Provers, request, &wire.ProverConfig{
@@ -75,7 +77,7 @@ func checkSpellings(config *wire.Config, request *pollardv1.RegisterProcessReque
 }
 
 // checkOldOrdererStopped refuses a replacement while the old orderer answers, since both would vote under one name.
-// It sets stoppedAddress, so that a later attempt does not wait for that address again: see survey.
+// It sets stoppedAddress, so that a later attempt does not wait for that address again: see cachedSurvey.
 func (s *Service) checkOldOrdererStopped(ctx context.Context, config *wire.Config, request *pollardv1.RegisterProcessRequest, stoppedAddress *string) error {
 	old, _ := findMember(config.GetOrderers(), "orderer", request.GetName()) // The caller reports an unknown name.
 	if old == nil || old.GetAddress() == request.GetAddress() || old.GetAddress() == *stoppedAddress {

@@ -14,12 +14,15 @@ import (
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/cluster/discovery"
 	"github.com/pollard-pay/pollard/internal/cluster/pki"
+	"github.com/pollard-pay/pollard/internal/cluster/placement"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
-	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 const maxStepCount = 500
+
+func hasSwapped(current *wire.Placement) bool { return current.GetSwapVersion() != 0 }
 
 func addNode(t *testing.T, service *Service, node *wire.NodeConfig) {
 	_, err := service.RegisterProcess(t.Context(), &pollardv1.RegisterProcessRequest{
@@ -90,14 +93,19 @@ func TestMovesKeepAMajorityOfCopiesAndConverge(t *testing.T) {
 }
 
 func TestLeaderLeavesAfterTheOtherDrainingReplicas(t *testing.T) {
-	for name, test := range map[string]struct{ dead, drained []string }{
-		"dead majority":     {dead: []string{"node-1", "node-2"}, drained: []string{"node-2"}},
-		"drained followers": {drained: []string{"node-2", "node-3"}},
+	for name, test := range map[string]struct {
+		dead, drained []string
+		activeVersion uint32
+	}{
+		"dead majority":                 {[]string{"node-1", "node-2"}, []string{"node-2"}, version.Max},
+		"dead majority without repairs": {[]string{"node-1", "node-2"}, []string{"node-2"}, version.V4},
+		"drained followers":             {nil, []string{"node-2", "node-3"}, version.Max},
 	} {
 		for _, hasEarlierMoves := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, ",hasEarlierMoves=", hasEarlierMoves), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
 					m, service := newModel(t, 1, 3, 3, 3)
+					m.view.Config.ActiveVersion = test.activeVersion
 					for _, node := range test.dead {
 						m.isDead[node] = true
 					}
@@ -106,7 +114,9 @@ func TestLeaderLeavesAfterTheOtherDrainingReplicas(t *testing.T) {
 					}
 					if placements := m.view.Config.GetPlacements(); hasEarlierMoves {
 						shard := slices.IndexFunc(m.view.Shards, func(tip chain.ShardStatus) bool { return tip.Leader == "node-1" })
-						placements[shard] = newMove(placements[shard].GetReplicas(), "node-1", "node-4")
+						placements[shard] = &wire.Placement{
+							Replicas: append(removeElement(placements[shard].GetReplicas(), "node-1"), "node-1"), Learners: []string{"node-4"}, Outgoing: "node-1",
+						}
 					}
 					for _, node := range test.drained {
 						chain.FindNode(m.view.Config, node).Draining = true
@@ -118,7 +128,7 @@ func TestLeaderLeavesAfterTheOtherDrainingReplicas(t *testing.T) {
 	}
 }
 
-func TestKnownBugShardThatLosesItsMajorityAfterASwapIsRepaired(t *testing.T) {
+func TestShardThatLosesItsMajorityAfterASwapIsRepaired(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m, service := newModel(t, 1, 3, 0, 3)
 		for index := range 3 {
@@ -129,7 +139,6 @@ func TestKnownBugShardThatLosesItsMajorityAfterASwapIsRepaired(t *testing.T) {
 		err := runSteps(func() (*pollardv1.StepResponse, error) {
 			return service.RemoveNode(t.Context(), &pollardv1.RemoveNodeRequest{Node: "node-3"})
 		})
-		hasSwapped := func(current *wire.Placement) bool { return isMoving(current) && !isCopying(current) }
 		if !slices.ContainsFunc(m.view.Config.GetPlacements(), hasSwapped) {
 			t.Fatalf("the first removal returns %v and leaves no move in phase 2", err)
 		}
@@ -137,10 +146,25 @@ func TestKnownBugShardThatLosesItsMajorityAfterASwapIsRepaired(t *testing.T) {
 		for _, node := range []string{"node-1", "node-2"} {
 			requireNoError(t, getError(service.SetDraining(t.Context(), &pollardv1.SetDrainingRequest{Node: node, Draining: true})))
 		}
-		knownbug.ExpectFailure(t, "the leader has not yet reported that its earlier blocks are ordered", runSteps(func() (*pollardv1.StepResponse, error) {
-			return service.RemoveNode(t.Context(), &pollardv1.RemoveNodeRequest{Node: "node-2"})
-		}))
+		removeNode(t, m, service, "node-2")
 	})
+}
+
+func TestOneSurvivingReplicaOfFiveIsEnough(t *testing.T) {
+	for seed := range uint64(10) {
+		synctest.Test(t, func(t *testing.T) {
+			m, service := newModel(t, seed, 5, 0, 5)
+			for range 20 {
+				m.advanceTime()
+			}
+			for index := range 4 {
+				dead := newModelNode(index, 0).GetName()
+				m.isDead[dead], chain.FindNode(m.view.Config, dead).Draining = true, true
+				addNode(t, service, newModelNode(5+index, 0))
+			}
+			removeNode(t, m, service, "node-1")
+		})
+	}
 }
 
 func TestRemovingANodeThatNeverStartedCancelsItsMoves(t *testing.T) {
@@ -150,8 +174,8 @@ func TestRemovingANodeThatNeverStartedCancelsItsMoves(t *testing.T) {
 		addNode(t, service, newModelNode(3, 0))
 		for stepCount := range 5 {
 			progress, err := service.Rebalance(t.Context(), nil)
-			if requireNoError(t, err); stepCount > 0 && len(progress.GetWaitingFor()) != maxCopiesPerNode {
-				t.Fatalf("progress is %v, expected %d moves that wait for node-4", progress, maxCopiesPerNode)
+			if requireNoError(t, err); stepCount > 0 && len(progress.GetWaitingFor()) != placement.MaxCopiesPerNode {
+				t.Fatalf("progress is %v, expected %d moves that wait for node-4", progress, placement.MaxCopiesPerNode)
 			}
 		}
 		removeNode(t, m, service, "node-4")
@@ -183,18 +207,18 @@ func TestRepeatedAttemptObservesARestartedMoveAgain(t *testing.T) {
 		m, service := newModel(t, 1, 3, 0, 3)
 		addNode(t, service, newModelNode(3, 0))
 		requireNoError(t, getError(service.changeConfig(t.Context(), "start moves", func(config *wire.Config) error {
-			return getError(planMoves(config, m.view.Shards))
+			return getError(placement.PlanMoves(config, m.view.Shards))
 		})))
 		staleVersions := map[string]uint64{}
 		service.node = followerModel{m, staleVersions}
-		var last survey
+		var last cachedSurvey
 		hasSwap := func() bool {
 			config := proto.CloneOf(m.view.Config)
 			requireNoError(t, getError(service.stepRebalance(t.Context(), config, &last)))
-			return slices.ContainsFunc(config.GetPlacements(), func(current *wire.Placement) bool { return current.GetSwapVersion() != 0 })
+			return slices.ContainsFunc(config.GetPlacements(), hasSwapped)
 		}
 		repeatUntilDone(t, func() (*pollardv1.StepResponse, error) {
-			last = survey{}
+			last = cachedSurvey{}
 			return &pollardv1.StepResponse{Done: hasSwap()}, nil
 		})
 
@@ -218,8 +242,8 @@ func TestRepeatedAttemptObservesARestartedMoveAgain(t *testing.T) {
 
 func TestMoveWaitsForANodeWithAnOldConfiguration(t *testing.T) {
 	for phase, isInPhase := range map[string]func(*wire.Placement) bool{
-		"swap": isCopying,
-		"drop": func(current *wire.Placement) bool { return isMoving(current) && !isCopying(current) },
+		"swap": func(current *wire.Placement) bool { return placement.IsMoving(current) && !hasSwapped(current) },
+		"drop": hasSwapped,
 	} {
 		t.Run(phase, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

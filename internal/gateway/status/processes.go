@@ -77,9 +77,12 @@ func (s statusBuilder) addNodes(reports []*wire.ReplicaReport) {
 			Reachable: isReachable, ReplicaCount: uint32(replicaCount), LeaderCount: leaderCounts[name],
 			Version: hello.GetRelease(), MaxClusterVersion: hello.GetMaxVersion(), DiskHung: s.isDiskHung(name),
 		})
-		if !isReachable && hello != nil {
+		switch {
+		case !isReachable && hello != nil:
 			s.addProblem("%s answers, but none of its replicas does: it may not have reached the orderers since it started", name)
-		} else {
+		case !isReachable && member.GetPresence() == wire.Presence_PRESENCE_DEAD:
+			s.addProblem("%s is unreachable and counts as dead, with %d replicas left to move: start, replace or remove it", name, replicaCount)
+		default:
 			s.addProcessProblems(name, member.GetAddress(), isReachable)
 		}
 		if count := unreadyCounts[name]; count > 0 {

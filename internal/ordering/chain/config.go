@@ -69,7 +69,13 @@ func (v *View) ValidateConfigChange(next *wire.Config) error {
 	if err := cmp.Or(checkRevocationsKept(v.Config, next), checkEnrollmentChange(v.Config, next), checkGenerationsKept(v.Config, next), checkSealKept(v.Config, next), v.checkHistoryChange(next), checkActiveVersionKept(v.Config, next)); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
+	if err := v.checkShardRepairs(next); err != nil {
+		return err
+	}
 	for shard, placement := range next.GetPlacements() {
+		if _, isRepaired := v.getRepairedTips(next)[uint32(shard)]; isRepaired {
+			continue
+		}
 		if err := checkPlacementStep(v.Config.GetPlacements()[shard], placement); err != nil {
 			return fmt.Errorf("%w: shard %d: %w", ErrInvalid, shard, err)
 		}

@@ -83,15 +83,13 @@ func (v *View) GetSharedHeight(generation block.Generation) (_ block.Height, isK
 // config. It modifies config, whose Generations must be those of the backup.
 func (s *State) StartGeneration(generation block.Generation, config *wire.Config) {
 	started := &wire.Generation{Number: uint32(generation), ParentHeight: uint64(s.Height)}
+	s.Config = config
 	for shard := range s.Shards {
-		// Only epoch 0 may lack a leader. This one is a start of the preferred leader that never ran.
-		status := &s.Shards[shard]
-		status.Epoch, status.Leader, status.Incarnation = generation.FirstEpoch(), config.GetPlacements()[shard].GetReplicas()[0], 0
-		started.AccountCounts = append(started.AccountCounts, status.AccountCount)
+		s.startVacantEpoch(block.ShardID(shard), generation.FirstEpoch())
+		started.AccountCounts = append(started.AccountCounts, s.Shards[shard].AccountCount)
 	}
 	ancestors := slices.DeleteFunc(config.GetGenerations(), func(later *wire.Generation) bool { return later.GetParentHeight() > uint64(s.Height) })
 	config.Generations = append(ancestors, started)
-	s.Config = config
 }
 
 // RecordSiblings follows StartGeneration. restores has the height of each earlier restore of the backup. Those that the

@@ -100,6 +100,6 @@ func (s *State) applyConfigChange(change *wire.ConfigChange) ([]Event, error) {
 	if GetActiveVersion(s.Config) < version.V4 && GetActiveVersion(next) >= version.V4 {
 		next.FirstVersion4Height = uint64(s.Height) + 1
 	}
-	s.Config = next
+	s.setConfig(next)
 	return []Event{{Config: next}}, nil
 }

@@ -104,7 +104,7 @@ func (v *View) ApplyEvent(event Event) error {
 		if version := event.Config.GetVersion(); version != v.Config.GetVersion()+1 {
 			return fmt.Errorf("%w: config version is %d, expected %d", ErrConflict, version, v.Config.GetVersion()+1)
 		}
-		v.Config = event.Config
+		v.setConfig(event.Config)
 		return nil
 	case event.Clock != nil:
 		v.Clock = event.Clock

@@ -150,6 +150,16 @@ func (m *Monitor) GetMember(name string, shard block.ShardID) Member {
 	return member
 }
 
+// ListHeardNodes returns the monitored nodes from which a heartbeat has recently arrived.
+func (m *Monitor) ListHeardNodes() (names []string) {
+	for _, current := range *m.remotes.Load() {
+		if current.state.Load().isRecent {
+			names = append(names, current.name)
+		}
+	}
+	return names
+}
+
 func findStatus(heartbeat *wire.NodeHeartbeat, shard block.ShardID) *wire.ReplicaStatus {
 	index, exists := slices.BinarySearchFunc(heartbeat.GetReplicas(), uint32(shard), func(status *wire.ReplicaStatus, shard uint32) int {
 		return cmp.Compare(status.GetShard(), shard)

@@ -41,6 +41,9 @@ const (
 	AdminServiceRemoveNodeProcedure = "/pollard.v1.AdminService/RemoveNode"
 	// AdminServiceSetLeaderZoneProcedure is the procedure name of the AdminService's SetLeaderZone RPC.
 	AdminServiceSetLeaderZoneProcedure = "/pollard.v1.AdminService/SetLeaderZone"
+	// AdminServiceSetDeadNodeTimeoutProcedure is the procedure name of the AdminService's
+	// SetDeadNodeTimeout RPC.
+	AdminServiceSetDeadNodeTimeoutProcedure = "/pollard.v1.AdminService/SetDeadNodeTimeout"
 	// AdminServiceRevokeProverProcedure is the procedure name of the AdminService's RevokeProver RPC.
 	AdminServiceRevokeProverProcedure = "/pollard.v1.AdminService/RevokeProver"
 	// AdminServiceSetProofTimeProcedure is the procedure name of the AdminService's SetProofTime RPC.
@@ -108,6 +111,13 @@ var (
 			Procedure:  AdminServiceSetLeaderZoneProcedure,
 		}
 	})
+	adminServiceSetDeadNodeTimeoutSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_pollard_v1_admin_proto.Services().ByName("AdminService").Methods().ByName("SetDeadNodeTimeout"),
+			Procedure:  AdminServiceSetDeadNodeTimeoutProcedure,
+		}
+	})
 	adminServiceRevokeProverSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -160,6 +170,8 @@ type AdminServiceClient interface {
 	RemoveNode(context.Context, *v1.RemoveNodeRequest) (*v1.StepResponse, error)
 	// Prefers a zone for shard leaders and for the ordering leader. It moves no replica.
 	SetLeaderZone(context.Context, *v1.SetLeaderZoneRequest) (*v1.SetLeaderZoneResponse, error)
+	// Sets the silence after which a node's replicas move to the other nodes by themselves.
+	SetDeadNodeTimeout(context.Context, *v1.SetDeadNodeTimeoutRequest) (*v1.ChangeResponse, error)
 	// Makes the orderers refuse a prover's key, permanently.
 	RevokeProver(context.Context, *v1.RevokeProverRequest) (*v1.ChangeResponse, error)
 	// Scales the iteration count that the chain requires of each proof.
@@ -199,6 +211,8 @@ type AdminServiceHandler interface {
 	RemoveNode(context.Context, *v1.RemoveNodeRequest) (*v1.StepResponse, error)
 	// Prefers a zone for shard leaders and for the ordering leader. It moves no replica.
 	SetLeaderZone(context.Context, *v1.SetLeaderZoneRequest) (*v1.SetLeaderZoneResponse, error)
+	// Sets the silence after which a node's replicas move to the other nodes by themselves.
+	SetDeadNodeTimeout(context.Context, *v1.SetDeadNodeTimeoutRequest) (*v1.ChangeResponse, error)
 	// Makes the orderers refuse a prover's key, permanently.
 	RevokeProver(context.Context, *v1.RevokeProverRequest) (*v1.ChangeResponse, error)
 	// Scales the iteration count that the chain requires of each proof.
@@ -223,6 +237,7 @@ func RegisterAdminServiceHandler(server *connect.Server, svc AdminServiceHandler
 		connect.Method{Spec: adminServiceRebalanceSpec(), Handler: adapter.rebalance},
 		connect.Method{Spec: adminServiceRemoveNodeSpec(), Handler: adapter.removeNode},
 		connect.Method{Spec: adminServiceSetLeaderZoneSpec(), Handler: adapter.setLeaderZone},
+		connect.Method{Spec: adminServiceSetDeadNodeTimeoutSpec(), Handler: adapter.setDeadNodeTimeout},
 		connect.Method{Spec: adminServiceRevokeProverSpec(), Handler: adapter.revokeProver},
 		connect.Method{Spec: adminServiceSetProofTimeSpec(), Handler: adapter.setProofTime},
 		connect.Method{Spec: adminServiceFinishUpgradeSpec(), Handler: adapter.finishUpgrade},
@@ -263,6 +278,10 @@ func (UnimplementedAdminServiceHandler) RemoveNode(context.Context, *v1.RemoveNo
 
 func (UnimplementedAdminServiceHandler) SetLeaderZone(context.Context, *v1.SetLeaderZoneRequest) (*v1.SetLeaderZoneResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "pollard.v1.AdminService.SetLeaderZone is not implemented")
+}
+
+func (UnimplementedAdminServiceHandler) SetDeadNodeTimeout(context.Context, *v1.SetDeadNodeTimeoutRequest) (*v1.ChangeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "pollard.v1.AdminService.SetDeadNodeTimeout is not implemented")
 }
 
 func (UnimplementedAdminServiceHandler) RevokeProver(context.Context, *v1.RevokeProverRequest) (*v1.ChangeResponse, error) {
@@ -344,6 +363,14 @@ func (c *adminServiceClient) RemoveNode(ctx context.Context, req *v1.RemoveNodeR
 func (c *adminServiceClient) SetLeaderZone(ctx context.Context, req *v1.SetLeaderZoneRequest) (*v1.SetLeaderZoneResponse, error) {
 	var res v1.SetLeaderZoneResponse
 	if err := c.client.CallUnary(ctx, adminServiceSetLeaderZoneSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *adminServiceClient) SetDeadNodeTimeout(ctx context.Context, req *v1.SetDeadNodeTimeoutRequest) (*v1.ChangeResponse, error) {
+	var res v1.ChangeResponse
+	if err := c.client.CallUnary(ctx, adminServiceSetDeadNodeTimeoutSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -473,6 +500,18 @@ func (h adminServiceHandler) setLeaderZone(ctx context.Context, _ connect.Spec, 
 		return err
 	}
 	res, err := h.svc.SetLeaderZone(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h adminServiceHandler) setDeadNodeTimeout(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.SetDeadNodeTimeoutRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.SetDeadNodeTimeout(ctx, &req)
 	if err != nil {
 		return err
 	}

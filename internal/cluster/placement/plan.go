@@ -1,30 +1,28 @@
-package admin
+package placement
 
 import (
+	"fmt"
 	"slices"
 
-	"connectrpc.com/connect/v2"
-
-	"github.com/pollard-pay/pollard/internal/cluster/placement"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
-// maxCopiesPerNode limits the shards that one node copies at a time, which bounds the load that a
+// MaxCopiesPerNode limits the shards that one node copies at a time, which bounds the load that a
 // rebalance adds to its disk and to its sources.
-const maxCopiesPerNode = 8
+const MaxCopiesPerNode = 8
 
-// planMoves starts moves towards balanced placements, and returns the number of moves that are in progress
+// PlanMoves starts moves towards balanced placements, and returns the number of moves that are in progress
 // or yet to start. When that is 0, it has also balanced the preferred leaders.
-func planMoves(config *wire.Config, shards []chain.ShardStatus) (remainingCount int, err error) {
+func PlanMoves(config *wire.Config, shards []chain.ShardStatus) (remainingCount int, err error) {
 	projected, copyCounts := make([]*wire.Placement, len(config.GetPlacements())), map[string]int{}
 	for shard, current := range config.GetPlacements() {
 		// The learner never counted in a majority, so the move can be planned again.
 		if isCopying(current) && mustLeaveLater(config, current, current.GetOutgoing(), shards[shard].Leader) {
-			current.Learners, current.Outgoing = nil, ""
+			endMove(current)
 		}
 		projected[shard] = &wire.Placement{Replicas: listReplicasAfterMove(current)}
-		if isMoving(current) {
+		if IsMoving(current) {
 			remainingCount++
 		}
 		if isCopying(current) {
@@ -32,18 +30,18 @@ func planMoves(config *wire.Config, shards []chain.ShardStatus) (remainingCount 
 		}
 	}
 	replicaCount := len(projected[0].GetReplicas())
-	targets, err := placement.Rebalance(config.GetNodes(), projected, replicaCount, config.GetShardLeaderZones())
+	targets, err := Rebalance(config.GetNodes(), projected, replicaCount, config.GetShardLeaderZones())
 	if err != nil {
-		return 0, connect.NewError(connect.CodeFailedPrecondition, err.Error())
+		return 0, err
 	}
 	for shard, target := range targets {
 		added := subtractNodes(target.GetReplicas(), projected[shard].GetReplicas())
 		remainingCount += len(added)
 		if len(added) > 0 && replicaCount == 1 {
-			return 0, connect.Errorf(connect.CodeFailedPrecondition, "shard %d has 1 replica, and a move needs at least 2", shard)
+			return 0, fmt.Errorf("shard %d has 1 replica, and a move needs at least 2", shard)
 		}
 		for _, incoming := range added {
-			if !isMoving(config.Placements[shard]) && copyCounts[incoming] < maxCopiesPerNode && tryStartMove(config, shard, target, incoming, shards[shard].Leader) {
+			if !IsMoving(config.Placements[shard]) && copyCounts[incoming] < MaxCopiesPerNode && tryStartMove(config, shard, target, incoming, shards[shard].Leader) {
 				copyCounts[incoming]++
 			}
 		}
@@ -57,9 +55,9 @@ func planMoves(config *wire.Config, shards []chain.ShardStatus) (remainingCount 
 // tryStartMove makes incoming the successor of a replica that target lacks, if the zones permit that.
 func tryStartMove(config *wire.Config, shard int, target *wire.Placement, incoming, leader string) bool {
 	current := config.Placements[shard]
-	// A draining node may be dead, which would block every other move of the shard, so it leaves first.
+	// A leaving node may be dead, which would block every other move of the shard, so it leaves first.
 	removed := subtractNodes(current.GetReplicas(), target.GetReplicas())
-	live := slices.DeleteFunc(slices.Clone(removed), func(node string) bool { return isDraining(config, node) })
+	live := slices.DeleteFunc(slices.Clone(removed), func(node string) bool { return isLeaving(config, node) })
 	for _, outgoing := range append(subtractNodes(removed, live), live...) {
 		move := newMove(current.GetReplicas(), outgoing, incoming)
 		config.Placements[shard] = &wire.Placement{Replicas: listReplicasAfterMove(move)}
@@ -72,16 +70,18 @@ func tryStartMove(config *wire.Config, shard int, target *wire.Placement, incomi
 	return false
 }
 
-// mustLeaveLater reports whether a draining follower must leave before outgoing. Such a follower is no successor and
+// mustLeaveLater reports whether a leaving follower must leave before outgoing. Such a follower is no successor and
 // may be dead, so a handover or a majority may be impossible until it has been replaced.
 func mustLeaveLater(config *wire.Config, current *wire.Placement, outgoing, leader string) bool {
-	isDrainingFollower := func(node string) bool { return node != leader && isDraining(config, node) }
-	return !isDrainingFollower(outgoing) && slices.ContainsFunc(current.GetReplicas(), isDrainingFollower)
+	isLeavingFollower := func(node string) bool { return node != leader && isLeaving(config, node) }
+	return !isLeavingFollower(outgoing) && slices.ContainsFunc(current.GetReplicas(), isLeavingFollower)
 }
 
+// subtractNodes returns a copy of nodes without excluded.
 func subtractNodes(nodes, excluded []string) []string {
-	for _, node := range excluded {
-		nodes = removeElement(nodes, node)
-	}
-	return slices.Clip(nodes)
+	return slices.Clip(slices.DeleteFunc(slices.Clone(nodes), func(node string) bool { return slices.Contains(excluded, node) }))
+}
+
+func removeNode(nodes []string, removed string) []string {
+	return subtractNodes(nodes, []string{removed})
 }
