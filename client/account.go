@@ -24,10 +24,12 @@ type NewAccount struct {
 	// Unique makes Reference name one account in the whole ledger: if it already does, that account is returned.
 	// ID is then not used.
 	Unique bool
+	// Code is the caller's type of the account, such as a KYC tier.
+	Code uint16
 }
 
 func (a *NewAccount) encode() *pollardv1.NewAccount {
-	message := &pollardv1.NewAccount{Id: formatOptionalID(a.ID), Reference: a.Reference, Treasury: a.Treasury, Unique: a.Unique}
+	message := &pollardv1.NewAccount{Id: formatOptionalID(a.ID), Reference: a.Reference, Treasury: a.Treasury, Unique: a.Unique, Code: uint32(a.Code)}
 	if a.Shard != nil {
 		message.Placement = &pollardv1.NewAccount_Shard{Shard: *a.Shard}
 	} else if a.Neighbor != 0 {
@@ -104,10 +106,7 @@ func (c *Client) SetAccountLimits(ctx context.Context, changes []LimitChange) ([
 	s := c.newSubmission(len(changes), SubmitOptions{})
 	for index := range changes {
 		change := &changes[index]
-		if change.ID == uuid.Nil {
-			change.ID = NewID()
-		}
-		s.initializeOperation(index, Key{ID: change.ID, From: change.Account}, checkReference(change.Reference))
+		s.initializeChange(index, &change.ID, change.Account, change.Reference)
 	}
 	s.buildRequest = func(indexes []int32) unaryRequest {
 		request := &pollardv1.SetAccountLimitsRequest{}
@@ -128,12 +127,56 @@ func (c *Client) SetAccountLimit(ctx context.Context, change LimitChange) (Recei
 	return requireFinal(c.SetAccountLimits(ctx, []LimitChange{change}))
 }
 
+// CodeChange is a request to move an account to another type.
+type CodeChange struct {
+	// ID and Account are the request's identity. A zero ID is replaced by NewID.
+	ID        uuid.UUID
+	Account   uint64
+	Reference string
+	Code      uint16
+}
+
+// SetAccountCodes changes codes. It needs the account_control scope. See Submission.Wait for the results.
+func (c *Client) SetAccountCodes(ctx context.Context, changes []CodeChange) ([]Receipt, error) {
+	s := c.newSubmission(len(changes), SubmitOptions{})
+	for index := range changes {
+		change := &changes[index]
+		s.initializeChange(index, &change.ID, change.Account, change.Reference)
+	}
+	s.buildRequest = func(indexes []int32) unaryRequest {
+		request := &pollardv1.SetAccountCodesRequest{}
+		for _, index := range indexes {
+			change := &changes[index]
+			request.Changes = append(request.Changes, &pollardv1.CodeChange{
+				Id: change.ID.String(), Account: change.Account, Reference: change.Reference, Code: uint32(change.Code),
+			})
+		}
+		return newUnaryRequest(service.SetAccountCodes, request)
+	}
+	return s.start(ctx).Wait()
+}
+
+// SetAccountCode is SetAccountCodes for one account. The error is as from Transfer.
+func (c *Client) SetAccountCode(ctx context.Context, change CodeChange) (Receipt, error) {
+	return requireFinal(c.SetAccountCodes(ctx, []CodeChange{change}))
+}
+
+// initializeChange is initializeOperation for a request about one account. It replaces a zero id.
+func (s *Submission) initializeChange(index int, id *uuid.UUID, account uint64, reference string) {
+	if *id == uuid.Nil {
+		*id = NewID()
+	}
+	s.initializeOperation(index, Key{ID: *id, From: account}, checkReference(reference))
+}
+
 // FreezeChange is a request to freeze, unfreeze or close an account.
 type FreezeChange struct {
 	// ID and Account are the request's identity. A zero ID is replaced by NewID.
 	ID        uuid.UUID
 	Account   uint64
 	Reference string
+	// Cause, from 0 to 15, selects the freeze to start or to end. An account is frozen while any cause is set.
+	Cause uint32
 }
 
 // FreezeAccount blocks an account's debits. It needs the account_control scope. The error is as from Transfer.
@@ -143,7 +186,7 @@ func (c *Client) FreezeAccount(ctx context.Context, change FreezeChange) (Receip
 	})
 }
 
-// UnfreezeAccount ends a freeze. It needs the account_control scope. The error is as from Transfer.
+// UnfreezeAccount ends one cause of a freeze. It needs the account_control scope. The error is as from Transfer.
 func (c *Client) UnfreezeAccount(ctx context.Context, change FreezeChange) (Receipt, error) {
 	return c.changeAccount(ctx, change, func(changes []*pollardv1.FreezeChange) unaryRequest {
 		return newUnaryRequest(service.UnfreezeAccounts, &pollardv1.UnfreezeAccountsRequest{Changes: changes})
@@ -161,13 +204,10 @@ func (c *Client) CloseAccount(ctx context.Context, change FreezeChange) (Receipt
 func (c *Client) changeAccount(ctx context.Context, change FreezeChange,
 	buildRequest func([]*pollardv1.FreezeChange) unaryRequest,
 ) (Receipt, error) {
-	if change.ID == uuid.Nil {
-		change.ID = NewID()
-	}
 	s := c.newSubmission(1, SubmitOptions{})
-	s.initializeOperation(0, Key{ID: change.ID, From: change.Account}, checkReference(change.Reference))
+	s.initializeChange(0, &change.ID, change.Account, change.Reference)
 	s.buildRequest = func([]int32) unaryRequest {
-		return buildRequest([]*pollardv1.FreezeChange{{Id: change.ID.String(), Account: change.Account, Reference: change.Reference}})
+		return buildRequest([]*pollardv1.FreezeChange{{Id: change.ID.String(), Account: change.Account, Reference: change.Reference, Cause: change.Cause}})
 	}
 	return requireFinal(s.start(ctx).Wait())
 }

@@ -125,6 +125,9 @@ func (c *Client) ExportAccounts(ctx context.Context, height *uint64, handle func
 		detailed := response.GetAccounts()
 		for index, id := range response.GetIds() {
 			account := Account{ID: id, Height: response.Height, Generation: response.Generation, Balance: response.Balances[index], Available: response.Balances[index]}
+			if index < len(response.Codes) {
+				account.Code = uint16(response.Codes[index])
+			}
 			if len(detailed) > 0 && detailed[0].GetId() == id {
 				account, detailed = newAccount(detailed[0], response.Height, response.Generation), detailed[1:]
 			}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
 )
 
 // outcomePollInterval is the interval of WaitForOutcome's lookups.
@@ -24,32 +25,52 @@ type Account struct {
 	Held, Available uint64
 	// Overdrawn is what the account owes. Balance is then 0.
 	Overdrawn, OverdraftLimit uint64
-	// DailyDebitLimit applies if HasDailyDebitLimit is set. DailyDebits has counted against it on the UTC day
-	// DailyDebitsDay, such as "2030-01-31".
-	DailyDebitLimit, DailyDebits                 uint64
-	DailyDebitsDay                               string
-	Frozen, Treasury, Closed, HasDailyDebitLimit bool
+	// These are the account's own limits. Each applies if its Has field is set: see Limits.
+	DailyDebitLimit, MonthlyDebitLimit, DailyCreditLimit, MonthlyCreditLimit, MaxBalance uint64
+	// Each sum has counted against its limit in the period beside it, such as "2030-01-31" or "2030-01".
+	DailyDebits, MonthlyDebits, DailyCredits, MonthlyCredits                 uint64
+	DailyDebitsDay, MonthlyDebitsMonth, DailyCreditsDay, MonthlyCreditsMonth string
+	// Code is the caller's type of the account.
+	Code uint16
+	// FreezeCauses has the bit 1<<cause for each cause of a freeze. Frozen is set while there is one.
+	FreezeCauses             FreezeCauses
+	Frozen, Treasury, Closed bool
+
+	HasDailyDebitLimit, HasMonthlyDebitLimit, HasDailyCreditLimit, HasMonthlyCreditLimit, HasMaxBalance bool
 }
 
+// FreezeCauses is a set of the causes 0 to 15.
+type FreezeCauses = block.FreezeCauses
+
 func newAccount(account *pollardv1.Account, height uint64, generation uint32) Account {
-	return Account{
+	result := Account{
 		ID: account.Id, Height: height, Generation: generation, Balance: account.Balance, Incoming: account.Incoming,
 		Held: account.Held, Available: account.Available, Frozen: account.Frozen, Treasury: account.Treasury, Closed: account.Closed,
-		Overdrawn: account.Overdrawn, OverdraftLimit: account.OverdraftLimit, DailyDebits: account.DailyDebits, DailyDebitsDay: account.DailyDebitsDay,
-		DailyDebitLimit: account.GetDailyDebitLimit(), HasDailyDebitLimit: account.DailyDebitLimit != nil,
+		Overdrawn: account.Overdrawn, OverdraftLimit: account.OverdraftLimit, Code: uint16(account.Code),
+		DailyDebits: account.DailyDebits, DailyDebitsDay: account.DailyDebitsDay, MonthlyDebits: account.MonthlyDebits, MonthlyDebitsMonth: account.MonthlyDebitsMonth,
+		DailyCredits: account.DailyCredits, DailyCreditsDay: account.DailyCreditsDay, MonthlyCredits: account.MonthlyCredits, MonthlyCreditsMonth: account.MonthlyCreditsMonth,
 	}
+	result.SetLimits(Limits{account.DailyDebitLimit, account.MonthlyDebitLimit, account.DailyCreditLimit, account.MonthlyCreditLimit, account.MaxBalance})
+	for _, cause := range account.FreezeCauses {
+		result.FreezeCauses |= 1 << cause
+	}
+	if account.Frozen && result.FreezeCauses == 0 {
+		result.FreezeCauses = 1 // A node of the previous release lists no cause.
+	}
+	return result
 }
 
 // ToProto returns the account as the API's message.
 func (a Account) ToProto() *pollardv1.Account {
-	message := &pollardv1.Account{
+	limits := a.GetLimits()
+	return &pollardv1.Account{
 		Id: a.ID, Balance: a.Balance, Incoming: a.Incoming, Held: a.Held, Available: a.Available, Frozen: a.Frozen, Treasury: a.Treasury,
-		Closed: a.Closed, Overdrawn: a.Overdrawn, OverdraftLimit: a.OverdraftLimit, DailyDebits: a.DailyDebits, DailyDebitsDay: a.DailyDebitsDay,
+		Closed: a.Closed, Overdrawn: a.Overdrawn, OverdraftLimit: a.OverdraftLimit, Code: uint32(a.Code), FreezeCauses: a.FreezeCauses.ListCauses(),
+		DailyDebitLimit: limits.DailyDebitLimit, MonthlyDebitLimit: limits.MonthlyDebitLimit,
+		DailyCreditLimit: limits.DailyCreditLimit, MonthlyCreditLimit: limits.MonthlyCreditLimit, MaxBalance: limits.MaxBalance,
+		DailyDebits: a.DailyDebits, DailyDebitsDay: a.DailyDebitsDay, MonthlyDebits: a.MonthlyDebits, MonthlyDebitsMonth: a.MonthlyDebitsMonth,
+		DailyCredits: a.DailyCredits, DailyCreditsDay: a.DailyCreditsDay, MonthlyCredits: a.MonthlyCredits, MonthlyCreditsMonth: a.MonthlyCreditsMonth,
 	}
-	if a.HasDailyDebitLimit {
-		message.DailyDebitLimit = &a.DailyDebitLimit
-	}
-	return message
 }
 
 // GetAccount is GetAccounts for one account. Concurrent calls share requests.
@@ -113,6 +134,8 @@ type TransferRecord struct {
 	RefundedAmount *uint64
 	// Limits accompanies the Transfer of a change of limits.
 	Limits *pollardv1.ChangedLimits
+	// AccountCode accompanies that of a change of code, and Cause that of a freeze or an unfreeze.
+	AccountCode, Cause *uint32
 }
 
 // ToProto returns the record as the API's message.
@@ -120,6 +143,7 @@ func (r TransferRecord) ToProto() *pollardv1.Receipt {
 	message := r.Receipt.ToProto()
 	if message.RefundedAmount = r.RefundedAmount; r.Transfer != nil {
 		message.Transfer, message.Caller, message.Limits = r.Transfer.encode(new(pollardv1.Transfer)), &r.Caller, r.Limits
+		message.AccountCode, message.Cause = r.AccountCode, r.Cause
 	}
 	return message
 }
@@ -130,6 +154,7 @@ func (c *Client) DescribeTransfers(ctx context.Context, keys ...Key) ([]Transfer
 	var records []TransferRecord
 	for index, message := range messages {
 		record := TransferRecord{Receipt: receipts[index], Caller: message.GetCaller(), RefundedAmount: message.RefundedAmount, Limits: message.Limits}
+		record.AccountCode, record.Cause = message.AccountCode, message.Cause
 		if message.Transfer != nil {
 			transfer, err := ParseTransfer(message.Transfer)
 			if err != nil {

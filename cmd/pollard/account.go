@@ -17,9 +17,9 @@ func init() {
 	command.AddCommand(
 		newCreateAccountCommand(flags),
 		newAccountChangeCommand(flags, "freeze", "Block an account's debits", (*client.Client).FreezeAccount),
-		newAccountChangeCommand(flags, "unfreeze", "End an account's freeze", (*client.Client).UnfreezeAccount),
+		newAccountChangeCommand(flags, "unfreeze", "End one cause of an account's freeze", (*client.Client).UnfreezeAccount),
 		newAccountChangeCommand(flags, "close", "Close an account that has no balance, debt or open hold, for ever", (*client.Client).CloseAccount),
-		newSetLimitsCommand(flags), newFindAccountsCommand(flags), newLoadReferencesCommand(flags),
+		newSetLimitsCommand(flags), newSetCodeCommand(flags), newFindAccountsCommand(flags), newLoadReferencesCommand(flags),
 	)
 	rootCommand.AddCommand(command)
 }
@@ -34,6 +34,7 @@ func newCreateAccountCommand(flags *clientFlags) *cobra.Command {
 	command.Flags().Var((*decimalValue)(&account.Neighbor), "neighbor", "an account whose shard the new account joins")
 	command.Flags().BoolVar(&account.Treasury, "treasury", false, "let only tokens with the treasury scope debit the account")
 	command.Flags().BoolVar(&account.Unique, "unique", false, "return the account that --reference names anywhere in the ledger, if there is one")
+	command.Flags().Var(newIntegerValue(&account.Code), "code", "your type of the account, from 0 to 65535")
 	command.MarkFlagsMutuallyExclusive("unique", "id")
 	refuseZeroFlags(command, "neighbor")
 	command.MarkFlagsMutuallyExclusive("shard", "neighbor")
@@ -53,8 +54,24 @@ func newAccountChangeCommand(flags *clientFlags, name, short string,
 	command := &cobra.Command{Use: name + " ACCOUNT", Short: short}
 	var change client.FreezeChange
 	addChangeFlags(command, &change.Account, &change.ID, &change.Reference)
+	if name != "close" {
+		command.Flags().Var(newIntegerValue(&change.Cause), "cause", "your cause, from 0 to 15; an account is frozen while any cause is set")
+	}
 	command.RunE = flags.withClient(func(command *cobra.Command, ledger *client.Client, _ []string) error {
 		receipt, err := submit(ledger, command.Context(), change)
+		return errors.Join(err, flags.printReceipt(command, receipt))
+	})
+	return command
+}
+
+func newSetCodeCommand(flags *clientFlags) *cobra.Command {
+	command := &cobra.Command{Use: "set-code ACCOUNT --code CODE", Short: "Move an account to another type"}
+	var change client.CodeChange
+	addChangeFlags(command, &change.Account, &change.ID, &change.Reference)
+	command.Flags().Var(newIntegerValue(&change.Code), "code", "your type of the account, from 0 to 65535")
+	cobra.CheckErr(command.MarkFlagRequired("code"))
+	command.RunE = flags.withClient(func(command *cobra.Command, ledger *client.Client, _ []string) error {
+		receipt, err := ledger.SetAccountCode(command.Context(), change)
 		return errors.Join(err, flags.printReceipt(command, receipt))
 	})
 	return command

@@ -129,23 +129,38 @@ func listOptionalFields(operation *block.Operation) (fields []namedValue) {
 	addIf(details.Refunder != 0, "refunder", details.Refunder)
 	addIf(details.Link.HasNext(), "linked", true)
 	addIf(details.Force, "force", true)
-	limits := details.Limits
-	addIf(limits.SetsOverdraft, "overdraft_limit", limits.Overdraft)
-	addIf(limits.SetsDailyDebit && limits.DailyDebit != block.NoLimit, "daily_debit_limit", limits.DailyDebit)
-	addIf(limits.DailyDebit == block.NoLimit, "remove_daily_debit_limit", true)
-	details.VisitFields(func(name string, value any) { addIf(true, name, value) })
+	addIf(details.Limits.SetsOverdraft, "overdraft_limit", details.Limits.Overdraft)
+	details.VisitFields(func(name string, value any) {
+		_, isLimit := value.(block.Limit)
+		addIf(!isLimit, name, value)
+	})
+	return appendLimitFields(fields, details.GetLimitChanges())
+}
+
+// appendLimitFields appends an account's limits, or a change of them.
+func appendLimitFields(fields []namedValue, limits block.Limits) []namedValue {
+	for kind, limit := range limits {
+		switch name := block.LimitKind(kind).GetColumnName(); limit {
+		case 0:
+		case block.RemovedLimit:
+			fields = append(fields, namedValue{"remove_" + name, true})
+		default:
+			fields = append(fields, namedValue{name, limit.GetAmount()})
+		}
+	}
 	return fields
 }
 
 func printFact(command *cobra.Command, fact *evidence.Fact, isJSON bool) error {
 	fields := []namedValue{
 		{"account", fact.AccountID}, {"settled_balance", fact.Account.Balance}, {"held", fact.Account.Held},
-		{"frozen", fact.Account.Frozen}, {"treasury", fact.Account.Treasury}, {"closed", fact.Account.Closed},
-		{"overdrawn", fact.Account.Overdrawn}, {"overdraft_limit", fact.Account.OverdraftLimit},
+		{"frozen", fact.Account.IsFrozen()}, {"treasury", fact.Account.Treasury}, {"closed", fact.Account.Closed},
+		{"overdrawn", fact.Account.Overdrawn}, {"overdraft_limit", fact.Account.OverdraftLimit}, {"code", fact.Account.Code},
 	}
-	if fact.Account.HasDailyLimit {
-		fields = append(fields, namedValue{"daily_debit_limit", fact.Account.DailyDebitLimit})
+	if fact.Account.IsFrozen() {
+		fields = append(fields, namedValue{"freeze_causes", fact.Account.FreezeCauses.ListCauses()})
 	}
+	fields = appendLimitFields(fields, fact.Account.Limits)
 	if operation := fact.Operation; operation != nil {
 		payments, status := []verifiedPayment{}, pollardv1.Status_STATUS_FINAL
 		operation.VisitPayments(func(to block.AccountID, amount uint64) { payments = append(payments, verifiedPayment{to, amount}) })

@@ -12,7 +12,10 @@ import (
 	"github.com/pollard-pay/pollard/client"
 )
 
-var exportColumns = []string{"id", "balance", "incoming", "held", "available", "frozen", "treasury", "closed", "overdrawn", "overdraft_limit", "daily_debit_limit"}
+var exportColumns = []string{
+	"id", "balance", "incoming", "held", "available", "frozen", "treasury", "closed", "overdrawn", "overdraft_limit", "daily_debit_limit",
+	"monthly_debit_limit", "daily_credit_limit", "monthly_credit_limit", "max_balance", "code", "freeze_cause_bits",
+}
 
 func init() {
 	command := &cobra.Command{
@@ -84,12 +87,18 @@ func (w *accountWriter) writeAccounts(accounts []client.Account) error {
 		for _, value := range [...]uint64{account.Overdrawn, account.OverdraftLimit} {
 			buffer, separators = strconv.AppendUint(append(buffer, separators[0]...), value, 10), separators[1:]
 		}
-		if buffer = append(buffer, separators[0]...); account.HasDailyDebitLimit {
-			buffer = strconv.AppendUint(buffer, account.DailyDebitLimit, 10)
-		} else {
-			buffer = append(buffer, w.noValue...)
+		for _, limit := range account.GetLimits().ListAmounts() {
+			buffer, separators = append(buffer, separators[0]...), separators[1:]
+			if limit != nil {
+				buffer = strconv.AppendUint(buffer, *limit, 10)
+			} else {
+				buffer = append(buffer, w.noValue...)
+			}
 		}
-		buffer = append(buffer, separators[1]...)
+		for _, value := range [...]uint64{uint64(account.Code), uint64(account.FreezeCauses)} {
+			buffer, separators = strconv.AppendUint(append(buffer, separators[0]...), value, 10), separators[1:]
+		}
+		buffer = append(buffer, separators[0]...)
 		w.balanceSum += account.Balance - account.Overdrawn
 	}
 	if w.accountCount += uint64(len(accounts)); time.Since(w.progressAt) >= time.Second {

@@ -62,7 +62,7 @@ func describeRecord(record client.TransferRecord) string {
 	if record.Transfer == nil {
 		return record.String()
 	}
-	line := newEventLine(&pollardv1.TransferEvent{Transfer: record.ToProto().GetTransfer(), Caller: record.Caller})
+	line := newEventLine(&pollardv1.TransferEvent{Transfer: record.ToProto().GetTransfer(), Caller: record.Caller, AccountCode: record.AccountCode, Cause: record.Cause})
 	if limits := record.Limits; limits != nil {
 		line.OverdraftLimit, line.DailyDebitLimit, line.RemoveDailyDebitLimit = limits.OverdraftLimit, limits.DailyDebitLimit, limits.RemoveDailyDebitLimit
 	}

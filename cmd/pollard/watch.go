@@ -124,6 +124,8 @@ type eventLine struct {
 	OverdraftLimit        *uint64             `json:"overdraft_limit,omitempty"`
 	DailyDebitLimit       *uint64             `json:"daily_debit_limit,omitempty"`
 	RemoveDailyDebitLimit bool                `json:"remove_daily_debit_limit,omitempty"`
+	AccountCode           *uint32             `json:"account_code,omitempty"`
+	Cause                 *uint32             `json:"cause,omitempty"`
 	Caller                string              `json:"caller"`
 	Cursor                string              `json:"cursor,omitempty"`
 }
@@ -136,6 +138,7 @@ func newEventLine(event *pollardv1.TransferEvent) *eventLine {
 		From: transfer.GetFrom(), To: transfer.GetTo(), Amount: transfer.GetAmount(), Reference: transfer.GetReference(),
 		Credits: transfer.GetCredits(), HoldID: transfer.GetHoldId(), PaymentID: transfer.GetPaymentId(), Account: event.GetAccount(),
 		Refunder: transfer.GetRefunder(), Linked: transfer.GetLinked(), Force: transfer.GetForce(), Caller: event.GetCaller(),
+		AccountCode: event.AccountCode, Cause: event.Cause,
 	}
 	if limits := event.GetLimits(); limits != nil {
 		line.OverdraftLimit, line.DailyDebitLimit, line.RemoveDailyDebitLimit = limits.OverdraftLimit, limits.DailyDebitLimit, limits.GetRemoveDailyDebitLimit()
@@ -161,6 +164,12 @@ func (l *eventLine) appendFields(text []byte) []byte {
 	}
 	if l.Refunder != 0 {
 		text = fmt.Appendf(text, " refunder=%d", l.Refunder)
+	}
+	if l.AccountCode != nil {
+		text = fmt.Appendf(text, " account_code=%d", *l.AccountCode)
+	}
+	if l.Cause != nil {
+		text = fmt.Appendf(text, " cause=%d", *l.Cause)
 	}
 	if l.OverdraftLimit != nil {
 		text = fmt.Appendf(text, " overdraft_limit=%d", *l.OverdraftLimit)

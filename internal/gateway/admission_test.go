@@ -31,7 +31,7 @@ func TestEachScopeAdmitsOnlyItsOwnMethods(t *testing.T) {
 	read := "GetTransfers FindAccounts GetAccounts GetStatus ListBlocks ListEntries ListHolds WatchTransfers FindHeight ExportAccounts GetChain " +
 		"ListRawBlocks GetTransferEvidence GetBalanceEvidence TraceTransfer "
 	submit := "GetTransfers CreateTransfers SubmitTransfers CancelTransfers "
-	control := "FreezeAccounts UnfreezeAccounts SetAccountLimits CloseAccounts "
+	control := "FreezeAccounts UnfreezeAccounts SetAccountLimits SetAccountCodes CloseAccounts "
 	expectedByToken := map[string]string{
 		"": "", "wrong": "", "read": shared + read, "transfer": shared + submit + "CreateAccounts FindAccounts", "treasury": shared + submit + "CreateAccounts",
 		"account_control": shared + submit + control, "backup": shared + read + backup, "cluster": shared + cluster + "GetStatus", "token": shared + token,

@@ -31,6 +31,7 @@ var ledgerAccess = map[string]access{
 	"FreezeAccounts":   {auth.ScopeAccountControl, admission.ClassAdmin},
 	"UnfreezeAccounts": {auth.ScopeAccountControl, admission.ClassAdmin},
 	"SetAccountLimits": {auth.ScopeAccountControl, admission.ClassPayment},
+	"SetAccountCodes":  {auth.ScopeAccountControl, admission.ClassPayment},
 	"CloseAccounts":    {auth.ScopeAccountControl, admission.ClassPayment},
 	"LoadReferences":   {auth.ScopeAdmin, admission.ClassPayment},
 	"FindAccounts":     {auth.ScopeRead | auth.ScopeTransfer, admission.ClassLookup},

@@ -102,7 +102,7 @@ func (c *checker) replayEvents() {
 			if event.Height <= knownHeight {
 				c.reportViolation(RuleRealTime, "%v: event {%v} is not above height %d, which was known before the call", cause.call, event, knownHeight)
 			}
-			err = c.model.applyEvent(event, cause, block.ExecutedAt.AsTime(), knownHeight)
+			err = c.model.applyEvent(event, cause, block, knownHeight)
 			if event.Status == api.Status_STATUS_REJECTED {
 				err = cmp.Or(err, c.checkAsOfHeight(event, cause, knownHeight))
 			}

@@ -7,6 +7,7 @@ import (
 	"github.com/google/uuid"
 
 	api "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/evidence"
 )
 
@@ -51,8 +52,8 @@ func (c *checker) checkBalanceEvidence() {
 		version := c.model.getVersion(account, height)
 		incoming := version.balance - fact.Account.GetNetBalance()
 		if uint64(fact.AccountID) != account || incoming > maxIncoming || !c.model.isValidIncoming(account, height, incoming) ||
-			int64(fact.Account.Held) != version.held || fact.Account.Frozen != version.isFrozen || fact.Account.Closed != version.isClosed ||
-			fact.Account.OverdraftLimit != version.overdraftLimit || fact.Account.DailyDebits != version.dailyDebits {
+			int64(fact.Account.Held) != version.held || fact.Account.FreezeCauses != version.freezeCauses || uint32(fact.Account.Code) != version.code || fact.Account.Closed != version.isClosed ||
+			fact.Account.OverdraftLimit != version.overdraftLimit || fact.Account.Counters[block.DailyDebitLimit].Sum != version.dailyDebits {
 			c.reportViolation(RuleEvidence, "%v: the evidence shows account %d as %+v, expected account %d as %+v less at most %d of incoming money",
 				call, fact.AccountID, fact.Account, account, version, maxIncoming)
 		}

@@ -30,6 +30,9 @@ func (c *checker) checkBalances() {
 				firstIncoming[key] = account.Incoming
 			}
 			expected := c.model.getVersion(key.account, key.height).newAccount(key.account, firstIncoming[key])
+			if account.Frozen && len(account.FreezeCauses) == 0 && c.record.OpeningVersion < firstAsOfVersion {
+				expected.FreezeCauses = nil // A node of the previous release lists none.
+			}
 			if !proto.Equal(account, expected) {
 				c.reportViolation(RuleBalance, "%v: account {%v} at height %d, expected {%v}", call, account, key.height, expected)
 			} else if !c.model.isValidIncoming(key.account, key.height, int64(account.Incoming)) {

@@ -10,16 +10,21 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	api "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
 )
 
 // accountVersion is an account's state after an event at height. Amounts are signed, so an overdraft shows.
 type accountVersion struct {
-	height                            uint64
-	balance, held                     int64
-	overdraftLimit                    uint64
-	dailyLimit, dailyDebits           uint64
-	debitDay                          string
-	isFrozen, isClosed, hasDailyLimit bool
+	height                  uint64
+	balance, held           int64
+	overdraftLimit          uint64
+	dailyLimit, dailyDebits uint64
+	debitDay                string
+	isClosed, hasDailyLimit bool
+	code                    uint32
+	freezeCauses            block.FreezeCauses
+	// restartCount counts how often dailyDebits has started again.
+	restartCount int
 	// lateDebits is what has counted against the daily limit on a day before lateDay, and was ordered on lateDay.
 	lateDebits uint64
 	lateDay    string
@@ -32,8 +37,10 @@ func (m *model) addDailyDebit(v *accountVersion, request *api.Transfer, event *a
 	}
 	day, orderingDay := executedAt.UTC().Format(time.DateOnly), event.Time.AsTime().Format(time.DateOnly)
 	if day != v.debitDay {
-		if v.debitDay, v.dailyDebits = day, 0; v.lateDay == day {
-			v.dailyDebits = v.lateDebits
+		previous := v.dailyDebits
+		v.debitDay, v.dailyDebits, v.restartCount = day, 0, v.restartCount+1
+		if v.lateDay == day {
+			v.dailyDebits = min(v.lateDebits, previous)
 		}
 	}
 	if v.dailyDebits += request.Amount; orderingDay > day {
@@ -50,9 +57,20 @@ func (v *accountVersion) setLimits(change *api.LimitChange) {
 	}
 	if change.DailyDebitLimit != nil || change.RemoveDailyDebitLimit {
 		if !v.hasDailyLimit || change.RemoveDailyDebitLimit {
-			v.dailyDebits, v.debitDay, v.lateDebits = 0, "", 0
+			v.dailyDebits, v.debitDay, v.lateDebits, v.restartCount = 0, "", 0, v.restartCount+1
 		}
 		v.dailyLimit, v.hasDailyLimit = change.GetDailyDebitLimit(), !change.RemoveDailyDebitLimit
+	}
+}
+
+func (v *accountVersion) applyControl(change *submission) {
+	switch change.request.Kind {
+	case api.Kind_KIND_FREEZE:
+		v.freezeCauses |= 1 << change.freezeCause
+	case api.Kind_KIND_UNFREEZE:
+		v.freezeCauses &^= 1 << change.freezeCause
+	default:
+		v.code = change.accountCode
 	}
 }
 
@@ -60,8 +78,11 @@ func (v *accountVersion) setLimits(change *api.LimitChange) {
 func (v accountVersion) newAccount(id, incoming uint64) *api.Account {
 	account := &api.Account{
 		Id: id, Balance: uint64(max(v.balance, 0)), Overdrawn: uint64(max(-v.balance, 0)), Held: uint64(v.held),
-		Available: uint64(max(v.balance-v.held, 0)), Incoming: incoming, Frozen: v.isFrozen, Closed: v.isClosed,
-		OverdraftLimit: v.overdraftLimit, DailyDebits: v.dailyDebits, DailyDebitsDay: v.debitDay,
+		Available: uint64(max(v.balance-v.held, 0)), Incoming: incoming, Frozen: v.freezeCauses != 0, Closed: v.isClosed,
+		OverdraftLimit: v.overdraftLimit, DailyDebits: v.dailyDebits, Code: v.code, FreezeCauses: v.freezeCauses.ListCauses(),
+	}
+	if v.dailyDebits > 0 {
+		account.DailyDebitsDay = v.debitDay
 	}
 	if v.hasDailyLimit {
 		account.DailyDebitLimit = &v.dailyLimit
@@ -82,7 +103,9 @@ type model struct {
 	entries     map[uint64][]*api.Entry
 	openHolds   map[operationKey]*api.Transfer
 	holdEndings map[operationKey]*api.TransferEvent
-	refundable  map[paymentKey]int64
+	// holdRestarts has the restartCount of the payer of each hold whose unused part is released.
+	holdRestarts map[operationKey]int
+	refundable   map[paymentKey]int64
 	// paymentHeights has the height of each key of refundable.
 	paymentHeights map[paymentKey]uint64
 	// refunds has each payment's final refunds.
@@ -93,7 +116,7 @@ func newModel(record *Record) *model {
 	m := &model{
 		shardCount: record.ShardCount, versions: map[uint64][]accountVersion{}, entries: map[uint64][]*api.Entry{},
 		openHolds: map[operationKey]*api.Transfer{}, holdEndings: map[operationKey]*api.TransferEvent{}, refundable: map[paymentKey]int64{},
-		refunds: map[operationKey][]*api.TransferEvent{}, paymentHeights: map[paymentKey]uint64{},
+		refunds: map[operationKey][]*api.TransferEvent{}, paymentHeights: map[paymentKey]uint64{}, holdRestarts: map[operationKey]int{},
 	}
 	for _, account := range record.Accounts {
 		m.addVersion(account, record.OpeningHeight).balance = openingBalance
@@ -171,8 +194,8 @@ func (m *model) listRejections(request *api.Transfer, payer accountVersion, even
 	addReason("cancelled", request.Kind == api.Kind_KIND_CANCEL)
 	addReason("unknown_account", request.To == unknownPayee)
 	addReason("expired", isExpired(request, executedAt))
-	addReason("account_frozen", payer.isFrozen && (isDebit || request.Kind == api.Kind_KIND_CAPTURE))
-	addReason("account_closed", payer.isClosed && (isDebit || request.Kind == api.Kind_KIND_SET_LIMITS || request.Kind == api.Kind_KIND_CLOSE_ACCOUNT))
+	addReason("account_frozen", payer.freezeCauses != 0 && (isDebit || request.Kind == api.Kind_KIND_CAPTURE))
+	addReason("account_closed", payer.isClosed && (isDebit || request.Kind == api.Kind_KIND_SET_LIMITS || request.Kind == api.Kind_KIND_SET_CODE || request.Kind == api.Kind_KIND_CLOSE_ACCOUNT))
 	addReason("insufficient_funds", isDebit && int64(request.Amount) > payer.balance+int64(payer.overdraftLimit)-payer.held)
 	addReason("exceeds_debit_limit", isDebit && payer.hasDailyLimit && payer.dailyDebits > payer.dailyLimit)
 	if request.HoldId != "" {
@@ -195,7 +218,8 @@ func getRefundedPayment(refund *api.Transfer) paymentKey {
 // applyEvent verifies the outcome of request and applies it even if it is wrong, so that one fault is one
 // violation. knownHeight was known to be ordered before the request was sent: a rejection must count every
 // credit up to that height, and may miss later ones from other shards.
-func (m *model) applyEvent(event *api.TransferEvent, cause *submission, executedAt time.Time, knownHeight uint64) (err error) {
+func (m *model) applyEvent(event *api.TransferEvent, cause *submission, executed *api.Block, knownHeight uint64) (err error) {
+	executedAt := executed.ExecutedAt.AsTime()
 	if event.Status != api.Status_STATUS_FINAL {
 		return m.checkRejection(event, cause, executedAt, knownHeight)
 	}
@@ -206,8 +230,11 @@ func (m *model) applyEvent(event *api.TransferEvent, cause *submission, executed
 	}
 	m.addDailyDebit(m.addVersion(request.From, event.Height), request, event, executedAt)
 	switch request.Kind {
-	case api.Kind_KIND_FREEZE, api.Kind_KIND_UNFREEZE:
-		m.addVersion(request.From, event.Height).isFrozen = request.Kind == api.Kind_KIND_FREEZE
+	case api.Kind_KIND_FREEZE, api.Kind_KIND_UNFREEZE, api.Kind_KIND_SET_CODE:
+		if event.GetCause() != cause.freezeCause || event.GetAccountCode() != cause.accountCode {
+			err = cmp.Or(err, fmt.Errorf("expected the cause %d and the account code %d", cause.freezeCause, cause.accountCode))
+		}
+		m.addVersion(request.From, event.Height).applyControl(cause)
 	case api.Kind_KIND_SET_LIMITS:
 		if !proto.Equal(event.Limits, cause.limits) {
 			err = cmp.Or(err, fmt.Errorf("expected the limits {%v}", cause.limits))
@@ -220,7 +247,11 @@ func (m *model) applyEvent(event *api.TransferEvent, cause *submission, executed
 		m.addVersion(request.From, event.Height).isClosed = true
 	case api.Kind_KIND_HOLD:
 		m.openHolds[getKey(request)] = request
-		m.addVersion(request.From, event.Height).held += int64(request.Amount)
+		version := m.addVersion(request.From, event.Height)
+		version.held += int64(request.Amount)
+		if version.hasDailyLimit && executed.Format >= firstAsOfVersion {
+			m.holdRestarts[getKey(request)] = version.restartCount
+		}
 	case api.Kind_KIND_VOID:
 		return cmp.Or(err, m.endHold(event, 0))
 	case api.Kind_KIND_CAPTURE:
@@ -275,7 +306,14 @@ func (m *model) endHold(event *api.TransferEvent, requestedAmount uint64) error 
 	}
 	delete(m.openHolds, key)
 	m.holdEndings[key] = event
-	m.addVersion(hold.From, event.Height).held -= int64(hold.Amount)
+	version := m.addVersion(hold.From, event.Height)
+	version.held -= int64(hold.Amount)
+	if restartCount, isCounted := m.holdRestarts[key]; isCounted && restartCount == version.restartCount {
+		version.dailyDebits -= hold.Amount
+		if event.Transfer.Kind == api.Kind_KIND_CAPTURE {
+			version.dailyDebits += event.Transfer.Amount
+		}
+	}
 	if len(event.Transfer.Credits) == 0 && event.Transfer.To != hold.To || event.Transfer.Amount != cmp.Or(requestedAmount, hold.Amount) {
 		return fmt.Errorf("the payee or the amount does not follow from hold {%v}", hold)
 	}

@@ -38,6 +38,8 @@ type submission struct {
 	// limits is set for KIND_SET_LIMITS, and group for a member of a linked group.
 	limits *api.LimitChange
 	group  []*submission
+	// These are 0 unless the kind has that field.
+	freezeCause, accountCode uint32
 }
 
 func (s *submission) hasStatus(status api.Status) bool {
@@ -64,6 +66,10 @@ func listOperations(call *Call) (operations []*api.Transfer) {
 		appendChanges(api.Kind_KIND_UNFREEZE, request.Changes)
 	case *api.CloseAccountsRequest:
 		appendChanges(api.Kind_KIND_CLOSE_ACCOUNT, request.Changes)
+	case *api.SetAccountCodesRequest:
+		for _, change := range request.Changes {
+			operations = append(operations, &api.Transfer{Kind: api.Kind_KIND_SET_CODE, Id: change.Id, From: change.Account})
+		}
 	case *api.SetAccountLimitsRequest:
 		for _, change := range request.Changes {
 			operations = append(operations, &api.Transfer{Kind: api.Kind_KIND_SET_LIMITS, Id: change.Id, From: change.Account})
@@ -96,8 +102,13 @@ func (c *checker) addBatch(call *Call) (batch []*submission) {
 	var group []*submission
 	for index, request := range listOperations(call) {
 		s := &submission{call: call, request: request}
-		if changes, ok := call.Request.Message.(*api.SetAccountLimitsRequest); ok {
+		switch changes := call.Request.Message.(type) {
+		case *api.SetAccountLimitsRequest:
 			s.limits = changes.Changes[index]
+		case *api.SetAccountCodesRequest:
+			s.accountCode = changes.Changes[index].Code
+		case interface{ GetChanges() []*api.FreezeChange }:
+			s.freezeCause = changes.GetChanges()[index].Cause
 		}
 		if group = append(group, s); !request.Linked {
 			for position := 0; position < len(group) && len(group) > 1; position++ {

@@ -47,6 +47,12 @@ func (w *Workload) changeLimits(ctx context.Context, node int, wait api.Wait) {
 	w.observeReceipts([]*api.Transfer{{Id: change.Id, From: change.Account}}, response.GetReceipts())
 }
 
+func (w *Workload) changeCode(ctx context.Context, node int, wait api.Wait) {
+	change := &api.CodeChange{Id: newID(), Account: drawElement(w.accounts), Code: rand.Uint32N(3)}
+	response, _ := callUnary(ctx, w.recorder, node, service.SetAccountCodes, &api.SetAccountCodesRequest{Changes: []*api.CodeChange{change}, Wait: wait})
+	w.observeReceipts([]*api.Transfer{{Id: change.Id, From: change.Account}}, response.GetReceipts())
+}
+
 // closeOrUseAccount pays a closable account, or empties it and asks to close it. So closures race with payments.
 func (w *Workload) closeOrUseAccount(ctx context.Context, node int, wait api.Wait) {
 	closable, other := drawElement(w.closable), drawElement(w.accounts)

@@ -39,6 +39,8 @@ func (w *Workload) runWrite(ctx context.Context, node int) {
 		w.spendAfterRead(ctx, node, wait)
 	case percentile < 91:
 		w.cancelTransfer(ctx, node, wait)
+	case percentile < 92 && w.record.OpeningVersion >= firstAsOfVersion:
+		w.changeCode(ctx, node, wait)
 	case percentile < 96:
 		w.changeFreeze(ctx, node, wait)
 	default:
@@ -267,6 +269,9 @@ func (w *Workload) cancelTransfer(ctx context.Context, node int, wait api.Wait) 
 // changeFreeze freezes or unfreezes the first account only, so that most debits can succeed.
 func (w *Workload) changeFreeze(ctx context.Context, node int, wait api.Wait) {
 	changes := []*api.FreezeChange{{Id: newID(), Account: w.accounts[0]}}
+	if w.record.OpeningVersion >= firstAsOfVersion && rand.IntN(3) == 0 {
+		changes[0].Cause = 15
+	}
 	var response receiptList
 	if rand.IntN(3) == 0 {
 		response, _ = callUnary(ctx, w.recorder, node, service.FreezeAccounts, &api.FreezeAccountsRequest{Changes: changes, Wait: wait})

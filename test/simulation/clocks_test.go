@@ -108,9 +108,9 @@ func TestStepOfEveryClockChangesNoOutcome(t *testing.T) {
 		t.Run(fmt.Sprint(offset), func(t *testing.T) {
 			runScenario(t, func(s *simulation, leader, _ *machine) {
 				hold, briefHold := s.newExpiring(block.KindHold, 10, time.Hour), s.newExpiring(block.KindHold, 10, 8*time.Second)
-				limit := &block.Details{Extension: block.Extension{Limits: block.LimitChange{SetsDailyDebit: true, DailyDebit: 30}}}
+				limit := &block.Details{Extension: block.Extension{Limits: block.LimitChange{SetsDailyDebit: true, DailyDebit: 20}}}
+				s.requireResult(briefHold, block.ResultOK) // It precedes the limit, so its expiry releases nothing.
 				s.requireResult(&block.Operation{Kind: block.KindSetLimits, ID: s.generator.drawID(), From: hold.From, Details: limit}, block.ResultOK)
-				s.requireResult(briefHold, block.ResultOK)
 				s.requireResult(hold, block.ResultOK)
 
 				correctClocks := stepClocks(offset, s.listMachines()...)

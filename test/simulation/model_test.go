@@ -7,16 +7,17 @@ import (
 	"slices"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/state"
 )
 
 // model is the reference ledger: plain maps, written from the documented rules. It shares only data
 // types with the product.
 type model struct {
-	// lateDebits has, by payer and day of ordering, what has counted against a daily limit on an earlier day.
-	lateDebits map[payerDay]uint64
-	shardCount int
-	supply     int64
-	accounts   map[block.AccountID]modelAccount
+	// debitHistories has what a read does not show of each payer's counters.
+	debitHistories map[block.AccountID]debitHistory
+	shardCount     int
+	supply         int64
+	accounts       map[block.AccountID]modelAccount
 	// states has the accounts at each height.
 	states  []map[block.AccountID]modelAccount
 	shards  []modelShard
@@ -30,11 +31,13 @@ type model struct {
 
 // modelAccount is what a read shows. balance includes incoming and held, and is negative for a debt.
 type modelAccount struct {
-	balance                                         int64
-	incoming, held                                  uint64
-	overdraftLimit, dailyLimit, dailyDebits         uint64
-	debitDay                                        uint32
-	exists, frozen, treasury, closed, hasDailyLimit bool
+	balance                        int64
+	incoming, held, overdraftLimit uint64
+	limits                         block.Limits
+	counters                       [block.MaxBalanceLimit]state.Counter
+	code                           uint16
+	freezeCauses                   block.FreezeCauses
+	exists, treasury, closed       bool
 }
 
 // getSpendable leaves out incoming, which the account's shard has not consumed.
@@ -42,33 +45,11 @@ func (a modelAccount) getSpendable() int64 {
 	return a.balance + int64(a.overdraftLimit) - int64(a.incoming+a.held)
 }
 
-func computeDay(at block.Timestamp) uint32 { return uint32(at.Time().Unix() / (24 * 60 * 60)) }
-
-// addDailyDebit returns the payer after the operation of entry has counted against its daily limit.
-func (m *model) addDailyDebit(entry *block.Entry, operation *block.Operation) modelAccount {
-	a := m.accounts[operation.From]
-	if !a.hasDailyLimit {
-		return a
-	}
-	if day := computeDay(entry.Header.Timestamp); day != a.debitDay {
-		if a.debitDay, a.dailyDebits = day, 0; entry.Header.Format >= block.Format4 {
-			a.dailyDebits = m.lateDebits[payerDay{operation.From, day}]
-		}
-	}
-	a.dailyDebits += operation.Amount
-	return a
-}
-
 type modelShard struct {
 	entries []block.Entry
 	inbox   []block.InboxSegment
 	// nextAccount is the ID that the next creation gets.
 	nextAccount block.AccountID
-}
-
-type payerDay struct {
-	payer block.AccountID
-	day   uint32
 }
 
 type payment struct {
@@ -88,13 +69,15 @@ type record struct {
 	// holdEnding and holdEndHeight are set once a hold has ended.
 	holdEnding    block.Kind
 	holdEndHeight block.Height
+	// counted, for a hold, has the debitHistory.restarts of the counters that it has raised.
+	counted map[block.LimitKind]int
 }
 
 func newModel(shardCount int, genesis map[block.AccountID]modelAccount) *model {
 	m := &model{
 		shardCount: shardCount, accounts: maps.Clone(genesis), states: []map[block.AccountID]modelAccount{genesis},
 		shards: make([]modelShard, shardCount), records: map[block.Key]*record{}, refundable: map[payment]uint64{},
-		statements: map[block.AccountID][]statementLine{}, lateDebits: map[payerDay]uint64{},
+		statements: map[block.AccountID][]statementLine{}, debitHistories: map[block.AccountID]debitHistory{},
 	}
 	for id, account := range genesis {
 		m.supply += account.balance
@@ -245,21 +228,21 @@ func (m *model) listRejections(entry *block.Entry, operation *block.Operation) [
 	case block.KindTransfer, block.KindSplit, block.KindHold:
 		if !operation.GetDetails().Force {
 			rejectIf(payer.closed, block.ResultAccountClosed)
-			rejectIf(payer.frozen, block.ResultFrozen)
+			rejectIf(payer.freezeCauses != 0, block.ResultFrozen)
 			rejectIf(int64(operation.Amount) > payer.getSpendable(), block.ResultInsufficientFunds)
-			rejectIf(payer.hasDailyLimit && m.addDailyDebit(entry, operation).dailyDebits > payer.dailyLimit, block.ResultExceedsDebitLimit)
+			rejectIf(operation.Amount > m.getRoom(operation.From, debitLimits, entry.Header.Timestamp), block.ResultExceedsDebitLimit)
 		}
 	case block.KindCloseAccount:
 		rejectIf(payer.balance != int64(payer.incoming) || payer.held != 0, block.ResultAccountNotEmpty)
 		fallthrough
-	case block.KindSetLimits:
+	case block.KindSetLimits, block.KindSetCode:
 		rejectIf(payer.closed, block.ResultAccountClosed)
 	case block.KindCapture, block.KindVoid, block.KindExpireHold:
 		hold := m.records[target]
 		isOpen := hold != nil && hold.isOpenHold() && isExpired(hold.operation) == (operation.Kind == block.KindExpireHold)
 		rejectIf(!isOpen, block.ResultHoldNotOpen)
 		rejectIf(isOpen && operation.Amount > hold.operation.Amount, block.ResultExceedsHold)
-		rejectIf(operation.Kind == block.KindCapture && payer.frozen, block.ResultFrozen)
+		rejectIf(operation.Kind == block.KindCapture && payer.freezeCauses != 0, block.ResultFrozen)
 	default:
 	}
 	return reasons
@@ -289,22 +272,15 @@ func (m *model) findFundedHeight(shard *modelShard, rejected *block.Operation) b
 
 func (m *model) applyEffects(entry *block.Entry, operation *block.Operation) error {
 	details := operation.GetDetails()
-	if kind := operation.Kind; !details.Force && (kind == block.KindTransfer || kind == block.KindSplit || kind == block.KindHold || kind == block.KindRefund) {
-		m.accounts[operation.From] = m.addDailyDebit(entry, operation)
-		if day := computeDay(entry.Timestamp); day > computeDay(entry.Header.Timestamp) {
-			m.lateDebits[payerDay{operation.From, day}] += operation.Amount
-		}
-	}
-	if operation.Kind == block.KindSetLimits && !m.accounts[operation.From].hasDailyLimit {
-		// A new limit counts no earlier debit.
-		maps.DeleteFunc(m.lateDebits, func(key payerDay, _ uint64) bool { return key.payer == operation.From })
-	}
+	m.countDebit(entry, operation)
 	legs := details.Legs
 	switch operation.Kind {
 	case block.KindTransfer, block.KindRefund:
 		legs = []block.Leg{{To: operation.To, Amount: operation.Amount}}
 	case block.KindSetLimits:
-		m.updateAccount(operation.From, func(payer *modelAccount) { payer.setLimits(details.Limits, entry.Header.Format) })
+		m.setLimits(operation.From, details)
+	case block.KindSetCode:
+		m.updateAccount(operation.From, func(payer *modelAccount) { payer.code = details.AccountCode })
 	case block.KindCloseAccount:
 		m.updateAccount(operation.From, func(payer *modelAccount) { payer.closed = true })
 	case block.KindHold:
@@ -316,14 +292,17 @@ func (m *model) applyEffects(entry *block.Entry, operation *block.Operation) err
 		if operation.Kind == block.KindCapture && len(legs) == 0 {
 			legs = []block.Leg{{To: hold.operation.To, Amount: cmp.Or(operation.Amount, hold.operation.Amount)}}
 		}
-	case block.KindFreeze, block.KindUnfreeze:
-		m.updateAccount(operation.From, func(payer *modelAccount) { payer.frozen = operation.Kind == block.KindFreeze })
+		m.releaseDebit(hold, legs)
+	case block.KindFreeze:
+		m.updateAccount(operation.From, func(payer *modelAccount) { payer.freezeCauses |= 1 << details.FreezeCause })
+	case block.KindUnfreeze:
+		m.updateAccount(operation.From, func(payer *modelAccount) { payer.freezeCauses &^= 1 << details.FreezeCause })
 	case block.KindCreateAccount:
 		shard := &m.shards[details.Shard]
 		if details.Shard != entry.Header.Shard || details.Resolved.Account != shard.nextAccount {
 			return fmt.Errorf("created account %d, expected %d", details.Resolved.Account, shard.nextAccount)
 		}
-		m.accounts[shard.nextAccount] = modelAccount{exists: true, treasury: details.Treasury}
+		m.accounts[shard.nextAccount] = modelAccount{exists: true, treasury: details.Treasury, code: details.AccountCode}
 		shard.nextAccount += block.AccountID(m.shardCount)
 	default:
 	}
@@ -334,19 +313,6 @@ func (m *model) applyEffects(entry *block.Entry, operation *block.Operation) err
 		m.moveMoney(entry.Height, operation, leg)
 	}
 	return nil
-}
-
-func (a *modelAccount) setLimits(change block.LimitChange, format block.Format) {
-	if change.SetsOverdraft {
-		a.overdraftLimit = change.Overdraft
-	}
-	if change.SetsDailyDebit && change.DailyDebit == block.NoLimit {
-		if a.hasDailyLimit, a.dailyLimit = false, 0; format >= block.Format4 {
-			a.dailyDebits, a.debitDay = 0, 0
-		}
-	} else if change.SetsDailyDebit {
-		a.hasDailyLimit, a.dailyLimit = true, change.DailyDebit
-	}
 }
 
 func (m *model) moveMoney(height block.Height, operation *block.Operation, leg block.Leg) {

@@ -1,10 +1,12 @@
 package simulation
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/platform/simulator"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 )
 
 // generator draws operations. Few accounts and amounts near their balances make rejections common, and
@@ -108,8 +110,35 @@ func (g *generator) drawNewOperation() *block.Operation {
 		g.fillPayment(operation, block.KindTransfer, 0.1)
 		g.payments = append(g.payments, operation)
 	}
+	if operation.Kind > block.KindCancel && cmp.Or(g.activeVersion, version.Max) >= version.V5 {
+		g.addControlFields(operation)
+	}
 	return operation
 }
+
+// addControlFields gives a change of an account the fields of cluster version 5.
+func (g *generator) addControlFields(operation *block.Operation) {
+	details := *operation.GetDetails()
+	switch operation.Kind {
+	case block.KindCreateAccount:
+		details.AccountCode = g.drawCode()
+	case block.KindFreeze, block.KindUnfreeze:
+		details.FreezeCause = drawElement[uint8](g.Scheduler, 0, 0, 0, block.MaxFreezeCause)
+	case block.KindSetLimits:
+		changes := details.GetLimitChanges()
+		for kind := block.MonthlyDebitLimit; kind <= block.MonthlyDebitLimit; kind++ {
+			changes[kind] = drawElement(g.Scheduler, 0, block.RemovedLimit, block.RemovedLimit, block.NewLimit(5*g.drawAmount()))
+		}
+		details.SetLimitChanges(changes)
+		if g.DrawBool(0.3) {
+			operation.Kind, details = block.KindSetCode, block.Details{RequestFields: block.RequestFields{AccountCode: g.drawCode()}}
+		}
+	default:
+	}
+	operation.Details = &details
+}
+
+func (g *generator) drawCode() uint16 { return drawElement[uint16](g.Scheduler, 0, 1, 2) }
 
 func (g *generator) fillLimitChange(operation *block.Operation) {
 	var change block.LimitChange

@@ -66,9 +66,9 @@ func (s *simulation) readAccounts(target *machine, call invocation, ids []block.
 		for index, result := range results {
 			accounts[index] = modelAccount{
 				balance: result.GetNetBalance(), incoming: result.Incoming, held: result.Held,
-				exists: result.Exists, frozen: result.Frozen, treasury: result.Treasury, closed: result.Closed,
-				overdraftLimit: result.OverdraftLimit, hasDailyLimit: result.HasDailyLimit, dailyLimit: result.DailyDebitLimit,
-				dailyDebits: result.DailyDebits, debitDay: result.DebitDay,
+				exists: result.Exists, freezeCauses: result.FreezeCauses, code: result.Code, treasury: result.Treasury, closed: result.Closed,
+				overdraftLimit: result.OverdraftLimit, limits: result.Limits,
+				counters: result.Counters,
 			}
 		}
 		s.deferCheckAt(height, func(reference *model) error {

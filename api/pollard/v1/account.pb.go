@@ -36,22 +36,37 @@ type Account struct {
 	Held uint64 `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
 	// balance - held, and never below 0. A payment may also use overdraft_limit.
 	Available uint64 `protobuf:"varint,5,opt,name=available,proto3" json:"available,omitempty"`
-	Frozen    bool   `protobuf:"varint,6,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	// True while freeze_causes has an element.
+	Frozen bool `protobuf:"varint,6,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	// Only a token with the treasury scope may debit a treasury account.
 	Treasury bool `protobuf:"varint,7,opt,name=treasury,proto3" json:"treasury,omitempty"`
 	// What the account owes. balance - overdrawn sums to the supply over all accounts.
 	Overdrawn uint64 `protobuf:"varint,8,opt,name=overdrawn,proto3" json:"overdrawn,omitempty"`
 	// How far the account's own payments and holds may go below a balance of 0.
 	OverdraftLimit uint64 `protobuf:"varint,9,opt,name=overdraft_limit,json=overdraftLimit,proto3" json:"overdraft_limit,omitempty"`
-	// Unset if the account has no daily limit.
-	DailyDebitLimit *uint64 `protobuf:"varint,10,opt,name=daily_debit_limit,json=dailyDebitLimit,proto3,oneof" json:"daily_debit_limit,omitempty"`
-	// What has counted against the daily limit on the UTC day daily_debits_day, such as 2030-01-31, which is
-	// the last day on which anything has.
-	DailyDebits    uint64 `protobuf:"varint,11,opt,name=daily_debits,json=dailyDebits,proto3" json:"daily_debits,omitempty"`
-	DailyDebitsDay string `protobuf:"bytes,12,opt,name=daily_debits_day,json=dailyDebitsDay,proto3" json:"daily_debits_day,omitempty"`
-	Closed         bool   `protobuf:"varint,13,opt,name=closed,proto3" json:"closed,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The account's own limits, each unset if it has none. See LimitChange.
+	DailyDebitLimit    *uint64 `protobuf:"varint,10,opt,name=daily_debit_limit,json=dailyDebitLimit,proto3,oneof" json:"daily_debit_limit,omitempty"`
+	MonthlyDebitLimit  *uint64 `protobuf:"varint,16,opt,name=monthly_debit_limit,json=monthlyDebitLimit,proto3,oneof" json:"monthly_debit_limit,omitempty"`
+	DailyCreditLimit   *uint64 `protobuf:"varint,17,opt,name=daily_credit_limit,json=dailyCreditLimit,proto3,oneof" json:"daily_credit_limit,omitempty"`
+	MonthlyCreditLimit *uint64 `protobuf:"varint,18,opt,name=monthly_credit_limit,json=monthlyCreditLimit,proto3,oneof" json:"monthly_credit_limit,omitempty"`
+	MaxBalance         *uint64 `protobuf:"varint,19,opt,name=max_balance,json=maxBalance,proto3,oneof" json:"max_balance,omitempty"`
+	// What has counted against each limit in the last period in which anything has: a day such as 2030-01-31, or a month
+	// such as 2030-01. The credits leave out incoming.
+	DailyDebits         uint64 `protobuf:"varint,11,opt,name=daily_debits,json=dailyDebits,proto3" json:"daily_debits,omitempty"`
+	DailyDebitsDay      string `protobuf:"bytes,12,opt,name=daily_debits_day,json=dailyDebitsDay,proto3" json:"daily_debits_day,omitempty"`
+	MonthlyDebits       uint64 `protobuf:"varint,20,opt,name=monthly_debits,json=monthlyDebits,proto3" json:"monthly_debits,omitempty"`
+	MonthlyDebitsMonth  string `protobuf:"bytes,21,opt,name=monthly_debits_month,json=monthlyDebitsMonth,proto3" json:"monthly_debits_month,omitempty"`
+	DailyCredits        uint64 `protobuf:"varint,22,opt,name=daily_credits,json=dailyCredits,proto3" json:"daily_credits,omitempty"`
+	DailyCreditsDay     string `protobuf:"bytes,23,opt,name=daily_credits_day,json=dailyCreditsDay,proto3" json:"daily_credits_day,omitempty"`
+	MonthlyCredits      uint64 `protobuf:"varint,24,opt,name=monthly_credits,json=monthlyCredits,proto3" json:"monthly_credits,omitempty"`
+	MonthlyCreditsMonth string `protobuf:"bytes,25,opt,name=monthly_credits_month,json=monthlyCreditsMonth,proto3" json:"monthly_credits_month,omitempty"`
+	Closed              bool   `protobuf:"varint,13,opt,name=closed,proto3" json:"closed,omitempty"`
+	// The caller's type of the account, from 0 to 65,535.
+	Code uint32 `protobuf:"varint,14,opt,name=code,proto3" json:"code,omitempty"`
+	// The causes that freeze the account, in ascending order.
+	FreezeCauses  []uint32 `protobuf:"varint,15,rep,packed,name=freeze_causes,json=freezeCauses,proto3" json:"freeze_causes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
@@ -154,6 +169,34 @@ func (x *Account) GetDailyDebitLimit() uint64 {
 	return 0
 }
 
+func (x *Account) GetMonthlyDebitLimit() uint64 {
+	if x != nil && x.MonthlyDebitLimit != nil {
+		return *x.MonthlyDebitLimit
+	}
+	return 0
+}
+
+func (x *Account) GetDailyCreditLimit() uint64 {
+	if x != nil && x.DailyCreditLimit != nil {
+		return *x.DailyCreditLimit
+	}
+	return 0
+}
+
+func (x *Account) GetMonthlyCreditLimit() uint64 {
+	if x != nil && x.MonthlyCreditLimit != nil {
+		return *x.MonthlyCreditLimit
+	}
+	return 0
+}
+
+func (x *Account) GetMaxBalance() uint64 {
+	if x != nil && x.MaxBalance != nil {
+		return *x.MaxBalance
+	}
+	return 0
+}
+
 func (x *Account) GetDailyDebits() uint64 {
 	if x != nil {
 		return x.DailyDebits
@@ -168,11 +211,67 @@ func (x *Account) GetDailyDebitsDay() string {
 	return ""
 }
 
+func (x *Account) GetMonthlyDebits() uint64 {
+	if x != nil {
+		return x.MonthlyDebits
+	}
+	return 0
+}
+
+func (x *Account) GetMonthlyDebitsMonth() string {
+	if x != nil {
+		return x.MonthlyDebitsMonth
+	}
+	return ""
+}
+
+func (x *Account) GetDailyCredits() uint64 {
+	if x != nil {
+		return x.DailyCredits
+	}
+	return 0
+}
+
+func (x *Account) GetDailyCreditsDay() string {
+	if x != nil {
+		return x.DailyCreditsDay
+	}
+	return ""
+}
+
+func (x *Account) GetMonthlyCredits() uint64 {
+	if x != nil {
+		return x.MonthlyCredits
+	}
+	return 0
+}
+
+func (x *Account) GetMonthlyCreditsMonth() string {
+	if x != nil {
+		return x.MonthlyCreditsMonth
+	}
+	return ""
+}
+
 func (x *Account) GetClosed() bool {
 	if x != nil {
 		return x.Closed
 	}
 	return false
+}
+
+func (x *Account) GetCode() uint32 {
+	if x != nil {
+		return x.Code
+	}
+	return 0
+}
+
+func (x *Account) GetFreezeCauses() []uint32 {
+	if x != nil {
+		return x.FreezeCauses
+	}
+	return nil
 }
 
 // NewAccount is a request for an account. Its identity is (shard, id), permanently: the same request
@@ -194,7 +293,9 @@ type NewAccount struct {
 	Treasury bool `protobuf:"varint,5,opt,name=treasury,proto3" json:"treasury,omitempty"`
 	// The reference names one account in the whole ledger: if it already does, that account is returned, whatever
 	// the placement. The identity is then the reference, and id is not used.
-	Unique        bool `protobuf:"varint,6,opt,name=unique,proto3" json:"unique,omitempty"`
+	Unique bool `protobuf:"varint,6,opt,name=unique,proto3" json:"unique,omitempty"`
+	// The caller's type of the account, from 0 to 65,535, such as a KYC tier.
+	Code          uint32 `protobuf:"varint,7,opt,name=code,proto3" json:"code,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -280,6 +381,13 @@ func (x *NewAccount) GetUnique() bool {
 		return x.Unique
 	}
 	return false
+}
+
+func (x *NewAccount) GetCode() uint32 {
+	if x != nil {
+		return x.Code
+	}
+	return 0
 }
 
 type isNewAccount_Placement interface {
@@ -551,7 +659,9 @@ type FreezeChange struct {
 	Id      string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Account uint64 `protobuf:"varint,2,opt,name=account,proto3" json:"account,omitempty"`
 	// The caller's text, at most 128 bytes.
-	Reference     string `protobuf:"bytes,3,opt,name=reference,proto3" json:"reference,omitempty"`
+	Reference string `protobuf:"bytes,3,opt,name=reference,proto3" json:"reference,omitempty"`
+	// For a freeze or an unfreeze: the caller's cause, from 0 to 15. An account is frozen while any cause is set.
+	Cause         uint32 `protobuf:"varint,4,opt,name=cause,proto3" json:"cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -605,6 +715,13 @@ func (x *FreezeChange) GetReference() string {
 		return x.Reference
 	}
 	return ""
+}
+
+func (x *FreezeChange) GetCause() uint32 {
+	if x != nil {
+		return x.Cause
+	}
+	return 0
 }
 
 type FreezeAccountsRequest struct {
@@ -1675,6 +1792,176 @@ func (x *SetAccountLimitsResponse) GetReceipts() []*Receipt {
 	return nil
 }
 
+// CodeChange moves an account to another type. Its identity is (account, id), in the same namespace as the account's transfers.
+type CodeChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A UUID that the caller chooses.
+	Id      string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Account uint64 `protobuf:"varint,2,opt,name=account,proto3" json:"account,omitempty"`
+	// From 0 to 65,535.
+	Code uint32 `protobuf:"varint,3,opt,name=code,proto3" json:"code,omitempty"`
+	// The caller's text for the record.
+	Reference     string `protobuf:"bytes,4,opt,name=reference,proto3" json:"reference,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CodeChange) Reset() {
+	*x = CodeChange{}
+	mi := &file_pollard_v1_account_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CodeChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CodeChange) ProtoMessage() {}
+
+func (x *CodeChange) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_account_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CodeChange.ProtoReflect.Descriptor instead.
+func (*CodeChange) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_account_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *CodeChange) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *CodeChange) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *CodeChange) GetCode() uint32 {
+	if x != nil {
+		return x.Code
+	}
+	return 0
+}
+
+func (x *CodeChange) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+type SetAccountCodesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 1 to 8,192 elements.
+	Changes       []*CodeChange `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	Wait          Wait          `protobuf:"varint,2,opt,name=wait,proto3,enum=pollard.v1.Wait" json:"wait,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetAccountCodesRequest) Reset() {
+	*x = SetAccountCodesRequest{}
+	mi := &file_pollard_v1_account_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetAccountCodesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetAccountCodesRequest) ProtoMessage() {}
+
+func (x *SetAccountCodesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_account_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetAccountCodesRequest.ProtoReflect.Descriptor instead.
+func (*SetAccountCodesRequest) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_account_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *SetAccountCodesRequest) GetChanges() []*CodeChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *SetAccountCodesRequest) GetWait() Wait {
+	if x != nil {
+		return x.Wait
+	}
+	return Wait_WAIT_FINAL
+}
+
+type SetAccountCodesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In request order.
+	Receipts      []*Receipt `protobuf:"bytes,1,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetAccountCodesResponse) Reset() {
+	*x = SetAccountCodesResponse{}
+	mi := &file_pollard_v1_account_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetAccountCodesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetAccountCodesResponse) ProtoMessage() {}
+
+func (x *SetAccountCodesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_account_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetAccountCodesResponse.ProtoReflect.Descriptor instead.
+func (*SetAccountCodesResponse) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_account_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *SetAccountCodesResponse) GetReceipts() []*Receipt {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
 type CloseAccountsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From 1 to 8,192 elements.
@@ -1686,7 +1973,7 @@ type CloseAccountsRequest struct {
 
 func (x *CloseAccountsRequest) Reset() {
 	*x = CloseAccountsRequest{}
-	mi := &file_pollard_v1_account_proto_msgTypes[26]
+	mi := &file_pollard_v1_account_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1985,7 @@ func (x *CloseAccountsRequest) String() string {
 func (*CloseAccountsRequest) ProtoMessage() {}
 
 func (x *CloseAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_account_proto_msgTypes[26]
+	mi := &file_pollard_v1_account_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1998,7 @@ func (x *CloseAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseAccountsRequest.ProtoReflect.Descriptor instead.
 func (*CloseAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_account_proto_rawDescGZIP(), []int{26}
+	return file_pollard_v1_account_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CloseAccountsRequest) GetChanges() []*FreezeChange {
@@ -1738,7 +2025,7 @@ type CloseAccountsResponse struct {
 
 func (x *CloseAccountsResponse) Reset() {
 	*x = CloseAccountsResponse{}
-	mi := &file_pollard_v1_account_proto_msgTypes[27]
+	mi := &file_pollard_v1_account_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1750,7 +2037,7 @@ func (x *CloseAccountsResponse) String() string {
 func (*CloseAccountsResponse) ProtoMessage() {}
 
 func (x *CloseAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pollard_v1_account_proto_msgTypes[27]
+	mi := &file_pollard_v1_account_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1763,7 +2050,7 @@ func (x *CloseAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseAccountsResponse.ProtoReflect.Descriptor instead.
 func (*CloseAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_pollard_v1_account_proto_rawDescGZIP(), []int{27}
+	return file_pollard_v1_account_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CloseAccountsResponse) GetReceipts() []*Receipt {
@@ -1778,7 +2065,7 @@ var File_pollard_v1_account_proto protoreflect.FileDescriptor
 const file_pollard_v1_account_proto_rawDesc = "" +
 	"\n" +
 	"\x18pollard/v1/account.proto\x12\n" +
-	"pollard.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x19pollard/v1/transfer.proto\"\xa8\x03\n" +
+	"pollard.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x19pollard/v1/transfer.proto\"\x85\b\n" +
 	"\aAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\abalance\x18\x02 \x01(\x04R\abalance\x12\x1a\n" +
@@ -1790,11 +2077,28 @@ const file_pollard_v1_account_proto_rawDesc = "" +
 	"\toverdrawn\x18\b \x01(\x04R\toverdrawn\x12'\n" +
 	"\x0foverdraft_limit\x18\t \x01(\x04R\x0eoverdraftLimit\x12/\n" +
 	"\x11daily_debit_limit\x18\n" +
-	" \x01(\x04H\x00R\x0fdailyDebitLimit\x88\x01\x01\x12!\n" +
+	" \x01(\x04H\x00R\x0fdailyDebitLimit\x88\x01\x01\x123\n" +
+	"\x13monthly_debit_limit\x18\x10 \x01(\x04H\x01R\x11monthlyDebitLimit\x88\x01\x01\x121\n" +
+	"\x12daily_credit_limit\x18\x11 \x01(\x04H\x02R\x10dailyCreditLimit\x88\x01\x01\x125\n" +
+	"\x14monthly_credit_limit\x18\x12 \x01(\x04H\x03R\x12monthlyCreditLimit\x88\x01\x01\x12$\n" +
+	"\vmax_balance\x18\x13 \x01(\x04H\x04R\n" +
+	"maxBalance\x88\x01\x01\x12!\n" +
 	"\fdaily_debits\x18\v \x01(\x04R\vdailyDebits\x12(\n" +
-	"\x10daily_debits_day\x18\f \x01(\tR\x0edailyDebitsDay\x12\x16\n" +
-	"\x06closed\x18\r \x01(\bR\x06closedB\x14\n" +
-	"\x12_daily_debit_limit\"\xb1\x01\n" +
+	"\x10daily_debits_day\x18\f \x01(\tR\x0edailyDebitsDay\x12%\n" +
+	"\x0emonthly_debits\x18\x14 \x01(\x04R\rmonthlyDebits\x120\n" +
+	"\x14monthly_debits_month\x18\x15 \x01(\tR\x12monthlyDebitsMonth\x12#\n" +
+	"\rdaily_credits\x18\x16 \x01(\x04R\fdailyCredits\x12*\n" +
+	"\x11daily_credits_day\x18\x17 \x01(\tR\x0fdailyCreditsDay\x12'\n" +
+	"\x0fmonthly_credits\x18\x18 \x01(\x04R\x0emonthlyCredits\x122\n" +
+	"\x15monthly_credits_month\x18\x19 \x01(\tR\x13monthlyCreditsMonth\x12\x16\n" +
+	"\x06closed\x18\r \x01(\bR\x06closed\x12\x12\n" +
+	"\x04code\x18\x0e \x01(\rR\x04code\x12#\n" +
+	"\rfreeze_causes\x18\x0f \x03(\rR\ffreezeCausesB\x14\n" +
+	"\x12_daily_debit_limitB\x16\n" +
+	"\x14_monthly_debit_limitB\x15\n" +
+	"\x13_daily_credit_limitB\x17\n" +
+	"\x15_monthly_credit_limitB\x0e\n" +
+	"\f_max_balance\"\xc5\x01\n" +
 	"\n" +
 	"NewAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
@@ -1802,7 +2106,8 @@ const file_pollard_v1_account_proto_rawDesc = "" +
 	"\x05shard\x18\x03 \x01(\rH\x00R\x05shard\x12\x1c\n" +
 	"\bneighbor\x18\x04 \x01(\x04H\x00R\bneighbor\x12\x1a\n" +
 	"\btreasury\x18\x05 \x01(\bR\btreasury\x12\x16\n" +
-	"\x06unique\x18\x06 \x01(\bR\x06uniqueB\v\n" +
+	"\x06unique\x18\x06 \x01(\bR\x06unique\x12\x12\n" +
+	"\x04code\x18\a \x01(\rR\x04codeB\v\n" +
 	"\tplacement\"K\n" +
 	"\x15CreateAccountsRequest\x122\n" +
 	"\baccounts\x18\x01 \x03(\v2\x16.pollard.v1.NewAccountR\baccounts\"\x83\x01\n" +
@@ -1827,11 +2132,12 @@ const file_pollard_v1_account_proto_rawDesc = "" +
 	"\baccounts\x18\x02 \x03(\v2\x13.pollard.v1.AccountR\baccounts\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x0f \x01(\rR\n" +
-	"generation\"V\n" +
+	"generation\"l\n" +
 	"\fFreezeChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\x04R\aaccount\x12\x1c\n" +
-	"\treference\x18\x03 \x01(\tR\treference\"q\n" +
+	"\treference\x18\x03 \x01(\tR\treference\x12\x14\n" +
+	"\x05cause\x18\x04 \x01(\rR\x05cause\"q\n" +
 	"\x15FreezeAccountsRequest\x122\n" +
 	"\achanges\x18\x01 \x03(\v2\x18.pollard.v1.FreezeChangeR\achanges\x12$\n" +
 	"\x04wait\x18\x02 \x01(\x0e2\x10.pollard.v1.WaitR\x04wait\"I\n" +
@@ -1908,6 +2214,17 @@ const file_pollard_v1_account_proto_rawDesc = "" +
 	"\achanges\x18\x01 \x03(\v2\x17.pollard.v1.LimitChangeR\achanges\x12$\n" +
 	"\x04wait\x18\x02 \x01(\x0e2\x10.pollard.v1.WaitR\x04wait\"K\n" +
 	"\x18SetAccountLimitsResponse\x12/\n" +
+	"\breceipts\x18\x01 \x03(\v2\x13.pollard.v1.ReceiptR\breceipts\"h\n" +
+	"\n" +
+	"CodeChange\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\x04R\aaccount\x12\x12\n" +
+	"\x04code\x18\x03 \x01(\rR\x04code\x12\x1c\n" +
+	"\treference\x18\x04 \x01(\tR\treference\"p\n" +
+	"\x16SetAccountCodesRequest\x120\n" +
+	"\achanges\x18\x01 \x03(\v2\x16.pollard.v1.CodeChangeR\achanges\x12$\n" +
+	"\x04wait\x18\x02 \x01(\x0e2\x10.pollard.v1.WaitR\x04wait\"J\n" +
+	"\x17SetAccountCodesResponse\x12/\n" +
 	"\breceipts\x18\x01 \x03(\v2\x13.pollard.v1.ReceiptR\breceipts\"p\n" +
 	"\x14CloseAccountsRequest\x122\n" +
 	"\achanges\x18\x01 \x03(\v2\x18.pollard.v1.FreezeChangeR\achanges\x12$\n" +
@@ -1927,7 +2244,7 @@ func file_pollard_v1_account_proto_rawDescGZIP() []byte {
 	return file_pollard_v1_account_proto_rawDescData
 }
 
-var file_pollard_v1_account_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_pollard_v1_account_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_pollard_v1_account_proto_goTypes = []any{
 	(*Account)(nil),                   // 0: pollard.v1.Account
 	(*NewAccount)(nil),                // 1: pollard.v1.NewAccount
@@ -1955,37 +2272,43 @@ var file_pollard_v1_account_proto_goTypes = []any{
 	(*LimitChange)(nil),               // 23: pollard.v1.LimitChange
 	(*SetAccountLimitsRequest)(nil),   // 24: pollard.v1.SetAccountLimitsRequest
 	(*SetAccountLimitsResponse)(nil),  // 25: pollard.v1.SetAccountLimitsResponse
-	(*CloseAccountsRequest)(nil),      // 26: pollard.v1.CloseAccountsRequest
-	(*CloseAccountsResponse)(nil),     // 27: pollard.v1.CloseAccountsResponse
-	(*Receipt)(nil),                   // 28: pollard.v1.Receipt
-	(Wait)(0),                         // 29: pollard.v1.Wait
-	(*timestamppb.Timestamp)(nil),     // 30: google.protobuf.Timestamp
+	(*CodeChange)(nil),                // 26: pollard.v1.CodeChange
+	(*SetAccountCodesRequest)(nil),    // 27: pollard.v1.SetAccountCodesRequest
+	(*SetAccountCodesResponse)(nil),   // 28: pollard.v1.SetAccountCodesResponse
+	(*CloseAccountsRequest)(nil),      // 29: pollard.v1.CloseAccountsRequest
+	(*CloseAccountsResponse)(nil),     // 30: pollard.v1.CloseAccountsResponse
+	(*Receipt)(nil),                   // 31: pollard.v1.Receipt
+	(Wait)(0),                         // 32: pollard.v1.Wait
+	(*timestamppb.Timestamp)(nil),     // 33: google.protobuf.Timestamp
 }
 var file_pollard_v1_account_proto_depIdxs = []int32{
 	1,  // 0: pollard.v1.CreateAccountsRequest.accounts:type_name -> pollard.v1.NewAccount
-	28, // 1: pollard.v1.CreateAccountsResponse.receipts:type_name -> pollard.v1.Receipt
+	31, // 1: pollard.v1.CreateAccountsResponse.receipts:type_name -> pollard.v1.Receipt
 	0,  // 2: pollard.v1.GetAccountsResponse.accounts:type_name -> pollard.v1.Account
 	6,  // 3: pollard.v1.FreezeAccountsRequest.changes:type_name -> pollard.v1.FreezeChange
-	29, // 4: pollard.v1.FreezeAccountsRequest.wait:type_name -> pollard.v1.Wait
-	28, // 5: pollard.v1.FreezeAccountsResponse.receipts:type_name -> pollard.v1.Receipt
+	32, // 4: pollard.v1.FreezeAccountsRequest.wait:type_name -> pollard.v1.Wait
+	31, // 5: pollard.v1.FreezeAccountsResponse.receipts:type_name -> pollard.v1.Receipt
 	6,  // 6: pollard.v1.UnfreezeAccountsRequest.changes:type_name -> pollard.v1.FreezeChange
-	29, // 7: pollard.v1.UnfreezeAccountsRequest.wait:type_name -> pollard.v1.Wait
-	28, // 8: pollard.v1.UnfreezeAccountsResponse.receipts:type_name -> pollard.v1.Receipt
+	32, // 7: pollard.v1.UnfreezeAccountsRequest.wait:type_name -> pollard.v1.Wait
+	31, // 8: pollard.v1.UnfreezeAccountsResponse.receipts:type_name -> pollard.v1.Receipt
 	13, // 9: pollard.v1.ListHoldsResponse.holds:type_name -> pollard.v1.Hold
-	30, // 10: pollard.v1.Hold.expires_at:type_name -> google.protobuf.Timestamp
+	33, // 10: pollard.v1.Hold.expires_at:type_name -> google.protobuf.Timestamp
 	16, // 11: pollard.v1.LoadReferencesRequest.references:type_name -> pollard.v1.AccountReference
 	16, // 12: pollard.v1.CheckReferencesRequest.references:type_name -> pollard.v1.AccountReference
 	23, // 13: pollard.v1.SetAccountLimitsRequest.changes:type_name -> pollard.v1.LimitChange
-	29, // 14: pollard.v1.SetAccountLimitsRequest.wait:type_name -> pollard.v1.Wait
-	28, // 15: pollard.v1.SetAccountLimitsResponse.receipts:type_name -> pollard.v1.Receipt
-	6,  // 16: pollard.v1.CloseAccountsRequest.changes:type_name -> pollard.v1.FreezeChange
-	29, // 17: pollard.v1.CloseAccountsRequest.wait:type_name -> pollard.v1.Wait
-	28, // 18: pollard.v1.CloseAccountsResponse.receipts:type_name -> pollard.v1.Receipt
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	32, // 14: pollard.v1.SetAccountLimitsRequest.wait:type_name -> pollard.v1.Wait
+	31, // 15: pollard.v1.SetAccountLimitsResponse.receipts:type_name -> pollard.v1.Receipt
+	26, // 16: pollard.v1.SetAccountCodesRequest.changes:type_name -> pollard.v1.CodeChange
+	32, // 17: pollard.v1.SetAccountCodesRequest.wait:type_name -> pollard.v1.Wait
+	31, // 18: pollard.v1.SetAccountCodesResponse.receipts:type_name -> pollard.v1.Receipt
+	6,  // 19: pollard.v1.CloseAccountsRequest.changes:type_name -> pollard.v1.FreezeChange
+	32, // 20: pollard.v1.CloseAccountsRequest.wait:type_name -> pollard.v1.Wait
+	31, // 21: pollard.v1.CloseAccountsResponse.receipts:type_name -> pollard.v1.Receipt
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_pollard_v1_account_proto_init() }
@@ -2011,7 +2334,7 @@ func file_pollard_v1_account_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pollard_v1_account_proto_rawDesc), len(file_pollard_v1_account_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

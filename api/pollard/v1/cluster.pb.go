@@ -1446,8 +1446,10 @@ type Block struct {
 	ProofBlockIndex uint32 `protobuf:"varint,17,opt,name=proof_block_index,json=proofBlockIndex,proto3" json:"proof_block_index,omitempty"`
 	// The cost of the proof: the iteration count of its delay function.
 	ProofIterations uint64 `protobuf:"varint,18,opt,name=proof_iterations,json=proofIterations,proto3" json:"proof_iterations,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The cluster version whose rules executed the block. It is 0 before version 5.
+	Format        uint32 `protobuf:"varint,19,opt,name=format,proto3" json:"format,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Block) Reset() {
@@ -1609,6 +1611,13 @@ func (x *Block) GetProofBlockIndex() uint32 {
 func (x *Block) GetProofIterations() uint64 {
 	if x != nil {
 		return x.ProofIterations
+	}
+	return 0
+}
+
+func (x *Block) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
 	}
 	return 0
 }
@@ -1892,7 +1901,7 @@ const file_pollard_v1_cluster_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"W\n" +
 	"\x12ListBlocksResponse\x12)\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x11.pollard.v1.BlockR\x06blocks\x12\x16\n" +
-	"\x06height\x18\x02 \x01(\x04R\x06height\"\xa5\x05\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\"\xbd\x05\n" +
 	"\x05Block\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
@@ -1920,7 +1929,8 @@ const file_pollard_v1_cluster_proto_rawDesc = "" +
 	"\x15proof_duration_micros\x18\x0f \x01(\x04R\x13proofDurationMicros\x12*\n" +
 	"\x11proof_block_count\x18\x10 \x01(\rR\x0fproofBlockCount\x12*\n" +
 	"\x11proof_block_index\x18\x11 \x01(\rR\x0fproofBlockIndex\x12)\n" +
-	"\x10proof_iterations\x18\x12 \x01(\x04R\x0fproofIterations\"\xba\x03\n" +
+	"\x10proof_iterations\x18\x12 \x01(\x04R\x0fproofIterations\x12\x16\n" +
+	"\x06format\x18\x13 \x01(\rR\x06format\"\xba\x03\n" +
 	"\rHistoryStatus\x12\x1a\n" +
 	"\blocation\x18\x01 \x01(\tR\blocation\x12B\n" +
 	"\x0flocal_retention\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x0elocalRetention\x12\x1a\n" +

@@ -604,7 +604,11 @@ type TransferEvent struct {
 	// The name of the token that submitted the operation. It is empty for an expiry, and in earlier releases' blocks.
 	Caller string `protobuf:"bytes,8,opt,name=caller,proto3" json:"caller,omitempty"`
 	// The request of KIND_SET_LIMITS.
-	Limits        *LimitChange `protobuf:"bytes,9,opt,name=limits,proto3" json:"limits,omitempty"`
+	Limits *LimitChange `protobuf:"bytes,9,opt,name=limits,proto3" json:"limits,omitempty"`
+	// The code of KIND_SET_CODE, and that of KIND_CREATE_ACCOUNT unless it is 0.
+	AccountCode *uint32 `protobuf:"varint,10,opt,name=account_code,json=accountCode,proto3,oneof" json:"account_code,omitempty"`
+	// The cause of KIND_FREEZE and KIND_UNFREEZE, unless it is 0.
+	Cause         *uint32 `protobuf:"varint,11,opt,name=cause,proto3,oneof" json:"cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -700,6 +704,20 @@ func (x *TransferEvent) GetLimits() *LimitChange {
 		return x.Limits
 	}
 	return nil
+}
+
+func (x *TransferEvent) GetAccountCode() uint32 {
+	if x != nil && x.AccountCode != nil {
+		return *x.AccountCode
+	}
+	return 0
+}
+
+func (x *TransferEvent) GetCause() uint32 {
+	if x != nil && x.Cause != nil {
+		return *x.Cause
+	}
+	return 0
 }
 
 type FindHeightRequest struct {
@@ -814,8 +832,8 @@ type ExportAccountsRequest struct {
 	Height *uint64 `protobuf:"varint,1,opt,name=height,proto3,oneof" json:"height,omitempty"`
 	// The lowest account ID to include, with which a broken stream is resumed.
 	FromId uint64 `protobuf:"varint,2,opt,name=from_id,json=fromId,proto3" json:"from_id,omitempty"`
-	// Lists every account in ids and balances, which encode several times faster, and in accounts only
-	// if another field than id, balance and available is set.
+	// Lists every account in ids, balances and codes, which encode several times faster, and in accounts only
+	// if it differs from a new account with that balance and code.
 	Compact bool `protobuf:"varint,3,opt,name=compact,proto3" json:"compact,omitempty"`
 	// The generation in which the caller learned the request's heights. The call fails with failed_precondition if
 	// a restore has lost one of them.
@@ -891,6 +909,8 @@ type ExportAccountsResponse struct {
 	// For a compact request: balances[i] belongs to ids[i].
 	Ids      []uint64 `protobuf:"varint,3,rep,packed,name=ids,proto3" json:"ids,omitempty"`
 	Balances []uint64 `protobuf:"varint,4,rep,packed,name=balances,proto3" json:"balances,omitempty"`
+	// The same for codes. It ends with the last code that is not 0.
+	Codes []uint32 `protobuf:"varint,5,rep,packed,name=codes,proto3" json:"codes,omitempty"`
 	// The cluster's generation, which changes with each restore.
 	Generation    uint32 `protobuf:"varint,15,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -951,6 +971,13 @@ func (x *ExportAccountsResponse) GetIds() []uint64 {
 func (x *ExportAccountsResponse) GetBalances() []uint64 {
 	if x != nil {
 		return x.Balances
+	}
+	return nil
+}
+
+func (x *ExportAccountsResponse) GetCodes() []uint32 {
+	if x != nil {
+		return x.Codes
 	}
 	return nil
 }
@@ -1627,7 +1654,7 @@ const file_pollard_v1_history_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x0f \x01(\rR\n" +
-	"generation\"\xcc\x02\n" +
+	"generation\"\xaa\x03\n" +
 	"\rTransferEvent\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x120\n" +
@@ -1637,7 +1664,12 @@ const file_pollard_v1_history_proto_rawDesc = "" +
 	"\bposition\x18\x06 \x01(\rR\bposition\x12\x18\n" +
 	"\aaccount\x18\a \x01(\x04R\aaccount\x12\x16\n" +
 	"\x06caller\x18\b \x01(\tR\x06caller\x12/\n" +
-	"\x06limits\x18\t \x01(\v2\x17.pollard.v1.LimitChangeR\x06limits\"C\n" +
+	"\x06limits\x18\t \x01(\v2\x17.pollard.v1.LimitChangeR\x06limits\x12&\n" +
+	"\faccount_code\x18\n" +
+	" \x01(\rH\x00R\vaccountCode\x88\x01\x01\x12\x19\n" +
+	"\x05cause\x18\v \x01(\rH\x01R\x05cause\x88\x01\x01B\x0f\n" +
+	"\r_account_codeB\b\n" +
+	"\x06_cause\"C\n" +
 	"\x11FindHeightRequest\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"b\n" +
 	"\x12FindHeightResponse\x12\x16\n" +
@@ -1654,12 +1686,13 @@ const file_pollard_v1_history_proto_rawDesc = "" +
 	"generation\x18\x0f \x01(\rH\x01R\n" +
 	"generation\x88\x01\x01B\t\n" +
 	"\a_heightB\r\n" +
-	"\v_generation\"\xaf\x01\n" +
+	"\v_generation\"\xc5\x01\n" +
 	"\x16ExportAccountsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12/\n" +
 	"\baccounts\x18\x02 \x03(\v2\x13.pollard.v1.AccountR\baccounts\x12\x10\n" +
 	"\x03ids\x18\x03 \x03(\x04R\x03ids\x12\x1a\n" +
-	"\bbalances\x18\x04 \x03(\x04R\bbalances\x12\x1e\n" +
+	"\bbalances\x18\x04 \x03(\x04R\bbalances\x12\x14\n" +
+	"\x05codes\x18\x05 \x03(\rR\x05codes\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x0f \x01(\rR\n" +
 	"generation\"m\n" +
@@ -1785,6 +1818,7 @@ func file_pollard_v1_history_proto_init() {
 	file_pollard_v1_transfer_proto_init()
 	file_pollard_v1_history_proto_msgTypes[0].OneofWrappers = []any{}
 	file_pollard_v1_history_proto_msgTypes[4].OneofWrappers = []any{}
+	file_pollard_v1_history_proto_msgTypes[6].OneofWrappers = []any{}
 	file_pollard_v1_history_proto_msgTypes[9].OneofWrappers = []any{}
 	file_pollard_v1_history_proto_msgTypes[11].OneofWrappers = []any{}
 	file_pollard_v1_history_proto_msgTypes[16].OneofWrappers = []any{}

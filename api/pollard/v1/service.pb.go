@@ -25,7 +25,7 @@ var File_pollard_v1_service_proto protoreflect.FileDescriptor
 const file_pollard_v1_service_proto_rawDesc = "" +
 	"\n" +
 	"\x18pollard/v1/service.proto\x12\n" +
-	"pollard.v1\x1a\x18pollard/v1/account.proto\x1a\x18pollard/v1/cluster.proto\x1a\x18pollard/v1/history.proto\x1a\x16pollard/v1/trace.proto\x1a\x19pollard/v1/transfer.proto2\xbb\x12\n" +
+	"pollard.v1\x1a\x18pollard/v1/account.proto\x1a\x18pollard/v1/cluster.proto\x1a\x18pollard/v1/history.proto\x1a\x16pollard/v1/trace.proto\x1a\x19pollard/v1/transfer.proto2\x97\x13\n" +
 	"\rLedgerService\x12Z\n" +
 	"\x0fCreateTransfers\x12\".pollard.v1.CreateTransfersRequest\x1a#.pollard.v1.CreateTransfersResponse\x12^\n" +
 	"\x0fSubmitTransfers\x12\".pollard.v1.SubmitTransfersRequest\x1a#.pollard.v1.SubmitTransfersResponse(\x010\x01\x12Z\n" +
@@ -41,7 +41,8 @@ const file_pollard_v1_service_proto_rawDesc = "" +
 	"\tListHolds\x12\x1c.pollard.v1.ListHoldsRequest\x1a\x1d.pollard.v1.ListHoldsResponse\x12W\n" +
 	"\x0eFreezeAccounts\x12!.pollard.v1.FreezeAccountsRequest\x1a\".pollard.v1.FreezeAccountsResponse\x12]\n" +
 	"\x10UnfreezeAccounts\x12#.pollard.v1.UnfreezeAccountsRequest\x1a$.pollard.v1.UnfreezeAccountsResponse\x12]\n" +
-	"\x10SetAccountLimits\x12#.pollard.v1.SetAccountLimitsRequest\x1a$.pollard.v1.SetAccountLimitsResponse\x12T\n" +
+	"\x10SetAccountLimits\x12#.pollard.v1.SetAccountLimitsRequest\x1a$.pollard.v1.SetAccountLimitsResponse\x12Z\n" +
+	"\x0fSetAccountCodes\x12\".pollard.v1.SetAccountCodesRequest\x1a#.pollard.v1.SetAccountCodesResponse\x12T\n" +
 	"\rCloseAccounts\x12 .pollard.v1.CloseAccountsRequest\x1a!.pollard.v1.CloseAccountsResponse\x12K\n" +
 	"\n" +
 	"GetRouting\x12\x1d.pollard.v1.GetRoutingRequest\x1a\x1e.pollard.v1.GetRoutingResponse\x12H\n" +
@@ -74,45 +75,47 @@ var file_pollard_v1_service_proto_goTypes = []any{
 	(*FreezeAccountsRequest)(nil),       // 12: pollard.v1.FreezeAccountsRequest
 	(*UnfreezeAccountsRequest)(nil),     // 13: pollard.v1.UnfreezeAccountsRequest
 	(*SetAccountLimitsRequest)(nil),     // 14: pollard.v1.SetAccountLimitsRequest
-	(*CloseAccountsRequest)(nil),        // 15: pollard.v1.CloseAccountsRequest
-	(*GetRoutingRequest)(nil),           // 16: pollard.v1.GetRoutingRequest
-	(*GetStatusRequest)(nil),            // 17: pollard.v1.GetStatusRequest
-	(*ListBlocksRequest)(nil),           // 18: pollard.v1.ListBlocksRequest
-	(*ListEntriesRequest)(nil),          // 19: pollard.v1.ListEntriesRequest
-	(*WatchTransfersRequest)(nil),       // 20: pollard.v1.WatchTransfersRequest
-	(*FindHeightRequest)(nil),           // 21: pollard.v1.FindHeightRequest
-	(*ExportAccountsRequest)(nil),       // 22: pollard.v1.ExportAccountsRequest
-	(*GetChainRequest)(nil),             // 23: pollard.v1.GetChainRequest
-	(*ListRawBlocksRequest)(nil),        // 24: pollard.v1.ListRawBlocksRequest
-	(*GetTransferEvidenceRequest)(nil),  // 25: pollard.v1.GetTransferEvidenceRequest
-	(*GetBalanceEvidenceRequest)(nil),   // 26: pollard.v1.GetBalanceEvidenceRequest
-	(*CreateTransfersResponse)(nil),     // 27: pollard.v1.CreateTransfersResponse
-	(*SubmitTransfersResponse)(nil),     // 28: pollard.v1.SubmitTransfersResponse
-	(*CancelTransfersResponse)(nil),     // 29: pollard.v1.CancelTransfersResponse
-	(*GetTransfersResponse)(nil),        // 30: pollard.v1.GetTransfersResponse
-	(*TraceTransferResponse)(nil),       // 31: pollard.v1.TraceTransferResponse
-	(*CreateAccountsResponse)(nil),      // 32: pollard.v1.CreateAccountsResponse
-	(*FindAccountsResponse)(nil),        // 33: pollard.v1.FindAccountsResponse
-	(*LoadReferencesResponse)(nil),      // 34: pollard.v1.LoadReferencesResponse
-	(*CheckReferencesResponse)(nil),     // 35: pollard.v1.CheckReferencesResponse
-	(*UpgradeReferencesResponse)(nil),   // 36: pollard.v1.UpgradeReferencesResponse
-	(*GetAccountsResponse)(nil),         // 37: pollard.v1.GetAccountsResponse
-	(*ListHoldsResponse)(nil),           // 38: pollard.v1.ListHoldsResponse
-	(*FreezeAccountsResponse)(nil),      // 39: pollard.v1.FreezeAccountsResponse
-	(*UnfreezeAccountsResponse)(nil),    // 40: pollard.v1.UnfreezeAccountsResponse
-	(*SetAccountLimitsResponse)(nil),    // 41: pollard.v1.SetAccountLimitsResponse
-	(*CloseAccountsResponse)(nil),       // 42: pollard.v1.CloseAccountsResponse
-	(*GetRoutingResponse)(nil),          // 43: pollard.v1.GetRoutingResponse
-	(*GetStatusResponse)(nil),           // 44: pollard.v1.GetStatusResponse
-	(*ListBlocksResponse)(nil),          // 45: pollard.v1.ListBlocksResponse
-	(*ListEntriesResponse)(nil),         // 46: pollard.v1.ListEntriesResponse
-	(*WatchTransfersResponse)(nil),      // 47: pollard.v1.WatchTransfersResponse
-	(*FindHeightResponse)(nil),          // 48: pollard.v1.FindHeightResponse
-	(*ExportAccountsResponse)(nil),      // 49: pollard.v1.ExportAccountsResponse
-	(*GetChainResponse)(nil),            // 50: pollard.v1.GetChainResponse
-	(*ListRawBlocksResponse)(nil),       // 51: pollard.v1.ListRawBlocksResponse
-	(*GetTransferEvidenceResponse)(nil), // 52: pollard.v1.GetTransferEvidenceResponse
-	(*GetBalanceEvidenceResponse)(nil),  // 53: pollard.v1.GetBalanceEvidenceResponse
+	(*SetAccountCodesRequest)(nil),      // 15: pollard.v1.SetAccountCodesRequest
+	(*CloseAccountsRequest)(nil),        // 16: pollard.v1.CloseAccountsRequest
+	(*GetRoutingRequest)(nil),           // 17: pollard.v1.GetRoutingRequest
+	(*GetStatusRequest)(nil),            // 18: pollard.v1.GetStatusRequest
+	(*ListBlocksRequest)(nil),           // 19: pollard.v1.ListBlocksRequest
+	(*ListEntriesRequest)(nil),          // 20: pollard.v1.ListEntriesRequest
+	(*WatchTransfersRequest)(nil),       // 21: pollard.v1.WatchTransfersRequest
+	(*FindHeightRequest)(nil),           // 22: pollard.v1.FindHeightRequest
+	(*ExportAccountsRequest)(nil),       // 23: pollard.v1.ExportAccountsRequest
+	(*GetChainRequest)(nil),             // 24: pollard.v1.GetChainRequest
+	(*ListRawBlocksRequest)(nil),        // 25: pollard.v1.ListRawBlocksRequest
+	(*GetTransferEvidenceRequest)(nil),  // 26: pollard.v1.GetTransferEvidenceRequest
+	(*GetBalanceEvidenceRequest)(nil),   // 27: pollard.v1.GetBalanceEvidenceRequest
+	(*CreateTransfersResponse)(nil),     // 28: pollard.v1.CreateTransfersResponse
+	(*SubmitTransfersResponse)(nil),     // 29: pollard.v1.SubmitTransfersResponse
+	(*CancelTransfersResponse)(nil),     // 30: pollard.v1.CancelTransfersResponse
+	(*GetTransfersResponse)(nil),        // 31: pollard.v1.GetTransfersResponse
+	(*TraceTransferResponse)(nil),       // 32: pollard.v1.TraceTransferResponse
+	(*CreateAccountsResponse)(nil),      // 33: pollard.v1.CreateAccountsResponse
+	(*FindAccountsResponse)(nil),        // 34: pollard.v1.FindAccountsResponse
+	(*LoadReferencesResponse)(nil),      // 35: pollard.v1.LoadReferencesResponse
+	(*CheckReferencesResponse)(nil),     // 36: pollard.v1.CheckReferencesResponse
+	(*UpgradeReferencesResponse)(nil),   // 37: pollard.v1.UpgradeReferencesResponse
+	(*GetAccountsResponse)(nil),         // 38: pollard.v1.GetAccountsResponse
+	(*ListHoldsResponse)(nil),           // 39: pollard.v1.ListHoldsResponse
+	(*FreezeAccountsResponse)(nil),      // 40: pollard.v1.FreezeAccountsResponse
+	(*UnfreezeAccountsResponse)(nil),    // 41: pollard.v1.UnfreezeAccountsResponse
+	(*SetAccountLimitsResponse)(nil),    // 42: pollard.v1.SetAccountLimitsResponse
+	(*SetAccountCodesResponse)(nil),     // 43: pollard.v1.SetAccountCodesResponse
+	(*CloseAccountsResponse)(nil),       // 44: pollard.v1.CloseAccountsResponse
+	(*GetRoutingResponse)(nil),          // 45: pollard.v1.GetRoutingResponse
+	(*GetStatusResponse)(nil),           // 46: pollard.v1.GetStatusResponse
+	(*ListBlocksResponse)(nil),          // 47: pollard.v1.ListBlocksResponse
+	(*ListEntriesResponse)(nil),         // 48: pollard.v1.ListEntriesResponse
+	(*WatchTransfersResponse)(nil),      // 49: pollard.v1.WatchTransfersResponse
+	(*FindHeightResponse)(nil),          // 50: pollard.v1.FindHeightResponse
+	(*ExportAccountsResponse)(nil),      // 51: pollard.v1.ExportAccountsResponse
+	(*GetChainResponse)(nil),            // 52: pollard.v1.GetChainResponse
+	(*ListRawBlocksResponse)(nil),       // 53: pollard.v1.ListRawBlocksResponse
+	(*GetTransferEvidenceResponse)(nil), // 54: pollard.v1.GetTransferEvidenceResponse
+	(*GetBalanceEvidenceResponse)(nil),  // 55: pollard.v1.GetBalanceEvidenceResponse
 }
 var file_pollard_v1_service_proto_depIdxs = []int32{
 	0,  // 0: pollard.v1.LedgerService.CreateTransfers:input_type -> pollard.v1.CreateTransfersRequest
@@ -130,47 +133,49 @@ var file_pollard_v1_service_proto_depIdxs = []int32{
 	12, // 12: pollard.v1.LedgerService.FreezeAccounts:input_type -> pollard.v1.FreezeAccountsRequest
 	13, // 13: pollard.v1.LedgerService.UnfreezeAccounts:input_type -> pollard.v1.UnfreezeAccountsRequest
 	14, // 14: pollard.v1.LedgerService.SetAccountLimits:input_type -> pollard.v1.SetAccountLimitsRequest
-	15, // 15: pollard.v1.LedgerService.CloseAccounts:input_type -> pollard.v1.CloseAccountsRequest
-	16, // 16: pollard.v1.LedgerService.GetRouting:input_type -> pollard.v1.GetRoutingRequest
-	17, // 17: pollard.v1.LedgerService.GetStatus:input_type -> pollard.v1.GetStatusRequest
-	18, // 18: pollard.v1.LedgerService.ListBlocks:input_type -> pollard.v1.ListBlocksRequest
-	19, // 19: pollard.v1.LedgerService.ListEntries:input_type -> pollard.v1.ListEntriesRequest
-	20, // 20: pollard.v1.LedgerService.WatchTransfers:input_type -> pollard.v1.WatchTransfersRequest
-	21, // 21: pollard.v1.LedgerService.FindHeight:input_type -> pollard.v1.FindHeightRequest
-	22, // 22: pollard.v1.LedgerService.ExportAccounts:input_type -> pollard.v1.ExportAccountsRequest
-	23, // 23: pollard.v1.LedgerService.GetChain:input_type -> pollard.v1.GetChainRequest
-	24, // 24: pollard.v1.LedgerService.ListRawBlocks:input_type -> pollard.v1.ListRawBlocksRequest
-	25, // 25: pollard.v1.LedgerService.GetTransferEvidence:input_type -> pollard.v1.GetTransferEvidenceRequest
-	26, // 26: pollard.v1.LedgerService.GetBalanceEvidence:input_type -> pollard.v1.GetBalanceEvidenceRequest
-	27, // 27: pollard.v1.LedgerService.CreateTransfers:output_type -> pollard.v1.CreateTransfersResponse
-	28, // 28: pollard.v1.LedgerService.SubmitTransfers:output_type -> pollard.v1.SubmitTransfersResponse
-	29, // 29: pollard.v1.LedgerService.CancelTransfers:output_type -> pollard.v1.CancelTransfersResponse
-	30, // 30: pollard.v1.LedgerService.GetTransfers:output_type -> pollard.v1.GetTransfersResponse
-	31, // 31: pollard.v1.LedgerService.TraceTransfer:output_type -> pollard.v1.TraceTransferResponse
-	32, // 32: pollard.v1.LedgerService.CreateAccounts:output_type -> pollard.v1.CreateAccountsResponse
-	33, // 33: pollard.v1.LedgerService.FindAccounts:output_type -> pollard.v1.FindAccountsResponse
-	34, // 34: pollard.v1.LedgerService.LoadReferences:output_type -> pollard.v1.LoadReferencesResponse
-	35, // 35: pollard.v1.LedgerService.CheckReferences:output_type -> pollard.v1.CheckReferencesResponse
-	36, // 36: pollard.v1.LedgerService.UpgradeReferences:output_type -> pollard.v1.UpgradeReferencesResponse
-	37, // 37: pollard.v1.LedgerService.GetAccounts:output_type -> pollard.v1.GetAccountsResponse
-	38, // 38: pollard.v1.LedgerService.ListHolds:output_type -> pollard.v1.ListHoldsResponse
-	39, // 39: pollard.v1.LedgerService.FreezeAccounts:output_type -> pollard.v1.FreezeAccountsResponse
-	40, // 40: pollard.v1.LedgerService.UnfreezeAccounts:output_type -> pollard.v1.UnfreezeAccountsResponse
-	41, // 41: pollard.v1.LedgerService.SetAccountLimits:output_type -> pollard.v1.SetAccountLimitsResponse
-	42, // 42: pollard.v1.LedgerService.CloseAccounts:output_type -> pollard.v1.CloseAccountsResponse
-	43, // 43: pollard.v1.LedgerService.GetRouting:output_type -> pollard.v1.GetRoutingResponse
-	44, // 44: pollard.v1.LedgerService.GetStatus:output_type -> pollard.v1.GetStatusResponse
-	45, // 45: pollard.v1.LedgerService.ListBlocks:output_type -> pollard.v1.ListBlocksResponse
-	46, // 46: pollard.v1.LedgerService.ListEntries:output_type -> pollard.v1.ListEntriesResponse
-	47, // 47: pollard.v1.LedgerService.WatchTransfers:output_type -> pollard.v1.WatchTransfersResponse
-	48, // 48: pollard.v1.LedgerService.FindHeight:output_type -> pollard.v1.FindHeightResponse
-	49, // 49: pollard.v1.LedgerService.ExportAccounts:output_type -> pollard.v1.ExportAccountsResponse
-	50, // 50: pollard.v1.LedgerService.GetChain:output_type -> pollard.v1.GetChainResponse
-	51, // 51: pollard.v1.LedgerService.ListRawBlocks:output_type -> pollard.v1.ListRawBlocksResponse
-	52, // 52: pollard.v1.LedgerService.GetTransferEvidence:output_type -> pollard.v1.GetTransferEvidenceResponse
-	53, // 53: pollard.v1.LedgerService.GetBalanceEvidence:output_type -> pollard.v1.GetBalanceEvidenceResponse
-	27, // [27:54] is the sub-list for method output_type
-	0,  // [0:27] is the sub-list for method input_type
+	15, // 15: pollard.v1.LedgerService.SetAccountCodes:input_type -> pollard.v1.SetAccountCodesRequest
+	16, // 16: pollard.v1.LedgerService.CloseAccounts:input_type -> pollard.v1.CloseAccountsRequest
+	17, // 17: pollard.v1.LedgerService.GetRouting:input_type -> pollard.v1.GetRoutingRequest
+	18, // 18: pollard.v1.LedgerService.GetStatus:input_type -> pollard.v1.GetStatusRequest
+	19, // 19: pollard.v1.LedgerService.ListBlocks:input_type -> pollard.v1.ListBlocksRequest
+	20, // 20: pollard.v1.LedgerService.ListEntries:input_type -> pollard.v1.ListEntriesRequest
+	21, // 21: pollard.v1.LedgerService.WatchTransfers:input_type -> pollard.v1.WatchTransfersRequest
+	22, // 22: pollard.v1.LedgerService.FindHeight:input_type -> pollard.v1.FindHeightRequest
+	23, // 23: pollard.v1.LedgerService.ExportAccounts:input_type -> pollard.v1.ExportAccountsRequest
+	24, // 24: pollard.v1.LedgerService.GetChain:input_type -> pollard.v1.GetChainRequest
+	25, // 25: pollard.v1.LedgerService.ListRawBlocks:input_type -> pollard.v1.ListRawBlocksRequest
+	26, // 26: pollard.v1.LedgerService.GetTransferEvidence:input_type -> pollard.v1.GetTransferEvidenceRequest
+	27, // 27: pollard.v1.LedgerService.GetBalanceEvidence:input_type -> pollard.v1.GetBalanceEvidenceRequest
+	28, // 28: pollard.v1.LedgerService.CreateTransfers:output_type -> pollard.v1.CreateTransfersResponse
+	29, // 29: pollard.v1.LedgerService.SubmitTransfers:output_type -> pollard.v1.SubmitTransfersResponse
+	30, // 30: pollard.v1.LedgerService.CancelTransfers:output_type -> pollard.v1.CancelTransfersResponse
+	31, // 31: pollard.v1.LedgerService.GetTransfers:output_type -> pollard.v1.GetTransfersResponse
+	32, // 32: pollard.v1.LedgerService.TraceTransfer:output_type -> pollard.v1.TraceTransferResponse
+	33, // 33: pollard.v1.LedgerService.CreateAccounts:output_type -> pollard.v1.CreateAccountsResponse
+	34, // 34: pollard.v1.LedgerService.FindAccounts:output_type -> pollard.v1.FindAccountsResponse
+	35, // 35: pollard.v1.LedgerService.LoadReferences:output_type -> pollard.v1.LoadReferencesResponse
+	36, // 36: pollard.v1.LedgerService.CheckReferences:output_type -> pollard.v1.CheckReferencesResponse
+	37, // 37: pollard.v1.LedgerService.UpgradeReferences:output_type -> pollard.v1.UpgradeReferencesResponse
+	38, // 38: pollard.v1.LedgerService.GetAccounts:output_type -> pollard.v1.GetAccountsResponse
+	39, // 39: pollard.v1.LedgerService.ListHolds:output_type -> pollard.v1.ListHoldsResponse
+	40, // 40: pollard.v1.LedgerService.FreezeAccounts:output_type -> pollard.v1.FreezeAccountsResponse
+	41, // 41: pollard.v1.LedgerService.UnfreezeAccounts:output_type -> pollard.v1.UnfreezeAccountsResponse
+	42, // 42: pollard.v1.LedgerService.SetAccountLimits:output_type -> pollard.v1.SetAccountLimitsResponse
+	43, // 43: pollard.v1.LedgerService.SetAccountCodes:output_type -> pollard.v1.SetAccountCodesResponse
+	44, // 44: pollard.v1.LedgerService.CloseAccounts:output_type -> pollard.v1.CloseAccountsResponse
+	45, // 45: pollard.v1.LedgerService.GetRouting:output_type -> pollard.v1.GetRoutingResponse
+	46, // 46: pollard.v1.LedgerService.GetStatus:output_type -> pollard.v1.GetStatusResponse
+	47, // 47: pollard.v1.LedgerService.ListBlocks:output_type -> pollard.v1.ListBlocksResponse
+	48, // 48: pollard.v1.LedgerService.ListEntries:output_type -> pollard.v1.ListEntriesResponse
+	49, // 49: pollard.v1.LedgerService.WatchTransfers:output_type -> pollard.v1.WatchTransfersResponse
+	50, // 50: pollard.v1.LedgerService.FindHeight:output_type -> pollard.v1.FindHeightResponse
+	51, // 51: pollard.v1.LedgerService.ExportAccounts:output_type -> pollard.v1.ExportAccountsResponse
+	52, // 52: pollard.v1.LedgerService.GetChain:output_type -> pollard.v1.GetChainResponse
+	53, // 53: pollard.v1.LedgerService.ListRawBlocks:output_type -> pollard.v1.ListRawBlocksResponse
+	54, // 54: pollard.v1.LedgerService.GetTransferEvidence:output_type -> pollard.v1.GetTransferEvidenceResponse
+	55, // 55: pollard.v1.LedgerService.GetBalanceEvidence:output_type -> pollard.v1.GetBalanceEvidenceResponse
+	28, // [28:56] is the sub-list for method output_type
+	0,  // [0:28] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

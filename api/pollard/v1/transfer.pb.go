@@ -54,6 +54,8 @@ const (
 	Kind_KIND_CLOSE_ACCOUNT Kind = 12
 	// The ledger's own record that a unique reference is taken. It cannot be submitted.
 	Kind_KIND_RESERVE_REFERENCE Kind = 13
+	// Submitted through SetAccountCodes.
+	Kind_KIND_SET_CODE Kind = 14
 )
 
 // Enum value maps for Kind.
@@ -73,6 +75,7 @@ var (
 		11: "KIND_SET_LIMITS",
 		12: "KIND_CLOSE_ACCOUNT",
 		13: "KIND_RESERVE_REFERENCE",
+		14: "KIND_SET_CODE",
 	}
 	Kind_value = map[string]int32{
 		"KIND_TRANSFER":          0,
@@ -89,6 +92,7 @@ var (
 		"KIND_SET_LIMITS":        11,
 		"KIND_CLOSE_ACCOUNT":     12,
 		"KIND_RESERVE_REFERENCE": 13,
+		"KIND_SET_CODE":          14,
 	}
 )
 
@@ -573,7 +577,11 @@ type Receipt struct {
 	// The name of the token that submitted the operation. It is empty for an operation of an earlier release.
 	Caller *string `protobuf:"bytes,22,opt,name=caller,proto3,oneof" json:"caller,omitempty"`
 	// Set with transfer, for KIND_SET_LIMITS.
-	Limits        *ChangedLimits `protobuf:"bytes,23,opt,name=limits,proto3" json:"limits,omitempty"`
+	Limits *ChangedLimits `protobuf:"bytes,23,opt,name=limits,proto3" json:"limits,omitempty"`
+	// Set with transfer, for KIND_SET_CODE.
+	AccountCode *uint32 `protobuf:"varint,24,opt,name=account_code,json=accountCode,proto3,oneof" json:"account_code,omitempty"`
+	// Set with transfer, for KIND_FREEZE and KIND_UNFREEZE with a cause above 0.
+	Cause         *uint32 `protobuf:"varint,25,opt,name=cause,proto3,oneof" json:"cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -725,6 +733,20 @@ func (x *Receipt) GetLimits() *ChangedLimits {
 		return x.Limits
 	}
 	return nil
+}
+
+func (x *Receipt) GetAccountCode() uint32 {
+	if x != nil && x.AccountCode != nil {
+		return *x.AccountCode
+	}
+	return 0
+}
+
+func (x *Receipt) GetCause() uint32 {
+	if x != nil && x.Cause != nil {
+		return *x.Cause
+	}
+	return 0
 }
 
 // ChangedLimits has the fields of a LimitChange that Transfer lacks.
@@ -1325,7 +1347,7 @@ const file_pollard_v1_transfer_proto_rawDesc = "" +
 	"\vTransferKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\x87\x05\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xe5\x05\n" +
 	"\aReceipt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12*\n" +
@@ -1346,13 +1368,17 @@ const file_pollard_v1_transfer_proto_rawDesc = "" +
 	"\btransfer\x18\x14 \x01(\v2\x14.pollard.v1.TransferR\btransfer\x12,\n" +
 	"\x0frefunded_amount\x18\x15 \x01(\x04H\x03R\x0erefundedAmount\x88\x01\x01\x12\x1b\n" +
 	"\x06caller\x18\x16 \x01(\tH\x04R\x06caller\x88\x01\x01\x121\n" +
-	"\x06limits\x18\x17 \x01(\v2\x19.pollard.v1.ChangedLimitsR\x06limitsB\n" +
+	"\x06limits\x18\x17 \x01(\v2\x19.pollard.v1.ChangedLimitsR\x06limits\x12&\n" +
+	"\faccount_code\x18\x18 \x01(\rH\x05R\vaccountCode\x88\x01\x01\x12\x19\n" +
+	"\x05cause\x18\x19 \x01(\rH\x06R\x05cause\x88\x01\x01B\n" +
 	"\n" +
 	"\b_accountB\x0e\n" +
 	"\f_hold_endingB\x0f\n" +
 	"\r_as_of_heightB\x12\n" +
 	"\x10_refunded_amountB\t\n" +
-	"\a_caller\"\xd1\x01\n" +
+	"\a_callerB\x0f\n" +
+	"\r_account_codeB\b\n" +
+	"\x06_cause\"\xd1\x01\n" +
 	"\rChangedLimits\x12,\n" +
 	"\x0foverdraft_limit\x18\x01 \x01(\x04H\x00R\x0eoverdraftLimit\x88\x01\x01\x12/\n" +
 	"\x11daily_debit_limit\x18\x02 \x01(\x04H\x01R\x0fdailyDebitLimit\x88\x01\x01\x127\n" +
@@ -1391,7 +1417,7 @@ const file_pollard_v1_transfer_proto_rawDesc = "" +
 	"\x14GetTransfersResponse\x12/\n" +
 	"\breceipts\x18\x01 \x03(\v2\x13.pollard.v1.ReceiptR\breceipts\x12\x1b\n" +
 	"\x06height\x18\x02 \x01(\x04H\x00R\x06height\x88\x01\x01B\t\n" +
-	"\a_height*\x97\x02\n" +
+	"\a_height*\xaa\x02\n" +
 	"\x04Kind\x12\x11\n" +
 	"\rKIND_TRANSFER\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1408,7 +1434,8 @@ const file_pollard_v1_transfer_proto_rawDesc = "" +
 	"\x12\x13\n" +
 	"\x0fKIND_SET_LIMITS\x10\v\x12\x16\n" +
 	"\x12KIND_CLOSE_ACCOUNT\x10\f\x12\x1a\n" +
-	"\x16KIND_RESERVE_REFERENCE\x10\r*\xb4\x01\n" +
+	"\x16KIND_RESERVE_REFERENCE\x10\r\x12\x11\n" +
+	"\rKIND_SET_CODE\x10\x0e*\xb4\x01\n" +
 	"\x06Status\x12\x12\n" +
 	"\x0eSTATUS_UNKNOWN\x10\x00\x12\x13\n" +
 	"\x0fSTATUS_ACCEPTED\x10\x01\x12\x1c\n" +

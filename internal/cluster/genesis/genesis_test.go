@@ -39,7 +39,7 @@ func TestUniformGenesis(t *testing.T) {
 
 func TestSpreadsheetFilesImportLikeCleanOnes(t *testing.T) {
 	const expectedMap = "reference,id\nbank,4\nalice,1\n'=1+1,2\n\"bob, jr\",5\n"
-	expectedAccounts := map[block.AccountID]state.Account{4: {Balance: 1_000_000, Treasury: true}, 1: {Balance: 5, Frozen: true}, 2: {}, 5: {Balance: 7}}
+	expectedAccounts := map[block.AccountID]state.Account{4: {Balance: 1_000_000, Treasury: true}, 1: {Balance: 5, FreezeCauses: 1}, 2: {}, 5: {Balance: 7}}
 	for _, text := range []string{
 		"reference,shard,region,balance,treasury,frozen\nbank,0,,1000000,true,\nalice,,north,5,,true\n=1+1,,south,0,\n\"bob, jr\",,north,7,false\n",
 		"\ufeffOpening balances\r\n\r\nBalance;Treasury;Region;Reference;Shard;Is Frozen\r\n1 000 000;TRUE;;bank;0;no\r\n;;;;\r\n5;;North; alice ;;YES\r\n0;;south;=1+1;\r\n7;no;NORTH.;bob, jr;",

@@ -38,6 +38,7 @@ const (
 	frozenColumn
 	currencyColumn
 	overdraftLimitColumn
+	codeColumn
 	dailyDebitLimitColumn
 )
 
@@ -51,6 +52,7 @@ var importColumns = []csvinput.Column{
 	frozenColumn:          {Name: "frozen", Aliases: []string{"is_frozen"}, Optional: true},
 	currencyColumn:        {Name: "currency", Aliases: []string{"currency_code", "ccy", "asset"}, Optional: true},
 	overdraftLimitColumn:  {Name: "overdraft_limit", Optional: true, IsNumeric: true},
+	codeColumn:            {Name: "code", Aliases: []string{"account_code"}, Optional: true},
 	dailyDebitLimitColumn: {Name: "daily_debit_limit", Optional: true, IsNumeric: true},
 }
 
@@ -104,9 +106,12 @@ func Import(ctx context.Context, source io.Reader, options ImportOptions) (*wire
 	genesis, err := buildGenesis(ctx, m.ShardCount, 0, func(saltKey state.SaltKey, shard block.ShardID) (*state.State, error) {
 		state := state.NewState(saltKey, shard, m.ShardCount, uint64(len(shardRows[shard])), func(index uint64) state.Account {
 			account := shardRows[shard][index]
-			opening := state.Account{Balance: account.balance, Treasury: account.isTreasury, Frozen: account.isFrozen}
+			opening := state.Account{Balance: account.balance, Treasury: account.isTreasury, Code: account.code}
+			if account.isFrozen {
+				opening.FreezeCauses = 1
+			}
 			if limits, hasLimits := m.limits[account.line]; hasLimits {
-				opening.OverdraftLimit, opening.DailyDebitLimit, opening.HasDailyLimit = limits.Overdraft, limits.DailyDebit, limits.SetsDailyDebit
+				opening.OverdraftLimit, opening.Limits = limits.overdraft, limits.others
 			}
 			return opening
 		})

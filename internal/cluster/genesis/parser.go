@@ -3,6 +3,7 @@ package genesis
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"strings"
 	"sync"
 
@@ -26,7 +27,12 @@ type parsedPart struct {
 }
 
 // lineLimits has the limits of the rows that have any, by line.
-type lineLimits map[uint32]block.LimitChange
+type lineLimits map[uint32]rowLimits
+
+type rowLimits struct {
+	overdraft uint64
+	others    block.Limits
+}
 
 // currencyValue is the currency column of one line. line is 0 if there is none yet.
 type currencyValue struct {
@@ -76,11 +82,12 @@ func (p *partParser) parseRow() error {
 	balance, balanceErr := p.reader.ParseUint(balanceColumn)
 	isTreasury, treasuryErr := p.reader.ParseBool(treasuryColumn)
 	isFrozen, frozenErr := p.reader.ParseBool(frozenColumn)
+	code, codeErr := p.parseCode()
 	group, groupErr := p.parseGroup()
 	if groupErr != nil && totalPattern.MatchString(reference) {
 		return fmt.Errorf("%w; if this is a total row, delete it", groupErr)
 	}
-	if err := cmp.Or(referenceErr, balanceErr, treasuryErr, frozenErr, groupErr, p.parseLimits()); err != nil {
+	if err := cmp.Or(referenceErr, balanceErr, treasuryErr, frozenErr, codeErr, groupErr, p.parseLimits()); err != nil {
 		return err
 	}
 	if reference == "" || len(reference) > block.MaxReferenceBytes {
@@ -94,23 +101,45 @@ func (p *partParser) parseRow() error {
 	if err := p.currency.checkEqual(currencyValue{name: p.reader.GetField(currencyColumn), line: p.reader.Line()}); err != nil {
 		return err
 	}
-	p.buffer.appendRow(row{balance: balance, line: uint32(p.reader.Line()), group: group, isTreasury: isTreasury, isFrozen: isFrozen}, reference)
+	p.buffer.appendRow(row{balance: balance, line: uint32(p.reader.Line()), group: group, isTreasury: isTreasury, isFrozen: isFrozen, code: code}, reference)
 	return nil
 }
 
-// parseLimits takes an empty daily limit as none, and 0 as one that allows nothing.
-func (p *partParser) parseLimits() (err error) {
-	var limits block.LimitChange
-	parseLimit := func(column int) (limit uint64, isSet bool) {
-		if isSet = p.reader.GetField(column) != "" && err == nil; isSet {
-			if limit, err = p.reader.ParseUint(column); limit > block.MaxAmount {
-				err = p.reader.Errorf(column, "is above the limit of %d", uint64(block.MaxAmount))
-			}
-		}
-		return limit, isSet
+// parseOptionalUint returns nil for an empty field.
+func (p *partParser) parseOptionalUint(column int, maximum uint64) (*uint64, error) {
+	if p.reader.GetField(column) == "" {
+		return nil, nil
 	}
-	limits.Overdraft, _ = parseLimit(overdraftLimitColumn)
-	if limits.DailyDebit, limits.SetsDailyDebit = parseLimit(dailyDebitLimitColumn); limits != (block.LimitChange{}) {
+	value, err := p.reader.ParseUint(column)
+	if value > maximum {
+		err = p.reader.Errorf(column, "is above the limit of %d", maximum)
+	}
+	return new(value), err
+}
+
+func (p *partParser) parseCode() (uint16, error) {
+	code, err := p.parseOptionalUint(codeColumn, math.MaxUint16)
+	if code == nil {
+		return 0, nil
+	}
+	return uint16(*code), err
+}
+
+// parseLimits takes an empty limit as none, and 0 as one that allows nothing.
+func (p *partParser) parseLimits() error {
+	var limits rowLimits
+	overdraft, err := p.parseOptionalUint(overdraftLimitColumn, block.MaxAmount)
+	if overdraft != nil {
+		limits.overdraft = *overdraft
+	}
+	for kind := block.DailyDebitLimit; kind <= block.DailyDebitLimit && err == nil; kind++ {
+		var amount *uint64
+		amount, err = p.parseOptionalUint(dailyDebitLimitColumn+int(kind), block.MaxAmount)
+		if amount != nil {
+			limits.others[kind] = block.NewLimit(*amount)
+		}
+	}
+	if limits != (rowLimits{}) {
 		p.limits[uint32(p.reader.Line())] = limits
 	}
 	return err

@@ -19,6 +19,7 @@ type row struct {
 	referenceOffset      uint32
 	referenceLength      uint16
 	isTreasury, isFrozen bool
+	code                 uint16
 }
 
 // chunk holds consecutive rows, without a pointer per row.

@@ -87,7 +87,7 @@ func findPropertyColumnInWord(word string) int {
 // findPropertyColumn returns the index in importColumns of the named column if it changes an account's meaning, or -1.
 func findPropertyColumn(name string) int {
 	index := slices.IndexFunc(importColumns, func(column csvinput.Column) bool { return column.Name == name || slices.Contains(column.Aliases, name) })
-	if slices.Contains([]int{referenceColumn, balanceColumn, shardColumn, regionColumn}, index) {
+	if slices.Contains([]int{referenceColumn, balanceColumn, shardColumn, regionColumn, codeColumn}, index) {
 		return -1
 	}
 	return index

@@ -3,6 +3,7 @@ package convert
 import (
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/state"
 	"github.com/pollard-pay/pollard/internal/shard/query"
 )
 
@@ -10,13 +11,24 @@ import (
 func BuildAccount(result query.AccountResult) *pollardv1.Account {
 	account := &pollardv1.Account{
 		Id: uint64(result.ID), Balance: result.Balance, Incoming: result.Incoming, Held: result.Held,
-		Available: result.GetAvailable(), Frozen: result.Frozen, Treasury: result.Treasury, Closed: result.Closed,
-		Overdrawn: result.Overdrawn, OverdraftLimit: result.OverdraftLimit, DailyDebits: result.DailyDebits, DailyDebitsDay: result.FormatDebitDay(),
+		Available: result.GetAvailable(), Frozen: result.IsFrozen(), Treasury: result.Treasury, Closed: result.Closed,
+		Overdrawn: result.Overdrawn, OverdraftLimit: result.OverdraftLimit, Code: uint32(result.Code), FreezeCauses: result.FreezeCauses.ListCauses(),
 	}
-	if result.HasDailyLimit {
-		account.DailyDebitLimit = new(result.DailyDebitLimit)
+	if !result.IsShort() {
+		addLimits(account, &result.Account)
 	}
 	return account
+}
+
+func addLimits(account *pollardv1.Account, source *state.Account) {
+	limits := source.Limits.ListAmounts()
+	account.DailyDebitLimit, account.MonthlyDebitLimit = limits[block.DailyDebitLimit], limits[block.MonthlyDebitLimit]
+	account.DailyCreditLimit, account.MonthlyCreditLimit = limits[block.DailyCreditLimit], limits[block.MonthlyCreditLimit]
+	account.MaxBalance = limits[block.MaxBalanceLimit]
+	account.DailyDebits, account.DailyDebitsDay = source.DescribeCounter(block.DailyDebitLimit)
+	account.MonthlyDebits, account.MonthlyDebitsMonth = source.DescribeCounter(block.MonthlyDebitLimit)
+	account.DailyCredits, account.DailyCreditsDay = source.DescribeCounter(block.DailyCreditLimit)
+	account.MonthlyCredits, account.MonthlyCreditsMonth = source.DescribeCounter(block.MonthlyCreditLimit)
 }
 
 // ListClosedAccounts returns the IDs of those of accounts that are closed.

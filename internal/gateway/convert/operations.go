@@ -3,6 +3,7 @@ package convert
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
@@ -122,8 +123,45 @@ func parseAccountChange(kind block.Kind, change accountChange, operation *block.
 // NewChangeParser returns the parser of freezes, unfreezes or closures, as kind says.
 func NewChangeParser(kind block.Kind) func(*pollardv1.FreezeChange, *block.Operation) error {
 	return func(change *pollardv1.FreezeChange, operation *block.Operation) error {
-		return parseAccountChange(kind, change, operation)
+		if err := parseAccountChange(kind, change, operation); err != nil || change.GetCause() == 0 {
+			return err
+		}
+		if change.GetCause() > block.MaxFreezeCause {
+			return fmt.Errorf("cause %d is above the limit of %d", change.GetCause(), block.MaxFreezeCause)
+		}
+		operation.Details = &block.Details{RequestFields: block.RequestFields{FreezeCause: uint8(change.GetCause())}}
+		return nil
 	}
+}
+
+// ParseCodeChange sets operation to the change.
+func ParseCodeChange(change *pollardv1.CodeChange, operation *block.Operation) (err error) {
+	if err := parseAccountChange(block.KindSetCode, change, operation); err != nil {
+		return err
+	}
+	operation.Details = new(block.Details)
+	operation.Details.AccountCode, err = ParseAccountCode(change.GetCode())
+	return err
+}
+
+// ParseAccountCode checks the field code of a request about accounts.
+func ParseAccountCode(code uint32) (uint16, error) {
+	if code > math.MaxUint16 {
+		return 0, fmt.Errorf("code %d is above the limit of %d", code, math.MaxUint16)
+	}
+	return uint16(code), nil
+}
+
+// BuildControlFields returns the account code and the freeze cause of operation. Each is nil if it is 0, except for a change of code.
+func BuildControlFields(operation *block.Operation) (accountCode, cause *uint32) {
+	details := operation.GetDetails()
+	if details.AccountCode != 0 || operation.Kind == block.KindSetCode {
+		accountCode = new(uint32(details.AccountCode))
+	}
+	if details.FreezeCause != 0 {
+		cause = new(uint32(details.FreezeCause))
+	}
+	return accountCode, cause
 }
 
 // ParseLimitChange sets operation to the change.
@@ -175,7 +213,11 @@ func ParseNewAccount(account *pollardv1.NewAccount, shardCount int, operation *b
 	default:
 		return errors.New("id and reference are both empty, expected at least one")
 	}
-	details := &block.Details{Treasury: account.GetTreasury()}
+	code, err := ParseAccountCode(account.GetCode())
+	if err != nil {
+		return err
+	}
+	details := &block.Details{Treasury: account.GetTreasury(), RequestFields: block.RequestFields{AccountCode: code}}
 	switch placement := account.GetPlacement().(type) {
 	case *pollardv1.NewAccount_Shard:
 		if uint64(placement.Shard) >= uint64(shardCount) {

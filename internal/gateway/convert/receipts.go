@@ -68,7 +68,7 @@ func describeRefusal(key *block.Key, answer *receipt.Receipt) string {
 	switch answer.Refusal {
 	case receipt.RefusalConflict:
 		if answer.Account != 0 {
-			return fmt.Sprintf("account %d has this reference, with another value of treasury or unique", answer.Account)
+			return fmt.Sprintf("account %d has this reference, with another value of treasury, code or unique", answer.Account)
 		}
 		return fmt.Sprintf("id %s was already used by a request with other fields", key.ID)
 	case receipt.RefusalUnknownAccount:

@@ -57,6 +57,9 @@ func buildBlock(record *client.ChainRecord) (*pollardv1.Block, error) {
 		ExecutedAt: timestamppb.New(header.Timestamp.Time()), OrderedAt: timestamppb.New(entry.Timestamp.Time()),
 		Weight: uint32(header.Weight), AccountCount: header.AccountCount, TotalMoney: header.TotalMoney, TotalDebt: header.TotalDebt, InboxCursor: header.InboxCursor,
 	}
+	if header.Format >= block.Format5 {
+		result.Format = header.Format.GetClusterVersion()
+	}
 	if len(record.Proof) == 0 { // A restore has found the block, but not its proof.
 		return result, nil
 	}

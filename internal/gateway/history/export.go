@@ -162,8 +162,12 @@ func (e *exporter) addAccount(account *query.AccountResult) {
 	response := e.response
 	if e.isCompact {
 		response.Ids, response.Balances = append(response.Ids, uint64(account.ID)), append(response.Balances, account.Balance)
+		if account.Code != 0 {
+			response.Codes = append(response.Codes, make([]uint32, len(response.Ids)-len(response.Codes))...)
+			response.Codes[len(response.Codes)-1] = uint32(account.Code)
+		}
 	}
-	if !e.isCompact || *account != (query.AccountResult{ID: account.ID, Exists: true, Account: state.Account{Balance: account.Balance}}) {
+	if !e.isCompact || *account != (query.AccountResult{ID: account.ID, Exists: true, Account: state.Account{Balance: account.Balance, Code: account.Code}}) {
 		response.Accounts = append(response.Accounts, convert.BuildAccount(*account))
 	}
 }
@@ -174,6 +178,6 @@ func (e *exporter) flush(ctx context.Context) error {
 		return err
 	}
 	err := e.stream.Send(response)
-	response.Accounts, response.Ids, response.Balances = response.Accounts[:0], response.Ids[:0], response.Balances[:0]
+	response.Accounts, response.Ids, response.Balances, response.Codes = response.Accounts[:0], response.Ids[:0], response.Balances[:0], response.Codes[:0]
 	return err
 }

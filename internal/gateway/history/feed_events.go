@@ -90,7 +90,7 @@ func buildEvents(entry *block.Entry, body *block.Body, filter *eventFilter, name
 		}
 		ids.FillTransfer(transfer, operation)
 		event.Caller = names.GetName(operation.Caller)
-		if operation.Details != nil {
+		if operation.Details != nil || operation.Kind == block.KindSetCode {
 			addEventDetails(event, operation)
 		}
 		events[index] = event
@@ -100,7 +100,8 @@ func buildEvents(entry *block.Entry, body *block.Body, filter *eventFilter, name
 }
 
 func addEventDetails(event *pollardv1.TransferEvent, operation *block.Operation) {
-	transfer, details := event.GetTransfer(), operation.Details
+	transfer, details := event.GetTransfer(), operation.GetDetails()
+	event.AccountCode, event.Cause = convert.BuildControlFields(operation)
 	switch operation.Kind {
 	case block.KindCapture, block.KindVoid, block.KindExpireHold:
 		to, amount := operation.GetResolvedPayment()

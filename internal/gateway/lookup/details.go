@@ -53,6 +53,7 @@ func (s *Service) addDetails(ctx context.Context, keys []block.Key, indexes []ui
 			continue
 		}
 		ordered[index].Transfer = builder.BuildRequest(operation)
+		ordered[index].AccountCode, ordered[index].Cause = convert.BuildControlFields(operation)
 		if operation.Kind == block.KindSetLimits {
 			change := convert.BuildLimitChange(operation)
 			ordered[index].Limits = &pollardv1.ChangedLimits{

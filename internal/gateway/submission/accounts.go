@@ -99,6 +99,12 @@ func (s *Service) SetAccountLimits(ctx context.Context, request *pollardv1.SetAc
 	return &pollardv1.SetAccountLimitsResponse{Receipts: receipts}, err
 }
 
+// SetAccountCodes implements pollard.v1.LedgerService.
+func (s *Service) SetAccountCodes(ctx context.Context, request *pollardv1.SetAccountCodesRequest) (*pollardv1.SetAccountCodesResponse, error) {
+	receipts, err := runBatch(ctx, s, "changes", request.GetChanges(), request.GetWait(), convert.ParseCodeChange)
+	return &pollardv1.SetAccountCodesResponse{Receipts: receipts}, err
+}
+
 // CloseAccounts implements pollard.v1.LedgerService.
 func (s *Service) CloseAccounts(ctx context.Context, request *pollardv1.CloseAccountsRequest) (*pollardv1.CloseAccountsResponse, error) {
 	receipts, err := runBatch(ctx, s, "changes", request.GetChanges(), request.GetWait(), convert.NewChangeParser(block.KindCloseAccount))

@@ -2,13 +2,18 @@ package submission
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
+
+	"connectrpc.com/connect/v2"
 
 	"github.com/pollard-pay/pollard/internal/gateway/auth"
 	"github.com/pollard-pay/pollard/internal/gateway/convert"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 )
 
 // newOptions returns the options of a submission with the permissions that only a shard can check.
@@ -18,8 +23,8 @@ func newOptions(ctx context.Context, wait receipt.Wait, timeout time.Duration) r
 	return receipt.Options{Wait: wait, Timeout: timeout, Admin: isTreasurer, TreasuryOnly: isTreasurer && !caller.HasScope(auth.ScopeTransfer)}
 }
 
-// authorizeParser returns parse, followed by the checks of the caller's token. It records the caller in the operation.
-func authorizeParser[T any](ctx context.Context, parse func(T, *block.Operation) error) func(T, *block.Operation) error {
+// authorizeParser returns parse, followed by the checks of the caller's token and of the cluster version. It records the caller in the operation.
+func authorizeParser[T any](ctx context.Context, s *Service, parse func(T, *block.Operation) error) func(T, *block.Operation) error {
 	caller := auth.GetCaller(ctx)
 	return func(element T, operation *block.Operation) error {
 		if err := parse(element, operation); err != nil {
@@ -29,8 +34,21 @@ func authorizeParser[T any](ctx context.Context, parse func(T, *block.Operation)
 		if denial := findDenial(caller, operation); denial != "" {
 			return convert.NewRefusalError(receipt.RefusalPermissionDenied, denial)
 		}
+		if operation.NeedsFormat5() {
+			return s.requireVersion5(operation)
+		}
 		return nil
 	}
+}
+
+func (s *Service) requireVersion5(operation *block.Operation) error {
+	request := "kind " + operation.Kind.String()
+	operation.GetDetails().VisitFields(func(name string, _ any) { request = name })
+	err := version.RequireActive(chain.GetActiveVersion(s.ledger.GetConfig()), version.V5, request)
+	if failure, hasFailed := errors.AsType[*connect.Error](err); hasFailed {
+		return errors.New(failure.Message())
+	}
+	return nil
 }
 
 // findDenial returns why caller may not submit operation, or "". Only the shard knows whether the payer is a

@@ -44,7 +44,7 @@ func admitBatch[T convert.Element](ctx context.Context, s *Service, elements []T
 	if transfers, areTransfers := any(elements).([]*pollardv1.Transfer); areTransfers && omitKeys && admittedCount == 0 {
 		b = convert.RefuseBatch(s.ledger.ShardCount, transfers, denial)
 	} else {
-		b, operations = convert.ParseBatch(s.ledger.ShardCount, elements, authorizeParser(ctx, parse), admittedCount, denial)
+		b, operations = convert.ParseBatch(s.ledger.ShardCount, elements, authorizeParser(ctx, s, parse), admittedCount, denial)
 	}
 	s.countRefusals(b.Refusals)
 	return b, operations

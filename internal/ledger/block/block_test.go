@@ -180,7 +180,7 @@ func TestValidateNamesFieldAndValue(t *testing.T) {
 		"refunder 2 needs credits":     {ID: id, From: 1, To: 2, Amount: 1, Details: &Details{Extension: Extension{Refunder: 2}}},
 		"force does not apply":         {ID: id, From: 1, To: 2, Amount: 1, Kind: KindHold, Details: &Details{Extension: Extension{Force: true}}},
 		"65 transfers are linked":      {ID: id, From: 1, To: 2, Amount: 1, Details: &Details{Extension: Extension{Link: Link{0, 65}}}},
-		"both unset":                   {ID: id, From: 1, Kind: KindSetLimits},
+		"all unset":                    {ID: id, From: 1, Kind: KindSetLimits},
 		"hold ID":                      {ID: id, From: 1, Kind: KindVoid},
 	} {
 		if err := operation.Validate(); err == nil || !strings.Contains(err.Error(), expected) {

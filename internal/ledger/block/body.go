@@ -144,8 +144,8 @@ func (d *BodyDecoder) Decode(encoded []byte) (*Body, error) {
 	reader := codec.NewReader(encoded)
 	body := readBodyPrefix(reader)
 	d.operations = readOperations(reader, d.operations)
-	if body.Format < Format5 && slices.ContainsFunc(d.operations, hasTaggedField) {
-		reader.Failf("an operation has a tagged field in a body of format %s", body.Format)
+	if body.Format < Format5 && slices.ContainsFunc(d.operations, needsFormat5) {
+		reader.Failf("an operation has a tagged field or a newer kind in a body of format %s", body.Format)
 	}
 	d.segments = resizeSlice(d.segments, reader.ReadCount("segment count", MaxWeight))
 	d.credits = slices.Grow(d.credits[:0], min(MaxWeight, (len(encoded)-reader.Offset())/minCreditBytes))
@@ -168,8 +168,8 @@ func (d *BodyDecoder) Decode(encoded []byte) (*Body, error) {
 	return body, nil
 }
 
-func hasTaggedField(operation Operation) bool {
-	return operation.Details != nil && operation.Details.HasFields()
+func needsFormat5(operation Operation) bool {
+	return operation.NeedsFormat5() || operation.Details != nil && operation.Details.HasFields()
 }
 
 func (b *Body) appendPrefix(buffer []byte) []byte {

@@ -7,7 +7,14 @@ import "math"
 // CONTRIBUTING.md. A field with the zero value is absent and takes no space.
 
 // RequestFields holds the tagged fields that a caller sets. A resend must repeat them.
-type RequestFields struct{}
+type RequestFields struct {
+	// These change the limits that LimitChange lacks: see Details.GetLimitChanges.
+	MonthlyDebit, DailyCredit, MonthlyCredit, MaxBalance Limit
+	// AccountCode is the caller's type of a new account, or the new one of From.
+	AccountCode uint16
+	// FreezeCause selects the freeze to start or to end.
+	FreezeCause uint8
+}
 
 // ResolvedFields holds the tagged fields that the shard determines. They are zero in a request.
 type ResolvedFields struct {
@@ -32,6 +39,30 @@ var fieldTable = fieldSpecs[Fields]{
 	{
 		tag: 2, name: "unknown_payee", limit: math.MaxUint64, kinds: paymentKinds, audience: audiencePayer,
 		getPointer: func(f *Fields) any { return &f.UnknownPayee },
+	},
+	{
+		tag: 3, name: "account_code", limit: math.MaxUint16, kinds: 1<<KindCreateAccount | 1<<KindSetCode, audience: audiencePayer,
+		getPointer: func(f *Fields) any { return &f.AccountCode },
+	},
+	{
+		tag: 4, name: "cause", limit: MaxFreezeCause, kinds: 1<<KindFreeze | 1<<KindUnfreeze, audience: audiencePayer,
+		getPointer: func(f *Fields) any { return &f.FreezeCause },
+	},
+	{
+		tag: 5, name: "monthly_debit_limit", limit: math.MaxUint64, kinds: 1 << KindSetLimits, audience: audiencePayer,
+		getPointer: func(f *Fields) any { return &f.MonthlyDebit },
+	},
+	{
+		tag: 6, name: "daily_credit_limit", limit: math.MaxUint64, kinds: 1 << KindSetLimits, audience: audiencePayer,
+		getPointer: func(f *Fields) any { return &f.DailyCredit },
+	},
+	{
+		tag: 7, name: "monthly_credit_limit", limit: math.MaxUint64, kinds: 1 << KindSetLimits, audience: audiencePayer,
+		getPointer: func(f *Fields) any { return &f.MonthlyCredit },
+	},
+	{
+		tag: 8, name: "max_balance", limit: math.MaxUint64, kinds: 1 << KindSetLimits, audience: audiencePayer,
+		getPointer: func(f *Fields) any { return &f.MaxBalance },
 	},
 }
 

@@ -30,6 +30,9 @@ const (
 // NewFormat returns the format whose encodings start with version.
 func NewFormat(version uint32) Format { return Format(version - 1) }
 
+// GetClusterVersion is the inverse of NewFormat.
+func (f Format) GetClusterVersion() uint32 { return uint32(f.getVersion()) }
+
 func (f Format) String() string { return strconv.Itoa(int(f.getVersion())) }
 
 // IsSalted reports whether a body has a Salt.

@@ -2,7 +2,6 @@ package block
 
 import (
 	"cmp"
-	"math"
 	"slices"
 )
 
@@ -32,11 +31,11 @@ const (
 	// KindFreeze blocks the debits of From: transfers, splits, refunds, new holds and captures. Its
 	// open holds stay open, and can be voided or expire.
 	KindFreeze
-	// KindUnfreeze ends a freeze.
+	// KindUnfreeze ends the freeze with RequestFields.FreezeCause. From stays frozen while it has another.
 	KindUnfreeze
 	// KindCreateAccount appends an empty account to Details.Shard. From is 0.
 	KindCreateAccount
-	// KindSetLimits applies Details.Limits to From.
+	// KindSetLimits applies Details.GetLimitChanges and the overdraft in Details.Limits to From.
 	KindSetLimits
 	// KindCloseAccount closes From, which must be empty. Only a forced debit can then take money out of it.
 	KindCloseAccount
@@ -44,13 +43,15 @@ const (
 	// created on Details.ReservedShard. It changes no state. It runs on Details.Shard with From 0; that shard
 	// and the ID derive from Reference, so a second reservation is a duplicate of the first.
 	KindReserveReference
+	// KindSetCode gives From the code RequestFields.AccountCode. It needs Format5.
+	KindSetCode
 	// KindCount is the number of values.
 	KindCount
 )
 
 var kindNames = [KindCount]string{
 	"transfer", "split", "hold", "capture", "void", "expire_hold", "refund", "cancel", "freeze",
-	"unfreeze", "create_account", "set_limits", "close_account", "reserve_reference",
+	"unfreeze", "create_account", "set_limits", "close_account", "reserve_reference", "set_code",
 }
 
 func (k Kind) String() string { return kindNames[k] }
@@ -116,15 +117,6 @@ type Extension struct {
 	UsesUniqueID bool
 }
 
-// NoLimit is the value of a daily debit limit that removes it.
-const NoLimit = math.MaxUint64
-
-// LimitChange replaces some limits of an account.
-type LimitChange struct {
-	Overdraft, DailyDebit         uint64
-	SetsOverdraft, SetsDailyDebit bool
-}
-
 // Resolved holds the values that the shard determines. They are zero in a request.
 type Resolved struct {
 	// Account is a new account's ID, or the payee of the hold that was ended.
@@ -159,6 +151,11 @@ func (o *Operation) GetDetails() *Details {
 // HasPayee reports whether the request names id as To or as the account of a leg.
 func (o *Operation) HasPayee(id AccountID) bool {
 	return o.To == id || o.Details != nil && o.findLeg(id) >= 0
+}
+
+// NeedsFormat5 reports whether no block of an earlier format can have the request.
+func (o *Operation) NeedsFormat5() bool {
+	return o.Kind >= KindSetCode || o.Details != nil && o.Details.RequestFields != RequestFields{}
 }
 
 // Key returns the operation's identity.

@@ -24,7 +24,7 @@ const (
 	ResultPaymentNotFound
 	// ResultExceedsPayment means that the refunds would total more than was paid.
 	ResultExceedsPayment
-	// ResultExceedsDebitLimit means that the payer's debits of this UTC day would exceed its daily limit.
+	// ResultExceedsDebitLimit means that the payer's debits of this day or month would exceed its limit.
 	ResultExceedsDebitLimit
 	// ResultExceedsDebtLimit means that the shard's accounts would owe more than Body.DebtLimit.
 	ResultExceedsDebtLimit

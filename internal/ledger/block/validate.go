@@ -56,20 +56,8 @@ func (o *Operation) Validate() error {
 			return o.validateLegs()
 		}
 	case KindSetLimits:
-		return details.Limits.validate()
+		return details.validateLimitChanges()
 	default:
-	}
-	return nil
-}
-
-func (c *LimitChange) validate() error {
-	switch {
-	case !c.SetsOverdraft && !c.SetsDailyDebit:
-		return errors.New("overdraftLimit and dailyDebitLimit are both unset, expected at least one")
-	case c.Overdraft > MaxAmount:
-		return fmt.Errorf("overdraftLimit %d is above the limit of %d", c.Overdraft, uint64(MaxAmount))
-	case c.DailyDebit > MaxAmount && c.DailyDebit != NoLimit:
-		return fmt.Errorf("dailyDebitLimit %d is above the limit of %d", c.DailyDebit, uint64(MaxAmount))
 	}
 	return nil
 }

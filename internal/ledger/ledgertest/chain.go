@@ -78,7 +78,8 @@ func NewChain(failer Failer, draw func(limit int) int) *Chain {
 		failer:  failer,
 		model: model{
 			shardCount: ShardCount, accounts: map[block.AccountID]Account{}, holds: map[block.Key]block.Operation{},
-			paid: map[block.Payment]uint64{}, refunded: map[block.Payment]uint64{}, now: block.NewTimestamp(time.Date(1970, 1, 2, 0, 0, 0, 0, time.UTC)) - blocksBeforeMidnight,
+			counted: map[block.Key]state.CounterSerials{},
+			paid:    map[block.Payment]uint64{}, refunded: map[block.Payment]uint64{}, now: block.NewTimestamp(time.Date(1970, 1, 2, 0, 0, 0, 0, time.UTC)) - blocksBeforeMidnight,
 		},
 	}
 	c.requests = requestGenerator{model: &c.model, draw: draw}

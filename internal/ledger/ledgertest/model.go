@@ -32,7 +32,10 @@ type model struct {
 	accounts       map[block.AccountID]Account
 	holds          map[block.Key]block.Operation
 	paid, refunded map[block.Payment]uint64
-	payments       []Payment
+	// counted has the serial numbers of the counters that each hold has raised.
+	counted     map[block.Key]state.CounterSerials
+	lastSerials [ShardCount]uint64
+	payments    []Payment
 	// height, now and format belong to the block that is being built.
 	height block.Height
 	now    block.Timestamp
@@ -46,8 +49,6 @@ func (m *model) clone() model {
 	return clone
 }
 
-func (m *model) getDay() uint32 { return uint32(m.now.Time().Unix() / (24 * 60 * 60)) }
-
 func (m *model) isExpired(operation *block.Operation) bool {
 	expiresAt := operation.GetDetails().ExpiresAt
 	return expiresAt != 0 && expiresAt <= m.now
@@ -60,7 +61,7 @@ func (m *model) decideResult(operation *block.Operation) block.Result {
 	switch kind := operation.Kind; {
 	case kind == block.KindCancel:
 		return block.ResultCancelled
-	case (kind == block.KindSetLimits || kind == block.KindCloseAccount) && payer.Closed:
+	case (kind == block.KindSetLimits || kind == block.KindSetCode || kind == block.KindCloseAccount) && payer.Closed:
 		return block.ResultAccountClosed
 	case kind == block.KindCloseAccount && (payer.Balance > 0 || payer.Overdrawn > 0 || payer.Held > 0):
 		return block.ResultAccountNotEmpty
@@ -78,7 +79,7 @@ func (m *model) decideResult(operation *block.Operation) block.Result {
 		return block.ResultPaymentNotFound
 	case kind == block.KindRefund && m.refunded[payment]+operation.Amount > m.paid[payment]:
 		return block.ResultExceedsPayment
-	case kind == block.KindCapture && payer.Frozen:
+	case kind == block.KindCapture && payer.FreezeCauses != 0:
 		return block.ResultFrozen
 	case kind == block.KindCapture && operation.Amount > hold.Amount:
 		return block.ResultExceedsHold
@@ -96,23 +97,16 @@ func (m *model) decideDebit(operation *block.Operation) block.Result {
 		}
 	case payer.Closed:
 		return block.ResultAccountClosed
-	case payer.Frozen:
+	case payer.FreezeCauses != 0:
 		return block.ResultFrozen
 	case payer.Overdrawn+payer.Held+operation.Amount > payer.Balance+payer.OverdraftLimit:
 		return block.ResultInsufficientFunds
-	case payer.HasDailyLimit && m.sumDailyDebits(&payer)+operation.Amount > payer.DailyDebitLimit:
+	case operation.Amount > m.getRoom(operation.From, debitLimits):
 		return block.ResultExceedsDebitLimit
 	case operation.Kind == block.KindHold:
 		return block.ResultOK
 	}
 	return m.decideDebt(operation.From, operation.Amount)
-}
-
-func (m *model) sumDailyDebits(account *Account) uint64 {
-	if account.DebitDay == m.getDay() {
-		return account.DailyDebits
-	}
-	return 0
 }
 
 func (m *model) decideDebt(payer block.AccountID, amount uint64) block.Result {
@@ -139,6 +133,7 @@ func (m *model) runGroup(group []block.Operation) []block.Result {
 	}
 	for index := range group {
 		if result := m.decideResult(&group[index]); result != block.ResultOK {
+			before.lastSerials = m.lastSerials
 			*m, results = before, slices.Repeat([]block.Result{block.ResultLinkedOperationFailed}, len(group))
 			results[index] = result
 			break
@@ -151,7 +146,7 @@ func (m *model) runGroup(group []block.Operation) []block.Result {
 // applyOperation records an operation whose result is ResultOK.
 func (m *model) applyOperation(operation *block.Operation) {
 	details := operation.GetDetails()
-	m.countDailyDebit(operation)
+	m.countDebit(operation)
 	switch operation.Kind {
 	case block.KindRefund:
 		m.refunded[block.Payment{Key: details.Target, Payee: operation.From}] += operation.Amount
@@ -165,39 +160,26 @@ func (m *model) applyOperation(operation *block.Operation) {
 		hold := m.holds[details.Target]
 		delete(m.holds, details.Target)
 		m.updateAccount(operation.From, func(a *Account) { a.Held -= hold.Amount })
+		var captured uint64
 		if operation.Kind == block.KindCapture {
-			m.movePayments(operation, cmp.Or(operation.Reference, hold.Reference), hold.To, cmp.Or(operation.Amount, hold.Amount))
+			captured = cmp.Or(operation.Amount, hold.Amount)
+			m.movePayments(operation, cmp.Or(operation.Reference, hold.Reference), hold.To, captured)
 		}
-	case block.KindFreeze, block.KindUnfreeze:
-		m.updateAccount(operation.From, func(a *Account) { a.Frozen = operation.Kind == block.KindFreeze })
+		m.releaseDebit(details.Target, hold.Amount-captured)
+	case block.KindFreeze:
+		m.updateAccount(operation.From, func(a *Account) { a.FreezeCauses |= 1 << details.FreezeCause })
+	case block.KindUnfreeze:
+		m.updateAccount(operation.From, func(a *Account) { a.FreezeCauses &^= 1 << details.FreezeCause })
+	case block.KindSetCode:
+		m.updateAccount(operation.From, func(a *Account) { a.Code = details.AccountCode })
 	case block.KindSetLimits:
-		m.updateAccount(operation.From, func(a *Account) { a.setLimits(details.Limits) })
+		m.setLimits(operation.From, details)
 	case block.KindCloseAccount:
 		m.updateAccount(operation.From, func(a *Account) { a.Closed = true })
 	case block.KindCreateAccount:
 		id := block.NewAccountID(details.Shard, uint64(m.countAccounts(details.Shard)), m.shardCount)
-		m.accounts[id] = Account{Account: state.Account{Treasury: details.Treasury}}
+		m.accounts[id] = Account{Account: state.Account{Treasury: details.Treasury, Code: details.AccountCode}}
 	default:
-	}
-}
-
-func (a *Account) setLimits(change block.LimitChange) {
-	if change.SetsOverdraft {
-		a.OverdraftLimit = change.Overdraft
-	}
-	switch {
-	case !change.SetsDailyDebit:
-	case change.DailyDebit == block.NoLimit:
-		a.HasDailyLimit, a.DailyDebitLimit, a.DailyDebits, a.DebitDay = false, 0, 0, 0
-	default:
-		a.HasDailyLimit, a.DailyDebitLimit = true, change.DailyDebit
-	}
-}
-
-func (m *model) countDailyDebit(operation *block.Operation) {
-	isCounted := slices.Contains([]block.Kind{block.KindTransfer, block.KindSplit, block.KindHold, block.KindRefund}, operation.Kind)
-	if isCounted && m.accounts[operation.From].HasDailyLimit && !operation.GetDetails().Force {
-		m.updateAccount(operation.From, func(a *Account) { a.DailyDebits, a.DebitDay = m.sumDailyDebits(a)+operation.Amount, m.getDay() })
 	}
 }
 

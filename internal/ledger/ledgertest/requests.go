@@ -3,6 +3,8 @@ package ledgertest
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
+	"reflect"
 	"slices"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
@@ -16,7 +18,7 @@ var (
 	}
 	requestKinds = slices.Concat(linkableKinds, []block.Kind{
 		block.KindCancel, block.KindFreeze, block.KindUnfreeze, block.KindUnfreeze, block.KindUnfreeze, block.KindCreateAccount,
-		block.KindSetLimits, block.KindCloseAccount, block.KindReserveReference,
+		block.KindSetLimits, block.KindCloseAccount, block.KindReserveReference, block.KindSetCode,
 	})
 )
 
@@ -76,6 +78,9 @@ func (g *requestGenerator) addLegs(request *block.Operation) {
 func (g *requestGenerator) generateRequest(shard block.ShardID, kinds []block.Kind) *block.Operation {
 	details := new(block.Details)
 	request := &block.Operation{ID: g.generateID(), From: g.drawAccount(shard), Kind: kinds[g.draw(len(kinds))], Details: details}
+	if request.NeedsFormat5() && g.model.format < block.Format5 {
+		request.Kind = block.KindTransfer
+	}
 	request.Caller = block.CallerID(g.draw(3))
 	if g.draw(3) == 1 {
 		request.Reference = fmt.Sprintf("order %d", g.count%7)
@@ -102,6 +107,7 @@ func (g *requestGenerator) generateRequest(shard block.ShardID, kinds []block.Ki
 		if details.Limits.SetsDailyDebit = !details.Limits.SetsOverdraft || g.draw(2) == 0; g.draw(2) == 1 {
 			details.Limits.DailyDebit = block.NoLimit
 		}
+	case block.KindSetCode, block.KindFreeze, block.KindUnfreeze:
 	case block.KindReserveReference:
 		request.From, details.Shard, details.ReservedShard = 0, shard, block.ShardID(g.draw(ShardCount))
 	case block.KindCreateAccount:
@@ -109,10 +115,35 @@ func (g *requestGenerator) generateRequest(shard block.ShardID, kinds []block.Ki
 	default:
 		request.Details = nil
 	}
-	if request.Details != nil && g.model.format >= block.Format5 && g.draw(4) == 1 {
-		g.addLeaderInputs(request)
+	if request.Details != nil && g.model.format >= block.Format5 {
+		g.addControlFields(request)
+		if g.draw(4) == 1 {
+			g.addLeaderInputs(request)
+		}
+	}
+	if details := request.Details; details != nil && reflect.ValueOf(*details).IsZero() {
+		request.Details = nil // As the decoder returns it.
 	}
 	return request
+}
+
+// accountCodes has the codes of all accounts.
+var accountCodes = []uint16{0, 1, math.MaxUint16}
+
+func (g *requestGenerator) addControlFields(request *block.Operation) {
+	switch details := request.Details; request.Kind {
+	case block.KindCreateAccount, block.KindSetCode:
+		details.AccountCode = accountCodes[g.draw(len(accountCodes))]
+	case block.KindFreeze, block.KindUnfreeze:
+		details.FreezeCause = []uint8{0, 0, 1, block.MaxFreezeCause}[g.draw(4)]
+	case block.KindSetLimits:
+		changes := details.GetLimitChanges()
+		for kind := block.MonthlyDebitLimit; kind <= block.MonthlyDebitLimit; kind++ {
+			changes[kind] = []block.Limit{0, block.RemovedLimit, block.RemovedLimit, block.NewLimit(4 * g.drawAmount())}[g.draw(4)]
+		}
+		details.SetLimitChanges(changes)
+	default:
+	}
 }
 
 func (g *requestGenerator) addLeaderInputs(request *block.Operation) {

@@ -2,12 +2,9 @@ package state
 
 import (
 	"encoding/binary"
-	"time"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 )
-
-const microsecondsPerDay = 24 * 60 * 60 * 1_000_000
 
 // Account is the state of one account. No amount in it exceeds block.MaxAmount.
 type Account struct {
@@ -16,12 +13,19 @@ type Account struct {
 	// Held is the sum of the open holds. It exceeds Balance only with an overdraft or after a forced debit.
 	Held           uint64
 	OverdraftLimit uint64
-	// If HasDailyLimit is set, DailyDebits is the sum of the debits of the UTC day DebitDay since it was, with that
-	// day's late debits.
-	DailyDebitLimit, DailyDebits            uint64
-	DebitDay                                uint32
-	Frozen, Treasury, Closed, HasDailyLimit bool
+	// Limits are the account's own. They override those of its profile, one by one.
+	Limits block.Limits
+	// Counters has an element for each kind of limit that has a period.
+	Counters [block.MaxBalanceLimit]Counter
+	Serials  CounterSerials
+	// Code is the caller's type of the account.
+	Code             uint16
+	FreezeCauses     block.FreezeCauses
+	Treasury, Closed bool
 }
+
+// IsFrozen reports whether any cause freezes the account.
+func (a *Account) IsFrozen() bool { return a.FreezeCauses != 0 }
 
 // AddCredit adds amount to the account's net figure.
 func (a *Account) AddCredit(amount uint64) {
@@ -45,26 +49,6 @@ func (a *Account) getSpendable() uint64 {
 	funds, claims := min(a.Balance+a.OverdraftLimit, block.MaxAmount), a.Overdrawn+a.Held
 	return funds - min(claims, funds)
 }
-
-// getDailyDebits returns what counts against DailyDebitLimit at the ledger time now. lateDebits is the account's sum in
-// block.LateDebits. Those are its last debits, so any excess over DailyDebits is from before the limit was set.
-func (a *Account) getDailyDebits(now block.Timestamp, lateDebits uint64) uint64 {
-	if a.DebitDay != ComputeDay(now) {
-		return min(lateDebits, a.DailyDebits)
-	}
-	return a.DailyDebits
-}
-
-// FormatDebitDay returns DebitDay as a date, or "" if no debit has counted against a daily limit.
-func (a *Account) FormatDebitDay() string {
-	if a.DailyDebits == 0 {
-		return ""
-	}
-	return (block.Timestamp(a.DebitDay) * microsecondsPerDay).Time().Format(time.DateOnly)
-}
-
-// ComputeDay returns the number of UTC days from 1970 to now.
-func ComputeDay(now block.Timestamp) uint32 { return uint32(now / microsecondsPerDay) }
 
 // GetAccount returns the account at index, or the zero Account if index is not below AccountCount.
 func (s *State) GetAccount(index uint64) (account Account) {
@@ -150,7 +134,7 @@ func (s *State) storeAccount(update *accountUpdate) {
 	switch first, second := update.readWords(); {
 	case !isMarker(first, second) && update.IsShort():
 		update.writeShort()
-	case s.settings.Format >= block.Format5 || isLongMarker(first, second):
+	case s.settings.Format >= block.Format5 || isLongMarker(first, second) || !update.FitsFormat4():
 		s.storeLongAccount(update)
 	default:
 		s.storeExtension(update)

@@ -45,7 +45,7 @@ func benchmarkBlocks(b *testing.B, accountCount uint64, weight int, format block
 		shardState := state.NewState(state.SaltKey{}, 1, 64, accountCount, func(uint64) state.Account { return state.Account{Balance: richBalance} })
 		// Accounts get their limits in another order than that of their indexes.
 		for _, index := range rand.New(rand.NewPCG(3, 4)).Perm(int(accountCount))[:accountCount*limitedPercent/100] {
-			shardState.SetAccount(format, uint64(index), state.Account{Balance: richBalance, HasDailyLimit: true, DailyDebitLimit: richBalance, DailyDebits: 5000})
+			shardState.SetAccount(format, uint64(index), state.Account{Balance: richBalance, Limits: block.Limits{block.NewLimit(richBalance)}, Counters: [4]state.Counter{{Sum: 5000}}})
 		}
 		builder := state.NewBuilder(shardState, block.Hash{1}, 1, 0, block.Hash{})
 		builder.Configure(state.Settings{Format: format})

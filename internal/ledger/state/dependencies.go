@@ -20,21 +20,52 @@ func (b *Builder) DependsOnNewCredits(group []block.Operation) bool {
 func (b *Builder) FindBlockingHold(group []block.Operation, cutoff block.Timestamp) (key block.Key, exists bool) {
 	expiries := b.state.expiries
 	for index := 0; index < len(group) && expiries.all.hasExpiryBy(cutoff); index++ {
-		if queue := expiries.byPayer[group[index].From]; queue.hasExpiryBy(cutoff) && b.dependsOnFunds(group, index) {
+		if queue := expiries.byPayer[group[index].From]; queue.hasExpiryBy(cutoff) && (b.dependsOnFunds(group, index) || b.dependsOnCounters(group, index)) {
 			return queue.entries[0].key, true
 		}
 	}
 	return block.Key{}, false
 }
 
-// DependsOnDay reports whether a payer of group has a daily limit, and now is on a later UTC day than the open block.
+// DependsOnDay reports whether a payer of group has a debit limit whose period ends after the open block's timestamp, and by now.
 func (b *Builder) DependsOnDay(group []block.Operation, now block.Timestamp) bool {
-	for index := 0; index < len(group) && ComputeDay(now) > ComputeDay(b.state.timestamp); index++ {
-		if b.getPayer(&group[index]).HasDailyLimit {
-			return true
+	opened := b.state.timestamp
+	if now <= opened || b.state.hasNoLimits() {
+		return false
+	}
+	for index := range group {
+		payer := b.getPayer(&group[index])
+		limits := b.getLimits(group[index].From, &payer)
+		for kind, counter := range payer.Counters[:block.MonthlyDebitLimit+1] {
+			// After a change of the offset, a counter may end in the middle of a day.
+			if limits[kind] != 0 && (now >= b.state.getCalendar().day.GetEnd() || !counter.hasEnded(opened) && counter.hasEnded(now)) {
+				return true
+			}
 		}
 	}
 	return false
+}
+
+// dependsOnCounters reports whether group[index] may exceed a debit limit of its payer only by earlier operations than group.
+func (b *Builder) dependsOnCounters(group []block.Operation, index int) bool {
+	id, payer := group[index].From, b.getPayer(&group[index])
+	limits := b.getLimits(id, &payer)
+	if !limits.HasDebitLimit() {
+		return false
+	}
+	var sum uint64
+	for earlier := range index + 1 {
+		if member := &group[earlier]; member.From == id && isSubjectToLimits(member) {
+			if sum += member.Amount; sum > min(limits[block.DailyDebitLimit].GetAmount(), limits[block.MonthlyDebitLimit].GetAmount()) {
+				return false
+			}
+		}
+	}
+	return sum > payer.getRoom(block.DailyDebitLimit, &limits, b.state.timestamp, b.lateDebits[id])
+}
+
+func (b *Builder) getLimits(id block.AccountID, account *Account) block.Limits {
+	return b.state.getLimits(id.Index(b.state.shardCount), account)
 }
 
 func isSubjectToLimits(operation *block.Operation) bool {

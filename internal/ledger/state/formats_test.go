@@ -39,8 +39,8 @@ func TestNewDailyLimitCountsNoEarlierDebit(t *testing.T) {
 			setLimit(test.changedLimit)
 		})
 		runBlock(t, builder, test.lastFormat, func() { setLimit(500) })
-		if actual := builder.GetAccount(0).DailyDebits; actual != test.expectedSum {
-			t.Errorf("DailyDebits is %d in the case %+v", actual, test)
+		if actual := builder.GetAccount(0).Counters[block.DailyDebitLimit].Sum; actual != test.expectedSum {
+			t.Errorf("the daily sum is %d in the case %+v", actual, test)
 		}
 	}
 }

@@ -16,6 +16,8 @@ type hold struct {
 	nextFreeSlot uint64
 	// referenceDigest is 0 for a hold from before block.Format3.
 	referenceDigest uint64
+	// counted names the sums that have all of amount. It is zero for a hold from before block.Format5.
+	counted CounterSerials
 }
 
 // The words of a hold. The first fixedHoldWordCount fill the fixed record of a free slot, or of a hold that was opened before
@@ -29,6 +31,8 @@ const (
 	expiryWord
 	nextFreeSlotWord
 	referenceDigestWord
+	dailySerialWord
+	monthlySerialWord
 	holdWordCount
 
 	fixedHoldWordCount = holdBytes / 8
@@ -58,6 +62,7 @@ func (s *State) decodeHold(record []byte) hold {
 	content := hold{
 		key: block.Key{From: block.AccountID(words[payerWord])}, to: block.AccountID(words[payeeWord]), amount: words[amountWord],
 		expiresAt: block.Timestamp(words[expiryWord]), nextFreeSlot: words[nextFreeSlotWord], referenceDigest: words[referenceDigestWord],
+		counted: CounterSerials{words[dailySerialWord], words[monthlySerialWord]},
 	}
 	appendWords(content.key.ID[:0], words[firstIDWord], words[secondIDWord])
 	return content
@@ -69,6 +74,7 @@ func (s *State) storeHold(record []byte, content hold) {
 		firstIDWord: binary.LittleEndian.Uint64(content.key.ID[:]), secondIDWord: binary.LittleEndian.Uint64(content.key.ID[8:]),
 		payerWord: uint64(content.key.From), payeeWord: uint64(content.to), amountWord: content.amount,
 		expiryWord: uint64(content.expiresAt), nextFreeSlotWord: content.nextFreeSlot, referenceDigestWord: content.referenceDigest,
+		dailySerialWord: content.counted[0], monthlySerialWord: content.counted[1],
 	}
 	if s.settings.Format < block.Format5 || content.amount == 0 {
 		s.holds.clearRecord(record)

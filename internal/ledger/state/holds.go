@@ -38,11 +38,11 @@ func (s *State) findHoldSlot(key block.Key) uint64 {
 	return s.holdSlots[key]
 }
 
-func (s *State) openHold(operation *block.Operation, resolved *block.Resolved) error {
+func (s *State) openHold(operation *block.Operation, counted CounterSerials, resolved *block.Resolved) error {
 	if s.freeHoldSlot == 0 && s.holdSlotCount == merkle.MaxLeafCount {
 		return fmt.Errorf("shard %d has reached the limit of %d open holds", s.shard, s.holdSlotCount)
 	}
-	opened := hold{key: operation.Key(), to: operation.To, amount: operation.Amount, expiresAt: operation.GetDetails().ExpiresAt}
+	opened := hold{key: operation.Key(), to: operation.To, amount: operation.Amount, expiresAt: operation.GetDetails().ExpiresAt, counted: counted}
 	if s.settings.Format >= block.Format3 {
 		opened.referenceDigest = digestReference(operation.Reference)
 	}
@@ -93,12 +93,13 @@ func (s *State) endHold(operation *block.Operation, index uint64, resolved *bloc
 	var captured uint64
 	if operation.Kind == block.KindCapture {
 		switch captured = cmp.Or(operation.Amount, target.amount); {
-		case payer.Frozen:
+		case payer.IsFrozen():
 			return block.ResultFrozen, nil
 		case captured > target.amount:
 			return block.ResultExceedsHold, nil
 		}
 	}
+	payer.releaseDebit(target.counted, target.amount-captured)
 	if !s.debitAccount(&payer, captured) {
 		return block.ResultExceedsDebtLimit, nil
 	}

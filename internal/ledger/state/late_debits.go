@@ -6,20 +6,19 @@ import "github.com/pollard-pay/pollard/internal/ledger/block"
 // Format4 on, an account's sum for a day therefore starts from its late debits. No state has the times of ordering, so
 // the leader supplies those sums in the body. See journal/daily-limit-across-midnight.md.
 
-// OrderedDay describes the blocks that a shard has had ordered on one UTC day.
+// OrderedDay describes the blocks that a shard has had ordered on one day.
 type OrderedDay struct {
-	// Day is a result of ComputeDay.
-	Day uint32
+	Day block.Period
 	// LateDebits also has payers without a daily limit.
 	LateDebits block.LateDebits
 }
 
 // AddBlock records the shard's next ordered block. The first one of a later day replaces all of d.
 func (d *OrderedDay) AddBlock(orderingTime block.Timestamp, body *block.Body) {
-	if day := ComputeDay(orderingTime); day > d.Day {
-		*d = OrderedDay{Day: day}
+	if orderingTime >= d.Day.GetEnd() {
+		*d = OrderedDay{Day: d.Day.Offset.GetDay(orderingTime)}
 	}
-	if ComputeDay(body.Timestamp) >= d.Day {
+	if !d.Day.StartsAfter(body.Timestamp) {
 		return
 	}
 	for index := range body.Operations {
@@ -53,7 +52,8 @@ func (b *Builder) needsLateDebits(operation *block.Operation) bool {
 		return false
 	}
 	payer := b.getPayer(operation)
-	return payer.DailyDebits > 0 && payer.DebitDay != ComputeDay(b.state.timestamp)
+	counter := &payer.Counters[block.DailyDebitLimit]
+	return counter.Sum > 0 && counter.hasEnded(b.state.timestamp) && b.getLimits(operation.From, &payer)[block.DailyDebitLimit] != 0
 }
 
 // SetLateDebits supplies all late debits of the open block's day. They must not change until that block ends.

@@ -71,8 +71,8 @@ func TestActivationChangesNoRecordUntilItIsWritten(t *testing.T) {
 func TestFormat5HasAStableRootAndEncoding(t *testing.T) {
 	builder := buildUpgradedShard(t)
 	hash := sha256.Sum256(encodeState(t, builder.State()))
-	const expectedRoot = "90e8f38ebf3bb7489656709f3dd9875d816f5b60cd2fb7341b2813a291ede494"
-	const expectedHash = "31d9ae854cad906348eb5201f7e6792a0da08ca8d73b5237838631c1af01cf87"
+	const expectedRoot = "2eb9982147b0c655a813c9af302c1f722298e025152b1720069626c3b0ad2447"
+	const expectedHash = "5cbafadd2eb11596c8182297aef42b234bc856f6fc2cf192caf93ea8f582c106"
 	if builder.Root().String() != expectedRoot || hex.EncodeToString(hash[:]) != expectedHash {
 		t.Errorf("root is %s and the encoding has the hash %x", builder.Root(), hash)
 	}
@@ -100,8 +100,8 @@ func TestAccountPathShowsEachFormOfRecord(t *testing.T) {
 // The hash of a long record has no salt of its own, so no other account's path may have it.
 func TestLeafOfALongRecordIsSalted(t *testing.T) {
 	shardState := state.NewState(proofSaltKey, proofShard, proofShardCount, proofAccountCount, getDistinctAccount)
-	shardState.SetAccount(block.Format5, 1, state.Account{Balance: 5, Frozen: true, HasDailyLimit: true, DailyDebitLimit: 9, DailyDebits: 2})
-	long := []byte{0b1011_1101, 0b10, 5, 0b100, 2, 0xa0, 0x0b, 9, 1} // The counter ends in minute 1,440.
+	shardState.SetAccount(block.Format5, 1, state.Account{Balance: 5, FreezeCauses: 1, Limits: block.Limits{block.NewLimit(9)}, Counters: [4]state.Counter{{Sum: 2}}})
+	long := []byte{0x91, 0xa0, 0x80, 1, 5, 2, 10, 1} // The bitmap has the words 0, 4, 12 and 21.
 	longHash, salt := sha256.Sum256(append([]byte{0x32}, long...)), encodeWordPair(proofShard, 1)
 	saltCipher, err := aes.NewCipher(proofSaltKey[:])
 	requireNoError(t, err)
@@ -167,8 +167,18 @@ func drawAccount(random *rand.Rand) state.Account {
 		return state.Account{Balance: drawAmount()}
 	}
 	account := state.Account{
-		Balance: drawAmount(), Held: drawAmount(), OverdraftLimit: drawAmount(), DailyDebitLimit: drawAmount(), DailyDebits: drawAmount(),
-		DebitDay: uint32(drawAmount()), Frozen: random.IntN(2) == 0, Treasury: random.IntN(2) == 0, Closed: random.IntN(2) == 0, HasDailyLimit: random.IntN(2) == 0,
+		Balance: drawAmount(), Held: drawAmount(), Code: uint16(drawAmount()), FreezeCauses: block.FreezeCauses(drawAmount()), Treasury: random.IntN(2) == 0,
+	}
+	if random.IntN(2) == 0 {
+		return account
+	}
+	account.OverdraftLimit, account.Closed = drawAmount(), random.IntN(2) == 0
+	for kind := range account.Limits {
+		account.Limits[kind] = block.Limit(drawAmount())
+	}
+	for kind := range account.Counters {
+		offset := block.MinUTCOffset + block.UTCOffset(random.IntN(int(block.MaxUTCOffset-block.MinUTCOffset)+1))
+		account.Counters[kind] = state.Counter{Sum: drawAmount(), Period: block.Period{LastDay: uint32(drawAmount()), Offset: offset}}
 	}
 	if random.IntN(2) == 0 {
 		account.Balance, account.Overdrawn = 0, account.Balance

@@ -3,7 +3,7 @@ package state
 import "github.com/pollard-pay/pollard/internal/ledger/block"
 
 // DependsOnExpiryAfter reports whether the operation or the linked group could be rejected in the open block only because
-// of an expiry after cutoff: its own, its hold's, or that of a hold which still reserves the payer's money. For the
+// of an expiry after cutoff: its own, its hold's, or that of a hold which still reserves the payer's money or limit. For the
 // last kind it may also report a hold of another payer.
 func (b *Builder) DependsOnExpiryAfter(group []block.Operation, cutoff block.Timestamp) bool {
 	if cutoff >= b.state.timestamp {
@@ -20,8 +20,25 @@ func (b *Builder) DependsOnExpiryAfter(group []block.Operation, cutoff block.Tim
 		if operation.Kind.HasPayer() && !endsHold && !b.state.hasExpired(details.ExpiresAt) {
 			payer := b.getPayer(operation)
 			needsHeldMoney = needsHeldMoney || payer.Held > 0 && operation.Amount <= payer.getSpendable()+payer.Held
+			if b.dependsOnCounters(group, index) && b.hasExpiredCountedHold(operation.From, &payer) {
+				return true
+			}
 		}
 	}
 	nextExpiry, _ := b.NextHoldExpiry()
 	return needsHeldMoney && b.state.hasExpired(nextExpiry) && b.DependsOnNewCredits(group)
+}
+
+// hasExpiredCountedHold reports whether a counter of payer has an open hold that is past its expiry.
+func (b *Builder) hasExpiredCountedHold(id block.AccountID, payer *Account) bool {
+	queue := b.state.expiries.byPayer[id]
+	for index := 0; queue.hasExpiryBy(b.state.timestamp) && index < len(queue.entries); index++ {
+		if entry := &queue.entries[index]; b.state.hasExpired(entry.at) {
+			released, open := *payer, b.findHold(entry.key)
+			if released.releaseDebit(open.counted, open.amount); released != *payer {
+				return true
+			}
+		}
+	}
+	return false
 }

@@ -35,6 +35,8 @@ type State struct {
 	generation block.Generation
 	settings   Settings
 	lateDebits block.LateDebits
+	// calendar is the cache of getCalendar.
+	calendar calendar
 	// While isLinking is set, each change appends its inverse to undoSteps; see link.go.
 	isLinking bool
 	undoSteps []func()

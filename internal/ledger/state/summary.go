@@ -90,6 +90,8 @@ type summary struct {
 	inboxHeight block.Height
 	inboxHash   block.Hash
 	timestamp   block.Timestamp
+	// lastCounterSerial is the greatest element of any CounterSerials.
+	lastCounterSerial uint64
 }
 
 // summaryBytes is the size of an encoded summary without ranges and extensions. With extensions, totalDebt follows.
@@ -124,6 +126,7 @@ func (s *summary) decode(reader *codec.Reader) {
 const (
 	// totalDebtWord is set in a state without extensions.
 	totalDebtWord = iota
+	counterSerialWord
 	summaryWordCount
 )
 
@@ -133,6 +136,7 @@ func (s *summary) appendLongRecord(buffer []byte) []byte {
 	if s.extensionCount == 0 {
 		words[totalDebtWord] = s.totalDebt
 	}
+	words[counterSerialWord] = s.lastCounterSerial
 	if words == [summaryWordCount]uint64{} {
 		return buffer
 	}
@@ -151,6 +155,7 @@ func (s *summary) decodeLongRecord(long []byte) error {
 	if s.extensionCount == 0 {
 		s.totalDebt = words[totalDebtWord]
 	}
+	s.lastCounterSerial = words[counterSerialWord]
 	if s.totalDebt > block.MaxAmount || !bytes.Equal(s.appendLongRecord(nil), long) {
 		return fmt.Errorf("the summary's long record %x is not canonical, or its total debt is out of range", long)
 	}

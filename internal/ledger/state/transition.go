@@ -162,7 +162,7 @@ func (s *State) executeOperation(operation *block.Operation, resolved *block.Res
 		return s.executeDebit(operation, index, resolved)
 	case block.KindCapture, block.KindVoid, block.KindExpireHold:
 		return s.endHold(operation, index, resolved)
-	case block.KindFreeze, block.KindUnfreeze, block.KindSetLimits, block.KindCloseAccount:
+	case block.KindFreeze, block.KindUnfreeze, block.KindSetLimits, block.KindSetCode, block.KindCloseAccount:
 		return s.controlAccount(operation, index), nil
 	case block.KindCancel:
 		return block.ResultCancelled, nil
@@ -179,13 +179,17 @@ func (s *State) hasExpired(expiresAt block.Timestamp) bool {
 func (s *State) controlAccount(operation *block.Operation, index uint64) block.Result {
 	var account accountUpdate
 	s.loadAccount(index, &account)
-	switch kind := operation.Kind; {
-	case kind == block.KindFreeze, kind == block.KindUnfreeze:
-		account.Frozen = kind == block.KindFreeze
+	switch kind, details := operation.Kind, operation.GetDetails(); {
+	case kind == block.KindFreeze:
+		account.FreezeCauses |= 1 << details.FreezeCause
+	case kind == block.KindUnfreeze:
+		account.FreezeCauses &^= 1 << details.FreezeCause
 	case account.Closed:
 		return block.ResultAccountClosed
 	case kind == block.KindSetLimits:
-		account.applyLimitChange(&operation.Details.Limits, s.settings.Format)
+		s.changeLimits(&account, details)
+	case kind == block.KindSetCode:
+		account.Code = details.AccountCode
 	case account.Balance|account.Overdrawn|account.Held != 0:
 		return block.ResultAccountNotEmpty
 	default:
@@ -193,21 +197,6 @@ func (s *State) controlAccount(operation *block.Operation, index uint64) block.R
 	}
 	s.storeAccount(&account)
 	return block.ResultOK
-}
-
-func (a *Account) applyLimitChange(change *block.LimitChange, format block.Format) {
-	if change.SetsOverdraft {
-		a.OverdraftLimit = change.Overdraft
-	}
-	if change.SetsDailyDebit {
-		// Earlier formats keep the sum of a removed limit, so an account without a limit may still have one.
-		if format >= block.Format4 && (!a.HasDailyLimit || change.DailyDebit == block.NoLimit) {
-			a.DailyDebits, a.DebitDay = 0, 0
-		}
-		if a.HasDailyLimit, a.DailyDebitLimit = change.DailyDebit != block.NoLimit, 0; a.HasDailyLimit {
-			a.DailyDebitLimit = change.DailyDebit
-		}
-	}
 }
 
 // executeDebit runs an operation that spends or reserves money of the account at index.
@@ -227,14 +216,15 @@ func (s *State) executeDebit(operation *block.Operation, index uint64, resolved 
 	var payer accountUpdate
 	s.loadAccount(index, &payer)
 	if !isForced {
-		if result := payer.authorizeDebit(operation.Amount, s.timestamp, s.lateDebits[operation.From]); result != block.ResultOK {
+		if result := s.authorizeDebit(&payer, operation); result != block.ResultOK {
 			return result, nil
 		}
 	}
 	if operation.Kind == block.KindHold {
 		payer.Held += operation.Amount
+		counted := s.markCounters(&payer)
 		s.storeAccount(&payer)
-		return block.ResultOK, s.openHold(operation, resolved)
+		return block.ResultOK, s.openHold(operation, counted, resolved)
 	}
 	if !s.debitAccount(&payer, operation.Amount) {
 		return block.ResultExceedsDebtLimit, nil
@@ -258,24 +248,17 @@ func (s *State) isExcessRepayment(operation *block.Operation) bool {
 	return payee.Closed && operation.Amount > payee.Overdrawn
 }
 
-// authorizeDebit applies the rules that Force skips, and counts amount against the daily limit.
-func (a *Account) authorizeDebit(amount uint64, now block.Timestamp, lateDebits uint64) block.Result {
+// authorizeDebit applies the rules that Force skips, and counts the operation against the payer's limits.
+func (s *State) authorizeDebit(payer *accountUpdate, operation *block.Operation) block.Result {
 	switch {
-	case a.Closed:
+	case payer.Closed:
 		return block.ResultAccountClosed
-	case a.Frozen:
+	case payer.IsFrozen():
 		return block.ResultFrozen
-	case amount > a.getSpendable():
+	case operation.Amount > payer.getSpendable():
 		return block.ResultInsufficientFunds
-	case !a.HasDailyLimit:
-		return block.ResultOK
 	}
-	total := a.getDailyDebits(now, lateDebits) + amount
-	if total > a.DailyDebitLimit {
-		return block.ResultExceedsDebitLimit
-	}
-	a.DailyDebits, a.DebitDay = total, ComputeDay(now)
-	return block.ResultOK
+	return s.countDebit(payer, operation.From, operation.Amount)
 }
 
 // debitAccount subtracts amount and stores payer, unless that takes the shard's debt above its limit.
@@ -337,7 +320,7 @@ func (s *State) createAccount(details *block.Details, resolved *block.Resolved) 
 	s.accountCount, s.ranges = index+1, s.ranges.addAccount(index, s.generation)
 	var account accountUpdate
 	s.loadAccount(index, &account)
-	account.Treasury = details.Treasury
+	account.Treasury, account.Code = details.Treasury, details.AccountCode
 	s.storeAccount(&account)
 	resolved.Account = s.GetAccountID(index)
 	return nil

@@ -19,7 +19,7 @@ import (
 var errUnknownLength = errors.New("the response has no Content-Length, so a proxy may have truncated it")
 
 // batchMethods have their elements in field 1 of the request, and a receipt for each in the response's only field.
-var batchMethods = []string{"CreateTransfers", "CancelTransfers", "FreezeAccounts", "UnfreezeAccounts", "SetAccountLimits", "CloseAccounts"}
+var batchMethods = []string{"CreateTransfers", "CancelTransfers", "FreezeAccounts", "UnfreezeAccounts", "SetAccountLimits", "SetAccountCodes", "CloseAccounts"}
 
 // truncationGuard checks the unary Connect responses that have no Content-Length, as the large ones of older nodes do.
 // A proxy can end such an HTTP/2 response early without an error. net/http detects every other truncation.

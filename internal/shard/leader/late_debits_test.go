@@ -136,7 +136,9 @@ func TestNewLeaderReadsTheLateDebitsThatItHasNotCommitted(t *testing.T) {
 	f.step(func() { f.HandleOrderedDay(state.OrderedDay{}, errors.New("the location is down")) })
 	f.advance(2 * BlockInterval)
 	f.requireStatus(answers, receipt.StatusUnknown)
-	f.step(func() { f.HandleOrderedDay(state.OrderedDay{Day: 1, LateDebits: block.LateDebits{2: 30}}, nil) })
+	f.step(func() {
+		f.HandleOrderedDay(state.OrderedDay{Day: block.Period{LastDay: 1}, LateDebits: block.LateDebits{2: 30}}, nil)
+	})
 	f.requireResult(answers, block.ResultExceedsDebitLimit)
 	if f.requireDailyRemainder(50); f.orderedDayReadCount != 2 {
 		t.Errorf("the leader started %d reads, expected 2", f.orderedDayReadCount)

@@ -64,8 +64,8 @@ type Ready struct {
 	Replies []Reply
 	// Reads need the store. Each returns through HandleRead.
 	Reads []*Read
-	// OrderedDayRead, if set, is the argument of a call of store.Store.ReadOrderedDay, which returns through HandleOrderedDay.
-	OrderedDayRead *block.Entry
+	// OrderedDayRead, if set, needs the store. It returns through HandleOrderedDay.
+	OrderedDayRead *OrderedDayRead
 	// Confirmations need a height that the ordering majority confirms. Each returns through HandleConfirmation.
 	Confirmations []Confirmation
 	// Timers are times at which to call HandleTimer.
@@ -156,7 +156,7 @@ func New(options Options, builder *state.Builder, tipNumber block.Number, adopte
 
 // Start resumes the adopted blocks above the store's tip. The leader trusts no earlier acknowledgement.
 func (l *Leader) Start(tip *block.Entry) {
-	l.backlog.lateDebits = newLateDebitIndex(tip)
+	l.backlog.lateDebits = newLateDebitIndex(tip, l.sealer.builder.State().GetUTCOffset())
 	for len(l.backlog.blocks) > 0 && l.backlog.blocks[0].Number <= tip.Header.Number {
 		l.backlog.removeOldest()
 	}
@@ -295,7 +295,7 @@ func (l *Leader) Commit(entry *block.Entry) *Block {
 			l.env.Shard, entry.Header.Number, entry.Header.Epoch, entry.Header.Hash(), l.env.Epoch))
 	}
 	committed := l.backlog.removeOldest()
-	l.backlog.lateDebits.ordered.AddBlock(entry.Timestamp, committed.body)
+	l.backlog.lateDebits.addBlock(entry, committed.body)
 	l.admission.recordOrderedWeight(committed.weight)
 	return committed
 }

@@ -34,7 +34,7 @@ func computeQueueName(forward *Forward) string {
 }
 
 func isAccountControl(kind block.Kind) bool {
-	return kind == block.KindCancel || kind == block.KindFreeze || kind == block.KindUnfreeze || kind == block.KindSetLimits
+	return kind == block.KindCancel || kind == block.KindFreeze || kind == block.KindUnfreeze || kind == block.KindSetLimits || kind == block.KindSetCode
 }
 
 func (q *callerQueues) hasPayer(payer block.AccountID) bool {

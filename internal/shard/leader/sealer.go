@@ -56,6 +56,7 @@ func (s *sealer) prepareBlock(operations []block.Operation, current *call) progr
 		key, isBlocked := s.builder.FindBlockingHold(operations, s.getExpiryCutoff())
 		switch {
 		case s.env.NodeView != nil && s.openFormat < chain.GetBlockFormat(s.env.NodeView.Config), // View will soon have the activation.
+			s.openFormat < block.Format5 && needsFormat5(operations), // The gateway has seen the activation.
 			!isBlocked && s.needsLaterTimestamp(operations, current.arrivalTime),
 			!isBlocked && s.builder.NeedsLateDebits(operations) && !s.backlog.supplyLateDebits():
 			return needsNextBlock
@@ -68,6 +69,15 @@ func (s *sealer) prepareBlock(operations []block.Operation, current *call) progr
 		s.env.chargeWork(len(operations))
 	}
 	return decided
+}
+
+func needsFormat5(operations []block.Operation) bool {
+	for index := range operations {
+		if operations[index].NeedsFormat5() {
+			return true
+		}
+	}
+	return false
 }
 
 // ensureCapacity makes sure that an open block can take all of the operations. It returns false at the backlog's cap.
@@ -89,7 +99,7 @@ func (s *sealer) ensureCapacity(operations []block.Operation, caller string) boo
 	return s.openBlock(s.admission.getWeightLimit(caller), weight)
 }
 
-// needsLaterTimestamp reports whether the outcome of the operations could depend on an expiry, or a change of the UTC day,
+// needsLaterTimestamp reports whether the outcome of the operations could depend on an expiry, or a change of the day,
 // since the block was opened. Sealing early for them would let a few operations fill the backlog's cap on blocks.
 func (s *sealer) needsLaterTimestamp(operations []block.Operation, arrivalTime block.Timestamp) bool {
 	for index := range operations {

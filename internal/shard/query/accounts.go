@@ -11,7 +11,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
-// MaxRangeAccounts limits one AccountRangeQuery. An account takes at most 28 bytes of the answer, or 80 with limits.
+// MaxRangeAccounts limits one AccountRangeQuery. An account takes at most 31 bytes of the answer, or 210 with limits.
 const MaxRangeAccounts = 1 << 19
 
 // AccountResult is an account at one height.
@@ -23,7 +23,7 @@ type AccountResult struct {
 	Incoming uint64
 }
 
-// An encoded account is a byte of these flags, and then a varint for each of the first three that is set. With
+// An encoded account is a byte of these flags, and then a varint for each that has a value. With
 // extendedFlag or longFlag, only incomingFlag applies, and the account's extension or long record replaces the balance.
 const (
 	existsFlag = 1 << iota // followed by the balance
@@ -33,6 +33,7 @@ const (
 	treasuryFlag
 	extendedFlag
 	longFlag
+	codeFlag
 
 	typicalAccountBytes = 5
 )
@@ -41,11 +42,12 @@ const (
 // which every process can therefore read.
 func appendAccount(buffer []byte, account *state.Account, incoming uint64, format block.Format) []byte {
 	account.AddCredit(incoming)
-	if !account.IsShort() && format >= block.Format5 {
+	isShort := account.IsShort() && account.FreezeCauses <= 1
+	if !isShort && (format >= block.Format5 || !account.FitsFormat4()) {
 		var scratch [math.MaxUint8]byte
 		return binary.AppendUvarint(codec.AppendString(append(buffer, longFlag|incomingFlag), account.AppendLongRecord(scratch[:0])), incoming)
 	}
-	if !account.IsShort() {
+	if !isShort {
 		buffer = append(buffer, extendedFlag|incomingFlag)
 		for _, word := range account.Encode() {
 			buffer = binary.AppendUvarint(buffer, word)
@@ -53,13 +55,13 @@ func appendAccount(buffer []byte, account *state.Account, incoming uint64, forma
 		return binary.AppendUvarint(buffer, incoming)
 	}
 	var flags byte
-	for bit, isSet := range [...]bool{true, incoming != 0, account.Held != 0, account.Frozen, account.Treasury} {
+	for bit, isSet := range [...]bool{true, incoming != 0, account.Held != 0, account.IsFrozen(), account.Treasury, false, false, account.Code != 0} {
 		if isSet {
 			flags |= 1 << bit
 		}
 	}
 	buffer = binary.AppendUvarint(append(buffer, flags), account.Balance)
-	for _, value := range [...]uint64{incoming, account.Held} {
+	for _, value := range [...]uint64{incoming, account.Held, uint64(account.Code)} {
 		if value != 0 {
 			buffer = binary.AppendUvarint(buffer, value)
 		}
@@ -107,8 +109,9 @@ func (d *AccountDecoder) DecodeAccount(id block.AccountID) AccountResult {
 		result.Account, result.Incoming = words.Decode(), readOptional(incomingFlag)
 		return result
 	}
-	result.Frozen, result.Treasury = flags&frozenFlag != 0, flags&treasuryFlag != 0
+	result.FreezeCauses, result.Treasury = block.FreezeCauses(min(flags&frozenFlag, 1)), flags&treasuryFlag != 0
 	result.Balance, result.Incoming, result.Held = readOptional(existsFlag), readOptional(incomingFlag), readOptional(heldFlag)
+	result.Code = uint16(readOptional(codeFlag))
 	return result
 }
 

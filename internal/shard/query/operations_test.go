@@ -70,7 +70,7 @@ func TestOperationsAndRefundsMatchTheBlocks(t *testing.T) {
 }
 
 func TestHoldPagesListEachOpenHoldOnce(t *testing.T) {
-	f := newFixture(t, 300)
+	f := newFixture(t, 900)
 	open := map[block.Key]*wire.OpenHold{}
 	for _, ordered := range f.Blocks {
 		for _, operation := range ordered.Body.Operations {

@@ -284,7 +284,8 @@ func TestOnlySmallReadsAtTheTipAreCheap(t *testing.T) {
 }
 
 func TestAnswerHasLongRecordsOnlyFromFormat5(t *testing.T) {
-	account := state.Account{Overdrawn: 900, Held: 3, DailyDebitLimit: 8, DailyDebits: 2, DebitDay: 20_000, Frozen: true, HasDailyLimit: true}
+	account := state.Account{Overdrawn: 900, Held: 3, Limits: block.Limits{block.NewLimit(8)}, FreezeCauses: 1}
+	account.Counters[block.DailyDebitLimit] = state.Counter{Sum: 2, Period: block.Period{LastDay: 20_000}}
 	for format, expectedFlag := range map[block.Format]byte{block.Format4: extendedFlag, block.Format5: longFlag} {
 		credited := account
 		encoded := appendAccount(nil, &credited, 7, format)
@@ -297,7 +298,7 @@ func TestAnswerHasLongRecordsOnlyFromFormat5(t *testing.T) {
 }
 
 func FuzzAccountDecoder(f *testing.F) {
-	f.Add(appendAccount(nil, &state.Account{Balance: 900, Held: 3, Frozen: true}, 7, block.Format5))
+	f.Add(appendAccount(nil, &state.Account{Balance: 900, Held: 3, FreezeCauses: 1, Code: 7}, 7, block.Format5))
 	f.Add(appendAccount(nil, &state.Account{Overdrawn: 900}, 7, block.Format4))
 	f.Add(appendAccount(nil, &state.Account{Overdrawn: 900}, 7, block.Format5))
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -133,11 +133,11 @@ func (t *tenure) startColdInputRead(current *term, single *leader.Read) {
 	})
 }
 
-// startOrderedDayRead supplies the late debits of the day on which last was ordered.
-func (t *tenure) startOrderedDayRead(current *term, last *block.Entry) {
+// startOrderedDayRead supplies the late debits of the day on which request.Last was ordered.
+func (t *tenure) startOrderedDayRead(current *term, request *leader.OrderedDayRead) {
 	var stored state.OrderedDay
 	read := func(source *store.Store) (err error) {
-		stored, err = source.ReadOrderedDay(last)
+		stored, err = source.ReadOrderedDay(&request.Last, request.Offset)
 		return err
 	}
 	finish := func(err error) { t.step(current, func(l *leader.Leader) { l.HandleOrderedDay(stored, err) }) }

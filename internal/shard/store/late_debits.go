@@ -9,16 +9,16 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/state"
 )
 
-// ReadOrderedDay describes the blocks up to the committed block last that were ordered on the same UTC day as last.
-func (s *Store) ReadOrderedDay(last *block.Entry) (state.OrderedDay, error) {
-	ordered := state.OrderedDay{Day: state.ComputeDay(last.Timestamp)}
+// ReadOrderedDay describes the blocks up to the committed block last that were ordered on the same day as last.
+func (s *Store) ReadOrderedDay(last *block.Entry, offset block.UTCOffset) (state.OrderedDay, error) {
+	ordered := state.OrderedDay{Day: offset.GetDay(last.Timestamp)}
 	first, err := s.findFirstBlockOfDay(ordered.Day, last.Header.Number)
 	if err != nil {
 		return ordered, err
 	}
 	for number := first; number <= last.Header.Number; number++ {
 		entry, encoded, err := s.ReadBlock(number)
-		if err != nil || state.ComputeDay(entry.Header.Timestamp) >= ordered.Day {
+		if err != nil || !ordered.Day.StartsAfter(entry.Header.Timestamp) {
 			return ordered, err
 		}
 		body, err := block.DecodeBody(encoded)
@@ -32,7 +32,7 @@ func (s *Store) ReadOrderedDay(last *block.Entry) (state.OrderedDay, error) {
 
 // findFirstBlockOfDay returns the first block up to last that was ordered on day or later, or else last + 1. It needs the location
 // only if no block on this disk is from an earlier day.
-func (s *Store) findFirstBlockOfDay(day uint32, last block.Number) (block.Number, error) {
+func (s *Store) findFirstBlockOfDay(day block.Period, last block.Number) (block.Number, error) {
 	var err error
 	// newestDeleted is the greatest probed number that only the location has.
 	var newestDeleted block.Number
@@ -46,7 +46,7 @@ func (s *Store) findFirstBlockOfDay(day uint32, last block.Number) (block.Number
 		} else {
 			err = cmp.Or(err, s.wrapBlockError(number, readErr))
 		}
-		return readErr != nil || state.ComputeDay(entry.Timestamp) < day
+		return readErr != nil || day.StartsAfter(entry.Timestamp)
 	})
 	if err != nil || first-1 != newestDeleted {
 		return first, err
@@ -57,7 +57,7 @@ func (s *Store) findFirstBlockOfDay(day uint32, last block.Number) (block.Number
 		}
 		var entry block.Entry
 		entry, _, err = s.ReadBlock(number)
-		return err != nil || state.ComputeDay(entry.Timestamp) < day
+		return err != nil || day.StartsAfter(entry.Timestamp)
 	})
 	return first, err
 }

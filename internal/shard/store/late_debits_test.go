@@ -39,10 +39,10 @@ func TestReadOrderedDaySumsTheLateDebits(t *testing.T) {
 		f.makeCold(f.exportAt(blockCount, nil), coldCount)
 		f.requireColdNumber(coldCount)
 		last := &h.blocks[blockCount-1].entry
-		actual, err := f.store.ReadOrderedDay(last)
+		actual, err := f.store.ReadOrderedDay(last, 0)
 		if firstLate <= coldCount {
 			requireError(t, err, ErrUnavailable)
-			actual, err = f.store.WithContext(t.Context()).ReadOrderedDay(last)
+			actual, err = f.store.WithContext(t.Context()).ReadOrderedDay(last, 0)
 		}
 		if err != nil || !maps.Equal(actual.LateDebits, expected) {
 			t.Errorf("with the first late block %d, the late debits are %v with error %v, expected %v", firstLate, actual.LateDebits, err, expected)
@@ -64,7 +64,7 @@ func TestLateDebitsThatAnEarlierReleaseArchivedAreCounted(t *testing.T) {
 		last := &h.blocks[blockCount-1].entry
 		for _, isDown := range []bool{true, false} {
 			f.location.IsDown.Store(isDown)
-			actual, err := f.store.WithContext(t.Context()).ReadOrderedDay(last)
+			actual, err := f.store.WithContext(t.Context()).ReadOrderedDay(last, 0)
 			if isDown && expectedErr != nil {
 				requireError(t, err, expectedErr)
 			} else if err != nil || !maps.Equal(actual.LateDebits, expected) {

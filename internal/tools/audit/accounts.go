@@ -81,12 +81,20 @@ func (a *auditor) compareBalances(ctx context.Context) error {
 // describeAccount returns what a read shows of an account with unconsumed credits of incoming.
 func describeAccount(id block.AccountID, height uint64, account state.Account, incoming uint64) client.Account {
 	account.AddCredit(incoming)
-	return client.Account{
+	described := client.Account{
 		ID: uint64(id), Height: height, Balance: account.Balance, Overdrawn: account.Overdrawn, Incoming: incoming, Held: account.Held,
-		Available: account.GetAvailable(), Frozen: account.Frozen, Treasury: account.Treasury, Closed: account.Closed,
-		OverdraftLimit: account.OverdraftLimit, DailyDebitLimit: account.DailyDebitLimit, HasDailyDebitLimit: account.HasDailyLimit,
-		DailyDebits: account.DailyDebits, DailyDebitsDay: account.FormatDebitDay(),
+		Available: account.GetAvailable(), Frozen: account.IsFrozen(), Treasury: account.Treasury, Closed: account.Closed,
+		OverdraftLimit: account.OverdraftLimit, Code: account.Code, FreezeCauses: account.FreezeCauses,
 	}
+	if account.IsShort() {
+		return described
+	}
+	described.SetLimits(client.NewLimits(account.Limits.ListAmounts()))
+	described.DailyDebits, described.DailyDebitsDay = account.DescribeCounter(block.DailyDebitLimit)
+	described.MonthlyDebits, described.MonthlyDebitsMonth = account.DescribeCounter(block.MonthlyDebitLimit)
+	described.DailyCredits, described.DailyCreditsDay = account.DescribeCounter(block.DailyCreditLimit)
+	described.MonthlyCredits, described.MonthlyCreditsMonth = account.DescribeCounter(block.MonthlyCreditLimit)
+	return described
 }
 
 // openingAccounts holds one shard's imported accounts, at 16 bytes for each that has no limit.
@@ -97,9 +105,9 @@ type openingAccounts struct {
 
 func (o *openingAccounts) appendAccount(served *client.Account) {
 	account := state.Account{
-		Balance: served.Balance, Frozen: served.Frozen, Treasury: served.Treasury,
-		OverdraftLimit: served.OverdraftLimit, DailyDebitLimit: served.DailyDebitLimit, HasDailyLimit: served.HasDailyDebitLimit,
+		Balance: served.Balance, FreezeCauses: served.FreezeCauses, Treasury: served.Treasury, OverdraftLimit: served.OverdraftLimit, Code: served.Code,
 	}
+	account.Limits, _ = block.ParseLimits(served.GetLimits().ListAmounts()) // A limit that is out of range leads to another root.
 	if !account.IsShort() {
 		if o.limited == nil {
 			o.limited = make(map[uint64]state.Account)

@@ -65,6 +65,9 @@ const (
 	// LedgerServiceSetAccountLimitsProcedure is the procedure name of the LedgerService's
 	// SetAccountLimits RPC.
 	LedgerServiceSetAccountLimitsProcedure = "/pollard.v1.LedgerService/SetAccountLimits"
+	// LedgerServiceSetAccountCodesProcedure is the procedure name of the LedgerService's
+	// SetAccountCodes RPC.
+	LedgerServiceSetAccountCodesProcedure = "/pollard.v1.LedgerService/SetAccountCodes"
 	// LedgerServiceCloseAccountsProcedure is the procedure name of the LedgerService's CloseAccounts
 	// RPC.
 	LedgerServiceCloseAccountsProcedure = "/pollard.v1.LedgerService/CloseAccounts"
@@ -203,6 +206,13 @@ var (
 			Procedure:  LedgerServiceSetAccountLimitsProcedure,
 		}
 	})
+	ledgerServiceSetAccountCodesSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_pollard_v1_service_proto.Services().ByName("LedgerService").Methods().ByName("SetAccountCodes"),
+			Procedure:  LedgerServiceSetAccountCodesProcedure,
+		}
+	})
 	ledgerServiceCloseAccountsSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -323,10 +333,12 @@ type LedgerServiceClient interface {
 	// Blocks the debits of accounts. Credits still arrive. Open holds stay open: they cannot be captured,
 	// but can be voided and do expire. Scope: account_control.
 	FreezeAccounts(context.Context, *v1.FreezeAccountsRequest) (*v1.FreezeAccountsResponse, error)
-	// Ends the freeze of accounts. Scope: account_control.
+	// Ends one cause of the freeze of accounts. Scope: account_control.
 	UnfreezeAccounts(context.Context, *v1.UnfreezeAccountsRequest) (*v1.UnfreezeAccountsResponse, error)
 	// Sets overdraft and daily debit limits. Scope: account_control.
 	SetAccountLimits(context.Context, *v1.SetAccountLimitsRequest) (*v1.SetAccountLimitsResponse, error)
+	// Moves accounts to other types. Scope: account_control.
+	SetAccountCodes(context.Context, *v1.SetAccountCodesRequest) (*v1.SetAccountCodesResponse, error)
 	// Closes accounts that have no balance, debt or open hold, for ever. Later payments to them are refused; those
 	// under way still arrive. Scope: account_control.
 	CloseAccounts(context.Context, *v1.CloseAccountsRequest) (*v1.CloseAccountsResponse, error)
@@ -474,10 +486,12 @@ type LedgerServiceHandler interface {
 	// Blocks the debits of accounts. Credits still arrive. Open holds stay open: they cannot be captured,
 	// but can be voided and do expire. Scope: account_control.
 	FreezeAccounts(context.Context, *v1.FreezeAccountsRequest) (*v1.FreezeAccountsResponse, error)
-	// Ends the freeze of accounts. Scope: account_control.
+	// Ends one cause of the freeze of accounts. Scope: account_control.
 	UnfreezeAccounts(context.Context, *v1.UnfreezeAccountsRequest) (*v1.UnfreezeAccountsResponse, error)
 	// Sets overdraft and daily debit limits. Scope: account_control.
 	SetAccountLimits(context.Context, *v1.SetAccountLimitsRequest) (*v1.SetAccountLimitsResponse, error)
+	// Moves accounts to other types. Scope: account_control.
+	SetAccountCodes(context.Context, *v1.SetAccountCodesRequest) (*v1.SetAccountCodesResponse, error)
 	// Closes accounts that have no balance, debt or open hold, for ever. Later payments to them are refused; those
 	// under way still arrive. Scope: account_control.
 	CloseAccounts(context.Context, *v1.CloseAccountsRequest) (*v1.CloseAccountsResponse, error)
@@ -526,6 +540,7 @@ func RegisterLedgerServiceHandler(server *connect.Server, svc LedgerServiceHandl
 		connect.Method{Spec: ledgerServiceFreezeAccountsSpec(), Handler: adapter.freezeAccounts},
 		connect.Method{Spec: ledgerServiceUnfreezeAccountsSpec(), Handler: adapter.unfreezeAccounts},
 		connect.Method{Spec: ledgerServiceSetAccountLimitsSpec(), Handler: adapter.setAccountLimits},
+		connect.Method{Spec: ledgerServiceSetAccountCodesSpec(), Handler: adapter.setAccountCodes},
 		connect.Method{Spec: ledgerServiceCloseAccountsSpec(), Handler: adapter.closeAccounts},
 		connect.Method{Spec: ledgerServiceGetRoutingSpec(), Handler: adapter.getRouting},
 		connect.Method{Spec: ledgerServiceGetStatusSpec(), Handler: adapter.getStatus},
@@ -659,6 +674,10 @@ func (UnimplementedLedgerServiceHandler) UnfreezeAccounts(context.Context, *v1.U
 
 func (UnimplementedLedgerServiceHandler) SetAccountLimits(context.Context, *v1.SetAccountLimitsRequest) (*v1.SetAccountLimitsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "pollard.v1.LedgerService.SetAccountLimits is not implemented")
+}
+
+func (UnimplementedLedgerServiceHandler) SetAccountCodes(context.Context, *v1.SetAccountCodesRequest) (*v1.SetAccountCodesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "pollard.v1.LedgerService.SetAccountCodes is not implemented")
 }
 
 func (UnimplementedLedgerServiceHandler) CloseAccounts(context.Context, *v1.CloseAccountsRequest) (*v1.CloseAccountsResponse, error) {
@@ -828,6 +847,14 @@ func (c *ledgerServiceClient) UnfreezeAccounts(ctx context.Context, req *v1.Unfr
 func (c *ledgerServiceClient) SetAccountLimits(ctx context.Context, req *v1.SetAccountLimitsRequest) (*v1.SetAccountLimitsResponse, error) {
 	var res v1.SetAccountLimitsResponse
 	if err := c.client.CallUnary(ctx, ledgerServiceSetAccountLimitsSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerServiceClient) SetAccountCodes(ctx context.Context, req *v1.SetAccountCodesRequest) (*v1.SetAccountCodesResponse, error) {
+	var res v1.SetAccountCodesResponse
+	if err := c.client.CallUnary(ctx, ledgerServiceSetAccountCodesSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -1097,6 +1124,18 @@ func (h ledgerServiceHandler) setAccountLimits(ctx context.Context, _ connect.Sp
 		return err
 	}
 	res, err := h.svc.SetAccountLimits(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerServiceHandler) setAccountCodes(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.SetAccountCodesRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.SetAccountCodes(ctx, &req)
 	if err != nil {
 		return err
 	}

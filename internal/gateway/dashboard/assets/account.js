@@ -102,6 +102,12 @@ function createFigures(account) {
     Available: formatInteger(account.available),
     "Overdraft limit": account.overdraftLimit !== "0" && formatInteger(account.overdraftLimit),
     "Daily limit": account.dailyDebitLimit && formatInteger(account.dailyDebitLimit),
+    "Monthly limit": account.monthlyDebitLimit && formatInteger(account.monthlyDebitLimit),
+    "Daily credit limit": account.dailyCreditLimit && formatInteger(account.dailyCreditLimit),
+    "Monthly credit limit": account.monthlyCreditLimit && formatInteger(account.monthlyCreditLimit),
+    "Maximum balance": account.maxBalance && formatInteger(account.maxBalance),
+    Code: Boolean(account.code) && String(account.code),
+    "Freeze causes": account.freezeCauses?.join(", "),
     State: flags.join(", ") || "open",
   };
   return createFieldList(figures, "figures");

@@ -26,7 +26,8 @@
  * @typedef {{block?: Block, payments: {to: string, amount: string, shard: number, consumedIn?: Block}[]}} Trace
  * @typedef {{
  *   id: string, balance: string, held: string, available: string, overdrawn: string, overdraftLimit: string, dailyDebitLimit?: string,
- *   frozen: boolean, closed: boolean, treasury: boolean,
+ *   monthlyDebitLimit?: string, dailyCreditLimit?: string, monthlyCreditLimit?: string, maxBalance?: string,
+ *   code?: number, freezeCauses?: number[], frozen: boolean, closed: boolean, treasury: boolean,
  * }} Account
  * @typedef {{id: string, to: string, amount: string, expiresAt?: string, reference: string}} Hold
  * @typedef {{

@@ -1,0 +1,130 @@
+package simulation
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/state"
+)
+
+var debitLimits = []block.LimitKind{block.DailyDebitLimit, block.MonthlyDebitLimit}
+
+// debitHistory completes the debit counters of one account.
+type debitHistory struct {
+	// restarts counts how often each counter has started from 0.
+	restarts [block.MaxBalanceLimit]int
+	// debits are all that were subject to limits.
+	debits []countedDebit
+}
+
+type countedDebit struct {
+	executedAt, orderedAt block.Timestamp
+	amount                uint64
+}
+
+func (m *model) getLimits(id block.AccountID) block.Limits { return m.accounts[id].limits }
+
+// getPeriod returns the day or the month that contains now on the shard of id.
+func (m *model) getPeriod(_ block.AccountID, kind block.LimitKind, now block.Timestamp) block.Period {
+	var offset block.UTCOffset
+	local := now.Time().Add(time.Duration(offset) * time.Minute)
+	for kind.IsMonthly() && local.AddDate(0, 0, 1).Day() != 1 {
+		local = local.AddDate(0, 0, 1)
+	}
+	return block.Period{LastDay: uint32(local.Unix() / (24 * 60 * 60)), Offset: offset}
+}
+
+// getSum starts a day with the debits that were ordered on it and executed earlier, as far as the ended sum has them.
+func (m *model) getSum(id block.AccountID, kind block.LimitKind, now block.Timestamp) (sum uint64) {
+	counter, today := m.accounts[id].counters[kind], m.getPeriod(id, kind, now)
+	if now < counter.Period.GetEnd() {
+		return counter.Sum
+	}
+	for _, debit := range m.debitHistories[id].debits {
+		if kind == block.DailyDebitLimit && m.getPeriod(id, kind, debit.orderedAt) == today && m.getPeriod(id, kind, debit.executedAt) != today {
+			sum += debit.amount
+		}
+	}
+	return min(sum, counter.Sum)
+}
+
+func (m *model) getRoom(id block.AccountID, kinds []block.LimitKind, now block.Timestamp) uint64 {
+	room, limits := uint64(math.MaxUint64), m.getLimits(id)
+	for _, kind := range kinds {
+		if limit := limits[kind].GetOptionalAmount(); limit != nil {
+			room = min(room, *limit-min(m.getSum(id, kind, now), *limit))
+		}
+	}
+	return room
+}
+
+// countAmount returns the debitHistory.restarts of each counter that it raises.
+func (m *model) countAmount(id block.AccountID, kinds []block.LimitKind, now block.Timestamp, amount uint64) map[block.LimitKind]int {
+	counted, history := map[block.LimitKind]int{}, m.debitHistories[id]
+	for _, kind := range kinds {
+		if m.getLimits(id)[kind] == 0 || amount == 0 {
+			continue
+		}
+		previous := m.accounts[id].counters[kind].Period
+		counter := state.Counter{Sum: m.getSum(id, kind, now) + amount, Period: m.getPeriod(id, kind, now)}
+		if now >= previous.GetEnd() {
+			history.restarts[kind]++
+		} else if previous.GetEnd() >= counter.Period.GetEnd() {
+			counter.Period = previous
+		}
+		m.updateAccount(id, func(account *modelAccount) { account.counters[kind] = counter })
+		counted[kind] = history.restarts[kind]
+	}
+	m.debitHistories[id] = history
+	return counted
+}
+
+func (m *model) countDebit(entry *block.Entry, operation *block.Operation) {
+	if !slices.Contains([]block.Kind{block.KindTransfer, block.KindSplit, block.KindHold, block.KindRefund}, operation.Kind) || operation.GetDetails().Force {
+		return
+	}
+	counted := m.countAmount(operation.From, debitLimits, entry.Header.Timestamp, operation.Amount)
+	if entry.Header.Format >= block.Format5 {
+		m.records[operation.Key()].counted = counted
+	}
+	history := m.debitHistories[operation.From]
+	history.debits = append(slices.Clip(history.debits), countedDebit{entry.Header.Timestamp, entry.Timestamp, operation.Amount})
+	m.debitHistories[operation.From] = history
+}
+
+// releaseDebit takes what the ended hold has not paid to legs off the counters that still have it.
+func (m *model) releaseDebit(hold *record, legs []block.Leg) {
+	payer, unused := hold.operation.From, hold.operation.Amount
+	for _, leg := range legs {
+		unused -= leg.Amount
+	}
+	for kind, restarts := range hold.counted {
+		if restarts == m.debitHistories[payer].restarts[kind] {
+			m.updateAccount(payer, func(account *modelAccount) { account.counters[kind].Sum -= unused })
+		}
+	}
+}
+
+func (m *model) setLimits(id block.AccountID, details *block.Details) {
+	previous := m.accounts[id].limits
+	m.updateAccount(id, func(account *modelAccount) {
+		if details.Limits.SetsOverdraft {
+			account.overdraftLimit = details.Limits.Overdraft
+		}
+		for kind, change := range details.GetLimitChanges() {
+			if change != 0 {
+				account.limits[kind], _ = block.ParseLimit(block.LimitKind(kind), change.GetOptionalAmount())
+			}
+		}
+	})
+	history := m.debitHistories[id]
+	for kind := range block.MaxBalanceLimit {
+		if previous[kind] != 0 && m.getLimits(id)[kind] == 0 {
+			m.updateAccount(id, func(account *modelAccount) { account.counters[kind] = state.Counter{} })
+			history.restarts[kind]++
+		}
+	}
+	m.debitHistories[id] = history
+}
