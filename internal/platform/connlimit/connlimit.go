@@ -1,34 +1,50 @@
-// Package connlimit bounds the connections of a listener, without letting unauthenticated ones keep others out.
+// Package connlimit bounds the connections of a server, without letting unauthenticated ones keep others out.
 package connlimit
 
 import (
 	"container/list"
+	"math"
 	"net"
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
-// maxCandidates limits the unauthenticated connections that are compared to close one.
-const maxCandidates = 1024
+const (
+	// maxCandidates limits the unauthenticated connections that are compared to close one.
+	maxCandidates = 1024
+	// gracePeriod is the age up to which a connection is expected to authenticate or to leave by itself.
+	gracePeriod = time.Second
+	// waitPerConnection is what each new connection adds to the time that CloseExcess may wait, up to gracePeriod in all.
+	// So a flood cannot bring the rate of accepted connections below 1,000 a second.
+	waitPerConnection = time.Millisecond
+)
 
-// Options configure NewListener.
+// Options configure a Limiter.
 type Options struct {
 	// GetLimit returns the greatest number of open connections. It is called for each new one.
 	GetLimit func() int
+	// GetAuthenticatedLimit, if not nil, returns how many of those may be authenticated. The rest is for health checks
+	// and refusals, which end soon, so CloseExcess first waits for them.
+	GetAuthenticatedLimit func() int
 	// ExemptAuthenticated counts only unauthenticated connections.
 	ExemptAuthenticated bool
 	// OnLimit, if not nil, is called for each connection that the limit closes.
 	OnLimit func()
 }
 
-type listener struct {
-	net.Listener
+// Limiter counts connections. Above the limit it closes unauthenticated ones: the oldest of the source that has the most.
+type Limiter struct {
 	options Options
+	// removals is signaled when openCount falls.
+	removals chan struct{}
 
-	mutex     sync.Mutex
-	openCount int
-	// unauthenticated has elements of type *connection, the oldest first.
+	mutex                                  sync.Mutex
+	openCount                              int
+	authenticatedCount, authenticatedLimit int
+	waitBudget                             time.Duration
+	// unauthenticated has elements of type *Slot, the oldest first.
 	unauthenticated list.List
 	// sources has the source of each unauthenticated connection.
 	sources map[netip.Prefix]*source
@@ -46,109 +62,154 @@ func getSourcePrefix(remote net.Addr) netip.Prefix {
 	return netip.PrefixFrom(address, min(address.BitLen(), 64)).Masked()
 }
 
-// NewListener returns a listener that, for each connection above the limit, closes one for which MarkAuthenticated was not
-// called: the oldest of the source that has the most. That may be the new one.
-func NewListener(inner net.Listener, options Options) net.Listener {
-	return &listener{Listener: inner, options: options, sources: map[netip.Prefix]*source{}}
-}
-
-func (l *listener) Accept() (net.Conn, error) {
-	for {
-		socket, err := l.Listener.Accept()
-		if err != nil {
-			return nil, err
-		}
-		accepted := &connection{Conn: socket, listener: l}
-		l.addConnection(accepted)
-		limit, isOpen := l.options.GetLimit(), true
-		for excess := l.findExcess(limit); excess != nil; excess = l.findExcess(limit) {
-			if l.options.OnLimit != nil {
-				l.options.OnLimit()
-			}
-			_ = excess.Close()
-			isOpen = isOpen && excess != accepted
-		}
-		if isOpen {
-			return accepted, nil
-		}
+// NewLimiter returns a limiter without connections.
+func NewLimiter(options Options) *Limiter {
+	return &Limiter{
+		options: options, removals: make(chan struct{}, 1), authenticatedLimit: math.MaxInt, waitBudget: gracePeriod,
+		sources: map[netip.Prefix]*source{},
 	}
 }
 
-func (l *listener) addConnection(accepted *connection) {
+// Add counts a new connection. CloseExcess must follow, and may call closeConnection.
+func (l *Limiter) Add(remote net.Addr, closeConnection func()) *Slot {
+	slot := &Slot{limiter: l, closeConnection: closeConnection, startTime: time.Now()}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	accepted.element = l.unauthenticated.PushBack(accepted)
+	if l.options.GetAuthenticatedLimit != nil {
+		l.authenticatedLimit = l.options.GetAuthenticatedLimit()
+	}
+	l.waitBudget = min(l.waitBudget+waitPerConnection, gracePeriod)
+	slot.element = l.unauthenticated.PushBack(slot)
 	l.openCount++
-	prefix := getSourcePrefix(accepted.RemoteAddr())
+	prefix := getSourcePrefix(remote)
 	if l.sources[prefix] == nil {
 		l.sources[prefix] = &source{prefix: prefix}
 	}
-	accepted.source = l.sources[prefix]
-	accepted.source.unauthenticatedCount++
+	slot.source = l.sources[prefix]
+	slot.source.unauthenticatedCount++
+	return slot
 }
 
-// findExcess returns the next connection to close, or nil.
-func (l *listener) findExcess(limit int) (excess *connection) {
+// CloseExcess returns once the connections are within the limit. The newest may be among those that it closes.
+func (l *Limiter) CloseExcess() {
+	for limit := l.options.GetLimit(); ; {
+		excess, timeout := l.selectExcess(limit)
+		switch {
+		case excess == nil:
+			return
+		case timeout > 0:
+			l.waitForRemoval(timeout)
+		default:
+			if l.options.OnLimit != nil {
+				l.options.OnLimit()
+			}
+			excess.closeConnection()
+		}
+	}
+}
+
+// selectExcess returns the next connection to close, or nil, and how long to wait first. Without a wait, it removes that connection.
+func (l *Limiter) selectExcess(limit int) (excess *Slot, timeout time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.openCount <= limit {
-		return nil
+	if l.openCount <= limit || l.unauthenticated.Len() == 0 {
+		return nil, 0
 	}
 	for element, index := l.unauthenticated.Front(), 0; element != nil && index < maxCandidates; element, index = element.Next(), index+1 {
-		if candidate := element.Value.(*connection); excess == nil || candidate.source.unauthenticatedCount > excess.source.unauthenticatedCount {
+		if candidate := element.Value.(*Slot); excess == nil || candidate.source.unauthenticatedCount > excess.source.unauthenticatedCount {
 			excess = candidate
 		}
 	}
-	return excess
+	if l.options.GetAuthenticatedLimit != nil {
+		timeout = min(gracePeriod-time.Since(excess.startTime), l.waitBudget)
+	}
+	if timeout <= 0 {
+		excess.remove()
+	}
+	return excess, timeout
 }
 
-type connection struct {
-	net.Conn
-	listener        *listener
+func (l *Limiter) waitForRemoval(timeout time.Duration) {
+	startTime := time.Now()
+	select {
+	case <-l.removals:
+	case <-time.After(timeout):
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.waitBudget -= time.Since(startTime)
+}
+
+// Slot is one connection of a Limiter. Any goroutine may call its methods.
+type Slot struct {
+	limiter         *Limiter
+	closeConnection func()
+	startTime       time.Time
 	element         *list.Element
 	isAuthenticated atomic.Bool
-	// The listener's mutex guards the remaining fields. source is nil after unlist.
-	source      *source
-	isUncounted bool
+	// The limiter's mutex guards the remaining fields. source is nil once the slot is authenticated or removed.
+	source    *source
+	isRemoved bool
 }
 
-// unlist removes the connection from the unauthenticated ones, and from the count if stopsCounting is set.
-func (c *connection) unlist(stopsCounting bool) {
-	c.listener.mutex.Lock()
-	defer c.listener.mutex.Unlock()
-	c.listener.unauthenticated.Remove(c.element)
-	if c.source != nil {
-		if c.source.unauthenticatedCount--; c.source.unauthenticatedCount == 0 {
-			delete(c.listener.sources, c.source.prefix)
-		}
-		c.source = nil
+// MarkAuthenticated keeps the limiter from closing the connection, unless IsExcess is true.
+func (s *Slot) MarkAuthenticated() {
+	if s.isAuthenticated.Load() {
+		return
 	}
-	if stopsCounting && !c.isUncounted {
-		c.isUncounted = true
-		c.listener.openCount--
+	l := s.limiter
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	switch {
+	case s.source == nil:
+	case l.options.ExemptAuthenticated:
+		s.remove()
+	case l.authenticatedCount < l.authenticatedLimit:
+		s.unlist()
+		l.authenticatedCount++
+		s.isAuthenticated.Store(true)
 	}
 }
 
-func (c *connection) Close() error {
-	c.unlist(true)
-	return c.Conn.Close()
-}
-
-// CloseWrite requires a TCP connection.
-func (c *connection) CloseWrite() error { return c.Conn.(*net.TCPConn).CloseWrite() }
-
-// localAddress identifies a connection to its handler. It is the one value that crypto/tls, net/http and grpc-go all pass on.
-type localAddress struct {
-	net.Addr
-	connection *connection
-}
-
-func (c *connection) LocalAddr() net.Addr { return localAddress{c.Conn.LocalAddr(), c} }
-
-// MarkAuthenticated keeps the limit from closing the connection whose LocalAddr returned local.
-func MarkAuthenticated(local net.Addr) {
-	if c := local.(localAddress).connection; !c.isAuthenticated.Load() {
-		c.unlist(c.listener.options.ExemptAuthenticated)
-		c.isAuthenticated.Store(true)
+// IsExcess reports whether the connection is unauthenticated while the authenticated ones are at their limit.
+func (s *Slot) IsExcess() bool {
+	if s.isAuthenticated.Load() {
+		return false
 	}
+	s.limiter.mutex.Lock()
+	defer s.limiter.mutex.Unlock()
+	return !s.isAuthenticated.Load() && s.limiter.authenticatedCount >= s.limiter.authenticatedLimit
+}
+
+// Remove stops counting the connection. It may be repeated.
+func (s *Slot) Remove() {
+	s.limiter.mutex.Lock()
+	defer s.limiter.mutex.Unlock()
+	s.remove()
+}
+
+func (s *Slot) remove() {
+	if s.isRemoved {
+		return
+	}
+	s.isRemoved = true
+	s.limiter.openCount--
+	if s.isAuthenticated.Load() {
+		s.limiter.authenticatedCount--
+	} else {
+		s.unlist()
+	}
+	select {
+	case s.limiter.removals <- struct{}{}:
+	default:
+	}
+}
+
+func (s *Slot) unlist() {
+	s.limiter.unauthenticated.Remove(s.element)
+	s.source.unauthenticatedCount--
+	if s.source.unauthenticatedCount == 0 {
+		delete(s.limiter.sources, s.source.prefix)
+	}
+	s.source = nil
 }

@@ -42,7 +42,7 @@ func TestLimitClosesTheOldestUnauthenticatedConnection(t *testing.T) {
 			sockets[index], _ = net.Pipe()
 			inner.next = sockets[index]
 			if accepted, err := listener.Accept(); err == nil && kind != 'i' {
-				if MarkAuthenticated(accepted.LocalAddr()); kind == 'c' {
+				if MarkAuthenticated(accepted); kind == 'c' {
 					accepted.Close()
 				}
 			}

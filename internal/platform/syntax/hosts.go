@@ -83,3 +83,6 @@ func normalizeName(name string) string {
 	}
 	return strings.ToLower(strings.TrimSuffix(strings.Trim(name, " "), "."))
 }
+
+// ParseRequestTarget parses the path and query of an HTTP request, as net/http does.
+func ParseRequestTarget(text string) (*url.URL, error) { return url.ParseRequestURI(text) }

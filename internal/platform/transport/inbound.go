@@ -60,7 +60,7 @@ func (t *Transport) authenticate(ctx context.Context, socket net.Conn) (inbound 
 	if inbound.sender, err = performHandshake(ctx, connection, t.scheduling.widenTimeout(inboundTimeout)); err != nil {
 		return inbound, fmt.Errorf("TLS handshake: %w", err)
 	}
-	connlimit.MarkAuthenticated(socket.LocalAddr())
+	connlimit.MarkAuthenticated(socket)
 	if err := t.writeHello(connection); err != nil {
 		return inbound, fmt.Errorf("send the first message: %w", err)
 	}

@@ -1,0 +1,143 @@
+package callserver
+
+import (
+	"net/http"
+	"strconv"
+
+	"golang.org/x/net/http2"
+)
+
+func (p *http2Protocol) requestBody(call *Call) {
+	if call.expectsContinue() {
+		p.encodeStatus(http.StatusContinue)
+		p.writeHeaderBlock(call, false)
+	}
+}
+
+func (p *http2Protocol) sendOutput(call *Call) {
+	if call.phase == phaseNone || call.phase == phaseEnded || call.stream.waiting != nil {
+		return
+	}
+	if p.connection.getRoom() <= 0 {
+		p.queueCall(call)
+		return
+	}
+	o := &call.output
+	if call.phase == phaseHeader {
+		isEmpty := o.isLast && len(o.data) == 0 && len(o.trailer) == 0
+		if p.writeResponseHeader(call, isEmpty); isEmpty {
+			p.endResponse(call)
+			return
+		}
+	}
+	for !o.isLast {
+		if !p.writeData(call) || !call.refillOutput() {
+			return
+		}
+	}
+	isEndedByData := len(o.data) > 0 && len(o.trailer) == 0
+	switch {
+	case !p.writeData(call):
+		return
+	case len(o.trailer) > 0:
+		p.encodeFields(o.trailer)
+		p.writeHeaderBlock(call, true)
+	case !isEndedByData:
+		_ = p.framer.WriteData(call.stream.id, true, nil)
+	}
+	p.endResponse(call)
+}
+
+// writeData reports whether all of call.output.data is sent.
+func (p *http2Protocol) writeData(call *Call) bool {
+	for o := &call.output; len(o.data) > 0; {
+		if call.stream.sendWindow <= 0 {
+			call.markBlocked()
+			return false
+		} else if p.sendWindow <= 0 || p.connection.getRoom() <= 0 {
+			p.queueCall(call)
+			return false
+		}
+		size := min(int64(len(o.data)), maxFrameBytes, p.sendWindow, call.stream.sendWindow)
+		_ = p.framer.WriteData(call.stream.id, o.isLast && size == int64(len(o.data)) && len(o.trailer) == 0, o.data[:size])
+		o.data = o.data[size:]
+		p.sendWindow -= size
+		call.stream.sendWindow -= size
+	}
+	return true
+}
+
+func (p *http2Protocol) endResponse(call *Call) {
+	call.endResponse()
+	if call.IsExcess() {
+		p.drain()
+	}
+	if call.hasRequestEnded {
+		p.removeStream(call, nil)
+	} else if !call.canDiscardBody() || call.expectsContinue() {
+		p.resetStream(call.stream.id, http2.ErrCodeNo, nil)
+	}
+}
+
+func (p *http2Protocol) queueCall(call *Call) {
+	call.markBlocked()
+	call.stream.waiting = p.waiting.PushBack(call)
+}
+
+func (p *http2Protocol) dequeueCall(call *Call) {
+	if call.stream.waiting != nil {
+		p.waiting.Remove(call.stream.waiting)
+		call.stream.waiting = nil
+	}
+}
+
+// resumeOutput serves the waiting calls in turn. A call queues again only when the window or the backlog is exhausted.
+func (p *http2Protocol) resumeOutput() {
+	for p.waiting.Len() > 0 && p.sendWindow > 0 && p.connection.getRoom() > 0 {
+		call := p.waiting.Front().Value.(*Call)
+		p.dequeueCall(call)
+		p.sendOutput(call)
+	}
+}
+
+func (p *http2Protocol) writeResponseHeader(call *Call, endsStream bool) {
+	o, l := &call.output, p.connection.loop
+	call.phase = phaseBody
+	p.encodeStatus(o.status)
+	p.encodeFields(o.header)
+	if o.contentLength >= 0 {
+		// Sensitive keeps the many values out of the table.
+		_ = p.encoder.WriteField(Field{Name: "content-length", Value: strconv.FormatInt(o.contentLength, 10), Sensitive: true})
+	}
+	_ = p.encoder.WriteField(Field{Name: "date", Value: l.date.format(l.now)})
+	p.writeHeaderBlock(call, endsStream)
+}
+
+func (p *http2Protocol) encodeStatus(status int) {
+	text := "200"
+	if status != http.StatusOK {
+		text = strconv.Itoa(status)
+	}
+	_ = p.encoder.WriteField(Field{Name: ":status", Value: text})
+}
+
+func (p *http2Protocol) encodeFields(fields []Field) {
+	for index := range fields {
+		if isSendable(&fields[index]) {
+			_ = p.encoder.WriteField(fields[index])
+		}
+	}
+}
+
+// writeHeaderBlock sends the fields that were encoded since its last call.
+func (p *http2Protocol) writeHeaderBlock(call *Call, endsStream bool) {
+	fragment := p.encoded.Next(maxFrameBytes)
+	_ = p.framer.WriteHeaders(http2.HeadersFrameParam{
+		StreamID: call.stream.id, BlockFragment: fragment, EndStream: endsStream, EndHeaders: p.encoded.Len() == 0,
+	})
+	for p.encoded.Len() > 0 {
+		fragment = p.encoded.Next(maxFrameBytes)
+		_ = p.framer.WriteContinuation(call.stream.id, p.encoded.Len() == 0, fragment)
+	}
+	p.encoded.Reset()
+}
