@@ -7,20 +7,15 @@ import (
 	"net/http"
 	"time"
 
-	"golang.org/x/net/http2"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/keepalive"
-
 	"github.com/pollard-pay/pollard/internal/cluster/config"
 	"github.com/pollard-pay/pollard/internal/gateway"
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
 	"github.com/pollard-pay/pollard/internal/gateway/dashboard"
+	"github.com/pollard-pay/pollard/internal/platform/callserver"
 	"github.com/pollard-pay/pollard/internal/platform/connlimit"
 )
 
 const (
-	// minClientPingInterval is the interval of pings below which grpc-go closes a connection.
-	minClientPingInterval = time.Second
 	// leaveDelay is how long a stopping node serves after its handover, so that load balancers and the SDK move first.
 	leaveDelay = time.Second
 	// openCallTimeout bounds the wait for open API calls after that.
@@ -30,9 +25,7 @@ const (
 // apiServer serves a node's public ports.
 type apiServer struct {
 	gateway *gateway.Gateway
-	http    *http.Server
-	// grpc has a listener only if Options.GRPCListen is set.
-	grpc *grpc.Server
+	calls   *callserver.Server
 }
 
 func (d *daemon) startAPI(options gateway.Options) (*apiServer, error) {
@@ -49,21 +42,43 @@ func (d *daemon) startAPI(options gateway.Options) (*apiServer, error) {
 	}
 	budget := applyMemoryBudget(d.Logger)
 	options.MemoryBytes, options.NewPeerTLSConfig = budget.computeCallBytes(0), d.newPeerTLSConfig
-	options.OnAuthenticated = markAuthenticated
+	options.OnAuthenticated = callserver.MarkAuthenticated
 	api := gateway.New(options)
 	budget.followLiveHeap(d.loop, api.Admission().SetMemoryLimit)
 
-	s := &apiServer{gateway: api, grpc: newGRPCServer(api)}
-	if s.http, err = d.newAPIServer(api); err != nil {
+	calls, err := callserver.New(callserver.Options{
+		NewHandler: callserver.ServeWith(d.newAPIMux(api)), Logger: d.Logger, StreamWindowBytes: admission.ReceiveWindowBytes,
+		Connections: d.newAPIConnectionLimits(budget, api.Admission()),
+	})
+	if err != nil {
 		return nil, err
 	}
-	getMaxConnections := func() int { return min(budget.computeMaxConnections(), computeConnectionLimits().api) }
-	d.Logger.Info("limit of API connections", "count", getMaxConnections())
-	go d.runServer(d.wrapAPIListener(listener, api, getMaxConnections), s.http.Serve)
+	d.serveAPI(calls, listener)
 	if grpcListener != nil {
-		go d.runServer(d.wrapAPIListener(grpcListener, api, func() int { return getMaxConnections() / grpcConnectionDivisor }), s.grpc.Serve)
+		d.serveAPI(calls, grpcListener)
 	}
-	return s, nil
+	return &apiServer{gateway: api, calls: calls}, nil
+}
+
+func (d *daemon) newAPIConnectionLimits(budget memoryBudget, controller *admission.Controller) connlimit.Options {
+	getLimit := func() int { return min(budget.computeMaxConnections(), computeConnectionLimits().api) }
+	d.Logger.Info("limit of API connections", "count", getLimit())
+	return connlimit.Options{
+		GetAuthenticatedLimit: getLimit,
+		GetLimit:              func() int { return getLimit() * (spareConnectionDivisor + 1) / spareConnectionDivisor },
+		OnLimit:               func() { controller.CountLimit(admission.CauseConnections) },
+	}
+}
+
+// serveAPI serves listener with TLS, unless the API is only for loopback.
+func (d *daemon) serveAPI(calls *callserver.Server, listener net.Listener) {
+	var tlsConfig *tls.Config
+	if d.Process.HasTLSEndpoint() || !config.IsLoopback(listener.Addr().String()) {
+		tlsConfig = &tls.Config{
+			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return d.credentials.GetPublicCertificate(), nil },
+		}
+	}
+	go d.runServer(listener, func(listener net.Listener) error { return calls.Serve(listener, tlsConfig) })
 }
 
 // shutDown waits for callers to move to other nodes, and then for the open calls.
@@ -72,18 +87,7 @@ func (s *apiServer) shutDown(ctx context.Context) error {
 	defer cancel()
 	time.Sleep(leaveDelay)
 	s.gateway.Drain()
-	stopped := make(chan struct{})
-	go func() {
-		s.grpc.GracefulStop()
-		close(stopped)
-	}()
-	err := s.http.Shutdown(ctx)
-	select {
-	case <-stopped:
-		return err
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return s.calls.Shutdown(ctx)
 }
 
 // newPeerTLSConfig expects another node's public certificate to have the same kind of authority as this node's.
@@ -97,37 +101,13 @@ func (d *daemon) newPeerTLSConfig() *tls.Config {
 	return config
 }
 
-// wrapAPIListener adds TLS, unless the API is only for loopback.
-func (d *daemon) wrapAPIListener(listener net.Listener, api *gateway.Gateway, getMaxConnections func() int) net.Listener {
-	limit := connlimit.Options{GetLimit: getMaxConnections, OnLimit: func() { api.Admission().CountLimit(admission.CauseConnections) }}
-	return wrapListener(listener, limit, d.Process.HasTLSEndpoint(), &tls.Config{
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return d.credentials.GetPublicCertificate(), nil },
-	})
-}
-
-// newAPIServer returns the server of every protocol on the API port.
-func (d *daemon) newAPIServer(api *gateway.Gateway) (*http.Server, error) {
+// newAPIMux returns the handler of every path on the API port.
+func (d *daemon) newAPIMux(api *gateway.Gateway) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", api)
 	dashboard.Mount(mux)
 	if !d.Process.HasTLSEndpoint() && config.IsLoopback(d.Process.Advertise) {
 		mux.Handle("GET /metrics", api.RequireReadScope(d.newMetricsHandler()))
 	}
-	server := d.newHTTPServer(countOpenCalls(mux))
-	server.ConnContext, server.Protocols = attachConnection, new(http.Protocols)
-	server.Protocols.SetHTTP1(true)
-	server.Protocols.SetHTTP2(true)
-	server.Protocols.SetUnencryptedHTTP2(true)
-	// The default write scheduler visits every open stream of a connection for each frame, and this one only
-	// those with output. A call stays open until it is final: see journal/single-transfer-calls.md.
-	//nolint:staticcheck // net/http has no setting that replaces the deprecated one.
-	return server, http2.ConfigureServer(server, &http2.Server{NewWriteScheduler: http2.NewRandomWriteScheduler})
-}
-
-func newGRPCServer(api *gateway.Gateway) *grpc.Server {
-	return api.NewGRPCServer(
-		grpc.MaxConcurrentStreams(maxConcurrentStreams), grpc.MaxHeaderListSize(maxHeaderBytes),
-		grpc.ConnectionTimeout(readHeaderTimeout), grpc.StaticConnWindowSize(connectionReceiveBufferBytes),
-		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: idleTimeout, Time: clientPingTimeout}),
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minClientPingInterval, PermitWithoutStream: true}))
+	return mux
 }

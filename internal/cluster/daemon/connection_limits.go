@@ -11,8 +11,8 @@ const (
 	// maxPendingHandshakes lets 500 peers connect at once.
 	maxPendingHandshakes     = 1024
 	maxMonitoringConnections = 256
-	// grpcConnectionDivisor gives the gRPC port a part of the API port's limit, since each connection carries many calls.
-	grpcConnectionDivisor = 8
+	// spareConnectionDivisor gives the part above the limit of API connections, which is for health checks and refusals.
+	spareConnectionDivisor = 8
 )
 
 // connectionLimits divide among the listeners the file descriptors that files and authenticated peers do not need.
@@ -26,6 +26,6 @@ func computeConnectionLimits() connectionLimits {
 	total := int(min(limit.Cur, math.MaxInt32))
 	available := total - min(total/2, maxReservedDescriptors)
 	limits := connectionLimits{peerHandshakes: min(available/4, maxPendingHandshakes), monitoring: min(available/16, maxMonitoringConnections)}
-	limits.api = (available - limits.peerHandshakes - limits.monitoring) / (grpcConnectionDivisor + 1) * grpcConnectionDivisor
+	limits.api = (available - limits.peerHandshakes - limits.monitoring) / (spareConnectionDivisor + 1) * spareConnectionDivisor
 	return limits
 }

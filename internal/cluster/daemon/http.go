@@ -7,25 +7,17 @@ import (
 	"net"
 	"net/http"
 	"time"
-
-	"google.golang.org/grpc"
-
-	"github.com/pollard-pay/pollard/internal/gateway/admission"
 )
 
+// The limits of the monitoring port. It has a server of its own, so that it answers while the API's loops are busy.
 const (
 	readHeaderTimeout = 10 * time.Second
-	// readBodyTimeout lets the largest request arrive at 70 KB/s.
-	readBodyTimeout = time.Minute
-	idleTimeout     = 5 * time.Minute
-	maxHeaderBytes  = 64 << 10
+	readBodyTimeout   = time.Minute
+	idleTimeout       = 5 * time.Minute
+	maxHeaderBytes    = 64 << 10
 	// clientPingTimeout bounds the time for which a dead client holds its streams.
 	clientPingTimeout = 30 * time.Second
-	// maxConcurrentStreams lets one connection carry single-transfer calls at a high rate, since each
-	// stays open until its transfer is final.
-	maxConcurrentStreams         = 16384
-	connectionReceiveBufferBytes = 4<<20 - 1
-	// maxFrameBytes is part of connectionBytes: a connection keeps a buffer for its largest frame, by default up to 1 MiB.
+	// maxFrameBytes is the buffer that a connection keeps for its largest frame, by default up to 1 MiB.
 	maxFrameBytes = 16 << 10
 )
 
@@ -34,18 +26,14 @@ func (d *daemon) newHTTPServer(handler http.Handler) *http.Server {
 		Handler:           limitBodyTime(handler, readBodyTimeout),
 		ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(d.Logger.Handler(), slog.LevelWarn),
-		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams: maxConcurrentStreams, SendPingTimeout: clientPingTimeout, WriteByteTimeout: clientPingTimeout,
-			MaxReceiveBufferPerStream: admission.ReceiveWindowBytes, MaxReceiveBufferPerConnection: connectionReceiveBufferBytes,
-			MaxReadFrameSize: maxFrameBytes,
-		},
+		HTTP2:    &http.HTTP2Config{SendPingTimeout: clientPingTimeout, WriteByteTimeout: clientPingTimeout, MaxReadFrameSize: maxFrameBytes},
 	}
 }
 
 // runServer fails the process if serve ends other than by a shutdown.
 func (d *daemon) runServer(listener net.Listener, serve func(net.Listener) error) {
 	err := serve(listener)
-	if err != nil && !errors.Is(err, http.ErrServerClosed) && !errors.Is(err, grpc.ErrServerStopped) && !errors.Is(err, net.ErrClosed) {
+	if err != nil && !errors.Is(err, http.ErrServerClosed) && !errors.Is(err, net.ErrClosed) {
 		d.loop.Fail(fmt.Errorf("serve %s: %w", listener.Addr(), err))
 	}
 }

@@ -40,11 +40,14 @@ func (d *daemon) serveMonitoring(readiness http.Handler) error {
 	if err != nil {
 		return err
 	}
-	listener = wrapListener(listener, connlimit.Options{GetLimit: func() int { return computeConnectionLimits().monitoring }}, !config.IsLoopback(address), &tls.Config{
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return d.credentials.GetCertificate(), nil },
-		// isMonitor verifies the certificate, since health checks need none.
-		ClientAuth: tls.RequestClientCert,
-	})
+	listener = connlimit.NewListener(listener, connlimit.Options{GetLimit: func() int { return computeConnectionLimits().monitoring }})
+	if !config.IsLoopback(address) || !config.IsLoopback(listener.Addr().String()) {
+		listener = tls.NewListener(listener, &tls.Config{
+			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return d.credentials.GetCertificate(), nil },
+			// isMonitor verifies the certificate, since health checks need none.
+			ClientAuth: tls.RequestClientCert, NextProtos: []string{"h2", "http/1.1"},
+		})
+	}
 	go d.runServer(listener, d.newHTTPServer(d.newMonitoringHandler(readiness)).Serve)
 	return nil
 }

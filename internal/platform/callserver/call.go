@@ -89,6 +89,7 @@ type Call struct {
 	body            []byte
 	receivedBytes   int64
 	hasRequestEnded bool
+	isBodyDropped   bool
 	startTime       time.Time
 	// receiveWindow is how many more bytes of the body the peer may send.
 	receiveWindow    int
@@ -186,6 +187,10 @@ func (c *Call) ReadBody(receiver Receiver) {
 	c.connection.protocol.requestBody(c)
 }
 
+// DropBody frees the buffered body and discards the rest, without a further ReserveBody or ReceiveBody. An HTTP/2 peer
+// gets no more window for it. Only the loop may call it, after ReadBody.
+func (c *Call) DropBody() { c.body, c.isBodyDropped = nil, true }
+
 // SetDeadline replaces the time at which the receiver gets ErrDeadlineExceeded. Only the loop may call it, after ReadBody.
 func (c *Call) SetDeadline(deadline time.Time) { c.connection.loop.deadlines.setDeadline(c, deadline) }
 
@@ -213,7 +218,7 @@ func (c *Call) start() {
 
 // isReceiving reports whether a receiver still expects the body.
 func (c *Call) isReceiving() bool {
-	return c.receiver != nil && c.failure == nil && !c.isAnswered.Load()
+	return c.receiver != nil && c.failure == nil && !c.isBodyDropped && !c.isAnswered.Load()
 }
 
 // receiveData takes the next part of the body.
