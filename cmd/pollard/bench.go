@@ -55,11 +55,14 @@ func (b *benchCommand) addTrafficFlags(command *cobra.Command) {
 	flags.Var(newFloatValue(&o.HotPayer), "hot-payer", "share of transfers that one account pays")
 	flags.Var(newIntegerValue(&o.HotShards), "hot-shards", "number of shards that get --hot-shard-share of the transfers")
 	flags.Var(newFloatValue(&o.HotShardShare), "hot-shard-share", "share of transfers that are directed to the hot shards")
+	flags.Var(newFloatValue(&o.Splits), "splits", "share of operations that also pay a fee to a third account")
+	flags.Var(newFloatValue(&o.Holds), "holds", "share of operations that are holds; an equal share captures them")
+	flags.Var(newFloatValue(&o.Refunds), "refunds", "share of operations that refund a recent transfer")
 	flags.Var(newIntegerValue(&o.MaxAmount), "max-amount", "amounts are uniform from 1 to this value")
 	flags.BoolVar(&o.RandomIDs, "random-ids", false, "use random UUIDs instead of time-ordered ones")
 	flags.Var(newIntegerValue(&o.Seed), "seed", "seed of the accounts and amounts (default: random)")
 	flags.StringVar(&b.tracePath, "trace", "", "replay a CSV `file` with the columns offset_ms, id, from, to, amount")
-	for _, name := range []string{"rate", "duration", "cross-shard", "skew", "hot-payee", "hot-payer", "hot-shards", "random-ids"} {
+	for _, name := range []string{"rate", "duration", "cross-shard", "skew", "hot-payee", "hot-payer", "hot-shards", "random-ids", "splits", "holds", "refunds"} {
 		command.MarkFlagsMutuallyExclusive("trace", name)
 	}
 }
@@ -75,6 +78,8 @@ func (b *benchCommand) addRunFlags(command *cobra.Command) {
 	flags.Var((*durationValue)(&o.AttemptTimeout), "attempt-timeout", "cancel and resend a call of --batch-size 1 that has no answer after this time")
 	flags.BoolVar(&o.RetryRefusals, "retry-refusals", false, "resend temporary refusals after their hint, until --timeout")
 	flags.Var(newFloatValue(&o.ReadRate), "read-rate", "concurrent reads per second, half balances and half receipts")
+	flags.Var(newFloatValue(&o.StatementRate), "statement-rate", "statement pages per second, each the newest of a party of a recent transfer")
+	flags.Var(newIntegerValue(&o.StatementLimit), "statement-limit", "most entries of a statement page")
 	flags.Var(newIntegerValue(&o.CheckedAccounts), "checked-accounts", "most accounts whose balances are checked, at 17 bytes each")
 	flags.Var((*durationValue)(&o.TimelineInterval), "timeline-interval", "resolution of the timeline in --json")
 	flags.Var(newIntegerValue(&o.PartitionCount), "partition-count", "number of generators that share the accounts")

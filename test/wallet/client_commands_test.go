@@ -11,6 +11,7 @@ import (
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/client"
+	"github.com/pollard-pay/pollard/internal/tools/loadgen"
 	"github.com/pollard-pay/pollard/test/harness"
 )
 
@@ -97,6 +98,21 @@ func TestBenchOnEachInterfaceAndTrace(t *testing.T) {
 			if value, _ := report[field].(float64); value <= 0 {
 				t.Errorf("%v: %s is %v, expected a positive number", test.arguments, field, report[field])
 			}
+		}
+	}
+}
+
+func TestBenchChecksAMixWithStatementsOverTLS(t *testing.T) {
+	harness.ForbidFaults(t)
+	cluster := harness.Start(t, harness.Options{Shards: 2, Arguments: []string{"--tls"}})
+	const load = "bench --json --rate 200 --duration 3s --splits 0.2 --holds 0.2 --refunds 0.2 --read-rate 100 --statement-rate 50 " +
+		"--partition-count 20 --retry-refusals "
+	for _, flags := range []string{"--batch-size 1", "--batch-size 1 --interface json --http1", "--interface stream"} {
+		output := cluster.RunCommand(t, strings.Fields(load+flags)...).RequireSuccess(t)
+		var report loadgen.Report
+		harness.RequireNoError(t, json.Unmarshal([]byte(output), &report))
+		if report.Final != 600 || len(report.FinalKinds) != 4 || report.EntriesPerStatement == 0 || report.FailedReadCount != 0 {
+			t.Errorf("%s: expected 600 final operations of every kind, and statements: %s", flags, output)
 		}
 	}
 }

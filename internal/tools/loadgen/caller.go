@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/client"
 )
 
@@ -14,6 +15,7 @@ type caller interface {
 	submitBatch(b *batch, onUpdates func([]client.Update))
 	readAccounts(ids []uint64, done func([]client.Account, error))
 	readReceipts(keys []client.Key, done func([]client.Receipt, error))
+	readEntries(request *pollardv1.ListEntriesRequest, done func(*pollardv1.ListEntriesResponse, error))
 }
 
 // sdkCaller makes the calls through the SDK.
@@ -53,6 +55,10 @@ func (s *sdkCaller) readAccounts(ids []uint64, done func([]client.Account, error
 
 func (s *sdkCaller) readReceipts(keys []client.Key, done func([]client.Receipt, error)) {
 	go func() { done(readWithSDK(s, keys, s.ledger.GetTransfer, s.ledger.GetTransfers)) }()
+}
+
+func (s *sdkCaller) readEntries(request *pollardv1.ListEntriesRequest, done func(*pollardv1.ListEntriesResponse, error)) {
+	go func() { done(s.ledger.ListEntries(s.ctx, request)) }()
 }
 
 // readWithSDK makes the SDK's single call, which it merges, for InterfaceSDK.

@@ -47,11 +47,11 @@ func (c *checker) checkOutcome(transfer *transferState, answer *client.Receipt, 
 	}
 	switch {
 	case answer.Status == client.StatusFinal:
-		c.model.queueTransfer(&transfer.payment)
-	case answer.Reason == block.ResultInsufficientFunds.String(), answer.Reason == block.ResultFrozen.String():
-		c.model.limitHeadroom(transfer.from, int64(transfer.amount)-1, "the rejection of a transfer")
+		c.model.applyFinal(&transfer.payment)
+	case answer.Reason == block.ResultInsufficientFunds.String() && transfer.kind != client.KindCapture, answer.Reason == block.ResultFrozen.String():
+		c.model.limitHeadroom(transfer.from, transfer.getDebit()-1, "the rejection of a transfer")
 	default:
-		c.reportWrong("%s: the reason does not apply to a plain transfer", answer.String())
+		c.reportWrong("%s: the reason does not apply to this %s", answer.String(), transfer.kind)
 	}
 	return true
 }
@@ -91,6 +91,10 @@ func (c *checker) getExpectation(account uint64) balanceExpectation {
 	expected := balanceExpectation{height: c.knownHeight}
 	if modelled := c.model.findAccount(account); modelled != nil {
 		expected.modelAccount = *modelled
+	}
+	// A capture lowers the balance and not the headroom, so any open hold may already have been paid out.
+	if c.model.hasHolds {
+		expected.balance -= c.model.held[account]
 	}
 	return expected
 }

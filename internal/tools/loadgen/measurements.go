@@ -61,7 +61,8 @@ type Measurements struct {
 
 	Counts
 	CrossShardCount, CallCount int64
-	RefusalReasons             map[string]int64
+	// FinalKinds counts the final operations other than plain transfers.
+	FinalKinds, RefusalReasons map[string]int64
 	// WindowFinalCount counts the final receipts, of any transfer, that arrived within Duration after the
 	// end of the warm-up or, if that is later, after the first of them.
 	WindowFinalCount     int64
@@ -69,6 +70,8 @@ type Measurements struct {
 
 	AcceptedLatency, FinalLatency, HotLatency, OtherLatency, RefusalLatency    histogram
 	BalanceReadLatency, ReceiptReadLatency, VisibleLatency, ReadRefusalLatency histogram
+	StatementLatency                                                           histogram
+	StatementEntryCount                                                        int64
 	// ScheduleLag is the delay from the scheduled time to the submission of each batch's first transfer.
 	ScheduleLag, ProofTime            histogram
 	FailedReadCount, ProvenBlockCount int64
@@ -122,6 +125,10 @@ func (m *Measurements) Merge(other *Measurements) error {
 	for reason, count := range other.RefusalReasons {
 		m.RefusalReasons[reason] += count
 	}
+	for kind, count := range other.FinalKinds {
+		m.FinalKinds[kind] += count
+	}
+	m.StatementEntryCount += other.StatementEntryCount
 	m.WindowFinalCount += other.WindowFinalCount
 	m.LongestFinalityPause = max(m.LongestFinalityPause, other.LongestFinalityPause)
 	for index, source := range other.listHistograms() {
@@ -148,7 +155,8 @@ func (m *Measurements) Merge(other *Measurements) error {
 func (m *Measurements) listHistograms() []*histogram {
 	return []*histogram{
 		&m.AcceptedLatency, &m.FinalLatency, &m.HotLatency, &m.OtherLatency, &m.RefusalLatency,
-		&m.BalanceReadLatency, &m.ReceiptReadLatency, &m.VisibleLatency, &m.ReadRefusalLatency, &m.ScheduleLag, &m.ProofTime,
+		&m.BalanceReadLatency, &m.ReceiptReadLatency, &m.VisibleLatency, &m.ReadRefusalLatency, &m.StatementLatency,
+		&m.ScheduleLag, &m.ProofTime,
 	}
 }
 
@@ -188,6 +196,9 @@ func DecodeMeasurements(source io.Reader) (*Measurements, error) {
 	}
 	if m.Version != measurementsVersion || m.RefusalReasons == nil {
 		return nil, fmt.Errorf("format version %d is unknown, expected %d", m.Version, measurementsVersion)
+	}
+	if m.FinalKinds == nil {
+		m.FinalKinds = map[string]int64{}
 	}
 	return m, nil
 }

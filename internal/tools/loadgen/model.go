@@ -1,10 +1,12 @@
 package loadgen
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,6 +31,10 @@ type model struct {
 	accounts []modelAccount
 	tracked  []bool
 	queued   []queuedTransfer
+	// held has the sum of the open holds of each account that has any.
+	held map[uint64]int64
+	// hasHolds is set by the first hold of the run. Until then held is not checked, since an earlier hold may expire.
+	hasHolds bool
 	// headroomLimits has, for some accounts, the greatest headroom at the end of the run that is
 	// consistent with an answer. A rejection or a low balance can result from a debit whose receipt
 	// arrives later, so it can be judged only then.
@@ -37,7 +43,7 @@ type model struct {
 
 type modelAccount struct {
 	balance int64
-	// headroom is the opening available balance less all final debits. Once every receipt has arrived, it
+	// headroom is the opening available balance less all final debits and holds. Once every receipt has arrived, it
 	// is a lower bound of the available balance throughout the run.
 	headroom int64
 }
@@ -57,7 +63,7 @@ func newModel(space *accountSpace, schedules []schedule, paymentCount float64, m
 	size := min(slices.Max(space.rowCounts)*uint64(len(space.rowCounts)), maxAccountCount)
 	m := &model{
 		space: space, accounts: make([]modelAccount, size), tracked: make([]bool, size),
-		headroomLimits: map[uint64]headroomLimit{},
+		headroomLimits: map[uint64]headroomLimit{}, held: map[uint64]int64{},
 	}
 	if paymentCount > maxEnumeratedPayments {
 		m.trackAllAccounts()
@@ -65,7 +71,7 @@ func newModel(space *accountSpace, schedules []schedule, paymentCount float64, m
 	}
 	for _, payments := range schedules {
 		for next := range payments {
-			for _, account := range [...]uint64{next.from, next.to} {
+			for _, account := range [...]uint64{next.from, next.to, cmp.Or(next.feeAccount, next.to)} {
 				if index := m.getIndex(account); index < size {
 					m.tracked[index] = true
 				}
@@ -95,8 +101,33 @@ func (m *model) findAccount(account uint64) *modelAccount {
 	return nil
 }
 
-func (m *model) queueTransfer(transfer *payment) {
-	m.queued = append(m.queued, queuedTransfer{m.getIndex(transfer.from), m.getIndex(transfer.to), int64(transfer.amount)})
+// applyFinal applies a final operation of any kind.
+func (m *model) applyFinal(final *payment) {
+	amount := int64(final.amount)
+	switch final.kind {
+	case client.KindHold:
+		m.changeHeld(final.from, amount)
+		m.hasHolds = true
+		return
+	case client.KindCapture:
+		m.changeHeld(final.from, -amount)
+	case client.KindSplit:
+		m.queueTransfer(final.from, final.feeAccount, splitFee)
+	}
+	m.queueTransfer(final.from, final.to, amount)
+}
+
+func (m *model) changeHeld(account uint64, change int64) {
+	if modelled := m.findAccount(account); modelled != nil {
+		modelled.headroom -= change
+		if m.held[account] += change; m.held[account] == 0 {
+			delete(m.held, account)
+		}
+	}
+}
+
+func (m *model) queueTransfer(from, to uint64, amount int64) {
+	m.queued = append(m.queued, queuedTransfer{m.getIndex(from), m.getIndex(to), amount})
 	if len(m.queued) == maxQueuedTransfers {
 		m.applyQueuedTransfers()
 	}
@@ -125,7 +156,13 @@ func (m *model) limitHeadroom(account uint64, limit int64, answer string) {
 }
 
 func (m *model) loadOpeningBalances(ctx context.Context, ledger *client.Client, progress io.Writer) error {
+	var heldMutex sync.Mutex
 	_, err := m.scanAccounts(ctx, ledger, progress, func(actual *client.Account, expected *modelAccount) {
+		if actual.Held > 0 {
+			heldMutex.Lock()
+			defer heldMutex.Unlock()
+			m.held[actual.ID] = int64(actual.Held)
+		}
 		expected.balance = int64(actual.Balance)
 		if !actual.Frozen {
 			expected.headroom = int64(actual.Available)
@@ -147,6 +184,9 @@ func (m *model) checkClosingBalances(ctx context.Context, ledger *client.Client,
 	return m.scanAccounts(ctx, ledger, progress, func(actual *client.Account, expected *modelAccount) {
 		if int64(actual.Balance) != expected.balance || expected.balance < 0 {
 			reportWrong("account %d has balance %d at height %d, expected %d", actual.ID, actual.Balance, actual.Height, expected.balance)
+		}
+		if m.hasHolds && int64(actual.Held) != m.held[actual.ID] {
+			reportWrong("account %d holds %d at height %d, expected %d", actual.ID, actual.Held, actual.Height, m.held[actual.ID])
 		}
 	})
 }

@@ -71,6 +71,9 @@ type Options struct {
 	RetryRefusals   bool
 	// ReadRate is the reads per second, half of them balances and half receipts.
 	ReadRate float64
+	// StatementRate is the statement pages per second, of at most StatementLimit entries each.
+	StatementRate  float64
+	StatementLimit uint32
 	// CheckedAccounts limits the model, which covers the accounts with the lowest IDs.
 	CheckedAccounts uint64
 	// RefusesImportedLedger fails the run, before any transfer, if the opening balances were imported.
@@ -95,6 +98,8 @@ type Traffic struct {
 	// HotShardShare of the transfers have their payee on one of HotShards shards.
 	HotShards     int
 	HotShardShare float64
+	// These are shares of the operations. Captures have the share of the holds, and the rest are plain transfers.
+	Splits, Holds, Refunds float64
 	// Amounts are uniform from 1 to MaxAmount.
 	MaxAmount uint64
 	// The generator uses the accounts whose index in their shard is Partition modulo PartitionCount.
@@ -105,7 +110,7 @@ type Traffic struct {
 func NewOptions() Options {
 	return Options{
 		Rate: 1000, Duration: 10 * time.Second, Interface: InterfaceStream, BatchSize: client.MaxBatchSize,
-		CheckedAccounts: 50_000_000, Timeout: 30 * time.Second,
+		CheckedAccounts: 50_000_000, StatementLimit: 20, Timeout: 30 * time.Second,
 		TimelineInterval: time.Second, Progress: io.Discard,
 		Traffic: Traffic{CrossShard: 0.3, HotShardShare: 0.8, MaxAmount: 100, PartitionCount: 1},
 	}
@@ -128,7 +133,7 @@ func (o *Options) getConnectionCount() int {
 	if o.UsesHTTP1 {
 		return cmp.Or(o.ConnectionCount, defaultHTTP1Connections)
 	}
-	return cmp.Or(o.ConnectionCount, int(math.Ceil((o.Rate+o.ReadRate)/callRatePerConnection)))
+	return cmp.Or(o.ConnectionCount, int(math.Ceil((o.Rate+o.ReadRate+o.StatementRate)/callRatePerConnection)))
 }
 
 func (o *Options) validate() error {
@@ -148,6 +153,11 @@ func (o *Options) validate() error {
 	return errors.Join(
 		checkRange("rate", o.Rate, 0.001, maxRate),
 		checkRange("read-rate", o.ReadRate, 0, maxRate),
+		checkRange("statement-rate", o.StatementRate, 0, maxRate),
+		checkRange("statement-limit", int(o.StatementLimit), 1, client.MaxBatchSize),
+		checkRange("holds", o.Holds, 0, 0.5),
+		checkRange("refunds", o.Refunds, 0, max(0, 1-2*o.Holds)),
+		checkRange("splits", o.Splits, 0, max(0, 1-(2*o.Holds+o.Refunds))),
 		checkRange("duration", o.Duration, time.Millisecond, maxDuration),
 		checkRange("warmup", o.Warmup, 0, maxDuration),
 		checkRange("batch-size", o.BatchSize, 1, client.MaxBatchSize),

@@ -19,24 +19,25 @@ const (
 )
 
 type finalTransfer struct {
-	key        client.Key
-	to, height uint64
+	key                client.Key
+	to, amount, height uint64
+	kind               client.Kind
 }
 
-// read is one scheduled read, of a transfer's receipt or of the balance of one of its parties.
+// read is one scheduled read, of a transfer's receipt or of the balance or statement of one of its parties.
 type read struct {
 	finalTransfer
 	offset time.Duration
-	// account and expected are set for the read of a balance.
+	// account and expected are not set for the read of a receipt.
 	account  uint64
 	expected balanceExpectation
 }
 
 // reader runs the reads beside the transfers.
 type reader struct {
-	caller   caller
-	recorder *recorder
-	callSize int
+	caller         caller
+	recorder       *recorder
+	statementLimit uint32
 	// sampleShare is the probability that a final transfer's visibility is measured.
 	sampleShare float64
 	calls       sync.WaitGroup
@@ -48,14 +49,14 @@ type reader struct {
 
 func newReader(calls caller, recorder *recorder, options *Options) *reader {
 	return &reader{
-		caller: calls, recorder: recorder, callSize: options.getCallSize(), sampleShare: visibilitySamplesPerSecond / options.Rate,
+		caller: calls, recorder: recorder, statementLimit: options.StatementLimit, sampleShare: visibilitySamplesPerSecond / options.Rate,
 		recent: make([]finalTransfer, recentFinalCount),
 	}
 }
 
 // handleFinal is the recorder's onFinal.
 func (r *reader) handleFinal(transfer *payment, height uint64) {
-	final := finalTransfer{key: client.Key{ID: transfer.id, From: transfer.from}, to: transfer.to, height: height}
+	final := finalTransfer{key: client.Key{ID: transfer.id, From: transfer.from}, to: transfer.to, amount: transfer.amount, kind: transfer.kind, height: height}
 	r.recent[r.finalCount%recentFinalCount] = final
 	r.finalCount++
 	if rand.Float64() < r.sampleShare {
@@ -67,12 +68,12 @@ func (r *reader) handleFinal(transfer *payment, height uint64) {
 }
 
 // runSchedule calls prepare for each read that is due, under the recorder's mutex, and then execute for each call.
-func (r *reader) runSchedule(pacer *pacer, rate float64, prepare func(*read), execute func([]read)) {
+func (r *reader) runSchedule(pacer *pacer, rate float64, callSize int, prepare func(*read), execute func([]read)) {
 	var due []time.Duration
 	for sequence := 0; ; sequence++ {
 		offset := time.Duration(float64(sequence) / rate * float64(time.Second))
 		if isEnd := offset >= r.recorder.Warmup+r.recorder.Duration; isEnd || offset > pacer.tick || len(due) == client.MaxBatchSize {
-			for reads := range slices.Chunk(r.drawReads(due, prepare), r.callSize) {
+			for reads := range slices.Chunk(r.drawReads(due, callSize, prepare), callSize) {
 				execute(reads)
 			}
 			if due = due[:0]; isEnd || !pacer.waitUntil(offset) {
@@ -84,14 +85,14 @@ func (r *reader) runSchedule(pacer *pacer, rate float64, prepare func(*read), ex
 }
 
 // drawReads returns a read of a recent final transfer for each offset, or none before the first. It reserves their calls.
-func (r *reader) drawReads(offsets []time.Duration, prepare func(*read)) []read {
+func (r *reader) drawReads(offsets []time.Duration, callSize int, prepare func(*read)) []read {
 	r.recorder.mutex.Lock()
 	defer r.recorder.mutex.Unlock()
 	if r.finalCount == 0 {
 		return nil
 	}
 	reads := make([]read, 0, len(offsets))
-	for callOffsets := range slices.Chunk(offsets, r.callSize) {
+	for callOffsets := range slices.Chunk(offsets, callSize) {
 		if !r.reserveCall(len(callOffsets)) {
 			continue
 		}

@@ -2,6 +2,7 @@ package loadgen
 
 import (
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -32,6 +33,7 @@ type recorder struct {
 	mutex sync.Mutex
 	*Measurements
 	checker
+	followUps
 	openTransferCount, openCallCount int
 	// allCounts includes the warm-up, and recentLatency is reset by each line of progress.
 	allCounts     Counts
@@ -114,6 +116,15 @@ func (r *recorder) addCounts(events *Counts, shard int, state *transferState) {
 
 func (r *recorder) getShard(account uint64) int { return int(account % uint64(len(r.Shards))) }
 
+// bindPayments completes the captures and refunds among due.
+func (r *recorder) bindPayments(due []payment) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for index := range due {
+		r.bindPayment(&due[index])
+	}
+}
+
 // recordSubmission returns false if the batch must be skipped.
 func (r *recorder) recordSubmission(b *batch) bool {
 	now := r.lock()
@@ -186,6 +197,7 @@ func (r *recorder) recordUpdate(b *batch, update *client.Update, now time.Durati
 		} else {
 			events.Final = 1
 			r.recordFinalLatency(shard, state, now)
+			r.addFinal(&state.payment)
 			r.onFinal(&state.payment, update.Height)
 		}
 	case update.Status == client.StatusRefused:
@@ -234,6 +246,9 @@ func (r *recorder) recordFinalLatency(shard int, state *transferState, now time.
 		r.HotLatency.record(latency)
 	} else {
 		r.OtherLatency.record(latency)
+	}
+	if state.kind != client.KindTransfer {
+		r.FinalKinds[strings.ToLower(strings.TrimPrefix(state.kind.String(), "KIND_"))]++
 	}
 }
 

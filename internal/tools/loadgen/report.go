@@ -16,6 +16,7 @@ type Report struct {
 	FinalPerSecond   float64   `json:"final_per_second"`
 	Counts
 	RefusalReasons      map[string]int64 `json:"refusal_reasons"`
+	FinalKinds          map[string]int64 `json:"final_kinds"`
 	WrongCount          int64            `json:"wrong_count"`
 	WrongExamples       []string         `json:"wrong_examples,omitempty"`
 	CheckedAccountCount int64            `json:"checked_account_count"`
@@ -50,6 +51,11 @@ type Report struct {
 	ReceiptReadP50   float64 `json:"receipt_read_p50_ms"`
 	ReceiptReadP99   float64 `json:"receipt_read_p99_ms"`
 
+	StatementsPerSecond float64 `json:"statements_per_second"`
+	EntriesPerStatement float64 `json:"entries_per_statement"`
+	StatementP50        float64 `json:"statement_p50_ms"`
+	StatementP99        float64 `json:"statement_p99_ms"`
+
 	LongestFinalityPause   float64 `json:"longest_finality_pause_ms"`
 	LongestAcceptancePause float64 `json:"longest_acceptance_pause_ms"`
 	ScheduleLagP99         float64 `json:"schedule_lag_p99_ms"`
@@ -83,7 +89,7 @@ func (m *Measurements) CreateReport() (*Report, error) {
 		StartedAt: m.StartedAt.UTC(), DurationSeconds: seconds, Interface: m.Interface, Counts: m.Counts,
 		OfferedPerSecond: divide(float64(m.Offered), seconds),
 		FinalPerSecond:   divide(float64(m.WindowFinalCount), seconds),
-		RefusalReasons:   m.RefusalReasons, WrongCount: m.WrongCount, WrongExamples: m.WrongExamples,
+		RefusalReasons:   m.RefusalReasons, FinalKinds: m.FinalKinds, WrongCount: m.WrongCount, WrongExamples: m.WrongExamples,
 		CheckedAccountCount: m.CheckedAccountCount, FailedReadCount: m.FailedReadCount,
 		CrossShardShare:  divide(float64(m.CrossShardCount), float64(m.Offered)),
 		TransfersPerCall: divide(float64(m.Offered), float64(m.CallCount)),
@@ -97,11 +103,14 @@ func (m *Measurements) CreateReport() (*Report, error) {
 		ProofP50: m.ProofTime.getPercentile(50), ProofP99: m.ProofTime.getPercentile(99),
 		BalanceReadP50: m.BalanceReadLatency.getPercentile(50), ReceiptReadP50: m.ReceiptReadLatency.getPercentile(50),
 		BalanceReadP99: m.BalanceReadLatency.getPercentile(99), ReceiptReadP99: m.ReceiptReadLatency.getPercentile(99),
+		StatementP50: m.StatementLatency.getPercentile(50), StatementP99: m.StatementLatency.getPercentile(99),
 		RefusedReadCount: m.ReadRefusalLatency.getCount(), ReadRefusalP99: m.ReadRefusalLatency.getPercentile(99),
 
 		ProofIterations:      divide(float64(m.ProofIterationSum), float64(m.ProofTime.getCount())),
 		BlocksPerProof:       divide(float64(m.ProvenBlockCount), float64(m.ProofTime.getCount())),
 		ReadsPerSecond:       divide(float64(m.BalanceReadLatency.getCount()+m.ReceiptReadLatency.getCount()), seconds),
+		StatementsPerSecond:  divide(float64(m.StatementLatency.getCount()), seconds),
+		EntriesPerStatement:  divide(float64(m.StatementEntryCount), float64(m.StatementLatency.getCount())),
 		LongestFinalityPause: convertToMilliseconds(m.LongestFinalityPause),
 		GeneratorCores:       divide(m.GeneratorCPU.Seconds(), (m.Warmup + m.Duration).Seconds()),
 	}
@@ -166,12 +175,18 @@ func (r *Report) String() string {
 	printLine("proofs", "p50 %.1f ms, p99 %.1f ms, %.2f blocks per proof, %.0f iterations", r.ProofP50, r.ProofP99, r.BlocksPerProof, r.ProofIterations)
 	printLine("outcomes", "%d final, %d rejected, %d refused, %d dropped, %d unknown, %d skipped, %d duplicate",
 		r.Final, r.Rejected, r.Refused, r.Dropped, r.Unknown, r.Skipped, r.Duplicate)
+	if len(r.FinalKinds) > 0 {
+		printLine("kinds", "%s among the final", strings.TrimPrefix(fmt.Sprint(r.FinalKinds), "map"))
+	}
 	if r.Refused > 0 {
 		printLine("refusals", "p99 %.1f ms, %s", r.RefusalP99, strings.TrimPrefix(fmt.Sprint(r.RefusalReasons), "map"))
 	}
 	if r.ReadsPerSecond > 0 || r.FailedReadCount > 0 {
 		printLine("reads", "%.0f/s, balance p99 %.1f ms, receipt p99 %.1f ms, %d failed",
 			r.ReadsPerSecond, r.BalanceReadP99, r.ReceiptReadP99, r.FailedReadCount)
+	}
+	if r.StatementsPerSecond > 0 {
+		printLine("statements", "%.0f/s of %.1f entries, p50 %.1f ms, p99 %.1f ms", r.StatementsPerSecond, r.EntriesPerStatement, r.StatementP50, r.StatementP99)
 	}
 	if r.RefusedReadCount > 0 {
 		printLine("shed", "%d of the failed reads were refused, at p99 %.1f ms", r.RefusedReadCount, r.ReadRefusalP99)

@@ -94,11 +94,12 @@ func (r *run) prepareModel(ctx context.Context) error {
 	results := &Measurements{
 		Version: measurementsVersion, ChainID: routing.ChainId, Partitions: []uint64{r.Partition}, Warmup: r.Warmup,
 		Duration: r.Duration, TimelineInterval: r.TimelineInterval, Interface: r.Interface,
-		RefusalReasons: map[string]int64{}, Shards: make([]shardMeasurements, len(routing.Shards)),
+		RefusalReasons: map[string]int64{}, FinalKinds: map[string]int64{}, Shards: make([]shardMeasurements, len(routing.Shards)),
 	}
 	r.recorder = &recorder{
 		Measurements: results, openWindows: map[int]*histogram{}, lastAcceptances: make([]time.Duration, len(routing.Shards)),
-		checker: checker{results: results, model: newModel(space, r.schedules, r.Rate*(r.Warmup+r.Duration).Seconds(), r.CheckedAccounts)},
+		followUps: followUps{keepsRefundable: r.Refunds > 0},
+		checker:   checker{results: results, model: newModel(space, r.schedules, r.Rate*(r.Warmup+r.Duration).Seconds(), r.CheckedAccounts)},
 	}
 	if r.Trace != nil {
 		r.recorder.outcomes = map[client.Key]outcome{}
@@ -170,9 +171,16 @@ func (r *run) offerLoad(ctx context.Context) error {
 	}
 	if r.ReadRate > 0 {
 		schedules.Go(func() {
-			reader.runSchedule(newPacer(), r.ReadRate/2, reader.prepareBalanceRead, reader.readRecentBalances)
+			reader.runSchedule(newPacer(), r.ReadRate/2, r.getCallSize(), reader.prepareBalanceRead, reader.readRecentBalances)
 		})
-		schedules.Go(func() { reader.runSchedule(newPacer(), r.ReadRate/2, func(*read) {}, reader.readReceipts) })
+		schedules.Go(func() {
+			reader.runSchedule(newPacer(), r.ReadRate/2, r.getCallSize(), func(*read) {}, reader.readReceipts)
+		})
+	}
+	if r.StatementRate > 0 {
+		schedules.Go(func() {
+			reader.runSchedule(newPacer(), r.StatementRate, 1, reader.prepareBalanceRead, reader.readStatement)
+		})
 	}
 	newPacer().waitUntil(r.Warmup)
 	r.recorder.lock()

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/x509"
 	"errors"
-	"fmt"
 	"maps"
 	"sync"
 	"sync/atomic"
@@ -13,9 +12,7 @@ import (
 
 	"connectrpc.com/connect/v2"
 
-	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
-	"github.com/pollard-pay/pollard/client"
-	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/gateway/codec"
 	"github.com/pollard-pay/pollard/internal/platform/nodepool"
 	"github.com/pollard-pay/pollard/internal/platform/rpc"
 	"github.com/pollard-pay/pollard/internal/platform/syntax"
@@ -23,8 +20,7 @@ import (
 )
 
 const (
-	// overloadRetryDelay is a node's hint with resource_exhausted.
-	overloadRetryDelay = 250 * time.Millisecond
+	typicalRequestBytes = 128
 	// indirectAttemptTimeout bounds an attempt on a node that forwards it, since its probes do not show whether it reaches the leader.
 	indirectAttemptTimeout = 10 * time.Second
 	// connectDelay lets the pool probe every node before the load starts.
@@ -36,7 +32,7 @@ const (
 type singleCaller struct {
 	options  *Options
 	pool     *nodepool.Pool
-	encoding encoding
+	encoding codec.Codec
 	stop     context.CancelCauseFunc
 
 	clientOptions callclient.Options
@@ -56,13 +52,13 @@ type clientTable struct {
 // newSingleCaller returns once its connections are open. The caller closes the pool.
 func newSingleCaller(options *Options, stop context.CancelCauseFunc) (*singleCaller, error) {
 	s := &singleCaller{
-		options: options, encoding: binaryEncoding{}, stop: stop, clients: map[context.Context]*callclient.Client{},
+		options: options, encoding: codec.Binary, stop: stop, clients: map[context.Context]*callclient.Client{},
 		clientOptions: callclient.Options{Token: options.Config.Token, ConnectionCount: options.getConnectionCount()},
 	}
 	if options.UsesHTTP1 {
-		s.encoding, s.clientOptions.Protocol = jsonEncoding{}, callclient.ProtocolJSONOverHTTP1
+		s.encoding, s.clientOptions.Protocol = codec.JSON, callclient.ProtocolJSONOverHTTP1
 	} else if options.Interface == InterfaceJSON {
-		s.encoding, s.clientOptions.Protocol = jsonEncoding{}, callclient.ProtocolJSON
+		s.encoding, s.clientOptions.Protocol = codec.JSON, callclient.ProtocolJSON
 	}
 	if options.Config.CACertificate != "" {
 		s.clientOptions.RootCAs = x509.NewCertPool()
@@ -132,7 +128,8 @@ type singleCall struct {
 	resendCount      int
 }
 
-func (s *singleCaller) startCall(procedure string, request []byte, account uint64, handler answerHandler) {
+func (s *singleCaller) startCall(procedure string, message any, account uint64, handler answerHandler) {
+	request, _ := s.encoding.MarshalAppend(make([]byte, 0, typicalRequestBytes), message) // The generator's messages are valid.
 	call := &singleCall{caller: s, procedure: procedure, request: request, account: account, handler: handler, startedAt: time.Now()}
 	call.sendAttempt(s.options.Timeout)
 }
@@ -189,114 +186,4 @@ func (c *singleCall) scheduleResend(delay time.Duration) {
 			c.handler.handleAbort(context.DeadlineExceeded)
 		}
 	})
-}
-
-func (s *singleCaller) submitBatch(b *batch, onUpdates func([]client.Update)) {
-	next := &b.transfers[0].payment
-	handler := &transferHandler{caller: s, onUpdates: onUpdates}
-	handler.update[0].ID, handler.update[0].From = next.id, next.from
-	s.startCall(pollardv1connect.LedgerServiceCreateTransfersProcedure, s.encoding.encodeTransfer(next), next.from, handler)
-}
-
-// transferHandler resends a transfer under its ID until it has an outcome, by the SDK's rules.
-type transferHandler struct {
-	caller    *singleCaller
-	onUpdates func([]client.Update)
-	// update has the receipt to report if the call ends now.
-	update [1]client.Update
-	// isInDoubt is set once an attempt may have executed the transfer. A refusal describes one attempt, so from then on none is reported.
-	isInDoubt bool
-}
-
-func (h *transferHandler) handleAnswer(call *singleCall, response []byte, err error) {
-	key := h.update[0].Key()
-	answer := client.Receipt{ID: key.ID, From: key.From}
-	if isRefusal(err) {
-		answer.Status, answer.Reason, answer.RetryAfter = client.StatusRefused, receipt.RefusalOverloaded.String(), overloadRetryDelay
-	} else if err == nil {
-		if err := h.caller.encoding.decodeReceipt(response, &answer); err != nil {
-			h.handleAbort(fmt.Errorf("the answer to transfer %s of account %d: %w", key.ID, key.From, err))
-			return
-		}
-	}
-	isRefused := answer.Status == client.StatusRefused
-	switch {
-	case answer.IsOrdered(), isRefused && !h.isInDoubt && (answer.RetryAfter == 0 || !h.caller.options.RetryRefusals):
-		h.reportReceipt(&answer, true)
-		return
-	case isRefused && h.isInDoubt && answer.RetryAfter == 0:
-		h.handleAbort(context.DeadlineExceeded)
-		return
-	case answer.IsPending(), answer.Status == client.StatusDropped, isRefused && !h.isInDoubt:
-		h.reportReceipt(&answer, false)
-	}
-	if !isRefused && answer.Status != client.StatusDropped {
-		h.isInDoubt = true
-	}
-	if err == nil && (answer.Status == client.StatusUnknown || answer.Reason == receipt.RefusalUnavailable.String() || call.isIndirect && !isRefused) {
-		call.failedNode = call.node
-	}
-	call.scheduleResend(answer.RetryAfter)
-}
-
-func (h *transferHandler) handleAbort(err error) {
-	if !errors.Is(err, context.DeadlineExceeded) {
-		h.caller.stop(err)
-	}
-	last := h.update[0].Receipt
-	if h.isInDoubt || last.Status != client.StatusRefused {
-		last = client.Receipt{ID: last.ID, From: last.From}
-	}
-	h.reportReceipt(&last, true)
-}
-
-func (h *transferHandler) reportReceipt(answer *client.Receipt, isLast bool) {
-	h.update[0].Receipt, h.update[0].Last = *answer, isLast
-	h.onUpdates(h.update[:])
-}
-
-// readHandler resends a read after a temporary error. It gets the response or the error that ends the call.
-type readHandler func(response []byte, err error)
-
-func (h readHandler) handleAnswer(call *singleCall, response []byte, err error) {
-	switch {
-	case err == nil || isRefusal(err) && !call.caller.options.RetryRefusals:
-		h(response, err)
-	case isRefusal(err):
-		call.scheduleResend(overloadRetryDelay)
-	default:
-		call.scheduleResend(0)
-	}
-}
-
-func (h readHandler) handleAbort(err error) { h(nil, err) }
-
-func (s *singleCaller) readAccounts(ids []uint64, done func([]client.Account, error)) {
-	request := s.encoding.encodeAccountRead(ids[0])
-	s.startCall(pollardv1connect.LedgerServiceGetAccountsProcedure, request, ids[0], readHandler(func(response []byte, err error) {
-		accounts := make([]client.Account, 1)
-		if err == nil {
-			err = s.checkDecoded(s.encoding.decodeAccount(response, &accounts[0]))
-		}
-		done(accounts, err)
-	}))
-}
-
-func (s *singleCaller) readReceipts(keys []client.Key, done func([]client.Receipt, error)) {
-	request := s.encoding.encodeReceiptRead(keys[0])
-	s.startCall(pollardv1connect.LedgerServiceGetTransfersProcedure, request, keys[0].From, readHandler(func(response []byte, err error) {
-		receipts := []client.Receipt{{ID: keys[0].ID, From: keys[0].From}}
-		if err == nil {
-			err = s.checkDecoded(s.encoding.decodeReceipt(response, &receipts[0]))
-		}
-		done(receipts, err)
-	}))
-}
-
-// checkDecoded ends the run after a malformed response, and returns err.
-func (s *singleCaller) checkDecoded(err error) error {
-	if err != nil {
-		s.stop(fmt.Errorf("the answer to a read: %w", err))
-	}
-	return err
 }

@@ -47,6 +47,7 @@ type submitter struct {
 func (s *submitter) runSchedule(pacer *pacer, payments schedule) {
 	var due, sorted []payment
 	flush := func() {
+		s.recorder.bindPayments(due)
 		sorted = sortByShard(sorted, due, len(s.recorder.Shards))
 		for chunk := range slices.Chunk(sorted, s.options.getCallSize()) {
 			s.submitPayments(chunk)
@@ -104,10 +105,6 @@ func (s *submitter) submitPayments(payments []payment) {
 			s.calls.Done()
 		}
 	})
-}
-
-func (p *payment) fillTransfer(transfer *client.Transfer) {
-	transfer.ID, transfer.From, transfer.To, transfer.Amount = p.id, p.from, p.to, p.amount
 }
 
 // generateID returns a UUID of version 7 or, if isRandom, 4. Unlike client.NewID, it takes no lock and

@@ -10,6 +10,7 @@ import (
 	"github.com/google/uuid"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/client"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 )
 
@@ -23,7 +24,12 @@ type payment struct {
 	id               uuid.UUID
 	from, to, amount uint64
 	// hot is set if the payment involves a hot shard or the hot account, which is also the first under Skew.
-	hot bool
+	hot  bool
+	kind client.Kind
+	// feeAccount is the second payee of a split.
+	feeAccount uint64
+	// earlierID is the hold of a capture, or the payment of a refund. It is set when the operation is due.
+	earlierID uuid.UUID
 }
 
 // schedule yields payments by ascending offset, and the same ones on every iteration.
@@ -120,6 +126,7 @@ func (w *workload) drawPayment(random *rand.Rand) payment {
 	if w.HotPayer+w.HotPayee+w.Skew > 0 && (position == 0 && row == 0 || otherPosition == 0 && otherRow == 0) {
 		next.hot = true
 	}
+	w.drawKind(random, &next)
 	return next
 }
 
