@@ -114,7 +114,7 @@ func TestReadWaitsOnlyForTheRecentClosuresThatItShows(t *testing.T) {
 	runSubmissionCall(t, node, func(ctx context.Context, t *testing.T, _ *submission.Service) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		go ledger.TrackLeases(ctx)
+		ledger.Reader.TrackLeases(ctx)
 		f.chain.closeAccount(t, 1)
 		time.Sleep(2 * client.MaxStaleness)
 		f.chain.closeAccount(t, 2)

@@ -152,7 +152,7 @@ func New(options Options) *Gateway {
 	})
 	g.mux.HandleFunc("GET /readyz", g.serveReadiness)
 	go g.pollPeerConfigs()
-	go ledger.TrackLeases(g.draining)
+	ledger.Reader.TrackLeases(g.draining)
 	go g.authenticator.WatchTokens(g.draining)
 	return g
 }

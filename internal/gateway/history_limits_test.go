@@ -115,6 +115,7 @@ func TestSmallRequestReservesTheMemoryOfItsAnswer(t *testing.T) {
 	} {
 		f := newFixture(t)
 		f.gateway.ledger.Node = answeringNode{f.node}
+		f.gateway.ledger.Reader = backend.NewLedger(f.gateway.ledger.Node, f.chain).Reader
 		admission.AdjustMemory(f.admitCancelledCall(t, "read", test.class), testMemoryBytes/2)
 		if code, answer := f.postJSON(t, "read", test.method, test.body); code != test.expectedCode {
 			t.Errorf("a token above its share gets %d %s for %s %s, expected %d", code, answer, test.method, test.body, test.expectedCode)

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"sync/atomic"
-
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
@@ -26,34 +24,16 @@ func (n *Node) Submit(operations []block.Operation, options receipt.Options, del
 	}
 }
 
-// Lookup calls done with one receipt for each lookup, in order.
+// Lookup calls done with one receipt for each lookup, in order. There must be from 1 to router.MaxBatchSize, all of one shard.
 func (n *Node) Lookup(lookups []receipt.Lookup, options query.Options, done func([]receipt.Receipt)) {
-	if len(lookups) == 0 {
-		done(nil)
-		return
-	}
-	receipts := make([]receipt.Receipt, len(lookups))
-	var answeredCount atomic.Int64
-	getShard := func(lookup *receipt.Lookup) block.ShardID { return lookup.Key.From.Shard(len(n.hosts)) }
-	groupByShard(lookups, len(n.hosts), getShard, func(shard block.ShardID, group []receipt.Lookup, indexes []int32) {
-		target := n.routes[shard]
-		target.loop.Post(func() {
-			target.router.Lookup(group, options, func(answers []receipt.Receipt) {
-				for position, index := range indexes {
-					receipts[index] = answers[position]
-				}
-				if answeredCount.Add(int64(len(answers))) == int64(len(receipts)) {
-					done(receipts)
-				}
-			})
-		})
-	})
+	target := n.routes[lookups[0].Key.From.Shard(len(n.routes))]
+	target.loop.PostShort(func() { target.router.Lookup(lookups, options, done) })
 }
 
 // Query has request answered by a replica of shard that has applied height, a local one if possible.
 func (n *Node) Query(shard block.ShardID, height block.Height, request *wire.ShardQuery, options query.Options, done func(*wire.ShardAnswer, error)) {
 	target := n.routes[shard]
-	target.loop.Post(func() { target.router.Query(height, request, options, done) })
+	target.loop.PostShort(func() { target.router.Query(height, request, options, done) })
 }
 
 // firstIndex is the list of indexes of every call with a single item.

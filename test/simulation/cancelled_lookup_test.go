@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -15,7 +16,9 @@ import (
 func TestReplicaAbandonsACancelledLookup(t *testing.T) {
 	t.Parallel()
 	for _, isCancelled := range []bool{false, true} {
-		s, replyCount, done := startScenario(t), 0, make(chan struct{})
+		s, replyCount := startScenario(t), 0
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
 		s.network.Filter = func(_ wire.Peer, _ string, message proto.Message) bool {
 			if _, isReply := message.(*wire.LookupReply); isReply {
 				replyCount++
@@ -28,9 +31,9 @@ func TestReplicaAbandonsACancelledLookup(t *testing.T) {
 		}
 		transfer := s.newTransfer(2, 4)
 		lookups := slices.Repeat([]receipt.Lookup{{Key: transfer.Key()}}, 8192)
-		s.nodes[2].node.Lookup(lookups, query.Options{Timeout: time.Minute, Done: done}, func([]receipt.Receipt) {})
+		s.nodes[2].node.Lookup(lookups, query.Options{Timeout: time.Minute, Context: ctx}, func([]receipt.Receipt) {})
 		if s.runFor(50 * time.Millisecond); isCancelled {
-			close(done)
+			cancel()
 		}
 		s.runFor(50 * time.Millisecond)
 		replyCount = 0

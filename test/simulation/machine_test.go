@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"context"
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
@@ -11,6 +12,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/simulator"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/prover/worker"
+	"github.com/pollard-pay/pollard/internal/shard/reads"
 )
 
 const (
@@ -39,6 +41,7 @@ type machine struct {
 	// process is the newest one, which may have stopped. node, orderer or prover belongs to it.
 	process *simulator.Process
 	node    *node.Node
+	reader  *reads.Reader
 	orderer *orderer.Orderer
 	prover  *worker.Server
 	// outageCount is the number of faults that keep the machine down.
@@ -132,6 +135,8 @@ func (s *simulation) startNode(m *machine, endpoint *simulator.Endpoint) (err er
 	})
 	if err == nil {
 		endpoint.Handler = m.node.HandleMessage
+		m.reader = reads.New(m.node.NewLoop("reads"), m.node, m.node.Ordering(), s.shardCount)
+		m.reader.TrackLeases(context.Background())
 	}
 	return err
 }

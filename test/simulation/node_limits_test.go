@@ -40,7 +40,7 @@ func TestCancelledCallsEndAndSendNothingMore(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	endedCount := 0
 	s.nodes[2].node.Submit([]block.Operation{s.newTransfer(2, 4)}, receipt.Options{Timeout: time.Hour, Context: ctx}, func([]receipt.Update) { endedCount++ })
-	s.nodes[2].node.Query(0, 1000, &wire.ShardQuery{}, query.Options{Timeout: time.Hour, Done: ctx.Done()}, func(*wire.ShardAnswer, error) { endedCount++ })
+	s.nodes[2].node.Query(0, 1000, &wire.ShardQuery{}, query.Options{Timeout: time.Hour, Context: ctx}, func(*wire.ShardAnswer, error) { endedCount++ })
 	s.runFor(time.Second)
 	cancel()
 	s.runFor(2 * time.Second)

@@ -1,14 +1,15 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
-	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/ordering/client"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/query"
+	"github.com/pollard-pay/pollard/internal/shard/reads"
 )
 
 // maxUnorderedBlocks is the documented cap on a shard's backlog at the longest proof time.
@@ -30,9 +31,14 @@ func (s *simulation) drawAccounts() []block.AccountID {
 	return []block.AccountID{s.generator.drawAccount(), s.generator.drawAccount()}
 }
 
-// readLatest makes a linearizable read, as the gateway does. onSuccess may be nil.
+// readLatest makes a linearizable read. onSuccess may be nil.
 func (s *simulation) readLatest(target *machine, ids []block.AccountID, onSuccess func([]modelAccount)) {
 	call, process := s.beginCall(target), target.process
+	if s.DrawBool(0.7) {
+		s.readAccounts(target, call, ids, reads.Height{IsCurrent: true}, onSuccess)
+		return
+	}
+	// The history handlers confirm their height in this way.
 	target.node.Ordering().ReadIndex(func(height block.Height, err error) {
 		switch {
 		case process.IsStopped():
@@ -41,7 +47,7 @@ func (s *simulation) readLatest(target *machine, ids []block.AccountID, onSucces
 		case height < call.knownHeight:
 			s.failf("P4: %v got the stale read index %d", call, height)
 		default:
-			s.readAccounts(target, call, ids, height, onSuccess)
+			s.readAccounts(target, call, ids, reads.Height{Minimum: height, IsExact: true}, onSuccess)
 		}
 	})
 }
@@ -49,17 +55,31 @@ func (s *simulation) readLatest(target *machine, ids []block.AccountID, onSucces
 func (s *simulation) readOldHeight(target *machine) {
 	call := s.beginCall(target)
 	age := s.Random.Uint64N(1 + min(uint64(call.knownHeight), drawElement[uint64](s.Scheduler, 4, 1000)))
-	s.readAccounts(target, call, s.drawAccounts(), call.knownHeight-block.Height(age), nil)
+	s.readAccounts(target, call, s.drawAccounts(), reads.Height{Minimum: call.knownHeight - block.Height(age), IsExact: true}, nil)
 }
 
-func (s *simulation) readAccounts(target *machine, call invocation, ids []block.AccountID, height block.Height, onSuccess func([]modelAccount)) {
+func (s *simulation) readAccounts(target *machine, call invocation, ids []block.AccountID, selector reads.Height, onSuccess func([]modelAccount)) {
+	if target.node.Ordering().View() == nil {
+		s.coverage["read: no view"]++
+		return
+	}
 	process, timeout, isAnswered := target.process, s.drawTimeout(), false
 	s.requireAnswer(target, call, timeout, func() bool { return isAnswered })
-	query.ReadAccounts(target.node, &chain.View{Shards: make([]chain.ShardStatus, s.shardCount)}, ids, height, query.Options{Timeout: timeout}, func(results []query.AccountResult, err error) {
-		if isAnswered = true; process.IsStopped() || err != nil {
+	target.reader.ReadAccounts(ids, selector, query.Options{Timeout: timeout}, func(results []query.AccountResult, height block.Height, err error) {
+		if isAnswered {
+			s.failf("%v was answered twice", call)
+		}
+		isAnswered = true
+		if process.IsStopped() || err != nil {
 			s.coverage["read: unavailable"]++
+			if errors.Is(err, client.ErrUnavailable) {
+				s.coverage["read: no read index"]++
+			}
 			s.logger.Debug("read failed", "node", target.name, "error", err)
 			return
+		}
+		if selector.IsCurrent && height < call.knownHeight || selector.IsExact && height != selector.Minimum {
+			s.failf("P4: %v read at height %d, which %+v does not allow", call, height, selector)
 		}
 		s.coverage["read: answered"]++
 		accounts := make([]modelAccount, len(ids))

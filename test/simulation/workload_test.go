@@ -204,6 +204,10 @@ func (s *simulation) spendBalance(target *machine, payer block.AccountID) {
 
 // lookUp asks about the attempts' keys, mostly with the epoch of a pending receipt. done may be nil.
 func (s *simulation) lookUp(target *machine, attempts []*attempt, done func([]receipt.Receipt)) {
+	if target.node.Ordering().View() == nil {
+		s.coverage["lookup: no view"]++
+		return
+	}
 	var lookups []receipt.Lookup
 	for _, earlier := range attempts {
 		lookup := receipt.Lookup{Key: earlier.operation.Key()}
@@ -216,7 +220,7 @@ func (s *simulation) lookUp(target *machine, attempts []*attempt, done func([]re
 	}
 	call, timeout, process, isAnswered := s.beginCall(target), s.drawTimeout(), target.process, false
 	s.requireAnswer(target, call, timeout, func() bool { return isAnswered })
-	target.node.Lookup(lookups, query.Options{Timeout: timeout}, func(answers []receipt.Receipt) {
+	target.reader.LookUpReceipts(lookups, query.Options{Timeout: timeout}, func(answers []receipt.Receipt) {
 		if isAnswered = true; process.IsStopped() {
 			return
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/ordering/client"
+	"github.com/pollard-pay/pollard/internal/platform/eventloop"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/query"
 )
@@ -18,6 +19,7 @@ import (
 type Node interface {
 	Name() string
 	Genesis() *wire.Genesis
+	NewLoop(name string) eventloop.Loop
 	Submit(operations []block.Operation, options receipt.Options, deliver func([]receipt.Update))
 	Lookup(lookups []receipt.Lookup, options query.Options, done func([]receipt.Receipt))
 	Query(shard block.ShardID, height block.Height, request *wire.ShardQuery, options query.Options, done func(*wire.ShardAnswer, error))

@@ -13,11 +13,12 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/rpc"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/query"
+	"github.com/pollard-pay/pollard/internal/shard/reads"
 )
 
 const (
 	// MaxReadTimeout covers a failover of either kind.
-	MaxReadTimeout = 5 * time.Second
+	MaxReadTimeout = reads.MaxTimeout
 	// exportQueryTimeout allows for a scan of billions of later transfers, at 2 s per 100 million.
 	exportQueryTimeout = 2 * time.Minute
 )
@@ -36,6 +37,8 @@ type Ledger struct {
 	Node  Node
 	Chain Chain
 	Peers Peers
+	// Reader serves the point reads. The methods below are its blocking forms.
+	Reader *reads.Reader
 	// Imported is nil unless the node has the references of an imported genesis.
 	Imported   ImportedReferences
 	ShardCount int
@@ -43,13 +46,12 @@ type Ledger struct {
 	GetFenceState func() (isUnchecked, hasCause bool)
 	// GetSuspensionCause, if not nil, returns what in that location keeps the node from proposing blocks, or nil.
 	GetSuspensionCause func() error
-
-	leases leaseTracker
 }
 
 // NewLedger returns the ledger that node serves.
 func NewLedger(node Node, chain Chain) *Ledger {
-	return &Ledger{Node: node, Chain: chain, ShardCount: int(node.Genesis().GetShardCount())}
+	shardCount := int(node.Genesis().GetShardCount())
+	return &Ledger{Node: node, Chain: chain, ShardCount: shardCount, Reader: reads.New(node.NewLoop("reads"), node, chain, shardCount)}
 }
 
 // GetConfig returns the configuration of the node's view, or without a view the one that it has saved.
@@ -77,10 +79,18 @@ func (l *Ledger) ReachHeight(ctx context.Context, field string, minimum uint64) 
 		return height, nil
 	}
 	height, err := l.ReadCurrentHeight(ctx)
-	if err == nil && uint64(height) < minimum {
-		return 0, connect.Errorf(connect.CodeOutOfRange, "%s %d is in the future: the chain is at height %d", field, minimum, height)
+	if err != nil {
+		return 0, err
 	}
-	return height, err
+	return height, CheckReached(field, minimum, height)
+}
+
+// CheckReached returns an error if requested, the value of field, is above the current height.
+func CheckReached(field string, requested uint64, current block.Height) error {
+	if requested > uint64(current) {
+		return connect.Errorf(connect.CodeOutOfRange, "%s %d is in the future: the chain is at height %d", field, requested, current)
+	}
+	return nil
 }
 
 // ResolveHeight returns the height of a read: the requested one, or else a linearizable one.
@@ -113,11 +123,60 @@ func (l *Ledger) QueryShard(ctx context.Context, shard block.ShardID, height blo
 // ReadAccounts returns the state of each of ids at height.
 func (l *Ledger) ReadAccounts(ctx context.Context, ids []block.AccountID, height block.Height) ([]query.AccountResult, error) {
 	return rpc.Await(ctx, func(done func([]query.AccountResult, error)) {
-		query.ReadAccounts(l.Node, l.Chain.View(), ids, height, NewReadOptions(ctx, MaxReadTimeout), done)
+		l.Reader.ReadAccounts(ids, reads.Height{Minimum: height, IsExact: true}, NewReadOptions(ctx, reads.MaxTimeoutWithClosures),
+			func(results []query.AccountResult, _ block.Height, err error) { done(results, err) })
 	})
 }
 
 // LookUpReceipts returns the receipt of each of lookups. Those that no replica answers within timeout are unknown.
 func (l *Ledger) LookUpReceipts(ctx context.Context, lookups []receipt.Lookup, timeout time.Duration) ([]receipt.Receipt, error) {
-	return rpc.AwaitValue(ctx, func(done func([]receipt.Receipt)) { l.Node.Lookup(lookups, NewReadOptions(ctx, timeout), done) })
+	return rpc.AwaitValue(ctx, func(done func([]receipt.Receipt)) {
+		l.Reader.LookUpReceipts(lookups, NewReadOptions(ctx, timeout), done)
+	})
+}
+
+// ShardKey is an operation's identity with its shard.
+type ShardKey = reads.ShardKey
+
+// ReadOperations returns the operation with each of keys that is ordered at height, or else nil. With an error, the
+// result may still have the operations of the shards that answered.
+func (l *Ledger) ReadOperations(ctx context.Context, height block.Height, keys []ShardKey) ([]*block.Operation, error) {
+	var readErr error
+	operations, err := rpc.AwaitValue(ctx, func(done func([]*block.Operation)) {
+		l.Reader.ReadOperations(keys, reads.Height{Minimum: height, IsExact: true}, l.Reader.IsCold(1), NewReadOptions(ctx, MaxReadTimeout),
+			func(operations []*block.Operation, err error) {
+				readErr = err
+				done(operations)
+			})
+	})
+	if err != nil {
+		return make([]*block.Operation, len(keys)), err
+	}
+	return operations, rpc.WrapUnavailable(readErr)
+}
+
+// WaitForLeaders reports whether the closures up to height, which must be ordered, are confirmed before the deadline of ctx.
+func (l *Ledger) WaitForLeaders(ctx context.Context, height block.Height) bool {
+	isConfirmed, err := rpc.AwaitValue(ctx, func(done func(bool)) {
+		l.Reader.WaitForLeaders(height, NewReadOptions(ctx, reads.MaxTimeoutWithClosures), done)
+	})
+	return err == nil && isConfirmed
+}
+
+// ConfirmClosures returns an error unless those of accounts that the node's view shows as closed are confirmed in time.
+func (l *Ledger) ConfirmClosures(ctx context.Context, accounts ...block.AccountID) error {
+	if len(accounts) == 0 {
+		return nil
+	}
+	_, err := rpc.Await(ctx, func(done func(struct{}, error)) {
+		l.Reader.ConfirmClosures(accounts, NewReadOptions(ctx, reads.MaxTimeoutWithClosures), func(err error) { done(struct{}{}, err) })
+	})
+	return err
+}
+
+// HideUnconfirmedClosures is that of the Reader. It returns only once answers no longer change, which is soon after ctx ends.
+func (l *Ledger) HideUnconfirmedClosures(ctx context.Context, keys []block.Key, answers []receipt.Receipt) {
+	finished := make(chan struct{})
+	l.Reader.HideUnconfirmedClosures(keys, answers, NewReadOptions(ctx, MaxReadTimeout), func() { close(finished) })
+	<-finished
 }

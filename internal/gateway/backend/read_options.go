@@ -11,5 +11,5 @@ import (
 
 // NewReadOptions returns the options of a read for the call of ctx, which takes at most limit and ends with the call.
 func NewReadOptions(ctx context.Context, limit time.Duration) query.Options {
-	return query.Options{Timeout: rpc.ComputeTimeout(ctx, limit), Caller: admission.GetTokenName(ctx), Done: ctx.Done()}
+	return query.Options{Timeout: rpc.ComputeTimeout(ctx, limit), Caller: admission.GetTokenName(ctx), Context: ctx}
 }

@@ -1,58 +1,86 @@
 package lookup
 
 import (
+	"cmp"
 	"context"
 
 	"connectrpc.com/connect/v2"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
+	"github.com/pollard-pay/pollard/internal/gateway/backend"
 	"github.com/pollard-pay/pollard/internal/gateway/convert"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/rpc"
+	"github.com/pollard-pay/pollard/internal/shard/query"
+	"github.com/pollard-pay/pollard/internal/shard/reads"
 )
 
-// GetAccounts implements pollard.v1.LedgerService.
-func (s *Service) GetAccounts(ctx context.Context, request *pollardv1.GetAccountsRequest) (*pollardv1.GetAccountsResponse, error) {
+// StartGetAccounts serves GetAccounts. It never blocks, and calls done once, on any goroutine.
+func (s *Service) StartGetAccounts(ctx context.Context, request *pollardv1.GetAccountsRequest, done func(*pollardv1.GetAccountsResponse, error)) {
+	if err := s.checkAccountsRequest(ctx, request); err != nil {
+		done(nil, err)
+		return
+	}
+	field, requested := "minHeight", request.GetMinHeight()
+	if request.Height != nil {
+		field, requested = "height", request.GetHeight()
+	}
+	height := reads.Height{Minimum: block.Height(requested), IsExact: request.Height != nil, IsCurrent: request.Height == nil && request.MinHeight == nil}
+	if height.Minimum <= s.ledger.Chain.View().Height {
+		s.readAccounts(ctx, request.GetIds(), height, done)
+		return
+	}
+	s.ledger.Reader.ReadHeight(backend.NewReadOptions(ctx, reads.MaxTimeout), func(current block.Height, err error) {
+		if err = cmp.Or(rpc.WrapUnavailable(err), backend.CheckReached(field, requested, current)); err != nil {
+			done(nil, err)
+		} else {
+			s.readAccounts(ctx, request.GetIds(), height, done)
+		}
+	})
+}
+
+func (s *Service) checkAccountsRequest(ctx context.Context, request *pollardv1.GetAccountsRequest) error {
 	if err := admission.AdmitElements(ctx, "ids", len(request.GetIds())); err != nil {
-		return nil, err
+		return err
 	}
 	if err := s.ledger.CheckGeneration(request.Generation, max(request.GetHeight(), request.GetMinHeight())); err != nil {
-		return nil, err
+		return err
 	}
-	height, err := s.resolveAccountsHeight(ctx, request)
-	if err != nil {
-		return nil, err
+	if request.Height != nil && request.MinHeight != nil {
+		return connect.Errorf(connect.CodeInvalidArgument, "height %d and minHeight %d are both set, expected at most one",
+			request.GetHeight(), request.GetMinHeight())
 	}
-	ids := make([]block.AccountID, len(request.GetIds()))
-	for index, id := range request.GetIds() {
+	return nil
+}
+
+func (s *Service) readAccounts(ctx context.Context, requestedIDs []uint64, selector reads.Height, done func(*pollardv1.GetAccountsResponse, error)) {
+	ids := make([]block.AccountID, len(requestedIDs))
+	for index, id := range requestedIDs {
 		ids[index] = block.AccountID(id)
 	}
-	results, err := s.ledger.ReadAccounts(ctx, ids, height)
-	if err != nil {
-		return nil, err
-	}
+	s.ledger.Reader.ReadAccounts(ids, selector, backend.NewReadOptions(ctx, reads.MaxTimeoutWithClosures),
+		func(results []query.AccountResult, height block.Height, err error) {
+			switch {
+			case err != nil:
+				done(nil, rpc.WrapUnavailable(err))
+			case len(results) > maxLoopElements:
+				go func() { done(s.buildAccounts(results, height)) }()
+			default:
+				done(s.buildAccounts(results, height))
+			}
+		})
+}
+
+func (s *Service) buildAccounts(results []query.AccountResult, height block.Height) (*pollardv1.GetAccountsResponse, error) {
 	response := &pollardv1.GetAccountsResponse{Height: uint64(height), Generation: s.ledger.GetGeneration(), Accounts: make([]*pollardv1.Account, len(results))}
 	for index, result := range results {
 		if !result.Exists {
-			return nil, connect.Errorf(connect.CodeNotFound, "ids[%d]: account %d does not exist at height %d", index, ids[index], height)
+			return nil, connect.Errorf(connect.CodeNotFound, "ids[%d]: account %d does not exist at height %d", index, result.ID, height)
 		}
 		response.Accounts[index] = convert.BuildAccount(result)
 	}
-	if err := s.ledger.ConfirmClosures(ctx, convert.ListClosedAccounts(response.Accounts)...); err != nil {
-		return nil, err
-	}
 	return response, nil
-}
-
-func (s *Service) resolveAccountsHeight(ctx context.Context, request *pollardv1.GetAccountsRequest) (block.Height, error) {
-	switch {
-	case request.MinHeight == nil:
-		return s.ledger.ResolveHeight(ctx, request.Height)
-	case request.Height != nil:
-		return 0, connect.Errorf(connect.CodeInvalidArgument, "height %d and minHeight %d are both set, expected at most one",
-			request.GetHeight(), request.GetMinHeight())
-	}
-	return s.ledger.ReachHeight(ctx, "minHeight", request.GetMinHeight())
 }
 
 // FindAccounts implements pollard.v1.LedgerService.

@@ -1,17 +1,29 @@
 package lookup
 
 import (
+	"cmp"
 	"context"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 )
 
-// StartGetAccounts never blocks, and calls done once with the result of GetAccounts, on any goroutine.
-func (s *Service) StartGetAccounts(ctx context.Context, request *pollardv1.GetAccountsRequest, done func(*pollardv1.GetAccountsResponse, error)) {
-	go func() { done(s.GetAccounts(ctx, request)) }()
+// GetAccounts implements pollard.v1.LedgerService.
+func (s *Service) GetAccounts(ctx context.Context, request *pollardv1.GetAccountsRequest) (*pollardv1.GetAccountsResponse, error) {
+	return awaitResponse(ctx, request, s.StartGetAccounts)
 }
 
-// StartGetTransfers never blocks, and calls done once with the result of GetTransfers, on any goroutine.
-func (s *Service) StartGetTransfers(ctx context.Context, request *pollardv1.GetTransfersRequest, done func(*pollardv1.GetTransfersResponse, error)) {
-	go func() { done(s.GetTransfers(ctx, request)) }()
+// GetTransfers implements pollard.v1.LedgerService.
+func (s *Service) GetTransfers(ctx context.Context, request *pollardv1.GetTransfersRequest) (*pollardv1.GetTransfersResponse, error) {
+	return awaitResponse(ctx, request, s.StartGetTransfers)
+}
+
+// awaitResponse waits for the callback also after ctx has ended, since the read takes memory of the open call until then.
+func awaitResponse[Request, Response any](ctx context.Context, request Request, start func(context.Context, Request, func(Response, error))) (response Response, err error) {
+	finished := make(chan struct{})
+	start(ctx, request, func(result Response, resultErr error) {
+		response, err = result, resultErr
+		close(finished)
+	})
+	<-finished
+	return response, cmp.Or(ctx.Err(), err)
 }

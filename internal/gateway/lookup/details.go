@@ -11,9 +11,8 @@ import (
 	"github.com/pollard-pay/pollard/internal/gateway/convert"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
-	"github.com/pollard-pay/pollard/internal/platform/rpc"
-	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/query"
+	"github.com/pollard-pay/pollard/internal/shard/reads"
 )
 
 const (
@@ -23,31 +22,50 @@ const (
 	creditBytes = 256
 )
 
-// addDetails sets Transfer, Caller and RefundedAmount in the ordered ones of receipts, as far as it can read them.
-// receipts[indexes[i]] is about keys[i].
-func (s *Service) addDetails(ctx context.Context, keys []block.Key, indexes []uint32, receipts []*pollardv1.Receipt) error {
-	var ordered []*pollardv1.Receipt
-	var orderedKeys []backend.ShardKey
-	var height block.Height
-	for position, key := range keys {
-		if answer := receipts[indexes[position]]; answer.GetHeight() != 0 {
-			ordered, height = append(ordered, answer), max(height, block.Height(answer.GetHeight()))
-			orderedKeys = append(orderedKeys, backend.ShardKey{Key: key, Shard: key.From.Shard(s.ledger.ShardCount)})
+// detailsRead sets Transfer, Caller and RefundedAmount in the ordered receipts of a call, as far as it can read them.
+type detailsRead struct {
+	*transfersCall
+	ordered   []*pollardv1.Receipt
+	deadline  time.Time
+	mayBeCold bool
+}
+
+func (c *transfersCall) readDetails() {
+	d := &detailsRead{transfersCall: c, deadline: time.Now().Add(detailsTimeout)}
+	var keys []reads.ShardKey
+	var height reads.Height
+	for position, key := range c.batch.Keys {
+		if answer := c.response.Receipts[c.batch.Indexes[position]]; answer.GetHeight() != 0 {
+			d.ordered, height.Minimum = append(d.ordered, answer), max(height.Minimum, block.Height(answer.GetHeight()))
+			d.mayBeCold = d.mayBeCold || c.ledger.Reader.IsCold(block.Height(answer.GetHeight()))
+			keys = append(keys, reads.ShardKey{Key: key, Shard: key.From.Shard(c.ledger.ShardCount)})
 		}
 	}
-	if len(ordered) == 0 {
-		return nil
+	if len(keys) == 0 {
+		c.finish()
+		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, rpc.ComputeTimeout(ctx, detailsTimeout))
-	defer cancel()
-	view := s.ledger.Chain.View()
-	operations, _ := s.ledger.ReadOperations(ctx, max(height, view.Height), orderedKeys) // A failed read leaves nil.
-	var builder convert.ReceiptBuilder
-	names := convert.CallerNames(chain.ListCallerNames(s.ledger.GetConfig()))
-	operations, err := reserveDetails(ctx, operations)
+	c.ledger.Reader.ReadOperations(keys, height, d.mayBeCold, d.getOptions(), func(operations []*block.Operation, _ error) { // A failed read leaves nil.
+		if len(operations) > maxLoopElements {
+			go d.handleOperations(operations)
+		} else {
+			d.handleOperations(operations)
+		}
+	})
+}
+
+func (d *detailsRead) getOptions() query.Options {
+	return backend.NewReadOptions(d.ctx, time.Until(d.deadline))
+}
+
+func (d *detailsRead) handleOperations(operations []*block.Operation) {
+	operations, err := reserveDetails(d.ctx, operations)
 	if err != nil {
-		return err
+		d.done(nil, err)
+		return
 	}
+	var builder convert.ReceiptBuilder
+	ordered, names := d.ordered, convert.CallerNames(chain.ListCallerNames(d.ledger.GetConfig()))
 	for index, operation := range operations {
 		if operation == nil {
 			continue
@@ -64,8 +82,7 @@ func (s *Service) addDetails(ctx context.Context, keys []block.Key, indexes []ui
 			ordered[index].Caller = new(names.GetName(operation.Caller))
 		}
 	}
-	s.addRefundedAmounts(ctx, operations, ordered)
-	return nil
+	d.readRefundedAmounts(operations)
 }
 
 // reserveDetails returns the prefix of operations whose details fit the token's share of memory. It fails only if none
@@ -86,61 +103,41 @@ func reserveDetails(ctx context.Context, operations []*block.Operation) ([]*bloc
 	return operations, nil
 }
 
-// refundedPayment is one refundable part of the operation at index.
-type refundedPayment struct {
-	block.Payment
-	index int
-	// amount is nil until the payee's shard has answered.
-	amount *uint64
-}
-
-// addRefundedAmounts reads at a linearizable height, so that the sum includes every refund that was final before the call.
-func (s *Service) addRefundedAmounts(ctx context.Context, operations []*block.Operation, receipts []*pollardv1.Receipt) {
-	payments := listRefundablePayments(operations)
-	if len(payments) == 0 || !s.ledger.Chain.Health().Healthy {
+// readRefundedAmounts leaves out the amount of an operation unless the shards of all its payees answer.
+func (d *detailsRead) readRefundedAmounts(operations []*block.Operation) {
+	payments, indexes := listRefundablePayments(operations)
+	if len(payments) == 0 || !d.ledger.Chain.Health().Healthy {
+		d.finish()
 		return
 	}
-	height, err := s.ledger.ReadCurrentHeight(ctx)
-	if err != nil {
-		return
-	}
-	getShard := func(index int) block.ShardID { return payments[index].Payee.Shard(s.ledger.ShardCount) }
-	_ = backend.ForEachShard(len(payments), getShard, func(shard block.ShardID, indexes []int) error { // A failed read leaves nil.
-		request := new(wire.RefundsQuery)
-		for _, index := range indexes {
-			request.Keys, request.Payees = append(request.Keys, query.EncodeKey(payments[index].Key)), append(request.Payees, uint64(payments[index].Payee))
-		}
-		answer, err := s.ledger.QueryShard(ctx, shard, height, &wire.ShardQuery{Query: &wire.ShardQuery_Refunds{Refunds: request}})
-		if amounts := answer.GetRefundedAmounts(); err == nil && len(amounts) == len(indexes) {
-			for position, index := range indexes {
-				payments[index].amount = &amounts[position]
+	d.ledger.Reader.ReadRefunds(payments, d.mayBeCold, d.getOptions(), func(amounts []*uint64, height block.Height) {
+		for position, amount := range amounts {
+			if answer := d.ordered[indexes[position]]; amount != nil {
+				answer.RefundedAmount = new(answer.GetRefundedAmount() + *amount)
 			}
 		}
-		return err
+		for position, amount := range amounts {
+			if amount == nil {
+				d.ordered[indexes[position]].RefundedAmount = nil
+			}
+		}
+		d.laterHeight = max(d.laterHeight, height)
+		d.finish()
 	})
-	for _, payment := range payments {
-		if payment.amount != nil {
-			receipts[payment.index].RefundedAmount = new(receipts[payment.index].GetRefundedAmount() + *payment.amount)
-		}
-	}
-	for _, payment := range payments {
-		if payment.amount == nil {
-			receipts[payment.index].RefundedAmount = nil
-		}
-	}
 }
 
-func listRefundablePayments(operations []*block.Operation) (payments []refundedPayment) {
+// listRefundablePayments also returns the index of each payment's operation.
+func listRefundablePayments(operations []*block.Operation) (payments []block.Payment, indexes []int) {
 	for index, operation := range operations {
 		if operation == nil {
 			continue
 		}
 		start := len(payments)
 		operation.VisitPaymentTotals(func(payment block.Payment, totals block.PaymentTotals) {
-			if next := (refundedPayment{Payment: payment, index: index}); totals.Paid != 0 && !slices.Contains(payments[start:], next) {
-				payments = append(payments, next)
+			if totals.Paid != 0 && !slices.Contains(payments[start:], payment) {
+				payments, indexes = append(payments, payment), append(indexes, index)
 			}
 		})
 	}
-	return payments
+	return payments, indexes
 }

@@ -6,6 +6,9 @@ import (
 	"github.com/pollard-pay/pollard/internal/gateway/references"
 )
 
+// maxLoopElements is the size of the largest response that is built on the loop that serves all of the node's point reads.
+const maxLoopElements = 256
+
 // Service implements the point reads of pollard.v1.LedgerService.
 type Service struct {
 	ledger     *backend.Ledger

@@ -12,51 +12,65 @@ import (
 	"github.com/pollard-pay/pollard/internal/gateway/convert"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
-	"github.com/pollard-pay/pollard/internal/platform/rpc"
+	"github.com/pollard-pay/pollard/internal/shard/reads"
 )
 
-// GetTransfers implements pollard.v1.LedgerService.
-func (s *Service) GetTransfers(ctx context.Context, request *pollardv1.GetTransfersRequest) (*pollardv1.GetTransfersResponse, error) {
+// transfersCall is a call of GetTransfers in progress. Each step starts the next.
+type transfersCall struct {
+	ledger       *backend.Ledger
+	ctx          context.Context
+	isStatusOnly bool
+	done         func(*pollardv1.GetTransfersResponse, error)
+
+	batch    convert.Batch
+	response pollardv1.GetTransfersResponse
+	// laterHeight includes every ending of a hold and every refund that the receipts show.
+	laterHeight block.Height
+}
+
+// StartGetTransfers serves GetTransfers. It never blocks, and calls done once, on any goroutine.
+func (s *Service) StartGetTransfers(ctx context.Context, request *pollardv1.GetTransfersRequest, done func(*pollardv1.GetTransfersResponse, error)) {
 	keys := request.GetKeys()
 	if err := admission.AdmitElements(ctx, "keys", len(keys)); err != nil {
-		return nil, err
+		done(nil, err)
+		return
 	}
-	b, _ := convert.ParseBatch(s.ledger.ShardCount, keys, newKeyParser(auth.GetCaller(ctx)), len(keys), nil)
-	lookups := make([]receipt.Lookup, len(b.Keys))
-	for position, index := range b.Indexes {
-		lookups[position] = receipt.Lookup{Key: b.Keys[position], Epoch: block.Epoch(keys[index].GetEpoch())}
+	c := &transfersCall{ledger: s.ledger, ctx: ctx, isStatusOnly: request.GetStatusOnly(), done: done}
+	c.batch, _ = convert.ParseBatch(s.ledger.ShardCount, keys, newKeyParser(auth.GetCaller(ctx)), len(keys), nil)
+	lookups := make([]receipt.Lookup, len(c.batch.Keys))
+	for position, index := range c.batch.Indexes {
+		lookups[position] = receipt.Lookup{Key: c.batch.Keys[position], Epoch: block.Epoch(keys[index].GetEpoch())}
 	}
-	answers, err := s.ledger.LookUpReceipts(ctx, lookups, backend.MaxReadTimeout)
-	if err != nil {
-		return nil, err
-	}
-	s.ledger.HideUnconfirmedClosures(ctx, b.Keys, answers)
-	response := &pollardv1.GetTransfersResponse{Receipts: b.MergeReceipts(answers)}
-	if !request.GetStatusOnly() {
-		err = s.addDetails(ctx, b.Keys, b.Indexes, response.Receipts)
-	}
-	if slices.ContainsFunc(response.Receipts, showsLaterOperation) {
-		height := s.readNewestHeight(ctx)
-		for index := range answers {
-			height = max(height, answers[index].HoldEndingHeight)
+	s.ledger.Reader.LookUpReceipts(lookups, backend.NewReadOptions(ctx, reads.MaxTimeoutWithClosures), func(answers []receipt.Receipt) {
+		if len(answers) > maxLoopElements {
+			go c.handleAnswers(answers)
+		} else {
+			c.handleAnswers(answers)
 		}
-		response.Height = new(uint64(height))
+	})
+}
+
+func (c *transfersCall) handleAnswers(answers []receipt.Receipt) {
+	c.response.Receipts = c.batch.MergeReceipts(answers)
+	for index := range answers {
+		c.laterHeight = max(c.laterHeight, answers[index].HoldEndingHeight)
 	}
-	return response, err
+	if c.isStatusOnly {
+		c.finish()
+	} else {
+		c.readDetails()
+	}
+}
+
+func (c *transfersCall) finish() {
+	if slices.ContainsFunc(c.response.Receipts, showsLaterOperation) {
+		c.response.Height = new(uint64(max(c.laterHeight, c.ledger.Chain.View().Height)))
+	}
+	c.done(&c.response, nil)
 }
 
 func showsLaterOperation(answer *pollardv1.Receipt) bool {
 	return answer.HoldEnding != nil || answer.GetRefundedAmount() > 0
-}
-
-// readNewestHeight returns the current height or, if the orderers do not answer in time, that of the node's view.
-func (s *Service) readNewestHeight(ctx context.Context) (height block.Height) {
-	if s.ledger.Chain.Health().Healthy {
-		ctx, cancel := context.WithTimeout(ctx, rpc.ComputeTimeout(ctx, detailsTimeout))
-		defer cancel()
-		height, _ = s.ledger.ReadCurrentHeight(ctx) // A failed read leaves 0.
-	}
-	return max(height, s.ledger.Chain.View().Height)
 }
 
 // newKeyParser accepts a key if its cancellation is valid. Without the read scope, caller must also have its payer.

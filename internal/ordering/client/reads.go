@@ -9,6 +9,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/ordering/recovery"
 	"github.com/pollard-pay/pollard/internal/platform/detector"
+	"github.com/pollard-pay/pollard/internal/platform/pacer"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -18,6 +19,8 @@ const (
 	maxReadRetryDoublings = 4
 	// maxReadRounds limits the rounds in flight, and so a node's load on each orderer.
 	maxReadRounds = 4
+	// maxRoundInterval is the longest wait of a call for others that may share its round.
+	maxRoundInterval = 2 * time.Millisecond
 )
 
 var errReadTimeout = fmt.Errorf("%w: no majority confirmed the chain's height for %v or longer", ErrUnavailable, requestTimeout)
@@ -40,6 +43,11 @@ type reads struct {
 	rounds                 []*readRound
 	// hasQueuedCall is set by a call after the start of the newest round.
 	hasQueuedCall bool
+	pacer         pacer.Pacer
+	// cancelTimer is not nil while a timer waits for the pacer.
+	cancelTimer func()
+	// quorum, if not nil, has the orderers that confirmed a round since the last tick. The rounds until the next ask only those.
+	quorum []*orderer
 	// progressTime is that of the last confirmation or retry, or of the start of the only round.
 	progressTime time.Time
 	retryCount   int
@@ -52,7 +60,9 @@ type readRound struct {
 	startTime time.Time
 	// tickCount measures the round's age without the pauses of this process.
 	tickCount int
-	replies   []termReply
+	// recipients has the orderers that were asked.
+	recipients []*orderer
+	replies    []termReply
 	// incarnationNumbers merges those of the replies.
 	incarnationNumbers wire.IncarnationNumbers
 }
@@ -73,6 +83,7 @@ func (c *Client) ReadIndex(done func(block.Height, error)) {
 		}
 		r.unconfirmed = append(r.unconfirmed, read{startTime: c.loop.Now(), startWallTime: c.loop.WallTime(), previousRequestID: c.lastRequestID, done: done})
 		r.hasQueuedCall = true
+		r.pacer.QueueCall()
 		c.maybeStartRound()
 	})
 }
@@ -83,21 +94,48 @@ func (c *Client) needsFirstRead() bool {
 	return c.stream.view == nil && c.stream.minSnapshotIndex == 0
 }
 
-// maybeStartRound asks every orderer for its term.
 func (c *Client) maybeStartRound() {
 	r := &c.reads
 	isNeeded := r.hasQueuedCall || len(r.rounds) == 0 && c.needsFirstRead()
 	if !isNeeded || len(r.rounds) == maxReadRounds {
 		return
 	}
+	switch delay := r.pacer.GetDelay(c.loop.Now(), maxRoundInterval); {
+	case delay == 0:
+		c.startRound()
+	case r.cancelTimer == nil:
+		r.cancelTimer = c.loop.AfterFunc(delay, c.startRound)
+	}
+}
+
+// startRound asks the orderers for their terms.
+func (c *Client) startRound() {
+	r, now := &c.reads, c.loop.Now()
+	if r.cancelTimer != nil {
+		r.cancelTimer()
+	}
 	if len(r.rounds) == 0 {
-		r.progressTime = c.loop.Now()
+		r.progressTime = now
 	}
-	request := &wire.TermRequest{RequestId: c.allocateRequestID()}
-	r.rounds, r.hasQueuedCall = append(r.rounds, &readRound{requestID: request.GetRequestId(), startTime: c.loop.Now()}), false
-	for _, member := range c.routes.orderers {
-		c.network.Send(member.name, request)
+	round := &readRound{requestID: c.allocateRequestID(), startTime: now}
+	r.rounds, r.hasQueuedCall, r.cancelTimer = append(r.rounds, round), false, nil
+	r.pacer.StartBatch(now)
+	if r.quorum != nil {
+		c.extendRound(round, r.quorum)
+	} else {
+		c.extendRound(round, c.routes.orderers)
 	}
+}
+
+// extendRound sends round to those of recipients that lack it. recipients must include the earlier ones.
+func (c *Client) extendRound(round *readRound, recipients []*orderer) {
+	request := &wire.TermRequest{RequestId: round.requestID}
+	for _, member := range recipients {
+		if !slices.Contains(round.recipients, member) {
+			c.network.Send(member.name, request)
+		}
+	}
+	round.recipients = recipients
 }
 
 // handleTermReply confirms a round once a leader and a majority, itself included, have reported the same term. No
@@ -113,15 +151,17 @@ func (c *Client) handleTermReply(sender *orderer, reply *wire.TermReply) {
 	}
 	round.incarnationNumbers = round.incarnationNumbers.Merge(reply.GetIncarnationNumbers())
 	c.positions.raiseIncarnationNumbers(reply.GetIncarnationNumbers())
-	replyCount, commitIndex := 0, uint64(0)
+	var quorum []*orderer
+	var commitIndex uint64
 	for _, other := range round.replies {
 		index := slices.Index(c.routes.orderers, other.sender)
 		isReplaced := wire.IncarnationNumbers(other.GetIncarnationNumbers()).Get(index) < round.incarnationNumbers.Get(index)
 		if other.GetTerm() == reply.GetTerm() && !isReplaced {
-			replyCount, commitIndex = replyCount+1, max(commitIndex, other.GetCommitIndex())
+			quorum, commitIndex = append(quorum, other.sender), max(commitIndex, other.GetCommitIndex())
 		}
 	}
-	if commitIndex != 0 && replyCount >= majority {
+	if commitIndex != 0 && len(quorum) >= majority {
+		c.reads.quorum = quorum
 		c.reads.confirmationTime.Observe(c.loop.Now().Sub(round.startTime))
 		c.confirmRound(round.requestID, reply.GetTerm(), commitIndex)
 	}
@@ -183,6 +223,7 @@ func (c *Client) completeReads() {
 			if pending.startTime.After(c.confirmedAt.Load().monotonicTime) {
 				c.confirmedAt.Store(&clockReading{pending.startTime, pending.startWallTime})
 			}
+			c.reads.pacer.FinishCall()
 			pending.done(c.View().Height, nil)
 		}
 		return isExposed
@@ -193,8 +234,14 @@ func (c *Client) retryReads() {
 	r, now, delay := &c.reads, c.loop.Now(), c.GetStepDelay()
 	for _, list := range []*[]read{&r.confirmed, &r.unconfirmed} {
 		for ; len(*list) > 0 && now.Sub((*list)[0].startTime) >= delay.GetTimeout(requestTimeout, requestSteps); *list = (*list)[1:] {
+			r.pacer.FinishCall()
 			(*list)[0].done(0, errReadTimeout)
 		}
+	}
+	// A member of the quorum may have failed or become slow. The newest round serves every call of the earlier ones.
+	r.quorum = nil
+	if len(r.rounds) > 0 {
+		c.extendRound(r.rounds[len(r.rounds)-1], c.routes.orderers)
 	}
 	c.maybeStartRound()
 	interval := readRetryInterval << min(r.retryCount/len(c.routes.orderers), maxReadRetryDoublings)

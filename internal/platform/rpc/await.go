@@ -40,12 +40,20 @@ func Await[T any](ctx context.Context, start func(done func(T, error))) (T, erro
 	select {
 	case result := <-outcomes:
 		if result.err != nil {
-			return zero, connect.NewError(connect.CodeUnavailable, result.err.Error()).WithCause(result.err)
+			return zero, WrapUnavailable(result.err)
 		}
 		return result.value, nil
 	case <-ctx.Done():
 		return zero, ctx.Err()
 	}
+}
+
+// WrapUnavailable returns an error with the code "unavailable" that wraps err, or nil if err is nil.
+func WrapUnavailable(err error) error {
+	if err == nil {
+		return nil
+	}
+	return connect.NewError(connect.CodeUnavailable, err.Error()).WithCause(err)
 }
 
 // AwaitValue is Await for a callback that has no error.

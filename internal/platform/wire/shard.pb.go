@@ -1366,10 +1366,12 @@ type LookupRequest struct {
 	Lookups []byte `protobuf:"bytes,3,opt,name=lookups,proto3" json:"lookups,omitempty"`
 	Caller  string `protobuf:"bytes,4,opt,name=caller,proto3" json:"caller,omitempty"`
 	// As in ForwardRequest.
-	Destination   string `protobuf:"bytes,5,opt,name=destination,proto3" json:"destination,omitempty"`
-	Origin        string `protobuf:"bytes,6,opt,name=origin,proto3" json:"origin,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Destination string `protobuf:"bytes,5,opt,name=destination,proto3" json:"destination,omitempty"`
+	Origin      string `protobuf:"bytes,6,opt,name=origin,proto3" json:"origin,omitempty"`
+	// The previous release ignores it, and sends one reply.
+	AcceptsPartialReplies bool `protobuf:"varint,7,opt,name=accepts_partial_replies,json=acceptsPartialReplies,proto3" json:"accepts_partial_replies,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *LookupRequest) Reset() {
@@ -1444,6 +1446,13 @@ func (x *LookupRequest) GetOrigin() string {
 	return ""
 }
 
+func (x *LookupRequest) GetAcceptsPartialReplies() bool {
+	if x != nil {
+		return x.AcceptsPartialReplies
+	}
+	return false
+}
+
 // LookupReply has the receipts that the replica is entitled to give.
 type LookupReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1454,7 +1463,9 @@ type LookupReply struct {
 	// The greatest height of a hold's ending in updates. Set from cluster version 4 on.
 	HoldEndingHeight uint64 `protobuf:"varint,4,opt,name=hold_ending_height,json=holdEndingHeight,proto3" json:"hold_ending_height,omitempty"`
 	// As in ForwardReply.
-	Destination   string `protobuf:"bytes,5,opt,name=destination,proto3" json:"destination,omitempty"`
+	Destination string `protobuf:"bytes,5,opt,name=destination,proto3" json:"destination,omitempty"`
+	// Another reply follows, for the keys that need the ordering majority or the history location.
+	IsPartial     bool `protobuf:"varint,6,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1522,6 +1533,13 @@ func (x *LookupReply) GetDestination() string {
 		return x.Destination
 	}
 	return ""
+}
+
+func (x *LookupReply) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
+	}
+	return false
 }
 
 // QueryRequest asks a replica to answer a query once it has applied height.
@@ -2260,20 +2278,23 @@ const file_shard_proto_rawDesc = "" +
 	"\vdestination\x18\x04 \x01(\tR\vdestination\x12!\n" +
 	"\fneeds_resend\x18\x05 \x01(\bR\vneedsResend\x12#\n" +
 	"\rneeds_renewal\x18\x06 \x01(\bR\fneedsRenewal\x12#\n" +
-	"\rlater_replies\x18\a \x03(\x03R\flaterReplies\"\xa1\x01\n" +
+	"\rlater_replies\x18\a \x03(\x03R\flaterReplies\"\xd9\x01\n" +
 	"\rLookupRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x18\n" +
 	"\alookups\x18\x03 \x01(\fR\alookups\x12\x16\n" +
 	"\x06caller\x18\x04 \x01(\tR\x06caller\x12 \n" +
 	"\vdestination\x18\x05 \x01(\tR\vdestination\x12\x16\n" +
-	"\x06origin\x18\x06 \x01(\tR\x06origin\"\x9d\x01\n" +
+	"\x06origin\x18\x06 \x01(\tR\x06origin\x126\n" +
+	"\x17accepts_partial_replies\x18\a \x01(\bR\x15acceptsPartialReplies\"\xbc\x01\n" +
 	"\vLookupReply\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x18\n" +
 	"\aupdates\x18\x03 \x01(\fR\aupdates\x12,\n" +
 	"\x12hold_ending_height\x18\x04 \x01(\x04R\x10holdEndingHeight\x12 \n" +
-	"\vdestination\x18\x05 \x01(\tR\vdestination\"\x94\x01\n" +
+	"\vdestination\x18\x05 \x01(\tR\vdestination\x12\x1d\n" +
+	"\n" +
+	"is_partial\x18\x06 \x01(\bR\tisPartial\"\x94\x01\n" +
 	"\fQueryRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x16\n" +

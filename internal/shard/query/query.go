@@ -1,5 +1,5 @@
 // Package query reads a shard's final state at a global height: balances, statements, block bodies
-// and Merkle paths. Answer runs on a replica; ReadAccounts fans a read out to the shards.
+// and Merkle paths. Answer runs on a replica.
 //
 // A cross-shard credit belongs to the height of its debit. Until the payee's shard consumes it, a
 // read adds it from the inbox. See journal/reads-at-a-height.md.

@@ -89,10 +89,6 @@ func (f *fixture) getView(shard block.ShardID) View {
 	}
 }
 
-func (f *fixture) Query(shard block.ShardID, height block.Height, request *wire.ShardQuery, _ Options, done func(*wire.ShardAnswer, error)) {
-	done(Answer(f.getView(shard), height, request))
-}
-
 func (f *fixture) getAnswer(shard block.ShardID, height block.Height, request *wire.ShardQuery) *wire.ShardAnswer {
 	f.t.Helper()
 	answer, err := Answer(f.getView(shard), height, request)
@@ -100,16 +96,28 @@ func (f *fixture) getAnswer(shard block.ShardID, height block.Height, request *w
 	return answer
 }
 
-func (f *fixture) readAccounts(ids []block.AccountID, height block.Height) (results []AccountResult, err error) {
-	callCount := 0
-	ReadAccounts(f, &chain.View{Shards: make([]chain.ShardStatus, shardCount)}, ids, height, Options{}, func(actual []AccountResult, actualErr error) {
-		results, err = actual, actualErr
-		callCount++
-	})
-	if callCount != 1 {
-		f.t.Fatalf("ReadAccounts called done %d times", callCount)
+func (f *fixture) readAccounts(ids []block.AccountID, height block.Height) ([]AccountResult, error) {
+	byID := make(map[block.AccountID]AccountResult)
+	for shard := range block.ShardID(shardCount) {
+		shardIDs := slices.DeleteFunc(slices.Clone(ids), func(id block.AccountID) bool { return id.Shard(shardCount) != shard })
+		if len(shardIDs) == 0 {
+			continue
+		}
+		answer, err := Answer(f.getView(shard), height, NewAccountsQuery(&chain.View{Shards: make([]chain.ShardStatus, shardCount)}, shardIDs))
+		if err != nil {
+			return nil, err
+		}
+		decoded, err := DecodeAccounts(answer, shardIDs)
+		requireNoError(f.t, err)
+		for _, result := range decoded {
+			byID[result.ID] = result
+		}
 	}
-	return results, err
+	results := make([]AccountResult, len(ids))
+	for position, id := range ids {
+		results[position] = byID[id]
+	}
+	return results, nil
 }
 
 func (f *fixture) getExpectedAccount(id block.AccountID, height block.Height) AccountResult {

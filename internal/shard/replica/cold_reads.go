@@ -35,8 +35,8 @@ func (c *coldRead) run(source *store.Store) error {
 	return c.read(source.WithContext(c.ctx))
 }
 
-// startReadWithFallback is startRead, and repeats the read with coldVersion if it needs the location.
-func (r *reader) startReadWithFallback(request *readRequest, class readClass, read, coldVersion func(*store.Store) error, done func(error)) {
+// startReadWithFallback is startRead, and repeats the read if it needs the location.
+func (r *reader) startReadWithFallback(request *readRequest, class readClass, read func(*store.Store) error, done func(error)) {
 	storeID := r.storage.id
 	r.startRead(request, class.local, class.timeout, read, func(err error) {
 		if !errors.Is(err, store.ErrUnavailable) {
@@ -47,12 +47,17 @@ func (r *reader) startReadWithFallback(request *readRequest, class readClass, re
 			done(fmt.Errorf("%s has closed its store of shard %d", r.env.Name, r.env.Shard))
 			return
 		}
-		cold := newColdRead(class.coldTimeout, coldVersion)
-		request.cancelColdRead = cold.cancel
-		r.startRead(request, class.cold, 0, cold.run, func(err error) {
-			r.env.Metrics.recordColdRead(err)
-			done(err)
-		})
+		r.startColdRead(request, class, read, done)
+	})
+}
+
+// startColdRead is startRead for a read that may wait for the location.
+func (r *reader) startColdRead(request *readRequest, class readClass, read func(*store.Store) error, done func(error)) {
+	cold := newColdRead(class.coldTimeout, read)
+	request.cancellations = append(request.cancellations, cold.cancel)
+	r.startRead(request, class.cold, 0, cold.run, func(err error) {
+		r.env.Metrics.recordColdRead(err)
+		done(err)
 	})
 }
 
@@ -68,24 +73,6 @@ var (
 	historyReads = readClass{workpool.ClassHistory, workpool.ClassColdHistory, historyReadTimeout, historyReadTimeout}
 	stateReads   = readClass{workpool.ClassBackground, workpool.ClassColdHistory, stateReadTimeout, stateReadTimeout}
 )
-
-// readColdOutcomes is readOutcomes, and marks the lookups that the location has failed.
-func readColdOutcomes(source *store.Store, shard block.ShardID, lookups []receipt.Lookup, outcomes []storedOutcome) (err error) {
-	errs := make([]error, len(lookups))
-	_ = source.ForEachRead(len(lookups), func(index int) error { // errs has the errors.
-		outcomes[index] = storedOutcome{}
-		errs[index] = readOutcomes(source, shard, lookups[index:index+1], outcomes[index:index+1])
-		return nil
-	})
-	for index, readErr := range errs {
-		if errors.Is(readErr, store.ErrUnavailable) {
-			outcomes[index], err = storedOutcome{isUnavailable: true}, readErr
-		} else if readErr != nil {
-			return readErr
-		}
-	}
-	return err
-}
 
 // startInputRead supplies the inputs of a leader's read. An operation that needs the location waits alone.
 func (t *tenure) startInputRead(current *term, read *leader.Read) {

@@ -36,12 +36,10 @@ type requestKey struct {
 // readRequest is a query or a lookup in progress.
 type readRequest struct {
 	requestKey
-	caller string
-	// job is the newest one.
-	job         *workpool.Job
+	caller      string
 	isCancelled bool
-	// cancelColdRead is nil unless a job may wait for the location.
-	cancelColdRead func()
+	// cancellations end the request's jobs, and their waits for the location.
+	cancellations []func()
 }
 
 type heightWaiter struct {
@@ -58,7 +56,12 @@ func (r *reader) startRequest(from string, id uint64, caller string) *readReques
 }
 
 func (r *reader) finishRequest(request *readRequest, reply proto.Message) {
-	switch delete(r.requests, request.requestKey); {
+	delete(r.requests, request.requestKey)
+	r.sendReply(request, reply)
+}
+
+func (r *reader) sendReply(request *readRequest, reply proto.Message) {
+	switch {
 	case request.isCancelled:
 	case proto.Size(reply) > maxControlMessageBytes:
 		r.env.Network.SendBulk(request.from, reply)
@@ -70,11 +73,9 @@ func (r *reader) finishRequest(request *readRequest, reply proto.Message) {
 func (r *reader) handleCancellation(from string, message *wire.ReadCancellation) {
 	if request := r.requests[requestKey{from, message.GetId()}]; request != nil {
 		delete(r.requests, request.requestKey)
-		if request.isCancelled = true; request.job != nil {
-			request.job.Cancel()
-		}
-		if request.cancelColdRead != nil {
-			request.cancelColdRead()
+		request.isCancelled = true
+		for _, cancel := range request.cancellations {
+			cancel()
 		}
 	}
 }
@@ -90,15 +91,17 @@ func (r *reader) startRead(request *readRequest, class workpool.Class, timeout t
 	}
 	// Another replica can answer the request, so a lack of resources leaves the store open.
 	var err error
-	request.job = r.storage.startRead(class, request.caller, timeout, func(source *store.Store) error {
+	job := r.storage.startRead(class, request.caller, timeout, func(source *store.Store) error {
 		if err = read(source); disk.IsResourceError(err) {
 			return nil
 		}
 		return err
 	}, func(error) { done(err) })
-	if request.job == nil {
+	if job == nil {
 		done(fmt.Errorf("%s has %d queued reads of this caller", r.env.Name, workpool.MaxQueuedJobs))
+		return
 	}
+	request.cancellations = append(request.cancellations, job.Cancel)
 }
 
 func (r *reader) hasApplied(height block.Height) bool {
@@ -176,7 +179,7 @@ func (r *reader) handleQueryRequest(from string, message *wire.QueryRequest) {
 				}
 				return storeErr
 			}
-			r.startReadWithFallback(request, classifyQuery(message.GetQuery()), read, read, finish)
+			r.startReadWithFallback(request, classifyQuery(message.GetQuery()), read, finish)
 		}
 	})
 }

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"errors"
+
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/shard/leader"
@@ -48,26 +50,48 @@ func readInputs(source *store.Store, shard block.ShardID, read *leader.Read) err
 
 // storedOutcome is what the store knows about one lookup. Its receipt is zero if the key has no record.
 type storedOutcome struct {
-	receipt          receipt.Receipt
-	holdEnding       block.Kind
-	holdEndingHeight block.Height
-	isHold           bool
-	// isUnavailable means that the history location has failed the lookup.
+	receipt receipt.Receipt
+	isHold  bool
+	// isUnavailable means that the lookup needs the history location, or that the location has failed it.
 	isUnavailable bool
 }
 
-// readOutcomes sets one element of outcomes for each lookup.
-func readOutcomes(source *store.Store, shard block.ShardID, lookups []receipt.Lookup, outcomes []storedOutcome) error {
-	keys := make([]block.Key, len(lookups))
-	for index := range lookups {
-		keys[index] = lookups[index].Key
+// readOutcomes sets the stored outcome of each of items. isCold says that source may read the history location.
+func readOutcomes(source *store.Store, shard block.ShardID, items []lookupItem, isCold bool) (err error) {
+	if !isCold {
+		if err := findOutcomes(source, shard, items); !errors.Is(err, store.ErrUnavailable) {
+			return err
+		}
+	}
+	errs := make([]error, len(items))
+	_ = source.ForEachRead(len(items), func(index int) error { // errs has the errors.
+		errs[index] = findOutcomes(source, shard, items[index:index+1])
+		return nil
+	})
+	for index, readErr := range errs {
+		if errors.Is(readErr, store.ErrUnavailable) {
+			items[index].stored, err = storedOutcome{isUnavailable: true}, readErr
+		} else if readErr != nil {
+			return readErr
+		}
+	}
+	return err
+}
+
+// findOutcomes is readOutcomes, but fails as a whole.
+func findOutcomes(source *store.Store, shard block.ShardID, items []lookupItem) error {
+	keys := make([]block.Key, len(items))
+	for index := range items {
+		keys[index], items[index].stored = items[index].Key, storedOutcome{}
 	}
 	return source.FindRecords(keys, func(index int, record store.Record) {
-		if outcome := &outcomes[index]; isOwnRecord(record, keys[index]) {
+		if outcome := &items[index].stored; isOwnRecord(record, keys[index]) {
+			ending := outcome.receipt
 			outcome.receipt = newOrderedReceipt(shard, record)
+			outcome.receipt.HoldEnding, outcome.receipt.HoldEndingHeight = ending.HoldEnding, ending.HoldEndingHeight
 			outcome.isHold = record.Operation.Kind == block.KindHold && outcome.receipt.Status == receipt.StatusFinal
 		} else if record.Operation != nil {
-			outcome.holdEnding, outcome.holdEndingHeight = record.Operation.Kind, record.Height
+			outcome.receipt.HoldEnding, outcome.receipt.HoldEndingHeight = record.Operation.Kind, record.Height
 		}
 	})
 }

@@ -58,8 +58,10 @@ type attempt struct {
 type reply struct {
 	id      uint64
 	updates []receipt.Update
-	answer  *wire.ShardAnswer
-	err     error
+	// isPartial means that the replica goes on with the lookup's other keys.
+	isPartial bool
+	answer    *wire.ShardAnswer
+	err       error
 }
 
 func newQueryReply(message *wire.QueryReply) reply {
@@ -98,28 +100,39 @@ var errNoReply = errors.New("no replica answered in time")
 func (r *Router) Lookup(lookups []receipt.Lookup, options query.Options, done func([]receipt.Receipt)) {
 	receipts := slices.Repeat([]receipt.Receipt{{Status: receipt.StatusUnknown, Shard: r.Shard}}, len(lookups))
 	isOpen := func(answer receipt.Receipt) bool { return answer.Status == receipt.StatusUnknown }
-	// An attempt asks only for the open keys, since a replica that runs out of time answers the first ones.
-	attemptIndexes := map[uint64][]int{}
 	current := &read{finish: func() { done(receipts) }}
+	// An attempt asks only for the open keys, since a replica that runs out of time answers the first ones.
+	// attemptIndexes has their indexes for each of current.attempts.
+	var attemptIndexes [][]int
 	current.newMessage = func(id uint64) proto.Message {
-		var open []receipt.Lookup
-		for index, answer := range receipts {
-			if isOpen(answer) {
-				open, attemptIndexes[id] = append(open, lookups[index]), append(attemptIndexes[id], index)
+		open, indexes := make([]receipt.Lookup, 0, len(lookups)), make([]int, 0, len(lookups))
+		for index := range receipts {
+			if isOpen(receipts[index]) {
+				open, indexes = append(open, lookups[index]), append(indexes, index)
 			}
 		}
+		attemptIndexes = append(attemptIndexes, indexes)
 		current.workTime = min(time.Duration(len(open))*lookupKeyTime, options.Timeout/minAttemptsPerTimeout)
-		return &wire.LookupRequest{Shard: uint32(r.Shard), Id: id, Lookups: receipt.EncodeLookups(open), Caller: options.Caller}
+		return &wire.LookupRequest{
+			Shard: uint32(r.Shard), Id: id, Lookups: receipt.EncodeLookups(open), Caller: options.Caller, AcceptsPartialReplies: options.OnProgress != nil,
+		}
 	}
 	current.accept = func(next reply) bool {
-		indexes := attemptIndexes[next.id]
-		delete(attemptIndexes, next.id)
+		indexes := attemptIndexes[slices.IndexFunc(current.attempts, func(other attempt) bool { return other.id == next.id })]
+		known := next.updates[:0]
 		for _, update := range next.updates {
-			if update.Index < len(indexes) && !receipts[indexes[update.Index]].Status.IsOrdered() {
-				receipts[indexes[update.Index]] = r.applySeal(lookups[indexes[update.Index]], update.Receipt)
+			if update.Index >= len(indexes) || receipts[indexes[update.Index]].Status.IsOrdered() || isOpen(update.Receipt) {
+				continue
 			}
+			index := indexes[update.Index]
+			receipts[index] = r.applySeal(lookups[index], update.Receipt)
+			known = append(known, receipt.Update{Index: index, Receipt: receipts[index]})
 		}
-		return !slices.ContainsFunc(receipts, isOpen)
+		isComplete := !slices.ContainsFunc(receipts, isOpen)
+		if !isComplete && len(known) > 0 && options.OnProgress != nil {
+			options.OnProgress(known)
+		}
+		return isComplete
 	}
 	r.startRead(options, current)
 }
@@ -169,11 +182,14 @@ func (r *Router) handleReadReply(id uint64, next reply) {
 	if current == nil {
 		return
 	}
-	delete(r.attempts, id)
-	switch next.id = id; {
+	if !next.isPartial {
+		delete(r.attempts, id)
+	}
+	next.id = id
+	switch {
 	case current.accept(next):
 		r.finishRead(current)
-	case id != current.attempts[len(current.attempts)-1].id:
+	case next.isPartial, id != current.attempts[len(current.attempts)-1].id:
 	case len(current.targets) > 0:
 		r.tryNextReplica(current, r.Loop.Now())
 	default:
@@ -201,7 +217,7 @@ func (r *Router) tickReads(now time.Time) {
 		}
 		switch {
 		case current.isFinished:
-		case !now.Before(current.deadline) || isClosed(current.options.Done):
+		case !now.Before(current.deadline) || current.options.Context != nil && current.options.Context.Err() != nil:
 			r.finishRead(current)
 		case awaited != nil && !awaited.wasImpaired && r.isImpaired(awaited.target):
 			r.tryNextReplica(current, now)

@@ -145,7 +145,7 @@ func (r *Router) HandleReply(from string, message proto.Message) {
 					updates[index].HoldEndingHeight = block.Height(message.GetHoldEndingHeight())
 				}
 			}
-			r.handleReadReply(message.GetId(), reply{updates: updates})
+			r.handleReadReply(message.GetId(), reply{updates: updates, isPartial: message.GetIsPartial()})
 		}
 	case *wire.QueryReply:
 		r.handleReadReply(message.GetId(), newQueryReply(message))
@@ -241,15 +241,6 @@ func (r *Router) shortenRetries(now time.Time) {
 	}
 	for _, current := range r.reads {
 		limitWait(&current.retryTime, max(r.maxRetryDelay, current.options.Timeout/maxRetriesPerTimeout))
-	}
-}
-
-func isClosed(done <-chan struct{}) bool {
-	select {
-	case <-done:
-		return true
-	default:
-		return false
 	}
 }
 

@@ -1,0 +1,296 @@
+// Package reads answers a node's point reads: balances, receipts, operations and refunded totals.
+//
+// A call is a small record in a queue. The reader takes the queue as one batch, confirms the chain's height once for all
+// of its calls that need that, and sends one request to each shard for all calls that can share it:
+//
+//	queue -> batch -> one confirmation of the height -> one request for each shard and caller -> visibility check -> callbacks
+//
+// A confirmation begins after every call of its batch has arrived, so the reads are linearizable without any lease. A call
+// ends as soon as its own elements are answered. journal/batched-reads.md has the measurements.
+package reads
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/eventloop"
+	"github.com/pollard-pay/pollard/internal/platform/pacer"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/shard/query"
+)
+
+const (
+	// MaxTimeout limits a read, apart from its wait for the confirmation of a closure. It covers a failover of either kind.
+	MaxTimeout = 5 * time.Second
+	// maxBatchInterval is the longest wait of a call for others. A batch has a fixed cost of about 0.5 ms of CPU time.
+	maxBatchInterval = 4 * time.Millisecond
+	// maxTaskElements is the number of elements after which a task starts no further call.
+	maxTaskElements = block.MaxWeight
+	// cancellationInterval is the interval at which the contexts of waiting calls are polled.
+	cancellationInterval = 25 * time.Millisecond
+)
+
+var errNoHeight = errors.New("no ordering majority confirmed the chain's height in time")
+
+// Shards is the part of *node.Node that reaches the replicas.
+type Shards interface {
+	Lookup(lookups []receipt.Lookup, options query.Options, done func([]receipt.Receipt))
+	Query(shard block.ShardID, height block.Height, request *wire.ShardQuery, options query.Options, done func(*wire.ShardAnswer, error))
+}
+
+// Chain is the part of *client.Client that a Reader uses.
+type Chain interface {
+	View() *chain.View
+	ReadIndex(done func(block.Height, error))
+}
+
+// Height selects the height of a read. The zero value is the newest one that the node has seen.
+type Height struct {
+	// Minimum must be ordered. The read has that height if IsExact is set, and otherwise any from there on.
+	Minimum block.Height
+	IsExact bool
+	// IsCurrent requires a height that includes everything that was ordered before the call.
+	IsCurrent bool
+}
+
+// Reader serves the point reads of one node. Its exported methods are safe for concurrent use and never block. Each calls
+// its callback once, on the reader's loop and within options.Timeout, or soon after options.Context has an error. It keeps its slices until then. Only ReadHeight and
+// TrackLeases may be called while the chain has no view.
+type Reader struct {
+	loop       eventloop.Loop
+	shards     Shards
+	chain      Chain
+	shardCount int
+
+	// mutex guards the next four fields.
+	mutex sync.Mutex
+	queue []call
+	// batchNumber is that of the batch that the queue will become.
+	batchNumber uint64
+	pacer       pacer.Pacer
+	schedule    schedule
+
+	// The remaining fields belong to the loop.
+	accounts   merger[block.AccountID, query.AccountResult]
+	lookups    merger[receipt.Lookup, receipt.Receipt]
+	operations merger[ShardKey, *block.Operation]
+	refunds    merger[block.Payment, *uint64]
+	// unsent has the shard requests that the running task has filled.
+	unsent []interface{ send(now time.Time) }
+	// steps has those that have started, until the poll after their end.
+	steps  []step
+	leases leaseTracker
+}
+
+// step is something for which calls wait: a confirmation or a shard request.
+type step interface {
+	// failCancelledCalls reports whether calls still wait afterwards.
+	failCancelledCalls() bool
+}
+
+// schedule says what will start the next batch. It is unscheduled exactly if the queue is empty.
+type schedule uint8
+
+const (
+	unscheduled schedule = iota
+	timerScheduled
+	taskScheduled
+)
+
+// call is a read of any kind.
+type call interface {
+	getHeader() *callHeader
+	// start adds the call's elements to shard requests, and returns their number.
+	start(now time.Time) int
+	finish()
+}
+
+type callHeader struct {
+	options  query.Options
+	deadline time.Time
+	selector Height
+	// height is set when the call starts.
+	height block.Height
+	err    error
+}
+
+func (h *callHeader) getHeader() *callHeader { return h }
+
+func (h *callHeader) getContextError() error {
+	if h.options.Context == nil {
+		return nil
+	}
+	return h.options.Context.Err()
+}
+
+// New returns the reader of a node with shardCount shards.
+func New(loop eventloop.Loop, shards Shards, chain Chain, shardCount int) *Reader {
+	r := &Reader{loop: loop, shards: shards, chain: chain, shardCount: shardCount}
+	r.createMergers()
+	return r
+}
+
+// queueCall sets the call's deadline to timeout from now.
+func (r *Reader) queueCall(queued call, timeout time.Duration) {
+	now := r.loop.Now()
+	queued.getHeader().deadline = now.Add(timeout)
+	r.mutex.Lock()
+	r.queue = append(r.queue, queued)
+	r.pacer.QueueCall()
+	previous, delay := r.schedule, r.pacer.GetDelay(now, maxBatchInterval)
+	next := max(previous, timerScheduled)
+	if delay == 0 || timeout <= delay {
+		next = taskScheduled
+	}
+	r.schedule = next
+	batchNumber := r.batchNumber
+	r.mutex.Unlock()
+	switch next {
+	case previous:
+	case taskScheduled:
+		r.loop.Post(func() { r.startBatch(batchNumber) })
+	default:
+		r.loop.AfterFunc(delay, func() { r.startBatch(batchNumber) })
+	}
+}
+
+// startBatch takes the queue, unless the batch with batchNumber has started.
+func (r *Reader) startBatch(batchNumber uint64) {
+	now := r.loop.Now()
+	r.mutex.Lock()
+	if batchNumber != r.batchNumber {
+		r.mutex.Unlock()
+		return
+	}
+	batch := r.queue
+	r.queue, r.schedule, r.batchNumber = make([]call, 0, len(batch)), unscheduled, batchNumber+1
+	r.pacer.StartBatch(now)
+	r.mutex.Unlock()
+	waiting := &confirmation{reader: r}
+	ready := batch[:0]
+	for _, next := range batch {
+		if next.getHeader().selector.IsCurrent {
+			waiting.calls = append(waiting.calls, next)
+		} else {
+			ready = append(ready, next)
+		}
+	}
+	waiting.start(now)
+	r.startCalls(ready)
+}
+
+// startCalls sends the shard requests of calls, and returns to the end of the loop's queue after maxTaskElements.
+func (r *Reader) startCalls(calls []call) {
+	if len(calls) == 0 {
+		return
+	}
+	// A replica answers most cheaply at its newest height.
+	now, newestHeight, elementCount := r.loop.Now(), r.chain.View().Height, 0
+	for ; len(calls) > 0 && elementCount < maxTaskElements; calls = calls[1:] {
+		header := calls[0].getHeader()
+		header.height = header.selector.Minimum
+		if !header.selector.IsExact {
+			header.height = max(header.height, newestHeight)
+		}
+		elementCount += calls[0].start(now)
+	}
+	r.loop.RecordWork(elementCount)
+	for _, request := range r.unsent {
+		request.send(now)
+	}
+	clear(r.unsent)
+	r.unsent = r.unsent[:0]
+	if len(calls) > 0 {
+		r.loop.Post(func() { r.startCalls(calls) })
+	}
+}
+
+func (r *Reader) finishCall(finished call) {
+	r.mutex.Lock()
+	r.pacer.FinishCall()
+	r.mutex.Unlock()
+	finished.finish()
+}
+
+func (r *Reader) addStep(started step) {
+	r.steps = append(r.steps, started)
+	if len(r.steps) > 1 {
+		return
+	}
+	eventloop.Repeat(r.loop, cancellationInterval, func() bool {
+		r.steps = slices.DeleteFunc(r.steps, func(current step) bool { return !current.failCancelledCalls() })
+		return len(r.steps) > 0
+	})
+}
+
+// confirmation holds the calls of one batch that wait for the ordering majority.
+type confirmation struct {
+	reader      *Reader
+	calls       []call
+	cancelTimer func()
+}
+
+func (c *confirmation) start(now time.Time) {
+	if len(c.calls) == 0 {
+		return
+	}
+	c.reader.addStep(c)
+	c.scheduleExpiry(now)
+	c.reader.chain.ReadIndex(func(height block.Height, err error) {
+		c.reader.loop.Post(func() { c.handleHeight(height, err) })
+	})
+}
+
+func (c *confirmation) scheduleExpiry(now time.Time) {
+	first := slices.MinFunc(c.calls, func(a, b call) int { return a.getHeader().deadline.Compare(b.getHeader().deadline) })
+	c.cancelTimer = c.reader.loop.AfterFunc(max(first.getHeader().deadline.Sub(now), 0), func() {
+		now := c.reader.loop.Now()
+		c.failCalls(func(header *callHeader) error {
+			if now.Before(header.deadline) {
+				return nil
+			}
+			return errNoHeight
+		})
+		if len(c.calls) > 0 {
+			c.scheduleExpiry(now)
+		}
+	})
+}
+
+// failCalls ends each call for which getError returns an error.
+func (c *confirmation) failCalls(getError func(*callHeader) error) {
+	c.calls = slices.DeleteFunc(c.calls, func(waiting call) bool {
+		err := getError(waiting.getHeader())
+		if err != nil {
+			waiting.getHeader().err = err
+			c.reader.finishCall(waiting)
+		}
+		return err != nil
+	})
+}
+
+func (c *confirmation) failCancelledCalls() bool {
+	c.failCalls((*callHeader).getContextError)
+	if len(c.calls) == 0 {
+		c.cancelTimer()
+	}
+	return len(c.calls) > 0
+}
+
+func (c *confirmation) handleHeight(height block.Height, err error) {
+	c.cancelTimer()
+	if err != nil {
+		c.failCalls(func(*callHeader) error { return err })
+	}
+	for _, confirmed := range c.calls {
+		selector := &confirmed.getHeader().selector
+		selector.Minimum = max(selector.Minimum, height)
+	}
+	c.reader.startCalls(c.calls)
+	c.calls = nil
+}
