@@ -79,7 +79,7 @@ func (s *Service) ListEntries(ctx context.Context, request *pollardv1.ListEntrie
 	if totals.addEntries(page.GetEntries()); page.GetNext() != nil {
 		response.NextPageToken = pageToken{uint64(height), response.GetGeneration(), page.GetNext(), totals}.encode(request)
 	} else if request.Id == nil && request.Reference == nil {
-		if response.Summary, err = s.summarizeStatement(ctx, account, height, totals); err != nil {
+		if response.Summary, err = s.summarizeStatement(ctx, statement, page, height, totals); err != nil {
 			return nil, err
 		}
 	}
@@ -128,14 +128,23 @@ func (s *Service) buildEntries(ctx context.Context, entries []*wire.StatementEnt
 	if err != nil {
 		return nil, err
 	}
+	var ids convert.ReceiptBuilder
+	ids.Reserve(0, len(entries))
+	storage := make([]struct {
+		entry pollardv1.Entry
+		time  timestamppb.Timestamp
+	}, len(entries))
 	result := make([]*pollardv1.Entry, len(entries))
 	for index, entry := range entries {
 		timestamp := block.Timestamp(entry.GetTimestamp())
 		if position, isForeign := slices.BinarySearch(foreignHeights, block.Height(entry.GetHeight())); isForeign {
 			timestamp = foreignTimes[position]
 		}
-		result[index] = &pollardv1.Entry{
-			Height: entry.GetHeight(), Time: timestamppb.New(timestamp.Time()), Id: block.OperationID(entry.GetId()).String(),
+		orderedAt := timestamp.Time()
+		storage[index].time = timestamppb.Timestamp{Seconds: orderedAt.Unix(), Nanos: int32(orderedAt.Nanosecond())}
+		result[index] = &storage[index].entry
+		*result[index] = pollardv1.Entry{
+			Height: entry.GetHeight(), Time: &storage[index].time, Id: ids.FormatID((*block.OperationID)(entry.GetId())),
 			From: entry.GetFrom(), Kind: pollardv1.Kind(entry.GetKind()), Counterparty: entry.GetCounterparty(),
 			Amount: entry.GetAmount(), Balance: entry.GetBalance(), Overdrawn: entry.GetOverdrawn(), Reference: entry.GetReference(),
 		}
@@ -152,6 +161,9 @@ func (s *Service) buildEntries(ctx context.Context, entries []*wire.StatementEnt
 
 // readTimestamps returns the time at which each of the ascending heights was ordered.
 func (s *Service) readTimestamps(ctx context.Context, heights []block.Height) ([]block.Timestamp, error) {
+	if len(heights) == 0 {
+		return nil, nil
+	}
 	timestamps := make([]block.Timestamp, len(heights))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxTimeRequests)

@@ -26,20 +26,33 @@ func (t *statementTotals) addEntries(entries []*wire.StatementEntry) {
 	}
 }
 
-// summarizeStatement returns nil if a total is unknown.
-func (s *Service) summarizeStatement(ctx context.Context, account block.AccountID, height block.Height, totals statementTotals) (*pollardv1.StatementSummary, error) {
+// summarizeStatement takes the last page of statement. It returns nil if a total is unknown.
+func (s *Service) summarizeStatement(
+	ctx context.Context, statement *wire.StatementQuery, page *wire.StatementPage, height block.Height, totals statementTotals,
+) (_ *pollardv1.StatementSummary, err error) {
 	if max(totals.debits, totals.credits) == unknownTotal {
 		return nil, nil
 	}
+	closing, change := int64(0), int64(totals.credits-totals.debits)
+	if entries := page.GetEntries(); len(entries) > 0 {
+		last := entries[len(entries)-1]
+		closing = int64(last.GetBalance()) - int64(last.GetOverdrawn())
+		if statement.GetDescending() {
+			closing += change - last.GetAmount()
+		}
+	} else {
+		closing, err = s.readNetBalance(ctx, block.AccountID(statement.GetAccount()), height)
+	}
+	return &pollardv1.StatementSummary{OpeningBalance: closing - change, ClosingBalance: closing, DebitTotal: totals.debits, CreditTotal: totals.credits}, err
+}
+
+func (s *Service) readNetBalance(ctx context.Context, account block.AccountID, height block.Height) (int64, error) {
 	request := &wire.AccountsQuery{Indexes: []uint64{account.Index(s.ledger.ShardCount)}}
 	answer, err := s.ledger.QueryShard(ctx, account.Shard(s.ledger.ShardCount), height, &wire.ShardQuery{Query: &wire.ShardQuery_Accounts{Accounts: request}})
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
 	decoder := query.NewAccountDecoder(answer)
 	result := decoder.DecodeAccount(account)
-	closing := result.GetNetBalance()
-	return &pollardv1.StatementSummary{
-		OpeningBalance: closing + int64(totals.debits-totals.credits), ClosingBalance: closing, DebitTotal: totals.debits, CreditTotal: totals.credits,
-	}, decoder.Finish()
+	return result.GetNetBalance(), decoder.Finish()
 }
