@@ -72,6 +72,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 
 ## Wallet rules and reads
 
+- [A statement page reads only its own records](statement-pages.md)
 - [Limits, debt and linked transfers without a cost for other accounts](wallet-rules.md)
 - [A model of the wallet rules, and ten mistakes in their design](wallet-model.md)
 - [Finding a payment, its refunds and an account's reference](finding-payments.md)
