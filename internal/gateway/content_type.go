@@ -5,9 +5,10 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strings"
 
 	"connectrpc.com/connect/v2"
+
+	"github.com/pollard-pay/pollard/internal/gateway/framing"
 )
 
 // The content types that Connect serves. It answers any other with an empty response.
@@ -27,8 +28,8 @@ func (p *policy) normalizeContentType(header http.Header) error {
 	if p.isStream {
 		supported = streamTypes
 	}
-	mediaType, _, _ := strings.Cut(original, ";")
-	if mediaType = strings.ToLower(strings.TrimSpace(mediaType)); !slices.Contains(supported, mediaType) {
+	mediaType := framing.ParseMediaType(original)
+	if !slices.Contains(supported, mediaType) {
 		return fmt.Errorf("the Content-Type header is %.64q, but %s expects %s, %s or %s", original, p.method, supported[0], supported[1], supported[2])
 	}
 	if mediaType != original {

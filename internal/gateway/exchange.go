@@ -14,9 +14,8 @@ const maxDiscardedBytes = 64 << 20
 
 // exchange is the transport's side of one call. As the request's body, it takes memory for each byte that it reads.
 type exchange struct {
-	ctx  context.Context
-	call *admission.Call
-	// The other fields are zero on the gRPC port.
+	ctx    context.Context
+	call   *admission.Call
 	body   io.ReadCloser
 	writer http.ResponseWriter
 	// announcedBytes is the Content-Length of a request with one message, until the first read reserves it.
@@ -71,9 +70,6 @@ func (e *exchange) Close() error {
 
 // sendWithTimeout runs send, and breaks the call if its caller has not taken the message after timeout.
 func (e *exchange) sendWithTimeout(timeout time.Duration, send func() error) (hasTimedOut bool, err error) {
-	if e.writer == nil {
-		return false, send()
-	}
 	aborted := make(chan struct{})
 	timer := time.AfterFunc(timeout, func() {
 		defer close(aborted)

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -28,6 +27,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/ordering/client"
+	"github.com/pollard-pay/pollard/internal/platform/callserver/callservertest"
 	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/peers"
@@ -190,7 +190,7 @@ type fixture struct {
 	gateway       *Gateway
 	condition     atomic.Pointer[peers.Condition]
 	metrics       *prometheus.Registry
-	server        *httptest.Server
+	server        testServer
 	h2c           *http.Client
 	grpcTransport connect.Transport
 }
@@ -201,7 +201,30 @@ func newTestToken(name string, rateLimit uint64, scopes ...string) *wire.TokenCo
 	return &wire.TokenConfig{Name: name, Hash: hash[:], Scopes: scopes, RateLimit: rateLimit}
 }
 
+// testServer is the node's API port.
+type testServer struct {
+	URL   string
+	http1 *http.Client
+}
+
+// Client returns a client of HTTP/1.1.
+func (s testServer) Client() *http.Client { return s.http1 }
+
+func (s testServer) getAddress() string { return strings.TrimPrefix(s.URL, "http://") }
+
 func newFixture(t testing.TB, services ...func(*connect.Server)) *fixture {
+	node := new(fakeNode)
+	f := newFixtureWithoutServer(t, node, services...)
+	f.node = node
+	f.server = testServer{callservertest.Start(t, f.gateway.NewHandler(f.gateway)), &http.Client{Transport: new(http.Transport)}}
+	var clientProtocols http.Protocols
+	clientProtocols.SetUnencryptedHTTP2(true)
+	f.h2c = &http.Client{Transport: &http.Transport{Protocols: &clientProtocols}}
+	f.grpcTransport = connecthttp.NewTransport(f.h2c, f.server.URL, connecthttp.WithGRPC())
+	return f
+}
+
+func newFixtureWithoutServer(t testing.TB, node backend.Node, services ...func(*connect.Server)) *fixture {
 	view := &chain.View{Height: testHeight, Config: &wire.Config{
 		ActiveVersion: version.Max,
 		Nodes:         []*wire.NodeConfig{{Name: "node-1", Endpoint: "http://node-1"}, {Name: "node-2", Endpoint: "http://node-2", Draining: true}},
@@ -214,34 +237,20 @@ func newFixture(t testing.TB, services ...func(*connect.Server)) *fixture {
 	for range testShardCount {
 		view.Shards = append(view.Shards, chain.ShardStatus{Epoch: 1, Leader: "node-1", AccountCount: 100})
 	}
-	f := &fixture{node: new(fakeNode), chain: new(fakeChain), metrics: prometheus.NewRegistry()}
+	f := &fixture{chain: new(fakeChain), metrics: prometheus.NewRegistry()}
 	f.chain.view.Store(view)
 	f.chain.committed.Store(view)
 	f.condition.Store(new(peers.Condition))
 	f.gateway = New(Options{
-		Node: f.node, Chain: f.chain, Services: services, Metrics: f.metrics, MemoryBytes: testMemoryBytes,
+		Node: node, Chain: f.chain, Services: services, Metrics: f.metrics, MemoryBytes: testMemoryBytes,
 		GetCondition: f.condition.Load, NewPeerTLSConfig: func() *tls.Config { return nil },
 	})
-
-	var serverProtocols, clientProtocols http.Protocols
-	serverProtocols.SetHTTP1(true)
-	serverProtocols.SetUnencryptedHTTP2(true)
-	clientProtocols.SetUnencryptedHTTP2(true)
-	f.server = httptest.NewUnstartedServer(f.gateway)
-	f.server.Config.Protocols = &serverProtocols
-	f.server.Start()
-	f.h2c = &http.Client{Transport: &http.Transport{Protocols: &clientProtocols}}
-	f.grpcTransport = connecthttp.NewTransport(f.h2c, f.server.URL, connecthttp.WithGRPC())
-	t.Cleanup(func() {
-		f.gateway.Drain()
-		f.server.CloseClientConnections()
-		f.server.Close()
-	})
+	t.Cleanup(f.gateway.Drain)
 	return f
 }
 
 // getMetric returns the value of the series of name whose first label is label.
-func (f *fixture) getMetric(t *testing.T, name, label string) float64 {
+func (f *fixture) getMetric(t testing.TB, name, label string) float64 {
 	families, err := f.metrics.Gather()
 	requireNoError(t, err)
 	for _, family := range families {

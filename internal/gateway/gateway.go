@@ -17,7 +17,6 @@ import (
 	"connectrpc.com/grpcreflect/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"google.golang.org/grpc"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
@@ -33,7 +32,6 @@ import (
 	"github.com/pollard-pay/pollard/internal/history/liveness"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
-	"github.com/pollard-pay/pollard/internal/platform/grpcbridge"
 	"github.com/pollard-pay/pollard/internal/platform/rpc"
 	"github.com/pollard-pay/pollard/internal/shard/peers"
 )
@@ -55,7 +53,7 @@ type Options struct {
 	Services []func(*connect.Server)
 	// MemoryBytes is the memory that open calls may hold, until SetMemoryLimit.
 	MemoryBytes int64
-	// GRPCPort is the port of NewGRPCServer, or 0.
+	// GRPCPort is the node's second API port, or 0.
 	GRPCPort int
 	// GetCondition compares the node's speed with its peers'.
 	GetCondition func() *peers.Condition
@@ -65,25 +63,25 @@ type Options struct {
 	GetSuspensionCause func() error
 	// NewPeerTLSConfig returns the configuration that verifies another node's public certificate.
 	NewPeerTLSConfig func() *tls.Config
-	// OnAuthenticated, if not nil, gets the context of each call that has a valid token.
-	OnAuthenticated func(context.Context)
-	Logger          *slog.Logger
-	Metrics         prometheus.Registerer
+	Logger           *slog.Logger
+	Metrics          prometheus.Registerer
 }
 
-// Gateway is the http.Handler of the public services, /healthz and /readyz. Streams need HTTP/2.
+// Gateway is the http.Handler of the public services, /healthz and /readyz. Streams need HTTP/2. NewHandler serves unary calls
+// at a fraction of the cost.
 type Gateway struct {
-	ledger          *backend.Ledger
-	authenticator   *auth.Authenticator
-	admission       *admission.Controller
-	relay           *relay.Relay
-	getCondition    func() *peers.Condition
-	onAuthenticated func(context.Context)
-	logger          *slog.Logger
-	metrics         *metrics
-	services        *connect.Server
-	mux             *http.ServeMux
-	sendTimeout     time.Duration
+	ledger        *backend.Ledger
+	authenticator *auth.Authenticator
+	admission     *admission.Controller
+	relay         *relay.Relay
+	getCondition  func() *peers.Condition
+	logger        *slog.Logger
+	metrics       *metrics
+	// ledgerMethods has the handlers of LedgerService without the interceptor.
+	ledgerMethods *connect.Server
+	pipelines     pipelineSet
+	mux           *http.ServeMux
+	sendTimeout   time.Duration
 	// peerConfigVersion is the newest configuration version that another node has reported.
 	peerConfigVersion atomic.Uint64
 	// policies has an element for each procedure, and is not modified after New.
@@ -117,11 +115,13 @@ func New(options Options) *Gateway {
 	ledger.GetFenceState, ledger.GetSuspensionCause = options.GetFenceState, options.GetSuspensionCause
 	ledger.Peers, ledger.Imported = options.Peers, options.Imported
 	g := &Gateway{
-		ledger: ledger, authenticator: auth.NewAuthenticator(ledger), sendTimeout: sendTimeout,
+		ledger: ledger, ledgerMethods: connect.NewServer(), sendTimeout: sendTimeout,
 		logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)), metrics: newMetrics(factory),
-		mux: http.NewServeMux(), policies: make(map[string]*policy), getCondition: options.GetCondition, onAuthenticated: options.OnAuthenticated,
+		mux: http.NewServeMux(), policies: make(map[string]*policy), getCondition: options.GetCondition,
 	}
 	g.draining, g.startDraining = context.WithCancelCause(context.Background())
+	context.AfterFunc(g.draining, g.pipelines.reviewOpenCalls)
+	g.authenticator = auth.NewAuthenticator(ledger, g.pipelines.reviewOpenCalls)
 	g.admission = admission.NewController(g.draining, options.MemoryBytes, factory)
 	g.relay = relay.Start(g.draining, relay.Options{GetCondition: g.getRelayCondition, NewTLSConfig: options.NewPeerTLSConfig, Logger: g.logger})
 	describeNode := func(routing *pollardv1.GetRoutingResponse) {
@@ -129,17 +129,21 @@ func New(options Options) *Gateway {
 	}
 
 	server := connect.NewServer(g.interceptCall)
-	g.services = server
-	pollardv1connect.RegisterLedgerServiceHandler(server, ledgerService{
+	service := ledgerService{
 		submission.NewService(g.draining, ledger, factory), lookup.NewService(ledger),
 		history.NewService(ledger), status.NewService(ledger, options.GetProverWorkers, describeNode),
-	})
+	}
+	pollardv1connect.RegisterLedgerServiceHandler(server, service)
+	pollardv1connect.RegisterLedgerServiceHandler(g.ledgerMethods, service)
 	for _, register := range options.Services {
 		register(server)
 	}
 	grpcreflect.Register(server)
 	for spec := range server.Specs() {
 		g.policies[spec.Procedure] = g.newPolicy(spec)
+	}
+	for procedure, handler := range listInlineHandlers(service) {
+		g.policies[procedure].startInline = handler
 	}
 	connecthttp.Mount(g.mux, server,
 		connecthttp.WithCodecs(codec.LimitElements(codec.Binary, requestLimits), codec.LimitElements(codec.JSON, requestLimits)),
@@ -181,17 +185,6 @@ func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	request = request.WithContext(ctx)
 	request.Body = e
 	serveWithContentLength(g.mux, writer, request)
-}
-
-// NewGRPCServer returns a server of the unary methods, for small requests. It fails calls instead of relaying them.
-func (g *Gateway) NewGRPCServer(options ...grpc.ServerOption) *grpc.Server {
-	return grpcbridge.Server{
-		Services: g.services, Codec: codec.LimitElements(codec.Binary, requestLimits), Logger: g.logger,
-		StartCall: func(ctx context.Context) (context.Context, error) {
-			ctx, _ = g.startExchange(ctx)
-			return ctx, context.Cause(g.relay.GetLocalContext())
-		},
-	}.Build(options...)
 }
 
 // Admission returns the node's admission control.

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -17,21 +16,11 @@ import (
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
-	"github.com/pollard-pay/pollard/internal/platform/grpcbridge"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
-func (f *fixture) startGRPCPort(t *testing.T) net.Addr {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
-	server := f.gateway.NewGRPCServer()
-	t.Cleanup(server.Stop)
-	go func() { _ = server.Serve(listener) }()
-	return listener.Addr()
-}
-
-func dialWithLibrary(t *testing.T, address net.Addr) *grpc.ClientConn {
-	channel, err := grpc.NewClient("passthrough:///"+address.String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
+func dialWithLibrary(t *testing.T, address string) *grpc.ClientConn {
+	channel, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(insecure.NewCredentials()))
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = channel.Close() })
 	return channel
@@ -39,7 +28,7 @@ func dialWithLibrary(t *testing.T, address net.Addr) *grpc.ClientConn {
 
 func TestGRPCLibrary(t *testing.T) {
 	f := newFixture(t)
-	channel := dialWithLibrary(t, f.startGRPCPort(t))
+	channel := dialWithLibrary(t, f.server.getAddress())
 	invokeMethod := func(token, method string, request, response any) codes.Code {
 		ctx := metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer "+token)
 		return status.Code(channel.Invoke(ctx, "/pollard.v1.LedgerService/"+method, request, response))
@@ -61,10 +50,8 @@ func TestGRPCLibrary(t *testing.T) {
 	} {
 		requirePaymentCode(token, expected)
 	}
-	for _, method := range []string{"Missing", "SubmitTransfers"} {
-		if code := invokeMethod("admin", method, testLookup, new(pollardv1.GetTransfersResponse)); code != codes.Unimplemented {
-			t.Errorf("%s got code %s, expected Unimplemented", method, code)
-		}
+	if code := invokeMethod("admin", "Missing", testLookup, new(pollardv1.GetTransfersResponse)); code != codes.Unimplemented {
+		t.Errorf("an unknown method got code %s, expected Unimplemented", code)
 	}
 
 	code := codes.OK
@@ -88,14 +75,13 @@ func TestGRPCLibrary(t *testing.T) {
 	requirePaymentCode("admin", codes.Unavailable)
 }
 
-func TestGRPCLibraryCallsBothPorts(t *testing.T) {
+func TestGRPCLibrarySendsLargeRequests(t *testing.T) {
 	f := newFixture(t)
-	checkGRPCPort(t, f.server.Listener.Addr(), admission.MaxRequestBytes)
-	checkGRPCPort(t, f.startGRPCPort(t), grpcbridge.MaxRequestBytes)
+	checkLargeGRPCRequests(t, f.server.getAddress())
 	waitUntil(t, "the calls hold no memory", func() bool { return f.getUsedRatio(t, "submissions") == 0 })
 }
 
-func checkGRPCPort(t *testing.T, address net.Addr, maxRequestBytes int) {
+func checkLargeGRPCRequests(t *testing.T, address string) {
 	channel := dialWithLibrary(t, address)
 	ctx := metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer transfer")
 	for _, test := range []struct {
@@ -104,7 +90,7 @@ func checkGRPCPort(t *testing.T, address net.Addr, maxRequestBytes int) {
 	}{
 		{codes.OK, newTransfers(slices.Repeat([]uint64{1}, 1000)...)},
 		{codes.InvalidArgument, slices.Repeat([]*pollardv1.Transfer{{}}, admission.MaxBatchSize+1)},
-		{codes.InvalidArgument, []*pollardv1.Transfer{{Reference: strings.Repeat("x", maxRequestBytes)}}},
+		{codes.InvalidArgument, []*pollardv1.Transfer{{Reference: strings.Repeat("x", admission.MaxRequestBytes)}}},
 	} {
 		var response pollardv1.CreateTransfersResponse
 		err := channel.Invoke(ctx, pollardv1connect.LedgerServiceCreateTransfersProcedure, &pollardv1.CreateTransfersRequest{Transfers: test.transfers}, &response)

@@ -231,9 +231,17 @@ func (f *fixture) admitCancelledCall(t *testing.T, token string, class admission
 	return ctx
 }
 
+// chargeWaste makes the token's next wasted calls wait.
+func (f *fixture) chargeWaste(t *testing.T, token string) {
+	ctx, e := f.gateway.startExchange(t.Context())
+	defer e.call.End()
+	_ = e.call.Admit(admission.Token{Name: token}, admission.ClassPayment, maps.All(http.Header{})) // A refused call can be charged too.
+	admission.ChargeWaste(ctx, admission.Waste{RefusedCount: 1 << 30})
+}
+
 func TestStreamOfATokenThatWastesCPUPauses(t *testing.T) {
 	f := newFixture(t)
-	admission.DelayWaste(f.admitCancelledCall(t, "transfer", admission.ClassPayment), admission.Waste{RefusedCount: 1 << 30})
+	f.chargeWaste(t, "transfer")
 	stream, err := f.newClient("transfer").SubmitTransfers(t.Context())
 	requireNoError(t, err)
 	requireNoError(t, stream.Send(&pollardv1.SubmitTransfersRequest{Transfers: newTransfers(0)}))
@@ -247,7 +255,6 @@ func TestStreamOfATokenThatWastesCPUPauses(t *testing.T) {
 
 func TestTokenThatWastesCPUGetsOnlyItsWastedCallsLater(t *testing.T) {
 	f := newFixture(t)
-	ctx := f.admitCancelledCall(t, "transfer", admission.ClassPayment)
 	for _, test := range []struct {
 		token, transfer string
 		height          block.Height
@@ -262,7 +269,7 @@ func TestTokenThatWastesCPUGetsOnlyItsWastedCallsLater(t *testing.T) {
 	} {
 		f.chain.commit(func(view *chain.View) { view.Height = test.height })
 		f.chain.catchUp()
-		admission.DelayWaste(ctx, admission.Waste{RefusedCount: 1 << 30})
+		f.chargeWaste(t, "transfer")
 		before := f.getMetric(t, "pollard_api_limited_total", string(admission.CauseWaste))
 		f.postJSON(t, test.token, "CreateTransfers", wrapTransfer(test.transfer))
 		if count := f.getMetric(t, "pollard_api_limited_total", string(admission.CauseWaste)) - before; count != test.expectedCount {
@@ -275,7 +282,7 @@ func TestFloodBesideAnotherTokenIsRefusedUnread(t *testing.T) {
 	f := newFixture(t)
 	f.requirePayment(t, "admin")
 	ctx := f.admitCancelledCall(t, "transfer", admission.ClassPayment)
-	admission.DelayWaste(ctx, admission.Waste{ResentCount: 1 << 20})
+	admission.ChargeWaste(ctx, admission.Waste{ResentCount: 1 << 20})
 
 	// A body that is read is invalid. The deadline shortens the delay of the answer.
 	request := f.newRequest(t, "transfer", "CreateTransfers", "application/json", strings.NewReader(strings.Repeat("x", 100_000)))

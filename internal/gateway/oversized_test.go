@@ -33,7 +33,7 @@ func TestOversizedRequestGetsAPermanentError(t *testing.T) {
 
 func TestClientThatWritesItsWholeRequestFirstGetsTheSizeError(t *testing.T) {
 	f := newFixture(t)
-	connection, err := net.Dial("tcp", f.server.Listener.Addr().String())
+	connection, err := net.Dial("tcp", f.server.getAddress())
 	requireNoError(t, err)
 	defer connection.Close()
 	request := f.newRequest(t, "transfer", "CreateTransfers", "application/json", strings.NewReader(strings.Repeat(" ", maxDiscardedBytes)))

@@ -57,14 +57,19 @@ var ledgerAccess = map[string]access{
 	"ExportAccounts":      {auth.ScopeRead, admission.ClassExport},
 }
 
-// policy is what the interceptor knows about one procedure.
+// policy is what the gateway knows about one procedure.
 type policy struct {
 	access
-	method string
+	procedure, method string
 	// needsCurrentConfig checks the token against the ordering majority's configuration, not only the node's.
 	needsCurrentConfig bool
 	mayChangeConfig    bool
 	isStream           bool
+	// outlivesToken lets a token revoke itself: that call still has to wait for the other nodes.
+	outlivesToken bool
+	usesPipeline  bool
+	// startInline is nil unless the pipeline can serve a small request without a goroutine.
+	startInline inlineHandler
 	// duration is nil for a stream.
 	duration prometheus.Observer
 }
@@ -73,14 +78,15 @@ func (g *Gateway) newPolicy(spec connect.Spec) *policy {
 	service, method := path.Split(spec.Procedure)
 	service = strings.Trim(service, "/")
 	p := &policy{
-		access: access{auth.ScopeAdmin, admission.ClassAdmin}, method: method,
+		access: access{auth.ScopeAdmin, admission.ClassAdmin}, procedure: spec.Procedure, method: method,
+		outlivesToken:      spec.Procedure == pollardv1connect.AdminServiceRevokeTokenProcedure,
 		needsCurrentConfig: service == pollardv1connect.AdminServiceName, isStream: spec.StreamType != connect.StreamTypeUnary,
 	}
 	p.mayChangeConfig = service == pollardv1connect.AdminServiceName ||
 		spec.Procedure == pollardv1connect.BackupServiceSetHistoryProcedure || spec.Procedure == pollardv1connect.BackupServiceSetArchiveProcedure
 	switch row, exists := ledgerAccess[method]; {
 	case service == pollardv1connect.LedgerServiceName && exists:
-		p.access = row
+		p.access, p.usesPipeline = row, !p.isStream
 	case service == pollardv1connect.AdminServiceName && strings.Contains(method, "Token"):
 		p.scopes = auth.ScopeToken
 	case service == pollardv1connect.AdminServiceName, spec.Procedure == pollardv1connect.BackupServiceSetHistoryProcedure:

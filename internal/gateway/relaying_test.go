@@ -13,7 +13,6 @@ import (
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
-	"github.com/pollard-pay/pollard/internal/gateway/admission"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/nodepool"
 	"github.com/pollard-pay/pollard/internal/platform/rpc"
@@ -55,7 +54,7 @@ func TestSlowNodeRelaysEveryProtocolUntilItRecovers(t *testing.T) {
 	if code, answer := slow.postJSON(t, "transfer", "CreateTransfers", wrapTransfer(keyJSON+`"to": 2, "amount": 1`)); !strings.Contains(answer, "STATUS_FINAL") {
 		t.Errorf("answer is %d %s, expected a final receipt", code, answer)
 	}
-	checkGRPCPort(t, slow.server.Listener.Addr(), admission.MaxRequestBytes)
+	checkLargeGRPCRequests(t, slow.server.getAddress())
 	stream := openStalledStream(t, slow)
 	healthy.node.resume()
 	requireNoError(t, stream.CloseSend())

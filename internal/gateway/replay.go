@@ -1,34 +1,27 @@
 package gateway
 
 import (
-	"context"
-
 	"connectrpc.com/connect/v2"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
-	"github.com/pollard-pay/pollard/internal/platform/rpc"
 )
 
-// interceptReplay keeps a possible replay from being told that it had no effect. A temporary refusal does not look for
-// the ID, and another node may have executed the original call, or still may.
-func (g *Gateway) interceptReplay(next connect.ServerFunc) connect.ServerFunc {
-	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
-		info, _ := connect.CallInfoForServerContext(ctx)
-		if info.RequestHeader().Get(rpc.ReplayHeader) != rpc.ReplayPossible || g.policies[spec.Procedure].class.IsRead() {
-			return next(ctx, spec, stream)
-		}
-		err := next(ctx, spec, replayedStream{stream})
-		if err != nil && connect.CodeOf(err) == connect.CodeResourceExhausted {
-			return connect.NewError(connect.CodeUnavailable, err.Error())
-		}
-		return err
+// A call with rpc.ReplayPossible must not be told that it had no effect. A temporary refusal does not look for the ID, and
+// another node may have executed the original call, or still may.
+
+// hideRefusalError returns the error of a possible replay.
+func (p *policy) hideRefusalError(err error) error {
+	if !p.class.IsRead() && connect.CodeOf(err) == connect.CodeResourceExhausted {
+		return connect.NewError(connect.CodeUnavailable, err.Error())
 	}
+	return err
 }
 
-// replayedStream sends each temporary refusal as STATUS_UNKNOWN, with its reason and retry hint.
-type replayedStream struct{ connect.ServerStream }
-
-func (s replayedStream) Send(message any) error {
+// hideRefusals changes each temporary refusal in the response to a possible replay to STATUS_UNKNOWN. It keeps its reason and retry hint.
+func (p *policy) hideRefusals(message any) {
+	if p.class.IsRead() {
+		return
+	}
 	switch response := message.(type) {
 	case interface{ GetReceipts() []*pollardv1.Receipt }:
 		markRefusalsUnknown(response.GetReceipts())
@@ -37,7 +30,6 @@ func (s replayedStream) Send(message any) error {
 			markRefusalsUnknown(batch.GetReceipts())
 		}
 	}
-	return s.ServerStream.Send(message)
 }
 
 func markRefusalsUnknown(receipts []*pollardv1.Receipt) {

@@ -42,12 +42,11 @@ func (d *daemon) startAPI(options gateway.Options) (*apiServer, error) {
 	}
 	budget := applyMemoryBudget(d.Logger)
 	options.MemoryBytes, options.NewPeerTLSConfig = budget.computeCallBytes(0), d.newPeerTLSConfig
-	options.OnAuthenticated = callserver.MarkAuthenticated
 	api := gateway.New(options)
 	budget.followLiveHeap(d.loop, api.Admission().SetMemoryLimit)
 
 	calls, err := callserver.New(callserver.Options{
-		NewHandler: callserver.ServeWith(d.newAPIMux(api)), Logger: d.Logger, StreamWindowBytes: admission.ReceiveWindowBytes,
+		NewHandler: api.NewHandler(d.newAPIMux(api)), Logger: d.Logger, StreamWindowBytes: admission.ReceiveWindowBytes,
 		Connections: d.newAPIConnectionLimits(budget, api.Admission()),
 	})
 	if err != nil {

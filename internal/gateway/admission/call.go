@@ -27,58 +27,102 @@ var errSurge = connect.NewError(connect.CodeResourceExhausted, "this token submi
 type Call struct {
 	controller *Controller
 	// The next four fields are set by Admit.
-	token       Token
-	account     *account
-	class       Class
-	headerBytes int64
+	token   Token
+	account *account
+	class   Class
+	// fixedBytes is the call's memory apart from its request and its results.
+	fixedBytes int64
 
 	// dataBytes is what the call holds of account.data until ReleaseData.
 	dataBytes atomic.Int64
 	// requestBytes is the size of the current request so far.
 	requestBytes atomic.Int64
-	// isOpen is set while the call holds its part of account.calls.
-	isOpen bool
+	// delay is the time.Duration for which the call's answer must wait.
+	delay atomic.Int64
+	// heldShare is the element of account.calls of which the call holds fixedBytes, or nil.
+	heldShare *memoryShare
 	// hasLargeRequest is set while the call counts in account.largeRequestCount.
 	hasLargeRequest bool
 }
 
-type callKey struct{}
+// CallKey is the context key of the *Call.
+type CallKey struct{}
 
 // NewCall returns a call that holds nothing yet, and a context that carries it.
 func (c *Controller) NewCall(ctx context.Context) (context.Context, *Call) {
-	call := &Call{controller: c}
-	return context.WithValue(ctx, callKey{}, call), call
+	call := new(Call)
+	c.InitCall(call)
+	return context.WithValue(ctx, CallKey{}, call), call
 }
 
+// InitCall prepares a zero Call that is part of another struct.
+func (c *Controller) InitCall(call *Call) { call.controller = c }
+
 func getCall(ctx context.Context) *Call {
-	call, _ := ctx.Value(callKey{}).(*Call)
+	call, _ := ctx.Value(CallKey{}).(*Call)
 	return call
 }
 
-// Admit opens the call for token. End must follow, also after an error.
+// Admit opens the call for token. It never blocks. End must follow, also after an error.
 func (c *Call) Admit(token Token, class Class, headers iter.Seq2[string, []string]) error {
+	fixedBytes := classes[class].callBytes
 	for name, values := range headers {
 		for _, value := range values {
-			c.headerBytes += int64(len(name) + len(value))
+			fixedBytes += int64(len(name) + len(value))
 		}
 	}
-	c.token, c.account, c.class = token, c.controller.policy.getAccount(token.Name), class
+	return c.admit(token, class, fixedBytes)
+}
+
+// AdmitInline is Admit for a unary call without a goroutine, whose headers have headerBytes.
+func (c *Call) AdmitInline(token Token, class Class, headerBytes int) error {
+	return c.admit(token, class, inlineCallBytes+int64(headerBytes))
+}
+
+// ReserveGoroutine takes the memory that a call from AdmitInline needs to continue on a goroutine.
+func (c *Call) ReserveGoroutine() error {
+	if !c.heldShare.tryAdd(callBytes - inlineCallBytes) {
+		c.returnRead()
+		c.controller.CountLimit(CauseMemory)
+		return ErrMemory
+	}
+	c.fixedBytes += callBytes - inlineCallBytes
+	return nil
+}
+
+func (c *Call) admit(token Token, class Class, fixedBytes int64) error {
+	c.token, c.account, c.class, c.fixedBytes = token, c.controller.policy.getAccount(token.Name), class, fixedBytes
 	if class.IsRead() {
 		if err := c.admitReads(1); err != nil {
 			return err
 		}
 	}
-	if c.isOpen = c.account.calls[class].tryAdd(classes[class].callBytes + c.headerBytes); !c.isOpen {
-		if class.IsRead() {
-			c.controller.policy.ReturnRead(token, class)
-		}
+	if !c.holdShare(class) {
+		c.returnRead()
 		c.controller.CountLimit(CauseMemory)
 		return ErrMemory
 	}
 	return nil
 }
 
+func (c *Call) holdShare(class Class) bool {
+	if share := &c.account.calls[class]; share.tryAdd(c.fixedBytes) {
+		c.heldShare = share
+	}
+	return c.heldShare != nil
+}
+
+// returnRead gives back the element that admit has counted, for a call that is refused after all.
+func (c *Call) returnRead() {
+	if c.class.IsRead() && c.token.RateLimit > 0 {
+		c.controller.policy.ReturnRead(c.token, c.class)
+	}
+}
+
 func (c *Call) admitReads(count int) error {
+	if c.token.RateLimit == 0 {
+		return nil
+	}
 	retryAfter := c.controller.policy.AdmitReads(time.Now(), c.token, c.class, count, false)
 	if retryAfter == 0 {
 		return nil
@@ -90,37 +134,51 @@ func (c *Call) admitReads(count int) error {
 
 // End releases what the call holds, except its open operations.
 func (c *Call) End() {
-	if c.isOpen {
+	if c.heldShare != nil {
 		c.endLargeRequest()
 		c.releaseData()
-		c.account.calls[c.class].add(-classes[c.class].callBytes - c.headerBytes)
-		c.isOpen = false
+		c.heldShare.add(-c.fixedBytes)
+		c.heldShare = nil
 	}
 }
 
-// DelayError charges an ended call that was refused or invalid as waste, and waits if its token wastes too much.
-// unreadBytes is the part of its request that the node may have received but has not read.
-func (c *Call) DelayError(ctx context.Context, unreadBytes int64) {
-	if c.account == nil {
-		return
-	}
-	if share := &c.account.calls[classDelayed]; share.tryAdd(callBytes + c.headerBytes) {
-		defer share.add(-callBytes - c.headerBytes)
-		c.delayWaste(ctx, Waste{IsWholeCall: true, FailedBytes: max(c.requestBytes.Load(), unreadBytes)})
+// ChargeError ends a call that was refused or invalid, and charges it as waste. unreadBytes is the part of its request that
+// the node may have received but has not read. A delayed error holds memory, so End must follow again.
+func (c *Call) ChargeError(unreadBytes int64) {
+	c.End()
+	if c.account != nil && c.holdShare(classDelayed) {
+		c.chargeWaste(Waste{IsWholeCall: true, FailedBytes: max(c.requestBytes.Load(), unreadBytes)})
 	}
 }
 
-// DelayWaste charges waste to the caller's token, and waits if that wastes too much.
-func DelayWaste(ctx context.Context, waste Waste) {
+// ChargeWaste charges waste to the caller's token. If that wastes too much, the call's next TakeDelay is positive.
+func ChargeWaste(ctx context.Context, waste Waste) {
 	if waste != (Waste{}) {
-		getCall(ctx).delayWaste(ctx, waste)
+		getCall(ctx).chargeWaste(waste)
 	}
 }
 
-func (c *Call) delayWaste(ctx context.Context, waste Waste) {
+func (c *Call) chargeWaste(waste Waste) {
 	if delay := c.controller.policy.ChargeWaste(time.Now(), c.token, waste); delay > 0 {
 		c.controller.CountLimit(CauseWaste)
-		_ = c.sleep(ctx, rpc.ComputeTimeout(ctx, delay)) // An interrupted delay leaves the answer as it is.
+		c.delay.Store(int64(delay))
+	}
+}
+
+// TakeDelay returns for how long the call's answer must wait for the waste since the previous TakeDelay. It leaves time to
+// answer before the deadline of ctx. The end of ctx and a drain end the delay early.
+func (c *Call) TakeDelay(ctx context.Context) time.Duration {
+	if c.delay.Load() == 0 || c.controller.draining.Err() != nil {
+		return 0
+	}
+	return rpc.ComputeTimeout(ctx, time.Duration(c.delay.Swap(0)))
+}
+
+// WaitForDelay blocks for the result of TakeDelay.
+func WaitForDelay(ctx context.Context) {
+	c := getCall(ctx)
+	if delay := c.TakeDelay(ctx); delay > 0 {
+		_ = c.sleep(ctx, delay) // An interrupted delay leaves the answer as it is.
 	}
 }
 
@@ -137,7 +195,7 @@ func (c *Call) sleep(ctx context.Context, duration time.Duration) error {
 
 // ReserveRequest takes memory for the next count bytes of a request.
 func (c *Call) ReserveRequest(count int) error {
-	if c.requestBytes.Add(int64(count)) <= smallRequestBytes || !c.isOpen {
+	if c.requestBytes.Add(int64(count)) <= SmallRequestBytes || c.heldShare == nil {
 		return nil
 	}
 	return c.reserve(requestByteFactor * int64(count))
@@ -210,7 +268,10 @@ func Release(ctx context.Context, bytes int64) {
 }
 
 func (c *Call) reserve(bytes int64) error {
-	if bytes > 0 && !c.account.data[c.class].tryAdd(bytes) {
+	if bytes == 0 {
+		return nil
+	}
+	if !c.account.data[c.class].tryAdd(bytes) {
 		c.controller.CountLimit(CauseMemory)
 		return ErrMemory
 	}
@@ -226,7 +287,11 @@ func ReleaseData(ctx context.Context) {
 	c.releaseData()
 }
 
-func (c *Call) releaseData() { c.account.data[c.class].add(-c.dataBytes.Swap(0)) }
+func (c *Call) releaseData() {
+	if c.dataBytes.Load() != 0 {
+		c.account.data[c.class].add(-c.dataBytes.Swap(0))
+	}
+}
 
 // AdjustMemory records memory that is already allocated, or with a negative number its release, which may follow
 // the end of the call.
@@ -270,7 +335,7 @@ func AdmitElements(ctx context.Context, field string, elementCount int) error {
 	// Admit counted the first element.
 	err := c.admitReads(elementCount - 1)
 	if err != nil {
-		c.controller.policy.ReturnRead(c.token, c.class)
+		c.returnRead()
 	}
 	return err
 }

@@ -23,9 +23,12 @@ const (
 
 // These estimates of the memory that calls hold are upper bounds.
 const (
-	// callBytes covers a call's goroutine and buffers, and a request of smallRequestBytes.
-	callBytes         = 24 << 10
-	smallRequestBytes = 1 << 10
+	// callBytes covers a call's goroutine and buffers, and a request of SmallRequestBytes.
+	callBytes = 24 << 10
+	// inlineCallBytes is callBytes without the goroutine and the buffers of net/http.
+	inlineCallBytes = 4 << 10
+	// SmallRequestBytes is the size up to which a request takes no memory besides that of its call and its elements.
+	SmallRequestBytes = 1 << 10
 	// largeRequestBytes is the size from which reading a request costs more than its call.
 	largeRequestBytes = 32 << 10
 	// requestByteFactor covers a buffer that grows by doubling, and the strings that are copied from it.

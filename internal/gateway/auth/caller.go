@@ -38,18 +38,23 @@ type Caller struct {
 func newCaller(authenticator *Authenticator, token *wire.TokenConfig, id block.CallerID) *Caller {
 	c := &Caller{Grant: NewGrant(token), Name: token.GetName(), ID: id, RateLimit: token.GetRateLimit(), authenticator: authenticator, token: token}
 	c.lifetime, c.endLifetime = context.WithCancelCause(context.Background())
+	context.AfterFunc(c.lifetime, authenticator.onCallerEnd)
 	return c
 }
 
-type callerKey struct{}
+// CallerKey is the context key of the *Caller.
+type CallerKey struct{}
 
 // WithCaller returns the context of a handler that serves caller.
 func WithCaller(ctx context.Context, caller *Caller) context.Context {
-	return context.WithValue(ctx, callerKey{}, caller)
+	return context.WithValue(ctx, CallerKey{}, caller)
 }
 
 // GetCaller returns the caller of a handler's context.
-func GetCaller(ctx context.Context) *Caller { return ctx.Value(callerKey{}).(*Caller) }
+func GetCaller(ctx context.Context) *Caller { return ctx.Value(CallerKey{}).(*Caller) }
+
+// GetEndCause returns nil until the node has seen the token's revocation or expiry, and then an "unauthenticated" error.
+func (c *Caller) GetEndCause() error { return context.Cause(c.lifetime) }
 
 // BindContext returns a context that also ends at the token's revocation or expiry, and the function that releases it.
 func (c *Caller) BindContext(ctx context.Context) (context.Context, func()) {
@@ -63,7 +68,7 @@ func (c *Caller) BindContext(ctx context.Context) (context.Context, func()) {
 
 // CheckCaller fails if ctx has a caller whose token has expired, or is revoked as far as the node knows.
 func CheckCaller(ctx context.Context) error {
-	c, _ := ctx.Value(callerKey{}).(*Caller)
+	c, _ := ctx.Value(CallerKey{}).(*Caller)
 	switch {
 	case c == nil || c.authenticator == nil:
 		return nil
@@ -73,9 +78,14 @@ func CheckCaller(ctx context.Context) error {
 	return c.checkExpiry()
 }
 
+// HasRecentConfig reports whether CheckCaller can stand for ConfirmCaller now.
+func HasRecentConfig(ledger *backend.Ledger) bool {
+	return ledger.Chain.GetStaleness() <= MaxTokenStaleness
+}
+
 // ConfirmCaller is CheckCaller against a configuration that is at most MaxTokenStaleness old. Every error is a *connect.Error.
 func ConfirmCaller(ctx context.Context, ledger *backend.Ledger) error {
-	if ledger.Chain.GetStaleness() > MaxTokenStaleness {
+	if !HasRecentConfig(ledger) {
 		if !ledger.Chain.Health().Healthy {
 			return backend.ErrNoMajority
 		} else if _, err := ledger.ReadCurrentHeight(ctx); err != nil {

@@ -4,6 +4,7 @@ package auth
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -23,6 +24,8 @@ import (
 var (
 	errMissingToken = connect.NewError(connect.CodeUnauthenticated, `the Authorization header is missing or malformed, expected "Bearer TOKEN"`)
 	errUnknownToken = connect.NewError(connect.CodeUnauthenticated, "the token in the Authorization header is unknown or revoked")
+	// ErrUnseenToken is not for the caller: the token may have been created through another node a moment ago.
+	ErrUnseenToken = errors.New("this node's configuration lacks the token")
 )
 
 type tokenHash = [sha256.Size]byte
@@ -93,14 +96,16 @@ const watchInterval = 50 * time.Millisecond
 
 // Authenticator finds the callers of one node.
 type Authenticator struct {
-	ledger    *backend.Ledger
-	tokens    tokenCache
-	refreshes *semaphore.Weighted
+	ledger      *backend.Ledger
+	tokens      tokenCache
+	refreshes   *semaphore.Weighted
+	onCallerEnd func()
 }
 
-// NewAuthenticator returns an authenticator of the tokens in the chain's configuration.
-func NewAuthenticator(ledger *backend.Ledger) *Authenticator {
-	return &Authenticator{ledger: ledger, refreshes: semaphore.NewWeighted(maxTokenRefreshes)}
+// NewAuthenticator returns an authenticator of the tokens in the chain's configuration. It calls onCallerEnd, on a goroutine
+// of its own, after Caller.GetEndCause has changed.
+func NewAuthenticator(ledger *backend.Ledger, onCallerEnd func()) *Authenticator {
+	return &Authenticator{ledger: ledger, refreshes: semaphore.NewWeighted(maxTokenRefreshes), onCallerEnd: onCallerEnd}
 }
 
 // WatchTokens ends the open calls of each token that is revoked or has expired. It returns when ctx ends.
@@ -118,31 +123,41 @@ func (a *Authenticator) findCaller(hash tokenHash) *Caller {
 	return a.getIndex(a.ledger.GetConfig()).callers[hash]
 }
 
-// AuthenticateCaller returns the holder of the token in authorization, the value of a call's Authorization header.
-func (a *Authenticator) AuthenticateCaller(ctx context.Context, authorization string) (*Caller, error) {
+// IdentifyCaller returns the holder of the token in authorization, the value of a call's Authorization header. It never
+// blocks. After ErrUnseenToken, only AuthenticateCaller can decide.
+func (a *Authenticator) IdentifyCaller(authorization string) (*Caller, error) {
 	scheme, token, _ := strings.Cut(authorization, " ")
 	if token = strings.TrimSpace(token); token == "" || !strings.EqualFold(scheme, "Bearer") {
 		return nil, errMissingToken
 	}
-	hash := sha256.Sum256([]byte(token))
-	holder := a.findCaller(hash)
-	// The token may have been created through another node a moment ago.
+	var scratch [128]byte // It saves the allocation of a copy of the token.
+	holder := a.findCaller(sha256.Sum256(append(scratch[:0], token...)))
 	if holder == nil {
-		if !a.refreshes.TryAcquire(1) {
-			admission.CountLimit(ctx, admission.CauseUnknownTokens)
-			return nil, connect.NewError(connect.CodeResourceExhausted, "this node is at its limit of calls with an unknown token: retry later")
-		}
-		defer a.refreshes.Release(1)
-		if _, err := a.ledger.ReadCurrentHeight(ctx); err != nil {
-			return nil, connect.Errorf(connect.CodeUnavailable,
-				"this node does not know the token in the Authorization header, and cannot reach an ordering majority to check it")
-		}
-		holder = a.findCaller(hash)
-	}
-	if holder == nil {
-		return nil, errUnknownToken
+		return nil, ErrUnseenToken
 	} else if err := holder.checkExpiry(); err != nil {
 		return nil, err
 	}
 	return holder, nil
+}
+
+// AuthenticateCaller is IdentifyCaller, but looks for an unseen token in the ordering majority's configuration.
+func (a *Authenticator) AuthenticateCaller(ctx context.Context, authorization string) (*Caller, error) {
+	holder, err := a.IdentifyCaller(authorization)
+	if !errors.Is(err, ErrUnseenToken) {
+		return holder, err
+	}
+	if !a.refreshes.TryAcquire(1) {
+		admission.CountLimit(ctx, admission.CauseUnknownTokens)
+		return nil, connect.NewError(connect.CodeResourceExhausted, "this node is at its limit of calls with an unknown token: retry later")
+	}
+	defer a.refreshes.Release(1)
+	if _, err := a.ledger.ReadCurrentHeight(ctx); err != nil {
+		return nil, connect.Errorf(connect.CodeUnavailable,
+			"this node does not know the token in the Authorization header, and cannot reach an ordering majority to check it")
+	}
+	holder, err = a.IdentifyCaller(authorization)
+	if errors.Is(err, ErrUnseenToken) {
+		return nil, errUnknownToken
+	}
+	return holder, err
 }

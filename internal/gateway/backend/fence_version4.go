@@ -60,10 +60,16 @@ func (l *Ledger) getLocationState() (isUnchecked, hasCause bool) {
 	return l.GetFenceState()
 }
 
+// MayBeFenced reports whether the node knows of a fence, or has yet to rule one out. If not, HideFencedOutcomes does nothing.
+func (l *Ledger) MayBeFenced() bool {
+	isUnchecked, hasCause := l.getLocationState()
+	return isUnchecked || hasCause || l.Chain.View().Config.GetHistory().GetIsFenced()
+}
+
 // HideFencedOutcomes makes the last receipt of each executed operation unknown if the node would admit no operation now,
 // because a restored cluster may lack it. getLast returns the receipt at an index below count, or nil if that is not a last one.
 func (l *Ledger) HideFencedOutcomes(ctx context.Context, count int, getLast func(index int) *receipt.Receipt) {
-	if isUnchecked, hasCause := l.getLocationState(); !isUnchecked && !hasCause && !l.Chain.View().Config.GetHistory().GetIsFenced() {
+	if !l.MayBeFenced() {
 		return
 	}
 	// The timeout leaves time to send the response before the deadline of ctx.

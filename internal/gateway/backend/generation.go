@@ -41,8 +41,20 @@ func (l *Ledger) CheckWritable() error {
 
 // WaitUntilWritable is CheckWritable for a new call, which is also refused while the node proposes no blocks.
 func (l *Ledger) WaitUntilWritable(ctx context.Context) error {
-	if err := l.waitForFenceCheck(ctx); err != nil || l.GetSuspensionCause == nil {
+	if err := l.waitForFenceCheck(ctx); err != nil {
 		return err
+	}
+	return l.checkSuspension()
+}
+
+// IsWritableNow reports whether WaitUntilWritable would return nil without waiting.
+func (l *Ledger) IsWritableNow() bool {
+	return !l.MayBeFenced() && l.CheckWritable() == nil && l.checkSuspension() == nil
+}
+
+func (l *Ledger) checkSuspension() error {
+	if l.GetSuspensionCause == nil {
+		return nil
 	}
 	if cause := l.GetSuspensionCause(); cause != nil {
 		return connect.Errorf(connect.CodeUnavailable, "this node proposes no blocks: %v", cause)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -16,7 +15,6 @@ import (
 	"github.com/pollard-pay/pollard/internal/gateway/convert"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
-	"github.com/pollard-pay/pollard/internal/platform/rpc"
 )
 
 // reasonRateLimited is the one reason that no shard gives.
@@ -33,9 +31,10 @@ func (s *Service) countRefusals(refusals []*pollardv1.Receipt) {
 	}
 }
 
-// admitBatch is convert.ParseBatch under admission control.
-func admitBatch[T convert.Element](ctx context.Context, s *Service, elements []T, parse func(T, *block.Operation) error, omitKeys bool) (b convert.Batch, operations []block.Operation) {
-	admittedCount, denial := s.admitOperations(ctx, len(elements), func(count int) int {
+// admitBatch is convert.ParseBatch under admission control. callerErr is the result of auth.ConfirmCaller.
+func admitBatch[T convert.Element](ctx context.Context, s *Service, elements []T, parse func(T, *block.Operation) error, callerErr error, omitKeys bool,
+) (b convert.Batch, operations []block.Operation) {
+	admittedCount, denial := admitOperations(ctx, callerErr, len(elements), func(count int) int {
 		for count > 0 && count < len(elements) && isLinked(elements[count-1]) {
 			count++
 		}
@@ -56,8 +55,8 @@ func isLinked(element any) bool {
 }
 
 // admitOperations returns how many of count operations may enter, and the refusal of the others.
-func (s *Service) admitOperations(ctx context.Context, count int, extendPrefix func(int) int) (admittedCount int, denial error) {
-	if failure, hasFailed := errors.AsType[*connect.Error](auth.ConfirmCaller(ctx, s.ledger)); hasFailed {
+func admitOperations(ctx context.Context, callerErr error, count int, extendPrefix func(int) int) (admittedCount int, denial error) {
+	if failure, hasFailed := errors.AsType[*connect.Error](callerErr); hasFailed {
 		return 0, convert.NewRefusalError(receipt.RefusalUnavailable, failure.Message())
 	}
 	switch decision, caller := admission.AdmitOperations(ctx, count, extendPrefix), auth.GetCaller(ctx); {
@@ -130,72 +129,24 @@ func runBatchWith[T convert.Element](ctx context.Context, s *Service, field stri
 	if err != nil {
 		return nil, err
 	}
-	b, operations := admitBatch(ctx, s, elements, parse, false)
+	b, operations := admitBatch(ctx, s, elements, parse, auth.ConfirmCaller(ctx, s.ledger), false)
 	var answers []receipt.Receipt
 	var waste admission.Waste
 	if len(operations) > 0 {
 		answers, waste = collect(b, operations, wait)
-		s.ledger.HideFencedOutcomes(ctx, len(answers), func(index int) *receipt.Receipt { return &answers[index] })
+		s.hideFencedAnswers(ctx, answers)
 	}
+	return finishBatch(ctx, &b, answers, waste), nil
+}
+
+func (s *Service) hideFencedAnswers(ctx context.Context, answers []receipt.Receipt) {
+	s.ledger.HideFencedOutcomes(ctx, len(answers), func(index int) *receipt.Receipt { return &answers[index] })
+}
+
+// finishBatch charges the waste of a unary call, and returns its receipts.
+func finishBatch(ctx context.Context, b *convert.Batch, answers []receipt.Receipt, waste admission.Waste) []*pollardv1.Receipt {
 	waste.RefusedCount += len(b.Refusals)
-	waste.IsWholeCall = waste.RefusedCount+waste.ResentCount == len(elements)
-	admission.DelayWaste(ctx, waste)
-	return b.MergeReceipts(answers), nil
-}
-
-// collector gathers the answers of one unary call.
-type collector struct {
-	complete chan struct{}
-
-	mutex sync.Mutex
-	// answers is nil once the handler has taken it.
-	answers   []receipt.Receipt
-	openCount int
-	waste     admission.Waste
-}
-
-func (c *collector) recordUpdates(updates []receipt.Update, counts tally) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.answers == nil {
-		return
-	}
-	for index := range updates {
-		c.answers[updates[index].Index] = updates[index].Receipt
-	}
-	c.waste.Add(counts.waste)
-	if c.openCount -= counts.lastCount; c.openCount == 0 && counts.lastCount > 0 {
-		close(c.complete)
-	}
-}
-
-// collectAnswers submits operations and returns their answers before the caller's deadline.
-func (s *Service) collectAnswers(ctx context.Context, operations []block.Operation, wait receipt.Wait) ([]receipt.Receipt, admission.Waste) {
-	answers := make([]receipt.Receipt, len(operations))
-	for index := range operations {
-		answers[index] = receipt.Receipt{Status: receipt.StatusUnknown, Shard: operations[index].Shard(s.ledger.ShardCount)}
-	}
-	c := &collector{complete: make(chan struct{}), answers: answers, openCount: len(operations)}
-	timeout, margin := defaultSubmitTimeout, rpc.MaxDeadlineMargin
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		timeout = rpc.ComputeTimeout(ctx, maxSubmitTimeout)
-		margin = min(margin, time.Until(deadline)-timeout)
-	}
-	// The node answers within timeout unless a shard's loop is blocked. The timer covers that case.
-	timer := time.NewTimer(timeout + margin/4)
-	defer timer.Stop()
-	options := newOptions(ctx, wait, timeout)
-	if operations[0].Kind == block.KindCancel && auth.GetCaller(ctx).HasScope(auth.ScopeAccountControl) {
-		options.TreasuryOnly = false // The token may force a debit of any account, so it may also cancel one.
-	}
-	s.submitOperations(ctx, operations, options, c.recordUpdates)
-	select {
-	case <-c.complete:
-	case <-timer.C:
-	case <-ctx.Done():
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.answers = nil
-	return answers, c.waste
+	waste.IsWholeCall = waste.RefusedCount+waste.ResentCount == len(b.Keys)+len(b.Refusals)
+	admission.ChargeWaste(ctx, waste)
+	return b.MergeReceipts(answers)
 }

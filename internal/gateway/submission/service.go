@@ -3,6 +3,7 @@ package submission
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -10,6 +11,7 @@ import (
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
+	"github.com/pollard-pay/pollard/internal/gateway/auth"
 	"github.com/pollard-pay/pollard/internal/gateway/backend"
 	"github.com/pollard-pay/pollard/internal/gateway/convert"
 	"github.com/pollard-pay/pollard/internal/gateway/references"
@@ -50,6 +52,36 @@ func NewService(draining context.Context, ledger *backend.Ledger, metrics promau
 func (s *Service) CreateTransfers(ctx context.Context, request *pollardv1.CreateTransfersRequest) (*pollardv1.CreateTransfersResponse, error) {
 	receipts, err := runBatch(ctx, s, "transfers", request.GetTransfers(), request.GetWait(), s.newTransferParser(ctx, request.GetTransfers()))
 	return &pollardv1.CreateTransfersResponse{Receipts: receipts}, err
+}
+
+// StartCreateTransfers is CreateTransfers without blocking. It returns false, and has no effect, if the call is invalid or would
+// have to wait for more than its receipts. Otherwise it calls done once, on any goroutine. The collector is nil if nothing was submitted.
+func (s *Service) StartCreateTransfers(ctx context.Context, request *pollardv1.CreateTransfersRequest, done func(*pollardv1.CreateTransfersResponse, error),
+) (collector *Collector, isStarted bool) {
+	transfers := request.GetTransfers()
+	wait, err := convert.ParseWait(request.GetWait())
+	if err != nil || admission.CheckBatchSize("transfers", len(transfers)) != nil || slices.ContainsFunc(transfers, isEmptyCapture) ||
+		!s.ledger.IsWritableNow() || !auth.HasRecentConfig(s.ledger) {
+		return nil, false
+	}
+	b, operations := admitBatch(ctx, s, transfers, s.newTransferParser(ctx, transfers), auth.CheckCaller(ctx), false)
+	finish := func(answers []receipt.Receipt, waste admission.Waste) {
+		done(&pollardv1.CreateTransfersResponse{Receipts: finishBatch(ctx, &b, answers, waste)}, nil)
+	}
+	if len(operations) == 0 {
+		finish(nil, admission.Waste{})
+		return nil, true
+	}
+	return s.startCollector(ctx, operations, wait, func(answers []receipt.Receipt, waste admission.Waste) {
+		if !s.ledger.MayBeFenced() {
+			finish(answers, waste)
+			return
+		}
+		go func() {
+			s.hideFencedAnswers(ctx, answers)
+			finish(answers, waste)
+		}()
+	}), true
 }
 
 // CancelTransfers implements pollard.v1.LedgerService.

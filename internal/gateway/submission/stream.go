@@ -11,6 +11,7 @@ import (
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
+	"github.com/pollard-pay/pollard/internal/gateway/auth"
 	"github.com/pollard-pay/pollard/internal/gateway/convert"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/platform/rpc"
@@ -116,7 +117,8 @@ func (s *submitStream) stopIntake(cause error) {
 func (s *submitStream) receiveBatches(ctx context.Context) error {
 	for {
 		admission.ReleaseData(ctx)
-		admission.DelayWaste(ctx, s.takeWaste())
+		admission.ChargeWaste(ctx, s.takeWaste())
+		admission.WaitForDelay(ctx)
 		if err := admission.WaitForMemory(ctx); err != nil {
 			return err
 		}
@@ -132,7 +134,7 @@ func (s *submitStream) receiveBatches(ctx context.Context) error {
 			return err
 		}
 		parse := s.service.newTransferParser(ctx, request.GetTransfers())
-		parsed, operations := admitBatch(ctx, s.service, request.GetTransfers(), parse, request.GetOmitKeys())
+		parsed, operations := admitBatch(ctx, s.service, request.GetTransfers(), parse, auth.ConfirmCaller(ctx, s.service.ledger), request.GetOmitKeys())
 		current := &streamBatch{Batch: parsed, id: request.GetBatchId(), omitKeys: request.GetOmitKeys()}
 		if len(current.Refusals) > 0 {
 			s.queueGroup(ctx, current, nil, tally{len(current.Refusals), admission.Waste{RefusedCount: len(current.Refusals)}})

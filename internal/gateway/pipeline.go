@@ -1,0 +1,138 @@
+package gateway
+
+import (
+	"errors"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/gateway/admission"
+	"github.com/pollard-pay/pollard/internal/gateway/auth"
+	"github.com/pollard-pay/pollard/internal/gateway/framing"
+	"github.com/pollard-pay/pollard/internal/platform/callserver"
+	"github.com/pollard-pay/pollard/internal/platform/rpc"
+)
+
+// serverLoop is the part of *callserver.Loop that a pipeline uses.
+type serverLoop interface {
+	Now() time.Time
+	Post(task func())
+}
+
+// serverCall is the part of *callserver.Call that a pipeline uses.
+type serverCall interface {
+	IsExcess() bool
+	MarkAuthenticated()
+	ReadBody(callserver.Receiver)
+	DropBody()
+	SetDeadline(time.Time)
+	Respond(callserver.Response)
+	ServeHTTP(http.Handler)
+}
+
+// pipeline serves the unary calls of LedgerService on one loop of the server. Each is a unaryCall that moves through callbacks:
+//
+//	headers -> token -> admission -> body -> decoding -> the node's loops -> encoding -> response
+//
+// It applies the same rules as the interceptor of Connect's handlers, which are in call_rules.go. Those handlers get the streams,
+// the other services, and each call that is relayed, malformed, or has a token that the node has not seen. All fields belong
+// to the loop. See journal/call-pipeline.md.
+type pipeline struct {
+	gateway  *Gateway
+	loop     serverLoop
+	fallback http.Handler
+
+	// openCalls has each call at its openIndex, until its release.
+	openCalls []*unaryCall
+	errors    framing.ErrorCache
+	// buffer holds the encoding of one response.
+	buffer []byte
+}
+
+// pipelineSet has the pipelines of all loops.
+type pipelineSet struct {
+	mutex     sync.Mutex
+	pipelines []*pipeline
+}
+
+// NewHandler returns the callserver.Options.NewHandler of the public ports. fallback must pass the API's paths to g.ServeHTTP.
+func (g *Gateway) NewHandler(fallback http.Handler) func(*callserver.Loop) callserver.Handler {
+	return func(loop *callserver.Loop) callserver.Handler { return g.newPipeline(loop, fallback) }
+}
+
+func (g *Gateway) newPipeline(loop serverLoop, fallback http.Handler) *pipeline {
+	p := &pipeline{gateway: g, loop: loop, fallback: fallback}
+	g.pipelines.mutex.Lock()
+	defer g.pipelines.mutex.Unlock()
+	g.pipelines.pipelines = append(g.pipelines.pipelines, p)
+	return p
+}
+
+// reviewOpenCalls follows the end of a token and the start of a drain.
+func (s *pipelineSet) reviewOpenCalls() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, p := range s.pipelines {
+		p.loop.Post(p.reviewOpenCalls)
+	}
+}
+
+func (p *pipeline) reviewOpenCalls() {
+	isDraining := p.gateway.draining.Err() != nil
+	for _, c := range p.openCalls {
+		if c.caller != nil && c.caller.GetEndCause() != nil || isDraining && c.state == stateDelayed {
+			c.interrupt()
+		}
+	}
+}
+
+// StartCall implements callserver.Handler.
+func (p *pipeline) StartCall(call *callserver.Call) {
+	methodPolicy := p.gateway.policies[call.Path]
+	request, isSupported := framing.ParseRequest(call.Header, call.ProtoMajor)
+	if call.Method == http.MethodPost && isSupported && methodPolicy != nil && methodPolicy.usesPipeline {
+		p.startUnaryCall(call, methodPolicy, &request, call.ContentLength)
+	} else {
+		call.ServeHTTP(p.fallback)
+	}
+}
+
+// FinishBatch implements callserver.Handler. The node batches the submissions and reads of all loops by itself.
+func (*pipeline) FinishBatch() {}
+
+func (p *pipeline) startUnaryCall(call serverCall, methodPolicy *policy, request *framing.Request, contentLength int64) {
+	g := p.gateway
+	caller, err := g.authorizeCaller(methodPolicy.method, methodPolicy.scopes, call, func() (*auth.Caller, error) {
+		return g.authenticator.IdentifyCaller(request.Authorization)
+	})
+	if errors.Is(err, auth.ErrUnseenToken) || g.relay.IsRelaying() {
+		call.ServeHTTP(p.fallback)
+		return
+	}
+	c := &unaryCall{
+		pipeline: p, transport: call, policy: methodPolicy, protocol: request.Protocol, startTime: p.loop.Now(), announcedBytes: max(contentLength, 0),
+		mayBeReplay: request.Replay == rpc.ReplayPossible, openIndex: len(p.openCalls),
+	}
+	p.openCalls = append(p.openCalls, c)
+	g.admission.InitCall(&c.admission)
+	if request.Timeout > 0 {
+		c.deadline = c.startTime.Add(request.Timeout)
+	}
+	call.ReadBody(c)
+	if err == nil {
+		c.caller = caller
+		err = c.admission.AdmitInline(admission.Token{Name: caller.Name, RateLimit: caller.RateLimit}, methodPolicy.class, request.HeaderBytes)
+	}
+	if err != nil {
+		c.refuse(err)
+		return
+	}
+	c.isAdmitted = true
+	c.ReserveBody(0)
+}
+
+func (p *pipeline) removeCall(c *unaryCall) {
+	last := len(p.openCalls) - 1
+	p.openCalls[c.openIndex], p.openCalls[last].openIndex = p.openCalls[last], c.openIndex
+	p.openCalls[last], p.openCalls = nil, p.openCalls[:last]
+}

@@ -1,0 +1,88 @@
+package submission
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/gateway/admission"
+	"github.com/pollard-pay/pollard/internal/gateway/auth"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/platform/rpc"
+)
+
+// Collector gathers the answers of one unary call. Its owner must call Stop after Timeout, and when the call's context ends.
+type Collector struct {
+	// Timeout ends before the caller's deadline. The node answers within it, unless one of its loops is blocked.
+	Timeout time.Duration
+
+	mutex sync.Mutex
+	// done is nil once it has been called. answers and waste then belong to it.
+	done      func([]receipt.Receipt, admission.Waste)
+	answers   []receipt.Receipt
+	openCount int
+	waste     admission.Waste
+}
+
+// startCollector submits operations. It calls done once, on any goroutine, with an answer for each.
+func (s *Service) startCollector(ctx context.Context, operations []block.Operation, wait receipt.Wait, done func([]receipt.Receipt, admission.Waste)) *Collector {
+	answers := make([]receipt.Receipt, len(operations))
+	for index := range operations {
+		answers[index] = receipt.Receipt{Status: receipt.StatusUnknown, Shard: operations[index].Shard(s.ledger.ShardCount)}
+	}
+	timeout, margin := defaultSubmitTimeout, rpc.MaxDeadlineMargin
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = rpc.ComputeTimeout(ctx, maxSubmitTimeout)
+		margin = min(margin, time.Until(deadline)-timeout)
+	}
+	c := &Collector{Timeout: timeout + margin/4, done: done, answers: answers, openCount: len(operations)}
+	options := newOptions(ctx, wait, timeout)
+	if operations[0].Kind == block.KindCancel && auth.GetCaller(ctx).HasScope(auth.ScopeAccountControl) {
+		options.TreasuryOnly = false // The token may force a debit of any account, so it may also cancel one.
+	}
+	s.submitOperations(ctx, operations, options, c.recordUpdates)
+	return c
+}
+
+func (c *Collector) recordUpdates(updates []receipt.Update, counts tally) {
+	c.mutex.Lock()
+	if c.done != nil {
+		for index := range updates {
+			c.answers[updates[index].Index] = updates[index].Receipt
+		}
+		c.waste.Add(counts.waste)
+		c.openCount -= counts.lastCount
+	}
+	isComplete := c.openCount == 0
+	c.mutex.Unlock()
+	if isComplete {
+		c.Stop()
+	}
+}
+
+// Stop ends the call with the answers so far. The others are unknown. It never blocks, and may be repeated.
+func (c *Collector) Stop() {
+	c.mutex.Lock()
+	done := c.done
+	c.done = nil
+	c.mutex.Unlock()
+	if done != nil {
+		done(c.answers, c.waste)
+	}
+}
+
+// collectAnswers submits operations and returns their answers before the caller's deadline.
+func (s *Service) collectAnswers(ctx context.Context, operations []block.Operation, wait receipt.Wait) ([]receipt.Receipt, admission.Waste) {
+	complete := make(chan struct{})
+	c := s.startCollector(ctx, operations, wait, func([]receipt.Receipt, admission.Waste) { close(complete) })
+	timer := time.NewTimer(c.Timeout)
+	defer timer.Stop()
+	select {
+	case <-complete:
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	c.Stop()
+	return c.answers, c.waste
+}
