@@ -57,7 +57,7 @@ func (s *Service) ExportAccounts(ctx context.Context, request *pollardv1.ExportA
 	return e.flush(ctx)
 }
 
-// exporter lists the accounts in order of ID: generation by generation, and within one by interleaving the shards.
+// exporter lists the accounts in order of ID: by generation and asset, and within those by interleaving the shards.
 // A window is the same range of account indexes on every shard.
 type exporter struct {
 	service    *Service
@@ -76,7 +76,7 @@ func (e *exporter) reserveWindow(ctx context.Context, shards []chain.ShardStatus
 	e.windowSize = uint64(min(max(maxAccountCount/int64(max(len(shards), 1)), 1), query.MaxRangeAccounts))
 	var accountCount uint64
 	for _, shard := range shards {
-		accountCount += min(shard.AccountCount, e.windowSize)
+		accountCount += min(max(shard.CountAccounts(), block.SystemAccountsPerAsset), e.windowSize)
 	}
 	return admission.Reserve(ctx, int64(accountCount*windowAccountBytes+min(accountCount, admission.MaxBatchSize)*responseAccountBytes))
 }
@@ -89,7 +89,7 @@ func (e *exporter) sendGeneration(ctx context.Context) error {
 	case e.firstID.Generation(shardCount) == e.accounts.Generation:
 		e.index = max(e.index, e.firstID.Index(shardCount))
 	}
-	for {
+	for e.index < slices.Max(e.accounts.EndIndexes) {
 		end := e.index + e.windowSize
 		ranges, err := e.readWindow(ctx)
 		if err != nil {
@@ -104,9 +104,10 @@ func (e *exporter) sendGeneration(ctx context.Context) error {
 			}
 		}
 		if e.index != end {
-			return nil
+			break
 		}
 	}
+	return nil
 }
 
 type shardRange struct {
@@ -159,6 +160,10 @@ func (e *exporter) fillResponse(ctx context.Context, ranges []*shardRange) ([]*s
 }
 
 func (e *exporter) addAccount(account *query.AccountResult) {
+	// An empty system account is left out, so a ledger that has diverted nothing exports only the accounts that it created.
+	if account.Balance == 0 && account.ID.IsSystem(e.service.ledger.ShardCount) {
+		return
+	}
 	response := e.response
 	if e.isCompact {
 		response.Ids, response.Balances = append(response.Ids, uint64(account.ID)), append(response.Balances, account.Balance)

@@ -84,3 +84,9 @@ func (id AccountID) Asset(shardCount int) AssetID {
 func (id AccountID) IsSystem(shardCount int) bool {
 	return !id.isBelowSystemAccounts(shardCount) && IsSystemIndex((uint64(id)-1)/uint64(shardCount))
 }
+
+// HasOnlyGenesisAccounts is a quick test that most operations pass. If it is true, the operation names no system account and no
+// account of another asset than GenesisAsset.
+func (o *Operation) HasOnlyGenesisAccounts(shardCount int) bool {
+	return max(o.From, o.To).isBelowSystemAccounts(shardCount) && (o.Details == nil || len(o.Details.Legs) == 0)
+}

@@ -98,17 +98,20 @@ func TestUnknownSectionsAreRefused(t *testing.T) {
 		}
 	}
 	header := (&Header{Format: Format5}).AppendEncoding(nil)
-	header[len(header)-1] = 1
-	reader := codec.NewReader(header)
-	new(Header).Decode(reader)
-	if reader.Finish() == nil {
-		t.Error("Decode accepted a header with a section")
+	for _, sections := range [][]byte{
+		{1}, {1, 9, 0}, {1, 1, 0}, {1, 1, 4, 0, 1, 1, 1}, {1, 1, 4, MaxAssetCount, 1, 1, 1}, {1, 1, 8, 2, 1, 1, 1, 2, 1, 1, 1}, {2, 1, 4, 1, 1, 1, 1, 1, 4, 2, 1, 1, 1},
+	} {
+		reader := codec.NewReader(append(header[:len(header)-1], sections...))
+		new(Header).Decode(reader)
+		if reader.Finish() == nil {
+			t.Errorf("Decode accepted a header with the sections %v", sections)
+		}
 	}
 }
 
 func TestHeaderHashCoversEveryField(t *testing.T) {
 	for _, field := range reflect.VisibleFields(reflect.TypeFor[Header]()) {
-		header := Header{Format: Format3}
+		header := Header{Format: NewestFormat}
 		value := reflect.ValueOf(&header).Elem().FieldByIndex(field.Index)
 		if value.Kind() == reflect.Array {
 			value = value.Index(0)
@@ -118,7 +121,7 @@ func TestHeaderHashCoversEveryField(t *testing.T) {
 		} else {
 			value.Set(reflect.ValueOf(1).Convert(value.Type()))
 		}
-		if header.Hash() == (&Header{Format: Format3}).Hash() {
+		if header.Hash() == (&Header{Format: NewestFormat}).Hash() {
 			t.Errorf("hash does not depend on %s", field.Name)
 		}
 	}

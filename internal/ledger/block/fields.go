@@ -14,6 +14,8 @@ type RequestFields struct {
 	AccountCode uint16
 	// FreezeCause selects the freeze to start or to end.
 	FreezeCause uint8
+	// Asset is that of a new account.
+	Asset AssetID
 }
 
 // ResolvedFields holds the tagged fields that the shard determines. They are zero in a request.
@@ -63,6 +65,10 @@ var fieldTable = fieldSpecs[Fields]{
 	{
 		tag: 8, name: "max_balance", limit: math.MaxUint64, kinds: 1 << KindSetLimits, audience: audiencePayer,
 		getPointer: func(f *Fields) any { return &f.MaxBalance },
+	},
+	{
+		tag: 20, name: "asset", limit: MaxAssetCount - 1, kinds: 1 << KindCreateAccount, audience: audiencePayer,
+		getPointer: func(f *Fields) any { return &f.Asset },
 	},
 }
 

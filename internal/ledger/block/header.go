@@ -14,11 +14,12 @@ const (
 )
 
 // MaxEntryBytes bounds an encoded entry.
-const MaxEntryBytes = EntryBytes + 2*binary.MaxVarintLen64 + maxClosuresBytes
+const MaxEntryBytes = EntryBytes + 2*binary.MaxVarintLen64 + maxClosuresBytes + maxSectionsBytes
 
 const maxClosuresBytes = MaxWeight * binary.MaxVarintLen32
 
-// Header is what a proof covers and the orderers check. Counts and totals are those after the block.
+// Header is what a proof covers and the orderers check. Counts and totals are those after the block. AccountCount,
+// TotalMoney and TotalDebt describe GenesisAsset.
 type Header struct {
 	ChainID        Hash
 	ParentHash     Hash // zero in block 1
@@ -40,6 +41,7 @@ type Header struct {
 	Weight       int    // see Body.Weight
 	Format       Format
 	Closures     Closures
+	Assets       AssetChanges // needs Format5
 }
 
 // Closures lists the indexes of the accounts that a block closed, as varints. The header carries them to
@@ -49,11 +51,11 @@ type Closures string
 // VisitIndexes calls visit for each account index. It stops at a malformed one, which Decode refuses.
 func (c Closures) VisitIndexes(visit func(index uint64)) { _ = c.decodeIndexes(visit) }
 
-// CheckIndexes returns an error unless every index is below accountCount.
-func (c Closures) CheckIndexes(accountCount uint64) (err error) {
+// CheckIndexes returns an error unless every index is that of a created account.
+func (c Closures) CheckIndexes(assets ShardAssets) (err error) {
 	c.VisitIndexes(func(index uint64) {
-		if index >= accountCount {
-			err = fmt.Errorf("closed account index is %d, expected one below %d", index, accountCount)
+		if !assets.HasIndex(index) {
+			err = fmt.Errorf("closed account index is %d, but its asset has %d accounts", index, assets.Get(GetIndexAsset(index)).AccountCount)
 		}
 	})
 	return err
@@ -102,7 +104,7 @@ func (h *Header) AppendEncoding(buffer []byte) []byte {
 	}
 	buffer = codec.AppendString(binary.AppendUvarint(buffer, h.TotalDebt), string(h.Closures))
 	if h.Format >= Format5 {
-		buffer = append(buffer, 0) // The number of tagged sections. No tag is defined: see journal/state-layout.md.
+		buffer = h.appendSections(buffer)
 	}
 	return buffer
 }
@@ -124,7 +126,7 @@ func (h *Header) decodeFields(reader *codec.Reader) {
 	h.Shard, h.Weight = ShardID(shard), int(weight)
 	h.Epoch, h.Number, h.Timestamp = Epoch(readUint64(reader)), Number(readUint64(reader)), Timestamp(readUint64(reader))
 	h.AccountCount, h.TotalMoney, h.InboxCursor = readUint64(reader), readUint64(reader), readUint64(reader)
-	h.TotalDebt, h.Closures = 0, ""
+	h.TotalDebt, h.Closures, h.Assets = 0, "", ""
 	if h.Format >= Format3 {
 		h.TotalDebt, h.Closures = reader.ReadUvarint(), Closures(reader.ReadBytes("closure bytes", maxClosuresBytes))
 		if err := h.Closures.decodeIndexes(func(uint64) {}); err != nil {
@@ -132,7 +134,7 @@ func (h *Header) decodeFields(reader *codec.Reader) {
 		}
 	}
 	if h.Format >= Format5 {
-		reader.ReadBounded("header section count", 0)
+		h.readSections(reader)
 	}
 }
 

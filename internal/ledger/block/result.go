@@ -39,6 +39,10 @@ const (
 	// ResultExcessRepayment means that a forced payment exceeds the debt of its payee, a closed account of the same shard. It
 	// needs Format5.
 	ResultExcessRepayment
+	// ResultAssetMismatch means that a payee has another asset than the payer. It needs Format5.
+	ResultAssetMismatch
+	// ResultAccountRangeFull means that the shard has AssetID.GetMaxAccountCount accounts of the new account's asset. It needs Format5.
+	ResultAccountRangeFull
 	// ResultCount is the number of values.
 	ResultCount
 )
@@ -47,6 +51,7 @@ var resultNames = [ResultCount]string{
 	"ok", "insufficient_funds", "account_frozen", "expired", "cancelled", "hold_not_open",
 	"exceeds_hold", "payment_not_found", "exceeds_payment", "exceeds_debit_limit", "exceeds_debt_limit",
 	"linked_operation_failed", "account_closed", "account_not_empty", "unknown_account", "account_closed",
+	"asset_mismatch", "account_range_full",
 }
 
 func (r Result) String() string { return resultNames[r] }

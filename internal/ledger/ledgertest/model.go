@@ -13,6 +13,7 @@ import (
 type Account struct {
 	state.Account
 	Incoming uint64
+	Asset    block.AssetID
 }
 
 func (a *Account) addNet(amount int64) {
@@ -71,6 +72,8 @@ func (m *model) decideResult(operation *block.Operation) block.Result {
 		return block.ResultExpired
 	case operation.GetDetails().Resolved.UnknownPayee != 0:
 		return block.ResultUnknownPayee
+	case m.hasForeignPayee(operation):
+		return block.ResultAssetMismatch
 	case kind == block.KindExpireHold && isOpen && m.isExpired(&hold), kind == block.KindVoid && isOpen && !m.isExpired(&hold):
 		return block.ResultOK
 	case kind == block.KindExpireHold, kind == block.KindVoid, kind == block.KindCapture && (!isOpen || m.isExpired(&hold)):
@@ -115,11 +118,11 @@ func (m *model) decideDebt(payer block.AccountID, amount uint64) block.Result {
 		if id == payer {
 			account.addNet(-int64(amount))
 		}
-		if id.Shard(m.shardCount) == payer.Shard(m.shardCount) {
+		if id.Shard(m.shardCount) == payer.Shard(m.shardCount) && account.Asset == block.GenesisAsset {
 			debt += account.Overdrawn
 		}
 	}
-	if debt > debtLimit {
+	if debt > debtLimit && m.accounts[payer].Asset == block.GenesisAsset {
 		return block.ResultExceedsDebtLimit
 	}
 	return block.ResultOK
@@ -177,8 +180,8 @@ func (m *model) applyOperation(operation *block.Operation) {
 	case block.KindCloseAccount:
 		m.updateAccount(operation.From, func(a *Account) { a.Closed = true })
 	case block.KindCreateAccount:
-		id := block.NewAccountID(details.Shard, uint64(m.countAccounts(details.Shard)), m.shardCount)
-		m.accounts[id] = Account{Account: state.Account{Treasury: details.Treasury, Code: details.AccountCode}}
+		id := m.getAccountID(details.Shard, details.Asset, m.countAccounts(details.Shard, details.Asset))
+		m.accounts[id] = Account{Asset: details.Asset, Account: state.Account{Treasury: details.Treasury, Code: details.AccountCode}}
 	default:
 	}
 }
@@ -222,13 +225,4 @@ func (m *model) updateAccount(id block.AccountID, update func(*Account)) {
 	account := m.accounts[id]
 	update(&account)
 	m.accounts[id] = account
-}
-
-func (m *model) countAccounts(shard block.ShardID) (count int) {
-	for id := range m.accounts {
-		if id.Shard(m.shardCount) == shard {
-			count++
-		}
-	}
-	return count
 }

@@ -41,12 +41,13 @@ func (g *requestGenerator) generateID() (id block.OperationID) {
 	return id
 }
 
-func (g *requestGenerator) drawAccount(shard block.ShardID) block.AccountID {
-	return block.NewAccountID(shard, uint64(g.draw(g.model.countAccounts(shard))), ShardCount)
-}
-
+// drawPayee seldom returns an account of another asset than that of from.
 func (g *requestGenerator) drawPayee(from block.AccountID) block.AccountID {
-	if to := g.drawAccount(block.ShardID(g.draw(ShardCount))); to != from {
+	asset := g.model.accounts[from].Asset
+	if g.model.format >= block.Format5 && g.draw(40) == 1 {
+		asset = SecondAsset - asset
+	}
+	if to := g.drawAccount(block.ShardID(g.draw(ShardCount)), asset); to != from {
 		return to
 	}
 	return from%AccountCount + 1
@@ -77,7 +78,7 @@ func (g *requestGenerator) addLegs(request *block.Operation) {
 
 func (g *requestGenerator) generateRequest(shard block.ShardID, kinds []block.Kind) *block.Operation {
 	details := new(block.Details)
-	request := &block.Operation{ID: g.generateID(), From: g.drawAccount(shard), Kind: kinds[g.draw(len(kinds))], Details: details}
+	request := &block.Operation{ID: g.generateID(), From: g.drawAccount(shard, g.drawAsset(5)), Kind: kinds[g.draw(len(kinds))], Details: details}
 	if request.NeedsFormat5() && g.model.format < block.Format5 {
 		request.Kind = block.KindTransfer
 	}
@@ -112,6 +113,7 @@ func (g *requestGenerator) generateRequest(shard block.ShardID, kinds []block.Ki
 		request.From, details.Shard, details.ReservedShard = 0, shard, block.ShardID(g.draw(ShardCount))
 	case block.KindCreateAccount:
 		request.From, details.Shard, details.Treasury = 0, shard, g.draw(4) == 1
+		details.Asset = g.drawAsset(2)
 	default:
 		request.Details = nil
 	}

@@ -50,25 +50,32 @@ func (a *Account) getSpendable() uint64 {
 	return funds - min(claims, funds)
 }
 
-// GetAccount returns the account at index, or the zero Account if index is not below AccountCount.
-func (s *State) GetAccount(index uint64) (account Account) {
-	if index >= s.accountCount {
-		return Account{}
+// GetAccount returns the account at index, or the zero Account if there is none.
+func (s *State) GetAccount(index uint64) Account {
+	switch {
+	case index < s.accountCount:
+		return s.readAccount(&s.accounts, index)
+	case index >= block.FirstSystemIndex:
+		return s.getUpperAccount(index)
 	}
-	switch words := readShortWords(s.accounts.getRecordAt(int(index))); {
+	return Account{}
+}
+
+func (s *State) readAccount(array *recordArray, position uint64) (account Account) {
+	switch words := readShortWords(array.getRecordAt(int(position))); {
 	case !words.IsMarker():
 		account.setShort(words[0], words[1])
 	case words.IsLongMarker():
-		account.setLong(s.accounts.long.getRecord(longHandle(words[0])))
+		account.setLong(array.long.getRecord(longHandle(words[0])))
 	default:
 		account = decodeExtension(s.extensions.getRecordAt(int(words[0])))
 	}
 	return account
 }
 
-// hasOnlyShortAccounts reports whether no account has a limit, a debt or a closure.
+// hasOnlyShortAccounts is true only if no account has a limit, a debt or a closure.
 func (s *State) hasOnlyShortAccounts() bool {
-	return s.extensionCount == 0 && s.accounts.long.count == 0
+	return s.extensionCount == 0 && s.accounts.long.count == 0 && len(s.upperRanges) == 0
 }
 
 // accountUpdate is an account that the transition function has read and may write. It is valid until the
@@ -76,6 +83,9 @@ func (s *State) hasOnlyShortAccounts() bool {
 type accountUpdate struct {
 	Account
 	index uint64
+	asset block.AssetID
+	// array has record.
+	array *recordArray
 	// extension is nil unless record has an extension's marker.
 	record, extension []byte
 	// storedBalance and storedOverdrawn are the account's part of the shard's totals.
@@ -85,12 +95,17 @@ type accountUpdate struct {
 // loadAccount requires a zero update. It and storeAccount handle a short record word by word: copies of Account and
 // ShortWords go through the stack, which nearly doubles the time to apply a transfer.
 func (s *State) loadAccount(index uint64, update *accountUpdate) {
-	update.index, update.record = index, s.accounts.accessRecord(uint32(index))
+	update.index = index
+	if index < block.FirstSystemIndex {
+		update.array, update.record = &s.accounts, s.accounts.accessRecord(uint32(index))
+	} else {
+		s.accessUpperRecord(update)
+	}
 	switch first, second := update.readWords(); {
 	case !isMarker(first, second):
 		update.setShort(first, second)
 	case second == longMarker:
-		update.setLong(s.accounts.long.getRecord(longHandle(first)))
+		update.setLong(update.array.long.getRecord(longHandle(first)))
 	default:
 		update.extension = s.extensions.accessRecord(uint32(first))
 		update.Account = decodeExtension(update.extension)
@@ -113,7 +128,7 @@ func (s *State) decodeStored(update *accountUpdate) (account Account) {
 	case !isMarker(first, second):
 		account.setShort(first, second)
 	case second == longMarker:
-		account.setLong(s.accounts.long.getRecord(longHandle(first)))
+		account.setLong(update.array.long.getRecord(longHandle(first)))
 	default:
 		account = decodeExtension(update.extension)
 	}
@@ -128,8 +143,9 @@ func (s *State) storeAccount(update *accountUpdate) {
 	if s.isLinking {
 		s.addAccountUndo(update.index, s.decodeStored(update))
 	}
-	s.totalMoney += update.Balance - update.storedBalance
-	s.totalDebt += update.Overdrawn - update.storedOverdrawn
+	sums := s.getSums(update.asset)
+	sums.totalMoney += update.Balance - update.storedBalance
+	sums.totalDebt += update.Overdrawn - update.storedOverdrawn
 	update.storedBalance, update.storedOverdrawn = update.Balance, update.Overdrawn
 	switch first, second := update.readWords(); {
 	case !isMarker(first, second) && update.IsShort():
@@ -145,12 +161,12 @@ func (s *State) storeAccount(update *accountUpdate) {
 func (s *State) storeLongAccount(update *accountUpdate) {
 	update.extension = nil
 	if update.IsShort() {
-		s.accounts.clearRecord(update.record)
+		update.array.clearRecord(update.record)
 		update.writeShort()
 		return
 	}
 	var buffer [maxLongRecordBytes]byte
-	s.accounts.setLongRecord(update.record, update.AppendLongRecord(buffer[:0]))
+	update.array.setLongRecord(update.record, update.AppendLongRecord(buffer[:0]))
 }
 
 func (s *State) storeExtension(update *accountUpdate) {

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
@@ -60,12 +61,29 @@ func readAccountRanges(reader *codec.Reader, count uint64) (ranges accountRanges
 }
 
 // GetAccountID returns the ID of the account at index.
-func (d *dimensions) GetAccountID(index uint64) block.AccountID {
-	return d.ranges.getGeneration(index).NewAccountID(d.shard, index, d.shardCount)
+func (s *summary) GetAccountID(index uint64) block.AccountID {
+	if index < block.FirstSystemIndex {
+		return s.ranges.getGeneration(index).NewAccountID(s.shard, index, s.shardCount)
+	}
+	number, position := locateUpperIndex(index)
+	return s.getUpperRange(number).generations.getGeneration(position).NewAccountID(s.shard, index, s.shardCount)
 }
 
-// HasAccount reports whether the account exists on this shard.
-func (d *dimensions) HasAccount(id block.AccountID) bool {
-	index := id.Index(d.shardCount)
-	return index < d.accountCount && d.GetAccountID(index) == id
+// HasAccount reports whether the account has been created on this shard. It is false for a system account.
+func (s *summary) HasAccount(id block.AccountID) bool {
+	index := id.Index(s.shardCount)
+	return s.hasIndex(index) && s.GetAccountID(index) == id
+}
+
+func (s *summary) hasIndex(index uint64) bool {
+	return index < s.accountCount || s.GetAssetTotals(block.GetIndexAsset(index)).HasIndex(index)
+}
+
+// findAccount returns the index of a created account or a system account of this shard.
+func (s *summary) findAccount(id block.AccountID) (uint64, error) {
+	index := id.Index(s.shardCount)
+	if !s.hasIndex(index) && !block.IsSystemIndex(index) || s.GetAccountID(index) != id {
+		return 0, fmt.Errorf("account %d does not exist on shard %d", id, s.shard)
+	}
+	return index, nil
 }

@@ -44,10 +44,10 @@ func NewBackgroundBuilder(state *State, chainID block.Hash, epoch block.Epoch, t
 
 func newBuilder(state *State, chainID block.Hash, epoch block.Epoch, tipNumber block.Number, tipHash block.Hash, workerCount int) *Builder {
 	tip := &sealedTip{chainID: chainID, number: tipNumber, hash: tipHash}
-	for position, array := range state.listArrays() {
-		tip.trees[position], array.isRecording = newArrayTree(array, workerCount), true
+	for _, array := range state.listArrays() {
+		tip.trees, array.isRecording = append(tip.trees, newArrayTree(array, workerCount)), true
 	}
-	tip.setSummary(state.summary)
+	tip.setSummary(state.clone())
 	state.expiries = newExpiryIndex()
 	state.visitOpenHolds(state.expiries.addHold)
 	return &Builder{
@@ -317,11 +317,12 @@ func (b *Builder) replayBlock(header *block.Header, encodedBody []byte, needsWit
 // captureBlock makes body, which the state has just executed, the last closed block.
 func (b *Builder) captureBlock(body *block.Body) *ClosedBlock {
 	b.closedNumber, b.closedTimestamp = body.Number, body.Timestamp
-	changes := blockChangesPool.Get().(*blockChanges)
-	for position, array := range b.state.listArrays() {
-		changes[position].takeFrom(array)
+	changes, arrays := blockChangesPool.Get().(*blockChanges), b.state.listArrays()
+	changes.arrays = slices.Grow(changes.arrays[:0], len(arrays))[:len(arrays)]
+	for position, array := range arrays {
+		changes.arrays[position].takeFrom(array)
 	}
-	return &ClosedBlock{Body: body, tip: b.tip, summary: b.state.summary, changes: changes}
+	return &ClosedBlock{Body: body, tip: b.tip, summary: b.state.clone(), changes: changes}
 }
 
 func (b *Builder) addWeight(weight int) {

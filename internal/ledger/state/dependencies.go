@@ -101,7 +101,7 @@ func (b *Builder) dependsOnFunds(group []block.Operation, index int) bool {
 
 // mayExceedDebtLimit reports whether the debits of group could take the shard's debt above its limit.
 func (b *Builder) mayExceedDebtLimit(group []block.Operation) bool {
-	debt := b.state.totalDebt
+	var addedDebts [block.MaxAssetCount]uint64
 	for index := range group {
 		operation := &group[index]
 		amount := b.getDebitAmount(operation)
@@ -115,7 +115,9 @@ func (b *Builder) mayExceedDebtLimit(group []block.Operation) bool {
 			}
 		}
 		if amount > balance {
-			if debt += amount - balance; debt > b.state.settings.DebtLimit {
+			asset := operation.From.Asset(b.state.shardCount)
+			addedDebts[asset] += amount - balance
+			if b.state.GetAssetTotals(asset).Debt+addedDebts[asset] > b.state.getDebtLimit(asset) {
 				return true
 			}
 		}

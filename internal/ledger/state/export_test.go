@@ -32,3 +32,18 @@ func (b *Builder) ResetInboxHeight() { b.state.inboxHeight = 0 }
 
 // ShiftTimestamp lets a test play an executor that runs operations at another time than its block's.
 func (b *Builder) ShiftTimestamp(micros int64) { b.state.timestamp += block.Timestamp(micros) }
+
+// FillRange makes the summary claim that the range of asset, which must exist, is full.
+func (b *Builder) FillRange(asset block.AssetID) {
+	b.state.upperRanges[asset].accountCount = asset.GetMaxAccountCount()
+}
+
+// ForgeNewRange returns a witness in which the first account of its last array, which the block adds, starts with balance.
+func ForgeNewRange(encodedWitness []byte, balance uint64) ([]byte, error) {
+	proof, err := decodeWitness(encodedWitness)
+	if err != nil {
+		return nil, err
+	}
+	ShortWords{balance}.write(proof.proofs[len(proof.proofs)-1].records)
+	return proof.encode(), nil
+}

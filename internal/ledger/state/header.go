@@ -47,8 +47,8 @@ func BuildOutbox(body *block.Body, shardCount int) (block.Outbox, error) {
 }
 
 // completeHeader fills in every field of header but ChainID, ParentHash and the two state roots,
-// for a body that the state has just executed. It returns the block's outbox.
-func (s *summary) completeHeader(header *block.Header, body *block.Body, encodedBody []byte) (block.Outbox, error) {
+// for a body that the state has just executed, and that started from previous. It returns the block's outbox.
+func (s *summary) completeHeader(header *block.Header, previous *summary, body *block.Body, encodedBody []byte) (block.Outbox, error) {
 	outbox, err := BuildOutbox(body, s.shardCount)
 	if err != nil {
 		return nil, err
@@ -59,6 +59,7 @@ func (s *summary) completeHeader(header *block.Header, body *block.Body, encoded
 	header.Shard, header.Epoch, header.Number, header.Timestamp = body.Shard, body.Epoch, body.Number, body.Timestamp
 	header.Weight = body.Weight()
 	header.AccountCount, header.TotalMoney, header.TotalDebt = s.accountCount, s.totalMoney, s.totalDebt
+	header.Assets = s.ListAssets().ListChangesFrom(previous.ListAssets())
 	header.Closures = body.ListClosures(s.shardCount)
 	header.InboxCursor, header.InboxHash = s.inboxCursor, s.inboxHash
 	return outbox, nil

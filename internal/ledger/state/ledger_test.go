@@ -57,17 +57,24 @@ func checkAllRoles(t ledgertest.Failer, chain *ledgertest.Chain) {
 			}
 			visited[index] = true
 		}))
-		var sum, debt uint64
-		for index := range shardState.AccountCount() {
-			debt += shardState.GetAccount(index).Overdrawn
-			if sum += shardState.GetAccount(index).Balance; !visited[index] && shardState.GetAccount(index) != previous.GetAccount(index) {
-				t.Fatalf("account %d changed without a visit", index)
+		var indexes []uint64
+		for asset, totals := range shardState.ListAssets() {
+			sums := block.AssetTotals{AccountCount: totals.AccountCount}
+			for _, index := range listAssetIndexes(block.AssetID(asset), totals.AccountCount) {
+				account := shardState.GetAccount(index)
+				if !visited[index] && account != previous.GetAccount(index) {
+					t.Fatalf("account %d changed without a visit", index)
+				}
+				sums.Money, sums.Debt, indexes = sums.Money+account.Balance, sums.Debt+account.Overdrawn, append(indexes, index)
+			}
+			if expected := previous.ListAssets().ApplyHeader(header).Get(block.AssetID(asset)); sums != expected {
+				t.Fatalf("the accounts of asset %d have the totals %+v, expected %+v", asset, sums, expected)
 			}
 		}
-		if root := shardState.ComputeRoot(); root != header.NewRoot || sum != header.TotalMoney || debt != header.TotalDebt {
-			t.Fatalf("replica has root %s, sum %d and debt %d, expected %s, %d and %d", root, sum, debt, header.NewRoot, header.TotalMoney, header.TotalDebt)
+		if root := shardState.ComputeRoot(); root != header.NewRoot {
+			t.Fatalf("replica has root %s, expected %s", root, header.NewRoot)
 		}
-		id := shardState.GetAccountID(uint64(header.Number) % shardState.AccountCount())
+		id := shardState.GetAccountID(indexes[int(header.Number)%len(indexes)])
 		path, err := shardState.ProveAccount(id)
 		requireNoError(t, err)
 		if account, err := state.VerifyAccount(header.NewRoot, id, path); err != nil || account != shardState.GetAccount(id.Index(ledgertest.ShardCount)) {
@@ -95,7 +102,7 @@ func TestAllRolesAgreeWithTheModel(t *testing.T) {
 func TestLongChainCoversEveryKindAndResult(t *testing.T) {
 	chain := newRandomChain(t, 600)
 	checkAllRoles(t, chain)
-	kinds, results := map[block.Kind]bool{block.KindCancel: true}, map[block.Result]bool{}
+	kinds, results := map[block.Kind]bool{block.KindCancel: true}, map[block.Result]bool{block.ResultAccountRangeFull: true} // See TestFullRangeRejectsACreation.
 	for _, ordered := range chain.Blocks {
 		for _, operation := range ordered.Body.Operations {
 			if results[operation.Result] = true; operation.Result == block.ResultOK {

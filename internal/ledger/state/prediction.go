@@ -51,8 +51,11 @@ func (b *Builder) IsRejectedIn(ordered OrderedState, group []block.Operation, ex
 
 // forkState returns a copy-on-access view of base with the open block's time and settings.
 func (b *Builder) forkState(base *State) *State {
-	fork := &State{summary: base.summary, generation: b.state.generation, settings: b.state.settings, lateDebits: b.lateDebits}
+	fork := &State{summary: base.clone(), generation: b.state.generation, settings: b.state.settings, lateDebits: b.lateDebits}
 	fork.timestamp = b.state.timestamp
+	for range base.upperArrays {
+		fork.upperArrays = append(fork.upperArrays, new(recordArray))
+	}
 	baseArrays := base.listArrays()
 	for position, array := range fork.listArrays() {
 		array.leafFormat, array.base = baseArrays[position].leafFormat, baseArrays[position]

@@ -68,7 +68,7 @@ type recordChanges struct {
 }
 
 // blockChanges is one block's effect on a state's arrays.
-type blockChanges [arrayCount]recordChanges
+type blockChanges struct{ arrays []recordChanges }
 
 var blockChangesPool = sync.Pool{New: func() any { return new(blockChanges) }}
 

@@ -6,14 +6,18 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/merkle"
 )
 
 // saltBytes is the size of the salt that follows the record in its leaf.
 const saltBytes = aes.BlockSize
 
-// extensionSaltDomain keeps the salts of extensions apart from those of accounts.
-const extensionSaltDomain = 1 << 32
+// The upper half of a domain keeps the salts of the arrays apart. It is 0 for the genesis asset's accounts.
+const (
+	extensionSaltDomain  = 1
+	firstUpperSaltDomain = 2
+)
 
 // SaltKey is the chain's secret from which each account's salt is derived. Without it, a hash of the
 // state cannot confirm a guessed balance. See journal/evidence-privacy.md.
@@ -30,16 +34,16 @@ func ParseSaltKey(encoded []byte) (SaltKey, error) {
 // saltGenerator derives the salts of one array. It is safe for concurrent use.
 type saltGenerator struct {
 	cipher cipher.Block
-	// domain is the shard, with extensionSaltDomain for extensions.
+	// domain has the array's domain above the shard.
 	domain uint64
 }
 
-func newSaltGenerator(key SaltKey, domain uint64) *saltGenerator {
+func newSaltGenerator(key SaltKey, arrayDomain int, shard block.ShardID) *saltGenerator {
 	blockCipher, err := aes.NewCipher(key[:])
 	if err != nil {
 		panic(fmt.Sprintf("salt key of %d bytes: %v", len(key), err))
 	}
-	return &saltGenerator{cipher: blockCipher, domain: domain}
+	return &saltGenerator{cipher: blockCipher, domain: uint64(arrayDomain)<<32 | uint64(shard)}
 }
 
 // writeSalts puts AES(key, domain ‖ index) at offset into the leaf of each of indexes.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/merkle"
 	"github.com/pollard-pay/pollard/internal/platform/parallel"
 )
 
@@ -36,16 +37,16 @@ type sealedTip struct {
 	number     block.Number
 	hash, root block.Hash
 	summary    summary
-	trees      [arrayCount]*arrayTree
+	trees      []*arrayTree
 }
 
 // setSummary requires that the trees are those of the same state.
 func (t *sealedTip) setSummary(fields summary) {
-	var roots arrayRoots
+	roots := make([]merkle.Hash, len(t.trees))
 	for position, tree := range t.trees {
 		roots[position] = tree.Root()
 	}
-	t.summary, t.root = fields, fields.combineRoots(&roots)
+	t.summary, t.root = fields, fields.combineRoots(roots)
 }
 
 // Seal computes the block's header and witness. The blocks of one Builder must be sealed one at a time and
@@ -75,11 +76,15 @@ func (c *ClosedBlock) extendTip(encodedBody []byte) (*SealedBlock, *witness, err
 	}
 	err := parallel.ForEach(2, workerCount, func(part int) (err error) {
 		if part == 0 {
-			outbox, err = c.summary.completeHeader(&header, c.Body, encodedBody)
+			outbox, err = c.summary.completeHeader(&header, &tip.summary, c.Body, encodedBody)
 			return err
 		}
-		for position, tree := range tip.trees {
-			proof.proofs[position] = c.changes[position].updateTree(tree)
+		for position := range c.changes.arrays {
+			changes := &c.changes.arrays[position]
+			if position == len(tip.trees) {
+				tip.trees = append(tip.trees, newArrayTree(&recordArray{leafFormat: changes.leafFormat}, 1))
+			}
+			proof.proofs = append(proof.proofs, changes.updateTree(tip.trees[position]))
 		}
 		return nil
 	})

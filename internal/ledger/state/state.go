@@ -18,8 +18,8 @@ const (
 
 	holdBytes = merkle.LeafBytes
 
-	// MaxAccountCount limits the accounts of one shard.
-	MaxAccountCount = merkle.MaxLeafCount
+	// MaxAccountCount limits the genesis asset's accounts on one shard.
+	MaxAccountCount = block.FirstSystemIndex
 )
 
 // State is the state of one shard, as flat arrays without a tree. Any number of goroutines may use
@@ -30,6 +30,8 @@ type State struct {
 	holds    recordArray
 	// extensions grows only before Format5; see account_records.go.
 	extensions recordArray
+	// upperArrays has the accounts of each of upperRanges. A prover's state starts with the arrays of the ranges that its block adds.
+	upperArrays []*recordArray
 
 	// generation, settings and lateDebits are those of the block that is being executed.
 	generation block.Generation
@@ -66,24 +68,24 @@ func NewState(saltKey SaltKey, shard block.ShardID, shardCount int, accountCount
 	return s
 }
 
-// assembleState takes ownership of the encoded records.
+// assembleState takes ownership of fields and the encoded records. The result has no upper arrays.
 func assembleState(fields summary, accounts, holds, extensions []byte) *State {
 	s := &State{summary: fields}
 	s.accounts.records, s.holds.records, s.extensions.records = accounts, holds, extensions
-	s.accounts.leafFormat = leafFormat{recordBytes: accountBytes, longWordCount: accountWordCount, salts: newSaltGenerator(s.saltKey, uint64(s.shard))}
+	s.accounts.leafFormat = leafFormat{recordBytes: accountBytes, longWordCount: accountWordCount, salts: newSaltGenerator(s.saltKey, 0, s.shard)}
 	s.holds.leafFormat = leafFormat{recordBytes: holdBytes, markerOffset: holdMarkerOffset, longWordCount: holdWordCount}
-	s.extensions.leafFormat = leafFormat{recordBytes: extensionBytes, salts: newSaltGenerator(s.saltKey, extensionSaltDomain|uint64(s.shard))}
+	s.extensions.leafFormat = leafFormat{recordBytes: extensionBytes, salts: newSaltGenerator(s.saltKey, extensionSaltDomain, s.shard)}
 	return s
 }
 
-// arrayCount is the number of a state's arrays. Each has a Merkle tree.
-const arrayCount = 3
+// fixedArrayCount is the number of a state's arrays before upperArrays. Each array has a Merkle tree.
+const fixedArrayCount = 3
 
-var arrayNames = [arrayCount]string{"accounts", "holds", "extensions"}
+var arrayNames = [fixedArrayCount]string{"accounts", "holds", "extensions"}
 
 // listArrays gives the order of the arrays in every encoding and list.
-func (s *State) listArrays() [arrayCount]*recordArray {
-	return [...]*recordArray{&s.accounts, &s.holds, &s.extensions}
+func (s *State) listArrays() []*recordArray {
+	return append([]*recordArray{&s.accounts, &s.holds, &s.extensions}, s.upperArrays...)
 }
 
 // Clone returns an independent copy.
@@ -99,9 +101,13 @@ func NewCloneBuffer(accountCount uint64) CloneBuffer {
 
 // CloneInto is Clone, and takes ownership of buffer.
 func (s *State) CloneInto(buffer CloneBuffer) *State {
-	clone := assembleState(s.summary, cloneArray(buffer, s.accounts.records), cloneArray(nil, s.holds.records), cloneArray(nil, s.extensions.records))
+	clone := assembleState(s.clone(), cloneArray(buffer, s.accounts.records), cloneArray(nil, s.holds.records), cloneArray(nil, s.extensions.records))
+	for _, source := range s.upperArrays {
+		clone.addUpperArray().records = cloneArray(nil, source.records)
+	}
+	sources := s.listArrays()
 	for position, array := range clone.listArrays() {
-		array.long = s.listArrays()[position].long.clone()
+		array.long = sources[position].long.clone()
 	}
 	return clone
 }
@@ -110,12 +116,13 @@ func (s *State) CloneInto(buffer CloneBuffer) *State {
 func (s *State) SaltKey() SaltKey { return s.saltKey }
 
 // ComputeRoot hashes the whole state.
-func (s *State) ComputeRoot() block.Hash {
-	var roots arrayRoots
-	for position, array := range s.listArrays() {
-		roots[position] = merkle.ComputeRoot(array)
+func (s *State) ComputeRoot() block.Hash { return s.combineRoots(computeRoots(s.listArrays())) }
+
+func computeRoots(arrays []*recordArray) (roots []merkle.Hash) {
+	for _, array := range arrays {
+		roots = append(roots, merkle.ComputeRoot(array))
 	}
-	return s.combineRoots(&roots)
+	return roots
 }
 
 // Shard returns the shard whose state this is.
@@ -124,13 +131,13 @@ func (s *State) Shard() block.ShardID { return s.shard }
 // ShardCount returns the number of shards of the chain.
 func (s *State) ShardCount() int { return s.shardCount }
 
-// AccountCount returns the number of accounts.
+// AccountCount returns the number of the genesis asset's accounts.
 func (s *State) AccountCount() uint64 { return s.accountCount }
 
-// TotalDebt returns the sum of what the accounts owe.
+// TotalDebt returns the sum of what the genesis asset's accounts owe.
 func (s *State) TotalDebt() uint64 { return s.totalDebt }
 
-// TotalMoney returns the sum of the positive balances.
+// TotalMoney returns the sum of the genesis asset's positive balances.
 func (s *State) TotalMoney() uint64 { return s.totalMoney }
 
 // InboxCursor returns the number of credits that the shard has consumed.

@@ -9,6 +9,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/merkle"
 	"github.com/pollard-pay/pollard/internal/platform/codec"
 )
@@ -19,7 +20,9 @@ import (
 //  1. the version and the summary;
 //  2. the fixed records of each array, except for the extensions if there are none;
 //  3. with longFormatVersion, the sizes of the remaining sections: the summary's long record, and those of each array in the
-//     order of their markers.
+//     order of their markers;
+//  4. with upper ranges, their part of the summary after its size, and for each its fixed records, and its long records after
+//     their size.
 //
 // The encoding depends only on the state's content, so every replica writes the same bytes.
 
@@ -104,6 +107,7 @@ func (s *State) WriteTo(writer io.Writer) (int64, error) {
 			output.writeLongRecords(array)
 		}
 	}
+	s.writeUpperSections(&output)
 	if output.err != nil {
 		return output.byteCount, fmt.Errorf("write state of shard %d: %w", s.shard, output.err)
 	}
@@ -111,11 +115,65 @@ func (s *State) WriteTo(writer io.Writer) (int64, error) {
 }
 
 func (s *State) listEncodedArrays() []*recordArray {
-	arrays := s.listArrays()
 	if s.extensionCount == 0 {
-		return arrays[:arrayCount-1]
+		return s.listArrays()[:fixedArrayCount-1]
 	}
-	return arrays[:]
+	return s.listArrays()[:fixedArrayCount]
+}
+
+func (s *State) writeUpperSections(output *sectionWriter) {
+	if len(s.upperRanges) == 0 {
+		return
+	}
+	encoded := s.appendUpperRanges(nil)
+	output.endSection(appendWords(nil, uint64(len(encoded))))
+	output.endSection(encoded)
+	for _, array := range s.upperArrays {
+		output.endSection(appendWords(nil, output.writeFixedRecords(array)))
+		output.writeLongRecords(array)
+	}
+}
+
+// readUpperSections follows decodeLongRecord.
+func (s *State) readUpperSections(reader io.Reader) error {
+	if len(s.upperRanges) == 0 {
+		return nil
+	}
+	encoded, err := readSizedSection(reader, "upper ranges", uint64(len(s.upperRanges))*uint64(block.GetMaxGeneration(s.shardCount)+2)*accountRangeBytes)
+	if err != nil {
+		return err
+	}
+	decoder := codec.NewReader(encoded)
+	s.decodeUpperRanges(decoder)
+	if err := decoder.Finish(); err != nil {
+		return fmt.Errorf("read state: upper ranges: %w", err)
+	}
+	for _, described := range s.upperRanges {
+		array := s.addUpperArray()
+		if array.records, err = readSection(reader, "upper accounts", int(described.accountCount)*accountBytes); err != nil {
+			return err
+		}
+		if encoded, err = readSizedSection(reader, "upper long records", described.accountCount*(1+maxLongRecordBytes)); err != nil {
+			return err
+		}
+		if err := array.attachLongRecords(encoded); err != nil {
+			return fmt.Errorf("read state: %w", err)
+		}
+	}
+	return nil
+}
+
+// readSizedSection reads a section with a size, and then the section of that size.
+func readSizedSection(reader io.Reader, name string, maxSize uint64) ([]byte, error) {
+	encoded, err := readSection(reader, "size of "+name, 8)
+	if err != nil {
+		return nil, err
+	}
+	size := binary.LittleEndian.Uint64(encoded)
+	if size > maxSize {
+		return nil, fmt.Errorf("read state: the section of %s has %d bytes, above the limit of %d", name, size, maxSize)
+	}
+	return readSection(reader, name, int(size))
 }
 
 // readFormatVersion reads the first byte of a state or a witness.
@@ -150,12 +208,12 @@ func ReadState(reader io.Reader) (*State, error) {
 	}
 	s := assembleState(decoded, nil, nil, nil)
 	for position, array := range s.listEncodedArrays() {
-		array.records, err = readSection(reader, arrayNames[position], int(s.listRecordCounts()[position])*array.recordBytes)
+		array.records, err = readSection(reader, arrayNames[position], int(s.countRecords(position))*array.recordBytes)
 		if err != nil {
 			return nil, err
 		}
 	}
-	var longSections [1 + arrayCount][]byte
+	var longSections [1 + fixedArrayCount][]byte
 	if hasLongRecords {
 		if err := s.readLongSections(reader, &longSections); err != nil {
 			return nil, err
@@ -168,13 +226,18 @@ func ReadState(reader io.Reader) (*State, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read state: %w", err)
 	}
+	if err := s.readUpperSections(reader); err != nil {
+		return nil, err
+	}
 	return s, nil
 }
 
 // readLongSections reads the section of the summary, and then that of each encoded array.
-func (s *State) readLongSections(reader io.Reader, sections *[1 + arrayCount][]byte) error {
-	counts := s.listRecordCounts()
-	recordCounts := append([]uint64{1}, counts[:len(s.listEncodedArrays())]...)
+func (s *State) readLongSections(reader io.Reader, sections *[1 + fixedArrayCount][]byte) error {
+	recordCounts := []uint64{1}
+	for position := range s.listEncodedArrays() {
+		recordCounts = append(recordCounts, s.countRecords(position))
+	}
 	sizes, err := readSection(reader, "long record sizes", 8*len(recordCounts))
 	for position := 0; position < len(recordCounts) && err == nil; position++ {
 		size, limit := binary.LittleEndian.Uint64(sizes[8*position:]), recordCounts[position]*(1+maxLongRecordBytes)

@@ -17,6 +17,8 @@ const (
 	domainState         = 0x30
 	domainPrivateFields = 0x31
 	domainLongRecord    = 0x32
+	domainUpperRange    = 0x33
+	domainUpperRanges   = 0x34
 )
 
 // dimensions is the part of a summary that locates an account, and the only part that evidence shows.
@@ -55,26 +57,17 @@ func (d *dimensions) decode(reader *codec.Reader) {
 	}
 }
 
-// findAccount returns the index of an account of this shard.
-func (d *dimensions) findAccount(id block.AccountID) (uint64, error) {
-	index := id.Index(d.shardCount)
-	if index >= d.accountCount || d.GetAccountID(index) != id {
-		return 0, fmt.Errorf("account %d does not exist on shard %d", id, d.shard)
-	}
-	return index, nil
-}
-
-// hashRoot returns the state root. privateHash is a result of hashPrivateFields.
-func (d *dimensions) hashRoot(accountsRoot, extensionsRoot merkle.Hash, privateHash block.Hash) block.Hash {
-	buffer := append(make([]byte, 0, 160), domainState)
+// hashRoot returns the state root. privateHash is a result of hashPrivateFields, and upperHash one of hashUpperRanges.
+func (d *dimensions) hashRoot(accountsRoot, extensionsRoot merkle.Hash, privateHash block.Hash, upperHash []byte) block.Hash {
+	buffer := append(make([]byte, 0, 192), domainState)
 	buffer = d.appendEncoding(append(append(buffer, accountsRoot[:]...), privateHash[:]...))
 	if d.extensionCount > 0 {
 		buffer = append(buffer, extensionsRoot[:]...)
 	}
-	return sha256.Sum256(buffer)
+	return sha256.Sum256(append(buffer, upperHash...))
 }
 
-// summary is the part of a state that lies outside its trees.
+// summary is the part of a state that lies outside its trees. Use clone to copy that of a state that may change.
 type summary struct {
 	dimensions
 	saltKey SaltKey
@@ -82,9 +75,9 @@ type summary struct {
 	// (0 if empty), so a prover can check which slot a new hold gets.
 	holdSlotCount uint64
 	freeHoldSlot  uint64
-	// totalMoney is the sum of the positive balances, and totalDebt that of the debts. Neither exceeds block.MaxAmount.
-	totalMoney  uint64
-	totalDebt   uint64
+	// balanceSums is that of block.GenesisAsset.
+	balanceSums
+	upperRanges []upperRange
 	inboxCursor uint64
 	// inboxHeight is the height of the last consumed segment, so a prover can refuse a repeated one.
 	inboxHeight block.Height
@@ -127,12 +120,13 @@ const (
 	// totalDebtWord is set in a state without extensions.
 	totalDebtWord = iota
 	counterSerialWord
+	upperRangeCountWord
 	summaryWordCount
 )
 
 // appendLongRecord appends nothing if every word is 0, as in each state before Format5.
 func (s *summary) appendLongRecord(buffer []byte) []byte {
-	var words [summaryWordCount]uint64
+	words := [summaryWordCount]uint64{upperRangeCountWord: uint64(len(s.upperRanges))}
 	if s.extensionCount == 0 {
 		words[totalDebtWord] = s.totalDebt
 	}
@@ -156,6 +150,7 @@ func (s *summary) decodeLongRecord(long []byte) error {
 		s.totalDebt = words[totalDebtWord]
 	}
 	s.lastCounterSerial = words[counterSerialWord]
+	s.upperRanges = make([]upperRange, min(words[upperRangeCountWord], block.MaxAssetCount))
 	if s.totalDebt > block.MaxAmount || !bytes.Equal(s.appendLongRecord(nil), long) {
 		return fmt.Errorf("the summary's long record %x is not canonical, or its total debt is out of range", long)
 	}
@@ -165,20 +160,21 @@ func (s *summary) decodeLongRecord(long []byte) error {
 // hashPrivateFields commits to everything but the accounts and their extensions. saltKey is in the preimage, so it hides the rest.
 func (s *summary) hashPrivateFields(holdsRoot merkle.Hash) block.Hash {
 	buffer := append(make([]byte, 0, 256), domainPrivateFields)
-	return sha256.Sum256(s.appendLongRecord(s.appendEncoding(append(buffer, holdsRoot[:]...))))
+	return sha256.Sum256(s.appendUpperRanges(s.appendLongRecord(s.appendEncoding(append(buffer, holdsRoot[:]...)))))
 }
 
-// arrayRoots has the root of each of State.listArrays.
-type arrayRoots [arrayCount]merkle.Hash
-
-func (s *summary) combineRoots(roots *arrayRoots) block.Hash {
+// combineRoots returns the state root. roots has the root of each of State.listArrays.
+func (s *summary) combineRoots(roots []merkle.Hash) block.Hash {
 	accounts, holds, extensions := roots[0], roots[1], roots[2]
-	return s.hashRoot(accounts, extensions, s.hashPrivateFields(holds))
+	return s.hashRoot(accounts, extensions, s.hashPrivateFields(holds), hashUpperRanges(s.listRangeHashes(roots[fixedArrayCount:])))
 }
 
-// listRecordCounts returns the length of each of State.listArrays.
-func (s *summary) listRecordCounts() [arrayCount]uint64 {
-	return [...]uint64{s.accountCount, s.holdSlotCount, s.extensionCount}
+// countRecords returns the length of the array at a position of State.listArrays.
+func (s *summary) countRecords(position int) uint64 {
+	if position >= fixedArrayCount {
+		return s.getUpperRange(position - fixedArrayCount).accountCount
+	}
+	return [...]uint64{s.accountCount, s.holdSlotCount, s.extensionCount}[position]
 }
 
 func appendWords(buffer []byte, values ...uint64) []byte {

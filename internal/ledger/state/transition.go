@@ -133,7 +133,7 @@ func (s *State) executeOperation(operation *block.Operation, resolved *block.Res
 	details := operation.GetDetails()
 	switch operation.Kind {
 	case block.KindCreateAccount:
-		return block.ResultOK, s.createAccount(details, resolved)
+		return s.createAccount(details, resolved)
 	case block.KindReserveReference:
 		if details.Shard != s.shard || int(details.ReservedShard) >= s.shardCount {
 			return 0, fmt.Errorf("shard %d cannot record a reservation of shard %d for shard %d", s.shard, details.Shard, details.ReservedShard)
@@ -156,6 +156,11 @@ func (s *State) executeOperation(operation *block.Operation, resolved *block.Res
 		}
 		resolved.UnknownPayee = payee
 		return block.ResultUnknownPayee, nil
+	}
+	if !operation.HasOnlyGenesisAccounts(s.shardCount) {
+		if result, err := s.checkNamedAccounts(operation); err != nil || result != block.ResultOK {
+			return result, err
+		}
 	}
 	switch operation.Kind {
 	case block.KindTransfer, block.KindSplit, block.KindHold, block.KindRefund:
@@ -263,7 +268,7 @@ func (s *State) authorizeDebit(payer *accountUpdate, operation *block.Operation)
 
 // debitAccount subtracts amount and stores payer, unless that takes the shard's debt above its limit.
 func (s *State) debitAccount(payer *accountUpdate, amount uint64) bool {
-	if amount > payer.Balance && s.totalDebt+amount-payer.Balance > s.settings.DebtLimit {
+	if amount > payer.Balance && s.getSums(payer.asset).totalDebt+amount-payer.Balance > s.getDebtLimit(payer.asset) {
 		return false
 	}
 	payer.subtractDebit(amount)
@@ -299,31 +304,30 @@ func (s *State) creditAccount(to block.AccountID, amount uint64) error {
 	if err != nil {
 		return err
 	}
-	if amount == 0 || amount > block.MaxAmount-s.totalMoney {
-		return fmt.Errorf("amount is %d, with total money %d", amount, s.totalMoney)
-	}
 	var payee accountUpdate
 	s.loadAccount(index, &payee)
+	if money := s.getSums(payee.asset).totalMoney; amount == 0 || amount > block.MaxAmount-money {
+		return fmt.Errorf("amount is %d, with total money %d", amount, money)
+	}
 	payee.AddCredit(amount)
 	s.storeAccount(&payee)
 	return nil
 }
 
-func (s *State) createAccount(details *block.Details, resolved *block.Resolved) error {
-	if details.Shard != s.shard || s.accountCount == MaxAccountCount {
-		return fmt.Errorf("shard %d with %d accounts cannot create an account of shard %d", s.shard, s.accountCount, details.Shard)
+func (s *State) createAccount(details *block.Details, resolved *block.Resolved) (block.Result, error) {
+	if details.Shard != s.shard {
+		return 0, fmt.Errorf("shard %d cannot create an account of shard %d", s.shard, details.Shard)
 	}
-	index := s.accountCount
-	if s.generation < s.ranges.getGeneration(index) || s.generation > block.GetMaxGeneration(s.shardCount) {
-		return fmt.Errorf("generation %d cannot create an account after generation %d", s.generation, s.ranges.getGeneration(index))
+	index, result, err := s.appendAccount(details.Asset)
+	if err != nil || result != block.ResultOK {
+		return result, err
 	}
-	s.accountCount, s.ranges = index+1, s.ranges.addAccount(index, s.generation)
 	var account accountUpdate
 	s.loadAccount(index, &account)
 	account.Treasury, account.Code = details.Treasury, details.AccountCode
 	s.storeAccount(&account)
 	resolved.Account = s.GetAccountID(index)
-	return nil
+	return block.ResultOK, nil
 }
 
 // consumeSegment credits one inbox segment. Whether it is the next one that the chain ordered for

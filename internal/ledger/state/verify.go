@@ -2,6 +2,7 @@ package state
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 )
@@ -37,11 +38,14 @@ func VerifyBlock(header *block.Header, encodedBody, encodedWitness []byte) error
 	if err != nil {
 		return err
 	}
+	if len(state.upperArrays) != len(state.upperRanges) || len(state.listArrays()) != len(proof.proofs) {
+		return fmt.Errorf("witness has %d arrays, expected %d", len(proof.proofs), fixedArrayCount+len(state.upperRanges))
+	}
 	computed := block.Header{ChainID: proof.chainID, ParentHash: proof.parentHash, OldRoot: header.OldRoot}
 	if computed.NewRoot, err = proof.computeRoot(state); err != nil {
 		return err
 	}
-	if _, err := state.completeHeader(&computed, body, encodedBody); err != nil {
+	if _, err := state.completeHeader(&computed, &proof.summary, body, encodedBody); err != nil {
 		return err
 	}
 	return compareHeaders(header, &computed)

@@ -13,7 +13,7 @@ import (
 const (
 	// maxWitnessLeaves limits the leaves of one tree in a witness: a unit of weight accesses at most two.
 	maxWitnessLeaves = 2 * block.MaxWeight
-	// MaxWitnessBytes bounds each of a witness's three multiproofs: a leaf has at most 18 siblings of its own
+	// MaxWitnessBytes bounds each of a witness's multiproofs: a leaf has at most 18 siblings of its own
 	// in the largest trees.
 	MaxWitnessBytes = 16 << 20
 	// buildWorkerCount limits the goroutines that hash a whole state while a request waits.
@@ -25,7 +25,8 @@ type witness struct {
 	// chainID and parentHash are the inputs of a header that neither the state nor the body holds.
 	chainID, parentHash block.Hash
 	summary             summary
-	proofs              [arrayCount]recordProof
+	// proofs has one element for each array of the state after the block.
+	proofs []recordProof
 }
 
 // recordProof is a multiproof with the record of each of its indexes.
@@ -43,26 +44,35 @@ func (w *witness) encode() []byte {
 	}
 	buffer := append(make([]byte, 0, size), formatVersion)
 	buffer = w.summary.appendEncoding(append(append(buffer, w.chainID[:]...), w.parentHash[:]...))
-	for _, proof := range w.proofs {
-		buffer = binary.AppendUvarint(buffer, uint64(len(proof.Indexes)))
-		var previous uint32
-		for _, index := range proof.Indexes {
-			buffer = binary.AppendUvarint(buffer, uint64(index-previous))
-			previous = index
-		}
-		buffer = codec.AppendString(codec.AppendString(buffer, proof.records), proof.Siblings)
+	for _, proof := range w.proofs[:fixedArrayCount] {
+		buffer = proof.appendEncoding(buffer)
 	}
 	return w.appendLongRecords(buffer)
 }
 
-// appendLongRecords ends the encoding in buffer with the long records of the summary and of each array, if there are any.
+// appendEncoding leaves out longRecords.
+func (p *recordProof) appendEncoding(buffer []byte) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(len(p.Indexes)))
+	var previous uint32
+	for _, index := range p.Indexes {
+		buffer = binary.AppendUvarint(buffer, uint64(index-previous))
+		previous = index
+	}
+	return codec.AppendString(codec.AppendString(buffer, p.records), p.Siblings)
+}
+
+// appendLongRecords ends the encoding in buffer with the summary's long record, the upper ranges, and the long records of each
+// array, if there are any of these.
 func (w *witness) appendLongRecords(buffer []byte) []byte {
 	long := w.summary.appendLongRecord(nil)
-	if len(long) == 0 && !slices.ContainsFunc(w.proofs[:], func(proof recordProof) bool { return len(proof.longRecords) > 0 }) {
+	if len(long) == 0 && len(w.proofs) == fixedArrayCount && !slices.ContainsFunc(w.proofs, func(proof recordProof) bool { return len(proof.longRecords) > 0 }) {
 		return buffer
 	}
 	buffer[0] = longFormatVersion
-	buffer = codec.AppendString(buffer, long)
+	buffer = append(w.summary.appendUpperRanges(codec.AppendString(buffer, long)), byte(len(w.proofs)-fixedArrayCount))
+	for _, proof := range w.proofs[fixedArrayCount:] {
+		buffer = proof.appendEncoding(buffer)
+	}
 	for _, proof := range w.proofs {
 		buffer = codec.AppendString(buffer, proof.longRecords)
 	}
@@ -72,6 +82,13 @@ func (w *witness) appendLongRecords(buffer []byte) []byte {
 func (w *witness) readLongRecords(reader *codec.Reader) {
 	if err := w.summary.decodeLongRecord(reader.ReadBytes("summary bytes", maxLongRecordBytes)); err != nil {
 		reader.Failf("%w", err)
+	}
+	w.summary.decodeUpperRanges(reader)
+	for range reader.ReadBounded("upper array count", block.MaxAssetCount) {
+		w.readRecordProof(reader, accountBytes)
+	}
+	if count := len(w.proofs) - fixedArrayCount; count < len(w.summary.upperRanges) {
+		reader.Failf("%d upper ranges have %d arrays", len(w.summary.upperRanges), count)
 	}
 	for position := range w.proofs {
 		w.proofs[position].longRecords = reader.ReadBytes("long record bytes", MaxWitnessBytes)
@@ -86,8 +103,8 @@ func decodeWitness(encoded []byte) (*witness, error) {
 	reader.ReadFixed(w.chainID[:])
 	reader.ReadFixed(w.parentHash[:])
 	w.summary.decode(reader)
-	for position, recordBytes := range [arrayCount]int{accountBytes, holdBytes, extensionBytes} {
-		w.proofs[position] = readRecordProof(reader, int(w.summary.listRecordCounts()[position]), recordBytes)
+	for _, recordBytes := range [fixedArrayCount]int{accountBytes, holdBytes, extensionBytes} {
+		w.readRecordProof(reader, recordBytes)
 	}
 	if hasLongRecords {
 		w.readLongRecords(reader)
@@ -98,7 +115,8 @@ func decodeWitness(encoded []byte) (*witness, error) {
 	return w, nil
 }
 
-func readRecordProof(reader *codec.Reader, leafCount, recordBytes int) recordProof {
+// readRecordProof appends the proof of the next array.
+func (w *witness) readRecordProof(reader *codec.Reader, recordBytes int) {
 	indexes := make([]uint32, reader.ReadCount("leaf count", maxWitnessLeaves))
 	var previous uint32
 	for position := range indexes {
@@ -110,12 +128,16 @@ func readRecordProof(reader *codec.Reader, leafCount, recordBytes int) recordPro
 		reader.Failf("%d indexes have %d record bytes, expected %d", len(indexes), len(records), len(indexes)*recordBytes)
 	}
 	siblings := reader.ReadBytes("sibling bytes", MaxWitnessBytes)
-	return recordProof{Multiproof: merkle.Multiproof{LeafCount: leafCount, Indexes: indexes, Siblings: siblings}, records: records}
+	proof := merkle.Multiproof{LeafCount: int(w.summary.countRecords(len(w.proofs))), Indexes: indexes, Siblings: siblings}
+	w.proofs = append(w.proofs, recordProof{Multiproof: proof, records: records})
 }
 
 // openState checks the witness against root and returns a partial state that shares its records.
 func (w *witness) openState(root block.Hash) (*State, error) {
-	state := assembleState(w.summary, w.proofs[0].records, w.proofs[1].records, w.proofs[2].records)
+	state := assembleState(w.summary.clone(), w.proofs[0].records, w.proofs[1].records, w.proofs[2].records)
+	for _, proof := range w.proofs[fixedArrayCount:] {
+		state.addUpperArray().records = proof.records
+	}
 	for position, array := range state.listArrays() {
 		array.positions = w.proofs[position].mapPositions()
 		if err := array.attachLongRecords(w.proofs[position].longRecords); err != nil {
@@ -134,14 +156,20 @@ func (w *witness) openState(root block.Hash) (*State, error) {
 
 // computeRoot returns the present root of state, which is the result of openState.
 func (w *witness) computeRoot(state *State) (_ block.Hash, err error) {
-	var roots arrayRoots
+	roots := make([]merkle.Hash, len(w.proofs))
 	for position, array := range state.listArrays() {
-		if roots[position], err = w.proofs[position].computeArrayRoot(array, state.listRecordCounts()[position]); err != nil {
+		if roots[position], err = w.proofs[position].computeArrayRoot(array, state.countRecords(position)); err != nil {
 			return block.Hash{}, fmt.Errorf("witness of array %d: %w", position, err)
 		}
+		// No root covers the array of a range that the block has yet to add.
+		if position >= fixedArrayCount+len(state.upperRanges) && roots[position] != emptyArrayRoot {
+			return block.Hash{}, fmt.Errorf("witness of array %d has root %x, expected that of an empty array", position, roots[position])
+		}
 	}
-	return state.combineRoots(&roots), nil
+	return state.combineRoots(roots), nil
 }
+
+var emptyArrayRoot = merkle.ComputeRoot(&recordArray{leafFormat: leafFormat{recordBytes: accountBytes}})
 
 func (p *recordProof) computeArrayRoot(array *recordArray, leafCount uint64) (merkle.Hash, error) {
 	return p.ComputeRoot(func(output []byte) { array.buildPartialLeaves(output, p.Indexes, int(leafCount)) })

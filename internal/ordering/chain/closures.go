@@ -14,19 +14,39 @@ import (
 // pageAccounts keeps the copy for one closure at 512 bytes, and 8 for each page of the shard.
 const pageAccounts = 4096
 
-// accountSet is an immutable bitmap of account indexes. A page without a member is nil. Views share the pages.
+// accountSet is an immutable bitmap of one asset's accounts, counted from its first index. A page without a member is nil. Views share the pages.
 type accountSet []*accountPage
 
 type accountPage [pageAccounts / 64]uint64
 
+// closedAccounts is an immutable list of each asset's set. It ends with the last one that has a member.
+type closedAccounts []accountSet
+
+func (c closedAccounts) getSet(asset block.AssetID) accountSet {
+	if int(asset) >= len(c) {
+		return nil
+	}
+	return c[asset]
+}
+
+// putSet modifies c.
+func (c closedAccounts) putSet(asset block.AssetID, set accountSet) closedAccounts {
+	if len(set) > 0 {
+		c = append(c, make(closedAccounts, max(int(asset)+1-len(c), 0))...)
+		c[asset] = set
+	}
+	return c
+}
+
 // IsClosed reports whether the closure of an existing account is ordered.
 func (v *View) IsClosed(id block.AccountID) bool {
-	set := v.Shards[id.Shard(len(v.Shards))].closed
-	if len(set) == 0 {
+	closed := v.Shards[id.Shard(len(v.Shards))].closed
+	if len(closed) == 0 {
 		return false
 	}
-	index := id.Index(len(v.Shards))
-	page := set.getPage(index / pageAccounts)
+	asset := id.Asset(len(v.Shards))
+	index := id.Index(len(v.Shards)) - asset.GetFirstIndex()
+	page := closed.getSet(asset).getPage(index / pageAccounts)
 	return page != nil && page[index%pageAccounts/64]&(1<<(index%64)) != 0
 }
 
@@ -37,13 +57,20 @@ func (s accountSet) getPage(pageIndex uint64) *accountPage {
 	return s[pageIndex]
 }
 
-// addClosures returns the union, and leaves s unchanged.
-func (s accountSet) addClosures(closures block.Closures) accountSet {
+// addClosures returns the union, and leaves c unchanged.
+func (c closedAccounts) addClosures(closures block.Closures) closedAccounts {
 	if closures == "" {
-		return s
+		return c
 	}
-	union := slices.Clone(s)
-	closures.VisitIndexes(func(index uint64) { union = union.addIndex(index, s) })
+	union, isCopied := slices.Clone(c), [block.MaxAssetCount]bool{}
+	closures.VisitIndexes(func(index uint64) {
+		asset := block.GetIndexAsset(index)
+		set := union.getSet(asset)
+		if !isCopied[asset] {
+			set, isCopied[asset] = slices.Clone(set), true
+		}
+		union = union.putSet(asset, set.addIndex(index-asset.GetFirstIndex(), c.getSet(asset)))
+	})
 	return union
 }
 

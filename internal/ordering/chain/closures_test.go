@@ -19,11 +19,11 @@ func encodeClosures(indexes ...uint64) block.Closures {
 
 func TestClosuresLeaveEarlierViewsUnchanged(t *testing.T) {
 	const accountCount = 4 * pageAccounts
-	first := accountSet(nil).addClosures(encodeClosures(3*pageAccounts, 0))
+	first := closedAccounts(nil).addClosures(encodeClosures(3*pageAccounts, 0))
 	second := first.addClosures(encodeClosures(63, 64, accountCount-1))
-	decoded := readAccountSet(codec.NewReader(second.appendEncoding(nil)), accountCount)
+	decoded := closedAccounts{readAccountSet(codec.NewReader(second[0].appendEncoding(nil)), accountCount)}
 	for _, test := range []struct {
-		set      accountSet
+		set      closedAccounts
 		expected []uint64
 	}{{first, []uint64{0, 3 * pageAccounts}}, {decoded, []uint64{0, 63, 64, 3 * pageAccounts, accountCount - 1}}} {
 		view := View{Shards: []ShardStatus{{}, {closed: test.set}}}

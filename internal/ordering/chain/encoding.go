@@ -113,7 +113,39 @@ func encodeSnapshot(view *View, inboxes map[block.ShardID][]queuedSegment) []byt
 			buffer = append(appendUvarints(buffer, uint64(segment.height)), segment.encoded...)
 		}
 	}
-	return appendChecksum(buffer)
+	return appendChecksum(appendAssets(buffer, view))
+}
+
+// assetsTag starts the end of a snapshot in which a shard has another asset than block.GenesisAsset.
+const assetsTag = 1
+
+func appendAssets(buffer []byte, view *View) []byte {
+	if !slices.ContainsFunc(view.Shards, func(status ShardStatus) bool { return len(status.assets) > 0 }) {
+		return buffer
+	}
+	buffer = append(buffer, assetsTag)
+	for index := range view.Shards {
+		status := &view.Shards[index]
+		changes := status.assets.ListChangesFrom(nil)
+		buffer = codec.AppendString(buffer, string(changes))
+		changes.Visit(func(asset block.AssetID, _ block.AssetTotals) {
+			buffer = status.closed.getSet(asset).appendEncoding(buffer)
+		})
+	}
+	return buffer
+}
+
+func readAssets(reader *codec.Reader, view *View) {
+	if tag := reader.ReadUint8(); tag != assetsTag {
+		reader.Failf("section tag %d is unknown", tag)
+	}
+	for index := range view.Shards {
+		status, changes := &view.Shards[index], block.ReadAssetChanges(reader)
+		status.assets = status.assets.ApplyChanges(changes)
+		changes.Visit(func(asset block.AssetID, totals block.AssetTotals) {
+			status.closed = status.closed.putSet(asset, readAccountSet(reader, totals.AccountCount))
+		})
+	}
 }
 
 // DecodeSnapshot is the inverse of State.CaptureSnapshot.
@@ -136,6 +168,9 @@ func DecodeSnapshot(data []byte) (*Snapshot, error) {
 		for range reader.ReadCount("inbox count", len(shards)) {
 			shard := reader.ReadBounded("shard", len(shards)-1)
 			snapshot.Inboxes[block.ShardID(shard)] = readInbox(reader, &shards[shard])
+		}
+		if reader.Offset() < len(data)-crc32.Size {
+			readAssets(reader, snapshot.View)
 		}
 	})
 	if err != nil {
@@ -177,7 +212,7 @@ func appendView(buffer []byte, view *View) []byte {
 func appendAdditions(buffer []byte, view *View) []byte {
 	for index := range view.Shards {
 		status := &view.Shards[index]
-		buffer = status.closed.appendEncoding(appendUvarints(buffer, status.TotalDebt))
+		buffer = status.closed.getSet(block.GenesisAsset).appendEncoding(appendUvarints(buffer, status.TotalDebt))
 		buffer = appendUvarints(buffer, uint64(len(status.Adopted)))
 		for _, id := range status.Adopted {
 			buffer = append(appendUvarints(buffer, uint64(id.Epoch), uint64(id.Number)), id.Hash[:]...)
@@ -189,7 +224,7 @@ func appendAdditions(buffer []byte, view *View) []byte {
 func readAdditions(reader *codec.Reader, view *View) {
 	for index := range view.Shards {
 		status := &view.Shards[index]
-		status.TotalDebt, status.closed = reader.ReadUvarint(), readAccountSet(reader, status.AccountCount)
+		status.TotalDebt, status.closed = reader.ReadUvarint(), status.closed.putSet(block.GenesisAsset, readAccountSet(reader, status.AccountCount))
 		for range reader.ReadCount("adopted block count", MaxAdoptedBlocks) {
 			id := BlockID{Epoch: block.Epoch(reader.ReadUvarint()), Number: block.Number(reader.ReadUvarint())}
 			reader.ReadFixed(id.Hash[:])

@@ -99,7 +99,7 @@ func (c *testChain) expectEvents(command *wire.Command, expectedCount int) []Eve
 			c.t.Fatal(err)
 		}
 	}
-	if !bytes.Equal(appendView(nil, c.follower), appendView(nil, &c.state.View)) {
+	if !bytes.Equal(appendAssets(appendView(nil, c.follower), c.follower), appendAssets(appendView(nil, &c.state.View), &c.state.View)) {
 		c.t.Fatalf("follower has view %+v, expected %+v", c.follower, c.state.View)
 	}
 	// Every test continues on a restored state, so that a field missing from the encoding shows.

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -23,11 +24,22 @@ func (v *View) Generation() block.Generation {
 // GetAccountID returns the ID that the account at index has, or that it would get from the running cluster.
 func (v *View) GetAccountID(shard block.ShardID, index uint64) block.AccountID {
 	for _, generation := range slices.Backward(v.Config.GetGenerations()) {
-		if index >= generation.GetAccountCounts()[shard] {
+		if !block.IsSystemIndex(index) && index >= getFirstIndex(generation, block.GetIndexAsset(index), shard) {
 			return block.Generation(generation.GetNumber()).NewAccountID(shard, index, len(v.Shards))
 		}
 	}
 	return block.NewAccountID(shard, index, len(v.Shards))
+}
+
+// getFirstIndex returns the index of the first account of asset that generation has created on shard, or would have.
+func getFirstIndex(generation *wire.Generation, asset block.AssetID, shard block.ShardID) uint64 {
+	switch {
+	case asset == block.GenesisAsset:
+		return generation.GetAccountCounts()[shard]
+	case int(asset) > len(generation.GetAssets()):
+		return asset.GetFirstIndex()
+	}
+	return asset.GetFirstIndex() + generation.GetAssets()[asset-1].GetAccountCounts()[shard]
 }
 
 // IsValidAccountID reports whether id names an account of this history, or one that it may still create. It is false
@@ -36,23 +48,39 @@ func (v *View) IsValidAccountID(id block.AccountID) bool {
 	return v.GetAccountID(id.Shard(len(v.Shards)), id.Index(len(v.Shards))) == id
 }
 
-// GenerationAccounts has, for each shard, the indexes of the accounts that one generation has created. An element of
-// EndIndexes is the first index after them.
+// GenerationAccounts has, for each shard, the indexes of the accounts of one asset that one generation has created, or those of
+// the system accounts. An element of EndIndexes is the first index after them.
 type GenerationAccounts struct {
 	Generation               block.Generation
 	FirstIndexes, EndIndexes []uint64
 }
 
-// ListGenerationAccounts returns generation 0 and each later one of this history. The last one has no end.
+// ListGenerationAccounts covers every account of this history, in ascending order of IDs. The running generation's elements end
+// where their assets' indexes do.
 func (v *View) ListGenerationAccounts() (list []GenerationAccounts) {
-	current := GenerationAccounts{FirstIndexes: make([]uint64, len(v.Shards))}
-	for _, next := range v.Config.GetGenerations() {
-		current.EndIndexes = next.GetAccountCounts()
-		list = append(list, current)
-		current = GenerationAccounts{Generation: block.Generation(next.GetNumber()), FirstIndexes: next.GetAccountCounts()}
+	assetCount, generations := 1, v.Config.GetGenerations()
+	for shard := range v.Shards {
+		assetCount = max(assetCount, len(v.Shards[shard].assets))
 	}
-	current.EndIndexes = slices.Repeat([]uint64{math.MaxUint64}, len(v.Shards))
-	return append(list, current)
+	repeatIndex := func(index uint64) []uint64 { return slices.Repeat([]uint64{index}, len(v.Shards)) }
+	for position := range len(generations) + 1 {
+		for asset := range block.AssetID(assetCount) {
+			next := GenerationAccounts{FirstIndexes: repeatIndex(asset.GetFirstIndex()), EndIndexes: repeatIndex(asset.GetFirstIndex() + asset.GetMaxAccountCount())}
+			for shard := range block.ShardID(len(v.Shards)) {
+				if position > 0 {
+					next.Generation, next.FirstIndexes[shard] = block.Generation(generations[position-1].GetNumber()), getFirstIndex(generations[position-1], asset, shard)
+				}
+				if position < len(generations) {
+					next.EndIndexes[shard] = getFirstIndex(generations[position], asset, shard)
+				}
+			}
+			list = append(list, next)
+			if position == 0 && asset == block.GenesisAsset && GetActiveVersion(v.Config) >= version.V5 {
+				list = append(list, GenerationAccounts{FirstIndexes: repeatIndex(block.FirstSystemIndex), EndIndexes: repeatIndex(block.AssetID(assetCount).GetOverflowIndex())})
+			}
+		}
+	}
+	return list
 }
 
 // SharesHeight reports whether height means the same in this history as it did in generation.
@@ -86,7 +114,14 @@ func (s *State) StartGeneration(generation block.Generation, config *wire.Config
 	s.Config = config
 	for shard := range s.Shards {
 		s.startVacantEpoch(block.ShardID(shard), generation.FirstEpoch())
-		started.AccountCounts = append(started.AccountCounts, s.Shards[shard].AccountCount)
+		status := &s.Shards[shard]
+		started.AccountCounts = append(started.AccountCounts, status.AccountCount)
+		for asset := 1; asset < len(status.assets); asset++ {
+			if asset > len(started.Assets) {
+				started.Assets = append(started.Assets, &wire.AssetAccountCounts{AccountCounts: make([]uint64, len(s.Shards))})
+			}
+			started.Assets[asset-1].AccountCounts[shard] = status.assets[asset].AccountCount
+		}
 	}
 	ancestors := slices.DeleteFunc(config.GetGenerations(), func(later *wire.Generation) bool { return later.GetParentHeight() > uint64(s.Height) })
 	config.Generations = append(ancestors, started)

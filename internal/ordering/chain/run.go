@@ -85,72 +85,65 @@ func (s *State) checkBlock(candidate *block.RunBlock, status *ShardStatus, inbox
 	if err := status.checkSuccessor(header); err != nil {
 		return nil, err
 	}
-	if header.AccountCount < status.AccountCount || header.AccountCount-status.AccountCount > uint64(header.Weight) {
-		return nil, fmt.Errorf("%w: account count changes from %d to %d in a block of weight %d",
-			ErrInvalid, status.AccountCount, header.AccountCount, header.Weight)
-	}
 	if newest := GetBlockFormat(s.Config); header.Format > newest {
 		return nil, fmt.Errorf("%w: format is %s, but the active version is %s", ErrInvalid, header.Format, newest)
 	}
-	if err := header.Closures.CheckIndexes(header.AccountCount); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	before := status.ListAssets()
+	after := before.ApplyHeader(header)
+	if err := checkAccountCounts(header, before, after); err != nil {
+		return nil, err
 	}
-	remaining, consumed, err := checkInbox(header, status, inbox)
+	var consumed assetAmounts
+	remaining, err := checkInbox(header, status, inbox, &consumed)
 	if err != nil {
 		return nil, err
 	}
-	if err := s.checkDebt(header); err != nil {
-		return nil, err
-	}
-	// All money in shards and inboxes sums to the supply plus the debts, so this cannot overflow.
-	expectedMoney, err := s.subtractOutbox(candidate, status.TotalMoney+consumed+header.TotalDebt)
-	if err != nil {
-		return nil, err
-	}
-	if expectedMoney < status.TotalDebt || header.TotalMoney != expectedMoney-status.TotalDebt {
-		return nil, fmt.Errorf("%w: total money is %d, expected %d", ErrInvalid, header.TotalMoney, int64(expectedMoney-status.TotalDebt))
-	}
-	return remaining, nil
+	return remaining, s.checkConservation(candidate, before, after, &consumed)
 }
 
 // checkInbox makes delivery exactly-once: the block must consume a prefix of inbox, in whole segments.
-// It returns the rest of inbox and the consumed amount.
-func checkInbox(header *block.Header, status *ShardStatus, inbox []queuedSegment) ([]queuedSegment, uint64, error) {
-	cursor, hash, amount := status.InboxCursor, status.InboxHash, uint64(0)
+// It returns the rest of inbox, and adds the amounts of that prefix to consumed.
+func checkInbox(header *block.Header, status *ShardStatus, inbox []queuedSegment, consumed *assetAmounts) ([]queuedSegment, error) {
+	cursor, hash := status.InboxCursor, status.InboxHash
 	for ; cursor < header.InboxCursor && len(inbox) > 0; inbox = inbox[1:] {
 		segment := &inbox[0]
-		cursor, hash, amount = cursor+segment.count, block.ExtendInboxHash(hash, segment.height, segment.hash), amount+segment.amount
+		cursor, hash = cursor+segment.count, block.ExtendInboxHash(hash, segment.height, segment.hash)
+		consumed.addAll(&segment.amounts)
 	}
 	switch {
 	case cursor != header.InboxCursor:
-		return nil, 0, fmt.Errorf("%w: inbox cursor is %d, expected a segment boundary from %d to %d",
+		return nil, fmt.Errorf("%w: inbox cursor is %d, expected a segment boundary from %d to %d",
 			ErrInvalid, header.InboxCursor, status.InboxCursor, status.InboxEnd)
 	case hash != header.InboxHash:
-		return nil, 0, fmt.Errorf("%w: inbox hash at cursor %d is %s, expected %s", ErrInvalid, cursor, header.InboxHash, hash)
+		return nil, fmt.Errorf("%w: inbox hash at cursor %d is %s, expected %s", ErrInvalid, cursor, header.InboxHash, hash)
 	}
-	return inbox, amount, nil
+	return inbox, nil
 }
 
-// subtractOutbox checks each credit of the block and returns money less their amounts.
-func (s *State) subtractOutbox(candidate *block.RunBlock, money uint64) (uint64, error) {
+// subtractOutbox checks each credit of the block and subtracts its amount from money.
+func (s *State) subtractOutbox(candidate *block.RunBlock, money *assetAmounts) error {
 	source, shardCount := candidate.Header.Shard, len(s.Shards)
 	for _, segment := range candidate.Outbox {
 		for index := range segment.Credits {
 			credit := &segment.Credits[index]
+			asset := credit.To.Asset(shardCount)
+			remaining := money.getAmount(asset)
 			switch {
 			case segment.Destination == source || credit.To.Shard(shardCount) != segment.Destination:
-				return 0, fmt.Errorf("%w: a credit to account %d is addressed to shard %d", ErrInvalid, credit.To, segment.Destination)
+				return fmt.Errorf("%w: a credit to account %d is addressed to shard %d", ErrInvalid, credit.To, segment.Destination)
 			case !s.HasAccount(credit.To):
-				return 0, fmt.Errorf("%w: payee %d does not exist", ErrInvalid, credit.To)
+				return fmt.Errorf("%w: payee %d does not exist", ErrInvalid, credit.To)
 			case credit.From == 0 || credit.From.Shard(shardCount) != source:
-				return 0, fmt.Errorf("%w: payer %d is not an account of the shard", ErrInvalid, credit.From)
-			case credit.Amount == 0 || credit.Amount > money:
-				return 0, fmt.Errorf("%w: credit amount is %d, expected 1 to %d", ErrInvalid, credit.Amount, money)
+				return fmt.Errorf("%w: payer %d is not an account of the shard", ErrInvalid, credit.From)
+			case credit.From.Asset(shardCount) != asset:
+				return fmt.Errorf("%w: payer %d does not have asset %d of payee %d", ErrInvalid, credit.From, asset, credit.To)
+			case credit.Amount == 0 || credit.Amount > *remaining:
+				return fmt.Errorf("%w: credit amount is %d, expected 1 to %d", ErrInvalid, credit.Amount, *remaining)
 			}
-			money -= credit.Amount
+			*remaining -= credit.Amount
 		}
 	}
-	return money, nil
+	return nil
 }
 
 func (s *State) orderBlock(candidate *block.RunBlock, hash block.Hash, timestamp block.Timestamp) *OrderedBlock {
@@ -164,7 +157,7 @@ func (s *State) orderBlock(candidate *block.RunBlock, hash block.Hash, timestamp
 	s.recordBlock(ordered, hash)
 	for index := range ordered.Outbox {
 		segment := &ordered.Outbox[index]
-		s.inboxes[segment.Destination] = append(s.inboxes[segment.Destination], newQueuedSegment(height, segment))
+		s.inboxes[segment.Destination] = append(s.inboxes[segment.Destination], newQueuedSegment(height, segment, len(s.Shards)))
 		segment.Credits = nil
 	}
 	return ordered

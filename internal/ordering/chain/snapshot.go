@@ -35,7 +35,7 @@ func RestoreState(snapshot *Snapshot) (*State, error) {
 			return nil, fmt.Errorf("snapshot lacks the inbox of shard %d", shard)
 		}
 		for _, segment := range segments {
-			state.inboxes[shard] = append(state.inboxes[shard], newQueuedSegment(segment.Height, new(block.NewSegment(block.ShardID(shard), segment.Credits))))
+			state.inboxes[shard] = append(state.inboxes[shard], newQueuedSegment(segment.Height, new(block.NewSegment(block.ShardID(shard), segment.Credits)), len(state.Shards)))
 		}
 	}
 	return state, nil

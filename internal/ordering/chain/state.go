@@ -17,23 +17,25 @@ type State struct {
 	// inboxes has each shard's ordered, unconsumed segments.
 	// Invariant: their credits number InboxEnd - InboxCursor.
 	inboxes [][]queuedSegment
-	// debtLimit is 0 until checkDebt needs it.
+	// debtLimit is that of block.GenesisAsset. It is 0 until checkDebt needs it.
 	debtLimit uint64
 }
 
 // queuedSegment keeps its credits encoded, which takes a third of the memory and gives the garbage collector nothing
 // to scan. It owns those bytes, so a stalled shard does not retain other shards' segments.
 type queuedSegment struct {
-	height        block.Height
-	count, amount uint64
-	hash          block.Hash
-	encoded       []byte
+	height  block.Height
+	count   uint64
+	amounts assetAmounts
+	hash    block.Hash
+	encoded []byte
 }
 
-func newQueuedSegment(height block.Height, segment *block.Segment) queuedSegment {
+func newQueuedSegment(height block.Height, segment *block.Segment, shardCount int) queuedSegment {
 	queued := queuedSegment{height: height, count: uint64(segment.Count), hash: segment.Hash, encoded: segment.AppendCredits(nil)}
 	for index := range segment.Credits {
-		queued.amount += segment.Credits[index].Amount
+		credit := &segment.Credits[index]
+		*queued.amounts.getAmount(credit.To.Asset(shardCount)) += credit.Amount
 	}
 	return queued
 }

@@ -42,7 +42,9 @@ type ShardStatus struct {
 	TotalDebt    uint64
 	InboxHash    block.Hash
 	InboxCursor  uint64
-	closed       accountSet
+	// AccountCount, TotalMoney and TotalDebt describe block.GenesisAsset, and assets the others.
+	assets block.ShardAssets
+	closed closedAccounts
 
 	// InboxEnd is the number of credits ever ordered for the shard. Invariant: InboxCursor <= InboxEnd.
 	InboxEnd uint64
@@ -82,9 +84,10 @@ func (v *View) Clone() *View {
 	return &clone
 }
 
-// HasAccount reports whether the account's creation is ordered.
+// HasAccount reports whether the account's creation is ordered. It is false for a system account.
 func (v *View) HasAccount(id block.AccountID) bool {
-	return id.Index(len(v.Shards)) < v.Shards[id.Shard(len(v.Shards))].AccountCount && v.IsValidAccountID(id)
+	index, status := id.Index(len(v.Shards)), &v.Shards[id.Shard(len(v.Shards))]
+	return (index < status.AccountCount || status.assets.HasIndex(index)) && v.IsValidAccountID(id)
 }
 
 // ApplyEvent advances the view. An error means that the event is not the view's successor on the same
@@ -193,7 +196,7 @@ func (s *ShardStatus) setTip(header *block.Header, hash block.Hash) {
 	s.Adopted = s.Adopted[min(1, len(s.Adopted)):]
 	s.Number, s.Hash, s.Root = header.Number, hash, header.NewRoot
 	s.AccountCount, s.TotalMoney, s.TotalDebt = header.AccountCount, header.TotalMoney, header.TotalDebt
-	s.InboxCursor, s.InboxHash = header.InboxCursor, header.InboxHash
+	s.InboxCursor, s.InboxHash, s.assets = header.InboxCursor, header.InboxHash, s.assets.ApplyChanges(header.Assets)
 }
 
 func checkOutboxRoot(header *block.Header, outbox block.Outbox) error {

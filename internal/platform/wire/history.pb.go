@@ -27,11 +27,13 @@ type Generation struct {
 	Number uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	// The restored height. Greater heights of the previous generation are lost.
 	ParentHeight uint64 `protobuf:"varint,2,opt,name=parent_height,json=parentHeight,proto3" json:"parent_height,omitempty"`
-	// The accounts of each shard at parent_height.
+	// The genesis asset's accounts of each shard at parent_height.
 	AccountCounts []uint64 `protobuf:"varint,3,rep,packed,name=account_counts,json=accountCounts,proto3" json:"account_counts,omitempty"`
 	// The restores of the same backup that this history does not descend from. Each has a number, and as its parent_height
 	// the greatest height that it shares with this history.
-	Siblings      []*Generation `protobuf:"bytes,4,rep,name=siblings,proto3" json:"siblings,omitempty"`
+	Siblings []*Generation `protobuf:"bytes,4,rep,name=siblings,proto3" json:"siblings,omitempty"`
+	// The same as account_counts for asset 1, asset 2, and so on. It ends with the last asset that had an account.
+	Assets        []*AssetAccountCounts `protobuf:"bytes,5,rep,name=assets,proto3" json:"assets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -94,6 +96,58 @@ func (x *Generation) GetSiblings() []*Generation {
 	return nil
 }
 
+func (x *Generation) GetAssets() []*AssetAccountCounts {
+	if x != nil {
+		return x.Assets
+	}
+	return nil
+}
+
+// AssetAccountCounts has the number of one asset's accounts on each shard.
+type AssetAccountCounts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AccountCounts []uint64               `protobuf:"varint,1,rep,packed,name=account_counts,json=accountCounts,proto3" json:"account_counts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AssetAccountCounts) Reset() {
+	*x = AssetAccountCounts{}
+	mi := &file_history_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AssetAccountCounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AssetAccountCounts) ProtoMessage() {}
+
+func (x *AssetAccountCounts) ProtoReflect() protoreflect.Message {
+	mi := &file_history_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AssetAccountCounts.ProtoReflect.Descriptor instead.
+func (*AssetAccountCounts) Descriptor() ([]byte, []int) {
+	return file_history_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *AssetAccountCounts) GetAccountCounts() []uint64 {
+	if x != nil {
+		return x.AccountCounts
+	}
+	return nil
+}
+
 // Seal ends a chain. At most one of its fields is set.
 type Seal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -107,7 +161,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_history_proto_msgTypes[1]
+	mi := &file_history_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -119,7 +173,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[1]
+	mi := &file_history_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -132,7 +186,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{1}
+	return file_history_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Seal) GetLocation() string {
@@ -185,7 +239,7 @@ type HistoryConfig struct {
 
 func (x *HistoryConfig) Reset() {
 	*x = HistoryConfig{}
-	mi := &file_history_proto_msgTypes[2]
+	mi := &file_history_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -197,7 +251,7 @@ func (x *HistoryConfig) String() string {
 func (*HistoryConfig) ProtoMessage() {}
 
 func (x *HistoryConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[2]
+	mi := &file_history_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -210,7 +264,7 @@ func (x *HistoryConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryConfig.ProtoReflect.Descriptor instead.
 func (*HistoryConfig) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{2}
+	return file_history_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *HistoryConfig) GetLocation() string {
@@ -326,7 +380,7 @@ type HistorySnapshot struct {
 
 func (x *HistorySnapshot) Reset() {
 	*x = HistorySnapshot{}
-	mi := &file_history_proto_msgTypes[3]
+	mi := &file_history_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -338,7 +392,7 @@ func (x *HistorySnapshot) String() string {
 func (*HistorySnapshot) ProtoMessage() {}
 
 func (x *HistorySnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[3]
+	mi := &file_history_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -351,7 +405,7 @@ func (x *HistorySnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistorySnapshot.ProtoReflect.Descriptor instead.
 func (*HistorySnapshot) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{3}
+	return file_history_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *HistorySnapshot) GetName() string {
@@ -423,7 +477,7 @@ type ShardSnapshot struct {
 
 func (x *ShardSnapshot) Reset() {
 	*x = ShardSnapshot{}
-	mi := &file_history_proto_msgTypes[4]
+	mi := &file_history_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -435,7 +489,7 @@ func (x *ShardSnapshot) String() string {
 func (*ShardSnapshot) ProtoMessage() {}
 
 func (x *ShardSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[4]
+	mi := &file_history_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -448,7 +502,7 @@ func (x *ShardSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSnapshot.ProtoReflect.Descriptor instead.
 func (*ShardSnapshot) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{4}
+	return file_history_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ShardSnapshot) GetName() string {
@@ -487,7 +541,7 @@ type ShardSnapshotRequest struct {
 
 func (x *ShardSnapshotRequest) Reset() {
 	*x = ShardSnapshotRequest{}
-	mi := &file_history_proto_msgTypes[5]
+	mi := &file_history_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +553,7 @@ func (x *ShardSnapshotRequest) String() string {
 func (*ShardSnapshotRequest) ProtoMessage() {}
 
 func (x *ShardSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[5]
+	mi := &file_history_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +566,7 @@ func (x *ShardSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*ShardSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{5}
+	return file_history_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ShardSnapshotRequest) GetId() uint64 {
@@ -556,7 +610,7 @@ type ShardSnapshotReply struct {
 
 func (x *ShardSnapshotReply) Reset() {
 	*x = ShardSnapshotReply{}
-	mi := &file_history_proto_msgTypes[6]
+	mi := &file_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +622,7 @@ func (x *ShardSnapshotReply) String() string {
 func (*ShardSnapshotReply) ProtoMessage() {}
 
 func (x *ShardSnapshotReply) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[6]
+	mi := &file_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +635,7 @@ func (x *ShardSnapshotReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSnapshotReply.ProtoReflect.Descriptor instead.
 func (*ShardSnapshotReply) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{6}
+	return file_history_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ShardSnapshotReply) GetId() uint64 {
@@ -633,7 +687,7 @@ type StorageReport struct {
 
 func (x *StorageReport) Reset() {
 	*x = StorageReport{}
-	mi := &file_history_proto_msgTypes[7]
+	mi := &file_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -645,7 +699,7 @@ func (x *StorageReport) String() string {
 func (*StorageReport) ProtoMessage() {}
 
 func (x *StorageReport) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[7]
+	mi := &file_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +712,7 @@ func (x *StorageReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageReport.ProtoReflect.Descriptor instead.
 func (*StorageReport) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{7}
+	return file_history_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StorageReport) GetFreeBytes() uint64 {
@@ -728,13 +782,16 @@ var File_history_proto protoreflect.FileDescriptor
 
 const file_history_proto_rawDesc = "" +
 	"\n" +
-	"\rhistory.proto\x12\fpollard.wire\"\xa6\x01\n" +
+	"\rhistory.proto\x12\fpollard.wire\"\xe0\x01\n" +
 	"\n" +
 	"Generation\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12#\n" +
 	"\rparent_height\x18\x02 \x01(\x04R\fparentHeight\x12%\n" +
 	"\x0eaccount_counts\x18\x03 \x03(\x04R\raccountCounts\x124\n" +
-	"\bsiblings\x18\x04 \x03(\v2\x18.pollard.wire.GenerationR\bsiblings\"U\n" +
+	"\bsiblings\x18\x04 \x03(\v2\x18.pollard.wire.GenerationR\bsiblings\x128\n" +
+	"\x06assets\x18\x05 \x03(\v2 .pollard.wire.AssetAccountCountsR\x06assets\";\n" +
+	"\x12AssetAccountCounts\x12%\n" +
+	"\x0eaccount_counts\x18\x01 \x03(\x04R\raccountCounts\"U\n" +
 	"\x04Seal\x12\x1a\n" +
 	"\blocation\x18\x01 \x01(\tR\blocation\x121\n" +
 	"\x14successor_generation\x18\x02 \x01(\rR\x13successorGeneration\"\xae\x04\n" +
@@ -803,28 +860,30 @@ func file_history_proto_rawDescGZIP() []byte {
 	return file_history_proto_rawDescData
 }
 
-var file_history_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_history_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_history_proto_goTypes = []any{
 	(*Generation)(nil),           // 0: pollard.wire.Generation
-	(*Seal)(nil),                 // 1: pollard.wire.Seal
-	(*HistoryConfig)(nil),        // 2: pollard.wire.HistoryConfig
-	(*HistorySnapshot)(nil),      // 3: pollard.wire.HistorySnapshot
-	(*ShardSnapshot)(nil),        // 4: pollard.wire.ShardSnapshot
-	(*ShardSnapshotRequest)(nil), // 5: pollard.wire.ShardSnapshotRequest
-	(*ShardSnapshotReply)(nil),   // 6: pollard.wire.ShardSnapshotReply
-	(*StorageReport)(nil),        // 7: pollard.wire.StorageReport
+	(*AssetAccountCounts)(nil),   // 1: pollard.wire.AssetAccountCounts
+	(*Seal)(nil),                 // 2: pollard.wire.Seal
+	(*HistoryConfig)(nil),        // 3: pollard.wire.HistoryConfig
+	(*HistorySnapshot)(nil),      // 4: pollard.wire.HistorySnapshot
+	(*ShardSnapshot)(nil),        // 5: pollard.wire.ShardSnapshot
+	(*ShardSnapshotRequest)(nil), // 6: pollard.wire.ShardSnapshotRequest
+	(*ShardSnapshotReply)(nil),   // 7: pollard.wire.ShardSnapshotReply
+	(*StorageReport)(nil),        // 8: pollard.wire.StorageReport
 }
 var file_history_proto_depIdxs = []int32{
 	0, // 0: pollard.wire.Generation.siblings:type_name -> pollard.wire.Generation
-	3, // 1: pollard.wire.HistoryConfig.snapshot:type_name -> pollard.wire.HistorySnapshot
-	4, // 2: pollard.wire.HistorySnapshot.shards:type_name -> pollard.wire.ShardSnapshot
-	4, // 3: pollard.wire.ShardSnapshotRequest.previous:type_name -> pollard.wire.ShardSnapshot
-	4, // 4: pollard.wire.ShardSnapshotReply.snapshot:type_name -> pollard.wire.ShardSnapshot
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	1, // 1: pollard.wire.Generation.assets:type_name -> pollard.wire.AssetAccountCounts
+	4, // 2: pollard.wire.HistoryConfig.snapshot:type_name -> pollard.wire.HistorySnapshot
+	5, // 3: pollard.wire.HistorySnapshot.shards:type_name -> pollard.wire.ShardSnapshot
+	5, // 4: pollard.wire.ShardSnapshotRequest.previous:type_name -> pollard.wire.ShardSnapshot
+	5, // 5: pollard.wire.ShardSnapshotReply.snapshot:type_name -> pollard.wire.ShardSnapshot
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_history_proto_init() }
@@ -838,7 +897,7 @@ func file_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_history_proto_rawDesc), len(file_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

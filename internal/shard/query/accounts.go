@@ -124,7 +124,7 @@ func (d *AccountDecoder) Finish() error {
 }
 
 func (r *reader) encodeAccounts(indexes []uint64) ([]byte, error) {
-	accountCount, err := r.view.Store.CountAccountsAt(r.number)
+	existing, err := r.view.Store.ReadAccountSet(r.number, indexes...)
 	if err != nil {
 		return nil, err
 	}
@@ -138,7 +138,7 @@ func (r *reader) encodeAccounts(indexes []uint64) ([]byte, error) {
 	}
 	buffer, format := make([]byte, 0, 2*typicalAccountBytes*len(indexes)), r.view.Store.Tip().Header.Format
 	for position, index := range indexes {
-		if index < accountCount {
+		if existing.HasIndex(index) {
 			buffer = appendAccount(buffer, &accounts[position], incoming[index], format)
 		} else {
 			buffer = append(buffer, 0)

@@ -52,7 +52,7 @@ func (r *reader) hasUnconsumedCredit(account block.AccountID) bool {
 // account does not exist there.
 func (r *reader) proveAccount(id block.AccountID) (*wire.MerklePath, error) {
 	state, tip := r.view.Store.CloneState()
-	if !state.HasAccount(id) {
+	if !state.HasAccount(id) && !id.IsSystem(r.view.ShardCount) {
 		return nil, nil
 	}
 	path, err := state.ProveAccount(id)

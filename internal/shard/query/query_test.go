@@ -166,8 +166,9 @@ func TestAccountRangesSumToTheSupply(t *testing.T) {
 	for height := range f.Height() + 1 {
 		var sum uint64
 		count := 0
-		for shard := range block.ShardID(shardCount) {
-			for index, end := uint64(0), uint64(0); index == end; end += rangeSize {
+		for position := range 2 * shardCount {
+			shard, firstIndex := block.ShardID(position/2), (block.AssetID(position%2) * ledgertest.SecondAsset).GetFirstIndex()
+			for index, end := firstIndex, firstIndex; index == end; end += rangeSize {
 				decoder := NewAccountDecoder(f.getAnswer(shard, height, &wire.ShardQuery{Query: &wire.ShardQuery_AccountRange{
 					AccountRange: &wire.AccountRangeQuery{FirstIndex: index, Count: rangeSize},
 				}}))

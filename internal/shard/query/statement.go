@@ -53,12 +53,12 @@ func (r *reader) readStatement(query *wire.StatementQuery) (*wire.StatementPage,
 	if account == 0 || account.Shard(r.view.ShardCount) != r.view.Shard || limit < 1 || limit > MaxStatementEntries {
 		return nil, fmt.Errorf("statement query has account %d and limit %d", account, limit)
 	}
-	accountCount, err := r.view.Store.CountAccountsAt(r.number)
+	index := account.Index(r.view.ShardCount)
+	existing, err := r.view.Store.ReadAccountSet(r.number, index)
 	if err != nil {
 		return nil, err
 	}
-	index := account.Index(r.view.ShardCount)
-	page := &wire.StatementPage{AccountExists: r.view.Store.GetAccountID(index) == account && index < accountCount}
+	page := &wire.StatementPage{AccountExists: r.view.Store.GetAccountID(index) == account && existing.HasIndex(index)}
 	low, high := max(block.Height(query.GetMinHeight()), 1), r.height
 	if cursor := query.GetCursor(); cursor != nil && query.GetDescending() {
 		high = min(high, block.Height(cursor.GetHeight()))

@@ -20,7 +20,7 @@ import (
 // The entry of an account that is not state.Account.IsShort holds a marker. Entries of the same block under
 // firstExtensionKey plus its index then hold its long record or, before block.Format5, its extension.
 const (
-	firstExtensionKey = state.MaxAccountCount
+	firstExtensionKey = 1 << 31
 
 	// copyChunkAccounts limits the time for which GetStateAt blocks a Commit.
 	copyChunkAccounts = 1 << 16
@@ -140,13 +140,14 @@ func (s *Store) GetAccountsAt(indexes []uint64, number block.Number) ([]state.Ac
 	return accounts, nil
 }
 
-// GetStateAt returns up to count accounts from firstIndex that existed after block number, as they were then.
+// GetStateAt returns up to count accounts from firstIndex that existed after block number, as they were then. They are those of
+// one asset, or system accounts.
 func (s *Store) GetStateAt(number block.Number, firstIndex, count uint64) ([]state.Account, error) {
-	accountCount, err := s.CountAccountsAt(number)
-	if err != nil || firstIndex >= accountCount || count == 0 {
+	endIndex, err := s.findRangeEnd(number, firstIndex)
+	if err != nil || firstIndex == endIndex || count == 0 {
 		return nil, err
 	}
-	accounts := make([]state.Account, min(count, accountCount-firstIndex))
+	accounts := make([]state.Account, min(count, endIndex-firstIndex))
 	last, err := s.copyLaterAccounts(number, firstIndex, accounts)
 	if err != nil {
 		return nil, err
@@ -186,17 +187,6 @@ func (s *Store) copyLaterAccounts(number block.Number, firstIndex uint64, accoun
 		err = cmp.Or(err, s.readState(number, copyChunk))
 	}
 	return math.MaxUint64, err
-}
-
-// CountAccountsAt returns the number of accounts after block number.
-func (s *Store) CountAccountsAt(number block.Number) (count uint64, err error) {
-	isTip := false
-	err = s.readState(number, func(state *state.State) { count, isTip = state.AccountCount(), number == s.tip.Header.Number })
-	if err != nil || isTip {
-		return count, err
-	}
-	next, err := s.getBlockInfo(number + 1)
-	return next.previousAccountCount, err
 }
 
 // BlockRange selects up to Limit of the blocks from First to Last, starting at Last if IsDescending is set.

@@ -84,6 +84,7 @@ func (s *Store) applyBlock(entry *block.Entry, body *block.Body, encoded []byte,
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	accountCount := s.state.AccountCount()
+	history = appendAssetCountEntries(history, s.state, header)
 	s.stateErr = applyBody(s.state, header, body, func(accountIndex uint64, before state.Account) {
 		history = appendAccountEntries(history, accountIndex, header, &before, buffers.locators.getLocator(accountIndex))
 	})
@@ -123,13 +124,14 @@ func (s *Store) checkSuccessor(entry *block.Entry) error {
 }
 
 // applyBody re-executes an ordered block. The block is proven, so a mismatch means that state is wrong.
-func applyBody(state *state.State, header *block.Header, body *block.Body, visit func(uint64, state.Account)) error {
+func applyBody(state *state.State, header *block.Header, body *block.Body, visit func(uint64, state.Account)) (err error) {
 	if err := state.ApplyBody(body, visit); err != nil {
 		return disk.NewCorruptionError("apply block %d: %w", header.Number, err)
 	}
-	if state.TotalMoney() != header.TotalMoney || state.TotalDebt() != header.TotalDebt || state.AccountCount() != header.AccountCount {
-		return disk.NewCorruptionError("after block %d, money and debt are %d and %d in %d accounts, expected %d and %d in %d",
-			header.Number, state.TotalMoney(), state.TotalDebt(), state.AccountCount(), header.TotalMoney, header.TotalDebt, header.AccountCount)
-	}
-	return nil
+	header.VisitAssets(func(asset block.AssetID, expected block.AssetTotals) {
+		if actual := state.GetAssetTotals(asset); actual != expected {
+			err = disk.NewCorruptionError("after block %d, asset %d has the totals %+v, expected %+v", header.Number, asset, actual, expected)
+		}
+	})
+	return err
 }

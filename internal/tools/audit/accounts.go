@@ -124,41 +124,26 @@ func (o *openingAccounts) getAccount(index uint64) state.Account {
 	return o.short[index].Decode()
 }
 
-// visitAccounts exports the accounts at height, which the replay must have reached. It checks that
-// each appears once and that their balances less their debts sum to the supply.
+// visitAccounts exports the accounts at height, which the replay must have reached. It checks them with an exportChecker.
 func (a *auditor) visitAccounts(ctx context.Context, activity string, height uint64,
 	visit func(shard block.ShardID, index uint64, account *client.Account) error,
 ) error {
-	var totalCount, visitedCount uint64
-	expectedCounts := a.delivery.accountCounts
-	for _, count := range expectedCounts {
-		totalCount += count
-	}
-	counts, supply := make([]uint64, len(expectedCounts)), min(a.genesis.GetSupply(), block.MaxAmount)
-	var money, debt uint64
+	checker, shardCount := newExportChecker(a.delivery, height), len(a.delivery.shards)
 	_, err := a.source.ExportAccounts(ctx, &height, func(accounts []client.Account) error {
 		for position := range accounts {
 			account, id := &accounts[position], block.AccountID(accounts[position].ID)
-			shard, index := id.Shard(len(counts)), id.Index(len(counts))
-			if index != counts[shard] || index >= expectedCounts[shard] {
-				return fmt.Errorf("the export at height %d has account %d out of sequence", height, id)
-			}
-			if err := visit(shard, index, account); err != nil {
+			if err := checker.addAccount(account); err != nil {
 				return err
 			}
-			if account.Balance > block.MaxAmount-money || account.Overdrawn > block.MaxAmount-debt {
-				return fmt.Errorf("the balances at height %d overflow at account %d", height, id)
+			if err := visit(id.Shard(shardCount), id.Index(shardCount), account); err != nil {
+				return err
 			}
-			counts[shard]++
-			money, debt = money+account.Balance, debt+account.Overdrawn
 		}
-		visitedCount += uint64(len(accounts))
-		a.reportProgress(activity, visitedCount, totalCount)
+		a.reportProgress(activity, checker.visitedCount, checker.totalCount)
 		return nil
 	})
-	if err == nil && (visitedCount != totalCount || money != supply+debt) {
-		return fmt.Errorf("the export at height %d has %d of %d accounts, with %d less %d of debt, expected the supply of %d",
-			height, visitedCount, totalCount, money, debt, supply)
+	if err != nil {
+		return err
 	}
-	return err
+	return checker.checkTotals()
 }

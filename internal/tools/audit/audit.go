@@ -148,7 +148,7 @@ func (a *auditor) buildReport() *Report {
 		report.OperationCount += shard.operationCount
 		report.RejectionCount += shard.rejectionCount
 		report.ConsumedCreditCount += shard.builder.State().InboxCursor()
-		report.AccountCount += shard.builder.State().AccountCount()
+		report.AccountCount += shard.builder.State().ListAssets().CountAccounts()
 	}
 	slices.Sort(report.ProverKeys)
 	report.ProverKeys = slices.Compact(report.ProverKeys)

@@ -9,23 +9,23 @@ import (
 )
 
 // deliveryChecker checks, in global order, that each cross-shard credit is consumed at most once, in
-// order and unchanged, and that the money sums to the supply at every height. It compares the credits
+// order and unchanged, and that each asset's money sums to its supply at every height. It compares the credits
 // themselves, so it does not rely on the orderers' code or on the inbox hash.
 type deliveryChecker struct {
-	supply        uint64
-	accountCounts []uint64
-	// shardMoney has each shard's balances less its debts, which may wrap around.
-	shardMoney []uint64
-	// inboxes holds the credits that are sent and not yet consumed, and incomingMoney their sum.
+	// supplies is 0 for each asset but the genesis asset.
+	supplies [block.MaxAssetCount]uint64
+	shards   []block.ShardAssets
+	// inboxes holds the credits that are sent and not yet consumed, and incomingMoney their sum for each asset.
 	inboxes         [][]block.InboxSegment
-	incomingMoney   uint64
+	incomingMoney   [block.MaxAssetCount]uint64
 	sentCreditCount uint64
 }
 
 func newDeliveryChecker(genesis *wire.Genesis) *deliveryChecker {
-	d := &deliveryChecker{supply: genesis.GetSupply(), inboxes: make([][]block.InboxSegment, len(genesis.GetShards()))}
+	d := &deliveryChecker{inboxes: make([][]block.InboxSegment, len(genesis.GetShards()))}
+	d.supplies[block.GenesisAsset] = genesis.GetSupply()
 	for _, shard := range genesis.GetShards() {
-		d.accountCounts, d.shardMoney = append(d.accountCounts, shard.GetAccountCount()), append(d.shardMoney, shard.GetTotalMoney())
+		d.shards = append(d.shards, block.ShardAssets{{AccountCount: shard.GetAccountCount(), Money: shard.GetTotalMoney()}})
 	}
 	return d
 }
@@ -39,35 +39,42 @@ func (d *deliveryChecker) checkBlock(ordered *orderedBlock) error {
 		}
 		inbox[0], d.inboxes[header.Shard] = block.InboxSegment{}, inbox[1:]
 		for index := range segment.Credits {
-			d.incomingMoney -= segment.Credits[index].Amount
+			credit := &segment.Credits[index]
+			d.incomingMoney[credit.To.Asset(len(d.shards))] -= credit.Amount
 		}
 	}
 	for _, segment := range ordered.outbox {
 		for index := range segment.Credits {
 			credit := &segment.Credits[index]
-			if credit.To.Index(len(d.inboxes)) >= d.accountCounts[segment.Destination] {
+			if !d.shards[segment.Destination].HasIndex(credit.To.Index(len(d.shards))) {
 				return fmt.Errorf("operation %s from %d pays account %d, which does not exist", credit.ID, credit.From, credit.To)
 			}
-			d.incomingMoney += credit.Amount
+			d.incomingMoney[credit.To.Asset(len(d.shards))] += credit.Amount
 		}
 		d.sentCreditCount += uint64(len(segment.Credits))
 		d.inboxes[segment.Destination] = append(d.inboxes[segment.Destination],
 			block.InboxSegment{Height: ordered.entry.Height, Credits: slices.Clone(segment.Credits)})
 	}
-	d.accountCounts[header.Shard], d.shardMoney[header.Shard] = header.AccountCount, header.TotalMoney-header.TotalDebt
-	if limit := block.ComputeDebtLimit(min(d.supply, block.MaxAmount), len(d.inboxes)); header.TotalDebt > limit {
-		return fmt.Errorf("shard %d has a debt of %d, above its limit of %d", header.Shard, header.TotalDebt, limit)
+	d.shards[header.Shard] = d.shards[header.Shard].ApplyHeader(header)
+	for asset, totals := range d.shards[header.Shard] {
+		if limit := block.ComputeDebtLimit(min(d.supplies[asset], block.MaxAmount), len(d.shards)); totals.Debt > limit {
+			return fmt.Errorf("shard %d has a debt of %d in asset %d, above its limit of %d", header.Shard, totals.Debt, asset, limit)
+		}
 	}
 	return d.checkSupply()
 }
 
 func (d *deliveryChecker) checkSupply() error {
-	sum := d.incomingMoney
-	for _, money := range d.shardMoney {
-		sum += money
+	sums := d.incomingMoney
+	for _, assets := range d.shards {
+		for asset, totals := range assets {
+			sums[asset] += totals.Money - totals.Debt // This may wrap around.
+		}
 	}
-	if sum != d.supply {
-		return fmt.Errorf("the shards and their inboxes hold %d, expected the supply of %d", sum, d.supply)
+	for asset, sum := range sums {
+		if sum != d.supplies[asset] {
+			return fmt.Errorf("the shards and their inboxes hold %d, expected the supply of %d, in asset %d", sum, d.supplies[asset], asset)
+		}
 	}
 	return nil
 }

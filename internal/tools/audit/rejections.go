@@ -10,8 +10,9 @@ import (
 
 // rejectionChecker checks, in global order, what leaders have recorded in rejections and execution cannot check.
 type rejectionChecker struct {
-	// accountCounts has each shard's count at the genesis, and after each block that changed it. It is thus smaller than the state.
-	accountCounts [][]accountCount
+	// accountCounts has each shard's count of each asset at the genesis, and after each block that changed it. It is thus smaller than
+	// the state.
+	accountCounts [][block.MaxAssetCount][]accountCount
 	// isAccountID reports whether an account has this ID at the height of the block that is checked, or at a later one.
 	isAccountID func(block.AccountID) bool
 }
@@ -24,7 +25,7 @@ type accountCount struct {
 func newRejectionChecker(genesis *wire.Genesis, isAccountID func(block.AccountID) bool) *rejectionChecker {
 	c := &rejectionChecker{isAccountID: isAccountID}
 	for _, shard := range genesis.GetShards() {
-		c.accountCounts = append(c.accountCounts, []accountCount{{count: shard.GetAccountCount()}})
+		c.accountCounts = append(c.accountCounts, [block.MaxAssetCount][]accountCount{{{count: shard.GetAccountCount()}}})
 	}
 	return c
 }
@@ -41,15 +42,17 @@ func (c *rejectionChecker) checkBlock(ordered *orderedBlock) error {
 		}
 	}
 	header := &ordered.entry.Header
-	if counts := c.accountCounts[header.Shard]; counts[len(counts)-1].count != header.AccountCount {
-		c.accountCounts[header.Shard] = append(counts, accountCount{ordered.entry.Height, header.AccountCount})
-	}
+	header.VisitAssets(func(asset block.AssetID, totals block.AssetTotals) {
+		if counts := c.accountCounts[header.Shard][asset]; len(counts) == 0 || counts[len(counts)-1].count != totals.AccountCount {
+			c.accountCounts[header.Shard][asset] = append(counts, accountCount{ordered.entry.Height, totals.AccountCount})
+		}
+	})
 	return nil
 }
 
 func (c *rejectionChecker) hasAccountAt(id block.AccountID, height block.Height) bool {
 	shardCount := len(c.accountCounts)
-	counts := c.accountCounts[id.Shard(shardCount)]
+	counts := c.accountCounts[id.Shard(shardCount)][id.Asset(shardCount)]
 	next := sort.Search(len(counts), func(index int) bool { return counts[index].height > height })
-	return id.Index(shardCount) < counts[next-1].count && c.isAccountID(id)
+	return next > 0 && block.AssetTotals{AccountCount: counts[next-1].count}.HasIndex(id.Index(shardCount)) && c.isAccountID(id)
 }

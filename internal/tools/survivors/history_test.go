@@ -85,6 +85,12 @@ func TestBodiesWithoutARecordAreListedAndNotRestored(t *testing.T) {
 	}
 
 	// A later body has consumed the credits of one of them, which therefore was final.
+	consumesLaterCredits := func(later ledgertest.Block) bool {
+		return slices.ContainsFunc(later.Body.Segments, func(segment block.ConsumedSegment) bool { return segment.Height > 30 })
+	}
+	for !slices.ContainsFunc(r.chain.Blocks, consumesLaterCredits) {
+		r.chain.AppendRandomBlocks(1)
+	}
 	r.writeNode("node-2", allShards, r.chain.Blocks[:30], r.chain.Blocks[30:])
 	r.restoreNewest("node-2").requireFailure(t, "has consumed its credits", "--discard-above 30")
 	r.restoreDiscarding(30, "node-1", "node-2").requireUnrestored(t, nil, r.chain.Blocks[30:])

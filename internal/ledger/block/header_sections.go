@@ -1,0 +1,36 @@
+package block
+
+import "github.com/pollard-pay/pollard/internal/platform/codec"
+
+// From Format5 on, a header ends with the number of its sections that are not empty, and each after its tag. The tags ascend.
+const (
+	assetsTag = 1
+
+	maxSectionsBytes = 4 + maxAssetChangesBytes
+)
+
+func (h *Header) appendSections(buffer []byte) []byte {
+	countOffset := len(buffer)
+	buffer = append(buffer, 0)
+	if h.Assets != "" {
+		buffer[countOffset]++
+		buffer = codec.AppendString(append(buffer, assetsTag), string(h.Assets))
+	}
+	return buffer
+}
+
+// readSections requires that the fields of all sections are zero.
+func (h *Header) readSections(reader *codec.Reader) {
+	var previous uint8
+	for range reader.ReadUint8() {
+		tag, isEmpty := reader.ReadUint8(), true
+		if tag == assetsTag {
+			h.Assets = ReadAssetChanges(reader)
+			isEmpty = h.Assets == ""
+		}
+		if tag <= previous || isEmpty {
+			reader.Failf("header section %d is unknown, empty or out of order", tag)
+		}
+		previous = tag
+	}
+}
