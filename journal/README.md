@@ -179,6 +179,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [A resumed export could join two histories](clients-export-mixes-generations.md)
 - [HAProxy's fallback sent calls to a paused node](clients-haproxy-fallback-keeps-paused-node.md)
 - [Behind HAProxy, a burst on one HTTP/2 connection ended every client's open calls](clients-haproxy-http2-burst.md)
+- [HAProxy passes connections on instead of calls](load-balancer-tunnels.md)
 - [Behind HAProxy, a paid transfer was reported as refused](clients-haproxy-refused-stream.md)
 - [Behind HAProxy, one slow reader blocked other tokens' payments](clients-haproxy-slow-reader.md)
 - [Behind HAProxy, a truncated response was taken as complete](clients-haproxy-truncated-response.md)

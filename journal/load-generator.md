@@ -1,7 +1,7 @@
 # The load generator
 
-The generator shares a machine with the cluster, must reach 700,000 transfers/s, and checks every answer. It runs on
-the SDK, so that routing and resending exist once and a benchmark measures what users get.
+The generator shares a machine with the cluster, must reach 700,000 transfers/s, and checks every answer. Batches go through
+the SDK, so that a benchmark measures what users get. [Single calls](#single-calls) do not.
 
 Figures are single runs on a shared 32-core EPYC virtual machine (load average up to 20), against a throwaway stub with
 3 endpoints, 64 shards and 40 million accounts that finalizes after 250 to 500 ms. Zipf 0.99, 30% cross-shard.
@@ -46,3 +46,25 @@ arrival, and a history of 700,000 transfers a second does not fit in memory. The
 available balance less all final debits. A doubtful answer records the most that this value may be at the end of the
 run, when it is compared. The check never accuses a correct ledger. It can miss a wrong answer that the account's
 later debits happen to explain. A wrong effect on a balance is caught by the closing comparison.
+
+## Single calls
+
+Through the SDK a call had goroutines, contexts and a write of its own, and kept them while it waited. The generator collapsed before the cluster did.
+Every library client has a goroutine for each open call, and a payment is open for 400 ms. So `callclient` is a callback client on the framer and HPACK of `x/net/http2`.
+It keeps the SDK's node pool for routing and for finding dead nodes. It repeats only the rules for resending one transfer, since a new HTTP/2 client under the SDK would put users' money at risk for a tool's sake.
+
+One core, TLS, 2,500 payments and 5,000 reads a second in JSON, one run each, against nodes on `net/http`:
+
+| Client | CPU time for each call |
+| --- | --- |
+| The SDK | 108 µs |
+| Callbacks, 8 connections to each node, so a write and a read for each call | 76 µs |
+| 1 connection to each node | 41 µs |
+| The same with ticks of 3 ms, which gives the calls per write of 22,500 a second; in gRPC | 37; 27 µs |
+
+The wrong guess was that goroutines were most of the cost. A write with its read and their wakeups takes about 35 µs on this virtual machine, so the calls per write decide. The default is therefore one connection for
+each 25,000 calls a second, and all schedules tick together. `--connections` buys a write for each call at that price. `encoding/json` took 5 µs of a call, and the API's table-driven codec has since replaced it.
+
+## Holds in the model
+
+A capture lowers the balance without lowering the headroom, which its hold has already done. The first version therefore accused a correct ledger whenever a capture was in flight during a read. A read's expected balance now leaves out the open holds.

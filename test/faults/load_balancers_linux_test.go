@@ -7,10 +7,8 @@ import (
 	"crypto/x509"
 	"fmt"
 	"io"
-	"log"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -21,7 +19,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/iotest"
 	"time"
 
 	"github.com/google/uuid"
@@ -32,8 +29,8 @@ import (
 
 	api "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/cluster/config"
+	"github.com/pollard-pay/pollard/internal/platform/callserver"
 	"github.com/pollard-pay/pollard/test/harness"
-	"github.com/pollard-pay/pollard/test/knownbug"
 )
 
 // waitForHealthChecks returns once a load balancer sends calls to exactly readyNodes.
@@ -48,7 +45,7 @@ func failNodesBehind(startLoadBalancer loadBalancerStarter) func(*testCluster) {
 	return func(c *testCluster) {
 		c.requireSingleDelivery(startLoadBalancer)
 		c.requireCallsToSlowNodes(startLoadBalancer)
-		c.requireSeparateConnections(startLoadBalancer)
+		c.requireCallsBesideUnreadResponses(startLoadBalancer)
 		address := c.findFreeAddress()
 		waitForReadyNodes := startLoadBalancer(c, address)
 		for _, injectFault := range []func(...string){c.killProcesses, c.pauseProcesses, c.isolateProcesses} {
@@ -76,23 +73,19 @@ func (c *testCluster) newPlainClient() *http.Client {
 type fakeNodeHandler func(node string, writer http.ResponseWriter, request *http.Request)
 
 // startFakeNodes serves handler with each node's certificate, and returns the replacements for adaptConfiguration.
-func (c *testCluster) startFakeNodes(handler fakeNodeHandler) []string {
-	return c.startFakeNodesUntil(c.t.Context(), handler)
-}
-
-// startFakeNodesUntil refuses connections once ctx ends, which saves the handshakes of the health checks.
-func (c *testCluster) startFakeNodesUntil(ctx context.Context, handler fakeNodeHandler) (replacements []string) {
+func (c *testCluster) startFakeNodes(handler fakeNodeHandler) (replacements []string) {
 	for index, node := range c.listNames("node") {
 		path := filepath.Join(c.Directory, "config", node, "identity.pem")
 		identity, err := tls.LoadX509KeyPair(path, path)
 		harness.RequireNoError(c.t, err)
-		server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { handler(node, writer, request) }))
-		server.EnableHTTP2, server.TLS = true, &tls.Config{Certificates: []tls.Certificate{identity}, NextProtos: []string{"h2", "http/1.1"}}
-		server.Config.ErrorLog = log.New(io.Discard, "", 0)
-		server.StartTLS()
+		server, err := callserver.New(callserver.Options{NewHandler: callserver.ServeWith(http.HandlerFunc(
+			func(writer http.ResponseWriter, request *http.Request) { handler(node, writer, request) }))})
+		harness.RequireNoError(c.t, err)
 		c.t.Cleanup(server.Close)
-		context.AfterFunc(ctx, func() { server.Listener.Close() })
-		replacements = append(replacements, fmt.Sprintf("node%d.example.com:7422", index+1), server.Listener.Addr().String())
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		harness.RequireNoError(c.t, err)
+		go func() { _ = server.Serve(listener, &tls.Config{Certificates: []tls.Certificate{identity}}) }()
+		replacements = append(replacements, fmt.Sprintf("node%d.example.com:7422", index+1), listener.Addr().String())
 	}
 	return replacements
 }
@@ -172,55 +165,108 @@ func TestHAProxyServersHaveTheirOwnServerName(t *testing.T) {
 
 // failNodesBehindHAProxy adds the checks that apply only to HAProxy.
 func failNodesBehindHAProxy(c *testCluster) {
-	c.requireConnectionReuse()
-	c.requireSmallCallsShareConnections()
-	knownbug.ExpectIntermittentFailure(c.t, "concurrent lookups of one client", c.checkBurstSharesConnections())
+	c.requireOneConnectionForABurst()
+	c.requireOpenCallsDuringHandshakes()
 	c.requireAbortedRequestFails()
-	c.requireWholeSmallRequests()
 	failNodesBehind(startHAProxy)(c)
 }
 
-// requireSmallCallsShareConnections keeps small HTTP/2 calls without a Content-Length open, each from its own client.
-// Only the backends that share a connection among clients also share it during its handshake, as a burst of calls needs.
-func (c *testCluster) requireSmallCallsShareConnections() {
+// requireOpenCallsDuringHandshakes opens many connections at once. Their handshakes must not fail the checks, which would end every call.
+func (c *testCluster) requireOpenCallsDuringHandshakes() {
+	const connectionCount = 200
 	address := c.findFreeAddress()
-	serving, stopFakeNodes := context.WithCancel(c.t.Context())
-	defer stopFakeNodes()
-	// Each thread has its own connections.
-	startHAProxy(c, address, append(c.startFakeNodesUntil(serving, keepCallOpen), "\nglobal\n", "\nglobal\nnbthread 1\n")...)
-	for _, contentType := range []string{"application/json", "application/proto", "application/grpc"} {
-		c.waitUntil(func() error {
-			usedConnections := map[string]bool{}
-			for range zoneCount + 1 {
-				plainClient := c.newPlainClient()
-				plainClient.Timeout, plainClient.Transport.(*http.Transport).ForceAttemptHTTP2 = callTimeout, true
-				defer plainClient.CloseIdleConnections()
-				response, err := plainClient.Post("https://"+address+"/pollard.v1.LedgerService/CreateTransfers", contentType, io.MultiReader(strings.NewReader("{}")))
-				if err != nil {
-					return err
+	waitForReadyNodes := startHAProxy(c, address, append(c.startFakeNodes(keepCallOpen), "\nglobal\n", "\nglobal\nnbthread 1\n")...)
+	waitForReadyNodes(c.listNames("node")...)
+	c.waitUntilSteady(func() error {
+		ctx, cancel := context.WithCancel(c.t.Context())
+		defer cancel()
+		var group errgroup.Group
+		var endedCount atomic.Int64
+		for range connectionCount {
+			group.Go(func() error {
+				response, err := c.openCall(ctx, c.newHTTP2Client(), address, "/open")
+				if err == nil {
+					go func() {
+						_, _ = io.Copy(io.Discard, response.Body)
+						endedCount.Add(1)
+					}()
 				}
-				defer response.Body.Close()
-				connection := response.Header.Get("Node-Connection")
-				if usedConnections[connection] && connection != "" {
-					return nil
-				}
-				usedConnections[connection] = true
-			}
-			return fmt.Errorf("%d open calls in %s each had their own connection to a node, expected a shared one", zoneCount+1, contentType)
-		})
-	}
+				return err
+			})
+		}
+		if err := group.Wait(); err != nil || endedCount.Load() > 0 {
+			return fmt.Errorf("%d of %d calls ended during their handshakes (error: %v), expected none", endedCount.Load(), connectionCount, err)
+		}
+		return nil
+	})
 }
 
-// checkBurstSharesConnections returns an error if concurrent lookups on one HTTP/2 connection open several connections to a node.
-func (c *testCluster) checkBurstSharesConnections() error {
-	const callCount = 20
-	address, plainClient := c.findFreeAddress(), c.newPlainClient()
+// newHTTP2Client has one connection, which the end of the test closes.
+func (c *testCluster) newHTTP2Client() *http.Client {
+	plainClient := c.newPlainClient()
 	transport := plainClient.Transport.(*http.Transport)
 	plainClient.Timeout, transport.ForceAttemptHTTP2, transport.MaxConnsPerHost = callTimeout, true, 1
-	defer plainClient.CloseIdleConnections()
-	serving, stopFakeNodes := context.WithCancel(c.t.Context())
-	defer stopFakeNodes()
-	startHAProxy(c, address, c.startFakeNodesUntil(serving, func(node string, writer http.ResponseWriter, request *http.Request) {
+	c.t.Cleanup(plainClient.CloseIdleConnections)
+	return plainClient
+}
+
+// openCall returns a response with status 200, which the end of ctx closes together with the client's connection.
+func (c *testCluster) openCall(ctx context.Context, plainClient *http.Client, address, path string) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+path, strings.NewReader("{}"))
+	harness.RequireNoError(c.t, err)
+	response, err := plainClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() {
+		response.Body.Close()
+		plainClient.CloseIdleConnections()
+	})
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("the call %s has status %d, expected 200", path, response.StatusCode)
+	}
+	return response, nil
+}
+
+// requireCallsBesideUnreadResponses leaves endless responses unread on every node until their writes block. Calls of that client and
+// of another must still be answered.
+func (c *testCluster) requireCallsBesideUnreadResponses(startLoadBalancer loadBalancerStarter) {
+	address := c.findFreeAddress()
+	var writeCount atomic.Int64
+	startLoadBalancer(c, address, c.startFakeNodes(func(_ string, writer http.ResponseWriter, request *http.Request) {
+		for chunk := make([]byte, 16<<10); request.URL.Path == "/endless"; writeCount.Add(1) {
+			if _, err := writer.Write(chunk); err != nil {
+				return
+			}
+		}
+	})...)
+	c.waitUntil(func() error {
+		ctx, cancel := context.WithCancel(c.t.Context())
+		defer cancel()
+		clients := []*http.Client{c.newHTTP2Client()}
+		for range zoneCount {
+			clients = append(clients, c.newHTTP2Client())
+			if _, err := c.openCall(ctx, clients[len(clients)-1], address, "/endless"); err != nil { //nolint:bodyclose // ctx closes it.
+				return err
+			}
+		}
+		for previousCount := int64(-1); previousCount != writeCount.Load(); time.Sleep(100 * time.Millisecond) {
+			previousCount = writeCount.Load()
+		}
+		for _, plainClient := range slices.Repeat(clients, zoneCount) {
+			if err := postEmptyCall(plainClient, address, "/call"); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// requireOneConnectionForABurst makes concurrent lookups on one new HTTP/2 connection.
+func (c *testCluster) requireOneConnectionForABurst() {
+	const callCount = 20
+	address, plainClient := c.findFreeAddress(), c.newHTTP2Client()
+	startHAProxy(c, address, c.startFakeNodes(func(node string, writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Node-Connection", node+" from "+request.RemoteAddr)
 	})...)
 	connections := make([]string, callCount)
@@ -241,10 +287,9 @@ func (c *testCluster) checkBurstSharesConnections() error {
 		}
 		return group.Wait()
 	})
-	if slices.Sort(connections); len(slices.Compact(connections)) > zoneCount {
-		return fmt.Errorf("%d concurrent lookups of one client used more than %d connections to the nodes", callCount, zoneCount)
+	if slices.Sort(connections); len(slices.Compact(connections)) > 1 {
+		c.t.Fatalf("%d concurrent lookups of one client used the connections %q, expected one", callCount, connections)
 	}
-	return nil
 }
 
 // keepCallOpen is a fakeNodeHandler that names its connection in a response that never ends.
@@ -263,11 +308,9 @@ func (c *testCluster) requireAbortedRequestFails() {
 	address, plainClient := c.findFreeAddress(), c.newPlainClient()
 	plainClient.Transport.(*http.Transport).ForceAttemptHTTP2 = true
 	defer plainClient.CloseIdleConnections()
-	serving, stopFakeNodes := context.WithCancel(c.t.Context())
-	defer stopFakeNodes()
 	var abortRequest atomic.Pointer[context.CancelFunc]
 	var isBodyComplete atomic.Pointer[bool]
-	startHAProxy(c, address, c.startFakeNodesUntil(serving, func(_ string, _ http.ResponseWriter, request *http.Request) {
+	startHAProxy(c, address, c.startFakeNodes(func(_ string, _ http.ResponseWriter, request *http.Request) {
 		if count, _ := request.Body.Read(make([]byte, 1)); count > 0 {
 			(*abortRequest.Load())()
 			_, err := io.Copy(io.Discard, request.Body)
@@ -281,7 +324,7 @@ func (c *testCluster) requireAbortedRequestFails() {
 		ctx, cancel := context.WithTimeout(c.t.Context(), callTimeout)
 		defer cancel()
 		abortRequest.Store(&cancel)
-		prefix := bytes.NewReader(make([]byte, 32<<10)) // HAProxy passes nothing on until its 16 KB buffer is full.
+		prefix := bytes.NewReader(make([]byte, 32<<10))
 		remainder, _ := io.Pipe()
 		context.AfterFunc(ctx, func() { remainder.Close() })
 		request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+"/pollard.v1.LedgerService/CreateTransfers", io.MultiReader(prefix, remainder))
@@ -299,91 +342,10 @@ func (c *testCluster) requireAbortedRequestFails() {
 	}
 }
 
-// requireWholeSmallRequests sends small HTTP/2 requests without a Content-Length, for which HAProxy adds one. A node must not take
-// a prefix for the whole, neither after an abort nor if the URL has filled HAProxy's buffer.
-func (c *testCluster) requireWholeSmallRequests() {
-	const bodySize = 900
-	address, plainClient := c.findFreeAddress(), c.newPlainClient()
-	plainClient.Transport.(*http.Transport).ForceAttemptHTTP2 = true
-	defer plainClient.CloseIdleConnections()
-	serving, stopFakeNodes := context.WithCancel(c.t.Context())
-	defer stopFakeNodes()
-	startHAProxy(c, address, c.startFakeNodesUntil(serving, func(_ string, _ http.ResponseWriter, request *http.Request) {
-		if size, err := io.Copy(io.Discard, request.Body); request.Method == http.MethodPost && err == nil && size != bodySize {
-			c.t.Errorf("a node read %d bytes to a normal end, expected %d", size, bodySize)
-		}
-	})...)
-	post := func(querySize int, body io.Reader) error {
-		response, err := plainClient.Post("https://"+address+"/pollard.v1.LedgerService/CreateTransfers?"+strings.Repeat("a", querySize), "application/proto", body)
-		if err == nil && response.Body.Close() == nil && response.StatusCode != http.StatusOK {
-			return fmt.Errorf("the call with a query of %d bytes has status %d, expected 200", querySize, response.StatusCode)
-		}
-		return err
-	}
-	for _, querySize := range []int{0, 14_300} {
-		postWhole := func() error { return post(querySize, io.MultiReader(bytes.NewReader(make([]byte, bodySize)))) }
-		c.waitUntil(postWhole)
-		_ = post(querySize, io.MultiReader(bytes.NewReader(make([]byte, bodySize/2)), iotest.ErrReader(io.ErrClosedPipe))) // It always fails.
-		// This call follows the aborted one on its connection, so HAProxy has handled that by its end.
-		c.waitUntil(postWhole)
-	}
-}
-
-// requireConnectionReuse sends each call on a new HTTP/1.1 connection. A TLS handshake with a node for each would make the health checks time out.
-// Only a call with a bounded response may use HTTP/2, on which an unread response blocks the others.
-func (c *testCluster) requireConnectionReuse() {
-	address, plainClient := c.findFreeAddress(), c.newPlainClient()
-	plainClient.Transport.(*http.Transport).DisableKeepAlives = true
-	serving, stopFakeNodes := context.WithCancel(c.t.Context())
-	defer stopFakeNodes()
-	startHAProxy(c, address, c.startFakeNodesUntil(serving, func(node string, writer http.ResponseWriter, request *http.Request) {
-		writer.Header().Set("Node-Connection", node+" from "+request.RemoteAddr)
-		writer.Header().Set("Node-Protocol", request.Proto)
-	})...)
-	for _, call := range []struct{ method, contentType, encoding, body, expectedProtocol string }{
-		{"CreateTransfers", "application/json", "", strings.Repeat(",", 20), "HTTP/2.0"},
-		{"GetAccounts", "application/json", "", strings.Repeat(" ", 1024), "HTTP/2.0"},
-		{"CreateTransfers", "application/json", "", strings.Repeat(",\n", 21), "HTTP/1.1"},
-		{"CreateTransfers", "application/json", "", strings.Repeat(" ", 1025), "HTTP/1.1"},
-		{"CreateTransfers", "application/json", "gzip", "{}", "HTTP/1.1"},
-		{"CreateTransfers", "application/proto", "", strings.Repeat("\x0a\x00", 21), "HTTP/2.0"},
-		{"CreateTransfers", "application/proto", "", strings.Repeat("\x0a\x00\x8a\x00\x00", 11), "HTTP/1.1"},
-		{"CreateTransfers", "application/proto", "", strings.Repeat(" ", 1025), "HTTP/1.1"},
-		{"GetAccounts", "application/proto", "", strings.Repeat(" ", 32), "HTTP/2.0"},
-		{"GetAccounts", "application/proto", "", strings.Repeat(" ", 33), "HTTP/1.1"},
-		{"ListEntries", "application/json", "", "{}", "HTTP/1.1"},
-	} {
-		usedConnections := map[string]bool{}
-		c.waitUntil(func() error {
-			request, err := http.NewRequestWithContext(c.t.Context(), http.MethodPost, "https://"+address+"/pollard.v1.LedgerService/"+call.method, strings.NewReader(call.body))
-			harness.RequireNoError(c.t, err)
-			if request.Header.Set("Content-Type", call.contentType); call.encoding != "" {
-				request.Header.Set("Content-Encoding", call.encoding)
-			}
-			response, err := plainClient.Do(request)
-			if err != nil {
-				return err
-			}
-			response.Body.Close()
-			if protocol := response.Header.Get("Node-Protocol"); protocol != call.expectedProtocol {
-				return fmt.Errorf("the call %+v has status %d and reached a node in %q", call, response.StatusCode, protocol)
-			}
-			if connection := response.Header.Get("Node-Connection"); !usedConnections[connection] {
-				usedConnections[connection] = true
-				return fmt.Errorf("%d calls %+v each had a new connection to a node, expected a reused one", len(usedConnections), call)
-			}
-			return nil
-		})
-	}
-}
-
-// requireSeparateConnections keeps responses unread. Their connection to a node may be shared only by unary calls of one client,
-// unless the response is bounded, since HAProxy stops reading a whole connection for one unread response.
+// requireSeparateConnections keeps responses unread. Each must have its own connection to a node.
 func (c *testCluster) requireSeparateConnections(startLoadBalancer loadBalancerStarter) {
 	address := c.findFreeAddress()
-	serving, stopFakeNodes := context.WithCancel(c.t.Context())
-	defer stopFakeNodes()
-	startLoadBalancer(c, address, c.startFakeNodesUntil(serving, keepCallOpen)...)
+	startLoadBalancer(c, address, c.startFakeNodes(keepCallOpen)...)
 	c.waitUntil(func() error {
 		ctx, cancel := context.WithCancel(c.t.Context())
 		defer cancel()
@@ -460,7 +422,7 @@ func (c *testCluster) payThroughLoadBalancer(address string, transferCount int) 
 func startHAProxy(c *testCluster, address string, replacements ...string) waitForHealthChecks {
 	statsAddress := c.findFreeAddress()
 	c.startServer("haproxy", "-f", c.adaptConfiguration("haproxy/haproxy.cfg", append(replacements, ":8443", address,
-		"maxconn 10000", "maxconn 100\nstats socket "+statsAddress)...))
+		"maxconn 10000", "maxconn 1000\nstats socket "+statsAddress)...))
 	return func(readyNodes ...string) {
 		c.waitUntil(func() error {
 			connection, err := net.Dial("tcp", statsAddress)
@@ -472,15 +434,8 @@ func startHAProxy(c *testCluster, address string, replacements ...string) waitFo
 			table, err := io.ReadAll(connection)
 			for _, node := range c.listNames("node") {
 				patterns := []string{"ready_nodes,%s,.*,DOWN,", "slow_nodes,%s,.*,DOWN,"}
-				for _, suffix := range []string{"_streams", "_shared", "_http1"} {
-					patterns = append(patterns, "ready_nodes"+suffix+",%s,.*,DOWN,", "slow_nodes"+suffix+",%s,.*,DOWN,")
-				}
 				if slices.Contains(readyNodes, node) {
-					// On a busy machine, the checks of ready_nodes may time out, but must fail in no other way.
-					patterns = []string{"ready_nodes,%s,.*(L7OK|L[467]TOUT),", "slow_nodes,%s,.*,UP,.*L7OK,", "all_nodes,%s,.*,UP,.*L7OK,"}
-					if hasReservedCores() {
-						patterns[0] = "ready_nodes,%s,.*,UP,.*L7OK,"
-					}
+					patterns = []string{"ready_nodes,%s,.*,UP,.*L7OK,", "slow_nodes,%s,.*,UP,.*L7OK,", "all_nodes,%s,.*,UP,.*L7OK,"}
 				}
 				for _, pattern := range patterns {
 					if expected := fmt.Sprintf(pattern, node); !regexp.MustCompile("(?m)^" + expected).Match(table) {
@@ -502,6 +457,7 @@ func failNodesBehindNginx(c *testCluster) {
 		c.waitUntil(func() error { return c.payThroughLoadBalancer(address, 1) })
 		killServer()
 	}
+	c.requireSeparateConnections(startNginx)
 	failNodesBehind(startNginx)(c)
 }
 

@@ -212,6 +212,9 @@ func (c *Call) Respond(response Response) {
 }
 
 func (c *Call) start() {
+	if !c.connection.tunnelEnd.IsZero() {
+		c.connection.prepareTunneledCall(c)
+	}
 	l := c.connection.loop
 	l.runCallback(c.connection, func() { l.handler.StartCall(c) })
 }

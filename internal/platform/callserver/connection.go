@@ -86,6 +86,10 @@ type connection struct {
 	// discardTime is when lingerTimeout last started, and discardedBytes the input since the last call.
 	discardTime    time.Time
 	discardedBytes int
+	// isHealthCheck marks a cleartext connection to a TLS port, which ends after its first request.
+	isHealthCheck bool
+	// tunnelEnd is zero unless the connection has TunnelProtocol.
+	tunnelEnd time.Time
 	// requestContext is the parent of the contexts of ServeHTTP, and tlsState their requests' TLS field. The first use sets them.
 	requestContext context.Context
 	tlsState       *tls.ConnectionState
@@ -114,8 +118,13 @@ func (c *connection) join() {
 		c.close()
 		return
 	}
-	if c.secured != nil && c.secured.ConnectionState().NegotiatedProtocol == http2.NextProtoTLS {
-		c.protocol = newHTTP2Protocol(c)
+	if c.secured != nil {
+		switch c.secured.ConnectionState().NegotiatedProtocol {
+		case http2.NextProtoTLS:
+			c.protocol = newHTTP2Protocol(c)
+		case TunnelProtocol:
+			c.startTunnel()
+		}
 	}
 	// The handshake may have read past its own end.
 	c.readInput()

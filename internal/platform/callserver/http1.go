@@ -68,7 +68,7 @@ func (p *http1Protocol) readHead(input []byte) int {
 		p.refuseRequest(http.StatusBadRequest, "the request is not valid HTTP/1.1")
 		return len(input)
 	}
-	p.isLastCall = p.isLastCall || closesConnection
+	p.isLastCall = p.isLastCall || closesConnection || p.connection.isHealthCheck
 	if p.call.ContentLength < 0 {
 		p.chunks = newChunkDecoder(p.call.receiveData)
 	}

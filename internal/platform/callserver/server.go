@@ -54,6 +54,8 @@ type Options struct {
 	PingTimeout time.Duration
 	// IdleTimeout closes a connection without calls.
 	IdleTimeout time.Duration
+	// TunnelAge is the least age at which a connection with TunnelProtocol is asked to reconnect.
+	TunnelAge time.Duration
 }
 
 func (o *Options) setDefaults() {
@@ -70,6 +72,7 @@ func (o *Options) setDefaults() {
 	o.SendTimeout = cmp.Or(o.SendTimeout, 30*time.Second)
 	o.PingTimeout = cmp.Or(o.PingTimeout, 30*time.Second)
 	o.IdleTimeout = cmp.Or(o.IdleTimeout, 5*time.Minute)
+	o.TunnelAge = cmp.Or(o.TunnelAge, time.Minute)
 }
 
 // Server serves the connections of any number of listeners.
@@ -108,7 +111,7 @@ func (s *Server) Serve(listener net.Listener, tlsConfig *tls.Config) error {
 	defer context.AfterFunc(s.accepting, func() { _ = listener.Close() })()
 	if tlsConfig != nil {
 		tlsConfig = tlsConfig.Clone()
-		tlsConfig.NextProtos = []string{"h2", "http/1.1"}
+		tlsConfig.NextProtos = []string{"h2", "http/1.1", TunnelProtocol}
 	}
 	for {
 		accepted, err := listener.Accept()
@@ -142,12 +145,17 @@ func (s *Server) startConnection(accepted *net.TCPConn, tlsConfig *tls.Config) {
 	}()
 }
 
-// runHandshake reports whether the TLS handshake of c has succeeded.
+// runHandshake reports whether the TLS handshake of c has succeeded, or c needs none.
 func (s *Server) runHandshake(c *connection, tlsConfig *tls.Config) bool {
 	ctx, cancel := context.WithTimeout(s.accepting, s.options.HeaderTimeout)
 	defer cancel()
+	var err error
+	c.isHealthCheck, err = isCleartextHealthCheck(ctx, c.socket.Conn.(*net.TCPConn))
+	if err != nil || c.isHealthCheck {
+		return err == nil
+	}
 	c.secured = tls.Server(&c.socket, tlsConfig)
-	err := c.secured.HandshakeContext(ctx)
+	err = c.secured.HandshakeContext(ctx)
 	if cleartext, isCleartext := errors.AsType[tls.RecordHeaderError](err); isCleartext && cleartext.Conn != nil {
 		_, _ = io.WriteString(cleartext.Conn, "HTTP/1.0 400 Bad Request\r\n\r\nClient sent an HTTP request to an HTTPS server.\n")
 	}

@@ -1,7 +1,7 @@
 package rpc
 
-// ReplayHeader says whether an HTTP library may have sent the request before without telling its caller. A load balancer
-// sets it to ReplayPossible unless the client has set it.
+// ReplayHeader says whether an HTTP library may have sent the request before without telling its caller. Behind a load balancer
+// it is ReplayPossible unless the client has set ReplayNever.
 const (
 	ReplayHeader   = "Pollard-Replay"
 	ReplayPossible = "possible"
