@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 
@@ -19,6 +20,8 @@ type NewAccount struct {
 	// that is 0 too, the shard is derived from the ID.
 	Shard    *uint32
 	Neighbor uint64
+	// Asset is the code of the account's asset, which is permanent. The default is the genesis asset.
+	Asset string
 	// Treasury needs the treasury scope.
 	Treasury bool
 	// Unique makes Reference name one account in the whole ledger: if it already does, that account is returned.
@@ -29,7 +32,7 @@ type NewAccount struct {
 }
 
 func (a *NewAccount) encode() *pollardv1.NewAccount {
-	message := &pollardv1.NewAccount{Id: formatOptionalID(a.ID), Reference: a.Reference, Treasury: a.Treasury, Unique: a.Unique, Code: uint32(a.Code)}
+	message := &pollardv1.NewAccount{Asset: a.Asset, Id: formatOptionalID(a.ID), Reference: a.Reference, Treasury: a.Treasury, Unique: a.Unique, Code: uint32(a.Code)}
 	if a.Shard != nil {
 		message.Placement = &pollardv1.NewAccount_Shard{Shard: *a.Shard}
 	} else if a.Neighbor != 0 {
@@ -54,7 +57,7 @@ func (c *Client) CreateAccounts(ctx context.Context, accounts []NewAccount) ([]R
 		} else if account.ID == uuid.Nil && account.Reference == "" {
 			account.ID = NewID()
 		}
-		s.initializeOperation(index, Key{ID: account.ID}, checkReference(account.Reference))
+		s.initializeOperation(index, Key{ID: account.ID}, cmp.Or(checkReference(account.Reference), checkText("asset", account.Asset, maxAssetBytes)))
 	}
 	s.buildRequest = func(indexes []int32) unaryRequest {
 		request := &pollardv1.CreateAccountsRequest{}

@@ -124,7 +124,7 @@ func (c *Client) ExportAccounts(ctx context.Context, height *uint64, handle func
 		}
 		detailed := response.GetAccounts()
 		for index, id := range response.GetIds() {
-			account := Account{ID: id, Height: response.Height, Generation: response.Generation, Balance: response.Balances[index], Available: response.Balances[index]}
+			account := Account{ID: id, Asset: response.Asset, Height: response.Height, Generation: response.Generation, Balance: response.Balances[index], Available: response.Balances[index]}
 			if index < len(response.Codes) {
 				account.Code = uint16(response.Codes[index])
 			}

@@ -30,6 +30,8 @@ type Account struct {
 	// Each sum has counted against its limit in the period beside it, such as "2030-01-31" or "2030-01".
 	DailyDebits, MonthlyDebits, DailyCredits, MonthlyCredits                 uint64
 	DailyDebitsDay, MonthlyDebitsMonth, DailyCreditsDay, MonthlyCreditsMonth string
+	// Asset is the code of the account's asset. It is empty for a genesis asset without a code.
+	Asset string
 	// Code is the caller's type of the account.
 	Code uint16
 	// FreezeCauses has the bit 1<<cause for each cause of a freeze. Frozen is set while there is one.
@@ -44,7 +46,7 @@ type FreezeCauses = block.FreezeCauses
 
 func newAccount(account *pollardv1.Account, height uint64, generation uint32) Account {
 	result := Account{
-		ID: account.Id, Height: height, Generation: generation, Balance: account.Balance, Incoming: account.Incoming,
+		ID: account.Id, Asset: account.Asset, Height: height, Generation: generation, Balance: account.Balance, Incoming: account.Incoming,
 		Held: account.Held, Available: account.Available, Frozen: account.Frozen, Treasury: account.Treasury, Closed: account.Closed,
 		Overdrawn: account.Overdrawn, OverdraftLimit: account.OverdraftLimit, Code: uint16(account.Code),
 		DailyDebits: account.DailyDebits, DailyDebitsDay: account.DailyDebitsDay, MonthlyDebits: account.MonthlyDebits, MonthlyDebitsMonth: account.MonthlyDebitsMonth,
@@ -64,7 +66,7 @@ func newAccount(account *pollardv1.Account, height uint64, generation uint32) Ac
 func (a Account) ToProto() *pollardv1.Account {
 	limits := a.GetLimits()
 	return &pollardv1.Account{
-		Id: a.ID, Balance: a.Balance, Incoming: a.Incoming, Held: a.Held, Available: a.Available, Frozen: a.Frozen, Treasury: a.Treasury,
+		Id: a.ID, Asset: a.Asset, Balance: a.Balance, Incoming: a.Incoming, Held: a.Held, Available: a.Available, Frozen: a.Frozen, Treasury: a.Treasury,
 		Closed: a.Closed, Overdrawn: a.Overdrawn, OverdraftLimit: a.OverdraftLimit, Code: uint32(a.Code), FreezeCauses: a.FreezeCauses.ListCauses(),
 		DailyDebitLimit: limits.DailyDebitLimit, MonthlyDebitLimit: limits.MonthlyDebitLimit,
 		DailyCreditLimit: limits.DailyCreditLimit, MonthlyCreditLimit: limits.MonthlyCreditLimit, MaxBalance: limits.MaxBalance,

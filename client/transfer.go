@@ -190,9 +190,12 @@ func (t *Transfer) isCaptureWithoutAmount() bool {
 }
 
 func checkReference(reference string) error {
-	if len(reference) > block.MaxReferenceBytes || !utf8.ValidString(reference) {
-		return fmt.Errorf("reference %.40q of %d bytes is not UTF-8 text of at most %d bytes",
-			reference, len(reference), block.MaxReferenceBytes)
+	return checkText("reference", reference, block.MaxReferenceBytes)
+}
+
+func checkText(field, text string, maxBytes int) error {
+	if len(text) > maxBytes || !utf8.ValidString(text) {
+		return fmt.Errorf("%s %.40q of %d bytes is not UTF-8 text of at most %d bytes", field, text, len(text), maxBytes)
 	}
 	return nil
 }

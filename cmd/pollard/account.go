@@ -32,6 +32,7 @@ func newCreateAccountCommand(flags *clientFlags) *cobra.Command {
 	command.Flags().StringVar(&account.Reference, "reference", "", "your own name for the account")
 	command.Flags().Var(newIntegerValue(&shard), "shard", "the account's shard (default: derived from the ID)")
 	command.Flags().Var((*decimalValue)(&account.Neighbor), "neighbor", "an account whose shard the new account joins")
+	command.Flags().StringVar(&account.Asset, "asset", "", "the `code` of the account's asset (default: the genesis asset)")
 	command.Flags().BoolVar(&account.Treasury, "treasury", false, "let only tokens with the treasury scope debit the account")
 	command.Flags().BoolVar(&account.Unique, "unique", false, "return the account that --reference names anywhere in the ledger, if there is one")
 	command.Flags().Var(newIntegerValue(&account.Code), "code", "your type of the account, from 0 to 65535")

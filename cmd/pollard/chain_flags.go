@@ -17,7 +17,9 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/cluster/config"
 	"github.com/pollard-pay/pollard/internal/cluster/genesis"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/proof"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/ordering/orderer"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
@@ -27,7 +29,8 @@ type chainFlags struct {
 	command                          *cobra.Command
 	accounts, initialBalance         decimalValue
 	expectedAccounts, expectedSupply decimalValue
-	genesisPath                      string
+	genesisPath, assetCode           string
+	scale                            uint32
 	shardCount                       int
 	proofTime                        time.Duration
 	maxBlocksPerProof                uint32
@@ -45,6 +48,8 @@ func addChainFlags(command *cobra.Command) *chainFlags {
 	flags.StringVar(&f.genesisPath, "genesis", "", "CSV `file` of opening balances: reference, shard or region, balance, and optionally treasury and frozen")
 	flags.Var(&f.expectedAccounts, "expect-accounts", "fail unless the genesis file has this many accounts")
 	flags.Var(&f.expectedSupply, "expect-supply", "fail unless the genesis file's balances have this sum")
+	flags.StringVar(&f.assetCode, "asset", "", "the `code` of the opening balances' asset, such as PHP")
+	flags.Var(newIntegerValue(&f.scale), "scale", "with --asset, "+scaleUsage)
 	flags.Var(newIntegerValue(&f.shardCount), "shards", "the number of shards, which is permanent")
 	flags.Var((*durationValue)(&f.proofTime), "proof-time", "the duration of one proof on this machine, from 200ms to 3s")
 	flags.Var(newIntegerValue(&f.maxBlocksPerProof), "max-blocks-per-proof", "the most blocks under one proof (default: as many as fit)")
@@ -57,6 +62,10 @@ func addChainFlags(command *cobra.Command) *chainFlags {
 
 // createCluster creates a cluster with a new chain in directory, which the caller has locked.
 func (f *chainFlags) createCluster(directory string, topology *config.Topology) (*config.Cluster, error) {
+	assets, err := f.buildAssets()
+	if err != nil {
+		return nil, err
+	}
 	iterations, err := proof.Calibrate(f.proofTime)
 	if err != nil {
 		return nil, fmt.Errorf("--proof-time: %w", err)
@@ -71,7 +80,7 @@ func (f *chainFlags) createCluster(directory string, topology *config.Topology) 
 		BuildGenesis: func(staged *config.Cluster, settings *wire.Config) (*wire.Genesis, error) {
 			built, err := f.buildGenesis(f.command.Context(), staged)
 			if err == nil {
-				built.Config, settings.History = settings, history
+				built.Config, settings.History, settings.Assets = settings, history, assets
 			}
 			return built, err
 		},
@@ -84,9 +93,21 @@ func (f *chainFlags) createCluster(directory string, topology *config.Topology) 
 	})
 }
 
+// buildAssets returns nil for a genesis asset without a code.
+func (f *chainFlags) buildAssets() ([]*wire.AssetConfig, error) {
+	switch hasScale := f.command.Flags().Changed("scale"); {
+	case hasScale != (f.assetCode != ""):
+		return nil, errors.New("--asset and --scale need each other, as in --asset PHP --scale 2")
+	case !hasScale:
+		return nil, nil
+	}
+	asset := &wire.AssetConfig{Code: f.assetCode, Scale: f.scale}
+	return []*wire.AssetConfig{asset}, chain.ValidateAsset(asset)
+}
+
 func (f *chainFlags) buildGenesis(ctx context.Context, staged *config.Cluster) (*wire.Genesis, error) {
 	options := genesis.ImportOptions{
-		ShardCount: f.shardCount, OutputDirectory: staged.Directory, Progress: f.command.OutOrStdout(),
+		Asset: f.assetCode, ShardCount: f.shardCount, OutputDirectory: staged.Directory, Progress: f.command.OutOrStdout(),
 		ExpectedAccounts: f.getIfSet("expect-accounts", &f.expectedAccounts), ExpectedSupply: f.getIfSet("expect-supply", &f.expectedSupply),
 	}
 	if f.genesisPath == "" {
@@ -136,7 +157,9 @@ func (f *chainFlags) checkCluster(c *config.Cluster) error {
 		}
 	}
 	accountCount, config := genesis.CountAccounts(c.Genesis), c.Genesis.GetConfig()
+	asset := chain.ListAssets(config).Get(block.GenesisAsset)
 	return checkFlagValues(f.command, c, map[string]any{
+		"asset": cmp.Or(asset.GetCode(), "none"), "scale": asset.GetScale(),
 		"accounts": accountCount, "initial-balance": c.Genesis.GetUniformBalance(), "shards": c.Genesis.GetShardCount(),
 		"expect-accounts": accountCount, "expect-supply": c.Genesis.GetSupply(),
 		"proof-time": config.GetProofTime(), "max-blocks-per-proof": config.GetMaxBlocksPerProof(),

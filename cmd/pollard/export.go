@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -14,7 +15,7 @@ import (
 
 var exportColumns = []string{
 	"id", "balance", "incoming", "held", "available", "frozen", "treasury", "closed", "overdrawn", "overdraft_limit", "daily_debit_limit",
-	"monthly_debit_limit", "daily_credit_limit", "monthly_credit_limit", "max_balance", "code", "freeze_cause_bits",
+	"monthly_debit_limit", "daily_credit_limit", "monthly_credit_limit", "max_balance", "code", "freeze_cause_bits", "asset",
 }
 
 func init() {
@@ -23,7 +24,7 @@ func init() {
 		Short: "Print all balances at one height, as CSV",
 		Long: `Print all balances at one height in order of ID, as CSV, or with --json as one object a line.
 
-The command fails unless the balances less the debts sum to the supply. Progress and totals go to standard error.`,
+The command fails unless each asset's balances less its debts sum to its supply. Progress and totals go to standard error.`,
 		Args: cobra.NoArgs,
 	}
 	flags, heights := addClientFlags(command), addHeightFlags(command)
@@ -40,17 +41,17 @@ The command fails unless the balances less the debts sum to the supply. Progress
 		if _, err := ledger.ExportAccounts(command.Context(), &chain.Height, writer.writeAccounts); err != nil {
 			return err
 		}
-		if writer.balanceSum != chain.GetSupply() {
-			return fmt.Errorf("the balances at height %d sum to %d, expected the supply of %d", chain.GetHeight(), writer.balanceSum, chain.GetSupply())
+		if err := writer.checkSums(chain.GetHeight(), chain.GetSupply()); err != nil {
+			return err
 		}
 		command.PrintErrf("Exported %d accounts at height %d; their balances sum to the supply of %d\n",
-			writer.accountCount, chain.GetHeight(), writer.balanceSum)
+			writer.accountCount, chain.GetHeight(), chain.GetSupply())
 		return nil
 	})
 	rootCommand.AddCommand(command)
 }
 
-// accountWriter formats rows itself: they have only numbers and booleans, and there are tens of millions.
+// accountWriter formats rows itself: they have only numbers, booleans and codes, and there are tens of millions.
 type accountWriter struct {
 	output, progress io.Writer
 	// separators has the text before each column, and the end of the row.
@@ -59,13 +60,23 @@ type accountWriter struct {
 	noValue string
 	buffer  []byte
 
-	accountCount, balanceSum uint64
-	progressAt               time.Time
+	accountCount uint64
+	// sums has the balances less the debts of each asset. The first account, and so the first element, is of the genesis asset.
+	sums []assetSum
+	// lastSum is the element of the last account.
+	lastSum    *assetSum
+	progressAt time.Time
+}
+
+type assetSum struct {
+	asset string
+	net   uint64
 }
 
 func newAccountWriter(output, progress io.Writer, isJSON bool) *accountWriter {
 	w := &accountWriter{output: output, progress: progress, progressAt: time.Now(), noValue: "null"}
 	rowTemplate := `{"` + strings.Join(exportColumns, `":?,"`) + "\":?}\n"
+	rowTemplate = strings.Replace(rowTemplate, `"asset":?`, `"asset":"?"`, 1)
 	if !isJSON {
 		rowTemplate = "?" + strings.Repeat(",?", len(exportColumns)-1) + "\n"
 		w.buffer, w.noValue = []byte(strings.Join(exportColumns, ",")+"\n"), ""
@@ -98,8 +109,8 @@ func (w *accountWriter) writeAccounts(accounts []client.Account) error {
 		for _, value := range [...]uint64{uint64(account.Code), uint64(account.FreezeCauses)} {
 			buffer, separators = strconv.AppendUint(append(buffer, separators[0]...), value, 10), separators[1:]
 		}
-		buffer = append(buffer, separators[0]...)
-		w.balanceSum += account.Balance - account.Overdrawn
+		buffer = append(append(append(buffer, separators[0]...), account.Asset...), separators[1]...)
+		w.getSum(account.Asset).net += account.Balance - account.Overdrawn
 	}
 	if w.accountCount += uint64(len(accounts)); time.Since(w.progressAt) >= time.Second {
 		w.progressAt = time.Now()
@@ -108,4 +119,30 @@ func (w *accountWriter) writeAccounts(accounts []client.Account) error {
 	_, err := w.output.Write(buffer)
 	w.buffer = buffer[:0]
 	return err
+}
+
+func (w *accountWriter) getSum(asset string) *assetSum {
+	if w.lastSum == nil || w.lastSum.asset != asset {
+		index := slices.IndexFunc(w.sums, func(sum assetSum) bool { return sum.asset == asset })
+		if index < 0 {
+			index, w.sums = len(w.sums), append(w.sums, assetSum{asset: asset})
+		}
+		w.lastSum = &w.sums[index]
+	}
+	return w.lastSum
+}
+
+func (w *accountWriter) checkSums(height, genesisSupply uint64) error {
+	var genesis assetSum
+	for index, sum := range w.sums {
+		if index == 0 {
+			genesis = sum
+		} else if sum.net != 0 {
+			return fmt.Errorf("the balances in %s at height %d sum to %d, expected 0", sum.asset, height, int64(sum.net))
+		}
+	}
+	if genesis.net != genesisSupply {
+		return fmt.Errorf("the balances at height %d sum to %d, expected the supply of %d", height, genesis.net, genesisSupply)
+	}
+	return nil
 }

@@ -18,7 +18,7 @@ import (
 func TestEachScopeAdmitsOnlyItsOwnMethods(t *testing.T) {
 	const (
 		token   = "/pollard.v1.AdminService/CreateToken /pollard.v1.AdminService/ListTokens /pollard.v1.AdminService/RevokeToken "
-		cluster = "/pollard.v1.AdminService/SetDraining /pollard.v1.AdminService/RevokeProver "
+		cluster = "/pollard.v1.AdminService/SetDraining /pollard.v1.AdminService/RevokeProver /pollard.v1.AdminService/CreateAsset "
 		backup  = "/pollard.v1.BackupService/SetArchive "
 		other   = "/other.Service/GetAccounts "
 	)
@@ -27,9 +27,9 @@ func TestEachScopeAdmitsOnlyItsOwnMethods(t *testing.T) {
 			server.Register(connect.Method{Spec: connect.Spec{Procedure: procedure}})
 		}
 	})
-	shared := "GetRouting /grpc.reflection.v1.ServerReflection/ServerReflectionInfo /grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo "
+	shared := "GetRouting ListAssets /grpc.reflection.v1.ServerReflection/ServerReflectionInfo /grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo "
 	read := "GetTransfers FindAccounts GetAccounts GetStatus ListBlocks ListEntries ListHolds WatchTransfers FindHeight ExportAccounts GetChain " +
-		"ListRawBlocks GetTransferEvidence GetBalanceEvidence TraceTransfer "
+		"ListRawBlocks GetTransferEvidence GetBalanceEvidence TraceTransfer GetTotals "
 	submit := "GetTransfers CreateTransfers SubmitTransfers CancelTransfers "
 	control := "FreezeAccounts UnfreezeAccounts SetAccountLimits SetAccountCodes CloseAccounts "
 	expectedByToken := map[string]string{

@@ -43,6 +43,8 @@ var ledgerAccess = map[string]access{
 	// The SDK probes with GetRouting, so that must not share memory with the token's payments.
 	"GetRouting":          {auth.AllScopes, admission.ClassAdmin},
 	"GetTransfers":        {auth.ScopeRead | submitScopes, admission.ClassLookup},
+	"ListAssets":          {auth.AllScopes, admission.ClassLookup},
+	"GetTotals":           {auth.ScopeRead, admission.ClassExport},
 	"GetAccounts":         {auth.ScopeRead, admission.ClassLookup},
 	"GetStatus":           {auth.ScopeRead | auth.ScopeCluster, admission.ClassStatus},
 	"ListBlocks":          {auth.ScopeRead, admission.ClassHistory},

@@ -40,7 +40,7 @@ type Account struct {
 	Frozen bool `protobuf:"varint,6,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	// Only a token with the treasury scope may debit a treasury account.
 	Treasury bool `protobuf:"varint,7,opt,name=treasury,proto3" json:"treasury,omitempty"`
-	// What the account owes. balance - overdrawn sums to the supply over all accounts.
+	// What the account owes. Over the accounts of an asset, balance - overdrawn sums to its supply.
 	Overdrawn uint64 `protobuf:"varint,8,opt,name=overdrawn,proto3" json:"overdrawn,omitempty"`
 	// How far the account's own payments and holds may go below a balance of 0.
 	OverdraftLimit uint64 `protobuf:"varint,9,opt,name=overdraft_limit,json=overdraftLimit,proto3" json:"overdraft_limit,omitempty"`
@@ -61,6 +61,8 @@ type Account struct {
 	MonthlyCredits      uint64 `protobuf:"varint,24,opt,name=monthly_credits,json=monthlyCredits,proto3" json:"monthly_credits,omitempty"`
 	MonthlyCreditsMonth string `protobuf:"bytes,25,opt,name=monthly_credits_month,json=monthlyCreditsMonth,proto3" json:"monthly_credits_month,omitempty"`
 	Closed              bool   `protobuf:"varint,13,opt,name=closed,proto3" json:"closed,omitempty"`
+	// The code of the account's asset. It is empty for a genesis asset without a code.
+	Asset string `protobuf:"bytes,40,opt,name=asset,proto3" json:"asset,omitempty"`
 	// The caller's type of the account, from 0 to 65,535.
 	Code uint32 `protobuf:"varint,14,opt,name=code,proto3" json:"code,omitempty"`
 	// The causes that freeze the account, in ascending order.
@@ -260,6 +262,13 @@ func (x *Account) GetClosed() bool {
 	return false
 }
 
+func (x *Account) GetAsset() string {
+	if x != nil {
+		return x.Asset
+	}
+	return ""
+}
+
 func (x *Account) GetCode() uint32 {
 	if x != nil {
 		return x.Code
@@ -295,7 +304,9 @@ type NewAccount struct {
 	// the placement. The identity is then the reference, and id is not used.
 	Unique bool `protobuf:"varint,6,opt,name=unique,proto3" json:"unique,omitempty"`
 	// The caller's type of the account, from 0 to 65,535, such as a KYC tier.
-	Code          uint32 `protobuf:"varint,7,opt,name=code,proto3" json:"code,omitempty"`
+	Code uint32 `protobuf:"varint,7,opt,name=code,proto3" json:"code,omitempty"`
+	// The code of the account's asset, which is permanent. The default is the genesis asset.
+	Asset         string `protobuf:"bytes,40,opt,name=asset,proto3" json:"asset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -388,6 +399,13 @@ func (x *NewAccount) GetCode() uint32 {
 		return x.Code
 	}
 	return 0
+}
+
+func (x *NewAccount) GetAsset() string {
+	if x != nil {
+		return x.Asset
+	}
+	return ""
 }
 
 type isNewAccount_Placement interface {
@@ -2065,7 +2083,7 @@ var File_pollard_v1_account_proto protoreflect.FileDescriptor
 const file_pollard_v1_account_proto_rawDesc = "" +
 	"\n" +
 	"\x18pollard/v1/account.proto\x12\n" +
-	"pollard.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x19pollard/v1/transfer.proto\"\x85\b\n" +
+	"pollard.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x19pollard/v1/transfer.proto\"\x9b\b\n" +
 	"\aAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\abalance\x18\x02 \x01(\x04R\abalance\x12\x1a\n" +
@@ -2091,14 +2109,15 @@ const file_pollard_v1_account_proto_rawDesc = "" +
 	"\x11daily_credits_day\x18\x17 \x01(\tR\x0fdailyCreditsDay\x12'\n" +
 	"\x0fmonthly_credits\x18\x18 \x01(\x04R\x0emonthlyCredits\x122\n" +
 	"\x15monthly_credits_month\x18\x19 \x01(\tR\x13monthlyCreditsMonth\x12\x16\n" +
-	"\x06closed\x18\r \x01(\bR\x06closed\x12\x12\n" +
+	"\x06closed\x18\r \x01(\bR\x06closed\x12\x14\n" +
+	"\x05asset\x18( \x01(\tR\x05asset\x12\x12\n" +
 	"\x04code\x18\x0e \x01(\rR\x04code\x12#\n" +
 	"\rfreeze_causes\x18\x0f \x03(\rR\ffreezeCausesB\x14\n" +
 	"\x12_daily_debit_limitB\x16\n" +
 	"\x14_monthly_debit_limitB\x15\n" +
 	"\x13_daily_credit_limitB\x17\n" +
 	"\x15_monthly_credit_limitB\x0e\n" +
-	"\f_max_balance\"\xc5\x01\n" +
+	"\f_max_balance\"\xdb\x01\n" +
 	"\n" +
 	"NewAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
@@ -2107,7 +2126,8 @@ const file_pollard_v1_account_proto_rawDesc = "" +
 	"\bneighbor\x18\x04 \x01(\x04H\x00R\bneighbor\x12\x1a\n" +
 	"\btreasury\x18\x05 \x01(\bR\btreasury\x12\x16\n" +
 	"\x06unique\x18\x06 \x01(\bR\x06unique\x12\x12\n" +
-	"\x04code\x18\a \x01(\rR\x04codeB\v\n" +
+	"\x04code\x18\a \x01(\rR\x04code\x12\x14\n" +
+	"\x05asset\x18( \x01(\tR\x05assetB\v\n" +
 	"\tplacement\"K\n" +
 	"\x15CreateAccountsRequest\x122\n" +
 	"\baccounts\x18\x01 \x03(\v2\x16.pollard.v1.NewAccountR\baccounts\"\x83\x01\n" +

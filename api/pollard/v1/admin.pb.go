@@ -1239,7 +1239,7 @@ var File_pollard_v1_admin_proto protoreflect.FileDescriptor
 const file_pollard_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x16pollard/v1/admin.proto\x12\n" +
-	"pollard.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"^\n" +
+	"pollard.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16pollard/v1/asset.proto\"^\n" +
 	"\x0eChangeResponse\x12%\n" +
 	"\x0econfig_version\x18\x01 \x01(\x04R\rconfigVersion\x12%\n" +
 	"\x0epending_micros\x18\x02 \x01(\x04R\rpendingMicros\"l\n" +
@@ -1315,7 +1315,7 @@ const file_pollard_v1_admin_proto_rawDesc = "" +
 	"\x11SealChainResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
 	"\blocation\x18\x02 \x01(\tR\blocation\x121\n" +
-	"\x14successor_generation\x18\x03 \x01(\rR\x13successorGeneration2\x89\b\n" +
+	"\x14successor_generation\x18\x03 \x01(\rR\x13successorGeneration2\xd4\b\n" +
 	"\fAdminService\x12N\n" +
 	"\vCreateToken\x12\x1e.pollard.v1.CreateTokenRequest\x1a\x1f.pollard.v1.CreateTokenResponse\x12K\n" +
 	"\n" +
@@ -1327,7 +1327,8 @@ const file_pollard_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"RemoveNode\x12\x1d.pollard.v1.RemoveNodeRequest\x1a\x18.pollard.v1.StepResponse\x12T\n" +
 	"\rSetLeaderZone\x12 .pollard.v1.SetLeaderZoneRequest\x1a!.pollard.v1.SetLeaderZoneResponse\x12W\n" +
-	"\x12SetDeadNodeTimeout\x12%.pollard.v1.SetDeadNodeTimeoutRequest\x1a\x1a.pollard.v1.ChangeResponse\x12K\n" +
+	"\x12SetDeadNodeTimeout\x12%.pollard.v1.SetDeadNodeTimeoutRequest\x1a\x1a.pollard.v1.ChangeResponse\x12I\n" +
+	"\vCreateAsset\x12\x1e.pollard.v1.CreateAssetRequest\x1a\x1a.pollard.v1.ChangeResponse\x12K\n" +
 	"\fRevokeProver\x12\x1f.pollard.v1.RevokeProverRequest\x1a\x1a.pollard.v1.ChangeResponse\x12K\n" +
 	"\fSetProofTime\x12\x1f.pollard.v1.SetProofTimeRequest\x1a\x1a.pollard.v1.ChangeResponse\x12T\n" +
 	"\rFinishUpgrade\x12 .pollard.v1.FinishUpgradeRequest\x1a!.pollard.v1.FinishUpgradeResponse\x12H\n" +
@@ -1371,6 +1372,7 @@ var file_pollard_v1_admin_proto_goTypes = []any{
 	(*SealChainResponse)(nil),         // 21: pollard.v1.SealChainResponse
 	(*timestamppb.Timestamp)(nil),     // 22: google.protobuf.Timestamp
 	(*durationpb.Duration)(nil),       // 23: google.protobuf.Duration
+	(*CreateAssetRequest)(nil),        // 24: pollard.v1.CreateAssetRequest
 }
 var file_pollard_v1_admin_proto_depIdxs = []int32{
 	3,  // 0: pollard.v1.Token.payers:type_name -> pollard.v1.AccountRange
@@ -1387,25 +1389,27 @@ var file_pollard_v1_admin_proto_depIdxs = []int32{
 	12, // 11: pollard.v1.AdminService.RemoveNode:input_type -> pollard.v1.RemoveNodeRequest
 	13, // 12: pollard.v1.AdminService.SetLeaderZone:input_type -> pollard.v1.SetLeaderZoneRequest
 	15, // 13: pollard.v1.AdminService.SetDeadNodeTimeout:input_type -> pollard.v1.SetDeadNodeTimeoutRequest
-	16, // 14: pollard.v1.AdminService.RevokeProver:input_type -> pollard.v1.RevokeProverRequest
-	17, // 15: pollard.v1.AdminService.SetProofTime:input_type -> pollard.v1.SetProofTimeRequest
-	18, // 16: pollard.v1.AdminService.FinishUpgrade:input_type -> pollard.v1.FinishUpgradeRequest
-	20, // 17: pollard.v1.AdminService.SealChain:input_type -> pollard.v1.SealChainRequest
-	5,  // 18: pollard.v1.AdminService.CreateToken:output_type -> pollard.v1.CreateTokenResponse
-	7,  // 19: pollard.v1.AdminService.ListTokens:output_type -> pollard.v1.ListTokensResponse
-	0,  // 20: pollard.v1.AdminService.RevokeToken:output_type -> pollard.v1.ChangeResponse
-	0,  // 21: pollard.v1.AdminService.RegisterProcess:output_type -> pollard.v1.ChangeResponse
-	0,  // 22: pollard.v1.AdminService.SetDraining:output_type -> pollard.v1.ChangeResponse
-	1,  // 23: pollard.v1.AdminService.Rebalance:output_type -> pollard.v1.StepResponse
-	1,  // 24: pollard.v1.AdminService.RemoveNode:output_type -> pollard.v1.StepResponse
-	14, // 25: pollard.v1.AdminService.SetLeaderZone:output_type -> pollard.v1.SetLeaderZoneResponse
-	0,  // 26: pollard.v1.AdminService.SetDeadNodeTimeout:output_type -> pollard.v1.ChangeResponse
-	0,  // 27: pollard.v1.AdminService.RevokeProver:output_type -> pollard.v1.ChangeResponse
-	0,  // 28: pollard.v1.AdminService.SetProofTime:output_type -> pollard.v1.ChangeResponse
-	19, // 29: pollard.v1.AdminService.FinishUpgrade:output_type -> pollard.v1.FinishUpgradeResponse
-	21, // 30: pollard.v1.AdminService.SealChain:output_type -> pollard.v1.SealChainResponse
-	18, // [18:31] is the sub-list for method output_type
-	5,  // [5:18] is the sub-list for method input_type
+	24, // 14: pollard.v1.AdminService.CreateAsset:input_type -> pollard.v1.CreateAssetRequest
+	16, // 15: pollard.v1.AdminService.RevokeProver:input_type -> pollard.v1.RevokeProverRequest
+	17, // 16: pollard.v1.AdminService.SetProofTime:input_type -> pollard.v1.SetProofTimeRequest
+	18, // 17: pollard.v1.AdminService.FinishUpgrade:input_type -> pollard.v1.FinishUpgradeRequest
+	20, // 18: pollard.v1.AdminService.SealChain:input_type -> pollard.v1.SealChainRequest
+	5,  // 19: pollard.v1.AdminService.CreateToken:output_type -> pollard.v1.CreateTokenResponse
+	7,  // 20: pollard.v1.AdminService.ListTokens:output_type -> pollard.v1.ListTokensResponse
+	0,  // 21: pollard.v1.AdminService.RevokeToken:output_type -> pollard.v1.ChangeResponse
+	0,  // 22: pollard.v1.AdminService.RegisterProcess:output_type -> pollard.v1.ChangeResponse
+	0,  // 23: pollard.v1.AdminService.SetDraining:output_type -> pollard.v1.ChangeResponse
+	1,  // 24: pollard.v1.AdminService.Rebalance:output_type -> pollard.v1.StepResponse
+	1,  // 25: pollard.v1.AdminService.RemoveNode:output_type -> pollard.v1.StepResponse
+	14, // 26: pollard.v1.AdminService.SetLeaderZone:output_type -> pollard.v1.SetLeaderZoneResponse
+	0,  // 27: pollard.v1.AdminService.SetDeadNodeTimeout:output_type -> pollard.v1.ChangeResponse
+	0,  // 28: pollard.v1.AdminService.CreateAsset:output_type -> pollard.v1.ChangeResponse
+	0,  // 29: pollard.v1.AdminService.RevokeProver:output_type -> pollard.v1.ChangeResponse
+	0,  // 30: pollard.v1.AdminService.SetProofTime:output_type -> pollard.v1.ChangeResponse
+	19, // 31: pollard.v1.AdminService.FinishUpgrade:output_type -> pollard.v1.FinishUpgradeResponse
+	21, // 32: pollard.v1.AdminService.SealChain:output_type -> pollard.v1.SealChainResponse
+	19, // [19:33] is the sub-list for method output_type
+	5,  // [5:19] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
 	5,  // [5:5] is the sub-list for extension extendee
 	0,  // [0:5] is the sub-list for field type_name
@@ -1416,6 +1420,7 @@ func file_pollard_v1_admin_proto_init() {
 	if File_pollard_v1_admin_proto != nil {
 		return
 	}
+	file_pollard_v1_asset_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -70,8 +70,10 @@ type GetBackupSettingsResponse struct {
 	History *HistorySettings `protobuf:"bytes,7,opt,name=history,proto3" json:"history,omitempty"`
 	// The active cluster version.
 	ClusterVersion uint32 `protobuf:"varint,8,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As from ListAssets.
+	Assets        []*Asset `protobuf:"bytes,40,rep,name=assets,proto3" json:"assets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetBackupSettingsResponse) Reset() {
@@ -158,6 +160,13 @@ func (x *GetBackupSettingsResponse) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *GetBackupSettingsResponse) GetAssets() []*Asset {
+	if x != nil {
+		return x.Assets
+	}
+	return nil
 }
 
 // HistorySettings configure the continuous upload.
@@ -604,8 +613,8 @@ var File_pollard_v1_backup_proto protoreflect.FileDescriptor
 const file_pollard_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"\x17pollard/v1/backup.proto\x12\n" +
-	"pollard.v1\x1a\x1egoogle/protobuf/duration.proto\"\x1a\n" +
-	"\x18GetBackupSettingsRequest\"\xfe\x02\n" +
+	"pollard.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x16pollard/v1/asset.proto\"\x1a\n" +
+	"\x18GetBackupSettingsRequest\"\xa9\x03\n" +
 	"\x19GetBackupSettingsResponse\x12%\n" +
 	"\x0econfig_version\x18\x01 \x01(\x04R\rconfigVersion\x12)\n" +
 	"\x10proof_iterations\x18\x02 \x01(\x04R\x0fproofIterations\x12*\n" +
@@ -614,7 +623,8 @@ const file_pollard_v1_backup_proto_rawDesc = "" +
 	"\x10archive_location\x18\x05 \x01(\tR\x0farchiveLocation\x12'\n" +
 	"\x0farchived_height\x18\x06 \x01(\x04R\x0earchivedHeight\x125\n" +
 	"\ahistory\x18\a \x01(\v2\x1b.pollard.v1.HistorySettingsR\ahistory\x12'\n" +
-	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersion\"q\n" +
+	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersion\x12)\n" +
+	"\x06assets\x18( \x03(\v2\x11.pollard.v1.AssetR\x06assets\"q\n" +
 	"\x0fHistorySettings\x12\x1a\n" +
 	"\blocation\x18\x01 \x01(\tR\blocation\x12B\n" +
 	"\x0flocal_retention\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x0elocalRetention\"/\n" +
@@ -673,28 +683,30 @@ var file_pollard_v1_backup_proto_goTypes = []any{
 	(*SetArchiveResponse)(nil),             // 8: pollard.v1.SetArchiveResponse
 	(*SetHistoryRequest)(nil),              // 9: pollard.v1.SetHistoryRequest
 	(*SetHistoryResponse)(nil),             // 10: pollard.v1.SetHistoryResponse
-	(*durationpb.Duration)(nil),            // 11: google.protobuf.Duration
+	(*Asset)(nil),                          // 11: pollard.v1.Asset
+	(*durationpb.Duration)(nil),            // 12: google.protobuf.Duration
 }
 var file_pollard_v1_backup_proto_depIdxs = []int32{
 	2,  // 0: pollard.v1.GetBackupSettingsResponse.history:type_name -> pollard.v1.HistorySettings
-	11, // 1: pollard.v1.HistorySettings.local_retention:type_name -> google.protobuf.Duration
-	2,  // 2: pollard.v1.SetHistoryRequest.settings:type_name -> pollard.v1.HistorySettings
-	2,  // 3: pollard.v1.SetHistoryResponse.settings:type_name -> pollard.v1.HistorySettings
-	0,  // 4: pollard.v1.BackupService.GetBackupSettings:input_type -> pollard.v1.GetBackupSettingsRequest
-	3,  // 5: pollard.v1.BackupService.ReadOpeningState:input_type -> pollard.v1.ReadOpeningStateRequest
-	5,  // 6: pollard.v1.BackupService.ReadImportedReferences:input_type -> pollard.v1.ReadImportedReferencesRequest
-	7,  // 7: pollard.v1.BackupService.SetArchive:input_type -> pollard.v1.SetArchiveRequest
-	9,  // 8: pollard.v1.BackupService.SetHistory:input_type -> pollard.v1.SetHistoryRequest
-	1,  // 9: pollard.v1.BackupService.GetBackupSettings:output_type -> pollard.v1.GetBackupSettingsResponse
-	4,  // 10: pollard.v1.BackupService.ReadOpeningState:output_type -> pollard.v1.ReadOpeningStateResponse
-	6,  // 11: pollard.v1.BackupService.ReadImportedReferences:output_type -> pollard.v1.ReadImportedReferencesResponse
-	8,  // 12: pollard.v1.BackupService.SetArchive:output_type -> pollard.v1.SetArchiveResponse
-	10, // 13: pollard.v1.BackupService.SetHistory:output_type -> pollard.v1.SetHistoryResponse
-	9,  // [9:14] is the sub-list for method output_type
-	4,  // [4:9] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	11, // 1: pollard.v1.GetBackupSettingsResponse.assets:type_name -> pollard.v1.Asset
+	12, // 2: pollard.v1.HistorySettings.local_retention:type_name -> google.protobuf.Duration
+	2,  // 3: pollard.v1.SetHistoryRequest.settings:type_name -> pollard.v1.HistorySettings
+	2,  // 4: pollard.v1.SetHistoryResponse.settings:type_name -> pollard.v1.HistorySettings
+	0,  // 5: pollard.v1.BackupService.GetBackupSettings:input_type -> pollard.v1.GetBackupSettingsRequest
+	3,  // 6: pollard.v1.BackupService.ReadOpeningState:input_type -> pollard.v1.ReadOpeningStateRequest
+	5,  // 7: pollard.v1.BackupService.ReadImportedReferences:input_type -> pollard.v1.ReadImportedReferencesRequest
+	7,  // 8: pollard.v1.BackupService.SetArchive:input_type -> pollard.v1.SetArchiveRequest
+	9,  // 9: pollard.v1.BackupService.SetHistory:input_type -> pollard.v1.SetHistoryRequest
+	1,  // 10: pollard.v1.BackupService.GetBackupSettings:output_type -> pollard.v1.GetBackupSettingsResponse
+	4,  // 11: pollard.v1.BackupService.ReadOpeningState:output_type -> pollard.v1.ReadOpeningStateResponse
+	6,  // 12: pollard.v1.BackupService.ReadImportedReferences:output_type -> pollard.v1.ReadImportedReferencesResponse
+	8,  // 13: pollard.v1.BackupService.SetArchive:output_type -> pollard.v1.SetArchiveResponse
+	10, // 14: pollard.v1.BackupService.SetHistory:output_type -> pollard.v1.SetHistoryResponse
+	10, // [10:15] is the sub-list for method output_type
+	5,  // [5:10] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_pollard_v1_backup_proto_init() }
@@ -702,6 +714,7 @@ func file_pollard_v1_backup_proto_init() {
 	if File_pollard_v1_backup_proto != nil {
 		return
 	}
+	file_pollard_v1_asset_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -360,6 +360,7 @@ type GetStatusResponse struct {
 	// The chain hash at height.
 	ChainHash string `protobuf:"bytes,8,opt,name=chain_hash,json=chainHash,proto3" json:"chain_hash,omitempty"`
 	// The sum of all balances less all debts, which is fixed at genesis.
+	// The supply of the genesis asset.
 	Supply uint64 `protobuf:"varint,9,opt,name=supply,proto3" json:"supply,omitempty"`
 	// The part of supply that is in ordered credits which their shards have not yet consumed.
 	InTransit    uint64 `protobuf:"varint,10,opt,name=in_transit,json=inTransit,proto3" json:"in_transit,omitempty"`
@@ -709,7 +710,7 @@ type ShardStatus struct {
 	Number       uint64 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
 	Height       uint64 `protobuf:"varint,6,opt,name=height,proto3" json:"height,omitempty"`
 	AccountCount uint64 `protobuf:"varint,7,opt,name=account_count,json=accountCount,proto3" json:"account_count,omitempty"`
-	// The sums of the accounts' balances and debts.
+	// The sums of the balances and debts in the genesis asset.
 	TotalMoney uint64 `protobuf:"varint,8,opt,name=total_money,json=totalMoney,proto3" json:"total_money,omitempty"`
 	TotalDebt  uint64 `protobuf:"varint,40,opt,name=total_debt,json=totalDebt,proto3" json:"total_debt,omitempty"`
 	// The ordered credits that the shard has not yet consumed.
@@ -1434,7 +1435,7 @@ type Block struct {
 	OrderedAt  *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=ordered_at,json=orderedAt,proto3" json:"ordered_at,omitempty"`
 	// The proof capacity that the block uses: its operations, split credits and consumed credits.
 	Weight uint32 `protobuf:"varint,11,opt,name=weight,proto3" json:"weight,omitempty"`
-	// The shard's accounts, money and consumed credits after the block.
+	// The shard's accounts and money in the genesis asset, and its consumed credits, after the block.
 	AccountCount uint64 `protobuf:"varint,12,opt,name=account_count,json=accountCount,proto3" json:"account_count,omitempty"`
 	TotalMoney   uint64 `protobuf:"varint,13,opt,name=total_money,json=totalMoney,proto3" json:"total_money,omitempty"`
 	TotalDebt    uint64 `protobuf:"varint,40,opt,name=total_debt,json=totalDebt,proto3" json:"total_debt,omitempty"`

@@ -909,6 +909,8 @@ type ExportAccountsResponse struct {
 	// For a compact request: balances[i] belongs to ids[i].
 	Ids      []uint64 `protobuf:"varint,3,rep,packed,name=ids,proto3" json:"ids,omitempty"`
 	Balances []uint64 `protobuf:"varint,4,rep,packed,name=balances,proto3" json:"balances,omitempty"`
+	// For a compact request: the asset of each of ids that accounts lacks.
+	Asset string `protobuf:"bytes,40,opt,name=asset,proto3" json:"asset,omitempty"`
 	// The same for codes. It ends with the last code that is not 0.
 	Codes []uint32 `protobuf:"varint,5,rep,packed,name=codes,proto3" json:"codes,omitempty"`
 	// The cluster's generation, which changes with each restore.
@@ -973,6 +975,13 @@ func (x *ExportAccountsResponse) GetBalances() []uint64 {
 		return x.Balances
 	}
 	return nil
+}
+
+func (x *ExportAccountsResponse) GetAsset() string {
+	if x != nil {
+		return x.Asset
+	}
+	return ""
 }
 
 func (x *ExportAccountsResponse) GetCodes() []uint32 {
@@ -1686,12 +1695,13 @@ const file_pollard_v1_history_proto_rawDesc = "" +
 	"generation\x18\x0f \x01(\rH\x01R\n" +
 	"generation\x88\x01\x01B\t\n" +
 	"\a_heightB\r\n" +
-	"\v_generation\"\xc5\x01\n" +
+	"\v_generation\"\xdb\x01\n" +
 	"\x16ExportAccountsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12/\n" +
 	"\baccounts\x18\x02 \x03(\v2\x13.pollard.v1.AccountR\baccounts\x12\x10\n" +
 	"\x03ids\x18\x03 \x03(\x04R\x03ids\x12\x1a\n" +
 	"\bbalances\x18\x04 \x03(\x04R\bbalances\x12\x14\n" +
+	"\x05asset\x18( \x01(\tR\x05asset\x12\x14\n" +
 	"\x05codes\x18\x05 \x03(\rR\x05codes\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x0f \x01(\rR\n" +

@@ -25,7 +25,7 @@ var File_pollard_v1_service_proto protoreflect.FileDescriptor
 const file_pollard_v1_service_proto_rawDesc = "" +
 	"\n" +
 	"\x18pollard/v1/service.proto\x12\n" +
-	"pollard.v1\x1a\x18pollard/v1/account.proto\x1a\x18pollard/v1/cluster.proto\x1a\x18pollard/v1/history.proto\x1a\x16pollard/v1/trace.proto\x1a\x19pollard/v1/transfer.proto2\x97\x13\n" +
+	"pollard.v1\x1a\x18pollard/v1/account.proto\x1a\x16pollard/v1/asset.proto\x1a\x18pollard/v1/cluster.proto\x1a\x18pollard/v1/history.proto\x1a\x16pollard/v1/trace.proto\x1a\x19pollard/v1/transfer.proto2\xae\x14\n" +
 	"\rLedgerService\x12Z\n" +
 	"\x0fCreateTransfers\x12\".pollard.v1.CreateTransfersRequest\x1a#.pollard.v1.CreateTransfersResponse\x12^\n" +
 	"\x0fSubmitTransfers\x12\".pollard.v1.SubmitTransfersRequest\x1a#.pollard.v1.SubmitTransfersResponse(\x010\x01\x12Z\n" +
@@ -37,7 +37,10 @@ const file_pollard_v1_service_proto_rawDesc = "" +
 	"\x0eLoadReferences\x12!.pollard.v1.LoadReferencesRequest\x1a\".pollard.v1.LoadReferencesResponse\x12Z\n" +
 	"\x0fCheckReferences\x12\".pollard.v1.CheckReferencesRequest\x1a#.pollard.v1.CheckReferencesResponse\x12`\n" +
 	"\x11UpgradeReferences\x12$.pollard.v1.UpgradeReferencesRequest\x1a%.pollard.v1.UpgradeReferencesResponse\x12N\n" +
-	"\vGetAccounts\x12\x1e.pollard.v1.GetAccountsRequest\x1a\x1f.pollard.v1.GetAccountsResponse\x12H\n" +
+	"\vGetAccounts\x12\x1e.pollard.v1.GetAccountsRequest\x1a\x1f.pollard.v1.GetAccountsResponse\x12K\n" +
+	"\n" +
+	"ListAssets\x12\x1d.pollard.v1.ListAssetsRequest\x1a\x1e.pollard.v1.ListAssetsResponse\x12H\n" +
+	"\tGetTotals\x12\x1c.pollard.v1.GetTotalsRequest\x1a\x1d.pollard.v1.GetTotalsResponse\x12H\n" +
 	"\tListHolds\x12\x1c.pollard.v1.ListHoldsRequest\x1a\x1d.pollard.v1.ListHoldsResponse\x12W\n" +
 	"\x0eFreezeAccounts\x12!.pollard.v1.FreezeAccountsRequest\x1a\".pollard.v1.FreezeAccountsResponse\x12]\n" +
 	"\x10UnfreezeAccounts\x12#.pollard.v1.UnfreezeAccountsRequest\x1a$.pollard.v1.UnfreezeAccountsResponse\x12]\n" +
@@ -71,51 +74,55 @@ var file_pollard_v1_service_proto_goTypes = []any{
 	(*CheckReferencesRequest)(nil),      // 8: pollard.v1.CheckReferencesRequest
 	(*UpgradeReferencesRequest)(nil),    // 9: pollard.v1.UpgradeReferencesRequest
 	(*GetAccountsRequest)(nil),          // 10: pollard.v1.GetAccountsRequest
-	(*ListHoldsRequest)(nil),            // 11: pollard.v1.ListHoldsRequest
-	(*FreezeAccountsRequest)(nil),       // 12: pollard.v1.FreezeAccountsRequest
-	(*UnfreezeAccountsRequest)(nil),     // 13: pollard.v1.UnfreezeAccountsRequest
-	(*SetAccountLimitsRequest)(nil),     // 14: pollard.v1.SetAccountLimitsRequest
-	(*SetAccountCodesRequest)(nil),      // 15: pollard.v1.SetAccountCodesRequest
-	(*CloseAccountsRequest)(nil),        // 16: pollard.v1.CloseAccountsRequest
-	(*GetRoutingRequest)(nil),           // 17: pollard.v1.GetRoutingRequest
-	(*GetStatusRequest)(nil),            // 18: pollard.v1.GetStatusRequest
-	(*ListBlocksRequest)(nil),           // 19: pollard.v1.ListBlocksRequest
-	(*ListEntriesRequest)(nil),          // 20: pollard.v1.ListEntriesRequest
-	(*WatchTransfersRequest)(nil),       // 21: pollard.v1.WatchTransfersRequest
-	(*FindHeightRequest)(nil),           // 22: pollard.v1.FindHeightRequest
-	(*ExportAccountsRequest)(nil),       // 23: pollard.v1.ExportAccountsRequest
-	(*GetChainRequest)(nil),             // 24: pollard.v1.GetChainRequest
-	(*ListRawBlocksRequest)(nil),        // 25: pollard.v1.ListRawBlocksRequest
-	(*GetTransferEvidenceRequest)(nil),  // 26: pollard.v1.GetTransferEvidenceRequest
-	(*GetBalanceEvidenceRequest)(nil),   // 27: pollard.v1.GetBalanceEvidenceRequest
-	(*CreateTransfersResponse)(nil),     // 28: pollard.v1.CreateTransfersResponse
-	(*SubmitTransfersResponse)(nil),     // 29: pollard.v1.SubmitTransfersResponse
-	(*CancelTransfersResponse)(nil),     // 30: pollard.v1.CancelTransfersResponse
-	(*GetTransfersResponse)(nil),        // 31: pollard.v1.GetTransfersResponse
-	(*TraceTransferResponse)(nil),       // 32: pollard.v1.TraceTransferResponse
-	(*CreateAccountsResponse)(nil),      // 33: pollard.v1.CreateAccountsResponse
-	(*FindAccountsResponse)(nil),        // 34: pollard.v1.FindAccountsResponse
-	(*LoadReferencesResponse)(nil),      // 35: pollard.v1.LoadReferencesResponse
-	(*CheckReferencesResponse)(nil),     // 36: pollard.v1.CheckReferencesResponse
-	(*UpgradeReferencesResponse)(nil),   // 37: pollard.v1.UpgradeReferencesResponse
-	(*GetAccountsResponse)(nil),         // 38: pollard.v1.GetAccountsResponse
-	(*ListHoldsResponse)(nil),           // 39: pollard.v1.ListHoldsResponse
-	(*FreezeAccountsResponse)(nil),      // 40: pollard.v1.FreezeAccountsResponse
-	(*UnfreezeAccountsResponse)(nil),    // 41: pollard.v1.UnfreezeAccountsResponse
-	(*SetAccountLimitsResponse)(nil),    // 42: pollard.v1.SetAccountLimitsResponse
-	(*SetAccountCodesResponse)(nil),     // 43: pollard.v1.SetAccountCodesResponse
-	(*CloseAccountsResponse)(nil),       // 44: pollard.v1.CloseAccountsResponse
-	(*GetRoutingResponse)(nil),          // 45: pollard.v1.GetRoutingResponse
-	(*GetStatusResponse)(nil),           // 46: pollard.v1.GetStatusResponse
-	(*ListBlocksResponse)(nil),          // 47: pollard.v1.ListBlocksResponse
-	(*ListEntriesResponse)(nil),         // 48: pollard.v1.ListEntriesResponse
-	(*WatchTransfersResponse)(nil),      // 49: pollard.v1.WatchTransfersResponse
-	(*FindHeightResponse)(nil),          // 50: pollard.v1.FindHeightResponse
-	(*ExportAccountsResponse)(nil),      // 51: pollard.v1.ExportAccountsResponse
-	(*GetChainResponse)(nil),            // 52: pollard.v1.GetChainResponse
-	(*ListRawBlocksResponse)(nil),       // 53: pollard.v1.ListRawBlocksResponse
-	(*GetTransferEvidenceResponse)(nil), // 54: pollard.v1.GetTransferEvidenceResponse
-	(*GetBalanceEvidenceResponse)(nil),  // 55: pollard.v1.GetBalanceEvidenceResponse
+	(*ListAssetsRequest)(nil),           // 11: pollard.v1.ListAssetsRequest
+	(*GetTotalsRequest)(nil),            // 12: pollard.v1.GetTotalsRequest
+	(*ListHoldsRequest)(nil),            // 13: pollard.v1.ListHoldsRequest
+	(*FreezeAccountsRequest)(nil),       // 14: pollard.v1.FreezeAccountsRequest
+	(*UnfreezeAccountsRequest)(nil),     // 15: pollard.v1.UnfreezeAccountsRequest
+	(*SetAccountLimitsRequest)(nil),     // 16: pollard.v1.SetAccountLimitsRequest
+	(*SetAccountCodesRequest)(nil),      // 17: pollard.v1.SetAccountCodesRequest
+	(*CloseAccountsRequest)(nil),        // 18: pollard.v1.CloseAccountsRequest
+	(*GetRoutingRequest)(nil),           // 19: pollard.v1.GetRoutingRequest
+	(*GetStatusRequest)(nil),            // 20: pollard.v1.GetStatusRequest
+	(*ListBlocksRequest)(nil),           // 21: pollard.v1.ListBlocksRequest
+	(*ListEntriesRequest)(nil),          // 22: pollard.v1.ListEntriesRequest
+	(*WatchTransfersRequest)(nil),       // 23: pollard.v1.WatchTransfersRequest
+	(*FindHeightRequest)(nil),           // 24: pollard.v1.FindHeightRequest
+	(*ExportAccountsRequest)(nil),       // 25: pollard.v1.ExportAccountsRequest
+	(*GetChainRequest)(nil),             // 26: pollard.v1.GetChainRequest
+	(*ListRawBlocksRequest)(nil),        // 27: pollard.v1.ListRawBlocksRequest
+	(*GetTransferEvidenceRequest)(nil),  // 28: pollard.v1.GetTransferEvidenceRequest
+	(*GetBalanceEvidenceRequest)(nil),   // 29: pollard.v1.GetBalanceEvidenceRequest
+	(*CreateTransfersResponse)(nil),     // 30: pollard.v1.CreateTransfersResponse
+	(*SubmitTransfersResponse)(nil),     // 31: pollard.v1.SubmitTransfersResponse
+	(*CancelTransfersResponse)(nil),     // 32: pollard.v1.CancelTransfersResponse
+	(*GetTransfersResponse)(nil),        // 33: pollard.v1.GetTransfersResponse
+	(*TraceTransferResponse)(nil),       // 34: pollard.v1.TraceTransferResponse
+	(*CreateAccountsResponse)(nil),      // 35: pollard.v1.CreateAccountsResponse
+	(*FindAccountsResponse)(nil),        // 36: pollard.v1.FindAccountsResponse
+	(*LoadReferencesResponse)(nil),      // 37: pollard.v1.LoadReferencesResponse
+	(*CheckReferencesResponse)(nil),     // 38: pollard.v1.CheckReferencesResponse
+	(*UpgradeReferencesResponse)(nil),   // 39: pollard.v1.UpgradeReferencesResponse
+	(*GetAccountsResponse)(nil),         // 40: pollard.v1.GetAccountsResponse
+	(*ListAssetsResponse)(nil),          // 41: pollard.v1.ListAssetsResponse
+	(*GetTotalsResponse)(nil),           // 42: pollard.v1.GetTotalsResponse
+	(*ListHoldsResponse)(nil),           // 43: pollard.v1.ListHoldsResponse
+	(*FreezeAccountsResponse)(nil),      // 44: pollard.v1.FreezeAccountsResponse
+	(*UnfreezeAccountsResponse)(nil),    // 45: pollard.v1.UnfreezeAccountsResponse
+	(*SetAccountLimitsResponse)(nil),    // 46: pollard.v1.SetAccountLimitsResponse
+	(*SetAccountCodesResponse)(nil),     // 47: pollard.v1.SetAccountCodesResponse
+	(*CloseAccountsResponse)(nil),       // 48: pollard.v1.CloseAccountsResponse
+	(*GetRoutingResponse)(nil),          // 49: pollard.v1.GetRoutingResponse
+	(*GetStatusResponse)(nil),           // 50: pollard.v1.GetStatusResponse
+	(*ListBlocksResponse)(nil),          // 51: pollard.v1.ListBlocksResponse
+	(*ListEntriesResponse)(nil),         // 52: pollard.v1.ListEntriesResponse
+	(*WatchTransfersResponse)(nil),      // 53: pollard.v1.WatchTransfersResponse
+	(*FindHeightResponse)(nil),          // 54: pollard.v1.FindHeightResponse
+	(*ExportAccountsResponse)(nil),      // 55: pollard.v1.ExportAccountsResponse
+	(*GetChainResponse)(nil),            // 56: pollard.v1.GetChainResponse
+	(*ListRawBlocksResponse)(nil),       // 57: pollard.v1.ListRawBlocksResponse
+	(*GetTransferEvidenceResponse)(nil), // 58: pollard.v1.GetTransferEvidenceResponse
+	(*GetBalanceEvidenceResponse)(nil),  // 59: pollard.v1.GetBalanceEvidenceResponse
 }
 var file_pollard_v1_service_proto_depIdxs = []int32{
 	0,  // 0: pollard.v1.LedgerService.CreateTransfers:input_type -> pollard.v1.CreateTransfersRequest
@@ -129,53 +136,57 @@ var file_pollard_v1_service_proto_depIdxs = []int32{
 	8,  // 8: pollard.v1.LedgerService.CheckReferences:input_type -> pollard.v1.CheckReferencesRequest
 	9,  // 9: pollard.v1.LedgerService.UpgradeReferences:input_type -> pollard.v1.UpgradeReferencesRequest
 	10, // 10: pollard.v1.LedgerService.GetAccounts:input_type -> pollard.v1.GetAccountsRequest
-	11, // 11: pollard.v1.LedgerService.ListHolds:input_type -> pollard.v1.ListHoldsRequest
-	12, // 12: pollard.v1.LedgerService.FreezeAccounts:input_type -> pollard.v1.FreezeAccountsRequest
-	13, // 13: pollard.v1.LedgerService.UnfreezeAccounts:input_type -> pollard.v1.UnfreezeAccountsRequest
-	14, // 14: pollard.v1.LedgerService.SetAccountLimits:input_type -> pollard.v1.SetAccountLimitsRequest
-	15, // 15: pollard.v1.LedgerService.SetAccountCodes:input_type -> pollard.v1.SetAccountCodesRequest
-	16, // 16: pollard.v1.LedgerService.CloseAccounts:input_type -> pollard.v1.CloseAccountsRequest
-	17, // 17: pollard.v1.LedgerService.GetRouting:input_type -> pollard.v1.GetRoutingRequest
-	18, // 18: pollard.v1.LedgerService.GetStatus:input_type -> pollard.v1.GetStatusRequest
-	19, // 19: pollard.v1.LedgerService.ListBlocks:input_type -> pollard.v1.ListBlocksRequest
-	20, // 20: pollard.v1.LedgerService.ListEntries:input_type -> pollard.v1.ListEntriesRequest
-	21, // 21: pollard.v1.LedgerService.WatchTransfers:input_type -> pollard.v1.WatchTransfersRequest
-	22, // 22: pollard.v1.LedgerService.FindHeight:input_type -> pollard.v1.FindHeightRequest
-	23, // 23: pollard.v1.LedgerService.ExportAccounts:input_type -> pollard.v1.ExportAccountsRequest
-	24, // 24: pollard.v1.LedgerService.GetChain:input_type -> pollard.v1.GetChainRequest
-	25, // 25: pollard.v1.LedgerService.ListRawBlocks:input_type -> pollard.v1.ListRawBlocksRequest
-	26, // 26: pollard.v1.LedgerService.GetTransferEvidence:input_type -> pollard.v1.GetTransferEvidenceRequest
-	27, // 27: pollard.v1.LedgerService.GetBalanceEvidence:input_type -> pollard.v1.GetBalanceEvidenceRequest
-	28, // 28: pollard.v1.LedgerService.CreateTransfers:output_type -> pollard.v1.CreateTransfersResponse
-	29, // 29: pollard.v1.LedgerService.SubmitTransfers:output_type -> pollard.v1.SubmitTransfersResponse
-	30, // 30: pollard.v1.LedgerService.CancelTransfers:output_type -> pollard.v1.CancelTransfersResponse
-	31, // 31: pollard.v1.LedgerService.GetTransfers:output_type -> pollard.v1.GetTransfersResponse
-	32, // 32: pollard.v1.LedgerService.TraceTransfer:output_type -> pollard.v1.TraceTransferResponse
-	33, // 33: pollard.v1.LedgerService.CreateAccounts:output_type -> pollard.v1.CreateAccountsResponse
-	34, // 34: pollard.v1.LedgerService.FindAccounts:output_type -> pollard.v1.FindAccountsResponse
-	35, // 35: pollard.v1.LedgerService.LoadReferences:output_type -> pollard.v1.LoadReferencesResponse
-	36, // 36: pollard.v1.LedgerService.CheckReferences:output_type -> pollard.v1.CheckReferencesResponse
-	37, // 37: pollard.v1.LedgerService.UpgradeReferences:output_type -> pollard.v1.UpgradeReferencesResponse
-	38, // 38: pollard.v1.LedgerService.GetAccounts:output_type -> pollard.v1.GetAccountsResponse
-	39, // 39: pollard.v1.LedgerService.ListHolds:output_type -> pollard.v1.ListHoldsResponse
-	40, // 40: pollard.v1.LedgerService.FreezeAccounts:output_type -> pollard.v1.FreezeAccountsResponse
-	41, // 41: pollard.v1.LedgerService.UnfreezeAccounts:output_type -> pollard.v1.UnfreezeAccountsResponse
-	42, // 42: pollard.v1.LedgerService.SetAccountLimits:output_type -> pollard.v1.SetAccountLimitsResponse
-	43, // 43: pollard.v1.LedgerService.SetAccountCodes:output_type -> pollard.v1.SetAccountCodesResponse
-	44, // 44: pollard.v1.LedgerService.CloseAccounts:output_type -> pollard.v1.CloseAccountsResponse
-	45, // 45: pollard.v1.LedgerService.GetRouting:output_type -> pollard.v1.GetRoutingResponse
-	46, // 46: pollard.v1.LedgerService.GetStatus:output_type -> pollard.v1.GetStatusResponse
-	47, // 47: pollard.v1.LedgerService.ListBlocks:output_type -> pollard.v1.ListBlocksResponse
-	48, // 48: pollard.v1.LedgerService.ListEntries:output_type -> pollard.v1.ListEntriesResponse
-	49, // 49: pollard.v1.LedgerService.WatchTransfers:output_type -> pollard.v1.WatchTransfersResponse
-	50, // 50: pollard.v1.LedgerService.FindHeight:output_type -> pollard.v1.FindHeightResponse
-	51, // 51: pollard.v1.LedgerService.ExportAccounts:output_type -> pollard.v1.ExportAccountsResponse
-	52, // 52: pollard.v1.LedgerService.GetChain:output_type -> pollard.v1.GetChainResponse
-	53, // 53: pollard.v1.LedgerService.ListRawBlocks:output_type -> pollard.v1.ListRawBlocksResponse
-	54, // 54: pollard.v1.LedgerService.GetTransferEvidence:output_type -> pollard.v1.GetTransferEvidenceResponse
-	55, // 55: pollard.v1.LedgerService.GetBalanceEvidence:output_type -> pollard.v1.GetBalanceEvidenceResponse
-	28, // [28:56] is the sub-list for method output_type
-	0,  // [0:28] is the sub-list for method input_type
+	11, // 11: pollard.v1.LedgerService.ListAssets:input_type -> pollard.v1.ListAssetsRequest
+	12, // 12: pollard.v1.LedgerService.GetTotals:input_type -> pollard.v1.GetTotalsRequest
+	13, // 13: pollard.v1.LedgerService.ListHolds:input_type -> pollard.v1.ListHoldsRequest
+	14, // 14: pollard.v1.LedgerService.FreezeAccounts:input_type -> pollard.v1.FreezeAccountsRequest
+	15, // 15: pollard.v1.LedgerService.UnfreezeAccounts:input_type -> pollard.v1.UnfreezeAccountsRequest
+	16, // 16: pollard.v1.LedgerService.SetAccountLimits:input_type -> pollard.v1.SetAccountLimitsRequest
+	17, // 17: pollard.v1.LedgerService.SetAccountCodes:input_type -> pollard.v1.SetAccountCodesRequest
+	18, // 18: pollard.v1.LedgerService.CloseAccounts:input_type -> pollard.v1.CloseAccountsRequest
+	19, // 19: pollard.v1.LedgerService.GetRouting:input_type -> pollard.v1.GetRoutingRequest
+	20, // 20: pollard.v1.LedgerService.GetStatus:input_type -> pollard.v1.GetStatusRequest
+	21, // 21: pollard.v1.LedgerService.ListBlocks:input_type -> pollard.v1.ListBlocksRequest
+	22, // 22: pollard.v1.LedgerService.ListEntries:input_type -> pollard.v1.ListEntriesRequest
+	23, // 23: pollard.v1.LedgerService.WatchTransfers:input_type -> pollard.v1.WatchTransfersRequest
+	24, // 24: pollard.v1.LedgerService.FindHeight:input_type -> pollard.v1.FindHeightRequest
+	25, // 25: pollard.v1.LedgerService.ExportAccounts:input_type -> pollard.v1.ExportAccountsRequest
+	26, // 26: pollard.v1.LedgerService.GetChain:input_type -> pollard.v1.GetChainRequest
+	27, // 27: pollard.v1.LedgerService.ListRawBlocks:input_type -> pollard.v1.ListRawBlocksRequest
+	28, // 28: pollard.v1.LedgerService.GetTransferEvidence:input_type -> pollard.v1.GetTransferEvidenceRequest
+	29, // 29: pollard.v1.LedgerService.GetBalanceEvidence:input_type -> pollard.v1.GetBalanceEvidenceRequest
+	30, // 30: pollard.v1.LedgerService.CreateTransfers:output_type -> pollard.v1.CreateTransfersResponse
+	31, // 31: pollard.v1.LedgerService.SubmitTransfers:output_type -> pollard.v1.SubmitTransfersResponse
+	32, // 32: pollard.v1.LedgerService.CancelTransfers:output_type -> pollard.v1.CancelTransfersResponse
+	33, // 33: pollard.v1.LedgerService.GetTransfers:output_type -> pollard.v1.GetTransfersResponse
+	34, // 34: pollard.v1.LedgerService.TraceTransfer:output_type -> pollard.v1.TraceTransferResponse
+	35, // 35: pollard.v1.LedgerService.CreateAccounts:output_type -> pollard.v1.CreateAccountsResponse
+	36, // 36: pollard.v1.LedgerService.FindAccounts:output_type -> pollard.v1.FindAccountsResponse
+	37, // 37: pollard.v1.LedgerService.LoadReferences:output_type -> pollard.v1.LoadReferencesResponse
+	38, // 38: pollard.v1.LedgerService.CheckReferences:output_type -> pollard.v1.CheckReferencesResponse
+	39, // 39: pollard.v1.LedgerService.UpgradeReferences:output_type -> pollard.v1.UpgradeReferencesResponse
+	40, // 40: pollard.v1.LedgerService.GetAccounts:output_type -> pollard.v1.GetAccountsResponse
+	41, // 41: pollard.v1.LedgerService.ListAssets:output_type -> pollard.v1.ListAssetsResponse
+	42, // 42: pollard.v1.LedgerService.GetTotals:output_type -> pollard.v1.GetTotalsResponse
+	43, // 43: pollard.v1.LedgerService.ListHolds:output_type -> pollard.v1.ListHoldsResponse
+	44, // 44: pollard.v1.LedgerService.FreezeAccounts:output_type -> pollard.v1.FreezeAccountsResponse
+	45, // 45: pollard.v1.LedgerService.UnfreezeAccounts:output_type -> pollard.v1.UnfreezeAccountsResponse
+	46, // 46: pollard.v1.LedgerService.SetAccountLimits:output_type -> pollard.v1.SetAccountLimitsResponse
+	47, // 47: pollard.v1.LedgerService.SetAccountCodes:output_type -> pollard.v1.SetAccountCodesResponse
+	48, // 48: pollard.v1.LedgerService.CloseAccounts:output_type -> pollard.v1.CloseAccountsResponse
+	49, // 49: pollard.v1.LedgerService.GetRouting:output_type -> pollard.v1.GetRoutingResponse
+	50, // 50: pollard.v1.LedgerService.GetStatus:output_type -> pollard.v1.GetStatusResponse
+	51, // 51: pollard.v1.LedgerService.ListBlocks:output_type -> pollard.v1.ListBlocksResponse
+	52, // 52: pollard.v1.LedgerService.ListEntries:output_type -> pollard.v1.ListEntriesResponse
+	53, // 53: pollard.v1.LedgerService.WatchTransfers:output_type -> pollard.v1.WatchTransfersResponse
+	54, // 54: pollard.v1.LedgerService.FindHeight:output_type -> pollard.v1.FindHeightResponse
+	55, // 55: pollard.v1.LedgerService.ExportAccounts:output_type -> pollard.v1.ExportAccountsResponse
+	56, // 56: pollard.v1.LedgerService.GetChain:output_type -> pollard.v1.GetChainResponse
+	57, // 57: pollard.v1.LedgerService.ListRawBlocks:output_type -> pollard.v1.ListRawBlocksResponse
+	58, // 58: pollard.v1.LedgerService.GetTransferEvidence:output_type -> pollard.v1.GetTransferEvidenceResponse
+	59, // 59: pollard.v1.LedgerService.GetBalanceEvidence:output_type -> pollard.v1.GetBalanceEvidenceResponse
+	30, // [30:60] is the sub-list for method output_type
+	0,  // [0:30] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -187,6 +198,7 @@ func file_pollard_v1_service_proto_init() {
 		return
 	}
 	file_pollard_v1_account_proto_init()
+	file_pollard_v1_asset_proto_init()
 	file_pollard_v1_cluster_proto_init()
 	file_pollard_v1_history_proto_init()
 	file_pollard_v1_trace_proto_init()

@@ -540,7 +540,7 @@ type Receipt struct {
 	// The machine-readable cause of a rejection or refusal, or of STATUS_UNKNOWN if it is known. Otherwise it is empty.
 	// Rejections: insufficient_funds, account_frozen, expired, cancelled, hold_not_open, exceeds_hold,
 	// payment_not_found, exceeds_payment, exceeds_debit_limit, exceeds_debt_limit, linked_operation_failed,
-	// account_closed, account_not_empty, unknown_account.
+	// account_closed, account_not_empty, unknown_account, asset_mismatch, account_range_full.
 	// Permanent refusals: invalid, conflict, unknown_account, treasury_requires_admin, permission_denied,
 	// account_closed, linked_operation_failed, amount_missing.
 	// Temporary refusals, which have retry_after_ms: overloaded, inbox_full, disk_full, unavailable,

@@ -62,6 +62,8 @@ var totalPattern = regexp.MustCompile(`(?i)\b(totals?|sum)\b`)
 // ImportOptions configure Import.
 type ImportOptions struct {
 	ShardCount int
+	// Asset, if not empty, is the code that a currency column must have.
+	Asset string
 	// OutputDirectory receives BalancesDirectory and AccountMapFile.
 	OutputDirectory string
 	// ExpectedAccounts and ExpectedSupply are the source system's control totals. Nil skips a check.
@@ -94,6 +96,9 @@ func Import(ctx context.Context, source io.Reader, options ImportOptions) (*wire
 	parse := func(part *csvinput.Reader) parsedPart { return parsePart(part, options.ShardCount) }
 	if err := mapInOrder(ctx, reader.SplitParts(), parse, m.addPart); err != nil {
 		return nil, err
+	}
+	if name := m.currency.name; name != "" && options.Asset != "" && !strings.EqualFold(name, options.Asset) {
+		return nil, importColumns[currencyColumn].Errorf(m.currency.line, name, "differs from the genesis asset %s", options.Asset)
 	}
 	if err := m.checkTable(); err != nil {
 		return nil, err

@@ -47,7 +47,7 @@ func (c *currencyValue) checkEqual(next currencyValue) error {
 	}
 	if next.line != 0 && !strings.EqualFold(next.name, c.name) {
 		return importColumns[currencyColumn].Errorf(next.line, next.name,
-			"differs from %q on line %d: a ledger has one currency, so create a ledger for each", c.name, c.line)
+			"differs from %q on line %d: a genesis has one asset, so create the accounts of the others afterwards", c.name, c.line)
 	}
 	return nil
 }

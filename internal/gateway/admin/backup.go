@@ -11,6 +11,7 @@ import (
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
+	"github.com/pollard-pay/pollard/internal/gateway/convert"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/state"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
@@ -49,6 +50,7 @@ func (s *BackupService) GetBackupSettings(ctx context.Context, _ *pollardv1.GetB
 	}
 	config := view.Config
 	response := &pollardv1.GetBackupSettingsResponse{
+		Assets:        convert.BuildAssets(chain.ListAssets(config)),
 		ConfigVersion: config.GetVersion(), ProofIterations: config.GetProofIterations(), ProofTimeMicros: config.GetProofTimeMicros(),
 		ClusterVersion: chain.GetActiveVersion(config), MaxBlocksPerProof: config.GetMaxBlocksPerProof(), ArchiveLocation: config.GetArchiveLocation(), ArchivedHeight: config.GetArchivedHeight(),
 	}

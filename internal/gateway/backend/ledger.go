@@ -105,7 +105,7 @@ func (l *Ledger) ResolveHeight(ctx context.Context, requested *uint64) (block.He
 // QueryShard has request answered by a replica of shard that has applied height.
 func (l *Ledger) QueryShard(ctx context.Context, shard block.ShardID, height block.Height, request *wire.ShardQuery) (*wire.ShardAnswer, error) {
 	timeout := MaxReadTimeout
-	if request.GetAccountRange() != nil {
+	if request.GetAccountRange() != nil || request.GetTotals() != nil {
 		timeout = exportQueryTimeout
 	}
 	release, err := admission.AcquireQuerySlot(ctx, shard)

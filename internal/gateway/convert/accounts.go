@@ -4,13 +4,15 @@ import (
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/state"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/shard/query"
 )
 
 // BuildAccount returns the public form of an existing account.
-func BuildAccount(result query.AccountResult) *pollardv1.Account {
+func BuildAccount(result query.AccountResult, assets chain.Assets, shardCount int) *pollardv1.Account {
 	account := &pollardv1.Account{
-		Id: uint64(result.ID), Balance: result.Balance, Incoming: result.Incoming, Held: result.Held,
+		Asset: assets.Get(result.ID.Asset(shardCount)).GetCode(),
+		Id:    uint64(result.ID), Balance: result.Balance, Incoming: result.Incoming, Held: result.Held,
 		Available: result.GetAvailable(), Frozen: result.IsFrozen(), Treasury: result.Treasury, Closed: result.Closed,
 		Overdrawn: result.Overdrawn, OverdraftLimit: result.OverdraftLimit, Code: uint32(result.Code), FreezeCauses: result.FreezeCauses.ListCauses(),
 	}
@@ -39,4 +41,12 @@ func ListClosedAccounts(accounts []*pollardv1.Account) (ids []block.AccountID) {
 		}
 	}
 	return ids
+}
+
+// BuildAssets returns the public form of assets.
+func BuildAssets(assets chain.Assets) (list []*pollardv1.Asset) {
+	for id := range block.AssetID(assets.Count()) {
+		list = append(list, &pollardv1.Asset{Code: assets.Get(id).GetCode(), Scale: assets.Get(id).GetScale(), Genesis: id == block.GenesisAsset})
+	}
+	return list
 }

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"connectrpc.com/connect/v2"
+
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
@@ -31,6 +33,15 @@ func NewRefusalError(refusal receipt.Refusal, message string) *RefusalError {
 		err.RetryAfter = refusalRetryAfter
 	}
 	return err
+}
+
+// NewElementError turns the error of a call into the refusal of one element.
+func NewElementError(err error) error {
+	failure, isFailure := errors.AsType[*connect.Error](err)
+	if isFailure && (failure.Code() == connect.CodeInvalidArgument || failure.Code() == connect.CodeFailedPrecondition) {
+		return NewRefusalError(receipt.RefusalInvalid, failure.Message())
+	}
+	return NewRefusalError(receipt.RefusalUnavailable, err.Error())
 }
 
 func isTemporary(err error) bool {

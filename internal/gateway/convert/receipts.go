@@ -68,7 +68,7 @@ func describeRefusal(key *block.Key, answer *receipt.Receipt) string {
 	switch answer.Refusal {
 	case receipt.RefusalConflict:
 		if answer.Account != 0 {
-			return fmt.Sprintf("account %d has this reference, with another value of treasury, code or unique", answer.Account)
+			return fmt.Sprintf("account %d has this reference, with another value of asset, treasury, code or unique", answer.Account)
 		}
 		return fmt.Sprintf("id %s was already used by a request with other fields", key.ID)
 	case receipt.RefusalUnknownAccount:
@@ -107,6 +107,8 @@ func describeRejection(answer *receipt.Receipt) string {
 	switch answer.Result {
 	case block.ResultUnknownPayee:
 		return DescribeUnknownAccount("to", answer.Account)
+	case block.ResultAssetMismatch:
+		return fmt.Sprintf("to %d has another asset than from", answer.Account)
 	case block.ResultExcessRepayment:
 		return describeClosedPayee(answer.Account)
 	default:

@@ -49,7 +49,12 @@ func (s *Service) ExportAccounts(ctx context.Context, request *pollardv1.ExportA
 	if err := e.flush(ctx); err != nil {
 		return err
 	}
-	for _, e.accounts = range s.ledger.Chain.View().ListGenerationAccounts() {
+	view := s.ledger.Chain.View()
+	e.assets = chain.ListAssets(view.Config)
+	for _, e.accounts = range view.ListGenerationAccounts() {
+		if err := e.startAsset(ctx); err != nil {
+			return err
+		}
 		if err := e.sendGeneration(ctx); err != nil {
 			return err
 		}
@@ -65,6 +70,7 @@ type exporter struct {
 	firstID    block.AccountID
 	isCompact  bool
 	response   *pollardv1.ExportAccountsResponse
+	assets     chain.Assets
 	accounts   chain.GenerationAccounts
 	index      uint64
 	windowSize uint64
@@ -79,6 +85,19 @@ func (e *exporter) reserveWindow(ctx context.Context, shards []chain.ShardStatus
 		accountCount += min(max(shard.CountAccounts(), block.SystemAccountsPerAsset), e.windowSize)
 	}
 	return admission.Reserve(ctx, int64(accountCount*windowAccountBytes+min(accountCount, admission.MaxBatchSize)*responseAccountBytes))
+}
+
+// startAsset gives the compact accounts of e.accounts a response with their asset.
+func (e *exporter) startAsset(ctx context.Context) (err error) {
+	code := e.assets.Get(e.accounts.Asset).GetCode()
+	if !e.isCompact || code == e.response.GetAsset() {
+		return nil
+	}
+	if len(e.response.GetIds()) > 0 {
+		err = e.flush(ctx)
+	}
+	e.response.Asset = code
+	return err
 }
 
 func (e *exporter) sendGeneration(ctx context.Context) error {
@@ -173,7 +192,7 @@ func (e *exporter) addAccount(account *query.AccountResult) {
 		}
 	}
 	if !e.isCompact || *account != (query.AccountResult{ID: account.ID, Exists: true, Account: state.Account{Balance: account.Balance, Code: account.Code}}) {
-		response.Accounts = append(response.Accounts, convert.BuildAccount(*account))
+		response.Accounts = append(response.Accounts, convert.BuildAccount(*account, e.assets, e.service.ledger.ShardCount))
 	}
 }
 

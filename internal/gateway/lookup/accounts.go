@@ -74,11 +74,12 @@ func (s *Service) readAccounts(ctx context.Context, requestedIDs []uint64, selec
 
 func (s *Service) buildAccounts(results []query.AccountResult, height block.Height) (*pollardv1.GetAccountsResponse, error) {
 	response := &pollardv1.GetAccountsResponse{Height: uint64(height), Generation: s.ledger.GetGeneration(), Accounts: make([]*pollardv1.Account, len(results))}
+	assets := s.ledger.ListAssets()
 	for index, result := range results {
 		if !result.Exists {
 			return nil, connect.Errorf(connect.CodeNotFound, "ids[%d]: account %d does not exist at height %d", index, result.ID, height)
 		}
-		response.Accounts[index] = convert.BuildAccount(result)
+		response.Accounts[index] = convert.BuildAccount(result, assets, s.ledger.ShardCount)
 	}
 	return response, nil
 }

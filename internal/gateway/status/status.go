@@ -116,7 +116,7 @@ func (s statusBuilder) addShards(reports []*wire.ReplicaReport) {
 	for index, tip := range s.view.Shards {
 		shard := &pollardv1.ShardStatus{
 			Shard: uint32(index), Leader: tip.Leader, Epoch: uint64(tip.Epoch), Number: uint64(tip.Number), Height: uint64(tip.Height),
-			AccountCount: tip.AccountCount, TotalMoney: tip.TotalMoney, TotalDebt: tip.TotalDebt, InboxLag: tip.InboxEnd - tip.InboxCursor,
+			AccountCount: tip.CountAccounts(), TotalMoney: tip.TotalMoney, TotalDebt: tip.TotalDebt, InboxLag: tip.InboxEnd - tip.InboxCursor,
 			UnorderedBlocks: reportsByShard[index][tip.Leader].GetUnorderedBlocks(),
 		}
 		var relay *wire.ReplicaReport
@@ -143,7 +143,7 @@ func (s statusBuilder) addShards(reports []*wire.ReplicaReport) {
 			}
 		}
 		s.Shards = append(s.Shards, shard)
-		s.AccountCount += tip.AccountCount
+		s.AccountCount += shard.GetAccountCount()
 	}
 	s.InTransit = s.Supply
 	for _, shard := range s.Shards {

@@ -53,10 +53,16 @@ type accountParser = func(*pollardv1.NewAccount, *block.Operation) error
 func (s *Service) newAccountParser(ctx context.Context) accountParser {
 	isTreasurer := auth.GetCaller(ctx).HasScope(auth.ScopeTreasury)
 	catchUp := sync.OnceValues(func() (block.Height, error) { return s.ledger.ReadCurrentHeight(ctx) })
+	findAsset := s.ledger.NewAssetFinder(ctx)
 	return func(account *pollardv1.NewAccount, operation *block.Operation) error {
 		if err := convert.ParseNewAccount(account, s.ledger.ShardCount, operation); err != nil {
 			return err
 		}
+		asset, err := findAsset(account.GetAsset())
+		if err != nil {
+			return convert.NewElementError(err)
+		}
+		operation.Details.Asset = asset
 		if account.GetTreasury() && !isTreasurer {
 			return convert.NewRefusalError(receipt.RefusalTreasury, "treasury true needs a token with the treasury scope")
 		}

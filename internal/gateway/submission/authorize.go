@@ -2,11 +2,8 @@ package submission
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
-
-	"connectrpc.com/connect/v2"
 
 	"github.com/pollard-pay/pollard/internal/gateway/auth"
 	"github.com/pollard-pay/pollard/internal/gateway/convert"
@@ -34,6 +31,9 @@ func authorizeParser[T any](ctx context.Context, s *Service, parse func(T, *bloc
 		if denial := findDenial(caller, operation); denial != "" {
 			return convert.NewRefusalError(receipt.RefusalPermissionDenied, denial)
 		}
+		if err := checkSystemAccounts(operation, s.ledger.ShardCount); err != nil {
+			return err
+		}
 		if operation.NeedsFormat5() {
 			return s.requireVersion5(operation)
 		}
@@ -45,8 +45,8 @@ func (s *Service) requireVersion5(operation *block.Operation) error {
 	request := "kind " + operation.Kind.String()
 	operation.GetDetails().VisitFields(func(name string, _ any) { request = name })
 	err := version.RequireActive(chain.GetActiveVersion(s.ledger.GetConfig()), version.V5, request)
-	if failure, hasFailed := errors.AsType[*connect.Error](err); hasFailed {
-		return errors.New(failure.Message())
+	if err != nil {
+		return convert.NewElementError(err)
 	}
 	return nil
 }

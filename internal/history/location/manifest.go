@@ -88,12 +88,14 @@ type Settings struct {
 	ProofIterations   uint64
 	ProofTime         time.Duration
 	MaxBlocksPerProof uint32
-	LocalRetention    time.Duration `json:",omitempty"`
+	LocalRetention    time.Duration   `json:",omitempty"`
+	Assets            []AssetSettings `json:",omitempty"`
 }
 
 // NewSettings returns the settings of config.
 func NewSettings(config *wire.Config) Settings {
 	return Settings{
+		Assets:        ListAssetSettings(config.GetAssets()),
 		ConfigVersion: config.GetVersion(), ProofIterations: config.GetProofIterations(),
 		ProofTime: time.Duration(config.GetProofTimeMicros()) * time.Microsecond, MaxBlocksPerProof: config.GetMaxBlocksPerProof(),
 		LocalRetention: time.Duration(config.GetHistory().GetRetentionMicros()) * time.Microsecond,

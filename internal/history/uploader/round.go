@@ -39,7 +39,7 @@ func (s *session) isSnapshotDue(manifest *location.Manifest) bool {
 	}
 	var accountCount uint64
 	for shard := range view.Shards {
-		accountCount += view.Shards[shard].AccountCount
+		accountCount += view.Shards[shard].CountAccounts()
 	}
 	weight := manifest.Weight - previous.GetWeight()
 	age := s.getAge(block.Timestamp(max(previous.GetTimestamp(), uint64(s.Origin.Genesis.GetCreatedAt()))))

@@ -1,5 +1,7 @@
 package block
 
+import "fmt"
+
 // An account has one asset for ever, and its index shows which. So a payer's shard knows a payee's asset without asking:
 //
 //	0 to 2^30 - 1                 the accounts of the genesis asset
@@ -89,4 +91,34 @@ func (id AccountID) IsSystem(shardCount int) bool {
 // account of another asset than GenesisAsset.
 func (o *Operation) HasOnlyGenesisAccounts(shardCount int) bool {
 	return max(o.From, o.To).isBelowSystemAccounts(shardCount) && (o.Details == nil || len(o.Details.Legs) == 0)
+}
+
+// FindSystemAccount returns the first system account that the request names but must not, with the API's name of its field, or 0.
+func (o *Operation) FindSystemAccount(shardCount int) (field string, _ AccountID) {
+	switch {
+	case o.From.IsSystem(shardCount):
+		return "from", o.From
+	case o.To.IsSystem(shardCount):
+		return "to", o.To
+	}
+	for index, leg := range o.GetDetails().Legs {
+		if leg.To.IsSystem(shardCount) {
+			return fmt.Sprintf("credits[%d].to", index), leg.To
+		}
+	}
+	return "", 0
+}
+
+// FindForeignPayee returns the first payee of the request that has another asset than From, or 0.
+func (o *Operation) FindForeignPayee(shardCount int) AccountID {
+	asset := o.From.Asset(shardCount)
+	if o.To != 0 && o.To.Asset(shardCount) != asset {
+		return o.To
+	}
+	for _, leg := range o.GetDetails().Legs {
+		if leg.To.Asset(shardCount) != asset {
+			return leg.To
+		}
+	}
+	return 0
 }

@@ -24,6 +24,8 @@ type ResolvedFields struct {
 	AsOfHeight OptionalHeight
 	// UnknownPayee is the leader's verdict that this payee does not exist. It causes ResultUnknownPayee.
 	UnknownPayee AccountID
+	// ForeignPayee is the payee that causes ResultAssetMismatch.
+	ForeignPayee AccountID
 }
 
 // Fields holds all tagged fields.
@@ -69,6 +71,10 @@ var fieldTable = fieldSpecs[Fields]{
 	{
 		tag: 20, name: "asset", limit: MaxAssetCount - 1, kinds: 1 << KindCreateAccount, audience: audiencePayer,
 		getPointer: func(f *Fields) any { return &f.Asset },
+	},
+	{
+		tag: 21, name: "foreign_payee", limit: math.MaxUint64, kinds: paymentKinds, audience: audiencePayer,
+		getPointer: func(f *Fields) any { return &f.ForeignPayee },
 	},
 }
 

@@ -117,7 +117,7 @@ func (c *Creation) handleAccount(result Result) {
 	switch shard, account := c.Operation.Details.Shard, c.lookup.Account; {
 	case result.Err != nil:
 		c.setAnswer(receipt.NewRefused(shard, receipt.RefusalUnavailable))
-	case result.IsTreasury != c.Operation.Details.Treasury:
+	case account.Asset(c.ledger.ShardCount) != c.Operation.Details.Asset, result.IsTreasury != c.Operation.Details.Treasury:
 		c.setAnswer(receipt.Receipt{Status: receipt.StatusRefused, Refusal: receipt.RefusalConflict, Shard: shard, Account: account})
 	default:
 		c.ReadHeight = result.Height

@@ -8,21 +8,14 @@ import (
 
 // checkNamedAccounts returns ResultAssetMismatch if a payee of the operation has another asset than its payer. No leader admits an
 // operation that names a system account, since HasAccount is false for those.
-func (s *State) checkNamedAccounts(operation *block.Operation) (result block.Result, err error) {
-	asset := operation.From.Asset(s.shardCount)
-	checkAccount := func(id block.AccountID) {
-		if id.IsSystem(s.shardCount) {
-			err = fmt.Errorf("account %d is a system account, which no %s may name", id, operation.Kind)
-		} else if id != 0 && id.Asset(s.shardCount) != asset {
-			result = block.ResultAssetMismatch
-		}
+func (s *State) checkNamedAccounts(operation *block.Operation, resolved *block.Resolved) (block.Result, error) {
+	if _, id := operation.FindSystemAccount(s.shardCount); id != 0 {
+		return 0, fmt.Errorf("account %d is a system account, which no %s may name", id, operation.Kind)
 	}
-	checkAccount(operation.From)
-	checkAccount(operation.To)
-	for _, leg := range operation.GetDetails().Legs {
-		checkAccount(leg.To)
+	if resolved.ForeignPayee = operation.FindForeignPayee(s.shardCount); resolved.ForeignPayee != 0 {
+		return block.ResultAssetMismatch, nil
 	}
-	return result, err
+	return block.ResultOK, nil
 }
 
 // getDebtLimit returns the most that the shard's accounts of asset may owe together.

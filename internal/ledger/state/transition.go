@@ -158,7 +158,7 @@ func (s *State) executeOperation(operation *block.Operation, resolved *block.Res
 		return block.ResultUnknownPayee, nil
 	}
 	if !operation.HasOnlyGenesisAccounts(s.shardCount) {
-		if result, err := s.checkNamedAccounts(operation); err != nil || result != block.ResultOK {
+		if result, err := s.checkNamedAccounts(operation, resolved); err != nil || result != block.ResultOK {
 			return result, err
 		}
 	}

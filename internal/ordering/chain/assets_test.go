@@ -1,11 +1,13 @@
 package chain
 
 import (
+	"fmt"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
 const testAsset block.AssetID = 2
@@ -105,5 +107,41 @@ func TestRestoreStartsAGenerationInEachAsset(t *testing.T) {
 		if block.GetIndexAsset(test.index) <= testAsset && (len(generations) != 1 || generations[0] != test.expected) {
 			t.Errorf("index %d of shard %d is listed in the generations %v, expected %d", test.index, test.shard, generations, test.expected)
 		}
+	}
+}
+
+func TestAssetsArePermanent(t *testing.T) {
+	chain := newTestChain(t)
+	setAssets := func(assets ...*wire.AssetConfig) *wire.Command {
+		next := proto.CloneOf(chain.state.Config)
+		next.Assets = assets
+		return &wire.Command{Command: &wire.Command_ConfigChange{ConfigChange: &wire.ConfigChange{PreviousVersion: next.GetVersion(), Config: next}}}
+	}
+	unnamed, points, pesos := new(wire.AssetConfig), &wire.AssetConfig{Code: "PTS"}, &wire.AssetConfig{Code: "PHP", Scale: 2}
+	chain.expectEvents(setAssets(unnamed, points), 1)
+	tooMany := []*wire.AssetConfig{unnamed, points}
+	for len(tooMany) <= block.MaxAssetCount {
+		tooMany = append(tooMany, &wire.AssetConfig{Code: fmt.Sprint("A", len(tooMany))})
+	}
+	for name, command := range map[string]*wire.Command{
+		"removed":       setAssets(unnamed),
+		"moved":         setAssets(unnamed, pesos, points),
+		"other scale":   setAssets(unnamed, &wire.AssetConfig{Code: "PTS", Scale: 1}),
+		"repeated code": setAssets(unnamed, points, &wire.AssetConfig{Code: "pts"}),
+		"no code":       setAssets(unnamed, points, unnamed),
+		"large scale":   setAssets(unnamed, points, &wire.AssetConfig{Code: "ETH", Scale: MaxAssetScale + 1}),
+		"too many":      setAssets(tooMany...),
+	} {
+		chain.expectRefusal(name, command, ErrInvalid)
+	}
+	chain.expectEvents(setAssets(pesos, points), 1)
+	chain.expectRefusal("renamed genesis asset", setAssets(unnamed, points), ErrInvalid)
+}
+
+func TestAssetWithAccountsGetsACodeIfItsConfigurationIsLost(t *testing.T) {
+	s := newAssetChain(t).state
+	s.NameLostAssets(s.Config)
+	if asset, exists := ListAssets(s.Config).Find("lost-asset-2"); !exists || asset != testAsset || validateAssets(s.Config.GetAssets()) != nil {
+		t.Errorf("the assets are %v, expected a valid list in which asset %d is lost-asset-2", s.Config.GetAssets(), testAsset)
 	}
 }

@@ -51,7 +51,9 @@ func (v *View) IsValidAccountID(id block.AccountID) bool {
 // GenerationAccounts has, for each shard, the indexes of the accounts of one asset that one generation has created, or those of
 // the system accounts. An element of EndIndexes is the first index after them.
 type GenerationAccounts struct {
-	Generation               block.Generation
+	Generation block.Generation
+	// Asset is block.GenesisAsset for the system accounts.
+	Asset                    block.AssetID
 	FirstIndexes, EndIndexes []uint64
 }
 
@@ -65,7 +67,7 @@ func (v *View) ListGenerationAccounts() (list []GenerationAccounts) {
 	repeatIndex := func(index uint64) []uint64 { return slices.Repeat([]uint64{index}, len(v.Shards)) }
 	for position := range len(generations) + 1 {
 		for asset := range block.AssetID(assetCount) {
-			next := GenerationAccounts{FirstIndexes: repeatIndex(asset.GetFirstIndex()), EndIndexes: repeatIndex(asset.GetFirstIndex() + asset.GetMaxAccountCount())}
+			next := GenerationAccounts{Asset: asset, FirstIndexes: repeatIndex(asset.GetFirstIndex()), EndIndexes: repeatIndex(asset.GetFirstIndex() + asset.GetMaxAccountCount())}
 			for shard := range block.ShardID(len(v.Shards)) {
 				if position > 0 {
 					next.Generation, next.FirstIndexes[shard] = block.Generation(generations[position-1].GetNumber()), getFirstIndex(generations[position-1], asset, shard)

@@ -298,6 +298,8 @@ type Config struct {
 	// The blocks that this configuration applies to may lack a proof up to this height. Only a restore sets it, in the
 	// ChainRecord of a block that survived without its proof.
 	LastUnprovenHeight uint64 `protobuf:"varint,100,opt,name=last_unproven_height,json=lastUnprovenHeight,proto3" json:"last_unproven_height,omitempty"`
+	// By block.AssetID. Read it with chain.ListAssets. Set only from cluster version 5 on.
+	Assets []*AssetConfig `protobuf:"bytes,130,rep,name=assets,proto3" json:"assets,omitempty"`
 	// The silence after which a node counts as dead. Read it with chain.GetDeadNodeTimeout. Set only from cluster version 5 on.
 	DeadNodeTimeoutMicros *uint64 `protobuf:"varint,140,opt,name=dead_node_timeout_micros,json=deadNodeTimeoutMicros,proto3,oneof" json:"dead_node_timeout_micros,omitempty"`
 	// Set only from cluster version 5 on.
@@ -532,6 +534,13 @@ func (x *Config) GetLastUnprovenHeight() uint64 {
 	return 0
 }
 
+func (x *Config) GetAssets() []*AssetConfig {
+	if x != nil {
+		return x.Assets
+	}
+	return nil
+}
+
 func (x *Config) GetDeadNodeTimeoutMicros() uint64 {
 	if x != nil && x.DeadNodeTimeoutMicros != nil {
 		return *x.DeadNodeTimeoutMicros
@@ -601,6 +610,59 @@ func (x *ShardRepairs) GetTipNumbers() map[uint32]uint64 {
 	return nil
 }
 
+// AssetConfig names an asset. That of the genesis asset may be empty. Any other never changes.
+type AssetConfig struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Code          string                 `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
+	Scale         uint32                 `protobuf:"varint,2,opt,name=scale,proto3" json:"scale,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AssetConfig) Reset() {
+	*x = AssetConfig{}
+	mi := &file_chain_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AssetConfig) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AssetConfig) ProtoMessage() {}
+
+func (x *AssetConfig) ProtoReflect() protoreflect.Message {
+	mi := &file_chain_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AssetConfig.ProtoReflect.Descriptor instead.
+func (*AssetConfig) Descriptor() ([]byte, []int) {
+	return file_chain_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *AssetConfig) GetCode() string {
+	if x != nil {
+		return x.Code
+	}
+	return ""
+}
+
+func (x *AssetConfig) GetScale() uint32 {
+	if x != nil {
+		return x.Scale
+	}
+	return 0
+}
+
 // NoOpCall records an admin call that found its target in the requested state, so that nodes refuse earlier calls that would change it.
 type NoOpCall struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -614,7 +676,7 @@ type NoOpCall struct {
 
 func (x *NoOpCall) Reset() {
 	*x = NoOpCall{}
-	mi := &file_chain_proto_msgTypes[4]
+	mi := &file_chain_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +688,7 @@ func (x *NoOpCall) String() string {
 func (*NoOpCall) ProtoMessage() {}
 
 func (x *NoOpCall) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[4]
+	mi := &file_chain_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +701,7 @@ func (x *NoOpCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoOpCall.ProtoReflect.Descriptor instead.
 func (*NoOpCall) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{4}
+	return file_chain_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NoOpCall) GetConfigVersion() uint64 {
@@ -678,7 +740,7 @@ type CertificateRevocation struct {
 
 func (x *CertificateRevocation) Reset() {
 	*x = CertificateRevocation{}
-	mi := &file_chain_proto_msgTypes[5]
+	mi := &file_chain_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +752,7 @@ func (x *CertificateRevocation) String() string {
 func (*CertificateRevocation) ProtoMessage() {}
 
 func (x *CertificateRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[5]
+	mi := &file_chain_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,7 +765,7 @@ func (x *CertificateRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateRevocation.ProtoReflect.Descriptor instead.
 func (*CertificateRevocation) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{5}
+	return file_chain_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CertificateRevocation) GetName() string {
@@ -744,7 +806,7 @@ type OrdererConfig struct {
 
 func (x *OrdererConfig) Reset() {
 	*x = OrdererConfig{}
-	mi := &file_chain_proto_msgTypes[6]
+	mi := &file_chain_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -756,7 +818,7 @@ func (x *OrdererConfig) String() string {
 func (*OrdererConfig) ProtoMessage() {}
 
 func (x *OrdererConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[6]
+	mi := &file_chain_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -769,7 +831,7 @@ func (x *OrdererConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrdererConfig.ProtoReflect.Descriptor instead.
 func (*OrdererConfig) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{6}
+	return file_chain_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OrdererConfig) GetName() string {
@@ -827,7 +889,7 @@ type NodeConfig struct {
 
 func (x *NodeConfig) Reset() {
 	*x = NodeConfig{}
-	mi := &file_chain_proto_msgTypes[7]
+	mi := &file_chain_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +901,7 @@ func (x *NodeConfig) String() string {
 func (*NodeConfig) ProtoMessage() {}
 
 func (x *NodeConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[7]
+	mi := &file_chain_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +914,7 @@ func (x *NodeConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeConfig.ProtoReflect.Descriptor instead.
 func (*NodeConfig) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{7}
+	return file_chain_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NodeConfig) GetName() string {
@@ -926,7 +988,7 @@ type ProverConfig struct {
 
 func (x *ProverConfig) Reset() {
 	*x = ProverConfig{}
-	mi := &file_chain_proto_msgTypes[8]
+	mi := &file_chain_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1000,7 @@ func (x *ProverConfig) String() string {
 func (*ProverConfig) ProtoMessage() {}
 
 func (x *ProverConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[8]
+	mi := &file_chain_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1013,7 @@ func (x *ProverConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProverConfig.ProtoReflect.Descriptor instead.
 func (*ProverConfig) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{8}
+	return file_chain_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ProverConfig) GetName() string {
@@ -1025,7 +1087,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_chain_proto_msgTypes[9]
+	mi := &file_chain_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1099,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[9]
+	mi := &file_chain_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1112,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{9}
+	return file_chain_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Placement) GetReplicas() []string {
@@ -1115,7 +1177,7 @@ type TokenConfig struct {
 
 func (x *TokenConfig) Reset() {
 	*x = TokenConfig{}
-	mi := &file_chain_proto_msgTypes[10]
+	mi := &file_chain_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1189,7 @@ func (x *TokenConfig) String() string {
 func (*TokenConfig) ProtoMessage() {}
 
 func (x *TokenConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[10]
+	mi := &file_chain_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1202,7 @@ func (x *TokenConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenConfig.ProtoReflect.Descriptor instead.
 func (*TokenConfig) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{10}
+	return file_chain_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TokenConfig) GetName() string {
@@ -1196,7 +1258,7 @@ type AccountRange struct {
 
 func (x *AccountRange) Reset() {
 	*x = AccountRange{}
-	mi := &file_chain_proto_msgTypes[11]
+	mi := &file_chain_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1270,7 @@ func (x *AccountRange) String() string {
 func (*AccountRange) ProtoMessage() {}
 
 func (x *AccountRange) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[11]
+	mi := &file_chain_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1283,7 @@ func (x *AccountRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountRange.ProtoReflect.Descriptor instead.
 func (*AccountRange) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{11}
+	return file_chain_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AccountRange) GetFirst() uint64 {
@@ -1251,7 +1313,7 @@ type ClockRecord struct {
 
 func (x *ClockRecord) Reset() {
 	*x = ClockRecord{}
-	mi := &file_chain_proto_msgTypes[12]
+	mi := &file_chain_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1325,7 @@ func (x *ClockRecord) String() string {
 func (*ClockRecord) ProtoMessage() {}
 
 func (x *ClockRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[12]
+	mi := &file_chain_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1338,7 @@ func (x *ClockRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockRecord.ProtoReflect.Descriptor instead.
 func (*ClockRecord) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{12}
+	return file_chain_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ClockRecord) GetTimestamp() uint64 {
@@ -1309,7 +1371,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_chain_proto_msgTypes[13]
+	mi := &file_chain_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1383,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[13]
+	mi := &file_chain_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1396,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{13}
+	return file_chain_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Command) GetCommand() isCommand_Command {
@@ -1421,7 +1483,7 @@ type ForcedRecovery struct {
 
 func (x *ForcedRecovery) Reset() {
 	*x = ForcedRecovery{}
-	mi := &file_chain_proto_msgTypes[14]
+	mi := &file_chain_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1495,7 @@ func (x *ForcedRecovery) String() string {
 func (*ForcedRecovery) ProtoMessage() {}
 
 func (x *ForcedRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[14]
+	mi := &file_chain_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1508,7 @@ func (x *ForcedRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForcedRecovery.ProtoReflect.Descriptor instead.
 func (*ForcedRecovery) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{14}
+	return file_chain_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ForcedRecovery) GetLostNames() []string {
@@ -1479,7 +1541,7 @@ type EpochClaim struct {
 
 func (x *EpochClaim) Reset() {
 	*x = EpochClaim{}
-	mi := &file_chain_proto_msgTypes[15]
+	mi := &file_chain_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1553,7 @@ func (x *EpochClaim) String() string {
 func (*EpochClaim) ProtoMessage() {}
 
 func (x *EpochClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[15]
+	mi := &file_chain_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1566,7 @@ func (x *EpochClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochClaim.ProtoReflect.Descriptor instead.
 func (*EpochClaim) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{15}
+	return file_chain_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *EpochClaim) GetShard() uint32 {
@@ -1554,7 +1616,7 @@ type BlockList struct {
 
 func (x *BlockList) Reset() {
 	*x = BlockList{}
-	mi := &file_chain_proto_msgTypes[16]
+	mi := &file_chain_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1628,7 @@ func (x *BlockList) String() string {
 func (*BlockList) ProtoMessage() {}
 
 func (x *BlockList) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[16]
+	mi := &file_chain_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1641,7 @@ func (x *BlockList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockList.ProtoReflect.Descriptor instead.
 func (*BlockList) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{16}
+	return file_chain_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BlockList) GetParentHash() []byte {
@@ -1609,7 +1671,7 @@ type BlockID struct {
 
 func (x *BlockID) Reset() {
 	*x = BlockID{}
-	mi := &file_chain_proto_msgTypes[17]
+	mi := &file_chain_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1621,7 +1683,7 @@ func (x *BlockID) String() string {
 func (*BlockID) ProtoMessage() {}
 
 func (x *BlockID) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[17]
+	mi := &file_chain_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1634,7 +1696,7 @@ func (x *BlockID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockID.ProtoReflect.Descriptor instead.
 func (*BlockID) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{17}
+	return file_chain_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BlockID) GetEpoch() uint64 {
@@ -1670,7 +1732,7 @@ type ConfigChange struct {
 
 func (x *ConfigChange) Reset() {
 	*x = ConfigChange{}
-	mi := &file_chain_proto_msgTypes[18]
+	mi := &file_chain_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1682,7 +1744,7 @@ func (x *ConfigChange) String() string {
 func (*ConfigChange) ProtoMessage() {}
 
 func (x *ConfigChange) ProtoReflect() protoreflect.Message {
-	mi := &file_chain_proto_msgTypes[18]
+	mi := &file_chain_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1695,7 +1757,7 @@ func (x *ConfigChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigChange.ProtoReflect.Descriptor instead.
 func (*ConfigChange) Descriptor() ([]byte, []int) {
-	return file_chain_proto_rawDescGZIP(), []int{18}
+	return file_chain_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ConfigChange) GetPreviousVersion() uint64 {
@@ -1733,7 +1795,7 @@ const file_chain_proto_rawDesc = "" +
 	"\vtotal_money\x18\x02 \x01(\x04R\n" +
 	"totalMoney\x12\x1d\n" +
 	"\n" +
-	"state_root\x18\x03 \x01(\fR\tstateRoot\"\xa3\r\n" +
+	"state_root\x18\x03 \x01(\fR\tstateRoot\"\xd7\r\n" +
 	"\x06Config\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x127\n" +
 	"\borderers\x18\x02 \x03(\v2\x1b.pollard.wire.OrdererConfigR\borderers\x12.\n" +
@@ -1765,7 +1827,8 @@ const file_chain_proto_rawDesc = "" +
 	"\x0flast_no_op_call\x18? \x01(\v2\x16.pollard.wire.NoOpCallR\flastNoOpCall\x124\n" +
 	"\x16retired_enrollment_ids\x18P \x03(\tR\x14retiredEnrollmentIds\x12&\n" +
 	"\x04seal\x18F \x01(\v2\x12.pollard.wire.SealR\x04seal\x120\n" +
-	"\x14last_unproven_height\x18d \x01(\x04R\x12lastUnprovenHeight\x12=\n" +
+	"\x14last_unproven_height\x18d \x01(\x04R\x12lastUnprovenHeight\x122\n" +
+	"\x06assets\x18\x82\x01 \x03(\v2\x19.pollard.wire.AssetConfigR\x06assets\x12=\n" +
 	"\x18dead_node_timeout_micros\x18\x8c\x01 \x01(\x04H\x00R\x15deadNodeTimeoutMicros\x88\x01\x01\x12>\n" +
 	"\flast_repairs\x18\x8d\x01 \x01(\v2\x1a.pollard.wire.ShardRepairsR\vlastRepairs\x1aC\n" +
 	"\x15ShardLeaderZonesEntry\x12\x10\n" +
@@ -1778,7 +1841,10 @@ const file_chain_proto_rawDesc = "" +
 	"tipNumbers\x1a=\n" +
 	"\x0fTipNumbersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"s\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"7\n" +
+	"\vAssetConfig\x12\x12\n" +
+	"\x04code\x18\x01 \x01(\tR\x04code\x12\x14\n" +
+	"\x05scale\x18\x02 \x01(\rR\x05scale\"s\n" +
 	"\bNoOpCall\x12%\n" +
 	"\x0econfig_version\x18\x01 \x01(\x04R\rconfigVersion\x12\x1f\n" +
 	"\vtarget_kind\x18\x02 \x01(\tR\n" +
@@ -1884,64 +1950,66 @@ func file_chain_proto_rawDescGZIP() []byte {
 }
 
 var file_chain_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_chain_proto_goTypes = []any{
 	(Presence)(0),                 // 0: pollard.wire.Presence
 	(*Genesis)(nil),               // 1: pollard.wire.Genesis
 	(*GenesisShard)(nil),          // 2: pollard.wire.GenesisShard
 	(*Config)(nil),                // 3: pollard.wire.Config
 	(*ShardRepairs)(nil),          // 4: pollard.wire.ShardRepairs
-	(*NoOpCall)(nil),              // 5: pollard.wire.NoOpCall
-	(*CertificateRevocation)(nil), // 6: pollard.wire.CertificateRevocation
-	(*OrdererConfig)(nil),         // 7: pollard.wire.OrdererConfig
-	(*NodeConfig)(nil),            // 8: pollard.wire.NodeConfig
-	(*ProverConfig)(nil),          // 9: pollard.wire.ProverConfig
-	(*Placement)(nil),             // 10: pollard.wire.Placement
-	(*TokenConfig)(nil),           // 11: pollard.wire.TokenConfig
-	(*AccountRange)(nil),          // 12: pollard.wire.AccountRange
-	(*ClockRecord)(nil),           // 13: pollard.wire.ClockRecord
-	(*Command)(nil),               // 14: pollard.wire.Command
-	(*ForcedRecovery)(nil),        // 15: pollard.wire.ForcedRecovery
-	(*EpochClaim)(nil),            // 16: pollard.wire.EpochClaim
-	(*BlockList)(nil),             // 17: pollard.wire.BlockList
-	(*BlockID)(nil),               // 18: pollard.wire.BlockID
-	(*ConfigChange)(nil),          // 19: pollard.wire.ConfigChange
-	nil,                           // 20: pollard.wire.Config.ShardLeaderZonesEntry
-	nil,                           // 21: pollard.wire.ShardRepairs.TipNumbersEntry
-	(*Generation)(nil),            // 22: pollard.wire.Generation
-	(*HistoryConfig)(nil),         // 23: pollard.wire.HistoryConfig
-	(*Seal)(nil),                  // 24: pollard.wire.Seal
+	(*AssetConfig)(nil),           // 5: pollard.wire.AssetConfig
+	(*NoOpCall)(nil),              // 6: pollard.wire.NoOpCall
+	(*CertificateRevocation)(nil), // 7: pollard.wire.CertificateRevocation
+	(*OrdererConfig)(nil),         // 8: pollard.wire.OrdererConfig
+	(*NodeConfig)(nil),            // 9: pollard.wire.NodeConfig
+	(*ProverConfig)(nil),          // 10: pollard.wire.ProverConfig
+	(*Placement)(nil),             // 11: pollard.wire.Placement
+	(*TokenConfig)(nil),           // 12: pollard.wire.TokenConfig
+	(*AccountRange)(nil),          // 13: pollard.wire.AccountRange
+	(*ClockRecord)(nil),           // 14: pollard.wire.ClockRecord
+	(*Command)(nil),               // 15: pollard.wire.Command
+	(*ForcedRecovery)(nil),        // 16: pollard.wire.ForcedRecovery
+	(*EpochClaim)(nil),            // 17: pollard.wire.EpochClaim
+	(*BlockList)(nil),             // 18: pollard.wire.BlockList
+	(*BlockID)(nil),               // 19: pollard.wire.BlockID
+	(*ConfigChange)(nil),          // 20: pollard.wire.ConfigChange
+	nil,                           // 21: pollard.wire.Config.ShardLeaderZonesEntry
+	nil,                           // 22: pollard.wire.ShardRepairs.TipNumbersEntry
+	(*Generation)(nil),            // 23: pollard.wire.Generation
+	(*HistoryConfig)(nil),         // 24: pollard.wire.HistoryConfig
+	(*Seal)(nil),                  // 25: pollard.wire.Seal
 }
 var file_chain_proto_depIdxs = []int32{
 	2,  // 0: pollard.wire.Genesis.shards:type_name -> pollard.wire.GenesisShard
 	3,  // 1: pollard.wire.Genesis.config:type_name -> pollard.wire.Config
-	7,  // 2: pollard.wire.Config.orderers:type_name -> pollard.wire.OrdererConfig
-	8,  // 3: pollard.wire.Config.nodes:type_name -> pollard.wire.NodeConfig
-	9,  // 4: pollard.wire.Config.provers:type_name -> pollard.wire.ProverConfig
-	10, // 5: pollard.wire.Config.placements:type_name -> pollard.wire.Placement
-	11, // 6: pollard.wire.Config.tokens:type_name -> pollard.wire.TokenConfig
-	22, // 7: pollard.wire.Config.generations:type_name -> pollard.wire.Generation
-	23, // 8: pollard.wire.Config.history:type_name -> pollard.wire.HistoryConfig
-	6,  // 9: pollard.wire.Config.certificate_revocations:type_name -> pollard.wire.CertificateRevocation
-	20, // 10: pollard.wire.Config.shard_leader_zones:type_name -> pollard.wire.Config.ShardLeaderZonesEntry
-	5,  // 11: pollard.wire.Config.last_no_op_call:type_name -> pollard.wire.NoOpCall
-	24, // 12: pollard.wire.Config.seal:type_name -> pollard.wire.Seal
-	4,  // 13: pollard.wire.Config.last_repairs:type_name -> pollard.wire.ShardRepairs
-	21, // 14: pollard.wire.ShardRepairs.tip_numbers:type_name -> pollard.wire.ShardRepairs.TipNumbersEntry
-	0,  // 15: pollard.wire.OrdererConfig.presence:type_name -> pollard.wire.Presence
-	0,  // 16: pollard.wire.NodeConfig.presence:type_name -> pollard.wire.Presence
-	12, // 17: pollard.wire.TokenConfig.payers:type_name -> pollard.wire.AccountRange
-	16, // 18: pollard.wire.Command.epoch_claim:type_name -> pollard.wire.EpochClaim
-	19, // 19: pollard.wire.Command.config_change:type_name -> pollard.wire.ConfigChange
-	15, // 20: pollard.wire.Command.forced_recovery:type_name -> pollard.wire.ForcedRecovery
-	17, // 21: pollard.wire.EpochClaim.adopted:type_name -> pollard.wire.BlockList
-	18, // 22: pollard.wire.BlockList.blocks:type_name -> pollard.wire.BlockID
-	3,  // 23: pollard.wire.ConfigChange.config:type_name -> pollard.wire.Config
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	8,  // 2: pollard.wire.Config.orderers:type_name -> pollard.wire.OrdererConfig
+	9,  // 3: pollard.wire.Config.nodes:type_name -> pollard.wire.NodeConfig
+	10, // 4: pollard.wire.Config.provers:type_name -> pollard.wire.ProverConfig
+	11, // 5: pollard.wire.Config.placements:type_name -> pollard.wire.Placement
+	12, // 6: pollard.wire.Config.tokens:type_name -> pollard.wire.TokenConfig
+	23, // 7: pollard.wire.Config.generations:type_name -> pollard.wire.Generation
+	24, // 8: pollard.wire.Config.history:type_name -> pollard.wire.HistoryConfig
+	7,  // 9: pollard.wire.Config.certificate_revocations:type_name -> pollard.wire.CertificateRevocation
+	21, // 10: pollard.wire.Config.shard_leader_zones:type_name -> pollard.wire.Config.ShardLeaderZonesEntry
+	6,  // 11: pollard.wire.Config.last_no_op_call:type_name -> pollard.wire.NoOpCall
+	25, // 12: pollard.wire.Config.seal:type_name -> pollard.wire.Seal
+	5,  // 13: pollard.wire.Config.assets:type_name -> pollard.wire.AssetConfig
+	4,  // 14: pollard.wire.Config.last_repairs:type_name -> pollard.wire.ShardRepairs
+	22, // 15: pollard.wire.ShardRepairs.tip_numbers:type_name -> pollard.wire.ShardRepairs.TipNumbersEntry
+	0,  // 16: pollard.wire.OrdererConfig.presence:type_name -> pollard.wire.Presence
+	0,  // 17: pollard.wire.NodeConfig.presence:type_name -> pollard.wire.Presence
+	13, // 18: pollard.wire.TokenConfig.payers:type_name -> pollard.wire.AccountRange
+	17, // 19: pollard.wire.Command.epoch_claim:type_name -> pollard.wire.EpochClaim
+	20, // 20: pollard.wire.Command.config_change:type_name -> pollard.wire.ConfigChange
+	16, // 21: pollard.wire.Command.forced_recovery:type_name -> pollard.wire.ForcedRecovery
+	18, // 22: pollard.wire.EpochClaim.adopted:type_name -> pollard.wire.BlockList
+	19, // 23: pollard.wire.BlockList.blocks:type_name -> pollard.wire.BlockID
+	3,  // 24: pollard.wire.ConfigChange.config:type_name -> pollard.wire.Config
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_chain_proto_init() }
@@ -1951,7 +2019,7 @@ func file_chain_proto_init() {
 	}
 	file_history_proto_init()
 	file_chain_proto_msgTypes[2].OneofWrappers = []any{}
-	file_chain_proto_msgTypes[13].OneofWrappers = []any{
+	file_chain_proto_msgTypes[14].OneofWrappers = []any{
 		(*Command_Run)(nil),
 		(*Command_EpochClaim)(nil),
 		(*Command_ConfigChange)(nil),
@@ -1963,7 +2031,7 @@ func file_chain_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chain_proto_rawDesc), len(file_chain_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

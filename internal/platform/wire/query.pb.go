@@ -90,6 +90,7 @@ type ShardQuery struct {
 	//	*ShardQuery_Operations
 	//	*ShardQuery_Refunds
 	//	*ShardQuery_Holds
+	//	*ShardQuery_Totals
 	Query         isShardQuery_Query `protobuf_oneof:"query"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -222,6 +223,15 @@ func (x *ShardQuery) GetHolds() *HoldsQuery {
 	return nil
 }
 
+func (x *ShardQuery) GetTotals() *TotalsQuery {
+	if x != nil {
+		if x, ok := x.Query.(*ShardQuery_Totals); ok {
+			return x.Totals
+		}
+	}
+	return nil
+}
+
 type isShardQuery_Query interface {
 	isShardQuery_Query()
 }
@@ -266,6 +276,10 @@ type ShardQuery_Holds struct {
 	Holds *HoldsQuery `protobuf:"bytes,12,opt,name=holds,proto3,oneof"`
 }
 
+type ShardQuery_Totals struct {
+	Totals *TotalsQuery `protobuf:"bytes,40,opt,name=totals,proto3,oneof"`
+}
+
 func (*ShardQuery_Accounts) isShardQuery_Query() {}
 
 func (*ShardQuery_AccountRange) isShardQuery_Query() {}
@@ -286,6 +300,8 @@ func (*ShardQuery_Refunds) isShardQuery_Query() {}
 
 func (*ShardQuery_Holds) isShardQuery_Query() {}
 
+func (*ShardQuery_Totals) isShardQuery_Query() {}
+
 // ShardAnswer has the field that belongs to the query.
 type ShardAnswer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -305,6 +321,7 @@ type ShardAnswer struct {
 	// For each payment of a RefundsQuery, what its payee has refunded.
 	RefundedAmounts []uint64   `protobuf:"varint,11,rep,packed,name=refunded_amounts,json=refundedAmounts,proto3" json:"refunded_amounts,omitempty"`
 	Holds           *HoldsPage `protobuf:"bytes,12,opt,name=holds,proto3" json:"holds,omitempty"`
+	Totals          []*Total   `protobuf:"bytes,40,rep,name=totals,proto3" json:"totals,omitempty"`
 	// Replaces the path of an operation that exists.
 	EvidenceRefusal EvidenceRefusal `protobuf:"varint,13,opt,name=evidence_refusal,json=evidenceRefusal,proto3,enum=pollard.wire.EvidenceRefusal" json:"evidence_refusal,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -407,6 +424,13 @@ func (x *ShardAnswer) GetRefundedAmounts() []uint64 {
 func (x *ShardAnswer) GetHolds() *HoldsPage {
 	if x != nil {
 		return x.Holds
+	}
+	return nil
+}
+
+func (x *ShardAnswer) GetTotals() []*Total {
+	if x != nil {
+		return x.Totals
 	}
 	return nil
 }
@@ -516,6 +540,145 @@ func (x *AccountRangeQuery) GetCount() uint32 {
 	return 0
 }
 
+// TotalsQuery asks for the sums of the accounts of each asset and code. It needs cluster version 5.
+type TotalsQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Selects one block.AssetID.
+	Asset         *uint32 `protobuf:"varint,1,opt,name=asset,proto3,oneof" json:"asset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TotalsQuery) Reset() {
+	*x = TotalsQuery{}
+	mi := &file_query_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TotalsQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TotalsQuery) ProtoMessage() {}
+
+func (x *TotalsQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_query_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TotalsQuery.ProtoReflect.Descriptor instead.
+func (*TotalsQuery) Descriptor() ([]byte, []int) {
+	return file_query_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *TotalsQuery) GetAsset() uint32 {
+	if x != nil && x.Asset != nil {
+		return *x.Asset
+	}
+	return 0
+}
+
+// Total is pollard.v1.Total with a block.AssetID.
+type Total struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Asset         uint32                 `protobuf:"varint,1,opt,name=asset,proto3" json:"asset,omitempty"`
+	Code          uint32                 `protobuf:"varint,2,opt,name=code,proto3" json:"code,omitempty"`
+	AccountCount  uint64                 `protobuf:"varint,3,opt,name=account_count,json=accountCount,proto3" json:"account_count,omitempty"`
+	Balance       uint64                 `protobuf:"varint,4,opt,name=balance,proto3" json:"balance,omitempty"`
+	Overdrawn     uint64                 `protobuf:"varint,5,opt,name=overdrawn,proto3" json:"overdrawn,omitempty"`
+	Held          uint64                 `protobuf:"varint,6,opt,name=held,proto3" json:"held,omitempty"`
+	SystemBalance uint64                 `protobuf:"varint,7,opt,name=system_balance,json=systemBalance,proto3" json:"system_balance,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Total) Reset() {
+	*x = Total{}
+	mi := &file_query_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Total) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Total) ProtoMessage() {}
+
+func (x *Total) ProtoReflect() protoreflect.Message {
+	mi := &file_query_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Total.ProtoReflect.Descriptor instead.
+func (*Total) Descriptor() ([]byte, []int) {
+	return file_query_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Total) GetAsset() uint32 {
+	if x != nil {
+		return x.Asset
+	}
+	return 0
+}
+
+func (x *Total) GetCode() uint32 {
+	if x != nil {
+		return x.Code
+	}
+	return 0
+}
+
+func (x *Total) GetAccountCount() uint64 {
+	if x != nil {
+		return x.AccountCount
+	}
+	return 0
+}
+
+func (x *Total) GetBalance() uint64 {
+	if x != nil {
+		return x.Balance
+	}
+	return 0
+}
+
+func (x *Total) GetOverdrawn() uint64 {
+	if x != nil {
+		return x.Overdrawn
+	}
+	return 0
+}
+
+func (x *Total) GetHeld() uint64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
+func (x *Total) GetSystemBalance() uint64 {
+	if x != nil {
+		return x.SystemBalance
+	}
+	return 0
+}
+
 // BodiesQuery asks for the encoded bodies of consecutive ordered blocks.
 type BodiesQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -527,7 +690,7 @@ type BodiesQuery struct {
 
 func (x *BodiesQuery) Reset() {
 	*x = BodiesQuery{}
-	mi := &file_query_proto_msgTypes[4]
+	mi := &file_query_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +702,7 @@ func (x *BodiesQuery) String() string {
 func (*BodiesQuery) ProtoMessage() {}
 
 func (x *BodiesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[4]
+	mi := &file_query_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +715,7 @@ func (x *BodiesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BodiesQuery.ProtoReflect.Descriptor instead.
 func (*BodiesQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{4}
+	return file_query_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BodiesQuery) GetFirstNumber() uint64 {
@@ -588,7 +751,7 @@ type StatementQuery struct {
 
 func (x *StatementQuery) Reset() {
 	*x = StatementQuery{}
-	mi := &file_query_proto_msgTypes[5]
+	mi := &file_query_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +763,7 @@ func (x *StatementQuery) String() string {
 func (*StatementQuery) ProtoMessage() {}
 
 func (x *StatementQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[5]
+	mi := &file_query_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,7 +776,7 @@ func (x *StatementQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementQuery.ProtoReflect.Descriptor instead.
 func (*StatementQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{5}
+	return file_query_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StatementQuery) GetAccount() uint64 {
@@ -676,7 +839,7 @@ type StatementCursor struct {
 
 func (x *StatementCursor) Reset() {
 	*x = StatementCursor{}
-	mi := &file_query_proto_msgTypes[6]
+	mi := &file_query_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +851,7 @@ func (x *StatementCursor) String() string {
 func (*StatementCursor) ProtoMessage() {}
 
 func (x *StatementCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[6]
+	mi := &file_query_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +864,7 @@ func (x *StatementCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementCursor.ProtoReflect.Descriptor instead.
 func (*StatementCursor) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{6}
+	return file_query_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StatementCursor) GetHeight() uint64 {
@@ -730,7 +893,7 @@ type StatementPage struct {
 
 func (x *StatementPage) Reset() {
 	*x = StatementPage{}
-	mi := &file_query_proto_msgTypes[7]
+	mi := &file_query_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +905,7 @@ func (x *StatementPage) String() string {
 func (*StatementPage) ProtoMessage() {}
 
 func (x *StatementPage) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[7]
+	mi := &file_query_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,7 +918,7 @@ func (x *StatementPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementPage.ProtoReflect.Descriptor instead.
 func (*StatementPage) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{7}
+	return file_query_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StatementPage) GetAccountExists() bool {
@@ -802,7 +965,7 @@ type StatementEntry struct {
 
 func (x *StatementEntry) Reset() {
 	*x = StatementEntry{}
-	mi := &file_query_proto_msgTypes[8]
+	mi := &file_query_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +977,7 @@ func (x *StatementEntry) String() string {
 func (*StatementEntry) ProtoMessage() {}
 
 func (x *StatementEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[8]
+	mi := &file_query_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +990,7 @@ func (x *StatementEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementEntry.ProtoReflect.Descriptor instead.
 func (*StatementEntry) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{8}
+	return file_query_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StatementEntry) GetHeight() uint64 {
@@ -920,7 +1083,7 @@ type OperationQuery struct {
 
 func (x *OperationQuery) Reset() {
 	*x = OperationQuery{}
-	mi := &file_query_proto_msgTypes[9]
+	mi := &file_query_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +1095,7 @@ func (x *OperationQuery) String() string {
 func (*OperationQuery) ProtoMessage() {}
 
 func (x *OperationQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[9]
+	mi := &file_query_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1108,7 @@ func (x *OperationQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationQuery.ProtoReflect.Descriptor instead.
 func (*OperationQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{9}
+	return file_query_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OperationQuery) GetFrom() uint64 {
@@ -986,7 +1149,7 @@ type AccountPathQuery struct {
 
 func (x *AccountPathQuery) Reset() {
 	*x = AccountPathQuery{}
-	mi := &file_query_proto_msgTypes[10]
+	mi := &file_query_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1161,7 @@ func (x *AccountPathQuery) String() string {
 func (*AccountPathQuery) ProtoMessage() {}
 
 func (x *AccountPathQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[10]
+	mi := &file_query_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1174,7 @@ func (x *AccountPathQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountPathQuery.ProtoReflect.Descriptor instead.
 func (*AccountPathQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{10}
+	return file_query_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AccountPathQuery) GetAccount() uint64 {
@@ -1034,7 +1197,7 @@ type MerklePath struct {
 
 func (x *MerklePath) Reset() {
 	*x = MerklePath{}
-	mi := &file_query_proto_msgTypes[11]
+	mi := &file_query_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1209,7 @@ func (x *MerklePath) String() string {
 func (*MerklePath) ProtoMessage() {}
 
 func (x *MerklePath) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[11]
+	mi := &file_query_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1222,7 @@ func (x *MerklePath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MerklePath.ProtoReflect.Descriptor instead.
 func (*MerklePath) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{11}
+	return file_query_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MerklePath) GetHeight() uint64 {
@@ -1088,7 +1251,7 @@ type RecordedPayment struct {
 
 func (x *RecordedPayment) Reset() {
 	*x = RecordedPayment{}
-	mi := &file_query_proto_msgTypes[12]
+	mi := &file_query_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1263,7 @@ func (x *RecordedPayment) String() string {
 func (*RecordedPayment) ProtoMessage() {}
 
 func (x *RecordedPayment) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[12]
+	mi := &file_query_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1276,7 @@ func (x *RecordedPayment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordedPayment.ProtoReflect.Descriptor instead.
 func (*RecordedPayment) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{12}
+	return file_query_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RecordedPayment) GetTo() uint64 {
@@ -1146,7 +1309,7 @@ type OperationsQuery struct {
 
 func (x *OperationsQuery) Reset() {
 	*x = OperationsQuery{}
-	mi := &file_query_proto_msgTypes[13]
+	mi := &file_query_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1321,7 @@ func (x *OperationsQuery) String() string {
 func (*OperationsQuery) ProtoMessage() {}
 
 func (x *OperationsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[13]
+	mi := &file_query_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1334,7 @@ func (x *OperationsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationsQuery.ProtoReflect.Descriptor instead.
 func (*OperationsQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{13}
+	return file_query_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OperationsQuery) GetKeys() []*OperationQuery {
@@ -1192,7 +1355,7 @@ type RefundsQuery struct {
 
 func (x *RefundsQuery) Reset() {
 	*x = RefundsQuery{}
-	mi := &file_query_proto_msgTypes[14]
+	mi := &file_query_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1367,7 @@ func (x *RefundsQuery) String() string {
 func (*RefundsQuery) ProtoMessage() {}
 
 func (x *RefundsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[14]
+	mi := &file_query_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1380,7 @@ func (x *RefundsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefundsQuery.ProtoReflect.Descriptor instead.
 func (*RefundsQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{14}
+	return file_query_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RefundsQuery) GetKeys() []*OperationQuery {
@@ -1247,7 +1410,7 @@ type HoldsQuery struct {
 
 func (x *HoldsQuery) Reset() {
 	*x = HoldsQuery{}
-	mi := &file_query_proto_msgTypes[15]
+	mi := &file_query_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1422,7 @@ func (x *HoldsQuery) String() string {
 func (*HoldsQuery) ProtoMessage() {}
 
 func (x *HoldsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[15]
+	mi := &file_query_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1435,7 @@ func (x *HoldsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsQuery.ProtoReflect.Descriptor instead.
 func (*HoldsQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{15}
+	return file_query_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HoldsQuery) GetAccount() uint64 {
@@ -1307,7 +1470,7 @@ type HoldsPage struct {
 
 func (x *HoldsPage) Reset() {
 	*x = HoldsPage{}
-	mi := &file_query_proto_msgTypes[16]
+	mi := &file_query_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1482,7 @@ func (x *HoldsPage) String() string {
 func (*HoldsPage) ProtoMessage() {}
 
 func (x *HoldsPage) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[16]
+	mi := &file_query_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1495,7 @@ func (x *HoldsPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsPage.ProtoReflect.Descriptor instead.
 func (*HoldsPage) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{16}
+	return file_query_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HoldsPage) GetHolds() []*OpenHold {
@@ -1362,7 +1525,7 @@ type OpenHold struct {
 
 func (x *OpenHold) Reset() {
 	*x = OpenHold{}
-	mi := &file_query_proto_msgTypes[17]
+	mi := &file_query_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1537,7 @@ func (x *OpenHold) String() string {
 func (*OpenHold) ProtoMessage() {}
 
 func (x *OpenHold) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[17]
+	mi := &file_query_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1550,7 @@ func (x *OpenHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenHold.ProtoReflect.Descriptor instead.
 func (*OpenHold) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{17}
+	return file_query_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *OpenHold) GetId() []byte {
@@ -1429,7 +1592,7 @@ var File_query_proto protoreflect.FileDescriptor
 
 const file_query_proto_rawDesc = "" +
 	"\n" +
-	"\vquery.proto\x12\fpollard.wire\"\xfe\x04\n" +
+	"\vquery.proto\x12\fpollard.wire\"\xb3\x05\n" +
 	"\n" +
 	"ShardQuery\x129\n" +
 	"\baccounts\x18\x01 \x01(\v2\x1b.pollard.wire.AccountsQueryH\x00R\baccounts\x12F\n" +
@@ -1444,8 +1607,9 @@ const file_query_proto_rawDesc = "" +
 	" \x01(\v2\x1d.pollard.wire.OperationsQueryH\x00R\n" +
 	"operations\x126\n" +
 	"\arefunds\x18\v \x01(\v2\x1a.pollard.wire.RefundsQueryH\x00R\arefunds\x120\n" +
-	"\x05holds\x18\f \x01(\v2\x18.pollard.wire.HoldsQueryH\x00R\x05holdsB\a\n" +
-	"\x05query\"\xed\x03\n" +
+	"\x05holds\x18\f \x01(\v2\x18.pollard.wire.HoldsQueryH\x00R\x05holds\x123\n" +
+	"\x06totals\x18( \x01(\v2\x19.pollard.wire.TotalsQueryH\x00R\x06totalsB\a\n" +
+	"\x05query\"\x9a\x04\n" +
 	"\vShardAnswer\x12\x1a\n" +
 	"\baccounts\x18\x01 \x01(\fR\baccounts\x12\x16\n" +
 	"\x06bodies\x18\x02 \x03(\fR\x06bodies\x129\n" +
@@ -1460,14 +1624,26 @@ const file_query_proto_rawDesc = "" +
 	" \x03(\fR\n" +
 	"operations\x12)\n" +
 	"\x10refunded_amounts\x18\v \x03(\x04R\x0frefundedAmounts\x12-\n" +
-	"\x05holds\x18\f \x01(\v2\x17.pollard.wire.HoldsPageR\x05holds\x12H\n" +
+	"\x05holds\x18\f \x01(\v2\x17.pollard.wire.HoldsPageR\x05holds\x12+\n" +
+	"\x06totals\x18( \x03(\v2\x13.pollard.wire.TotalR\x06totals\x12H\n" +
 	"\x10evidence_refusal\x18\r \x01(\x0e2\x1d.pollard.wire.EvidenceRefusalR\x0fevidenceRefusal\")\n" +
 	"\rAccountsQuery\x12\x18\n" +
 	"\aindexes\x18\x01 \x03(\x04R\aindexes\"J\n" +
 	"\x11AccountRangeQuery\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\rR\x05count\"F\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\"2\n" +
+	"\vTotalsQuery\x12\x19\n" +
+	"\x05asset\x18\x01 \x01(\rH\x00R\x05asset\x88\x01\x01B\b\n" +
+	"\x06_asset\"\xc9\x01\n" +
+	"\x05Total\x12\x14\n" +
+	"\x05asset\x18\x01 \x01(\rR\x05asset\x12\x12\n" +
+	"\x04code\x18\x02 \x01(\rR\x04code\x12#\n" +
+	"\raccount_count\x18\x03 \x01(\x04R\faccountCount\x12\x18\n" +
+	"\abalance\x18\x04 \x01(\x04R\abalance\x12\x1c\n" +
+	"\toverdrawn\x18\x05 \x01(\x04R\toverdrawn\x12\x12\n" +
+	"\x04held\x18\x06 \x01(\x04R\x04held\x12%\n" +
+	"\x0esystem_balance\x18\a \x01(\x04R\rsystemBalance\"F\n" +
 	"\vBodiesQuery\x12!\n" +
 	"\ffirst_number\x18\x01 \x01(\x04R\vfirstNumber\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\"\xe4\x01\n" +
@@ -1558,55 +1734,59 @@ func file_query_proto_rawDescGZIP() []byte {
 }
 
 var file_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_query_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_query_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_query_proto_goTypes = []any{
 	(EvidenceRefusal)(0),      // 0: pollard.wire.EvidenceRefusal
 	(*ShardQuery)(nil),        // 1: pollard.wire.ShardQuery
 	(*ShardAnswer)(nil),       // 2: pollard.wire.ShardAnswer
 	(*AccountsQuery)(nil),     // 3: pollard.wire.AccountsQuery
 	(*AccountRangeQuery)(nil), // 4: pollard.wire.AccountRangeQuery
-	(*BodiesQuery)(nil),       // 5: pollard.wire.BodiesQuery
-	(*StatementQuery)(nil),    // 6: pollard.wire.StatementQuery
-	(*StatementCursor)(nil),   // 7: pollard.wire.StatementCursor
-	(*StatementPage)(nil),     // 8: pollard.wire.StatementPage
-	(*StatementEntry)(nil),    // 9: pollard.wire.StatementEntry
-	(*OperationQuery)(nil),    // 10: pollard.wire.OperationQuery
-	(*AccountPathQuery)(nil),  // 11: pollard.wire.AccountPathQuery
-	(*MerklePath)(nil),        // 12: pollard.wire.MerklePath
-	(*RecordedPayment)(nil),   // 13: pollard.wire.RecordedPayment
-	(*OperationsQuery)(nil),   // 14: pollard.wire.OperationsQuery
-	(*RefundsQuery)(nil),      // 15: pollard.wire.RefundsQuery
-	(*HoldsQuery)(nil),        // 16: pollard.wire.HoldsQuery
-	(*HoldsPage)(nil),         // 17: pollard.wire.HoldsPage
-	(*OpenHold)(nil),          // 18: pollard.wire.OpenHold
+	(*TotalsQuery)(nil),       // 5: pollard.wire.TotalsQuery
+	(*Total)(nil),             // 6: pollard.wire.Total
+	(*BodiesQuery)(nil),       // 7: pollard.wire.BodiesQuery
+	(*StatementQuery)(nil),    // 8: pollard.wire.StatementQuery
+	(*StatementCursor)(nil),   // 9: pollard.wire.StatementCursor
+	(*StatementPage)(nil),     // 10: pollard.wire.StatementPage
+	(*StatementEntry)(nil),    // 11: pollard.wire.StatementEntry
+	(*OperationQuery)(nil),    // 12: pollard.wire.OperationQuery
+	(*AccountPathQuery)(nil),  // 13: pollard.wire.AccountPathQuery
+	(*MerklePath)(nil),        // 14: pollard.wire.MerklePath
+	(*RecordedPayment)(nil),   // 15: pollard.wire.RecordedPayment
+	(*OperationsQuery)(nil),   // 16: pollard.wire.OperationsQuery
+	(*RefundsQuery)(nil),      // 17: pollard.wire.RefundsQuery
+	(*HoldsQuery)(nil),        // 18: pollard.wire.HoldsQuery
+	(*HoldsPage)(nil),         // 19: pollard.wire.HoldsPage
+	(*OpenHold)(nil),          // 20: pollard.wire.OpenHold
 }
 var file_query_proto_depIdxs = []int32{
 	3,  // 0: pollard.wire.ShardQuery.accounts:type_name -> pollard.wire.AccountsQuery
 	4,  // 1: pollard.wire.ShardQuery.account_range:type_name -> pollard.wire.AccountRangeQuery
-	5,  // 2: pollard.wire.ShardQuery.bodies:type_name -> pollard.wire.BodiesQuery
-	6,  // 3: pollard.wire.ShardQuery.statement:type_name -> pollard.wire.StatementQuery
-	10, // 4: pollard.wire.ShardQuery.operation_path:type_name -> pollard.wire.OperationQuery
-	11, // 5: pollard.wire.ShardQuery.account_path:type_name -> pollard.wire.AccountPathQuery
-	10, // 6: pollard.wire.ShardQuery.payments:type_name -> pollard.wire.OperationQuery
-	14, // 7: pollard.wire.ShardQuery.operations:type_name -> pollard.wire.OperationsQuery
-	15, // 8: pollard.wire.ShardQuery.refunds:type_name -> pollard.wire.RefundsQuery
-	16, // 9: pollard.wire.ShardQuery.holds:type_name -> pollard.wire.HoldsQuery
-	8,  // 10: pollard.wire.ShardAnswer.statement:type_name -> pollard.wire.StatementPage
-	12, // 11: pollard.wire.ShardAnswer.path:type_name -> pollard.wire.MerklePath
-	13, // 12: pollard.wire.ShardAnswer.payments:type_name -> pollard.wire.RecordedPayment
-	17, // 13: pollard.wire.ShardAnswer.holds:type_name -> pollard.wire.HoldsPage
-	0,  // 14: pollard.wire.ShardAnswer.evidence_refusal:type_name -> pollard.wire.EvidenceRefusal
-	7,  // 15: pollard.wire.StatementQuery.cursor:type_name -> pollard.wire.StatementCursor
-	9,  // 16: pollard.wire.StatementPage.entries:type_name -> pollard.wire.StatementEntry
-	7,  // 17: pollard.wire.StatementPage.next:type_name -> pollard.wire.StatementCursor
-	10, // 18: pollard.wire.OperationsQuery.keys:type_name -> pollard.wire.OperationQuery
-	10, // 19: pollard.wire.RefundsQuery.keys:type_name -> pollard.wire.OperationQuery
-	18, // 20: pollard.wire.HoldsPage.holds:type_name -> pollard.wire.OpenHold
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	7,  // 2: pollard.wire.ShardQuery.bodies:type_name -> pollard.wire.BodiesQuery
+	8,  // 3: pollard.wire.ShardQuery.statement:type_name -> pollard.wire.StatementQuery
+	12, // 4: pollard.wire.ShardQuery.operation_path:type_name -> pollard.wire.OperationQuery
+	13, // 5: pollard.wire.ShardQuery.account_path:type_name -> pollard.wire.AccountPathQuery
+	12, // 6: pollard.wire.ShardQuery.payments:type_name -> pollard.wire.OperationQuery
+	16, // 7: pollard.wire.ShardQuery.operations:type_name -> pollard.wire.OperationsQuery
+	17, // 8: pollard.wire.ShardQuery.refunds:type_name -> pollard.wire.RefundsQuery
+	18, // 9: pollard.wire.ShardQuery.holds:type_name -> pollard.wire.HoldsQuery
+	5,  // 10: pollard.wire.ShardQuery.totals:type_name -> pollard.wire.TotalsQuery
+	10, // 11: pollard.wire.ShardAnswer.statement:type_name -> pollard.wire.StatementPage
+	14, // 12: pollard.wire.ShardAnswer.path:type_name -> pollard.wire.MerklePath
+	15, // 13: pollard.wire.ShardAnswer.payments:type_name -> pollard.wire.RecordedPayment
+	19, // 14: pollard.wire.ShardAnswer.holds:type_name -> pollard.wire.HoldsPage
+	6,  // 15: pollard.wire.ShardAnswer.totals:type_name -> pollard.wire.Total
+	0,  // 16: pollard.wire.ShardAnswer.evidence_refusal:type_name -> pollard.wire.EvidenceRefusal
+	9,  // 17: pollard.wire.StatementQuery.cursor:type_name -> pollard.wire.StatementCursor
+	11, // 18: pollard.wire.StatementPage.entries:type_name -> pollard.wire.StatementEntry
+	9,  // 19: pollard.wire.StatementPage.next:type_name -> pollard.wire.StatementCursor
+	12, // 20: pollard.wire.OperationsQuery.keys:type_name -> pollard.wire.OperationQuery
+	12, // 21: pollard.wire.RefundsQuery.keys:type_name -> pollard.wire.OperationQuery
+	20, // 22: pollard.wire.HoldsPage.holds:type_name -> pollard.wire.OpenHold
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_query_proto_init() }
@@ -1625,14 +1805,16 @@ func file_query_proto_init() {
 		(*ShardQuery_Operations)(nil),
 		(*ShardQuery_Refunds)(nil),
 		(*ShardQuery_Holds)(nil),
+		(*ShardQuery_Totals)(nil),
 	}
+	file_query_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_query_proto_rawDesc), len(file_query_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

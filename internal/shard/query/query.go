@@ -63,6 +63,8 @@ func dispatchQuery(view View, height block.Height, request *wire.ShardQuery) (*w
 		answer.Accounts, err = r.encodeAccounts(query.Accounts.GetIndexes())
 	case *wire.ShardQuery_AccountRange:
 		answer.Accounts, err = r.encodeAccountRange(query.AccountRange)
+	case *wire.ShardQuery_Totals:
+		answer.Totals, err = r.sumTotals(query.Totals)
 	case *wire.ShardQuery_Bodies:
 		answer.Bodies, err = r.readBodies(query.Bodies)
 	case *wire.ShardQuery_Statement:

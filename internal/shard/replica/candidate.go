@@ -59,7 +59,7 @@ func (c *candidate) announceWarmth() {
 
 func (c *candidate) tick() {
 	decision := c.runElection(c.election.Tick)
-	accountCount := c.env.getStatus().AccountCount
+	accountCount := c.env.getStatus().CountAccounts()
 	maxRate := max(accountCount, defaultStandbyAccounts) / standbyRateDivisor
 	if c.standby.current == nil {
 		maxRate -= maxRate / 4

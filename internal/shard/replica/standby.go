@@ -56,7 +56,7 @@ func (s *standby) start(isUrgent bool) {
 	if s.current != nil || s.storage.applied.Store == nil {
 		return
 	}
-	if isUrgent || s.env.getStatus().AccountCount < s.env.Tuning.StandbyAccounts {
+	if isUrgent || s.env.getStatus().CountAccounts() < s.env.Tuning.StandbyAccounts {
 		s.env.TreeBuildCount.Add(1)
 	} else if !s.env.TreeBuildCount.CompareAndSwap(0, 1) {
 		return

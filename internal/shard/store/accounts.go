@@ -148,45 +148,67 @@ func (s *Store) GetStateAt(number block.Number, firstIndex, count uint64) ([]sta
 		return nil, err
 	}
 	accounts := make([]state.Account, min(count, endIndex-firstIndex))
-	last, err := s.copyLaterAccounts(number, firstIndex, accounts)
-	if err != nil {
-		return nil, err
+	return accounts, s.visitLaterState(number, func(later laterState) error {
+		return readAccountRange(later, firstIndex, accounts, readAccounts, func(account *state.Account) state.Account { return *account })
+	})
+}
+
+func readAccounts(source *state.State, firstIndex uint64, accounts []state.Account) {
+	for position := range accounts {
+		accounts[position] = source.GetAccount(firstIndex + uint64(position))
 	}
-	keys := index.KeyRange{First: firstIndex, Last: firstIndex + uint64(len(accounts)) - 1}
-	extended := make(map[uint64]index.Entry)
-	err = s.trees[historyTree].VisitRange(keys, uint64(number)+1, uint64(last), func(entry index.Entry) {
+}
+
+// laterState gives values that accounts had between the blocks number and last.
+type laterState struct {
+	store        *Store
+	number, last block.Number
+	// exported is nil for the store's current state.
+	exported *state.State
+}
+
+// visitLaterState takes the next exported state for a cold block, so that the changes to undo are few.
+func (s *Store) visitLaterState(number block.Number, visit func(laterState) error) error {
+	if number >= s.GetColdNumber() {
+		return visit(laterState{store: s, number: number, last: math.MaxUint64})
+	}
+	return s.visitColdState(number, func(exported *state.State, last block.Number) error {
+		return visit(laterState{store: s, number: number, last: last, exported: exported})
+	})
+}
+
+// readAccountRange fills values, which must not be empty, with a part of each account from firstIndex as it was after block
+// later.number. read copies that part from a state, and extract from an account.
+func readAccountRange[T any](later laterState, firstIndex uint64, values []T, read func(*state.State, uint64, []T), extract func(*state.Account) T) error {
+	s := later.store
+	for start := 0; start < len(values); start += copyChunkAccounts {
+		readChunk := func(source *state.State) {
+			read(source, firstIndex+uint64(start), values[start:min(start+copyChunkAccounts, len(values))])
+		}
+		if later.exported != nil {
+			readChunk(later.exported)
+		} else if err := s.readState(later.number, readChunk); err != nil {
+			return err
+		}
+	}
+	keys := index.KeyRange{First: firstIndex, Last: firstIndex + uint64(len(values)) - 1}
+	extended, account := make(map[uint64]index.Entry), new(state.Account)
+	err := s.trees[historyTree].VisitRange(keys, uint64(later.number)+1, uint64(later.last), func(entry index.Entry) {
 		if short := state.ShortWords(entry.Values); short.IsMarker() {
 			extended[entry.Key] = entry
 		} else {
-			accounts[entry.Key-firstIndex] = short.Decode()
+			*account = short.Decode()
+			values[entry.Key-firstIndex] = extract(account)
 			delete(extended, entry.Key)
 		}
 	})
 	for accountIndex, entry := range extended {
 		if err == nil {
-			accounts[accountIndex-firstIndex], err = s.decodeAccount(entry)
+			*account, err = s.decodeAccount(entry)
+			values[accountIndex-firstIndex] = extract(account)
 		}
 	}
-	return accounts, err
-}
-
-// copyLaterAccounts fills accounts with values from firstIndex that they had between the blocks number and last. For a cold
-// block it takes the next exported state, so that the changes to undo are few.
-func (s *Store) copyLaterAccounts(number block.Number, firstIndex uint64, accounts []state.Account) (last block.Number, err error) {
-	chunk := accounts
-	copyChunk := func(source *state.State) {
-		for position := range chunk {
-			chunk[position] = source.GetAccount(firstIndex)
-			firstIndex++
-		}
-	}
-	if number < s.GetColdNumber() {
-		return s.visitColdState(number, copyChunk)
-	}
-	for chunk = range slices.Chunk(accounts, copyChunkAccounts) {
-		err = cmp.Or(err, s.readState(number, copyChunk))
-	}
-	return math.MaxUint64, err
+	return err
 }
 
 // BlockRange selects up to Limit of the blocks from First to Last, starting at Last if IsDescending is set.

@@ -113,22 +113,22 @@ func readLocationBlock(ctx context.Context, location Location, shard block.Shard
 // coldStateSlots limits the whole states that the reads of a process hold in memory.
 var coldStateSlots = semaphore.NewWeighted(4)
 
-// visitColdState calls visit with the oldest state in the location that is at or after the cold block number, and
-// returns that state's block.
-func (s *Store) visitColdState(number block.Number, visit func(*state.State)) (block.Number, error) {
+// visitColdState calls visit with the oldest state in the location that is at or after the cold block number, and with that
+// state's block.
+func (s *Store) visitColdState(number block.Number, visit func(*state.State, block.Number) error) error {
 	span, names, err := s.trees[historyTree].FindSpan(func(span index.Span) bool { return span.LastNumber >= uint64(number) })
 	if err != nil {
-		return 0, err
+		return err
 	}
 	if err := coldStateSlots.Acquire(s.ctx, 1); err != nil {
-		return 0, index.NewUnavailableError("wait for other reads of a state: %v", err)
+		return index.NewUnavailableError("wait for other reads of a state: %v", err)
 	}
 	defer coldStateSlots.Release(1)
 	exported, err := readStateObjects(s.ctx, s.options.Location, names)
-	if err == nil {
-		visit(exported)
+	if err != nil {
+		return err
 	}
-	return block.Number(span.LastNumber), err
+	return visit(exported, block.Number(span.LastNumber))
 }
 
 func readStateObjects(ctx context.Context, location Location, names []string) (*state.State, error) {

@@ -120,7 +120,7 @@ func (o *Options) getObjectPrefix() string { return fmt.Sprintf("shards/%04d/", 
 
 func (s *Store) writeStateObjects(exported *state.State, number block.Number) ([]string, error) {
 	objects := objectWriter{ctx: s.ctx, location: s.options.Location, prefix: fmt.Sprintf("%sstate-%d", s.options.getObjectPrefix(), number)}
-	writer := bufio.NewWriterSize(&objects, min(stateObjectBytes, int(exported.AccountCount())*32+4096))
+	writer := bufio.NewWriterSize(&objects, min(stateObjectBytes, int(exported.ListAssets().CountAccounts())*32+4096))
 	_, err := exported.WriteTo(writer)
 	err = errors.Join(err, writer.Flush())
 	return objects.names, err

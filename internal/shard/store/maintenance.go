@@ -19,7 +19,7 @@ func (s *Store) drawThreshold(average int) int {
 func (s *Store) drawFlushThreshold() int { return s.drawThreshold(s.options.Tuning.MemtableEntries) }
 
 func (s *Store) drawSnapshotThreshold() int {
-	defaultEntries := max(minSnapshotEntries, snapshotEntriesPerAccount*int(s.state.AccountCount()))
+	defaultEntries := max(minSnapshotEntries, snapshotEntriesPerAccount*int(s.state.ListAssets().CountAccounts()))
 	return s.drawThreshold(cmp.Or(s.options.Tuning.SnapshotEntries, defaultEntries))
 }
 

@@ -122,6 +122,7 @@ func (s *fakeSource) ExportAccounts(_ context.Context, height *uint64, handle fu
 	for _, id := range slices.Sorted(maps.Keys(s.Snapshots[*height].Accounts)) {
 		a := s.Snapshots[*height].Accounts[id]
 		accounts = append(accounts, describeAccount(id, *height, a.Account, a.Incoming))
+		accounts[len(accounts)-1].Asset = fmt.Sprint("asset-", a.Asset)
 	}
 	if s.alterExport != nil {
 		accounts = s.alterExport(*height, accounts)
@@ -181,6 +182,17 @@ func TestTamperedDataFails(t *testing.T) {
 				accounts[0].OverdraftLimit += height
 				return accounts
 			}
+		}},
+		{"served asset", "is served with the code", func(s *fakeSource) {
+			s.alterExport = func(_ uint64, accounts []client.Account) []client.Account {
+				accounts[3].Asset = "PTS"
+				return accounts
+			}
+		}},
+		{"credit in another asset", "not the next ones", func(s *fakeSource) {
+			s.sendCredit()
+			s.Inboxes[1][0].Credits[0].To = block.NewOverflowAccountID(1, 1, ledgertest.ShardCount)
+			s.consumeSegments(s.Inboxes[1]...)
 		}},
 		{"omitted account", "out of sequence", func(s *fakeSource) {
 			s.alterExport = func(_ uint64, accounts []client.Account) []client.Account { return accounts[1:] }

@@ -15,13 +15,15 @@ type exportChecker struct {
 	// counts has the number of created accounts so far, by shard and asset.
 	counts [][block.MaxAssetCount]uint64
 	// sums has no account counts.
-	sums                     [block.MaxAssetCount]block.AssetTotals
+	sums [block.MaxAssetCount]block.AssetTotals
+	// codes has the code of each asset so far. No block has the codes, so the audit only requires one for each asset.
+	codes                    map[block.AssetID]string
 	lastSystemAccount        block.AccountID
 	visitedCount, totalCount uint64
 }
 
 func newExportChecker(expected *deliveryChecker, height uint64) *exportChecker {
-	c := &exportChecker{expected: expected, height: height, counts: make([][block.MaxAssetCount]uint64, len(expected.shards))}
+	c := &exportChecker{expected: expected, height: height, codes: map[block.AssetID]string{}, counts: make([][block.MaxAssetCount]uint64, len(expected.shards))}
 	for _, assets := range expected.shards {
 		c.totalCount += assets.CountAccounts()
 	}
@@ -40,11 +42,27 @@ func (c *exportChecker) addAccount(account *client.Account) error {
 	default:
 		return fmt.Errorf("the export at height %d has account %d out of sequence", c.height, id)
 	}
+	if err := c.checkCode(asset, account); err != nil {
+		return err
+	}
 	sum := &c.sums[asset]
 	if account.Balance > block.MaxAmount-sum.Money || account.Overdrawn > block.MaxAmount-sum.Debt {
 		return fmt.Errorf("the balances at height %d overflow at account %d", c.height, id)
 	}
 	sum.Money, sum.Debt = sum.Money+account.Balance, sum.Debt+account.Overdrawn
+	return nil
+}
+
+func (c *exportChecker) checkCode(asset block.AssetID, account *client.Account) error {
+	if code, isKnown := c.codes[asset]; isKnown && code == account.Asset {
+		return nil
+	}
+	for other, code := range c.codes {
+		if other == asset || code == account.Asset {
+			return fmt.Errorf("account %d of asset %d is served with the code %q, but asset %d has the code %q", account.ID, asset, account.Asset, other, code)
+		}
+	}
+	c.codes[asset] = account.Asset
 	return nil
 }
 

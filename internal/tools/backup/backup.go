@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"iter"
 	"os"
+	"reflect"
 	"slices"
 	"time"
 
@@ -92,7 +93,7 @@ func (r *run) extendBackup(ctx context.Context) (*Result, error) {
 		if err = r.repairInPlace(ctx); err == nil {
 			result.Head, err = r.waitForUpload(ctx, lastHeight)
 		}
-	case r.Repair || r.head.IsCopy() || r.head.Height != lastHeight || r.head.Settings != settings:
+	case r.Repair || r.head.IsCopy() || r.head.Height != lastHeight || !reflect.DeepEqual(r.head.Settings, settings):
 		if err = r.writeBlocks(ctx, lastHeight, settings); err == nil {
 			result.Head, result.WrittenBytes = r.writer.Head(), r.writer.WrittenBytes
 		}
@@ -164,7 +165,7 @@ func (r *run) getSettings() location.Settings {
 	return location.Settings{
 		ConfigVersion: r.settings.GetConfigVersion(), ProofIterations: r.settings.GetProofIterations(),
 		ProofTime: time.Duration(r.settings.GetProofTimeMicros()) * time.Microsecond, MaxBlocksPerProof: r.settings.GetMaxBlocksPerProof(),
-		LocalRetention: r.settings.GetHistory().GetLocalRetention().AsDuration(),
+		LocalRetention: r.settings.GetHistory().GetLocalRetention().AsDuration(), Assets: location.ListAssetSettings(r.settings.GetAssets()),
 	}
 }
 

@@ -66,6 +66,10 @@ func (r *restorer) describeCluster() location.RestoredCluster {
 func (r *restorer) startGeneration(generation block.Generation) {
 	next := r.genesis.GetConfig()
 	next.Generations, next.CallerNames = r.state.Config.GetGenerations(), chain.ListCallerNames(r.state.Config)
+	if next.Assets = r.settings.ListAssets(); r.state.Config.GetVersion() > r.settings.ConfigVersion {
+		next.Assets = r.state.Config.GetAssets()
+	}
+	r.state.NameLostAssets(next)
 	// The configuration of a block without a proof may be from above the restored height.
 	next.FirstVersion4Height = min(r.state.Config.GetFirstVersion4Height(), uint64(r.state.Height)+1)
 	r.state.StartGeneration(generation, next)

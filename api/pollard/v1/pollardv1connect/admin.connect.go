@@ -44,6 +44,8 @@ const (
 	// AdminServiceSetDeadNodeTimeoutProcedure is the procedure name of the AdminService's
 	// SetDeadNodeTimeout RPC.
 	AdminServiceSetDeadNodeTimeoutProcedure = "/pollard.v1.AdminService/SetDeadNodeTimeout"
+	// AdminServiceCreateAssetProcedure is the procedure name of the AdminService's CreateAsset RPC.
+	AdminServiceCreateAssetProcedure = "/pollard.v1.AdminService/CreateAsset"
 	// AdminServiceRevokeProverProcedure is the procedure name of the AdminService's RevokeProver RPC.
 	AdminServiceRevokeProverProcedure = "/pollard.v1.AdminService/RevokeProver"
 	// AdminServiceSetProofTimeProcedure is the procedure name of the AdminService's SetProofTime RPC.
@@ -118,6 +120,13 @@ var (
 			Procedure:  AdminServiceSetDeadNodeTimeoutProcedure,
 		}
 	})
+	adminServiceCreateAssetSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_pollard_v1_admin_proto.Services().ByName("AdminService").Methods().ByName("CreateAsset"),
+			Procedure:  AdminServiceCreateAssetProcedure,
+		}
+	})
 	adminServiceRevokeProverSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -172,6 +181,8 @@ type AdminServiceClient interface {
 	SetLeaderZone(context.Context, *v1.SetLeaderZoneRequest) (*v1.SetLeaderZoneResponse, error)
 	// Sets the silence after which a node's replicas move to the other nodes by themselves.
 	SetDeadNodeTimeout(context.Context, *v1.SetDeadNodeTimeoutRequest) (*v1.ChangeResponse, error)
+	// Adds an asset with a supply of 0, for ever. It succeeds if the asset exists with that scale. A ledger has up to 64.
+	CreateAsset(context.Context, *v1.CreateAssetRequest) (*v1.ChangeResponse, error)
 	// Makes the orderers refuse a prover's key, permanently.
 	RevokeProver(context.Context, *v1.RevokeProverRequest) (*v1.ChangeResponse, error)
 	// Scales the iteration count that the chain requires of each proof.
@@ -213,6 +224,8 @@ type AdminServiceHandler interface {
 	SetLeaderZone(context.Context, *v1.SetLeaderZoneRequest) (*v1.SetLeaderZoneResponse, error)
 	// Sets the silence after which a node's replicas move to the other nodes by themselves.
 	SetDeadNodeTimeout(context.Context, *v1.SetDeadNodeTimeoutRequest) (*v1.ChangeResponse, error)
+	// Adds an asset with a supply of 0, for ever. It succeeds if the asset exists with that scale. A ledger has up to 64.
+	CreateAsset(context.Context, *v1.CreateAssetRequest) (*v1.ChangeResponse, error)
 	// Makes the orderers refuse a prover's key, permanently.
 	RevokeProver(context.Context, *v1.RevokeProverRequest) (*v1.ChangeResponse, error)
 	// Scales the iteration count that the chain requires of each proof.
@@ -238,6 +251,7 @@ func RegisterAdminServiceHandler(server *connect.Server, svc AdminServiceHandler
 		connect.Method{Spec: adminServiceRemoveNodeSpec(), Handler: adapter.removeNode},
 		connect.Method{Spec: adminServiceSetLeaderZoneSpec(), Handler: adapter.setLeaderZone},
 		connect.Method{Spec: adminServiceSetDeadNodeTimeoutSpec(), Handler: adapter.setDeadNodeTimeout},
+		connect.Method{Spec: adminServiceCreateAssetSpec(), Handler: adapter.createAsset},
 		connect.Method{Spec: adminServiceRevokeProverSpec(), Handler: adapter.revokeProver},
 		connect.Method{Spec: adminServiceSetProofTimeSpec(), Handler: adapter.setProofTime},
 		connect.Method{Spec: adminServiceFinishUpgradeSpec(), Handler: adapter.finishUpgrade},
@@ -282,6 +296,10 @@ func (UnimplementedAdminServiceHandler) SetLeaderZone(context.Context, *v1.SetLe
 
 func (UnimplementedAdminServiceHandler) SetDeadNodeTimeout(context.Context, *v1.SetDeadNodeTimeoutRequest) (*v1.ChangeResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "pollard.v1.AdminService.SetDeadNodeTimeout is not implemented")
+}
+
+func (UnimplementedAdminServiceHandler) CreateAsset(context.Context, *v1.CreateAssetRequest) (*v1.ChangeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "pollard.v1.AdminService.CreateAsset is not implemented")
 }
 
 func (UnimplementedAdminServiceHandler) RevokeProver(context.Context, *v1.RevokeProverRequest) (*v1.ChangeResponse, error) {
@@ -371,6 +389,14 @@ func (c *adminServiceClient) SetLeaderZone(ctx context.Context, req *v1.SetLeade
 func (c *adminServiceClient) SetDeadNodeTimeout(ctx context.Context, req *v1.SetDeadNodeTimeoutRequest) (*v1.ChangeResponse, error) {
 	var res v1.ChangeResponse
 	if err := c.client.CallUnary(ctx, adminServiceSetDeadNodeTimeoutSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *adminServiceClient) CreateAsset(ctx context.Context, req *v1.CreateAssetRequest) (*v1.ChangeResponse, error) {
+	var res v1.ChangeResponse
+	if err := c.client.CallUnary(ctx, adminServiceCreateAssetSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -512,6 +538,18 @@ func (h adminServiceHandler) setDeadNodeTimeout(ctx context.Context, _ connect.S
 		return err
 	}
 	res, err := h.svc.SetDeadNodeTimeout(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h adminServiceHandler) createAsset(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.CreateAssetRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.CreateAsset(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -54,6 +54,10 @@ const (
 	LedgerServiceUpgradeReferencesProcedure = "/pollard.v1.LedgerService/UpgradeReferences"
 	// LedgerServiceGetAccountsProcedure is the procedure name of the LedgerService's GetAccounts RPC.
 	LedgerServiceGetAccountsProcedure = "/pollard.v1.LedgerService/GetAccounts"
+	// LedgerServiceListAssetsProcedure is the procedure name of the LedgerService's ListAssets RPC.
+	LedgerServiceListAssetsProcedure = "/pollard.v1.LedgerService/ListAssets"
+	// LedgerServiceGetTotalsProcedure is the procedure name of the LedgerService's GetTotals RPC.
+	LedgerServiceGetTotalsProcedure = "/pollard.v1.LedgerService/GetTotals"
 	// LedgerServiceListHoldsProcedure is the procedure name of the LedgerService's ListHolds RPC.
 	LedgerServiceListHoldsProcedure = "/pollard.v1.LedgerService/ListHolds"
 	// LedgerServiceFreezeAccountsProcedure is the procedure name of the LedgerService's FreezeAccounts
@@ -176,6 +180,20 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     v1.File_pollard_v1_service_proto.Services().ByName("LedgerService").Methods().ByName("GetAccounts"),
 			Procedure:  LedgerServiceGetAccountsProcedure,
+		}
+	})
+	ledgerServiceListAssetsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_pollard_v1_service_proto.Services().ByName("LedgerService").Methods().ByName("ListAssets"),
+			Procedure:  LedgerServiceListAssetsProcedure,
+		}
+	})
+	ledgerServiceGetTotalsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_pollard_v1_service_proto.Services().ByName("LedgerService").Methods().ByName("GetTotals"),
+			Procedure:  LedgerServiceGetTotalsProcedure,
 		}
 	})
 	ledgerServiceListHoldsSpec = sync.OnceValue(func() connect.Spec {
@@ -328,6 +346,10 @@ type LedgerServiceClient interface {
 	UpgradeReferences(context.Context, *v1.UpgradeReferencesRequest) (*v1.UpgradeReferencesResponse, error)
 	// Reads balances, all at one height. Scope: read.
 	GetAccounts(context.Context, *v1.GetAccountsRequest) (*v1.GetAccountsResponse, error)
+	// Lists the currencies and other assets. Scope: any.
+	ListAssets(context.Context, *v1.ListAssetsRequest) (*v1.ListAssetsResponse, error)
+	// Returns the trial balance at one height: the sums of the accounts of each asset and code. Scope: read.
+	GetTotals(context.Context, *v1.GetTotalsRequest) (*v1.GetTotalsResponse, error)
 	// Lists one page of an account's open holds. Scope: read.
 	ListHolds(context.Context, *v1.ListHoldsRequest) (*v1.ListHoldsResponse, error)
 	// Blocks the debits of accounts. Credits still arrive. Open holds stay open: they cannot be captured,
@@ -481,6 +503,10 @@ type LedgerServiceHandler interface {
 	UpgradeReferences(context.Context, *v1.UpgradeReferencesRequest) (*v1.UpgradeReferencesResponse, error)
 	// Reads balances, all at one height. Scope: read.
 	GetAccounts(context.Context, *v1.GetAccountsRequest) (*v1.GetAccountsResponse, error)
+	// Lists the currencies and other assets. Scope: any.
+	ListAssets(context.Context, *v1.ListAssetsRequest) (*v1.ListAssetsResponse, error)
+	// Returns the trial balance at one height: the sums of the accounts of each asset and code. Scope: read.
+	GetTotals(context.Context, *v1.GetTotalsRequest) (*v1.GetTotalsResponse, error)
 	// Lists one page of an account's open holds. Scope: read.
 	ListHolds(context.Context, *v1.ListHoldsRequest) (*v1.ListHoldsResponse, error)
 	// Blocks the debits of accounts. Credits still arrive. Open holds stay open: they cannot be captured,
@@ -536,6 +562,8 @@ func RegisterLedgerServiceHandler(server *connect.Server, svc LedgerServiceHandl
 		connect.Method{Spec: ledgerServiceCheckReferencesSpec(), Handler: adapter.checkReferences},
 		connect.Method{Spec: ledgerServiceUpgradeReferencesSpec(), Handler: adapter.upgradeReferences},
 		connect.Method{Spec: ledgerServiceGetAccountsSpec(), Handler: adapter.getAccounts},
+		connect.Method{Spec: ledgerServiceListAssetsSpec(), Handler: adapter.listAssets},
+		connect.Method{Spec: ledgerServiceGetTotalsSpec(), Handler: adapter.getTotals},
 		connect.Method{Spec: ledgerServiceListHoldsSpec(), Handler: adapter.listHolds},
 		connect.Method{Spec: ledgerServiceFreezeAccountsSpec(), Handler: adapter.freezeAccounts},
 		connect.Method{Spec: ledgerServiceUnfreezeAccountsSpec(), Handler: adapter.unfreezeAccounts},
@@ -658,6 +686,14 @@ func (UnimplementedLedgerServiceHandler) UpgradeReferences(context.Context, *v1.
 
 func (UnimplementedLedgerServiceHandler) GetAccounts(context.Context, *v1.GetAccountsRequest) (*v1.GetAccountsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "pollard.v1.LedgerService.GetAccounts is not implemented")
+}
+
+func (UnimplementedLedgerServiceHandler) ListAssets(context.Context, *v1.ListAssetsRequest) (*v1.ListAssetsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "pollard.v1.LedgerService.ListAssets is not implemented")
+}
+
+func (UnimplementedLedgerServiceHandler) GetTotals(context.Context, *v1.GetTotalsRequest) (*v1.GetTotalsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "pollard.v1.LedgerService.GetTotals is not implemented")
 }
 
 func (UnimplementedLedgerServiceHandler) ListHolds(context.Context, *v1.ListHoldsRequest) (*v1.ListHoldsResponse, error) {
@@ -815,6 +851,22 @@ func (c *ledgerServiceClient) UpgradeReferences(ctx context.Context, req *v1.Upg
 func (c *ledgerServiceClient) GetAccounts(ctx context.Context, req *v1.GetAccountsRequest) (*v1.GetAccountsResponse, error) {
 	var res v1.GetAccountsResponse
 	if err := c.client.CallUnary(ctx, ledgerServiceGetAccountsSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerServiceClient) ListAssets(ctx context.Context, req *v1.ListAssetsRequest) (*v1.ListAssetsResponse, error) {
+	var res v1.ListAssetsResponse
+	if err := c.client.CallUnary(ctx, ledgerServiceListAssetsSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerServiceClient) GetTotals(ctx context.Context, req *v1.GetTotalsRequest) (*v1.GetTotalsResponse, error) {
+	var res v1.GetTotalsResponse
+	if err := c.client.CallUnary(ctx, ledgerServiceGetTotalsSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -1076,6 +1128,30 @@ func (h ledgerServiceHandler) getAccounts(ctx context.Context, _ connect.Spec, s
 		return err
 	}
 	res, err := h.svc.GetAccounts(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerServiceHandler) listAssets(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.ListAssetsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ListAssets(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerServiceHandler) getTotals(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.GetTotalsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetTotals(ctx, &req)
 	if err != nil {
 		return err
 	}

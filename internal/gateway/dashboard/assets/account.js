@@ -97,6 +97,7 @@ function formatBalance({ balance, overdrawn }) {
 function createFigures(account) {
   const flags = /** @type {const} */ (["frozen", "closed", "treasury"]).filter((flag) => account[flag]);
   const figures = {
+    Asset: account.asset,
     Balance: formatBalance(account),
     Held: formatInteger(account.held),
     Available: formatInteger(account.available),

@@ -28,6 +28,7 @@
  *   id: string, balance: string, held: string, available: string, overdrawn: string, overdraftLimit: string, dailyDebitLimit?: string,
  *   monthlyDebitLimit?: string, dailyCreditLimit?: string, monthlyCreditLimit?: string, maxBalance?: string,
  *   code?: number, freezeCauses?: number[], frozen: boolean, closed: boolean, treasury: boolean,
+ *   asset?: string,
  * }} Account
  * @typedef {{id: string, to: string, amount: string, expiresAt?: string, reference: string}} Hold
  * @typedef {{
