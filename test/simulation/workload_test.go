@@ -33,6 +33,8 @@ func (s *simulation) startClients() {
 		s.checkBacklog(target)
 	case percentile < 29:
 		s.readStatement()
+	case percentile < 32 && len(s.attempts) > 0:
+		s.startReadBurst(target)
 	case percentile < 40 && len(s.attempts) > 0:
 		s.lookUp(target, []*attempt{drawRecent(s.Scheduler, s.attempts), drawRecent(s.Scheduler, s.attempts)}, nil)
 	default:

@@ -39,11 +39,22 @@ func decodeKeys(queries []*wire.OperationQuery) (keys []block.Key, err error) {
 	return keys, err
 }
 
-// visitOperations visits the operation with each of keys that is in a block up to number.
+// visitOperations visits the operation with each of keys that is in a block up to number. visit must not keep it.
 func (v *View) visitOperations(keys []block.Key, number block.Number, visit func(keyIndex int, operation *block.Operation)) error {
-	return v.Store.FindRecords(keys, func(keyIndex int, record store.Record) {
-		if record.Operation != nil && record.Operation.Key() == keys[keyIndex] && record.Number <= number {
-			visit(keyIndex, record.Operation)
+	var olderKeys []block.Key
+	var olderIndexes []int
+	var recent block.Operation
+	for keyIndex, key := range keys {
+		switch record, isFound := v.Store.FindRecentOperation(key, &recent); {
+		case !isFound:
+			olderKeys, olderIndexes = append(olderKeys, key), append(olderIndexes, keyIndex)
+		case record.Number <= number:
+			visit(keyIndex, &recent)
+		}
+	}
+	return v.Store.FindRecords(olderKeys, func(position int, record store.Record) {
+		if record.Operation != nil && record.Operation.Key() == olderKeys[position] && record.Number <= number {
+			visit(olderIndexes[position], record.Operation)
 		}
 	})
 }
@@ -67,12 +78,11 @@ func (r *reader) sumRefunds(query *wire.RefundsQuery) ([]uint64, error) {
 	if len(query.GetPayees()) != len(keys) {
 		return nil, fmt.Errorf("refunds query has %d keys and %d payees", len(keys), len(query.GetPayees()))
 	}
-	amounts := make([]uint64, len(keys))
-	return amounts, r.view.Store.ForEachRead(len(keys), func(index int) error {
-		totals, err := r.view.Store.GetPaymentTotals(block.Payment{Key: keys[index], Payee: block.AccountID(query.GetPayees()[index])}, r.number)
-		amounts[index] = totals.Refunded
-		return err
-	})
+	payments := make([]block.Payment, len(keys))
+	for index, key := range keys {
+		payments[index] = block.Payment{Key: key, Payee: block.AccountID(query.GetPayees()[index])}
+	}
+	return r.view.Store.SumRefunds(payments, r.number)
 }
 
 func (r *reader) listHolds(query *wire.HoldsQuery) (*wire.HoldsPage, error) {

@@ -12,7 +12,7 @@ import (
 // lookupRequest is a LookupRequest in progress. Any replica knows an outcome that cannot change. Every other answer needs a
 // leader that has confirmed its epoch with the chain after the request arrived.
 //
-// The keys that need that confirmation, and those that need the history location, continue as branches of their own. The
+// The keys that need the disk, that confirmation or the history location continue as branches of their own. The
 // request may join the keys of many calls, so the other answers do not wait for those.
 type lookupRequest struct {
 	*readRequest
@@ -39,15 +39,32 @@ func (r *reader) handleLookupRequest(from string, message *wire.LookupRequest) {
 		r.env.Logger.Warn("ignored a malformed lookup", "from", from, "error", err)
 		return
 	}
-	items := make([]lookupItem, len(lookups))
-	for index, lookup := range lookups {
-		items[index] = lookupItem{Lookup: lookup, index: index}
-	}
 	request := &lookupRequest{
 		readRequest: r.startRequest(from, message.GetId(), message.GetCaller()), reader: r, message: message,
-		updates: make([]receipt.Update, 0, len(items)),
+		updates: make([]receipt.Update, 0, len(lookups)), branchCount: 1,
 	}
-	request.readStore(items, false)
+	if items := request.readMemory(lookups); len(items) > 0 {
+		request.readStore(items, false)
+	}
+	request.finishBranch()
+}
+
+// readMemory answers the lookups of recent operations whose outcome cannot change, and returns the others.
+func (l *lookupRequest) readMemory(lookups []receipt.Lookup) (others []lookupItem) {
+	r := l.reader
+	r.env.Loop.RecordWork(len(lookups))
+	var operation block.Operation
+	for index, lookup := range lookups {
+		if r.storage.isInService() {
+			record, isFound := r.storage.store.FindRecentOperation(lookup.Key, &operation)
+			if isFound && operation.Kind != block.KindHold {
+				l.updates = append(l.updates, receipt.Update{Index: index, Receipt: newOrderedReceipt(r.env.Shard, record)})
+				continue
+			}
+		}
+		others = append(others, lookupItem{Lookup: lookup, index: index})
+	}
+	return others
 }
 
 // readStore starts a branch that reads one slice of items after another from the same opening of the store.

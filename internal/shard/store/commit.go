@@ -26,7 +26,7 @@ func (s *Store) Commit(entry *block.Entry, body *block.Body) error {
 	return s.CommitEncoded(entry, body, nil)
 }
 
-// CommitEncoded is Commit, and reads no disk if encoded is the body's encoding.
+// CommitEncoded is Commit, and reads no disk if encoded is the body's encoding. It may keep encoded.
 func (s *Store) CommitEncoded(entry *block.Entry, body *block.Body, encoded []byte) error {
 	header := &entry.Header
 	if !s.HasBody(header.BodyHash) {
@@ -104,6 +104,7 @@ func (s *Store) applyBlock(entry *block.Entry, body *block.Body, encoded []byte,
 		s.unflushedEntries += len(entries)
 	}
 	s.unflushedEntries += blockOverheadEntries
+	s.recent.addBlock(entry, body, encoded, buffers.recordValues)
 	s.activity.addBlock(&s.tip, entry, body)
 	s.tip, s.tipCommitStart = *entry, info.commitStart
 	// Epochs never decrease along the chain.

@@ -38,6 +38,35 @@ func (s *Store) GetPaymentTotals(payment block.Payment, number block.Number) (bl
 	}
 }
 
+// SumRefunds returns PaymentTotals.Refunded for each of payments. It reads no record of a payment without refunds.
+func (s *Store) SumRefunds(payments []block.Payment, number block.Number) ([]uint64, error) {
+	fingerprints, entryCounts := make([]uint64, 0, 2*len(payments)), make([]uint8, 2*len(payments))
+	for index := range payments {
+		fingerprints = append(fingerprints, computeFingerprint(&payments[index].Key, s.catalog.seed), computeRefundFingerprint(payments[index], s.catalog.seed))
+	}
+	// The reads of single payments overlap their requests to the location, so the count is only for local tables.
+	isCounted := s.ctx == nil
+	if isCounted {
+		err := s.trees[idTree].FindEntries(fingerprints, func(keyIndex int, _ index.Entry) bool {
+			entryCounts[keyIndex]++
+			return entryCounts[keyIndex] < 2
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	amounts := make([]uint64, len(payments))
+	return amounts, s.ForEachRead(len(payments), func(index int) error {
+		// A legacy refund would be a second entry of the payment's key.
+		if isCounted && entryCounts[2*index] < 2 && entryCounts[2*index+1] == 0 {
+			return nil
+		}
+		totals, err := s.GetPaymentTotals(payments[index], number)
+		amounts[index] = totals.Refunded
+		return err
+	})
+}
+
 func (s *Store) readPaymentTotals(key legacyRefundKey, number block.Number) (totals block.PaymentTotals, err error) {
 	payment := key.payment
 	hasLegacyRefunds := false

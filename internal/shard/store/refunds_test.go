@@ -119,6 +119,9 @@ func (h *refundHistory) requireTotals(t *testing.T, s *Store, condition string) 
 			if err != nil || actual != expected[position] {
 				t.Fatalf("with %s, payment %d after block %d has %+v, %v, expected %+v", condition, position, number, actual, err, expected[position])
 			}
+			if sums, err := s.SumRefunds(h.payments[:], block.Number(number)); err != nil || sums[position] != expected[position].Refunded {
+				t.Fatalf("with %s, the refunds after block %d are %v, %v, expected those of %+v", condition, number, sums, err, expected)
+			}
 		}
 	}
 }

@@ -119,6 +119,7 @@ type content struct {
 	cold atomic.Pointer[coldInfo]
 	// legacyRefunds maps a legacyRefundKey to a refundTotal; see refunds.go.
 	legacyRefunds sync.Map
+	recent        recentOperations
 
 	// mutex guards the fields below. Only the loop writes them, so it reads them without the mutex.
 	mutex sync.RWMutex

@@ -1,0 +1,93 @@
+package store
+
+import (
+	"sync"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/platform/codec"
+)
+
+const (
+	// A generation of recent operations ends after 4 s of blocks, or earlier at one of the other limits.
+	maxGenerationBlocks     = 16
+	maxGenerationOperations = 4 * block.MaxWeight
+	maxGenerationBytes      = 4 << 20
+	// operationsPerLookup may be cached for each lookup: reading one from the disk costs about as much as caching twice that.
+	operationsPerLookup = 32
+)
+
+// recentOperations is a cache of the operations of the newest blocks, which callers poll for. It costs nothing in a store
+// without lookups. See journal/batched-reads.md.
+type recentOperations struct {
+	mutex sync.Mutex
+	// generations has the current one first.
+	generations [2]recentGeneration
+	// budget is the number of operations that lookups have paid for. A block is cached if it is positive.
+	budget int
+}
+
+type recentGeneration struct {
+	records map[block.Key]recentRecord
+	// blocks has a zero element for each block that is not cached.
+	blocks    []recentBlock
+	byteCount int
+}
+
+type recentBlock struct {
+	number  block.Number
+	height  block.Height
+	epoch   block.Epoch
+	encoded []byte
+}
+
+type recentRecord struct {
+	offset               uint32
+	blockIndex, position uint16
+}
+
+// addBlock keeps encoded, which may be nil. recordValues has the values of the ID tree's entry for each of body's operations.
+func (r *recentOperations) addBlock(entry *block.Entry, body *block.Body, encoded []byte, recordValues [][2]uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	current := &r.generations[0]
+	if len(current.blocks) == maxGenerationBlocks || len(current.records) >= maxGenerationOperations || current.byteCount >= maxGenerationBytes {
+		r.generations = [2]recentGeneration{1: *current}
+	}
+	if r.budget <= 0 || encoded == nil {
+		current.blocks = append(current.blocks, recentBlock{})
+		return
+	}
+	if current.records == nil {
+		current.records = make(map[block.Key]recentRecord, len(r.generations[1].records))
+	}
+	for position := range body.Operations {
+		if operation := &body.Operations[position]; operation.Kind != block.KindExpireHold {
+			current.records[operation.Key()] = recentRecord{
+				offset: uint32(recordValues[position][0] >> offsetShift), blockIndex: uint16(len(current.blocks)), position: uint16(position),
+			}
+		}
+	}
+	current.blocks = append(current.blocks, recentBlock{number: entry.Header.Number, height: entry.Height, epoch: entry.Header.Epoch, encoded: encoded})
+	current.byteCount += len(encoded)
+	r.budget -= len(body.Operations)
+}
+
+// FindRecentOperation returns the record of the operation with the identity key if that is in memory, and decodes it into
+// operation. It reads no disk. FindRecords also visits the records that refer to key.
+func (s *Store) FindRecentOperation(key block.Key, operation *block.Operation) (_ Record, isFound bool) {
+	r := &s.recent
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.budget = min(r.budget+operationsPerLookup, maxGenerationOperations)
+	for index := range r.generations {
+		generation := &r.generations[index]
+		if found, exists := generation.records[key]; exists {
+			source := &generation.blocks[found.blockIndex]
+			reader := codec.NewReader(source.encoded[found.offset:])
+			*operation = block.Operation{}
+			operation.Decode(reader)
+			return Record{Number: source.number, Height: source.height, Epoch: source.epoch, Position: int(found.position), Operation: operation}, reader.Err() == nil
+		}
+	}
+	return Record{}, false
+}
