@@ -20,7 +20,7 @@ import (
 // payload. The type ID is the CRC-32 of the message's full name. A frame of eight zero bytes is a ping.
 const frameHeaderBytes = 8
 
-// maxRetainedBufferBytes is the largest buffer that a connection keeps between frames.
+// maxRetainedBufferBytes is the largest buffer that a reader keeps between frames.
 const maxRetainedBufferBytes = 4 << 20
 
 // minBulkFrameBytes exceeds the payload of a control message. A receiver cannot tell the two connections apart.

@@ -18,8 +18,15 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
+	"github.com/pollard-pay/pollard/internal/platform/freelist"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
+
+// pingTicks of a connection without a write make pingInterval.
+const pingTicks = 2
+
+// writeBuffers serve all connections, so a large message needs no new buffer and an idle connection holds none.
+var writeBuffers freelist.List[[]byte]
 
 // outboundQueue is the queue and the connection for one class of messages to one peer.
 type outboundQueue struct {
@@ -195,18 +202,20 @@ func (q *outboundQueue) connectAndSend(target *peer, address string) error {
 	ticker := time.NewTicker(eventloop.ComputeTickDelay(time.Now(), pingInterval/2))
 	defer ticker.Stop()
 	batch := append([]proto.Message{t.BuildHello()}, q.takeQueue(nil)...)
-	var buffer []byte
 	trust, renewalTicks := trustCheck{transport: t, certificate: recipient.certificate}, 1+rand.IntN(maxRenewalTicks)
 	for idleTicks, revokedTicks := 0, 0; ; {
-		for unsent := batch; (len(unsent) > 0 || len(buffer) > 0) && ctx.Err() == nil; {
-			buffer, unsent = q.appendFrames(buffer, unsent)
-			if err := coalescing.writeThrough(connection, buffer); err != nil {
+		for unsent := batch; (len(unsent) > 0 || idleTicks == pingTicks) && ctx.Err() == nil; idleTicks = 0 {
+			buffer := writeBuffers.Get()
+			*buffer = (*buffer)[:0]
+			if len(unsent) == 0 {
+				*buffer = append(*buffer, make([]byte, frameHeaderBytes)...)
+			}
+			*buffer, unsent = q.appendFrames(*buffer, unsent)
+			if err := coalescing.writeThrough(connection, *buffer); err != nil {
 				cancel(err)
 			}
-			t.sentBytes.Add(float64(len(buffer)))
-			if idleTicks, buffer = 0, buffer[:0]; cap(buffer) > maxRetainedBufferBytes {
-				buffer = nil
-			}
+			t.sentBytes.Add(float64(len(*buffer)))
+			writeBuffers.Put(buffer)
 		}
 		select {
 		case <-ctx.Done():
@@ -233,9 +242,7 @@ func (q *outboundQueue) connectAndSend(target *peer, address string) error {
 					return errOutdatedCertificate
 				}
 			}
-			if idleTicks++; idleTicks == 2 {
-				buffer = make([]byte, frameHeaderBytes)
-			}
+			idleTicks++
 		}
 		batch = q.takeQueue(batch)
 	}

@@ -2,11 +2,11 @@ package store
 
 import (
 	"fmt"
-	"sync"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/state"
 	"github.com/pollard-pay/pollard/internal/platform/disk"
+	"github.com/pollard-pay/pollard/internal/platform/freelist"
 	"github.com/pollard-pay/pollard/internal/shard/store/index"
 )
 
@@ -18,7 +18,7 @@ type commitBuffers struct {
 	locators     locatorTable
 }
 
-var commitBufferPool = sync.Pool{New: func() any { return new(commitBuffers) }}
+var commitBufferPool freelist.List[commitBuffers]
 
 // Commit applies and indexes the next ordered block, for which HasBody must be true. body is the decoded
 // body, or nil. The commit becomes durable with the next SaveBody, SyncCommits, flush, file set or Close.
@@ -62,7 +62,7 @@ func (s *Store) applyBlock(entry *block.Entry, body *block.Body, encoded []byte,
 	if !isSaved {
 		return fmt.Errorf("the log has no body %v", header.BodyHash)
 	}
-	buffers := commitBufferPool.Get().(*commitBuffers)
+	buffers := commitBufferPool.Get()
 	defer commitBufferPool.Put(buffers)
 	if body == nil && encoded != nil {
 		body, err = buffers.decoder.Decode(encoded)
