@@ -137,13 +137,15 @@ type BodyDecoder struct {
 	operations []Operation
 	segments   []ConsumedSegment
 	credits    []Credit
+	details    detailsArena
 }
 
 // Decode is DecodeBody with a result that is valid until the next call.
 func (d *BodyDecoder) Decode(encoded []byte) (*Body, error) {
 	reader := codec.NewReader(encoded)
 	body := readBodyPrefix(reader)
-	d.operations = readOperations(reader, d.operations)
+	d.details.reset()
+	d.operations = readOperations(reader, d.operations, &d.details)
 	if body.Format < Format5 && slices.ContainsFunc(d.operations, needsFormat5) {
 		reader.Failf("an operation has a tagged field or a newer kind in a body of format %s", body.Format)
 	}

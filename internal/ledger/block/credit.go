@@ -20,8 +20,13 @@ type Credit struct {
 	Amount    uint64
 	Reference string
 	Kind      Kind
-	// details is zero for most credits. A handle keeps a Credit small and comparable.
-	details unique.Handle[CreditDetails]
+
+	// The remaining fields are the CreditDetails. A handle keeps a Credit small and comparable, but each new value takes a
+	// microsecond to intern. So only the tagged fields, which have few values, are behind one.
+	hasRefunder      bool
+	targetID         OperationID
+	refundableAmount uint64
+	fields           unique.Handle[Fields]
 }
 
 // CreditDetails holds the fields that most credits do not need.
@@ -36,21 +41,30 @@ type CreditDetails struct {
 }
 
 // HasDetails reports whether GetDetails is not zero.
-func (c *Credit) HasDetails() bool { return c.details != unique.Handle[CreditDetails]{} }
+func (c *Credit) HasDetails() bool { return c.hasBaseDetails() || c.hasFields() }
+
+// hasBaseDetails reports whether a detail of Format3 is set.
+func (c *Credit) hasBaseDetails() bool {
+	return c.hasRefunder || c.refundableAmount != 0 || c.targetID != OperationID{}
+}
+
+func (c *Credit) hasFields() bool { return c.fields != unique.Handle[Fields]{} }
 
 // GetDetails returns the argument of SetDetails.
 func (c *Credit) GetDetails() CreditDetails {
-	if !c.HasDetails() {
-		return CreditDetails{}
+	details := CreditDetails{TargetID: c.targetID, RefundableAmount: c.refundableAmount, HasRefunder: c.hasRefunder}
+	if c.hasFields() {
+		details.Fields = c.fields.Value()
 	}
-	return c.details.Value()
+	return details
 }
 
 // SetDetails replaces the credit's details.
 func (c *Credit) SetDetails(details CreditDetails) {
-	c.details = unique.Handle[CreditDetails]{}
-	if details != (CreditDetails{}) {
-		c.details = unique.Make(details)
+	c.targetID, c.refundableAmount, c.hasRefunder = details.TargetID, details.RefundableAmount, details.HasRefunder
+	c.fields = unique.Handle[Fields]{}
+	if details.Fields != (Fields{}) {
+		c.fields = unique.Make(details.Fields)
 	}
 }
 
@@ -61,17 +75,13 @@ func (c *Credit) Key() Key { return Key{From: c.From, ID: c.ID} }
 func (c *Credit) AppendEncoding(buffer []byte) []byte {
 	kindOffset := len(buffer)
 	buffer = appendPayment(append(buffer, byte(c.Kind)), &c.ID, c.From, c.To, c.Amount, c.Reference)
-	if !c.HasDetails() {
-		return buffer
-	}
-	details := c.GetDetails()
-	if details != (CreditDetails{Fields: details.Fields}) {
+	if c.hasBaseDetails() {
 		buffer[kindOffset] |= hasDetailsFlag
-		buffer = appendUvarints(append(buffer, details.TargetID[:]...), details.RefundableAmount, uint64(selectFlag(details.HasRefunder, 1)))
+		buffer = appendUvarints(append(buffer, c.targetID[:]...), c.refundableAmount, uint64(selectFlag(c.hasRefunder, 1)))
 	}
-	if details.Fields != (Fields{}) {
+	if c.hasFields() {
 		buffer[kindOffset] |= hasFieldsFlag
-		buffer = fieldTable.appendEncoding(buffer, details.Fields)
+		buffer = fieldTable.appendEncoding(buffer, c.fields.Value())
 	}
 	return buffer
 }
@@ -79,26 +89,21 @@ func (c *Credit) AppendEncoding(buffer []byte) []byte {
 // Decode overwrites the credit with the next one of reader.
 func (c *Credit) Decode(reader *codec.Reader) {
 	kind := reader.ReadUint8()
-	c.Kind, c.details = Kind(kind&^(hasDetailsFlag|hasFieldsFlag)), unique.Handle[CreditDetails]{}
+	*c = Credit{Kind: Kind(kind &^ (hasDetailsFlag | hasFieldsFlag))}
 	if c.Kind >= KindCount {
 		reader.Failf("kind %d is unknown", c.Kind)
 	}
 	c.From, c.To, c.Amount, c.Reference = readPayment(reader, &c.ID)
-	if kind == byte(c.Kind) {
-		return
-	}
-	var details CreditDetails
 	if kind&hasDetailsFlag != 0 {
-		reader.ReadFixed(details.TargetID[:])
-		details.RefundableAmount, details.HasRefunder = reader.ReadUvarint(), reader.ReadBounded("refunder flag", 1) == 1
-		if details == (CreditDetails{}) {
+		reader.ReadFixed(c.targetID[:])
+		c.refundableAmount, c.hasRefunder = reader.ReadUvarint(), reader.ReadBounded("refunder flag", 1) == 1
+		if !c.hasBaseDetails() {
 			reader.Failf("the credit's details are empty")
 		}
 	}
 	if kind&hasFieldsFlag != 0 {
-		details.Fields = fieldTable.decode(reader, audiencePayee)
+		c.fields = unique.Make(fieldTable.decode(reader, audiencePayee))
 	}
-	c.SetDetails(details)
 }
 
 // AppendCredits appends the encoding of one segment's credits.
@@ -126,8 +131,17 @@ func appendDecodedCredits(credits []Credit, reader *codec.Reader) []Credit {
 
 // HashCredits returns the hash of one segment's credits.
 func HashCredits(credits []Credit) Hash {
-	var scratch [1024]byte
-	return sha256.Sum256(AppendCredits(append(scratch[:0], domainSegment), credits))
+	var scratch [2 * MaxOperationBytes]byte
+	digest, buffer := sha256.New(), binary.AppendUvarint(append(scratch[:0], domainSegment), uint64(len(credits)))
+	for index := range credits {
+		if len(buffer) > MaxOperationBytes {
+			digest.Write(buffer)
+			buffer = buffer[:0]
+		}
+		buffer = credits[index].AppendEncoding(buffer)
+	}
+	digest.Write(buffer)
+	return Hash(digest.Sum(scratch[:0]))
 }
 
 // InboxSegment holds the credits that the block ordered at Height sent to one shard.

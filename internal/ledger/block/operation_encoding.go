@@ -111,7 +111,10 @@ func (d *Details) decodeExtension(reader *codec.Reader) {
 }
 
 // Decode overwrites the operation with the next one of reader. It keeps no reference to the buffer.
-func (o *Operation) Decode(reader *codec.Reader) {
+func (o *Operation) Decode(reader *codec.Reader) { o.decode(reader, new(detailsArena), 1) }
+
+// decode takes the operation's details from arena. At most maxCount operations, including this one, will do so.
+func (o *Operation) decode(reader *codec.Reader, arena *detailsArena, maxCount int) {
 	kind, result := reader.ReadUint8(), reader.ReadUint8()
 	o.Kind, o.Result, o.Caller, o.Details = Kind(kind&kindMask), Result(result&^hasFieldsFlag), 0, nil
 	if o.Kind >= KindCount || o.Result >= ResultCount || kind&(hasDetailsFlag|hasExtensionFlag) == hasExtensionFlag {
@@ -126,10 +129,10 @@ func (o *Operation) Decode(reader *codec.Reader) {
 	if kind&hasDetailsFlag == 0 && result&hasFieldsFlag == 0 {
 		return
 	}
-	d := new(Details)
+	d := arena.allocateDetails(maxCount)
 	o.Details = d
 	if kind&hasDetailsFlag != 0 {
-		d.decodeBaseFields(reader)
+		d.decodeBaseFields(reader, arena, maxCount)
 	}
 	if kind&hasExtensionFlag != 0 {
 		d.decodeExtension(reader)
@@ -141,7 +144,7 @@ func (o *Operation) Decode(reader *codec.Reader) {
 	}
 }
 
-func (d *Details) decodeBaseFields(reader *codec.Reader) {
+func (d *Details) decodeBaseFields(reader *codec.Reader, arena *detailsArena, maxCount int) {
 	reader.ReadFixed(d.Target.ID[:])
 	d.Target.From = AccountID(reader.ReadUvarint())
 	d.ExpiresAt = Timestamp(reader.ReadUvarint())
@@ -155,7 +158,7 @@ func (d *Details) decodeBaseFields(reader *codec.Reader) {
 		RefundedAmount: reader.ReadUvarint(),
 	}
 	if count := reader.ReadCount("leg count", MaxLegs); count > 0 {
-		d.Legs = make([]Leg, count)
+		d.Legs = arena.allocateLegs(count, maxCount)
 	}
 	for index := range d.Legs {
 		d.Legs[index] = Leg{To: AccountID(reader.ReadUvarint()), Amount: reader.ReadUvarint()}
@@ -172,7 +175,7 @@ func EncodeOperations(operations []Operation) []byte {
 func DecodeOperations(data []byte) ([]Operation, error) {
 	reader := codec.NewReader(data)
 	reader.ReadVersion(FormatVersion)
-	operations := readOperations(reader, nil)
+	operations := readOperations(reader, nil, new(detailsArena))
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("decode operations: %w", err)
 	}
@@ -187,10 +190,10 @@ func appendOperations(buffer []byte, operations []Operation) []byte {
 	return buffer
 }
 
-func readOperations(reader *codec.Reader, buffer []Operation) []Operation {
+func readOperations(reader *codec.Reader, buffer []Operation, arena *detailsArena) []Operation {
 	operations := resizeSlice(buffer, reader.ReadCount("operation count", MaxWeight))
 	for index := range operations {
-		operations[index].Decode(reader)
+		operations[index].decode(reader, arena, len(operations)-index)
 	}
 	return operations
 }

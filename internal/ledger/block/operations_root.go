@@ -27,11 +27,12 @@ func ProveOperation(body *Body, position int) (root Hash, salt []byte, path []Ha
 	level := make([]byte, max(len(operations), 1)*size, (len(operations)+1)*size)
 	saltBytes := body.deriveOperationSalts(level)
 	salt = slices.Clone(level[position*size:][:saltBytes])
+	var details Details
 	for index := range operations {
 		if operation, leaf := &operations[index], level[index*size:]; operation.Details == nil {
 			*(*Hash)(leaf) = operation.hashEncoding(leaf[:saltBytes])
 		} else {
-			redacted := operation.Redact(body.Format)
+			redacted := operation.redactInto(body.Format, &details)
 			*(*Hash)(leaf) = redacted.HashLeaf(body.Format, leaf[:saltBytes])
 		}
 	}
@@ -64,19 +65,23 @@ func ComputeRootFromPath(leaf Hash, position, count int, path []Hash) Hash {
 
 // Redact returns the operation as its leaf commits to it. From Format3 on, that is without the fields that
 // describe other operations, which only Header.BodyHash covers.
-func (o *Operation) Redact(format Format) Operation {
+func (o *Operation) Redact(format Format) Operation { return o.redactInto(format, new(Details)) }
+
+// redactInto is Redact with the memory for the result's details.
+func (o *Operation) redactInto(format Format, details *Details) Operation {
 	redacted := *o
 	if format >= Format3 && o.Details != nil {
-		redacted.Details = new(o.Details.redact())
+		*details = *o.Details
+		details.redact()
+		redacted.Details = details
 	}
 	return redacted
 }
 
-func (d Details) redact() Details {
+func (d *Details) redact() {
 	d.Extension = d.getRequestFields()
 	d.Resolved.HoldSlot, d.Resolved.PaidAmount, d.Resolved.RefundedAmount = 0, 0, 0
 	d.setFields(d.selectFields(audiencePayer))
-	return d
 }
 
 // HashLeaf returns the leaf of a result of Redact.

@@ -5,6 +5,7 @@ package codec
 import (
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 )
 
 // AppendString appends the length of value and its bytes.
@@ -67,6 +68,12 @@ func (r *Reader) ReadVersion(expected uint8) {
 
 // ReadUvarint reads an unsigned varint in its shortest form.
 func (r *Reader) ReadUvarint() uint64 {
+	if len(r.data)-r.offset >= 8 {
+		if value, size := decodeShortUvarint(binary.LittleEndian.Uint64(r.data[r.offset:])); size != 0 {
+			r.offset += size
+			return value
+		}
+	}
 	value, size := binary.Uvarint(r.data[r.offset:])
 	if size <= 0 || size > 1 && r.data[r.offset+size-1] == 0 {
 		r.Failf("varint is truncated or not canonical")
@@ -74,6 +81,18 @@ func (r *Reader) ReadUvarint() uint64 {
 	}
 	r.offset += size
 	return value
+}
+
+// decodeShortUvarint decodes a canonical varint of up to four bytes at the start of word. size is 0 for any other.
+func decodeShortUvarint(word uint64) (value uint64, size int) {
+	if word&0x80 == 0 {
+		return word & 0x7f, 1
+	}
+	size = bits.TrailingZeros64(^word&0x80808080)/8 + 1
+	if word &= 1<<(8*size) - 1; size > 4 || word>>(8*size-8) == 0 {
+		return 0, 0
+	}
+	return word&0x7f | word>>1&(0x7f<<7) | word>>2&(0x7f<<14) | word>>3&(0x7f<<21), size
 }
 
 // ReadCount reads the number of elements that follow. It fails above limit, and above the number of
