@@ -1,7 +1,5 @@
 package merkle
 
-import "sync"
-
 const (
 	// groupLevel is the lowest level that a Tree stores. Each of its nodes covers one group of leaves.
 	groupLevel = 2
@@ -17,15 +15,9 @@ type groupHasher struct {
 	levels  [groupLevel][]byte
 }
 
-var groupHasherPool = sync.Pool{New: func() any { return new(groupHasher) }}
-
-// addGroup adds the group of the leaf at index, unless it was the last one added.
-func (g *groupHasher) addGroup(index uint32) {
-	if len(g.indexes) > 0 && index <= g.indexes[len(g.indexes)-1] {
-		return
-	}
+func (g *groupHasher) addGroup(group uint32) {
 	for offset := range uint32(GroupSize) {
-		g.indexes = append(g.indexes, index&^(GroupSize-1)+offset)
+		g.indexes = append(g.indexes, group*GroupSize+offset)
 	}
 }
 
@@ -33,7 +25,7 @@ func (g *groupHasher) addGroup(index uint32) {
 func (g *groupHasher) hashRange(output []byte, source LeafSource, start, end int) {
 	g.indexes = g.indexes[:0]
 	for index := start; index < end; index += GroupSize {
-		g.addGroup(uint32(index))
+		g.addGroup(uint32(index / GroupSize))
 	}
 	runBulkStep(func() { g.hashGroups(output, source) })
 }
@@ -51,22 +43,20 @@ func (g *groupHasher) hashGroups(output []byte, source LeafSource) {
 	HashPairs(output, input)
 }
 
-// appendSiblings appends the siblings below groupLevel of the multiproof for indexes, whose groups were
+// appendSiblings appends the siblings at level, which is below groupLevel, of the multiproof for indexes, whose groups were
 // just hashed. leafCount is Multiproof.LeafCount.
-func (g *groupHasher) appendSiblings(siblings []byte, indexes []uint32, leafCount int) []byte {
-	for level, hashes := range g.levels {
-		var groupStart uint32 // position in g.indexes
-		for position := 0; position < len(indexes); {
-			first, last := indexes[position], indexes[position]
-			for ; position < len(indexes) && indexes[position]>>(level+1) == first>>(level+1); position++ {
-				last = indexes[position]
-			}
-			if first >= g.indexes[groupStart]+GroupSize {
-				groupStart += GroupSize
-			}
-			if sibling := first>>level ^ 1; sibling != last>>level && int(sibling)<<level < leafCount {
-				siblings = append(siblings, getHash(hashes, (groupStart+first%GroupSize)>>level^1)[:]...)
-			}
+func (g *groupHasher) appendSiblings(siblings []byte, level int, indexes []uint32, leafCount int) []byte {
+	var groupStart uint32 // position in g.indexes
+	for position := 0; position < len(indexes); {
+		first, last := indexes[position], indexes[position]
+		for ; position < len(indexes) && indexes[position]>>(level+1) == first>>(level+1); position++ {
+			last = indexes[position]
+		}
+		if first >= g.indexes[groupStart]+GroupSize {
+			groupStart += GroupSize
+		}
+		if sibling := first>>level ^ 1; sibling != last>>level && int(sibling)<<level < leafCount {
+			siblings = append(siblings, getHash(g.levels[level], (groupStart+first%GroupSize)>>level^1)[:]...)
 		}
 	}
 	return siblings

@@ -2,7 +2,8 @@ package merkle
 
 import (
 	"fmt"
-	"sync"
+
+	"github.com/pollard-pay/pollard/internal/platform/freelist"
 )
 
 // Multiproof holds the hashes that link some leaves of a tree to its root. The siblings cover only
@@ -16,7 +17,7 @@ type Multiproof struct {
 	Siblings []byte
 }
 
-var reducerPool = sync.Pool{New: func() any { return new(reducer) }}
+var reducers freelist.List[reducer]
 
 // ComputeRoot returns the root that the proof implies, or an error if the proof is malformed.
 // readLeaves fills output with LeafBytes bytes per index.
@@ -27,8 +28,8 @@ func (p *Multiproof) ComputeRoot(readLeaves func(output []byte)) (Hash, error) {
 	if len(p.Indexes) == 0 {
 		return Hash(p.Siblings), nil
 	}
-	r := reducerPool.Get().(*reducer)
-	defer reducerPool.Put(r)
+	r := reducers.Get()
+	defer reducers.Put(r)
 	r.reset(p.Indexes)
 	leaves := r.pairs[:len(p.Indexes)*LeafBytes]
 	readLeaves(leaves)

@@ -291,8 +291,22 @@ func (b *Builder) AdoptBlock(header *block.Header, encodedBody []byte) (*SealedB
 }
 
 func (b *Builder) replayBlock(header *block.Header, encodedBody []byte, needsWitness bool) (*SealedBlock, error) {
+	closed, err := b.executeBody(new(block.BodyDecoder), encodedBody)
+	if err != nil {
+		return nil, err
+	}
+	defer blockChangesPool.Put(closed.changes)
+	sealed, err := closed.extendTip(encodedBody, needsWitness)
+	if err != nil {
+		return nil, err
+	}
+	return sealed, compareHeaders(header, &sealed.Header)
+}
+
+// executeBody re-executes and closes the shard's next block.
+func (b *Builder) executeBody(decoder *block.BodyDecoder, encodedBody []byte) (*ClosedBlock, error) {
 	b.requireOpen(false)
-	body, err := block.DecodeBody(encodedBody)
+	body, err := decoder.Decode(encodedBody)
 	if err != nil {
 		return nil, err
 	}
@@ -302,22 +316,13 @@ func (b *Builder) replayBlock(header *block.Header, encodedBody []byte, needsWit
 	if err := b.state.ApplyBody(body, nil); err != nil {
 		return nil, err
 	}
-	closed := b.captureBlock(body)
-	defer blockChangesPool.Put(closed.changes)
-	sealed, proof, err := closed.extendTip(encodedBody)
-	if err != nil {
-		return nil, err
-	}
-	if needsWitness {
-		sealed.Witness = proof.encode()
-	}
-	return sealed, compareHeaders(header, &sealed.Header)
+	return b.captureBlock(body), nil
 }
 
 // captureBlock makes body, which the state has just executed, the last closed block.
 func (b *Builder) captureBlock(body *block.Body) *ClosedBlock {
 	b.closedNumber, b.closedTimestamp = body.Number, body.Timestamp
-	changes, arrays := blockChangesPool.Get().(*blockChanges), b.state.listArrays()
+	changes, arrays := blockChangesPool.Get(), b.state.listArrays()
 	changes.arrays = slices.Grow(changes.arrays[:0], len(arrays))[:len(arrays)]
 	for position, array := range arrays {
 		changes.arrays[position].takeFrom(array)

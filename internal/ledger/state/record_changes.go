@@ -2,9 +2,10 @@ package state
 
 import (
 	"slices"
-	"sync"
 
 	"github.com/pollard-pay/pollard/internal/ledger/merkle"
+	"github.com/pollard-pay/pollard/internal/platform/freelist"
+	"github.com/pollard-pay/pollard/internal/platform/prefetch"
 )
 
 // accessLog lists every call of accessRecord, with the record's value before it.
@@ -63,14 +64,14 @@ type recordChanges struct {
 	longHashes longHashes
 
 	// sortKeys has, for each accessed record, its index above the position of its first access.
-	sortKeys []uint64
-	proof    recordProof
+	sortKeys, spareKeys []uint64
+	proof               recordProof
 }
 
 // blockChanges is one block's effect on a state's arrays.
 type blockChanges struct{ arrays []recordChanges }
 
-var blockChangesPool = sync.Pool{New: func() any { return new(blockChanges) }}
+var blockChangesPool freelist.List[blockChanges]
 
 // takeFrom empties the access log of array, and copies the records that updateTree hashes.
 func (c *recordChanges) takeFrom(array *recordArray) {
@@ -95,31 +96,33 @@ func (c *recordChanges) getGroupRecord(position int, index uint32) []byte {
 	return c.groups[(position*merkle.GroupSize+int(index%merkle.GroupSize))*c.recordBytes:][:c.recordBytes]
 }
 
-// updateTree returns the multiproof of the accessed records' previous values. It is valid until takeFrom.
-func (c *recordChanges) updateTree(tree *arrayTree) recordProof {
-	c.sortKeys = c.sortKeys[:0]
-	for position, index := range c.indexes {
-		c.sortKeys = append(c.sortKeys, uint64(index)<<32|uint64(position))
-	}
-	slices.Sort(c.sortKeys)
-	c.sortKeys = slices.CompactFunc(c.sortKeys, func(a, b uint64) bool { return a>>32 == b>>32 })
+// updateTree returns the multiproof of the accessed records' previous values. It is valid until takeFrom, and complete only
+// with needsProof.
+func (c *recordChanges) updateTree(tree *arrayTree, needsProof bool) recordProof {
+	c.sortAccesses()
 	proof := &c.proof
 	proof.LeafCount, proof.Indexes, proof.records = tree.LeafCount(), proof.Indexes[:0], proof.records[:0]
 	for _, key := range c.sortKeys {
 		proof.Indexes = append(proof.Indexes, uint32(key>>32))
-		proof.records = append(proof.records, c.originals[int(uint32(key))*c.recordBytes:][:c.recordBytes]...)
 	}
-	c.copyLongOriginals()
 	c.hashLongResults(&tree.longHashes)
 	c.longHashes = tree.longHashes
-	proof.Siblings = tree.Update(c, proof.Indexes, proof.Siblings[:0])
+	if needsProof {
+		c.copyOriginals()
+		proof.Siblings = tree.Update(c, proof.Indexes, proof.Siblings[:0])
+	} else {
+		tree.UpdateWithoutProof(c, proof.Indexes)
+	}
 	c.longHashes = nil
 	return *proof
 }
 
-// copyLongOriginals gives the proof the long record of each of its markers, and clears their handles.
-func (c *recordChanges) copyLongOriginals() {
+// copyOriginals gives the proof its records, and the long record of each of their markers, whose handles it clears.
+func (c *recordChanges) copyOriginals() {
 	proof := &c.proof
+	for _, key := range c.sortKeys {
+		proof.records = append(proof.records, c.originals[int(uint32(key))*c.recordBytes:][:c.recordBytes]...)
+	}
 	proof.longRecords = proof.longRecords[:0]
 	for records := proof.records; len(records) > 0 && len(c.longOriginals) > 0; records = records[c.recordBytes:] {
 		if offset, isLong := c.findLongHandle(records); isLong {
@@ -147,15 +150,27 @@ func (c *recordChanges) LeafCount() int { return c.leafCount }
 // ReadLeaves implements merkle.LeafSource for the groups of the accessed records.
 func (c *recordChanges) ReadLeaves(output []byte, indexes []uint32) {
 	clear(output)
-	keys := c.sortKeys
+	first, _ := slices.BinarySearch(c.sortKeys, uint64(indexes[0])<<32)
+	keys := c.sortKeys[first:]
 	for position, index := range listExistingIndexes(indexes, c.leafCount) {
 		for uint32(keys[0]>>32)/merkle.GroupSize < index/merkle.GroupSize {
 			keys = keys[1:]
 		}
 		copy(output[position*merkle.LeafBytes:], c.getGroupRecord(int(uint32(keys[0])), index))
 	}
+	c.prefetchGroups(keys)
 	c.writeSalts(output, indexes, c.leafCount)
 	if len(c.longOffsets) > 0 {
 		c.completeLongLeaves(output[:len(indexes)*merkle.LeafBytes], c.longHashes.getHash)
 	}
+}
+
+// prefetchGroups prepares the next call of ReadLeaves, which continues near the first of keys.
+func (c *recordChanges) prefetchGroups(keys []uint64) {
+	var positions [merkle.BatchSize + merkle.BatchSize/4]uint32
+	keys = keys[:min(len(keys), len(positions))]
+	for index, key := range keys {
+		positions[index] = uint32(key)
+	}
+	prefetch.Elements(c.groups, merkle.GroupSize*c.recordBytes, positions[:len(keys)])
 }

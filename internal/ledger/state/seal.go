@@ -53,19 +53,18 @@ func (t *sealedTip) setSummary(fields summary) {
 // in order. That may happen on any goroutine, while the Builder executes and closes later blocks.
 func (c *ClosedBlock) Seal() *SealedBlock {
 	defer blockChangesPool.Put(c.changes)
-	sealed, proof, err := c.extendTip(c.Body.Encode())
+	sealed, err := c.extendTip(c.Body.Encode(), true)
 	if err != nil {
 		panic(fmt.Sprintf("seal block %d of shard %d: %v", c.Body.Number, c.Body.Shard, err))
 	}
-	sealed.Witness = proof.encode()
 	return sealed
 }
 
-// extendTip makes the block the last sealed one. The witness shares the memory of c.changes.
-func (c *ClosedBlock) extendTip(encodedBody []byte) (*SealedBlock, *witness, error) {
+// extendTip makes the block the last sealed one.
+func (c *ClosedBlock) extendTip(encodedBody []byte, needsWitness bool) (*SealedBlock, error) {
 	tip := c.tip
 	if err := tip.checkSuccessor(c.Body); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	proof := &witness{chainID: tip.chainID, parentHash: tip.hash, summary: tip.summary}
 	header := block.Header{ChainID: tip.chainID, ParentHash: tip.hash, OldRoot: tip.root}
@@ -79,22 +78,33 @@ func (c *ClosedBlock) extendTip(encodedBody []byte) (*SealedBlock, *witness, err
 			outbox, err = c.summary.completeHeader(&header, &tip.summary, c.Body, encodedBody)
 			return err
 		}
-		for position := range c.changes.arrays {
-			changes := &c.changes.arrays[position]
-			if position == len(tip.trees) {
-				tip.trees = append(tip.trees, newArrayTree(&recordArray{leafFormat: changes.leafFormat}, 1))
-			}
-			proof.proofs = append(proof.proofs, changes.updateTree(tip.trees[position]))
-		}
+		proof.proofs = c.updateTrees(needsWitness)
 		return nil
 	})
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	tip.setSummary(c.summary)
 	header.NewRoot = tip.root
 	tip.number, tip.hash = header.Number, header.Hash()
-	return &SealedBlock{Header: header, Outbox: outbox, Body: c.Body, EncodedBody: encodedBody}, proof, nil
+	sealed := &SealedBlock{Header: header, Outbox: outbox, Body: c.Body, EncodedBody: encodedBody}
+	if needsWitness {
+		sealed.Witness = proof.encode()
+	}
+	return sealed, nil
+}
+
+// updateTrees returns the results of recordChanges.updateTree.
+func (c *ClosedBlock) updateTrees(needsProof bool) (proofs []recordProof) {
+	tip := c.tip
+	for position := range c.changes.arrays {
+		changes := &c.changes.arrays[position]
+		if position == len(tip.trees) {
+			tip.trees = append(tip.trees, newArrayTree(&recordArray{leafFormat: changes.leafFormat}, 1))
+		}
+		proofs = append(proofs, changes.updateTree(tip.trees[position], needsProof))
+	}
+	return proofs
 }
 
 func (t *sealedTip) checkSuccessor(body *block.Body) error {

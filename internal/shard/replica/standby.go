@@ -118,7 +118,7 @@ func (r *replay) replayBlock(next queuedBlock) {
 		sealed, r.err = r.builder.AdoptBlock(next.header, next.body)
 		r.adopted = append(r.adopted, sealed)
 	} else {
-		_, r.err = r.builder.ReplayBlock(next.header, next.body)
+		r.err = r.builder.FollowBlock(next.header, next.body)
 		r.adopted = nil
 	}
 }
