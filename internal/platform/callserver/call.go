@@ -125,9 +125,10 @@ type output struct {
 
 // http2Stream is the state of a call on an HTTP/2 connection.
 type http2Stream struct {
-	id          uint32
-	headerBytes int
-	sendWindow  int64
+	id uint32
+	// headerBytes and anonymousBytes are the call's parts of the sums of those names.
+	headerBytes, anonymousBytes int
+	sendWindow                  int64
 	// unreturnedBytes are consumed, but not yet announced in a WINDOW_UPDATE frame.
 	unreturnedBytes int
 	// waiting is the call's element in the connection's queue, or nil.
@@ -138,12 +139,14 @@ var callPool = sync.Pool{New: func() any { return new(Call) }}
 
 func newCall(c *connection, protoMajor int) *Call {
 	call := callPool.Get().(*Call)
+	c.loop.pacer.countCall(&c.pacingWindowNumber)
 	call.connection, call.ProtoMajor, call.ContentLength = c, protoMajor, -1
 	call.startTime, call.receiveWindow = c.loop.now, c.loop.options.StreamWindowBytes
 	return call
 }
 
 func (c *Call) recycle() {
+	c.connection.loop.pacer.openCallCount--
 	header, body := recycleFields(c.Header), recycleBytes(c.body)
 	spare := output{header: recycleFields(c.output.header), trailer: recycleFields(c.output.trailer), storage: recycleBytes(c.output.storage)}
 	*c = Call{Header: header, body: body, output: spare}

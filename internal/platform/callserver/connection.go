@@ -90,6 +90,8 @@ type connection struct {
 	isHealthCheck bool
 	// tunnelEnd is zero unless the connection has TunnelProtocol.
 	tunnelEnd time.Time
+	// pacingWindowNumber belongs to the loop's pacer.
+	pacingWindowNumber uint32
 	// requestContext is the parent of the contexts of ServeHTTP, and tlsState their requests' TLS field. The first use sets them.
 	requestContext context.Context
 	tlsState       *tls.ConnectionState
@@ -144,6 +146,7 @@ func (c *connection) handleEvent(ready event) {
 
 func (c *connection) readInput() {
 	data, err := c.socket.receive(c.loop.rawBuffer)
+	c.loop.hasUnreadInput = c.loop.hasUnreadInput || len(data) == readBytes
 	if c.state == stateOpen {
 		if c.secured != nil && err == nil {
 			data, err = c.decrypt(data)

@@ -3,6 +3,7 @@ package callserver
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"fmt"
 	"io"
@@ -119,6 +120,7 @@ func (c testClient) post(path string, body io.Reader) (testResponse, error) {
 //	/hold     sends the receiver to held after the body
 //	/deadline is /hold with a deadline
 //	/large    answers with largeBody
+//	/excess   answers with IsExcess
 //	/panic    panics
 //	any other echoes the body from another goroutine
 type testOwner struct {
@@ -146,11 +148,16 @@ func (o *testOwner) FinishBatch() {}
 
 func (o *testOwner) StartCall(call *Call) {
 	o.startCount.Add(1)
+	if call.GetHeader("authorization") != "" {
+		call.MarkAuthenticated()
+	}
 	switch call.Path {
 	case "/refuse":
 		call.Respond(Response{Status: http.StatusTooManyRequests, Body: []byte("refused")})
 	case "/handler":
 		call.ServeHTTP(o.handler)
+	case "/excess":
+		call.Respond(Response{Status: http.StatusOK, Body: fmt.Append(nil, call.IsExcess())})
 	case "/panic":
 		panic("planted")
 	default:
@@ -247,6 +254,13 @@ func (s *testServer) dial(t testing.TB) *rawConnection {
 	t.Cleanup(func() { _ = socket.Close() })
 	requireNoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
 	return &rawConnection{Conn: socket, t: t, reader: bufio.NewReader(socket)}
+}
+
+// newFrameWriter returns a rawConnection that can only write frames.
+func newFrameWriter(output io.Writer) *rawConnection {
+	c := &rawConnection{framer: http2.NewFramer(output, nil)}
+	c.encoder = hpack.NewEncoder(&c.encoded)
+	return c
 }
 
 func (s *testServer) dialHTTP2(t testing.TB, settings ...http2.Setting) *rawConnection {
@@ -354,4 +368,12 @@ func waitUntil(t testing.TB, description string, condition func() bool) {
 			t.Fatalf("timeout while waiting until %s", description)
 		}
 	}
+}
+
+// withOtherTimeoutsLong keeps the default timeouts from ending what a test expects its own to end.
+func withOtherTimeoutsLong(o Options) Options {
+	for _, timeout := range []*time.Duration{&o.HeaderTimeout, &o.BodyTimeout, &o.SendTimeout, &o.PingTimeout, &o.IdleTimeout} {
+		*timeout = cmp.Or(*timeout, time.Hour)
+	}
+	return o
 }

@@ -24,8 +24,8 @@ const (
 	maxSettingsPerSweep = 100
 	// maxDecodedBytesPerBatch bounds the headers that one connection decodes in a batch. HPACK expands a byte to as much as 4 KiB.
 	maxDecodedBytesPerBatch = 512 << 10
-	// goAwayTimeout is how long a draining connection accepts calls if the peer does not answer the ping.
-	goAwayTimeout = time.Second
+	// A draining connection whose peer does not answer the ping accepts calls for HeaderTimeout / goAwayDivisor.
+	goAwayDivisor = 10
 )
 
 var drainPing = [8]byte{'d', 'r', 'a', 'i', 'n'}
@@ -349,13 +349,11 @@ func (p *http2Protocol) removeStream(call *Call, cause error) {
 	}
 }
 
-// uncountCall follows the end of both the stream and the owner's use of call.
-func (p *http2Protocol) uncountCall(call *Call) {
-	p.callCount--
-	p.headerBytes -= call.stream.headerBytes
-}
-
 func (p *http2Protocol) detachCalls(cause error) {
+	if p.block.call != nil {
+		p.block.call.recycle()
+		p.block = headerBlock{}
+	}
 	for _, call := range p.streams {
 		p.removeStream(call, cause)
 	}
@@ -399,7 +397,7 @@ func (p *http2Protocol) checkTimeouts() {
 	case p.state < http2Serving && c.hasExpired(c.stateTime, options.HeaderTimeout),
 		c.hasExpired(p.block.startTime, options.HeaderTimeout), c.hasExpired(p.pingTime, options.PingTimeout/2):
 		c.close()
-	case p.state == http2Announced && c.hasExpired(p.goAwayTime, goAwayTimeout):
+	case p.state == http2Announced && c.hasExpired(p.goAwayTime, options.HeaderTimeout/goAwayDivisor):
 		p.sendFinalGoAway()
 	case len(p.streams) == 0 && c.hasExpired(p.idleTime, options.IdleTimeout):
 		p.drain()

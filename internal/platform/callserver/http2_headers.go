@@ -17,6 +17,9 @@ const (
 	maxHeaderBlockBytes = 2 * maxHeaderBytes
 	// maxOpenHeaderBytes limits the headers of all calls on a connection: 2 KiB for each of 16,384.
 	maxOpenHeaderBytes = 32 << 20
+	// maxAnonymousBytes limits the calls of all unauthenticated connections on a loop. Each connection can
+	// always have minAnonymousCalls. A call counts as its headers and anonymousCallBytes, for the goroutine of an http.Handler.
+	maxAnonymousBytes, anonymousCallBytes, minAnonymousCalls = 32 << 20, 16 << 10, 4
 )
 
 // headerBlock is the state of the HEADERS and CONTINUATION frames that are being decoded.
@@ -151,12 +154,13 @@ func (p *http2Protocol) handleTrailer(block *headerBlock) error {
 
 // checkRequest returns the stream error of a new request, or http2.ErrCodeNo.
 func (p *http2Protocol) checkRequest(block *headerBlock) http2.ErrCode {
-	call := block.call
+	call, l := block.call, p.connection.loop
 	isComplete := block.pseudoHeaders&hasScheme != 0 && httpguts.ValidHeaderFieldName(call.Method) && (strings.HasPrefix(call.Path, "/") || call.Path == "*")
 	switch {
 	case block.isMalformed, !isComplete && block.fieldBytes <= maxHeaderBytes, block.endsStream && call.ContentLength > 0:
 		return http2.ErrCodeProtocol
-	case p.state == http2Draining, p.callCount >= p.connection.loop.options.MaxStreams, p.headerBytes > maxOpenHeaderBytes:
+	case p.state == http2Draining, p.callCount >= l.options.MaxStreams, p.headerBytes > maxOpenHeaderBytes,
+		l.anonymousBytes > maxAnonymousBytes && p.callCount >= minAnonymousCalls && !p.connection.slot.IsAuthenticated():
 		return http2.ErrCodeRefusedStream
 	}
 	return http2.ErrCodeNo
@@ -170,8 +174,6 @@ func (p *http2Protocol) startStream(block *headerBlock) error {
 	}
 	call.stream = http2Stream{id: block.streamID, headerBytes: block.fieldBytes, sendWindow: p.initialSendWindow}
 	p.streams[block.streamID], p.lastServedID = call, block.streamID
-	p.callCount++
-	p.headerBytes += block.fieldBytes
 	if block.endsStream {
 		call.ContentLength = 0
 	}
@@ -180,8 +182,26 @@ func (p *http2Protocol) startStream(block *headerBlock) error {
 	} else {
 		call.start()
 	}
+	p.countCall(call)
 	if block.endsStream {
 		return p.endRequest(call)
 	}
 	return nil
+}
+
+// countCall follows StartCall, which may have authenticated the connection.
+func (p *http2Protocol) countCall(call *Call) {
+	p.callCount++
+	p.headerBytes += call.stream.headerBytes
+	if !p.connection.slot.IsAuthenticated() {
+		call.stream.anonymousBytes = call.stream.headerBytes + anonymousCallBytes
+		p.connection.loop.anonymousBytes += call.stream.anonymousBytes
+	}
+}
+
+// uncountCall follows the end of both the stream and the owner's use of call.
+func (p *http2Protocol) uncountCall(call *Call) {
+	p.callCount--
+	p.headerBytes -= call.stream.headerBytes
+	p.connection.loop.anonymousBytes -= call.stream.anonymousBytes
 }

@@ -14,6 +14,8 @@ const (
 	readBytes = 64 << 10
 )
 
+var processStartTime = time.Now()
+
 // Handler decides about the calls of one loop. Its methods run on that loop, and must not block.
 type Handler interface {
 	// StartCall gets a call whose headers are complete. It must call one of Respond, ReadBody and ServeHTTP.
@@ -40,13 +42,18 @@ type Loop struct {
 	// connections is indexed by file descriptor.
 	connections     []*connection
 	connectionCount int
-	isDraining      bool
+	// anonymousBytes is the sum that maxAnonymousBytes limits.
+	anonymousBytes int
+	isDraining     bool
 	// deferred are the connections that have input to process without an event of the poller, and dirty are those to flush.
 	deferred, dirty, spareConnections []*connection
 	releases                          []release
 	deadlines                         deadlineHeap
 	now, nextSweepTime                time.Time
-	date                              cachedDate
+	pacer                             pacer
+	// hasUnreadInput is set if the batch has left input in the kernel.
+	hasUnreadInput bool
+	date           cachedDate
 	// rawBuffer holds one read from a socket, and plainBuffer its decrypted form.
 	rawBuffer, plainBuffer []byte
 	http1Parser            http1Parser
@@ -128,8 +135,12 @@ func (l *Loop) stopIfDrained() bool {
 }
 
 func (l *Loop) waitForEvents() []event {
-	if len(l.deferred)+len(l.dirty) > 0 {
+	if len(l.deferred)+len(l.dirty) > 0 || l.hasUnreadInput {
 		return l.poller.poll()
+	}
+	if interval := l.pacer.interval; interval > 0 {
+		// All loops use the same instants, so that one wakeup of the runtime serves them.
+		return l.poller.pollAfter(time.Until(l.now.Add(interval - l.now.Sub(processStartTime)%interval)))
 	}
 	l.mutex.Lock()
 	isIdle := l.inbox.isEmpty()
@@ -142,6 +153,8 @@ func (l *Loop) waitForEvents() []event {
 }
 
 func (l *Loop) runBatch(events []event) {
+	l.hasUnreadInput = len(events) >= maxEvents
+	l.pacer.advanceWindow(l.now)
 	l.visitConnections(&l.deferred, (*connection).resumeInput)
 	// No descriptor is reused before the events are handled, since connections join only in tasks.
 	for _, event := range events {

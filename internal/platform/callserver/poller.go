@@ -1,5 +1,8 @@
 package callserver
 
+// maxEvents bounds a batch.
+const maxEvents = 512
+
 // interest is what a poller watches a socket for. It always reports a failed socket.
 type interest struct{ read, write bool }
 

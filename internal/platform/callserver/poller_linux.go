@@ -3,27 +3,29 @@
 package callserver
 
 import (
+	"cmp"
 	"os"
 	"sync/atomic"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
-
-// maxEvents bounds a batch.
-const maxEvents = 512
 
 // poller has the sockets in an epoll instance of its own. It waits in the runtime's poller, since a blocking system
 // call would keep a processor from the goroutines that the loop has just started.
 type poller struct {
 	descriptor int
-	// file registers descriptor with the runtime. Its read deadline ends a wait.
-	file      *os.File
-	waiter    syscall.RawConn
-	isWoken   atomic.Bool
-	rawEvents [maxEvents]unix.EpollEvent
-	events    []event
+	// gate is a second epoll instance, which the runtime watches. While isGateOpen is set, it watches the first. Otherwise no packet
+	// wakes a thread. Its read deadline ends a wait.
+	gate           *os.File
+	gateDescriptor int
+	isGateOpen     bool
+	waiter         syscall.RawConn
+	isWoken        atomic.Bool
+	rawEvents      [maxEvents]unix.EpollEvent
+	events         []event
 }
 
 func newPoller() (*poller, error) {
@@ -31,18 +33,39 @@ func newPoller() (*poller, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
 	}
-	_ = unix.SetNonblock(descriptor, true) // It fails only for an invalid descriptor.
-	p := &poller{descriptor: descriptor, file: os.NewFile(uintptr(descriptor), "epoll")}
-	p.waiter, _ = p.file.SyscallConn() // It fails only for a nil file.
-	// This fails if the runtime could not register the file.
-	if err := p.file.SetReadDeadline(time.Time{}); err != nil {
+	gateDescriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		_ = unix.Close(descriptor)
+		return nil, os.NewSyscallError("epoll_create1", err)
+	}
+	_ = unix.SetNonblock(gateDescriptor, true) // It fails only for an invalid descriptor.
+	p := &poller{descriptor: descriptor, gate: os.NewFile(uintptr(gateDescriptor), "epoll"), gateDescriptor: gateDescriptor}
+	p.waiter, _ = p.gate.SyscallConn() // It fails only for a nil file.
+	// Setting a deadline fails if the runtime could not register the file.
+	err = cmp.Or(p.gate.SetReadDeadline(time.Time{}), unix.EpollCtl(gateDescriptor, unix.EPOLL_CTL_ADD, descriptor, new(unix.EpollEvent)))
+	if err != nil {
 		p.close()
 		return nil, err
 	}
 	return p, nil
 }
 
-func (p *poller) close() { _ = p.file.Close() }
+func (p *poller) close() {
+	_ = p.gate.Close()
+	_ = unix.Close(p.descriptor)
+}
+
+func (p *poller) setGate(isOpen bool) {
+	if isOpen == p.isGateOpen {
+		return
+	}
+	p.isGateOpen = isOpen
+	var request unix.EpollEvent
+	if isOpen {
+		request.Events = unix.EPOLLIN
+	}
+	_ = unix.EpollCtl(p.gateDescriptor, unix.EPOLL_CTL_MOD, p.descriptor, &request) // It fails only for invalid arguments.
+}
 
 func (p *poller) add(descriptor int) error {
 	return unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(descriptor)})
@@ -65,9 +88,12 @@ func (p *poller) remove(descriptor int) {
 
 // poll returns the ready sockets at once. The result is valid until the next call.
 func (p *poller) poll() []event {
-	count, _ := unix.EpollWait(p.descriptor, p.rawEvents[:], 0) // After an interruption, the next call has the events.
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.descriptor), uintptr(unsafe.Pointer(&p.rawEvents)), maxEvents, 0, 0, 0)
 	p.events = p.events[:0]
-	for _, raw := range p.rawEvents[:max(count, 0)] {
+	if errno != 0 {
+		return nil // The next call has the events.
+	}
+	for _, raw := range p.rawEvents[:count] {
 		p.events = append(p.events, event{
 			descriptor: int(raw.Fd), interest: interest{read: raw.Events&unix.EPOLLIN != 0, write: raw.Events&unix.EPOLLOUT != 0},
 			isBroken: raw.Events&(unix.EPOLLERR|unix.EPOLLHUP) != 0,
@@ -76,10 +102,18 @@ func (p *poller) poll() []event {
 	return p.events
 }
 
+// pollAfter is poll after delay.
+func (p *poller) pollAfter(delay time.Duration) []event {
+	p.setGate(false)
+	time.Sleep(delay)
+	return p.poll()
+}
+
 // wait is poll, but returns no sooner than a socket is ready, wake is called or deadline passes.
 func (p *poller) wait(deadline time.Time) []event {
 	defer p.isWoken.Store(false)
-	_ = p.file.SetReadDeadline(deadline) // newPoller has checked it.
+	p.setGate(true)
+	_ = p.gate.SetReadDeadline(deadline) // newPoller has checked it.
 	if p.isWoken.Load() || p.waiter.Read(func(uintptr) bool { return len(p.poll()) > 0 }) != nil {
 		return p.poll()
 	}
@@ -89,5 +123,5 @@ func (p *poller) wait(deadline time.Time) []event {
 // wake ends the current or the next wait. Any goroutine may call it.
 func (p *poller) wake() {
 	p.isWoken.Store(true)
-	_ = p.file.SetReadDeadline(time.Unix(1, 0)) // It fails only after close.
+	_ = p.gate.SetReadDeadline(time.Unix(1, 0)) // It fails only after close.
 }

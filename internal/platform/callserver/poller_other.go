@@ -55,6 +55,12 @@ func (p *poller) remove(descriptor int) {
 // poll returns the ready sockets at once. The result is valid until the next call.
 func (p *poller) poll() []event { return p.wait(time.Time{}) }
 
+// pollAfter is poll after delay.
+func (p *poller) pollAfter(delay time.Duration) []event {
+	time.Sleep(delay)
+	return p.poll()
+}
+
 // wait is poll, but returns no sooner than a socket is ready, wake is called or deadline passes.
 func (p *poller) wait(deadline time.Time) []event {
 	p.events = p.events[:0]

@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"sync"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -101,8 +100,7 @@ func (s *socket) Write(data []byte) (int, error) {
 
 // receive returns what the kernel has, which may be nothing.
 func (s *socket) receive(buffer []byte) ([]byte, error) {
-	// Unlike those of the unix package, these calls tell the race detector that they follow the writes of a test's client.
-	count, err := syscall.Read(s.descriptor, buffer)
+	count, err := receiveBytes(s.descriptor, buffer)
 	if count == 0 && err == nil {
 		return nil, io.EOF
 	}
@@ -114,7 +112,7 @@ func (s *socket) send() (byteCount int, err error) {
 	if s.unsent.getSize() == 0 {
 		return 0, nil
 	}
-	count, err := syscall.Write(s.descriptor, s.unsent.getBytes())
+	count, err := sendBytes(s.descriptor, s.unsent.getBytes())
 	s.unsent.discard(max(count, 0))
 	return max(count, 0), ignoreTemporary(err)
 }

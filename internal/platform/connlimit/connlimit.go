@@ -171,6 +171,9 @@ func (s *Slot) MarkAuthenticated() {
 	}
 }
 
+// IsAuthenticated reports whether MarkAuthenticated has protected the connection.
+func (s *Slot) IsAuthenticated() bool { return s.isAuthenticated.Load() }
+
 // IsExcess reports whether the connection is unauthenticated while the authenticated ones are at their limit.
 func (s *Slot) IsExcess() bool {
 	if s.isAuthenticated.Load() {

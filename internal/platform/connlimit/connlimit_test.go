@@ -5,7 +5,9 @@ import (
 	"net"
 	"net/netip"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -106,5 +108,23 @@ func TestFloodClosesOnlyTheConnectionsOfItsOwnSource(t *testing.T) {
 		if caller.SetDeadline(time.Time{}) != nil {
 			t.Errorf("a flood from %s closed the connection of another source", floodFormat)
 		}
+	}
+}
+
+func TestSpareConnectionsAreAwaitedOnlyBriefly(t *testing.T) {
+	const connectionCount = 3000
+	for lifetime, isAnyClosed := range map[time.Duration]bool{5 * time.Millisecond: false, 900 * time.Millisecond: true, time.Hour: true} {
+		synctest.Test(t, func(t *testing.T) {
+			var closedCount atomic.Int64
+			limiter := NewLimiter(Options{GetLimit: func() int { return 10 }, GetAuthenticatedLimit: func() int { return 0 }})
+			startTime := time.Now()
+			for range connectionCount {
+				time.AfterFunc(lifetime, limiter.Add(nil, func() { closedCount.Add(1) }).Remove)
+				limiter.CloseExcess()
+			}
+			if elapsed := time.Since(startTime); (closedCount.Load() > 0) != isAnyClosed || elapsed > gracePeriod+connectionCount*waitPerConnection {
+				t.Errorf("with a lifetime of %s, accepting took %s and closed %d connections, expected any to be closed: %t", lifetime, elapsed, closedCount.Load(), isAnyClosed)
+			}
+		})
 	}
 }

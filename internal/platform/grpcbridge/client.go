@@ -1,3 +1,5 @@
+// Package grpcbridge makes small unary Connect calls on the transport of grpc-go, which needs half the CPU time of
+// net/http for them: see journal/one-rpc-stack.md.
 package grpcbridge
 
 import (
@@ -11,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/status"
 )
 
 // ClientConnection makes unary calls on one socket. Like http.ClientConn, it does not reconnect.
@@ -81,4 +84,31 @@ func (c *ClientConnection) Invoke(ctx context.Context, procedure string, request
 		return convertFromStatus(ctx, err)
 	}
 	return decodeMessage(ctx, c.codec, data, response)
+}
+
+// rawCodec passes a *mem.BufferSlice through, so that the Connect codec runs with the call's context.
+type rawCodec struct{}
+
+func (rawCodec) Name() string { return connect.CodecNameProto }
+
+func (rawCodec) Marshal(source any) (mem.BufferSlice, error) { return *source.(*mem.BufferSlice), nil }
+
+func (rawCodec) Unmarshal(data mem.BufferSlice, destination any) error {
+	*destination.(*mem.BufferSlice) = mem.BufferSlice{mem.SliceBuffer(data.Materialize())}
+	return nil
+}
+
+func decodeMessage(ctx context.Context, codec connect.Codec, data mem.BufferSlice, message any) error {
+	if err := codec.UnmarshalRead(ctx, bytes.NewBuffer(data[0].ReadOnlyData()), message); err != nil {
+		return connect.Errorf(connect.CodeInvalidArgument, "unmarshal message: %v", err).WithCause(err)
+	}
+	return nil
+}
+
+// convertFromStatus returns any other error unchanged.
+func convertFromStatus(ctx context.Context, err error) error {
+	if outcome, isStatus := status.FromError(err); err != nil && isStatus {
+		return connect.NewError(connect.Code(outcome.Code()), outcome.Message()).WithCause(ctx.Err()).WithRemote()
+	}
+	return err
 }
