@@ -146,6 +146,7 @@ func (c *connection) handleEvent(ready event) {
 
 func (c *connection) readInput() {
 	data, err := c.socket.receive(c.loop.rawBuffer)
+	c.loop.batchBytes += len(data)
 	c.loop.hasUnreadInput = c.loop.hasUnreadInput || len(data) == readBytes
 	if c.state == stateOpen {
 		if c.secured != nil && err == nil {

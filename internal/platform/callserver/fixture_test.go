@@ -281,7 +281,7 @@ func (c *rawConnection) writeText(text string) {
 
 func (c *rawConnection) readHTTP1Response() testResponse {
 	c.t.Helper()
-	response, err := http.ReadResponse(c.reader, nil) //nolint:bodyclose // readResponse closes it.
+	response, err := http.ReadResponse(c.reader, nil)
 	requireNoError(c.t, err)
 	result, err := readResponse(response)
 	requireNoError(c.t, err)

@@ -13,7 +13,15 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/connlimit"
 )
 
-func measureLiveBytes() int64 {
+// measureLiveBytes holds the server's one loop, since what that allocates during a collection would count as live.
+func (s *testServer) measureLiveBytes() int64 {
+	held := make(chan struct{})
+	s.loops[0].Post(func() {
+		held <- struct{}{}
+		<-held
+	})
+	<-held
+	defer close(held)
 	var statistics runtime.MemStats
 	runtime.GC()
 	runtime.GC() // It empties the pools.
@@ -23,7 +31,8 @@ func measureLiveBytes() int64 {
 
 // Each flood sends floodBytes and reads nothing, unless the server closes the connection or stops reading.
 func TestFloodTakesBoundedMemoryAndKeepsNoCallerOut(t *testing.T) {
-	const floodBytes, smallBytes = 16 << 20, 2 << 20
+	// smallBytes covers the calls of one batch.
+	const floodBytes, smallBytes = 16 << 20, 4 << 20
 	largeValue := strings.Repeat("x", 4000)
 	var repeatedFields []string
 	for range 100 {
@@ -65,7 +74,8 @@ func TestFloodTakesBoundedMemoryAndKeepsNoCallerOut(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			owner := newTestOwner()
 			owner.handler = comparedHandlers["/large"]
-			server, initialBytes := owner.start(t, withOtherTimeoutsLong(Options{LoopCount: 1})), measureLiveBytes()
+			server := owner.start(t, withOtherTimeoutsLong(Options{LoopCount: 1}))
+			initialBytes := server.measureLiveBytes()
 			c, frames := server.dialHTTP2(t, zeroWindow), new(bytes.Buffer)
 			c.framer = http2.NewFramer(frames, nil)
 			for streamID, sentBytes, err := uint32(1), 0, error(nil); sentBytes < floodBytes && err == nil; sentBytes += readBytes {
@@ -78,7 +88,7 @@ func TestFloodTakesBoundedMemoryAndKeepsNoCallerOut(t *testing.T) {
 			response, err := server.newClient(t, variant{isHTTP2: true}).post("/echo", strings.NewReader("served"))
 			requireNoError(t, err)
 			requireEqual(t, "the other caller's response", response.body, "served")
-			if usedBytes := measureLiveBytes() - initialBytes; usedBytes > test.maxBytes {
+			if usedBytes := server.measureLiveBytes() - initialBytes; usedBytes > test.maxBytes {
 				t.Errorf("the flood holds %d bytes, expected at most %d", usedBytes, test.maxBytes)
 			}
 			_ = c.Close()
@@ -104,13 +114,14 @@ func (s *testServer) requireEmpty(t testing.TB) {
 
 func TestUnreadPipelineTakesBoundedMemory(t *testing.T) {
 	for _, request := range []string{"GET /refuse HTTP/1.1\r\n\r\n", "GET /hold HTTP/1.1\r\n\r\n", "POST /handler HTTP/1.1\r\nContent-Length: 999999999\r\n\r\n"} {
-		server, initialBytes := newTestOwner().start(t, Options{LoopCount: 1}), measureLiveBytes()
+		server := newTestOwner().start(t, Options{LoopCount: 1})
+		initialBytes := server.measureLiveBytes()
 		c, requests := server.dial(t), bytes.Repeat([]byte(request), 1000)
 		for sentBytes, err := 0, error(nil); sentBytes < 64<<20 && err == nil; sentBytes += len(requests) {
 			_ = c.SetWriteDeadline(time.Now().Add(shortTimeout))
 			_, err = c.Write(requests)
 		}
-		if usedBytes := measureLiveBytes() - initialBytes; usedBytes > 2<<20 {
+		if usedBytes := server.measureLiveBytes() - initialBytes; usedBytes > 2<<20 {
 			t.Errorf("the requests %q hold %d bytes, expected at most 2 MiB", request, usedBytes)
 		}
 	}

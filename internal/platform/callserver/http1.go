@@ -98,7 +98,8 @@ func (p *http1Protocol) refuseRequest(status int, message string) {
 }
 
 func (p *http1Protocol) readBody(input []byte) (count int) {
-	call, hasEnded := p.call, false
+	call := p.call
+	var hasEnded bool
 	if p.chunks != nil {
 		var err error
 		count, hasEnded, err = p.chunks.decode(input)

@@ -12,6 +12,8 @@ const (
 	maxSweepInterval = 500 * time.Millisecond
 	// readBytes is the most that one connection reads in one batch.
 	readBytes = 64 << 10
+	// maxBatchBytes is the input after which a batch ends, so that responses do not wait for all sockets of an overloaded loop.
+	maxBatchBytes = 64 << 10
 )
 
 var processStartTime = time.Now()
@@ -51,7 +53,8 @@ type Loop struct {
 	deadlines                         deadlineHeap
 	now, nextSweepTime                time.Time
 	pacer                             pacer
-	// hasUnreadInput is set if the batch has left input in the kernel.
+	batchBytes                        int
+	// hasUnreadInput is set if the last poll has left input in the kernel.
 	hasUnreadInput bool
 	date           cachedDate
 	// rawBuffer holds one read from a socket, and plainBuffer its decrypted form.
@@ -84,7 +87,7 @@ func newLoop(options *Options) (*Loop, error) {
 	return l, nil
 }
 
-// Now returns the time at which the current batch began. Only the loop's goroutine may call it.
+// Now returns the time at which the loop last polled its sockets. Only the loop's goroutine may call it.
 func (l *Loop) Now() time.Time { return l.now }
 
 // Post runs task on the loop, unless the server has stopped. Any goroutine may call it.
@@ -120,12 +123,12 @@ func (l *Loop) run() {
 	for !l.stopIfDrained() {
 		events := l.waitForEvents()
 		l.now = time.Now()
-		l.runBatch(events)
+		l.handleEvents(events)
 	}
 }
 
 func (l *Loop) stopIfDrained() bool {
-	if !l.isDraining || l.connectionCount > 0 {
+	if !l.isDraining || l.connectionCount+len(l.releases) > 0 {
 		return false
 	}
 	l.mutex.Lock()
@@ -135,7 +138,7 @@ func (l *Loop) stopIfDrained() bool {
 }
 
 func (l *Loop) waitForEvents() []event {
-	if len(l.deferred)+len(l.dirty) > 0 || l.hasUnreadInput {
+	if len(l.deferred)+len(l.dirty)+len(l.releases) > 0 || l.hasUnreadInput {
 		return l.poller.poll()
 	}
 	if interval := l.pacer.interval; interval > 0 {
@@ -152,21 +155,34 @@ func (l *Loop) waitForEvents() []event {
 	return l.poller.wait(l.deadlines.limitTime(l.nextSweepTime))
 }
 
-func (l *Loop) runBatch(events []event) {
+// handleEvents runs one batch, or several if the sockets have much input.
+func (l *Loop) handleEvents(events []event) {
 	l.hasUnreadInput = len(events) >= maxEvents
 	l.pacer.advanceWindow(l.now)
+	// A batch can close a socket and give its descriptor to another connection.
+	for index := range events {
+		events[index].connection = l.connections[events[index].descriptor]
+	}
 	l.visitConnections(&l.deferred, (*connection).resumeInput)
-	// No descriptor is reused before the events are handled, since connections join only in tasks.
 	for _, event := range events {
-		if c := l.connections[event.descriptor]; c != nil {
-			c.handleEvent(event)
+		if l.batchBytes >= maxBatchBytes {
+			l.finishBatch()
+		}
+		if event.connection.state != stateClosed {
+			event.connection.handleEvent(event)
 		}
 	}
-	l.processInbox()
-	l.deadlines.expireCalls(l.now)
+	clear(events)
+	l.finishBatch()
 	if !l.now.Before(l.nextSweepTime) {
 		l.sweepConnections()
 	}
+}
+
+func (l *Loop) finishBatch() {
+	l.batchBytes = 0
+	l.processInbox()
+	l.deadlines.expireCalls(l.now)
 	l.runCallback(nil, l.handler.FinishBatch)
 	l.processAnswers()
 	l.visitConnections(&l.dirty, (*connection).flush)

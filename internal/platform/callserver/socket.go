@@ -67,7 +67,7 @@ type socket struct {
 
 // detach takes the socket from the runtime's poller, which would wake a thread for each packet.
 func (s *socket) detach() error {
-	defer s.Conn.Close()
+	defer s.Close()
 	raw, err := s.Conn.(*net.TCPConn).SyscallConn()
 	if err != nil {
 		return err
