@@ -61,7 +61,7 @@ func TestFinalReceiptDoesNotWaitForAKeyThatNeedsTheOrderers(t *testing.T) {
 	}
 }
 
-func TestLookupDoesNotWaitForAColdKeyOfAnotherCall(t *testing.T) {
+func TestColdKeyFailsNoOtherCallOfItsRequest(t *testing.T) {
 	t.Parallel()
 	s := startScenario(t, func(p *parameters) { p.hasLocation, p.localRetention = true, time.Second })
 	newTransfer := func() block.Operation {
@@ -118,8 +118,11 @@ func TestReadRoundsGoToAMajorityAndSurviveItsPause(t *testing.T) {
 	if len(rounds) > 600 || requestCount > 4*len(rounds) {
 		t.Fatalf("10,000 calls took %d rounds with %d requests, expected at most 600 with fewer than 4 each", len(rounds), requestCount)
 	}
-	for len(rounds[newestRound]) != 3 {
-		readFor(time.Millisecond)
+	// The first round that asks only a majority comes soon after a tick, so the next tick finds every round stuck.
+	for _, recipientCount := range []int{5, 3} {
+		for len(rounds[newestRound]) != recipientCount {
+			readFor(100 * time.Microsecond)
+		}
 	}
 	for _, m := range s.orderers {
 		if slices.Contains(rounds[newestRound], m.name) && m.name != target.node.Ordering().Health().Leader {

@@ -143,7 +143,7 @@ type ShardKey = reads.ShardKey
 func (l *Ledger) ReadOperations(ctx context.Context, height block.Height, keys []ShardKey) ([]*block.Operation, error) {
 	var readErr error
 	operations, err := rpc.AwaitValue(ctx, func(done func([]*block.Operation)) {
-		l.Reader.ReadOperations(keys, reads.Height{Minimum: height, IsExact: true}, l.Reader.IsCold(1), NewReadOptions(ctx, MaxReadTimeout),
+		l.Reader.ReadOperations(keys, height, NewReadOptions(ctx, MaxReadTimeout),
 			func(operations []*block.Operation, err error) {
 				readErr = err
 				done(operations)

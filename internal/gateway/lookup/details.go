@@ -10,7 +10,9 @@ import (
 	"github.com/pollard-pay/pollard/internal/gateway/backend"
 	"github.com/pollard-pay/pollard/internal/gateway/convert"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/query"
 	"github.com/pollard-pay/pollard/internal/shard/reads"
 )
@@ -25,27 +27,24 @@ const (
 // detailsRead sets Transfer, Caller and RefundedAmount in the ordered receipts of a call, as far as it can read them.
 type detailsRead struct {
 	*transfersCall
-	ordered   []*pollardv1.Receipt
-	deadline  time.Time
-	mayBeCold bool
+	ordered  []*pollardv1.Receipt
+	keys     reads.OrderedKeys
+	deadline time.Time
 }
 
-func (c *transfersCall) readDetails() {
+func (c *transfersCall) readDetails(answers []receipt.Receipt) {
 	d := &detailsRead{transfersCall: c, deadline: time.Now().Add(detailsTimeout)}
-	var keys []reads.ShardKey
-	var height reads.Height
 	for position, key := range c.batch.Keys {
-		if answer := c.response.Receipts[c.batch.Indexes[position]]; answer.GetHeight() != 0 {
-			d.ordered, height.Minimum = append(d.ordered, answer), max(height.Minimum, block.Height(answer.GetHeight()))
-			d.mayBeCold = d.mayBeCold || c.ledger.Reader.IsCold(block.Height(answer.GetHeight()))
-			keys = append(keys, reads.ShardKey{Key: key, Shard: key.From.Shard(c.ledger.ShardCount)})
+		if answers[position].Height != 0 {
+			d.ordered = append(d.ordered, c.response.Receipts[c.batch.Indexes[position]])
+			d.keys.AddKey(key, &answers[position])
 		}
 	}
-	if len(keys) == 0 {
+	if len(d.ordered) == 0 {
 		c.finish()
 		return
 	}
-	c.ledger.Reader.ReadOperations(keys, height, d.mayBeCold, d.getOptions(), func(operations []*block.Operation, _ error) { // A failed read leaves nil.
+	c.ledger.Reader.ReadOrderedOperations(&d.keys, d.getOptions(), func(operations []*block.Operation) {
 		if len(operations) > maxLoopElements {
 			go d.handleOperations(operations)
 		} else {
@@ -65,7 +64,7 @@ func (d *detailsRead) handleOperations(operations []*block.Operation) {
 		return
 	}
 	var builder convert.ReceiptBuilder
-	ordered, names := d.ordered, convert.CallerNames(chain.ListCallerNames(d.ledger.GetConfig()))
+	ordered, names := d.ordered, d.getCallerNames()
 	for index, operation := range operations {
 		if operation == nil {
 			continue
@@ -83,6 +82,21 @@ func (d *detailsRead) handleOperations(operations []*block.Operation) {
 		}
 	}
 	d.readRefundedAmounts(operations)
+}
+
+// callerNames has the names of the callers in config.
+type callerNames struct {
+	config *wire.Config
+	names  convert.CallerNames
+}
+
+func (s *Service) getCallerNames() convert.CallerNames {
+	config, cached := s.ledger.GetConfig(), s.callerNames.Load()
+	if cached == nil || cached.config != config {
+		cached = &callerNames{config: config, names: chain.ListCallerNames(config)}
+		s.callerNames.Store(cached)
+	}
+	return cached.names
 }
 
 // reserveDetails returns the prefix of operations whose details fit the token's share of memory. It fails only if none
@@ -110,7 +124,7 @@ func (d *detailsRead) readRefundedAmounts(operations []*block.Operation) {
 		d.finish()
 		return
 	}
-	d.ledger.Reader.ReadRefunds(payments, d.mayBeCold, d.getOptions(), func(amounts []*uint64, height block.Height) {
+	d.ledger.Reader.ReadRefunds(payments, &d.keys, d.getOptions(), func(amounts []*uint64, height block.Height) {
 		for position, amount := range amounts {
 			if answer := d.ordered[indexes[position]]; amount != nil {
 				answer.RefundedAmount = new(answer.GetRefundedAmount() + *amount)

@@ -2,6 +2,8 @@
 package lookup
 
 import (
+	"sync/atomic"
+
 	"github.com/pollard-pay/pollard/internal/gateway/backend"
 	"github.com/pollard-pay/pollard/internal/gateway/references"
 )
@@ -11,8 +13,9 @@ const maxLoopElements = 256
 
 // Service implements the point reads of pollard.v1.LedgerService.
 type Service struct {
-	ledger     *backend.Ledger
-	references *references.Directory
+	ledger      *backend.Ledger
+	references  *references.Directory
+	callerNames atomic.Pointer[callerNames]
 }
 
 // NewService returns the service of one node.

@@ -17,7 +17,7 @@ import (
 
 // transfersCall is a call of GetTransfers in progress. Each step starts the next.
 type transfersCall struct {
-	ledger       *backend.Ledger
+	*Service
 	ctx          context.Context
 	isStatusOnly bool
 	done         func(*pollardv1.GetTransfersResponse, error)
@@ -35,7 +35,7 @@ func (s *Service) StartGetTransfers(ctx context.Context, request *pollardv1.GetT
 		done(nil, err)
 		return
 	}
-	c := &transfersCall{ledger: s.ledger, ctx: ctx, isStatusOnly: request.GetStatusOnly(), done: done}
+	c := &transfersCall{Service: s, ctx: ctx, isStatusOnly: request.GetStatusOnly(), done: done}
 	c.batch, _ = convert.ParseBatch(s.ledger.ShardCount, keys, newKeyParser(auth.GetCaller(ctx)), len(keys), nil)
 	lookups := make([]receipt.Lookup, len(c.batch.Keys))
 	for position, index := range c.batch.Indexes {
@@ -58,7 +58,7 @@ func (c *transfersCall) handleAnswers(answers []receipt.Receipt) {
 	if c.isStatusOnly {
 		c.finish()
 	} else {
-		c.readDetails()
+		c.readDetails(answers)
 	}
 }
 

@@ -13,8 +13,13 @@ import (
 	"github.com/pollard-pay/pollard/internal/shard/store"
 )
 
-// maxCheapWork limits the accounts and inbox credits that a query visits on the shard's loop.
-const maxCheapWork = 8192
+const (
+	// maxCheapWork limits the accounts that a query visits on the shard's loop.
+	maxCheapWork = 8192
+	// maxCheapCredits limits the inbox of such a query, whose IncomingIndex may have to add all of it. A shard whose blocks
+	// are full of credits has up to three blocks of them there.
+	maxCheapCredits = 4 * block.MaxWeight
+)
 
 // View is an immutable description of a replica that has applied the chain up to Height. The store
 // may have advanced since.
@@ -95,11 +100,11 @@ func IsCheap(view View, height block.Height, request *wire.ShardQuery) bool {
 	if request.GetAccounts() == nil {
 		return false
 	}
-	work := len(request.GetAccounts().GetIndexes())
-	for index := 0; index < len(view.Inbox) && work <= maxCheapWork; index++ {
-		work += len(view.Inbox[index].Credits)
+	creditCount := 0
+	for index := 0; index < len(view.Inbox) && creditCount <= maxCheapCredits; index++ {
+		creditCount += len(view.Inbox[index].Credits)
 	}
-	return work <= maxCheapWork && view.isAtStoreTip(height)
+	return len(request.GetAccounts().GetIndexes()) <= maxCheapWork && creditCount <= maxCheapCredits && view.isAtStoreTip(height)
 }
 
 func (v *View) isAtStoreTip(height block.Height) bool {

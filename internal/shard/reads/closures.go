@@ -141,7 +141,7 @@ func (r *Reader) waitForLease(height block.Height, options query.Options, covers
 	})
 	// A shared request may time out before the lease ends.
 	probe.isExclusive = true
-	r.queueCall(probe, min(options.Timeout, end.Sub(now)+lookupMargin))
+	r.paced.addCall(probe, min(options.Timeout, end.Sub(now)+lookupMargin))
 }
 
 // HideUnconfirmedClosures makes each of answers unknown that is the final receipt of a closure, unless that is confirmed
@@ -159,9 +159,7 @@ func (r *Reader) HideUnconfirmedClosures(keys []block.Key, answers []receipt.Rec
 // closureCandidates are final receipts that may be those of unconfirmed closures.
 type closureCandidates struct {
 	answers []*receipt.Receipt
-	keys    []ShardKey
-	// lowest and highest bound their heights.
-	lowest, highest block.Height
+	keys    OrderedKeys
 }
 
 // listClosureCandidates returns nil if there are none.
@@ -174,17 +172,17 @@ func (r *Reader) listClosureCandidates(getKey func(index int) block.Key, answers
 			continue
 		}
 		if c == nil {
-			c = &closureCandidates{lowest: answer.Height}
+			c = new(closureCandidates)
 		}
-		c.answers, c.keys = append(c.answers, answer), append(c.keys, ShardKey{key, key.From.Shard(r.shardCount)})
-		c.lowest, c.highest = min(c.lowest, answer.Height), max(c.highest, answer.Height)
+		c.answers = append(c.answers, answer)
+		c.keys.AddKey(key, answer)
 	}
 	return c
 }
 
 func (r *Reader) hideUnconfirmedClosures(candidates *closureCandidates, options query.Options, done func()) {
 	deadline := r.loop.Now().Add(min(options.Timeout, MaxTimeout))
-	r.ReadOperations(candidates.keys, Height{Minimum: candidates.highest}, r.IsCold(candidates.lowest), options, func(operations []*block.Operation, _ error) {
+	r.ReadOrderedOperations(&candidates.keys, options, func(operations []*block.Operation) {
 		var closures []*receipt.Receipt
 		var height block.Height
 		for index, operation := range operations {

@@ -36,12 +36,12 @@ func (r *Reader) createMergers() {
 
 // ReadHeight gives a height that includes everything that was ordered before the call.
 func (r *Reader) ReadHeight(options query.Options, done func(block.Height, error)) {
-	r.queueCall(r.accounts.newCall(nil, Height{IsCurrent: true}, options, func(c *accountsCall) { done(c.height, c.err) }), min(options.Timeout, MaxTimeout))
+	r.paced.addCall(r.accounts.newCall(nil, Height{IsCurrent: true}, options, func(c *accountsCall) { done(c.height, c.err) }), min(options.Timeout, MaxTimeout))
 }
 
 // ReadAccounts gives the state of each of ids at one height. It shows a closure only once that is confirmed.
 func (r *Reader) ReadAccounts(ids []block.AccountID, height Height, options query.Options, done func([]query.AccountResult, block.Height, error)) {
-	r.queueCall(r.accounts.newCall(ids, height, options, func(c *accountsCall) {
+	r.paced.addCall(r.accounts.newCall(ids, height, options, func(c *accountsCall) {
 		var closed []block.AccountID
 		for index := range c.outputs {
 			if c.outputs[index].Closed {
@@ -93,7 +93,7 @@ func queryShard[In, Out any](request *shardRequest[In, Out], shardQuery *wire.Sh
 // LookUpReceipts gives the receipt of each of lookups. It is unknown if no replica answers in time, or if it is the final
 // receipt of a closure that is not confirmed in time.
 func (r *Reader) LookUpReceipts(lookups []receipt.Lookup, options query.Options, done func([]receipt.Receipt)) {
-	r.queueCall(r.lookups.newCall(lookups, Height{IsExact: true}, options, func(c *lookupCall) {
+	r.paced.addCall(r.lookups.newCall(lookups, Height{IsExact: true}, options, func(c *lookupCall) {
 		if candidates := r.listClosureCandidates(func(index int) block.Key { return c.inputs[index].Key }, c.outputs); candidates == nil {
 			done(c.outputs)
 		} else {
@@ -123,15 +123,39 @@ func (r *Reader) fetchReceipts(request *shardRequest[receipt.Lookup, receipt.Rec
 }
 
 // ReadOperations gives the operation with each of keys that is ordered at height, or else nil. With an error, the result
-// still has the operations of the shards that answered. mayBeCold says that the history location may have to supply one.
-func (r *Reader) ReadOperations(keys []ShardKey, height Height, mayBeCold bool, options query.Options, done func([]*block.Operation, error)) {
-	queued := r.operations.newCall(keys, height, options, func(c *operationsCall) { done(c.outputs, c.err) })
-	queued.isExclusive = queued.isExclusive || mayBeCold
-	r.queueCall(queued, min(options.Timeout, MaxTimeout))
+// still has the operations of the shards that answered.
+func (r *Reader) ReadOperations(keys []ShardKey, height block.Height, options query.Options, done func([]*block.Operation, error)) {
+	queued := r.operations.newCall(keys, Height{Minimum: height, IsExact: true}, options, func(c *operationsCall) { done(c.outputs, c.err) })
+	// Any block may have one of the operations.
+	queued.isExclusive = queued.isExclusive || r.isCold(1)
+	r.paced.addCall(queued, min(options.Timeout, MaxTimeout))
 }
 
-// IsCold reports whether the replicas may have left the block at height to the history location.
-func (r *Reader) IsCold(height block.Height) bool {
+// OrderedKeys lists operations whose receipts are ordered. Its zero value is empty.
+type OrderedKeys struct {
+	keys []ShardKey
+	// lowest and highest bound the operations' heights.
+	lowest, highest block.Height
+}
+
+// AddKey adds the operation with key, whose ordered receipt is answer.
+func (o *OrderedKeys) AddKey(key block.Key, answer *receipt.Receipt) {
+	if len(o.keys) == 0 {
+		o.lowest = answer.Height
+	}
+	o.keys, o.lowest, o.highest = append(o.keys, ShardKey{key, answer.Shard}), min(o.lowest, answer.Height), max(o.highest, answer.Height)
+}
+
+// ReadOrderedOperations gives each of the operations, or nil if its shard does not answer. It is meant for the callback of a
+// lookup, and does not wait for further calls.
+func (r *Reader) ReadOrderedOperations(ordered *OrderedKeys, options query.Options, done func([]*block.Operation)) {
+	queued := r.operations.newCall(ordered.keys, Height{Minimum: ordered.highest}, options, func(c *operationsCall) { done(c.outputs) })
+	queued.isExclusive = queued.isExclusive || r.isCold(ordered.lowest)
+	r.immediate.addCall(queued, min(options.Timeout, MaxTimeout))
+}
+
+// isCold reports whether the replicas may have left the block at height to the history location.
+func (r *Reader) isCold(height block.Height) bool {
 	return uint64(height) <= r.chain.View().Config.GetHistory().GetColdHeight()
 }
 
@@ -159,11 +183,11 @@ func (r *Reader) fetchOperations(request *shardRequest[ShardKey, *block.Operatio
 }
 
 // ReadRefunds gives, for each of payments, a sum that includes every refund that was final before the call, or nil if the
-// payee's shard or the ordering majority does not answer. The height includes those refunds. mayBeCold is as in ReadOperations.
-func (r *Reader) ReadRefunds(payments []block.Payment, mayBeCold bool, options query.Options, done func([]*uint64, block.Height)) {
+// payee's shard or the ordering majority does not answer. The height includes those refunds. ordered has the payments' operations.
+func (r *Reader) ReadRefunds(payments []block.Payment, ordered *OrderedKeys, options query.Options, done func([]*uint64, block.Height)) {
 	queued := r.refunds.newCall(payments, Height{IsCurrent: true}, options, func(c *refundsCall) { done(c.outputs, c.height) })
-	queued.isExclusive = queued.isExclusive || mayBeCold
-	r.queueCall(queued, min(options.Timeout, MaxTimeout))
+	queued.isExclusive = queued.isExclusive || r.isCold(ordered.lowest)
+	r.paced.addCall(queued, min(options.Timeout, MaxTimeout))
 }
 
 func (r *Reader) fetchRefunds(request *shardRequest[block.Payment, *uint64], options query.Options) {

@@ -12,14 +12,12 @@ package reads
 import (
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
-	"github.com/pollard-pay/pollard/internal/platform/pacer"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/query"
 )
@@ -67,13 +65,8 @@ type Reader struct {
 	chain      Chain
 	shardCount int
 
-	// mutex guards the next four fields.
-	mutex sync.Mutex
-	queue []call
-	// batchNumber is that of the batch that the queue will become.
-	batchNumber uint64
-	pacer       pacer.Pacer
-	schedule    schedule
+	// paced has the new calls. immediate has those that follow from a shard's answer, which has already gathered them.
+	paced, immediate callQueue
 
 	// The remaining fields belong to the loop.
 	accounts   merger[block.AccountID, query.AccountResult]
@@ -93,15 +86,6 @@ type step interface {
 	failCancelledCalls() bool
 }
 
-// schedule says what will start the next batch. It is unscheduled exactly if the queue is empty.
-type schedule uint8
-
-const (
-	unscheduled schedule = iota
-	timerScheduled
-	taskScheduled
-)
-
 // call is a read of any kind.
 type call interface {
 	getHeader() *callHeader
@@ -111,6 +95,7 @@ type call interface {
 }
 
 type callHeader struct {
+	queue    *callQueue
 	options  query.Options
 	deadline time.Time
 	selector Height
@@ -131,46 +116,12 @@ func (h *callHeader) getContextError() error {
 // New returns the reader of a node with shardCount shards.
 func New(loop eventloop.Loop, shards Shards, chain Chain, shardCount int) *Reader {
 	r := &Reader{loop: loop, shards: shards, chain: chain, shardCount: shardCount}
+	r.paced.reader, r.paced.maxInterval, r.immediate.reader = r, maxBatchInterval, r
 	r.createMergers()
 	return r
 }
 
-// queueCall sets the call's deadline to timeout from now.
-func (r *Reader) queueCall(queued call, timeout time.Duration) {
-	now := r.loop.Now()
-	queued.getHeader().deadline = now.Add(timeout)
-	r.mutex.Lock()
-	r.queue = append(r.queue, queued)
-	r.pacer.QueueCall()
-	previous, delay := r.schedule, r.pacer.GetDelay(now, maxBatchInterval)
-	next := max(previous, timerScheduled)
-	if delay == 0 || timeout <= delay {
-		next = taskScheduled
-	}
-	r.schedule = next
-	batchNumber := r.batchNumber
-	r.mutex.Unlock()
-	switch next {
-	case previous:
-	case taskScheduled:
-		r.loop.Post(func() { r.startBatch(batchNumber) })
-	default:
-		r.loop.AfterFunc(delay, func() { r.startBatch(batchNumber) })
-	}
-}
-
-// startBatch takes the queue, unless the batch with batchNumber has started.
-func (r *Reader) startBatch(batchNumber uint64) {
-	now := r.loop.Now()
-	r.mutex.Lock()
-	if batchNumber != r.batchNumber {
-		r.mutex.Unlock()
-		return
-	}
-	batch := r.queue
-	r.queue, r.schedule, r.batchNumber = make([]call, 0, len(batch)), unscheduled, batchNumber+1
-	r.pacer.StartBatch(now)
-	r.mutex.Unlock()
+func (r *Reader) startBatch(batch []call, now time.Time) {
 	waiting := &confirmation{reader: r}
 	ready := batch[:0]
 	for _, next := range batch {
@@ -211,9 +162,7 @@ func (r *Reader) startCalls(calls []call) {
 }
 
 func (r *Reader) finishCall(finished call) {
-	r.mutex.Lock()
-	r.pacer.FinishCall()
-	r.mutex.Unlock()
+	finished.getHeader().queue.finishCall()
 	finished.finish()
 }
 
