@@ -29,6 +29,7 @@ func init() {
 		newLeaderZoneCommand(flags),
 		newSetHistoryCommand(flags),
 		newSealCommand(flags),
+		newRecoverCommand(flags),
 	)
 	rootCommand.AddCommand(parent)
 }

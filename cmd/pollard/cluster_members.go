@@ -24,16 +24,7 @@ func loadRegistration(command *cobra.Command) (*pollardv1.RegisterProcessRequest
 	if err != nil {
 		return nil, err
 	}
-	enrollment, err := process.LoadEnrollment()
-	if err != nil {
-		return nil, err
-	}
-	return &pollardv1.RegisterProcessRequest{
-		Role: string(process.Role), Name: process.Name, Address: process.Advertise, Zone: process.Zone, ClusterId: process.ClusterID,
-		Endpoint: process.Endpoint, Shards: process.Shards, PublicKey: enrollment.GetPublicKey(),
-		EnrollmentId: enrollment.ID, SupersededEnrollmentIds: enrollment.SupersededIDs,
-		CertificateNotBefore: enrollment.CertificateNotBefore, KeyNotBefore: enrollment.ProverKey.NotBefore,
-	}, nil
+	return process.LoadRegistration()
 }
 
 func addProcess(command *cobra.Command, ledger *client.Client, _ []string) (string, error) {

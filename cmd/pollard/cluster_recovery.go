@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -21,4 +22,49 @@ func setDeadNodeTimeout(command *cobra.Command, ledger *client.Client, arguments
 		return "The replicas of a silent node stay there until you remove or replace it.", err
 	}
 	return fmt.Sprintf("The replicas of a node move to the others once it has been silent for %s.", timeout), err
+}
+
+func newRecoverCommand(flags *clientFlags) *cobra.Command {
+	var lost []string
+	command := newChangeCommand(flags, "recover --lost NAMES", "Resume without orderers and nodes that are lost for good, and retire them", 0,
+		func(command *cobra.Command, ledger *client.Client, _ []string) (string, error) {
+			return recoverCluster(command, ledger, strings.Fields(strings.Join(lost, " ")))
+		})
+	command.Long = `Declare orderers and nodes lost for good. Their certificates are revoked, and the cluster resumes without them.
+If the orderers have no leader, they continue the longest surviving log as a new generation. What only the lost
+processes have reported as final is then lost, so start one of them instead if you can.
+
+The command refuses if a named process answers, if another orderer or node does not, or if it would lose a block
+that a survivor or the history location knows to be final. If most orderers are lost, it waits for their replacements.
+It registers every replacement that runs.`
+	command.Flags().StringSliceVar(&lost, "lost", nil, "the `names` of the lost orderers and nodes, separated by commas")
+	cobra.CheckErr(command.MarkFlagRequired("lost"))
+	return command
+}
+
+func recoverCluster(command *cobra.Command, ledger *client.Client, lost []string) (string, error) {
+	var response *pollardv1.RecoverClusterResponse
+	if err := repeatStep(command, func() (_ string, err error) {
+		response, err = callAdmin(command, ledger, adminService.RecoverCluster, &pollardv1.RecoverClusterRequest{Lost: lost})
+		if missing := response.GetMissingReplacements(); len(missing) > 0 {
+			return fmt.Sprintf("waiting for replacements of %s: run 'pollard issue NAME --replace' for each, and start it on an empty data directory", strings.Join(missing, ", ")), err
+		}
+		return "", err
+	}); err != nil {
+		return "", err
+	}
+	for _, warning := range response.GetWarnings() {
+		fmt.Fprintln(command.ErrOrStderr(), warning)
+	}
+	lines := []string{fmt.Sprintf("The cluster runs generation %d, and has retired %s. Never start those again.", response.GetGeneration(), strings.Join(lost, ", "))}
+	for _, replacement := range response.GetReplacements() {
+		if _, err := callAdmin(command, ledger, adminService.RegisterProcess, replacement); err != nil {
+			return "", fmt.Errorf("the cluster has resumed, but the replacement of %s needs 'pollard cluster replace': %w", replacement.GetName(), err)
+		}
+		lines = append(lines, fmt.Sprintf("The replacement of %s at %s is registered.", replacement.GetName(), replacement.GetAddress()))
+	}
+	if shards := response.GetShardsWithoutMajority(); len(shards) > 0 {
+		lines = append(lines, fmt.Sprintf("Shards %v have lost their majority. They pay again once a surviving copy is on other nodes or on replacements.", shards))
+	}
+	return strings.Join(append(lines, "'pollard status' shows what is left to replace."), "\n"), nil
 }

@@ -46,9 +46,9 @@ func (g *Gateway) checkServing() error {
 	return nil
 }
 
-// checkServingMethod also admits GetStatus before the node has a view, since that says what the cluster waits for.
+// checkServingMethod also admits GetStatus and RecoverCluster before the node has a view: they say what the cluster waits for, and end that wait.
 func (g *Gateway) checkServingMethod(method string) error {
-	if err := g.checkServing(); method != "GetStatus" || !errors.Is(err, backend.ErrStarting) {
+	if err := g.checkServing(); method != "GetStatus" && method != "RecoverCluster" || !errors.Is(err, backend.ErrStarting) {
 		return err
 	}
 	return nil

@@ -82,7 +82,8 @@ func (g *Gateway) newPolicy(spec connect.Spec) *policy {
 	p := &policy{
 		access: access{auth.ScopeAdmin, admission.ClassAdmin}, procedure: spec.Procedure, method: method,
 		outlivesToken:      spec.Procedure == pollardv1connect.AdminServiceRevokeTokenProcedure,
-		needsCurrentConfig: service == pollardv1connect.AdminServiceName, isStream: spec.StreamType != connect.StreamTypeUnary,
+		needsCurrentConfig: service == pollardv1connect.AdminServiceName && spec.Procedure != pollardv1connect.AdminServiceRecoverClusterProcedure,
+		isStream:           spec.StreamType != connect.StreamTypeUnary,
 	}
 	p.mayChangeConfig = service == pollardv1connect.AdminServiceName ||
 		spec.Procedure == pollardv1connect.BackupServiceSetHistoryProcedure || spec.Procedure == pollardv1connect.BackupServiceSetArchiveProcedure

@@ -19,6 +19,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/state"
 	"github.com/pollard-pay/pollard/internal/ordering/client"
+	"github.com/pollard-pay/pollard/internal/ordering/forcedrecovery"
 	"github.com/pollard-pay/pollard/internal/platform/chunked"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore"
@@ -56,6 +57,7 @@ type Options struct {
 	CoreCount int
 	// ReadSuspendedTime, if set, returns the total time for which the machine has been suspended, or less.
 	ReadSuspendedTime func() time.Duration
+	RecoveryHost      forcedrecovery.Host
 }
 
 // Node hosts replicas and answers for every account. Its methods are safe for concurrent use and never
@@ -75,6 +77,7 @@ type Node struct {
 	location     *location.Reader
 	uploader     *uploader.Service
 	replacer     *deadnodes.Replacer
+	participant  *forcedrecovery.Participant
 	diskTrend    diskTrend
 	// hosts and routes have one element per shard.
 	hosts        []*host
@@ -131,7 +134,7 @@ func New(options Options) (*Node, error) {
 		Logger: options.Logger, ProbeChain: n.ordering.ReadIndex, IsChainElecting: n.ordering.IsElecting, GetStallTime: n.pool.GetStallTime,
 		OnChange: func(id block.ShardID) { n.hosts[id].postToReplica((*replica.Replica).HandlePeerChange) },
 	})
-	n.uploader, n.replacer = n.newUploader(), n.newReplacer()
+	n.uploader, n.replacer, n.participant = n.newUploader(), n.newReplacer(), n.newParticipant()
 	n.createRoutes()
 	n.monitorDisk()
 	n.ordering.Start()
@@ -152,7 +155,8 @@ func (n *Node) Dispatcher() *dispatcher.Dispatcher { return n.dispatcher }
 
 // HandleMessage is the node's wire.Handler.
 func (n *Node) HandleMessage(from wire.Peer, message proto.Message) bool {
-	if !n.admitMessage(from, message) {
+	// A forced recovery needs the nodes that have no view yet.
+	if n.participant.HandleMessage(from, message) || !n.admitMessage(from, message) {
 		return true
 	}
 	if from.Role != wire.RoleNode {

@@ -41,7 +41,7 @@ func runLossScenario(t *testing.T, script func(*simulation), overrides ...func(*
 // runOperatorTask returns once task has ended.
 func (s *simulation) runOperatorTask(name string, task func(operator)) {
 	s.startOperatorTask(name, task)
-	s.waitUntilResolved(func() string { return s.operatorTask })
+	s.waitForOperator()
 }
 
 func (s *simulation) setDeadNodeTimeout(timeout time.Duration) {

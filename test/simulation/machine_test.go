@@ -37,6 +37,9 @@ type machine struct {
 	isSlow    bool
 	location  locationFaults
 	slowdown  *slowdown
+	// enrollmentID is empty until the machine is replaced. retirements has the peers that its process refuses.
+	enrollmentID string
+	retirements  *wire.Retirements
 
 	// process is the newest one, which may have stopped. node, orderer or prover belongs to it.
 	process *simulator.Process
@@ -115,10 +118,10 @@ func (s *simulation) startOrderer(m *machine, endpoint *simulator.Endpoint) (err
 	loop := m.process.NewLoop("orderer")
 	m.orderer, err = orderer.New(orderer.Options{
 		Name: m.name, Loop: loop, Network: endpoint, FS: pebbleFS{m.disk.Mount(m.process), loop.Fail}, Directory: dataDirectory,
-		Genesis: s.genesis, Verifier: s.verifier, Logger: s.logger.With("process", m.name), Tuning: s.ordererTuning,
+		Genesis: s.genesis, Verifier: s.verifier, Logger: s.logger.With("process", m.name), Tuning: s.ordererTuning, RecoveryHost: m.buildRecoveryHost(),
 	})
 	if err == nil {
-		endpoint.Handler = m.orderer.HandleMessage
+		endpoint.Handler = s.refuseRetiredPeers(m, m.orderer.HandleMessage)
 		m.orderer.Start()
 	}
 	return err
@@ -130,11 +133,11 @@ func (s *simulation) startNode(m *machine, endpoint *simulator.Endpoint) (err er
 	m.node, err = node.New(node.Options{
 		OpenLocation: func(string) (objectstore.Store, error) { return objects, nil },
 		CoreCount:    drawElement(s.Scheduler, 4, 8), Name: m.name, Runtime: m.process, Network: endpoint, FS: m.disk.Mount(m.process), Directory: dataDirectory,
-		Genesis: s.genesis, Logger: s.logger.With("process", m.name), Tuning: s.shardTuning,
+		Genesis: s.genesis, Logger: s.logger.With("process", m.name), Tuning: s.shardTuning, RecoveryHost: m.buildRecoveryHost(),
 		LoadGenesis: func(id block.ShardID) (*state.State, error) { return s.newGenesisState(id), nil },
 	})
 	if err == nil {
-		endpoint.Handler = m.node.HandleMessage
+		endpoint.Handler = s.refuseRetiredPeers(m, m.node.HandleMessage)
 		m.reader = reads.New(m.node.NewLoop("reads"), m.node, m.node.Ordering(), s.shardCount)
 		m.reader.TrackLeases(context.Background())
 	}

@@ -48,7 +48,7 @@ func (a modelAccount) getSpendable() int64 {
 type modelShard struct {
 	entries []block.Entry
 	inbox   []block.InboxSegment
-	// nextAccount is the ID that the next creation gets.
+	// nextAccount is the ID that the next creation gets in generation 0.
 	nextAccount block.AccountID
 }
 
@@ -299,10 +299,11 @@ func (m *model) applyEffects(entry *block.Entry, operation *block.Operation) err
 		m.updateAccount(operation.From, func(payer *modelAccount) { payer.freezeCauses &^= 1 << details.FreezeCause })
 	case block.KindCreateAccount:
 		shard := &m.shards[details.Shard]
-		if details.Shard != entry.Header.Shard || details.Resolved.Account != shard.nextAccount {
-			return fmt.Errorf("created account %d, expected %d", details.Resolved.Account, shard.nextAccount)
+		expected := entry.Header.Epoch.Generation().NewAccountID(details.Shard, shard.nextAccount.Index(m.shardCount), m.shardCount)
+		if details.Shard != entry.Header.Shard || details.Resolved.Account != expected {
+			return fmt.Errorf("created account %d, expected %d", details.Resolved.Account, expected)
 		}
-		m.accounts[shard.nextAccount] = modelAccount{exists: true, treasury: details.Treasury, code: details.AccountCode}
+		m.accounts[expected] = modelAccount{exists: true, treasury: details.Treasury, code: details.AccountCode}
 		shard.nextAccount += block.AccountID(m.shardCount)
 	default:
 	}

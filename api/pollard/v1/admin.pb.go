@@ -1234,6 +1234,130 @@ func (x *SealChainResponse) GetSuccessorGeneration() uint32 {
 	return 0
 }
 
+type RecoverClusterRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Lost          []string               `protobuf:"bytes,1,rep,name=lost,proto3" json:"lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoverClusterRequest) Reset() {
+	*x = RecoverClusterRequest{}
+	mi := &file_pollard_v1_admin_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverClusterRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverClusterRequest) ProtoMessage() {}
+
+func (x *RecoverClusterRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_admin_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverClusterRequest.ProtoReflect.Descriptor instead.
+func (*RecoverClusterRequest) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *RecoverClusterRequest) GetLost() []string {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
+type RecoverClusterResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If this is not empty, nothing has changed: start replacements of these orderers, and repeat the call.
+	MissingReplacements []string `protobuf:"bytes,1,rep,name=missing_replacements,json=missingReplacements,proto3" json:"missing_replacements,omitempty"`
+	// The generation that the cluster now runs.
+	Generation uint32 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The replacements that have answered. Pass each to RegisterProcess.
+	Replacements []*RegisterProcessRequest `protobuf:"bytes,3,rep,name=replacements,proto3" json:"replacements,omitempty"`
+	// These pay again once a surviving copy has been copied to other nodes, or to the replacements.
+	ShardsWithoutMajority []uint32 `protobuf:"varint,4,rep,packed,name=shards_without_majority,json=shardsWithoutMajority,proto3" json:"shards_without_majority,omitempty"`
+	Warnings              []string `protobuf:"bytes,5,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *RecoverClusterResponse) Reset() {
+	*x = RecoverClusterResponse{}
+	mi := &file_pollard_v1_admin_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverClusterResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverClusterResponse) ProtoMessage() {}
+
+func (x *RecoverClusterResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_pollard_v1_admin_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverClusterResponse.ProtoReflect.Descriptor instead.
+func (*RecoverClusterResponse) Descriptor() ([]byte, []int) {
+	return file_pollard_v1_admin_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *RecoverClusterResponse) GetMissingReplacements() []string {
+	if x != nil {
+		return x.MissingReplacements
+	}
+	return nil
+}
+
+func (x *RecoverClusterResponse) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *RecoverClusterResponse) GetReplacements() []*RegisterProcessRequest {
+	if x != nil {
+		return x.Replacements
+	}
+	return nil
+}
+
+func (x *RecoverClusterResponse) GetShardsWithoutMajority() []uint32 {
+	if x != nil {
+		return x.ShardsWithoutMajority
+	}
+	return nil
+}
+
+func (x *RecoverClusterResponse) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
 var File_pollard_v1_admin_proto protoreflect.FileDescriptor
 
 const file_pollard_v1_admin_proto_rawDesc = "" +
@@ -1315,7 +1439,17 @@ const file_pollard_v1_admin_proto_rawDesc = "" +
 	"\x11SealChainResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
 	"\blocation\x18\x02 \x01(\tR\blocation\x121\n" +
-	"\x14successor_generation\x18\x03 \x01(\rR\x13successorGeneration2\xd4\b\n" +
+	"\x14successor_generation\x18\x03 \x01(\rR\x13successorGeneration\"+\n" +
+	"\x15RecoverClusterRequest\x12\x12\n" +
+	"\x04lost\x18\x01 \x03(\tR\x04lost\"\x87\x02\n" +
+	"\x16RecoverClusterResponse\x121\n" +
+	"\x14missing_replacements\x18\x01 \x03(\tR\x13missingReplacements\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\rR\n" +
+	"generation\x12F\n" +
+	"\freplacements\x18\x03 \x03(\v2\".pollard.v1.RegisterProcessRequestR\freplacements\x126\n" +
+	"\x17shards_without_majority\x18\x04 \x03(\rR\x15shardsWithoutMajority\x12\x1a\n" +
+	"\bwarnings\x18\x05 \x03(\tR\bwarnings2\xad\t\n" +
 	"\fAdminService\x12N\n" +
 	"\vCreateToken\x12\x1e.pollard.v1.CreateTokenRequest\x1a\x1f.pollard.v1.CreateTokenResponse\x12K\n" +
 	"\n" +
@@ -1332,7 +1466,8 @@ const file_pollard_v1_admin_proto_rawDesc = "" +
 	"\fRevokeProver\x12\x1f.pollard.v1.RevokeProverRequest\x1a\x1a.pollard.v1.ChangeResponse\x12K\n" +
 	"\fSetProofTime\x12\x1f.pollard.v1.SetProofTimeRequest\x1a\x1a.pollard.v1.ChangeResponse\x12T\n" +
 	"\rFinishUpgrade\x12 .pollard.v1.FinishUpgradeRequest\x1a!.pollard.v1.FinishUpgradeResponse\x12H\n" +
-	"\tSealChain\x12\x1c.pollard.v1.SealChainRequest\x1a\x1d.pollard.v1.SealChainResponseB9Z7github.com/pollard-pay/pollard/api/pollard/v1;pollardv1b\x06proto3"
+	"\tSealChain\x12\x1c.pollard.v1.SealChainRequest\x1a\x1d.pollard.v1.SealChainResponse\x12W\n" +
+	"\x0eRecoverCluster\x12!.pollard.v1.RecoverClusterRequest\x1a\".pollard.v1.RecoverClusterResponseB9Z7github.com/pollard-pay/pollard/api/pollard/v1;pollardv1b\x06proto3"
 
 var (
 	file_pollard_v1_admin_proto_rawDescOnce sync.Once
@@ -1346,7 +1481,7 @@ func file_pollard_v1_admin_proto_rawDescGZIP() []byte {
 	return file_pollard_v1_admin_proto_rawDescData
 }
 
-var file_pollard_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_pollard_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_pollard_v1_admin_proto_goTypes = []any{
 	(*ChangeResponse)(nil),            // 0: pollard.v1.ChangeResponse
 	(*StepResponse)(nil),              // 1: pollard.v1.StepResponse
@@ -1370,49 +1505,54 @@ var file_pollard_v1_admin_proto_goTypes = []any{
 	(*FinishUpgradeResponse)(nil),     // 19: pollard.v1.FinishUpgradeResponse
 	(*SealChainRequest)(nil),          // 20: pollard.v1.SealChainRequest
 	(*SealChainResponse)(nil),         // 21: pollard.v1.SealChainResponse
-	(*timestamppb.Timestamp)(nil),     // 22: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),       // 23: google.protobuf.Duration
-	(*CreateAssetRequest)(nil),        // 24: pollard.v1.CreateAssetRequest
+	(*RecoverClusterRequest)(nil),     // 22: pollard.v1.RecoverClusterRequest
+	(*RecoverClusterResponse)(nil),    // 23: pollard.v1.RecoverClusterResponse
+	(*timestamppb.Timestamp)(nil),     // 24: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),       // 25: google.protobuf.Duration
+	(*CreateAssetRequest)(nil),        // 26: pollard.v1.CreateAssetRequest
 }
 var file_pollard_v1_admin_proto_depIdxs = []int32{
 	3,  // 0: pollard.v1.Token.payers:type_name -> pollard.v1.AccountRange
-	22, // 1: pollard.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
+	24, // 1: pollard.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
 	2,  // 2: pollard.v1.CreateTokenRequest.token:type_name -> pollard.v1.Token
 	2,  // 3: pollard.v1.ListTokensResponse.tokens:type_name -> pollard.v1.Token
-	23, // 4: pollard.v1.SetDeadNodeTimeoutRequest.timeout:type_name -> google.protobuf.Duration
-	4,  // 5: pollard.v1.AdminService.CreateToken:input_type -> pollard.v1.CreateTokenRequest
-	6,  // 6: pollard.v1.AdminService.ListTokens:input_type -> pollard.v1.ListTokensRequest
-	8,  // 7: pollard.v1.AdminService.RevokeToken:input_type -> pollard.v1.RevokeTokenRequest
-	9,  // 8: pollard.v1.AdminService.RegisterProcess:input_type -> pollard.v1.RegisterProcessRequest
-	10, // 9: pollard.v1.AdminService.SetDraining:input_type -> pollard.v1.SetDrainingRequest
-	11, // 10: pollard.v1.AdminService.Rebalance:input_type -> pollard.v1.RebalanceRequest
-	12, // 11: pollard.v1.AdminService.RemoveNode:input_type -> pollard.v1.RemoveNodeRequest
-	13, // 12: pollard.v1.AdminService.SetLeaderZone:input_type -> pollard.v1.SetLeaderZoneRequest
-	15, // 13: pollard.v1.AdminService.SetDeadNodeTimeout:input_type -> pollard.v1.SetDeadNodeTimeoutRequest
-	24, // 14: pollard.v1.AdminService.CreateAsset:input_type -> pollard.v1.CreateAssetRequest
-	16, // 15: pollard.v1.AdminService.RevokeProver:input_type -> pollard.v1.RevokeProverRequest
-	17, // 16: pollard.v1.AdminService.SetProofTime:input_type -> pollard.v1.SetProofTimeRequest
-	18, // 17: pollard.v1.AdminService.FinishUpgrade:input_type -> pollard.v1.FinishUpgradeRequest
-	20, // 18: pollard.v1.AdminService.SealChain:input_type -> pollard.v1.SealChainRequest
-	5,  // 19: pollard.v1.AdminService.CreateToken:output_type -> pollard.v1.CreateTokenResponse
-	7,  // 20: pollard.v1.AdminService.ListTokens:output_type -> pollard.v1.ListTokensResponse
-	0,  // 21: pollard.v1.AdminService.RevokeToken:output_type -> pollard.v1.ChangeResponse
-	0,  // 22: pollard.v1.AdminService.RegisterProcess:output_type -> pollard.v1.ChangeResponse
-	0,  // 23: pollard.v1.AdminService.SetDraining:output_type -> pollard.v1.ChangeResponse
-	1,  // 24: pollard.v1.AdminService.Rebalance:output_type -> pollard.v1.StepResponse
-	1,  // 25: pollard.v1.AdminService.RemoveNode:output_type -> pollard.v1.StepResponse
-	14, // 26: pollard.v1.AdminService.SetLeaderZone:output_type -> pollard.v1.SetLeaderZoneResponse
-	0,  // 27: pollard.v1.AdminService.SetDeadNodeTimeout:output_type -> pollard.v1.ChangeResponse
-	0,  // 28: pollard.v1.AdminService.CreateAsset:output_type -> pollard.v1.ChangeResponse
-	0,  // 29: pollard.v1.AdminService.RevokeProver:output_type -> pollard.v1.ChangeResponse
-	0,  // 30: pollard.v1.AdminService.SetProofTime:output_type -> pollard.v1.ChangeResponse
-	19, // 31: pollard.v1.AdminService.FinishUpgrade:output_type -> pollard.v1.FinishUpgradeResponse
-	21, // 32: pollard.v1.AdminService.SealChain:output_type -> pollard.v1.SealChainResponse
-	19, // [19:33] is the sub-list for method output_type
-	5,  // [5:19] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	25, // 4: pollard.v1.SetDeadNodeTimeoutRequest.timeout:type_name -> google.protobuf.Duration
+	9,  // 5: pollard.v1.RecoverClusterResponse.replacements:type_name -> pollard.v1.RegisterProcessRequest
+	4,  // 6: pollard.v1.AdminService.CreateToken:input_type -> pollard.v1.CreateTokenRequest
+	6,  // 7: pollard.v1.AdminService.ListTokens:input_type -> pollard.v1.ListTokensRequest
+	8,  // 8: pollard.v1.AdminService.RevokeToken:input_type -> pollard.v1.RevokeTokenRequest
+	9,  // 9: pollard.v1.AdminService.RegisterProcess:input_type -> pollard.v1.RegisterProcessRequest
+	10, // 10: pollard.v1.AdminService.SetDraining:input_type -> pollard.v1.SetDrainingRequest
+	11, // 11: pollard.v1.AdminService.Rebalance:input_type -> pollard.v1.RebalanceRequest
+	12, // 12: pollard.v1.AdminService.RemoveNode:input_type -> pollard.v1.RemoveNodeRequest
+	13, // 13: pollard.v1.AdminService.SetLeaderZone:input_type -> pollard.v1.SetLeaderZoneRequest
+	15, // 14: pollard.v1.AdminService.SetDeadNodeTimeout:input_type -> pollard.v1.SetDeadNodeTimeoutRequest
+	26, // 15: pollard.v1.AdminService.CreateAsset:input_type -> pollard.v1.CreateAssetRequest
+	16, // 16: pollard.v1.AdminService.RevokeProver:input_type -> pollard.v1.RevokeProverRequest
+	17, // 17: pollard.v1.AdminService.SetProofTime:input_type -> pollard.v1.SetProofTimeRequest
+	18, // 18: pollard.v1.AdminService.FinishUpgrade:input_type -> pollard.v1.FinishUpgradeRequest
+	20, // 19: pollard.v1.AdminService.SealChain:input_type -> pollard.v1.SealChainRequest
+	22, // 20: pollard.v1.AdminService.RecoverCluster:input_type -> pollard.v1.RecoverClusterRequest
+	5,  // 21: pollard.v1.AdminService.CreateToken:output_type -> pollard.v1.CreateTokenResponse
+	7,  // 22: pollard.v1.AdminService.ListTokens:output_type -> pollard.v1.ListTokensResponse
+	0,  // 23: pollard.v1.AdminService.RevokeToken:output_type -> pollard.v1.ChangeResponse
+	0,  // 24: pollard.v1.AdminService.RegisterProcess:output_type -> pollard.v1.ChangeResponse
+	0,  // 25: pollard.v1.AdminService.SetDraining:output_type -> pollard.v1.ChangeResponse
+	1,  // 26: pollard.v1.AdminService.Rebalance:output_type -> pollard.v1.StepResponse
+	1,  // 27: pollard.v1.AdminService.RemoveNode:output_type -> pollard.v1.StepResponse
+	14, // 28: pollard.v1.AdminService.SetLeaderZone:output_type -> pollard.v1.SetLeaderZoneResponse
+	0,  // 29: pollard.v1.AdminService.SetDeadNodeTimeout:output_type -> pollard.v1.ChangeResponse
+	0,  // 30: pollard.v1.AdminService.CreateAsset:output_type -> pollard.v1.ChangeResponse
+	0,  // 31: pollard.v1.AdminService.RevokeProver:output_type -> pollard.v1.ChangeResponse
+	0,  // 32: pollard.v1.AdminService.SetProofTime:output_type -> pollard.v1.ChangeResponse
+	19, // 33: pollard.v1.AdminService.FinishUpgrade:output_type -> pollard.v1.FinishUpgradeResponse
+	21, // 34: pollard.v1.AdminService.SealChain:output_type -> pollard.v1.SealChainResponse
+	23, // 35: pollard.v1.AdminService.RecoverCluster:output_type -> pollard.v1.RecoverClusterResponse
+	21, // [21:36] is the sub-list for method output_type
+	6,  // [6:21] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_pollard_v1_admin_proto_init() }
@@ -1427,7 +1567,7 @@ func file_pollard_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pollard_v1_admin_proto_rawDesc), len(file_pollard_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -77,7 +77,7 @@ func (d *daemon) adoptChainConfig(config *wire.Config) {
 		config = d.Process.ApplyPeers(config)
 	}
 	setAddresses(d.transport, config)
-	d.transport.SetRevocations(chain.BuildRevocationList(config))
+	d.updateRevocations(func(sources *revocationSources) { sources.chainList = chain.BuildRevocationList(config) })
 }
 
 // activateVersion blocks on the disk once per upgrade, since no data of a new format may precede the mark that keeps

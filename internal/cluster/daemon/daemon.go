@@ -56,7 +56,8 @@ type daemon struct {
 	discovery *discovery.Service
 	// chainConfig is the newest configuration that the process knows, possibly from an earlier start. A prover
 	// learns only the revocations.
-	chainConfig atomic.Pointer[wire.Config]
+	chainConfig       atomic.Pointer[wire.Config]
+	revocationSources revocationSources
 	// unsavedConfig has an element while chainConfig may be newer than its file.
 	unsavedConfig chan struct{}
 	// reloadError is the result of the last reload of credentials.

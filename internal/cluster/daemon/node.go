@@ -13,6 +13,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/gateway/backend"
 	"github.com/pollard-pay/pollard/internal/gateway/references"
 	"github.com/pollard-pay/pollard/internal/node"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/ordering/client"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
 	"github.com/pollard-pay/pollard/internal/platform/objectstore"
@@ -50,6 +51,7 @@ func (d *daemon) startNode() (*service, error) {
 		Name: d.Process.Name, Runtime: d.runtime, Network: d.transport, FS: d.diskMonitor.WrapFS(d.data), Directory: d.DataDirectory,
 		Genesis: d.Process.Genesis, LoadGenesis: d.Process.LoadGenesisState, OnConfig: d.applyChainConfig, OpenLocation: openLocation,
 		ReadReferences: table.ReadPart, Logger: d.Logger, Metrics: d.metrics, ReadSuspendedTime: readSuspendedTime, RecordConfig: changes.RecordConfig,
+		RecoveryHost: d.buildRecoveryHost(),
 	})
 	if err != nil {
 		return nil, err
@@ -60,6 +62,10 @@ func (d *daemon) startNode() (*service, error) {
 	adminService := admin.NewService(adminNode{ledgerNode, d}, ledgerNode.Ordering(), d.Logger)
 	adminService.ClusterID = d.Process.ClusterID
 	adminService.Changes = changes
+	adminService.Recovery = admin.RecoveryBackend{
+		ChainID: chain.ComputeChainID(d.Process.Genesis), GetKnownConfig: d.GetKnownConfig, RunRound: ledgerNode.RunRecoveryRound,
+		OpenLocation: openLocation, DrawRandom: d.loop.Random,
+	}
 	ledger := backend.NewLedger(ledgerNode, ledgerNode.Ordering())
 	ledger.Imported = imported
 	adminService.FindReferenceObstacle = references.NewDirectory(ledger).FindUpgradeObstacle
@@ -113,13 +119,13 @@ func (d *daemon) waitForHandOver(ctx context.Context, drain func(done func())) {
 
 // publishPinnedAddresses proposes the addresses of Process.Peers until the chain has them, since clients
 // learn the nodes' endpoints from the chain.
-func (d *daemon) publishPinnedAddresses(chain *client.Client) {
-	retry := func(error) { d.loop.AfterFunc(publishRetryInterval, func() { d.publishPinnedAddresses(chain) }) }
-	view := chain.View()
-	if view == nil || !chain.Health().Healthy {
+func (d *daemon) publishPinnedAddresses(ordering *client.Client) {
+	retry := func(error) { d.loop.AfterFunc(publishRetryInterval, func() { d.publishPinnedAddresses(ordering) }) }
+	view := ordering.View()
+	if view == nil || !ordering.Health().Healthy {
 		retry(nil)
 	} else if config := d.Process.ApplyPeers(view.Config); !proto.Equal(config, view.Config) {
 		change := &wire.ConfigChange{PreviousVersion: config.GetVersion(), Config: config}
-		chain.Propose(&wire.Command{Command: &wire.Command_ConfigChange{ConfigChange: change}}, retry)
+		ordering.Propose(&wire.Command{Command: &wire.Command_ConfigChange{ConfigChange: change}}, retry)
 	}
 }

@@ -15,7 +15,7 @@ func (d *daemon) startOrderer() (*service, error) {
 	member, err := orderer.New(orderer.Options{
 		Name: d.Process.Name, Loop: d.runtime.NewLoop("orderer"), Network: d.transport, FS: d.diskMonitor.WrapFS(d.data), Directory: d.DataDirectory,
 		Genesis: d.Process.Genesis, Verifier: proof.NewVerifier(), OnConfig: d.applyChainConfig, Logger: d.Logger, Metrics: d.metrics,
-		ReadSuspendedTime: readSuspendedTime,
+		ReadSuspendedTime: readSuspendedTime, RecoveryHost: d.buildRecoveryHost(),
 		OnCurrentConfig: func(config *wire.Config) {
 			d.replaceChainConfig(config)
 			announcer.setConfig(config)

@@ -49,6 +49,8 @@ type Service struct {
 	Changes *ChangeIndex
 	// FindReferenceObstacle, if not nil, is references.Directory.FindUpgradeObstacle. Set it before the first call.
 	FindReferenceObstacle func(context.Context) (string, error)
+	// Recovery must be set before the first call of RecoverCluster.
+	Recovery RecoveryBackend
 
 	node   Node
 	chain  Chain

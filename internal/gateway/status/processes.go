@@ -15,6 +15,8 @@ import (
 // addProcessProblems adds the problems that any role can have. address is the one on the chain.
 func (s statusBuilder) addProcessProblems(name, address string, isReachable bool) {
 	switch process := s.processes[name]; {
+	case chain.IsLost(s.view.Config, name) && process.Hello == nil:
+		s.addProblem("%s is lost, and its certificates are revoked: replace it", name)
 	case process.ExclusionError != nil:
 		s.addProblem("%s is excluded: %v", name, process.ExclusionError)
 	case !isReachable:

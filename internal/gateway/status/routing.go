@@ -23,7 +23,7 @@ func (s *Service) GetRouting(context.Context, *pollardv1.GetRoutingRequest) (*po
 			route.OriginalAccountCount = new(generations[0].GetAccountCounts()[shard])
 		}
 	}
-	for _, node := range view.Config.GetNodes() {
+	for _, node := range chain.ListExpectedNodes(view.Config) {
 		if !node.GetDraining() {
 			response.Endpoints = append(response.Endpoints, node.GetEndpoint())
 		}

@@ -108,10 +108,12 @@ type Service struct {
 	viewCheck  viewCheck
 }
 
-// session is the state that belongs to one location.
+// session is the state that belongs to one location and one generation. A forced recovery starts another generation on the running
+// chain, which must not take the successor object of the previous one for its own.
 type session struct {
 	*Service
-	location string
+	location   string
+	generation block.Generation
 	// These are used only in cluster version 4. tickHistory is the configuration with which the latest tick began.
 	tickHistory *wire.HistoryConfig
 	isFencing   bool
@@ -180,7 +182,7 @@ func (s *Service) HandleMessage(from string, message proto.Message) bool {
 func (s *Service) handleTick() bool {
 	view := s.Chain.View()
 	isMoved := s.session != nil && s.session.location != view.Config.GetHistory().GetLocation()
-	if s.session == nil || isMoved {
+	if s.session == nil || isMoved || s.session.generation != view.Generation() {
 		s.startSession(view.Config.GetHistory().GetLocation())
 	}
 	if watchesSuccessor(view) {
@@ -244,7 +246,7 @@ func (s *Service) startSession(target string) {
 	if s.session != nil {
 		s.session.cancel()
 	}
-	next := &session{Service: s, location: target}
+	next := &session{Service: s, location: target, generation: s.Chain.View().Generation()}
 	next.ctx, next.cancel = context.WithCancel(context.Background())
 	next.monitor = monitor{session: next, caughtUpTime: s.Chain.LedgerTime()}
 	next.upload, next.verifier, next.expiry = upload{session: next}, verifier{session: next}, expiry{session: next}
@@ -303,10 +305,11 @@ func (s *session) recordResult(task string, last *error, err error) {
 }
 
 // changeConfig proposes, once, the modifications that change makes to a copy of the configuration. It proposes nothing if
-// change returns false or the location is no longer the session's. The caller sees the outcome in a later view.
+// change returns false or the location or the generation is no longer the session's. The caller sees the outcome in a later view.
 func (s *session) changeConfig(change func(*wire.Config) bool, done func()) {
-	config := proto.CloneOf(s.Chain.View().Config)
-	if config.GetHistory().GetLocation() != s.location || !change(config) {
+	view := s.Chain.View()
+	config := proto.CloneOf(view.Config)
+	if config.GetHistory().GetLocation() != s.location || view.Generation() != s.generation || !change(config) {
 		done()
 		return
 	}

@@ -91,7 +91,7 @@ func (w *successorWatch) startRead(startTime time.Time) {
 	w.runBlocking(func() error {
 		objects, err := w.openStore()
 		if err == nil {
-			successor, err = location.ReadSuccessor(w.ctx, objects, view.ChainID.String(), view.Generation())
+			successor, err = location.ReadSuccessor(w.ctx, objects, view.ChainID.String(), w.generation)
 		}
 		return err
 	}, func(err error) {
@@ -140,7 +140,7 @@ func (w *successorWatch) getCause() error {
 }
 
 func (w *successorWatch) maybeSeal() {
-	if w.successor == nil || w.isSealing || chain.IsSealed(w.Chain.View().Config) {
+	if w.successor == nil || w.isSealing || chain.IsSealed(w.Chain.View().Config) || w.Chain.View().Generation() != w.generation {
 		return
 	}
 	w.Logger.Error("sealing the chain: a restored cluster has replaced this one", "location", w.location, "generation", w.successor.Generation)

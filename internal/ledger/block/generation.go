@@ -1,5 +1,7 @@
 package block
 
+import "fmt"
+
 // A restored cluster has lost whatever followed its backup, so it must never give a name from that lost history a
 // new meaning. Each restore therefore starts a Generation, which is part of its epochs and of its new account IDs:
 //
@@ -10,7 +12,7 @@ package block
 // A block names its epoch, so execution knows the generation from the body alone. The array stays dense: after a
 // restore, the index of a lost account belongs to an account of another generation, and so to another ID.
 
-// Generation identifies one restore of a chain. A chain that was never restored has generation 0.
+// Generation identifies one restore or forced recovery of a chain. A chain that has had neither has generation 0.
 type Generation uint64
 
 const (
@@ -25,6 +27,23 @@ const (
 
 // GetMaxGeneration returns the limit that keeps the account IDs of shardCount shards below 2^53.
 func GetMaxGeneration(shardCount int) Generation { return MaxGeneration / Generation(shardCount) }
+
+// generationRangeDivisor limits a draw to a part of the remaining generations, which leaves enough for hundreds of further ones.
+const generationRangeDivisor = 32
+
+// GetMaxGenerationStep returns how far above used the result of DrawGeneration can be.
+func GetMaxGenerationStep(used Generation, shardCount int) Generation {
+	return (max(GetMaxGeneration(shardCount), used+1)-used-1)/generationRangeDivisor + 1
+}
+
+// DrawGeneration returns a generation above used. It depends on random, which makes it unlikely to be in use even if the
+// operator has forgotten a restore.
+func DrawGeneration(used Generation, shardCount int, random uint64) (Generation, error) {
+	if limit := GetMaxGeneration(shardCount); used >= limit {
+		return 0, fmt.Errorf("no generation follows %d: the limit is %d", used, limit)
+	}
+	return used + 1 + Generation(random)%GetMaxGenerationStep(used, shardCount), nil
+}
 
 // FirstEpoch returns the epoch in which the generation starts. Like epoch 0, it has no blocks.
 func (g Generation) FirstEpoch() Epoch { return Epoch(g * epochsPerGeneration) }

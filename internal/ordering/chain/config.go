@@ -67,7 +67,7 @@ func (v *View) ValidateConfigChange(next *wire.Config) error {
 		return fmt.Errorf("%w: orderers change from %v to %v: a replacement must keep the name of the orderer that it replaces",
 			ErrInvalid, before, after)
 	}
-	if err := cmp.Or(checkRevocationsKept(v.Config, next), checkEnrollmentChange(v.Config, next), checkGenerationsKept(v.Config, next), checkSealKept(v.Config, next), checkAssetsKept(v.Config, next), v.checkHistoryChange(next), checkActiveVersionKept(v.Config, next)); err != nil {
+	if err := cmp.Or(checkRevocationsKept(v.Config, next), checkEnrollmentChange(v.Config, next), checkGenerationsKept(v.Config, next), checkSealKept(v.Config, next), checkLossesKept(v.Config, next), checkAssetsKept(v.Config, next), v.checkHistoryChange(next), checkActiveVersionKept(v.Config, next)); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	if err := v.checkShardRepairs(next); err != nil {
@@ -87,10 +87,10 @@ func (v *View) ValidateConfigChange(next *wire.Config) error {
 	return nil
 }
 
-// HashNodeNames returns a hash of the names of config's nodes, in their order.
+// HashNodeNames returns a hash of the names of config's nodes that are not lost, in their order.
 func HashNodeNames(config *wire.Config) uint64 {
 	var encoded []byte
-	for _, node := range config.GetNodes() {
+	for _, node := range ListExpectedNodes(config) {
 		encoded = codec.AppendString(encoded, node.GetName())
 	}
 	hash := sha256.Sum256(encoded)

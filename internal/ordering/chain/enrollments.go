@@ -132,7 +132,7 @@ func BuildRevocationList(config *wire.Config) *wire.RevocationList {
 	}
 	for _, member := range ListMembers(config) {
 		prover, _ := member.(*wire.ProverConfig) // It is nil for another role.
-		if member.GetEnrollmentId() == "" && !prover.GetRevoked() {
+		if member.GetEnrollmentId() == "" && !prover.GetRevoked() && !IsLost(config, member.GetName()) {
 			list.UnenrolledNames = append(list.UnenrolledNames, member.GetName())
 		}
 	}

@@ -43,7 +43,7 @@ func getFirstIndex(generation *wire.Generation, asset block.AssetID, shard block
 }
 
 // IsValidAccountID reports whether id names an account of this history, or one that it may still create. It is false
-// for 0 and for an ID that was issued in a lost history. Its answer never changes while the cluster runs.
+// for 0 and for an ID that was issued in a lost history. A forced recovery changes the answer for an account that does not exist yet.
 func (v *View) IsValidAccountID(id block.AccountID) bool {
 	return v.GetAccountID(id.Shard(len(v.Shards)), id.Index(len(v.Shards))) == id
 }
@@ -109,8 +109,8 @@ func (v *View) GetSharedHeight(generation block.Generation) (_ block.Height, isK
 	return math.MaxUint64, ancestor == generation
 }
 
-// StartGeneration makes the state, which has been replayed from a backup, the first one of a restored cluster with
-// config. It modifies config, whose Generations must be those of the backup.
+// StartGeneration makes the state the first one of generation, with config. It modifies config, whose Generations must be
+// those of the state, or of the backup from which that was replayed.
 func (s *State) StartGeneration(generation block.Generation, config *wire.Config) {
 	started := &wire.Generation{Number: uint32(generation), ParentHeight: uint64(s.Height)}
 	s.Config = config
@@ -142,7 +142,7 @@ func (s *State) RecordSiblings(restores map[block.Generation]block.Height) {
 
 func checkGenerationsKept(before, after *wire.Config) error {
 	if !slices.EqualFunc(before.GetGenerations(), after.GetGenerations(), func(a, b *wire.Generation) bool { return proto.Equal(a, b) }) {
-		return fmt.Errorf("generations change from %v to %v, but only a restore may change them", before.GetGenerations(), after.GetGenerations())
+		return fmt.Errorf("generations change from %v to %v, but only a restore or a forced recovery may change them", before.GetGenerations(), after.GetGenerations())
 	}
 	return nil
 }

@@ -19,6 +19,9 @@ func Prepare(command *wire.Command, verifier proof.Verifier) (*Prepared, error) 
 		}
 		return &Prepared{run: run}, nil
 	}
+	if recovery := command.GetForcedRecovery(); recovery != nil {
+		return &Prepared{recovery: recovery}, nil
+	}
 	if command.GetEpochClaim() == nil && command.GetConfigChange().GetConfig() == nil {
 		return nil, fmt.Errorf("%w: it has no run, epoch claim or config", ErrInvalid)
 	}

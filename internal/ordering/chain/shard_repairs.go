@@ -54,10 +54,12 @@ func (v *View) checkShardRepairs(next *wire.Config) error {
 
 // setConfig enters next, which follows the view's configuration, and ends the epochs that its change ends.
 func (v *View) setConfig(next *wire.Config) {
-	tips := v.getRepairedTips(next)
+	tips, previousGeneration := v.getRepairedTips(next), v.Generation()
 	v.Config = next
 	for shard := range v.Shards {
-		if _, isRepaired := tips[uint32(shard)]; isRepaired {
+		if generation := v.Generation(); generation != previousGeneration {
+			v.startVacantEpoch(block.ShardID(shard), generation.FirstEpoch())
+		} else if _, isRepaired := tips[uint32(shard)]; isRepaired {
 			v.startVacantEpoch(block.ShardID(shard), v.Shards[shard].Epoch+1)
 		}
 	}

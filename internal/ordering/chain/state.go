@@ -47,6 +47,7 @@ type Prepared struct {
 	epochClaim   *wire.EpochClaim
 	configChange *wire.ConfigChange
 	clockRecord  *wire.ClockRecord
+	recovery     *wire.ForcedRecovery
 }
 
 // NewState returns the state at height 0. genesis must pass ValidateGenesis.
@@ -64,6 +65,8 @@ func (s *State) Apply(prepared *Prepared, timestamp block.Timestamp) ([]Event, e
 		return s.applyRun(prepared.run, max(timestamp, s.GetNewestTime()))
 	case prepared.clockRecord != nil:
 		return s.applyClockRecord(prepared.clockRecord), nil
+	case prepared.recovery != nil:
+		return s.applyForcedRecovery(prepared.recovery)
 	case prepared.epochClaim != nil:
 		return s.applyEpochClaim(prepared.epochClaim)
 	default:

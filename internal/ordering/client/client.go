@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"log/slog"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -347,6 +348,17 @@ func (c *Client) publishHealth() {
 // handleRecoveryRequest reports the newest position that this node may have exposed. The reply leaves
 // once the request's fence is durable.
 func (c *Client) handleRecoveryRequest(sender *orderer, request *wire.RecoveryRequest) {
+	c.answerRecoveryRequest(request, func(reply *wire.RecoveryReply) { c.network.Send(sender.name, reply) })
+}
+
+// ReportPosition raises the fence to fenceTerm, and calls done with what a recovering orderer would learn. A slow disk may drop the call.
+func (c *Client) ReportPosition(fenceTerm uint64, done func(*wire.RecoveryReply)) {
+	c.loop.Post(func() {
+		c.answerRecoveryRequest(&wire.RecoveryRequest{FenceTerm: fenceTerm, ConfigVersion: math.MaxUint64}, done)
+	})
+}
+
+func (c *Client) answerRecoveryRequest(request *wire.RecoveryRequest, sendReply func(*wire.RecoveryReply)) {
 	if c.positions.isBacklogFull() {
 		return
 	}
@@ -363,7 +375,7 @@ func (c *Client) handleRecoveryRequest(sender *orderer, request *wire.RecoveryRe
 	}
 	c.positions.runWhenDurable(func() {
 		reply.LedgerTime, reply.MaxLag = uint64(c.clock.Load().Extrapolate(c.loop.Now())), uint64(c.getOrdererLag().Microseconds())
-		c.network.Send(sender.name, reply)
+		sendReply(reply)
 	})
 }
 

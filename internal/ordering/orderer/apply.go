@@ -193,7 +193,7 @@ func (a *applier) applyEntry(p *preparation) {
 			a.records.queueRecord(record, chainTip{event.Block.Entry.Height, event.Block.Entry.ChainHash})
 		}
 	}
-	if p.proposal.GetCommand().GetConfigChange() != nil {
+	if command := p.proposal.GetCommand(); command.GetConfigChange() != nil || command.GetForcedRecovery() != nil {
 		a.records.writeConfigResult(&wire.ConfigResult{Position: a.position, Config: a.state.Config})
 	}
 	if err != nil && !errors.Is(err, chain.ErrConflict) {

@@ -56,6 +56,7 @@ type member struct {
 	isComparingNode map[string]bool
 	// newestExposed is the newest position of a node that the log had not reached when it was reported.
 	newestExposed *wire.NodePosition
+	tailCache     tailCache
 }
 
 func newMember(options Options, env *environment, data *storage.Storage) (*member, error) {

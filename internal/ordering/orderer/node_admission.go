@@ -3,6 +3,7 @@ package orderer
 import (
 	"slices"
 
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 )
 
@@ -23,8 +24,9 @@ type nodeAdmission struct {
 	hasVersion3Position map[string]bool
 }
 
+// hasNode counts a lost node as removed, and so its replacement as added.
 func hasNode(config *wire.Config, name string) bool {
-	return slices.ContainsFunc(config.GetNodes(), func(node *wire.NodeConfig) bool { return node.GetName() == name })
+	return chain.FindNode(config, name) != nil && !chain.IsLost(config, name)
 }
 
 // resetConfig takes the configuration of a checkpoint at position. All orderers have started from the one at index 1.
@@ -35,7 +37,7 @@ func (a *nodeAdmission) resetConfig(config *wire.Config, position *wire.LogPosit
 }
 
 func (a *nodeAdmission) observeConfig(config *wire.Config) {
-	if slices.ContainsFunc(config.GetNodes(), func(node *wire.NodeConfig) bool { return !hasNode(a.config, node.GetName()) }) {
+	if slices.ContainsFunc(chain.ListExpectedNodes(config), func(node *wire.NodeConfig) bool { return !hasNode(a.config, node.GetName()) }) {
 		a.additionVersion = config.GetVersion()
 	}
 	a.config = config

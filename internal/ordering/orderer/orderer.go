@@ -19,6 +19,7 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ledger/proof"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/ordering/forcedrecovery"
 	"github.com/pollard-pay/pollard/internal/ordering/recovery"
 	"github.com/pollard-pay/pollard/internal/ordering/storage"
 	"github.com/pollard-pay/pollard/internal/platform/detector"
@@ -53,6 +54,7 @@ type Options struct {
 	Logger            *slog.Logger
 	Metrics           prometheus.Registerer
 	Tuning            Tuning
+	RecoveryHost      forcedrecovery.Host
 }
 
 // Tuning holds size thresholds. A zero field takes its default.
@@ -86,6 +88,8 @@ type Orderer struct {
 	options Options
 	metrics *metrics
 	member  atomic.Pointer[member]
+	// participant outlives a member, and also answers for a halted one.
+	participant *forcedrecovery.Participant
 	// reinstatementTimer belongs to the loop. Each attempt restarts the recovery, so failed ones must become rare.
 	reinstatementTimer detector.ProgressTimer
 }
@@ -104,6 +108,10 @@ func New(options Options) (*Orderer, error) {
 		return nil, err
 	}
 	o.member.Store(opened)
+	o.participant = forcedrecovery.NewParticipant(forcedrecovery.Options{
+		Host: options.RecoveryHost, Loop: options.Loop, Network: options.Network, FS: options.FS, Directory: options.Directory, Logger: options.Logger,
+		RunStep: o.runRecoveryStep,
+	})
 	return o, nil
 }
 
@@ -145,6 +153,9 @@ func (o *Orderer) Close() error { return o.member.Load().storage.Close() }
 
 // HandleMessage implements wire.Handler.
 func (o *Orderer) HandleMessage(from wire.Peer, message proto.Message) bool {
+	if o.participant.HandleMessage(from, message) {
+		return true
+	}
 	m := o.member.Load()
 	task, isAllowed := m.routeMessage(from, message)
 	if isAllowed {

@@ -88,6 +88,9 @@ func (r *Recovery) GetRequiredPosition() *wire.LogPosition {
 	return wire.MaxPosition(r.found, r.exposed)
 }
 
+// GetExposedPosition returns the newest position that a node has reported, or nil.
+func (r *Recovery) GetExposedPosition() *wire.LogPosition { return r.exposed }
+
 // GetAbstainedTerm returns the last term in which the orderer must not vote.
 func (r *Recovery) GetAbstainedTerm() uint64 { return r.abstainedTerm }
 
@@ -152,11 +155,24 @@ func (r *Recovery) advanceSearch(mayRepeatRound bool) bool {
 	if result == nil {
 		return isNewRound
 	}
+	r.finishSearch(result)
+	return true
+}
+
+// AdoptPosition ends the search with the entry of a forced recovery, which must have fenced this incarnation.
+func (r *Recovery) AdoptPosition(position *wire.LogPosition) {
+	result := &searchResult{source: "a forced recovery", position: position, term: position.GetTerm()}
+	if r.isRecovered {
+		result.position = wire.MaxPosition(position, r.found)
+	}
+	r.finishSearch(result)
+}
+
+func (r *Recovery) finishSearch(result *searchResult) {
 	r.search, r.isRecovered, r.found, r.abstainedTerm, r.leaderlessTime = nil, true, result.position, max(r.abstainedTerm, result.term), 0
 	r.options.Raft.RaiseTerm(result.term)
 	r.options.Logger.Info("found the required log position", "source", result.source, "term", result.term,
 		"position_term", r.found.GetTerm(), "position_index", r.found.GetIndex())
-	return true
 }
 
 func (r *Recovery) buildReply() *wire.RecoveryReply {

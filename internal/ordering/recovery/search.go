@@ -85,7 +85,7 @@ func (s *search) adoptNodes(config *wire.Config) bool {
 		return false
 	}
 	s.configVersion, s.nodeNamesHash, s.nodes = config.GetVersion(), chain.HashNodeNames(config), nil
-	for _, node := range config.GetNodes() {
+	for _, node := range chain.ListExpectedNodes(config) {
 		s.nodes = append(s.nodes, node.GetName())
 	}
 	return true
@@ -292,7 +292,7 @@ func (s *search) tryNodes(own *wire.RecoveryReply) (result *searchResult, isRoun
 func (s *search) reserveRange(orderers, nodes []*wire.RecoveryReply) {
 	if s.rangeTerm == 0 {
 		for _, reply := range slices.Concat(orderers, nodes) {
-			s.rangeTerm = max(s.rangeTerm, (getTermRange(max(reply.GetTerm(), reply.GetReservedTerm()))+1)*termsPerRange)
+			s.rangeTerm = max(s.rangeTerm, GetNextRangeStart(max(reply.GetTerm(), reply.GetReservedTerm())))
 		}
 	}
 	s.isRangeReserved = !slices.ContainsFunc(nodes, func(reply *wire.RecoveryReply) bool { return reply.GetReservedTerm() < s.rangeTerm })

@@ -19,6 +19,9 @@ var ErrSuperseded = errors.New("committed log entries were superseded in a later
 
 func getTermRange(term uint64) uint64 { return term / termsPerRange }
 
+// GetNextRangeStart returns the first term of the range after that of term. No election has that term.
+func GetNextRangeStart(term uint64) uint64 { return (getTermRange(term) + 1) * termsPerRange }
+
 // AreInSameRange reports whether no recovery through the nodes separates two terms.
 func AreInSameRange(first, second uint64) bool { return getTermRange(first) == getTermRange(second) }
 

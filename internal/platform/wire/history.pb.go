@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Generation describes one restore. See block.Generation.
+// Generation describes one restore or forced recovery. See block.Generation.
 type Generation struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Number uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -32,6 +32,8 @@ type Generation struct {
 	// The restores of the same backup that this history does not descend from. Each has a number, and as its parent_height
 	// the greatest height that it shares with this history.
 	Siblings []*Generation `protobuf:"bytes,4,rep,name=siblings,proto3" json:"siblings,omitempty"`
+	// A forced recovery has started it on the running chain.
+	IsRecovery bool `protobuf:"varint,140,opt,name=is_recovery,json=isRecovery,proto3" json:"is_recovery,omitempty"`
 	// The same as account_counts for asset 1, asset 2, and so on. It ends with the last asset that had an account.
 	Assets        []*AssetAccountCounts `protobuf:"bytes,5,rep,name=assets,proto3" json:"assets,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -94,6 +96,13 @@ func (x *Generation) GetSiblings() []*Generation {
 		return x.Siblings
 	}
 	return nil
+}
+
+func (x *Generation) GetIsRecovery() bool {
+	if x != nil {
+		return x.IsRecovery
+	}
+	return false
 }
 
 func (x *Generation) GetAssets() []*AssetAccountCounts {
@@ -782,13 +791,15 @@ var File_history_proto protoreflect.FileDescriptor
 
 const file_history_proto_rawDesc = "" +
 	"\n" +
-	"\rhistory.proto\x12\fpollard.wire\"\xe0\x01\n" +
+	"\rhistory.proto\x12\fpollard.wire\"\x82\x02\n" +
 	"\n" +
 	"Generation\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12#\n" +
 	"\rparent_height\x18\x02 \x01(\x04R\fparentHeight\x12%\n" +
 	"\x0eaccount_counts\x18\x03 \x03(\x04R\raccountCounts\x124\n" +
-	"\bsiblings\x18\x04 \x03(\v2\x18.pollard.wire.GenerationR\bsiblings\x128\n" +
+	"\bsiblings\x18\x04 \x03(\v2\x18.pollard.wire.GenerationR\bsiblings\x12 \n" +
+	"\vis_recovery\x18\x8c\x01 \x01(\bR\n" +
+	"isRecovery\x128\n" +
 	"\x06assets\x18\x05 \x03(\v2 .pollard.wire.AssetAccountCountsR\x06assets\";\n" +
 	"\x12AssetAccountCounts\x12%\n" +
 	"\x0eaccount_counts\x18\x01 \x03(\x04R\raccountCounts\"U\n" +

@@ -21,6 +21,66 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ForcedRecoveryRequest_Step int32
+
+const (
+	// The recipient only says who it is.
+	ForcedRecoveryRequest_STEP_PROBE ForcedRecoveryRequest_Step = 0
+	// The recipient describes its state, and probes probed_names.
+	ForcedRecoveryRequest_STEP_SURVEY ForcedRecoveryRequest_Step = 1
+	// The recipient stores retirements, enters their term, and describes its state.
+	ForcedRecoveryRequest_STEP_FENCE ForcedRecoveryRequest_Step = 2
+	// An orderer whose log ends at last_position replaces the entries after kept_position with command.
+	ForcedRecoveryRequest_STEP_APPEND ForcedRecoveryRequest_Step = 3
+	// An orderer takes last_position as its required position.
+	ForcedRecoveryRequest_STEP_ADOPT ForcedRecoveryRequest_Step = 4
+)
+
+// Enum value maps for ForcedRecoveryRequest_Step.
+var (
+	ForcedRecoveryRequest_Step_name = map[int32]string{
+		0: "STEP_PROBE",
+		1: "STEP_SURVEY",
+		2: "STEP_FENCE",
+		3: "STEP_APPEND",
+		4: "STEP_ADOPT",
+	}
+	ForcedRecoveryRequest_Step_value = map[string]int32{
+		"STEP_PROBE":  0,
+		"STEP_SURVEY": 1,
+		"STEP_FENCE":  2,
+		"STEP_APPEND": 3,
+		"STEP_ADOPT":  4,
+	}
+)
+
+func (x ForcedRecoveryRequest_Step) Enum() *ForcedRecoveryRequest_Step {
+	p := new(ForcedRecoveryRequest_Step)
+	*p = x
+	return p
+}
+
+func (x ForcedRecoveryRequest_Step) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ForcedRecoveryRequest_Step) Descriptor() protoreflect.EnumDescriptor {
+	return file_recovery_proto_enumTypes[0].Descriptor()
+}
+
+func (ForcedRecoveryRequest_Step) Type() protoreflect.EnumType {
+	return &file_recovery_proto_enumTypes[0]
+}
+
+func (x ForcedRecoveryRequest_Step) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ForcedRecoveryRequest_Step.Descriptor instead.
+func (ForcedRecoveryRequest_Step) EnumDescriptor() ([]byte, []int) {
+	return file_recovery_proto_rawDescGZIP(), []int{2, 0}
+}
+
 // PresencePoll goes each second from the node that replaces dead nodes to all others.
 type PresencePoll struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -112,16 +172,551 @@ func (x *PresenceReply) GetIsDiskLow() bool {
 	return false
 }
 
+// ForcedRecoveryRequest is one step of `pollard cluster recover`. Each step may arrive late or repeatedly.
+type ForcedRecoveryRequest struct {
+	state protoimpl.MessageState     `protogen:"open.v1"`
+	Step  ForcedRecoveryRequest_Step `protobuf:"varint,1,opt,name=step,proto3,enum=pollard.wire.ForcedRecoveryRequest_Step" json:"step,omitempty"`
+	// attempt identifies one run of the command, and round one of its exchanges.
+	Attempt     uint64       `protobuf:"fixed64,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Round       uint64       `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
+	ProbedNames []string     `protobuf:"bytes,4,rep,name=probed_names,json=probedNames,proto3" json:"probed_names,omitempty"`
+	Retirements *Retirements `protobuf:"bytes,5,opt,name=retirements,proto3" json:"retirements,omitempty"`
+	// By name, the start of each orderer that was fenced. A later one ignores STEP_APPEND and STEP_ADOPT.
+	Incarnations  map[string]uint64 `protobuf:"bytes,6,rep,name=incarnations,proto3" json:"incarnations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	LastPosition  *LogPosition      `protobuf:"bytes,7,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
+	KeptPosition  *LogPosition      `protobuf:"bytes,8,opt,name=kept_position,json=keptPosition,proto3" json:"kept_position,omitempty"`
+	Command       *ForcedRecovery   `protobuf:"bytes,9,opt,name=command,proto3" json:"command,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForcedRecoveryRequest) Reset() {
+	*x = ForcedRecoveryRequest{}
+	mi := &file_recovery_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForcedRecoveryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForcedRecoveryRequest) ProtoMessage() {}
+
+func (x *ForcedRecoveryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_recovery_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForcedRecoveryRequest.ProtoReflect.Descriptor instead.
+func (*ForcedRecoveryRequest) Descriptor() ([]byte, []int) {
+	return file_recovery_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ForcedRecoveryRequest) GetStep() ForcedRecoveryRequest_Step {
+	if x != nil {
+		return x.Step
+	}
+	return ForcedRecoveryRequest_STEP_PROBE
+}
+
+func (x *ForcedRecoveryRequest) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *ForcedRecoveryRequest) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *ForcedRecoveryRequest) GetProbedNames() []string {
+	if x != nil {
+		return x.ProbedNames
+	}
+	return nil
+}
+
+func (x *ForcedRecoveryRequest) GetRetirements() *Retirements {
+	if x != nil {
+		return x.Retirements
+	}
+	return nil
+}
+
+func (x *ForcedRecoveryRequest) GetIncarnations() map[string]uint64 {
+	if x != nil {
+		return x.Incarnations
+	}
+	return nil
+}
+
+func (x *ForcedRecoveryRequest) GetLastPosition() *LogPosition {
+	if x != nil {
+		return x.LastPosition
+	}
+	return nil
+}
+
+func (x *ForcedRecoveryRequest) GetKeptPosition() *LogPosition {
+	if x != nil {
+		return x.KeptPosition
+	}
+	return nil
+}
+
+func (x *ForcedRecoveryRequest) GetCommand() *ForcedRecovery {
+	if x != nil {
+		return x.Command
+	}
+	return nil
+}
+
+// ForcedRecoveryReply answers a ForcedRecoveryRequest, once what that has changed is durable.
+type ForcedRecoveryReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These three repeat the request.
+	Step    ForcedRecoveryRequest_Step `protobuf:"varint,1,opt,name=step,proto3,enum=pollard.wire.ForcedRecoveryRequest_Step" json:"step,omitempty"`
+	Attempt uint64                     `protobuf:"fixed64,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Round   uint64                     `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
+	// The ID in the sender's certificate, and the encoded pollard.v1.RegisterProcessRequest of its config directory.
+	EnrollmentId string       `protobuf:"bytes,4,opt,name=enrollment_id,json=enrollmentId,proto3" json:"enrollment_id,omitempty"`
+	Registration []byte       `protobuf:"bytes,5,opt,name=registration,proto3" json:"registration,omitempty"`
+	Retirements  *Retirements `protobuf:"bytes,6,opt,name=retirements,proto3" json:"retirements,omitempty"`
+	// The processes that have answered the sender's probes of this attempt.
+	ProbeAnswers []*Enrollment  `protobuf:"bytes,7,rep,name=probe_answers,json=probeAnswers,proto3" json:"probe_answers,omitempty"`
+	State        *RecoveryReply `protobuf:"bytes,8,opt,name=state,proto3" json:"state,omitempty"`
+	// The newest position that the sender knows a node to have exposed.
+	ExposedPosition *LogPosition `protobuf:"bytes,9,opt,name=exposed_position,json=exposedPosition,proto3" json:"exposed_position,omitempty"`
+	// Set by an orderer that is not empty.
+	Tail          *LogTail `protobuf:"bytes,10,opt,name=tail,proto3" json:"tail,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForcedRecoveryReply) Reset() {
+	*x = ForcedRecoveryReply{}
+	mi := &file_recovery_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForcedRecoveryReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForcedRecoveryReply) ProtoMessage() {}
+
+func (x *ForcedRecoveryReply) ProtoReflect() protoreflect.Message {
+	mi := &file_recovery_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForcedRecoveryReply.ProtoReflect.Descriptor instead.
+func (*ForcedRecoveryReply) Descriptor() ([]byte, []int) {
+	return file_recovery_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ForcedRecoveryReply) GetStep() ForcedRecoveryRequest_Step {
+	if x != nil {
+		return x.Step
+	}
+	return ForcedRecoveryRequest_STEP_PROBE
+}
+
+func (x *ForcedRecoveryReply) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *ForcedRecoveryReply) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *ForcedRecoveryReply) GetEnrollmentId() string {
+	if x != nil {
+		return x.EnrollmentId
+	}
+	return ""
+}
+
+func (x *ForcedRecoveryReply) GetRegistration() []byte {
+	if x != nil {
+		return x.Registration
+	}
+	return nil
+}
+
+func (x *ForcedRecoveryReply) GetRetirements() *Retirements {
+	if x != nil {
+		return x.Retirements
+	}
+	return nil
+}
+
+func (x *ForcedRecoveryReply) GetProbeAnswers() []*Enrollment {
+	if x != nil {
+		return x.ProbeAnswers
+	}
+	return nil
+}
+
+func (x *ForcedRecoveryReply) GetState() *RecoveryReply {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *ForcedRecoveryReply) GetExposedPosition() *LogPosition {
+	if x != nil {
+		return x.ExposedPosition
+	}
+	return nil
+}
+
+func (x *ForcedRecoveryReply) GetTail() *LogTail {
+	if x != nil {
+		return x.Tail
+	}
+	return nil
+}
+
+// LogTail describes the chain after the last entry of an orderer's log.
+type LogTail struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Config *Config                `protobuf:"bytes,2,opt,name=config,proto3" json:"config,omitempty"`
+	// The orderer knows the entries up to this index to be committed.
+	CommitIndex uint64 `protobuf:"varint,3,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	// The point before each entry that the orderer has not applied, and that creates an account or starts an epoch, in order.
+	Cuts          []*LogCut `protobuf:"bytes,4,rep,name=cuts,proto3" json:"cuts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogTail) Reset() {
+	*x = LogTail{}
+	mi := &file_recovery_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogTail) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogTail) ProtoMessage() {}
+
+func (x *LogTail) ProtoReflect() protoreflect.Message {
+	mi := &file_recovery_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogTail.ProtoReflect.Descriptor instead.
+func (*LogTail) Descriptor() ([]byte, []int) {
+	return file_recovery_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LogTail) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *LogTail) GetConfig() *Config {
+	if x != nil {
+		return x.Config
+	}
+	return nil
+}
+
+func (x *LogTail) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *LogTail) GetCuts() []*LogCut {
+	if x != nil {
+		return x.Cuts
+	}
+	return nil
+}
+
+// LogCut is a prefix of a log, and the height that it reaches.
+type LogCut struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      *LogPosition           `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	Height        uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogCut) Reset() {
+	*x = LogCut{}
+	mi := &file_recovery_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogCut) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogCut) ProtoMessage() {}
+
+func (x *LogCut) ProtoReflect() protoreflect.Message {
+	mi := &file_recovery_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogCut.ProtoReflect.Descriptor instead.
+func (*LogCut) Descriptor() ([]byte, []int) {
+	return file_recovery_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LogCut) GetPosition() *LogPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *LogCut) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+// Enrollment identifies the certificates of one process. id is empty if an earlier release has issued them.
+type Enrollment struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Enrollment) Reset() {
+	*x = Enrollment{}
+	mi := &file_recovery_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Enrollment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Enrollment) ProtoMessage() {}
+
+func (x *Enrollment) ProtoReflect() protoreflect.Message {
+	mi := &file_recovery_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Enrollment.ProtoReflect.Descriptor instead.
+func (*Enrollment) Descriptor() ([]byte, []int) {
+	return file_recovery_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Enrollment) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Enrollment) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+// Retirements is what a process has stored of forced recoveries, which the chain may not have yet. A process also sends it to an
+// orderer that is recovering. No field decreases.
+type Retirements struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Enrollments []*Enrollment          `protobuf:"bytes,1,rep,name=enrollments,proto3" json:"enrollments,omitempty"`
+	// The greatest term that an attempt has reserved, and that attempt.
+	Term    uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Attempt uint64 `protobuf:"fixed64,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// The greatest generation that an attempt has drawn.
+	Generation    uint32 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Retirements) Reset() {
+	*x = Retirements{}
+	mi := &file_recovery_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Retirements) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Retirements) ProtoMessage() {}
+
+func (x *Retirements) ProtoReflect() protoreflect.Message {
+	mi := &file_recovery_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Retirements.ProtoReflect.Descriptor instead.
+func (*Retirements) Descriptor() ([]byte, []int) {
+	return file_recovery_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Retirements) GetEnrollments() []*Enrollment {
+	if x != nil {
+		return x.Enrollments
+	}
+	return nil
+}
+
+func (x *Retirements) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Retirements) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Retirements) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 var File_recovery_proto protoreflect.FileDescriptor
 
 const file_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x0erecovery.proto\x12\fpollard.wire\"\x0e\n" +
+	"\x0erecovery.proto\x12\fpollard.wire\x1a\vchain.proto\x1a\rorderer.proto\"\x0e\n" +
 	"\fPresencePoll\"P\n" +
 	"\rPresenceReply\x12\x1f\n" +
 	"\vheard_nodes\x18\x01 \x03(\tR\n" +
 	"heardNodes\x12\x1e\n" +
-	"\vis_disk_low\x18\x02 \x01(\bR\tisDiskLowB7Z5github.com/pollard-pay/pollard/internal/platform/wireb\x06proto3"
+	"\vis_disk_low\x18\x02 \x01(\bR\tisDiskLow\"\x93\x05\n" +
+	"\x15ForcedRecoveryRequest\x12<\n" +
+	"\x04step\x18\x01 \x01(\x0e2(.pollard.wire.ForcedRecoveryRequest.StepR\x04step\x12\x18\n" +
+	"\aattempt\x18\x02 \x01(\x06R\aattempt\x12\x14\n" +
+	"\x05round\x18\x03 \x01(\x04R\x05round\x12!\n" +
+	"\fprobed_names\x18\x04 \x03(\tR\vprobedNames\x12;\n" +
+	"\vretirements\x18\x05 \x01(\v2\x19.pollard.wire.RetirementsR\vretirements\x12Y\n" +
+	"\fincarnations\x18\x06 \x03(\v25.pollard.wire.ForcedRecoveryRequest.IncarnationsEntryR\fincarnations\x12>\n" +
+	"\rlast_position\x18\a \x01(\v2\x19.pollard.wire.LogPositionR\flastPosition\x12>\n" +
+	"\rkept_position\x18\b \x01(\v2\x19.pollard.wire.LogPositionR\fkeptPosition\x126\n" +
+	"\acommand\x18\t \x01(\v2\x1c.pollard.wire.ForcedRecoveryR\acommand\x1a?\n" +
+	"\x11IncarnationsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"X\n" +
+	"\x04Step\x12\x0e\n" +
+	"\n" +
+	"STEP_PROBE\x10\x00\x12\x0f\n" +
+	"\vSTEP_SURVEY\x10\x01\x12\x0e\n" +
+	"\n" +
+	"STEP_FENCE\x10\x02\x12\x0f\n" +
+	"\vSTEP_APPEND\x10\x03\x12\x0e\n" +
+	"\n" +
+	"STEP_ADOPT\x10\x04\"\xec\x03\n" +
+	"\x13ForcedRecoveryReply\x12<\n" +
+	"\x04step\x18\x01 \x01(\x0e2(.pollard.wire.ForcedRecoveryRequest.StepR\x04step\x12\x18\n" +
+	"\aattempt\x18\x02 \x01(\x06R\aattempt\x12\x14\n" +
+	"\x05round\x18\x03 \x01(\x04R\x05round\x12#\n" +
+	"\renrollment_id\x18\x04 \x01(\tR\fenrollmentId\x12\"\n" +
+	"\fregistration\x18\x05 \x01(\fR\fregistration\x12;\n" +
+	"\vretirements\x18\x06 \x01(\v2\x19.pollard.wire.RetirementsR\vretirements\x12=\n" +
+	"\rprobe_answers\x18\a \x03(\v2\x18.pollard.wire.EnrollmentR\fprobeAnswers\x121\n" +
+	"\x05state\x18\b \x01(\v2\x1b.pollard.wire.RecoveryReplyR\x05state\x12D\n" +
+	"\x10exposed_position\x18\t \x01(\v2\x19.pollard.wire.LogPositionR\x0fexposedPosition\x12)\n" +
+	"\x04tail\x18\n" +
+	" \x01(\v2\x15.pollard.wire.LogTailR\x04tail\"\x9c\x01\n" +
+	"\aLogTail\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12,\n" +
+	"\x06config\x18\x02 \x01(\v2\x14.pollard.wire.ConfigR\x06config\x12!\n" +
+	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x12(\n" +
+	"\x04cuts\x18\x04 \x03(\v2\x14.pollard.wire.LogCutR\x04cuts\"W\n" +
+	"\x06LogCut\x125\n" +
+	"\bposition\x18\x01 \x01(\v2\x19.pollard.wire.LogPositionR\bposition\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\"0\n" +
+	"\n" +
+	"Enrollment\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\x97\x01\n" +
+	"\vRetirements\x12:\n" +
+	"\venrollments\x18\x01 \x03(\v2\x18.pollard.wire.EnrollmentR\venrollments\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
+	"\aattempt\x18\x03 \x01(\x06R\aattempt\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x04 \x01(\rR\n" +
+	"generationB7Z5github.com/pollard-pay/pollard/internal/platform/wireb\x06proto3"
 
 var (
 	file_recovery_proto_rawDescOnce sync.Once
@@ -135,17 +730,46 @@ func file_recovery_proto_rawDescGZIP() []byte {
 	return file_recovery_proto_rawDescData
 }
 
-var file_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_recovery_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_recovery_proto_goTypes = []any{
-	(*PresencePoll)(nil),  // 0: pollard.wire.PresencePoll
-	(*PresenceReply)(nil), // 1: pollard.wire.PresenceReply
+	(ForcedRecoveryRequest_Step)(0), // 0: pollard.wire.ForcedRecoveryRequest.Step
+	(*PresencePoll)(nil),            // 1: pollard.wire.PresencePoll
+	(*PresenceReply)(nil),           // 2: pollard.wire.PresenceReply
+	(*ForcedRecoveryRequest)(nil),   // 3: pollard.wire.ForcedRecoveryRequest
+	(*ForcedRecoveryReply)(nil),     // 4: pollard.wire.ForcedRecoveryReply
+	(*LogTail)(nil),                 // 5: pollard.wire.LogTail
+	(*LogCut)(nil),                  // 6: pollard.wire.LogCut
+	(*Enrollment)(nil),              // 7: pollard.wire.Enrollment
+	(*Retirements)(nil),             // 8: pollard.wire.Retirements
+	nil,                             // 9: pollard.wire.ForcedRecoveryRequest.IncarnationsEntry
+	(*LogPosition)(nil),             // 10: pollard.wire.LogPosition
+	(*ForcedRecovery)(nil),          // 11: pollard.wire.ForcedRecovery
+	(*RecoveryReply)(nil),           // 12: pollard.wire.RecoveryReply
+	(*Config)(nil),                  // 13: pollard.wire.Config
 }
 var file_recovery_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	0,  // 0: pollard.wire.ForcedRecoveryRequest.step:type_name -> pollard.wire.ForcedRecoveryRequest.Step
+	8,  // 1: pollard.wire.ForcedRecoveryRequest.retirements:type_name -> pollard.wire.Retirements
+	9,  // 2: pollard.wire.ForcedRecoveryRequest.incarnations:type_name -> pollard.wire.ForcedRecoveryRequest.IncarnationsEntry
+	10, // 3: pollard.wire.ForcedRecoveryRequest.last_position:type_name -> pollard.wire.LogPosition
+	10, // 4: pollard.wire.ForcedRecoveryRequest.kept_position:type_name -> pollard.wire.LogPosition
+	11, // 5: pollard.wire.ForcedRecoveryRequest.command:type_name -> pollard.wire.ForcedRecovery
+	0,  // 6: pollard.wire.ForcedRecoveryReply.step:type_name -> pollard.wire.ForcedRecoveryRequest.Step
+	8,  // 7: pollard.wire.ForcedRecoveryReply.retirements:type_name -> pollard.wire.Retirements
+	7,  // 8: pollard.wire.ForcedRecoveryReply.probe_answers:type_name -> pollard.wire.Enrollment
+	12, // 9: pollard.wire.ForcedRecoveryReply.state:type_name -> pollard.wire.RecoveryReply
+	10, // 10: pollard.wire.ForcedRecoveryReply.exposed_position:type_name -> pollard.wire.LogPosition
+	5,  // 11: pollard.wire.ForcedRecoveryReply.tail:type_name -> pollard.wire.LogTail
+	13, // 12: pollard.wire.LogTail.config:type_name -> pollard.wire.Config
+	6,  // 13: pollard.wire.LogTail.cuts:type_name -> pollard.wire.LogCut
+	10, // 14: pollard.wire.LogCut.position:type_name -> pollard.wire.LogPosition
+	7,  // 15: pollard.wire.Retirements.enrollments:type_name -> pollard.wire.Enrollment
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_recovery_proto_init() }
@@ -153,18 +777,21 @@ func file_recovery_proto_init() {
 	if File_recovery_proto != nil {
 		return
 	}
+	file_chain_proto_init()
+	file_orderer_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recovery_proto_rawDesc), len(file_recovery_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   2,
+			NumEnums:      1,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_recovery_proto_goTypes,
 		DependencyIndexes: file_recovery_proto_depIdxs,
+		EnumInfos:         file_recovery_proto_enumTypes,
 		MessageInfos:      file_recovery_proto_msgTypes,
 	}.Build()
 	File_recovery_proto = out.File

@@ -93,14 +93,9 @@ func (r *Replacer) HandleMessage(from string, message proto.Message) bool {
 	return true
 }
 
-// listExpectedNodes returns the nodes that are not lost.
-func listExpectedNodes(config *wire.Config) []*wire.NodeConfig {
-	return slices.DeleteFunc(slices.Clone(config.GetNodes()), func(node *wire.NodeConfig) bool { return node.GetPresence() == wire.Presence_PRESENCE_LOST })
-}
-
 // findRank returns chain.MaxNodes for a node that is not expected.
 func findRank(config *wire.Config, name string) int {
-	if rank := slices.IndexFunc(listExpectedNodes(config), func(node *wire.NodeConfig) bool { return node.GetName() == name }); rank >= 0 {
+	if rank := slices.IndexFunc(chain.ListExpectedNodes(config), func(node *wire.NodeConfig) bool { return node.GetName() == name }); rank >= 0 {
 		return rank
 	}
 	return chain.MaxNodes
@@ -128,7 +123,7 @@ func (r *Replacer) tick() bool {
 		r.maybeStartStep()
 	}
 	r.replies = map[string]*wire.PresenceReply{r.Name: r.DescribeNode()}
-	for _, node := range listExpectedNodes(view.Config) {
+	for _, node := range chain.ListExpectedNodes(view.Config) {
 		if node.GetName() != r.Name {
 			r.Network.Send(node.GetName(), new(wire.PresencePoll))
 		}
@@ -146,7 +141,7 @@ func (r *Replacer) endPoll(config *wire.Config) {
 		}
 	}
 	r.excluded = nil
-	for _, node := range listExpectedNodes(config) {
+	for _, node := range chain.ListExpectedNodes(config) {
 		name := node.GetName()
 		if silences[name] = 0; !isHeard[name] {
 			silences[name] = r.silences[name] + pollInterval
@@ -230,7 +225,7 @@ func (r *Replacer) proposeStep(survey *placement.Survey) {
 
 func (r *Replacer) updatePresences(config *wire.Config) {
 	timeout := chain.GetDeadNodeTimeout(config)
-	for _, node := range listExpectedNodes(config) {
+	for _, node := range chain.ListExpectedNodes(config) {
 		switch silence, isPolled := r.silences[node.GetName()]; {
 		case timeout == 0 || isPolled && silence == 0:
 			node.Presence = wire.Presence_PRESENCE_PRESENT

@@ -320,8 +320,9 @@ func (l *Leader) Describe(lookup receipt.Lookup) receipt.Receipt {
 	if executed, pending := l.backlog.findPending(lookup.Key); executed != nil {
 		return pending
 	}
-	// The epoch of another generation belongs to a history that a restore has lost.
-	if lookup.Epoch != 0 && lookup.Epoch < l.env.Epoch && lookup.Epoch.Generation() == l.env.Epoch.Generation() {
+	// The epoch of any other generation belongs to a history that a restore has lost.
+	generation := lookup.Epoch.Generation()
+	if lookup.Epoch != 0 && lookup.Epoch < l.env.Epoch && (generation == l.env.Epoch.Generation() || chain.WasRecoveredFrom(l.env.View.Config, generation)) {
 		return receipt.Receipt{Status: receipt.StatusDropped, Shard: l.env.Shard, Epoch: lookup.Epoch}
 	}
 	return receipt.Receipt{Status: receipt.StatusNotFound, Shard: l.env.Shard}

@@ -24,7 +24,8 @@ type Options struct {
 // missingIndex is an account index that no shard reaches.
 const missingIndex = ^uint64(0)
 
-// NewAccountsQuery returns the query of ids, which are of one shard. view may have any height.
+// NewAccountsQuery returns the query of ids, which are of one shard. view must have reached the height of the read, since a
+// forced recovery changes the IDs of later accounts.
 func NewAccountsQuery(view *chain.View, ids []block.AccountID) *wire.ShardQuery {
 	indexes := make([]uint64, len(ids))
 	for position, id := range ids {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/query"
 )
@@ -142,7 +143,7 @@ func (r *Router) applySeal(lookup receipt.Lookup, answer receipt.Receipt) receip
 	switch {
 	case !answer.Status.IsPending() || !r.isAboveSeal(answer.Number):
 		return answer
-	case lookup.Epoch != 0 && lookup.Epoch.Generation() == answer.Epoch.Generation():
+	case lookup.Epoch != 0 && (lookup.Epoch.Generation() == answer.Epoch.Generation() || chain.WasRecoveredFrom(r.config, lookup.Epoch.Generation())):
 		return r.newDroppedReceipt(lookup.Epoch)
 	default:
 		return receipt.Receipt{Status: receipt.StatusNotFound, Shard: r.Shard}

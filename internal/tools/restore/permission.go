@@ -5,7 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"math/big"
+	mathrand "math/rand/v2"
 	"slices"
 	"strings"
 
@@ -14,10 +14,6 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 )
-
-// generationRangeDivisor limits a restore's choice to a part of the remaining generations, which leaves enough for
-// hundreds of further restores.
-const generationRangeDivisor = 32
 
 // maxUnknownRestores limits the generations that a mistyped --replaces-generation can use up to an eighth of those that remain.
 const maxUnknownRestores = 4
@@ -83,8 +79,7 @@ func (r *restorer) getSourceGeneration() (generation block.Generation) {
 
 // computeMaxPlausibleGeneration bounds the generations that maxUnknownRestores after known can have drawn.
 func computeMaxPlausibleGeneration(known block.Generation, shardCount int) block.Generation {
-	limit := max(block.GetMaxGeneration(shardCount), known)
-	return known + maxUnknownRestores*((limit-known)/generationRangeDivisor+1)
+	return known + maxUnknownRestores*block.GetMaxGenerationStep(known, shardCount)
 }
 
 // checkSeal returns an error unless the location has the seal of the generation newest, and is the one that this names. Only
@@ -103,20 +98,13 @@ func (r *restorer) checkSeal(newest block.Generation) error {
 	return nil
 }
 
-// chooseGeneration returns requested or, for 0, a generation above used. That one is random, which makes it unlikely to
-// be in use even if the operator has forgotten a restore.
+// chooseGeneration returns requested or, for 0, a random generation above used.
 func chooseGeneration(requested, used block.Generation, shardCount int) (block.Generation, error) {
 	switch limit := block.GetMaxGeneration(shardCount); {
-	case used >= limit:
-		return 0, fmt.Errorf("no generation follows %d: the limit is %d", used, limit)
+	case requested == 0 || used >= limit:
+		return block.DrawGeneration(used, shardCount, mathrand.Uint64())
 	case requested > limit:
 		return 0, fmt.Errorf("--generation %d is above the limit of %d", requested, limit)
-	case requested == 0:
-		offset, err := rand.Int(rand.Reader, big.NewInt(int64(limit-used-1)/generationRangeDivisor+1))
-		if err != nil {
-			return 0, err
-		}
-		return used + 1 + block.Generation(offset.Uint64()), nil
 	case requested <= used:
 		return 0, fmt.Errorf("--generation %d may be in use, as are those up to %d", requested, used)
 	default:

@@ -54,6 +54,9 @@ const (
 	AdminServiceFinishUpgradeProcedure = "/pollard.v1.AdminService/FinishUpgrade"
 	// AdminServiceSealChainProcedure is the procedure name of the AdminService's SealChain RPC.
 	AdminServiceSealChainProcedure = "/pollard.v1.AdminService/SealChain"
+	// AdminServiceRecoverClusterProcedure is the procedure name of the AdminService's RecoverCluster
+	// RPC.
+	AdminServiceRecoverClusterProcedure = "/pollard.v1.AdminService/RecoverCluster"
 )
 
 var (
@@ -155,6 +158,13 @@ var (
 			Procedure:  AdminServiceSealChainProcedure,
 		}
 	})
+	adminServiceRecoverClusterSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_pollard_v1_admin_proto.Services().ByName("AdminService").Methods().ByName("RecoverCluster"),
+			Procedure:  AdminServiceRecoverClusterProcedure,
+		}
+	})
 )
 
 // AdminServiceClient is a client for the pollard.v1.AdminService service.
@@ -192,6 +202,11 @@ type AdminServiceClient interface {
 	FinishUpgrade(context.Context, *v1.FinishUpgradeRequest) (*v1.FinishUpgradeResponse, error)
 	// Ends the chain for good: it orders no more blocks. GetStatus shows when the history location has them all.
 	SealChain(context.Context, *v1.SealChainRequest) (*v1.SealChainResponse, error)
+	// Retires orderers and nodes that are lost for good, and resumes the chain without them. If the orderers have no leader, that
+	// starts a new generation, and the token is checked against the last configuration that the node knows. It fails with
+	// "failed_precondition" if one of them answers, if another orderer or node does not, or if it would lose a block that a
+	// survivor or the history location knows to be final.
+	RecoverCluster(context.Context, *v1.RecoverClusterRequest) (*v1.RecoverClusterResponse, error)
 }
 
 // NewAdminServiceClient constructs a client for the pollard.v1.AdminService service. Multiple
@@ -235,6 +250,11 @@ type AdminServiceHandler interface {
 	FinishUpgrade(context.Context, *v1.FinishUpgradeRequest) (*v1.FinishUpgradeResponse, error)
 	// Ends the chain for good: it orders no more blocks. GetStatus shows when the history location has them all.
 	SealChain(context.Context, *v1.SealChainRequest) (*v1.SealChainResponse, error)
+	// Retires orderers and nodes that are lost for good, and resumes the chain without them. If the orderers have no leader, that
+	// starts a new generation, and the token is checked against the last configuration that the node knows. It fails with
+	// "failed_precondition" if one of them answers, if another orderer or node does not, or if it would lose a block that a
+	// survivor or the history location knows to be final.
+	RecoverCluster(context.Context, *v1.RecoverClusterRequest) (*v1.RecoverClusterResponse, error)
 }
 
 // RegisterAdminServiceHandler registers svc as the pollard.v1.AdminService implementation on
@@ -256,6 +276,7 @@ func RegisterAdminServiceHandler(server *connect.Server, svc AdminServiceHandler
 		connect.Method{Spec: adminServiceSetProofTimeSpec(), Handler: adapter.setProofTime},
 		connect.Method{Spec: adminServiceFinishUpgradeSpec(), Handler: adapter.finishUpgrade},
 		connect.Method{Spec: adminServiceSealChainSpec(), Handler: adapter.sealChain},
+		connect.Method{Spec: adminServiceRecoverClusterSpec(), Handler: adapter.recoverCluster},
 	)
 }
 
@@ -316,6 +337,10 @@ func (UnimplementedAdminServiceHandler) FinishUpgrade(context.Context, *v1.Finis
 
 func (UnimplementedAdminServiceHandler) SealChain(context.Context, *v1.SealChainRequest) (*v1.SealChainResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "pollard.v1.AdminService.SealChain is not implemented")
+}
+
+func (UnimplementedAdminServiceHandler) RecoverCluster(context.Context, *v1.RecoverClusterRequest) (*v1.RecoverClusterResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "pollard.v1.AdminService.RecoverCluster is not implemented")
 }
 
 type adminServiceClient struct {
@@ -429,6 +454,14 @@ func (c *adminServiceClient) FinishUpgrade(ctx context.Context, req *v1.FinishUp
 func (c *adminServiceClient) SealChain(ctx context.Context, req *v1.SealChainRequest) (*v1.SealChainResponse, error) {
 	var res v1.SealChainResponse
 	if err := c.client.CallUnary(ctx, adminServiceSealChainSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *adminServiceClient) RecoverCluster(ctx context.Context, req *v1.RecoverClusterRequest) (*v1.RecoverClusterResponse, error) {
+	var res v1.RecoverClusterResponse
+	if err := c.client.CallUnary(ctx, adminServiceRecoverClusterSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -598,6 +631,18 @@ func (h adminServiceHandler) sealChain(ctx context.Context, _ connect.Spec, stre
 		return err
 	}
 	res, err := h.svc.SealChain(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h adminServiceHandler) recoverCluster(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.RecoverClusterRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.RecoverCluster(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,44 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+// ListShardsWithoutMajority returns the shards of which lostNodes have too many replicas.
+func ListShardsWithoutMajority(config *wire.Config, lostNodes []string) (shards []block.ShardID) {
+	for shard, current := range config.GetPlacements() {
+		if !hasMajority(current.GetReplicas(), func(node string) bool { return slices.Contains(lostNodes, node) }) {
+			shards = append(shards, block.ShardID(shard))
+		}
+	}
+	return shards
+}
+
+// CheckTipsSurvive returns an error if reports, which were made after view, prove that only lostNodes have a final block. A
+// host that has not reported, or has not opened its store, proves nothing.
+func CheckTipsSurvive(view *chain.View, lostNodes []string, reports []*wire.ReplicaReport) error {
+	var uploadedHeight block.Height
+	for _, report := range reports {
+		uploadedHeight = max(uploadedHeight, block.Height(report.GetStorage().GetUploadedHeight()))
+	}
+	reportsByShard := wire.IndexReports(reports, len(view.Shards))
+	for _, shard := range ListShardsWithoutMajority(view.Config, lostNodes) {
+		tip, heldNumber := &view.Shards[shard], block.Number(0)
+		for _, node := range subtractNodes(chain.ListHosts(view.Config, shard), lostNodes) {
+			report := reportsByShard[shard][node]
+			if heldNumber = max(heldNumber, block.Number(report.GetNumber())); report == nil || report.GetState() == wire.ReplicaOpening {
+				heldNumber = tip.Number
+			}
+		}
+		if heldNumber < tip.Number && uploadedHeight < tip.Height {
+			return fmt.Errorf("the surviving copies of shard %d end at block %d, and the history location, if any, at height %d, but block %d at height %d is final",
+				shard, heldNumber, uploadedHeight, tip.Number, tip.Height)
+		}
+	}
+	return nil
+}

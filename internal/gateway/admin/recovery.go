@@ -1,0 +1,161 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/cluster/placement"
+	"github.com/pollard-pay/pollard/internal/gateway/auth"
+	"github.com/pollard-pay/pollard/internal/history/location"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/ordering/forcedrecovery"
+	"github.com/pollard-pay/pollard/internal/platform/objectstore"
+	"github.com/pollard-pay/pollard/internal/platform/rpc"
+	"github.com/pollard-pay/pollard/internal/platform/version"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+const (
+	// locationReadTimeout is short, since the location may be lost too, and payments wait.
+	locationReadTimeout = 2 * time.Second
+	// resumeReadCount reads of the chain, each of which times out after 2 s, cover an election and the copy of a snapshot.
+	resumeReadCount = 5
+)
+
+// RecoveryBackend is what RecoverCluster needs of a node that may not have reached the orderers since it started.
+type RecoveryBackend struct {
+	ChainID        block.Hash
+	GetKnownConfig func() *wire.Config
+	RunRound       func(forcedrecovery.Round, func(forcedrecovery.Replies))
+	OpenLocation   func(location string) (objectstore.Store, error)
+	DrawRandom     func() uint64
+}
+
+// RecoverCluster implements pollard.v1.AdminService.
+func (s *Service) RecoverCluster(ctx context.Context, request *pollardv1.RecoverClusterRequest) (*pollardv1.RecoverClusterResponse, error) {
+	names, known := request.GetLost(), s.Recovery.GetKnownConfig()
+	if len(names) == 0 || len(names) > chain.MaxOrderers+chain.MaxNodes {
+		return nil, connect.Errorf(connect.CodeInvalidArgument, "lost has %d names, expected 1 to %d", len(names), chain.MaxOrderers+chain.MaxNodes)
+	}
+	if err := version.RequireActive(chain.GetActiveVersion(known), version.V5, "a recovery"); err != nil {
+		return nil, err
+	}
+	survey, err := forcedrecovery.TakeSurvey(ctx, func(ctx context.Context, round forcedrecovery.Round) (forcedrecovery.Replies, error) {
+		return rpc.AwaitValue(ctx, func(done func(forcedrecovery.Replies)) { s.Recovery.RunRound(round, done) })
+	}, known, names, s.Recovery.DrawRandom())
+	if err == nil {
+		err = s.checkTipsSurvive(ctx, survey.ListLost())
+	}
+	if err != nil {
+		return nil, convertRecoveryError(ctx, err)
+	}
+	response := new(pollardv1.RecoverClusterResponse)
+	if survey.HasLeader() {
+		err = s.markLost(ctx, names)
+	} else {
+		err = convertRecoveryError(ctx, s.forceRecovery(ctx, survey, response))
+	}
+	if err != nil || len(response.GetMissingReplacements()) > 0 {
+		return response, err
+	}
+	view := s.chain.View()
+	response.Generation = uint32(view.Generation())
+	for _, shard := range placement.ListShardsWithoutMajority(view.Config, survey.ListLost()) {
+		response.ShardsWithoutMajority = append(response.ShardsWithoutMajority, uint32(shard))
+	}
+	for _, encoded := range survey.ListReplacements() {
+		// A process whose config directory was unreadable at its start has no registration.
+		if registration := new(pollardv1.RegisterProcessRequest); len(encoded) > 0 && proto.Unmarshal(encoded, registration) == nil {
+			registration.Replace, response.Replacements = true, append(response.Replacements, registration)
+		}
+	}
+	return response, nil
+}
+
+func convertRecoveryError(ctx context.Context, err error) error {
+	switch {
+	case err == nil || ctx.Err() != nil || connect.CodeOf(err) != connect.CodeUnknown:
+		return err
+	case errors.Is(err, forcedrecovery.ErrUnknownName):
+		return connect.NewError(connect.CodeInvalidArgument, err.Error())
+	case errors.Is(err, forcedrecovery.ErrInterrupted):
+		return connect.NewError(connect.CodeUnavailable, err.Error())
+	}
+	return connect.NewError(connect.CodeFailedPrecondition, err.Error())
+}
+
+func (s *Service) checkTipsSurvive(ctx context.Context, lostNames []string) error {
+	view := s.chain.View()
+	if view == nil || len(placement.ListShardsWithoutMajority(view.Config, lostNames)) == 0 {
+		return nil
+	}
+	reports, err := s.collectReports(ctx)
+	if err != nil {
+		return err
+	}
+	if err := placement.CheckTipsSurvive(view, lostNames, reports); err != nil {
+		return fmt.Errorf("%w: if no copy is still catching up, %s", err, forcedrecovery.RestoreAdvice)
+	}
+	return nil
+}
+
+// markLost overrides no rule, and so starts no generation.
+func (s *Service) markLost(ctx context.Context, names []string) error {
+	_, err := s.changeTarget(ctx, nodesTarget, fmt.Sprint("retire ", names), func(config *wire.Config) error {
+		for _, name := range names {
+			chain.MarkLost(config, name)
+		}
+		return nil
+	})
+	return err
+}
+
+// forceRecovery returns once this node follows the new generation, or has set the response's MissingReplacements.
+func (s *Service) forceRecovery(ctx context.Context, survey *forcedrecovery.Survey, response *pollardv1.RecoverClusterResponse) error {
+	if err := survey.CheckSurvivors(); err != nil {
+		return err
+	}
+	if response.MissingReplacements = survey.ListMissingReplacements(); len(response.GetMissingReplacements()) > 0 {
+		return nil
+	}
+	progress, err := s.readLocationProgress(ctx, survey.GetConfig())
+	if progress.Successor != 0 {
+		return fmt.Errorf("according to the history location, generation %d has replaced this cluster: use that one", progress.Successor)
+	} else if err != nil {
+		response.Warnings = append(response.Warnings, fmt.Sprintf("The history location may know of later final blocks, but could not be read: %v", err))
+	}
+	if auth.CheckCaller(ctx) != nil {
+		return auth.ErrInterrupted
+	}
+	generation, err := survey.Force(ctx, forcedrecovery.LocationState{FinalHeight: progress.FinalHeight, LastGeneration: progress.LastGeneration})
+	if err != nil {
+		return err
+	}
+	s.logger.Warn("forced a recovery", "lost", survey.ListLost(), "generation", generation)
+	for range resumeReadCount {
+		if view, err := s.readCurrentView(ctx); err == nil && view.Generation() == generation {
+			return nil
+		}
+	}
+	return fmt.Errorf("%w: the orderers have not committed generation %d", forcedrecovery.ErrInterrupted, generation)
+}
+
+func (s *Service) readLocationProgress(ctx context.Context, config *wire.Config) (location.Progress, error) {
+	if config.GetHistory() == nil {
+		return location.Progress{}, nil
+	}
+	objects, err := s.Recovery.OpenLocation(config.GetHistory().GetLocation())
+	if err != nil {
+		return location.Progress{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, locationReadTimeout)
+	defer cancel()
+	return location.ReadProgress(ctx, objects, s.Recovery.ChainID.String(), (&chain.View{Config: config}).Generation())
+}

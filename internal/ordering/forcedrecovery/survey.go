@@ -1,0 +1,181 @@
+// Package forcedrecovery resumes the chain without processes that the operator declares lost, which overrides the rule that a
+// recovery of the orderers hears every node. One node coordinates an attempt:
+//
+//  1. Survey. It asks every orderer and node for its state, and each of them probes the named processes. Nothing changes.
+//  2. Fence. Every survivor stores the retirements and enters a new term range. A second round shows that all fences held at once.
+//  3. Append. As the leader of that term, the coordinator adds one entry to the longest log, which starts a new generation.
+//  4. Adopt. Every orderer takes that entry as its required position, so it precedes whatever a later leader orders.
+//
+// An attempt that ends early can be repeated. docs/ordering.md describes the protocol, and model/forced_recovery.pml checks it.
+package forcedrecovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+// probeDuration is the time in which a named process can show that it runs.
+const probeDuration = 1500 * time.Millisecond
+
+var (
+	// ErrUnknownName means that a name is not that of an orderer or a node.
+	ErrUnknownName = errors.New("is not an orderer or a node of the cluster")
+	// ErrInterrupted means that the cluster has changed during an attempt, which can be repeated.
+	ErrInterrupted = errors.New("the recovery was interrupted")
+)
+
+// RoundRunner is Participant.RunRound, but blocks.
+type RoundRunner func(context.Context, Round) (Replies, error)
+
+// Survey is what an attempt knows of the cluster.
+type Survey struct {
+	runRound RoundRunner
+	attempt  uint64
+	// config is the one after the longest log, and lostNames includes the members that it has as lost.
+	config    *wire.Config
+	lostNames []string
+	replies   Replies
+}
+
+// TakeSurvey changes nothing. It returns an error if one of names answers. known is any configuration, and attempt is random.
+func TakeSurvey(ctx context.Context, runRound RoundRunner, known *wire.Config, names []string, attempt uint64) (*Survey, error) {
+	s := &Survey{runRound: runRound, attempt: attempt, config: known}
+	var asked []string
+	for slices.ContainsFunc(s.listMembers(), func(name string) bool { return !slices.Contains(asked, name) }) {
+		asked = slices.Compact(slices.Sorted(slices.Values(append(asked, s.listMembers()...))))
+		s.setLostNames(names)
+		request := &wire.ForcedRecoveryRequest{Step: wire.ForcedRecoveryRequest_STEP_SURVEY, Attempt: attempt, ProbedNames: s.lostNames}
+		var err error
+		if s.replies, err = runRound(ctx, Round{Request: request, recipients: asked, awaited: s.listSurvivors(), minDuration: probeDuration}); err != nil {
+			return nil, err
+		}
+		if holder := s.findLongestLog(); holder != "" {
+			s.config = s.replies[holder].GetTail().GetConfig()
+		}
+	}
+	for _, name := range names {
+		if !slices.Contains(s.listMembers(), name) {
+			return nil, fmt.Errorf("%.128q %w", name, ErrUnknownName)
+		}
+	}
+	s.setLostNames(names)
+	return s, s.checkSilence()
+}
+
+func (s *Survey) setLostNames(names []string) {
+	s.lostNames = filterNames(s.listMembers(), func(name string) bool { return slices.Contains(names, name) || chain.IsLost(s.config, name) })
+}
+
+func filterNames(names []string, isIncluded func(name string) bool) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !isIncluded(name) })
+}
+
+func (s *Survey) listOrderers() (names []string) {
+	for _, orderer := range s.config.GetOrderers() {
+		names = append(names, orderer.GetName())
+	}
+	return names
+}
+
+// listMembers returns the orderers and the nodes.
+func (s *Survey) listMembers() []string {
+	names := s.listOrderers()
+	for _, node := range s.config.GetNodes() {
+		names = append(names, node.GetName())
+	}
+	return names
+}
+
+func (s *Survey) isLost(name string) bool { return slices.Contains(s.lostNames, name) }
+
+func (s *Survey) hasReplied(name string) bool { return s.replies[name] != nil }
+
+func (s *Survey) listSurvivors() []string {
+	return filterNames(s.listMembers(), func(name string) bool { return !s.isLost(name) })
+}
+
+func (s *Survey) getEnrollment(name string) *wire.Enrollment {
+	return &wire.Enrollment{Name: name, Id: chain.GetEnrollmentID(s.config, name)}
+}
+
+// checkSilence accepts an answer under a lost name only from a replacement, which has another enrollment ID.
+func (s *Survey) checkSilence() error {
+	for _, name := range s.lostNames {
+		lost := s.getEnrollment(name)
+		hasAnswered := func(prober string) bool { return containsEnrollment(s.replies[prober].GetProbeAnswers(), lost) }
+		if s.hasReplied(name) && s.replies[name].GetEnrollmentId() == lost.GetId() || slices.ContainsFunc(s.listMembers(), hasAnswered) {
+			return fmt.Errorf("%s answers, so it is not lost: leave it out, or stop it for good. A replacement needs a certificate from 'pollard issue %[1]s --replace'", name)
+		}
+	}
+	return nil
+}
+
+// findLongestLog returns the orderer whose log has the greatest position, or "" if all that have replied are empty.
+func (s *Survey) findLongestLog() (holder string) {
+	for _, name := range s.listOrderers() {
+		if reply := s.replies[name]; reply.GetTail() != nil && s.replies[holder].GetState().GetPosition().IsBefore(reply.GetState().GetPosition()) {
+			holder = name
+		}
+	}
+	return holder
+}
+
+// GetConfig returns the configuration after the longest log. It must not be modified.
+func (s *Survey) GetConfig() *wire.Config { return s.config }
+
+// HasLeader reports whether the orderers have a leader. The chain then needs no forced recovery.
+func (s *Survey) HasLeader() bool {
+	return slices.ContainsFunc(s.listOrderers(), func(name string) bool { return s.replies[name].GetState().GetHasLeader() })
+}
+
+// ListReplacements returns the registration of each process that runs under a lost name.
+func (s *Survey) ListReplacements() (registrations [][]byte) {
+	for _, name := range filterNames(s.lostNames, s.hasReplied) {
+		registrations = append(registrations, s.replies[name].GetRegistration())
+	}
+	return registrations
+}
+
+// ListMissingReplacements returns the lost orderers without whose replacements Force must not run. If a majority is lost, that is
+// all of them: one that started later could join the lost ones, and carry a later term of theirs to the survivors.
+func (s *Survey) ListMissingReplacements() []string {
+	orderers := s.listOrderers()
+	lost := filterNames(orderers, s.isLost)
+	if len(orderers)-len(lost) >= chain.ComputeMajority(len(orderers)) {
+		return nil
+	}
+	return filterNames(lost, func(name string) bool { return !s.hasReplied(name) })
+}
+
+// CheckSurvivors returns an error unless every process that is not lost has replied, and the longest log has all that they have seen.
+func (s *Survey) CheckSurvivors() error {
+	if silent := filterNames(s.listSurvivors(), func(name string) bool { return !s.hasReplied(name) }); len(silent) > 0 {
+		return fmt.Errorf("no answer from %s, which may have seen final blocks: start each of them, or name it as lost too", strings.Join(silent, ", "))
+	}
+	holder := s.findLongestLog()
+	if holder == "" {
+		return errors.New("no surviving orderer has a log: " + RestoreAdvice)
+	}
+	last, tail := s.replies[holder].GetState().GetPosition(), s.replies[holder].GetTail()
+	for _, name := range s.listMembers() {
+		position, exposed := s.replies[name].GetExposedPosition(), s.replies[name].GetState().GetExposed()
+		if last.IsBefore(position) || exposed.GetHeight() > tail.GetHeight() || exposed.GetConfigVersion() > tail.GetConfig().GetVersion() {
+			return fmt.Errorf("%s knows that entry %d of term %d is final, but the longest surviving log, that of %s, ends without it at entry %d of term %d and height %d: %s",
+				name, position.GetIndex(), position.GetTerm(), holder, last.GetIndex(), last.GetTerm(), tail.GetHeight(), RestoreAdvice)
+		}
+	}
+	return nil
+}
+
+// RestoreAdvice ends the refusal of a recovery that would lose a final block.
+const RestoreAdvice = "bring back a lost process, or use 'pollard restore --from-data-dir' with the surviving disks"
+
+// ListLost returns the named processes, and those that an earlier recovery has retired and that are not replaced.
+func (s *Survey) ListLost() []string { return s.lostNames }

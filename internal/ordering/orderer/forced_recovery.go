@@ -1,0 +1,134 @@
+package orderer
+
+import (
+	"errors"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ledger/proof"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/version"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+)
+
+// tailCache keeps the last result of replayTail, since a forced recovery repeats its requests.
+type tailCache struct {
+	// tail describes the log that ends at position.
+	tail        *wire.LogTail
+	position    *wire.LogPosition
+	isReplaying bool
+}
+
+// runRecoveryStep implements forcedrecovery.Options.RunStep.
+func (o *Orderer) runRecoveryStep(request *wire.ForcedRecoveryRequest, done func(*wire.ForcedRecoveryReply)) {
+	m := o.member.Load()
+	m.loop.Post(func() {
+		if m.isStarted && m.applyRecoveryStep(request) {
+			m.describeForRecovery(done)
+		}
+	})
+}
+
+// applyRecoveryStep reports whether the request gets a reply.
+func (m *member) applyRecoveryStep(request *wire.ForcedRecoveryRequest) bool {
+	isFenced := request.GetIncarnations()[m.peers.self.name] == m.peers.self.incarnation
+	switch request.GetStep() {
+	case wire.ForcedRecoveryRequest_STEP_FENCE:
+		// A working leader shows that the chain needs no forced recovery.
+		if !m.raft.Describe().GetHasLeader() {
+			m.raft.RaiseTerm(request.GetRetirements().GetTerm())
+			m.checkTermRange()
+		}
+	case wire.ForcedRecoveryRequest_STEP_APPEND:
+		return isFenced && m.appendForcedEntry(request)
+	case wire.ForcedRecoveryRequest_STEP_ADOPT:
+		if !isFenced {
+			return false
+		}
+		m.recovery.AdoptPosition(request.GetLastPosition())
+	}
+	return true
+}
+
+// appendForcedEntry gives raft the append that a leader of the fence's term would send. It reports whether the log ends in that entry.
+func (m *member) appendForcedEntry(request *wire.ForcedRecoveryRequest) bool {
+	term, kept, others := request.GetRetirements().GetTerm(), request.GetKeptPosition(), m.peers.listOthers()
+	data, err := proto.Marshal(&wire.Proposal{
+		Command:       &wire.Command{Command: &wire.Command_ForcedRecovery{ForcedRecovery: request.GetCommand()}},
+		LeaderVersion: version.Max, LeaderIncarnation: request.GetAttempt(),
+	})
+	if own := m.raft.Describe(); err == nil && len(others) > 0 && own.GetTerm() == term && proto.Equal(own.GetPosition(), request.GetLastPosition()) {
+		m.logger.Warn("appending the entry of a forced recovery", "term", term, "index", kept.GetIndex()+1, "generation", request.GetCommand().GetGeneration())
+		// Raft needs a sender, which ignores the acknowledgement.
+		m.raft.stepMessage(&raftpb.Message{
+			Type: raftpb.MsgApp.Enum(), From: &others[0].id, To: &m.peers.self.id, Term: &term, LogTerm: new(kept.GetTerm()), Index: new(kept.GetIndex()),
+			Entries: []*raftpb.Entry{{Term: &term, Index: new(kept.GetIndex() + 1), Data: data}},
+		})
+		m.raft.stepMessage(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
+	}
+	return proto.Equal(m.raft.Describe().GetPosition(), &wire.LogPosition{Term: term, Index: kept.GetIndex() + 1})
+}
+
+// describeForRecovery calls done once the described state is durable.
+func (m *member) describeForRecovery(done func(*wire.ForcedRecoveryReply)) {
+	reply := &wire.ForcedRecoveryReply{State: m.raft.Describe(), ExposedPosition: m.recovery.GetExposedPosition()}
+	reply.State.SenderIncarnation = m.peers.self.incarnation
+	last, applied, cache := reply.GetState().GetPosition(), m.applier.position, &m.tailCache
+	switch {
+	case applied == nil:
+	case reply.GetState().GetHasLeader() || applied.GetIndex() == last.GetIndex():
+		reply.Tail = &wire.LogTail{Height: uint64(m.applier.state.Height), Config: m.applier.state.Config, CommitIndex: applied.GetIndex()}
+	case proto.Equal(cache.position, last):
+		reply.Tail = proto.CloneOf(cache.tail)
+		reply.Tail.CommitIndex = max(applied.GetIndex(), m.raft.BasicStatus().GetCommit())
+	case cache.isReplaying:
+		return
+	default:
+		cache.isReplaying = true
+		encode, entries, verifier := m.applier.captureCheckpoint(nil), m.raft.log.listEntriesAfter(applied.GetIndex()), m.applier.verifier
+		var tail *wire.LogTail
+		m.runOffLoop(func() (err error) {
+			tail, err = replayTail(encode(), entries, verifier)
+			return err
+		}, func() {
+			*cache = tailCache{tail: tail, position: last}
+			m.describeForRecovery(done)
+		})
+		return
+	}
+	m.raft.RunWhenDurable(func() { done(reply) })
+}
+
+// replayTail applies entries, which follow checkpoint, to a copy of the state.
+func replayTail(checkpoint *wire.ChainSnapshot, entries []*raftpb.Entry, verifier proof.Verifier) (*wire.LogTail, error) {
+	state, err := decodeCheckpoint(checkpoint)
+	if err != nil {
+		return nil, err
+	}
+	tail, position := new(wire.LogTail), checkpoint.GetPosition()
+	for _, entry := range entries {
+		cut, issuedCount := &wire.LogCut{Position: position, Height: uint64(state.Height)}, countIssuedNumbers(&state.View)
+		position = &wire.LogPosition{Term: entry.GetTerm(), Index: entry.GetIndex()}
+		var proposal wire.Proposal
+		if prepared, err := prepareProposal(entry.GetData(), &proposal, verifier); errors.Is(err, errNewerVersion) {
+			return nil, err
+		} else if err == nil {
+			_, _ = state.Apply(prepared, block.Timestamp(proposal.GetTimestamp())) // A log keeps refused commands, which change nothing.
+		}
+		if countIssuedNumbers(&state.View) != issuedCount {
+			tail.Cuts = append(tail.Cuts, cut)
+		}
+	}
+	tail.Height, tail.Config = uint64(state.Height), state.Config
+	return tail, nil
+}
+
+// countIssuedNumbers grows with each new account and each new epoch.
+func countIssuedNumbers(view *chain.View) (count uint64) {
+	for shard := range view.Shards {
+		count += view.Shards[shard].AccountCount + uint64(view.Shards[shard].Epoch)
+	}
+	return count
+}
