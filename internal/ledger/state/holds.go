@@ -10,10 +10,17 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/merkle"
 )
 
-var emptyReferenceDigest = digestReference("")
+var emptyReferenceDigest = hashReference("")
 
 // digestReference returns 64 bits of a reference's hash, which are not all zero.
 func digestReference(reference string) uint64 {
+	if reference == "" {
+		return emptyReferenceDigest
+	}
+	return hashReference(reference)
+}
+
+func hashReference(reference string) uint64 {
 	hash := sha256.Sum256([]byte(reference))
 	return binary.LittleEndian.Uint64(hash[:]) | 1
 }

@@ -6,7 +6,7 @@ import "github.com/pollard-pay/pollard/internal/ledger/block"
 // stay in the processor until they are used, which those of a whole block do not.
 const prefetchBatchSize = 128
 
-// prefetcher loads accounts into the processor's cache. Its cache misses overlap, whereas execution would wait for
+// prefetcher loads records into the processor's cache. Its cache misses overlap, whereas execution would wait for
 // each in turn.
 type prefetcher struct {
 	state     *State
@@ -17,14 +17,19 @@ type prefetcher struct {
 func (p *prefetcher) addAccount(id block.AccountID) {
 	s := p.state
 	if index := id.Index(s.shardCount); index < s.accountCount && s.GetAccountID(index) == id && !s.accounts.isPartial() {
-		p.addresses[p.count] = &s.accounts.records[index*accountBytes]
-		if p.count++; p.count == prefetchBatchSize {
-			p.loadAccounts()
-		}
+		p.addAddress(&s.accounts.records[index*accountBytes])
 	}
 }
 
-func (p *prefetcher) loadAccounts() {
+func (p *prefetcher) addAddress(address *byte) {
+	p.addresses[p.count] = address
+	p.count++
+	if p.count == prefetchBatchSize {
+		p.loadAddresses()
+	}
+}
+
+func (p *prefetcher) loadAddresses() {
 	sumBytes(p.addresses[:p.count])
 	p.count = 0
 }
@@ -35,8 +40,36 @@ func (s *State) PrefetchAccounts(operations []block.Operation) {
 	for index := range operations {
 		p.addAccount(operations[index].From)
 		p.addAccount(operations[index].To)
+		if details := operations[index].Details; details != nil {
+			p.addAccount(details.Resolved.Account)
+			for _, leg := range details.Legs {
+				p.addAccount(leg.To)
+			}
+		}
 	}
-	p.loadAccounts()
+	p.loadAddresses()
+	if s.holdSlotCount > 0 && !s.holds.isPartial() {
+		p.loadHolds(operations)
+	}
+}
+
+// loadHolds loads the holds that executed operations name: first their fixed records, and then the long ones.
+func (p *prefetcher) loadHolds(operations []block.Operation) {
+	holds := &p.state.holds
+	visitRecords := func(visit func(record []byte)) {
+		for index := range operations {
+			if slot := operations[index].GetDetails().Resolved.HoldSlot; slot != 0 && slot <= uint64(holds.LeafCount()) {
+				visit(holds.getRecordAt(int(slot - 1)))
+			}
+		}
+		p.loadAddresses()
+	}
+	visitRecords(func(record []byte) { p.addAddress(&record[0]) })
+	visitRecords(func(record []byte) {
+		if handle, isLong := holds.findLongHandle(record); isLong {
+			p.addAddress(&holds.long.getSlot(handle)[0])
+		}
+	})
 }
 
 func (s *State) prefetchPayees(credits []block.Credit) {
@@ -44,7 +77,7 @@ func (s *State) prefetchPayees(credits []block.Credit) {
 	for index := range credits {
 		p.addAccount(credits[index].To)
 	}
-	p.loadAccounts()
+	p.loadAddresses()
 }
 
 // sumBytes is not inlined, so the compiler cannot remove its loads.
