@@ -1,6 +1,8 @@
 package leader
 
 import (
+	"slices"
+
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/platform/fairqueue"
@@ -35,6 +37,7 @@ type executor struct {
 	// answeredCalls have updates that are not yet in a Reply, and read is the Read that is being collected.
 	answeredCalls []*call
 	read          *Read
+	prefetched    []block.Operation
 	keys          [sliceOperations + 1]block.Key
 	isCandidate   [sliceOperations + 1]bool
 }
@@ -53,6 +56,35 @@ func newExecutor(env *environment, backlog *backlog, admission *admission, seale
 		lastForwardIDs: make(map[uint64]uint64), callers: make(map[string]*callerQueues),
 		renewableCalls: make(map[forwardKey]*call), ordering: orderingWaits{locks: make(map[block.AccountID]*payerLock)},
 	}
+}
+
+func (e *executor) queueForwards(forwards []*Forward) {
+	for _, forward := range forwards {
+		e.queueForward(forward)
+	}
+	if len(forwards) > 1 {
+		e.prefetchForwards(forwards)
+	}
+}
+
+// prefetchForwards overlaps the cache misses of small forwards, each of which is a slice by itself.
+func (e *executor) prefetchForwards(forwards []*Forward) {
+	operations := e.prefetched[:0]
+	for _, forward := range forwards {
+		operations = append(operations, forward.Operations[:min(len(forward.Operations), sliceOperations-len(operations))]...)
+	}
+	e.prefetchOperations(operations)
+	clear(operations)
+	e.prefetched = operations
+}
+
+// prefetchOperations also sets keys.
+func (e *executor) prefetchOperations(operations []block.Operation) {
+	for offset := range operations {
+		e.keys[offset] = operations[offset].Key()
+	}
+	e.sealer.builder.State().PrefetchAccounts(operations)
+	e.backlog.pending.prefetchKeys(e.keys[:len(operations)])
 }
 
 func (e *executor) queueForward(forward *Forward) {
@@ -94,6 +126,7 @@ func (e *executor) run() {
 		}
 	}
 	e.flushRead()
+	e.env.ready.Replies = slices.Grow(e.env.ready.Replies, len(e.answeredCalls))
 	for _, current := range e.answeredCalls {
 		e.env.ready.Replies = append(e.env.ready.Replies, Reply{Forward: current.Forward, Updates: current.updates, NeedsResend: current.needsResend()})
 		current.updates = nil
@@ -105,12 +138,12 @@ func (e *executor) run() {
 func (e *executor) runSlice(current *call, first, end int) {
 	operations := current.Operations[first:end]
 	e.env.chargeWork(len(operations))
-	for offset := range operations {
-		e.keys[offset] = operations[offset].Key()
+	if len(operations) == 1 {
+		e.keys[0] = operations[0].Key()
+	} else {
+		e.prefetchOperations(operations)
 	}
 	e.env.MarkCandidates(e.keys[:len(operations)], 0, e.isCandidate[:])
-	e.sealer.builder.State().PrefetchAccounts(operations)
-	e.backlog.pending.prefetchKeys(e.keys[:len(operations)])
 	e.checkCaller(current)
 	held := e.callers[current.queueName]
 	for offset := 0; offset < len(operations); offset++ {
@@ -325,8 +358,13 @@ func (e *executor) answerOperation(current *call, index int, answer receipt.Rece
 
 // queueReply makes run end with a reply to current.
 func (e *executor) queueReply(current *call) {
-	if current.updates == nil {
+	switch {
+	case current.updates != nil:
+		return
+	case len(current.Operations) == 1:
+		current.updates = current.singleUpdate[:0]
+	default:
 		current.updates = make([]receipt.Update, 0, min(len(current.Operations), sliceOperations))
-		e.answeredCalls = append(e.answeredCalls, current)
 	}
+	e.answeredCalls = append(e.answeredCalls, current)
 }

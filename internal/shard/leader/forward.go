@@ -75,6 +75,8 @@ type call struct {
 	// arrivalTime is the ledger time at which the leader received the forward.
 	arrivalTime block.Timestamp
 	updates     []receipt.Update
+	// singleUpdate is the memory of updates for one operation, which has one answer.
+	singleUpdate [1]receipt.Update
 	// held has the requests that have ever waited, and heldCount is the number that still do.
 	held      []*request
 	heldCount int

@@ -185,9 +185,7 @@ func (l *Leader) Execute(forwards ...*Forward) {
 	if l.sealer.isDraining {
 		return
 	}
-	for _, forward := range forwards {
-		l.executor.queueForward(forward)
-	}
+	l.executor.queueForwards(forwards)
 	l.runOperations()
 }
 

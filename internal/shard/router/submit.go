@@ -38,6 +38,9 @@ type submission struct {
 	startTime, deadline time.Time
 	deliver             func([]receipt.Update)
 
+	// singleSlot is the memory of slots for one operation.
+	singleSlot [1]slot
+
 	unansweredCount, unfinishedCount int
 	// callerCount is the sum of unansweredCount over the caller's submissions.
 	callerCount *int
@@ -55,13 +58,19 @@ type submission struct {
 // neither keep the slice nor call the router.
 func (r *Router) Submit(operations []block.Operation, indexes []int32, options receipt.Options, deliver func([]receipt.Update)) {
 	now := r.Loop.Now()
-	if r.unansweredCounts[options.Caller] == nil {
-		r.unansweredCounts[options.Caller] = new(int)
+	callerCount := r.unansweredCounts[options.Caller]
+	if callerCount == nil {
+		callerCount = new(int)
+		r.unansweredCounts[options.Caller] = callerCount
 	}
 	current := &submission{
-		operations: operations, indexes: indexes, slots: make([]slot, len(operations)), options: options,
-		startTime: now, deadline: computeDeadline(now, options.Timeout), deliver: deliver, callerCount: r.unansweredCounts[options.Caller],
+		operations: operations, indexes: indexes, options: options,
+		startTime: now, deadline: computeDeadline(now, options.Timeout), deliver: deliver, callerCount: callerCount,
 		unansweredCount: len(operations), unfinishedCount: len(operations),
+	}
+	current.slots = current.singleSlot[:]
+	if len(operations) != 1 {
+		current.slots = make([]slot, len(operations))
 	}
 	if *current.callerCount += len(operations); *current.callerCount > maxUnansweredOperations {
 		r.OnOverload(len(operations))

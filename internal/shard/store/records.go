@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"sync"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -110,7 +111,7 @@ func (s *Store) FindRecords(keys []block.Key, visit func(keyIndex int, record Re
 
 // findRecords is FindRecords, and calls onLegacyRefund for each key that has legacy refunds (refunds.go).
 func (s *Store) findRecords(keys []block.Key, visit func(keyIndex int, record Record), onLegacyRefund func(keyIndex int)) error {
-	var fingerprints [lookupBatchKeys]uint64
+	fingerprints := make([]uint64, min(len(keys), lookupBatchKeys))
 	reader := recordReader{store: s}
 	for first := 0; first < len(keys); first += lookupBatchKeys {
 		batch := keys[first:min(first+lookupBatchKeys, len(keys))]
@@ -183,11 +184,12 @@ func (s *Store) prefetchRecords(fingerprints []uint64) {
 	})
 }
 
+var recordBufferPool = sync.Pool{New: func() any { return new([block.MaxOperationBytes]byte) }}
+
 // recordReader reads the records that entries of the ID tree name, until its first error.
 type recordReader struct {
 	store     *Store
 	tipNumber block.Number
-	buffer    []byte
 	err       error
 }
 
@@ -197,15 +199,14 @@ func (r *recordReader) readRecord(entry index.Entry) (record Record, isRead bool
 	if number > r.tipNumber {
 		r.tipNumber = r.store.Tip().Header.Number // Tip waits for a Commit that has added only some entries.
 	}
-	if r.buffer == nil {
-		r.buffer = make([]byte, block.MaxOperationBytes)
-	}
+	buffer := recordBufferPool.Get().(*[block.MaxOperationBytes]byte)
+	defer recordBufferPool.Put(buffer)
 	switch {
 	case r.err != nil:
 	case number > r.tipNumber:
 		r.err = disk.NewCorruptionError("the ID index names block %d, above the tip %d", number, r.tipNumber)
 	default:
-		record, r.err = r.store.readIndexedRecord(entry, r.buffer)
+		record, r.err = r.store.readIndexedRecord(entry, buffer[:])
 		r.err = r.store.wrapBlockError(number, r.err)
 	}
 	return record, r.err == nil
