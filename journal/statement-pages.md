@@ -23,8 +23,8 @@ release still reads the tables until `finish-upgrade`. An export clears them: th
 
 The checksum has 32 bits, like that of the ID index. Checking the amount against the change of the balance would have allowed a shorter one, but says nothing about the ID or the counterparty.
 
-An account with several records in one block gets no locator, and that block is decoded whole, now into reused memory. This is right for a large merchant, who gets many entries from it. It is the worst case for an
-account with two or three payments in most blocks.
+At first an account with several records in one block got no locator, and that block was decoded whole. In a run on 32,000 accounts, about a tenth of a page's blocks were such, and they took more time than all the others.
+So up to 11 further records now get local entries of their own. Beyond that the block is still decoded, into reused memory: a busy merchant gets many entries from it, and would otherwise add an index entry for each payment.
 
 ## Finding the time of a credit
 

@@ -17,7 +17,9 @@ const shortRecordBytes = 256
 
 // AccountBlock is a committed block that may have payments of an account. One with only a Number is read whole.
 type AccountBlock struct {
-	Number  block.Number
+	Number block.Number
+	// key is that of the entry in the history tree, and so the account's index if locator is not wholeBlock.
+	key     uint64
 	locator locator
 }
 
@@ -27,7 +29,7 @@ type BlockPart struct {
 	// Timestamp is the ordering time of Height.
 	Timestamp  block.Timestamp
 	Operations []block.Operation
-	// Segments may lack other credits, and their positions.
+	// Segments may lack other credits and their positions, and one may be divided into several.
 	Segments []block.ConsumedSegment
 	// SegmentTimes has the ordering time of each segment, or 0 if the store lacks it.
 	SegmentTimes []block.Timestamp
@@ -40,12 +42,13 @@ type AccountReader struct {
 	store *Store
 	log   logReader
 	// The other fields are the memory of the newest result.
-	part      BlockPart
-	decoder   block.BodyDecoder
-	record    [block.MaxOperationBytes]byte
-	operation [1]block.Operation
-	credit    [1]block.Credit
-	segment   [1]block.ConsumedSegment
+	part       BlockPart
+	decoder    block.BodyDecoder
+	reader     codec.Reader
+	record     [block.MaxOperationBytes]byte
+	operations [maxLocatedRecords]block.Operation
+	credits    [maxLocatedRecords]block.Credit
+	segments   [maxLocatedRecords]block.ConsumedSegment
 }
 
 var accountReaderPool = sync.Pool{New: func() any { return new(AccountReader) }}
@@ -68,7 +71,7 @@ func (r *AccountReader) Close() {
 func (r *AccountReader) ReadPart(source AccountBlock) (*BlockPart, error) {
 	r.part = BlockPart{SegmentTimes: r.part.SegmentTimes[:0]}
 	if source.locator != wholeBlock {
-		if err := r.readRecord(source); !errors.Is(err, errSegmentDeleted) {
+		if err := r.readRecords(source); !errors.Is(err, errSegmentDeleted) {
 			return &r.part, r.store.wrapBlockError(source.Number, err)
 		}
 	}
@@ -96,11 +99,12 @@ func (r *AccountReader) ReadSegments(accountIndex uint64, number block.Number) (
 		return nil, err
 	}
 	part, err := r.ReadPart(sources[0])
-	if err != nil || sources[0].locator == wholeBlock {
+	if err != nil || part.DecodedWeight > 0 {
 		return part.Segments, err
 	}
 	for _, credited := range part.Segments {
-		segments[slices.IndexFunc(segments, func(segment block.ConsumedSegment) bool { return segment.Height == credited.Height })] = credited
+		whole := &segments[slices.IndexFunc(segments, func(segment block.ConsumedSegment) bool { return segment.Height == credited.Height })]
+		whole.Credits = append(whole.Credits, credited.Credits...)
 	}
 	return segments, nil
 }
@@ -131,44 +135,79 @@ func (r *AccountReader) readWholeBlock(number block.Number) error {
 	})
 }
 
-// readRecord returns errSegmentDeleted if the block has become cold.
-func (r *AccountReader) readRecord(source AccountBlock) error {
-	info, err := r.store.getBlockInfo(source.Number)
+// readRecords returns errSegmentDeleted if the block has become cold.
+func (r *AccountReader) readRecords(source AccountBlock) error {
+	var buffer [maxLocatedRecords]locator
+	records, err := r.store.appendLocators(buffer[:0], source)
 	if err != nil {
 		return err
 	}
-	if info.timestamp == 0 {
-		return errSegmentDeleted
-	}
-	r.part.Height, r.part.Timestamp = info.height, info.timestamp
-	if source.locator == noPayment {
-		return nil
-	}
-	if err := r.decodeRecord(&info, source.locator); err != nil {
-		return err
-	}
-	if source.locator&locatorCreditFlag == 0 {
-		r.part.Operations = r.operation[:]
-		return nil
-	}
-	var segment index.Entry
-	err = r.store.scanSegmentEntries(source.Number, func(entry index.Entry) bool {
-		isAtOrBefore := int(entry.Values[0]) <= source.locator.getOffset()
-		if isAtOrBefore {
-			segment = entry
-		}
-		return isAtOrBefore
-	})
-	if err != nil || segment.Number == 0 {
+	// This read follows that of the locators, so they are complete if the block is still local.
+	info, err := r.store.getBlockInfo(source.Number)
+	if err != nil || info.timestamp == 0 {
 		return cmp.Or(err, errSegmentDeleted)
 	}
-	r.segment[0].InboxSegment = block.InboxSegment{Height: block.Height(segment.Values[1]), Credits: r.credit[:]}
-	r.part.Segments, r.part.SegmentTimes = r.segment[:], append(r.part.SegmentTimes, block.Timestamp(segment.LocalValue))
+	r.part.Height, r.part.Timestamp = info.height, info.timestamp
+	operationCount := 0
+	for ; operationCount < len(records) && records[operationCount]&locatorCreditFlag == 0; operationCount++ {
+		if err := r.decodeRecord(&info, records[operationCount], r.operations[operationCount].Decode); err != nil {
+			return err
+		}
+	}
+	r.part.Operations, records = r.operations[:operationCount], records[operationCount:]
+	for position, record := range records {
+		if err := r.decodeRecord(&info, record, r.credits[position].Decode); err != nil {
+			return err
+		}
+	}
+	return r.setSegments(source.Number, records)
+}
+
+// setSegments gives each of the credits, which have the ascending locators records, a segment of its own.
+func (r *AccountReader) setSegments(number block.Number, records []locator) error {
+	if len(records) == 0 {
+		return nil
+	}
+	var sources [maxLocatedRecords]index.Entry
+	first := 0
+	err := r.store.scanSegmentEntries(number, func(entry index.Entry) bool {
+		for first < len(records) && records[first].getOffset() < int(entry.Values[0]) {
+			first++
+		}
+		for position := first; position < len(records); position++ {
+			sources[position] = entry
+		}
+		return first < len(records)
+	})
+	if err != nil || sources[0].Number == 0 {
+		return cmp.Or(err, errSegmentDeleted)
+	}
+	for position, source := range sources[:len(records)] {
+		r.segments[position].InboxSegment = block.InboxSegment{Height: block.Height(source.Values[1]), Credits: r.credits[position : position+1 : position+1]}
+		r.part.SegmentTimes = append(r.part.SegmentTimes, block.Timestamp(source.LocalValue))
+	}
+	r.part.Segments = r.segments[:len(records)]
 	return nil
 }
 
-// decodeRecord sets operation or credit.
-func (r *AccountReader) decodeRecord(info *blockInfo, location locator) error {
+// appendLocators appends those of the account's records in source, in the body's order. They are incomplete for a cold block.
+func (s *Store) appendLocators(records []locator, source AccountBlock) ([]locator, error) {
+	if source.locator == noPayment {
+		return records, nil
+	}
+	records = append(records, source.locator)
+	if source.locator&locatorMoreFlag == 0 {
+		return records, nil
+	}
+	query := index.Query{Key: firstLocatorKey + source.key, First: uint64(source.Number), Last: uint64(source.Number)}
+	err := s.trees[historyTree].ScanEntries(query, func(entry index.Entry) bool {
+		records = append(records, locator(entry.LocalValue))
+		return len(records) < maxLocatedRecords
+	})
+	return records, err
+}
+
+func (r *AccountReader) decodeRecord(info *blockInfo, location locator, decode func(*codec.Reader)) error {
 	offset := location.getOffset()
 	start := info.bodyStart.add(recordHeaderBytes + hashBytes + offset)
 	for _, size := range [...]int{shortRecordBytes, len(r.record)} {
@@ -176,12 +215,9 @@ func (r *AccountReader) decodeRecord(info *blockInfo, location locator) error {
 		if err := r.log.readAt(data, start); err != nil {
 			return err
 		}
-		reader := codec.NewReader(data)
-		if location&locatorCreditFlag != 0 {
-			r.credit[0].Decode(reader)
-		} else {
-			r.operation[0].Decode(reader)
-		}
+		reader := &r.reader
+		*reader = *codec.NewReader(data)
+		decode(reader)
 		if reader.Err() == nil && disk.ComputeChecksum(r.store.catalog.seed, data[:reader.Offset()]) == uint32(location) {
 			return nil
 		}

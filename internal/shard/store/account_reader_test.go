@@ -49,7 +49,7 @@ func (h *history) verifyParts(v *verifier, s *Store, accountIndex uint64, tipNum
 	}
 }
 
-func TestSingleRecordIsReadWithoutItsBlock(t *testing.T) {
+func TestFewRecordsAreReadWithoutTheirBlock(t *testing.T) {
 	f := newFixture(t, newHistory(t, 1, 30, 20), 1)
 	requireNoError(t, f.openStore())
 	f.finishAndVerify()
@@ -62,7 +62,7 @@ func TestSingleRecordIsReadWithoutItsBlock(t *testing.T) {
 		for _, source := range listed {
 			part, err := reader.ReadPart(source)
 			requireNoError(t, err)
-			if count := len(part.listPayments(f.store.GetAccountID(accountIndex))); count <= 1 && part.DecodedWeight > 0 {
+			if count := len(part.listPayments(f.store.GetAccountID(accountIndex))); count <= maxLocatedRecords && part.DecodedWeight > 0 {
 				t.Fatalf("block %d was decoded whole for %d payments of account %d", source.Number, count, accountIndex)
 			}
 			if len(part.Segments) > 0 && part.SegmentTimes[0] == 0 {
@@ -76,4 +76,31 @@ func TestSingleRecordIsReadWithoutItsBlock(t *testing.T) {
 	if creditCount == 0 || operationCount == 0 {
 		t.Fatalf("%d credits and %d operations were read singly, expected some of each", creditCount, operationCount)
 	}
+}
+
+func TestBusyAccountsHaveAllRecordsOfSeveralSegments(t *testing.T) {
+	g := newGenerator(3, 40, 0)
+	g.upgradeNumber = 1
+	h := &history{generator: g}
+	for _, transferCount := range []int{40, 60, 80, 200} {
+		h.blocks = append(h.blocks, g.buildBlockWith(func() {
+			for segmentIndex := range block.Height(2) {
+				segment := block.InboxSegment{Height: block.Height(3*g.number-2) + segmentIndex}
+				for range transferCount {
+					g.builder.Execute(new(g.drawTransfer(testShard, testShard)))
+					inbound := g.drawTransfer(2, testShard)
+					segment.Credits = append(segment.Credits, inbound.NewCredit(inbound.To, inbound.Amount))
+				}
+				g.builder.ConsumeSegment(segment)
+			}
+		}))
+	}
+	f := newFixture(t, h, 1)
+	requireNoError(t, f.openStore())
+	f.commitThrough(len(h.blocks))
+	v := &verifier{t: t}
+	for accountIndex := range g.accountCount {
+		h.verifyParts(v, f.store, accountIndex, block.Number(len(h.blocks)))
+	}
+	requireNoError(t, v.err)
 }

@@ -233,7 +233,7 @@ func (s *Store) listHistoryBlocks(key uint64, blocks BlockRange) (listed []Accou
 	}
 	query := index.Query{Key: key, First: uint64(blocks.First), Last: uint64(blocks.Last), IsDescending: blocks.IsDescending}
 	err := s.trees[historyTree].ScanEntries(query, func(entry index.Entry) bool {
-		listed = append(listed, AccountBlock{Number: block.Number(entry.Number), locator: locator(entry.LocalValue)})
+		listed = append(listed, AccountBlock{Number: block.Number(entry.Number), key: key, locator: locator(entry.LocalValue)})
 		return len(listed) < blocks.Limit
 	})
 	return listed, err

@@ -78,7 +78,7 @@ func (s *Store) applyBlock(entry *block.Entry, body *block.Body, encoded []byte,
 
 	history := s.appendSearchEntries(buffers.entries[historyTree][:0], body)
 	history = s.appendSegmentEntries(history, body, buffers.recordValues)
-	buffers.locators.setRecords(body, buffers.recordValues, s.options.ShardCount)
+	history = buffers.locators.setRecords(history, body, buffers.recordValues, s.options.ShardCount)
 
 	// Readers of old balances rely on the state and the history changing together.
 	s.mutex.Lock()

@@ -9,22 +9,27 @@ import (
 )
 
 // A locator lets a statement read an account's record without the rest of its block. It is the local value of the account's
-// entry in the history tree (accounts.go): the record's offset in the body, locatorCreditFlag and the record's checksum. The
+// entry in the history tree (accounts.go): the record's offset in the body, two flags and the record's checksum. The
 // blocks before block.Format5 and the cold ones have none. See journal/statement-pages.md.
 type locator uint64
 
 const (
-	// wholeBlock means that the account has several payment records in the block, or that they are unknown.
+	// wholeBlock means that the account has more than maxLocatedRecords payment records in the block, or that they are unknown.
 	wholeBlock locator = 0
 	// noPayment means that the block wrote the account without paying it or from it. No record has the offset 0.
 	noPayment locator = 1
 
-	locatorCreditFlag  = 1 << 32
-	locatorOffsetShift = 33
+	locatorCreditFlag = 1 << 32
+	// locatorMoreFlag means that the account's further records in the block have entries under firstLocatorKey plus its index.
+	locatorMoreFlag    = 1 << 33
+	locatorOffsetShift = 34
+	// maxLocatedRecords are read about as fast as a small block is decoded. More would add entries for every busy merchant.
+	maxLocatedRecords = 12
 
 	// Under firstSegmentKey plus a block's number, the history tree has a local entry for each segment that the block
 	// consumed: the offset of its first credit, its height and, as the local value, its ordering time or 0.
 	firstSegmentKey = firstBlockKey | 1<<61
+	firstLocatorKey = firstSegmentKey | 1<<60
 )
 
 // newLocator takes the values of the record's entry in the ID tree.
@@ -41,59 +46,69 @@ type locatorTable struct {
 }
 
 type locatorSlot struct {
-	// key is the account's index plus 1, or 0 in a free slot.
-	key     uint64
-	locator locator
+	// key is the account's index, which is below 2^31, plus 1, or 0 in a free slot.
+	key uint32
+	// recordCount counts the account's records. lastPosition is that of the newest, and locator that of the first.
+	recordCount, lastPosition uint16
+	locator                   locator
 }
 
 // findSlot returns the account's slot, or the free one that it would take.
 func (t *locatorTable) findSlot(accountIndex uint64) *locatorSlot {
 	const multiplier = 0x9e3779b97f4a7c15
 	for position := accountIndex * multiplier >> t.shift; ; position = (position + 1) & uint64(len(t.slots)-1) {
-		if slot := &t.slots[position]; slot.key == 0 || slot.key == accountIndex+1 {
+		if slot := &t.slots[position]; slot.key == 0 || slot.key == uint32(accountIndex+1) {
 			return slot
 		}
 	}
 }
 
-// setRecords replaces the content with the locators of body, whose records have recordValues in the ID tree.
-func (t *locatorTable) setRecords(body *block.Body, recordValues [][2]uint64, shardCount int) {
+// setRecords replaces the content with the locators of body, whose records have recordValues in the ID tree. It appends the
+// entries of each account's further records.
+func (t *locatorTable) setRecords(entries []index.Entry, body *block.Body, recordValues [][2]uint64, shardCount int) []index.Entry {
 	t.slots = t.slots[:0]
 	if body.Format < block.Format5 {
-		return
+		return entries
 	}
 	// A unit of weight has at most two accounts, so a third of the slots stays free.
 	size := bits.Len(uint(3 * body.Weight()))
 	t.slots, t.shift = slices.Grow(t.slots, 1<<size)[:1<<size], uint(64-size)
 	clear(t.slots)
-	var current locator
+	start, position := len(entries), 0
 	addAccount := func(account block.AccountID) {
 		if account.Shard(shardCount) != body.Shard {
 			return
 		}
-		accountIndex := account.Index(shardCount)
-		if slot := t.findSlot(accountIndex); slot.key == 0 {
-			*slot = locatorSlot{key: accountIndex + 1, locator: current}
-		} else if slot.locator != current {
+		accountIndex, record := account.Index(shardCount), newLocator(recordValues[position])
+		slot := t.findSlot(accountIndex)
+		switch {
+		case slot.key == 0:
+			slot.key, slot.locator = uint32(accountIndex+1), record
+		case int(slot.lastPosition) == position:
+			return
+		case slot.recordCount >= maxLocatedRecords:
 			slot.locator = wholeBlock
+		default:
+			slot.locator |= locatorMoreFlag
+			entries = append(entries, index.Entry{Key: firstLocatorKey + accountIndex, Number: uint64(body.Number), LocalValue: uint64(record)})
 		}
+		slot.recordCount, slot.lastPosition = slot.recordCount+1, uint16(position)
 	}
-	for position := range body.Operations {
+	for ; position < len(body.Operations); position++ {
 		operation := &body.Operations[position]
-		current = newLocator(recordValues[position])
 		operation.VisitPayments(func(to block.AccountID, _ uint64) {
 			addAccount(operation.From)
 			addAccount(to)
 		})
 	}
-	creditValues := recordValues[len(body.Operations):]
 	for _, segment := range body.Segments {
-		for position := range segment.Credits {
-			current = newLocator(creditValues[position])
-			addAccount(segment.Credits[position].To)
+		for credit := range segment.Credits {
+			addAccount(segment.Credits[credit].To)
+			position++
 		}
-		creditValues = creditValues[len(segment.Credits):]
 	}
+	needed := slices.DeleteFunc(entries[start:], func(entry index.Entry) bool { return t.getLocator(entry.Key-firstLocatorKey) == wholeBlock })
+	return entries[:start+len(needed)]
 }
 
 // getLocator returns that of an account which the block wrote.
