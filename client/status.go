@@ -21,3 +21,9 @@ func (c *Client) GetPartialStatus(ctx context.Context) (*pollardv1.GetStatusResp
 	}
 	return nil, err
 }
+
+// CallRunningNode is like Call, but also uses a node that has not reached the orderers since it started. Such a node
+// serves only AdminService.RecoverCluster and a partial status.
+func (c *Client) CallRunningNode(ctx context.Context, request func(ctx context.Context, connection *connect.Client) error) error {
+	return c.pool.CallRunningNode(ctx, c.options.Timeout, request)
+}

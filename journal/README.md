@@ -28,6 +28,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [Outboxes travel through the ordering chain](outbox-placement.md)
 - [Orderer storage: two databases, and a log that rarely leaves the memtable](orderer-storage.md)
 - [An orderer that returns with an old or empty disk](orderer-recovery.md)
+- [Resuming without lost processes](forced-recovery.md)
 - [Ordering failover within 0.6 s, without spurious elections](ordering-failover.md)
 - [Finding the orderers](finding-the-orderers.md)
 - [Ledger time when every clock is wrong](ledger-time.md)

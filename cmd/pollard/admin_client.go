@@ -22,8 +22,15 @@ type adminMethod[Request, Response any] = func(adminService, context.Context, *R
 // so an abandoned one undoes no later change.
 func callAdmin[Request, Response any](command *cobra.Command, ledger *client.Client,
 	method adminMethod[Request, Response], request *Request,
+) (*Response, error) {
+	return callAdminThrough(command, ledger.Call, method, request)
+}
+
+// callAdminThrough is callAdmin with another way to choose a node.
+func callAdminThrough[Request, Response any](command *cobra.Command, call func(context.Context, func(context.Context, *connect.Client) error) error,
+	method adminMethod[Request, Response], request *Request,
 ) (response *Response, err error) {
-	err = ledger.Call(command.Context(), func(ctx context.Context, connection *connect.Client) error {
+	err = call(command.Context(), func(ctx context.Context, connection *connect.Client) error {
 		return admin.CallAtConfigVersion(ctx, func(ctx context.Context) (err error) {
 			response, err = method(pollardv1connect.NewAdminServiceClient(connection), ctx, request)
 			return err

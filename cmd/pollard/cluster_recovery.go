@@ -45,7 +45,7 @@ It registers every replacement that runs.`
 func recoverCluster(command *cobra.Command, ledger *client.Client, lost []string) (string, error) {
 	var response *pollardv1.RecoverClusterResponse
 	if err := repeatStep(command, func() (_ string, err error) {
-		response, err = callAdmin(command, ledger, adminService.RecoverCluster, &pollardv1.RecoverClusterRequest{Lost: lost})
+		response, err = callAdminThrough(command, ledger.CallRunningNode, adminService.RecoverCluster, &pollardv1.RecoverClusterRequest{Lost: lost})
 		if missing := response.GetMissingReplacements(); len(missing) > 0 {
 			return fmt.Sprintf("waiting for replacements of %s: run 'pollard issue NAME --replace' for each, and start it on an empty data directory", strings.Join(missing, ", ")), err
 		}
@@ -58,7 +58,7 @@ func recoverCluster(command *cobra.Command, ledger *client.Client, lost []string
 	}
 	lines := []string{fmt.Sprintf("The cluster runs generation %d, and has retired %s. Never start those again.", response.GetGeneration(), strings.Join(lost, ", "))}
 	for _, replacement := range response.GetReplacements() {
-		if _, err := callAdmin(command, ledger, adminService.RegisterProcess, replacement); err != nil {
+		if _, err := callAdminThrough(command, ledger.CallRunningNode, adminService.RegisterProcess, replacement); err != nil {
 			return "", fmt.Errorf("the cluster has resumed, but the replacement of %s needs 'pollard cluster replace': %w", replacement.GetName(), err)
 		}
 		lines = append(lines, fmt.Sprintf("The replacement of %s at %s is registered.", replacement.GetName(), replacement.GetAddress()))

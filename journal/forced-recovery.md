@@ -1,0 +1,50 @@
+# Resuming without lost processes
+
+## Problem
+
+One node's fsync makes a block final, so a [recovery of the orderers](orderer-recovery.md) through the nodes needs every node. After the loss of a region, one more restart of an orderer stopped
+finality until the region returned, and `remove` needed the chain that had stopped. With three orderers lost and a node restarted, only a restore helped. [No rule can end that wait](limits-of-recovery.md), because a
+destroyed machine and one that is cut off look alike. A person must say which it is, and the command must do as little harm as possible if that person is wrong.
+
+## Options
+
+These were compared on paper and in Spin. Only the chosen ones were built.
+
+| Question | Option | Verdict |
+| --- | --- | --- |
+| Avoid the wait | Expose a block only once several processes have recorded it | A further round trip for every payment |
+| How the orderers resume | A stored declaration that relaxes the three sources of a required position | Each source, and each later restart, needs the exception. And a leader must then order the new generation before anything else, also after it has restarted |
+| | **The command appends one entry to the longest log, as the leader of a new term range** | Chosen. Every orderer takes that entry as its required position, so raft itself puts it first. The search for a required position did not change |
+| When `successor` is created | Before the entry, as in a restore | The survivors then need a stored exemption from sealing themselves. An attempt that ends early leaves a successor that never runs beside a chain that may resume by itself. And with the location down, it has to be created later anyway |
+| | **By the upload, with the new generation's first manifest** | Chosen. No exemption is needed: a node that reads it with an old view loses the compare-and-swap of the seal, and starts its watch anew with the new generation. The price is that a concurrent restore is found about a second later, and suspends payments instead of refusing the command |
+| With a working leader | The same steps | A new generation for nothing |
+| | **An ordinary change of the configuration** | Chosen. So the same command serves [a shard without a majority](shard-repair.md) |
+| A pending operation of the old generation | `not_found`, as after a restore | The simulator's check of P4 failed in its first run: this cluster had accepted the operation, and open calls report it as dropped. Lookups now do too |
+
+The checks run before anything is retired, so a refusal leaves every lost process able to return.
+
+## What the model found
+
+`model/forced_recovery.pml` lets the named processes keep running. Each of its six rules has a counterexample without it.
+
+1. **One round of fences is not enough.** A node replied, then exposed an entry from an orderer that was not fenced yet, and that orderer lost its disk before its own reply. The first design had one round, although
+   [the same hole](orderer-recovery.md) had been found in the ordinary recovery.
+2. **The longest log can issue an account ID twice** (found by reasoning, confirmed by `without-truncation`). If the three lost orderers were only cut off, they may have replaced a survivor's uncommitted entries and given the same ID to someone else. But if they died, a
+   lost node may have reported those same entries as final. The survivors' states are equal in both cases. So the whole log is kept unless a majority of the orderers and a node are lost. It then ends before the first
+   entry that creates an account or starts an epoch and that no survivor knows to be committed. Payments before that entry are kept in either case.
+3. **An old disk counts as a lost orderer.** With two lost and a third on an old disk, case 2 arises too. An empty disk is counted. An old one cannot be seen, and remains.
+
+Two more came from reading. A replacement that starts after the command could join three cut-off orderers, and carry a later term of theirs to the survivors, so the command waits for all replacements if a majority is lost. And an orderer
+that loses its disk later dials the genesis addresses, at which retired processes may run, so every process sends its retirements to an orderer that is recovering.
+
+## What remains
+
+- What only a lost node has reported as final, and no surviving log has, is lost. The new generation keeps its IDs from being used again.
+- If a node has seen more than the surviving logs hold, the command refuses, and the way out is a restore from the disks.
+- Without an ordering majority, a node checks the token against the last configuration that it knows.
+- A height of the old generation counts as shared up to the end of the kept log, although a cut-off majority may have ordered other blocks at its last heights.
+
+## Evidence
+
+On real processes with 3 cores of a busy machine, the command and the first 321 final payments took 3.9 s after the loss of a region and a restart (one run), of which 1.5 s are its probes. `test/simulation/forced_recovery_test.go` requires a final payment
+on every shard within 10 s of simulated time, interrupts the command at each step, and has each refusal. `test/operations/recovery_test.go` uses real processes and certificates.
