@@ -10,8 +10,8 @@ import (
 // callQueue gathers calls from any goroutine, and hands them to the reader's loop in batches.
 type callQueue struct {
 	reader *Reader
-	// maxInterval is the longest wait of a call for others.
-	maxInterval time.Duration
+	// computeInterval returns the next maxInterval, at the start of each batch.
+	computeInterval func() time.Duration
 
 	mutex sync.Mutex
 	calls []call
@@ -19,6 +19,8 @@ type callQueue struct {
 	batchNumber uint64
 	pacer       pacer.Pacer
 	schedule    schedule
+	// maxInterval is the longest time from the start of one batch to the next.
+	maxInterval time.Duration
 }
 
 // schedule says what will start the next batch. It is unscheduled exactly if the queue is empty.
@@ -66,6 +68,7 @@ func (q *callQueue) startBatch(batchNumber uint64) {
 	batch := q.calls
 	q.calls, q.schedule, q.batchNumber = make([]call, 0, len(batch)), unscheduled, batchNumber+1
 	q.pacer.StartBatch(now)
+	q.maxInterval = q.computeInterval()
 	q.mutex.Unlock()
 	q.reader.startBatch(batch, now)
 }

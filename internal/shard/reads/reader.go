@@ -25,8 +25,11 @@ import (
 const (
 	// MaxTimeout limits a read, apart from its wait for the confirmation of a closure. It covers a failover of either kind.
 	MaxTimeout = 5 * time.Second
-	// maxBatchInterval is the longest wait of a call for others. A batch has a fixed cost of about 0.5 ms of CPU time.
-	maxBatchInterval = 4 * time.Millisecond
+	// A call waits for others for at most baseBatchInterval, plus requestInterval for each shard request of the previous batch,
+	// and maxBatchInterval in all. A confirmation costs about 0.4 ms of CPU time, and a request 10 to 100 µs.
+	baseBatchInterval = 3 * time.Millisecond
+	requestInterval   = 60 * time.Microsecond
+	maxBatchInterval  = 8 * time.Millisecond
 	// maxTaskElements is the number of elements after which a task starts no further call.
 	maxTaskElements = block.MaxWeight
 	// cancellationInterval is the interval at which the contexts of waiting calls are polled.
@@ -75,6 +78,8 @@ type Reader struct {
 	refunds    merger[block.Payment, *uint64]
 	// unsent has the shard requests that the running task has filled.
 	unsent []interface{ send(now time.Time) }
+	// requestCount counts the shard requests since the start of the last paced batch.
+	requestCount int
 	// steps has those that have started, until the poll after their end.
 	steps  []step
 	leases leaseTracker
@@ -116,9 +121,16 @@ func (h *callHeader) getContextError() error {
 // New returns the reader of a node with shardCount shards.
 func New(loop eventloop.Loop, shards Shards, chain Chain, shardCount int) *Reader {
 	r := &Reader{loop: loop, shards: shards, chain: chain, shardCount: shardCount}
-	r.paced.reader, r.paced.maxInterval, r.immediate.reader = r, maxBatchInterval, r
+	r.paced.reader, r.paced.computeInterval = r, r.computeBatchInterval
+	r.immediate.reader, r.immediate.computeInterval = r, func() time.Duration { return 0 }
 	r.createMergers()
 	return r
+}
+
+func (r *Reader) computeBatchInterval() time.Duration {
+	interval := min(baseBatchInterval+time.Duration(r.requestCount)*requestInterval, maxBatchInterval)
+	r.requestCount = 0
+	return interval
 }
 
 func (r *Reader) startBatch(batch []call, now time.Time) {
@@ -154,6 +166,7 @@ func (r *Reader) startCalls(calls []call) {
 	for _, request := range r.unsent {
 		request.send(now)
 	}
+	r.requestCount += len(r.unsent)
 	clear(r.unsent)
 	r.unsent = r.unsent[:0]
 	if len(calls) > 0 {

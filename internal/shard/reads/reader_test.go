@@ -122,7 +122,7 @@ func TestCallsShareRoundsButNoneThatBeganBeforeThem(t *testing.T) {
 	}
 	f.RunFor(time.Second)
 	for index, result := range outcomes {
-		if result.callCount != 1 || result.err != nil || result.height <= block.Height(index) || result.duration > maxBatchInterval+3*roundTrip {
+		if result.callCount != 1 || result.err != nil || result.height <= block.Height(index) || result.duration > baseBatchInterval+4*roundTrip {
 			t.Fatalf("call %d has the outcome %+v, expected one prompt answer above height %d", index, result, index)
 		}
 	}
