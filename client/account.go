@@ -8,6 +8,7 @@ import (
 	"github.com/google/uuid"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
 )
 
 // NewAccount is a request for an empty account. The same request again returns the same account.
@@ -57,7 +58,7 @@ func (c *Client) CreateAccounts(ctx context.Context, accounts []NewAccount) ([]R
 		} else if account.ID == uuid.Nil && account.Reference == "" {
 			account.ID = NewID()
 		}
-		s.initializeOperation(index, Key{ID: account.ID}, cmp.Or(checkReference(account.Reference), checkText("asset", account.Asset, maxAssetBytes)))
+		s.initializeOperation(index, Key{ID: account.ID}, cmp.Or(checkText("reference", account.Reference, block.MaxShortReferenceBytes), checkText("asset", account.Asset, maxAssetBytes)))
 	}
 	s.buildRequest = func(indexes []int32) unaryRequest {
 		request := &pollardv1.CreateAccountsRequest{}

@@ -25,8 +25,16 @@ const reasonBatchTooLarge = "batch_too_large"
 // requestFieldBytes is above the encoded size of a request's fields other than its transfers.
 const requestFieldBytes = 32
 
-// maxUncheckedJSONTransfers fit into a request beside maxMergedCredits, although JSON escapes a byte of a reference as up to 6.
-const maxUncheckedJSONTransfers = MaxRequestBytes / (6*block.MaxReferenceBytes + 1024)
+// maxUncheckedJSONTransfers fit into a request beside maxMergedCredits, although JSON escapes a byte of text as up to 6.
+const maxUncheckedJSONTransfers = MaxRequestBytes / (6*(block.MaxReferenceBytes+block.MaxExternalIDBytes) + 1024)
+
+// creditBytes is about the largest binary encoding of a credit.
+const creditBytes = 24
+
+// countCreditEquivalents returns the transfer's credits, plus its text above that of a short reference in their size.
+func (t *Transfer) countCreditEquivalents() int {
+	return len(t.Credits) + max(len(t.Reference)+len(t.ExternalID)-block.MaxShortReferenceBytes, 0)/creditBytes
+}
 
 func checkBatchSize(count int) error {
 	if count > MaxBatchSize {

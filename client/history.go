@@ -23,7 +23,7 @@ func (c *Client) ListEntries(ctx context.Context, request *pollardv1.ListEntries
 }
 
 // IterateEntries yields the entries of every page of a statement, all pinned to one height. An error
-// is the last element. With Id or Reference set in request, it finds a payment of either party.
+// is the last element. With Id, Reference or ExternalId set in request, it finds a payment of either party.
 func (c *Client) IterateEntries(ctx context.Context, request *pollardv1.ListEntriesRequest) iter.Seq2[*pollardv1.Entry, error] {
 	return iterateElements(c.IteratePages(ctx, request), (*pollardv1.ListEntriesResponse).GetEntries)
 }

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// maxMergedCredits stops the merging of calls once a batch has this many credits of splits, which
+	// maxMergedCredits stops the merging of calls once a batch has this many credits of splits, or their size in long texts, which
 	// bounds the size of the message.
 	maxMergedCredits = 8192
 	// mergeInterval is the pause after a batch that emptied the queue. Without it, a busy client pays for
@@ -183,7 +183,8 @@ func (s *submitStream) fillRequest(request *pollardv1.SubmitTransfersRequest) *s
 				if messages = slices.Grow(messages, 1)[:position+1]; messages[position] == nil {
 					messages[position] = &pollardv1.Transfer{}
 				}
-				creditCount += len(a.submission.transfers[index].encode(messages[position]).Credits)
+				a.submission.transfers[index].encode(messages[position])
+				creditCount += a.submission.transfers[index].countCreditEquivalents()
 			}
 		})
 		if !isOpen {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 	"unicode/utf8"
 
@@ -38,7 +39,11 @@ type Transfer struct {
 	From, To  uint64
 	Amount    uint64
 	Reference string
-	Kind      Kind
+	// Code is the caller's type of the transfer, and ExternalID its key, such as an order's. A capture inherits both from its hold unless
+	// it has its own, and a refund the ExternalID of its payment.
+	Code       uint16
+	ExternalID string
+	Kind       Kind
 	// ExpiresAt, if set, is the ledger time from which the transfer is rejected and a hold is released.
 	ExpiresAt time.Time
 	Credits   []Credit
@@ -128,7 +133,7 @@ func (c *Client) Submit(ctx context.Context, transfers []Transfer, options Submi
 			transfer.ID = NewID()
 		}
 		s.initializeOperation(index, Key{ID: transfer.ID, From: transfer.From}, transfer.checkEncodable())
-		creditCount += len(transfer.Credits)
+		creditCount += transfer.countCreditEquivalents()
 	}
 	s.linkTransfers(transfers)
 	s.hasManyCredits = creditCount > maxMergedCredits
@@ -182,6 +187,9 @@ func (t *Transfer) checkEncodable() error {
 	if !t.ExpiresAt.IsZero() && !timestamppb.New(t.ExpiresAt).IsValid() {
 		return fmt.Errorf("the expiry %s is not a time in the years 1 to 9999", t.ExpiresAt)
 	}
+	if err := checkText("externalId", t.ExternalID, block.MaxExternalIDBytes); err != nil {
+		return err
+	}
 	return checkReference(t.Reference)
 }
 
@@ -203,7 +211,7 @@ func checkText(field, text string, maxBytes int) error {
 // encode overwrites every field of message and returns it.
 func (t *Transfer) encode(message *pollardv1.Transfer) *pollardv1.Transfer {
 	message.Id, message.From, message.To, message.Amount = t.ID.String(), t.From, t.To, t.Amount
-	message.Reference, message.Kind = t.Reference, t.Kind
+	message.Reference, message.Kind, message.Code, message.ExternalId = t.Reference, t.Kind, uint32(t.Code), t.ExternalID
 	message.HoldId, message.PaymentId = formatOptionalID(t.HoldID), formatOptionalID(t.PaymentID)
 	message.Refunder, message.Linked, message.Force = t.Refunder, t.Linked, t.Force
 	message.ExpiresAt, message.Credits, message.WholeHold = nil, nil, nil
@@ -232,6 +240,10 @@ func ParseTransfer(message *pollardv1.Transfer) (t Transfer, err error) {
 		ID: parseID("id", message.Id, false), From: message.From, To: message.To, Amount: message.Amount, Reference: message.Reference, Kind: message.Kind,
 		HoldID: parseID("holdId", message.HoldId, true), PaymentID: parseID("paymentId", message.PaymentId, true),
 		Refunder: message.Refunder, Linked: message.Linked, Force: message.Force, WholeHold: message.GetWholeHold(),
+		Code: uint16(message.Code), ExternalID: message.ExternalId,
+	}
+	if message.Code > math.MaxUint16 {
+		err = fmt.Errorf("code %d is above the limit of %d", message.Code, math.MaxUint16)
 	}
 	if message.ExpiresAt != nil {
 		// The zero time would mean no expiry. A node reads all times up to 1970 alike.

@@ -81,7 +81,7 @@ func newSetCodeCommand(flags *clientFlags) *cobra.Command {
 func addChangeFlags(command *cobra.Command, account *uint64, id *uuid.UUID, reference *string) {
 	command.Flags().Var((*decimalValue)(account), "account", "the account")
 	command.Flags().Var((*uuidValue)(id), "id", "the operation's ID (default: a new one)")
-	command.Flags().StringVar(reference, "reference", "", "text for the record, at most 128 bytes")
+	command.Flags().StringVar(reference, "reference", "", "text for the record, at most 512 bytes")
 	allowEmptyFlag(command, "reference")
 	requireFlagsOrArguments(command, "account")
 }

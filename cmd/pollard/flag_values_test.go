@@ -19,7 +19,8 @@ func visitFlags(command *cobra.Command, visit func(name string, value pflag.Valu
 func TestEveryFlagHasOneReading(t *testing.T) {
 	integerCount := 0
 	visitFlags(rootCommand, func(name string, value pflag.Value) {
-		if slices.Contains([]string{"bool", "string", "stringSlice", "stringArray", "location"}, value.Type()) || name == "pollard statement --reference" {
+		if slices.Contains([]string{"bool", "string", "stringSlice", "stringArray", "location"}, value.Type()) || name == "pollard statement --reference" ||
+			name == "pollard statement --external-id" {
 			return
 		}
 		if reflect.Indirect(reflect.ValueOf(value)).Type().PkgPath() == "github.com/spf13/pflag" && value.Type() != "func" {

@@ -51,9 +51,13 @@ func init() {
 		request.Reference = &text
 		return nil
 	})
+	command.Flags().Func("external-id", "print only the payments, captures and refunds with exactly this key, which is `text`", func(text string) error {
+		request.ExternalId = &text
+		return nil
+	})
 	isSummary := command.Flags().Bool("summary", false, "print only the opening and closing balances and the totals, to standard output")
 	refuseZeroFlags(command, "limit")
-	for _, name := range []string{"id", "reference", "limit"} {
+	for _, name := range []string{"id", "reference", "external-id", "limit"} {
 		command.MarkFlagsMutuallyExclusive("summary", name)
 	}
 	command.MarkFlagsMutuallyExclusive("from-height", "since")
@@ -124,7 +128,7 @@ func writeStatement(output io.Writer, pages statementPages, limit uint64, isJSON
 	rows, objects := csv.NewWriter(output), json.NewEncoder(output)
 	if !isJSON {
 		writeError = rows.Write([]string{
-			"height", "time", "id", "from", "kind", "counterparty", "amount", "balance", "reference", "overdrawn", "hold_id", "payment_id",
+			"height", "time", "id", "from", "kind", "counterparty", "amount", "balance", "reference", "overdrawn", "hold_id", "payment_id", "code", "external_id",
 		})
 	}
 	remainingCount := cmp.Or(limit, math.MaxUint64)
@@ -179,6 +183,7 @@ func formatEntry(entry *pollardv1.Entry) []string {
 		strconv.FormatUint(entry.GetFrom(), 10), formatKind(entry.GetKind()), strconv.FormatUint(entry.GetCounterparty(), 10),
 		strconv.FormatInt(entry.GetAmount(), 10), strconv.FormatUint(entry.GetBalance(), 10), csvoutput.EscapeFormula(entry.GetReference()),
 		strconv.FormatUint(entry.GetOverdrawn(), 10), entry.GetHoldId(), entry.GetPaymentId(),
+		strconv.FormatUint(uint64(entry.GetCode()), 10), csvoutput.EscapeFormula(entry.GetExternalId()),
 	}
 }
 

@@ -66,8 +66,10 @@ func newTransferCommand(kind client.Kind, use, short, fromUsage string) *transfe
 	c.clientFlags = addClientFlags(c.Command)
 	c.Flags().Var((*decimalValue)(&c.transfer.From), "from", fromUsage)
 	c.Flags().Var((*uuidValue)(&c.transfer.ID), "id", "the operation's ID (default: a new one)")
-	c.Flags().StringVar(&c.transfer.Reference, "reference", "", "text for the statements, at most 128 bytes")
+	c.Flags().StringVar(&c.transfer.Reference, "reference", "", "text for the statements, at most 512 bytes")
 	allowEmptyFlag(c.Command, "reference")
+	c.Flags().Var(newIntegerValue(&c.transfer.Code), "code", "your type of the transfer, up to 65535")
+	c.Flags().StringVar(&c.transfer.ExternalID, "external-id", "", "your key, such as an order's, which captures and refunds inherit")
 	c.Flags().StringVar(&c.wait, "wait", "final", "the receipt to wait for: final or accepted")
 	if kind != client.KindVoid {
 		c.Flags().Var((*futureTimeValue)(&c.transfer.ExpiresAt), "expires-at",

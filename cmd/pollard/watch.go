@@ -113,6 +113,8 @@ type eventLine struct {
 	To                    uint64              `json:"to"`
 	Amount                uint64              `json:"amount"`
 	Reference             string              `json:"reference"`
+	Code                  uint32              `json:"code,omitempty"`
+	ExternalID            string              `json:"external_id,omitempty"`
 	Credits               []*pollardv1.Credit `json:"credits,omitempty"`
 	ExpiresAt             string              `json:"expires_at,omitempty"`
 	HoldID                string              `json:"hold_id,omitempty"`
@@ -138,7 +140,7 @@ func newEventLine(event *pollardv1.TransferEvent) *eventLine {
 		From: transfer.GetFrom(), To: transfer.GetTo(), Amount: transfer.GetAmount(), Reference: transfer.GetReference(),
 		Credits: transfer.GetCredits(), HoldID: transfer.GetHoldId(), PaymentID: transfer.GetPaymentId(), Account: event.GetAccount(),
 		Refunder: transfer.GetRefunder(), Linked: transfer.GetLinked(), Force: transfer.GetForce(), Caller: event.GetCaller(),
-		AccountCode: event.AccountCode, Cause: event.Cause,
+		Code: transfer.GetCode(), ExternalID: transfer.GetExternalId(), AccountCode: event.AccountCode, Cause: event.Cause,
 	}
 	if limits := event.GetLimits(); limits != nil {
 		line.OverdraftLimit, line.DailyDebitLimit, line.RemoveDailyDebitLimit = limits.OverdraftLimit, limits.DailyDebitLimit, limits.GetRemoveDailyDebitLimit()
@@ -165,6 +167,9 @@ func (l *eventLine) appendFields(text []byte) []byte {
 	if l.Refunder != 0 {
 		text = fmt.Appendf(text, " refunder=%d", l.Refunder)
 	}
+	if l.Code != 0 {
+		text = fmt.Appendf(text, " code=%d", l.Code)
+	}
 	if l.AccountCode != nil {
 		text = fmt.Appendf(text, " account_code=%d", *l.AccountCode)
 	}
@@ -187,7 +192,7 @@ func (l *eventLine) appendFields(text []byte) []byte {
 	}
 	for _, field := range [...][2]string{
 		{"reason", l.Reason}, {"expires_at", l.ExpiresAt}, {"hold_id", l.HoldID}, {"payment_id", l.PaymentID},
-		{"reference", l.Reference}, {"caller", l.Caller}, {"cursor", l.Cursor},
+		{"reference", l.Reference}, {"external_id", l.ExternalID}, {"caller", l.Caller}, {"cursor", l.Cursor},
 	} {
 		if field[1] != "" {
 			text = fmt.Appendf(text, " %s=%q", field[0], field[1])

@@ -85,7 +85,10 @@ func TestInvalidTransferIsRefusedAndTheOthersRun(t *testing.T) {
 		keyJSON + `"kind": "KIND_CAPTURE"`:                                                           `holdId "" is not a UUID`,
 		keyJSON + `"amount": 3, "credits": [{"to": 2, "amount": 2}]`:                                 "amount 3 differs",
 		keyJSON + `"credits": [{"to": 2, "amount": 2}, {"to": 3, "amount": "18446744073709551615"}]`: "credits[1]",
-		keyJSON + `"to": 2, "amount": 1, "reference": "` + strings.Repeat("x", 129) + `"`:            "reference has 129 bytes",
+		keyJSON + `"to": 2, "amount": 1, "reference": "` + strings.Repeat("x", 513) + `"`:            "reference has 513 bytes",
+		keyJSON + `"to": 2, "amount": 1, "externalId": "` + strings.Repeat("x", 129) + `"`:           "externalId",
+		keyJSON + `"to": 2, "amount": 1, "code": 65536`:                                              "code 65536",
+		keyJSON + `"credits": [{"to": 2}]`:                                                           "each of credits has amount 0",
 	} {
 		_, answer := f.postJSON(t, "admin", "CreateTransfers", `{"transfers": [{`+fields+`}, `+valid+`]}`)
 		var response pollardv1.CreateTransfersResponse

@@ -140,6 +140,7 @@ func Check(record *Record) *Verdict {
 	c.checkHoldLists()
 	c.checkBalances()
 	c.checkSupply()
+	c.checkTotals()
 	c.checkStatements()
 	c.checkStatuses()
 	c.checkFoundHeights()

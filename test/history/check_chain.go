@@ -164,7 +164,13 @@ func (c *checker) matchesEvent(request *api.Transfer, event *api.TransferEvent) 
 		}
 		if request.Kind == api.Kind_KIND_CAPTURE {
 			request.Reference = cmp.Or(request.Reference, hold.GetReference())
+			request.Code, request.ExternalId = cmp.Or(request.Code, hold.GetCode()), cmp.Or(request.ExternalId, hold.GetExternalId())
 		}
+	}
+	// A rejected refund may not have found its payment.
+	if request.PaymentId != "" && request.ExternalId == "" && (event.Status == api.Status_STATUS_FINAL || event.Transfer.ExternalId != "") {
+		request = proto.CloneOf(request)
+		request.ExternalId = c.outcomes[operationKey{request.To, request.PaymentId}].GetTransfer().GetExternalId()
 	}
 	return proto.Equal(request, event.Transfer)
 }

@@ -30,6 +30,7 @@ func (c *checker) checkBalances() {
 				firstIncoming[key] = account.Incoming
 			}
 			expected := c.model.getVersion(key.account, key.height).newAccount(key.account, firstIncoming[key])
+			expected.Asset = c.record.getAsset(key.account)
 			if account.Frozen && len(account.FreezeCauses) == 0 && c.record.OpeningVersion < firstAsOfVersion {
 				expected.FreezeCauses = nil // A node of the previous release lists none.
 			}
@@ -65,12 +66,13 @@ func (c *checker) checkStatements() {
 	remainders := map[pageKey][]*api.Entry{}
 	for call, response := range selectResponses[*api.ListEntriesResponse](c.record) {
 		request := call.Request.Message.(*api.ListEntriesRequest)
-		key := pageKey{request.Account, request.FromHeight, request.Descending, request.GetId() + request.GetReference(), request.PageToken}
+		key := pageKey{request.Account, request.FromHeight, request.Descending, request.GetId() + request.GetReference() + request.GetExternalId(), request.PageToken}
 		expected := remainders[key]
 		if request.PageToken == "" {
 			c.checkFreshness(call, response.Height)
 			expected = slices.DeleteFunc(slices.Clone(c.model.listEntries(request.Account, request.FromHeight, response.Height)), func(entry *api.Entry) bool {
-				return request.Id != nil && *request.Id != entry.Id && *request.Id != entry.HoldId || request.Reference != nil && *request.Reference != entry.Reference
+				return request.Id != nil && *request.Id != entry.Id && *request.Id != entry.HoldId || request.Reference != nil && *request.Reference != entry.Reference ||
+					request.ExternalId != nil && *request.ExternalId != entry.ExternalId
 			})
 			if request.Descending {
 				slices.Reverse(expected)

@@ -82,6 +82,7 @@ func (c *checker) checkHoldLists() {
 			placed, ending := c.outcomes[key], c.model.holdEndings[key]
 			expected := &api.Transfer{
 				Kind: api.Kind_KIND_HOLD, Id: hold.Id, From: key.from, To: hold.To, Amount: hold.Amount, ExpiresAt: hold.ExpiresAt, Reference: hold.Reference,
+				Code: hold.Code, ExternalId: hold.ExternalId,
 			}
 			if placed.GetStatus() != api.Status_STATUS_FINAL || !proto.Equal(placed.Transfer, expected) || ending != nil && ending.Height <= c.getKnownHeight(call.Start) {
 				c.reportViolation(RuleBalance, "%v: hold {%v} is listed, but the chain has {%v} and the ending {%v}", call, hold, placed, ending)

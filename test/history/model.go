@@ -99,6 +99,7 @@ type paymentKey struct {
 // model implements the rules of docs/api.md for the workload's accounts.
 type model struct {
 	shardCount  uint64
+	getAsset    func(account uint64) string
 	versions    map[uint64][]accountVersion
 	entries     map[uint64][]*api.Entry
 	openHolds   map[operationKey]*api.Transfer
@@ -114,7 +115,7 @@ type model struct {
 
 func newModel(record *Record) *model {
 	m := &model{
-		shardCount: record.ShardCount, versions: map[uint64][]accountVersion{}, entries: map[uint64][]*api.Entry{},
+		shardCount: record.ShardCount, getAsset: record.getAsset, versions: map[uint64][]accountVersion{}, entries: map[uint64][]*api.Entry{},
 		openHolds: map[operationKey]*api.Transfer{}, holdEndings: map[operationKey]*api.TransferEvent{}, refundable: map[paymentKey]int64{},
 		refunds: map[operationKey][]*api.TransferEvent{}, paymentHeights: map[paymentKey]uint64{}, holdRestarts: map[operationKey]int{},
 	}
@@ -193,6 +194,7 @@ func (m *model) listRejections(request *api.Transfer, payer accountVersion, even
 	m.addDailyDebit(&payer, request, event, executedAt)
 	addReason("cancelled", request.Kind == api.Kind_KIND_CANCEL)
 	addReason("unknown_account", request.To == unknownPayee)
+	addReason("asset_mismatch", request.To != 0 && m.getAsset(request.To) != m.getAsset(request.From))
 	addReason("expired", isExpired(request, executedAt))
 	addReason("account_frozen", payer.freezeCauses != 0 && (isDebit || request.Kind == api.Kind_KIND_CAPTURE))
 	addReason("account_closed", payer.isClosed && (isDebit || request.Kind == api.Kind_KIND_SET_LIMITS || request.Kind == api.Kind_KIND_SET_CODE || request.Kind == api.Kind_KIND_CLOSE_ACCOUNT))
@@ -328,7 +330,7 @@ func (m *model) moveMoney(event *api.TransferEvent) {
 		m.entries[account] = append(m.entries[account], &api.Entry{
 			Height: event.Height, Time: event.Time, Id: transfer.Id, From: transfer.From, Kind: transfer.Kind,
 			Counterparty: counterparty, Amount: amount, Balance: uint64(max(version.balance, 0)), Overdrawn: uint64(max(-version.balance, 0)),
-			Reference: transfer.Reference, HoldId: transfer.HoldId, PaymentId: transfer.PaymentId,
+			Reference: transfer.Reference, HoldId: transfer.HoldId, PaymentId: transfer.PaymentId, Code: transfer.Code, ExternalId: transfer.ExternalId,
 		})
 	}
 	for _, credit := range listCredits(transfer) {

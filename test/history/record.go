@@ -27,6 +27,9 @@ type Record struct {
 	Supply        uint64
 	// Accounts have openingBalance each at OpeningHeight, and no other client uses them.
 	Accounts []uint64
+	// AssetAccounts are those of Accounts that have secondAsset. The others have the asset with the code GenesisAsset.
+	AssetAccounts []uint64 `json:",omitzero"`
+	GenesisAsset  string   `json:",omitzero"`
 	// Pairs are those of Accounts that pay only each other. Porcupine checks their history.
 	Pairs         [][2]uint64
 	OpeningHeight uint64

@@ -44,7 +44,7 @@ var callTimeouts = []time.Duration{400 * time.Millisecond, time.Second, 3 * time
 // processes is not repeatable anyway: the Record is the evidence of a failure.
 type Workload struct {
 	*recorder
-	// accounts, closable, markerPayers and scriptedPayer are Record.Accounts without Record.Pairs.
+	// accounts, closable, markerPayers and scriptedPayer are Record.Accounts without Record.Pairs and Record.AssetAccounts.
 	accounts, closable []uint64
 	// markerPayers has one account for each shard, which sends only markers.
 	markerPayers []uint64
@@ -90,6 +90,11 @@ func Start(ctx context.Context, config Config, fundingAccount uint64) (*Workload
 	w.record.ShardCount, w.record.Supply, w.record.OpeningVersion = uint64(len(status.Shards)), status.Supply, status.ClusterVersion
 	if err := w.openAccounts(ctx); err != nil {
 		return nil, fmt.Errorf("create the accounts: %w", err)
+	}
+	if w.record.OpeningVersion >= firstAsOfVersion {
+		if err := w.openAssetAccounts(ctx); err != nil {
+			return nil, fmt.Errorf("issue the asset %s: %w", secondAsset, err)
+		}
 	}
 	if err := w.fundAccounts(ctx, fundingAccount); err != nil {
 		return nil, fmt.Errorf("pay from funding account %d: %w", fundingAccount, err)
@@ -140,6 +145,7 @@ func (w *Workload) fundAccounts(ctx context.Context, fundingAccount uint64) erro
 			return fmt.Errorf("the receipt is {%v}, expected STATUS_FINAL", receipt)
 		}
 	}
+	w.record.Accounts = slices.Concat(w.record.Accounts, w.record.AssetAccounts)
 	err := w.settleAccounts(ctx)
 	w.record.OpeningHeight = w.height
 	return err
@@ -186,6 +192,9 @@ func (w *Workload) startClients(samplesSupply bool) {
 	startClient(maxCallInterval, func(ctx context.Context) { _ = w.followFeed(ctx, w.drawNode(), &w.feedCursor, false) })
 	for _, read := range []func(context.Context, int){w.readStatus, w.findRandomHeight, w.readTransferEvidence, w.readBalanceEvidence, w.listHolds, w.searchPayment} {
 		startClient(maxSampleInterval, func(ctx context.Context) { read(ctx, w.drawNode()) })
+	}
+	if samplesSupply && len(w.record.AssetAccounts) > 0 {
+		startClient(maxSampleInterval, func(ctx context.Context) { w.readTotals(ctx, w.drawNode()) })
 	}
 	if samplesSupply {
 		startClient(maxSampleInterval, func(ctx context.Context) { _ = w.sumBalances(ctx, w.drawNode(), w.drawHeight()) })

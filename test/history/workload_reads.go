@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
@@ -41,7 +42,7 @@ func (w *Workload) runRead(ctx context.Context, node int) {
 // drawAccounts returns all accounts, or one, which stays readable while other shards are down.
 func (w *Workload) drawAccounts() []uint64 {
 	if rand.IntN(3) == 0 {
-		return w.accounts
+		return slices.Concat(w.accounts, w.record.AssetAccounts)
 	}
 	return []uint64{drawElement(w.accounts)}
 }

@@ -18,6 +18,9 @@ func (w *Workload) drawGroup() *linkedGroup {
 		return group
 	}
 	group, payer, size := new(linkedGroup), drawElement(w.accounts), 2+rand.IntN(maxGroupSize-1)
+	if len(w.record.AssetAccounts) > 0 && rand.IntN(5) == 0 {
+		group.members, size = w.drawExchange(), 0
+	}
 	for index := range size {
 		member := &api.Transfer{Id: newID(), From: payer, To: w.drawPayee(payer), Amount: 1 + drawAmount()/3, Linked: index < size-1}
 		group.members = append(group.members, member)
@@ -88,14 +91,16 @@ func (w *Workload) listHolds(ctx context.Context, node int) {
 	}
 }
 
-// searchPayment searches a payee's statement for a payment's ID or reference.
+// searchPayment searches a payee's statement for a payment's ID, external ID or reference.
 func (w *Workload) searchPayment(ctx context.Context, node int) {
 	payment := drawRecent(w, &w.payments)
 	if payment == nil {
 		return
 	}
 	request := &api.ListEntriesRequest{Account: drawElement(listCredits(payment)).To, FromHeight: w.record.OpeningHeight + 1, Limit: statementPageSize, Descending: true}
-	if payment.Reference != "" {
+	if payment.ExternalId != "" {
+		request.ExternalId = &payment.ExternalId
+	} else if payment.Reference != "" {
 		request.Reference = &payment.Reference
 	} else {
 		request.Id = &payment.Id

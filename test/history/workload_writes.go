@@ -133,8 +133,13 @@ func (w *Workload) drawTransfer() *api.Transfer {
 		transfer.ExpiresAt = newExpiry(rand.N(time.Second) - time.Second/2)
 	case percentile < 41 && w.record.OpeningVersion >= firstAsOfVersion:
 		transfer.To = unknownPayee
+	case percentile < 47 && len(w.record.AssetAccounts) > 0:
+		transfer = w.drawAssetTransfer()
 	}
 	transfer.Id, transfer.Reference = newID(), drawElement([]string{"", "order"})
+	if w.record.OpeningVersion >= firstAsOfVersion {
+		addLabels(transfer)
+	}
 	return transfer
 }
 

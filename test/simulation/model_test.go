@@ -36,6 +36,7 @@ type modelAccount struct {
 	limits                         block.Limits
 	counters                       [block.MaxBalanceLimit]state.Counter
 	code                           uint16
+	asset                          block.AssetID
 	freezeCauses                   block.FreezeCauses
 	exists, treasury, closed       bool
 }
@@ -48,8 +49,8 @@ func (a modelAccount) getSpendable() int64 {
 type modelShard struct {
 	entries []block.Entry
 	inbox   []block.InboxSegment
-	// nextAccount is the ID that the next creation gets in generation 0.
-	nextAccount block.AccountID
+	// assets has the totals that the headers give.
+	assets block.ShardAssets
 }
 
 type payment struct {
@@ -69,6 +70,8 @@ type record struct {
 	// holdEnding and holdEndHeight are set once a hold has ended.
 	holdEnding    block.Kind
 	holdEndHeight block.Height
+	// creditFields is the result of inheritLabels for a successful operation.
+	creditFields block.Fields
 	// counted, for a hold, has the debitHistory.restarts of the counters that it has raised.
 	counted map[block.LimitKind]int
 }
@@ -79,10 +82,8 @@ func newModel(shardCount int, genesis map[block.AccountID]modelAccount) *model {
 		shards: make([]modelShard, shardCount), records: map[block.Key]*record{}, refundable: map[payment]uint64{},
 		statements: map[block.AccountID][]statementLine{}, debitHistories: map[block.AccountID]debitHistory{},
 	}
-	for id, account := range genesis {
+	for _, account := range genesis {
 		m.supply += account.balance
-		shard := m.getShard(id)
-		shard.nextAccount = max(shard.nextAccount, id+block.AccountID(shardCount))
 	}
 	return m
 }
@@ -130,18 +131,20 @@ func (m *model) applyBlock(entry *block.Entry, body *block.Body) error {
 }
 
 func (m *model) checkTotals(header *block.Header) error {
-	var supply, money, debt int64
-	var accountCount uint64
+	shard := &m.shards[header.Shard]
+	shard.assets = shard.assets.ApplyHeader(header)
+	excesses, expected := [secondAsset + 1]int64{-m.supply}, [secondAsset + 1]block.AssetTotals{}
 	for id, account := range m.accounts {
-		supply += account.balance
-		if consumed := account.balance - int64(account.incoming); m.getShard(id) == &m.shards[header.Shard] {
-			money, debt = money+max(consumed, 0), debt+max(-consumed, 0)
-			accountCount++
+		excesses[account.asset] += account.balance
+		if totals, consumed := &expected[account.asset], account.balance-int64(account.incoming); m.getShard(id) == shard {
+			totals.Money, totals.Debt = totals.Money+uint64(max(consumed, 0)), totals.Debt+uint64(max(-consumed, 0))
+			totals.AccountCount++
 		}
 	}
-	if supply != m.supply || uint64(money) != header.TotalMoney || uint64(debt) != header.TotalDebt || accountCount != header.AccountCount {
-		return fmt.Errorf("P3: supply, shard money, debt and account count are %d, %d, %d and %d, expected %d, %d, %d and %d",
-			supply, header.TotalMoney, header.TotalDebt, header.AccountCount, m.supply, money, debt, accountCount)
+	for asset, excess := range excesses {
+		if actual := shard.assets.Get(block.AssetID(asset)); excess != 0 || actual != expected[asset] {
+			return fmt.Errorf("P3: asset %d exceeds its supply by %d, and the shard has the totals %+v, expected %+v", asset, excess, actual, expected[asset])
+		}
 	}
 	return nil
 }
@@ -190,6 +193,7 @@ func (m *model) applyOperation(entry *block.Entry, operation *block.Operation) e
 	}
 	reasons := m.listRejections(entry, operation)
 	if operation.Result == block.ResultOK && len(reasons) == 0 {
+		current.creditFields = m.inheritLabels(operation)
 		return m.applyEffects(entry, operation)
 	}
 	if !slices.Contains(reasons, operation.Result) {
@@ -214,6 +218,7 @@ func (m *model) listRejections(entry *block.Entry, operation *block.Operation) [
 	rejectIf(isExpired(operation), block.ResultExpired)
 	rejectIf(operation.Kind == block.KindCancel, block.ResultCancelled)
 	if payee := m.accounts[operation.To]; entry.Header.Format >= block.Format5 {
+		rejectIf(m.hasForeignPayee(operation), block.ResultAssetMismatch)
 		// checkAsOfHeight checks that the account is unknown.
 		rejectIf(operation.GetDetails().Resolved.UnknownPayee != 0, block.ResultUnknownPayee)
 		rejectIf(operation.GetDetails().Force && payee.closed && m.getShard(operation.To) == m.getShard(operation.From) &&
@@ -298,13 +303,11 @@ func (m *model) applyEffects(entry *block.Entry, operation *block.Operation) err
 	case block.KindUnfreeze:
 		m.updateAccount(operation.From, func(payer *modelAccount) { payer.freezeCauses &^= 1 << details.FreezeCause })
 	case block.KindCreateAccount:
-		shard := &m.shards[details.Shard]
-		expected := entry.Header.Epoch.Generation().NewAccountID(details.Shard, shard.nextAccount.Index(m.shardCount), m.shardCount)
-		if details.Shard != entry.Header.Shard || details.Resolved.Account != expected {
-			return fmt.Errorf("created account %d, expected %d", details.Resolved.Account, expected)
+		id := entry.Header.Epoch.Generation().NewAccountID(details.Shard, m.getNextIndex(details.Shard, details.Asset), m.shardCount)
+		if details.Shard != entry.Header.Shard || details.Resolved.Account != id {
+			return fmt.Errorf("created account %d, expected %d", details.Resolved.Account, id)
 		}
-		m.accounts[expected] = modelAccount{exists: true, treasury: details.Treasury, code: details.AccountCode}
-		shard.nextAccount += block.AccountID(m.shardCount)
+		m.accounts[id] = modelAccount{exists: true, asset: details.Asset, treasury: details.Treasury, code: details.AccountCode}
 	default:
 	}
 	for _, leg := range legs {
@@ -317,16 +320,16 @@ func (m *model) applyEffects(entry *block.Entry, operation *block.Operation) err
 }
 
 func (m *model) moveMoney(height block.Height, operation *block.Operation, leg block.Leg) {
+	destination, credit := m.getShard(leg.To), m.newCredit(operation, leg)
 	addLine := func(id, counterparty block.AccountID, amount int64) {
 		m.updateAccount(id, func(account *modelAccount) { account.balance += amount })
-		m.statements[id] = append(m.statements[id], statementLine{height, operation.ID, counterparty, amount, m.accounts[id].balance})
+		m.statements[id] = append(m.statements[id], statementLine{height, operation.ID, counterparty, amount, m.accounts[id].balance, credit.GetLabels()})
 	}
 	addLine(operation.From, leg.To, -int64(leg.Amount))
 	addLine(leg.To, operation.From, int64(leg.Amount))
 	if operation.Kind == block.KindRefund {
 		m.refundable[payment{operation.Details.Target, operation.From}] -= leg.Amount
 	}
-	destination, credit := m.getShard(leg.To), m.newCredit(operation, leg)
 	if destination == m.getShard(operation.From) {
 		m.addRefundable(credit)
 		return
@@ -345,7 +348,7 @@ func (m *model) newCredit(operation *block.Operation, leg block.Leg) block.Credi
 	if operation.Kind == block.KindCapture {
 		credit.Reference = cmp.Or(credit.Reference, m.records[request.Target].operation.Reference)
 	}
-	details := block.CreditDetails{TargetID: request.Target.ID, HasRefunder: request.Refunder != 0}
+	details := block.CreditDetails{Fields: m.inheritLabels(operation), TargetID: request.Target.ID, HasRefunder: request.Refunder != 0}
 	if leg.To == request.Refunder {
 		details.RefundableAmount = operation.Amount
 	}

@@ -17,7 +17,9 @@ type generator struct {
 	operations, holds, payments []*block.Operation
 	// createdAccounts were revealed by final receipts.
 	createdAccounts []block.AccountID
-	frozenAccounts  []block.AccountID
+	// assetAccounts are those of secondAsset, which createdAccounts lacks.
+	assetAccounts  []block.AccountID
+	frozenAccounts []block.AccountID
 	// members are the linked operations, which operations does not have. groups has each one's group.
 	members []*block.Operation
 	groups  map[block.Key][]*block.Operation
@@ -29,6 +31,8 @@ func (g *generator) drawAccount() block.AccountID {
 	case g.DrawBool(0.02):
 		// This account does not exist yet, and may be in the middle of its creation.
 		return block.AccountID(count + 1 + g.Random.IntN(len(g.createdAccounts)+2*g.shardCount))
+	case len(g.assetAccounts) > 0 && g.DrawBool(0.04):
+		return g.drawAssetAccount(0)
 	case len(g.createdAccounts) > 0 && g.DrawBool(0.1):
 		return drawRecent(g.Scheduler, g.createdAccounts)
 	}
@@ -40,6 +44,11 @@ func (g *generator) drawAccount() block.AccountID {
 }
 
 func (g *generator) drawPayee(payer block.AccountID) block.AccountID {
+	if payer.Asset(g.shardCount) == secondAsset && g.DrawBool(0.9) {
+		if payee := g.drawAssetAccount(payer); payee != 0 {
+			return payee
+		}
+	}
 	for {
 		if payee := g.drawAccount(); payee != payer {
 			return payee
@@ -112,6 +121,8 @@ func (g *generator) drawNewOperation() *block.Operation {
 	}
 	if operation.Kind > block.KindCancel && cmp.Or(g.activeVersion, version.Max) >= version.V5 {
 		g.addControlFields(operation)
+	} else if cmp.Or(g.activeVersion, version.Max) >= version.V5 {
+		g.addTransferFields(operation)
 	}
 	return operation
 }
@@ -121,7 +132,7 @@ func (g *generator) addControlFields(operation *block.Operation) {
 	details := *operation.GetDetails()
 	switch operation.Kind {
 	case block.KindCreateAccount:
-		details.AccountCode = g.drawCode()
+		details.AccountCode, details.Asset = g.drawCode(), drawElement(g.Scheduler, block.GenesisAsset, secondAsset)
 	case block.KindFreeze, block.KindUnfreeze:
 		details.FreezeCause = drawElement[uint8](g.Scheduler, 0, 0, 0, block.MaxFreezeCause)
 	case block.KindSetLimits:
@@ -205,7 +216,7 @@ func (g *generator) fillCancelOrConflict(operation *block.Operation) {
 		return
 	}
 	*operation = *earlier
-	operation.Reference += "x"
+	operation.Reference = operation.Reference[:min(len(operation.Reference), block.MaxShortReferenceBytes-1)] + "x"
 }
 
 func (g *generator) fillFreezeOrUnfreeze(operation *block.Operation) {

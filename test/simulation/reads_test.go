@@ -21,7 +21,7 @@ func (s *simulation) listAccounts() []block.AccountID {
 	for index := range ids {
 		ids[index] = block.AccountID(index + 1)
 	}
-	return ids
+	return append(ids, s.generator.assetAccounts...)
 }
 
 func (s *simulation) drawAccounts() []block.AccountID {
@@ -89,6 +89,9 @@ func (s *simulation) readAccounts(target *machine, call invocation, ids []block.
 				exists: result.Exists, freezeCauses: result.FreezeCauses, code: result.Code, treasury: result.Treasury, closed: result.Closed,
 				overdraftLimit: result.OverdraftLimit, limits: result.Limits,
 				counters: result.Counters,
+			}
+			if result.Exists {
+				accounts[index].asset = result.ID.Asset(s.shardCount)
 			}
 		}
 		s.deferCheckAt(height, func(reference *model) error {

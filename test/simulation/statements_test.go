@@ -19,6 +19,7 @@ type statementLine struct {
 	counterparty block.AccountID
 	amount       int64
 	balance      int64
+	labels       block.Labels
 }
 
 // readStatement reads an account's statement, each page through another node.
@@ -52,6 +53,7 @@ func (s *simulation) readStatement() {
 				lines = append(lines, statementLine{
 					block.Height(entry.GetHeight()), block.OperationID(entry.GetId()), block.AccountID(entry.GetCounterparty()),
 					entry.GetAmount(), int64(entry.GetBalance()) - int64(entry.GetOverdrawn()),
+					block.Labels{Code: uint16(entry.GetCode()), ExternalID: entry.GetExternalId()},
 				})
 			}
 			switch next := answer.GetStatement().GetNext(); {

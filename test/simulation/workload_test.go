@@ -1,11 +1,13 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/shard/query"
 )
 
@@ -35,6 +37,8 @@ func (s *simulation) startClients() {
 		s.readStatement()
 	case percentile < 32 && len(s.attempts) > 0:
 		s.startReadBurst(target)
+	case percentile < 30 && cmp.Or(s.activeVersion, version.Max) >= version.V5:
+		s.readTotals(target)
 	case percentile < 40 && len(s.attempts) > 0:
 		s.lookUp(target, []*attempt{drawRecent(s.Scheduler, s.attempts), drawRecent(s.Scheduler, s.attempts)}, nil)
 	default:
@@ -166,7 +170,11 @@ func (s *simulation) recordUpdate(current *attempt, update receipt.Update) {
 	current.receipts, current.isFinished = append(current.receipts, timedReceipt{update.Receipt, s.Now()}), update.Last
 	s.coverage["receipt: "+update.Status.String()+" "+update.Refusal.String()]++
 	if update.Status == receipt.StatusFinal && current.operation.Kind == block.KindCreateAccount {
-		s.generator.createdAccounts = append(s.generator.createdAccounts, update.Account)
+		accounts := &s.generator.createdAccounts
+		if current.operation.Details.Asset == secondAsset {
+			accounts = &s.generator.assetAccounts
+		}
+		*accounts = append(*accounts, update.Account)
 	}
 	if s.DrawBool(0.15) && !s.areClientsStopped {
 		s.AfterFunc(0, func() { s.followUp(current, update.Receipt) })

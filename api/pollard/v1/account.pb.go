@@ -676,7 +676,7 @@ type FreezeChange struct {
 	// A UUID that the caller chooses.
 	Id      string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Account uint64 `protobuf:"varint,2,opt,name=account,proto3" json:"account,omitempty"`
-	// The caller's text, at most 128 bytes.
+	// The caller's text, at most 512 bytes.
 	Reference string `protobuf:"bytes,3,opt,name=reference,proto3" json:"reference,omitempty"`
 	// For a freeze or an unfreeze: the caller's cause, from 0 to 15. An account is frozen while any cause is set.
 	Cause         uint32 `protobuf:"varint,4,opt,name=cause,proto3" json:"cause,omitempty"`
@@ -1073,6 +1073,8 @@ type Hold struct {
 	Amount        uint64                 `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
 	ExpiresAt     *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	Reference     string                 `protobuf:"bytes,5,opt,name=reference,proto3" json:"reference,omitempty"`
+	Code          uint32                 `protobuf:"varint,41,opt,name=code,proto3" json:"code,omitempty"`
+	ExternalId    string                 `protobuf:"bytes,42,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1138,6 +1140,20 @@ func (x *Hold) GetExpiresAt() *timestamppb.Timestamp {
 func (x *Hold) GetReference() string {
 	if x != nil {
 		return x.Reference
+	}
+	return ""
+}
+
+func (x *Hold) GetCode() uint32 {
+	if x != nil {
+		return x.Code
+	}
+	return 0
+}
+
+func (x *Hold) GetExternalId() string {
+	if x != nil {
+		return x.ExternalId
 	}
 	return ""
 }
@@ -1634,7 +1650,7 @@ type LimitChange struct {
 	DailyDebitLimit *uint64 `protobuf:"varint,4,opt,name=daily_debit_limit,json=dailyDebitLimit,proto3,oneof" json:"daily_debit_limit,omitempty"`
 	// It excludes daily_debit_limit.
 	RemoveDailyDebitLimit bool `protobuf:"varint,5,opt,name=remove_daily_debit_limit,json=removeDailyDebitLimit,proto3" json:"remove_daily_debit_limit,omitempty"`
-	// The caller's text, at most 128 bytes.
+	// The caller's text, at most 512 bytes.
 	Reference     string `protobuf:"bytes,6,opt,name=reference,proto3" json:"reference,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2177,14 +2193,17 @@ const file_pollard_v1_account_proto_rawDesc = "" +
 	"\x05holds\x18\x01 \x03(\v2\x10.pollard.v1.HoldR\x05holds\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x1b\n" +
 	"\x06height\x18\x03 \x01(\x04H\x00R\x06height\x88\x01\x01B\t\n" +
-	"\a_height\"\x97\x01\n" +
+	"\a_height\"\xcc\x01\n" +
 	"\x04Hold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x04R\x06amount\x129\n" +
 	"\n" +
 	"expires_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12\x1c\n" +
-	"\treference\x18\x05 \x01(\tR\treference\"5\n" +
+	"\treference\x18\x05 \x01(\tR\treference\x12\x12\n" +
+	"\x04code\x18) \x01(\rR\x04code\x12\x1f\n" +
+	"\vexternal_id\x18* \x01(\tR\n" +
+	"externalId\"5\n" +
 	"\x13FindAccountsRequest\x12\x1e\n" +
 	"\n" +
 	"references\x18\x01 \x03(\tR\n" +

@@ -39,6 +39,8 @@ type ListEntriesRequest struct {
 	Reference *string `protobuf:"bytes,7,opt,name=reference,proto3,oneof" json:"reference,omitempty"`
 	// Lists only the entries of the operations with this ID, by any payer, and of the captures of holds with it.
 	Id *string `protobuf:"bytes,8,opt,name=id,proto3,oneof" json:"id,omitempty"`
+	// Lists only the entries with exactly this external ID: a payment, its captures and their refunds.
+	ExternalId *string `protobuf:"bytes,42,opt,name=external_id,json=externalId,proto3,oneof" json:"external_id,omitempty"`
 	// The generation in which the caller learned the request's heights. The call fails with failed_precondition if
 	// a restore has lost one of them.
 	Generation    *uint32 `protobuf:"varint,15,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
@@ -132,6 +134,13 @@ func (x *ListEntriesRequest) GetId() string {
 	return ""
 }
 
+func (x *ListEntriesRequest) GetExternalId() string {
+	if x != nil && x.ExternalId != nil {
+		return *x.ExternalId
+	}
+	return ""
+}
+
 func (x *ListEntriesRequest) GetGeneration() uint32 {
 	if x != nil && x.Generation != nil {
 		return *x.Generation
@@ -146,7 +155,7 @@ type ListEntriesResponse struct {
 	Entries []*Entry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
 	// It is empty exactly on the last page. Any other page may be short too. It is valid on every node.
 	NextPageToken string `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	// Set on the last page of a statement without reference or id. It covers all pages.
+	// Set on the last page of a statement without reference, id or external_id. It covers all pages.
 	Summary *StatementSummary `protobuf:"bytes,4,opt,name=summary,proto3" json:"summary,omitempty"`
 	// The cluster's generation, which changes with each restore.
 	Generation    uint32 `protobuf:"varint,15,opt,name=generation,proto3" json:"generation,omitempty"`
@@ -309,8 +318,11 @@ type Entry struct {
 	// The operation's reference. A capture without one has its hold's.
 	Reference string `protobuf:"bytes,9,opt,name=reference,proto3" json:"reference,omitempty"`
 	// The hold that a capture ended, and the payment that a refund returned.
-	HoldId        string `protobuf:"bytes,11,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
-	PaymentId     string `protobuf:"bytes,12,opt,name=payment_id,json=paymentId,proto3" json:"payment_id,omitempty"`
+	HoldId    string `protobuf:"bytes,11,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
+	PaymentId string `protobuf:"bytes,12,opt,name=payment_id,json=paymentId,proto3" json:"payment_id,omitempty"`
+	// The transfer's code and external ID, with those that a capture or a refund has inherited.
+	Code          uint32 `protobuf:"varint,41,opt,name=code,proto3" json:"code,omitempty"`
+	ExternalId    string `protobuf:"bytes,42,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -425,6 +437,20 @@ func (x *Entry) GetHoldId() string {
 func (x *Entry) GetPaymentId() string {
 	if x != nil {
 		return x.PaymentId
+	}
+	return ""
+}
+
+func (x *Entry) GetCode() uint32 {
+	if x != nil {
+		return x.Code
+	}
+	return 0
+}
+
+func (x *Entry) GetExternalId() string {
+	if x != nil {
+		return x.ExternalId
 	}
 	return ""
 }
@@ -1595,7 +1621,7 @@ var File_pollard_v1_history_proto protoreflect.FileDescriptor
 const file_pollard_v1_history_proto_rawDesc = "" +
 	"\n" +
 	"\x18pollard/v1/history.proto\x12\n" +
-	"pollard.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18pollard/v1/account.proto\x1a\x19pollard/v1/transfer.proto\"\xcd\x02\n" +
+	"pollard.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18pollard/v1/account.proto\x1a\x19pollard/v1/transfer.proto\"\x83\x03\n" +
 	"\x12ListEntriesRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x1b\n" +
 	"\x06height\x18\x02 \x01(\x04H\x00R\x06height\x88\x01\x01\x12\x1f\n" +
@@ -1608,14 +1634,17 @@ const file_pollard_v1_history_proto_rawDesc = "" +
 	"\n" +
 	"page_token\x18\x06 \x01(\tR\tpageToken\x12!\n" +
 	"\treference\x18\a \x01(\tH\x01R\treference\x88\x01\x01\x12\x13\n" +
-	"\x02id\x18\b \x01(\tH\x02R\x02id\x88\x01\x01\x12#\n" +
+	"\x02id\x18\b \x01(\tH\x02R\x02id\x88\x01\x01\x12$\n" +
+	"\vexternal_id\x18* \x01(\tH\x03R\n" +
+	"externalId\x88\x01\x01\x12#\n" +
 	"\n" +
-	"generation\x18\x0f \x01(\rH\x03R\n" +
+	"generation\x18\x0f \x01(\rH\x04R\n" +
 	"generation\x88\x01\x01B\t\n" +
 	"\a_heightB\f\n" +
 	"\n" +
 	"_referenceB\x05\n" +
-	"\x03_idB\r\n" +
+	"\x03_idB\x0e\n" +
+	"\f_external_idB\r\n" +
 	"\v_generation\"\xda\x01\n" +
 	"\x13ListEntriesResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12+\n" +
@@ -1630,7 +1659,7 @@ const file_pollard_v1_history_proto_rawDesc = "" +
 	"\x0fclosing_balance\x18\x02 \x01(\x03R\x0eclosingBalance\x12\x1f\n" +
 	"\vdebit_total\x18\x03 \x01(\x04R\n" +
 	"debitTotal\x12!\n" +
-	"\fcredit_total\x18\x04 \x01(\x04R\vcreditTotal\"\xe3\x02\n" +
+	"\fcredit_total\x18\x04 \x01(\x04R\vcreditTotal\"\x98\x03\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x0e\n" +
@@ -1645,7 +1674,10 @@ const file_pollard_v1_history_proto_rawDesc = "" +
 	"\treference\x18\t \x01(\tR\treference\x12\x17\n" +
 	"\ahold_id\x18\v \x01(\tR\x06holdId\x12\x1d\n" +
 	"\n" +
-	"payment_id\x18\f \x01(\tR\tpaymentId\"\xf8\x01\n" +
+	"payment_id\x18\f \x01(\tR\tpaymentId\x12\x12\n" +
+	"\x04code\x18) \x01(\rR\x04code\x12\x1f\n" +
+	"\vexternal_id\x18* \x01(\tR\n" +
+	"externalId\"\xf8\x01\n" +
 	"\x15WatchTransfersRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12$\n" +
 	"\vfrom_height\x18\x02 \x01(\x04H\x00R\n" +

@@ -260,13 +260,13 @@ type Transfer struct {
 	To uint64 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
 	// Minor units, from 1 to 2^63 - 1. A split may omit it, as may a capture with credits. A capture with whole_hold has none.
 	Amount uint64 `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
-	// The caller's text, at most 128 bytes. Both parties' statements show it. A capture without one has its hold's.
+	// The caller's text, at most 512 bytes, without NUL. Both parties' statements show it. A capture without one has its hold's.
 	Reference string `protobuf:"bytes,5,opt,name=reference,proto3" json:"reference,omitempty"`
 	Kind      Kind   `protobuf:"varint,6,opt,name=kind,proto3,enum=pollard.v1.Kind" json:"kind,omitempty"`
 	// From this ledger time on, execution rejects the operation with reason "expired". A hold is also
 	// released at this time. The resolution is one microsecond.
 	ExpiresAt *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
-	// The 1 to 64 payees of a split or a capture. Without a kind, setting it implies KIND_SPLIT.
+	// The 1 to 64 payees of a split or a capture. One with amount 0 is left out. Without a kind, setting it implies KIND_SPLIT.
 	Credits []*Credit `protobuf:"bytes,8,rep,name=credits,proto3" json:"credits,omitempty"`
 	// The id of the hold that a capture or void ends.
 	HoldId string `protobuf:"bytes,9,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
@@ -281,7 +281,12 @@ type Transfer struct {
 	// For a split or capture: the payee of exactly one of credits, which alone may refund, up to the whole amount.
 	Refunder uint64 `protobuf:"varint,13,opt,name=refunder,proto3" json:"refunder,omitempty"`
 	// For a capture without amount and credits: pays the whole hold. Without it, such a capture is refused as amount_missing.
-	WholeHold     *bool `protobuf:"varint,14,opt,name=whole_hold,json=wholeHold,proto3,oneof" json:"whole_hold,omitempty"`
+	WholeHold *bool `protobuf:"varint,14,opt,name=whole_hold,json=wholeHold,proto3,oneof" json:"whole_hold,omitempty"`
+	// The caller's type of the transfer, from 0 to 65,535. A capture with 0 has its hold's. The payees see it.
+	Code uint32 `protobuf:"varint,41,opt,name=code,proto3" json:"code,omitempty"`
+	// The caller's key, such as an order's, of at most 128 bytes without NUL. It need not be unique. A capture or a refund without one has
+	// that of its hold or payment, so ListEntries finds them all. The payees see it.
+	ExternalId    string `protobuf:"bytes,42,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -412,6 +417,20 @@ func (x *Transfer) GetWholeHold() bool {
 		return *x.WholeHold
 	}
 	return false
+}
+
+func (x *Transfer) GetCode() uint32 {
+	if x != nil {
+		return x.Code
+	}
+	return 0
+}
+
+func (x *Transfer) GetExternalId() string {
+	if x != nil {
+		return x.ExternalId
+	}
+	return ""
 }
 
 // Credit is one payee's part of a split.
@@ -1320,7 +1339,7 @@ var File_pollard_v1_transfer_proto protoreflect.FileDescriptor
 const file_pollard_v1_transfer_proto_rawDesc = "" +
 	"\n" +
 	"\x19pollard/v1/transfer.proto\x12\n" +
-	"pollard.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb8\x03\n" +
+	"pollard.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xed\x03\n" +
 	"\bTransfer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1339,7 +1358,10 @@ const file_pollard_v1_transfer_proto_rawDesc = "" +
 	"\x05force\x18\f \x01(\bR\x05force\x12\x1a\n" +
 	"\brefunder\x18\r \x01(\x04R\brefunder\x12\"\n" +
 	"\n" +
-	"whole_hold\x18\x0e \x01(\bH\x00R\twholeHold\x88\x01\x01B\r\n" +
+	"whole_hold\x18\x0e \x01(\bH\x00R\twholeHold\x88\x01\x01\x12\x12\n" +
+	"\x04code\x18) \x01(\rR\x04code\x12\x1f\n" +
+	"\vexternal_id\x18* \x01(\tR\n" +
+	"externalIdB\r\n" +
 	"\v_whole_hold\"0\n" +
 	"\x06Credit\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x04R\x02to\x12\x16\n" +

@@ -90,8 +90,8 @@ func (p *partParser) parseRow() error {
 	if err := cmp.Or(referenceErr, balanceErr, treasuryErr, frozenErr, codeErr, groupErr, p.parseLimits()); err != nil {
 		return err
 	}
-	if reference == "" || len(reference) > block.MaxReferenceBytes {
-		return p.reader.Errorf(referenceColumn, "has %d bytes, expected 1 to %d", len(reference), block.MaxReferenceBytes)
+	if reference == "" || len(reference) > block.MaxShortReferenceBytes {
+		return p.reader.Errorf(referenceColumn, "has %d bytes, expected 1 to %d", len(reference), block.MaxShortReferenceBytes)
 	}
 	for _, column := range p.unsupportedColumns {
 		if !column.isOrdinary(p.reader, column.index, balance) {

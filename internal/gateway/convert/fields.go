@@ -45,9 +45,9 @@ func ParseWait(wait pollardv1.Wait) (receipt.Wait, error) {
 
 // CheckReference checks the unique reference at index of the list field.
 func CheckReference(field string, index int, reference string) error {
-	if len(reference) == 0 || len(reference) > block.MaxReferenceBytes || !utf8.ValidString(reference) {
+	if len(reference) == 0 || len(reference) > block.MaxShortReferenceBytes || !utf8.ValidString(reference) {
 		return connect.Errorf(connect.CodeInvalidArgument, "%s[%d]: reference %.*q of %d bytes is not UTF-8 text of 1 to %d bytes",
-			field, index, MaxQuotedBytes, reference, len(reference), block.MaxReferenceBytes)
+			field, index, MaxQuotedBytes, reference, len(reference), block.MaxShortReferenceBytes)
 	}
 	return nil
 }

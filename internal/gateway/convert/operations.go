@@ -1,9 +1,12 @@
 package convert
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
+	"strings"
+	"unicode/utf8"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
@@ -44,7 +47,7 @@ func ParseTransfer(transfer *pollardv1.Transfer, operation *block.Operation) err
 		if len(transfer.GetCredits()) > 0 {
 			operation.Kind = block.KindSplit
 		} else if transfer.GetExpiresAt() == nil && transfer.GetHoldId() == "" && transfer.GetPaymentId() == "" &&
-			!transfer.GetForce() && transfer.GetRefunder() == 0 {
+			!transfer.GetForce() && transfer.GetRefunder() == 0 && transfer.GetCode() == 0 && transfer.GetExternalId() == "" {
 			return nil
 		}
 	case pollardv1.Kind_KIND_SPLIT, pollardv1.Kind_KIND_HOLD, pollardv1.Kind_KIND_CAPTURE, pollardv1.Kind_KIND_VOID, pollardv1.Kind_KIND_REFUND:
@@ -60,18 +63,44 @@ func ParseTransfer(transfer *pollardv1.Transfer, operation *block.Operation) err
 		// Timestamp 0 means no expiry, but a time up to 1970 has expired.
 		operation.Details.ExpiresAt = max(block.NewTimestamp(expiry.AsTime()), 1)
 	}
-	parseCredits(transfer, operation)
-	return parseTarget(transfer, operation)
+	if err := cmp.Or(parseLabels(transfer, operation.Details), parseTarget(transfer, operation)); err != nil {
+		return err
+	}
+	if parseCredits(transfer, operation); len(operation.Details.Legs) == len(transfer.GetCredits()) {
+		return nil
+	}
+	if len(operation.Details.Legs) == 0 {
+		return errors.New("each of credits has amount 0, expected at least one that is positive")
+	}
+	if err := operation.Validate(); err != nil {
+		return fmt.Errorf("without the credits of amount 0: %w", err)
+	}
+	return nil
 }
 
+func parseLabels(transfer *pollardv1.Transfer, details *block.Details) error {
+	switch externalID := transfer.GetExternalId(); {
+	case transfer.GetCode() > math.MaxUint16:
+		return fmt.Errorf("code %d is above the limit of %d", transfer.GetCode(), math.MaxUint16)
+	case len(externalID) > block.MaxExternalIDBytes || !utf8.ValidString(externalID) || strings.IndexByte(externalID, 0) >= 0:
+		return fmt.Errorf("externalId %.*q of %d bytes is not UTF-8 text of at most %d bytes without NUL", MaxQuotedBytes, externalID, len(externalID), block.MaxExternalIDBytes)
+	}
+	details.Code, details.ExternalID = uint16(transfer.GetCode()), transfer.GetExternalId()
+	return nil
+}
+
+// parseCredits leaves out those of amount 0, such as a waived fee.
 func parseCredits(transfer *pollardv1.Transfer, operation *block.Operation) {
 	if len(transfer.GetCredits()) == 0 {
 		return
 	}
 	var sum uint64
-	operation.Details.Legs = make([]block.Leg, len(transfer.GetCredits()))
-	for index, credit := range transfer.GetCredits() {
-		operation.Details.Legs[index] = block.Leg{To: block.AccountID(credit.GetTo()), Amount: credit.GetAmount()}
+	operation.Details.Legs = make([]block.Leg, 0, len(transfer.GetCredits()))
+	for _, credit := range transfer.GetCredits() {
+		if credit.GetAmount() == 0 {
+			continue
+		}
+		operation.Details.Legs = append(operation.Details.Legs, block.Leg{To: block.AccountID(credit.GetTo()), Amount: credit.GetAmount()})
 		// The sum saturates, and Validate names the credit that overflows it.
 		sum += min(credit.GetAmount(), block.MaxAmount-sum)
 	}

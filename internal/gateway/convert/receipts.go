@@ -88,6 +88,8 @@ func describeRefusal(key *block.Key, answer *receipt.Receipt) string {
 				"that this one must follow", answer.Account)
 		}
 		return linkedRefusalMessage
+	case receipt.RefusalNUL:
+		return "reference has the character NUL, which is not allowed"
 	case receipt.RefusalOverloaded:
 		return "the shard's backlog is at its limit"
 	case receipt.RefusalInboxFull:

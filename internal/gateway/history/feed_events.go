@@ -101,6 +101,8 @@ func buildEvents(entry *block.Entry, body *block.Body, filter *eventFilter, name
 
 func addEventDetails(event *pollardv1.TransferEvent, operation *block.Operation) {
 	transfer, details := event.GetTransfer(), operation.GetDetails()
+	labels := operation.GetLabels()
+	transfer.Code, transfer.ExternalId = uint32(labels.Code), labels.ExternalID
 	event.AccountCode, event.Cause = convert.BuildControlFields(operation)
 	switch operation.Kind {
 	case block.KindCapture, block.KindVoid, block.KindExpireHold:

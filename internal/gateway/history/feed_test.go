@@ -13,8 +13,20 @@ import (
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 )
 
+type eventText struct {
+	referenceBytes, externalIDBytes int
+	hasLabels                       bool
+}
+
+func listEventTexts() (texts []eventText) {
+	for size := range block.MaxReferenceBytes + 1 {
+		texts = append(texts, eventText{size, 0, false}, eventText{size, 1, true}, eventText{size, block.MaxExternalIDBytes, true})
+	}
+	return texts
+}
+
 // measureLargestEvent returns an upper bound on the bytes that an operation of kind adds to a response, and its weight there.
-func measureLargestEvent(kind block.Kind, legCount int) (byteCount, weight int) {
+func measureLargestEvent(kind block.Kind, legCount int, text eventText) (byteCount, weight int) {
 	const largest = math.MaxInt64
 	details := &block.Details{ExpiresAt: largest, Target: block.Key{From: largest}}
 	details.Refunder, details.Force, details.Link = largest, true, block.Link{Count: 2}
@@ -24,7 +36,10 @@ func measureLargestEvent(kind block.Kind, legCount int) (byteCount, weight int) 
 		details.Legs = append(details.Legs, block.Leg{To: largest, Amount: largest})
 	}
 	operation := block.Operation{
-		Kind: kind, From: largest, To: largest, Amount: largest, Reference: strings.Repeat("r", block.MaxReferenceBytes), Caller: 1, Details: details,
+		Kind: kind, From: largest, To: largest, Amount: largest, Reference: strings.Repeat("r", text.referenceBytes), Caller: 1, Details: details,
+	}
+	if text.hasLabels && kind <= block.KindRefund {
+		details.Code, details.ExternalID = math.MaxUint16, strings.Repeat("x", text.externalIDBytes)
 	}
 	if kind == block.KindExpireHold {
 		operation.Caller, operation.Reference = 0, ""
@@ -42,17 +57,19 @@ func measureLargestEvent(kind block.Kind, legCount int) (byteCount, weight int) 
 
 func TestFeedResponseFitsTheDefaultLimitOfGRPC(t *testing.T) {
 	const maxEventsBytes = 4<<20 - 100 // The rest is for the cursor and the generation.
-	expiryBytes, _ := measureLargestEvent(block.KindExpireHold, 0)
+	expiryBytes, _ := measureLargestEvent(block.KindExpireHold, 0, eventText{})
 	for kind := range block.KindCount {
 		for _, legCount := range []int{0, 1, block.MaxLegs} {
 			if legCount > 0 && kind != block.KindSplit && kind != block.KindCapture {
 				continue
 			}
-			byteCount, weight := measureLargestEvent(kind, legCount)
-			// A leader may fill the weight that the events leave in their block with expiries.
-			eventCount := block.MaxWeight / weight
-			if total := eventCount*byteCount + (block.MaxWeight-eventCount*max(1, legCount))*expiryBytes; total > maxEventsBytes {
-				t.Errorf("a block of %d %s operations with %d legs has events of %d bytes, expected at most %d", eventCount, kind, legCount, total, maxEventsBytes)
+			for _, text := range listEventTexts() {
+				byteCount, weight := measureLargestEvent(kind, legCount, text)
+				// A leader may fill the weight that the events leave in their block with expiries.
+				eventCount := block.MaxWeight / weight
+				if total := eventCount*byteCount + (block.MaxWeight-eventCount*max(1, legCount))*expiryBytes; total > maxEventsBytes {
+					t.Fatalf("a block of %d %s operations with %d legs and %+v has events of %d bytes, expected at most %d", eventCount, kind, legCount, text, total, maxEventsBytes)
+				}
 			}
 		}
 	}

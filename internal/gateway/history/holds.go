@@ -54,6 +54,7 @@ func (s *Service) ListHolds(ctx context.Context, request *pollardv1.ListHoldsReq
 		response.Holds = append(response.Holds, &pollardv1.Hold{
 			Id: block.OperationID(open.GetId()).String(), To: open.GetTo(), Amount: open.GetAmount(),
 			ExpiresAt: convert.BuildExpiry(block.Timestamp(open.GetExpiresAt())), Reference: open.GetReference(),
+			Code: open.GetCode(), ExternalId: open.GetExternalId(),
 		})
 	}
 	if slot := answer.GetHolds().GetNextSlot(); slot != 0 {

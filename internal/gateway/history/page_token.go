@@ -43,7 +43,7 @@ func (t pageToken) encode(request *pollardv1.ListEntriesRequest) string {
 // computeTokenChecksum also covers the fields of request that must stay the same from page to page.
 func computeTokenChecksum(token []byte, request *pollardv1.ListEntriesRequest) uint32 {
 	covered := fmt.Append(slices.Clone(token), request.GetAccount(), request.GetFromHeight(), request.GetDescending())
-	return crc32.ChecksumIEEE(append(covered, request.GetId()+request.GetReference()...))
+	return crc32.ChecksumIEEE(append(covered, request.GetId()+request.GetReference()+request.GetExternalId()...))
 }
 
 func decodePageToken(request *pollardv1.ListEntriesRequest) (pageToken, error) {

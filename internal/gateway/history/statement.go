@@ -13,6 +13,8 @@ import (
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
 	"github.com/pollard-pay/pollard/internal/gateway/convert"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/shard/query"
 )
@@ -66,6 +68,11 @@ func (s *Service) ListEntries(ctx context.Context, request *pollardv1.ListEntrie
 	if err := checkFirstHeight(request, height); err != nil {
 		return nil, err
 	}
+	if request.ExternalId != nil {
+		if err := version.RequireActive(chain.GetActiveVersion(s.ledger.GetConfig()), version.V5, "externalId"); err != nil {
+			return nil, err
+		}
+	}
 	answer, err := s.ledger.QueryShard(ctx, account.Shard(s.ledger.ShardCount), height, &wire.ShardQuery{Query: &wire.ShardQuery_Statement{Statement: statement}})
 	if err != nil {
 		return nil, err
@@ -78,7 +85,7 @@ func (s *Service) ListEntries(ctx context.Context, request *pollardv1.ListEntrie
 	response := &pollardv1.ListEntriesResponse{Height: uint64(height), Generation: s.ledger.GetGeneration()}
 	if totals.addEntries(page.GetEntries()); page.GetNext() != nil {
 		response.NextPageToken = pageToken{uint64(height), response.GetGeneration(), page.GetNext(), totals}.encode(request)
-	} else if request.Id == nil && request.Reference == nil {
+	} else if request.Id == nil && request.Reference == nil && request.ExternalId == nil {
 		if response.Summary, err = s.summarizeStatement(ctx, statement, page, height, totals); err != nil {
 			return nil, err
 		}
@@ -104,7 +111,10 @@ func parseStatementFilter(request *pollardv1.ListEntriesRequest, statement *wire
 	if size := len(request.GetReference()); request.Reference != nil && (size == 0 || size > block.MaxReferenceBytes) {
 		return connect.Errorf(connect.CodeInvalidArgument, "reference has %d bytes, expected 1 to %d", size, block.MaxReferenceBytes)
 	}
-	if statement.Reference = request.GetReference(); request.Id == nil {
+	if size := len(request.GetExternalId()); request.ExternalId != nil && (size == 0 || size > block.MaxExternalIDBytes) {
+		return connect.Errorf(connect.CodeInvalidArgument, "externalId has %d bytes, expected 1 to %d", size, block.MaxExternalIDBytes)
+	}
+	if statement.Reference, statement.ExternalId = request.GetReference(), request.GetExternalId(); request.Id == nil {
 		return nil
 	}
 	id, err := convert.ParseID("id", request.GetId())
@@ -147,6 +157,7 @@ func (s *Service) buildEntries(ctx context.Context, entries []*wire.StatementEnt
 			Height: entry.GetHeight(), Time: &storage[index].time, Id: ids.FormatID((*block.OperationID)(entry.GetId())),
 			From: entry.GetFrom(), Kind: pollardv1.Kind(entry.GetKind()), Counterparty: entry.GetCounterparty(),
 			Amount: entry.GetAmount(), Balance: entry.GetBalance(), Overdrawn: entry.GetOverdrawn(), Reference: entry.GetReference(),
+			Code: entry.GetCode(), ExternalId: entry.GetExternalId(),
 		}
 		switch targetID := entry.GetTargetId(); {
 		case len(targetID) == 0:

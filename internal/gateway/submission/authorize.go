@@ -34,16 +34,24 @@ func authorizeParser[T any](ctx context.Context, s *Service, parse func(T, *bloc
 		if err := checkSystemAccounts(operation, s.ledger.ShardCount); err != nil {
 			return err
 		}
-		if operation.NeedsFormat5() {
-			return s.requireVersion5(operation)
+		if operation.NeedsFormat5() && chain.GetActiveVersion(s.ledger.GetConfig()) < version.V5 {
+			return s.requireVersion5(describeNewFeature(operation))
 		}
 		return nil
 	}
 }
 
-func (s *Service) requireVersion5(operation *block.Operation) error {
-	request := "kind " + operation.Kind.String()
-	operation.GetDetails().VisitFields(func(name string, _ any) { request = name })
+// describeNewFeature names a cause of operation.NeedsFormat5.
+func describeNewFeature(operation *block.Operation) string {
+	feature := "kind " + operation.Kind.String()
+	if len(operation.Reference) > block.MaxShortReferenceBytes {
+		feature = fmt.Sprintf("a reference of more than %d bytes", block.MaxShortReferenceBytes)
+	}
+	operation.GetDetails().VisitFields(func(name string, _ any) { feature = name })
+	return feature
+}
+
+func (s *Service) requireVersion5(request string) error {
 	err := version.RequireActive(chain.GetActiveVersion(s.ledger.GetConfig()), version.V5, request)
 	if err != nil {
 		return convert.NewElementError(err)

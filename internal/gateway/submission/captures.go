@@ -37,7 +37,7 @@ func isEmptyCapture(transfer *pollardv1.Transfer) bool {
 // only if its ID has ended: the shard then answers with the recorded outcome, or a conflict.
 func (s *Service) newTransferParser(ctx context.Context, transfers []*pollardv1.Transfer) transferParser {
 	if !slices.ContainsFunc(transfers, isEmptyCapture) {
-		return convert.ParseTransfer
+		return s.parseTransfer
 	}
 	var lookups []receipt.Lookup
 	for _, transfer := range transfers {
@@ -49,7 +49,7 @@ func (s *Service) newTransferParser(ctx context.Context, transfers []*pollardv1.
 	}
 	outcomes := s.lookUpOutcomes(ctx, lookups, captureLookupTimeout)
 	return func(transfer *pollardv1.Transfer, operation *block.Operation) error {
-		if err := convert.ParseTransfer(transfer, operation); err != nil || !isEmptyCapture(transfer) {
+		if err := s.parseTransfer(transfer, operation); err != nil || !isEmptyCapture(transfer) {
 			return err
 		}
 		switch outcome, wasLookedUp := outcomes[operation.Key()]; {
@@ -60,6 +60,15 @@ func (s *Service) newTransferParser(ctx context.Context, transfers []*pollardv1.
 		}
 		return nil
 	}
+}
+
+// parseTransfer refuses a credit of 0 while a node of the previous release may run, which would refuse its resend.
+func (s *Service) parseTransfer(transfer *pollardv1.Transfer, operation *block.Operation) error {
+	err := convert.ParseTransfer(transfer, operation)
+	if err == nil && len(transfer.GetCredits()) > len(operation.GetDetails().Legs) {
+		return s.requireVersion5("a credit of amount 0")
+	}
+	return err
 }
 
 // lookUpOutcomes returns the receipt of each key of lookups, which is unknown if ctx ends.

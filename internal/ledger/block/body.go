@@ -147,7 +147,7 @@ func (d *BodyDecoder) Decode(encoded []byte) (*Body, error) {
 	d.details.reset()
 	d.operations = readOperations(reader, d.operations, &d.details)
 	if body.Format < Format5 && slices.ContainsFunc(d.operations, needsFormat5) {
-		reader.Failf("an operation has a tagged field or a newer kind in a body of format %s", body.Format)
+		reader.Failf("an operation has a tagged field, a long reference or a newer kind in a body of format %s", body.Format)
 	}
 	d.segments = resizeSlice(d.segments, reader.ReadCount("segment count", MaxWeight))
 	d.credits = slices.Grow(d.credits[:0], min(MaxWeight, (len(encoded)-reader.Offset())/minCreditBytes))

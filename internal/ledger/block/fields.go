@@ -16,6 +16,9 @@ type RequestFields struct {
 	FreezeCause uint8
 	// Asset is that of a new account.
 	Asset AssetID
+	// Code and ExternalID are a transfer's own Labels.
+	Code       uint16
+	ExternalID string
 }
 
 // ResolvedFields holds the tagged fields that the shard determines. They are zero in a request.
@@ -26,6 +29,9 @@ type ResolvedFields struct {
 	UnknownPayee AccountID
 	// ForeignPayee is the payee that causes ResultAssetMismatch.
 	ForeignPayee AccountID
+	// These are the Labels that a capture or a refund lacks, and takes from its target. The external ID is an input from the leader.
+	InheritedCode       uint16
+	InheritedExternalID string
 }
 
 // Fields holds all tagged fields.
@@ -75,6 +81,22 @@ var fieldTable = fieldSpecs[Fields]{
 	{
 		tag: 21, name: "foreign_payee", limit: math.MaxUint64, kinds: paymentKinds, audience: audiencePayer,
 		getPointer: func(f *Fields) any { return &f.ForeignPayee },
+	},
+	{
+		tag: 22, name: "code", limit: math.MaxUint16, kinds: paymentKinds | 1<<KindVoid, audience: audiencePayee,
+		getPointer: func(f *Fields) any { return &f.Code },
+	},
+	{
+		tag: 23, name: "external_id", limit: MaxExternalIDBytes, kinds: paymentKinds | 1<<KindVoid, audience: audiencePayee,
+		getPointer: func(f *Fields) any { return &f.ExternalID },
+	},
+	{
+		tag: 24, name: "code", limit: math.MaxUint16, kinds: 1 << KindCapture, audience: audiencePayee,
+		getPointer: func(f *Fields) any { return &f.InheritedCode },
+	},
+	{
+		tag: 25, name: "external_id", limit: MaxExternalIDBytes, kinds: 1<<KindCapture | 1<<KindRefund, audience: audiencePayee,
+		getPointer: func(f *Fields) any { return &f.InheritedExternalID },
 	},
 }
 

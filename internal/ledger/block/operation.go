@@ -155,7 +155,7 @@ func (o *Operation) HasPayee(id AccountID) bool {
 
 // NeedsFormat5 reports whether no block of an earlier format can have the request.
 func (o *Operation) NeedsFormat5() bool {
-	return o.Kind >= KindSetCode || o.Details != nil && o.Details.RequestFields != RequestFields{}
+	return o.Kind >= KindSetCode || len(o.Reference) > MaxShortReferenceBytes || o.Details != nil && o.Details.RequestFields != RequestFields{}
 }
 
 // Key returns the operation's identity.

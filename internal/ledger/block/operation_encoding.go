@@ -19,7 +19,7 @@ const (
 )
 
 // MaxOperationBytes bounds the encoding of a valid operation or credit.
-const MaxOperationBytes = 2048
+const MaxOperationBytes = 3072
 
 // typicalOperationBytes sizes buffers: a plain transfer among 40 million accounts takes about 30.
 const typicalOperationBytes = 36

@@ -1,5 +1,7 @@
 package block
 
+import "cmp"
+
 // Payment is what one operation paid to one account. It is the unit of refunds.
 type Payment struct {
 	Key   Key
@@ -7,11 +9,15 @@ type Payment struct {
 }
 
 // PaymentTotals holds what a Payment's payee may refund in all, and what it has refunded.
-type PaymentTotals struct{ Paid, Refunded uint64 }
+type PaymentTotals struct {
+	Paid, Refunded uint64
+	// ExternalID is the payment's. It accompanies each amount of Paid.
+	ExternalID string
+}
 
 // Add returns the sum of the totals.
 func (t PaymentTotals) Add(other PaymentTotals) PaymentTotals {
-	return PaymentTotals{Paid: t.Paid + other.Paid, Refunded: t.Refunded + other.Refunded}
+	return PaymentTotals{Paid: t.Paid + other.Paid, Refunded: t.Refunded + other.Refunded, ExternalID: cmp.Or(t.ExternalID, other.ExternalID)}
 }
 
 // GetRefundedPayment returns the payment that a refund names.
@@ -33,7 +39,7 @@ func (o *Operation) VisitPaymentTotals(visit func(Payment, PaymentTotals)) {
 // VisitPaymentTotals calls visit with each amount that the credit adds to a payment's totals.
 func (c *Credit) VisitPaymentTotals(visit func(Payment, PaymentTotals)) {
 	if paid := c.GetRefundableAmount(); paid != 0 {
-		visit(Payment{Key: c.Key(), Payee: c.To}, PaymentTotals{Paid: paid})
+		visit(Payment{Key: c.Key(), Payee: c.To}, PaymentTotals{Paid: paid, ExternalID: c.GetLabels().ExternalID})
 	}
 }
 

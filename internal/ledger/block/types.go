@@ -25,8 +25,8 @@ const (
 	// MaxLinkedOperations limits a group of linked operations. Even a group of the largest splits then fits
 	// in an empty block, and its credits in one segment.
 	MaxLinkedOperations = MaxSegmentCredits / MaxLegs
-	// MaxReferenceBytes limits the caller's text on an operation.
-	MaxReferenceBytes = 128
+	// MaxReferenceBytes limits the caller's text on an operation: see also MaxShortReferenceBytes.
+	MaxReferenceBytes = 512
 	// MaxAmount bounds amounts, balances and the supply, so that the sum of two cannot overflow.
 	MaxAmount = math.MaxInt64
 	// MaxShardCount limits the shards of a chain.

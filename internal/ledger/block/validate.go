@@ -17,8 +17,8 @@ func (o *Operation) Validate() error {
 		return fmt.Errorf("from %d is not allowed: account IDs start at 1", o.From)
 	case o.Amount > MaxAmount:
 		return fmt.Errorf("amount %d is above the limit of %d", o.Amount, uint64(MaxAmount))
-	case len(o.Reference) > MaxReferenceBytes:
-		return fmt.Errorf("reference has %d bytes, above the limit of %d", len(o.Reference), MaxReferenceBytes)
+	case len(o.Reference) > o.Kind.getMaxReferenceBytes():
+		return fmt.Errorf("reference has %d bytes, above the limit of %d", len(o.Reference), o.Kind.getMaxReferenceBytes())
 	case !utf8.ValidString(o.Reference):
 		return fmt.Errorf("reference %q is not UTF-8", o.Reference)
 	}

@@ -153,9 +153,9 @@ func (m *model) applyOperation(operation *block.Operation) {
 	switch operation.Kind {
 	case block.KindRefund:
 		m.refunded[block.Payment{Key: details.Target, Payee: operation.From}] += operation.Amount
-		m.movePayments(operation, operation.Reference, operation.To, operation.Amount)
+		m.movePayments(operation, new(block.Operation), operation.To, operation.Amount)
 	case block.KindTransfer, block.KindSplit:
-		m.movePayments(operation, operation.Reference, operation.To, operation.Amount)
+		m.movePayments(operation, new(block.Operation), operation.To, operation.Amount)
 	case block.KindHold:
 		m.holds[operation.Key()] = *operation
 		m.updateAccount(operation.From, func(a *Account) { a.Held += operation.Amount })
@@ -166,7 +166,7 @@ func (m *model) applyOperation(operation *block.Operation) {
 		var captured uint64
 		if operation.Kind == block.KindCapture {
 			captured = cmp.Or(operation.Amount, hold.Amount)
-			m.movePayments(operation, cmp.Or(operation.Reference, hold.Reference), hold.To, captured)
+			m.movePayments(operation, &hold, hold.To, captured)
 		}
 		m.releaseDebit(details.Target, hold.Amount-captured)
 	case block.KindFreeze:
@@ -186,16 +186,16 @@ func (m *model) applyOperation(operation *block.Operation) {
 	}
 }
 
-// movePayments pays the operation's legs or, if it has none, amount to payee.
-func (m *model) movePayments(operation *block.Operation, reference string, payee block.AccountID, amount uint64) {
+// movePayments pays the operation's legs or, if it has none, amount to payee. hold is zero unless that is a capture.
+func (m *model) movePayments(operation, hold *block.Operation, payee block.AccountID, amount uint64) {
 	details := operation.GetDetails()
-	legs := details.Legs
+	legs, reference := details.Legs, cmp.Or(operation.Reference, hold.Reference)
 	if len(legs) == 0 {
 		legs = []block.Leg{{To: payee, Amount: amount}}
 	}
 	for _, leg := range legs {
 		credit := block.Credit{ID: operation.ID, From: operation.From, To: leg.To, Amount: leg.Amount, Reference: reference, Kind: operation.Kind}
-		added := block.CreditDetails{TargetID: details.Target.ID, HasRefunder: details.Refunder != 0}
+		added := block.CreditDetails{Fields: m.buildCreditFields(operation, hold), TargetID: details.Target.ID, HasRefunder: details.Refunder != 0}
 		if leg.To == details.Refunder {
 			added.RefundableAmount = amount
 		}

@@ -86,6 +86,9 @@ func (g *requestGenerator) generateRequest(shard block.ShardID, kinds []block.Ki
 	if g.draw(3) == 1 {
 		request.Reference = fmt.Sprintf("order %d", g.count%7)
 	}
+	if request.Kind <= block.KindRefund && g.model.format >= block.Format5 {
+		g.addLabels(request)
+	}
 	switch request.Kind {
 	case block.KindTransfer, block.KindHold:
 		request.To, request.Amount = g.drawPayee(request.From), g.drawAmount()
@@ -166,9 +169,7 @@ func (g *requestGenerator) completeHoldEnding(request *block.Operation, shard bl
 	if request.From = details.Target.From; request.Kind == block.KindVoid {
 		return
 	}
-	if request.Reference == "" {
-		details.Resolved.HoldReference = g.model.holds[details.Target].Reference
-	}
+	request.InheritFromHold(new(g.model.holds[details.Target]))
 	switch g.draw(3) {
 	case 1:
 		request.Amount = g.drawAmount()
@@ -187,5 +188,5 @@ func (g *requestGenerator) completeRefund(request *block.Operation, shard block.
 	}
 	request.From, request.To, request.Amount = payment.Payee, payment.Key.From, 1+g.drawAmount()/4
 	request.Details.Target, request.Details.Force = payment.Key, g.draw(4) == 1
-	request.Details.Resolved = block.Resolved{PaidAmount: g.model.paid[payment], RefundedAmount: g.model.refunded[payment]}
+	request.InheritFromPayment(block.PaymentTotals{Paid: g.model.paid[payment], Refunded: g.model.refunded[payment], ExternalID: g.model.findExternalID(payment)})
 }

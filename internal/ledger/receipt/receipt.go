@@ -68,19 +68,21 @@ const (
 	// RefusalUnavailable means that the shard has no leader, the chain has no majority, or the outcome depends on the
 	// lead of ledger time.
 	RefusalUnavailable
+	// RefusalNUL means that the reference of a new operation has a NUL. It needs cluster version 5.
+	RefusalNUL
 	// RefusalCount is the number of values.
 	RefusalCount
 )
 
 var refusalNames = [RefusalCount]string{
 	"", "invalid", "conflict", "unknown_account", "treasury_requires_admin", "permission_denied", "account_closed",
-	"linked_operation_failed", "", "overloaded", "inbox_full", "disk_full", "unavailable",
+	"linked_operation_failed", "", "overloaded", "inbox_full", "disk_full", "unavailable", "invalid",
 }
 
 func (r Refusal) String() string { return refusalNames[r] }
 
 // IsTemporary reports whether the same request may succeed later. Such a receipt has a RetryAfter.
-func (r Refusal) IsTemporary() bool { return r >= RefusalOverloaded }
+func (r Refusal) IsTemporary() bool { return r >= RefusalOverloaded && r <= RefusalUnavailable }
 
 // retryAfter is two block intervals: a backlog that drains at all has room again by then.
 const retryAfter = 500 * time.Millisecond

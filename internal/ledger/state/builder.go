@@ -155,20 +155,11 @@ func (b *Builder) findHold(key block.Key) hold {
 // GetHoldPayee returns the payee of the open hold with key, or 0.
 func (b *Builder) GetHoldPayee(key block.Key) block.AccountID { return b.findHold(key).to }
 
-// NeedsHoldReference reports whether the request is a capture whose Resolved.HoldReference the caller should set.
-func (b *Builder) NeedsHoldReference(request *block.Operation) bool {
-	if request.Kind != block.KindCapture || request.Reference != "" {
-		return false
-	}
-	open := b.findHold(request.Details.Target)
-	return open.amount != 0 && open.referenceDigest != emptyReferenceDigest
-}
-
 // Execute runs a request and appends a copy of it, with Result and Resolved set, to the open block.
 // The copy is valid until the Builder next changes. A member of a linked group is rejected: see ExecuteGroup.
 //
 // The caller has checked HasRoom, Validate, that the key is unused and that the accounts exist, and
-// has set a refund's PaidAmount and RefundedAmount, and a capture's HoldReference.
+// has called InheritFromPayment for a refund, and InheritFromHold if NeedsHold is true.
 func (b *Builder) Execute(request *block.Operation) *block.Operation {
 	operation := b.appendRequest(request)
 	b.claimHoldSlot(operation)

@@ -18,6 +18,7 @@ type hold struct {
 	referenceDigest uint64
 	// counted names the sums that have all of amount. It is zero for a hold from before block.Format5.
 	counted CounterSerials
+	labels  holdLabels
 }
 
 // The words of a hold. The first fixedHoldWordCount fill the fixed record of a free slot, or of a hold that was opened before
@@ -33,6 +34,8 @@ const (
 	referenceDigestWord
 	dailySerialWord
 	monthlySerialWord
+	holdCodeWord
+	externalIDDigestWord
 	holdWordCount
 
 	fixedHoldWordCount = holdBytes / 8
@@ -63,6 +66,7 @@ func (s *State) decodeHold(record []byte) hold {
 		key: block.Key{From: block.AccountID(words[payerWord])}, to: block.AccountID(words[payeeWord]), amount: words[amountWord],
 		expiresAt: block.Timestamp(words[expiryWord]), nextFreeSlot: words[nextFreeSlotWord], referenceDigest: words[referenceDigestWord],
 		counted: CounterSerials{words[dailySerialWord], words[monthlySerialWord]},
+		labels:  holdLabels{code: uint16(words[holdCodeWord]), externalIDDigest: words[externalIDDigestWord]},
 	}
 	appendWords(content.key.ID[:0], words[firstIDWord], words[secondIDWord])
 	return content
@@ -75,6 +79,7 @@ func (s *State) storeHold(record []byte, content hold) {
 		payerWord: uint64(content.key.From), payeeWord: uint64(content.to), amountWord: content.amount,
 		expiryWord: uint64(content.expiresAt), nextFreeSlotWord: content.nextFreeSlot, referenceDigestWord: content.referenceDigest,
 		dailySerialWord: content.counted[0], monthlySerialWord: content.counted[1],
+		holdCodeWord: uint64(content.labels.code), externalIDDigestWord: content.labels.externalIDDigest,
 	}
 	if s.settings.Format < block.Format5 || content.amount == 0 {
 		s.holds.clearRecord(record)

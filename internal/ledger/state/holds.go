@@ -51,7 +51,7 @@ func (s *State) openHold(operation *block.Operation, counted CounterSerials, res
 	}
 	opened := hold{key: operation.Key(), to: operation.To, amount: operation.Amount, expiresAt: operation.GetDetails().ExpiresAt, counted: counted}
 	if s.settings.Format >= block.Format3 {
-		opened.referenceDigest = digestReference(operation.Reference)
+		opened.referenceDigest, opened.labels = digestReference(operation.Reference), newHoldLabels(operation.GetLabels())
 	}
 	slot := s.fillSlot(opened)
 	if resolved.HoldSlot = slot; s.isLinking {
@@ -126,14 +126,14 @@ func (s *State) endHold(operation *block.Operation, index uint64, resolved *bloc
 	return block.ResultOK, s.payOut(operation, target.to, captured)
 }
 
-// resolveReference checks and records the leader's claim of the hold's reference.
+// resolveReference checks and records the leader's claim of the hold's reference, and then its labels.
 func (h hold) resolveReference(operation *block.Operation, resolved *block.Resolved) error {
 	reference := operation.Details.Resolved.HoldReference
 	if reference != "" && h.referenceDigest != 0 && h.referenceDigest != digestReference(reference) {
 		return fmt.Errorf("hold %s does not have the reference %q", h.key.ID, reference)
 	}
 	resolved.HoldReference = reference
-	return nil
+	return h.resolveLabels(operation, resolved)
 }
 
 // describeOpenHold records the hold that a rejected capture or void leaves open, so that the hold's payee sees the rejection.
@@ -183,8 +183,9 @@ type OpenHold struct {
 	To        block.AccountID
 	Amount    uint64
 	ExpiresAt block.Timestamp
-	// MayHaveReference is false if the hold's reference is known to be empty.
-	MayHaveReference bool
+	Code      uint16
+	// MayHaveText is false if the hold is known to have no reference and no external ID.
+	MayHaveText bool
 }
 
 // AppendOpenHolds appends the holds of payer among up to slotCount slots from firstSlot, which counts from 1. It
@@ -196,7 +197,7 @@ func (s *State) AppendOpenHolds(holds []OpenHold, payer block.AccountID, firstSl
 			open := s.decodeHold(record)
 			holds = append(holds, OpenHold{
 				Slot: slot, ID: open.key.ID, To: open.to, Amount: open.amount, ExpiresAt: open.expiresAt,
-				MayHaveReference: open.referenceDigest != emptyReferenceDigest,
+				Code: open.labels.code, MayHaveText: open.referenceDigest != emptyReferenceDigest || open.labels.externalIDDigest != 0,
 			})
 		}
 	}

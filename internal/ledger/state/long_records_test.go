@@ -250,7 +250,7 @@ func TestDecodeLongRecordRefusesMalformedWords(t *testing.T) {
 func TestOpenHoldsOfBothFormatsAreListed(t *testing.T) {
 	shardState := buildUpgradedShard(t).State()
 	holds, _ := shardState.AppendOpenHolds(nil, 65, 1, 10)
-	expected := []state.OpenHold{{Slot: 1, ID: openHold.ID, To: 2, Amount: 40}, {Slot: 2, ID: block.OperationID{8}, To: 3, Amount: 2, MayHaveReference: true}}
+	expected := []state.OpenHold{{Slot: 1, ID: openHold.ID, To: 2, Amount: 40}, {Slot: 2, ID: block.OperationID{8}, To: 3, Amount: 2, MayHaveText: true}}
 	if others, _ := shardState.AppendOpenHolds(nil, 1, 1, 10); !slices.Equal(holds, expected) || len(others) != 0 {
 		t.Errorf("the holds are %+v and %+v, expected %+v and none", holds, others, expected)
 	}

@@ -127,8 +127,8 @@ func (s *State) copyAsOfHeight(rejected *block.Operation, resolved *block.Resolv
 }
 
 // executeOperation runs a valid operation and fills resolved, which must be zero. Of the operation's
-// own Resolved it reads only what the state cannot supply: a refund's amounts, the slot and the
-// reference of a hold to end, and an unknown payee.
+// own Resolved it reads only what the state cannot supply: a refund's amounts, inherited text, the slot
+// of a hold to end, and an unknown payee.
 func (s *State) executeOperation(operation *block.Operation, resolved *block.Resolved) (block.Result, error) {
 	details := operation.GetDetails()
 	switch operation.Kind {
@@ -141,6 +141,9 @@ func (s *State) executeOperation(operation *block.Operation, resolved *block.Res
 		return block.ResultOK, nil
 	case block.KindRefund:
 		resolved.PaidAmount, resolved.RefundedAmount = details.Resolved.PaidAmount, details.Resolved.RefundedAmount
+		if details.ExternalID == "" {
+			resolved.InheritedExternalID = details.Resolved.InheritedExternalID
+		}
 	default:
 	}
 	index, err := s.findAccount(operation.From)

@@ -14,7 +14,7 @@ var errIncompleteWitness = errors.New("witness lacks a leaf that is accessed")
 //
 // It cannot see the chain or the ID index. The orderers check that the header extends the shard's
 // tip, that InboxHash is that of the ordered messages, that payees on other shards exist, and that the debt is
-// within the shard's limit. The audit checks that keys are unique, a refund's PaidAmount and RefundedAmount, and that a hold
+// within the shard's limit. The audit checks that keys are unique, what a refund inherits from its payment, and that a hold
 // rejected as unknown was not open. The body's LateDebits are the leader's.
 func VerifyBlock(header *block.Header, encodedBody, encodedWitness []byte) error {
 	body, err := block.DecodeBody(encodedBody)

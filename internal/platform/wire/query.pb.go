@@ -744,7 +744,9 @@ type StatementQuery struct {
 	// If set, only the entries whose operation or captured hold has this ID.
 	Id []byte `protobuf:"bytes,6,opt,name=id,proto3" json:"id,omitempty"`
 	// If set, only the entries with this reference.
-	Reference     string `protobuf:"bytes,7,opt,name=reference,proto3" json:"reference,omitempty"`
+	Reference string `protobuf:"bytes,7,opt,name=reference,proto3" json:"reference,omitempty"`
+	// If set, only the entries with this external ID. It needs cluster version 5.
+	ExternalId    string `protobuf:"bytes,42,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -824,6 +826,13 @@ func (x *StatementQuery) GetId() []byte {
 func (x *StatementQuery) GetReference() string {
 	if x != nil {
 		return x.Reference
+	}
+	return ""
+}
+
+func (x *StatementQuery) GetExternalId() string {
+	if x != nil {
+		return x.ExternalId
 	}
 	return ""
 }
@@ -959,6 +968,8 @@ type StatementEntry struct {
 	Reference    string `protobuf:"bytes,9,opt,name=reference,proto3" json:"reference,omitempty"`
 	// The ID of a capture's hold or a refund's payment, or empty.
 	TargetId      []byte `protobuf:"bytes,10,opt,name=target_id,json=targetId,proto3" json:"target_id,omitempty"`
+	Code          uint32 `protobuf:"varint,41,opt,name=code,proto3" json:"code,omitempty"`
+	ExternalId    string `protobuf:"bytes,42,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1068,6 +1079,20 @@ func (x *StatementEntry) GetTargetId() []byte {
 		return x.TargetId
 	}
 	return nil
+}
+
+func (x *StatementEntry) GetCode() uint32 {
+	if x != nil {
+		return x.Code
+	}
+	return 0
+}
+
+func (x *StatementEntry) GetExternalId() string {
+	if x != nil {
+		return x.ExternalId
+	}
+	return ""
 }
 
 type OperationQuery struct {
@@ -1519,6 +1544,8 @@ type OpenHold struct {
 	Amount        uint64                 `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
 	ExpiresAt     uint64                 `protobuf:"varint,4,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	Reference     string                 `protobuf:"bytes,5,opt,name=reference,proto3" json:"reference,omitempty"`
+	Code          uint32                 `protobuf:"varint,41,opt,name=code,proto3" json:"code,omitempty"`
+	ExternalId    string                 `protobuf:"bytes,42,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1588,6 +1615,20 @@ func (x *OpenHold) GetReference() string {
 	return ""
 }
 
+func (x *OpenHold) GetCode() uint32 {
+	if x != nil {
+		return x.Code
+	}
+	return 0
+}
+
+func (x *OpenHold) GetExternalId() string {
+	if x != nil {
+		return x.ExternalId
+	}
+	return ""
+}
+
 var File_query_proto protoreflect.FileDescriptor
 
 const file_query_proto_rawDesc = "" +
@@ -1646,7 +1687,7 @@ const file_query_proto_rawDesc = "" +
 	"\x0esystem_balance\x18\a \x01(\x04R\rsystemBalance\"F\n" +
 	"\vBodiesQuery\x12!\n" +
 	"\ffirst_number\x18\x01 \x01(\x04R\vfirstNumber\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\rR\x05count\"\xe4\x01\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\"\x85\x02\n" +
 	"\x0eStatementQuery\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x1d\n" +
 	"\n" +
@@ -1657,7 +1698,9 @@ const file_query_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x125\n" +
 	"\x06cursor\x18\x05 \x01(\v2\x1d.pollard.wire.StatementCursorR\x06cursor\x12\x0e\n" +
 	"\x02id\x18\x06 \x01(\fR\x02id\x12\x1c\n" +
-	"\treference\x18\a \x01(\tR\treference\"H\n" +
+	"\treference\x18\a \x01(\tR\treference\x12\x1f\n" +
+	"\vexternal_id\x18* \x01(\tR\n" +
+	"externalId\"H\n" +
 	"\x0fStatementCursor\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1d\n" +
 	"\n" +
@@ -1665,7 +1708,7 @@ const file_query_proto_rawDesc = "" +
 	"\rStatementPage\x12%\n" +
 	"\x0eaccount_exists\x18\x01 \x01(\bR\raccountExists\x126\n" +
 	"\aentries\x18\x02 \x03(\v2\x1c.pollard.wire.StatementEntryR\aentries\x121\n" +
-	"\x04next\x18\x03 \x01(\v2\x1d.pollard.wire.StatementCursorR\x04next\"\xad\x02\n" +
+	"\x04next\x18\x03 \x01(\v2\x1d.pollard.wire.StatementCursorR\x04next\"\xe2\x02\n" +
 	"\x0eStatementEntry\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x0e\n" +
@@ -1678,7 +1721,10 @@ const file_query_proto_rawDesc = "" +
 	"\toverdrawn\x18\v \x01(\x04R\toverdrawn\x12\x1c\n" +
 	"\treference\x18\t \x01(\tR\treference\x12\x1b\n" +
 	"\ttarget_id\x18\n" +
-	" \x01(\fR\btargetId\"e\n" +
+	" \x01(\fR\btargetId\x12\x12\n" +
+	"\x04code\x18) \x01(\rR\x04code\x12\x1f\n" +
+	"\vexternal_id\x18* \x01(\tR\n" +
+	"externalId\"e\n" +
 	"\x0eOperationQuery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -1707,14 +1753,17 @@ const file_query_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\"V\n" +
 	"\tHoldsPage\x12,\n" +
 	"\x05holds\x18\x01 \x03(\v2\x16.pollard.wire.OpenHoldR\x05holds\x12\x1b\n" +
-	"\tnext_slot\x18\x02 \x01(\x04R\bnextSlot\"\x7f\n" +
+	"\tnext_slot\x18\x02 \x01(\x04R\bnextSlot\"\xb4\x01\n" +
 	"\bOpenHold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x04R\x06amount\x12\x1d\n" +
 	"\n" +
 	"expires_at\x18\x04 \x01(\x04R\texpiresAt\x12\x1c\n" +
-	"\treference\x18\x05 \x01(\tR\treference*\x94\x01\n" +
+	"\treference\x18\x05 \x01(\tR\treference\x12\x12\n" +
+	"\x04code\x18) \x01(\rR\x04code\x12\x1f\n" +
+	"\vexternal_id\x18* \x01(\tR\n" +
+	"externalId*\x94\x01\n" +
 	"\x0fEvidenceRefusal\x12\x19\n" +
 	"\x15EVIDENCE_REFUSAL_NONE\x10\x00\x12#\n" +
 	"\x1fEVIDENCE_REFUSAL_SEVERAL_PAYEES\x10\x01\x12 \n" +

@@ -2,12 +2,14 @@ package leader
 
 import (
 	"cmp"
+	"strings"
 	"time"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/ledger/state"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 )
 
 // Cause is the rule or limit for which a shard refuses an operation.
@@ -17,6 +19,8 @@ type Cause uint8
 const (
 	CauseNone Cause = iota
 	CauseInvalid
+	// CauseNUL means that a new operation's reference has a NUL.
+	CauseNUL
 	CauseConflict
 	CauseUnknownAccount
 	// CauseLinkedUnknownPayer applies to the payers that are linked to an unknown one.
@@ -47,6 +51,7 @@ var causes = [CauseCount]struct {
 	refusal receipt.Refusal
 }{
 	CauseInvalid:              {"invalid", receipt.RefusalInvalid},
+	CauseNUL:                  {"nul", receipt.RefusalNUL},
 	CauseConflict:             {"conflict", receipt.RefusalConflict},
 	CauseUnknownAccount:       {"unknown_account", receipt.RefusalUnknownAccount},
 	CauseLinkedUnknownPayer:   {"linked_unknown_payer", receipt.RefusalLinked},
@@ -194,9 +199,18 @@ func (a *admission) checkFields(operation *block.Operation) bool {
 		operation.Shard(len(a.env.View.Shards)) == a.env.Shard && operation.GetDetails().Resolved == block.Resolved{}
 }
 
-// checkAccounts checks the payer and the payees of the new operation of forward at index.
+// hasForbiddenNUL reports whether a new operation's reference has a NUL, which PostgreSQL cannot store. It is no rule of validity:
+// earlier blocks have such references, and a resend of one of their operations must get its outcome.
+func (a *admission) hasForbiddenNUL(operation *block.Operation) bool {
+	return operation.Reference != "" && strings.IndexByte(operation.Reference, 0) >= 0 && chain.GetActiveVersion(a.env.View.Config) >= version.V5
+}
+
+// checkAccounts checks the text, the payer and the payees of the new operation of forward at index.
 func (a *admission) checkAccounts(forward *Forward, index int) verdict {
 	operation := &forward.Operations[index]
+	if a.hasForbiddenNUL(operation) {
+		return verdict{cause: CauseNUL}
+	}
 	details := operation.GetDetails()
 	isTreasury := details.Treasury
 	if operation.Kind.HasPayer() {

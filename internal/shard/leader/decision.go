@@ -140,10 +140,10 @@ func (e *executor) admitOperation(current *call, index int, waiting *request) (r
 		return receipt.Receipt{}, needsConfirmation
 	case result.cause != CauseNone && admitted != needsVerdict:
 		return e.refuseOperation(current, index, result), decided
-	case waiting != nil && waiting.input != nil && waiting.input.IsHoldUnreadable && e.sealer.builder.NeedsHoldReference(operation):
+	case waiting != nil && waiting.input != nil && waiting.input.IsHoldUnreadable && e.sealer.builder.NeedsHold(operation):
 		return e.passOnFailure(current, index, receipt.NewRefused(e.env.Shard, receipt.RefusalUnavailable)), decided
 	case operation.Kind == block.KindCapture:
-		if _, isKnown := e.findHoldReference(operation, waiting); !isKnown {
+		if _, isKnown := e.findHold(operation, waiting); !isKnown {
 			return receipt.Receipt{}, needsRead
 		}
 	}
@@ -154,36 +154,34 @@ func (e *executor) refuseForBacklog(current *call, index int) receipt.Receipt {
 	return e.refuseOperation(current, index, verdict{cause: e.admission.checkNewBlock(e.admission.getWeightLimit(current.Caller))})
 }
 
-// findHoldReference returns the reference that a capture takes from its hold, unless that needs a read.
-func (e *executor) findHoldReference(capture *block.Operation, waiting *request) (reference string, isKnown bool) {
-	if !e.sealer.builder.NeedsHoldReference(capture) {
-		return "", true
+// findHold returns the hold from which a capture inherits text, or nil if there is nothing to inherit, unless that needs a read.
+func (e *executor) findHold(capture *block.Operation, waiting *request) (_ *block.Operation, isKnown bool) {
+	if !e.sealer.builder.NeedsHold(capture) {
+		return nil, true
 	}
 	if hold, _ := e.backlog.findPending(capture.Details.Target); hold != nil {
-		return hold.Reference, true
+		return hold, true
 	}
 	if waiting == nil || waiting.input == nil {
-		return "", false
-	}
-	if waiting.input.HoldReference != nil {
-		return *waiting.input.HoldReference, true
+		return nil, false
 	}
 	// The hold may have been committed after the read.
-	return "", waiting.inputNumber == e.backlog.getCommittedNumber()
+	return waiting.input.Hold, waiting.input.Hold != nil || waiting.inputNumber == e.backlog.getCommittedNumber()
 }
 
 // resolveOperation returns a copy of an admitted operation with the inputs that execution takes from the leader: an unknown
-// payee, the amounts that a refund's payment has paid and had refunded so far, and the reference of a capture's hold.
+// payee, the totals of a refund's payment so far, and the texts of a capture's hold.
 func (e *executor) resolveOperation(operation *block.Operation, waiting *request) block.Operation {
 	resolved, details := *operation, *operation.GetDetails()
 	resolved.Details = &details
 	details.Resolved.UnknownPayee = e.admission.findUnknownPayee(operation)
 	switch operation.Kind {
 	case block.KindRefund:
-		sum := waiting.input.Totals.Add(e.backlog.refunds.sumSince(operation.GetRefundedPayment(), waiting.refundBaseline))
-		details.Resolved.PaidAmount, details.Resolved.RefundedAmount = sum.Paid, sum.Refunded
+		resolved.InheritFromPayment(waiting.input.Totals.Add(e.backlog.refunds.sumSince(operation.GetRefundedPayment(), waiting.refundBaseline)))
 	case block.KindCapture:
-		details.Resolved.HoldReference, _ = e.findHoldReference(operation, waiting)
+		if hold, _ := e.findHold(operation, waiting); hold != nil {
+			resolved.InheritFromHold(hold)
+		}
 	default:
 	}
 	return resolved

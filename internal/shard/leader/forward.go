@@ -56,8 +56,8 @@ type Input struct {
 	Outcome receipt.Receipt
 	// Totals are those of a refund's payment after exactly the block Read.Number.
 	Totals block.PaymentTotals
-	// HoldReference is nil unless the operation is a capture and the store has its hold.
-	HoldReference *string
+	// Hold is nil unless the operation is a capture that may inherit from its hold, and the store has that.
+	Hold *block.Operation
 	// IsHoldUnreadable means that the read of a capture's hold has failed, after that of the capture's own key found nothing.
 	IsHoldUnreadable bool
 }

@@ -167,7 +167,7 @@ func (e *executor) executeFreshMembers(g *group, fresh []int, answers []receipt.
 func (e *executor) hasForbiddenMember(g *group) bool {
 	return e.env.recordsFailures() && slices.ContainsFunc(g.members, func(member *request) bool {
 		cause := e.admission.checkAccounts(member.call.Forward, member.index).cause
-		return cause == CauseTreasury || cause == CauseTreasuryOnly || cause == CausePayeeClosed
+		return cause == CauseTreasury || cause == CauseTreasuryOnly || cause == CausePayeeClosed || cause == CauseNUL
 	})
 }
 

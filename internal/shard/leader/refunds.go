@@ -25,7 +25,8 @@ type paymentWatch struct {
 }
 
 func subtractTotals(sum, part block.PaymentTotals) block.PaymentTotals {
-	return block.PaymentTotals{Paid: sum.Paid - part.Paid, Refunded: sum.Refunded - part.Refunded}
+	sum.Paid, sum.Refunded = sum.Paid-part.Paid, sum.Refunded-part.Refunded
+	return sum
 }
 
 func (x *refundIndex) add(payment block.Payment, amounts block.PaymentTotals) {
@@ -33,10 +34,10 @@ func (x *refundIndex) add(payment block.Payment, amounts block.PaymentTotals) {
 }
 
 func (x *refundIndex) subtract(payment block.Payment, amounts block.PaymentTotals) {
-	if sum := x.totals[payment]; sum == amounts {
+	if rest := subtractTotals(x.totals[payment], amounts); rest.Paid == 0 && rest.Refunded == 0 {
 		delete(x.totals, payment)
 	} else {
-		x.totals[payment] = subtractTotals(sum, amounts)
+		x.totals[payment] = rest
 	}
 }
 

@@ -85,7 +85,7 @@ func (s *sealer) ensureCapacity(operations []block.Operation, caller string) boo
 	weight, eventWeight := 0, 0
 	for index := range operations {
 		weight += operations[index].Weight()
-		eventWeight += operations[index].GetEventWeight()
+		eventWeight += operations[index].GetMaxEventWeight()
 	}
 	if s.builder.IsOpen() {
 		// A block whose format is older than the view's takes no more operations: they must run under the active rules.

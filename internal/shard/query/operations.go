@@ -101,14 +101,17 @@ func (r *reader) listHolds(query *wire.HoldsQuery) (*wire.HoldsPage, error) {
 	var keys []block.Key
 	var referenced []*wire.OpenHold
 	for _, open := range holds {
-		listed := &wire.OpenHold{Id: open.ID[:], To: uint64(open.To), Amount: open.Amount, ExpiresAt: uint64(open.ExpiresAt)}
+		listed := &wire.OpenHold{Id: open.ID[:], To: uint64(open.To), Amount: open.Amount, ExpiresAt: uint64(open.ExpiresAt), Code: uint32(open.Code)}
 		page.Holds = append(page.Holds, listed)
-		if open.MayHaveReference {
+		if open.MayHaveText {
 			keys, referenced = append(keys, block.Key{From: account, ID: open.ID}), append(referenced, listed)
 		}
 	}
 	err = r.view.visitOperations(keys, r.view.Store.Tip().Header.Number, func(keyIndex int, operation *block.Operation) {
-		referenced[keyIndex].Reference = operation.Reference
+		referenced[keyIndex].Reference, referenced[keyIndex].ExternalId = operation.Reference, operation.GetLabels().ExternalID
 	})
+	if count := countFitting(page.Holds); count < len(holds) {
+		page.NextSlot, page.Holds = holds[count].Slot, page.Holds[:count]
+	}
 	return page, err
 }

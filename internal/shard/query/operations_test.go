@@ -22,7 +22,9 @@ func TestFilteredStatementsMatchTheModel(t *testing.T) {
 			Account: uint64([]block.AccountID{payment.From, payment.To}[random.IntN(2)]), MinHeight: random.Uint64N(2) * random.Uint64N(uint64(height)+2),
 			Descending: random.IntN(2) == 0, Limit: uint32(1 + random.IntN(3)),
 		}
-		switch targetID, choice := payment.GetDetails().TargetID, random.IntN(3); {
+		switch targetID, choice := payment.GetDetails().TargetID, random.IntN(4); {
+		case choice == 2 && payment.GetLabels().ExternalID != "":
+			query.ExternalId = payment.GetLabels().ExternalID
 		case choice == 0 && payment.Reference != "":
 			query.Reference = payment.Reference
 		case choice == 1 && targetID != block.OperationID{}:

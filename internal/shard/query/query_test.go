@@ -197,6 +197,7 @@ func (f *fixture) listExpectedEntries(query *wire.StatementQuery, height block.H
 		entry := &wire.StatementEntry{
 			Height: uint64(payment.Height), Id: payment.ID[:], From: uint64(payment.From), Kind: uint32(payment.Kind),
 			Counterparty: uint64(payment.From + payment.To - account), Amount: int64(payment.Amount), Reference: payment.Reference,
+			Code: uint32(payment.GetLabels().Code), ExternalId: payment.GetLabels().ExternalID,
 		}
 		if payment.From == account {
 			entry.Amount = -entry.Amount
@@ -210,7 +211,8 @@ func (f *fixture) listExpectedEntries(query *wire.StatementQuery, height block.H
 		balance += entry.Amount
 		hasID := query.Id == nil || bytes.Equal(query.Id, entry.Id) || payment.Kind == block.KindCapture && bytes.Equal(query.Id, entry.TargetId)
 		entry.Balance, entry.Overdrawn = uint64(max(balance, 0)), uint64(max(-balance, 0))
-		if entry.Height >= query.GetMinHeight() && hasID && (query.Reference == "" || query.Reference == entry.Reference) {
+		if entry.Height >= query.GetMinHeight() && hasID && (query.Reference == "" || query.Reference == entry.Reference) &&
+			(query.ExternalId == "" || query.ExternalId == entry.ExternalId) {
 			entries = append(entries, entry)
 		}
 	}

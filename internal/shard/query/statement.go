@@ -74,8 +74,8 @@ func (r *reader) readStatement(query *wire.StatementQuery) (*wire.StatementPage,
 		top: reader{view: r.view, height: high}, bottom: low,
 		account: account, descending: query.GetDescending(), neededCount: skipCount + limit + 1,
 	}
-	if len(query.GetId()) > 0 || query.GetReference() != "" {
-		scan.filter = &store.Search{Account: account, Reference: query.GetReference()}
+	if len(query.GetId()) > 0 || query.GetReference() != "" || query.GetExternalId() != "" {
+		scan.filter = &store.Search{Account: account, Reference: query.GetReference(), ExternalID: query.GetExternalId()}
 		copy(scan.filter.ID[:], query.GetId())
 	}
 	if err := scan.collectEntries(); err != nil {
@@ -83,7 +83,8 @@ func (r *reader) readStatement(query *wire.StatementQuery) (*wire.StatementPage,
 	}
 	entries := scan.entries
 	page.Entries = entries[min(skipCount, len(entries)):min(skipCount+limit, len(entries))]
-	switch end := skipCount + limit; {
+	page.Entries = page.Entries[:countFitting(page.Entries)]
+	switch end := skipCount + len(page.Entries); {
 	case len(entries) > end:
 		height := entries[end].GetHeight()
 		first := slices.IndexFunc(entries, func(entry *wire.StatementEntry) bool { return entry.GetHeight() == height })
@@ -172,7 +173,8 @@ func (s *statementScan) matchesFilter(entry *wire.StatementEntry) bool {
 	}
 	id := s.filter.ID[:]
 	hasID := bytes.Equal(entry.GetId(), id) || block.Kind(entry.GetKind()) == block.KindCapture && bytes.Equal(entry.GetTargetId(), id)
-	return (hasID || s.filter.ID == block.OperationID{}) && (s.filter.Reference == "" || entry.GetReference() == s.filter.Reference)
+	return (hasID || s.filter.ID == block.OperationID{}) && (s.filter.Reference == "" || entry.GetReference() == s.filter.Reference) &&
+		(s.filter.ExternalID == "" || entry.GetExternalId() == s.filter.ExternalID)
 }
 
 // listBlocks returns the account's next blocks. It lists no more than the page may need, since each may be a cold one.
@@ -292,6 +294,8 @@ func (s *statementScan) addPayment(payment *block.Credit, height block.Height, t
 		Height: uint64(height), Timestamp: uint64(timestamp), Id: slices.Clone(payment.ID[:]), From: uint64(payment.From),
 		Kind: uint32(payment.Kind), Counterparty: uint64(payment.From), Amount: int64(payment.Amount), Reference: payment.Reference,
 	}
+	labels := payment.GetLabels()
+	entry.Code, entry.ExternalId = uint32(labels.Code), labels.ExternalID
 	if payment.From == s.account {
 		entry.Counterparty, entry.Amount = uint64(payment.To), -entry.Amount
 	}

@@ -40,8 +40,8 @@ func readInputs(source *store.Store, shard block.ShardID, read *leader.Read) err
 		case input.Recorded != nil:
 		case operation.Kind == block.KindRefund:
 			input.Totals, err = source.GetPaymentTotals(operation.GetRefundedPayment(), read.Number)
-		case operation.Kind == block.KindCapture && operation.Reference == "":
-			input.HoldReference, err = source.GetHoldReference(operation.Details.Target)
+		case operation.MayInheritFromHold():
+			input.Hold, err = source.FindOperation(operation.Details.Target)
 			input.IsHoldUnreadable = err != nil
 		}
 	}

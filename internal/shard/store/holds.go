@@ -23,12 +23,12 @@ func (s *Store) ListOpenHolds(payer block.AccountID, firstSlot uint64, limit int
 	return holds[:min(limit, len(holds))], err
 }
 
-// GetHoldReference returns the reference of the operation with the key hold, or nil if none is committed.
-func (s *Store) GetHoldReference(hold block.Key) (reference *string, _ error) {
-	err := s.FindRecords([]block.Key{hold}, func(_ int, record Record) {
-		if record.Operation != nil && record.Operation.Key() == hold {
-			reference = &record.Operation.Reference
+// FindOperation returns the operation with the identity key, or nil if none is committed.
+func (s *Store) FindOperation(key block.Key) (operation *block.Operation, _ error) {
+	err := s.FindRecords([]block.Key{key}, func(_ int, record Record) {
+		if record.Operation != nil && record.Operation.Key() == key {
+			operation = record.Operation
 		}
 	})
-	return reference, err
+	return operation, err
 }

@@ -19,7 +19,7 @@ import (
 func newCopiedHistory(format block.Format) *history {
 	h := &history{generator: newGenerator(1, 40, 0)}
 	h.builder.Configure(state.Settings{Format: format})
-	for length := range block.MaxReferenceBytes + 1 {
+	for length := range block.MaxShortReferenceBytes + 1 {
 		text := strings.Repeat("a\x00cdefg", length)[:length]
 		reservation := reference.NewReservation(text, testShard, math.MaxUint64, testShardCount)
 		reservation.Details.Shard, reservation.Caller = testShard, math.MaxInt32

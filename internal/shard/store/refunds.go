@@ -72,7 +72,7 @@ func (s *Store) readPaymentTotals(key legacyRefundKey, number block.Number) (tot
 	hasLegacyRefunds := false
 	err = s.findRecords([]block.Key{payment.Key}, func(_ int, record Record) {
 		if record.Number <= number {
-			totals.Paid += record.sumPaid(payment)
+			totals = totals.Add(record.sumPaid(payment))
 		}
 	}, func(int) { hasLegacyRefunds = true })
 	if err != nil || totals.Paid == 0 {
@@ -154,11 +154,11 @@ func (r *Record) isRefundOf(key block.Key) bool {
 	return refund != nil && refund.Kind == block.KindRefund && refund.Result == block.ResultOK && refund.Details.Target == key
 }
 
-// sumPaid returns the record's share of PaymentTotals.Paid.
-func (r *Record) sumPaid(payment block.Payment) (paid uint64) {
+// sumPaid returns the record's share of the payment's totals, without refunds.
+func (r *Record) sumPaid(payment block.Payment) (paid block.PaymentTotals) {
 	addIfMatching := func(visited block.Payment, totals block.PaymentTotals) {
-		if visited == payment {
-			paid += totals.Paid
+		if visited == payment && totals.Paid != 0 {
+			paid = paid.Add(totals)
 		}
 	}
 	if r.Credit != nil {

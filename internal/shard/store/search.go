@@ -13,12 +13,12 @@ import (
 	"github.com/pollard-pay/pollard/internal/shard/store/index"
 )
 
-// A search finds the blocks in which an account paid or was paid with a given reference or ID.
+// A search finds the blocks in which an account paid or was paid with a given reference, external ID or ID.
 //
 // A payer's IDs are keys of the ID tree. A payee does not know the payer, and so not the key; but the time in a
 // UUIDv7 selects a range of that tree, which has only the blocks of that moment. So a plain transfer needs no entry
 // of its own. All else is a term, which the history tree lists once per block under a hash of it and the account:
-// a reference on both sides, and for the payee an ID of another version and a capture's hold.
+// a reference and an external ID on both sides, and for the payee an ID of another version and a capture's hold.
 //
 // Blocks before block.Format3 may lack terms, so a search returns all of the account's blocks among them.
 const (
@@ -29,15 +29,15 @@ const (
 	termHashBits = 48
 )
 
-// Search selects payments of Account by ID or, if that is zero, by Reference.
+// Search selects payments of Account by the first of ID, ExternalID and Reference that is set.
 type Search struct {
-	Account   block.AccountID
-	ID        block.OperationID
-	Reference string
+	Account               block.AccountID
+	ID                    block.OperationID
+	ExternalID, Reference string
 }
 
 func (s *Store) hashTerm(account block.AccountID, term string) uint64 {
-	var buffer [8 + block.MaxReferenceBytes]byte
+	var buffer [8 + block.MaxShortReferenceBytes]byte
 	return xxhash.Sum64(append(binary.LittleEndian.AppendUint64(buffer[:0], uint64(account)^s.catalog.seed), term...))
 }
 
@@ -63,6 +63,9 @@ func (s *Store) appendSearchEntries(entries []index.Entry, body *block.Body) []i
 	addPayment := func(payment *block.Credit) {
 		addTerm(payment.From, payment.Reference)
 		addTerm(payment.To, payment.Reference)
+		externalID := payment.GetLabels().ExternalID
+		addTerm(payment.From, externalID)
+		addTerm(payment.To, externalID)
 		if _, isTimeOrdered := computeTimePrefix(&payment.ID); !isTimeOrdered {
 			addTerm(payment.To, string(payment.ID[:]))
 		}
@@ -72,7 +75,7 @@ func (s *Store) appendSearchEntries(entries []index.Entry, body *block.Body) []i
 		}
 	}
 	for position := range body.Operations {
-		if operation := &body.Operations[position]; hasTerms(&operation.ID, operation.Reference, operation.Kind) {
+		if operation := &body.Operations[position]; hasTerms(&operation.ID, operation.Reference, operation.Kind) || operation.GetLabels().ExternalID != "" {
 			operation.VisitPayments(func(to block.AccountID, amount uint64) {
 				payment := operation.NewCredit(to, amount)
 				addPayment(&payment)
@@ -81,7 +84,7 @@ func (s *Store) appendSearchEntries(entries []index.Entry, body *block.Body) []i
 	}
 	for _, segment := range body.Segments {
 		for position := range segment.Credits {
-			if credit := &segment.Credits[position]; hasTerms(&credit.ID, credit.Reference, credit.Kind) {
+			if credit := &segment.Credits[position]; hasTerms(&credit.ID, credit.Reference, credit.Kind) || credit.GetLabels().ExternalID != "" {
 				addPayment(credit)
 			}
 		}
@@ -99,7 +102,7 @@ func hasTerms(id *block.OperationID, reference string, kind block.Kind) bool {
 // SearchBlocks is ListAccountBlocks for the blocks that have a payment which search selects. It may return
 // other blocks too.
 func (s *Store) SearchBlocks(search Search, blocks BlockRange) ([]AccountBlock, error) {
-	term, isInIDTree := search.Reference, false
+	term, isInIDTree := cmp.Or(search.ExternalID, search.Reference), false
 	var found []AccountBlock
 	if search.ID != (block.OperationID{}) {
 		numbers, isComplete, err := s.searchIDTree(search, blocks)
@@ -116,7 +119,7 @@ func (s *Store) SearchBlocks(search Search, blocks BlockRange) ([]AccountBlock, 
 		return nil, err
 	}
 	var unindexed []AccountBlock
-	if !isInIDTree {
+	if !isInIDTree && search.ExternalID == "" {
 		if unindexed, err = s.listUnindexedBlocks(search.Account, blocks); err != nil {
 			return nil, err
 		}

@@ -246,6 +246,13 @@ func TestTamperedDataFails(t *testing.T) {
 			s.orderOperation(newRefund(1, payment, 1))
 			s.orderOperation(newRefund(2, payment, 1))
 		}},
+		{"refund with another external ID", "does not inherit the external ID", func(s *fakeSource) {
+			payment := s.sendCredit()
+			s.consumeSegments(s.Inboxes[1]...)
+			refund := newRefund(1, payment, 1)
+			refund.Details.Resolved.InheritedExternalID = "order 17"
+			s.orderOperation(refund)
+		}},
 		{"refund of a refund", "the history has 0 and 0", func(s *fakeSource) {
 			refund := block.Operation{ID: block.OperationID{4}, Kind: block.KindRefund, From: 4, To: 1, Amount: 1}
 			payment := block.Operation{ID: block.OperationID{5}, From: 1, To: 4, Amount: 1}

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 
@@ -10,7 +11,7 @@ import (
 )
 
 // A shard's leader takes two things from its ID index, which no state root covers: that a key is
-// unused, and what a refunded payment had paid and had refunded. The audit derives both from facts.
+// unused, and what a refunded payment had paid, had refunded and has as its external ID. The audit derives both from facts.
 
 type factKind uint8
 
@@ -34,10 +35,24 @@ type fact struct {
 	key    block.Key
 	scope  uint64 // the shard of a key use, and otherwise the account
 	amount uint64
+	// externalID is a digest of the payment's external ID, or of the one that a refund has inherited.
+	externalID uint64
 	paymentTotals
 }
 
 type paymentTotals struct{ paid, refunded uint64 }
+
+// ownExternalID is the externalID of a refund that inherits nothing. No digest equals it.
+const ownExternalID = 2
+
+// digestExternalID returns 0 for none, and otherwise an odd number.
+func digestExternalID(externalID string) uint64 {
+	if externalID == "" {
+		return 0
+	}
+	hash := sha256.Sum256([]byte(externalID))
+	return binary.LittleEndian.Uint64(hash[:]) | 1
+}
 
 // scopedKey is the unit within which facts interact. All facts of one come from a single shard.
 type scopedKey struct {
@@ -49,7 +64,7 @@ func (f *fact) appendEncoding(buffer []byte) []byte {
 	buffer = append(append(buffer, byte(f.kind)), f.key.ID[:]...)
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(f.key.From)), f.scope)
 	if f.kind != factKeyUse {
-		buffer = binary.AppendUvarint(buffer, f.amount)
+		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, f.amount), f.externalID)
 	}
 	if f.kind >= factRefund {
 		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, f.paid), f.refunded)
@@ -62,7 +77,7 @@ func (f *fact) decode(reader *codec.Reader) {
 	reader.ReadFixed(f.key.ID[:])
 	f.key.From, f.scope = block.AccountID(reader.ReadUvarint()), reader.ReadUvarint()
 	if f.kind != factKeyUse {
-		f.amount = reader.ReadUvarint()
+		f.amount, f.externalID = reader.ReadUvarint(), reader.ReadUvarint()
 	}
 	if f.kind >= factRefund {
 		f.paid, f.refunded = reader.ReadUvarint(), reader.ReadUvarint()
@@ -87,7 +102,7 @@ func (l *factLog) recordBody(body *block.Body, shardCount int) error {
 
 func (l *factLog) recordCredit(credit *block.Credit, format block.Format) {
 	if amount := credit.GetRefundableAmount(); amount != 0 {
-		l.appendFact(&fact{kind: factPayment, key: credit.Key(), scope: uint64(credit.To), amount: amount})
+		l.appendFact(&fact{kind: factPayment, key: credit.Key(), scope: uint64(credit.To), amount: amount, externalID: digestExternalID(credit.GetLabels().ExternalID)})
 	} else if format < block.Format3 {
 		l.appendFact(&fact{kind: factRefundCredit, key: credit.Key(), scope: uint64(credit.To), amount: credit.Amount})
 	}
@@ -112,8 +127,12 @@ func (l *factLog) recordOperation(operation *block.Operation, body *block.Body, 
 		if body.Format < block.Format3 {
 			kind = factLegacyRefund
 		}
+		externalID := uint64(ownExternalID)
+		if details.ExternalID == "" {
+			externalID = digestExternalID(details.Resolved.InheritedExternalID)
+		}
 		l.appendFact(&fact{
-			kind: kind, key: details.Target, scope: uint64(operation.From), amount: paidAmount,
+			kind: kind, key: details.Target, scope: uint64(operation.From), amount: paidAmount, externalID: externalID,
 			paymentTotals: paymentTotals{paid: details.Resolved.PaidAmount, refunded: details.Resolved.RefundedAmount},
 		})
 	}
@@ -147,7 +166,7 @@ func checkFactGroup(group factGroup) error {
 	if err != nil || len(totals) == 0 {
 		return err
 	}
-	isRefundCredit := make(map[scopedKey]bool)
+	isRefundCredit, externalIDs := make(map[scopedKey]bool), make(map[scopedKey]uint64)
 	return group.scanFacts(func(f *fact) error {
 		key := scopedKey{f.key, f.scope}
 		if f.kind == factRefund && isRefundCredit[key] {
@@ -158,10 +177,12 @@ func checkFactGroup(group factGroup) error {
 		case f.kind == factRefundCredit:
 			totals[key], isRefundCredit[key] = paymentTotals{paid: f.amount}, true
 		case f.kind == factPayment:
-			totals[key] = paymentTotals{paid: actual.paid + f.amount, refunded: actual.refunded}
+			totals[key], externalIDs[key] = paymentTotals{paid: actual.paid + f.amount, refunded: actual.refunded}, f.externalID
 		case f.paymentTotals != actual:
 			return fmt.Errorf("a refund by account %d of payment %s from %d relies on %d paid and %d refunded, but the history has %d and %d",
 				f.scope, f.key.ID, f.key.From, f.paid, f.refunded, actual.paid, actual.refunded)
+		case f.externalID != externalIDs[key] && f.externalID != ownExternalID:
+			return fmt.Errorf("a refund by account %d does not inherit the external ID of payment %s from %d", f.scope, f.key.ID, f.key.From)
 		default:
 			totals[key] = paymentTotals{paid: actual.paid, refunded: actual.refunded + f.amount}
 		}

@@ -49,8 +49,8 @@ func readRows(source io.Reader) (rows []row, _ error) {
 		switch text = csvoutput.UnescapeFormula(text); {
 		case textErr != nil || accountErr != nil:
 			return nil, cmp.Or(textErr, accountErr)
-		case text == "" || len(text) > block.MaxReferenceBytes:
-			return nil, reader.Errorf(referenceColumn, "has %d bytes, expected 1 to %d", len(text), block.MaxReferenceBytes)
+		case text == "" || len(text) > block.MaxShortReferenceBytes:
+			return nil, reader.Errorf(referenceColumn, "has %d bytes, expected 1 to %d", len(text), block.MaxShortReferenceBytes)
 		case account == 0:
 			return nil, reader.Errorf(idColumn, "is not an account")
 		case len(rows) == genesis.MaxAccounts:

@@ -219,6 +219,8 @@ function createDetails({ receipt, trace, capture }) {
     Payer: createAccountLink(from),
     ...payees,
     Reference: transfer?.reference,
+    Code: Boolean(transfer?.code) && String(transfer?.code),
+    "External ID": transfer?.externalId,
     Expiry: transfer?.expiresAt && formatTime(transfer.expiresAt),
     Hold: transfer?.holdId && createPaymentLink(transfer.holdId, from),
     Capture: capture && createPaymentLink(capture.id, from),
