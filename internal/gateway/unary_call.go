@@ -177,6 +177,7 @@ func (c *unaryCall) respond() {
 	var response callserver.Response
 	if c.encoded != nil {
 		response = *c.encoded
+		defer encodedResponses.Put(c.encoded)
 	} else if c.err == nil {
 		response, c.err = c.encodeResponse(p.buffer, c.response)
 		if cap(response.Body) <= maxRetainedBufferBytes {

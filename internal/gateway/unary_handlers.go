@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"runtime/debug"
+	"sync"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/api/pollard/v1/pollardv1connect"
+	"github.com/pollard-pay/pollard/internal/platform/callserver"
 	"github.com/pollard-pay/pollard/internal/platform/rpc"
 )
 
@@ -63,6 +65,9 @@ func (c *unaryCall) startGoroutine(message []byte) {
 	}()
 }
 
+// encodedResponses has the *callserver.Response of calls on goroutines, for the capacity of their bodies.
+var encodedResponses = sync.Pool{New: func() any { return new(callserver.Response) }}
+
 // unaryStream is the connect.ServerStream of a unaryCall on a goroutine.
 type unaryStream struct {
 	call    *unaryCall
@@ -87,7 +92,9 @@ func (s *unaryStream) Receive(request any) error {
 func (*unaryStream) SendHeaders() error { return nil }
 
 func (s *unaryStream) Send(response any) error {
-	encoded, err := s.call.encodeResponse(nil, response)
-	s.call.encoded = &encoded
+	encoded := encodedResponses.Get().(*callserver.Response)
+	var err error
+	*encoded, err = s.call.encodeResponse(encoded.Body, response)
+	s.call.encoded = encoded
 	return err
 }
