@@ -12,10 +12,10 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
-	"github.com/pollard-pay/pollard/internal/gateway/codec"
 	"github.com/pollard-pay/pollard/internal/gateway/framing"
 	"github.com/pollard-pay/pollard/internal/platform/callserver"
 	"github.com/pollard-pay/pollard/internal/platform/callserver/callservertest"
@@ -65,11 +65,11 @@ func (c *comparison) compareResponses(t *testing.T, client *http.Client, method 
 }
 
 func encodeBody(t testing.TB, contentType string, message proto.Message) []byte {
-	messageCodec := codec.Binary
+	marshal := proto.Marshal
 	if strings.Contains(contentType, "json") {
-		messageCodec = codec.JSON
+		marshal = protojson.Marshal
 	}
-	body, err := messageCodec.MarshalAppend(nil, message)
+	body, err := marshal(message)
 	requireNoError(t, err)
 	if strings.Contains(contentType, "grpc") {
 		return append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(body))), body...)
