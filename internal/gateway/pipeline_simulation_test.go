@@ -23,10 +23,11 @@ import (
 	"github.com/pollard-pay/pollard/internal/platform/callserver"
 	"github.com/pollard-pay/pollard/internal/platform/rpc"
 	"github.com/pollard-pay/pollard/internal/platform/simulator"
+	"github.com/pollard-pay/pollard/internal/shard/query"
 )
 
 const (
-	simulatedSeedCount = 40
+	simulatedSeedCount = 100
 	simulatedCallCount = 150
 	// simulatedLoadTime is the period in which the calls and the faults begin.
 	simulatedLoadTime = 2 * time.Second
@@ -46,9 +47,9 @@ type pipelineSimulation struct {
 	pipeline  *pipeline
 	startTime time.Time
 	calls     []*simulatedCall
-	// revocationTime is when the node saw the revocation of the token "transfer", and drainTime when it began to drain, or zero.
-	revocationTime, drainTime time.Time
-	finalKeys                 map[block.OperationID]bool
+	// Each time is zero until its fault. The revocation is that of the token "transfer".
+	revocationTime, drainTime, fenceTime, partitionTime time.Time
+	finalTimes                                          map[block.OperationID]time.Time
 
 	mutex       sync.Mutex
 	postedTasks []func()
@@ -94,11 +95,15 @@ func (s *pipelineSimulation) Submit(operations []block.Operation, _ receipt.Opti
 				delay = 35 * time.Second
 			}
 			s.schedule(delay, delay+time.Second, func() {
-				s.finalKeys[operation.ID] = true
+				s.finalTimes[operation.ID] = time.Now()
 				deliver([]receipt.Update{{Index: index, Last: true, Receipt: receipt.Receipt{Status: receipt.StatusFinal, Height: testHeight + 1}}})
 			})
 		}
 	})
+}
+
+func (s *pipelineSimulation) Lookup(lookups []receipt.Lookup, options query.Options, done func([]receipt.Receipt)) {
+	s.Post(func() { s.schedule(0, 20*time.Millisecond, func() { s.fakeNode.Lookup(lookups, options, done) }) })
 }
 
 // simulatedCall is a serverCall that checks how it is used.
@@ -216,15 +221,20 @@ func (s *pipelineSimulation) scheduleFaults() {
 		},
 		func() { f.gateway.Drain(); s.drainTime = time.Now() },
 		func() { f.chain.staleness.Store(int64(auth.MaxTokenStaleness + 1)) },
-		func() { f.chain.setFenced(true) },
+		func() { f.chain.setFenced(true); s.fenceTime = time.Now() },
+		func() { f.chain.lacksMajority.Store(true); s.partitionTime = time.Now() },
 		func() { f.gateway.admission.SetMemoryLimit(200 << 10) },
 		func() { f.chargeWaste(s.t, "transfer") },
 	}
 	for _, fault := range faults {
-		if s.DrawBool(0.4) {
+		if s.DrawBool(0.3) {
 			s.schedule(0, simulatedLoadTime, fault)
 		}
 	}
+}
+
+func isAfterFault(eventTime, faultTime time.Time) bool {
+	return !faultTime.IsZero() && eventTime.After(faultTime)
 }
 
 // checkCall returns the outcomes of c: its error's code, or the statuses of its receipts.
@@ -257,6 +267,8 @@ func (s *pipelineSimulation) checkCall(c *simulatedCall) (outcomes []string) {
 		fail("open after the revocation")
 	case isRevoked && !isPayment && answer.Code == "" && c.answerTime.After(s.revocationTime):
 		fail("read after the revocation")
+	case answer.Code == "invalid_argument" && c.bodyTime.Before(s.drainTime) && isAfterFault(c.answerTime.Add(-maxEndDelay), s.drainTime):
+		fail("delayed during the drain")
 	case isReplay && answer.Code == "resource_exhausted":
 		fail("a possible replay was refused")
 	case answer.Code == "" && len(answer.Receipts) != len(c.ids):
@@ -271,10 +283,12 @@ func (s *pipelineSimulation) checkCall(c *simulatedCall) (outcomes []string) {
 		switch {
 		case wasSubmitted && outcome != "STATUS_FINAL" && outcome != "STATUS_UNKNOWN":
 			fail("a submitted operation has neither its receipt nor an unknown one")
-		case wasSubmitted && (isRevoked && submitTime.After(s.revocationTime) || !s.drainTime.IsZero() && submitTime.After(s.drainTime)):
-			fail("submitted after the revocation or the drain")
-		case isPayment && outcome == "STATUS_FINAL" && !s.finalKeys[id]:
-			fail("final without the node's receipt")
+		case wasSubmitted && isRevoked && submitTime.After(s.revocationTime):
+			fail("submitted after the revocation")
+		case isAfterFault(submitTime, s.drainTime) || isAfterFault(submitTime, s.fenceTime) || isAfterFault(submitTime, s.partitionTime):
+			fail("submitted by a node that must take no operation")
+		case isPayment && outcome == "STATUS_FINAL" && (s.finalTimes[id].IsZero() || isAfterFault(s.finalTimes[id], s.fenceTime)):
+			fail("final without a receipt from before the fence")
 		case isReplay && outcome == "STATUS_REFUSED" && answer.Receipts[index].RetryAfterMs > 0:
 			fail("a possible replay has a temporary refusal")
 		}
@@ -286,7 +300,7 @@ func (s *pipelineSimulation) checkCall(c *simulatedCall) (outcomes []string) {
 func runPipelineSimulation(t *testing.T, seed uint64, outcomeCounts map[string]int) {
 	s := &pipelineSimulation{
 		Scheduler: simulator.NewScheduler(seed), fakeNode: new(fakeNode), t: t, startTime: time.Now(),
-		finalKeys: map[block.OperationID]bool{}, submitTimes: map[block.OperationID]time.Time{},
+		finalTimes: map[block.OperationID]time.Time{}, submitTimes: map[block.OperationID]time.Time{},
 	}
 	s.fixture = newFixtureWithoutServer(t, s)
 	s.pipeline = s.fixture.gateway.newPipeline(s, nil)
