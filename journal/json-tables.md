@@ -33,5 +33,6 @@ protojson, first the nested message and then the whole request.
 - The tables address fields with `unsafe`. Every offset comes from `reflect`, and every type from the descriptor of the same struct.
 - `TestEveryMessageMatchesProtojson` fills every message of the API at random, and compares the bytes with protojson's. A new field
   is covered without a change. `TestMessagesOfSmallCallsHaveTables` fails if one has a kind that would fall back.
-- Batches of 1,024 cost 588 and 621 ns a transfer, against 607 and 557 with the handwritten code, which is within the noise. They
-  make two more allocations a transfer, because no element or ID shares a block any more.
+- **The cost:** in a batch of 1,024, the gateway needs 706 to 796 ns a transfer, against 532 to 628 with the handwritten code, in five alternating
+  runs. No element or ID shares an allocation any more. That is about 1% of a transfer's whole cost, and a cluster did not show it.
+- Searching strings eight bytes at a time gained nothing (686 to 776 ns): they are too short.
