@@ -126,6 +126,7 @@ func (w *Workload) recordReads(ctx context.Context, node int) error {
 		getError(w.ReadProbePair(ctx, node)),
 		w.findHeightOfBlock(ctx, node, receipt.Height),
 		getError(callUnary(ctx, w.recorder, node, service.GetStatus, &api.GetStatusRequest{})),
+		getError(callUnary(ctx, w.recorder, node, service.GetTotals, &api.GetTotalsRequest{})),
 		getError(callUnary(ctx, w.recorder, node, service.ListEntries, &api.ListEntriesRequest{Account: receipt.From, FromHeight: receipt.Height, Limit: statementPageSize})),
 		getError(callUnary(ctx, w.recorder, node, service.GetTransferEvidence, &api.GetTransferEvidenceRequest{Id: receipt.Id, From: receipt.From})),
 		getError(callUnary(ctx, w.recorder, node, service.GetBalanceEvidence, &api.GetBalanceEvidenceRequest{Account: receipt.From})))
