@@ -254,7 +254,7 @@ func combineBitmaps(source *merger) pageSource {
 			case values.count == pageEntries:
 				return nil
 			default:
-				values.appendEntry(entry)
+				values.appendEntry(&entry)
 			}
 		}
 	}

@@ -39,10 +39,18 @@ func (v *pageValues) getEntry(index int) Entry {
 	return Entry{Key: v.columns[0][index], Number: v.columns[1][index], Values: [2]uint64{v.columns[2][index], v.columns[3][index]}, LocalValue: v.columns[localColumn][index]}
 }
 
-func (v *pageValues) appendEntry(entry Entry) {
+func (v *pageValues) appendEntry(entry *Entry) {
 	columns, index := &v.columns, v.count
 	columns[0][index], columns[1][index], columns[2][index], columns[3][index] = entry.Key, entry.Number, entry.Values[0], entry.Values[1]
 	columns[localColumn][index] = entry.LocalValue
+	v.count++
+}
+
+// appendFrom appends the entry of source at position.
+func (v *pageValues) appendFrom(source *pageValues, position int) {
+	to, from, index := &v.columns, &source.columns, v.count
+	to[0][index], to[1][index], to[2][index] = from[0][position], from[1][position], from[2][position]
+	to[3][index], to[localColumn][index] = from[3][position], from[localColumn][position]
 	v.count++
 }
 

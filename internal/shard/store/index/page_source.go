@@ -43,7 +43,7 @@ func newTableSource(parts []*table, pace Pace) pageSource {
 func newSliceSource(sorted []Entry) pageSource {
 	return func(values *pageValues) error {
 		for values.count = 0; values.count < pageEntries && len(sorted) > 0; sorted = sorted[1:] {
-			values.appendEntry(sorted[0])
+			values.appendEntry(&sorted[0])
 		}
 		return nil
 	}
@@ -61,7 +61,7 @@ func (source pageSource) filterEntries(keep func(*Entry) bool) pageSource {
 			values.count = 0
 			for position := range count {
 				if entry = values.getEntry(position); keep(&entry) {
-					values.appendEntry(entry)
+					values.appendEntry(&entry)
 				}
 			}
 			if values.count > 0 {
@@ -105,8 +105,13 @@ func (m *merger) readPage(values *pageValues) error {
 	for values.count = 0; values.count < pageEntries && !m.isEmpty(); {
 		selected := findMinimum(m.keys)
 		cursor := m.cursors[selected]
-		values.appendEntry(cursor.values.getEntry(cursor.position))
-		if cursor.position++; cursor.position == cursor.values.count {
+		if (cursor.position == 0 || values.count == 0) && m.precedesOthers(selected) {
+			cursor.copyRest(values)
+		} else {
+			values.appendFrom(&cursor.values, cursor.position)
+			cursor.position++
+		}
+		if cursor.position == cursor.values.count {
 			if err := cursor.source(&cursor.values); err != nil {
 				return err
 			}
@@ -118,6 +123,29 @@ func (m *merger) readPage(values *pageValues) error {
 		m.keys[selected] = cursor.values.columns[keyColumn][cursor.position]
 	}
 	return nil
+}
+
+// precedesOthers reports whether the whole page of the selected cursor is below the keys of all others. That is usual for
+// time-ordered keys.
+func (m *merger) precedesOthers(selected int) bool {
+	values := &m.cursors[selected].values
+	lastKey := values.columns[keyColumn][values.count-1]
+	for index, key := range m.keys {
+		if key <= lastKey && index != selected {
+			return false
+		}
+	}
+	return true
+}
+
+// copyRest appends as much of the cursor's page as fits into values.
+func (c *mergeCursor) copyRest(values *pageValues) {
+	count := min(c.values.count-c.position, pageEntries-values.count)
+	for column := range columnCount {
+		copy(values.columns[column][values.count:], c.values.columns[column][c.position:][:count])
+	}
+	c.position += count
+	values.count += count
 }
 
 // findMinimum returns the index of the first smallest key. It has no data-dependent branch, which random
