@@ -37,10 +37,12 @@ func (s *simulation) startClients() {
 		s.readStatement()
 	case percentile < 32 && len(s.attempts) > 0:
 		s.startReadBurst(target)
-	case percentile < 30 && cmp.Or(s.activeVersion, version.Max) >= version.V5:
+	case percentile < 33 && cmp.Or(s.activeVersion, version.Max) >= version.V5:
 		s.readTotals(target)
 	case percentile < 40 && len(s.attempts) > 0:
 		s.lookUp(target, []*attempt{drawRecent(s.Scheduler, s.attempts), drawRecent(s.Scheduler, s.attempts)}, nil)
+	case percentile < 45:
+		s.submitSingleCalls(target)
 	default:
 		var operations []*block.Operation
 		for size := drawElement(s.Scheduler, 1, 1, 3, 12); len(operations) < size; {
@@ -51,6 +53,16 @@ func (s *simulation) startClients() {
 			}
 		}
 		s.submitBatch(target, operations, s.drawOptions())
+	}
+}
+
+// submitSingleCalls makes several calls at once, whose forwards share messages. They differ in what they wait for, and how long.
+func (s *simulation) submitSingleCalls(target *machine) {
+	shared := s.drawOptions()
+	for range 6 {
+		options := s.drawOptions()
+		options.Caller, options.Admin = shared.Caller, shared.Admin
+		s.submitBatch(target, []*block.Operation{s.generator.drawOperation()}, options)
 	}
 }
 
