@@ -100,9 +100,10 @@ type LimitChange struct {
 	Reference string
 	// OverdraftLimit is how far the account's payments and holds may go below a balance of 0.
 	OverdraftLimit *uint64
-	// DailyDebitLimit is the most that the account may pay, refund and hold on one UTC day. 0 allows nothing.
-	DailyDebitLimit       *uint64
-	RemoveDailyDebitLimit bool
+	// Each of these overrides that of the account's profile: see Limits.
+	DailyDebitLimit, MonthlyDebitLimit, DailyCreditLimit, MonthlyCreditLimit, MaxBalance *uint64
+	// Each of these lets the profile's limit apply again, if there is one.
+	RemoveDailyDebitLimit, RemoveMonthlyDebitLimit, RemoveDailyCreditLimit, RemoveMonthlyCreditLimit, RemoveMaxBalance bool
 }
 
 // SetAccountLimits changes limits. It needs the account_control scope. See Submission.Wait for the results.
@@ -119,6 +120,10 @@ func (c *Client) SetAccountLimits(ctx context.Context, changes []LimitChange) ([
 			request.Changes = append(request.Changes, &pollardv1.LimitChange{
 				Id: change.ID.String(), Account: change.Account, Reference: change.Reference,
 				OverdraftLimit: change.OverdraftLimit, DailyDebitLimit: change.DailyDebitLimit, RemoveDailyDebitLimit: change.RemoveDailyDebitLimit,
+				MonthlyDebitLimit: change.MonthlyDebitLimit, RemoveMonthlyDebitLimit: change.RemoveMonthlyDebitLimit,
+				DailyCreditLimit: change.DailyCreditLimit, RemoveDailyCreditLimit: change.RemoveDailyCreditLimit,
+				MonthlyCreditLimit: change.MonthlyCreditLimit, RemoveMonthlyCreditLimit: change.RemoveMonthlyCreditLimit,
+				MaxBalance: change.MaxBalance, RemoveMaxBalance: change.RemoveMaxBalance,
 			})
 		}
 		return newUnaryRequest(service.SetAccountLimits, request)

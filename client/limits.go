@@ -1,6 +1,15 @@
 package client
 
-import "github.com/pollard-pay/pollard/internal/ledger/block"
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+
+	"github.com/google/uuid"
+
+	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+)
 
 // Limits has the limits of an account or a profile. Nil means none, and 0 allows nothing.
 type Limits struct {
@@ -53,4 +62,34 @@ func (a *Account) SetLimits(limits Limits) {
 			*field.amount = *amounts[kind]
 		}
 	}
+}
+
+// LimitProfile has the limits of the accounts with one asset and code, other than treasury accounts.
+type LimitProfile struct {
+	// Asset is the asset's code, or "" for the genesis asset.
+	Asset string
+	Code  uint16
+	Limits
+}
+
+// SetLimitProfile replaces a profile, or removes it if it has no limit. It returns once every shard has the change, and needs the
+// account_control scope. A zero id is replaced by NewID. After an error the change may still apply: repeat it with the same id.
+func (c *Client) SetLimitProfile(ctx context.Context, id uuid.UUID, profile LimitProfile) error {
+	_, err := callUnary(ctx, c, rand.Uint64(), service.SetLimitProfile, &pollardv1.SetLimitProfileRequest{
+		Id: cmp.Or(id, NewID()).String(), Asset: profile.Asset, Code: uint32(profile.Code), MaxBalance: profile.MaxBalance,
+		DailyDebitLimit: profile.DailyDebitLimit, MonthlyDebitLimit: profile.MonthlyDebitLimit,
+		DailyCreditLimit: profile.DailyCreditLimit, MonthlyCreditLimit: profile.MonthlyCreditLimit,
+	})
+	return err
+}
+
+// SetUTCOffset sets where days and months begin, such as "+08:00". It needs the cluster scope, and is otherwise like SetLimitProfile.
+func (c *Client) SetUTCOffset(ctx context.Context, id uuid.UUID, offset string) error {
+	_, err := callUnary(ctx, c, rand.Uint64(), service.SetUtcOffset, &pollardv1.SetUtcOffsetRequest{Id: cmp.Or(id, NewID()).String(), UtcOffset: offset})
+	return err
+}
+
+// GetLimitProfiles returns every profile, and the UTC offset. The read is linearizable.
+func (c *Client) GetLimitProfiles(ctx context.Context) (*pollardv1.GetLimitProfilesResponse, error) {
+	return callUnary(ctx, c, rand.Uint64(), service.GetLimitProfiles, new(pollardv1.GetLimitProfilesRequest))
 }

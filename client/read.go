@@ -21,7 +21,7 @@ type Account struct {
 	Balance uint64
 	// Incoming is final, spendable money from other shards that the account's shard has not yet consumed.
 	Incoming uint64
-	// Held is the sum of the open holds, and Available is Balance less Held, or 0.
+	// Held is the sum of the open holds, and Available is Balance less Held and less what a limit will divert of Incoming, or 0.
 	Held, Available uint64
 	// Overdrawn is what the account owes. Balance is then 0.
 	Overdrawn, OverdraftLimit uint64
@@ -32,6 +32,8 @@ type Account struct {
 	DailyDebitsDay, MonthlyDebitsMonth, DailyCreditsDay, MonthlyCreditsMonth string
 	// Asset is the code of the account's asset. It is empty for a genesis asset without a code.
 	Asset string
+	// OverflowAccount gets what exceeds the incoming limits. It is 0 in an export, and before cluster version 5.
+	OverflowAccount uint64
 	// Code is the caller's type of the account.
 	Code uint16
 	// FreezeCauses has the bit 1<<cause for each cause of a freeze. Frozen is set while there is one.
@@ -48,7 +50,7 @@ func newAccount(account *pollardv1.Account, height uint64, generation uint32) Ac
 	result := Account{
 		ID: account.Id, Asset: account.Asset, Height: height, Generation: generation, Balance: account.Balance, Incoming: account.Incoming,
 		Held: account.Held, Available: account.Available, Frozen: account.Frozen, Treasury: account.Treasury, Closed: account.Closed,
-		Overdrawn: account.Overdrawn, OverdraftLimit: account.OverdraftLimit, Code: uint16(account.Code),
+		Overdrawn: account.Overdrawn, OverdraftLimit: account.OverdraftLimit, Code: uint16(account.Code), OverflowAccount: account.OverflowAccount,
 		DailyDebits: account.DailyDebits, DailyDebitsDay: account.DailyDebitsDay, MonthlyDebits: account.MonthlyDebits, MonthlyDebitsMonth: account.MonthlyDebitsMonth,
 		DailyCredits: account.DailyCredits, DailyCreditsDay: account.DailyCreditsDay, MonthlyCredits: account.MonthlyCredits, MonthlyCreditsMonth: account.MonthlyCreditsMonth,
 	}
@@ -69,7 +71,7 @@ func (a Account) ToProto() *pollardv1.Account {
 		Id: a.ID, Asset: a.Asset, Balance: a.Balance, Incoming: a.Incoming, Held: a.Held, Available: a.Available, Frozen: a.Frozen, Treasury: a.Treasury,
 		Closed: a.Closed, Overdrawn: a.Overdrawn, OverdraftLimit: a.OverdraftLimit, Code: uint32(a.Code), FreezeCauses: a.FreezeCauses.ListCauses(),
 		DailyDebitLimit: limits.DailyDebitLimit, MonthlyDebitLimit: limits.MonthlyDebitLimit,
-		DailyCreditLimit: limits.DailyCreditLimit, MonthlyCreditLimit: limits.MonthlyCreditLimit, MaxBalance: limits.MaxBalance,
+		DailyCreditLimit: limits.DailyCreditLimit, MonthlyCreditLimit: limits.MonthlyCreditLimit, MaxBalance: limits.MaxBalance, OverflowAccount: a.OverflowAccount,
 		DailyDebits: a.DailyDebits, DailyDebitsDay: a.DailyDebitsDay, MonthlyDebits: a.MonthlyDebits, MonthlyDebitsMonth: a.MonthlyDebitsMonth,
 		DailyCredits: a.DailyCredits, DailyCreditsDay: a.DailyCreditsDay, MonthlyCredits: a.MonthlyCredits, MonthlyCreditsMonth: a.MonthlyCreditsMonth,
 	}

@@ -28,6 +28,10 @@ const (
 	KindVoid       = pollardv1.Kind_KIND_VOID
 	KindExpireHold = pollardv1.Kind_KIND_EXPIRE_HOLD
 	KindRefund     = pollardv1.Kind_KIND_REFUND
+
+	KindOverflow        = pollardv1.Kind_KIND_OVERFLOW
+	KindReleaseOverflow = pollardv1.Kind_KIND_RELEASE_OVERFLOW
+	KindReturnOverflow  = pollardv1.Kind_KIND_RETURN_OVERFLOW
 )
 
 // Transfer is a request to move or reserve money. With only From, To and Amount it is a plain payment;
@@ -47,8 +51,11 @@ type Transfer struct {
 	// ExpiresAt, if set, is the ledger time from which the transfer is rejected and a hold is released.
 	ExpiresAt time.Time
 	Credits   []Credit
-	// HoldID names the hold of a capture or void, and PaymentID the payment of a refund.
+	// HoldID names the hold of a capture or void, and PaymentID the payment of a refund, a release or a return.
 	HoldID, PaymentID uuid.UUID
+	// Counterparty is the payer of a released payment, or the payee of a returned one. It is needed only if PaymentID and To
+	// match several diversions.
+	Counterparty uint64
 	// Refunder is the one payee among Credits that may refund the whole payment. The others may then refund nothing.
 	Refunder uint64
 	// Linked makes this transfer and the next one of its batch succeed together or both be rejected. The payers
@@ -108,6 +115,17 @@ func NewVoid(hold Key) Transfer {
 // NewRefund returns a transfer by which payee returns amount of a payment, split or capture.
 func NewRefund(payment Key, payee, amount uint64) Transfer {
 	return Transfer{ID: NewID(), Kind: KindRefund, From: payee, To: payment.From, PaymentID: payment.ID, Amount: amount}
+}
+
+// NewOverflowRelease returns a transfer that pays payee amount of what was diverted of payment. Account.OverflowAccount of payee
+// has overflowAccount.
+func NewOverflowRelease(overflowAccount uint64, payment Key, payee, amount uint64) Transfer {
+	return Transfer{ID: NewID(), Kind: KindReleaseOverflow, From: overflowAccount, To: payee, Counterparty: payment.From, PaymentID: payment.ID, Amount: amount}
+}
+
+// NewOverflowReturn is NewOverflowRelease, but pays the payer of payment.
+func NewOverflowReturn(overflowAccount uint64, payment Key, payee, amount uint64) Transfer {
+	return Transfer{ID: NewID(), Kind: KindReturnOverflow, From: overflowAccount, To: payment.From, Counterparty: payee, PaymentID: payment.ID, Amount: amount}
 }
 
 // Transfer submits one transfer of any kind and waits until it is final. The error is nil only for
@@ -214,7 +232,10 @@ func (t *Transfer) encode(message *pollardv1.Transfer) *pollardv1.Transfer {
 	message.Reference, message.Kind, message.Code, message.ExternalId = t.Reference, t.Kind, uint32(t.Code), t.ExternalID
 	message.HoldId, message.PaymentId = formatOptionalID(t.HoldID), formatOptionalID(t.PaymentID)
 	message.Refunder, message.Linked, message.Force = t.Refunder, t.Linked, t.Force
-	message.ExpiresAt, message.Credits, message.WholeHold = nil, nil, nil
+	message.ExpiresAt, message.Credits, message.WholeHold, message.Counterparty = nil, nil, nil, nil
+	if t.Counterparty != 0 {
+		message.Counterparty = new(t.Counterparty)
+	}
 	if t.WholeHold {
 		message.WholeHold = new(true)
 	}
@@ -240,7 +261,7 @@ func ParseTransfer(message *pollardv1.Transfer) (t Transfer, err error) {
 		ID: parseID("id", message.Id, false), From: message.From, To: message.To, Amount: message.Amount, Reference: message.Reference, Kind: message.Kind,
 		HoldID: parseID("holdId", message.HoldId, true), PaymentID: parseID("paymentId", message.PaymentId, true),
 		Refunder: message.Refunder, Linked: message.Linked, Force: message.Force, WholeHold: message.GetWholeHold(),
-		Code: uint16(message.Code), ExternalID: message.ExternalId,
+		Code: uint16(message.Code), ExternalID: message.ExternalId, Counterparty: message.GetCounterparty(),
 	}
 	if message.Code > math.MaxUint16 {
 		err = fmt.Errorf("code %d is above the limit of %d", message.Code, math.MaxUint16)

@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"errors"
-	"strings"
 
 	"github.com/google/uuid"
 	"github.com/spf13/cobra"
@@ -84,27 +83,4 @@ func addChangeFlags(command *cobra.Command, account *uint64, id *uuid.UUID, refe
 	command.Flags().StringVar(reference, "reference", "", "text for the record, at most 512 bytes")
 	allowEmptyFlag(command, "reference")
 	requireFlagsOrArguments(command, "account")
-}
-
-func newSetLimitsCommand(flags *clientFlags) *cobra.Command {
-	command := &cobra.Command{Use: "set-limits ACCOUNT", Short: "Set an account's overdraft or daily debit limit, and leave the other"}
-	var change client.LimitChange
-	addChangeFlags(command, &change.Account, &change.ID, &change.Reference)
-	command.Flags().Func("overdraft-limit", "the `amount` by which payments and holds may exceed the balance", func(text string) error {
-		change.OverdraftLimit = new(uint64)
-		return (*decimalValue)(change.OverdraftLimit).Set(text)
-	})
-	command.Flags().Func("daily-debit-limit", "the `amount` that may be paid, refunded and held on one UTC day, or none", func(text string) error {
-		if change.DailyDebitLimit, change.RemoveDailyDebitLimit = nil, strings.EqualFold(text, "none"); change.RemoveDailyDebitLimit {
-			return nil
-		}
-		change.DailyDebitLimit = new(uint64)
-		return (*decimalValue)(change.DailyDebitLimit).Set(text)
-	})
-	command.MarkFlagsOneRequired("overdraft-limit", "daily-debit-limit")
-	command.RunE = flags.withClient(func(command *cobra.Command, ledger *client.Client, _ []string) error {
-		receipt, err := ledger.SetAccountLimit(command.Context(), change)
-		return errors.Join(err, flags.printReceipt(command, receipt))
-	})
-	return command
 }

@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -44,15 +43,11 @@ func printAccounts(command *cobra.Command, flags *clientFlags, accounts []client
 		}
 		return printJSON(command, response)
 	}
-	table := newTable(command, "ACCOUNT\tBALANCE\tAVAILABLE\tHELD\tINCOMING\tFROZEN\tTREASURY\tHEIGHT\tOVERDRAWN\tOVERDRAFT LIMIT\tDAILY LIMIT\tCLOSED\tCODE\tFREEZE CAUSES\tASSET")
+	table := newTable(command, "ACCOUNT\tBALANCE\tAVAILABLE\tHELD\tINCOMING\tFROZEN\tTREASURY\tHEIGHT\tOVERDRAWN\tOVERDRAFT LIMIT\tDAILY LIMIT\tCLOSED\tCODE\tFREEZE CAUSES\tASSET\tOVERFLOW ACCOUNT")
 	for _, a := range accounts {
-		dailyLimit := "none"
-		if a.HasDailyDebitLimit {
-			dailyLimit = strconv.FormatUint(a.DailyDebitLimit, 10)
-		}
-		fmt.Fprintf(table, "%d\t%d\t%d\t%d\t%d\t%t\t%t\t%d\t%d\t%d\t%s\t%t\t%d\t%v\t%s\n",
-			a.ID, a.Balance, a.Available, a.Held, a.Incoming, a.Frozen, a.Treasury, a.Height, a.Overdrawn, a.OverdraftLimit, dailyLimit, a.Closed,
-			a.Code, a.FreezeCauses.ListCauses(), formatAssetCode(a.Asset))
+		fmt.Fprintf(table, "%d\t%d\t%d\t%d\t%d\t%t\t%t\t%d\t%d\t%d\t%s\t%t\t%d\t%v\t%s\t%d\n",
+			a.ID, a.Balance, a.Available, a.Held, a.Incoming, a.Frozen, a.Treasury, a.Height, a.Overdrawn, a.OverdraftLimit, formatLimit(a.GetLimits().DailyDebitLimit), a.Closed,
+			a.Code, a.FreezeCauses.ListCauses(), formatAssetCode(a.Asset), a.OverflowAccount)
 	}
 	return table.Flush()
 }

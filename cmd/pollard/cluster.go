@@ -30,6 +30,7 @@ func init() {
 		newSetHistoryCommand(flags),
 		newSealCommand(flags),
 		newRecoverCommand(flags),
+		newSetUTCOffsetCommand(flags),
 	)
 	rootCommand.AddCommand(parent)
 }

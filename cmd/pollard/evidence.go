@@ -123,9 +123,9 @@ func listOptionalFields(operation *block.Operation) (fields []namedValue) {
 			fields = append(fields, namedValue{name, value})
 		}
 	}
-	details, isRefund := operation.GetDetails(), operation.Kind == block.KindRefund
-	addIf(details.Target.From != 0 && !isRefund, "hold_id", details.Target.ID.String())
-	addIf(isRefund, "payment_id", details.Target.ID.String())
+	details, namesPayment := operation.GetDetails(), operation.Kind.NamesPayment()
+	addIf(details.Target.From != 0 && !namesPayment, "hold_id", details.Target.ID.String())
+	addIf(namesPayment, "payment_id", details.Target.ID.String())
 	addIf(details.Refunder != 0, "refunder", details.Refunder)
 	addIf(details.Link.HasNext(), "linked", true)
 	addIf(details.Force, "force", true)

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"connectrpc.com/connect/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/pollard-pay/pollard/client"
@@ -37,7 +38,11 @@ func (v *optionalHeightValue) Set(text string) error {
 }
 
 // periodValue is a flag that takes a time bound, which covers the whole unit in which it is written.
-type periodValue struct{ syntax.Period }
+type periodValue struct {
+	syntax.Period
+	// isDate is set while Period is a UTC day that has yet to become the ledger's.
+	isDate bool
+}
 
 func (v *periodValue) isSet() bool    { return v.Length != 0 }
 func (v *periodValue) Type() string   { return "time" }
@@ -46,10 +51,27 @@ func (v *periodValue) String() string { return "" }
 func (v *periodValue) Set(text string) error {
 	period, ok := syntax.ParsePeriod(text)
 	if !ok {
-		return errors.New("expected a UTC date such as 2030-01-31, or a time with its offset such as 2030-01-31T12:00:00+01:00")
+		return errors.New("expected a date such as 2030-01-31, or a time with its offset such as 2030-01-31T12:00:00+01:00")
 	}
-	v.Period = period
+	v.Period, v.isDate = period, period.Length == syntax.Day
 	return nil
+}
+
+// applyUTCOffset makes a date the day of that name in the ledger's time zone.
+func (v *periodValue) applyUTCOffset(ctx context.Context, ledger *client.Client) error {
+	if !v.isDate {
+		return nil
+	}
+	response, err := ledger.GetLimitProfiles(ctx)
+	if connect.CodeOf(err) == connect.CodeUnimplemented {
+		return nil // The previous release has no offset.
+	}
+	if err != nil {
+		return err
+	}
+	offset, err := block.ParseUTCOffset(response.GetUtcOffset())
+	v.Start, v.isDate = v.Start.Add(-time.Duration(offset)*time.Minute), false
+	return err
 }
 
 // hashValue is a flag that takes a hash in hexadecimal.
@@ -76,7 +98,7 @@ type heightFlags struct {
 func addHeightFlags(command *cobra.Command) *heightFlags {
 	flags := new(heightFlags)
 	command.Flags().Var(&flags.optionalHeightValue, "height", "the last height to include (default: the newest)")
-	command.Flags().Var(&flags.until, "until", "the last `time` or UTC date to include, which must have ended, instead of --height")
+	command.Flags().Var(&flags.until, "until", "the last `time` or date to include, which must have ended, instead of --height")
 	command.MarkFlagsMutuallyExclusive("height", "until")
 	return flags
 }
@@ -85,6 +107,9 @@ func addHeightFlags(command *cobra.Command) *heightFlags {
 func (f *heightFlags) resolveHeight(command *cobra.Command, ledger *client.Client) (*uint64, error) {
 	if !f.until.isSet() {
 		return f.height, nil
+	}
+	if err := f.until.applyUTCOffset(command.Context(), ledger); err != nil {
+		return nil, err
 	}
 	end := f.until.GetLastInstant().UTC()
 	height, err := waitForFinalHeight(command.Context(), ledger, end)

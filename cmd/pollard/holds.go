@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 )
 
 func init() {
-	command := &cobra.Command{Use: "holds --account ACCOUNT", Short: "List the open holds on an account's money"}
+	command := &cobra.Command{Use: "holds --account ACCOUNT", Short: "List the open holds on an account's money, or an overflow account's diversions"}
 	flags := addClientFlags(command)
 	var account uint64
 	command.Flags().Var((*decimalValue)(&account), "account", "the payer's account")
@@ -28,9 +29,10 @@ func init() {
 		if flags.json {
 			return printJSON(command, all)
 		}
-		table := newTable(command, "ID\tTO\tAMOUNT\tEXPIRES\tREFERENCE")
+		table := newTable(command, "ID\tTO\tAMOUNT\tEXPIRES\tREFERENCE\tPAYER")
 		for _, hold := range all.GetHolds() {
-			fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%q\n", hold.GetId(), hold.GetTo(), hold.GetAmount(), formatExpiry(hold.GetExpiresAt()), hold.GetReference())
+			fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%q\t%d\n", hold.GetId(), hold.GetTo(), hold.GetAmount(), formatExpiry(hold.GetExpiresAt()), hold.GetReference(),
+				cmp.Or(hold.GetPayer(), account))
 		}
 		return table.Flush()
 	})

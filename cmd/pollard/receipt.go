@@ -63,9 +63,7 @@ func describeRecord(record client.TransferRecord) string {
 		return record.String()
 	}
 	line := newEventLine(&pollardv1.TransferEvent{Transfer: record.ToProto().GetTransfer(), Caller: record.Caller, AccountCode: record.AccountCode, Cause: record.Cause})
-	if limits := record.Limits; limits != nil {
-		line.OverdraftLimit, line.DailyDebitLimit, line.RemoveDailyDebitLimit = limits.OverdraftLimit, limits.DailyDebitLimit, limits.RemoveDailyDebitLimit
-	}
+	line.ChangedLimits = record.Limits
 	text := line.appendFields(fmt.Appendf(nil, "%s\n%s", record.Receipt, formatKind(record.Transfer.Kind)))
 	if record.Transfer.WholeHold {
 		text = append(text, " whole_hold=true"...)

@@ -40,7 +40,7 @@ func init() {
 	var limit uint64
 	command.Flags().Var((*decimalValue)(&request.Account), "account", "the account")
 	command.Flags().Var((*decimalValue)(&request.FromHeight), "from-height", "the first height to include")
-	command.Flags().Var(&since, "since", "the first `time` or UTC date to include, instead of --from-height")
+	command.Flags().Var(&since, "since", "the first `time` or date to include, instead of --from-height")
 	command.Flags().BoolVar(&request.Descending, "descending", false, "print the newest entry first")
 	command.Flags().Var((*decimalValue)(&limit), "limit", "the most entries to print (default: all)")
 	command.Flags().Func("id", "print only the entries of the operation or the hold with this `UUID`", func(text string) error {
@@ -63,6 +63,11 @@ func init() {
 	command.MarkFlagsMutuallyExclusive("from-height", "since")
 	requireFlagsOrArguments(command, "account")
 	command.RunE = flags.withClient(func(command *cobra.Command, ledger *client.Client, _ []string) (err error) {
+		for _, period := range []*periodValue{&since, &heights.until} {
+			if err := period.applyUTCOffset(command.Context(), ledger); err != nil {
+				return err
+			}
+		}
 		if since.isSet() && heights.until.isSet() && since.Start.After(heights.until.GetLastInstant()) {
 			return fmt.Errorf("--since %s is after --until %s", since.Start.Format(time.RFC3339Nano), heights.until.GetLastInstant().Format(time.RFC3339Nano))
 		}

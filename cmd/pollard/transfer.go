@@ -47,6 +47,18 @@ func init() {
 	command.addForce()
 	command.Flags().Var((*uuidValue)(&command.transfer.PaymentID), "payment", "the ID of the payment, split or capture")
 	requireFlagsOrArguments(command.Command, "from", "to", "amount", "payment")
+
+	addOverflowCommand(client.KindReleaseOverflow, "release-overflow", "payee", "payer")
+	addOverflowCommand(client.KindReturnOverflow, "return-overflow", "payer", "payee")
+}
+
+func addOverflowCommand(kind client.Kind, name, recipient, counterparty string) {
+	command := newTransferCommand(kind, name+" --from ACCOUNT --to ACCOUNT --amount AMOUNT --payment ID",
+		"Pay diverted money to the "+recipient+" of its payment", "the overflow account of the payment's payee")
+	command.addPayeeAndAmount("the payment's "+recipient, "the amount in minor units")
+	command.Flags().Var((*uuidValue)(&command.transfer.PaymentID), "payment", "the ID of the diverted payment")
+	command.Flags().Var((*decimalValue)(&command.transfer.Counterparty), "counterparty", "the payment's "+counterparty+", if several diversions match")
+	requireFlagsOrArguments(command.Command, "from", "to", "amount", "payment")
 }
 
 // transferCommand submits one transfer, whose fields its flags set.

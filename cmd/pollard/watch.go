@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
 	"github.com/pollard-pay/pollard/client"
@@ -102,34 +103,33 @@ func writeEvents(output io.Writer, response *pollardv1.WatchTransfersResponse, i
 
 // eventLine is a flat TransferEvent. A struct encodes several times faster than a reflected message.
 type eventLine struct {
-	Height                uint64              `json:"height"`
-	Position              uint32              `json:"position"`
-	Time                  string              `json:"time"`
-	Status                string              `json:"status"`
-	Reason                string              `json:"reason,omitempty"`
-	Kind                  string              `json:"kind"`
-	ID                    string              `json:"id"`
-	From                  uint64              `json:"from"`
-	To                    uint64              `json:"to"`
-	Amount                uint64              `json:"amount"`
-	Reference             string              `json:"reference"`
-	Code                  uint32              `json:"code,omitempty"`
-	ExternalID            string              `json:"external_id,omitempty"`
-	Credits               []*pollardv1.Credit `json:"credits,omitempty"`
-	ExpiresAt             string              `json:"expires_at,omitempty"`
-	HoldID                string              `json:"hold_id,omitempty"`
-	PaymentID             string              `json:"payment_id,omitempty"`
-	Account               uint64              `json:"account,omitempty"`
-	Refunder              uint64              `json:"refunder,omitempty"`
-	Linked                bool                `json:"linked,omitempty"`
-	Force                 bool                `json:"force,omitempty"`
-	OverdraftLimit        *uint64             `json:"overdraft_limit,omitempty"`
-	DailyDebitLimit       *uint64             `json:"daily_debit_limit,omitempty"`
-	RemoveDailyDebitLimit bool                `json:"remove_daily_debit_limit,omitempty"`
-	AccountCode           *uint32             `json:"account_code,omitempty"`
-	Cause                 *uint32             `json:"cause,omitempty"`
-	Caller                string              `json:"caller"`
-	Cursor                string              `json:"cursor,omitempty"`
+	Height       uint64              `json:"height"`
+	Position     uint32              `json:"position"`
+	Time         string              `json:"time"`
+	Status       string              `json:"status"`
+	Reason       string              `json:"reason,omitempty"`
+	Kind         string              `json:"kind"`
+	ID           string              `json:"id"`
+	From         uint64              `json:"from"`
+	To           uint64              `json:"to"`
+	Amount       uint64              `json:"amount"`
+	Reference    string              `json:"reference"`
+	Code         uint32              `json:"code,omitempty"`
+	ExternalID   string              `json:"external_id,omitempty"`
+	Credits      []*pollardv1.Credit `json:"credits,omitempty"`
+	ExpiresAt    string              `json:"expires_at,omitempty"`
+	HoldID       string              `json:"hold_id,omitempty"`
+	PaymentID    string              `json:"payment_id,omitempty"`
+	Account      uint64              `json:"account,omitempty"`
+	Refunder     uint64              `json:"refunder,omitempty"`
+	Linked       bool                `json:"linked,omitempty"`
+	Force        bool                `json:"force,omitempty"`
+	Counterparty uint64              `json:"counterparty,omitempty"`
+	*pollardv1.ChangedLimits
+	AccountCode *uint32 `json:"account_code,omitempty"`
+	Cause       *uint32 `json:"cause,omitempty"`
+	Caller      string  `json:"caller"`
+	Cursor      string  `json:"cursor,omitempty"`
 }
 
 func newEventLine(event *pollardv1.TransferEvent) *eventLine {
@@ -140,10 +140,16 @@ func newEventLine(event *pollardv1.TransferEvent) *eventLine {
 		From: transfer.GetFrom(), To: transfer.GetTo(), Amount: transfer.GetAmount(), Reference: transfer.GetReference(),
 		Credits: transfer.GetCredits(), HoldID: transfer.GetHoldId(), PaymentID: transfer.GetPaymentId(), Account: event.GetAccount(),
 		Refunder: transfer.GetRefunder(), Linked: transfer.GetLinked(), Force: transfer.GetForce(), Caller: event.GetCaller(),
-		Code: transfer.GetCode(), ExternalID: transfer.GetExternalId(), AccountCode: event.AccountCode, Cause: event.Cause,
+		Code: transfer.GetCode(), ExternalID: transfer.GetExternalId(), AccountCode: event.AccountCode, Cause: event.Cause, Counterparty: transfer.GetCounterparty(),
 	}
-	if limits := event.GetLimits(); limits != nil {
-		line.OverdraftLimit, line.DailyDebitLimit, line.RemoveDailyDebitLimit = limits.OverdraftLimit, limits.DailyDebitLimit, limits.GetRemoveDailyDebitLimit()
+	if c := event.GetLimits(); c != nil {
+		line.ChangedLimits = &pollardv1.ChangedLimits{
+			OverdraftLimit: c.OverdraftLimit, MaxBalance: c.MaxBalance, RemoveMaxBalance: c.RemoveMaxBalance,
+			DailyDebitLimit: c.DailyDebitLimit, RemoveDailyDebitLimit: c.RemoveDailyDebitLimit,
+			MonthlyDebitLimit: c.MonthlyDebitLimit, RemoveMonthlyDebitLimit: c.RemoveMonthlyDebitLimit,
+			DailyCreditLimit: c.DailyCreditLimit, RemoveDailyCreditLimit: c.RemoveDailyCreditLimit,
+			MonthlyCreditLimit: c.MonthlyCreditLimit, RemoveMonthlyCreditLimit: c.RemoveMonthlyCreditLimit,
+		}
 	}
 	if transfer.GetExpiresAt() != nil {
 		line.ExpiresAt = transfer.GetExpiresAt().AsTime().Format(statementTimeLayout)
@@ -176,16 +182,16 @@ func (l *eventLine) appendFields(text []byte) []byte {
 	if l.Cause != nil {
 		text = fmt.Appendf(text, " cause=%d", *l.Cause)
 	}
-	if l.OverdraftLimit != nil {
-		text = fmt.Appendf(text, " overdraft_limit=%d", *l.OverdraftLimit)
+	if l.Counterparty != 0 {
+		text = fmt.Appendf(text, " counterparty=%d", l.Counterparty)
 	}
-	if l.DailyDebitLimit != nil {
-		text = fmt.Appendf(text, " daily_debit_limit=%d", *l.DailyDebitLimit)
+	if l.ChangedLimits != nil {
+		text = appendChangedLimits(text, l.ProtoReflect())
 	}
 	for _, flag := range [...]struct {
 		text  string
 		isSet bool
-	}{{" daily_debit_limit=none", l.RemoveDailyDebitLimit}, {" linked=true", l.Linked}, {" force=true", l.Force}} {
+	}{{" linked=true", l.Linked}, {" force=true", l.Force}} {
 		if flag.isSet {
 			text = append(text, flag.text...)
 		}
@@ -196,6 +202,22 @@ func (l *eventLine) appendFields(text []byte) []byte {
 	} {
 		if field[1] != "" {
 			text = fmt.Appendf(text, " %s=%q", field[0], field[1])
+		}
+	}
+	return text
+}
+
+// appendChangedLimits appends the fields that are set, in their order. A removed limit has the value none.
+func appendChangedLimits(text []byte, limits protoreflect.Message) []byte {
+	fields := limits.Descriptor().Fields()
+	for index := range fields.Len() {
+		field := fields.Get(index)
+		switch name, isRemoval := strings.CutPrefix(string(field.Name()), "remove_"); {
+		case !limits.Has(field):
+		case isRemoval:
+			text = fmt.Appendf(text, " %s=none", name)
+		default:
+			text = fmt.Appendf(text, " %s=%d", name, limits.Get(field).Uint())
 		}
 	}
 	return text

@@ -28,14 +28,14 @@ func TestEachScopeAdmitsOnlyItsOwnMethods(t *testing.T) {
 		}
 	})
 	shared := "GetRouting ListAssets /grpc.reflection.v1.ServerReflection/ServerReflectionInfo /grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo "
-	read := "GetTransfers FindAccounts GetAccounts GetStatus ListBlocks ListEntries ListHolds WatchTransfers FindHeight ExportAccounts GetChain " +
+	read := "GetLimitProfiles GetTransfers FindAccounts GetAccounts GetStatus ListBlocks ListEntries ListHolds WatchTransfers FindHeight ExportAccounts GetChain " +
 		"ListRawBlocks GetTransferEvidence GetBalanceEvidence TraceTransfer GetTotals "
 	submit := "GetTransfers CreateTransfers SubmitTransfers CancelTransfers "
-	control := "FreezeAccounts UnfreezeAccounts SetAccountLimits SetAccountCodes CloseAccounts "
+	control := "FreezeAccounts UnfreezeAccounts SetAccountLimits SetAccountCodes SetLimitProfile GetLimitProfiles CloseAccounts "
 	expectedByToken := map[string]string{
 		"": "", "wrong": "", "read": shared + read, "transfer": shared + submit + "CreateAccounts FindAccounts", "treasury": shared + submit + "CreateAccounts",
-		"account_control": shared + submit + control, "backup": shared + read + backup, "cluster": shared + cluster + "GetStatus", "token": shared + token,
-		"admin": shared + read + submit + control + token + cluster + backup + other + "CreateAccounts LoadReferences CheckReferences UpgradeReferences",
+		"account_control": shared + submit + control, "backup": shared + read + backup, "cluster": shared + cluster + "GetStatus SetUtcOffset GetLimitProfiles", "token": shared + token,
+		"admin": shared + read + submit + control + token + cluster + backup + other + "SetUtcOffset CreateAccounts LoadReferences CheckReferences UpgradeReferences",
 	}
 	server := connect.NewServer(f.gateway.interceptCall)
 	for procedure := range f.gateway.policies {

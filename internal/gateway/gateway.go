@@ -25,6 +25,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/gateway/backend"
 	"github.com/pollard-pay/pollard/internal/gateway/codec"
 	"github.com/pollard-pay/pollard/internal/gateway/history"
+	"github.com/pollard-pay/pollard/internal/gateway/limits"
 	"github.com/pollard-pay/pollard/internal/gateway/lookup"
 	"github.com/pollard-pay/pollard/internal/gateway/relay"
 	"github.com/pollard-pay/pollard/internal/gateway/status"
@@ -49,6 +50,8 @@ type Options struct {
 	Imported backend.ImportedReferences
 	// GetProverWorkers returns the worker count of each reachable prover, by name.
 	GetProverWorkers func() map[string]int
+	// ChangeLimitRules commits a change of the profiles or the UTC offset.
+	ChangeLimitRules limits.ChangeFunc
 	// Services register further services. newPolicy gives their scopes.
 	Services []func(*connect.Server)
 	// MemoryBytes is the memory that open calls may hold, until SetMemoryLimit.
@@ -98,6 +101,7 @@ type (
 	submissionService = submission.Service
 	lookupService     = lookup.Service
 	historyService    = history.Service
+	limitsService     = limits.Service
 	statusService     = status.Service
 )
 
@@ -106,6 +110,7 @@ type ledgerService struct {
 	*submissionService
 	*lookupService
 	*historyService
+	*limitsService
 	*statusService
 }
 
@@ -131,7 +136,7 @@ func New(options Options) *Gateway {
 	server := connect.NewServer(g.interceptCall)
 	service := ledgerService{
 		submission.NewService(g.draining, ledger, factory), lookup.NewService(ledger),
-		history.NewService(ledger), status.NewService(ledger, options.GetProverWorkers, describeNode),
+		history.NewService(ledger), limits.NewService(ledger, options.ChangeLimitRules), status.NewService(ledger, options.GetProverWorkers, describeNode),
 	}
 	pollardv1connect.RegisterLedgerServiceHandler(server, service)
 	pollardv1connect.RegisterLedgerServiceHandler(g.ledgerMethods, service)

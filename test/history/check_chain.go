@@ -97,6 +97,8 @@ func (c *checker) replayEvents() {
 		var err error
 		if event.Transfer.Kind == api.Kind_KIND_EXPIRE_HOLD {
 			err = c.model.expireHold(event, block.ExecutedAt.AsTime())
+		} else if event.Transfer.Kind == api.Kind_KIND_OVERFLOW {
+			err = c.model.applyDiversion(event, c.record.getOverflowAccount(event.Transfer.From))
 		} else if cause := c.findCause(event); cause != nil {
 			knownHeight := c.getKnownHeight(cause.call.Start)
 			if event.Height <= knownHeight {

@@ -31,6 +31,13 @@ func (c *checker) checkBalances() {
 			}
 			expected := c.model.getVersion(key.account, key.height).newAccount(key.account, firstIncoming[key])
 			expected.Asset = c.record.getAsset(key.account)
+			if account.OverflowAccount != 0 || c.record.OpeningVersion >= firstAsOfVersion {
+				expected.OverflowAccount = c.record.getOverflowAccount(key.account)
+			}
+			if key.account == c.record.CappedAccount {
+				// The account has no hold and no debt.
+				expected.Available, expected.Balance = min(expected.Balance, cappedBalance), min(expected.Balance, cappedBalance+expected.Incoming)
+			}
 			if account.Frozen && len(account.FreezeCauses) == 0 && c.record.OpeningVersion < firstAsOfVersion {
 				expected.FreezeCauses = nil // A node of the previous release lists none.
 			}
@@ -71,8 +78,8 @@ func (c *checker) checkStatements() {
 		if request.PageToken == "" {
 			c.checkFreshness(call, response.Height)
 			expected = slices.DeleteFunc(slices.Clone(c.model.listEntries(request.Account, request.FromHeight, response.Height)), func(entry *api.Entry) bool {
-				return request.Id != nil && *request.Id != entry.Id && *request.Id != entry.HoldId || request.Reference != nil && *request.Reference != entry.Reference ||
-					request.ExternalId != nil && *request.ExternalId != entry.ExternalId
+				return request.Id != nil && *request.Id != entry.Id && *request.Id != entry.HoldId && (*request.Id != entry.PaymentId || entry.Kind == api.Kind_KIND_REFUND) ||
+					request.Reference != nil && *request.Reference != entry.Reference || request.ExternalId != nil && *request.ExternalId != entry.ExternalId
 			})
 			if request.Descending {
 				slices.Reverse(expected)

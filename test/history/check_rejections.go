@@ -58,7 +58,7 @@ func (m *model) checkCauseAt(reason string, cause *submission, height uint64) er
 	payer, isShown := m.getVersion(request.From, height), false
 	switch reason {
 	case "insufficient_funds":
-		isShown = int64(request.Amount) > payer.balance+int64(payer.overdraftLimit)-payer.held+cause.sumEarlierMembers()
+		isShown = int64(request.Amount) > m.limitBalance(request.From, payer.balance)+int64(payer.overdraftLimit)-payer.held+cause.sumEarlierMembers()
 	case "account_not_empty":
 		isShown = payer.balance != 0 || payer.held != 0
 	case "payment_not_found":

@@ -107,6 +107,9 @@ type model struct {
 	// holdRestarts has the restartCount of the payer of each hold whose unused part is released.
 	holdRestarts map[operationKey]int
 	refundable   map[paymentKey]int64
+	// diverted has what remains diverted of each payment to cappedAccount.
+	diverted      map[paymentKey]int64
+	cappedAccount uint64
 	// paymentHeights has the height of each key of refundable.
 	paymentHeights map[paymentKey]uint64
 	// refunds has each payment's final refunds.
@@ -118,9 +121,13 @@ func newModel(record *Record) *model {
 		shardCount: record.ShardCount, getAsset: record.getAsset, versions: map[uint64][]accountVersion{}, entries: map[uint64][]*api.Entry{},
 		openHolds: map[operationKey]*api.Transfer{}, holdEndings: map[operationKey]*api.TransferEvent{}, refundable: map[paymentKey]int64{},
 		refunds: map[operationKey][]*api.TransferEvent{}, paymentHeights: map[paymentKey]uint64{}, holdRestarts: map[operationKey]int{},
+		diverted: map[paymentKey]int64{}, cappedAccount: record.CappedAccount,
 	}
 	for _, account := range record.Accounts {
 		m.addVersion(account, record.OpeningHeight).balance = openingBalance
+	}
+	if m.cappedAccount != 0 {
+		m.addVersion(m.cappedAccount, record.OpeningHeight).code = cappedCode
 	}
 	return m
 }
@@ -198,13 +205,14 @@ func (m *model) listRejections(request *api.Transfer, payer accountVersion, even
 	addReason("expired", isExpired(request, executedAt))
 	addReason("account_frozen", payer.freezeCauses != 0 && (isDebit || request.Kind == api.Kind_KIND_CAPTURE))
 	addReason("account_closed", payer.isClosed && (isDebit || request.Kind == api.Kind_KIND_SET_LIMITS || request.Kind == api.Kind_KIND_SET_CODE || request.Kind == api.Kind_KIND_CLOSE_ACCOUNT))
-	addReason("insufficient_funds", isDebit && int64(request.Amount) > payer.balance+int64(payer.overdraftLimit)-payer.held)
+	addReason("insufficient_funds", isDebit && int64(request.Amount) > m.limitBalance(request.From, payer.balance)+int64(payer.overdraftLimit)-payer.held)
 	addReason("exceeds_debit_limit", isDebit && payer.hasDailyLimit && payer.dailyDebits > payer.dailyLimit)
 	if request.HoldId != "" {
 		hold := m.openHolds[operationKey{request.From, request.HoldId}]
 		addReason("hold_not_open", hold == nil || isExpired(hold, executedAt))
 		addReason("exceeds_hold", hold != nil && request.Amount > hold.Amount)
 	}
+	addReason("exceeds_payment", resolvesDiversion(request) && int64(request.Amount) > m.diverted[getDivertedPayment(request)])
 	if request.Kind == api.Kind_KIND_REFUND {
 		refundable, exists := m.refundable[getRefundedPayment(request)]
 		addReason("payment_not_found", !exists)
@@ -283,6 +291,9 @@ func (m *model) checkRejection(event *api.TransferEvent, cause *submission, exec
 	if request.Kind == api.Kind_KIND_CLOSE_ACCOUNT && (!isEmpty || payer.balance != 0) {
 		reasons = append(reasons, "account_not_empty")
 	}
+	if request.Kind == api.Kind_KIND_RELEASE_OVERFLOW && int64(request.Amount)+m.getVersion(request.To, event.Height).balance > cappedBalance {
+		reasons = append(reasons, "exceeds_credit_limit")
+	}
 	if cause.group != nil {
 		reasons = append(reasons, linkedFailure)
 	}
@@ -336,11 +347,14 @@ func (m *model) moveMoney(event *api.TransferEvent) {
 	for _, credit := range listCredits(transfer) {
 		addEntry(transfer.From, credit.To, -int64(credit.Amount))
 		addEntry(credit.To, transfer.From, int64(credit.Amount))
-		if transfer.Kind == api.Kind_KIND_REFUND {
+		switch {
+		case transfer.Counterparty != nil:
+			m.moveDiverted(transfer)
+		case transfer.Kind == api.Kind_KIND_REFUND:
 			refunded := getRefundedPayment(transfer)
 			m.refundable[refunded] -= int64(credit.Amount)
 			m.refunds[refunded.payment] = append(m.refunds[refunded.payment], event)
-		} else {
+		default:
 			paid := paymentKey{getKey(transfer), cmp.Or(transfer.Refunder, credit.To)}
 			m.refundable[paid] += int64(credit.Amount)
 			m.paymentHeights[paid] = event.Height

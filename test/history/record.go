@@ -31,7 +31,9 @@ type Record struct {
 	AssetAccounts []uint64 `json:",omitzero"`
 	GenesisAsset  string   `json:",omitzero"`
 	// Pairs are those of Accounts that pay only each other. Porcupine checks their history.
-	Pairs         [][2]uint64
+	Pairs [][2]uint64
+	// CappedAccount is the one of Accounts that has a maximum balance, or 0 before cluster version 5.
+	CappedAccount uint64
 	OpeningHeight uint64
 	// ClosingHeight is the height of a transfer that was sent after all other submissions had ended.
 	ClosingHeight uint64

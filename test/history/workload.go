@@ -44,7 +44,7 @@ var callTimeouts = []time.Duration{400 * time.Millisecond, time.Second, 3 * time
 // processes is not repeatable anyway: the Record is the evidence of a failure.
 type Workload struct {
 	*recorder
-	// accounts, closable, markerPayers and scriptedPayer are Record.Accounts without Record.Pairs and Record.AssetAccounts.
+	// accounts, closable, markerPayers and scriptedPayer are Record.Accounts without Record.Pairs, Record.AssetAccounts and Record.CappedAccount.
 	accounts, closable []uint64
 	// markerPayers has one account for each shard, which sends only markers.
 	markerPayers []uint64
@@ -61,6 +61,7 @@ type Workload struct {
 	// height is the greatest height in any response.
 	height                                  uint64
 	sent, pending, dropped, payments, holds []*api.Transfer
+	cappedPayments                          []*api.Transfer
 	creations                               []*api.NewAccount
 	groups                                  []*linkedGroup
 	// uniqueReference is the one for which creations currently race.
@@ -120,12 +121,23 @@ func (w *Workload) openAccounts(ctx context.Context) error {
 	for _, shard := range shards {
 		request.Accounts = append(request.Accounts, newAccountRequest(shard))
 	}
+	count := len(shards)
+	if w.record.OpeningVersion >= firstAsOfVersion {
+		request.Accounts = append(request.Accounts, newAccountRequest(1%shardCount))
+		request.Accounts[count].Code = cappedCode
+		if err := w.setCappedProfile(ctx); err != nil {
+			return err
+		}
+	}
 	return w.retryOnAnyNode(ctx, func(node int) error {
 		ids, err := w.createAllAccounts(ctx, node, request)
+		if err == nil && len(ids) > count {
+			w.record.CappedAccount = ids[count]
+		}
 		if err == nil {
 			w.record.Accounts, w.record.Pairs = ids, [][2]uint64{{ids[0], ids[1]}, {ids[2], ids[3]}, {ids[4], ids[5]}}
 			w.probePair, w.scriptedPayer = w.record.Pairs[0], ids[6]
-			w.markerPayers, w.accounts, w.closable = ids[7:7+shardCount], ids[7+shardCount:len(ids)-closableCount], ids[len(ids)-closableCount:]
+			w.markerPayers, w.accounts, w.closable = ids[7:7+shardCount], ids[7+shardCount:count-closableCount], ids[count-closableCount:count]
 		}
 		return err
 	})

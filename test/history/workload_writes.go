@@ -25,6 +25,8 @@ const (
 func (w *Workload) runWrite(ctx context.Context, node int) {
 	wait := drawElement([]api.Wait{api.Wait_WAIT_FINAL, api.Wait_WAIT_ACCEPTED, api.Wait_WAIT_ACCEPTED})
 	switch percentile := rand.IntN(100); {
+	case percentile < 8 && w.record.CappedAccount != 0:
+		w.useCappedAccount(ctx, node, wait)
 	case percentile < 50:
 		_, _ = w.createTransfers(ctx, node, wait, w.drawBatch()...)
 	case percentile < 68:

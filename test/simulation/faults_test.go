@@ -46,6 +46,7 @@ var faults = []fault{
 	{"suspend of several", func(s *simulation) func() { return s.suspendMachines(s.drawGroup()...) }},
 	{"slow prover", func(s *simulation) func() { return slowProver(drawElement(s.Scheduler, s.provers...)) }},
 	{"proof time change", (*simulation).changeProofTime},
+	{"limit rules change", (*simulation).changeLimitRules},
 	{"key revocation", (*simulation).replaceProver},
 	{"load burst", (*simulation).startBurst},
 	{"archiving", (*simulation).archiveBodies},

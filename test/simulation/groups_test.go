@@ -98,7 +98,7 @@ func (m *model) applyGroup(entry *block.Entry, group []block.Operation) error {
 func (m *model) cloneFor(group []block.Operation) *model {
 	clone := *m
 	clone.accounts, clone.refundable, clone.shards = maps.Clone(m.accounts), maps.Clone(m.refundable), slices.Clone(m.shards)
-	clone.debitHistories = maps.Clone(m.debitHistories)
+	clone.debitHistories, clone.diverted, clone.unrecorded = maps.Clone(m.debitHistories), maps.Clone(m.diverted), nil
 	clone.records, clone.statements = map[block.Key]*record{}, map[block.AccountID][]statementLine{}
 	for index := range group {
 		if target := group[index].Details.Target; m.records[target] != nil {

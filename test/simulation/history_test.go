@@ -172,7 +172,7 @@ func (s *simulation) replayChain() (*model, error) {
 		for index := range body.Operations {
 			operation := &body.Operations[index]
 			s.coverage["ordered: "+operation.Kind.String()+" "+operation.Result.String()]++
-			if operation.Kind != block.KindExpireHold && s.attemptsByKey[operation.Key()] == nil {
+			if operation.Kind.HasID() && s.attemptsByKey[operation.Key()] == nil {
 				return nil, fmt.Errorf("no client submitted %s at height %d", describeOperation(operation), height)
 			}
 		}

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -24,11 +25,21 @@ type countedDebit struct {
 	amount                uint64
 }
 
-func (m *model) getLimits(id block.AccountID) block.Limits { return m.accounts[id].limits }
+func (m *model) getLimits(id block.AccountID) block.Limits {
+	account := m.accounts[id]
+	for _, profile := range m.getShard(id).rules.ListProfiles() {
+		for kind, limit := range profile.Limits {
+			if profile.Asset == id.Asset(m.shardCount) && profile.Code == account.code && !account.treasury {
+				account.limits[kind] = cmp.Or(account.limits[kind], limit)
+			}
+		}
+	}
+	return account.limits
+}
 
 // getPeriod returns the day or the month that contains now on the shard of id.
-func (m *model) getPeriod(_ block.AccountID, kind block.LimitKind, now block.Timestamp) block.Period {
-	var offset block.UTCOffset
+func (m *model) getPeriod(id block.AccountID, kind block.LimitKind, now block.Timestamp) block.Period {
+	offset := m.getShard(id).rules.GetOffset()
 	local := now.Time().Add(time.Duration(offset) * time.Minute)
 	for kind.IsMonthly() && local.AddDate(0, 0, 1).Day() != 1 {
 		local = local.AddDate(0, 0, 1)

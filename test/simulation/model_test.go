@@ -25,6 +25,9 @@ type model struct {
 	// refundable is the part of each received payment that has not been refunded.
 	refundable map[payment]uint64
 	statements map[block.AccountID][]statementLine
+	// diverted has what remains in the overflow accounts, and unrecorded the diversions whose records must follow.
+	diverted   map[payment]modelDiversion
+	unrecorded []block.Operation
 	// groups has the members of each linked operation's group.
 	groups map[block.Key][]*block.Operation
 }
@@ -33,12 +36,14 @@ type model struct {
 type modelAccount struct {
 	balance                        int64
 	incoming, held, overdraftLimit uint64
-	limits                         block.Limits
-	counters                       [block.MaxBalanceLimit]state.Counter
-	code                           uint16
-	asset                          block.AssetID
-	freezeCauses                   block.FreezeCauses
-	exists, treasury, closed       bool
+	// excess is the part of incoming that a limit will divert. It is set only in model.states.
+	excess                   uint64
+	limits                   block.Limits
+	counters                 [block.MaxBalanceLimit]state.Counter
+	code                     uint16
+	asset                    block.AssetID
+	freezeCauses             block.FreezeCauses
+	exists, treasury, closed bool
 }
 
 // getSpendable leaves out incoming, which the account's shard has not consumed.
@@ -51,6 +56,9 @@ type modelShard struct {
 	inbox   []block.InboxSegment
 	// assets has the totals that the headers give.
 	assets block.ShardAssets
+	// rules are those of the last block, and rulesHeight is the height at which they were adopted.
+	rules       *block.LimitRules
+	rulesHeight block.Height
 }
 
 type payment struct {
@@ -78,13 +86,19 @@ type record struct {
 
 func newModel(shardCount int, genesis map[block.AccountID]modelAccount) *model {
 	m := &model{
-		shardCount: shardCount, accounts: maps.Clone(genesis), states: []map[block.AccountID]modelAccount{genesis},
+		shardCount: shardCount, accounts: maps.Clone(genesis),
 		shards: make([]modelShard, shardCount), records: map[block.Key]*record{}, refundable: map[payment]uint64{},
-		statements: map[block.AccountID][]statementLine{}, debitHistories: map[block.AccountID]debitHistory{},
+		statements: map[block.AccountID][]statementLine{}, debitHistories: map[block.AccountID]debitHistory{}, diverted: map[payment]modelDiversion{},
 	}
 	for _, account := range genesis {
 		m.supply += account.balance
 	}
+	for shard := range block.ShardID(shardCount) {
+		for asset := range secondAsset + 1 {
+			m.accounts[block.NewOverflowAccountID(shard, asset, shardCount)] = modelAccount{exists: true, treasury: true, asset: asset}
+		}
+	}
+	m.states = append(m.states, maps.Clone(m.accounts))
 	return m
 }
 
@@ -109,6 +123,9 @@ func (m *model) applyBlock(entry *block.Entry, body *block.Body) error {
 		}
 	}
 	shard.entries = append(shard.entries, *entry)
+	if body.Rules != nil {
+		shard.rules, shard.rulesHeight = body.Rules, entry.Height
+	}
 	segments := body.Segments
 	for position := range len(body.Operations) + 1 {
 		for ; len(segments) > 0 && segments[0].Position == position; segments = segments[1:] {
@@ -116,7 +133,11 @@ func (m *model) applyBlock(entry *block.Entry, body *block.Body) error {
 				return err
 			}
 		}
-		if position < len(body.Operations) {
+		if position < len(body.Operations) && body.Operations[position].Kind == block.KindOverflow {
+			if err := m.checkDiversion(entry.Height, &body.Operations[position]); err != nil {
+				return err
+			}
+		} else if position < len(body.Operations) {
 			err := m.applyPosition(entry, body.Operations, position)
 			if err == nil {
 				err = m.checkAsOfHeight(entry, body.Operations, position)
@@ -126,7 +147,10 @@ func (m *model) applyBlock(entry *block.Entry, body *block.Body) error {
 			}
 		}
 	}
-	m.states = append(m.states, maps.Clone(m.accounts))
+	if len(m.unrecorded) > 0 {
+		return fmt.Errorf("the block lacks the record of %s", describeOperation(&m.unrecorded[0]))
+	}
+	m.states = append(m.states, m.projectAccounts())
 	return m.checkTotals(header)
 }
 
@@ -138,7 +162,9 @@ func (m *model) checkTotals(header *block.Header) error {
 		excesses[account.asset] += account.balance
 		if totals, consumed := &expected[account.asset], account.balance-int64(account.incoming); m.getShard(id) == shard {
 			totals.Money, totals.Debt = totals.Money+uint64(max(consumed, 0)), totals.Debt+uint64(max(-consumed, 0))
-			totals.AccountCount++
+			if !id.IsSystem(m.shardCount) {
+				totals.AccountCount++
+			}
 		}
 	}
 	for asset, excess := range excesses {
@@ -155,8 +181,7 @@ func (m *model) consumeSegment(shard *modelShard, segment block.InboxSegment) er
 	}
 	shard.inbox = shard.inbox[1:]
 	for _, credit := range segment.Credits {
-		m.updateAccount(credit.To, func(payee *modelAccount) { payee.incoming -= credit.Amount })
-		m.addRefundable(credit)
+		m.receiveCredit(credit)
 	}
 	return nil
 }
@@ -166,7 +191,7 @@ func (m *model) addRefundable(credit block.Credit) {
 	if details := credit.GetDetails(); details.HasRefunder {
 		amount = details.RefundableAmount
 	}
-	if credit.Kind != block.KindRefund && amount > 0 {
+	if credit.Kind <= block.KindCapture && amount > 0 {
 		m.refundable[payment{credit.Key(), credit.To}] += amount
 	}
 }
@@ -237,6 +262,10 @@ func (m *model) listRejections(entry *block.Entry, operation *block.Operation) [
 			rejectIf(int64(operation.Amount) > payer.getSpendable(), block.ResultInsufficientFunds)
 			rejectIf(operation.Amount > m.getRoom(operation.From, debitLimits, entry.Header.Timestamp), block.ResultExceedsDebitLimit)
 		}
+	case block.KindReleaseOverflow, block.KindReturnOverflow:
+		open := m.diverted[m.findDiversion(operation)]
+		rejectIf(operation.Amount > open.amount || operation.Kind == block.KindReturnOverflow && !open.isReturnable, block.ResultExceedsPayment)
+		rejectIf(operation.Kind == block.KindReleaseOverflow && operation.Amount > m.getIncomingRoom(operation.To), block.ResultExceedsCreditLimit)
 	case block.KindCloseAccount:
 		rejectIf(payer.balance != int64(payer.incoming) || payer.held != 0, block.ResultAccountNotEmpty)
 		fallthrough
@@ -258,13 +287,13 @@ func (r *record) isOpenHold() bool {
 }
 
 func (m *model) findFundedHeight(shard *modelShard, rejected *block.Operation) block.Height {
-	available := m.accounts[rejected.From].getSpendable()
+	available, projected := m.accounts[rejected.From].getSpendable(), m.cloneFor(nil)
 	for _, segment := range shard.inbox {
 		for _, credit := range segment.Credits {
 			if credit.To != rejected.From {
 				continue
 			}
-			available += int64(credit.Amount)
+			available += int64(credit.Amount - projected.keepCredit(credit))
 			details := credit.GetDetails()
 			if rejected.Result == block.ResultInsufficientFunds && available >= int64(rejected.Amount) ||
 				rejected.Result == block.ResultPaymentNotFound && credit.Key() == rejected.Details.Target && (!details.HasRefunder || details.RefundableAmount > 0) {
@@ -281,6 +310,9 @@ func (m *model) applyEffects(entry *block.Entry, operation *block.Operation) err
 	legs := details.Legs
 	switch operation.Kind {
 	case block.KindTransfer, block.KindRefund:
+		legs = []block.Leg{{To: operation.To, Amount: operation.Amount}}
+	case block.KindReleaseOverflow, block.KindReturnOverflow:
+		m.resolveDiversion(operation)
 		legs = []block.Leg{{To: operation.To, Amount: operation.Amount}}
 	case block.KindSetLimits:
 		m.setLimits(operation.From, details)
@@ -314,27 +346,38 @@ func (m *model) applyEffects(entry *block.Entry, operation *block.Operation) err
 		if !m.states[entry.Height-1][leg.To].exists {
 			return fmt.Errorf("payee %d does not exist", leg.To)
 		}
-		m.moveMoney(entry.Height, operation, leg)
+		m.moveMoney(entry, operation, leg)
 	}
 	return nil
 }
 
-func (m *model) moveMoney(height block.Height, operation *block.Operation, leg block.Leg) {
-	destination, credit := m.getShard(leg.To), m.newCredit(operation, leg)
+// addLines adds a move of money to both statements.
+func (m *model) addLines(height block.Height, operation *block.Operation, leg block.Leg, labels block.Labels) {
 	addLine := func(id, counterparty block.AccountID, amount int64) {
-		m.updateAccount(id, func(account *modelAccount) { account.balance += amount })
-		m.statements[id] = append(m.statements[id], statementLine{height, operation.ID, counterparty, amount, m.accounts[id].balance, credit.GetLabels()})
+		balance := m.states[0][id].balance
+		if lines := m.statements[id]; len(lines) > 0 {
+			balance = lines[len(lines)-1].balance
+		}
+		m.statements[id] = append(m.statements[id], statementLine{height, operation.ID, counterparty, amount, balance + amount, labels})
 	}
 	addLine(operation.From, leg.To, -int64(leg.Amount))
 	addLine(leg.To, operation.From, int64(leg.Amount))
+}
+
+func (m *model) moveMoney(entry *block.Entry, operation *block.Operation, leg block.Leg) {
+	height, destination, credit := entry.Height, m.getShard(leg.To), m.newCredit(operation, leg, entry.Header.Format)
+	m.addLines(height, operation, leg, credit.GetLabels())
+	m.updateAccount(operation.From, func(payer *modelAccount) { payer.balance -= int64(leg.Amount) })
+	m.updateAccount(leg.To, func(payee *modelAccount) {
+		payee.balance, payee.incoming = payee.balance+int64(leg.Amount), payee.incoming+leg.Amount
+	})
 	if operation.Kind == block.KindRefund {
 		m.refundable[payment{operation.Details.Target, operation.From}] -= leg.Amount
 	}
 	if destination == m.getShard(operation.From) {
-		m.addRefundable(credit)
+		m.receiveCredit(credit)
 		return
 	}
-	m.updateAccount(leg.To, func(payee *modelAccount) { payee.incoming += leg.Amount })
 	if count := len(destination.inbox); count == 0 || destination.inbox[count-1].Height != height {
 		destination.inbox = append(destination.inbox, block.InboxSegment{Height: height})
 	}
@@ -342,7 +385,7 @@ func (m *model) moveMoney(height block.Height, operation *block.Operation, leg b
 	segment.Credits = append(segment.Credits, credit)
 }
 
-func (m *model) newCredit(operation *block.Operation, leg block.Leg) block.Credit {
+func (m *model) newCredit(operation *block.Operation, leg block.Leg, format block.Format) block.Credit {
 	request := operation.GetDetails()
 	credit := block.Credit{ID: operation.ID, From: operation.From, To: leg.To, Amount: leg.Amount, Reference: operation.Reference, Kind: operation.Kind}
 	if operation.Kind == block.KindCapture {
@@ -352,6 +395,7 @@ func (m *model) newCredit(operation *block.Operation, leg block.Leg) block.Credi
 	if leg.To == request.Refunder {
 		details.RefundableAmount = operation.Amount
 	}
+	details.Fields.IsForced = request.Force && format >= block.Format5
 	credit.SetDetails(details)
 	return credit
 }

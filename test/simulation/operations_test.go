@@ -115,11 +115,15 @@ func (g *generator) drawNewOperation() *block.Operation {
 	case percentile < 58:
 		operation.Kind, operation.From = block.KindCreateAccount, 0
 		operation.Details = &block.Details{Shard: g.drawShard(), Treasury: g.DrawBool(0.2)}
+	case percentile < 62 && g.hasVersion5():
+		g.fillLimitChange(operation)
+	case percentile < 70 && g.hasVersion5() && len(g.payments) > 0:
+		g.fillResolution(operation)
 	default:
 		g.fillPayment(operation, block.KindTransfer, 0.1)
 		g.payments = append(g.payments, operation)
 	}
-	if operation.Kind > block.KindCancel && cmp.Or(g.activeVersion, version.Max) >= version.V5 {
+	if operation.Kind > block.KindCancel && operation.Kind <= block.KindCloseAccount && g.hasVersion5() {
 		g.addControlFields(operation)
 	} else if cmp.Or(g.activeVersion, version.Max) >= version.V5 {
 		g.addTransferFields(operation)
@@ -137,16 +141,30 @@ func (g *generator) addControlFields(operation *block.Operation) {
 		details.FreezeCause = drawElement[uint8](g.Scheduler, 0, 0, 0, block.MaxFreezeCause)
 	case block.KindSetLimits:
 		changes := details.GetLimitChanges()
-		for kind := block.MonthlyDebitLimit; kind <= block.MonthlyDebitLimit; kind++ {
-			changes[kind] = drawElement(g.Scheduler, 0, block.RemovedLimit, block.RemovedLimit, block.NewLimit(5*g.drawAmount()))
+		for kind := block.MonthlyDebitLimit; kind < block.LimitKindCount; kind++ {
+			changes[kind] = drawElement(g.Scheduler, 0, block.RemovedLimit, block.RemovedLimit, block.NewLimit(3*(g.drawAmount()-1)))
 		}
 		details.SetLimitChanges(changes)
-		if g.DrawBool(0.3) {
+		if g.DrawBool(0.5) {
 			operation.Kind, details = block.KindSetCode, block.Details{RequestFields: block.RequestFields{AccountCode: g.drawCode()}}
 		}
 	default:
 	}
 	operation.Details = &details
+}
+
+func (p *parameters) hasVersion5() bool { return cmp.Or(p.activeVersion, version.Max) >= version.V5 }
+
+// fillResolution releases or returns a part of a payment, which a limit may have diverted.
+func (g *generator) fillResolution(operation *block.Operation) {
+	paid := drawRecent(g.Scheduler, g.payments)
+	operation.From = block.NewOverflowAccountID(paid.To.Shard(g.shardCount), block.GenesisAsset, g.shardCount)
+	operation.Kind, operation.To, operation.Amount = block.KindReleaseOverflow, paid.To, drawElement(g.Scheduler, 1, paid.Amount/3+1, paid.Amount)
+	operation.Details = &block.Details{Target: block.Key{From: operation.From, ID: paid.ID}}
+	if g.DrawBool(0.5) {
+		operation.Kind, operation.To = block.KindReturnOverflow, paid.From
+		operation.Details.Counterparty = drawElement(g.Scheduler, 0, paid.To)
+	}
 }
 
 func (g *generator) drawCode() uint16 { return drawElement[uint16](g.Scheduler, 0, 1, 2) }

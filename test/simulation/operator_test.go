@@ -82,6 +82,32 @@ func (s *simulation) changeProofTime() func() {
 	})
 }
 
+// changeLimitRules replaces the profiles of the codes above 0, or moves midnight to within the next minute.
+func (s *simulation) changeLimitRules() func() {
+	if !s.hasVersion5() {
+		return func() {}
+	}
+	return s.startOperatorTask("change of the limit rules", func(o operator) {
+		for code := range uint16(3) {
+			o.retryCall(func(ctx context.Context, backend adminBackend) error {
+				return admin.NewService(backend, backend, o.logger).ChangeLimitRules(ctx, "change the rules", func(config *wire.Config) (err error) {
+					rules := chain.GetLimitRules(config)
+					next := rules.WithOffset(-1 - block.UTCOffset(s.Now()/time.Minute))
+					if code > 0 {
+						profile := block.Profile{ProfileKey: block.ProfileKey{Code: code}}
+						for kind := range profile.Limits {
+							profile.Limits[kind] = drawElement(s.Scheduler, 0, block.NewLimit(3*(s.generator.drawAmount()-1)))
+						}
+						next, err = rules.WithProfile(profile)
+					}
+					config.LimitRules = next.GetEncoding()
+					return err
+				})
+			})
+		}
+	})
+}
+
 // archiveBodies expires the blocks that have been ordered so far. Without a location, it raises the archived height as a node of the
 // previous release does, which must delete nothing.
 func (s *simulation) archiveBodies() func() {

@@ -28,7 +28,11 @@ func (s *simulation) drawAccounts() []block.AccountID {
 	if s.DrawBool(0.2) {
 		return s.listAccounts()
 	}
-	return []block.AccountID{s.generator.drawAccount(), s.generator.drawAccount()}
+	ids := []block.AccountID{s.generator.drawAccount(), s.generator.drawAccount()}
+	if s.hasVersion5() {
+		ids = append(ids, block.NewOverflowAccountID(s.drawShard(), block.GenesisAsset, s.shardCount))
+	}
+	return ids
 }
 
 // readLatest makes a linearizable read. onSuccess may be nil.
@@ -85,7 +89,7 @@ func (s *simulation) readAccounts(target *machine, call invocation, ids []block.
 		accounts := make([]modelAccount, len(ids))
 		for index, result := range results {
 			accounts[index] = modelAccount{
-				balance: result.GetNetBalance(), incoming: result.Incoming, held: result.Held,
+				balance: result.GetNetBalance(), incoming: result.Incoming, excess: result.Excess, held: result.Held,
 				exists: result.Exists, freezeCauses: result.FreezeCauses, code: result.Code, treasury: result.Treasury, closed: result.Closed,
 				overdraftLimit: result.OverdraftLimit, limits: result.Limits,
 				counters: result.Counters,

@@ -135,7 +135,7 @@ func (m *model) checkRefusal(current *attempt, answer receipt.Receipt, siblings 
 }
 
 func (m *model) needsAdmin(operation *block.Operation) bool {
-	return m.accounts[operation.From].treasury || operation.GetDetails().Treasury
+	return m.accounts[operation.From].treasury && !operation.From.IsSystem(m.shardCount) || operation.GetDetails().Treasury
 }
 
 // checkCause checks that some attempt can have produced the record. One that was refused or dropped cannot.

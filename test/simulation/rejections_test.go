@@ -31,9 +31,12 @@ func (m *model) checkAsOfHeight(entry *block.Entry, operations []block.Operation
 	payer, isShown := m.states[height][rejected.From], false
 	switch rejected.Result {
 	case block.ResultInsufficientFunds:
-		spendable := payer.balance + int64(payer.overdraftLimit) - int64(payer.held)
+		spendable := payer.balance + int64(payer.overdraftLimit) - int64(payer.held+payer.excess)
 		for _, earlier := range operations[position-int(details.Link.Index) : position] {
-			spendable += m.computeSpendableChange(&earlier, rejected.From)
+			// A limit may divert what an earlier member pays.
+			if earlier.From == rejected.From || !m.mayHaveIncomingLimit(rejected.From, payer, height) {
+				spendable += m.computeSpendableChange(&earlier, rejected.From)
+			}
 		}
 		isShown = int64(rejected.Amount) > spendable
 	case block.ResultAccountNotEmpty:
@@ -80,7 +83,7 @@ func (m *model) wasRefundableAt(key block.Key, payee block.AccountID, height blo
 			return false
 		}
 		paid := m.records[key].operation
-		return paid.Kind != block.KindRefund && cmp.Or(paid.GetDetails().Refunder, payee) == payee
+		return paid.Kind <= block.KindCapture && cmp.Or(paid.GetDetails().Refunder, payee) == payee
 	})
 }
 

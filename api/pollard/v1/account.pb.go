@@ -34,7 +34,7 @@ type Account struct {
 	Incoming uint64 `protobuf:"varint,3,opt,name=incoming,proto3" json:"incoming,omitempty"`
 	// The sum of the account's open holds.
 	Held uint64 `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
-	// balance - held, and never below 0. A payment may also use overdraft_limit.
+	// balance - held, less the part of incoming that a limit will divert, and never below 0. A payment may also use overdraft_limit.
 	Available uint64 `protobuf:"varint,5,opt,name=available,proto3" json:"available,omitempty"`
 	// True while freeze_causes has an element.
 	Frozen bool `protobuf:"varint,6,opt,name=frozen,proto3" json:"frozen,omitempty"`
@@ -66,9 +66,11 @@ type Account struct {
 	// The caller's type of the account, from 0 to 65,535.
 	Code uint32 `protobuf:"varint,14,opt,name=code,proto3" json:"code,omitempty"`
 	// The causes that freeze the account, in ascending order.
-	FreezeCauses  []uint32 `protobuf:"varint,15,rep,packed,name=freeze_causes,json=freezeCauses,proto3" json:"freeze_causes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FreezeCauses []uint32 `protobuf:"varint,15,rep,packed,name=freeze_causes,json=freezeCauses,proto3" json:"freeze_causes,omitempty"`
+	// The account that gets what exceeds this one's incoming limits. Only GetAccounts sets it, from cluster version 5 on.
+	OverflowAccount uint64 `protobuf:"varint,26,opt,name=overflow_account,json=overflowAccount,proto3" json:"overflow_account,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
@@ -281,6 +283,13 @@ func (x *Account) GetFreezeCauses() []uint32 {
 		return x.FreezeCauses
 	}
 	return nil
+}
+
+func (x *Account) GetOverflowAccount() uint64 {
+	if x != nil {
+		return x.OverflowAccount
+	}
+	return 0
 }
 
 // NewAccount is a request for an account. Its identity is (shard, id), permanently: the same request
@@ -1065,7 +1074,7 @@ func (x *ListHoldsResponse) GetHeight() uint64 {
 	return 0
 }
 
-// Hold is an open hold.
+// Hold is an open hold or, of an overflow account, what remains diverted of the payment id from payer to the account to.
 type Hold struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1073,6 +1082,7 @@ type Hold struct {
 	Amount        uint64                 `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
 	ExpiresAt     *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	Reference     string                 `protobuf:"bytes,5,opt,name=reference,proto3" json:"reference,omitempty"`
+	Payer         *uint64                `protobuf:"varint,6,opt,name=payer,proto3,oneof" json:"payer,omitempty"`
 	Code          uint32                 `protobuf:"varint,41,opt,name=code,proto3" json:"code,omitempty"`
 	ExternalId    string                 `protobuf:"bytes,42,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1142,6 +1152,13 @@ func (x *Hold) GetReference() string {
 		return x.Reference
 	}
 	return ""
+}
+
+func (x *Hold) GetPayer() uint64 {
+	if x != nil && x.Payer != nil {
+		return *x.Payer
+	}
+	return 0
 }
 
 func (x *Hold) GetCode() uint32 {
@@ -1637,8 +1654,8 @@ func (*UpgradeReferencesResponse) Descriptor() ([]byte, []int) {
 	return file_pollard_v1_account_proto_rawDescGZIP(), []int{22}
 }
 
-// LimitChange replaces the limits that it sets, and leaves the others. Its identity is (account, id), in the same
-// namespace as the account's transfers.
+// LimitChange replaces the account's own limits that it sets or removes, and leaves the others. Each overrides that of the
+// account's profile, and 0 allows nothing. Its identity is (account, id), in the same namespace as the account's transfers.
 type LimitChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A UUID that the caller chooses.
@@ -1646,10 +1663,20 @@ type LimitChange struct {
 	Account uint64 `protobuf:"varint,2,opt,name=account,proto3" json:"account,omitempty"`
 	// How far the account's payments and holds may go below a balance of 0.
 	OverdraftLimit *uint64 `protobuf:"varint,3,opt,name=overdraft_limit,json=overdraftLimit,proto3,oneof" json:"overdraft_limit,omitempty"`
-	// The most that the account may pay, refund and hold on one UTC day of ledger time. 0 allows nothing.
-	DailyDebitLimit *uint64 `protobuf:"varint,4,opt,name=daily_debit_limit,json=dailyDebitLimit,proto3,oneof" json:"daily_debit_limit,omitempty"`
-	// It excludes daily_debit_limit.
-	RemoveDailyDebitLimit bool `protobuf:"varint,5,opt,name=remove_daily_debit_limit,json=removeDailyDebitLimit,proto3" json:"remove_daily_debit_limit,omitempty"`
+	// The most that the account may pay, refund and hold in one day and in one month of ledger time.
+	DailyDebitLimit   *uint64 `protobuf:"varint,4,opt,name=daily_debit_limit,json=dailyDebitLimit,proto3,oneof" json:"daily_debit_limit,omitempty"`
+	MonthlyDebitLimit *uint64 `protobuf:"varint,7,opt,name=monthly_debit_limit,json=monthlyDebitLimit,proto3,oneof" json:"monthly_debit_limit,omitempty"`
+	// The most that it may keep of its credits in one day and in one month, and the balance up to which it keeps them. The rest
+	// goes to its overflow account.
+	DailyCreditLimit   *uint64 `protobuf:"varint,8,opt,name=daily_credit_limit,json=dailyCreditLimit,proto3,oneof" json:"daily_credit_limit,omitempty"`
+	MonthlyCreditLimit *uint64 `protobuf:"varint,9,opt,name=monthly_credit_limit,json=monthlyCreditLimit,proto3,oneof" json:"monthly_credit_limit,omitempty"`
+	MaxBalance         *uint64 `protobuf:"varint,10,opt,name=max_balance,json=maxBalance,proto3,oneof" json:"max_balance,omitempty"`
+	// Each excludes the field of its limit.
+	RemoveDailyDebitLimit    bool `protobuf:"varint,5,opt,name=remove_daily_debit_limit,json=removeDailyDebitLimit,proto3" json:"remove_daily_debit_limit,omitempty"`
+	RemoveMonthlyDebitLimit  bool `protobuf:"varint,11,opt,name=remove_monthly_debit_limit,json=removeMonthlyDebitLimit,proto3" json:"remove_monthly_debit_limit,omitempty"`
+	RemoveDailyCreditLimit   bool `protobuf:"varint,12,opt,name=remove_daily_credit_limit,json=removeDailyCreditLimit,proto3" json:"remove_daily_credit_limit,omitempty"`
+	RemoveMonthlyCreditLimit bool `protobuf:"varint,13,opt,name=remove_monthly_credit_limit,json=removeMonthlyCreditLimit,proto3" json:"remove_monthly_credit_limit,omitempty"`
+	RemoveMaxBalance         bool `protobuf:"varint,14,opt,name=remove_max_balance,json=removeMaxBalance,proto3" json:"remove_max_balance,omitempty"`
 	// The caller's text, at most 512 bytes.
 	Reference     string `protobuf:"bytes,6,opt,name=reference,proto3" json:"reference,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1714,9 +1741,65 @@ func (x *LimitChange) GetDailyDebitLimit() uint64 {
 	return 0
 }
 
+func (x *LimitChange) GetMonthlyDebitLimit() uint64 {
+	if x != nil && x.MonthlyDebitLimit != nil {
+		return *x.MonthlyDebitLimit
+	}
+	return 0
+}
+
+func (x *LimitChange) GetDailyCreditLimit() uint64 {
+	if x != nil && x.DailyCreditLimit != nil {
+		return *x.DailyCreditLimit
+	}
+	return 0
+}
+
+func (x *LimitChange) GetMonthlyCreditLimit() uint64 {
+	if x != nil && x.MonthlyCreditLimit != nil {
+		return *x.MonthlyCreditLimit
+	}
+	return 0
+}
+
+func (x *LimitChange) GetMaxBalance() uint64 {
+	if x != nil && x.MaxBalance != nil {
+		return *x.MaxBalance
+	}
+	return 0
+}
+
 func (x *LimitChange) GetRemoveDailyDebitLimit() bool {
 	if x != nil {
 		return x.RemoveDailyDebitLimit
+	}
+	return false
+}
+
+func (x *LimitChange) GetRemoveMonthlyDebitLimit() bool {
+	if x != nil {
+		return x.RemoveMonthlyDebitLimit
+	}
+	return false
+}
+
+func (x *LimitChange) GetRemoveDailyCreditLimit() bool {
+	if x != nil {
+		return x.RemoveDailyCreditLimit
+	}
+	return false
+}
+
+func (x *LimitChange) GetRemoveMonthlyCreditLimit() bool {
+	if x != nil {
+		return x.RemoveMonthlyCreditLimit
+	}
+	return false
+}
+
+func (x *LimitChange) GetRemoveMaxBalance() bool {
+	if x != nil {
+		return x.RemoveMaxBalance
 	}
 	return false
 }
@@ -2099,7 +2182,7 @@ var File_pollard_v1_account_proto protoreflect.FileDescriptor
 const file_pollard_v1_account_proto_rawDesc = "" +
 	"\n" +
 	"\x18pollard/v1/account.proto\x12\n" +
-	"pollard.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x19pollard/v1/transfer.proto\"\x9b\b\n" +
+	"pollard.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x19pollard/v1/transfer.proto\"\xc6\b\n" +
 	"\aAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\abalance\x18\x02 \x01(\x04R\abalance\x12\x1a\n" +
@@ -2128,7 +2211,8 @@ const file_pollard_v1_account_proto_rawDesc = "" +
 	"\x06closed\x18\r \x01(\bR\x06closed\x12\x14\n" +
 	"\x05asset\x18( \x01(\tR\x05asset\x12\x12\n" +
 	"\x04code\x18\x0e \x01(\rR\x04code\x12#\n" +
-	"\rfreeze_causes\x18\x0f \x03(\rR\ffreezeCausesB\x14\n" +
+	"\rfreeze_causes\x18\x0f \x03(\rR\ffreezeCauses\x12)\n" +
+	"\x10overflow_account\x18\x1a \x01(\x04R\x0foverflowAccountB\x14\n" +
 	"\x12_daily_debit_limitB\x16\n" +
 	"\x14_monthly_debit_limitB\x15\n" +
 	"\x13_daily_credit_limitB\x17\n" +
@@ -2193,17 +2277,19 @@ const file_pollard_v1_account_proto_rawDesc = "" +
 	"\x05holds\x18\x01 \x03(\v2\x10.pollard.v1.HoldR\x05holds\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x1b\n" +
 	"\x06height\x18\x03 \x01(\x04H\x00R\x06height\x88\x01\x01B\t\n" +
-	"\a_height\"\xcc\x01\n" +
+	"\a_height\"\xf1\x01\n" +
 	"\x04Hold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x04R\x06amount\x129\n" +
 	"\n" +
 	"expires_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12\x1c\n" +
-	"\treference\x18\x05 \x01(\tR\treference\x12\x12\n" +
+	"\treference\x18\x05 \x01(\tR\treference\x12\x19\n" +
+	"\x05payer\x18\x06 \x01(\x04H\x00R\x05payer\x88\x01\x01\x12\x12\n" +
 	"\x04code\x18) \x01(\rR\x04code\x12\x1f\n" +
 	"\vexternal_id\x18* \x01(\tR\n" +
-	"externalId\"5\n" +
+	"externalIdB\b\n" +
+	"\x06_payer\"5\n" +
 	"\x13FindAccountsRequest\x12\x1e\n" +
 	"\n" +
 	"references\x18\x01 \x03(\tR\n" +
@@ -2239,16 +2325,30 @@ const file_pollard_v1_account_proto_rawDesc = "" +
 	"references\x18\x01 \x03(\tR\n" +
 	"references\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\bR\bcomplete\"\x1b\n" +
-	"\x19UpgradeReferencesResponse\"\x97\x02\n" +
+	"\x19UpgradeReferencesResponse\"\x99\x06\n" +
 	"\vLimitChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\x04R\aaccount\x12,\n" +
 	"\x0foverdraft_limit\x18\x03 \x01(\x04H\x00R\x0eoverdraftLimit\x88\x01\x01\x12/\n" +
-	"\x11daily_debit_limit\x18\x04 \x01(\x04H\x01R\x0fdailyDebitLimit\x88\x01\x01\x127\n" +
-	"\x18remove_daily_debit_limit\x18\x05 \x01(\bR\x15removeDailyDebitLimit\x12\x1c\n" +
+	"\x11daily_debit_limit\x18\x04 \x01(\x04H\x01R\x0fdailyDebitLimit\x88\x01\x01\x123\n" +
+	"\x13monthly_debit_limit\x18\a \x01(\x04H\x02R\x11monthlyDebitLimit\x88\x01\x01\x121\n" +
+	"\x12daily_credit_limit\x18\b \x01(\x04H\x03R\x10dailyCreditLimit\x88\x01\x01\x125\n" +
+	"\x14monthly_credit_limit\x18\t \x01(\x04H\x04R\x12monthlyCreditLimit\x88\x01\x01\x12$\n" +
+	"\vmax_balance\x18\n" +
+	" \x01(\x04H\x05R\n" +
+	"maxBalance\x88\x01\x01\x127\n" +
+	"\x18remove_daily_debit_limit\x18\x05 \x01(\bR\x15removeDailyDebitLimit\x12;\n" +
+	"\x1aremove_monthly_debit_limit\x18\v \x01(\bR\x17removeMonthlyDebitLimit\x129\n" +
+	"\x19remove_daily_credit_limit\x18\f \x01(\bR\x16removeDailyCreditLimit\x12=\n" +
+	"\x1bremove_monthly_credit_limit\x18\r \x01(\bR\x18removeMonthlyCreditLimit\x12,\n" +
+	"\x12remove_max_balance\x18\x0e \x01(\bR\x10removeMaxBalance\x12\x1c\n" +
 	"\treference\x18\x06 \x01(\tR\treferenceB\x12\n" +
 	"\x10_overdraft_limitB\x14\n" +
-	"\x12_daily_debit_limit\"r\n" +
+	"\x12_daily_debit_limitB\x16\n" +
+	"\x14_monthly_debit_limitB\x15\n" +
+	"\x13_daily_credit_limitB\x17\n" +
+	"\x15_monthly_credit_limitB\x0e\n" +
+	"\f_max_balance\"r\n" +
 	"\x17SetAccountLimitsRequest\x121\n" +
 	"\achanges\x18\x01 \x03(\v2\x17.pollard.v1.LimitChangeR\achanges\x12$\n" +
 	"\x04wait\x18\x02 \x01(\x0e2\x10.pollard.v1.WaitR\x04wait\"K\n" +
@@ -2364,6 +2464,7 @@ func file_pollard_v1_account_proto_init() {
 	file_pollard_v1_account_proto_msgTypes[3].OneofWrappers = []any{}
 	file_pollard_v1_account_proto_msgTypes[4].OneofWrappers = []any{}
 	file_pollard_v1_account_proto_msgTypes[12].OneofWrappers = []any{}
+	file_pollard_v1_account_proto_msgTypes[13].OneofWrappers = []any{}
 	file_pollard_v1_account_proto_msgTypes[15].OneofWrappers = []any{}
 	file_pollard_v1_account_proto_msgTypes[18].OneofWrappers = []any{}
 	file_pollard_v1_account_proto_msgTypes[23].OneofWrappers = []any{}

@@ -57,6 +57,13 @@ func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.OverflowAccount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OverflowAccount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.MonthlyCreditsMonth) > 0 {
 		i -= len(m.MonthlyCreditsMonth)
 		copy(dAtA[i:], m.MonthlyCreditsMonth)
@@ -454,6 +461,9 @@ func (m *Account) SizeVT() (n int) {
 	l = len(m.MonthlyCreditsMonth)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OverflowAccount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OverflowAccount))
 	}
 	l = len(m.Asset)
 	if l > 0 {
@@ -1132,6 +1142,25 @@ func (m *Account) UnmarshalVT(dAtA []byte) error {
 			}
 			m.MonthlyCreditsMonth = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OverflowAccount", wireType)
+			}
+			m.OverflowAccount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OverflowAccount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Asset", wireType)

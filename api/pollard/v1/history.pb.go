@@ -37,7 +37,8 @@ type ListEntriesRequest struct {
 	PageToken string `protobuf:"bytes,6,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// Lists only the entries with exactly this reference.
 	Reference *string `protobuf:"bytes,7,opt,name=reference,proto3,oneof" json:"reference,omitempty"`
-	// Lists only the entries of the operations with this ID, by any payer, and of the captures of holds with it.
+	// Lists only the entries of the operations with this ID, by any payer, of the captures of holds with it, and of
+	// the diversions, releases and returns of payments with it.
 	Id *string `protobuf:"bytes,8,opt,name=id,proto3,oneof" json:"id,omitempty"`
 	// Lists only the entries with exactly this external ID: a payment, its captures and their refunds.
 	ExternalId *string `protobuf:"bytes,42,opt,name=external_id,json=externalId,proto3,oneof" json:"external_id,omitempty"`
@@ -305,7 +306,7 @@ type Entry struct {
 	Height uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	// The time at which height was ordered.
 	Time *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
-	// The identity of the operation is (from, id).
+	// The identity of the operation is (from, id). KIND_OVERFLOW has no id.
 	Id           string `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
 	From         uint64 `protobuf:"varint,4,opt,name=from,proto3" json:"from,omitempty"`
 	Kind         Kind   `protobuf:"varint,5,opt,name=kind,proto3,enum=pollard.v1.Kind" json:"kind,omitempty"`
@@ -317,7 +318,7 @@ type Entry struct {
 	Overdrawn uint64 `protobuf:"varint,10,opt,name=overdrawn,proto3" json:"overdrawn,omitempty"`
 	// The operation's reference. A capture without one has its hold's.
 	Reference string `protobuf:"bytes,9,opt,name=reference,proto3" json:"reference,omitempty"`
-	// The hold that a capture ended, and the payment that a refund returned.
+	// The hold that a capture ended, and the payment that a refund returned or that was diverted.
 	HoldId    string `protobuf:"bytes,11,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
 	PaymentId string `protobuf:"bytes,12,opt,name=payment_id,json=paymentId,proto3" json:"payment_id,omitempty"`
 	// The transfer's code and external ID, with those that a capture or a refund has inherited.
@@ -618,7 +619,7 @@ type TransferEvent struct {
 	// The request. If it ended a hold, to is the hold's payee unless it has credits, and
 	// amount is what was captured, or for a
 	// void or expiry released. A capture without a reference has its hold's. Only
-	// KIND_TRANSFER, KIND_SPLIT, KIND_CAPTURE and KIND_REFUND move money.
+	// KIND_TRANSFER, KIND_SPLIT, KIND_CAPTURE, KIND_REFUND and the three kinds of overflow move money.
 	Transfer *Transfer `protobuf:"bytes,3,opt,name=transfer,proto3" json:"transfer,omitempty"`
 	Status   Status    `protobuf:"varint,4,opt,name=status,proto3,enum=pollard.v1.Status" json:"status,omitempty"`
 	// The cause of a rejection.

@@ -25,7 +25,7 @@ var File_pollard_v1_service_proto protoreflect.FileDescriptor
 const file_pollard_v1_service_proto_rawDesc = "" +
 	"\n" +
 	"\x18pollard/v1/service.proto\x12\n" +
-	"pollard.v1\x1a\x18pollard/v1/account.proto\x1a\x16pollard/v1/asset.proto\x1a\x18pollard/v1/cluster.proto\x1a\x18pollard/v1/history.proto\x1a\x16pollard/v1/trace.proto\x1a\x19pollard/v1/transfer.proto2\xae\x14\n" +
+	"pollard.v1\x1a\x18pollard/v1/account.proto\x1a\x16pollard/v1/asset.proto\x1a\x18pollard/v1/cluster.proto\x1a\x18pollard/v1/history.proto\x1a\x17pollard/v1/limits.proto\x1a\x16pollard/v1/trace.proto\x1a\x19pollard/v1/transfer.proto2\xbc\x16\n" +
 	"\rLedgerService\x12Z\n" +
 	"\x0fCreateTransfers\x12\".pollard.v1.CreateTransfersRequest\x1a#.pollard.v1.CreateTransfersResponse\x12^\n" +
 	"\x0fSubmitTransfers\x12\".pollard.v1.SubmitTransfersRequest\x1a#.pollard.v1.SubmitTransfersResponse(\x010\x01\x12Z\n" +
@@ -45,6 +45,9 @@ const file_pollard_v1_service_proto_rawDesc = "" +
 	"\x0eFreezeAccounts\x12!.pollard.v1.FreezeAccountsRequest\x1a\".pollard.v1.FreezeAccountsResponse\x12]\n" +
 	"\x10UnfreezeAccounts\x12#.pollard.v1.UnfreezeAccountsRequest\x1a$.pollard.v1.UnfreezeAccountsResponse\x12]\n" +
 	"\x10SetAccountLimits\x12#.pollard.v1.SetAccountLimitsRequest\x1a$.pollard.v1.SetAccountLimitsResponse\x12Z\n" +
+	"\x0fSetLimitProfile\x12\".pollard.v1.SetLimitProfileRequest\x1a#.pollard.v1.SetLimitProfileResponse\x12Q\n" +
+	"\fSetUtcOffset\x12\x1f.pollard.v1.SetUtcOffsetRequest\x1a .pollard.v1.SetUtcOffsetResponse\x12]\n" +
+	"\x10GetLimitProfiles\x12#.pollard.v1.GetLimitProfilesRequest\x1a$.pollard.v1.GetLimitProfilesResponse\x12Z\n" +
 	"\x0fSetAccountCodes\x12\".pollard.v1.SetAccountCodesRequest\x1a#.pollard.v1.SetAccountCodesResponse\x12T\n" +
 	"\rCloseAccounts\x12 .pollard.v1.CloseAccountsRequest\x1a!.pollard.v1.CloseAccountsResponse\x12K\n" +
 	"\n" +
@@ -80,49 +83,55 @@ var file_pollard_v1_service_proto_goTypes = []any{
 	(*FreezeAccountsRequest)(nil),       // 14: pollard.v1.FreezeAccountsRequest
 	(*UnfreezeAccountsRequest)(nil),     // 15: pollard.v1.UnfreezeAccountsRequest
 	(*SetAccountLimitsRequest)(nil),     // 16: pollard.v1.SetAccountLimitsRequest
-	(*SetAccountCodesRequest)(nil),      // 17: pollard.v1.SetAccountCodesRequest
-	(*CloseAccountsRequest)(nil),        // 18: pollard.v1.CloseAccountsRequest
-	(*GetRoutingRequest)(nil),           // 19: pollard.v1.GetRoutingRequest
-	(*GetStatusRequest)(nil),            // 20: pollard.v1.GetStatusRequest
-	(*ListBlocksRequest)(nil),           // 21: pollard.v1.ListBlocksRequest
-	(*ListEntriesRequest)(nil),          // 22: pollard.v1.ListEntriesRequest
-	(*WatchTransfersRequest)(nil),       // 23: pollard.v1.WatchTransfersRequest
-	(*FindHeightRequest)(nil),           // 24: pollard.v1.FindHeightRequest
-	(*ExportAccountsRequest)(nil),       // 25: pollard.v1.ExportAccountsRequest
-	(*GetChainRequest)(nil),             // 26: pollard.v1.GetChainRequest
-	(*ListRawBlocksRequest)(nil),        // 27: pollard.v1.ListRawBlocksRequest
-	(*GetTransferEvidenceRequest)(nil),  // 28: pollard.v1.GetTransferEvidenceRequest
-	(*GetBalanceEvidenceRequest)(nil),   // 29: pollard.v1.GetBalanceEvidenceRequest
-	(*CreateTransfersResponse)(nil),     // 30: pollard.v1.CreateTransfersResponse
-	(*SubmitTransfersResponse)(nil),     // 31: pollard.v1.SubmitTransfersResponse
-	(*CancelTransfersResponse)(nil),     // 32: pollard.v1.CancelTransfersResponse
-	(*GetTransfersResponse)(nil),        // 33: pollard.v1.GetTransfersResponse
-	(*TraceTransferResponse)(nil),       // 34: pollard.v1.TraceTransferResponse
-	(*CreateAccountsResponse)(nil),      // 35: pollard.v1.CreateAccountsResponse
-	(*FindAccountsResponse)(nil),        // 36: pollard.v1.FindAccountsResponse
-	(*LoadReferencesResponse)(nil),      // 37: pollard.v1.LoadReferencesResponse
-	(*CheckReferencesResponse)(nil),     // 38: pollard.v1.CheckReferencesResponse
-	(*UpgradeReferencesResponse)(nil),   // 39: pollard.v1.UpgradeReferencesResponse
-	(*GetAccountsResponse)(nil),         // 40: pollard.v1.GetAccountsResponse
-	(*ListAssetsResponse)(nil),          // 41: pollard.v1.ListAssetsResponse
-	(*GetTotalsResponse)(nil),           // 42: pollard.v1.GetTotalsResponse
-	(*ListHoldsResponse)(nil),           // 43: pollard.v1.ListHoldsResponse
-	(*FreezeAccountsResponse)(nil),      // 44: pollard.v1.FreezeAccountsResponse
-	(*UnfreezeAccountsResponse)(nil),    // 45: pollard.v1.UnfreezeAccountsResponse
-	(*SetAccountLimitsResponse)(nil),    // 46: pollard.v1.SetAccountLimitsResponse
-	(*SetAccountCodesResponse)(nil),     // 47: pollard.v1.SetAccountCodesResponse
-	(*CloseAccountsResponse)(nil),       // 48: pollard.v1.CloseAccountsResponse
-	(*GetRoutingResponse)(nil),          // 49: pollard.v1.GetRoutingResponse
-	(*GetStatusResponse)(nil),           // 50: pollard.v1.GetStatusResponse
-	(*ListBlocksResponse)(nil),          // 51: pollard.v1.ListBlocksResponse
-	(*ListEntriesResponse)(nil),         // 52: pollard.v1.ListEntriesResponse
-	(*WatchTransfersResponse)(nil),      // 53: pollard.v1.WatchTransfersResponse
-	(*FindHeightResponse)(nil),          // 54: pollard.v1.FindHeightResponse
-	(*ExportAccountsResponse)(nil),      // 55: pollard.v1.ExportAccountsResponse
-	(*GetChainResponse)(nil),            // 56: pollard.v1.GetChainResponse
-	(*ListRawBlocksResponse)(nil),       // 57: pollard.v1.ListRawBlocksResponse
-	(*GetTransferEvidenceResponse)(nil), // 58: pollard.v1.GetTransferEvidenceResponse
-	(*GetBalanceEvidenceResponse)(nil),  // 59: pollard.v1.GetBalanceEvidenceResponse
+	(*SetLimitProfileRequest)(nil),      // 17: pollard.v1.SetLimitProfileRequest
+	(*SetUtcOffsetRequest)(nil),         // 18: pollard.v1.SetUtcOffsetRequest
+	(*GetLimitProfilesRequest)(nil),     // 19: pollard.v1.GetLimitProfilesRequest
+	(*SetAccountCodesRequest)(nil),      // 20: pollard.v1.SetAccountCodesRequest
+	(*CloseAccountsRequest)(nil),        // 21: pollard.v1.CloseAccountsRequest
+	(*GetRoutingRequest)(nil),           // 22: pollard.v1.GetRoutingRequest
+	(*GetStatusRequest)(nil),            // 23: pollard.v1.GetStatusRequest
+	(*ListBlocksRequest)(nil),           // 24: pollard.v1.ListBlocksRequest
+	(*ListEntriesRequest)(nil),          // 25: pollard.v1.ListEntriesRequest
+	(*WatchTransfersRequest)(nil),       // 26: pollard.v1.WatchTransfersRequest
+	(*FindHeightRequest)(nil),           // 27: pollard.v1.FindHeightRequest
+	(*ExportAccountsRequest)(nil),       // 28: pollard.v1.ExportAccountsRequest
+	(*GetChainRequest)(nil),             // 29: pollard.v1.GetChainRequest
+	(*ListRawBlocksRequest)(nil),        // 30: pollard.v1.ListRawBlocksRequest
+	(*GetTransferEvidenceRequest)(nil),  // 31: pollard.v1.GetTransferEvidenceRequest
+	(*GetBalanceEvidenceRequest)(nil),   // 32: pollard.v1.GetBalanceEvidenceRequest
+	(*CreateTransfersResponse)(nil),     // 33: pollard.v1.CreateTransfersResponse
+	(*SubmitTransfersResponse)(nil),     // 34: pollard.v1.SubmitTransfersResponse
+	(*CancelTransfersResponse)(nil),     // 35: pollard.v1.CancelTransfersResponse
+	(*GetTransfersResponse)(nil),        // 36: pollard.v1.GetTransfersResponse
+	(*TraceTransferResponse)(nil),       // 37: pollard.v1.TraceTransferResponse
+	(*CreateAccountsResponse)(nil),      // 38: pollard.v1.CreateAccountsResponse
+	(*FindAccountsResponse)(nil),        // 39: pollard.v1.FindAccountsResponse
+	(*LoadReferencesResponse)(nil),      // 40: pollard.v1.LoadReferencesResponse
+	(*CheckReferencesResponse)(nil),     // 41: pollard.v1.CheckReferencesResponse
+	(*UpgradeReferencesResponse)(nil),   // 42: pollard.v1.UpgradeReferencesResponse
+	(*GetAccountsResponse)(nil),         // 43: pollard.v1.GetAccountsResponse
+	(*ListAssetsResponse)(nil),          // 44: pollard.v1.ListAssetsResponse
+	(*GetTotalsResponse)(nil),           // 45: pollard.v1.GetTotalsResponse
+	(*ListHoldsResponse)(nil),           // 46: pollard.v1.ListHoldsResponse
+	(*FreezeAccountsResponse)(nil),      // 47: pollard.v1.FreezeAccountsResponse
+	(*UnfreezeAccountsResponse)(nil),    // 48: pollard.v1.UnfreezeAccountsResponse
+	(*SetAccountLimitsResponse)(nil),    // 49: pollard.v1.SetAccountLimitsResponse
+	(*SetLimitProfileResponse)(nil),     // 50: pollard.v1.SetLimitProfileResponse
+	(*SetUtcOffsetResponse)(nil),        // 51: pollard.v1.SetUtcOffsetResponse
+	(*GetLimitProfilesResponse)(nil),    // 52: pollard.v1.GetLimitProfilesResponse
+	(*SetAccountCodesResponse)(nil),     // 53: pollard.v1.SetAccountCodesResponse
+	(*CloseAccountsResponse)(nil),       // 54: pollard.v1.CloseAccountsResponse
+	(*GetRoutingResponse)(nil),          // 55: pollard.v1.GetRoutingResponse
+	(*GetStatusResponse)(nil),           // 56: pollard.v1.GetStatusResponse
+	(*ListBlocksResponse)(nil),          // 57: pollard.v1.ListBlocksResponse
+	(*ListEntriesResponse)(nil),         // 58: pollard.v1.ListEntriesResponse
+	(*WatchTransfersResponse)(nil),      // 59: pollard.v1.WatchTransfersResponse
+	(*FindHeightResponse)(nil),          // 60: pollard.v1.FindHeightResponse
+	(*ExportAccountsResponse)(nil),      // 61: pollard.v1.ExportAccountsResponse
+	(*GetChainResponse)(nil),            // 62: pollard.v1.GetChainResponse
+	(*ListRawBlocksResponse)(nil),       // 63: pollard.v1.ListRawBlocksResponse
+	(*GetTransferEvidenceResponse)(nil), // 64: pollard.v1.GetTransferEvidenceResponse
+	(*GetBalanceEvidenceResponse)(nil),  // 65: pollard.v1.GetBalanceEvidenceResponse
 }
 var file_pollard_v1_service_proto_depIdxs = []int32{
 	0,  // 0: pollard.v1.LedgerService.CreateTransfers:input_type -> pollard.v1.CreateTransfersRequest
@@ -142,51 +151,57 @@ var file_pollard_v1_service_proto_depIdxs = []int32{
 	14, // 14: pollard.v1.LedgerService.FreezeAccounts:input_type -> pollard.v1.FreezeAccountsRequest
 	15, // 15: pollard.v1.LedgerService.UnfreezeAccounts:input_type -> pollard.v1.UnfreezeAccountsRequest
 	16, // 16: pollard.v1.LedgerService.SetAccountLimits:input_type -> pollard.v1.SetAccountLimitsRequest
-	17, // 17: pollard.v1.LedgerService.SetAccountCodes:input_type -> pollard.v1.SetAccountCodesRequest
-	18, // 18: pollard.v1.LedgerService.CloseAccounts:input_type -> pollard.v1.CloseAccountsRequest
-	19, // 19: pollard.v1.LedgerService.GetRouting:input_type -> pollard.v1.GetRoutingRequest
-	20, // 20: pollard.v1.LedgerService.GetStatus:input_type -> pollard.v1.GetStatusRequest
-	21, // 21: pollard.v1.LedgerService.ListBlocks:input_type -> pollard.v1.ListBlocksRequest
-	22, // 22: pollard.v1.LedgerService.ListEntries:input_type -> pollard.v1.ListEntriesRequest
-	23, // 23: pollard.v1.LedgerService.WatchTransfers:input_type -> pollard.v1.WatchTransfersRequest
-	24, // 24: pollard.v1.LedgerService.FindHeight:input_type -> pollard.v1.FindHeightRequest
-	25, // 25: pollard.v1.LedgerService.ExportAccounts:input_type -> pollard.v1.ExportAccountsRequest
-	26, // 26: pollard.v1.LedgerService.GetChain:input_type -> pollard.v1.GetChainRequest
-	27, // 27: pollard.v1.LedgerService.ListRawBlocks:input_type -> pollard.v1.ListRawBlocksRequest
-	28, // 28: pollard.v1.LedgerService.GetTransferEvidence:input_type -> pollard.v1.GetTransferEvidenceRequest
-	29, // 29: pollard.v1.LedgerService.GetBalanceEvidence:input_type -> pollard.v1.GetBalanceEvidenceRequest
-	30, // 30: pollard.v1.LedgerService.CreateTransfers:output_type -> pollard.v1.CreateTransfersResponse
-	31, // 31: pollard.v1.LedgerService.SubmitTransfers:output_type -> pollard.v1.SubmitTransfersResponse
-	32, // 32: pollard.v1.LedgerService.CancelTransfers:output_type -> pollard.v1.CancelTransfersResponse
-	33, // 33: pollard.v1.LedgerService.GetTransfers:output_type -> pollard.v1.GetTransfersResponse
-	34, // 34: pollard.v1.LedgerService.TraceTransfer:output_type -> pollard.v1.TraceTransferResponse
-	35, // 35: pollard.v1.LedgerService.CreateAccounts:output_type -> pollard.v1.CreateAccountsResponse
-	36, // 36: pollard.v1.LedgerService.FindAccounts:output_type -> pollard.v1.FindAccountsResponse
-	37, // 37: pollard.v1.LedgerService.LoadReferences:output_type -> pollard.v1.LoadReferencesResponse
-	38, // 38: pollard.v1.LedgerService.CheckReferences:output_type -> pollard.v1.CheckReferencesResponse
-	39, // 39: pollard.v1.LedgerService.UpgradeReferences:output_type -> pollard.v1.UpgradeReferencesResponse
-	40, // 40: pollard.v1.LedgerService.GetAccounts:output_type -> pollard.v1.GetAccountsResponse
-	41, // 41: pollard.v1.LedgerService.ListAssets:output_type -> pollard.v1.ListAssetsResponse
-	42, // 42: pollard.v1.LedgerService.GetTotals:output_type -> pollard.v1.GetTotalsResponse
-	43, // 43: pollard.v1.LedgerService.ListHolds:output_type -> pollard.v1.ListHoldsResponse
-	44, // 44: pollard.v1.LedgerService.FreezeAccounts:output_type -> pollard.v1.FreezeAccountsResponse
-	45, // 45: pollard.v1.LedgerService.UnfreezeAccounts:output_type -> pollard.v1.UnfreezeAccountsResponse
-	46, // 46: pollard.v1.LedgerService.SetAccountLimits:output_type -> pollard.v1.SetAccountLimitsResponse
-	47, // 47: pollard.v1.LedgerService.SetAccountCodes:output_type -> pollard.v1.SetAccountCodesResponse
-	48, // 48: pollard.v1.LedgerService.CloseAccounts:output_type -> pollard.v1.CloseAccountsResponse
-	49, // 49: pollard.v1.LedgerService.GetRouting:output_type -> pollard.v1.GetRoutingResponse
-	50, // 50: pollard.v1.LedgerService.GetStatus:output_type -> pollard.v1.GetStatusResponse
-	51, // 51: pollard.v1.LedgerService.ListBlocks:output_type -> pollard.v1.ListBlocksResponse
-	52, // 52: pollard.v1.LedgerService.ListEntries:output_type -> pollard.v1.ListEntriesResponse
-	53, // 53: pollard.v1.LedgerService.WatchTransfers:output_type -> pollard.v1.WatchTransfersResponse
-	54, // 54: pollard.v1.LedgerService.FindHeight:output_type -> pollard.v1.FindHeightResponse
-	55, // 55: pollard.v1.LedgerService.ExportAccounts:output_type -> pollard.v1.ExportAccountsResponse
-	56, // 56: pollard.v1.LedgerService.GetChain:output_type -> pollard.v1.GetChainResponse
-	57, // 57: pollard.v1.LedgerService.ListRawBlocks:output_type -> pollard.v1.ListRawBlocksResponse
-	58, // 58: pollard.v1.LedgerService.GetTransferEvidence:output_type -> pollard.v1.GetTransferEvidenceResponse
-	59, // 59: pollard.v1.LedgerService.GetBalanceEvidence:output_type -> pollard.v1.GetBalanceEvidenceResponse
-	30, // [30:60] is the sub-list for method output_type
-	0,  // [0:30] is the sub-list for method input_type
+	17, // 17: pollard.v1.LedgerService.SetLimitProfile:input_type -> pollard.v1.SetLimitProfileRequest
+	18, // 18: pollard.v1.LedgerService.SetUtcOffset:input_type -> pollard.v1.SetUtcOffsetRequest
+	19, // 19: pollard.v1.LedgerService.GetLimitProfiles:input_type -> pollard.v1.GetLimitProfilesRequest
+	20, // 20: pollard.v1.LedgerService.SetAccountCodes:input_type -> pollard.v1.SetAccountCodesRequest
+	21, // 21: pollard.v1.LedgerService.CloseAccounts:input_type -> pollard.v1.CloseAccountsRequest
+	22, // 22: pollard.v1.LedgerService.GetRouting:input_type -> pollard.v1.GetRoutingRequest
+	23, // 23: pollard.v1.LedgerService.GetStatus:input_type -> pollard.v1.GetStatusRequest
+	24, // 24: pollard.v1.LedgerService.ListBlocks:input_type -> pollard.v1.ListBlocksRequest
+	25, // 25: pollard.v1.LedgerService.ListEntries:input_type -> pollard.v1.ListEntriesRequest
+	26, // 26: pollard.v1.LedgerService.WatchTransfers:input_type -> pollard.v1.WatchTransfersRequest
+	27, // 27: pollard.v1.LedgerService.FindHeight:input_type -> pollard.v1.FindHeightRequest
+	28, // 28: pollard.v1.LedgerService.ExportAccounts:input_type -> pollard.v1.ExportAccountsRequest
+	29, // 29: pollard.v1.LedgerService.GetChain:input_type -> pollard.v1.GetChainRequest
+	30, // 30: pollard.v1.LedgerService.ListRawBlocks:input_type -> pollard.v1.ListRawBlocksRequest
+	31, // 31: pollard.v1.LedgerService.GetTransferEvidence:input_type -> pollard.v1.GetTransferEvidenceRequest
+	32, // 32: pollard.v1.LedgerService.GetBalanceEvidence:input_type -> pollard.v1.GetBalanceEvidenceRequest
+	33, // 33: pollard.v1.LedgerService.CreateTransfers:output_type -> pollard.v1.CreateTransfersResponse
+	34, // 34: pollard.v1.LedgerService.SubmitTransfers:output_type -> pollard.v1.SubmitTransfersResponse
+	35, // 35: pollard.v1.LedgerService.CancelTransfers:output_type -> pollard.v1.CancelTransfersResponse
+	36, // 36: pollard.v1.LedgerService.GetTransfers:output_type -> pollard.v1.GetTransfersResponse
+	37, // 37: pollard.v1.LedgerService.TraceTransfer:output_type -> pollard.v1.TraceTransferResponse
+	38, // 38: pollard.v1.LedgerService.CreateAccounts:output_type -> pollard.v1.CreateAccountsResponse
+	39, // 39: pollard.v1.LedgerService.FindAccounts:output_type -> pollard.v1.FindAccountsResponse
+	40, // 40: pollard.v1.LedgerService.LoadReferences:output_type -> pollard.v1.LoadReferencesResponse
+	41, // 41: pollard.v1.LedgerService.CheckReferences:output_type -> pollard.v1.CheckReferencesResponse
+	42, // 42: pollard.v1.LedgerService.UpgradeReferences:output_type -> pollard.v1.UpgradeReferencesResponse
+	43, // 43: pollard.v1.LedgerService.GetAccounts:output_type -> pollard.v1.GetAccountsResponse
+	44, // 44: pollard.v1.LedgerService.ListAssets:output_type -> pollard.v1.ListAssetsResponse
+	45, // 45: pollard.v1.LedgerService.GetTotals:output_type -> pollard.v1.GetTotalsResponse
+	46, // 46: pollard.v1.LedgerService.ListHolds:output_type -> pollard.v1.ListHoldsResponse
+	47, // 47: pollard.v1.LedgerService.FreezeAccounts:output_type -> pollard.v1.FreezeAccountsResponse
+	48, // 48: pollard.v1.LedgerService.UnfreezeAccounts:output_type -> pollard.v1.UnfreezeAccountsResponse
+	49, // 49: pollard.v1.LedgerService.SetAccountLimits:output_type -> pollard.v1.SetAccountLimitsResponse
+	50, // 50: pollard.v1.LedgerService.SetLimitProfile:output_type -> pollard.v1.SetLimitProfileResponse
+	51, // 51: pollard.v1.LedgerService.SetUtcOffset:output_type -> pollard.v1.SetUtcOffsetResponse
+	52, // 52: pollard.v1.LedgerService.GetLimitProfiles:output_type -> pollard.v1.GetLimitProfilesResponse
+	53, // 53: pollard.v1.LedgerService.SetAccountCodes:output_type -> pollard.v1.SetAccountCodesResponse
+	54, // 54: pollard.v1.LedgerService.CloseAccounts:output_type -> pollard.v1.CloseAccountsResponse
+	55, // 55: pollard.v1.LedgerService.GetRouting:output_type -> pollard.v1.GetRoutingResponse
+	56, // 56: pollard.v1.LedgerService.GetStatus:output_type -> pollard.v1.GetStatusResponse
+	57, // 57: pollard.v1.LedgerService.ListBlocks:output_type -> pollard.v1.ListBlocksResponse
+	58, // 58: pollard.v1.LedgerService.ListEntries:output_type -> pollard.v1.ListEntriesResponse
+	59, // 59: pollard.v1.LedgerService.WatchTransfers:output_type -> pollard.v1.WatchTransfersResponse
+	60, // 60: pollard.v1.LedgerService.FindHeight:output_type -> pollard.v1.FindHeightResponse
+	61, // 61: pollard.v1.LedgerService.ExportAccounts:output_type -> pollard.v1.ExportAccountsResponse
+	62, // 62: pollard.v1.LedgerService.GetChain:output_type -> pollard.v1.GetChainResponse
+	63, // 63: pollard.v1.LedgerService.ListRawBlocks:output_type -> pollard.v1.ListRawBlocksResponse
+	64, // 64: pollard.v1.LedgerService.GetTransferEvidence:output_type -> pollard.v1.GetTransferEvidenceResponse
+	65, // 65: pollard.v1.LedgerService.GetBalanceEvidence:output_type -> pollard.v1.GetBalanceEvidenceResponse
+	33, // [33:66] is the sub-list for method output_type
+	0,  // [0:33] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -201,6 +216,7 @@ func file_pollard_v1_service_proto_init() {
 	file_pollard_v1_asset_proto_init()
 	file_pollard_v1_cluster_proto_init()
 	file_pollard_v1_history_proto_init()
+	file_pollard_v1_limits_proto_init()
 	file_pollard_v1_trace_proto_init()
 	file_pollard_v1_transfer_proto_init()
 	type x struct{}

@@ -56,6 +56,13 @@ const (
 	Kind_KIND_RESERVE_REFERENCE Kind = 13
 	// Submitted through SetAccountCodes.
 	Kind_KIND_SET_CODE Kind = 14
+	// The ledger's own move of the part of the payment payment_id that exceeds an incoming limit, from its payee to that one's
+	// overflow account. It cannot be submitted.
+	Kind_KIND_OVERFLOW Kind = 15
+	// Pays amount of what remains diverted of the payment payment_id. from is the overflow account, and to the payment's payee.
+	Kind_KIND_RELEASE_OVERFLOW Kind = 16
+	// The same, where to is the payment's payer.
+	Kind_KIND_RETURN_OVERFLOW Kind = 17
 )
 
 // Enum value maps for Kind.
@@ -76,6 +83,9 @@ var (
 		12: "KIND_CLOSE_ACCOUNT",
 		13: "KIND_RESERVE_REFERENCE",
 		14: "KIND_SET_CODE",
+		15: "KIND_OVERFLOW",
+		16: "KIND_RELEASE_OVERFLOW",
+		17: "KIND_RETURN_OVERFLOW",
 	}
 	Kind_value = map[string]int32{
 		"KIND_TRANSFER":          0,
@@ -93,6 +103,9 @@ var (
 		"KIND_CLOSE_ACCOUNT":     12,
 		"KIND_RESERVE_REFERENCE": 13,
 		"KIND_SET_CODE":          14,
+		"KIND_OVERFLOW":          15,
+		"KIND_RELEASE_OVERFLOW":  16,
+		"KIND_RETURN_OVERFLOW":   17,
 	}
 )
 
@@ -270,7 +283,7 @@ type Transfer struct {
 	Credits []*Credit `protobuf:"bytes,8,rep,name=credits,proto3" json:"credits,omitempty"`
 	// The id of the hold that a capture or void ends.
 	HoldId string `protobuf:"bytes,9,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
-	// The id of the payment that a refund returns.
+	// The id of the payment that a refund returns, or that was diverted.
 	PaymentId string `protobuf:"bytes,10,opt,name=payment_id,json=paymentId,proto3" json:"payment_id,omitempty"`
 	// This transfer and the next one of the request succeed together or are both rejected. A group has up to 64
 	// transfers, whose payers share a shard. Always resend a group whole.
@@ -286,7 +299,10 @@ type Transfer struct {
 	Code uint32 `protobuf:"varint,41,opt,name=code,proto3" json:"code,omitempty"`
 	// The caller's key, such as an order's, of at most 128 bytes without NUL. It need not be unique. A capture or a refund without one has
 	// that of its hold or payment, so ListEntries finds them all. The payees see it.
-	ExternalId    string `protobuf:"bytes,42,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
+	ExternalId string `protobuf:"bytes,42,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
+	// For a diverted payment: the one of its payer and payee that is neither from nor to. A release or a return needs it only if
+	// several diversions have payment_id and to.
+	Counterparty  *uint64 `protobuf:"varint,15,opt,name=counterparty,proto3,oneof" json:"counterparty,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -433,6 +449,13 @@ func (x *Transfer) GetExternalId() string {
 	return ""
 }
 
+func (x *Transfer) GetCounterparty() uint64 {
+	if x != nil && x.Counterparty != nil {
+		return *x.Counterparty
+	}
+	return 0
+}
+
 // Credit is one payee's part of a split.
 type Credit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -559,7 +582,7 @@ type Receipt struct {
 	// The machine-readable cause of a rejection or refusal, or of STATUS_UNKNOWN if it is known. Otherwise it is empty.
 	// Rejections: insufficient_funds, account_frozen, expired, cancelled, hold_not_open, exceeds_hold,
 	// payment_not_found, exceeds_payment, exceeds_debit_limit, exceeds_debt_limit, linked_operation_failed,
-	// account_closed, account_not_empty, unknown_account, asset_mismatch, account_range_full.
+	// account_closed, account_not_empty, unknown_account, asset_mismatch, account_range_full, exceeds_credit_limit.
 	// Permanent refusals: invalid, conflict, unknown_account, treasury_requires_admin, permission_denied,
 	// account_closed, linked_operation_failed, amount_missing.
 	// Temporary refusals, which have retry_after_ms: overloaded, inbox_full, disk_full, unavailable,
@@ -770,12 +793,20 @@ func (x *Receipt) GetCause() uint32 {
 
 // ChangedLimits has the fields of a LimitChange that Transfer lacks.
 type ChangedLimits struct {
-	state                 protoimpl.MessageState `protogen:"open.v1"`
-	OverdraftLimit        *uint64                `protobuf:"varint,1,opt,name=overdraft_limit,json=overdraftLimit,proto3,oneof" json:"overdraft_limit,omitempty"`
-	DailyDebitLimit       *uint64                `protobuf:"varint,2,opt,name=daily_debit_limit,json=dailyDebitLimit,proto3,oneof" json:"daily_debit_limit,omitempty"`
-	RemoveDailyDebitLimit bool                   `protobuf:"varint,3,opt,name=remove_daily_debit_limit,json=removeDailyDebitLimit,proto3" json:"remove_daily_debit_limit,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	state                    protoimpl.MessageState `protogen:"open.v1"`
+	OverdraftLimit           *uint64                `protobuf:"varint,1,opt,name=overdraft_limit,json=overdraftLimit,proto3,oneof" json:"overdraft_limit,omitempty"`
+	DailyDebitLimit          *uint64                `protobuf:"varint,2,opt,name=daily_debit_limit,json=dailyDebitLimit,proto3,oneof" json:"daily_debit_limit,omitempty"`
+	RemoveDailyDebitLimit    bool                   `protobuf:"varint,3,opt,name=remove_daily_debit_limit,json=removeDailyDebitLimit,proto3" json:"remove_daily_debit_limit,omitempty"`
+	MonthlyDebitLimit        *uint64                `protobuf:"varint,4,opt,name=monthly_debit_limit,json=monthlyDebitLimit,proto3,oneof" json:"monthly_debit_limit,omitempty"`
+	DailyCreditLimit         *uint64                `protobuf:"varint,5,opt,name=daily_credit_limit,json=dailyCreditLimit,proto3,oneof" json:"daily_credit_limit,omitempty"`
+	MonthlyCreditLimit       *uint64                `protobuf:"varint,6,opt,name=monthly_credit_limit,json=monthlyCreditLimit,proto3,oneof" json:"monthly_credit_limit,omitempty"`
+	MaxBalance               *uint64                `protobuf:"varint,7,opt,name=max_balance,json=maxBalance,proto3,oneof" json:"max_balance,omitempty"`
+	RemoveMonthlyDebitLimit  bool                   `protobuf:"varint,8,opt,name=remove_monthly_debit_limit,json=removeMonthlyDebitLimit,proto3" json:"remove_monthly_debit_limit,omitempty"`
+	RemoveDailyCreditLimit   bool                   `protobuf:"varint,9,opt,name=remove_daily_credit_limit,json=removeDailyCreditLimit,proto3" json:"remove_daily_credit_limit,omitempty"`
+	RemoveMonthlyCreditLimit bool                   `protobuf:"varint,10,opt,name=remove_monthly_credit_limit,json=removeMonthlyCreditLimit,proto3" json:"remove_monthly_credit_limit,omitempty"`
+	RemoveMaxBalance         bool                   `protobuf:"varint,11,opt,name=remove_max_balance,json=removeMaxBalance,proto3" json:"remove_max_balance,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *ChangedLimits) Reset() {
@@ -825,6 +856,62 @@ func (x *ChangedLimits) GetDailyDebitLimit() uint64 {
 func (x *ChangedLimits) GetRemoveDailyDebitLimit() bool {
 	if x != nil {
 		return x.RemoveDailyDebitLimit
+	}
+	return false
+}
+
+func (x *ChangedLimits) GetMonthlyDebitLimit() uint64 {
+	if x != nil && x.MonthlyDebitLimit != nil {
+		return *x.MonthlyDebitLimit
+	}
+	return 0
+}
+
+func (x *ChangedLimits) GetDailyCreditLimit() uint64 {
+	if x != nil && x.DailyCreditLimit != nil {
+		return *x.DailyCreditLimit
+	}
+	return 0
+}
+
+func (x *ChangedLimits) GetMonthlyCreditLimit() uint64 {
+	if x != nil && x.MonthlyCreditLimit != nil {
+		return *x.MonthlyCreditLimit
+	}
+	return 0
+}
+
+func (x *ChangedLimits) GetMaxBalance() uint64 {
+	if x != nil && x.MaxBalance != nil {
+		return *x.MaxBalance
+	}
+	return 0
+}
+
+func (x *ChangedLimits) GetRemoveMonthlyDebitLimit() bool {
+	if x != nil {
+		return x.RemoveMonthlyDebitLimit
+	}
+	return false
+}
+
+func (x *ChangedLimits) GetRemoveDailyCreditLimit() bool {
+	if x != nil {
+		return x.RemoveDailyCreditLimit
+	}
+	return false
+}
+
+func (x *ChangedLimits) GetRemoveMonthlyCreditLimit() bool {
+	if x != nil {
+		return x.RemoveMonthlyCreditLimit
+	}
+	return false
+}
+
+func (x *ChangedLimits) GetRemoveMaxBalance() bool {
+	if x != nil {
+		return x.RemoveMaxBalance
 	}
 	return false
 }
@@ -1339,7 +1426,7 @@ var File_pollard_v1_transfer_proto protoreflect.FileDescriptor
 const file_pollard_v1_transfer_proto_rawDesc = "" +
 	"\n" +
 	"\x19pollard/v1/transfer.proto\x12\n" +
-	"pollard.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xed\x03\n" +
+	"pollard.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa7\x04\n" +
 	"\bTransfer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1361,8 +1448,10 @@ const file_pollard_v1_transfer_proto_rawDesc = "" +
 	"whole_hold\x18\x0e \x01(\bH\x00R\twholeHold\x88\x01\x01\x12\x12\n" +
 	"\x04code\x18) \x01(\rR\x04code\x12\x1f\n" +
 	"\vexternal_id\x18* \x01(\tR\n" +
-	"externalIdB\r\n" +
-	"\v_whole_hold\"0\n" +
+	"externalId\x12'\n" +
+	"\fcounterparty\x18\x0f \x01(\x04H\x01R\fcounterparty\x88\x01\x01B\r\n" +
+	"\v_whole_holdB\x0f\n" +
+	"\r_counterparty\"0\n" +
 	"\x06Credit\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x04R\x02to\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x04R\x06amount\"G\n" +
@@ -1400,13 +1489,27 @@ const file_pollard_v1_transfer_proto_rawDesc = "" +
 	"\x10_refunded_amountB\t\n" +
 	"\a_callerB\x0f\n" +
 	"\r_account_codeB\b\n" +
-	"\x06_cause\"\xd1\x01\n" +
+	"\x06_cause\"\xd3\x05\n" +
 	"\rChangedLimits\x12,\n" +
 	"\x0foverdraft_limit\x18\x01 \x01(\x04H\x00R\x0eoverdraftLimit\x88\x01\x01\x12/\n" +
 	"\x11daily_debit_limit\x18\x02 \x01(\x04H\x01R\x0fdailyDebitLimit\x88\x01\x01\x127\n" +
-	"\x18remove_daily_debit_limit\x18\x03 \x01(\bR\x15removeDailyDebitLimitB\x12\n" +
+	"\x18remove_daily_debit_limit\x18\x03 \x01(\bR\x15removeDailyDebitLimit\x123\n" +
+	"\x13monthly_debit_limit\x18\x04 \x01(\x04H\x02R\x11monthlyDebitLimit\x88\x01\x01\x121\n" +
+	"\x12daily_credit_limit\x18\x05 \x01(\x04H\x03R\x10dailyCreditLimit\x88\x01\x01\x125\n" +
+	"\x14monthly_credit_limit\x18\x06 \x01(\x04H\x04R\x12monthlyCreditLimit\x88\x01\x01\x12$\n" +
+	"\vmax_balance\x18\a \x01(\x04H\x05R\n" +
+	"maxBalance\x88\x01\x01\x12;\n" +
+	"\x1aremove_monthly_debit_limit\x18\b \x01(\bR\x17removeMonthlyDebitLimit\x129\n" +
+	"\x19remove_daily_credit_limit\x18\t \x01(\bR\x16removeDailyCreditLimit\x12=\n" +
+	"\x1bremove_monthly_credit_limit\x18\n" +
+	" \x01(\bR\x18removeMonthlyCreditLimit\x12,\n" +
+	"\x12remove_max_balance\x18\v \x01(\bR\x10removeMaxBalanceB\x12\n" +
 	"\x10_overdraft_limitB\x14\n" +
-	"\x12_daily_debit_limit\"r\n" +
+	"\x12_daily_debit_limitB\x16\n" +
+	"\x14_monthly_debit_limitB\x15\n" +
+	"\x13_daily_credit_limitB\x17\n" +
+	"\x15_monthly_credit_limitB\x0e\n" +
+	"\f_max_balance\"r\n" +
 	"\x16CreateTransfersRequest\x122\n" +
 	"\ttransfers\x18\x01 \x03(\v2\x14.pollard.v1.TransferR\ttransfers\x12$\n" +
 	"\x04wait\x18\x02 \x01(\x0e2\x10.pollard.v1.WaitR\x04wait\"J\n" +
@@ -1439,7 +1542,7 @@ const file_pollard_v1_transfer_proto_rawDesc = "" +
 	"\x14GetTransfersResponse\x12/\n" +
 	"\breceipts\x18\x01 \x03(\v2\x13.pollard.v1.ReceiptR\breceipts\x12\x1b\n" +
 	"\x06height\x18\x02 \x01(\x04H\x00R\x06height\x88\x01\x01B\t\n" +
-	"\a_height*\xaa\x02\n" +
+	"\a_height*\xf2\x02\n" +
 	"\x04Kind\x12\x11\n" +
 	"\rKIND_TRANSFER\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1457,7 +1560,10 @@ const file_pollard_v1_transfer_proto_rawDesc = "" +
 	"\x0fKIND_SET_LIMITS\x10\v\x12\x16\n" +
 	"\x12KIND_CLOSE_ACCOUNT\x10\f\x12\x1a\n" +
 	"\x16KIND_RESERVE_REFERENCE\x10\r\x12\x11\n" +
-	"\rKIND_SET_CODE\x10\x0e*\xb4\x01\n" +
+	"\rKIND_SET_CODE\x10\x0e\x12\x11\n" +
+	"\rKIND_OVERFLOW\x10\x0f\x12\x19\n" +
+	"\x15KIND_RELEASE_OVERFLOW\x10\x10\x12\x18\n" +
+	"\x14KIND_RETURN_OVERFLOW\x10\x11*\xb4\x01\n" +
 	"\x06Status\x12\x12\n" +
 	"\x0eSTATUS_UNKNOWN\x10\x00\x12\x13\n" +
 	"\x0fSTATUS_ACCEPTED\x10\x01\x12\x1c\n" +

@@ -66,6 +66,11 @@ func (m *Transfer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc8
 	}
+	if m.Counterparty != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Counterparty))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.WholeHold != nil {
 		i--
 		if *m.WholeHold {
@@ -454,6 +459,66 @@ func (m *ChangedLimits) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RemoveMaxBalance {
+		i--
+		if m.RemoveMaxBalance {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.RemoveMonthlyCreditLimit {
+		i--
+		if m.RemoveMonthlyCreditLimit {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.RemoveDailyCreditLimit {
+		i--
+		if m.RemoveDailyCreditLimit {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.RemoveMonthlyDebitLimit {
+		i--
+		if m.RemoveMonthlyDebitLimit {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.MaxBalance != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MaxBalance))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.MonthlyCreditLimit != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MonthlyCreditLimit))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.DailyCreditLimit != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.DailyCreditLimit))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.MonthlyDebitLimit != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MonthlyDebitLimit))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.RemoveDailyDebitLimit {
 		i--
@@ -932,6 +997,9 @@ func (m *Transfer) SizeVT() (n int) {
 	if m.WholeHold != nil {
 		n += 2
 	}
+	if m.Counterparty != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Counterparty))
+	}
 	if m.Code != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Code))
 	}
@@ -1065,6 +1133,30 @@ func (m *ChangedLimits) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.DailyDebitLimit))
 	}
 	if m.RemoveDailyDebitLimit {
+		n += 2
+	}
+	if m.MonthlyDebitLimit != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.MonthlyDebitLimit))
+	}
+	if m.DailyCreditLimit != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.DailyCreditLimit))
+	}
+	if m.MonthlyCreditLimit != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.MonthlyCreditLimit))
+	}
+	if m.MaxBalance != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.MaxBalance))
+	}
+	if m.RemoveMonthlyDebitLimit {
+		n += 2
+	}
+	if m.RemoveDailyCreditLimit {
+		n += 2
+	}
+	if m.RemoveMonthlyCreditLimit {
+		n += 2
+	}
+	if m.RemoveMaxBalance {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1600,6 +1692,26 @@ func (m *Transfer) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.WholeHold = &b
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Counterparty", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Counterparty = &v
 		case 41:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Code", wireType)
@@ -2477,6 +2589,166 @@ func (m *ChangedLimits) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RemoveDailyDebitLimit = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MonthlyDebitLimit", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MonthlyDebitLimit = &v
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DailyCreditLimit", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DailyCreditLimit = &v
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MonthlyCreditLimit", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MonthlyCreditLimit = &v
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxBalance", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MaxBalance = &v
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemoveMonthlyDebitLimit", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RemoveMonthlyDebitLimit = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemoveDailyCreditLimit", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RemoveDailyCreditLimit = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemoveMonthlyCreditLimit", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RemoveMonthlyCreditLimit = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemoveMaxBalance", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RemoveMaxBalance = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

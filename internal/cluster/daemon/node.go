@@ -77,6 +77,7 @@ func (d *daemon) startNode() (*service, error) {
 		Node: ledgerNode, Chain: ledgerNode.Ordering(), Peers: d, Imported: imported, Logger: d.Logger, Metrics: d.metrics,
 		Services:           []func(*connect.Server){adminService.Register, backupService.Register},
 		GetProverWorkers:   func() map[string]int { return mapProverWorkers(ledgerNode) },
+		ChangeLimitRules:   adminService.ChangeLimitRules,
 		GetCondition:       ledgerNode.GetCondition,
 		GetFenceState:      ledgerNode.GetFenceState,
 		GetSuspensionCause: ledgerNode.GetSuspensionCause,

@@ -39,21 +39,30 @@ const (
 	currencyColumn
 	overdraftLimitColumn
 	codeColumn
+	// The limits have the order of block.LimitKind.
 	dailyDebitLimitColumn
+	monthlyDebitLimitColumn
+	dailyCreditLimitColumn
+	monthlyCreditLimitColumn
+	maxBalanceColumn
 )
 
 // importColumns continues with unsupportedColumns.
 var importColumns = []csvinput.Column{
-	referenceColumn:       {Name: "reference", Aliases: []string{"ref"}},
-	balanceColumn:         {Name: "balance", Aliases: []string{"opening_balance"}, IsNumeric: true},
-	shardColumn:           {Name: "shard", Optional: true},
-	regionColumn:          {Name: "region", Optional: true},
-	treasuryColumn:        {Name: "treasury", Aliases: []string{"is_treasury"}, Optional: true},
-	frozenColumn:          {Name: "frozen", Aliases: []string{"is_frozen"}, Optional: true},
-	currencyColumn:        {Name: "currency", Aliases: []string{"currency_code", "ccy", "asset"}, Optional: true},
-	overdraftLimitColumn:  {Name: "overdraft_limit", Optional: true, IsNumeric: true},
-	codeColumn:            {Name: "code", Aliases: []string{"account_code"}, Optional: true},
-	dailyDebitLimitColumn: {Name: "daily_debit_limit", Optional: true, IsNumeric: true},
+	referenceColumn:          {Name: "reference", Aliases: []string{"ref"}},
+	balanceColumn:            {Name: "balance", Aliases: []string{"opening_balance"}, IsNumeric: true},
+	shardColumn:              {Name: "shard", Optional: true},
+	regionColumn:             {Name: "region", Optional: true},
+	treasuryColumn:           {Name: "treasury", Aliases: []string{"is_treasury"}, Optional: true},
+	frozenColumn:             {Name: "frozen", Aliases: []string{"is_frozen"}, Optional: true},
+	currencyColumn:           {Name: "currency", Aliases: []string{"currency_code", "ccy", "asset"}, Optional: true},
+	overdraftLimitColumn:     {Name: "overdraft_limit", Optional: true, IsNumeric: true},
+	codeColumn:               {Name: "code", Aliases: []string{"account_code"}, Optional: true},
+	dailyDebitLimitColumn:    {Name: "daily_debit_limit", Optional: true, IsNumeric: true},
+	monthlyDebitLimitColumn:  {Name: "monthly_debit_limit", Optional: true, IsNumeric: true},
+	dailyCreditLimitColumn:   {Name: "daily_credit_limit", Optional: true, IsNumeric: true},
+	monthlyCreditLimitColumn: {Name: "monthly_credit_limit", Optional: true, IsNumeric: true},
+	maxBalanceColumn:         {Name: "max_balance", Optional: true, IsNumeric: true},
 }
 
 // totalPattern matches the label of a spreadsheet's total row, which would double the supply.

@@ -132,7 +132,7 @@ func (p *partParser) parseLimits() error {
 	if overdraft != nil {
 		limits.overdraft = *overdraft
 	}
-	for kind := block.DailyDebitLimit; kind <= block.DailyDebitLimit && err == nil; kind++ {
+	for kind := block.DailyDebitLimit; kind < block.LimitKindCount && err == nil; kind++ {
 		var amount *uint64
 		amount, err = p.parseOptionalUint(dailyDebitLimitColumn+int(kind), block.MaxAmount)
 		if amount != nil {

@@ -37,7 +37,7 @@ func init() {
 		"available", "available_balance")
 	addUnsupportedColumns(isZeroOrFalse, "cannot be imported: an account opens without debt, so delete the column and submit forced transfers",
 		"overdrawn", "debt")
-	addUnsupportedColumns(isZeroOrFalse, "cannot be imported: name the column overdraft_limit or daily_debit_limit, or delete it",
+	addUnsupportedColumns(isZeroOrFalse, "cannot be imported: name the column overdraft_limit or daily_debit_limit, or after another limit, or delete it",
 		"overdraft", "credit_limit", "debit_limit", "daily_limit", "limit")
 	const useFrozen = "cannot be imported: replace the column with a column frozen of true and false"
 	addUnsupportedColumns(isZeroOrFalse, useFrozen, "blocked", "locked", "suspended", "disabled", "inactive", "closed", "deleted", "freeze")

@@ -20,6 +20,7 @@ var (
 	proofTimeTarget  = configTarget{kind: "proof time"}
 	leaderZoneTarget = configTarget{kind: "leader zone"}
 	historyTarget    = configTarget{kind: "history"}
+	limitRulesTarget = configTarget{kind: "limit rules"}
 	placementsTarget = configTarget{kind: "placements"}
 
 	deadNodeTimeoutTarget = configTarget{kind: "dead node timeout"}
@@ -34,6 +35,7 @@ func encodeTargets(config *wire.Config) map[configTarget]string {
 	history := config.GetHistory()
 	states := map[configTarget]string{
 		nodesTarget:      fmt.Sprintln(config.GetNodes(), config.GetShardLeaderZones()),
+		limitRulesTarget: string(config.GetLimitRules()),
 		proofTimeTarget:  fmt.Sprint(config.GetProofTimeMicros()),
 		leaderZoneTarget: fmt.Sprintln(config.GetOrderingLeaderZone(), config.GetShardLeaderZones()),
 		historyTarget:    fmt.Sprintln(history.GetLocation(), history.GetRetentionMicros(), history.GetIsFenced(), history.GetFirstOwnedManifest(), chain.IsSealed(config)),

@@ -51,9 +51,12 @@ func (g *Grant) IsUnrestricted() bool {
 	return g.Scopes == AllScopes && len(g.payers) == 0 && g.expiresAt.IsZero()
 }
 
+// HasEveryPayer reports whether the token has no list of payers.
+func (g *Grant) HasEveryPayer() bool { return len(g.payers) == 0 }
+
 // HasPayer reports whether the token may debit or control the account.
 func (g *Grant) HasPayer(account block.AccountID) bool {
-	return len(g.payers) == 0 || g.hasRange(uint64(account), uint64(account))
+	return g.HasEveryPayer() || g.hasRange(uint64(account), uint64(account))
 }
 
 func (g *Grant) hasRange(first, last uint64) bool {

@@ -13,7 +13,7 @@ func BuildAccount(result query.AccountResult, assets chain.Assets, shardCount in
 	account := &pollardv1.Account{
 		Asset: assets.Get(result.ID.Asset(shardCount)).GetCode(),
 		Id:    uint64(result.ID), Balance: result.Balance, Incoming: result.Incoming, Held: result.Held,
-		Available: result.GetAvailable(), Frozen: result.IsFrozen(), Treasury: result.Treasury, Closed: result.Closed,
+		Available: result.GetAvailableWithout(result.Excess), Frozen: result.IsFrozen(), Treasury: result.Treasury, Closed: result.Closed,
 		Overdrawn: result.Overdrawn, OverdraftLimit: result.OverdraftLimit, Code: uint32(result.Code), FreezeCauses: result.FreezeCauses.ListCauses(),
 	}
 	if !result.IsShort() {

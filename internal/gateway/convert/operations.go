@@ -47,15 +47,17 @@ func ParseTransfer(transfer *pollardv1.Transfer, operation *block.Operation) err
 		if len(transfer.GetCredits()) > 0 {
 			operation.Kind = block.KindSplit
 		} else if transfer.GetExpiresAt() == nil && transfer.GetHoldId() == "" && transfer.GetPaymentId() == "" &&
-			!transfer.GetForce() && transfer.GetRefunder() == 0 && transfer.GetCode() == 0 && transfer.GetExternalId() == "" {
+			!transfer.GetForce() && transfer.GetRefunder() == 0 && transfer.GetCode() == 0 && transfer.GetExternalId() == "" && transfer.Counterparty == nil {
 			return nil
 		}
-	case pollardv1.Kind_KIND_SPLIT, pollardv1.Kind_KIND_HOLD, pollardv1.Kind_KIND_CAPTURE, pollardv1.Kind_KIND_VOID, pollardv1.Kind_KIND_REFUND:
+	case pollardv1.Kind_KIND_SPLIT, pollardv1.Kind_KIND_HOLD, pollardv1.Kind_KIND_CAPTURE, pollardv1.Kind_KIND_VOID, pollardv1.Kind_KIND_REFUND,
+		pollardv1.Kind_KIND_RELEASE_OVERFLOW, pollardv1.Kind_KIND_RETURN_OVERFLOW:
 		operation.Kind = block.Kind(kind)
 	default:
 		return fmt.Errorf("kind %s cannot be submitted as a transfer", kind)
 	}
 	operation.Details = &block.Details{Extension: block.Extension{Force: transfer.GetForce(), Refunder: block.AccountID(transfer.GetRefunder())}}
+	operation.Details.Counterparty = block.AccountID(transfer.GetCounterparty())
 	if expiry := transfer.GetExpiresAt(); expiry != nil {
 		if !expiry.IsValid() {
 			return fmt.Errorf("expiresAt of %d s and %d ns is not a time in the years 1 to 9999", expiry.GetSeconds(), expiry.GetNanos())
@@ -115,13 +117,16 @@ func parseTarget(transfer *pollardv1.Transfer, operation *block.Operation) (err 
 	switch {
 	case transfer.GetHoldId() != "" && !endsHold:
 		err = fmt.Errorf("holdId %.*q needs kind KIND_CAPTURE or KIND_VOID, not %s", MaxQuotedBytes, transfer.GetHoldId(), transfer.GetKind())
-	case transfer.GetPaymentId() != "" && operation.Kind != block.KindRefund:
-		err = fmt.Errorf("paymentId %.*q needs kind KIND_REFUND, not %s", MaxQuotedBytes, transfer.GetPaymentId(), transfer.GetKind())
+	case transfer.GetPaymentId() != "" && operation.Kind != block.KindRefund && !operation.Kind.ResolvesDiversion():
+		err = fmt.Errorf("paymentId %.*q needs kind KIND_REFUND, KIND_RELEASE_OVERFLOW or KIND_RETURN_OVERFLOW, not %s", MaxQuotedBytes, transfer.GetPaymentId(), transfer.GetKind())
 	case endsHold:
 		target.From = operation.From
 		target.ID, err = ParseID("holdId", transfer.GetHoldId())
 	case operation.Kind == block.KindRefund:
 		target.From = operation.To
+		target.ID, err = ParseID("paymentId", transfer.GetPaymentId())
+	case operation.Kind.ResolvesDiversion():
+		target.From = operation.From
 		target.ID, err = ParseID("paymentId", transfer.GetPaymentId())
 	}
 	return err
@@ -191,39 +196,6 @@ func BuildControlFields(operation *block.Operation) (accountCode, cause *uint32)
 		cause = new(uint32(details.FreezeCause))
 	}
 	return accountCode, cause
-}
-
-// ParseLimitChange sets operation to the change.
-func ParseLimitChange(change *pollardv1.LimitChange, operation *block.Operation) error {
-	if err := parseAccountChange(block.KindSetLimits, change, operation); err != nil {
-		return err
-	}
-	limits := block.LimitChange{
-		Overdraft: change.GetOverdraftLimit(), SetsOverdraft: change.OverdraftLimit != nil,
-		DailyDebit: change.GetDailyDebitLimit(), SetsDailyDebit: change.DailyDebitLimit != nil,
-	}
-	switch {
-	case limits.DailyDebit > block.MaxAmount:
-		return fmt.Errorf("dailyDebitLimit %d is above the limit of %d", limits.DailyDebit, uint64(block.MaxAmount))
-	case change.GetRemoveDailyDebitLimit() && limits.SetsDailyDebit:
-		return fmt.Errorf("dailyDebitLimit %d and removeDailyDebitLimit are both set, expected at most one", limits.DailyDebit)
-	case change.GetRemoveDailyDebitLimit():
-		limits.DailyDebit, limits.SetsDailyDebit = block.NoLimit, true
-	}
-	operation.Details = &block.Details{Extension: block.Extension{Limits: limits}}
-	return nil
-}
-
-// BuildLimitChange is the inverse of ParseLimitChange.
-func BuildLimitChange(operation *block.Operation) *pollardv1.LimitChange {
-	change, limits := &pollardv1.LimitChange{Id: operation.ID.String(), Account: uint64(operation.From), Reference: operation.Reference}, operation.Details.Limits
-	if limits.SetsOverdraft {
-		change.OverdraftLimit = &limits.Overdraft
-	}
-	if change.RemoveDailyDebitLimit = limits.SetsDailyDebit && limits.DailyDebit == block.NoLimit; limits.SetsDailyDebit && !change.RemoveDailyDebitLimit {
-		change.DailyDebitLimit = &limits.DailyDebit
-	}
-	return change
 }
 
 // ParseNewAccount sets operation to the creation of account.

@@ -18,7 +18,7 @@ func (b *ReceiptBuilder) BuildRequest(operation *block.Operation) *pollardv1.Tra
 
 // FillTransfer sets the fields that the operation's request and its event in the feed share. transfer must be empty.
 func (b *ReceiptBuilder) FillTransfer(transfer *pollardv1.Transfer, operation *block.Operation) {
-	if operation.Kind != block.KindExpireHold {
+	if operation.Kind.HasID() {
 		transfer.Id = b.FormatID(&operation.ID)
 	}
 	transfer.From, transfer.To, transfer.Amount = uint64(operation.From), uint64(operation.To), operation.Amount
@@ -33,7 +33,10 @@ func (b *ReceiptBuilder) FillTransfer(transfer *pollardv1.Transfer, operation *b
 	for _, leg := range details.Legs {
 		transfer.Credits = append(transfer.Credits, &pollardv1.Credit{To: uint64(leg.To), Amount: leg.Amount})
 	}
-	if operation.Kind == block.KindRefund {
+	if details.Counterparty != 0 {
+		transfer.Counterparty = new(uint64(details.Counterparty))
+	}
+	if operation.Kind.NamesPayment() {
 		transfer.PaymentId = details.Target.ID.String()
 	} else if details.Target.From != 0 {
 		transfer.HoldId = details.Target.ID.String()

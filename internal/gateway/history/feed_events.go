@@ -110,6 +110,10 @@ func addEventDetails(event *pollardv1.TransferEvent, operation *block.Operation)
 		transfer.Reference, transfer.To, transfer.Amount = operation.GetReference(), uint64(to), amount
 	case block.KindSetLimits:
 		event.Limits = convert.BuildLimitChange(operation)
+	case block.KindOverflow, block.KindReleaseOverflow, block.KindReturnOverflow:
+		if operation.Result == block.ResultOK {
+			transfer.Counterparty = new(uint64(details.Resolved.Account))
+		}
 	case block.KindCreateAccount:
 		event.Account = uint64(details.Resolved.Account)
 	default:

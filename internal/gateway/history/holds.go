@@ -38,7 +38,7 @@ func (s *Service) ListHolds(ctx context.Context, request *pollardv1.ListHoldsReq
 	if err != nil {
 		return nil, err
 	}
-	if !s.ledger.Chain.View().HasAccount(account) {
+	if !s.ledger.Chain.View().HasAccount(account) && !account.IsSystem(s.ledger.ShardCount) {
 		return nil, connect.Errorf(connect.CodeNotFound, "account %d does not exist at height %d", account, height)
 	}
 	answer, err := s.ledger.QueryShard(ctx, account.Shard(s.ledger.ShardCount), height, &wire.ShardQuery{Query: &wire.ShardQuery_Holds{Holds: holds}})
@@ -54,7 +54,7 @@ func (s *Service) ListHolds(ctx context.Context, request *pollardv1.ListHoldsReq
 		response.Holds = append(response.Holds, &pollardv1.Hold{
 			Id: block.OperationID(open.GetId()).String(), To: open.GetTo(), Amount: open.GetAmount(),
 			ExpiresAt: convert.BuildExpiry(block.Timestamp(open.GetExpiresAt())), Reference: open.GetReference(),
-			Code: open.GetCode(), ExternalId: open.GetExternalId(),
+			Code: open.GetCode(), ExternalId: open.GetExternalId(), Payer: open.Payer,
 		})
 	}
 	if slot := answer.GetHolds().GetNextSlot(); slot != 0 {

@@ -159,6 +159,9 @@ func (s *Service) buildEntries(ctx context.Context, entries []*wire.StatementEnt
 			Amount: entry.GetAmount(), Balance: entry.GetBalance(), Overdrawn: entry.GetOverdrawn(), Reference: entry.GetReference(),
 			Code: entry.GetCode(), ExternalId: entry.GetExternalId(),
 		}
+		if !block.Kind(entry.GetKind()).HasID() {
+			result[index].Id = ""
+		}
 		switch targetID := entry.GetTargetId(); {
 		case len(targetID) == 0:
 		case block.Kind(entry.GetKind()) == block.KindCapture:

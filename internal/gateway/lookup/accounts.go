@@ -11,7 +11,9 @@ import (
 	"github.com/pollard-pay/pollard/internal/gateway/backend"
 	"github.com/pollard-pay/pollard/internal/gateway/convert"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/rpc"
+	"github.com/pollard-pay/pollard/internal/platform/version"
 	"github.com/pollard-pay/pollard/internal/shard/query"
 	"github.com/pollard-pay/pollard/internal/shard/reads"
 )
@@ -74,12 +76,15 @@ func (s *Service) readAccounts(ctx context.Context, requestedIDs []uint64, selec
 
 func (s *Service) buildAccounts(results []query.AccountResult, height block.Height) (*pollardv1.GetAccountsResponse, error) {
 	response := &pollardv1.GetAccountsResponse{Height: uint64(height), Generation: s.ledger.GetGeneration(), Accounts: make([]*pollardv1.Account, len(results))}
-	assets := s.ledger.ListAssets()
+	assets, shardCount, hasOverflowAccounts := s.ledger.ListAssets(), s.ledger.ShardCount, chain.GetActiveVersion(s.ledger.GetConfig()) >= version.V5
 	for index, result := range results {
 		if !result.Exists {
 			return nil, connect.Errorf(connect.CodeNotFound, "ids[%d]: account %d does not exist at height %d", index, result.ID, height)
 		}
-		response.Accounts[index] = convert.BuildAccount(result, assets, s.ledger.ShardCount)
+		response.Accounts[index] = convert.BuildAccount(result, assets, shardCount)
+		if hasOverflowAccounts {
+			response.Accounts[index].OverflowAccount = uint64(block.NewOverflowAccountID(result.ID.Shard(shardCount), result.ID.Asset(shardCount), shardCount))
+		}
 	}
 	return response, nil
 }

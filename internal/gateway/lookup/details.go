@@ -72,10 +72,7 @@ func (d *detailsRead) handleOperations(operations []*block.Operation) {
 		ordered[index].Transfer = builder.BuildRequest(operation)
 		ordered[index].AccountCode, ordered[index].Cause = convert.BuildControlFields(operation)
 		if operation.Kind == block.KindSetLimits {
-			change := convert.BuildLimitChange(operation)
-			ordered[index].Limits = &pollardv1.ChangedLimits{
-				OverdraftLimit: change.OverdraftLimit, DailyDebitLimit: change.DailyDebitLimit, RemoveDailyDebitLimit: change.RemoveDailyDebitLimit,
-			}
+			ordered[index].Limits = convert.BuildChangedLimits(operation)
 		}
 		if int(operation.Caller) <= len(names) {
 			ordered[index].Caller = new(names.GetName(operation.Caller))

@@ -28,7 +28,11 @@ func authorizeParser[T any](ctx context.Context, s *Service, parse func(T, *bloc
 			return err
 		}
 		operation.Caller = caller.ID
-		if denial := findDenial(caller, operation); denial != "" {
+		isFromOverflow := operation.From.IsOverflow(s.ledger.ShardCount)
+		if operation.Kind.ResolvesDiversion() && !isFromOverflow {
+			return fmt.Errorf("from %d is not an overflow account: use the overflowAccount of the payment's payee", operation.From)
+		}
+		if denial := findDenial(caller, operation, isFromOverflow); denial != "" {
 			return convert.NewRefusalError(receipt.RefusalPermissionDenied, denial)
 		}
 		if err := checkSystemAccounts(operation, s.ledger.ShardCount); err != nil {
@@ -61,10 +65,12 @@ func (s *Service) requireVersion5(request string) error {
 
 // findDenial returns why caller may not submit operation, or "". Only the shard knows whether the payer is a
 // treasury account.
-func findDenial(caller *auth.Caller, operation *block.Operation) string {
+func findDenial(caller *auth.Caller, operation *block.Operation, isFromOverflow bool) string {
 	switch isForced := operation.Details != nil && operation.Details.Force; {
 	case operation.From != 0 && !caller.HasPayer(operation.From):
 		return fmt.Sprintf("account %d is not among the payers of token %q", operation.From, caller.Name)
+	case isFromOverflow && !caller.HasScope(auth.ScopeAccountControl|auth.ScopeTreasury):
+		return fmt.Sprintf("from %d is an overflow account, which needs the scope %s or %s", operation.From, auth.ScopeAccountControl, auth.ScopeTreasury)
 	case isForced && !caller.HasScope(auth.ScopeAccountControl):
 		return fmt.Sprintf("force needs the scope %s, which token %q does not have", auth.ScopeAccountControl, caller.Name)
 	case !isForced && operation.Kind <= block.KindRefund && !caller.HasScope(auth.ScopeTransfer|auth.ScopeTreasury):

@@ -94,9 +94,10 @@ func (o *Operation) HasOnlyGenesisAccounts(shardCount int) bool {
 }
 
 // FindSystemAccount returns the first system account that the request names but must not, with the API's name of its field, or 0.
+// Only a release, a return and their cancellation may be from an overflow account.
 func (o *Operation) FindSystemAccount(shardCount int) (field string, _ AccountID) {
 	switch {
-	case o.From.IsSystem(shardCount):
+	case o.From.IsSystem(shardCount) && !(o.From.IsOverflow(shardCount) && (o.Kind.ResolvesDiversion() || o.Kind == KindCancel)):
 		return "from", o.From
 	case o.To.IsSystem(shardCount):
 		return "to", o.To

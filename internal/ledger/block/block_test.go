@@ -113,6 +113,9 @@ func TestHeaderHashCoversEveryField(t *testing.T) {
 	for _, field := range reflect.VisibleFields(reflect.TypeFor[Header]()) {
 		header := Header{Format: NewestFormat}
 		value := reflect.ValueOf(&header).Elem().FieldByIndex(field.Index)
+		if value.Kind() == reflect.Struct {
+			value = value.Field(0)
+		}
 		if value.Kind() == reflect.Array {
 			value = value.Index(0)
 		}

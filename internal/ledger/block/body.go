@@ -23,6 +23,8 @@ type Body struct {
 	Segments []ConsumedSegment
 	// LateDebits has the sums for the day of Timestamp from which daily limits start in this block. It needs Format4.
 	LateDebits LateDebits
+	// Rules, if not nil, replace those of the state before anything else runs. They weigh 1, and need Format5.
+	Rules *LimitRules
 }
 
 // ComputeDebtLimit returns each shard's limit on debt. Debt adds to the positive balances, and with this
@@ -40,6 +42,9 @@ type ConsumedSegment struct {
 // Weight returns the proof capacity that the block uses.
 func (b *Body) Weight() int {
 	weight := 0
+	if b.Rules != nil {
+		weight++
+	}
 	for index := range b.Operations {
 		weight += b.Operations[index].Weight()
 	}
@@ -50,16 +55,20 @@ func (b *Body) Weight() int {
 }
 
 // VisitKeys calls visit for each key under which the ID index lists a record of the body: an
-// operation's own identity, the hold that an operation ended, and a credit's source. position
-// counts the operations and then the credits.
+// operation's own identity, the hold that an operation ended, the payment of a diversion or a release, and a credit's
+// source. position counts the operations and then the credits.
 func (b *Body) VisitKeys(visit func(key Key, position int)) {
 	for position := range b.Operations {
 		operation := &b.Operations[position]
-		if operation.Kind != KindExpireHold {
+		if operation.Kind.HasID() {
 			visit(operation.Key(), position)
 		}
-		if details := operation.Details; details != nil && details.Target.From != 0 && operation.Result == ResultOK && operation.Kind != KindRefund {
-			visit(details.Target, position)
+		switch kind := operation.Kind; {
+		case operation.Details == nil || operation.Result != ResultOK:
+		case kind.EndsHold():
+			visit(operation.Details.Target, position)
+		case kind == KindOverflow, kind == KindReleaseOverflow:
+			visit(operation.GetDivertedPayment().Key, position)
 		}
 	}
 	position := len(b.Operations)
@@ -85,16 +94,23 @@ func (b *Body) Encode() []byte {
 
 // From Format5 on, a body ends with its sections that are not empty, each after its tag. The tags ascend. A body of Format4 may
 // end with late debits, without a tag.
-const lateDebitsTag = 1
+const (
+	lateDebitsTag = 1
+	// limitRulesTag is that of the header's section too.
+	limitRulesTag = 2
+)
 
 func (b *Body) appendSections(buffer []byte) []byte {
-	if len(b.LateDebits) == 0 {
-		return buffer
+	if len(b.LateDebits) > 0 {
+		if b.Format >= Format5 {
+			buffer = append(buffer, lateDebitsTag)
+		}
+		buffer = b.LateDebits.appendEncoding(buffer)
 	}
-	if b.Format >= Format5 {
-		buffer = append(buffer, lateDebitsTag)
+	if b.Rules != nil {
+		buffer = codec.AppendString(append(buffer, limitRulesTag), b.Rules.GetEncoding())
 	}
-	return b.LateDebits.appendEncoding(buffer)
+	return buffer
 }
 
 // readSections is the inverse of appendSections, for a body of size bytes.
@@ -109,6 +125,10 @@ func (b *Body) readSections(reader *codec.Reader, size int) {
 			reader.Failf("section tag %d follows tag %d", tag, previous)
 		case tag == lateDebitsTag:
 			b.LateDebits = readLateDebits(reader)
+		case tag == limitRulesTag:
+			if b.Rules = ReadLimitRules(reader); b.Rules == nil {
+				reader.Failf("the limit rules are empty")
+			}
 		default:
 			reader.Failf("section tag %d is unknown", tag)
 		}

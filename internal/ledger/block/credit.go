@@ -68,6 +68,9 @@ func (c *Credit) SetDetails(details CreditDetails) {
 	}
 }
 
+// IsForced reports whether the credit is exempt from its payee's incoming limits.
+func (c *Credit) IsForced() bool { return c.hasFields() && c.fields.Value().IsForced }
+
 // Key returns the identity of the operation that sent the credit.
 func (c *Credit) Key() Key { return Key{From: c.From, ID: c.ID} }
 

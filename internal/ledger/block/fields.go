@@ -10,6 +10,8 @@ import "math"
 type RequestFields struct {
 	// These change the limits that LimitChange lacks: see Details.GetLimitChanges.
 	MonthlyDebit, DailyCredit, MonthlyCredit, MaxBalance Limit
+	// Counterparty, if not 0, is the other party of the payment that a release or a return names.
+	Counterparty AccountID
 	// AccountCode is the caller's type of a new account, or the new one of From.
 	AccountCode uint16
 	// FreezeCause selects the freeze to start or to end.
@@ -32,6 +34,10 @@ type ResolvedFields struct {
 	// These are the Labels that a capture or a refund lacks, and takes from its target. The external ID is an input from the leader.
 	InheritedCode       uint16
 	InheritedExternalID string
+	// DivertedAmount is what was diverted of a refund's PaidAmount, and not released. It comes from the ID index too.
+	DivertedAmount uint64
+	// IsForced marks the credit of a forced payment, to which no incoming limit applies.
+	IsForced bool
 }
 
 // Fields holds all tagged fields.
@@ -47,7 +53,7 @@ var fieldTable = fieldSpecs[Fields]{
 		getPointer: func(f *Fields) any { return &f.AsOfHeight },
 	},
 	{
-		tag: 2, name: "unknown_payee", limit: math.MaxUint64, kinds: paymentKinds, audience: audiencePayer,
+		tag: 2, name: "unknown_payee", limit: math.MaxUint64, kinds: paymentKinds | resolutionKinds, audience: audiencePayer,
 		getPointer: func(f *Fields) any { return &f.UnknownPayee },
 	},
 	{
@@ -75,19 +81,31 @@ var fieldTable = fieldSpecs[Fields]{
 		getPointer: func(f *Fields) any { return &f.MaxBalance },
 	},
 	{
+		tag: 9, name: "counterparty", limit: math.MaxUint64, kinds: resolutionKinds, audience: audiencePayer,
+		getPointer: func(f *Fields) any { return &f.Counterparty },
+	},
+	{
+		tag: 10, name: "diverted_amount", limit: MaxAmount, kinds: 1 << KindRefund, audience: audienceAudit,
+		getPointer: func(f *Fields) any { return &f.DivertedAmount },
+	},
+	{
+		tag: 11, name: "exempt_from_limits", kinds: 1<<KindTransfer | 1<<KindRefund, audience: audiencePayee,
+		getPointer: func(f *Fields) any { return &f.IsForced },
+	},
+	{
 		tag: 20, name: "asset", limit: MaxAssetCount - 1, kinds: 1 << KindCreateAccount, audience: audiencePayer,
 		getPointer: func(f *Fields) any { return &f.Asset },
 	},
 	{
-		tag: 21, name: "foreign_payee", limit: math.MaxUint64, kinds: paymentKinds, audience: audiencePayer,
+		tag: 21, name: "foreign_payee", limit: math.MaxUint64, kinds: paymentKinds | resolutionKinds, audience: audiencePayer,
 		getPointer: func(f *Fields) any { return &f.ForeignPayee },
 	},
 	{
-		tag: 22, name: "code", limit: math.MaxUint16, kinds: paymentKinds | 1<<KindVoid, audience: audiencePayee,
+		tag: 22, name: "code", limit: math.MaxUint16, kinds: paymentKinds | resolutionKinds | 1<<KindVoid, audience: audiencePayee,
 		getPointer: func(f *Fields) any { return &f.Code },
 	},
 	{
-		tag: 23, name: "external_id", limit: MaxExternalIDBytes, kinds: paymentKinds | 1<<KindVoid, audience: audiencePayee,
+		tag: 23, name: "external_id", limit: MaxExternalIDBytes, kinds: paymentKinds | resolutionKinds | 1<<KindVoid, audience: audiencePayee,
 		getPointer: func(f *Fields) any { return &f.ExternalID },
 	},
 	{
@@ -104,8 +122,9 @@ var fieldTable = fieldSpecs[Fields]{
 type kindSet uint32
 
 const (
-	allKinds     kindSet = 1<<KindCount - 1
-	paymentKinds kindSet = 1<<KindTransfer | 1<<KindSplit | 1<<KindHold | 1<<KindCapture | 1<<KindRefund
+	allKinds        kindSet = 1<<KindCount - 1
+	paymentKinds    kindSet = 1<<KindTransfer | 1<<KindSplit | 1<<KindHold | 1<<KindCapture | 1<<KindRefund
+	resolutionKinds kindSet = 1<<KindReleaseOverflow | 1<<KindReturnOverflow
 )
 
 // HasFields reports whether a tagged field is set.

@@ -42,6 +42,7 @@ type Header struct {
 	Format       Format
 	Closures     Closures
 	Assets       AssetChanges // needs Format5
+	Rules        RulesID      // that of Body.Rules
 }
 
 // Closures lists the indexes of the accounts that a block closed, as varints. The header carries them to
@@ -126,7 +127,7 @@ func (h *Header) decodeFields(reader *codec.Reader) {
 	h.Shard, h.Weight = ShardID(shard), int(weight)
 	h.Epoch, h.Number, h.Timestamp = Epoch(readUint64(reader)), Number(readUint64(reader)), Timestamp(readUint64(reader))
 	h.AccountCount, h.TotalMoney, h.InboxCursor = readUint64(reader), readUint64(reader), readUint64(reader)
-	h.TotalDebt, h.Closures, h.Assets = 0, "", ""
+	h.TotalDebt, h.Closures, h.Assets, h.Rules = 0, "", "", RulesID{}
 	if h.Format >= Format3 {
 		h.TotalDebt, h.Closures = reader.ReadUvarint(), Closures(reader.ReadBytes("closure bytes", maxClosuresBytes))
 		if err := h.Closures.decodeIndexes(func(uint64) {}); err != nil {

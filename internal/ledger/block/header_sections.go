@@ -1,12 +1,16 @@
 package block
 
-import "github.com/pollard-pay/pollard/internal/platform/codec"
+import (
+	"encoding/binary"
+
+	"github.com/pollard-pay/pollard/internal/platform/codec"
+)
 
 // From Format5 on, a header ends with the number of its sections that are not empty, and each after its tag. The tags ascend.
 const (
 	assetsTag = 1
 
-	maxSectionsBytes = 4 + maxAssetChangesBytes
+	maxSectionsBytes = 5 + maxAssetChangesBytes + binary.MaxVarintLen64 + len(Hash{})
 )
 
 func (h *Header) appendSections(buffer []byte) []byte {
@@ -16,6 +20,10 @@ func (h *Header) appendSections(buffer []byte) []byte {
 		buffer[countOffset]++
 		buffer = codec.AppendString(append(buffer, assetsTag), string(h.Assets))
 	}
+	if h.Rules.Version != 0 {
+		buffer[countOffset]++
+		buffer = append(binary.AppendUvarint(append(buffer, limitRulesTag), h.Rules.Version), h.Rules.Hash[:]...)
+	}
 	return buffer
 }
 
@@ -24,9 +32,14 @@ func (h *Header) readSections(reader *codec.Reader) {
 	var previous uint8
 	for range reader.ReadUint8() {
 		tag, isEmpty := reader.ReadUint8(), true
-		if tag == assetsTag {
+		switch tag {
+		case assetsTag:
 			h.Assets = ReadAssetChanges(reader)
 			isEmpty = h.Assets == ""
+		case limitRulesTag:
+			h.Rules.Version = reader.ReadUvarint()
+			reader.ReadFixed(h.Rules.Hash[:])
+			isEmpty = h.Rules.Version == 0
 		}
 		if tag <= previous || isEmpty {
 			reader.Failf("header section %d is unknown, empty or out of order", tag)

@@ -65,7 +65,7 @@ func (o *Operation) InheritFromHold(hold *Operation) {
 // InheritFromPayment sets the inputs of a refund that come from the ID index. It modifies Details.
 func (o *Operation) InheritFromPayment(totals PaymentTotals) {
 	resolved := &o.Details.Resolved
-	resolved.PaidAmount, resolved.RefundedAmount = totals.Paid, totals.Refunded
+	resolved.SetRefundTotals(totals)
 	if o.Details.ExternalID == "" {
 		resolved.InheritedExternalID = totals.ExternalID
 	}

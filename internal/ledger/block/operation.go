@@ -45,6 +45,13 @@ const (
 	KindReserveReference
 	// KindSetCode gives From the code RequestFields.AccountCode. It needs Format5.
 	KindSetCode
+	// KindOverflow records that Amount of a credit to From has exceeded an incoming limit, and moved to the overflow account To.
+	// Like KindExpireHold it has no identity. diversions.go has the other fields of these three kinds, which need Format5.
+	KindOverflow
+	// KindReleaseOverflow pays Amount of what remains diverted to the payment's payee, within that one's incoming limits.
+	KindReleaseOverflow
+	// KindReturnOverflow pays it to the payment's payer.
+	KindReturnOverflow
 	// KindCount is the number of values.
 	KindCount
 )
@@ -52,12 +59,22 @@ const (
 var kindNames = [KindCount]string{
 	"transfer", "split", "hold", "capture", "void", "expire_hold", "refund", "cancel", "freeze",
 	"unfreeze", "create_account", "set_limits", "close_account", "reserve_reference", "set_code",
+	"overflow", "release_overflow", "return_overflow",
 }
 
 func (k Kind) String() string { return kindNames[k] }
 
 // HasPayer reports whether an operation of this kind has a From.
 func (k Kind) HasPayer() bool { return k != KindCreateAccount && k != KindReserveReference }
+
+// HasID reports whether an operation of this kind is a request, and not the ledger's own.
+func (k Kind) HasID() bool { return k != KindExpireHold && k != KindOverflow }
+
+// EndsHold reports whether the Target of an operation of this kind is a hold.
+func (k Kind) EndsHold() bool { return k == KindCapture || k == KindVoid || k == KindExpireHold }
+
+// NamesPayment reports whether the Target of an operation of this kind has the ID of a payment.
+func (k Kind) NamesPayment() bool { return k == KindRefund || k.ConcernsDiversion() }
 
 // SpendsFunds reports whether an operation of this kind lowers what its payer has available.
 func (k Kind) SpendsFunds() bool {
@@ -91,7 +108,7 @@ type Details struct {
 	// executed. A hold also ends at that time.
 	ExpiresAt Timestamp
 	Legs      []Leg
-	// Target is the hold that the operation ends, or the payment that it refunds.
+	// Target is the hold that the operation ends, the payment that it refunds, or a diversion.
 	Target Key
 	// Shard and Treasury describe a new account.
 	Shard    ShardID
@@ -132,7 +149,7 @@ type Resolved struct {
 	// HoldReference is the reference of the hold that a capture without one of its own has ended. It comes
 	// from the ID index too, and the hold's record has a digest of it.
 	HoldReference string
-	// SendsTarget makes the credits of a capture or refund name Target. It is false before Format3.
+	// SendsTarget makes the credits name Target. It is false before Format3.
 	SendsTarget bool
 
 	ResolvedFields
@@ -212,7 +229,7 @@ func (o *Operation) VisitPayments(visit func(to AccountID, amount uint64)) {
 		return
 	}
 	switch o.Kind {
-	case KindTransfer, KindRefund:
+	case KindTransfer, KindRefund, KindOverflow, KindReleaseOverflow, KindReturnOverflow:
 		visit(o.To, o.Amount)
 	case KindSplit, KindCapture:
 		details := o.GetDetails()

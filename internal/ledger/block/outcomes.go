@@ -6,7 +6,8 @@ func (b *Body) CountOutcomes() (paymentCount, rejectionCount int) {
 		switch operation := &b.Operations[index]; {
 		case operation.Result != ResultOK:
 			rejectionCount++
-		case operation.Kind == KindTransfer, operation.Kind == KindSplit, operation.Kind == KindCapture, operation.Kind == KindRefund:
+		case operation.Kind == KindTransfer, operation.Kind == KindSplit, operation.Kind == KindCapture, operation.Kind == KindRefund,
+			operation.Kind.ResolvesDiversion():
 			paymentCount++
 		}
 	}

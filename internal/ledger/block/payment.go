@@ -8,16 +8,34 @@ type Payment struct {
 	Payee AccountID
 }
 
-// PaymentTotals holds what a Payment's payee may refund in all, and what it has refunded.
+// PaymentTotals holds what a Payment's payee may refund in all, what it has refunded, and what it cannot refund because that was
+// diverted and not released. A release adds a negative Diverted, which wraps around.
 type PaymentTotals struct {
-	Paid, Refunded uint64
+	Paid, Refunded, Diverted uint64
 	// ExternalID is the payment's. It accompanies each amount of Paid.
 	ExternalID string
 }
 
 // Add returns the sum of the totals.
 func (t PaymentTotals) Add(other PaymentTotals) PaymentTotals {
-	return PaymentTotals{Paid: t.Paid + other.Paid, Refunded: t.Refunded + other.Refunded, ExternalID: cmp.Or(t.ExternalID, other.ExternalID)}
+	return PaymentTotals{
+		Paid: t.Paid + other.Paid, Refunded: t.Refunded + other.Refunded, Diverted: t.Diverted + other.Diverted, ExternalID: cmp.Or(t.ExternalID, other.ExternalID),
+	}
+}
+
+// Subtract is the inverse of Add, but keeps ExternalID.
+func (t PaymentTotals) Subtract(other PaymentTotals) PaymentTotals {
+	return t.Add(PaymentTotals{Paid: -other.Paid, Refunded: -other.Refunded, Diverted: -other.Diverted})
+}
+
+// GetRefundTotals returns the totals on which a refund relies.
+func (r *Resolved) GetRefundTotals() PaymentTotals {
+	return PaymentTotals{Paid: r.PaidAmount, Refunded: r.RefundedAmount, Diverted: r.DivertedAmount}
+}
+
+// SetRefundTotals is the inverse of GetRefundTotals.
+func (r *Resolved) SetRefundTotals(totals PaymentTotals) {
+	r.PaidAmount, r.RefundedAmount, r.DivertedAmount = totals.Paid, totals.Refunded, totals.Diverted
 }
 
 // GetRefundedPayment returns the payment that a refund names.
@@ -30,8 +48,14 @@ func (o *Operation) VisitPaymentTotals(visit func(Payment, PaymentTotals)) {
 	o.VisitPayments(func(to AccountID, amount uint64) {
 		credit := o.NewCredit(to, amount)
 		credit.VisitPaymentTotals(visit)
-		if o.Kind == KindRefund {
+		switch o.Kind {
+		case KindRefund:
 			visit(o.GetRefundedPayment(), PaymentTotals{Refunded: amount})
+		case KindOverflow:
+			visit(o.GetDivertedPayment(), PaymentTotals{Diverted: amount})
+		case KindReleaseOverflow:
+			visit(o.GetDivertedPayment(), PaymentTotals{Diverted: -amount})
+		default:
 		}
 	})
 }
@@ -46,7 +70,7 @@ func (c *Credit) VisitPaymentTotals(visit func(Payment, PaymentTotals)) {
 // GetRefundableAmount returns what the credit's payee may refund because of it.
 func (c *Credit) GetRefundableAmount() uint64 {
 	switch details := c.GetDetails(); {
-	case c.Kind == KindRefund:
+	case c.Kind.NamesPayment():
 		return 0
 	case details.HasRefunder:
 		return details.RefundableAmount

@@ -22,7 +22,8 @@ const (
 	ResultExceedsHold
 	// ResultPaymentNotFound means that Details.Target paid nothing refundable to the refund's payer.
 	ResultPaymentNotFound
-	// ResultExceedsPayment means that the refunds would total more than was paid.
+	// ResultExceedsPayment means that the refunds would total more than the payee has kept, or that a release or a return
+	// exceeds what remains diverted and may go that way.
 	ResultExceedsPayment
 	// ResultExceedsDebitLimit means that the payer's debits of this day or month would exceed its limit.
 	ResultExceedsDebitLimit
@@ -43,6 +44,8 @@ const (
 	ResultAssetMismatch
 	// ResultAccountRangeFull means that the shard has AssetID.GetMaxAccountCount accounts of the new account's asset. It needs Format5.
 	ResultAccountRangeFull
+	// ResultExceedsCreditLimit means that a release exceeds an incoming limit of its payee. It needs Format5.
+	ResultExceedsCreditLimit
 	// ResultCount is the number of values.
 	ResultCount
 )
@@ -52,6 +55,7 @@ var resultNames = [ResultCount]string{
 	"exceeds_hold", "payment_not_found", "exceeds_payment", "exceeds_debit_limit", "exceeds_debt_limit",
 	"linked_operation_failed", "account_closed", "account_not_empty", "unknown_account", "account_closed",
 	"asset_mismatch", "account_range_full",
+	"exceeds_credit_limit",
 }
 
 func (r Result) String() string { return resultNames[r] }

@@ -72,6 +72,7 @@ const (
 	domainSalt
 	domainPayeeSecret
 	domainPayeeNode
+	domainLimitRules
 )
 
 func (h Hash) String() string         { return hex.EncodeToString(h[:]) }

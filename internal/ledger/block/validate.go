@@ -11,7 +11,7 @@ func (o *Operation) Validate() error {
 	switch {
 	case o.Kind >= KindCount:
 		return fmt.Errorf("kind %d is unknown", o.Kind)
-	case (o.ID == OperationID{}) != (o.Kind == KindExpireHold):
+	case (o.ID != OperationID{}) != o.Kind.HasID():
 		return fmt.Errorf("id %s is not allowed", o.ID)
 	case (o.From != 0) != o.Kind.HasPayer():
 		return fmt.Errorf("from %d is not allowed: account IDs start at 1", o.From)
@@ -55,6 +55,8 @@ func (o *Operation) Validate() error {
 		if len(details.Legs) > 0 {
 			return o.validateLegs()
 		}
+	case KindOverflow, KindReleaseOverflow, KindReturnOverflow:
+		return o.validateDiversion()
 	case KindSetLimits:
 		return details.validateLimitChanges()
 	default:
@@ -103,8 +105,7 @@ func (o *Operation) validateLegs() error {
 
 func (o *Operation) validateUnusedFields() error {
 	details := o.GetDetails()
-	hasPayee := o.Kind == KindTransfer || o.Kind == KindHold || o.Kind == KindRefund
-	endsHold := o.Kind == KindCapture || o.Kind == KindVoid || o.Kind == KindExpireHold
+	hasPayee := o.Kind == KindTransfer || o.Kind == KindHold || o.Kind.NamesPayment()
 	hasAmount := hasPayee || o.Kind == KindSplit || o.Kind == KindCapture
 	var field string
 	switch {
@@ -116,7 +117,7 @@ func (o *Operation) validateUnusedFields() error {
 		field = "expiresAt"
 	case len(details.Legs) != 0 && o.Kind != KindSplit && o.Kind != KindCapture:
 		field = "credits"
-	case details.Target != Key{} && !endsHold && o.Kind != KindRefund:
+	case details.Target != Key{} && !o.Kind.EndsHold() && !o.Kind.NamesPayment():
 		field = fmt.Sprintf("target %s", details.Target.ID)
 	case details.Shard != 0 && o.Kind.HasPayer(), details.Treasury && o.Kind != KindCreateAccount,
 		details.ReservedShard != 0 && o.Kind != KindReserveReference, details.UsesUniqueID && o.Kind.HasPayer():

@@ -11,7 +11,7 @@ const SecondAsset block.AssetID = 2
 
 func (m *model) countAccounts(shard block.ShardID, asset block.AssetID) (count int) {
 	for id, account := range m.accounts {
-		if id.Shard(m.shardCount) == shard && account.Asset == asset {
+		if id.Shard(m.shardCount) == shard && account.Asset == asset && !id.IsSystem(m.shardCount) {
 			count++
 		}
 	}
@@ -24,7 +24,7 @@ func (m *model) getAccountID(shard block.ShardID, asset block.AssetID, position 
 
 func (m *model) hasForeignPayee(operation *block.Operation) bool {
 	isForeign := func(leg block.Leg) bool {
-		return leg.To != 0 && m.accounts[leg.To].Asset != m.accounts[operation.From].Asset
+		return leg.To != 0 && m.accounts[leg.To].Asset != operation.From.Asset(m.shardCount)
 	}
 	return isForeign(block.Leg{To: operation.To}) || slices.ContainsFunc(operation.GetDetails().Legs, isForeign)
 }

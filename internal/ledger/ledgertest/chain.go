@@ -55,6 +55,10 @@ type Chain struct {
 	// UpgradeHeight is the last height with a block of block.Format4. Later ones have the newest format.
 	UpgradeHeight block.Height
 
+	// If ChangesRules is set, random blocks also change Rules, which the next block of each shard adopts.
+	ChangesRules bool
+	Rules        *block.LimitRules
+
 	builders [ShardCount]*state.Builder
 	model    model
 	requests requestGenerator
@@ -78,6 +82,7 @@ func NewChain(failer Failer, draw func(limit int) int) *Chain {
 		failer:  failer,
 		model: model{
 			shardCount: ShardCount, accounts: map[block.AccountID]Account{}, holds: map[block.Key]block.Operation{},
+			diverted: map[block.Payment]diversion{}, unreleased: map[block.Payment]uint64{},
 			counted: map[block.Key]state.CounterSerials{},
 			paid:    map[block.Payment]uint64{}, refunded: map[block.Payment]uint64{}, now: block.NewTimestamp(time.Date(1970, 1, 2, 0, 0, 0, 0, time.UTC)) - blocksBeforeMidnight,
 		},
@@ -121,7 +126,8 @@ func (c *Chain) AppendBlock(shard block.ShardID, fill func(*state.Builder)) Bloc
 	if height <= c.UpgradeHeight {
 		c.model.format = block.Format4
 	}
-	builder.Configure(state.Settings{Format: c.model.format, DebtLimit: debtLimit})
+	builder.Configure(state.Settings{Format: c.model.format, DebtLimit: debtLimit, Rules: c.Rules})
+	c.model.rules[shard], c.model.times[shard] = c.Rules, c.model.now
 	builder.OpenBlock(c.model.now)
 	fill(builder)
 	sealed := builder.Seal()
@@ -132,7 +138,7 @@ func (c *Chain) AppendBlock(shard block.ShardID, fill func(*state.Builder)) Bloc
 	for _, segment := range sealed.Outbox {
 		c.Inboxes[segment.Destination] = append(slices.Clip(c.Inboxes[segment.Destination]), block.InboxSegment{Height: height, Credits: segment.Credits})
 	}
-	snapshot := Snapshot{Accounts: maps.Clone(c.model.accounts), Inboxes: c.Inboxes, Numbers: c.Snapshots[height-1].Numbers}
+	snapshot := Snapshot{Accounts: c.model.projectAccounts(c.Inboxes), Inboxes: c.Inboxes, Numbers: c.Snapshots[height-1].Numbers}
 	snapshot.Numbers[shard]++
 	c.Snapshots = append(c.Snapshots, snapshot)
 	return c.Blocks[height-1]
@@ -142,6 +148,9 @@ func (c *Chain) AppendBlock(shard block.ShardID, fill func(*state.Builder)) Bloc
 func (c *Chain) AppendRandomBlocks(count int) {
 	draw := c.requests.draw
 	for range count {
+		if c.ChangesRules && c.model.format >= block.Format5 && draw(12) == 1 {
+			c.Rules = c.requests.changeRules(c.Rules)
+		}
 		shard := block.ShardID(draw(ShardCount))
 		header := c.AppendBlock(shard, func(builder *state.Builder) {
 			for range 1 + draw(10) {
@@ -161,6 +170,7 @@ func (c *Chain) AppendRandomBlocks(count int) {
 }
 
 func (c *Chain) runRandomStep(shard block.ShardID, builder *state.Builder) {
+	firstDiversion := len(builder.Operations())
 	switch choice := c.requests.draw(12); {
 	case choice >= 9 && len(c.Inboxes[shard]) > 0:
 		builder.ConsumeSegment(c.Inboxes[shard][0])
@@ -170,7 +180,8 @@ func (c *Chain) runRandomStep(shard block.ShardID, builder *state.Builder) {
 		c.Inboxes[shard] = c.Inboxes[shard][1:]
 	case choice == 8:
 		for builder.ExpireNextHold() {
-			c.checkGroup(builder.Operations()[len(builder.Operations())-1:])
+			c.checkGroup(builder.Operations()[firstDiversion:])
+			firstDiversion++
 		}
 		for key, hold := range c.model.holds {
 			if key.From.Shard(ShardCount) == shard && c.model.isExpired(&hold) {
@@ -181,6 +192,7 @@ func (c *Chain) runRandomStep(shard block.ShardID, builder *state.Builder) {
 		if group := c.requests.generateGroup(shard); block.ValidateGroup(group, ShardCount) == nil {
 			predicted := builder.PredictRejection(group)
 			c.checkPrediction(predicted, builder.ExecuteGroup(group))
+			firstDiversion += len(group)
 		}
 	default:
 		request := c.requests.generateRequest(shard, requestKinds)
@@ -189,7 +201,9 @@ func (c *Chain) runRandomStep(shard block.ShardID, builder *state.Builder) {
 		}
 		predicted := builder.PredictRejection([]block.Operation{*request})
 		c.checkPrediction(predicted, []block.Operation{*builder.Execute(request)})
+		firstDiversion++
 	}
+	c.checkDiversions(builder.Operations()[firstDiversion:])
 }
 
 // checkPrediction is checkGroup, and also requires the outcome predicted.

@@ -12,8 +12,9 @@ import (
 // Account is the model's state of one account. Balance and Overdrawn leave out Incoming.
 type Account struct {
 	state.Account
-	Incoming uint64
-	Asset    block.AssetID
+	// Excess is the part of Incoming that a limit will divert. It is set only in a Snapshot.
+	Incoming, Excess uint64
+	Asset            block.AssetID
 }
 
 func (a *Account) addNet(amount int64) {
@@ -34,7 +35,15 @@ type model struct {
 	holds          map[block.Key]block.Operation
 	paid, refunded map[block.Payment]uint64
 	// counted has the serial numbers of the counters that each hold has raised.
-	counted     map[block.Key]state.CounterSerials
+	counted map[block.Key]state.CounterSerials
+	// diverted has what remains in the overflow accounts, and unreleased also what was returned.
+	diverted   map[block.Payment]diversion
+	unreleased map[block.Payment]uint64
+	// unrecorded has the diversions of the running operation, group or segment.
+	unrecorded []block.Operation
+	// rules and times are those of each shard's last block.
+	rules       [ShardCount]*block.LimitRules
+	times       [ShardCount]block.Timestamp
 	lastSerials [ShardCount]uint64
 	payments    []Payment
 	// height, now and format belong to the block that is being built.
@@ -46,7 +55,7 @@ type model struct {
 func (m *model) clone() model {
 	clone := *m
 	clone.accounts, clone.holds, clone.paid, clone.refunded = maps.Clone(m.accounts), maps.Clone(m.holds), maps.Clone(m.paid), maps.Clone(m.refunded)
-	clone.payments = slices.Clip(m.payments)
+	clone.payments, clone.diverted, clone.unreleased = slices.Clip(m.payments), maps.Clone(m.diverted), maps.Clone(m.unreleased)
 	return clone
 }
 
@@ -66,7 +75,7 @@ func (m *model) decideResult(operation *block.Operation) block.Result {
 		return block.ResultAccountClosed
 	case kind == block.KindCloseAccount && (payer.Balance > 0 || payer.Overdrawn > 0 || payer.Held > 0):
 		return block.ResultAccountNotEmpty
-	case kind >= block.KindFreeze:
+	case kind >= block.KindFreeze && !kind.ResolvesDiversion():
 		return block.ResultOK
 	case m.isExpired(operation):
 		return block.ResultExpired
@@ -74,13 +83,15 @@ func (m *model) decideResult(operation *block.Operation) block.Result {
 		return block.ResultUnknownPayee
 	case m.hasForeignPayee(operation):
 		return block.ResultAssetMismatch
+	case kind.ResolvesDiversion():
+		return m.decideResolution(operation)
 	case kind == block.KindExpireHold && isOpen && m.isExpired(&hold), kind == block.KindVoid && isOpen && !m.isExpired(&hold):
 		return block.ResultOK
 	case kind == block.KindExpireHold, kind == block.KindVoid, kind == block.KindCapture && (!isOpen || m.isExpired(&hold)):
 		return block.ResultHoldNotOpen
 	case kind == block.KindRefund && m.paid[payment] == 0:
 		return block.ResultPaymentNotFound
-	case kind == block.KindRefund && m.refunded[payment]+operation.Amount > m.paid[payment]:
+	case kind == block.KindRefund && m.refunded[payment]+m.unreleased[payment]+operation.Amount > m.paid[payment]:
 		return block.ResultExceedsPayment
 	case kind == block.KindCapture && payer.FreezeCauses != 0:
 		return block.ResultFrozen
@@ -156,6 +167,8 @@ func (m *model) applyOperation(operation *block.Operation) {
 		m.movePayments(operation, new(block.Operation), operation.To, operation.Amount)
 	case block.KindTransfer, block.KindSplit:
 		m.movePayments(operation, new(block.Operation), operation.To, operation.Amount)
+	case block.KindReleaseOverflow, block.KindReturnOverflow:
+		m.resolveDiversion(operation)
 	case block.KindHold:
 		m.holds[operation.Key()] = *operation
 		m.updateAccount(operation.From, func(a *Account) { a.Held += operation.Amount })
@@ -199,6 +212,7 @@ func (m *model) movePayments(operation, hold *block.Operation, payee block.Accou
 		if leg.To == details.Refunder {
 			added.RefundableAmount = amount
 		}
+		added.Fields.IsForced = details.Force && m.format >= block.Format5
 		credit.SetDetails(added)
 		m.payments = append(m.payments, Payment{Credit: credit, Height: m.height})
 		m.updateAccount(operation.From, func(a *Account) { a.addNet(-int64(leg.Amount)) })
@@ -212,13 +226,12 @@ func (m *model) movePayments(operation, hold *block.Operation, payee block.Accou
 func (m *model) consumeCredit(credit block.Credit) {
 	if payment, details := (block.Payment{Key: credit.Key(), Payee: credit.To}), credit.GetDetails(); details.HasRefunder {
 		m.paid[payment] += details.RefundableAmount
-	} else if credit.Kind != block.KindRefund {
+	} else if credit.Kind <= block.KindCapture {
 		m.paid[payment] += credit.Amount
 	}
-	m.updateAccount(credit.To, func(a *Account) {
-		a.addNet(int64(credit.Amount))
-		a.Incoming -= credit.Amount
-	})
+	excess := m.keepCredit(credit)
+	m.updateAccount(credit.To, func(a *Account) { a.Incoming -= credit.Amount })
+	m.divertExcess(credit, excess)
 }
 
 func (m *model) updateAccount(id block.AccountID, update func(*Account)) {

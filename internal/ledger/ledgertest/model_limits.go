@@ -1,6 +1,7 @@
 package ledgertest
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -9,13 +10,26 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/state"
 )
 
-var debitLimits = []block.LimitKind{block.DailyDebitLimit, block.MonthlyDebitLimit}
+var (
+	debitLimits  = []block.LimitKind{block.DailyDebitLimit, block.MonthlyDebitLimit}
+	creditLimits = []block.LimitKind{block.DailyCreditLimit, block.MonthlyCreditLimit}
+)
 
-func (m *model) getLimits(id block.AccountID) block.Limits { return m.accounts[id].Limits }
+func (m *model) getLimits(id block.AccountID) block.Limits {
+	account := m.accounts[id]
+	for _, profile := range m.rules[id.Shard(m.shardCount)].ListProfiles() {
+		for kind, limit := range profile.Limits {
+			if profile.Asset == account.Asset && profile.Code == account.Code && !account.Treasury {
+				account.Limits[kind] = cmp.Or(account.Limits[kind], limit)
+			}
+		}
+	}
+	return account.Limits
+}
 
 // getPeriod returns the current day or month on the shard of id.
-func (m *model) getPeriod(_ block.AccountID, kind block.LimitKind) block.Period {
-	var offset block.UTCOffset
+func (m *model) getPeriod(id block.AccountID, kind block.LimitKind) block.Period {
+	offset := m.rules[id.Shard(m.shardCount)].GetOffset()
 	local := m.now.Time().Add(time.Duration(offset) * time.Minute)
 	for kind.IsMonthly() && local.AddDate(0, 0, 1).Month() == local.Month() {
 		local = local.AddDate(0, 0, 1)

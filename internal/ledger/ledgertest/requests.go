@@ -18,16 +18,17 @@ var (
 	}
 	requestKinds = slices.Concat(linkableKinds, []block.Kind{
 		block.KindCancel, block.KindFreeze, block.KindUnfreeze, block.KindUnfreeze, block.KindUnfreeze, block.KindCreateAccount,
-		block.KindSetLimits, block.KindCloseAccount, block.KindReserveReference, block.KindSetCode,
+		block.KindSetLimits, block.KindCloseAccount, block.KindReserveReference, block.KindSetCode, block.KindReleaseOverflow, block.KindReturnOverflow,
 	})
 )
 
 // requestGenerator makes valid requests with unique keys, as a leader passes them to Builder.Execute.
 type requestGenerator struct {
-	model    *model
-	draw     func(limit int) int
-	count    uint64
-	holdKeys [ShardCount][]block.Key
+	model            *model
+	draw             func(limit int) int
+	count            uint64
+	holdKeys         [ShardCount][]block.Key
+	divertedPayments [ShardCount][]block.Payment
 }
 
 func (g *requestGenerator) generateID() (id block.OperationID) {
@@ -106,6 +107,8 @@ func (g *requestGenerator) generateRequest(shard block.ShardID, kinds []block.Ki
 		g.completeHoldEnding(request, shard)
 	case block.KindRefund:
 		g.completeRefund(request, shard)
+	case block.KindReleaseOverflow, block.KindReturnOverflow:
+		g.completeResolution(request, shard)
 	case block.KindSetLimits:
 		details.Limits = block.LimitChange{SetsOverdraft: g.draw(2) == 0, Overdraft: g.drawAmount(), DailyDebit: 2 * g.drawAmount()}
 		if details.Limits.SetsDailyDebit = !details.Limits.SetsOverdraft || g.draw(2) == 0; g.draw(2) == 1 {
@@ -141,9 +144,12 @@ func (g *requestGenerator) addControlFields(request *block.Operation) {
 		details.AccountCode = accountCodes[g.draw(len(accountCodes))]
 	case block.KindFreeze, block.KindUnfreeze:
 		details.FreezeCause = []uint8{0, 0, 1, block.MaxFreezeCause}[g.draw(4)]
+		if causes := g.model.accounts[request.From].FreezeCauses.ListCauses(); len(causes) > 0 && request.Kind == block.KindUnfreeze {
+			details.FreezeCause = uint8(causes[g.draw(len(causes))])
+		}
 	case block.KindSetLimits:
 		changes := details.GetLimitChanges()
-		for kind := block.MonthlyDebitLimit; kind <= block.MonthlyDebitLimit; kind++ {
+		for kind := block.MonthlyDebitLimit; kind < block.LimitKindCount; kind++ {
 			changes[kind] = []block.Limit{0, block.RemovedLimit, block.RemovedLimit, block.NewLimit(4 * g.drawAmount())}[g.draw(4)]
 		}
 		details.SetLimitChanges(changes)
@@ -181,12 +187,14 @@ func (g *requestGenerator) completeHoldEnding(request *block.Operation, shard bl
 func (g *requestGenerator) completeRefund(request *block.Operation, shard block.ShardID) {
 	payment := block.Payment{Key: block.Key{From: g.drawPayee(request.From), ID: g.generateID()}, Payee: request.From}
 	for _, candidate := range g.model.payments[max(0, len(g.model.payments)-g.draw(20)):] {
-		if candidate.To.Shard(ShardCount) == shard {
+		if candidate.To.Shard(ShardCount) == shard && !candidate.Kind.ConcernsDiversion() {
 			payment = block.Payment{Key: candidate.Key(), Payee: candidate.To}
 			break
 		}
 	}
 	request.From, request.To, request.Amount = payment.Payee, payment.Key.From, 1+g.drawAmount()/4
 	request.Details.Target, request.Details.Force = payment.Key, g.draw(4) == 1
-	request.InheritFromPayment(block.PaymentTotals{Paid: g.model.paid[payment], Refunded: g.model.refunded[payment], ExternalID: g.model.findExternalID(payment)})
+	request.InheritFromPayment(block.PaymentTotals{
+		Paid: g.model.paid[payment], Refunded: g.model.refunded[payment], Diverted: g.model.unreleased[payment], ExternalID: g.model.findExternalID(payment),
+	})
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // checkNamedAccounts returns ResultAssetMismatch if a payee of the operation has another asset than its payer. No leader admits an
-// operation that names a system account, since HasAccount is false for those.
+// operation for which FindSystemAccount finds one.
 func (s *State) checkNamedAccounts(operation *block.Operation, resolved *block.Resolved) (block.Result, error) {
 	if _, id := operation.FindSystemAccount(s.shardCount); id != 0 {
 		return 0, fmt.Errorf("account %d is a system account, which no %s may name", id, operation.Kind)

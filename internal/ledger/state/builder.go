@@ -25,6 +25,8 @@ type Builder struct {
 	operations []block.Operation // reused from block to block
 	segments   []block.ConsumedSegment
 	weight     int
+	// adoptedRules is the Rules of the open block's body.
+	adoptedRules *block.LimitRules
 	// paymentCounts has the open block's number of payments to each shard.
 	paymentCounts []int
 	// lateDebits is the argument of SetLateDebits. The state has the part that the open block uses.
@@ -63,7 +65,7 @@ func (b *Builder) Configure(settings Settings) { b.settings = settings }
 func (b *Builder) SetEpoch(epoch block.Epoch) { b.epoch = epoch }
 
 // IndexHolds builds the index of open holds, which the first capture would otherwise wait for.
-func (b *Builder) IndexHolds() { b.state.findHoldSlot(block.Key{}) }
+func (b *Builder) IndexHolds() { b.state.indexHolds() }
 
 // Root returns the state root after the last closed block, which must be sealed.
 func (b *Builder) Root() block.Hash { return b.tip.root }
@@ -81,6 +83,16 @@ func (b *Builder) OpenBlock(now block.Timestamp) {
 	b.isOpen = true
 	b.state.timestamp, b.state.generation = max(now, b.state.timestamp), b.epoch.Generation()
 	b.state.settings, b.state.lateDebits, b.lateDebits = b.settings, nil, nil
+	if b.settings.Format >= block.Format5 && !b.HasRules(b.settings.Rules) {
+		b.adoptedRules = b.settings.Rules
+		b.state.adoptRules(b.adoptedRules)
+		b.addWeight(1)
+	}
+}
+
+// HasRules reports whether OpenBlock would not have to adopt rules.
+func (b *Builder) HasRules(rules *block.LimitRules) bool {
+	return rules == nil || rules == b.state.rules || rules.GetID() == b.state.rules.GetID()
 }
 
 // AbandonEmptyBlock undoes OpenBlock. The open block must have weight 0.
@@ -108,9 +120,9 @@ func (b *Builder) Operations() []block.Operation { return b.operations }
 func (b *Builder) Segments() []block.ConsumedSegment { return b.segments }
 
 // HasRoom reports whether the open block stays within block.MaxWeight and block.MaxSegmentCredits
-// with the operation, whatever its result. An empty block has room for any valid operation.
+// with the operation and its diversions, whatever its result. An empty block has room for any valid operation.
 func (b *Builder) HasRoom(operation *block.Operation) bool {
-	return b.hasRoom(operation, operation.Weight())
+	return b.HasRoomForGroup([]block.Operation{*operation})
 }
 
 // HasRoomForGroup is HasRoom for all of the operations together. An empty block has room for any valid group.
@@ -124,10 +136,10 @@ func (b *Builder) HasRoomForGroup(group []block.Operation) bool {
 			return false
 		}
 	}
-	return true
+	return b.weight+b.GetMaxWeight(weight) <= block.MaxWeight || b.weight+weight+b.countLimitedPayees(group) <= block.MaxWeight
 }
 
-// hasRoom assumes that all of weight goes to each shard that the operation pays.
+// hasRoom checks the segments. It assumes that all of weight goes to each shard that the operation pays.
 func (b *Builder) hasRoom(operation *block.Operation, weight int) bool {
 	if b.weight+weight <= block.MaxSegmentCredits {
 		return true
@@ -140,7 +152,7 @@ func (b *Builder) hasRoom(operation *block.Operation, weight int) bool {
 	if operation.Kind == block.KindCapture {
 		payee = b.findHold(details.Target).to
 	}
-	return b.weight+weight <= block.MaxWeight && !isFull(payee) &&
+	return !isFull(payee) &&
 		!slices.ContainsFunc(details.Legs, func(leg block.Leg) bool { return isFull(leg.To) })
 }
 
@@ -156,7 +168,7 @@ func (b *Builder) findHold(key block.Key) hold {
 func (b *Builder) GetHoldPayee(key block.Key) block.AccountID { return b.findHold(key).to }
 
 // Execute runs a request and appends a copy of it, with Result and Resolved set, to the open block.
-// The copy is valid until the Builder next changes. A member of a linked group is rejected: see ExecuteGroup.
+// The records of its diversions follow. The copy is valid until the Builder next changes. A member of a linked group is rejected: see ExecuteGroup.
 //
 // The caller has checked HasRoom, Validate, that the key is unused and that the accounts exist, and
 // has called InheritFromPayment for a refund, and InheritFromHold if NeedsHold is true.
@@ -168,7 +180,9 @@ func (b *Builder) Execute(request *block.Operation) *block.Operation {
 		panic(fmt.Sprintf("execute %s %s from %d: %v", operation.Kind, operation.ID, operation.From, err))
 	}
 	b.recordOutcome(operation, &actual)
-	return operation
+	position := len(b.operations) - 1
+	b.recordDiversions()
+	return &b.operations[position]
 }
 
 // ExecuteGroup is Execute for all members of a linked group, which succeed together or are all rejected. The
@@ -188,7 +202,9 @@ func (b *Builder) ExecuteGroup(requests []block.Operation) []block.Operation {
 	for index := range group {
 		b.recordOutcome(&group[index], &outcomes[index])
 	}
-	return group
+	end := len(b.operations)
+	b.recordDiversions()
+	return b.operations[end-len(group) : end]
 }
 
 func (b *Builder) appendRequest(request *block.Operation) *block.Operation {
@@ -205,8 +221,10 @@ func (b *Builder) appendRequest(request *block.Operation) *block.Operation {
 }
 
 func (b *Builder) claimHoldSlot(operation *block.Operation) {
-	if details := operation.Details; details != nil && details.Target.From != 0 && operation.Kind != block.KindRefund {
-		details.Resolved.HoldSlot = b.state.findHoldSlot(details.Target)
+	if operation.Kind.EndsHold() {
+		operation.Details.Resolved.HoldSlot = b.state.findHoldSlot(operation.Details.Target)
+	} else if operation.Kind.ResolvesDiversion() {
+		operation.Details.Resolved.HoldSlot = b.state.findDiversionSlot(operation)
 	}
 }
 
@@ -220,14 +238,15 @@ func (b *Builder) recordOutcome(operation *block.Operation, actual *outcome) {
 	operation.VisitPayments(func(to block.AccountID, _ uint64) { b.paymentCounts[to.Shard(b.state.shardCount)]++ })
 }
 
-// ConsumeSegment credits the shard's next inbox segment in the open block, which must have room for
-// its credits. The block shares segment.Credits.
+// ConsumeSegment credits the shard's next inbox segment in the open block, for which HasRoomForSegment
+// must hold. The block shares segment.Credits.
 func (b *Builder) ConsumeSegment(segment block.InboxSegment) {
 	b.addWeight(len(segment.Credits))
 	if err := b.state.consumeSegment(segment); err != nil {
 		panic(fmt.Sprintf("consume a segment on shard %d: %v", b.state.shard, err))
 	}
 	b.segments = append(b.segments, block.ConsumedSegment{InboxSegment: segment, Position: len(b.operations)})
+	b.recordDiversions()
 }
 
 // NextHoldExpiry returns the earliest expiry of an open hold, and false if none has an expiry.
@@ -259,10 +278,10 @@ func (b *Builder) CloseBlock() *ClosedBlock {
 	body := &block.Body{
 		Format: b.state.settings.Format, DebtLimit: b.state.settings.DebtLimit,
 		Shard: b.state.shard, Epoch: b.epoch, Number: b.closedNumber + 1, Timestamp: b.state.timestamp,
-		Operations: slices.Clone(b.operations), Segments: b.segments, LateDebits: b.state.lateDebits,
+		Operations: slices.Clone(b.operations), Segments: b.segments, LateDebits: b.state.lateDebits, Rules: b.adoptedRules,
 	}
 	body.DeriveSalt(b.state.saltKey)
-	b.isOpen, b.operations, b.segments, b.weight = false, b.operations[:0], nil, 0
+	b.isOpen, b.operations, b.segments, b.weight, b.adoptedRules = false, b.operations[:0], nil, 0, nil
 	clear(b.paymentCounts)
 	return b.captureBlock(body)
 }

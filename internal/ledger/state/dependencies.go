@@ -9,7 +9,8 @@ import "github.com/pollard-pay/pollard/internal/ledger/block"
 // DependsOnNewCredits reports whether a credit on its way to the shard could change the outcome of group.
 func (b *Builder) DependsOnNewCredits(group []block.Operation) bool {
 	for index := range group {
-		if operation := &group[index]; operation.Kind == block.KindRefund && operation.Details.Resolved.PaidAmount == 0 || b.dependsOnFunds(group, index) {
+		if operation := &group[index]; operation.Kind == block.KindRefund && operation.Details.Resolved.PaidAmount == 0 || b.dependsOnFunds(group, index) ||
+			operation.Kind.ResolvesDiversion() && b.state.findDiversionSlot(operation) == 0 {
 			return true
 		}
 	}
@@ -65,7 +66,7 @@ func (b *Builder) dependsOnCounters(group []block.Operation, index int) bool {
 }
 
 func (b *Builder) getLimits(id block.AccountID, account *Account) block.Limits {
-	return b.state.getLimits(id.Index(b.state.shardCount), account)
+	return account.GetLimits(id.Asset(b.state.shardCount), b.state.rules)
 }
 
 func isSubjectToLimits(operation *block.Operation) bool {

@@ -57,7 +57,7 @@ func (s *summary) completeHeader(header *block.Header, previous *summary, body *
 	header.OperationsRoot = block.ComputeOperationsRoot(body)
 	header.OutboxRoot = outbox.ComputeRoot()
 	header.Shard, header.Epoch, header.Number, header.Timestamp = body.Shard, body.Epoch, body.Number, body.Timestamp
-	header.Weight = body.Weight()
+	header.Weight, header.Rules = body.Weight(), body.Rules.GetID()
 	header.AccountCount, header.TotalMoney, header.TotalDebt = s.accountCount, s.totalMoney, s.totalDebt
 	header.Assets = s.ListAssets().ListChangesFrom(previous.ListAssets())
 	header.Closures = body.ListClosures(s.shardCount)

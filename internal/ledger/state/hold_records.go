@@ -19,6 +19,7 @@ type hold struct {
 	// counted names the sums that have all of amount. It is zero for a hold from before block.Format5.
 	counted CounterSerials
 	labels  holdLabels
+	diversion
 }
 
 // The words of a hold. The first fixedHoldWordCount fill the fixed record of a free slot, or of a hold that was opened before
@@ -36,6 +37,8 @@ const (
 	monthlySerialWord
 	holdCodeWord
 	externalIDDigestWord
+	divertedPayerWord
+	returnableWord
 	holdWordCount
 
 	fixedHoldWordCount = holdBytes / 8
@@ -65,8 +68,9 @@ func (s *State) decodeHold(record []byte) hold {
 	content := hold{
 		key: block.Key{From: block.AccountID(words[payerWord])}, to: block.AccountID(words[payeeWord]), amount: words[amountWord],
 		expiresAt: block.Timestamp(words[expiryWord]), nextFreeSlot: words[nextFreeSlotWord], referenceDigest: words[referenceDigestWord],
-		counted: CounterSerials{words[dailySerialWord], words[monthlySerialWord]},
-		labels:  holdLabels{code: uint16(words[holdCodeWord]), externalIDDigest: words[externalIDDigestWord]},
+		counted:   CounterSerials{words[dailySerialWord], words[monthlySerialWord]},
+		labels:    holdLabels{code: uint16(words[holdCodeWord]), externalIDDigest: words[externalIDDigestWord]},
+		diversion: diversion{payer: block.AccountID(words[divertedPayerWord]), isReturnable: words[returnableWord] != 0},
 	}
 	appendWords(content.key.ID[:0], words[firstIDWord], words[secondIDWord])
 	return content
@@ -80,6 +84,7 @@ func (s *State) storeHold(record []byte, content hold) {
 		expiryWord: uint64(content.expiresAt), nextFreeSlotWord: content.nextFreeSlot, referenceDigestWord: content.referenceDigest,
 		dailySerialWord: content.counted[0], monthlySerialWord: content.counted[1],
 		holdCodeWord: uint64(content.labels.code), externalIDDigestWord: content.labels.externalIDDigest,
+		divertedPayerWord: uint64(content.payer), returnableWord: selectBit(content.isReturnable, 1),
 	}
 	if s.settings.Format < block.Format5 || content.amount == 0 {
 		s.holds.clearRecord(record)

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/merkle"
@@ -38,11 +39,26 @@ func (s *State) visitOpenHolds(visit func(slot uint64, open hold)) {
 
 // findHoldSlot returns the slot of the open hold with key, or 0. It needs a complete state.
 func (s *State) findHoldSlot(key block.Key) uint64 {
-	if s.holdSlots == nil {
-		s.holdSlots = make(map[block.Key]uint64)
-		s.visitOpenHolds(func(slot uint64, open hold) { s.holdSlots[open.key] = slot })
-	}
+	s.indexHolds()
 	return s.holdSlots[key]
+}
+
+// indexHolds derives holdSlots and diversionSlots from a complete state, unless it has them.
+func (s *State) indexHolds() {
+	if s.holdSlots == nil {
+		s.holdSlots, s.diversionSlots = make(map[block.Key]uint64), make(map[block.Key][]uint64)
+		s.visitOpenHolds(s.indexSlot)
+	}
+}
+
+func (s *State) indexSlot(slot uint64, open hold) {
+	switch {
+	case s.holdSlots == nil:
+	case open.payer != 0:
+		s.diversionSlots[open.key] = append(s.diversionSlots[open.key], slot)
+	default:
+		s.holdSlots[open.key] = slot
+	}
 }
 
 func (s *State) openHold(operation *block.Operation, counted CounterSerials, resolved *block.Resolved) error {
@@ -53,11 +69,17 @@ func (s *State) openHold(operation *block.Operation, counted CounterSerials, res
 	if s.settings.Format >= block.Format3 {
 		opened.referenceDigest, opened.labels = digestReference(operation.Reference), newHoldLabels(operation.GetLabels())
 	}
-	slot := s.fillSlot(opened)
-	if resolved.HoldSlot = slot; s.isLinking {
-		s.undoSteps = append(s.undoSteps, func() { s.freeSlot(slot, opened.key) })
-	}
+	resolved.HoldSlot = s.addHold(opened)
 	return nil
+}
+
+// addHold is fillSlot, which a rejected group undoes.
+func (s *State) addHold(opened hold) uint64 {
+	slot := s.fillSlot(opened)
+	if s.isLinking {
+		s.undoSteps = append(s.undoSteps, func() { s.freeSlot(slot, opened) })
+	}
+	return slot
 }
 
 // fillSlot stores a hold in the slot that was freed last, or else in a new one.
@@ -69,9 +91,7 @@ func (s *State) fillSlot(opened hold) (slot uint64) {
 	encoded := s.getHoldRecord(slot)
 	s.freeHoldSlot = s.decodeHold(encoded).nextFreeSlot
 	s.storeHold(encoded, opened)
-	if s.holdSlots != nil {
-		s.holdSlots[opened.key] = slot
-	}
+	s.indexSlot(slot, opened)
 	if s.expiries != nil {
 		s.expiries.addHold(slot, opened)
 	}
@@ -111,7 +131,7 @@ func (s *State) endHold(operation *block.Operation, index uint64, resolved *bloc
 		return block.ResultExceedsDebtLimit, nil
 	}
 	resolved.Account, resolved.HoldAmount = target.to, target.amount
-	if s.freeSlot(slot, target.key); s.isLinking {
+	if s.freeSlot(slot, target); s.isLinking {
 		s.undoSteps = append(s.undoSteps, func() { s.fillSlot(target) })
 	}
 	if captured == 0 {
@@ -167,16 +187,22 @@ func (s *State) readClaimedHold(key block.Key, slot uint64) (hold, error) {
 	return hold{}, fmt.Errorf("hold %s is not in slot %d", key.ID, slot)
 }
 
-func (s *State) freeSlot(slot uint64, key block.Key) {
+func (s *State) freeSlot(slot uint64, open hold) {
 	s.storeHold(s.getHoldRecord(slot), hold{nextFreeSlot: s.freeHoldSlot})
 	s.freeHoldSlot = slot
-	delete(s.holdSlots, key)
+	if open.payer == 0 {
+		delete(s.holdSlots, open.key)
+	} else if others := slices.DeleteFunc(s.diversionSlots[open.key], func(other uint64) bool { return other == slot }); len(others) > 0 {
+		s.diversionSlots[open.key] = others
+	} else {
+		delete(s.diversionSlots, open.key)
+	}
 	if s.expiries != nil {
 		s.expiries.removeHold(slot)
 	}
 }
 
-// OpenHold is a hold that has not ended.
+// OpenHold is a hold that has not ended, or a diversion that remains.
 type OpenHold struct {
 	Slot      uint64
 	ID        block.OperationID
@@ -184,6 +210,8 @@ type OpenHold struct {
 	Amount    uint64
 	ExpiresAt block.Timestamp
 	Code      uint16
+	// Payer is that of a diverted payment, or 0.
+	Payer block.AccountID
 	// MayHaveText is false if the hold is known to have no reference and no external ID.
 	MayHaveText bool
 }
@@ -196,7 +224,7 @@ func (s *State) AppendOpenHolds(holds []OpenHold, payer block.AccountID, firstSl
 		if record := s.holds.getRecordAt(int(slot - 1)); readHoldPayer(record) == payer {
 			open := s.decodeHold(record)
 			holds = append(holds, OpenHold{
-				Slot: slot, ID: open.key.ID, To: open.to, Amount: open.amount, ExpiresAt: open.expiresAt,
+				Slot: slot, ID: open.key.ID, To: open.to, Amount: open.amount, ExpiresAt: open.expiresAt, Payer: open.payer,
 				Code: open.labels.code, MayHaveText: open.referenceDigest != emptyReferenceDigest || open.labels.externalIDDigest != 0,
 			})
 		}

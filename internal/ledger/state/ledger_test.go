@@ -30,7 +30,7 @@ func requireNoError(t ledgertest.Failer, err error) {
 
 func newRandomChain(t testing.TB, blockCount int) *ledgertest.Chain {
 	chain := ledgertest.NewChain(t, rand.New(rand.NewPCG(1, 1)).IntN)
-	chain.UpgradeHeight = block.Height(blockCount / 4)
+	chain.UpgradeHeight, chain.ChangesRules = block.Height(blockCount/4), true
 	chain.AppendRandomBlocks(blockCount)
 	return chain
 }
@@ -93,7 +93,7 @@ func checkAllRoles(t ledgertest.Failer, chain *ledgertest.Chain) {
 func TestAllRolesAgreeWithTheModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		chain := ledgertest.NewChain(t, func(limit int) int { return rapid.IntRange(0, limit-1).Draw(t, "choice") })
-		chain.UpgradeHeight = block.Height(rapid.IntRange(0, 60).Draw(t, "upgradeHeight"))
+		chain.UpgradeHeight, chain.ChangesRules = block.Height(rapid.IntRange(0, 60).Draw(t, "upgradeHeight")), true
 		chain.AppendRandomBlocks(rapid.IntRange(1, 60).Draw(t, "blockCount"))
 		checkAllRoles(t, chain)
 	})

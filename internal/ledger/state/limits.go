@@ -53,11 +53,34 @@ func (s *State) getCalendar() *calendar {
 	return &s.calendar
 }
 
-// GetUTCOffset returns the offset of the shard's days and months.
-func (s *State) GetUTCOffset() block.UTCOffset { return 0 }
+// GetLimitRules returns the rules that the shard has adopted last.
+func (s *State) GetLimitRules() *block.LimitRules { return s.rules }
 
-// getLimits returns the limits that apply to the account at index.
-func (s *State) getLimits(_ uint64, account *Account) block.Limits { return account.Limits }
+// GetUTCOffset returns the offset of the shard's days and months.
+func (s *State) GetUTCOffset() block.UTCOffset { return s.rules.GetOffset() }
+
+// adoptRules starts a block whose body has rules, which may be nil.
+func (s *State) adoptRules(rules *block.LimitRules) {
+	if rules != nil {
+		s.rules, s.hasRules = rules, true
+	}
+}
+
+// GetLimits returns the limits that apply to the account, which has asset.
+func (a *Account) GetLimits(asset block.AssetID, rules *block.LimitRules) block.Limits {
+	limits := a.Limits
+	if rules == nil || a.Treasury {
+		return limits
+	}
+	if profile := rules.FindLimits(block.ProfileKey{Asset: asset, Code: a.Code}); profile != nil {
+		for kind, own := range limits {
+			if own == 0 {
+				limits[kind] = profile[kind]
+			}
+		}
+	}
+	return limits
+}
 
 // getSum returns what counts against the limit of kind at the ledger time now. lateDebits is the account's sum in
 // block.LateDebits. Those are its last debits, so any excess over the ended sum is from before the limit was set.
@@ -111,7 +134,7 @@ func (a *Account) clearCounter(kind block.LimitKind) {
 
 // countDebit counts amount against the debit limits of payer, whose ID is id, unless it exceeds one.
 func (s *State) countDebit(payer *accountUpdate, id block.AccountID, amount uint64) block.Result {
-	limits := s.getLimits(payer.index, &payer.Account)
+	limits := payer.GetLimits(payer.asset, s.rules)
 	if !limits.HasDebitLimit() {
 		return block.ResultOK
 	}
@@ -125,7 +148,7 @@ func (s *State) countDebit(payer *accountUpdate, id block.AccountID, amount uint
 
 // markCounters returns the serial numbers of the counters to which countDebit has just added a hold, and 0 for the others.
 func (s *State) markCounters(payer *accountUpdate) (counted CounterSerials) {
-	limits := s.getLimits(payer.index, &payer.Account)
+	limits := payer.GetLimits(payer.asset, s.rules)
 	for kind := range counted {
 		if limits[kind] == 0 || s.settings.Format < block.Format5 {
 			continue
@@ -164,7 +187,7 @@ func (s *State) changeLimits(account *accountUpdate, details *block.Details) {
 		default:
 			account.Limits[kind] = change
 		}
-		isRemoved := hadLimit && s.getLimits(account.index, &account.Account)[kind] == 0
+		isRemoved := hadLimit && account.GetLimits(account.asset, s.rules)[kind] == 0
 		// Format3 keeps the sum of a removed limit, so Format4 also clears a sum that no limit has.
 		if format := s.settings.Format; kind != block.MaxBalanceLimit && (isRemoved && format >= block.Format4 || !hadLimit && format == block.Format4) {
 			account.clearCounter(kind)
@@ -173,4 +196,4 @@ func (s *State) changeLimits(account *accountUpdate, details *block.Details) {
 }
 
 // hasNoLimits is a quick check. If it is false, the shard may still have no account with a limit.
-func (s *State) hasNoLimits() bool { return s.hasOnlyShortAccounts() }
+func (s *State) hasNoLimits() bool { return s.rules == nil && s.hasOnlyShortAccounts() }

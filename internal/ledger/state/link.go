@@ -72,10 +72,12 @@ func (s *State) replayGroup(group []block.Operation) error {
 }
 
 func (s *State) addAccountUndo(index uint64, before Account) {
-	s.undoSteps = append(s.undoSteps, func() {
-		var update accountUpdate
-		s.loadAccount(index, &update)
-		update.Account = before
-		s.storeAccount(&update)
-	})
+	s.undoSteps = append(s.undoSteps, func() { s.replaceAccount(index, &before) })
+}
+
+func (s *State) replaceAccount(index uint64, account *Account) {
+	var update accountUpdate
+	s.loadAccount(index, &update)
+	update.Account = *account
+	s.storeAccount(&update)
 }

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"iter"
+	"maps"
 	"slices"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
@@ -21,6 +23,8 @@ type OrderedState struct {
 	State *State
 	// Incoming has, by payee, the sum of the credits up to Height that State has not consumed.
 	Incoming map[block.AccountID]uint64
+	// Inbox has those credits.
+	Inbox []block.InboxSegment
 }
 
 // PredictRejection returns the outcome that Execute or ExecuteGroup would give group now. It has their preconditions.
@@ -41,13 +45,35 @@ func (b *Builder) IsRejectedIn(ordered OrderedState, group []block.Operation, ex
 			}
 		}
 	}
+	projection, creditCount := ordered.projectCredits(maps.Keys(incoming))
 	for payee, amount := range incoming {
-		if fork.creditAccount(payee, amount) != nil {
-			return false, len(incoming)
+		if projected := projection.payees[payee]; projected != nil {
+			fork.replaceAccount(payee.Index(fork.shardCount), &projected.Account)
+		} else if _, err := fork.creditAccount(payee, amount, true); err != nil {
+			return false, creditCount
 		}
 	}
-	return b.runOnFork(fork, group) == expected, len(incoming)
+	return b.runOnFork(fork, group) == expected, creditCount
 }
+
+// projectCredits returns the projection of those of payees that have an incoming limit, and the work that it took.
+func (o *OrderedState) projectCredits(payees iter.Seq[block.AccountID]) (_ *Projection, creditCount int) {
+	projection, shardCount := o.State.NewProjection(), o.State.shardCount
+	for payee := range payees {
+		if o.Incoming[payee] > 0 {
+			projection.AddPayee(payee, payee.Asset(shardCount), new(o.State.GetAccount(payee.Index(shardCount))))
+			creditCount++
+		}
+	}
+	for index := 0; index < len(o.Inbox) && projection.HasPayees(); index++ {
+		projection.AddSegment(o.Inbox[index])
+		creditCount += len(o.Inbox[index].Credits) / skippedCreditsPerWork
+	}
+	return projection, creditCount
+}
+
+// skippedCreditsPerWork is the number of credits that take as long to skip as one takes to apply.
+const skippedCreditsPerWork = 16
 
 // forkState returns a copy-on-access view of base with the open block's time and settings.
 func (b *Builder) forkState(base *State) *State {
@@ -66,7 +92,7 @@ func (b *Builder) forkState(base *State) *State {
 // runOnFork returns the zero Rejection also if group is not valid on fork, as when that lacks one of its accounts.
 func (b *Builder) runOnFork(fork *State, group []block.Operation) Rejection {
 	outcomes, err := fork.executeGroup(slices.Clone(group), func(member *block.Operation) {
-		if member.Kind != block.KindCapture && member.Kind != block.KindVoid {
+		if !member.Kind.EndsHold() && !member.Kind.ResolvesDiversion() {
 			return
 		}
 		member.Details = new(*member.Details)

@@ -42,8 +42,11 @@ type State struct {
 	// While isLinking is set, each change appends its inverse to undoSteps; see link.go.
 	isLinking bool
 	undoSteps []func()
-	// holdSlots maps each open hold to its slot. It is nil until findHoldSlot derives it from holds.
+	// holdSlots maps each open hold to its slot. It is nil until indexHolds derives it from holds.
 	holdSlots map[block.Key]uint64
+	// diversionSlots is the same for diversions. unrecorded has the records that must follow the running input in its block.
+	diversionSlots map[block.Key][]uint64
+	unrecorded     []block.Operation
 	// visitAccount is the argument of the running ApplyBody, and visitedAccounts what it has received.
 	visitAccount    func(index uint64, before Account)
 	visitedAccounts *indexSet

@@ -22,7 +22,8 @@ import (
 //  3. with longFormatVersion, the sizes of the remaining sections: the summary's long record, and those of each array in the
 //     order of their markers;
 //  4. with upper ranges, their part of the summary after its size, and for each its fixed records, and its long records after
-//     their size.
+//     their size;
+//  5. with limit rules, those after their size.
 //
 // The encoding depends only on the state's content, so every replica writes the same bytes.
 
@@ -108,6 +109,10 @@ func (s *State) WriteTo(writer io.Writer) (int64, error) {
 		}
 	}
 	s.writeUpperSections(&output)
+	if s.hasRules {
+		output.endSection(appendWords(nil, uint64(len(s.rules.GetEncoding()))))
+		output.endSection(s.rules.GetEncoding())
+	}
 	if output.err != nil {
 		return output.byteCount, fmt.Errorf("write state of shard %d: %w", s.shard, output.err)
 	}
@@ -161,6 +166,17 @@ func (s *State) readUpperSections(reader io.Reader) error {
 		}
 	}
 	return nil
+}
+
+func (s *State) readRulesSections(reader io.Reader) error {
+	if !s.hasRules {
+		return nil
+	}
+	encoded, err := readSizedSection(reader, "limit rules", uint64(block.MaxLimitRulesBytes))
+	if err == nil {
+		s.rules, err = block.DecodeLimitRules(encoded)
+	}
+	return err
 }
 
 // readSizedSection reads a section with a size, and then the section of that size.
@@ -227,6 +243,9 @@ func ReadState(reader io.Reader) (*State, error) {
 		return nil, fmt.Errorf("read state: %w", err)
 	}
 	if err := s.readUpperSections(reader); err != nil {
+		return nil, err
+	}
+	if err := s.readRulesSections(reader); err != nil {
 		return nil, err
 	}
 	return s, nil

@@ -85,6 +85,9 @@ type summary struct {
 	timestamp   block.Timestamp
 	// lastCounterSerial is the greatest element of any CounterSerials.
 	lastCounterSerial uint64
+	// rules are those of the last block that had any. hasRules is set with them, and while they are being decoded.
+	rules    *block.LimitRules
+	hasRules bool
 }
 
 // summaryBytes is the size of an encoded summary without ranges and extensions. With extensions, totalDebt follows.
@@ -121,6 +124,7 @@ const (
 	totalDebtWord = iota
 	counterSerialWord
 	upperRangeCountWord
+	hasRulesWord
 	summaryWordCount
 )
 
@@ -130,7 +134,7 @@ func (s *summary) appendLongRecord(buffer []byte) []byte {
 	if s.extensionCount == 0 {
 		words[totalDebtWord] = s.totalDebt
 	}
-	words[counterSerialWord] = s.lastCounterSerial
+	words[counterSerialWord], words[hasRulesWord] = s.lastCounterSerial, selectBit(s.hasRules, 1)
 	if words == [summaryWordCount]uint64{} {
 		return buffer
 	}
@@ -149,7 +153,7 @@ func (s *summary) decodeLongRecord(long []byte) error {
 	if s.extensionCount == 0 {
 		s.totalDebt = words[totalDebtWord]
 	}
-	s.lastCounterSerial = words[counterSerialWord]
+	s.lastCounterSerial, s.hasRules = words[counterSerialWord], words[hasRulesWord] != 0
 	s.upperRanges = make([]upperRange, min(words[upperRangeCountWord], block.MaxAssetCount))
 	if s.totalDebt > block.MaxAmount || !bytes.Equal(s.appendLongRecord(nil), long) {
 		return fmt.Errorf("the summary's long record %x is not canonical, or its total debt is out of range", long)
@@ -160,7 +164,12 @@ func (s *summary) decodeLongRecord(long []byte) error {
 // hashPrivateFields commits to everything but the accounts and their extensions. saltKey is in the preimage, so it hides the rest.
 func (s *summary) hashPrivateFields(holdsRoot merkle.Hash) block.Hash {
 	buffer := append(make([]byte, 0, 256), domainPrivateFields)
-	return sha256.Sum256(s.appendUpperRanges(s.appendLongRecord(s.appendEncoding(append(buffer, holdsRoot[:]...)))))
+	buffer = s.appendUpperRanges(s.appendLongRecord(s.appendEncoding(append(buffer, holdsRoot[:]...))))
+	if s.hasRules {
+		hash := s.rules.GetID().Hash
+		buffer = append(buffer, hash[:]...)
+	}
+	return sha256.Sum256(buffer)
 }
 
 // combineRoots returns the state root. roots has the root of each of State.listArrays.

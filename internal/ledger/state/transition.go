@@ -14,6 +14,8 @@ type Settings struct {
 	Format block.Format
 	// DebtLimit is a result of block.ComputeDebtLimit.
 	DebtLimit uint64
+	// Rules are the chain's. Only a Builder uses them.
+	Rules *block.LimitRules
 }
 
 // outcome is what a block records about an operation besides the request.
@@ -56,12 +58,18 @@ func (s *State) replayBody(body *block.Body) error {
 	}
 	s.timestamp, s.generation = body.Timestamp, body.Epoch.Generation()
 	s.settings, s.lateDebits = Settings{Format: body.Format, DebtLimit: body.DebtLimit}, body.LateDebits
+	s.adoptRules(body.Rules)
 	segments := body.Segments
 	for position, prefetchedCount := 0, 0; ; {
 		for ; len(segments) > 0 && segments[0].Position == position; segments = segments[1:] {
 			if err := s.consumeSegment(segments[0].InboxSegment); err != nil {
 				return err
 			}
+			count, err := s.replayDiversions(body.Operations[position:])
+			if err != nil {
+				return fmt.Errorf("after the inbox segment of height %d: %w", segments[0].Height, err)
+			}
+			position += count
 		}
 		if position == len(body.Operations) {
 			break
@@ -71,6 +79,11 @@ func (s *State) replayBody(body *block.Body) error {
 			s.PrefetchAccounts(body.Operations[position:prefetchedCount])
 		}
 		count, err := s.replayNext(body.Operations[position:])
+		if err == nil && len(s.unrecorded) > 0 {
+			var diversionCount int
+			diversionCount, err = s.replayDiversions(body.Operations[position+count:])
+			count += diversionCount
+		}
 		if operation := &body.Operations[position]; err != nil {
 			return fmt.Errorf("operation %d (id %s from %d): %w", position, operation.ID, operation.From, err)
 		}
@@ -140,7 +153,7 @@ func (s *State) executeOperation(operation *block.Operation, resolved *block.Res
 		}
 		return block.ResultOK, nil
 	case block.KindRefund:
-		resolved.PaidAmount, resolved.RefundedAmount = details.Resolved.PaidAmount, details.Resolved.RefundedAmount
+		resolved.SetRefundTotals(details.Resolved.GetRefundTotals())
 		if details.ExternalID == "" {
 			resolved.InheritedExternalID = details.Resolved.InheritedExternalID
 		}
@@ -172,10 +185,12 @@ func (s *State) executeOperation(operation *block.Operation, resolved *block.Res
 		return s.endHold(operation, index, resolved)
 	case block.KindFreeze, block.KindUnfreeze, block.KindSetLimits, block.KindSetCode, block.KindCloseAccount:
 		return s.controlAccount(operation, index), nil
+	case block.KindReleaseOverflow, block.KindReturnOverflow:
+		return s.resolveDiversion(operation, index, resolved)
 	case block.KindCancel:
 		return block.ResultCancelled, nil
 	default:
-		return 0, fmt.Errorf("kind %d is unknown", operation.Kind)
+		return 0, fmt.Errorf("kind %s has no cause in the block", operation.Kind)
 	}
 }
 
@@ -210,10 +225,10 @@ func (s *State) controlAccount(operation *block.Operation, index uint64) block.R
 // executeDebit runs an operation that spends or reserves money of the account at index.
 func (s *State) executeDebit(operation *block.Operation, index uint64, resolved *block.Resolved) (block.Result, error) {
 	if operation.Kind == block.KindRefund {
-		switch paid, refunded := resolved.PaidAmount, resolved.RefundedAmount; {
+		switch paid, refunded, diverted := resolved.PaidAmount, resolved.RefundedAmount, resolved.DivertedAmount; {
 		case paid == 0:
 			return block.ResultPaymentNotFound, nil
-		case refunded > paid || operation.Amount > paid-refunded:
+		case refunded > paid || operation.Amount+diverted > paid-refunded:
 			return block.ResultExceedsPayment, nil
 		}
 	}
@@ -238,6 +253,7 @@ func (s *State) executeDebit(operation *block.Operation, index uint64, resolved 
 		return block.ResultExceedsDebtLimit, nil
 	}
 	resolved.SendsTarget = operation.Kind == block.KindRefund && s.settings.Format >= block.Format3
+	resolved.IsForced = isForced && s.settings.Format >= block.Format5
 	return block.ResultOK, s.payOut(operation, operation.To, operation.Amount)
 }
 
@@ -283,10 +299,10 @@ func (s *State) debitAccount(payer *accountUpdate, amount uint64) bool {
 func (s *State) payOut(operation *block.Operation, payee block.AccountID, amount uint64) error {
 	legs := operation.GetDetails().Legs
 	if len(legs) == 0 {
-		return s.payAccount(payee, amount)
+		return s.payAccount(operation, payee, amount)
 	}
 	for _, leg := range legs {
-		if err := s.payAccount(leg.To, leg.Amount); err != nil {
+		if err := s.payAccount(operation, leg.To, leg.Amount); err != nil {
 			return err
 		}
 	}
@@ -294,27 +310,36 @@ func (s *State) payOut(operation *block.Operation, payee block.AccountID, amount
 }
 
 // payAccount credits a local account. BuildOutbox sends the payments to other shards.
-func (s *State) payAccount(to block.AccountID, amount uint64) error {
+func (s *State) payAccount(operation *block.Operation, to block.AccountID, amount uint64) error {
 	if to.Shard(s.shardCount) != s.shard {
 		return nil
 	}
-	return s.creditAccount(to, amount)
+	excess, err := s.creditAccount(to, amount, operation.Details != nil && operation.Details.Force)
+	if excess == 0 {
+		return err
+	}
+	credit := operation.NewCredit(to, amount)
+	return s.divertExcess(&credit, excess)
 }
 
-// creditAccount cannot fail in a valid block: the limit on debt keeps totalMoney within block.MaxAmount.
-func (s *State) creditAccount(to block.AccountID, amount uint64) error {
+// creditAccount cannot fail in a valid block: the limit on debt keeps totalMoney within block.MaxAmount. The caller must divert excess.
+func (s *State) creditAccount(to block.AccountID, amount uint64, isForced bool) (excess uint64, _ error) {
 	index, err := s.findAccount(to)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	var payee accountUpdate
 	s.loadAccount(index, &payee)
 	if money := s.getSums(payee.asset).totalMoney; amount == 0 || amount > block.MaxAmount-money {
-		return fmt.Errorf("amount is %d, with total money %d", amount, money)
+		return 0, fmt.Errorf("amount is %d, with total money %d", amount, money)
 	}
-	payee.AddCredit(amount)
+	if limits := payee.GetLimits(payee.asset, s.rules); limits.HasIncomingLimit() && !isForced {
+		excess = payee.keepCredit(&limits, s.getCalendar(), amount)
+	} else {
+		payee.AddCredit(amount)
+	}
 	s.storeAccount(&payee)
-	return nil
+	return excess, nil
 }
 
 func (s *State) createAccount(details *block.Details, resolved *block.Resolved) (block.Result, error) {
@@ -345,7 +370,11 @@ func (s *State) consumeSegment(segment block.InboxSegment) error {
 			s.prefetchPayees(segment.Credits[index:min(index+prefetchBatchSize, len(segment.Credits))])
 		}
 		credit := &segment.Credits[index]
-		if err := s.creditAccount(credit.To, credit.Amount); err != nil {
+		excess, err := s.creditAccount(credit.To, credit.Amount, credit.IsForced())
+		if excess > 0 {
+			err = s.divertExcess(credit, excess)
+		}
+		if err != nil {
 			return fmt.Errorf("credit %d of height %d: %w", index, segment.Height, err)
 		}
 	}

@@ -157,6 +157,8 @@ func TestChangedHeaderFieldIsRefused(t *testing.T) {
 			value.SetInt(value.Int() + 1)
 		case value.Kind() == reflect.String:
 			value.SetString("\x01")
+		case value.Kind() == reflect.Struct:
+			header.Rules.Version++
 		default:
 			value.Bytes()[5]++
 		}

@@ -61,8 +61,8 @@ func (p *recordProof) appendEncoding(buffer []byte) []byte {
 	return codec.AppendString(codec.AppendString(buffer, p.records), p.Siblings)
 }
 
-// appendLongRecords ends the encoding in buffer with the summary's long record, the upper ranges, and the long records of each
-// array, if there are any of these.
+// appendLongRecords ends the encoding in buffer with the summary's long record, the upper ranges, the long records of each
+// array and the limit rules, if there are any of these.
 func (w *witness) appendLongRecords(buffer []byte) []byte {
 	long := w.summary.appendLongRecord(nil)
 	if len(long) == 0 && len(w.proofs) == fixedArrayCount && !slices.ContainsFunc(w.proofs, func(proof recordProof) bool { return len(proof.longRecords) > 0 }) {
@@ -75,6 +75,9 @@ func (w *witness) appendLongRecords(buffer []byte) []byte {
 	}
 	for _, proof := range w.proofs {
 		buffer = codec.AppendString(buffer, proof.longRecords)
+	}
+	if w.summary.hasRules {
+		buffer = codec.AppendString(buffer, w.summary.rules.GetEncoding())
 	}
 	return buffer
 }
@@ -92,6 +95,9 @@ func (w *witness) readLongRecords(reader *codec.Reader) {
 	}
 	for position := range w.proofs {
 		w.proofs[position].longRecords = reader.ReadBytes("long record bytes", MaxWitnessBytes)
+	}
+	if w.summary.hasRules {
+		w.summary.rules = block.ReadLimitRules(reader)
 	}
 }
 

@@ -55,6 +55,7 @@ func ValidateConfig(config *wire.Config, shardCount int) error {
 		validateProvers(config, shardCount),
 		validateTokens(config.GetTokens()),
 		validateAssets(config.GetAssets()),
+		validateLimitRules(config),
 	)
 }
 
@@ -67,7 +68,7 @@ func (v *View) ValidateConfigChange(next *wire.Config) error {
 		return fmt.Errorf("%w: orderers change from %v to %v: a replacement must keep the name of the orderer that it replaces",
 			ErrInvalid, before, after)
 	}
-	if err := cmp.Or(checkRevocationsKept(v.Config, next), checkEnrollmentChange(v.Config, next), checkGenerationsKept(v.Config, next), checkSealKept(v.Config, next), checkLossesKept(v.Config, next), checkAssetsKept(v.Config, next), v.checkHistoryChange(next), checkActiveVersionKept(v.Config, next)); err != nil {
+	if err := cmp.Or(checkRevocationsKept(v.Config, next), checkEnrollmentChange(v.Config, next), checkGenerationsKept(v.Config, next), checkSealKept(v.Config, next), checkLossesKept(v.Config, next), checkAssetsKept(v.Config, next), checkLimitRulesChange(v.Config, next), v.checkHistoryChange(next), checkActiveVersionKept(v.Config, next)); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	if err := v.checkShardRepairs(next); err != nil {

@@ -39,6 +39,9 @@ func (s *State) applyRun(run *verifiedRun, timestamp block.Timestamp) ([]Event, 
 		if inbox, err = s.checkBlock(candidate, &status, inbox); err != nil {
 			return nil, fmt.Errorf("block %d of shard %d: %w", candidate.Header.Number, shard, err)
 		}
+		if err := CheckLimitRules(s.Config, &candidate.Header); err != nil {
+			return nil, err
+		}
 		status.setTip(&candidate.Header, run.hashes[index])
 	}
 	if err := CheckProofPolicy(s.Config, run.claim); err != nil {

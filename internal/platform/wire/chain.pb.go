@@ -300,6 +300,10 @@ type Config struct {
 	LastUnprovenHeight uint64 `protobuf:"varint,100,opt,name=last_unproven_height,json=lastUnprovenHeight,proto3" json:"last_unproven_height,omitempty"`
 	// By block.AssetID. Read it with chain.ListAssets. Set only from cluster version 5 on.
 	Assets []*AssetConfig `protobuf:"bytes,130,rep,name=assets,proto3" json:"assets,omitempty"`
+	// The profiles and the UTC offset, as block.DecodeLimitRules reads them. Set only from cluster version 5 on.
+	LimitRules []byte `protobuf:"bytes,120,opt,name=limit_rules,json=limitRules,proto3" json:"limit_rules,omitempty"`
+	// The most recent requests that have set limit_rules, oldest first: each one's ID, and then a hash of its other fields.
+	LimitRequests [][]byte `protobuf:"bytes,121,rep,name=limit_requests,json=limitRequests,proto3" json:"limit_requests,omitempty"`
 	// The silence after which a node counts as dead. Read it with chain.GetDeadNodeTimeout. Set only from cluster version 5 on.
 	DeadNodeTimeoutMicros *uint64 `protobuf:"varint,140,opt,name=dead_node_timeout_micros,json=deadNodeTimeoutMicros,proto3,oneof" json:"dead_node_timeout_micros,omitempty"`
 	// Set only from cluster version 5 on.
@@ -537,6 +541,20 @@ func (x *Config) GetLastUnprovenHeight() uint64 {
 func (x *Config) GetAssets() []*AssetConfig {
 	if x != nil {
 		return x.Assets
+	}
+	return nil
+}
+
+func (x *Config) GetLimitRules() []byte {
+	if x != nil {
+		return x.LimitRules
+	}
+	return nil
+}
+
+func (x *Config) GetLimitRequests() [][]byte {
+	if x != nil {
+		return x.LimitRequests
 	}
 	return nil
 }
@@ -1795,7 +1813,7 @@ const file_chain_proto_rawDesc = "" +
 	"\vtotal_money\x18\x02 \x01(\x04R\n" +
 	"totalMoney\x12\x1d\n" +
 	"\n" +
-	"state_root\x18\x03 \x01(\fR\tstateRoot\"\xd7\r\n" +
+	"state_root\x18\x03 \x01(\fR\tstateRoot\"\x9f\x0e\n" +
 	"\x06Config\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x127\n" +
 	"\borderers\x18\x02 \x03(\v2\x1b.pollard.wire.OrdererConfigR\borderers\x12.\n" +
@@ -1828,7 +1846,10 @@ const file_chain_proto_rawDesc = "" +
 	"\x16retired_enrollment_ids\x18P \x03(\tR\x14retiredEnrollmentIds\x12&\n" +
 	"\x04seal\x18F \x01(\v2\x12.pollard.wire.SealR\x04seal\x120\n" +
 	"\x14last_unproven_height\x18d \x01(\x04R\x12lastUnprovenHeight\x122\n" +
-	"\x06assets\x18\x82\x01 \x03(\v2\x19.pollard.wire.AssetConfigR\x06assets\x12=\n" +
+	"\x06assets\x18\x82\x01 \x03(\v2\x19.pollard.wire.AssetConfigR\x06assets\x12\x1f\n" +
+	"\vlimit_rules\x18x \x01(\fR\n" +
+	"limitRules\x12%\n" +
+	"\x0elimit_requests\x18y \x03(\fR\rlimitRequests\x12=\n" +
 	"\x18dead_node_timeout_micros\x18\x8c\x01 \x01(\x04H\x00R\x15deadNodeTimeoutMicros\x88\x01\x01\x12>\n" +
 	"\flast_repairs\x18\x8d\x01 \x01(\v2\x1a.pollard.wire.ShardRepairsR\vlastRepairs\x1aC\n" +
 	"\x15ShardLeaderZonesEntry\x12\x10\n" +

@@ -91,6 +91,7 @@ type ShardQuery struct {
 	//	*ShardQuery_Refunds
 	//	*ShardQuery_Holds
 	//	*ShardQuery_Totals
+	//	*ShardQuery_RulesVersion
 	Query         isShardQuery_Query `protobuf_oneof:"query"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -232,6 +233,15 @@ func (x *ShardQuery) GetTotals() *TotalsQuery {
 	return nil
 }
 
+func (x *ShardQuery) GetRulesVersion() *RulesVersionQuery {
+	if x != nil {
+		if x, ok := x.Query.(*ShardQuery_RulesVersion); ok {
+			return x.RulesVersion
+		}
+	}
+	return nil
+}
+
 type isShardQuery_Query interface {
 	isShardQuery_Query()
 }
@@ -280,6 +290,10 @@ type ShardQuery_Totals struct {
 	Totals *TotalsQuery `protobuf:"bytes,40,opt,name=totals,proto3,oneof"`
 }
 
+type ShardQuery_RulesVersion struct {
+	RulesVersion *RulesVersionQuery `protobuf:"bytes,20,opt,name=rules_version,json=rulesVersion,proto3,oneof"`
+}
+
 func (*ShardQuery_Accounts) isShardQuery_Query() {}
 
 func (*ShardQuery_AccountRange) isShardQuery_Query() {}
@@ -301,6 +315,8 @@ func (*ShardQuery_Refunds) isShardQuery_Query() {}
 func (*ShardQuery_Holds) isShardQuery_Query() {}
 
 func (*ShardQuery_Totals) isShardQuery_Query() {}
+
+func (*ShardQuery_RulesVersion) isShardQuery_Query() {}
 
 // ShardAnswer has the field that belongs to the query.
 type ShardAnswer struct {
@@ -324,6 +340,7 @@ type ShardAnswer struct {
 	Totals          []*Total   `protobuf:"bytes,40,rep,name=totals,proto3" json:"totals,omitempty"`
 	// Replaces the path of an operation that exists.
 	EvidenceRefusal EvidenceRefusal `protobuf:"varint,13,opt,name=evidence_refusal,json=evidenceRefusal,proto3,enum=pollard.wire.EvidenceRefusal" json:"evidence_refusal,omitempty"`
+	RulesVersion    uint64          `protobuf:"varint,20,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -442,6 +459,50 @@ func (x *ShardAnswer) GetEvidenceRefusal() EvidenceRefusal {
 	return EvidenceRefusal_EVIDENCE_REFUSAL_NONE
 }
 
+func (x *ShardAnswer) GetRulesVersion() uint64 {
+	if x != nil {
+		return x.RulesVersion
+	}
+	return 0
+}
+
+// RulesVersionQuery asks for the version of the block.LimitRules in the state at the query's height. It needs cluster version 5.
+type RulesVersionQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RulesVersionQuery) Reset() {
+	*x = RulesVersionQuery{}
+	mi := &file_query_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RulesVersionQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RulesVersionQuery) ProtoMessage() {}
+
+func (x *RulesVersionQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_query_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RulesVersionQuery.ProtoReflect.Descriptor instead.
+func (*RulesVersionQuery) Descriptor() ([]byte, []int) {
+	return file_query_proto_rawDescGZIP(), []int{2}
+}
+
 type AccountsQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Indexes in the shard, which may repeat or not exist.
@@ -452,7 +513,7 @@ type AccountsQuery struct {
 
 func (x *AccountsQuery) Reset() {
 	*x = AccountsQuery{}
-	mi := &file_query_proto_msgTypes[2]
+	mi := &file_query_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +525,7 @@ func (x *AccountsQuery) String() string {
 func (*AccountsQuery) ProtoMessage() {}
 
 func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[2]
+	mi := &file_query_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +538,7 @@ func (x *AccountsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountsQuery.ProtoReflect.Descriptor instead.
 func (*AccountsQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{2}
+	return file_query_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AccountsQuery) GetIndexes() []uint64 {
@@ -498,7 +559,7 @@ type AccountRangeQuery struct {
 
 func (x *AccountRangeQuery) Reset() {
 	*x = AccountRangeQuery{}
-	mi := &file_query_proto_msgTypes[3]
+	mi := &file_query_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +571,7 @@ func (x *AccountRangeQuery) String() string {
 func (*AccountRangeQuery) ProtoMessage() {}
 
 func (x *AccountRangeQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[3]
+	mi := &file_query_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +584,7 @@ func (x *AccountRangeQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountRangeQuery.ProtoReflect.Descriptor instead.
 func (*AccountRangeQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{3}
+	return file_query_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AccountRangeQuery) GetFirstIndex() uint64 {
@@ -551,7 +612,7 @@ type TotalsQuery struct {
 
 func (x *TotalsQuery) Reset() {
 	*x = TotalsQuery{}
-	mi := &file_query_proto_msgTypes[4]
+	mi := &file_query_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +624,7 @@ func (x *TotalsQuery) String() string {
 func (*TotalsQuery) ProtoMessage() {}
 
 func (x *TotalsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[4]
+	mi := &file_query_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +637,7 @@ func (x *TotalsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TotalsQuery.ProtoReflect.Descriptor instead.
 func (*TotalsQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{4}
+	return file_query_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TotalsQuery) GetAsset() uint32 {
@@ -602,7 +663,7 @@ type Total struct {
 
 func (x *Total) Reset() {
 	*x = Total{}
-	mi := &file_query_proto_msgTypes[5]
+	mi := &file_query_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +675,7 @@ func (x *Total) String() string {
 func (*Total) ProtoMessage() {}
 
 func (x *Total) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[5]
+	mi := &file_query_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +688,7 @@ func (x *Total) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Total.ProtoReflect.Descriptor instead.
 func (*Total) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{5}
+	return file_query_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Total) GetAsset() uint32 {
@@ -690,7 +751,7 @@ type BodiesQuery struct {
 
 func (x *BodiesQuery) Reset() {
 	*x = BodiesQuery{}
-	mi := &file_query_proto_msgTypes[6]
+	mi := &file_query_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +763,7 @@ func (x *BodiesQuery) String() string {
 func (*BodiesQuery) ProtoMessage() {}
 
 func (x *BodiesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[6]
+	mi := &file_query_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +776,7 @@ func (x *BodiesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BodiesQuery.ProtoReflect.Descriptor instead.
 func (*BodiesQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{6}
+	return file_query_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BodiesQuery) GetFirstNumber() uint64 {
@@ -753,7 +814,7 @@ type StatementQuery struct {
 
 func (x *StatementQuery) Reset() {
 	*x = StatementQuery{}
-	mi := &file_query_proto_msgTypes[7]
+	mi := &file_query_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +826,7 @@ func (x *StatementQuery) String() string {
 func (*StatementQuery) ProtoMessage() {}
 
 func (x *StatementQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[7]
+	mi := &file_query_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +839,7 @@ func (x *StatementQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementQuery.ProtoReflect.Descriptor instead.
 func (*StatementQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{7}
+	return file_query_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StatementQuery) GetAccount() uint64 {
@@ -848,7 +909,7 @@ type StatementCursor struct {
 
 func (x *StatementCursor) Reset() {
 	*x = StatementCursor{}
-	mi := &file_query_proto_msgTypes[8]
+	mi := &file_query_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +921,7 @@ func (x *StatementCursor) String() string {
 func (*StatementCursor) ProtoMessage() {}
 
 func (x *StatementCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[8]
+	mi := &file_query_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +934,7 @@ func (x *StatementCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementCursor.ProtoReflect.Descriptor instead.
 func (*StatementCursor) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{8}
+	return file_query_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StatementCursor) GetHeight() uint64 {
@@ -902,7 +963,7 @@ type StatementPage struct {
 
 func (x *StatementPage) Reset() {
 	*x = StatementPage{}
-	mi := &file_query_proto_msgTypes[9]
+	mi := &file_query_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +975,7 @@ func (x *StatementPage) String() string {
 func (*StatementPage) ProtoMessage() {}
 
 func (x *StatementPage) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[9]
+	mi := &file_query_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +988,7 @@ func (x *StatementPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementPage.ProtoReflect.Descriptor instead.
 func (*StatementPage) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{9}
+	return file_query_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StatementPage) GetAccountExists() bool {
@@ -976,7 +1037,7 @@ type StatementEntry struct {
 
 func (x *StatementEntry) Reset() {
 	*x = StatementEntry{}
-	mi := &file_query_proto_msgTypes[10]
+	mi := &file_query_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1049,7 @@ func (x *StatementEntry) String() string {
 func (*StatementEntry) ProtoMessage() {}
 
 func (x *StatementEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[10]
+	mi := &file_query_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1062,7 @@ func (x *StatementEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementEntry.ProtoReflect.Descriptor instead.
 func (*StatementEntry) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{10}
+	return file_query_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StatementEntry) GetHeight() uint64 {
@@ -1108,7 +1169,7 @@ type OperationQuery struct {
 
 func (x *OperationQuery) Reset() {
 	*x = OperationQuery{}
-	mi := &file_query_proto_msgTypes[11]
+	mi := &file_query_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1181,7 @@ func (x *OperationQuery) String() string {
 func (*OperationQuery) ProtoMessage() {}
 
 func (x *OperationQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[11]
+	mi := &file_query_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1194,7 @@ func (x *OperationQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationQuery.ProtoReflect.Descriptor instead.
 func (*OperationQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{11}
+	return file_query_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OperationQuery) GetFrom() uint64 {
@@ -1174,7 +1235,7 @@ type AccountPathQuery struct {
 
 func (x *AccountPathQuery) Reset() {
 	*x = AccountPathQuery{}
-	mi := &file_query_proto_msgTypes[12]
+	mi := &file_query_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1247,7 @@ func (x *AccountPathQuery) String() string {
 func (*AccountPathQuery) ProtoMessage() {}
 
 func (x *AccountPathQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[12]
+	mi := &file_query_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1260,7 @@ func (x *AccountPathQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountPathQuery.ProtoReflect.Descriptor instead.
 func (*AccountPathQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{12}
+	return file_query_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AccountPathQuery) GetAccount() uint64 {
@@ -1222,7 +1283,7 @@ type MerklePath struct {
 
 func (x *MerklePath) Reset() {
 	*x = MerklePath{}
-	mi := &file_query_proto_msgTypes[13]
+	mi := &file_query_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1295,7 @@ func (x *MerklePath) String() string {
 func (*MerklePath) ProtoMessage() {}
 
 func (x *MerklePath) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[13]
+	mi := &file_query_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1308,7 @@ func (x *MerklePath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MerklePath.ProtoReflect.Descriptor instead.
 func (*MerklePath) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{13}
+	return file_query_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MerklePath) GetHeight() uint64 {
@@ -1276,7 +1337,7 @@ type RecordedPayment struct {
 
 func (x *RecordedPayment) Reset() {
 	*x = RecordedPayment{}
-	mi := &file_query_proto_msgTypes[14]
+	mi := &file_query_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1349,7 @@ func (x *RecordedPayment) String() string {
 func (*RecordedPayment) ProtoMessage() {}
 
 func (x *RecordedPayment) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[14]
+	mi := &file_query_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1362,7 @@ func (x *RecordedPayment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordedPayment.ProtoReflect.Descriptor instead.
 func (*RecordedPayment) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{14}
+	return file_query_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RecordedPayment) GetTo() uint64 {
@@ -1334,7 +1395,7 @@ type OperationsQuery struct {
 
 func (x *OperationsQuery) Reset() {
 	*x = OperationsQuery{}
-	mi := &file_query_proto_msgTypes[15]
+	mi := &file_query_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1407,7 @@ func (x *OperationsQuery) String() string {
 func (*OperationsQuery) ProtoMessage() {}
 
 func (x *OperationsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[15]
+	mi := &file_query_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1420,7 @@ func (x *OperationsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationsQuery.ProtoReflect.Descriptor instead.
 func (*OperationsQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{15}
+	return file_query_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OperationsQuery) GetKeys() []*OperationQuery {
@@ -1380,7 +1441,7 @@ type RefundsQuery struct {
 
 func (x *RefundsQuery) Reset() {
 	*x = RefundsQuery{}
-	mi := &file_query_proto_msgTypes[16]
+	mi := &file_query_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1453,7 @@ func (x *RefundsQuery) String() string {
 func (*RefundsQuery) ProtoMessage() {}
 
 func (x *RefundsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[16]
+	mi := &file_query_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1466,7 @@ func (x *RefundsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefundsQuery.ProtoReflect.Descriptor instead.
 func (*RefundsQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{16}
+	return file_query_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RefundsQuery) GetKeys() []*OperationQuery {
@@ -1435,7 +1496,7 @@ type HoldsQuery struct {
 
 func (x *HoldsQuery) Reset() {
 	*x = HoldsQuery{}
-	mi := &file_query_proto_msgTypes[17]
+	mi := &file_query_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1508,7 @@ func (x *HoldsQuery) String() string {
 func (*HoldsQuery) ProtoMessage() {}
 
 func (x *HoldsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[17]
+	mi := &file_query_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1521,7 @@ func (x *HoldsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsQuery.ProtoReflect.Descriptor instead.
 func (*HoldsQuery) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{17}
+	return file_query_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HoldsQuery) GetAccount() uint64 {
@@ -1495,7 +1556,7 @@ type HoldsPage struct {
 
 func (x *HoldsPage) Reset() {
 	*x = HoldsPage{}
-	mi := &file_query_proto_msgTypes[18]
+	mi := &file_query_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1568,7 @@ func (x *HoldsPage) String() string {
 func (*HoldsPage) ProtoMessage() {}
 
 func (x *HoldsPage) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[18]
+	mi := &file_query_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1581,7 @@ func (x *HoldsPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsPage.ProtoReflect.Descriptor instead.
 func (*HoldsPage) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{18}
+	return file_query_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HoldsPage) GetHolds() []*OpenHold {
@@ -1538,21 +1599,23 @@ func (x *HoldsPage) GetNextSlot() uint64 {
 }
 
 type OpenHold struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	To            uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
-	Amount        uint64                 `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
-	ExpiresAt     uint64                 `protobuf:"varint,4,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
-	Reference     string                 `protobuf:"bytes,5,opt,name=reference,proto3" json:"reference,omitempty"`
-	Code          uint32                 `protobuf:"varint,41,opt,name=code,proto3" json:"code,omitempty"`
-	ExternalId    string                 `protobuf:"bytes,42,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Id         []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	To         uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	Amount     uint64                 `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	ExpiresAt  uint64                 `protobuf:"varint,4,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	Reference  string                 `protobuf:"bytes,5,opt,name=reference,proto3" json:"reference,omitempty"`
+	Code       uint32                 `protobuf:"varint,41,opt,name=code,proto3" json:"code,omitempty"`
+	ExternalId string                 `protobuf:"bytes,42,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
+	// Set for a diversion.
+	Payer         *uint64 `protobuf:"varint,6,opt,name=payer,proto3,oneof" json:"payer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OpenHold) Reset() {
 	*x = OpenHold{}
-	mi := &file_query_proto_msgTypes[19]
+	mi := &file_query_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1627,7 @@ func (x *OpenHold) String() string {
 func (*OpenHold) ProtoMessage() {}
 
 func (x *OpenHold) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[19]
+	mi := &file_query_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1640,7 @@ func (x *OpenHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenHold.ProtoReflect.Descriptor instead.
 func (*OpenHold) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{19}
+	return file_query_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *OpenHold) GetId() []byte {
@@ -1629,11 +1692,18 @@ func (x *OpenHold) GetExternalId() string {
 	return ""
 }
 
+func (x *OpenHold) GetPayer() uint64 {
+	if x != nil && x.Payer != nil {
+		return *x.Payer
+	}
+	return 0
+}
+
 var File_query_proto protoreflect.FileDescriptor
 
 const file_query_proto_rawDesc = "" +
 	"\n" +
-	"\vquery.proto\x12\fpollard.wire\"\xb3\x05\n" +
+	"\vquery.proto\x12\fpollard.wire\"\xfb\x05\n" +
 	"\n" +
 	"ShardQuery\x129\n" +
 	"\baccounts\x18\x01 \x01(\v2\x1b.pollard.wire.AccountsQueryH\x00R\baccounts\x12F\n" +
@@ -1649,8 +1719,9 @@ const file_query_proto_rawDesc = "" +
 	"operations\x126\n" +
 	"\arefunds\x18\v \x01(\v2\x1a.pollard.wire.RefundsQueryH\x00R\arefunds\x120\n" +
 	"\x05holds\x18\f \x01(\v2\x18.pollard.wire.HoldsQueryH\x00R\x05holds\x123\n" +
-	"\x06totals\x18( \x01(\v2\x19.pollard.wire.TotalsQueryH\x00R\x06totalsB\a\n" +
-	"\x05query\"\x9a\x04\n" +
+	"\x06totals\x18( \x01(\v2\x19.pollard.wire.TotalsQueryH\x00R\x06totals\x12F\n" +
+	"\rrules_version\x18\x14 \x01(\v2\x1f.pollard.wire.RulesVersionQueryH\x00R\frulesVersionB\a\n" +
+	"\x05query\"\xbf\x04\n" +
 	"\vShardAnswer\x12\x1a\n" +
 	"\baccounts\x18\x01 \x01(\fR\baccounts\x12\x16\n" +
 	"\x06bodies\x18\x02 \x03(\fR\x06bodies\x129\n" +
@@ -1667,7 +1738,9 @@ const file_query_proto_rawDesc = "" +
 	"\x10refunded_amounts\x18\v \x03(\x04R\x0frefundedAmounts\x12-\n" +
 	"\x05holds\x18\f \x01(\v2\x17.pollard.wire.HoldsPageR\x05holds\x12+\n" +
 	"\x06totals\x18( \x03(\v2\x13.pollard.wire.TotalR\x06totals\x12H\n" +
-	"\x10evidence_refusal\x18\r \x01(\x0e2\x1d.pollard.wire.EvidenceRefusalR\x0fevidenceRefusal\")\n" +
+	"\x10evidence_refusal\x18\r \x01(\x0e2\x1d.pollard.wire.EvidenceRefusalR\x0fevidenceRefusal\x12#\n" +
+	"\rrules_version\x18\x14 \x01(\x04R\frulesVersion\"\x13\n" +
+	"\x11RulesVersionQuery\")\n" +
 	"\rAccountsQuery\x12\x18\n" +
 	"\aindexes\x18\x01 \x03(\x04R\aindexes\"J\n" +
 	"\x11AccountRangeQuery\x12\x1f\n" +
@@ -1753,7 +1826,7 @@ const file_query_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\"V\n" +
 	"\tHoldsPage\x12,\n" +
 	"\x05holds\x18\x01 \x03(\v2\x16.pollard.wire.OpenHoldR\x05holds\x12\x1b\n" +
-	"\tnext_slot\x18\x02 \x01(\x04R\bnextSlot\"\xb4\x01\n" +
+	"\tnext_slot\x18\x02 \x01(\x04R\bnextSlot\"\xd9\x01\n" +
 	"\bOpenHold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x16\n" +
@@ -1763,7 +1836,9 @@ const file_query_proto_rawDesc = "" +
 	"\treference\x18\x05 \x01(\tR\treference\x12\x12\n" +
 	"\x04code\x18) \x01(\rR\x04code\x12\x1f\n" +
 	"\vexternal_id\x18* \x01(\tR\n" +
-	"externalId*\x94\x01\n" +
+	"externalId\x12\x19\n" +
+	"\x05payer\x18\x06 \x01(\x04H\x00R\x05payer\x88\x01\x01B\b\n" +
+	"\x06_payer*\x94\x01\n" +
 	"\x0fEvidenceRefusal\x12\x19\n" +
 	"\x15EVIDENCE_REFUSAL_NONE\x10\x00\x12#\n" +
 	"\x1fEVIDENCE_REFUSAL_SEVERAL_PAYEES\x10\x01\x12 \n" +
@@ -1783,59 +1858,61 @@ func file_query_proto_rawDescGZIP() []byte {
 }
 
 var file_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_query_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_query_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_query_proto_goTypes = []any{
 	(EvidenceRefusal)(0),      // 0: pollard.wire.EvidenceRefusal
 	(*ShardQuery)(nil),        // 1: pollard.wire.ShardQuery
 	(*ShardAnswer)(nil),       // 2: pollard.wire.ShardAnswer
-	(*AccountsQuery)(nil),     // 3: pollard.wire.AccountsQuery
-	(*AccountRangeQuery)(nil), // 4: pollard.wire.AccountRangeQuery
-	(*TotalsQuery)(nil),       // 5: pollard.wire.TotalsQuery
-	(*Total)(nil),             // 6: pollard.wire.Total
-	(*BodiesQuery)(nil),       // 7: pollard.wire.BodiesQuery
-	(*StatementQuery)(nil),    // 8: pollard.wire.StatementQuery
-	(*StatementCursor)(nil),   // 9: pollard.wire.StatementCursor
-	(*StatementPage)(nil),     // 10: pollard.wire.StatementPage
-	(*StatementEntry)(nil),    // 11: pollard.wire.StatementEntry
-	(*OperationQuery)(nil),    // 12: pollard.wire.OperationQuery
-	(*AccountPathQuery)(nil),  // 13: pollard.wire.AccountPathQuery
-	(*MerklePath)(nil),        // 14: pollard.wire.MerklePath
-	(*RecordedPayment)(nil),   // 15: pollard.wire.RecordedPayment
-	(*OperationsQuery)(nil),   // 16: pollard.wire.OperationsQuery
-	(*RefundsQuery)(nil),      // 17: pollard.wire.RefundsQuery
-	(*HoldsQuery)(nil),        // 18: pollard.wire.HoldsQuery
-	(*HoldsPage)(nil),         // 19: pollard.wire.HoldsPage
-	(*OpenHold)(nil),          // 20: pollard.wire.OpenHold
+	(*RulesVersionQuery)(nil), // 3: pollard.wire.RulesVersionQuery
+	(*AccountsQuery)(nil),     // 4: pollard.wire.AccountsQuery
+	(*AccountRangeQuery)(nil), // 5: pollard.wire.AccountRangeQuery
+	(*TotalsQuery)(nil),       // 6: pollard.wire.TotalsQuery
+	(*Total)(nil),             // 7: pollard.wire.Total
+	(*BodiesQuery)(nil),       // 8: pollard.wire.BodiesQuery
+	(*StatementQuery)(nil),    // 9: pollard.wire.StatementQuery
+	(*StatementCursor)(nil),   // 10: pollard.wire.StatementCursor
+	(*StatementPage)(nil),     // 11: pollard.wire.StatementPage
+	(*StatementEntry)(nil),    // 12: pollard.wire.StatementEntry
+	(*OperationQuery)(nil),    // 13: pollard.wire.OperationQuery
+	(*AccountPathQuery)(nil),  // 14: pollard.wire.AccountPathQuery
+	(*MerklePath)(nil),        // 15: pollard.wire.MerklePath
+	(*RecordedPayment)(nil),   // 16: pollard.wire.RecordedPayment
+	(*OperationsQuery)(nil),   // 17: pollard.wire.OperationsQuery
+	(*RefundsQuery)(nil),      // 18: pollard.wire.RefundsQuery
+	(*HoldsQuery)(nil),        // 19: pollard.wire.HoldsQuery
+	(*HoldsPage)(nil),         // 20: pollard.wire.HoldsPage
+	(*OpenHold)(nil),          // 21: pollard.wire.OpenHold
 }
 var file_query_proto_depIdxs = []int32{
-	3,  // 0: pollard.wire.ShardQuery.accounts:type_name -> pollard.wire.AccountsQuery
-	4,  // 1: pollard.wire.ShardQuery.account_range:type_name -> pollard.wire.AccountRangeQuery
-	7,  // 2: pollard.wire.ShardQuery.bodies:type_name -> pollard.wire.BodiesQuery
-	8,  // 3: pollard.wire.ShardQuery.statement:type_name -> pollard.wire.StatementQuery
-	12, // 4: pollard.wire.ShardQuery.operation_path:type_name -> pollard.wire.OperationQuery
-	13, // 5: pollard.wire.ShardQuery.account_path:type_name -> pollard.wire.AccountPathQuery
-	12, // 6: pollard.wire.ShardQuery.payments:type_name -> pollard.wire.OperationQuery
-	16, // 7: pollard.wire.ShardQuery.operations:type_name -> pollard.wire.OperationsQuery
-	17, // 8: pollard.wire.ShardQuery.refunds:type_name -> pollard.wire.RefundsQuery
-	18, // 9: pollard.wire.ShardQuery.holds:type_name -> pollard.wire.HoldsQuery
-	5,  // 10: pollard.wire.ShardQuery.totals:type_name -> pollard.wire.TotalsQuery
-	10, // 11: pollard.wire.ShardAnswer.statement:type_name -> pollard.wire.StatementPage
-	14, // 12: pollard.wire.ShardAnswer.path:type_name -> pollard.wire.MerklePath
-	15, // 13: pollard.wire.ShardAnswer.payments:type_name -> pollard.wire.RecordedPayment
-	19, // 14: pollard.wire.ShardAnswer.holds:type_name -> pollard.wire.HoldsPage
-	6,  // 15: pollard.wire.ShardAnswer.totals:type_name -> pollard.wire.Total
-	0,  // 16: pollard.wire.ShardAnswer.evidence_refusal:type_name -> pollard.wire.EvidenceRefusal
-	9,  // 17: pollard.wire.StatementQuery.cursor:type_name -> pollard.wire.StatementCursor
-	11, // 18: pollard.wire.StatementPage.entries:type_name -> pollard.wire.StatementEntry
-	9,  // 19: pollard.wire.StatementPage.next:type_name -> pollard.wire.StatementCursor
-	12, // 20: pollard.wire.OperationsQuery.keys:type_name -> pollard.wire.OperationQuery
-	12, // 21: pollard.wire.RefundsQuery.keys:type_name -> pollard.wire.OperationQuery
-	20, // 22: pollard.wire.HoldsPage.holds:type_name -> pollard.wire.OpenHold
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	4,  // 0: pollard.wire.ShardQuery.accounts:type_name -> pollard.wire.AccountsQuery
+	5,  // 1: pollard.wire.ShardQuery.account_range:type_name -> pollard.wire.AccountRangeQuery
+	8,  // 2: pollard.wire.ShardQuery.bodies:type_name -> pollard.wire.BodiesQuery
+	9,  // 3: pollard.wire.ShardQuery.statement:type_name -> pollard.wire.StatementQuery
+	13, // 4: pollard.wire.ShardQuery.operation_path:type_name -> pollard.wire.OperationQuery
+	14, // 5: pollard.wire.ShardQuery.account_path:type_name -> pollard.wire.AccountPathQuery
+	13, // 6: pollard.wire.ShardQuery.payments:type_name -> pollard.wire.OperationQuery
+	17, // 7: pollard.wire.ShardQuery.operations:type_name -> pollard.wire.OperationsQuery
+	18, // 8: pollard.wire.ShardQuery.refunds:type_name -> pollard.wire.RefundsQuery
+	19, // 9: pollard.wire.ShardQuery.holds:type_name -> pollard.wire.HoldsQuery
+	6,  // 10: pollard.wire.ShardQuery.totals:type_name -> pollard.wire.TotalsQuery
+	3,  // 11: pollard.wire.ShardQuery.rules_version:type_name -> pollard.wire.RulesVersionQuery
+	11, // 12: pollard.wire.ShardAnswer.statement:type_name -> pollard.wire.StatementPage
+	15, // 13: pollard.wire.ShardAnswer.path:type_name -> pollard.wire.MerklePath
+	16, // 14: pollard.wire.ShardAnswer.payments:type_name -> pollard.wire.RecordedPayment
+	20, // 15: pollard.wire.ShardAnswer.holds:type_name -> pollard.wire.HoldsPage
+	7,  // 16: pollard.wire.ShardAnswer.totals:type_name -> pollard.wire.Total
+	0,  // 17: pollard.wire.ShardAnswer.evidence_refusal:type_name -> pollard.wire.EvidenceRefusal
+	10, // 18: pollard.wire.StatementQuery.cursor:type_name -> pollard.wire.StatementCursor
+	12, // 19: pollard.wire.StatementPage.entries:type_name -> pollard.wire.StatementEntry
+	10, // 20: pollard.wire.StatementPage.next:type_name -> pollard.wire.StatementCursor
+	13, // 21: pollard.wire.OperationsQuery.keys:type_name -> pollard.wire.OperationQuery
+	13, // 22: pollard.wire.RefundsQuery.keys:type_name -> pollard.wire.OperationQuery
+	21, // 23: pollard.wire.HoldsPage.holds:type_name -> pollard.wire.OpenHold
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_query_proto_init() }
@@ -1855,15 +1932,17 @@ func file_query_proto_init() {
 		(*ShardQuery_Refunds)(nil),
 		(*ShardQuery_Holds)(nil),
 		(*ShardQuery_Totals)(nil),
+		(*ShardQuery_RulesVersion)(nil),
 	}
-	file_query_proto_msgTypes[4].OneofWrappers = []any{}
+	file_query_proto_msgTypes[5].OneofWrappers = []any{}
+	file_query_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_query_proto_rawDesc), len(file_query_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

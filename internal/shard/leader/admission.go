@@ -195,8 +195,9 @@ func (a *admission) checkNewBlock(weightLimit int) Cause {
 
 // checkFields makes the checks that need no state.
 func (a *admission) checkFields(operation *block.Operation) bool {
-	return operation.Validate() == nil && operation.Kind != block.KindExpireHold && int(operation.GetDetails().ReservedShard) < len(a.env.View.Shards) &&
-		operation.Shard(len(a.env.View.Shards)) == a.env.Shard && operation.GetDetails().Resolved == block.Resolved{}
+	return operation.Validate() == nil && operation.Kind.HasID() && int(operation.GetDetails().ReservedShard) < len(a.env.View.Shards) &&
+		operation.Shard(len(a.env.View.Shards)) == a.env.Shard && operation.GetDetails().Resolved == block.Resolved{} &&
+		(!operation.Kind.ResolvesDiversion() || operation.From.IsOverflow(len(a.env.View.Shards)))
 }
 
 // hasForbiddenNUL reports whether a new operation's reference has a NUL, which PostgreSQL cannot store. It is no rule of validity:
@@ -212,6 +213,9 @@ func (a *admission) checkAccounts(forward *Forward, index int) verdict {
 		return verdict{cause: CauseNUL}
 	}
 	details := operation.GetDetails()
+	if operation.From.IsOverflow(len(a.env.View.Shards)) && a.env.recordsFailures() {
+		return a.checkOverflowRequest(operation)
+	}
 	isTreasury := details.Treasury
 	if operation.Kind.HasPayer() {
 		if !a.env.View.HasAccount(operation.From) {
@@ -244,6 +248,18 @@ func (a *admission) checkAccounts(forward *Forward, index int) verdict {
 		return a.checkPayee(payee, payee == holdPayee || mayRepay)
 	}
 	return verdict{}
+}
+
+// checkOverflowRequest is checkAccounts for an operation from an overflow account, whose scope the gateway has checked. Diverted
+// money was under way, so it may reach a closed account.
+func (a *admission) checkOverflowRequest(operation *block.Operation) verdict {
+	switch {
+	case operation.Kind == block.KindCancel:
+		return verdict{}
+	case operation.Kind.ResolvesDiversion():
+		return a.checkPayee(operation.To, true)
+	}
+	return verdict{CauseUnknownAccount, operation.From}
 }
 
 // isRepayment reports whether operation is a forced payment to a closed account of this shard, which may repay that account's

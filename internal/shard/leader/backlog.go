@@ -67,11 +67,8 @@ func newBacklog(env *environment, builder *state.Builder, tipNumber block.Number
 	return b
 }
 
-// isIndexed reports whether the operation has an ID of its own.
-func isIndexed(operation *block.Operation) bool { return operation.Kind != block.KindExpireHold }
-
 func (b *backlog) indexOperation(operation *block.Operation, at location) {
-	if isIndexed(operation) {
+	if operation.Kind.HasID() {
 		b.pending.add(operation.Key(), at)
 	}
 }
@@ -166,7 +163,7 @@ func (b *backlog) removeOldest() *Block {
 		}
 	}
 	for index := range oldest.body.Operations {
-		if isIndexed(&oldest.body.Operations[index]) {
+		if oldest.body.Operations[index].Kind.HasID() {
 			b.pending.removeOldest(1)
 		}
 	}

@@ -94,7 +94,7 @@ func (f *fixture) visitOrderedState(visit func(state.OrderedState)) {
 		}
 	}
 	if !f.isStoreBehind {
-		visit(state.OrderedState{Height: f.env.View.Height, State: f.ordered, Incoming: incoming})
+		visit(state.OrderedState{Height: f.env.View.Height, State: f.ordered, Incoming: incoming, Inbox: f.env.Inbox})
 	}
 }
 

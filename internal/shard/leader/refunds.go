@@ -24,17 +24,12 @@ type paymentWatch struct {
 	usageCount int
 }
 
-func subtractTotals(sum, part block.PaymentTotals) block.PaymentTotals {
-	sum.Paid, sum.Refunded = sum.Paid-part.Paid, sum.Refunded-part.Refunded
-	return sum
-}
-
 func (x *refundIndex) add(payment block.Payment, amounts block.PaymentTotals) {
 	x.totals[payment] = x.totals[payment].Add(amounts)
 }
 
 func (x *refundIndex) subtract(payment block.Payment, amounts block.PaymentTotals) {
-	if rest := subtractTotals(x.totals[payment], amounts); rest.Paid == 0 && rest.Refunded == 0 {
+	if rest := x.totals[payment].Subtract(amounts); rest.Paid|rest.Refunded|rest.Diverted == 0 {
 		delete(x.totals, payment)
 	} else {
 		x.totals[payment] = rest
@@ -89,7 +84,7 @@ func (x *refundIndex) endWatch(payment block.Payment) {
 
 // sumSince returns what all blocks above the store's tip at startWatch have added to payment. The index must be complete.
 func (x *refundIndex) sumSince(payment block.Payment, baseline block.PaymentTotals) block.PaymentTotals {
-	return subtractTotals(x.watches[payment].committed, baseline).Add(x.totals[payment])
+	return x.watches[payment].committed.Subtract(baseline).Add(x.totals[payment])
 }
 
 // completeRefundIndex indexes one block after another, and returns false if the budget ends first.

@@ -8,6 +8,7 @@ import (
 	"github.com/pollard-pay/pollard/internal/ledger/receipt"
 	"github.com/pollard-pay/pollard/internal/ledger/state"
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/prover/dispatcher"
 )
 
@@ -34,6 +35,9 @@ type sealer struct {
 	openTimestamp block.Timestamp
 	openFormat    block.Format
 	callerWeights map[string]int
+	// rules is the cache of getRules, for rulesConfig.
+	rules       *block.LimitRules
+	rulesConfig *wire.Config
 	// eventWeight is the sum of GetEventWeight over the open block's requests.
 	eventWeight int
 	// turnTime is the turn for which a timer waits, or zero. lastTurnTime is the one before.
@@ -88,15 +92,30 @@ func (s *sealer) ensureCapacity(operations []block.Operation, caller string) boo
 		eventWeight += operations[index].GetMaxEventWeight()
 	}
 	if s.builder.IsOpen() {
-		// A block whose format is older than the view's takes no more operations: they must run under the active rules.
-		if s.openFormat >= chain.GetBlockFormat(s.env.View.Config) &&
+		// A block whose format or limits are older than the view's takes no more operations: they must run under the active rules.
+		if s.openFormat >= chain.GetBlockFormat(s.env.View.Config) && s.builder.HasRules(s.getRules()) &&
 			s.builder.HasRoomForGroup(operations) && s.eventWeight+eventWeight <= block.MaxWeight &&
 			(s.builder.Weight() == 0 || s.builder.Weight()+weight <= s.getBlockCapacity()) {
 			return true
 		}
 		s.sealBlock()
 	}
-	return s.openBlock(s.admission.getWeightLimit(caller), weight)
+	isOpen := s.openBlock(s.admission.getWeightLimit(caller), weight)
+	if isOpen && !s.builder.HasRoomForGroup(operations) { // The largest group does not fit beside new rules.
+		return s.ensureCapacity(operations, caller)
+	}
+	return isOpen
+}
+
+// getRules returns the view's limit rules.
+func (s *sealer) getRules() *block.LimitRules {
+	if config := s.env.View.Config; config != s.rulesConfig {
+		s.rules, s.rulesConfig = chain.GetLimitRules(config), config
+		if s.builder.HasRules(s.rules) {
+			s.rules = s.builder.State().GetLimitRules() // HasRules then only compares pointers.
+		}
+	}
+	return s.rules
 }
 
 // needsLaterTimestamp reports whether the outcome of the operations could depend on an expiry, or a change of the day,
@@ -129,8 +148,10 @@ func (s *sealer) getExpiryCutoff() block.Timestamp {
 
 // executeOperation runs an operation for which prepareBlock has made room.
 func (s *sealer) executeOperation(operation *block.Operation, forward *Forward) receipt.Receipt {
+	position := len(s.builder.Operations())
 	s.builder.Execute(operation)
-	return s.recordOperation(len(s.builder.Operations())-1, forward)
+	s.recordDiversions(position + 1)
+	return s.recordOperation(position, forward)
 }
 
 // executeGroup is executeOperation for a linked group.
@@ -139,7 +160,18 @@ func (s *sealer) executeGroup(operations []block.Operation, forward *Forward) []
 	for index := range s.builder.ExecuteGroup(operations) {
 		answers[index] = s.recordOperation(first+index, forward)
 	}
+	s.recordDiversions(first + len(operations))
 	return answers
+}
+
+// recordDiversions takes the position from which the open block has only diversions.
+func (s *sealer) recordDiversions(first int) {
+	diversions := s.builder.Operations()[first:]
+	for index := range diversions {
+		s.backlog.refunds.recordOperation(&diversions[index])
+		s.eventWeight += diversions[index].GetEventWeight()
+	}
+	s.env.chargeWork(len(diversions))
 }
 
 func (s *sealer) recordOperation(position int, forward *Forward) receipt.Receipt {
@@ -171,17 +203,18 @@ func (s *sealer) sealBy(deadline time.Time) {
 }
 
 // openBlock opens a block unless the backlog has reached weightLimit. The inbox gets the first half of the block, so
-// neither credits nor operations can starve the other. reservedWeight, at most the other half, stays free.
+// neither credits nor operations can starve the other. reservedWeight, at most the other half, stays free with its diversions.
 func (s *sealer) openBlock(weightLimit, reservedWeight int) bool {
 	if s.isDraining || s.admission.checkNewBlock(weightLimit) != CauseNone {
 		return false
 	}
 	s.openTime, s.openTimestamp, s.callerWeights, s.eventWeight = s.env.Now, s.env.LedgerTime, make(map[string]int), 0
 	s.openFormat = chain.GetBlockFormat(s.env.View.Config)
-	s.builder.Configure(state.Settings{Format: s.openFormat, DebtLimit: s.env.DebtLimit})
+	s.builder.Configure(state.Settings{Format: s.openFormat, DebtLimit: s.env.DebtLimit, Rules: s.getRules()})
 	s.builder.OpenBlock(s.openTimestamp)
-	s.consumeInbox(s.getBlockCapacity() / 2)
-	s.endExpiredHolds(min(s.builder.Weight()+expiriesPerStep, block.MaxWeight-reservedWeight))
+	maxWeight := block.MaxWeight - s.builder.GetMaxWeight(reservedWeight)
+	s.consumeInbox(s.getBlockCapacity()/2, maxWeight)
+	s.endExpiredHolds(min(s.builder.Weight()+expiriesPerStep, maxWeight))
 	s.scheduleTurn()
 	return true
 }
@@ -233,7 +266,7 @@ func (s *sealer) sealBlock() {
 		return
 	}
 	s.overdueTime = time.Time{}
-	if s.consumeInbox(block.MaxWeight); s.builder.Weight() == 0 {
+	if s.consumeInbox(block.MaxWeight, block.MaxWeight); s.builder.Weight() == 0 {
 		s.builder.AbandonEmptyBlock()
 		return
 	}
@@ -277,13 +310,16 @@ func (s *sealer) hasUnconsumedSegment(height block.Height) bool {
 }
 
 // consumeInbox credits segments until the open block would weigh more than weightLimit. An empty block
-// takes any segment.
-func (s *sealer) consumeInbox(weightLimit int) {
+// takes any segment. Each stays within maxWeight with its diversions.
+func (s *sealer) consumeInbox(weightLimit, maxWeight int) {
 	for _, segment := range s.listUnconsumedSegments() {
-		if weight := s.builder.Weight(); weight > 0 && weight+len(segment.Credits) > min(weightLimit, s.getBlockCapacity()) {
+		if weight := s.builder.Weight(); weight > 0 && weight+len(segment.Credits) > min(weightLimit, s.getBlockCapacity()) ||
+			!s.builder.HasRoomForSegment(segment, maxWeight) {
 			return
 		}
+		position := len(s.builder.Operations())
 		s.builder.ConsumeSegment(segment)
+		s.recordDiversions(position)
 		s.backlog.refunds.recordCredits(segment.Credits)
 		s.env.chargeWork(len(segment.Credits))
 	}
@@ -296,7 +332,7 @@ func (s *sealer) consumeInboxThrough(height block.Height, weightLimit int) bool 
 		if !s.env.hasBudget() || !s.builder.IsOpen() && !s.openBlock(weightLimit, 0) {
 			return false
 		}
-		s.consumeInbox(block.MaxWeight)
+		s.consumeInbox(block.MaxWeight, block.MaxWeight)
 		if s.hasUnconsumedSegment(height) {
 			s.sealBlock()
 		}
@@ -304,9 +340,13 @@ func (s *sealer) consumeInboxThrough(height block.Height, weightLimit int) bool 
 	return true
 }
 
-// runBackgroundWork consumes credits without waiting for a request.
+// runBackgroundWork adopts new limit rules and consumes credits, without waiting for a request.
 func (s *sealer) runBackgroundWork() {
 	weightLimit := s.admission.getBackgroundWeightLimit()
+	if weightLimit > 0 && !s.builder.HasRules(s.getRules()) {
+		s.sealBlock()
+		s.openBlock(weightLimit, 0)
+	}
 	s.hasBackgroundWork = weightLimit > 0 && !s.consumeInboxThrough(s.env.View.Height, weightLimit) && s.env.budget <= 0
 }
 

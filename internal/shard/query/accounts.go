@@ -20,11 +20,12 @@ type AccountResult struct {
 	Exists bool
 	// Account counts every ordered transfer, so its Balance and Overdrawn include Incoming.
 	state.Account
-	Incoming uint64
+	// Excess is the part of Incoming that a limit will divert.
+	Incoming, Excess uint64
 }
 
 // An encoded account is a byte of these flags, and then a varint for each that has a value. With
-// extendedFlag or longFlag, only incomingFlag applies, and the account's extension or long record replaces the balance.
+// extendedFlag or longFlag, the account's extension or long record replaces the balance, and heldFlag stands for the excess.
 const (
 	existsFlag = 1 << iota // followed by the balance
 	incomingFlag
@@ -40,12 +41,13 @@ const (
 
 // appendAccount credits incoming to account, and appends the result. format is that of any ordered block of the shard,
 // which every process can therefore read.
-func appendAccount(buffer []byte, account *state.Account, incoming uint64, format block.Format) []byte {
+func appendAccount(buffer []byte, account *state.Account, incoming, excess uint64, format block.Format) []byte {
 	account.AddCredit(incoming)
-	isShort := account.IsShort() && account.FreezeCauses <= 1
-	if !isShort && (format >= block.Format5 || !account.FitsFormat4()) {
+	isShort := account.IsShort() && account.FreezeCauses <= 1 && excess == 0
+	if !isShort && (format >= block.Format5 || !account.FitsFormat4() || excess != 0) {
 		var scratch [math.MaxUint8]byte
-		return binary.AppendUvarint(codec.AppendString(append(buffer, longFlag|incomingFlag), account.AppendLongRecord(scratch[:0])), incoming)
+		buffer = codec.AppendString(append(buffer, longFlag|incomingFlag|heldFlag), account.AppendLongRecord(scratch[:0]))
+		return binary.AppendUvarint(binary.AppendUvarint(buffer, incoming), excess)
 	}
 	if !isShort {
 		buffer = append(buffer, extendedFlag|incomingFlag)
@@ -98,7 +100,7 @@ func (d *AccountDecoder) DecodeAccount(id block.AccountID) AccountResult {
 		if err != nil {
 			d.reader.Failf("%w", err)
 		}
-		result.Account, result.Incoming = account, readOptional(incomingFlag)
+		result.Account, result.Incoming, result.Excess = account, readOptional(incomingFlag), readOptional(heldFlag)
 		return result
 	}
 	if flags&extendedFlag != 0 {
@@ -136,10 +138,14 @@ func (r *reader) encodeAccounts(indexes []uint64) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	excess, err := r.projectExcess(accounts, func(position int) uint64 { return indexes[position] }, incoming)
+	if err != nil {
+		return nil, err
+	}
 	buffer, format := make([]byte, 0, 2*typicalAccountBytes*len(indexes)), r.view.Store.Tip().Header.Format
 	for position, index := range indexes {
 		if existing.HasIndex(index) {
-			buffer = appendAccount(buffer, &accounts[position], incoming[index], format)
+			buffer = appendAccount(buffer, &accounts[position], incoming[index], excess[index], format)
 		} else {
 			buffer = append(buffer, 0)
 		}
@@ -159,9 +165,14 @@ func (r *reader) encodeAccountRange(query *wire.AccountRangeQuery) ([]byte, erro
 	if err != nil {
 		return nil, err
 	}
+	getIndex := func(position int) uint64 { return query.GetFirstIndex() + uint64(position) }
+	excess, err := r.projectExcess(accounts, getIndex, incoming)
+	if err != nil {
+		return nil, err
+	}
 	buffer, format := make([]byte, 0, typicalAccountBytes*len(accounts)), r.view.Store.Tip().Header.Format
 	for position := range accounts {
-		buffer = appendAccount(buffer, &accounts[position], incoming[query.GetFirstIndex()+uint64(position)], format)
+		buffer = appendAccount(buffer, &accounts[position], incoming[getIndex(position)], excess[getIndex(position)], format)
 	}
 	return buffer, nil
 }

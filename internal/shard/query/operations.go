@@ -102,6 +102,9 @@ func (r *reader) listHolds(query *wire.HoldsQuery) (*wire.HoldsPage, error) {
 	var referenced []*wire.OpenHold
 	for _, open := range holds {
 		listed := &wire.OpenHold{Id: open.ID[:], To: uint64(open.To), Amount: open.Amount, ExpiresAt: uint64(open.ExpiresAt), Code: uint32(open.Code)}
+		if open.Payer != 0 {
+			listed.Payer = new(uint64(open.Payer))
+		}
 		page.Holds = append(page.Holds, listed)
 		if open.MayHaveText {
 			keys, referenced = append(keys, block.Key{From: account, ID: open.ID}), append(referenced, listed)

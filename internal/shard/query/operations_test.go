@@ -27,7 +27,7 @@ func TestFilteredStatementsMatchTheModel(t *testing.T) {
 			query.ExternalId = payment.GetLabels().ExternalID
 		case choice == 0 && payment.Reference != "":
 			query.Reference = payment.Reference
-		case choice == 1 && targetID != block.OperationID{}:
+		case (choice == 1 || !payment.Kind.HasID()) && targetID != block.OperationID{}:
 			query.Id = targetID[:]
 		default:
 			query.Id = payment.ID[:]
@@ -55,7 +55,7 @@ func TestOperationsAndRefundsMatchTheBlocks(t *testing.T) {
 		}
 		for _, operation := range ordered.Body.Operations {
 			request := &wire.ShardQuery{Query: &wire.ShardQuery_Operations{Operations: &wire.OperationsQuery{Keys: []*wire.OperationQuery{EncodeKey(operation.Key())}}}}
-			if operation.Kind != block.KindExpireHold && (!bytes.Equal(f.getAnswer(shard, height, request).GetOperations()[0], operation.AppendEncoding(nil)) ||
+			if operation.Kind.HasID() && (!bytes.Equal(f.getAnswer(shard, height, request).GetOperations()[0], operation.AppendEncoding(nil)) ||
 				f.getAnswer(shard, height-1, request).GetOperations()[0] != nil) {
 				t.Fatalf("operation %+v is wrong, or is served at the height before", operation)
 			}
@@ -80,7 +80,7 @@ func TestHoldPagesListEachOpenHoldOnce(t *testing.T) {
 				open[operation.Key()] = &wire.OpenHold{
 					Id: operation.ID[:], To: uint64(operation.To), Amount: operation.Amount, ExpiresAt: uint64(details.ExpiresAt), Reference: operation.Reference,
 				}
-			} else if operation.Result == block.ResultOK && operation.Kind != block.KindRefund {
+			} else if operation.Result == block.ResultOK && operation.Kind.EndsHold() {
 				delete(open, details.Target)
 			}
 		}
@@ -89,6 +89,9 @@ func TestHoldPagesListEachOpenHoldOnce(t *testing.T) {
 		t.Fatalf("the chain has only %d open holds", len(open))
 	}
 	for account := range f.Snapshots[f.Height()].Accounts {
+		if account.IsSystem(shardCount) {
+			continue
+		}
 		for slot := uint64(1); slot != 0; {
 			request := &wire.ShardQuery{Query: &wire.ShardQuery_Holds{Holds: &wire.HoldsQuery{Account: uint64(account), FirstSlot: slot, Limit: 1}}}
 			page := f.getAnswer(account.Shard(shardCount), f.Height(), request).GetHolds()

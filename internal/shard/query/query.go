@@ -89,6 +89,8 @@ func dispatchQuery(view View, height block.Height, request *wire.ShardQuery) (*w
 		answer.RefundedAmounts, err = r.sumRefunds(query.Refunds)
 	case *wire.ShardQuery_Holds:
 		answer.Holds, err = r.listHolds(query.Holds)
+	case *wire.ShardQuery_RulesVersion:
+		answer.RulesVersion, err = r.getRulesVersion()
 	default:
 		err = fmt.Errorf("query type %T is unknown", query)
 	}

@@ -42,7 +42,7 @@ type fixture struct {
 
 func newFixture(t *testing.T, blockCount int) *fixture {
 	f := &fixture{Chain: ledgertest.NewChain(t, rand.New(rand.NewPCG(2, 2)).IntN), t: t, viewHeight: block.Height(blockCount)}
-	f.UpgradeHeight = block.Height(blockCount / 2)
+	f.UpgradeHeight, f.ChangesRules = block.Height(blockCount/2), true
 	f.AppendRandomBlocks(blockCount)
 	f.location = storetest.NewLocation()
 	scheduler := simulator.NewScheduler(1)
@@ -124,7 +124,7 @@ func (f *fixture) getExpectedAccount(id block.AccountID, height block.Height) Ac
 	a, exists := f.Snapshots[height].Accounts[id]
 	net := a.GetNetBalance() + int64(a.Incoming)
 	a.Balance, a.Overdrawn = uint64(max(net, 0)), uint64(max(-net, 0))
-	return AccountResult{ID: id, Exists: exists, Account: a.Account, Incoming: a.Incoming}
+	return AccountResult{ID: id, Exists: exists, Account: a.Account, Incoming: a.Incoming, Excess: a.Excess}
 }
 
 func TestAccountsMatchTheModelAtEveryHeight(t *testing.T) {
@@ -181,6 +181,11 @@ func TestAccountRangesSumToTheSupply(t *testing.T) {
 				}
 			}
 		}
+		for id, overflow := range f.Snapshots[height].Accounts {
+			if id.IsSystem(shardCount) {
+				sum, count = sum+overflow.Balance, count+1
+			}
+		}
 		if sum != f.Genesis.GetSupply() || count != len(f.Snapshots[height].Accounts) {
 			t.Fatalf("at height %d, %d accounts hold %d", height, count, sum)
 		}
@@ -209,7 +214,7 @@ func (f *fixture) listExpectedEntries(query *wire.StatementQuery, height block.H
 			entry.TargetId = targetID[:]
 		}
 		balance += entry.Amount
-		hasID := query.Id == nil || bytes.Equal(query.Id, entry.Id) || payment.Kind == block.KindCapture && bytes.Equal(query.Id, entry.TargetId)
+		hasID := query.Id == nil || bytes.Equal(query.Id, entry.Id) || payment.Kind != block.KindRefund && bytes.Equal(query.Id, entry.TargetId)
 		entry.Balance, entry.Overdrawn = uint64(max(balance, 0)), uint64(max(-balance, 0))
 		if entry.Height >= query.GetMinHeight() && hasID && (query.Reference == "" || query.Reference == entry.Reference) &&
 			(query.ExternalId == "" || query.ExternalId == entry.ExternalId) {
@@ -297,9 +302,9 @@ func TestOnlySmallReadsAtTheTipAreCheap(t *testing.T) {
 func TestAnswerHasLongRecordsOnlyFromFormat5(t *testing.T) {
 	account := state.Account{Overdrawn: 900, Held: 3, Limits: block.Limits{block.NewLimit(8)}, FreezeCauses: 1}
 	account.Counters[block.DailyDebitLimit] = state.Counter{Sum: 2, Period: block.Period{LastDay: 20_000}}
-	for format, expectedFlag := range map[block.Format]byte{block.Format4: extendedFlag, block.Format5: longFlag} {
+	for format, expectedFlag := range map[block.Format]byte{block.Format4: extendedFlag, block.Format5: longFlag | heldFlag} {
 		credited := account
-		encoded := appendAccount(nil, &credited, 7, format)
+		encoded := appendAccount(nil, &credited, 7, 0, format)
 		decoder := NewAccountDecoder(&wire.ShardAnswer{Accounts: encoded})
 		actual, expected := decoder.DecodeAccount(1), AccountResult{ID: 1, Exists: true, Account: credited, Incoming: 7}
 		if err := decoder.Finish(); actual != expected || err != nil || encoded[0] != expectedFlag|incomingFlag {
@@ -309,9 +314,9 @@ func TestAnswerHasLongRecordsOnlyFromFormat5(t *testing.T) {
 }
 
 func FuzzAccountDecoder(f *testing.F) {
-	f.Add(appendAccount(nil, &state.Account{Balance: 900, Held: 3, FreezeCauses: 1, Code: 7}, 7, block.Format5))
-	f.Add(appendAccount(nil, &state.Account{Overdrawn: 900}, 7, block.Format4))
-	f.Add(appendAccount(nil, &state.Account{Overdrawn: 900}, 7, block.Format5))
+	f.Add(appendAccount(nil, &state.Account{Balance: 900, Held: 3, FreezeCauses: 1, Code: 7}, 7, 0, block.Format5))
+	f.Add(appendAccount(nil, &state.Account{Overdrawn: 900}, 7, 0, block.Format4))
+	f.Add(appendAccount(nil, &state.Account{Overdrawn: 900}, 7, 0, block.Format5))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		decoder := NewAccountDecoder(&wire.ShardAnswer{Accounts: data})
 		for count := 1; decoder.HasNext(); count++ {

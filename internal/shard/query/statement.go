@@ -172,7 +172,7 @@ func (s *statementScan) matchesFilter(entry *wire.StatementEntry) bool {
 		return true
 	}
 	id := s.filter.ID[:]
-	hasID := bytes.Equal(entry.GetId(), id) || block.Kind(entry.GetKind()) == block.KindCapture && bytes.Equal(entry.GetTargetId(), id)
+	hasID := bytes.Equal(entry.GetId(), id) || block.Kind(entry.GetKind()) != block.KindRefund && bytes.Equal(entry.GetTargetId(), id)
 	return (hasID || s.filter.ID == block.OperationID{}) && (s.filter.Reference == "" || entry.GetReference() == s.filter.Reference) &&
 		(s.filter.ExternalID == "" || entry.GetExternalId() == s.filter.ExternalID)
 }

@@ -23,9 +23,13 @@ func TestTotalsSumTheAccountsAtEveryHeight(t *testing.T) {
 		expected = make(Totals)
 		for id, modelled := range f.Snapshots[height].Accounts {
 			account := f.getExpectedAccount(id, height)
-			expected.AddAll([]*wire.Total{{
+			total := &wire.Total{
 				Asset: uint32(modelled.Asset), Code: uint32(account.Code), AccountCount: 1, Balance: account.Balance, Overdrawn: account.Overdrawn, Held: account.Held,
-			}})
+			}
+			if id.IsSystem(shardCount) {
+				total.AccountCount, total.SystemBalance = 0, account.Balance
+			}
+			expected.AddAll([]*wire.Total{total})
 		}
 		for _, asset := range []*uint32{nil, new(uint32(ledgertest.SecondAsset))} {
 			actual := make(Totals)

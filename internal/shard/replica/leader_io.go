@@ -55,7 +55,7 @@ func (t *tenure) visitOrderedState(visit func(state.OrderedState)) {
 		return
 	}
 	applied.Store.VisitTipState(applied.Number, func(tip *state.State) {
-		visit(state.OrderedState{Height: applied.Height, State: tip, Incoming: t.incoming.GetSums(applied.Inbox)})
+		visit(state.OrderedState{Height: applied.Height, State: tip, Incoming: t.incoming.GetSums(applied.Inbox), Inbox: applied.Inbox})
 	})
 }
 

@@ -76,7 +76,7 @@ func (s *Store) applyBlock(entry *block.Entry, body *block.Body, encoded []byte,
 		return fmt.Errorf("decoded body has number %d and %d bytes, expected %d and %d", body.Number, size, header.Number, saved.size)
 	}
 
-	history := s.appendSearchEntries(buffers.entries[historyTree][:0], body)
+	history := appendRulesEntry(s.appendSearchEntries(buffers.entries[historyTree][:0], body), body)
 	history = s.appendSegmentEntries(history, body, buffers.recordValues)
 	history = buffers.locators.setRecords(history, body, buffers.recordValues, s.options.ShardCount)
 

@@ -103,7 +103,7 @@ func (s *Store) MarkCandidates(keys []block.Key, number block.Number, isCandidat
 }
 
 // FindRecords visits the committed records that block.Body.VisitKeys lists under each key, those of one key
-// oldest first. That is at most block.MaxLegs per key. It fails with ErrUnavailable if a record of some key may
+// oldest first. Those are at most a credit and a diversion for each leg, and the releases. It fails with ErrUnavailable if a record of some key may
 // be in a block that only the location has.
 func (s *Store) FindRecords(keys []block.Key, visit func(keyIndex int, record Record)) error {
 	return s.findRecords(keys, visit, func(int) {})

@@ -26,7 +26,7 @@ type legacyRefundKey struct {
 // maxUncachedLegacyRefunds is the number of legacy refunds that a read may skip without caching its result.
 const maxUncachedLegacyRefunds = 16
 
-// GetPaymentTotals returns what a payment had paid to its payee, and what that payee had refunded of it,
+// GetPaymentTotals returns the totals of a payment
 // after block number. Its cost does not depend on the number of refunds. It fails as FindRecords does.
 func (s *Store) GetPaymentTotals(payment block.Payment, number block.Number) (block.PaymentTotals, error) {
 	for {
@@ -72,7 +72,7 @@ func (s *Store) readPaymentTotals(key legacyRefundKey, number block.Number) (tot
 	hasLegacyRefunds := false
 	err = s.findRecords([]block.Key{payment.Key}, func(_ int, record Record) {
 		if record.Number <= number {
-			totals = totals.Add(record.sumPaid(payment))
+			totals = totals.Add(record.sumTotals(payment))
 		}
 	}, func(int) { hasLegacyRefunds = true })
 	if err != nil || totals.Paid == 0 {
@@ -154,11 +154,11 @@ func (r *Record) isRefundOf(key block.Key) bool {
 	return refund != nil && refund.Kind == block.KindRefund && refund.Result == block.ResultOK && refund.Details.Target == key
 }
 
-// sumPaid returns the record's share of the payment's totals, without refunds.
-func (r *Record) sumPaid(payment block.Payment) (paid block.PaymentTotals) {
+// sumTotals returns the record's share of the totals of payment.
+func (r *Record) sumTotals(payment block.Payment) (sum block.PaymentTotals) {
 	addIfMatching := func(visited block.Payment, totals block.PaymentTotals) {
-		if visited == payment && totals.Paid != 0 {
-			paid = paid.Add(totals)
+		if visited == payment {
+			sum = sum.Add(totals)
 		}
 	}
 	if r.Credit != nil {
@@ -166,5 +166,5 @@ func (r *Record) sumPaid(payment block.Payment) (paid block.PaymentTotals) {
 	} else {
 		r.Operation.VisitPaymentTotals(addIfMatching)
 	}
-	return paid
+	return sum
 }

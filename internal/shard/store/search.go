@@ -18,7 +18,7 @@ import (
 // A payer's IDs are keys of the ID tree. A payee does not know the payer, and so not the key; but the time in a
 // UUIDv7 selects a range of that tree, which has only the blocks of that moment. So a plain transfer needs no entry
 // of its own. All else is a term, which the history tree lists once per block under a hash of it and the account:
-// a reference and an external ID on both sides, and for the payee an ID of another version and a capture's hold.
+// a reference, an external ID and a diverted payment's ID on both sides, and for the payee an ID of another version and a capture's hold.
 //
 // Blocks before block.Format3 may lack terms, so a search returns all of the account's blocks among them.
 const (
@@ -66,8 +66,13 @@ func (s *Store) appendSearchEntries(entries []index.Entry, body *block.Body) []i
 		externalID := payment.GetLabels().ExternalID
 		addTerm(payment.From, externalID)
 		addTerm(payment.To, externalID)
-		if _, isTimeOrdered := computeTimePrefix(&payment.ID); !isTimeOrdered {
+		if _, isTimeOrdered := computeTimePrefix(&payment.ID); !isTimeOrdered && payment.Kind.HasID() {
 			addTerm(payment.To, string(payment.ID[:]))
+		}
+		if payment.Kind.ConcernsDiversion() {
+			paymentID := payment.GetDetails().TargetID
+			addTerm(payment.From, string(paymentID[:]))
+			addTerm(payment.To, string(paymentID[:]))
 		}
 		if payment.Kind == block.KindCapture {
 			holdID := payment.GetDetails().TargetID
@@ -96,7 +101,7 @@ func (s *Store) appendSearchEntries(entries []index.Entry, body *block.Body) []i
 // hasTerms is the whole cost of the search for a plain transfer.
 func hasTerms(id *block.OperationID, reference string, kind block.Kind) bool {
 	_, isTimeOrdered := computeTimePrefix(id)
-	return !isTimeOrdered || reference != "" || kind == block.KindCapture
+	return !isTimeOrdered || reference != "" || kind == block.KindCapture || kind.ConcernsDiversion()
 }
 
 // SearchBlocks is ListAccountBlocks for the blocks that have a payment which search selects. It may return

@@ -68,9 +68,10 @@ func (a *auditor) loadGenesis(ctx context.Context) error {
 // compareBalances checks that the cluster serves, at the audited height, the accounts that the replay gives.
 func (a *auditor) compareBalances(ctx context.Context) error {
 	incoming := a.delivery.sumIncoming()
+	projections := a.projectInboxes(incoming)
 	return a.visitAccounts(ctx, "Comparing balances", a.height, func(shard block.ShardID, index uint64, served *client.Account) error {
 		replayed, id := a.shards[shard].builder.GetAccount(index), a.shards[shard].builder.State().GetAccountID(index)
-		expected := describeAccount(id, a.height, replayed, incoming[id])
+		expected := describeAccount(id, a.height, replayed, incoming[id], projections[shard].GetExcess(id))
 		if expected.Generation, expected.Asset = served.Generation, served.Asset; *served != expected {
 			return fmt.Errorf("the cluster serves account %+v, but the blocks give %+v", *served, expected)
 		}
@@ -78,12 +79,29 @@ func (a *auditor) compareBalances(ctx context.Context) error {
 	})
 }
 
-// describeAccount returns what a read shows of an account with unconsumed credits of incoming.
-func describeAccount(id block.AccountID, height uint64, account state.Account, incoming uint64) client.Account {
+// projectInboxes returns each shard's projection of its unconsumed credits, whose sums are incoming.
+func (a *auditor) projectInboxes(incoming map[block.AccountID]uint64) (projections []*state.Projection) {
+	for _, shard := range a.shards {
+		projections = append(projections, shard.builder.State().NewProjection())
+	}
+	for id := range incoming {
+		shard := id.Shard(len(a.shards))
+		projections[shard].AddPayee(id, id.Asset(len(a.shards)), new(a.shards[shard].builder.GetAccount(id.Index(len(a.shards)))))
+	}
+	for shard, inbox := range a.delivery.inboxes {
+		for _, segment := range inbox {
+			projections[shard].AddSegment(segment)
+		}
+	}
+	return projections
+}
+
+// describeAccount returns what a read shows of an account with unconsumed credits of incoming, of which it will not keep excess.
+func describeAccount(id block.AccountID, height uint64, account state.Account, incoming, excess uint64) client.Account {
 	account.AddCredit(incoming)
 	described := client.Account{
 		ID: uint64(id), Height: height, Balance: account.Balance, Overdrawn: account.Overdrawn, Incoming: incoming, Held: account.Held,
-		Available: account.GetAvailable(), Frozen: account.IsFrozen(), Treasury: account.Treasury, Closed: account.Closed,
+		Available: account.GetAvailableWithout(excess), Frozen: account.IsFrozen(), Treasury: account.Treasury, Closed: account.Closed,
 		OverdraftLimit: account.OverdraftLimit, Code: account.Code, FreezeCauses: account.FreezeCauses,
 	}
 	if account.IsShort() {

@@ -36,6 +36,7 @@ type fakeSource struct {
 
 func newFakeSource(t *testing.T, blockCount int) *fakeSource {
 	s := &fakeSource{Chain: ledgertest.NewChain(t, rand.New(rand.NewPCG(6, 6)).IntN), t: t}
+	s.ChangesRules = blockCount > batchBlocks
 	s.AppendRandomBlocks(blockCount)
 	s.proveNewBlocks()
 	s.setConfig(1, func(*wire.Config) {})
@@ -53,6 +54,7 @@ func (s *fakeSource) proveNewBlocks() {
 
 func (s *fakeSource) setConfig(height int, alter func(*wire.Config)) {
 	config := &wire.Config{ProofIterations: testIterations, Provers: []*wire.ProverConfig{{PublicKey: proverKey.Public().(ed25519.PublicKey)}}}
+	config.LimitRules = s.Rules.GetEncoding()
 	alter(config)
 	var err error
 	if s.raw[height-1].Config, err = proto.Marshal(config); err != nil {
@@ -121,7 +123,7 @@ func (s *fakeSource) ExportAccounts(_ context.Context, height *uint64, handle fu
 	var accounts []client.Account
 	for _, id := range slices.Sorted(maps.Keys(s.Snapshots[*height].Accounts)) {
 		a := s.Snapshots[*height].Accounts[id]
-		accounts = append(accounts, describeAccount(id, *height, a.Account, a.Incoming))
+		accounts = append(accounts, describeAccount(id, *height, a.Account, a.Incoming, a.Excess))
 		accounts[len(accounts)-1].Asset = fmt.Sprint("asset-", a.Asset)
 	}
 	if s.alterExport != nil {
@@ -143,8 +145,10 @@ func TestHonestChainPasses(t *testing.T) {
 				creditCount++
 			}
 		}
+		created := maps.Clone(source.Snapshots[height].Accounts)
+		maps.DeleteFunc(created, func(id block.AccountID, _ ledgertest.Account) bool { return id.IsSystem(ledgertest.ShardCount) })
 		if report.ProofCount != height || report.ConsumedCreditCount+report.IncomingCreditCount != creditCount ||
-			report.AccountCount != uint64(len(source.Snapshots[height].Accounts)) {
+			report.AccountCount != uint64(len(created)) {
 			t.Errorf("the report at height %d with %d credits is %+v", height, creditCount, *report)
 		}
 	}
@@ -255,7 +259,8 @@ func TestTamperedDataFails(t *testing.T) {
 		}},
 		{"refund of a refund", "the history has 0 and 0", func(s *fakeSource) {
 			refund := block.Operation{ID: block.OperationID{4}, Kind: block.KindRefund, From: 4, To: 1, Amount: 1}
-			payment := block.Operation{ID: block.OperationID{5}, From: 1, To: 4, Amount: 1}
+			payment := block.Operation{ID: block.OperationID{5}, From: 1, To: 4, Amount: 1, Details: new(block.Details)}
+			payment.Details.Force = true // Account 4 may have an incoming limit.
 			refund.Details = &block.Details{Target: payment.Key(), Resolved: block.Resolved{PaidAmount: 1}}
 			second := newRefund(1, refund.Key(), 1)
 			second.To = refund.From

@@ -11,7 +11,7 @@ import (
 )
 
 // A shard's leader takes two things from its ID index, which no state root covers: that a key is
-// unused, and what a refunded payment had paid, had refunded and has as its external ID. The audit derives both from facts.
+// unused, and what a refunded payment had paid, had refunded, has diverted and has as its external ID. The audit derives both from facts.
 
 type factKind uint8
 
@@ -23,8 +23,10 @@ const (
 	// factRefundCredit means that the refund key credited amount to the account scope. Only before
 	// block.Format3 could that be refunded in turn.
 	factRefundCredit
+	// factDiversion adds amount, which wraps around for a release, to what the account scope cannot refund of the payment key.
+	factDiversion
 	// factRefund means that the account scope refunded amount (0 if rejected) of the payment key, and the
-	// leader relied on paid and refunded.
+	// leader relied on totals.
 	factRefund
 	// factLegacyRefund is a factRefund in a block before block.Format3.
 	factLegacyRefund
@@ -37,10 +39,8 @@ type fact struct {
 	amount uint64
 	// externalID is a digest of the payment's external ID, or of the one that a refund has inherited.
 	externalID uint64
-	paymentTotals
+	totals     block.PaymentTotals
 }
-
-type paymentTotals struct{ paid, refunded uint64 }
 
 // ownExternalID is the externalID of a refund that inherits nothing. No digest equals it.
 const ownExternalID = 2
@@ -67,7 +67,7 @@ func (f *fact) appendEncoding(buffer []byte) []byte {
 		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, f.amount), f.externalID)
 	}
 	if f.kind >= factRefund {
-		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, f.paid), f.refunded)
+		buffer = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(buffer, f.totals.Paid), f.totals.Refunded), f.totals.Diverted)
 	}
 	return buffer
 }
@@ -80,7 +80,7 @@ func (f *fact) decode(reader *codec.Reader) {
 		f.amount, f.externalID = reader.ReadUvarint(), reader.ReadUvarint()
 	}
 	if f.kind >= factRefund {
-		f.paid, f.refunded = reader.ReadUvarint(), reader.ReadUvarint()
+		f.totals = block.PaymentTotals{Paid: reader.ReadUvarint(), Refunded: reader.ReadUvarint(), Diverted: reader.ReadUvarint()}
 	}
 }
 
@@ -110,7 +110,7 @@ func (l *factLog) recordCredit(credit *block.Credit, format block.Format) {
 
 func (l *factLog) recordOperation(operation *block.Operation, body *block.Body, shardCount int) {
 	shard := body.Shard
-	if operation.Kind != block.KindExpireHold {
+	if operation.Kind.HasID() {
 		l.appendFact(&fact{kind: factKeyUse, key: operation.Key(), scope: uint64(shard)})
 	}
 	var paidAmount uint64
@@ -121,6 +121,11 @@ func (l *factLog) recordOperation(operation *block.Operation, body *block.Body, 
 			l.recordCredit(&credit, body.Format)
 		}
 	})
+	if operation.Kind.ConcernsDiversion() {
+		operation.VisitPaymentTotals(func(payment block.Payment, totals block.PaymentTotals) {
+			l.appendFact(&fact{kind: factDiversion, key: payment.Key, scope: uint64(payment.Payee), amount: totals.Diverted})
+		})
+	}
 	// A refund that was rejected for another member of its group relied on nothing.
 	if details := operation.Details; operation.Kind == block.KindRefund && operation.Result != block.ResultLinkedOperationFailed {
 		kind := factRefund
@@ -132,8 +137,7 @@ func (l *factLog) recordOperation(operation *block.Operation, body *block.Body, 
 			externalID = digestExternalID(details.Resolved.InheritedExternalID)
 		}
 		l.appendFact(&fact{
-			kind: kind, key: details.Target, scope: uint64(operation.From), amount: paidAmount, externalID: externalID,
-			paymentTotals: paymentTotals{paid: details.Resolved.PaidAmount, refunded: details.Resolved.RefundedAmount},
+			kind: kind, key: details.Target, scope: uint64(operation.From), amount: paidAmount, externalID: externalID, totals: details.Resolved.GetRefundTotals(),
 		})
 	}
 }
@@ -150,7 +154,7 @@ func (a *auditor) checkFacts(ctx context.Context) error {
 // checkFactGroup checks a group that has all the facts of its keys. It keeps totals only for payments
 // that were refunded, which it learns in a first scan.
 func checkFactGroup(group factGroup) error {
-	usedKeys, totals := make(map[scopedKey]struct{}, group.estimatedCount/2), make(map[scopedKey]paymentTotals)
+	usedKeys, totals := make(map[scopedKey]struct{}, group.estimatedCount/2), make(map[scopedKey]block.PaymentTotals)
 	err := group.scanFacts(func(f *fact) error {
 		switch key, usedCount := (scopedKey{f.key, f.scope}), len(usedKeys); f.kind {
 		case factKeyUse:
@@ -158,7 +162,7 @@ func checkFactGroup(group factGroup) error {
 				return fmt.Errorf("ID %s from %d is used by two operations", f.key.ID, f.key.From)
 			}
 		case factRefund, factLegacyRefund:
-			totals[key] = paymentTotals{}
+			totals[key] = block.PaymentTotals{}
 		default:
 		}
 		return nil
@@ -170,21 +174,23 @@ func checkFactGroup(group factGroup) error {
 	return group.scanFacts(func(f *fact) error {
 		key := scopedKey{f.key, f.scope}
 		if f.kind == factRefund && isRefundCredit[key] {
-			totals[key] = paymentTotals{}
+			totals[key] = block.PaymentTotals{}
 		}
 		switch actual, isRefunded := totals[key]; {
 		case !isRefunded || f.kind == factKeyUse:
 		case f.kind == factRefundCredit:
-			totals[key], isRefundCredit[key] = paymentTotals{paid: f.amount}, true
+			totals[key], isRefundCredit[key] = block.PaymentTotals{Paid: f.amount}, true
 		case f.kind == factPayment:
-			totals[key], externalIDs[key] = paymentTotals{paid: actual.paid + f.amount, refunded: actual.refunded}, f.externalID
-		case f.paymentTotals != actual:
-			return fmt.Errorf("a refund by account %d of payment %s from %d relies on %d paid and %d refunded, but the history has %d and %d",
-				f.scope, f.key.ID, f.key.From, f.paid, f.refunded, actual.paid, actual.refunded)
+			totals[key], externalIDs[key] = actual.Add(block.PaymentTotals{Paid: f.amount}), f.externalID
+		case f.kind == factDiversion:
+			totals[key] = actual.Add(block.PaymentTotals{Diverted: f.amount})
+		case f.totals != actual:
+			return fmt.Errorf("a refund by account %d of payment %s from %d relies on %d paid and %d refunded, with %d diverted, but the history has %d and %d, with %d",
+				f.scope, f.key.ID, f.key.From, f.totals.Paid, f.totals.Refunded, f.totals.Diverted, actual.Paid, actual.Refunded, actual.Diverted)
 		case f.externalID != externalIDs[key] && f.externalID != ownExternalID:
 			return fmt.Errorf("a refund by account %d does not inherit the external ID of payment %s from %d", f.scope, f.key.ID, f.key.From)
 		default:
-			totals[key] = paymentTotals{paid: actual.paid, refunded: actual.refunded + f.amount}
+			totals[key] = actual.Add(block.PaymentTotals{Refunded: f.amount})
 		}
 		return nil
 	})

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"fmt"
 	"slices"
@@ -73,5 +74,5 @@ func (s *shardAuditor) checkProof(ordered *orderedBlock) (err error) {
 	if ordered.mayLackProof() {
 		return nil // The configuration that was in force is lost too.
 	}
-	return chain.CheckProofPolicy(ordered.policy, s.run.Claim)
+	return cmp.Or(chain.CheckProofPolicy(ordered.policy, s.run.Claim), chain.CheckLimitRules(ordered.policy, &ordered.entry.Header))
 }

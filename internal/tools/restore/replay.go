@@ -12,11 +12,13 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/pollard-pay/pollard/internal/history/location"
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/ledger/state"
 	"github.com/pollard-pay/pollard/internal/node"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/disk"
 	"github.com/pollard-pay/pollard/internal/platform/eventloop"
 	"github.com/pollard-pay/pollard/internal/shard/store"
@@ -79,7 +81,26 @@ func (r *restorer) replayBlocks(ctx context.Context, history *survivors.History,
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
+	if err := r.keepNewestLimitRules(stores); err != nil {
+		return err
+	}
 	return r.runForShards(ctx, func(shard block.ShardID) error { return stores[shard].verifyAndClose(ctx, r.state.Shards[shard].Root) })
+}
+
+// keepNewestLimitRules gives the configuration any later rules that a shard has. It may lack them if a block has survived
+// without the configuration of its time.
+func (r *restorer) keepNewestLimitRules(stores []shardStore) error {
+	for _, restored := range stores {
+		rules, err := restored.GetLimitRulesAt(restored.Tip().Header.Number)
+		if err != nil {
+			return err
+		}
+		if rules.GetID().Version > chain.GetLimitRules(r.state.Config).GetID().Version {
+			r.state.Config = proto.CloneOf(r.state.Config)
+			r.state.Config.LimitRules = rules.GetEncoding()
+		}
+	}
+	return nil
 }
 
 // pendingBlock is a block on its way from its source to its store.

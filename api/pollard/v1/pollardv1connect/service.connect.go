@@ -69,6 +69,14 @@ const (
 	// LedgerServiceSetAccountLimitsProcedure is the procedure name of the LedgerService's
 	// SetAccountLimits RPC.
 	LedgerServiceSetAccountLimitsProcedure = "/pollard.v1.LedgerService/SetAccountLimits"
+	// LedgerServiceSetLimitProfileProcedure is the procedure name of the LedgerService's
+	// SetLimitProfile RPC.
+	LedgerServiceSetLimitProfileProcedure = "/pollard.v1.LedgerService/SetLimitProfile"
+	// LedgerServiceSetUtcOffsetProcedure is the procedure name of the LedgerService's SetUtcOffset RPC.
+	LedgerServiceSetUtcOffsetProcedure = "/pollard.v1.LedgerService/SetUtcOffset"
+	// LedgerServiceGetLimitProfilesProcedure is the procedure name of the LedgerService's
+	// GetLimitProfiles RPC.
+	LedgerServiceGetLimitProfilesProcedure = "/pollard.v1.LedgerService/GetLimitProfiles"
 	// LedgerServiceSetAccountCodesProcedure is the procedure name of the LedgerService's
 	// SetAccountCodes RPC.
 	LedgerServiceSetAccountCodesProcedure = "/pollard.v1.LedgerService/SetAccountCodes"
@@ -224,6 +232,27 @@ var (
 			Procedure:  LedgerServiceSetAccountLimitsProcedure,
 		}
 	})
+	ledgerServiceSetLimitProfileSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_pollard_v1_service_proto.Services().ByName("LedgerService").Methods().ByName("SetLimitProfile"),
+			Procedure:  LedgerServiceSetLimitProfileProcedure,
+		}
+	})
+	ledgerServiceSetUtcOffsetSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_pollard_v1_service_proto.Services().ByName("LedgerService").Methods().ByName("SetUtcOffset"),
+			Procedure:  LedgerServiceSetUtcOffsetProcedure,
+		}
+	})
+	ledgerServiceGetLimitProfilesSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_pollard_v1_service_proto.Services().ByName("LedgerService").Methods().ByName("GetLimitProfiles"),
+			Procedure:  LedgerServiceGetLimitProfilesProcedure,
+		}
+	})
 	ledgerServiceSetAccountCodesSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -357,9 +386,16 @@ type LedgerServiceClient interface {
 	FreezeAccounts(context.Context, *v1.FreezeAccountsRequest) (*v1.FreezeAccountsResponse, error)
 	// Ends one cause of the freeze of accounts. Scope: account_control.
 	UnfreezeAccounts(context.Context, *v1.UnfreezeAccountsRequest) (*v1.UnfreezeAccountsResponse, error)
-	// Sets overdraft and daily debit limits. Scope: account_control.
+	// Sets accounts' overdraft limits, and limits that override their profiles'. Scope: account_control.
 	SetAccountLimits(context.Context, *v1.SetAccountLimitsRequest) (*v1.SetAccountLimitsResponse, error)
-	// Moves accounts to other types. Scope: account_control.
+	// Sets the limits of all accounts with one asset and code, and returns once every shard has them. Scope: account_control,
+	// without a list of payers.
+	SetLimitProfile(context.Context, *v1.SetLimitProfileRequest) (*v1.SetLimitProfileResponse, error)
+	// Sets where days and months begin, and returns once every shard has that. Scope: cluster.
+	SetUtcOffset(context.Context, *v1.SetUtcOffsetRequest) (*v1.SetUtcOffsetResponse, error)
+	// Returns every profile, and the UTC offset. Scope: read, account_control or cluster.
+	GetLimitProfiles(context.Context, *v1.GetLimitProfilesRequest) (*v1.GetLimitProfilesResponse, error)
+	// Moves accounts to other types, and so to their profiles. Scope: account_control.
 	SetAccountCodes(context.Context, *v1.SetAccountCodesRequest) (*v1.SetAccountCodesResponse, error)
 	// Closes accounts that have no balance, debt or open hold, for ever. Later payments to them are refused; those
 	// under way still arrive. Scope: account_control.
@@ -514,9 +550,16 @@ type LedgerServiceHandler interface {
 	FreezeAccounts(context.Context, *v1.FreezeAccountsRequest) (*v1.FreezeAccountsResponse, error)
 	// Ends one cause of the freeze of accounts. Scope: account_control.
 	UnfreezeAccounts(context.Context, *v1.UnfreezeAccountsRequest) (*v1.UnfreezeAccountsResponse, error)
-	// Sets overdraft and daily debit limits. Scope: account_control.
+	// Sets accounts' overdraft limits, and limits that override their profiles'. Scope: account_control.
 	SetAccountLimits(context.Context, *v1.SetAccountLimitsRequest) (*v1.SetAccountLimitsResponse, error)
-	// Moves accounts to other types. Scope: account_control.
+	// Sets the limits of all accounts with one asset and code, and returns once every shard has them. Scope: account_control,
+	// without a list of payers.
+	SetLimitProfile(context.Context, *v1.SetLimitProfileRequest) (*v1.SetLimitProfileResponse, error)
+	// Sets where days and months begin, and returns once every shard has that. Scope: cluster.
+	SetUtcOffset(context.Context, *v1.SetUtcOffsetRequest) (*v1.SetUtcOffsetResponse, error)
+	// Returns every profile, and the UTC offset. Scope: read, account_control or cluster.
+	GetLimitProfiles(context.Context, *v1.GetLimitProfilesRequest) (*v1.GetLimitProfilesResponse, error)
+	// Moves accounts to other types, and so to their profiles. Scope: account_control.
 	SetAccountCodes(context.Context, *v1.SetAccountCodesRequest) (*v1.SetAccountCodesResponse, error)
 	// Closes accounts that have no balance, debt or open hold, for ever. Later payments to them are refused; those
 	// under way still arrive. Scope: account_control.
@@ -568,6 +611,9 @@ func RegisterLedgerServiceHandler(server *connect.Server, svc LedgerServiceHandl
 		connect.Method{Spec: ledgerServiceFreezeAccountsSpec(), Handler: adapter.freezeAccounts},
 		connect.Method{Spec: ledgerServiceUnfreezeAccountsSpec(), Handler: adapter.unfreezeAccounts},
 		connect.Method{Spec: ledgerServiceSetAccountLimitsSpec(), Handler: adapter.setAccountLimits},
+		connect.Method{Spec: ledgerServiceSetLimitProfileSpec(), Handler: adapter.setLimitProfile},
+		connect.Method{Spec: ledgerServiceSetUtcOffsetSpec(), Handler: adapter.setUtcOffset},
+		connect.Method{Spec: ledgerServiceGetLimitProfilesSpec(), Handler: adapter.getLimitProfiles},
 		connect.Method{Spec: ledgerServiceSetAccountCodesSpec(), Handler: adapter.setAccountCodes},
 		connect.Method{Spec: ledgerServiceCloseAccountsSpec(), Handler: adapter.closeAccounts},
 		connect.Method{Spec: ledgerServiceGetRoutingSpec(), Handler: adapter.getRouting},
@@ -710,6 +756,18 @@ func (UnimplementedLedgerServiceHandler) UnfreezeAccounts(context.Context, *v1.U
 
 func (UnimplementedLedgerServiceHandler) SetAccountLimits(context.Context, *v1.SetAccountLimitsRequest) (*v1.SetAccountLimitsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "pollard.v1.LedgerService.SetAccountLimits is not implemented")
+}
+
+func (UnimplementedLedgerServiceHandler) SetLimitProfile(context.Context, *v1.SetLimitProfileRequest) (*v1.SetLimitProfileResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "pollard.v1.LedgerService.SetLimitProfile is not implemented")
+}
+
+func (UnimplementedLedgerServiceHandler) SetUtcOffset(context.Context, *v1.SetUtcOffsetRequest) (*v1.SetUtcOffsetResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "pollard.v1.LedgerService.SetUtcOffset is not implemented")
+}
+
+func (UnimplementedLedgerServiceHandler) GetLimitProfiles(context.Context, *v1.GetLimitProfilesRequest) (*v1.GetLimitProfilesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "pollard.v1.LedgerService.GetLimitProfiles is not implemented")
 }
 
 func (UnimplementedLedgerServiceHandler) SetAccountCodes(context.Context, *v1.SetAccountCodesRequest) (*v1.SetAccountCodesResponse, error) {
@@ -899,6 +957,30 @@ func (c *ledgerServiceClient) UnfreezeAccounts(ctx context.Context, req *v1.Unfr
 func (c *ledgerServiceClient) SetAccountLimits(ctx context.Context, req *v1.SetAccountLimitsRequest) (*v1.SetAccountLimitsResponse, error) {
 	var res v1.SetAccountLimitsResponse
 	if err := c.client.CallUnary(ctx, ledgerServiceSetAccountLimitsSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerServiceClient) SetLimitProfile(ctx context.Context, req *v1.SetLimitProfileRequest) (*v1.SetLimitProfileResponse, error) {
+	var res v1.SetLimitProfileResponse
+	if err := c.client.CallUnary(ctx, ledgerServiceSetLimitProfileSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerServiceClient) SetUtcOffset(ctx context.Context, req *v1.SetUtcOffsetRequest) (*v1.SetUtcOffsetResponse, error) {
+	var res v1.SetUtcOffsetResponse
+	if err := c.client.CallUnary(ctx, ledgerServiceSetUtcOffsetSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerServiceClient) GetLimitProfiles(ctx context.Context, req *v1.GetLimitProfilesRequest) (*v1.GetLimitProfilesResponse, error) {
+	var res v1.GetLimitProfilesResponse
+	if err := c.client.CallUnary(ctx, ledgerServiceGetLimitProfilesSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -1200,6 +1282,42 @@ func (h ledgerServiceHandler) setAccountLimits(ctx context.Context, _ connect.Sp
 		return err
 	}
 	res, err := h.svc.SetAccountLimits(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerServiceHandler) setLimitProfile(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.SetLimitProfileRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.SetLimitProfile(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerServiceHandler) setUtcOffset(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.SetUtcOffsetRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.SetUtcOffset(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerServiceHandler) getLimitProfiles(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.GetLimitProfilesRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetLimitProfiles(ctx, &req)
 	if err != nil {
 		return err
 	}

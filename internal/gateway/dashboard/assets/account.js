@@ -150,7 +150,7 @@ function createHoldRow(from, hold) {
     Payee: createAccountLink(hold.to),
     Expiry: hold.expiresAt ? formatTime(hold.expiresAt) : "never",
     Reference: hold.reference,
-    ID: createPaymentLink(hold.id, from),
+    ID: createPaymentLink(hold.id, hold.payer ?? from),
   };
 }
 
@@ -163,6 +163,6 @@ function createEntryRow(entry) {
     "Other account": createAccountLink(entry.counterparty),
     Balance: formatBalance(entry),
     Reference: entry.reference,
-    ID: createPaymentLink(entry.id, entry.from),
+    ID: entry.id ? createPaymentLink(entry.id, entry.from) : `excess of ${entry.paymentId}`,
   };
 }

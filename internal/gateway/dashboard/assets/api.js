@@ -30,10 +30,10 @@
  *   code?: number, freezeCauses?: number[], frozen: boolean, closed: boolean, treasury: boolean,
  *   asset?: string,
  * }} Account
- * @typedef {{id: string, to: string, amount: string, expiresAt?: string, reference: string}} Hold
+ * @typedef {{id: string, to: string, amount: string, expiresAt?: string, reference: string, payer?: string}} Hold
  * @typedef {{
  *   time: string, id: string, from: string, kind: string, counterparty: string, amount: string, balance: string, overdrawn: string, reference: string,
- *   holdId: string,
+ *   holdId: string, paymentId: string,
  * }} Entry
  * @typedef {{
  *   GetStatus: Status, GetTransfers: {receipts: Receipt[]}, TraceTransfer: Trace, FindAccounts: {ids: string[]},

@@ -1,0 +1,130 @@
+package simulation
+
+import (
+	"fmt"
+	"maps"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+)
+
+var creditLimits = []block.LimitKind{block.DailyCreditLimit, block.MonthlyCreditLimit}
+
+// modelDiversion is what remains diverted of one payment.
+type modelDiversion struct {
+	amount       uint64
+	isReturnable bool
+}
+
+// getShardTime returns the timestamp of the newest block of the shard of id.
+func (m *model) getShardTime(id block.AccountID) block.Timestamp {
+	if entries := m.getShard(id).entries; len(entries) > 0 {
+		return entries[len(entries)-1].Header.Timestamp
+	}
+	return 0
+}
+
+func (m *model) getIncomingRoom(id block.AccountID) uint64 {
+	room, account := m.getRoom(id, creditLimits, m.getShardTime(id)), m.accounts[id]
+	if limit := m.getLimits(id)[block.MaxBalanceLimit].GetOptionalAmount(); limit != nil {
+		room = min(room, uint64(max(int64(*limit+account.incoming)-account.balance, 0)))
+	}
+	return room
+}
+
+// keepCredit consumes a credit that its payee has as incoming, and takes the excess away.
+func (m *model) keepCredit(credit block.Credit) (excess uint64) {
+	if !credit.GetDetails().Fields.IsForced {
+		excess = credit.Amount - min(credit.Amount, m.getIncomingRoom(credit.To))
+		m.countAmount(credit.To, creditLimits, m.getShardTime(credit.To), credit.Amount-excess)
+	}
+	m.updateAccount(credit.To, func(payee *modelAccount) {
+		payee.balance, payee.incoming = payee.balance-int64(excess), payee.incoming-credit.Amount
+	})
+	return excess
+}
+
+func (m *model) getOverflowAccount(id block.AccountID) block.AccountID {
+	return block.NewOverflowAccountID(id.Shard(m.shardCount), id.Asset(m.shardCount), m.shardCount)
+}
+
+// receiveCredit is keepCredit, and diverts the excess.
+func (m *model) receiveCredit(credit block.Credit) {
+	m.addRefundable(credit)
+	excess := m.keepCredit(credit)
+	if excess == 0 {
+		return
+	}
+	overflow, diverted, details := m.getOverflowAccount(credit.To), payment{credit.Key(), credit.To}, credit.GetDetails()
+	m.updateAccount(overflow, func(account *modelAccount) { account.balance += int64(excess) })
+	m.diverted[diverted] = modelDiversion{
+		amount:       m.diverted[diverted].amount + excess,
+		isReturnable: credit.Kind != block.KindReturnOverflow && (!details.HasRefunder || details.RefundableAmount > 0),
+	}
+	if _, isRefundable := m.refundable[diverted]; isRefundable {
+		m.refundable[diverted] -= excess
+	}
+	m.unrecorded = append(m.unrecorded, block.Operation{
+		Kind: block.KindOverflow, From: credit.To, To: overflow, Amount: excess,
+		Details: &block.Details{Target: block.Key{From: overflow, ID: credit.ID}, Resolved: block.Resolved{Account: credit.From}},
+	})
+}
+
+// checkDiversion compares a block's next record of a diversion with the model's.
+func (m *model) checkDiversion(height block.Height, recorded *block.Operation) error {
+	if len(m.unrecorded) == 0 || !recorded.IsSameRequest(&m.unrecorded[0]) || recorded.GetDivertedPayment() != m.unrecorded[0].GetDivertedPayment() {
+		return fmt.Errorf("the block has %s, expected the diversions %+v", describeOperation(recorded), m.unrecorded)
+	}
+	m.unrecorded = m.unrecorded[1:]
+	m.addLines(height, recorded, block.Leg{To: recorded.To, Amount: recorded.Amount}, block.Labels{})
+	return nil
+}
+
+// findDiversion returns the only payment that a release or a return may name, or the zero value.
+func (m *model) findDiversion(request *block.Operation) (found payment) {
+	count := 0
+	for candidate, open := range m.diverted {
+		recipient, other := candidate.payee, candidate.key.From
+		if request.Kind == block.KindReturnOverflow {
+			recipient, other = other, recipient
+		}
+		if named := request.Details.Counterparty; open.amount > 0 && candidate.key.ID == request.Details.Target.ID &&
+			m.getOverflowAccount(candidate.payee) == request.From && recipient == request.To && (named == 0 || named == other) {
+			found, count = candidate, count+1
+		}
+	}
+	if count != 1 {
+		return payment{}
+	}
+	return found
+}
+
+func (m *model) resolveDiversion(request *block.Operation) {
+	diverted := m.findDiversion(request)
+	m.diverted[diverted] = modelDiversion{m.diverted[diverted].amount - request.Amount, m.diverted[diverted].isReturnable}
+	if _, isRefundable := m.refundable[diverted]; isRefundable && request.Kind == block.KindReleaseOverflow {
+		m.refundable[diverted] += request.Amount
+	}
+}
+
+// projectAccounts returns the accounts with their excess.
+func (m *model) projectAccounts() map[block.AccountID]modelAccount {
+	accounts, projected := maps.Clone(m.accounts), *m
+	projected.accounts, projected.debitHistories = maps.Clone(m.accounts), maps.Clone(m.debitHistories)
+	for _, shard := range m.shards {
+		for _, segment := range shard.inbox {
+			for _, credit := range segment.Credits {
+				payee := accounts[credit.To]
+				payee.excess += projected.keepCredit(credit)
+				accounts[credit.To] = payee
+			}
+		}
+	}
+	return accounts
+}
+
+// mayHaveIncomingLimit reports whether the account id, which is account at height, may have had one then.
+func (m *model) mayHaveIncomingLimit(id block.AccountID, account modelAccount, height block.Height) bool {
+	shard := m.getShard(id)
+	profile := shard.rules.FindLimits(block.ProfileKey{Asset: id.Asset(m.shardCount), Code: account.code})
+	return account.limits.HasIncomingLimit() || account.code != 0 && (shard.rulesHeight > height || profile != nil && profile.HasIncomingLimit())
+}
