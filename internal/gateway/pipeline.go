@@ -105,7 +105,7 @@ func (p *pipeline) startUnaryCall(call serverCall, methodPolicy *policy, request
 	caller, err := g.authorizeCaller(methodPolicy.method, methodPolicy.scopes, call, func() (*auth.Caller, error) {
 		return g.authenticator.IdentifyCaller(request.Authorization)
 	})
-	if errors.Is(err, auth.ErrUnseenToken) || g.relay.IsRelaying() {
+	if errors.Is(err, auth.ErrUnseenToken) || err == nil && g.relay.AdmitCall() {
 		call.ServeHTTP(p.fallback)
 		return
 	}

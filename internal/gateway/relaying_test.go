@@ -74,6 +74,27 @@ func TestSlowNodeRelaysEveryProtocolUntilItRecovers(t *testing.T) {
 	}
 }
 
+func TestSlowNodeServesTheCallsAboveItsRelayRate(t *testing.T) {
+	slow, healthy := newFixture(t), newFixture(t)
+	slow.slowDown(healthy.server.URL)
+	waitUntil(t, "the node relays", slow.gateway.relay.IsRelaying)
+	slow.requirePayment(t, "transfer")
+	if operations, _ := healthy.node.takeOperations(); len(operations) != 1 {
+		t.Fatalf("the peer submitted %d operations, expected 1", len(operations))
+	}
+	// This stands for other callers, which use up the rate.
+	go func() {
+		for t.Context().Err() == nil {
+			slow.gateway.relay.AdmitCall()
+		}
+	}()
+	waitUntil(t, "the slow node submits a payment itself", func() bool {
+		slow.requirePayment(t, "transfer")
+		operations, _ := slow.node.takeOperations()
+		return len(operations) > 0
+	})
+}
+
 func TestRelayedStreamEndsWithTheRelayOrItsPeer(t *testing.T) {
 	for _, next := range []*peers.Condition{{}, {IsSlow: true, ImpairedNodes: []string{"node-2"}}} {
 		slow, peer := newFixture(t), newFixture(t)

@@ -12,11 +12,13 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect/v2"
+	"golang.org/x/time/rate"
 
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
 )
@@ -30,6 +32,9 @@ const (
 	probeTimeout = 2 * time.Second
 	// maxPeers spreads a node's load without opening a connection to every other.
 	maxPeers = 4
+	// Relaying a small call costs about 100 µs, five times as much as serving it. These limits, in calls a second, keep that to a
+	// quarter of the cores, and below what the connections to two peers carry. Without them, a node that is slow for lack of CPU stays so.
+	maxCallRatePerCore, maxCallRate = 2500, 20_000
 )
 
 // ErrSlow ends the calls that a node would rather have relayed.
@@ -52,7 +57,8 @@ type Options struct {
 // Relay is safe for concurrent use.
 type Relay struct {
 	Options
-	state atomic.Pointer[state]
+	state    atomic.Pointer[state]
+	callRate *rate.Limiter
 }
 
 // state is immutable.
@@ -72,7 +78,8 @@ func newLocalState() *state {
 
 // Start returns a relay that follows the node's condition until ctx ends.
 func Start(ctx context.Context, options Options) *Relay {
-	r := &Relay{Options: options}
+	callsPerSecond := min(maxCallRatePerCore*runtime.GOMAXPROCS(0), maxCallRate)
+	r := &Relay{Options: options, callRate: rate.NewLimiter(rate.Limit(callsPerSecond), callsPerSecond/10)}
 	r.state.Store(newLocalState())
 	go func() {
 		for ticks := time.Tick(pollInterval); ctx.Err() == nil; <-ticks {
@@ -140,6 +147,9 @@ func (r *Relay) SelectPeer(request *http.Request, isStream bool) http.Handler {
 
 // IsRelaying reports whether the node has a ready peer to which it relays.
 func (r *Relay) IsRelaying() bool { return len(r.state.Load().peers) > 0 }
+
+// AdmitCall reports whether the node should relay a unary call instead of serving it.
+func (r *Relay) AdmitCall() bool { return r.IsRelaying() && r.callRate.Allow() }
 
 // GetLocalContext returns a context that ends with the cause ErrSlow once the node relays.
 func (r *Relay) GetLocalContext() context.Context { return r.state.Load().local }
