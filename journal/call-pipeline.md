@@ -46,7 +46,10 @@ with 2 million accounts, TLS, JSON and **sleeping provers**, one run of 6 s each
 | 30,000 and none | 192 | 1.58 | 24 µs, with its execution |
 | 600 and 45,000 | 192 | 2.02 | 26 µs |
 
-Where the time went in the last run, by `perf`, in µs a call with the fixed cost:
+`h2load`, as an independent client of one node, measured these for all three nodes with the fixed cost, in 150,000 JSON calls each: a balance 16 µs over HTTP/2
+(64 connections of 8 streams) and 36 over HTTP/1.1 (256 connections), a call without a token 7, and one with an unknown token 32.
+
+Where the time went in the table's last run, by `perf`, in µs a call with the fixed cost:
 
 | Sockets, TLS and HTTP/2 | Gateway | Reads, router, replica and store | Peers' connections | Scheduler and event loops | Other |
 | --- | --- | --- | --- | --- | --- |
@@ -74,4 +77,16 @@ against 1.55 for streams, one run each. That comparison includes the other chang
   revocation, a drain, a fence, a partition and a shortage of memory. The clock of a `synctest` bubble follows the scheduler's, so the calls on goroutines take part too.
   Of 13 planted bugs, its first version missed 6. Fences, partitions and drains then got invariants of their own.
 
-A relayed call still costs what every call used to, since it takes net/http on both sides. A slow node fails `/readyz`, so the SDK and the load balancers leave it.
+## Relaying
+
+A relayed call takes net/http on both sides, and so now costs five times as much as a served one. A slow node fails `/readyz`, so the SDK and the load
+balancers leave it, but a caller with a fixed endpoint stays. A node that is slow for lack of CPU would then stay slow, and its one connection to each peer limits
+the rate. It therefore relays a bounded rate and serves the rest. With `h2load` on 64 connections to a node that was told to be slow, in two alternating runs:
+
+| | Balance reads a second | µs a call on that node |
+| --- | --- | --- |
+| Relay every call | 19,000 and 20,100 | 94 and 96 |
+| Relay at most 10,000 a second (4 cores) | 41,900 and 48,600 | 38 and 31 |
+
+The calls above the bound wait for the slow node's disk or link. Relaying with a callback client, such as the load generator's, would avoid that. It was not
+built, since it needs each call's headers, cancellation and the checks of a peer's certificate a second time.
