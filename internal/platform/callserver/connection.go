@@ -83,6 +83,8 @@ type connection struct {
 	input, output pooledBuffer
 	// stateTime is the time of the last change of state. stallTime is that of the last progress while output is unsent, or zero.
 	stateTime, stallTime time.Time
+	// backlogStart belongs to queueMeter.observeRead.
+	backlogStart time.Time
 	// discardTime is when lingerTimeout last started, and discardedBytes the input since the last call.
 	discardTime    time.Time
 	discardedBytes int
@@ -147,6 +149,7 @@ func (c *connection) handleEvent(ready event) {
 func (c *connection) readInput() {
 	data, err := c.socket.receive(c.loop.rawBuffer)
 	c.loop.batchBytes += len(data)
+	c.loop.queueMeter.observeRead(time.Now(), &c.backlogStart, len(data) == readBytes)
 	c.loop.hasUnreadInput = c.loop.hasUnreadInput || len(data) == readBytes
 	if c.state == stateOpen {
 		if c.secured != nil && err == nil {

@@ -2,6 +2,7 @@ package callserver
 
 import (
 	"net/http"
+	"runtime"
 	"runtime/debug"
 	"sync"
 	"time"
@@ -59,6 +60,7 @@ type Loop struct {
 	date           cachedDate
 	// rawBuffer holds one read from a socket, and plainBuffer its decrypted form.
 	rawBuffer, plainBuffer []byte
+	queueMeter             queueMeter
 	http1Parser            http1Parser
 }
 
@@ -123,7 +125,9 @@ func (l *Loop) run() {
 	for !l.stopIfDrained() {
 		events := l.waitForEvents()
 		l.now = time.Now()
+		l.queueMeter.startPass(l.now, len(events))
 		l.handleEvents(events)
+		l.queueMeter.passDuration = time.Since(l.now)
 	}
 }
 
@@ -180,6 +184,10 @@ func (l *Loop) handleEvents(events []event) {
 }
 
 func (l *Loop) finishBatch() {
+	// The work that a full batch has started runs before more input, so that an overload queues in the sockets, where it is measured.
+	if l.batchBytes >= maxBatchBytes {
+		runtime.Gosched()
+	}
 	l.batchBytes = 0
 	l.processInbox()
 	l.deadlines.expireCalls(l.now)
