@@ -17,10 +17,11 @@ func (n *Node) Submit(operations []block.Operation, options receipt.Options, del
 	groupByShard(operations, len(n.hosts), getShard, func(shard block.ShardID, group []block.Operation, indexes []int32) {
 		n.routes[shard].loop.queueSubmission(queuedSubmission{n.routes[shard].router, group, indexes, options, deliver, now})
 	})
-	if len(operations) >= minUnpacedOperations {
-		n.routeQueuedSubmissions()
-	} else {
+	// A batch gains little from waiting for others, so it does only if its caller awaits no earlier receipt than the final one.
+	if len(operations) == 1 || len(operations) < minUnpacedOperations && options.Wait == receipt.WaitFinal {
 		n.routingPacer.requestRelease(now)
+	} else {
+		n.routeQueuedSubmissions()
 	}
 }
 

@@ -21,7 +21,7 @@ const (
 	coresPerRoutingLoop = 4
 	// routedOperationsPerTask is well under a millisecond of work.
 	routedOperationsPerTask = 1024
-	// routingInterval is the least time between two wakeups of the routing loops for calls of fewer than minUnpacedOperations.
+	// routingInterval is the least time between two wakeups of the routing loops for small calls.
 	// The calls of one interval share wakeups, messages and system calls: see journal/forward-batches.md.
 	routingInterval      = 2 * time.Millisecond
 	minUnpacedOperations = 64
