@@ -18,7 +18,7 @@ loop or goroutine only stores the outcome and posts the record back, so a cancel
 | How do the rules stay single? | The record is the `context.Context`. `Value`, `Deadline` and `Err` read its fields, and only `Done` creates a real context. Admission, authentication and the parsers keep their signatures | An explicit call parameter: every handler of history and administration would have changed, or a second set of functions would have grown |
 | What about the rare waits: a stale configuration, a fence check, an empty capture? | `StartCreateTransfers` returns false before any effect, and the blocking `CreateTransfers` runs on a goroutine. Both consist of the same steps | Callbacks for each wait. A resumed batch must leave the ordering client's loop anyway, which needs a goroutine |
 | Large requests? | Above 1 KiB, the same record runs the blocking handler on one goroutine, which also decodes and encodes. So do the other unary methods of `LedgerService` | Decoding on the loop: a full JSON batch would stall its other connections for milliseconds |
-| Irregular calls: compression, a bad timeout, two envelopes, an unseen token, a relay? | Connect's handlers get them, with the bytes read so far | Wording each error twice |
+| Irregular calls: compression, a bad timeout, two envelopes, an oversized body, an unseen token, a relay? | Connect's handlers get them, with the bytes read so far | Wording each error twice |
 | Errors? | Connect's `ErrorWriter` encodes each into a recorder, and a loop caches constant errors by their address | An encoder of our own, which would drop a detail that someone adds later |
 | Who answers a cancelled call? | Always its handler's completion. So the body and the admitted memory have one lifetime, and a reset stream counts against its connection until the node has stopped working for it | Answering at once, with a second flag for the memory |
 | How does a revocation end open calls? | The end of a token posts one sweep of each loop's open calls | `context.AfterFunc` for each call, which takes the token's lock twice |
@@ -68,6 +68,7 @@ against 1.55 for streams, one run each. That comparison includes the other chang
 - **Fewer allocations.** All 24 of a payment and those of a read took 1.5 of 48 µs a call under a mixed load, and none above 0.25. Merging the closures and
   the one-element slices would save perhaps 0.5 µs, for a special case in each converter. A pooled record would need a count of the references that the router holds.
 - **A cache of tokens for each loop** was not built. Hashing the token and finding it three times costs 0.3 to 0.4 µs.
+- **Refusing an oversized request at once.** curl over HTTP/2 then reported a reset stream instead of the error. Connect's handler reads such a request to its end.
 - **The first benchmark ran with `-cpu 1`,** where the node sheds load and so measures refusals. Its allocations varied between runs, which gave it away. It now fails after a refusal.
 
 ## Tests

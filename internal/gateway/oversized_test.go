@@ -31,6 +31,17 @@ func TestOversizedRequestGetsAPermanentError(t *testing.T) {
 	}
 }
 
+// curl reports a stream that is reset during its request as a failure of the transport.
+func TestOversizedRequestOverHTTP2IsReadToItsEnd(t *testing.T) {
+	f := newFixture(t)
+	body := strings.NewReader(strings.Repeat(" ", 4*admission.MaxRequestBytes))
+	response, err := f.h2c.Do(f.newRequest(t, "transfer", "CreateTransfers", "application/json", body))
+	requireNoError(t, err)
+	if _ = response.Body.Close(); response.StatusCode != http.StatusBadRequest || body.Len() != 0 {
+		t.Errorf("status is %d with %d bytes unsent, expected 400 and none", response.StatusCode, body.Len())
+	}
+}
+
 func TestClientThatWritesItsWholeRequestFirstGetsTheSizeError(t *testing.T) {
 	f := newFixture(t)
 	connection, err := net.Dial("tcp", f.server.getAddress())

@@ -63,10 +63,12 @@ func (c *unaryCall) ReserveBody(byteCount int) {
 	c.receivedBytes += int64(byteCount)
 	addedBytes := max(c.announcedBytes, c.receivedBytes) - c.reservedBytes
 	c.reservedBytes += addedBytes
-	err := error(errOversized)
-	if c.reservedBytes <= int64(admission.MaxRequestBytes+c.protocol.GetFramingBytes()) {
-		err = c.admission.ReserveRequest(int(addedBytes))
+	// Many callers read no response until they have sent the whole request, which only the fallback lets them do.
+	if c.reservedBytes > int64(admission.MaxRequestBytes+c.protocol.GetFramingBytes()) {
+		c.passToFallback()
+		return
 	}
+	err := c.admission.ReserveRequest(int(addedBytes))
 	if err == nil {
 		err = c.admission.CheckSurge(c)
 	}
@@ -80,8 +82,7 @@ func (c *unaryCall) ReceiveBody(body []byte) {
 	message, isWellFormed := c.protocol.CutMessage(body)
 	switch {
 	case !isWellFormed:
-		c.state = stateAnswered
-		c.transport.ServeHTTP(c.pipeline.fallback)
+		c.passToFallback()
 	case !c.deadline.IsZero() && !c.pipeline.loop.Now().Before(c.deadline):
 		c.refuse(context.DeadlineExceeded)
 	case c.policy.startInline != nil && len(message) <= admission.SmallRequestBytes && c.policy.startInline(c, message):
@@ -101,6 +102,11 @@ func (c *unaryCall) ReleaseCall(cause error) {
 	}
 	c.admission.End()
 	c.pipeline.removeCall(c)
+}
+
+func (c *unaryCall) passToFallback() {
+	c.state = stateAnswered
+	c.transport.ServeHTTP(c.pipeline.fallback)
 }
 
 // interrupt ends whatever the call waits for.
