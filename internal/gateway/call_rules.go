@@ -29,6 +29,7 @@ func (g *Gateway) authorizeCaller(action string, scopes auth.ScopeSet, connectio
 		return nil, err
 	}
 	if connection.IsExcess() {
+		g.admission.CountLimit(admission.CauseConnections)
 		return nil, errExcess
 	}
 	caller, err := authenticate()
