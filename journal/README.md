@@ -88,6 +88,7 @@ as it was then, in the terms of that time. [The manual](../README.md#documentati
 - [Admission at the public API](api-admission.md)
 - [The cost of the public API](api-hot-path.md)
 - [JSON from tables](json-tables.md)
+- [A server that runs small calls on event loops](call-server.md)
 - [The path of a small call](call-pipeline.md)
 - [Nodes that are short of CPU](overload.md)
 - [One RPC stack on the API port](one-rpc-stack.md)

@@ -1,5 +1,7 @@
 # One RPC stack on the API port
 
+[One server](call-server.md) has since replaced both of those below. The SDK still uses the client of grpc-go.
+
 ## Problem
 
 The API port had two servers. A connection went to grpc-go if its HTTP/2 settings and first request looked like those of a gRPC

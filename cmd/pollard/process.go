@@ -42,10 +42,10 @@ func newProcessCommand(role wire.Role, summary string) *cobra.Command {
 	var firstCore uint16
 	var grpcListen string
 	if role == wire.RoleNode {
-		// It is off by default, since callers need a route to a second port. It halves the CPU time of single-transfer
-		// gRPC calls, which matters from about 5,000 a second on a node: see journal/one-rpc-stack.md.
+		// It is off by default, since callers need a route to a second port. The Go SDK then makes single unary payments with
+		// grpc-go, which halves their CPU time in the client, not in the node: see journal/one-rpc-stack.md.
 		command.Flags().StringVar(&grpcListen, "grpc-listen", os.Getenv(launcher.GRPCListenVariable),
-			"also serve small unary gRPC calls on this `address`, at half the CPU time; also $"+launcher.GRPCListenVariable)
+			"also serve the API on this `address`, which the Go SDK uses for single gRPC calls; also $"+launcher.GRPCListenVariable)
 	}
 	if role == wire.RoleProver {
 		command.Flags().Var(newIntegerValue(&workerCount), "workers", "concurrent proofs (default: as in the config, or one per core)")

@@ -80,7 +80,7 @@ type GetRoutingResponse struct {
 	// If set, a certificate of the cluster's authority needs an enrollment ID, unless its common name is in unenrolled_names.
 	RequiresEnrollment bool     `protobuf:"varint,81,opt,name=requires_enrollment,json=requiresEnrollment,proto3" json:"requires_enrollment,omitempty"`
 	UnenrolledNames    []string `protobuf:"bytes,82,rep,name=unenrolled_names,json=unenrolledNames,proto3" json:"unenrolled_names,omitempty"`
-	// A port of this node that serves small unary gRPC calls at half the CPU time, or 0.
+	// A second API port of this node, or 0.
 	GrpcPort uint32 `protobuf:"varint,10,opt,name=grpc_port,json=grpcPort,proto3" json:"grpc_port,omitempty"`
 	// This node is stopping, or is much slower than another. It still serves, but new calls should go elsewhere.
 	Avoid         bool `protobuf:"varint,11,opt,name=avoid,proto3" json:"avoid,omitempty"`
