@@ -32,7 +32,8 @@ func (w *walletTest) createNeighbor(neighbor uint64) uint64 {
 func (w *walletTest) requireAccount(id uint64, expected *pollardv1.Account) {
 	w.t.Helper()
 	actual := w.getAccount(id)
-	if actual.Id, actual.Incoming, actual.DailyDebitsDay = 0, 0, ""; !proto.Equal(actual, expected) {
+	actual.Id, actual.Incoming, actual.OverflowAccount, actual.DailyDebitsDay = 0, 0, 0, ""
+	if !proto.Equal(actual, expected) {
 		w.t.Fatalf("account %d is %v, expected %v", id, actual, expected)
 	}
 }

@@ -22,7 +22,7 @@ func BenchmarkBlock(b *testing.B) {
 	for _, accountCount := range []uint64{625_000, 6_250_000} {
 		for _, weight := range []int{300, 1500, block.MaxWeight} {
 			b.Run(fmt.Sprintf("accounts=%d/weight=%d", accountCount, weight), func(b *testing.B) {
-				benchmarkBlocks(b, accountCount, weight, block.NewestFormat, 0)
+				benchmarkBlocks(b, accountCount, weight, state.Settings{Format: block.NewestFormat}, 0, state.Account{})
 			})
 		}
 	}
@@ -33,22 +33,41 @@ func BenchmarkBlock(b *testing.B) {
 func BenchmarkLimitedAccounts(b *testing.B) {
 	for _, percent := range []uint64{1, 100} {
 		for _, format := range []block.Format{block.Format4, block.Format5} {
-			b.Run(fmt.Sprintf("percent=%d/format=%s", percent, format), func(b *testing.B) { benchmarkBlocks(b, 625_000, 1500, format, percent) })
+			b.Run(fmt.Sprintf("percent=%d/format=%s", percent, format), func(b *testing.B) {
+				limited := state.Account{Balance: richBalance, Limits: block.Limits{block.NewLimit(richBalance)}, Counters: [4]state.Counter{{Sum: 5000}}}
+				benchmarkBlocks(b, 625_000, 1500, state.Settings{Format: format}, percent, limited)
+			})
 		}
 	}
 }
 
-func benchmarkBlocks(b *testing.B, accountCount uint64, weight int, format block.Format, limitedPercent uint64) {
+// BenchmarkProfiles is BenchmarkBlock with a profile of all five limits on all accounts. Each has all four sums, or is dormant.
+func BenchmarkProfiles(b *testing.B) {
+	profile := block.Profile{ProfileKey: block.ProfileKey{Code: 1}}
+	copy(profile.Limits[:], slices.Repeat([]block.Limit{block.NewLimit(2 * richBalance)}, len(profile.Limits)))
+	rules, err := new(block.LimitRules).WithProfile(profile)
+	requireNoError(b, err)
+	day, month := state.Counter{Sum: 5000, Period: rules.GetOffset().GetDay(benchmarkTime)}, state.Counter{Sum: 100_000, Period: rules.GetOffset().GetMonth(benchmarkTime)}
+	for position, counters := range [][4]state.Counter{{day, month, day, month}, {}} {
+		b.Run([]string{"active", "dormant"}[position], func(b *testing.B) {
+			benchmarkBlocks(b, 625_000, 1500, state.Settings{Format: block.NewestFormat, Rules: rules}, 100, state.Account{Balance: richBalance, Code: 1, Counters: counters})
+		})
+	}
+}
+
+var benchmarkTime = block.NewTimestamp(time.Date(2030, 1, 15, 12, 0, 0, 0, time.UTC))
+
+func benchmarkBlocks(b *testing.B, accountCount uint64, weight int, settings state.Settings, limitedPercent uint64, limited state.Account) {
 	var builders []*state.Builder
 	var replicas []*state.State
 	for range benchmarkAccountCount / accountCount {
 		shardState := state.NewState(state.SaltKey{}, 1, 64, accountCount, func(uint64) state.Account { return state.Account{Balance: richBalance} })
 		// Accounts get their limits in another order than that of their indexes.
 		for _, index := range rand.New(rand.NewPCG(3, 4)).Perm(int(accountCount))[:accountCount*limitedPercent/100] {
-			shardState.SetAccount(format, uint64(index), state.Account{Balance: richBalance, Limits: block.Limits{block.NewLimit(richBalance)}, Counters: [4]state.Counter{{Sum: 5000}}})
+			shardState.SetAccount(settings.Format, uint64(index), limited)
 		}
 		builder := state.NewBuilder(shardState, block.Hash{1}, 1, 0, block.Hash{})
-		builder.Configure(state.Settings{Format: format})
+		builder.Configure(settings)
 		builders, replicas = append(builders, builder), append(replicas, builder.State().Clone())
 	}
 	durations := map[string][]time.Duration{}
@@ -66,7 +85,7 @@ func benchmarkBlocks(b *testing.B, accountCount uint64, weight int, format block
 		generateTraffic(random, accountCount, transfers, segment.Credits)
 		var sealed *state.SealedBlock
 		measure("execute", func() {
-			builder.OpenBlock(1)
+			builder.OpenBlock(benchmarkTime)
 			builder.ConsumeSegment(segment)
 			for index := range transfers {
 				builder.Execute(&transfers[index])
