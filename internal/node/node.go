@@ -83,7 +83,7 @@ type Node struct {
 	hosts        []*host
 	routes       []route
 	routingLoops []*routingLoop
-	routingPacer *pacer
+	routingPacer *submissionPacer
 
 	// newestUpdate belongs to the ordering client's loop, and reportPolls to loop.
 	newestUpdate *linkedUpdate

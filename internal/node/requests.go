@@ -12,13 +12,15 @@ import (
 // them afterwards. deliver is called concurrently, possibly before Submit returns, and must not keep its
 // argument. Each operation gets exactly one update with Last set, within options.Timeout.
 func (n *Node) Submit(operations []block.Operation, options receipt.Options, deliver func([]receipt.Update)) {
-	now := n.loop.Now()
+	now, mayWait := n.loop.Now(), isPaced(len(operations), options.Wait)
+	if mayWait {
+		deliver = n.routingPacer.trackCall(len(operations), deliver)
+	}
 	getShard := func(operation *block.Operation) block.ShardID { return operation.Shard(len(n.hosts)) }
 	groupByShard(operations, len(n.hosts), getShard, func(shard block.ShardID, group []block.Operation, indexes []int32) {
 		n.routes[shard].loop.queueSubmission(queuedSubmission{n.routes[shard].router, group, indexes, options, deliver, now})
 	})
-	// A batch gains little from waiting for others, so it does only if its caller awaits no earlier receipt than the final one.
-	if len(operations) == 1 || len(operations) < minUnpacedOperations && options.Wait == receipt.WaitFinal {
+	if mayWait {
 		n.routingPacer.requestRelease(now)
 	} else {
 		n.routeQueuedSubmissions()

@@ -21,10 +21,6 @@ const (
 	coresPerRoutingLoop = 4
 	// routedOperationsPerTask is well under a millisecond of work.
 	routedOperationsPerTask = 1024
-	// routingInterval is the least time between two wakeups of the routing loops for small calls.
-	// The calls of one interval share wakeups, messages and system calls: see journal/forward-batches.md.
-	routingInterval      = 2 * time.Millisecond
-	minUnpacedOperations = 64
 )
 
 // routingLoop runs the routers of several shards, apart from every replica's loop. So a shard that is busy or stuck
@@ -61,7 +57,7 @@ func (n *Node) createRoutes() {
 		current.chainLoop = newChainLoop(n, "router", current.applyUpdate, current.flushForwards)
 		n.routingLoops = append(n.routingLoops, current)
 	}
-	n.routingPacer = &pacer{loop: n.loop, interval: routingInterval, release: n.routeQueuedSubmissions}
+	n.routingPacer = &submissionPacer{loop: n.loop, interval: routingInterval, release: n.routeQueuedSubmissions}
 	for shard := range int(n.options.Genesis.GetShardCount()) {
 		loop := n.routingLoops[shard%len(n.routingLoops)]
 		created := router.New(router.Options{

@@ -16,8 +16,8 @@ import (
 func TestSingleCallsShareMessagesButNotOutcomes(t *testing.T) {
 	t.Parallel()
 	const callCount = 30
-	// The first call is forwarded at once, and the others after the routing interval.
-	for activeVersion, expectedCount := range map[uint32]int{version.V4: callCount, version.V5: 2} {
+	// The batches double in size while their calls are open: 1, 1, 2, 4, 8 and the remaining 14.
+	for activeVersion, maxCount := range map[uint32]int{version.V4: callCount, version.V5: 6} {
 		t.Run(fmt.Sprint("version ", activeVersion), func(t *testing.T) {
 			t.Parallel()
 			s := startScenario(t, func(p *parameters) { p.activeVersion = activeVersion })
@@ -39,9 +39,6 @@ func TestSingleCallsShareMessagesButNotOutcomes(t *testing.T) {
 				}
 				calls[index] = s.startSubmission(receipt.WaitFinal, transfer)
 				s.runFor(time.Microsecond)
-				if index == 0 {
-					s.runUntil(time.Millisecond, func() bool { return requestCount > 0 })
-				}
 			}
 			for index, updates := range calls {
 				if index%3 == 1 {
@@ -50,8 +47,8 @@ func TestSingleCallsShareMessagesButNotOutcomes(t *testing.T) {
 					s.requireLastReceipts(updates, receipt.StatusFinal, receipt.RefusalNone)
 				}
 			}
-			if requestCount != expectedCount || replyCount != expectedCount {
-				t.Errorf("got %d requests and %d replies, expected %d of each", requestCount, replyCount, expectedCount)
+			if replyCount != requestCount || requestCount > maxCount || activeVersion == version.V4 && requestCount != callCount {
+				t.Errorf("got %d requests and %d replies, expected up to %d of each, and one for each call in version 4", requestCount, replyCount, maxCount)
 			}
 		})
 	}
