@@ -27,6 +27,7 @@ type benchmarkServer struct {
 	status   int
 }
 
+func (*benchmarkServer) GetQueueDelay() time.Duration            { return 0 }
 func (s *benchmarkServer) Now() time.Time                        { return s.now }
 func (s *benchmarkServer) Post(task func())                      { s.tasks <- task }
 func (*benchmarkServer) IsExcess() bool                          { return false }

@@ -52,6 +52,8 @@ type Options struct {
 	GetProverWorkers func() map[string]int
 	// ChangeLimitRules commits a change of the profiles or the UTC offset.
 	ChangeLimitRules limits.ChangeFunc
+	// GetProverWait, if set, is that of admission.Meter.
+	GetProverWait func() time.Duration
 	// Services register further services. newPolicy gives their scopes.
 	Services []func(*connect.Server)
 	// MemoryBytes is the memory that open calls may hold, until SetMemoryLimit.
@@ -128,6 +130,9 @@ func New(options Options) *Gateway {
 	context.AfterFunc(g.draining, g.pipelines.reviewOpenCalls)
 	g.authenticator = auth.NewAuthenticator(ledger, g.pipelines.reviewOpenCalls)
 	g.admission = admission.NewController(g.draining, options.MemoryBytes, factory)
+	if options.GetProverWait != nil {
+		g.admission.SetProverMeter(options.GetProverWait)
+	}
 	g.relay = relay.Start(g.draining, relay.Options{GetCondition: g.getRelayCondition, NewTLSConfig: options.NewPeerTLSConfig, Logger: g.logger})
 	describeNode := func(routing *pollardv1.GetRoutingResponse) {
 		routing.GrpcPort, routing.Avoid = uint32(options.GRPCPort), g.checkPreferred() != nil

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect/v2"
+
 	"github.com/pollard-pay/pollard/internal/gateway/admission"
 	"github.com/pollard-pay/pollard/internal/gateway/auth"
 	"github.com/pollard-pay/pollard/internal/gateway/framing"
@@ -16,6 +18,7 @@ import (
 // serverLoop is the part of *callserver.Loop that a pipeline uses.
 type serverLoop interface {
 	Now() time.Time
+	GetQueueDelay() time.Duration
 	Post(task func())
 }
 
@@ -109,6 +112,9 @@ func (p *pipeline) startUnaryCall(call serverCall, methodPolicy *policy, request
 		call.ServeHTTP(p.fallback)
 		return
 	}
+	if err == nil && p.shedCall(call, caller, methodPolicy, request) {
+		return
+	}
 	c := &unaryCall{
 		pipeline: p, transport: call, policy: methodPolicy, protocol: request.Protocol, startTime: p.loop.Now(), announcedBytes: max(contentLength, 0),
 		mayBeReplay: request.Replay == rpc.ReplayPossible, openIndex: len(p.openCalls),
@@ -129,6 +135,21 @@ func (p *pipeline) startUnaryCall(call serverCall, methodPolicy *policy, request
 	}
 	c.isAdmitted = true
 	c.ReserveBody(0)
+}
+
+// shedCall refuses a call of an overloaded node, and reports whether it has. That must cost far less than the call, so it
+// allocates nothing and is not charged as waste.
+func (p *pipeline) shedCall(call serverCall, caller *auth.Caller, methodPolicy *policy, request *framing.Request) bool {
+	if !p.gateway.admission.ShouldShed(p.loop.Now(), admission.Token{Name: caller.Name}, methodPolicy.class, p.loop.GetQueueDelay()) {
+		return false
+	}
+	p.gateway.metrics.errors.WithLabelValues(methodPolicy.method, connect.CodeResourceExhausted.String()).Inc()
+	refusal := admission.ErrOverload
+	if request.Replay == rpc.ReplayPossible && !methodPolicy.class.IsRead() {
+		refusal = errOverloadedReplay
+	}
+	call.Respond(p.errors.BuildResponse(request.Protocol, refusal))
+	return true
 }
 
 func (p *pipeline) removeCall(c *unaryCall) {

@@ -57,6 +57,8 @@ type pipelineSimulation struct {
 	submitTimes map[block.OperationID]time.Time
 }
 
+func (*pipelineSimulation) GetQueueDelay() time.Duration { return 0 }
+
 func (s *pipelineSimulation) Now() time.Time { return time.Now() }
 
 func (s *pipelineSimulation) Post(task func()) {

@@ -4,10 +4,14 @@ import (
 	"connectrpc.com/connect/v2"
 
 	pollardv1 "github.com/pollard-pay/pollard/api/pollard/v1"
+	"github.com/pollard-pay/pollard/internal/gateway/admission"
 )
 
 // A call with rpc.ReplayPossible must not be told that it had no effect. A temporary refusal does not look for the ID, and
 // another node may have executed the original call, or still may.
+
+// errOverloadedReplay is the result of hideRefusalError for admission.ErrOverload. As a constant, it is encoded once.
+var errOverloadedReplay = connect.NewError(connect.CodeUnavailable, admission.ErrOverload.Error())
 
 // hideRefusalError returns the error of a possible replay.
 func (p *policy) hideRefusalError(err error) error {

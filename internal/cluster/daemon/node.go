@@ -78,6 +78,7 @@ func (d *daemon) startNode() (*service, error) {
 		Services:           []func(*connect.Server){adminService.Register, backupService.Register},
 		GetProverWorkers:   func() map[string]int { return mapProverWorkers(ledgerNode) },
 		ChangeLimitRules:   adminService.ChangeLimitRules,
+		GetProverWait:      func() time.Duration { return ledgerNode.Dispatcher().Status().QueueWait },
 		GetCondition:       ledgerNode.GetCondition,
 		GetFenceState:      ledgerNode.GetFenceState,
 		GetSuspensionCause: ledgerNode.GetSuspensionCause,

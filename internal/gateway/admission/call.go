@@ -41,6 +41,10 @@ type Call struct {
 	delay atomic.Int64
 	// heldShare is the element of account.calls of which the call holds fixedBytes, or nil.
 	heldShare *memoryShare
+	// isInline is set while a call from AdmitInline has no goroutine.
+	isInline bool
+	// hasOverdraft is set while the call holds memoryBudget.isOverdrawn.
+	hasOverdraft atomic.Bool
 	// hasLargeRequest is set while the call counts in account.largeRequestCount.
 	hasLargeRequest bool
 }
@@ -76,6 +80,7 @@ func (c *Call) Admit(token Token, class Class, headers iter.Seq2[string, []strin
 
 // AdmitInline is Admit for a unary call without a goroutine, whose headers have headerBytes.
 func (c *Call) AdmitInline(token Token, class Class, headerBytes int) error {
+	c.isInline = true
 	return c.admit(token, class, inlineCallBytes+int64(headerBytes))
 }
 
@@ -87,6 +92,7 @@ func (c *Call) ReserveGoroutine() error {
 		return ErrMemory
 	}
 	c.fixedBytes += callBytes - inlineCallBytes
+	c.isInline = false
 	return nil
 }
 
@@ -159,6 +165,7 @@ func ChargeWaste(ctx context.Context, waste Waste) {
 }
 
 func (c *Call) chargeWaste(waste Waste) {
+	waste.isInline = c.isInline
 	if delay := c.controller.policy.ChargeWaste(time.Now(), c.token, waste); delay > 0 {
 		c.controller.CountLimit(CauseWaste)
 		c.delay.Store(int64(delay))
@@ -204,7 +211,7 @@ func (c *Call) ReserveRequest(count int) error {
 // CheckSurge precedes each step of reading and decoding a request. If Policy.MayReadBatch says no to a large
 // submission, it fails a unary call and pauses a stream.
 func (c *Call) CheckSurge(ctx context.Context) error {
-	if c.requestBytes.Load() < largeRequestBytes || c.class != ClassPayment && c.class != ClassPaymentStream {
+	if c.requestBytes.Load() < largeRequestBytes || !c.class.isSubmission() {
 		return nil
 	}
 	for isFirst := true; !c.controller.policy.MayReadBatch(time.Now(), c.token, c.hasLargeRequest); isFirst = false {
@@ -240,7 +247,22 @@ func ReserveElements(ctx context.Context, elementCount, nestedCount int, excess 
 		return err
 	}
 	// callBytes covers the first element.
-	return c.reserve(int64(max(elementCount-1, 0))*ElementBytes + int64(nestedCount)*nestedElementBytes)
+	elementBytes, nestedBytes := int64(max(elementCount-1, 0))*ElementBytes, int64(nestedCount)*nestedElementBytes
+	if c.takeOverdraft(elementBytes, nestedBytes) {
+		nestedBytes = 0
+	}
+	return c.reserve(elementBytes + nestedBytes)
+}
+
+// takeOverdraft reports whether a submission may hold its credits outside the budget. One call at a time may, if the budget is too small
+// for it, so that a small node does not refuse a valid batch on every retry.
+func (c *Call) takeOverdraft(elementBytes, nestedBytes int64) bool {
+	budget := &c.controller.policy.memory
+	if nestedBytes > 0 && c.class.isSubmission() && c.dataBytes.Load()+elementBytes+nestedBytes > budget.limitBytes.Load()*3/4 &&
+		budget.isOverdrawn.CompareAndSwap(false, true) {
+		c.hasOverdraft.Store(true)
+	}
+	return c.hasOverdraft.Load()
 }
 
 // Reserve takes memory until ReleaseData or the end of the call. Outside a call it does nothing.
@@ -288,6 +310,9 @@ func ReleaseData(ctx context.Context) {
 }
 
 func (c *Call) releaseData() {
+	if c.hasOverdraft.Load() && c.hasOverdraft.Swap(false) {
+		c.controller.policy.memory.isOverdrawn.Store(false)
+	}
 	if c.dataBytes.Load() != 0 {
 		c.account.data[c.class].add(-c.dataBytes.Swap(0))
 	}
@@ -333,6 +358,7 @@ func AdmitElements(ctx context.Context, field string, elementCount int) error {
 			field, elementCount, limit, c.token.Name)
 	}
 	// Admit counted the first element.
+	c.countReadElements(elementCount - 1)
 	err := c.admitReads(elementCount - 1)
 	if err != nil {
 		c.returnRead()
@@ -343,7 +369,14 @@ func AdmitElements(ctx context.Context, field string, elementCount int) error {
 // ChargeRead counts the elements of a page against the caller's rate limit. Admit counted the first.
 func ChargeRead(ctx context.Context, elementCount int) {
 	c := getCall(ctx)
+	c.countReadElements(elementCount - 1)
 	c.controller.policy.AdmitReads(time.Now(), c.token, c.class, max(elementCount-1, 0), true)
+}
+
+func (c *Call) countReadElements(count int) {
+	if count > 0 && c.class.isSheddableRead() {
+		c.controller.policy.CountReadElements(time.Now(), c.token, count)
+	}
 }
 
 // AdmitOperations is Policy.AdmitOperations for the caller.
@@ -354,11 +387,6 @@ func AdmitOperations(ctx context.Context, count int, extendPrefix func(int) int)
 		c.controller.CountLimit(decision.Cause)
 	}
 	return decision
-}
-
-// ObserveLatency is Policy.ObserveLatency for the caller's node.
-func ObserveLatency(ctx context.Context, latency time.Duration, count int) {
-	getCall(ctx).controller.policy.ObserveLatency(latency, count)
 }
 
 // AdjustOpenOperations is AdjustMemory for operations that the node routes.

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"time"
 
+	"connectrpc.com/connect/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
@@ -22,7 +23,7 @@ type Controller struct {
 func NewController(draining context.Context, memoryBytes int64, metrics promauto.Factory) *Controller {
 	coreCount := runtime.GOMAXPROCS(0)
 	c := &Controller{
-		policy: NewPolicy(memoryBytes, coreCount, startWaitMeter(draining, metrics)), slots: newNodeSlots(coreCount), draining: draining,
+		policy: NewPolicy(memoryBytes, coreCount, startMeter(draining, metrics)), slots: newNodeSlots(coreCount), draining: draining,
 		limitCounts: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "pollard_api_limited_total", Help: "Calls, batches, tasks and connections that a limit of the node refused or delayed.",
 		}, []string{"cause"}),
@@ -41,19 +42,32 @@ func NewController(draining context.Context, memoryBytes int64, metrics promauto
 // SetMemoryLimit changes the memory that open calls may hold. Those that are open keep theirs.
 func (c *Controller) SetMemoryLimit(bytes int64) { c.policy.memory.limitBytes.Store(bytes) }
 
+// SetProverMeter sets Meter.GetProverWait. It must precede the first call.
+func (c *Controller) SetProverMeter(getWait func() time.Duration) {
+	c.policy.meter.GetProverWait = getWait
+}
+
+// ErrOverload is the error of a call that ShouldShed refuses.
+var ErrOverload = connect.NewError(connect.CodeResourceExhausted, "this node is short of CPU: retry later")
+
+// ShouldShed is Policy.ShouldShed. It must precede AdmitInline, and a call that it refuses holds nothing.
+func (c *Controller) ShouldShed(now time.Time, token Token, class Class, queueDelay time.Duration) bool {
+	shouldShed := c.policy.ShouldShed(now, token, class, queueDelay)
+	if shouldShed {
+		c.CountLimit(CauseCPU)
+	}
+	return shouldShed
+}
+
 // CountLimit records that a limit has applied.
 func (c *Controller) CountLimit(cause Cause) { c.limitCounts.WithLabelValues(string(cause)).Inc() }
 
-// startWaitMeter returns a function that returns the mean wait of a goroutine for a core since its previous call.
-func startWaitMeter(ctx context.Context, metrics promauto.Factory) func() time.Duration {
-	waitSeconds := metrics.NewGauge(prometheus.GaugeOpts{
-		Name: "pollard_api_scheduler_wait_seconds", Help: "Mean wait of a goroutine for a core. From 6 ms, the node sheds load.",
-	})
+// startMeter returns a Meter without provers.
+func startMeter(ctx context.Context, metrics promauto.Factory) Meter {
 	meter := new(waitMeter)
 	go meter.runProbes(ctx)
-	return func() time.Duration {
-		wait := meter.measureWait()
-		waitSeconds.Set(wait.Seconds())
-		return wait
-	}
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "pollard_api_scheduler_wait_seconds", Help: "Mean wait of a goroutine for a core. From 3 ms the node sheds reads, and from 6 ms payments.",
+	}, func() float64 { return meter.getWait().Seconds() })
+	return Meter{GetCoreWait: meter.getWait, GetProverWait: func() time.Duration { return 0 }}
 }

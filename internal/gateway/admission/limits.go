@@ -62,6 +62,11 @@ const (
 // IsRead reports whether calls of the class have no effect, and count against the token's rate of reads.
 func (c Class) IsRead() bool { return c >= ClassLookup }
 
+func (c Class) isSubmission() bool { return c == ClassPayment || c == ClassPaymentStream }
+
+// isSheddableRead spares GetStatus, with which an operator looks at an overload, and the streams, which have slots.
+func (c Class) isSheddableRead() bool { return c == ClassLookup || c == ClassHistory }
+
 // classLimits says how much of the memory budget a class gets. See memoryShare.
 type classLimits struct {
 	name string

@@ -1,108 +1,131 @@
 package admission
 
 import (
-	"cmp"
+	"math"
 	"time"
 )
 
 const (
-	shedderWindow = 100 * time.Millisecond
-	// The mean wait of a goroutine for a core decides whether a window lowers the rate limit, raises it by
-	// a little, or raises it quickly.
-	saturatedWait  = 6 * time.Millisecond
-	idleWait       = 2 * time.Millisecond
-	decreaseFactor = 0.9
-	increaseFactor = 1.02
-	// recentRateWeight is the weight of one window in the moving average of the admitted rate.
-	recentRateWeight = 0.2
-	// minRatePerCore keeps other work, such as a large export, from shutting out all payments.
-	minRatePerCore = 2000
-	// In the first graceTime of a shortage the limit stays above graceRatePerCore, which is half of what a core can do.
-	// A node that takes over shards is saturated for a second, whatever it refuses.
-	graceTime        = 2 * time.Second
-	graceRatePerCore = 12_000
-	// burstPerCore, in operations, lets a node pass a garbage collection or a failover without refusals.
-	burstPerCore = 8192
+	// A delay above its target is an overload once it has recurred for overloadTime, with no gap above maxExcessGap. So a
+	// garbage collection, a stall or a burst refuses nothing.
+	overloadTime, maxExcessGap = 250 * time.Millisecond, 50 * time.Millisecond
+	// An overload lasts until no delay has been above its target for recoveryTime.
+	recoveryTime = 200 * time.Millisecond
+	// loadWindow is the time constant of the admitted rates.
+	loadWindow = 200 * time.Millisecond
+	// graceTime covers a node that takes over shards, which is saturated for a second whatever it refuses.
+	graceTime = 2 * time.Second
 )
 
-// loadShedder limits the rate of new operations while the process is short of CPU. Without it, heartbeats
-// wait behind the excess work, shards fail over, and the resends and rebuilt trees add more work, until
-// almost nothing becomes final. See journal/overload.md.
+// delays are what work waits for at present.
+type delays struct {
+	// queue is the time for which a call has waited in its socket, and core the wait of a goroutine for a core.
+	queue, core time.Duration
+}
+
+// shedLimits say when a loadShedder refuses. The rates are for each core, and are admitted at any delay.
+type shedLimits struct {
+	targets delays
+	// minRate replaces guaranteedRate once cores have been short for graceTime, since heartbeats then wait too.
+	guaranteedRate, minRate float64
+	// burst is admitted beyond that at the start of an overload. It covers the resends of a failover.
+	burst float64
+}
+
+// Reads have the lower targets, so they are shed first, and operations only if that is not enough. 12,000 single payments take
+// about a quarter of a core. If even the refusals saturate a node, flow control so holds back calls while payments continue.
+var (
+	readLimits      = shedLimits{delays{queue: 8 * time.Millisecond, core: 3 * time.Millisecond}, 2000, 2000, 256}
+	operationLimits = shedLimits{delays{queue: 25 * time.Millisecond, core: 6 * time.Millisecond}, 12_000, 2000, 8192}
+)
+
+// loadShedder bounds a node's queues by their delay. During an overload it refuses new work whenever a delay is above its
+// target, and otherwise admits all, so it needs no estimate of the capacity. Without it, heartbeats wait behind the excess
+// work, shards fail over, and the resends add more work. See journal/overload.md.
 //
-// Every token gets the same limit, which follows the rate of the heaviest. That is a max-min fair share: a token
-// is refused only once no other gets more.
+// It refuses only tokens that get at least half as much as the heaviest, so their shares become equal within that factor.
 type loadShedder struct {
+	limits    shedLimits
 	coreCount float64
-	// measureWait returns the mean wait for a core since its previous call.
-	measureWait func() time.Duration
-
-	// rateLimit is in operations per second and token, or 0 for none.
-	rateLimit float64
-	// recentRate is the moving average of the heaviest token's admitted rate.
-	recentRate float64
-	// shortageStart is when rateLimit was last 0.
-	shortageStart, windowStart time.Time
-	// tokenCount tokens have submitted in this window, and the heaviest got maxAdmittedCount operations admitted.
-	tokenCount, maxAdmittedCount int
-	hasRefused                   bool
+	// excess covers both delays, and coreExcess only the wait for a core.
+	excess, coreExcess excessPeriod
+	// overloadEnd lies ahead during an overload.
+	overloadEnd time.Time
+	// guaranteed meters the guaranteed rate during an overload.
+	guaranteed bucket
+	// total is the admitted rate of all tokens, and heaviest the highest of any one.
+	total, heaviest recentRate
 }
 
-// tokenLoad is the loadShedder's state for one token.
-type tokenLoad struct {
-	// operations may be overdrawn by one batch.
-	operations    bucket
-	windowStart   time.Time
-	admittedCount int
-}
+// excessPeriod is the newest series of delays above their target.
+type excessPeriod struct{ start, end time.Time }
 
-// admit reports whether count operations of a token that arrive at now may enter.
-func (s *loadShedder) admit(now time.Time, load *tokenLoad, count int) bool {
-	s.advanceWindow(now)
-	if load.windowStart != s.windowStart {
-		load.windowStart, load.admittedCount = s.windowStart, 0
-		s.tokenCount++
+// extend adds a delay that ends at now.
+func (p *excessPeriod) extend(now time.Time, delay time.Duration) {
+	if now.Sub(p.end) > delay+maxExcessGap {
+		p.start = now
 	}
-	if s.rateLimit == 0 {
-		load.operations = bucket{}
-	} else if load.operations.refill(now, s.rateLimit); load.operations.deficit > burstPerCore*s.coreCount {
-		s.hasRefused = true
+	if now.After(p.end) {
+		p.end = now
+	}
+}
+
+// recentRate is an exponential moving average of a count per second, as of updateTime.
+type recentRate struct {
+	perSecond  float64
+	updateTime time.Time
+}
+
+func (r *recentRate) decay(now time.Time) float64 {
+	if elapsed := now.Sub(r.updateTime); elapsed >= time.Millisecond {
+		r.perSecond, r.updateTime = r.perSecond*math.Exp(-float64(elapsed)/float64(loadWindow)), now
+	}
+	return r.perSecond
+}
+
+func (l *shedLimits) isExceeded(current delays) bool {
+	return current.queue > l.targets.queue || current.core > l.targets.core
+}
+
+// observeDelays reports whether the node is overloaded, and a delay is above its target.
+func (s *loadShedder) observeDelays(now time.Time, current delays) bool {
+	if current.core > s.limits.targets.core {
+		s.coreExcess.extend(now, current.core)
+	}
+	if s.limits.isExceeded(current) {
+		s.excess.extend(now, max(current.queue, current.core))
+		if now.Before(s.overloadEnd) || now.Sub(s.excess.start) >= overloadTime {
+			s.overloadEnd = now.Add(recoveryTime)
+			return true
+		}
+		s.guaranteed = bucket{refillTime: now}
 		return false
 	}
-	load.operations.deficit += float64(count)
-	load.admittedCount += count
-	s.maxAdmittedCount = max(s.maxAdmittedCount, load.admittedCount)
-	return true
+	// A stream's excess waits at its caller, where no delay shows it. It reaches the node to be refused only if cores are idle.
+	return s.overloadEnd.Sub(now) > recoveryTime/2 && current.core > spareCoreWait
 }
 
-// advanceWindow adjusts the limit if the window has ended.
-func (s *loadShedder) advanceWindow(now time.Time) {
-	if now.Sub(s.windowStart) < shedderWindow {
-		return
+// isAboveShare reports whether the token whose admitted rate is load may be refused.
+func (s *loadShedder) isAboveShare(now time.Time, load *recentRate) bool {
+	guaranteedRate := s.limits.guaranteedRate
+	if s.coreExcess.end.Sub(s.coreExcess.start) >= graceTime && now.Sub(s.coreExcess.end) <= maxExcessGap {
+		guaranteedRate = s.limits.minRate
 	}
-	admittedRate := float64(s.maxAdmittedCount) / now.Sub(s.windowStart).Seconds()
-	s.recentRate += recentRateWeight * (admittedRate - s.recentRate)
-	minRate := minRatePerCore * s.coreCount / float64(max(s.tokenCount, 1))
-	if s.rateLimit == 0 {
-		s.shortageStart = now
-	}
-	if now.Sub(s.shortageStart) < graceTime {
-		minRate = graceRatePerCore * s.coreCount
-	}
-	switch wait := s.measureWait(); {
-	case now.Sub(s.windowStart) > 2*time.Second:
-		// The window includes idle time, so its rate says nothing about the node's capacity.
-		s.rateLimit = 0
-	case wait >= saturatedWait:
-		// One window in which the node stalled, or repaid a burst, must not cut the limit to its minimum.
-		rate := max(admittedRate, s.recentRate)
-		s.rateLimit = max(decreaseFactor*min(cmp.Or(s.rateLimit, rate), 1.25*rate), minRate)
-	case s.hasRefused || s.rateLimit < 2*admittedRate:
-		s.rateLimit *= increaseFactor
-		if wait < idleWait {
-			s.rateLimit /= decreaseFactor
-		}
-	default:
-		s.rateLimit = 0
-	}
-	s.windowStart, s.tokenCount, s.maxAdmittedCount, s.hasRefused = now, 0, 0, false
+	s.guaranteed.refill(now, guaranteedRate*s.coreCount)
+	return s.guaranteed.deficit > s.limits.burst*s.coreCount && 2*load.decay(now) >= s.heaviest.decay(now)
+}
+
+// canShedMore reports whether the admitted rate is still well above the guaranteed one.
+func (s *loadShedder) canShedMore(now time.Time) bool {
+	return s.total.decay(now) > 2*s.limits.guaranteedRate*s.coreCount
+}
+
+// recordWork counts admitted work of the token whose rate is load.
+func (s *loadShedder) recordWork(now time.Time, load *recentRate, count float64) {
+	// Work beyond the guaranteed rate leaves no debt.
+	s.guaranteed.deficit = min(s.guaranteed.deficit, s.limits.burst*s.coreCount) + count
+	increase := count / loadWindow.Seconds()
+	load.perSecond = load.decay(now) + increase
+	s.total.perSecond = s.total.decay(now) + increase
+	s.heaviest.perSecond = max(s.heaviest.decay(now), load.perSecond)
 }

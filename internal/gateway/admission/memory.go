@@ -7,6 +7,8 @@ type memoryBudget struct {
 	limitBytes atomic.Int64
 	usedBytes  atomic.Int64
 	classBytes [classCount]atomic.Int64
+	// isOverdrawn is set while one call holds memory outside the budget.
+	isOverdrawn atomic.Bool
 }
 
 // memoryShare is the memory that one token holds for one purpose. It is safe for concurrent use.

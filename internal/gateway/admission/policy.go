@@ -10,7 +10,8 @@ import (
 
 // Waste is the CPU time that a token's calls take without a result. These are its estimated costs.
 const (
-	failedCallCost       = 250 * time.Microsecond
+	failedCallCost       = 100 * time.Microsecond
+	failedInlineCallCost = 5 * time.Microsecond
 	failedByteCost       = 4 * time.Nanosecond
 	refusedOperationCost = time.Microsecond
 	// resentOperationCost includes the read of the recorded outcome on the shard's leader.
@@ -32,6 +33,8 @@ const (
 
 	// largeRequestsPerCore limits the large submissions of a token that the node reads at once beside another token.
 	largeRequestsPerCore = 2
+	// elementsPerRead further elements of a read take as much CPU time as its call.
+	elementsPerRead = 16
 	// activityWindow is how long a token counts as paying after its last submission.
 	activityWindow = 5 * time.Second
 )
@@ -67,7 +70,7 @@ type account struct {
 	// Each of these gets the token's whole rate, so that its reads block neither its payments nor the live page.
 	reads, statusReads, operations bucket
 	waste                          bucket
-	load                           tokenLoad
+	readLoad, operationLoad        recentRate
 	surge                          tokenSurge
 	slots                          tokenSlots
 	// largeRequestCount is the number of large submissions between their first bytes and their admission.
@@ -81,23 +84,35 @@ func (a *account) getReadBucket(class Class) *bucket {
 	return &a.reads
 }
 
+// Meter reports the present waits. Its functions must be safe for concurrent use, and as cheap as an atomic load.
+type Meter struct {
+	// GetCoreWait returns the mean wait of a goroutine for a core, and GetProverWait the longest of a block for a prover.
+	GetCoreWait, GetProverWait func() time.Duration
+}
+
 // Policy holds the usage of each token, and decides from it what a node takes. It is safe for concurrent use.
 //
 //   - Memory: every call, request, page and open operation holds bytes of one budget (memoryShare).
 //   - Rate: a token may have a configured limit.
-//   - CPU: while goroutines wait for a core, the heaviest tokens' operations are refused (loadShedder).
+//   - CPU: while calls or goroutines wait too long, the heaviest tokens' reads and then their operations are refused (loadShedder).
 //   - Surges: beside other tokens, a token gets far more than its usual rate only from spare capacity (surgeLimiter).
 //   - Waste: a refusal is quick, but not free. A token that wastes over wasteRatio of the node gets its refusals
 //     and the receipts of its resends later, which slows a caller that repeats them in a loop.
 type Policy struct {
 	coreCount float64
+	meter     Meter
 	memory    memoryBudget
 	// accounts maps a token's name to its *account.
 	accounts sync.Map
 
-	mutex   sync.Mutex
-	shedder loadShedder
-	surges  surgeLimiter
+	// hasReadExcess is set from a delay above the reads' target until loadWindow after the last. Only then are reads counted.
+	hasReadExcess atomic.Bool
+
+	mutex                         sync.Mutex
+	readShedder, operationShedder loadShedder
+	surges                        surgeLimiter
+	// operationShedTime is when operations were last shed.
+	operationShedTime time.Time
 	// lastPayer submitted last, at lastPaymentTime. otherPaymentTime is the last submission of any other token.
 	lastPayer                         *account
 	lastPaymentTime, otherPaymentTime time.Time
@@ -105,14 +120,13 @@ type Policy struct {
 	delayEndTimes map[*account]time.Time
 }
 
-// NewPolicy returns the policy of an idle node. measureWait returns the mean wait for a core since its previous call.
-func NewPolicy(memoryBytes int64, coreCount int, measureWait func() time.Duration) *Policy {
-	p := &Policy{coreCount: float64(coreCount), surges: surgeLimiter{coreCount: float64(coreCount)}, delayEndTimes: map[*account]time.Time{}}
-	p.shedder = loadShedder{coreCount: p.coreCount, measureWait: func() time.Duration {
-		wait := measureWait()
-		p.surges.adjustAllowance(wait)
-		return wait
-	}}
+// NewPolicy returns the policy of an idle node.
+func NewPolicy(memoryBytes int64, coreCount int, meter Meter) *Policy {
+	cores := float64(coreCount)
+	p := &Policy{
+		coreCount: cores, meter: meter, surges: surgeLimiter{coreCount: cores, allowance: maxSurgePerCore * cores}, delayEndTimes: map[*account]time.Time{},
+		readShedder: loadShedder{limits: readLimits, coreCount: cores}, operationShedder: loadShedder{limits: operationLimits, coreCount: cores},
+	}
 	p.memory.limitBytes.Store(memoryBytes)
 	return p
 }
@@ -128,6 +142,61 @@ func (p *Policy) getAccount(name string) *account {
 		found, _ = p.accounts.LoadOrStore(name, created)
 	}
 	return found.(*account)
+}
+
+// ShouldShed reports whether to refuse a new call, which has waited for queueDelay, before its request is read.
+func (p *Policy) ShouldShed(now time.Time, token Token, class Class, queueDelay time.Duration) bool {
+	current := delays{queue: queueDelay, core: p.meter.GetCoreWait()}
+	if class.isSheddableRead() {
+		return p.shouldShedRead(now, token, current)
+	}
+	return class == ClassPayment && operationLimits.isExceeded(current) && p.shouldShedSubmission(now, token, current)
+}
+
+func (p *Policy) shouldShedRead(now time.Time, token Token, current delays) bool {
+	if !readLimits.isExceeded(current) && !p.hasReadExcess.Load() {
+		return false
+	}
+	load := &p.getAccount(token.Name).readLoad
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	isOverloaded := p.readShedder.observeDelays(now, current)
+	// While operations are refused, reads are too, whatever their own delay.
+	if now.Sub(p.operationShedTime) < loadWindow {
+		isOverloaded, p.readShedder.overloadEnd = true, now.Add(recoveryTime)
+	}
+	shouldShed := isOverloaded && p.readShedder.isAboveShare(now, load)
+	if !shouldShed {
+		p.readShedder.recordWork(now, load, 1)
+	}
+	p.hasReadExcess.Store(isOverloaded || now.Sub(p.readShedder.excess.end) < loadWindow)
+	return shouldShed
+}
+
+// CountReadElements adds the elements of an admitted read, beyond its first, to the token's load.
+func (p *Policy) CountReadElements(now time.Time, token Token, count int) {
+	if p.hasReadExcess.Load() {
+		load := &p.getAccount(token.Name).readLoad
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.readShedder.recordWork(now, load, float64(count)/elementsPerRead)
+	}
+}
+
+func (p *Policy) shouldShedSubmission(now time.Time, token Token, current delays) bool {
+	payer := p.getAccount(token.Name)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.shouldShedOperations(now, payer, current)
+}
+
+func (p *Policy) shouldShedOperations(now time.Time, payer *account, current delays) bool {
+	shouldShed := p.operationShedder.observeDelays(now, current) && p.operationShedder.isAboveShare(now, &payer.operationLoad) && !p.readShedder.canShedMore(now)
+	if shouldShed {
+		payer.surge.refusalTime, p.operationShedTime = now, now
+		p.hasReadExcess.Store(true)
+	}
+	return shouldShed
 }
 
 // AdmitReads takes count elements from the token's rate for class and returns 0, or takes none and returns the
@@ -177,14 +246,14 @@ func (p *Policy) AdmitOperations(now time.Time, token Token, count int, extendPr
 			decision = Decision{Count: extendPrefix(int(max(available, 0))), Cause: CauseTokenRate}
 		}
 	}
-	if p.shedder.advanceWindow(now); p.isSurging(now, payer) {
+	if p.isSurging(now, payer) {
 		return Decision{Cause: CauseSurge, RetryAfter: retryAfterOverload}
 	}
-	if decision.Count > 0 && !p.shedder.admit(now, &payer.load, decision.Count) {
-		payer.surge.refusalTime = now
+	if decision.Count > 0 && p.shouldShedOperations(now, payer, delays{core: p.meter.GetCoreWait()}) {
 		return Decision{Cause: CauseCPU, RetryAfter: retryAfterOverload}
 	}
-	payer.surge.recordOperations(now, decision.Count)
+	p.operationShedder.recordWork(now, &payer.operationLoad, float64(decision.Count))
+	p.surges.recordOperations(now, &payer.surge, decision.Count, p.hasOtherPayer(now, payer))
 	if payer.operations.deficit += float64(decision.Count); rate == 0 {
 		payer.operations = bucket{}
 	} else if decision.Count < count {
@@ -205,6 +274,7 @@ func (p *Policy) isSurging(now time.Time, payer *account) bool {
 		payer.surge.operations = bucket{refillTime: now}
 		return false
 	}
+	p.surges.adjustAllowance(now, p.meter)
 	return p.surges.isExceeded(now, &payer.surge)
 }
 
@@ -227,12 +297,6 @@ func (p *Policy) MayReadBatch(now time.Time, token Token, isStarted bool) bool {
 	return true
 }
 
-// ObserveLatency records that count operations have become final after latency.
-func (p *Policy) ObserveLatency(latency time.Duration, count int) {
-	p.surges.latencySum.Add(latency.Microseconds() * int64(count))
-	p.surges.finalCount.Add(int64(count))
-}
-
 // HasPayments reports whether any token is paying through this node.
 func (p *Policy) HasPayments(now time.Time) bool {
 	p.mutex.Lock()
@@ -243,7 +307,9 @@ func (p *Policy) HasPayments(now time.Time) bool {
 // Waste is the work of one call or batch that had no result.
 type Waste struct {
 	// IsWholeCall is set if a unary call had no other result.
-	IsWholeCall  bool
+	IsWholeCall bool
+	// isInline is set for a call without a goroutine.
+	isInline     bool
 	FailedBytes  int64
 	RefusedCount int
 	// ResentCount is the number of operations that were already ordered when they arrived.
@@ -266,7 +332,10 @@ func (p *Policy) ChargeWaste(now time.Time, token Token, waste Waste) time.Durat
 	if waste.ResentCount > 0 && !p.hasOtherPayer(now, payer) {
 		waste.ResentCount, waste.IsWholeCall = 0, false
 	}
-	if cost += time.Duration(waste.ResentCount) * resentOperationCost; waste.IsWholeCall {
+	cost += time.Duration(waste.ResentCount) * resentOperationCost
+	if waste.IsWholeCall && waste.isInline {
+		cost += failedInlineCallCost
+	} else if waste.IsWholeCall {
 		cost += failedCallCost
 	}
 	maps.DeleteFunc(p.delayEndTimes, func(_ *account, end time.Time) bool { return now.Sub(end) > activityWindow })

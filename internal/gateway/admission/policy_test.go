@@ -10,7 +10,13 @@ const testMemoryBytes = 1 << 30
 
 var testStart = time.Unix(1000, 0)
 
-func newIdlePolicy() *Policy { return NewPolicy(testMemoryBytes, 4, func() time.Duration { return 0 }) }
+func getNoWait() time.Duration { return 0 }
+
+func newMeteredPolicy(getCoreWait, getProverWait func() time.Duration) *Policy {
+	return NewPolicy(testMemoryBytes, 4, Meter{getCoreWait, getProverWait})
+}
+
+func newIdlePolicy() *Policy { return newMeteredPolicy(getNoWait, getNoWait) }
 
 func keepPrefix(count int) int { return count }
 
@@ -78,29 +84,8 @@ func TestRateLimitAdmitsOnlyAPrefix(t *testing.T) {
 	}
 }
 
-func TestShortageOfCPURefusesOnlyTheHeaviestToken(t *testing.T) {
-	const capacityPerMillisecond = 100
-	backlog, admitted, loads := 0, map[string]int{}, map[string]*tokenLoad{"light": {}, "heavy": {}}
-	shedder := loadShedder{coreCount: 4, measureWait: func() time.Duration { return time.Duration(backlog) * time.Millisecond / capacityPerMillisecond }}
-	const millisecondCount = 60_000
-	for millisecond := range millisecondCount {
-		backlog = max(backlog-capacityPerMillisecond, 0)
-		for name, count := range map[string]int{"light": 15, "heavy": 1000} {
-			if !shedder.admit(testStart.Add(time.Duration(millisecond)*time.Millisecond), loads[name], count) {
-				continue
-			}
-			if backlog += count; millisecond >= millisecondCount/2 {
-				admitted[name] += count
-			}
-		}
-	}
-	if light, heavy := admitted["light"]/(millisecondCount/2), admitted["heavy"]/(millisecondCount/2); light != 15 || heavy < 70 || heavy > 86 {
-		t.Errorf("the tokens get %d and %d operations per ms, expected 15 and most of the other 85", light, heavy)
-	}
-}
-
 func TestNodeThatIsShortOfCPURefusesWithThatCause(t *testing.T) {
-	p := NewPolicy(testMemoryBytes, 4, func() time.Duration { return 100 * time.Millisecond })
+	p := newMeteredPolicy(func() time.Duration { return 100 * time.Millisecond }, getNoWait)
 	var decision Decision
 	for elapsed := time.Duration(0); elapsed < 10*time.Second && decision.Cause == ""; elapsed += time.Millisecond {
 		decision = p.AdmitOperations(testStart.Add(elapsed), Token{}, 1000, keepPrefix)
@@ -111,11 +96,11 @@ func TestNodeThatIsShortOfCPURefusesWithThatCause(t *testing.T) {
 }
 
 func TestSurgeGetsOnlySpareCapacityBesideAnotherToken(t *testing.T) {
-	// Rates are per millisecond. The allowance starts at 16.
+	// Rates are per millisecond. The allowance ranges from 16 to 131.
 	for _, test := range []struct {
 		name                     string
 		offered, other           int
-		waitsFrom, isSlowerFrom  int
+		waitsFrom, queuesFrom    int
 		minExpected, maxExpected int
 	}{
 		{"alone", 80, 0, 60, 60, 80, 80},
@@ -124,12 +109,10 @@ func TestSurgeGetsOnlySpareCapacityBesideAnotherToken(t *testing.T) {
 		{"flood of the provers", 400, 10, 10_000, 60, 30, 52},
 	} {
 		windowCount, rate, admittedCount := 0, 0, 0
-		p := NewPolicy(testMemoryBytes, 4, func() (wait time.Duration) {
-			if rate, windowCount = windowCount/100, 0; rate > test.waitsFrom {
-				wait = 2 * idleWait
-			}
-			return wait
-		})
+		getWaitFrom := func(minRate int, wait time.Duration) func() time.Duration {
+			return func() time.Duration { return map[bool]time.Duration{true: wait}[rate > minRate] }
+		}
+		p := newMeteredPolicy(getWaitFrom(test.waitsFrom, 2*spareCoreWait), getWaitFrom(test.queuesFrom, 2*spareProverWait))
 		for millisecond := range 40_000 {
 			now := testStart.Add(time.Duration(millisecond) * time.Millisecond)
 			if test.other > 0 && p.AdmitOperations(now, Token{Name: "other"}, test.other, keepPrefix).Count != test.other {
@@ -139,11 +122,9 @@ func TestSurgeGetsOnlySpareCapacityBesideAnotherToken(t *testing.T) {
 			for offered := 0; offered < test.offered; offered += 80 {
 				count += p.AdmitOperations(now, Token{}, 80, keepPrefix).Count
 			}
-			latency := 500 * time.Millisecond
-			if rate > test.isSlowerFrom && millisecond > 1000 {
-				latency *= 2
+			if millisecond%100 == 0 {
+				rate, windowCount = windowCount/100, 0
 			}
-			p.ObserveLatency(latency, 1)
 			if windowCount += test.other + count; millisecond >= 20_000 {
 				admittedCount += count
 			}
@@ -154,10 +135,28 @@ func TestSurgeGetsOnlySpareCapacityBesideAnotherToken(t *testing.T) {
 	}
 }
 
+func TestStepInLoadIsAdmittedByAnIdleNode(t *testing.T) {
+	for _, batchSize := range []int{80, 8000} {
+		now := testStart
+		// A collection makes goroutines wait for 100 ms of each second.
+		p := newMeteredPolicy(func() time.Duration { return map[bool]time.Duration{true: 2 * spareCoreWait}[now.Nanosecond() < 1e8] }, getNoWait)
+		for millisecond := range 20_000 {
+			now = testStart.Add(time.Duration(millisecond) * time.Millisecond)
+			p.AdmitOperations(now, Token{Name: "other"}, 1, keepPrefix)
+			if millisecond%(batchSize/80) != 0 {
+				continue
+			}
+			if decision := p.AdmitOperations(now, Token{}, batchSize, keepPrefix); decision.Count == 0 {
+				t.Fatalf("a batch of %d is refused as %s, %d ms after the step", batchSize, decision.Cause, millisecond)
+			}
+		}
+	}
+}
+
 func TestSurgeOfFullBatchesGetsHalfOfTheAllowance(t *testing.T) {
 	for batchSize, expected := range map[int]int{512: 4 * minSurgePerCore, MaxBatchSize: 2 * minSurgePerCore} {
 		const seconds = 100
-		p, admittedCount := NewPolicy(testMemoryBytes, 4, func() time.Duration { return idleWait }), 0
+		p, admittedCount := newMeteredPolicy(func() time.Duration { return spareCoreWait }, getNoWait), 0
 		for millisecond := range seconds * 1000 {
 			now := testStart.Add(time.Duration(millisecond) * time.Millisecond)
 			p.AdmitOperations(now, Token{Name: "other"}, 1, keepPrefix)

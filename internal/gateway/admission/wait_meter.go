@@ -8,7 +8,11 @@ import (
 	"time"
 )
 
-const probeInterval = 5 * time.Millisecond
+const (
+	probeInterval = 5 * time.Millisecond
+	// measurementInterval is the least time over which the waits are averaged.
+	measurementInterval = 20 * time.Millisecond
+)
 
 // waitMeter measures how long goroutines wait for a core, in two ways.
 //
@@ -16,13 +20,17 @@ const probeInterval = 5 * time.Millisecond
 // which skip the run queue, so its mean stays low while the goroutines that read the network wait for 50 ms. A probe
 // therefore waits in the global run queue, as those do. See journal/overload.md.
 type waitMeter struct {
-	// probeSum is the total wait of probeCount probes.
-	probeSum, probeCount atomic.Int64
+	// wait is the newest measurement, as a time.Duration. The other fields belong to runProbes.
+	wait atomic.Int64
+	// probeSum is the total wait of probeCount probes since the last measurement.
+	probeSum   time.Duration
+	probeCount int
 	// previousSum, in seconds, and previousCount are the histogram's totals at the last measurement.
 	previousSum, previousCount float64
 }
 
 func (m *waitMeter) runProbes(ctx context.Context) {
+	measuredAt := time.Now()
 	for ticks := time.Tick(probeInterval); ; {
 		select {
 		case <-ticks:
@@ -31,12 +39,18 @@ func (m *waitMeter) runProbes(ctx context.Context) {
 		}
 		start := time.Now()
 		runtime.Gosched()
-		m.probeSum.Add(int64(time.Since(start)))
-		m.probeCount.Add(1)
+		m.probeSum += time.Since(start)
+		m.probeCount++
+		if time.Since(measuredAt) >= measurementInterval {
+			m.wait.Store(int64(m.measureWait()))
+			measuredAt = time.Now()
+		}
 	}
 }
 
-// measureWait returns the mean wait since its previous call. Calls must not overlap.
+func (m *waitMeter) getWait() time.Duration { return time.Duration(m.wait.Load()) }
+
+// measureWait returns the mean wait since its previous call.
 func (m *waitMeter) measureWait() time.Duration {
 	sample := []metrics.Sample{{Name: "/sched/latencies:seconds"}}
 	metrics.Read(sample)
@@ -49,6 +63,7 @@ func (m *waitMeter) measureWait() time.Duration {
 	meanSeconds := (sum - m.previousSum) / max(count-m.previousCount, 1)
 	m.previousCount, m.previousSum = count, sum
 	// A probe waits for the whole queue, and the mean goroutine in it for half.
-	probeWait := time.Duration(m.probeSum.Swap(0) / max(m.probeCount.Swap(0), 1))
+	probeWait := m.probeSum / time.Duration(max(m.probeCount, 1))
+	m.probeSum, m.probeCount = 0, 0
 	return max(time.Duration(meanSeconds*float64(time.Second)), probeWait/2)
 }

@@ -85,10 +85,10 @@ type tally struct {
 func (s *Service) submitOperations(ctx context.Context, operations []block.Operation, options receipt.Options, deliver func([]receipt.Update, tally)) {
 	s.submittedCount.Add(float64(len(operations)))
 	admission.AdjustOpenOperations(ctx, len(operations))
-	arrivalHeight, arrivalTime := s.ledger.Chain.View().Height, time.Now()
+	arrivalHeight := s.ledger.Chain.View().Height
 	options.Caller, options.Context, options.CheckFence = auth.GetCaller(ctx).Name, ctx, s.ledger.NewFenceCheck()
 	s.ledger.Node.Submit(operations, options, func(updates []receipt.Update) {
-		counts, finalCount := tally{}, 0
+		var counts tally
 		for index := range updates {
 			if update := &updates[index]; update.Last {
 				counts.lastCount++
@@ -96,13 +96,8 @@ func (s *Service) submitOperations(ctx context.Context, operations []block.Opera
 					counts.waste.RefusedCount++
 				} else if update.Status.IsOrdered() && update.Height <= arrivalHeight {
 					counts.waste.ResentCount++
-				} else if update.Status.IsOrdered() {
-					finalCount++
 				}
 			}
-		}
-		if finalCount > 0 {
-			admission.ObserveLatency(ctx, time.Since(arrivalTime), finalCount)
 		}
 		admission.AdjustOpenOperations(ctx, -counts.lastCount)
 		deliver(updates, counts)

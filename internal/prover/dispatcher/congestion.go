@@ -27,9 +27,13 @@ func (r *serviceRate) estimateWait(runCount int) time.Duration {
 // overload only seconds later. A slow or absent ordering leader does not lengthen this queue.
 func (d *Dispatcher) assessCongestion() map[block.ShardID]bool {
 	runs := slices.DeleteFunc(d.listWaitingRuns(), func(blocks run) bool { return blocks[0].job != nil && blocks[0].job.shouldMove() })
-	if slices.ContainsFunc(runs, func(blocks run) bool {
-		return blocks[0].job == nil && d.options.Loop.Now().Sub(blocks[0].sealTime) >= shortageWait
-	}) {
+	d.queueWait = 0
+	for _, blocks := range runs {
+		if blocks[0].job == nil {
+			d.queueWait = max(d.queueWait, d.options.Loop.Now().Sub(blocks[0].sealTime))
+		}
+	}
+	if d.queueWait >= shortageWait {
 		d.shortUntilTick = d.ticks + shortageTicks
 	}
 	maxWait := baseQueueWait + d.getPoolProofTime()

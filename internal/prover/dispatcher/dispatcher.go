@@ -88,6 +88,7 @@ type Dispatcher struct {
 	congestedUntilTick int
 	// shortUntilTick lies ahead while runs have recently waited for workers.
 	shortUntilTick int
+	queueWait      time.Duration
 	// nextProbeTick limits the probes of provers that are only a little slower than others.
 	nextProbeTick int
 	// nextProposalTick lies ahead while a proposal is pending.

@@ -2,6 +2,7 @@ package dispatcher
 
 import (
 	"slices"
+	"time"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
@@ -15,7 +16,9 @@ type Status struct {
 	Slowdown float64
 	// CongestedShards should refuse new operations: more would lengthen the wait for a worker and fill no proof.
 	CongestedShards map[block.ShardID]bool
-	config          *wire.Config
+	// QueueWait is the age of the oldest block that has no worker.
+	QueueWait time.Duration
+	config    *wire.Config
 }
 
 // ProverStatus is the last known state of one prover.
@@ -50,7 +53,7 @@ func (d *Dispatcher) Status() Status { return *d.status.Load() }
 
 func (d *Dispatcher) publishStatus(congestedShards map[block.ShardID]bool) {
 	status, slowCount := &Status{Provers: make([]ProverStatus, len(d.provers)), Slowdown: d.poolSlowdown, CongestedShards: congestedShards}, 0
-	status.config = d.config
+	status.config, status.QueueWait = d.config, d.queueWait
 	for index, prover := range d.provers {
 		status.Provers[index] = ProverStatus{
 			Name: prover.config.GetName(), Reachable: prover.isReachable,
