@@ -54,7 +54,7 @@ func printStatus(command *cobra.Command, status *pollardv1.GetStatusResponse, li
 	if listShards {
 		printShardStatuses(table, status.Shards)
 	}
-	fmt.Fprintf(table, "\n%s\n", cmp.Or(strings.Join(status.Problems, "\n"), "no problems"))
+	fmt.Fprintf(table, "\n%s\n", cmp.Or(strings.Join(status.Problems, "\n"), describeHealthyCluster(status)))
 	return table.Flush()
 }
 

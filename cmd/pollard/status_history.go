@@ -16,7 +16,7 @@ func printHistoryStatus(output io.Writer, status *pollardv1.GetStatusResponse) {
 		return
 	}
 	if status.GetGeneration() > 0 {
-		fmt.Fprintf(output, "restored as generation %d\n", status.GetGeneration())
+		fmt.Fprintf(output, "generation %d, after a restore or a forced recovery\n", status.GetGeneration())
 	}
 	switch history := status.GetHistory(); {
 	case history != nil:
@@ -48,4 +48,13 @@ func formatForecast(duration time.Duration) string {
 		return fmt.Sprintf("%d days", duration/syntax.Day)
 	}
 	return fmt.Sprintf("%.1f hours", duration.Hours())
+}
+
+// describeHealthyCluster returns the last line of a status without problems. An archive that the nodes cannot read is not among
+// those: it may be lost for good, and the exit code must still say whether a process can be restarted.
+func describeHealthyCluster(status *pollardv1.GetStatusResponse) string {
+	if height := status.GetArchivedHeight(); height > status.GetHistory().GetVerifiedHeight() && !status.GetReadOnly() {
+		return fmt.Sprintf("every process works, but the archived blocks up to height %d are unavailable", height)
+	}
+	return "no problems"
 }

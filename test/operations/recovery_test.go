@@ -3,6 +3,8 @@ package operations
 import (
 	"fmt"
 	"math"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -116,5 +118,28 @@ func TestDeadNodeIsReplacedAndOneCopyIsThenEnough(t *testing.T) {
 	}
 	c.AddProcess(t, wire.RoleNode, "node-2")
 	c.RunCommand(t, "cluster", "recover", "--lost", "node-1,node-2,node-3").RequireSuccess(t)
+	load.finishAndCheck(t, c)
+}
+
+func TestShardWithoutAnyStoreIsRebuiltFromTheLocation(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Shards: 2, Arguments: []string{"--history-location", t.TempDir()}})
+	load := startDropFreeLoad(t, c)
+	for _, prover := range c.ListProcesses(wire.RoleProver) {
+		prover.Pause(t)
+	}
+	load.waitForStatus(t, "a stalled shard whose blocks are uploaded", func(status *pollardv1.GetStatusResponse) bool {
+		return status.GetShards()[0].GetProblem() != "" && status.GetHistory().GetUploadedHeight() == status.GetHeight()
+	})
+	for _, node := range c.ListProcesses(wire.RoleNode) {
+		node.Kill(t)
+		harness.RequireNoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "shard-0000")))
+	}
+	for _, node := range c.ListProcesses(wire.RoleNode) {
+		node.Start(t)
+	}
+	for _, prover := range c.ListProcesses(wire.RoleProver) {
+		prover.Resume(t)
+	}
 	load.finishAndCheck(t, c)
 }

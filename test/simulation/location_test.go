@@ -44,6 +44,8 @@ func newSharedLocation() sharedLocation {
 // scheduler waits, so they neither draw random numbers nor change anything.
 type locationFaults struct {
 	isDown, isFull, corruptsReads bool
+	// unreadableName, if set, is an object whose reads fail.
+	unreadableName string
 	// interruptWrite, if not nil, is called before and after each write.
 	interruptWrite func(name string) error
 }
@@ -63,7 +65,7 @@ func (s *simulation) connectLocation(m *machine, process *simulator.Process) obj
 	}
 	client.Hook = func(operation objectstoretest.Operation, name string) error {
 		switch isWrite := operation >= objectstoretest.BeforeWrite; {
-		case process.IsStopped() || m.location.isDown || isWrite && m.location.isFull:
+		case process.IsStopped() || m.location.isDown || isWrite && m.location.isFull || name != "" && name == m.location.unreadableName:
 			return errLocationFault
 		case isWrite && m.location.interruptWrite != nil:
 			return m.location.interruptWrite(name)

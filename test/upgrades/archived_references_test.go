@@ -124,6 +124,9 @@ func TestWaivedArchiveIsUnavailableUntilItIsTheLocation(t *testing.T) {
 	for _, arguments := range [][]string{archivedPayment, {"account", "find", uniqueReference}, {"statement", "3"}} {
 		c.RunCommand(t, append(slices.Clone(arguments), "--timeout=2s")...).RequireFailure(t, "unavailable")
 	}
+	if output := c.RunCommand(t, "status").Stdout; strings.Contains(output, "no problems") {
+		t.Errorf("status prints %q, expected it to end with the unavailable blocks", output)
+	}
 	c.RunCommand(t, "archive", "--to", location, "--older-than=0s").RequireSuccess(t)
 	requireArchivedHistory(t, c)
 }

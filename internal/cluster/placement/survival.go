@@ -20,9 +20,8 @@ func ListShardsWithoutMajority(config *wire.Config, lostNodes []string) (shards 
 }
 
 // CheckTipsSurvive returns an error if reports, which were made after view, prove that only lostNodes have a final block. A
-// host that has not reported, or has not opened its store, proves nothing.
-func CheckTipsSurvive(view *chain.View, lostNodes []string, reports []*wire.ReplicaReport) error {
-	var uploadedHeight block.Height
+// host that has not reported, or has not opened its store, proves nothing. uploadedHeight is that of the history location, or 0.
+func CheckTipsSurvive(view *chain.View, lostNodes []string, reports []*wire.ReplicaReport, uploadedHeight block.Height) error {
 	for _, report := range reports {
 		uploadedHeight = max(uploadedHeight, block.Height(report.GetStorage().GetUploadedHeight()))
 	}

@@ -100,7 +100,8 @@ func (s *Service) checkTipsSurvive(ctx context.Context, lostNames []string) erro
 	if err != nil {
 		return err
 	}
-	if err := placement.CheckTipsSurvive(view, lostNames, reports); err != nil {
+	progress, _ := s.readLocationProgress(ctx, view.Config) // The reports have what the nodes last read there.
+	if err := placement.CheckTipsSurvive(view, lostNames, reports, progress.UploadedHeight); err != nil {
 		return fmt.Errorf("%w: if no copy is still catching up, %s", err, forcedrecovery.RestoreAdvice)
 	}
 	return nil

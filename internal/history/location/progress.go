@@ -12,6 +12,8 @@ import (
 type Progress struct {
 	// FinalHeight is a height that the generation has reached. The location may lack those blocks.
 	FinalHeight block.Height
+	// UploadedHeight is that of the last block in the location, of any generation.
+	UploadedHeight block.Height
 	// Successor is a generation that has replaced it, or 0. LastGeneration is the greatest one in use.
 	Successor, LastGeneration block.Generation
 }
@@ -26,7 +28,7 @@ func ReadProgress(ctx context.Context, objects objectstore.Store, chainID string
 	if err != nil || !head.IsEmpty() && head.ChainID != chainID {
 		return progress, errors.Join(successorErr, err)
 	}
-	progress.LastGeneration = head.LastGeneration
+	progress.UploadedHeight, progress.LastGeneration = head.Height, head.LastGeneration
 	progress.FinalHeight, err = head.ReadBacklog(ctx, generation)
 	switch owner := head.GetGeneration(); {
 	case owner == generation:

@@ -36,7 +36,7 @@ type progress struct {
 	// No read of the location starts before locationRetryTick.
 	isReadingLocation bool
 	locationRetryTick int
-	// noSourceTick, if not 0, is the time since which no peer could supply an expired block.
+	// noSourceTick, if not 0, is the time since which no peer could supply the next block.
 	noSourceTick int
 	// verifiedNumber is the tip whose hash was last compared with the chain's.
 	verifiedNumber block.Number
@@ -107,6 +107,7 @@ func (c *committer) publishAppliedState() {
 		current.DiscardBodies(status.IsExcluded)
 	}
 	current.SetHistory(env.view.Config)
+	c.noSourceTick = 0
 	c.storage.applied = query.View{
 		Store: current, Shard: env.Shard, ShardCount: len(env.view.Shards), Height: env.view.Height, Number: status.Number, Inbox: env.inbox,
 	}

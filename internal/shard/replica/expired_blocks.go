@@ -7,12 +7,13 @@ import (
 	"github.com/pollard-pay/pollard/internal/ordering/chain"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
 	"github.com/pollard-pay/pollard/internal/platform/workpool"
+	"github.com/pollard-pay/pollard/internal/shard/peers"
 	"github.com/pollard-pay/pollard/internal/shard/store"
 )
 
 // The orderers and the peers delete the blocks below the cold height. A replica that lacks such blocks copies a peer's
 // store. If that copy outlasts the retention, it ends below the cold height too, and the replica reads the remaining
-// blocks from the history location. See journal/pacing.md. It also reads them there while no peer has a store to copy.
+// blocks from the history location. See journal/pacing.md. It also reads any block there that no peer has.
 
 // findExpiredSnapshot returns the snapshot that covers the store's next block if that may have expired, and otherwise nil.
 func (c *committer) findExpiredSnapshot() *wire.ShardSnapshot {
@@ -35,16 +36,24 @@ func (c *committer) maybeReadExpiredBlocks() bool {
 	return true
 }
 
-// readLocationIfNoSource reads the store's next block from the location if it may have expired, and no peer has had a store
-// to copy for waitTicks. A copy is far faster, and a node that has just started is not yet connected to its peers.
+// readLocationIfNoSource reads the store's next blocks from the location if no peer has had a later store for waitTicks. A peer
+// is far faster, and a node that has just started is not yet connected to its peers.
 func (c *committer) readLocationIfNoSource() {
+	isAhead := func(member peers.Member) bool {
+		return member.IsConnected && block.Number(member.Status.GetNumber()) > c.storage.tip.Header.Number
+	}
+	isExpired := c.findExpiredSnapshot() != nil
 	switch {
-	case c.findExpiredSnapshot() == nil || c.repairer.isCopying() || len(c.repairer.listCopySources()) > 0:
+	case c.storage.store == nil || c.env.view.Config.GetHistory() == nil || c.repairer.isCopying(),
+		isExpired && len(c.repairer.listCopySources()) > 0, !isExpired && slices.ContainsFunc(c.env.listPeers(), isAhead):
 		c.noSourceTick = 0
 	case c.noSourceTick == 0:
 		c.noSourceTick = c.env.ticks
-	case c.env.ticks-c.noSourceTick > waitTicks:
+	case c.env.ticks-c.noSourceTick <= waitTicks:
+	case isExpired:
 		c.readExpiredBlocks()
+	case len(c.entries) > 0:
+		c.readUploadedBlocks()
 	}
 }
 
@@ -61,9 +70,13 @@ func (c *committer) readExpiredBlocks() {
 func (c *committer) maybeReadUploadedBlocks() {
 	config := c.env.view.Config
 	isArchived := uint64(c.entries[0].Height) <= config.GetArchivedHeight()
-	if !c.storage.isRebuilding || config.GetHistory() == nil || !isArchived && c.bodies.attemptCount <= 1 {
-		return
+	if c.storage.isRebuilding && config.GetHistory() != nil && (isArchived || c.bodies.attemptCount > 1) {
+		c.readUploadedBlocks()
 	}
+}
+
+// readUploadedBlocks requires a queued entry.
+func (c *committer) readUploadedBlocks() {
 	entries := slices.Clone(c.entries[:len(c.listHashes(false))])
 	c.readLocation(func(source *store.Store) ([]store.ExportedBlock, error) { return source.ReadUploadedBlocks(entries) })
 }

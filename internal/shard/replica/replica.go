@@ -88,6 +88,7 @@ type Replica struct {
 	committer *committer
 	repairer  *repairer
 	rebuilder *rebuilder
+	snapshots *snapshotInstaller
 	supplier  *supplier
 	reader    *reader
 	standby   *standby
@@ -107,6 +108,7 @@ func NewReplica(options Options, snapshot *chain.Snapshot) *Replica {
 	r.cache = &blockCache{env: r.env, storage: r.storage}
 	r.repairer = &repairer{env: r.env, storage: r.storage, failureCounts: make(map[string]int)}
 	r.rebuilder = &rebuilder{env: r.env, storage: r.storage, repairer: r.repairer}
+	r.snapshots = &snapshotInstaller{env: r.env, storage: r.storage, repairer: r.repairer}
 	r.supplier = newSupplier(r.env, r.storage, r.cache)
 	r.standby = &standby{env: r.env, storage: r.storage}
 	r.tenure = &tenure{env: r.env, storage: r.storage, cache: r.cache, standby: r.standby}
@@ -273,6 +275,7 @@ func (r *Replica) tick() bool {
 	if !r.rebuilder.tick() && r.storage.store == nil && !r.repairer.isCopying() && !r.repairer.maybeStart() {
 		r.storage.maybeReopen()
 	}
+	r.snapshots.tick()
 	r.reader.failWaiters(func(waiter heightWaiter) bool { return r.env.ticks-waiter.startTick > waitTicks })
 	r.tenure.tick()
 	summary := r.summarizeBacklog()

@@ -72,13 +72,19 @@ func (s *storage) openForRebuild(directory string) {
 // isInService reports whether the replica has an open store that counts for the shard.
 func (s *storage) isInService() bool { return s.store != nil && !s.isRebuilding }
 
-func (s *storage) openDirectory(directory string, prepare func() error) {
-	env, id := s.env, s.env.Loop.Random()|1
-	options := store.Options{
+// buildOptions leaves OnError unset.
+func (s *storage) buildOptions(directory string) store.Options {
+	env := s.env
+	return store.Options{
 		FS: env.FS, Directory: directory, Loop: env.Loop, ChainID: env.view.ChainID, Shard: env.Shard,
 		ShardCount: len(env.view.Shards), LoadGenesis: env.LoadGenesis, Location: env.Location, Logger: env.Logger, Tuning: env.Tuning.Store,
-		OnError: func(err error) { s.handleError(id, err) }, GetOrderingTime: env.Chain.GetOrderingTime,
+		GetOrderingTime: env.Chain.GetOrderingTime,
 	}
+}
+
+func (s *storage) openDirectory(directory string, prepare func() error) {
+	env, id, options := s.env, s.env.Loop.Random()|1, s.buildOptions(directory)
+	options.OnError = func(err error) { s.handleError(id, err) }
 	var opened *store.Store
 	var err error
 	s.isChanging = true

@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/pollard-pay/pollard/internal/ledger/block"
 	"github.com/pollard-pay/pollard/internal/platform/wire"
@@ -44,19 +45,21 @@ func (s *Store) ReadExportedBlocks(snapshot *wire.ShardSnapshot, first block.Num
 // ReadUploadedBlocks returns the blocks of the longest prefix of entries that the location has, or ErrUnavailable if that
 // is empty. It needs no snapshot, and requires WithContext.
 func (s *Store) ReadUploadedBlocks(entries []block.Entry) ([]ExportedBlock, error) {
-	var blocks []ExportedBlock
-	for position := range entries {
+	blocks, errs := make([]ExportedBlock, len(entries)), make([]error, len(entries))
+	_ = s.ForEachRead(len(entries), func(position int) error { // An error of a later block must not end the earlier reads.
 		expected := &entries[position]
 		entry, body, err := s.options.Location.ReadUploadedBlock(s.ctx, expected.Height)
 		if err == nil && entry.Header.BodyHash != expected.Header.BodyHash {
 			err = fmt.Errorf("the body has hash %s, expected %s", entry.Header.BodyHash, expected.Header.BodyHash)
 		}
-		if err != nil && len(blocks) == 0 {
-			return nil, index.NewUnavailableError("read height %d: %v", expected.Height, err)
-		} else if err != nil {
-			break
-		}
-		blocks = append(blocks, ExportedBlock{Entry: *expected, Body: body})
+		blocks[position], errs[position] = ExportedBlock{Entry: *expected, Body: body}, err
+		return nil
+	})
+	switch failed := slices.IndexFunc(errs, func(err error) bool { return err != nil }); {
+	case failed == 0:
+		return nil, index.NewUnavailableError("read height %d: %v", entries[0].Height, errs[0])
+	case failed > 0:
+		return blocks[:failed], nil
 	}
 	return blocks, nil
 }

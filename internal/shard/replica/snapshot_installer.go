@@ -1,0 +1,86 @@
+package replica
+
+import (
+	"context"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pollard-pay/pollard/internal/ledger/block"
+	"github.com/pollard-pay/pollard/internal/ordering/chain"
+	"github.com/pollard-pay/pollard/internal/platform/wire"
+	"github.com/pollard-pay/pollard/internal/shard/peers"
+	"github.com/pollard-pay/pollard/internal/shard/store"
+)
+
+// snapshotInstaller replaces a store that is far behind the history location's snapshot with that snapshot, if every other copy of
+// the shard is known to be behind it too. The committer then reads the later blocks from the location.
+//
+// Such a store has none of the snapshot's blocks, and the cluster may depend on the location only up to the cold height. So the
+// installer first has that height raised, as `pollard archive` does. See journal/rebuilding-from-the-location.md.
+type snapshotInstaller struct {
+	env      *environment
+	storage  *storage
+	repairer *repairer
+	// neededTicks counts while isNeeded holds. nextTick is the earliest time of another request or installation.
+	neededTicks, nextTick int
+}
+
+func (i *snapshotInstaller) tick() {
+	history := i.env.view.Config.GetHistory()
+	if history.GetSnapshot() == nil || !i.isNeeded(history.GetSnapshot().GetShards()[i.env.Shard]) {
+		i.neededTicks = 0
+		return
+	}
+	if i.neededTicks++; i.neededTicks <= waitTicks || i.env.ticks < i.nextTick {
+		return
+	}
+	i.nextTick = i.env.ticks + copyRetryTicks
+	if height := history.GetSnapshot().GetHeight(); history.GetColdHeight() == height {
+		i.install(history.GetSnapshot().GetShards()[i.env.Shard])
+	} else if history.GetRequestedHeight() < height {
+		i.requestExpiry(height)
+	}
+}
+
+// isNeeded is false while a peer that may have the blocks is merely down, or is opening or rebuilding its store.
+func (i *snapshotInstaller) isNeeded(snapshot *wire.ShardSnapshot) bool {
+	number := block.Number(snapshot.GetNumber())
+	if !i.storage.isInService() || i.storage.isChanging || i.repairer.isCopying() ||
+		number <= i.storage.tip.Header.Number+block.Number(i.env.Tuning.RepairGap) || !i.repairer.isCoveredBy(number) {
+		return false
+	}
+	return !slices.ContainsFunc(i.env.listPeers(), func(member peers.Member) bool {
+		if !member.IsConnected {
+			return !chain.IsAbsent(i.env.view.Config, member.Name)
+		}
+		return member.Status.GetStoreId() == 0 || block.Number(member.Status.GetNumber()) >= number
+	})
+}
+
+func (i *snapshotInstaller) requestExpiry(height uint64) {
+	env, config := i.env, proto.CloneOf(i.env.view.Config)
+	env.Logger.Warn("no replica has the shard's blocks; expiring the history up to the location's snapshot in order to install that", "height", height)
+	config.History.RequestedHeight = height
+	change := &wire.ConfigChange{PreviousVersion: config.GetVersion(), Config: config}
+	env.Chain.Propose(&wire.Command{Command: &wire.Command_ConfigChange{ConfigChange: change}}, func(err error) {
+		if err != nil {
+			env.Logger.Debug("the request for an expiry was not committed", "error", err)
+		}
+	})
+}
+
+// install opens the old store again after a failure.
+func (i *snapshotInstaller) install(snapshot *wire.ShardSnapshot) {
+	env, options := i.env, i.storage.buildOptions(i.env.Directory)
+	env.Logger.Warn("installing the history location's snapshot", "number", snapshot.GetNumber())
+	i.storage.close(func() {
+		i.storage.open(func() error {
+			// The location's client ends a silent request.
+			if err := store.InstallSnapshot(context.Background(), options, snapshot); err != nil {
+				env.Logger.Error("cannot install the history location's snapshot", "error", err)
+			}
+			return nil
+		})
+	})
+}
