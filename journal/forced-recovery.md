@@ -37,6 +37,8 @@ The checks run before anything is retired, so a refusal leaves every lost proces
 Two more came from reading. A replacement that starts after the command could join three cut-off orderers, and carry a later term of theirs to the survivors, so the command waits for all replacements if a majority is lost. And an orderer
 that loses its disk later dials the genesis addresses, at which retired processes may run, so every process sends its retirements to an orderer that is recovering.
 
+The simulator found one fault of liveness in 100 seeds of interruptions. The command waited for its generation with five reads of the chain, which took 88 s on the delayed network. It now polls the node's view for 10 s.
+
 ## What remains
 
 - What only a lost node has reported as final, and no surviving log has, is lost. The new generation keeps its IDs from being used again.

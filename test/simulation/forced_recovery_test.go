@@ -47,6 +47,11 @@ func (s *simulation) refuseRetiredPeers(m *machine, handle wire.Handler) wire.Ha
 
 func (b adminBackend) newRecoveryService() *admin.Service {
 	service := admin.NewService(b, b, b.logger)
+	service.Sleep = func(duration time.Duration) {
+		if !b.sleep(duration) || b.process.IsStopped() {
+			b.cancel()
+		}
+	}
 	service.Recovery = admin.RecoveryBackend{
 		ChainID: b.chainID, GetKnownConfig: b.genesis.GetConfig, DrawRandom: b.Random.Uint64,
 		OpenLocation: func(string) (objectstore.Store, error) { return b.location, nil },
@@ -185,6 +190,7 @@ func TestRecoveryAfterTheLossOfARegionAndARestart(t *testing.T) {
 				s.requireFinality(nodes[0], s.listShards())
 				s.restartMachines(listRestarted(s, orderers, nodes)...)
 				s.requireOrderingStopped()
+				s.runFor(drawElement(s.Scheduler, 0, 0, 40*time.Second)) // The timeouts and backoffs grow meanwhile.
 
 				startTime := s.Now()
 				s.recoverCluster(region...)

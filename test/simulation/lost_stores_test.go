@@ -43,8 +43,10 @@ func (s *simulation) findFirstChunk(shard block.ShardID) (name string) {
 	for s.fetchMissingEntries(); s.entries[height] != nil && s.entries[height].Header.Shard != shard; {
 		height++
 	}
-	for chunk := range s.openLocation().ListChunks(context.Background(), height, height) {
-		name = chunk.Name
+	for chunk, err := range s.openLocation().ListChunks(context.Background(), height, height) {
+		if name = chunk.Name; err != nil {
+			s.failf("list the chunk of height %d: %v", height, err)
+		}
 	}
 	return name
 }

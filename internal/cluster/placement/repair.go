@@ -49,7 +49,8 @@ func stepRepair(config *wire.Config, shard int, observed *observation, excluded 
 	isLagging := func(node string) bool {
 		// The leader of the tip's epoch is a replica in every configuration since its claim, so it deletes nothing.
 		report := observed.reports[node]
-		return !observed.hasReachedTip(node) && !(observed.hasTipBlock(node) && report.GetLeading() && report.GetEpoch() == uint64(observed.tip.Epoch))
+		isLeaderAtTip := observed.hasTipBlock(node) && report.GetLeading() && report.GetEpoch() == uint64(observed.tip.Epoch)
+		return !observed.hasReachedTip(node) && !isLeaderAtTip
 	}
 	if !hasMajority(planned, isLagging) {
 		lagging := planned[slices.IndexFunc(planned, isLagging)]

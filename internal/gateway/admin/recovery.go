@@ -25,8 +25,8 @@ import (
 const (
 	// locationReadTimeout is short, since the location may be lost too, and payments wait.
 	locationReadTimeout = 2 * time.Second
-	// resumeReadCount reads of the chain, each of which times out after 2 s, cover an election and the copy of a snapshot.
-	resumeReadCount = 5
+	// resumeTimeout covers an election and the copy of a snapshot. A read of the chain could wait for over a minute instead.
+	resumeTimeout, resumePollInterval = 10 * time.Second, 20 * time.Millisecond
 )
 
 // RecoveryBackend is what RecoverCluster needs of a node that may not have reached the orderers since it started.
@@ -140,10 +140,11 @@ func (s *Service) forceRecovery(ctx context.Context, survey *forcedrecovery.Surv
 		return err
 	}
 	s.logger.Warn("forced a recovery", "lost", survey.ListLost(), "generation", generation)
-	for range resumeReadCount {
-		if view, err := s.readCurrentView(ctx); err == nil && view.Generation() == generation {
+	for waitTime := time.Duration(0); waitTime < resumeTimeout && ctx.Err() == nil; waitTime += resumePollInterval {
+		if view := s.chain.View(); view != nil && view.Generation() == generation {
 			return nil
 		}
+		s.Sleep(resumePollInterval)
 	}
 	return fmt.Errorf("%w: the orderers have not committed generation %d", forcedrecovery.ErrInterrupted, generation)
 }

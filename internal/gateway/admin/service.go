@@ -51,6 +51,8 @@ type Service struct {
 	FindReferenceObstacle func(context.Context) (string, error)
 	// Recovery must be set before the first call of RecoverCluster.
 	Recovery RecoveryBackend
+	// Sleep is time.Sleep, unless a simulation replaces it.
+	Sleep func(time.Duration)
 
 	node   Node
 	chain  Chain
@@ -59,7 +61,7 @@ type Service struct {
 
 // NewService returns the service of one node. logger may be nil.
 func NewService(node Node, chain Chain, logger *slog.Logger) *Service {
-	return &Service{Changes: new(ChangeIndex), node: node, chain: chain, logger: cmp.Or(logger, slog.New(slog.DiscardHandler))}
+	return &Service{Changes: new(ChangeIndex), Sleep: time.Sleep, node: node, chain: chain, logger: cmp.Or(logger, slog.New(slog.DiscardHandler))}
 }
 
 // Register adds the service's methods to server.

@@ -114,8 +114,8 @@ func findListedFinalHeight(ctx context.Context, head *location.Head) block.Heigh
 	if !isRestored || head.Uploader != "" || head.Height <= restoredHeight {
 		return max(head.Height, restoredHeight)
 	}
-	for raw := range head.ReadBlocks(ctx, head.Height, head.Height) { // An unreadable block is nil, and shows nothing.
-		if entry, err := block.DecodeEntry(raw.GetEntry()); err == nil && entry.Header.Epoch.Generation() == head.GetGeneration() {
+	for raw, readErr := range head.ReadBlocks(ctx, head.Height, head.Height) {
+		if entry, err := block.DecodeEntry(raw.GetEntry()); readErr == nil && err == nil && entry.Header.Epoch.Generation() == head.GetGeneration() {
 			return head.Height
 		}
 	}
